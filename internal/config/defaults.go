@@ -1,0 +1,26 @@
+package config
+
+import (
+	"cmp"
+	"time"
+)
+
+// ApplyDefaults sets each optional field that has its zero value.
+func (d *Deployment) ApplyDefaults() {
+	d.Budget.Window = cmp.Or(d.Budget.Window, time.Hour)
+	d.Player.SegmentDuration = cmp.Or(d.Player.SegmentDuration, 2*time.Second)
+	d.Player.MaxBuffer = cmp.Or(d.Player.MaxBuffer, 8*time.Second)
+	d.Player.RequestTimeout = cmp.Or(d.Player.RequestTimeout, 4*time.Second)
+	d.Player.RetryInterval = cmp.Or(d.Player.RetryInterval, 500*time.Millisecond)
+	d.Player.ReportInterval = cmp.Or(d.Player.ReportInterval, 2*time.Second)
+	d.Player.DirectiveHold = cmp.Or(d.Player.DirectiveHold, min(20*time.Second, 6*time.Second+2*d.Player.ReportInterval))
+	d.Policy.Name = cmp.Or(d.Policy.Name, "mpc")
+	d.Policy.Period = cmp.Or(d.Policy.Period, time.Second)
+	d.ReplicaCount = cmp.Or(d.ReplicaCount, 3)
+	for index := range d.Providers {
+		d.Providers[index].Tier = cmp.Or(d.Providers[index].Tier, TierStandard)
+	}
+	for index := range d.Regions {
+		d.Regions[index].ShardCount = cmp.Or(d.Regions[index].ShardCount, 1)
+	}
+}

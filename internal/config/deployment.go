@@ -1,0 +1,133 @@
+// Package config defines the deployment file, which is the only description of the world that the roles read.
+package config
+
+import "time"
+
+// Deployment is the file that an operator writes. Regions, ISPs, providers and PoPs are identified by list index,
+// so a running deployment only appends to those lists.
+type Deployment struct {
+	LadderKbps    []int         `yaml:"ladder_kbps"`
+	Budget        Budget        `yaml:"budget"`
+	Player        Player        `yaml:"player"`
+	Policy        Policy        `yaml:"policy"`
+	Providers     []Provider    `yaml:"providers"`
+	Regions       []Region      `yaml:"regions"`
+	ISPs          []string      `yaml:"isps"`
+	DeviceClasses []DeviceClass `yaml:"device_classes"`
+	Pops          []Pop         `yaml:"pops"`
+	// ReplicaCount is the number of controllers that replicate each shard.
+	ReplicaCount int    `yaml:"replica_count"`
+	Nodes        []Node `yaml:"nodes"`
+}
+
+// Budget is the hard spend cap.
+type Budget struct {
+	Window time.Duration `yaml:"window"`
+	// Origin is the start of window 0. The zero value means the Unix epoch, which aligns windows with UTC hours.
+	Origin     time.Time `yaml:"origin,omitempty"`
+	CapDollars float64   `yaml:"cap_dollars"`
+	// TargetDollars is the spend per window that pacing aims at; the rest of the cap is a reserve. 0 means the cap.
+	TargetDollars float64 `yaml:"target_dollars,omitempty"`
+	// ExpectedAudience is an optional piecewise linear forecast for pacing.
+	ExpectedAudience []AudiencePoint `yaml:"expected_audience,omitempty"`
+}
+
+// AudiencePoint is one point of the operator's audience forecast.
+type AudiencePoint struct {
+	At      time.Time `yaml:"at"`
+	Viewers int       `yaml:"viewers"`
+}
+
+// Player describes the service's players. The budget promise assumes these values.
+type Player struct {
+	SegmentDuration time.Duration `yaml:"segment_duration"`
+	MaxBuffer       time.Duration `yaml:"max_buffer"`
+	RequestTimeout  time.Duration `yaml:"request_timeout"`
+	// RetryInterval is the shortest time between the starts of two requests of which the first fails after bytes
+	// were sent.
+	RetryInterval  time.Duration `yaml:"retry_interval"`
+	ReportInterval time.Duration `yaml:"report_interval"`
+	// DirectiveHold is how long a directive's ceiling holds before the player steps it down.
+	DirectiveHold time.Duration `yaml:"directive_hold"`
+}
+
+// Policy selects the planner.
+type Policy struct {
+	Name string `yaml:"name"`
+	// Period is the time between two batches of a shard.
+	Period time.Duration `yaml:"period"`
+	// Parameters overrides the policy's tuned constants by name.
+	Parameters map[string]float64 `yaml:"parameters,omitempty"`
+}
+
+// Tier is a provider's price class.
+type Tier string
+
+// The price classes.
+const (
+	TierStandard Tier = "standard"
+	TierPremium  Tier = "premium"
+)
+
+// Provider is a delivery network.
+type Provider struct {
+	Name       string  `yaml:"name"`
+	Tier       Tier    `yaml:"tier"`
+	PricePerGB float64 `yaml:"price_per_gb"`
+	// ShareLimit is the largest share of a cohort that the planner assigns to the provider. 0 means no limit.
+	ShareLimit float64 `yaml:"share_limit,omitempty"`
+}
+
+// Region is a group of viewers and PoPs.
+type Region struct {
+	Name string `yaml:"name"`
+	// Neighbors are the other regions whose PoPs this region's viewers may use.
+	Neighbors  []string `yaml:"neighbors,omitempty,flow"`
+	ShardCount int      `yaml:"shard_count"`
+}
+
+// DeviceClass is a kind of player device.
+type DeviceClass struct {
+	Name    string `yaml:"name"`
+	MaxKbps int    `yaml:"max_kbps"`
+}
+
+// Pop is a provider's point of presence.
+type Pop struct {
+	Name     string `yaml:"name"`
+	Provider string `yaml:"provider"`
+	Region   string `yaml:"region"`
+	BaseURL  string `yaml:"base_url,omitempty"`
+}
+
+// Role is the job of a node.
+type Role string
+
+// The roles.
+const (
+	RoleEdge       Role = "edge"
+	RoleAggregator Role = "aggregator"
+	RoleController Role = "controller"
+	RoleLedger     Role = "ledger"
+	RolePopAgent   Role = "pop-agent"
+)
+
+// Node is one process.
+type Node struct {
+	Name string `yaml:"name"`
+	Role Role   `yaml:"role"`
+	// Site is the failure domain. Replicas are spread over sites.
+	Site string `yaml:"site,omitempty"`
+	// Address is the host:port on which the node accepts other nodes.
+	Address string `yaml:"address"`
+	// AdminAddress is the host:port of the node's metrics, health and admin endpoints.
+	AdminAddress string `yaml:"admin_address,omitempty"`
+	// PublicAddress is the host:port on which an edge accepts players, or a pop-agent accepts PoPs.
+	PublicAddress string `yaml:"public_address,omitempty"`
+	// Regions are the regions that an edge serves.
+	Regions []string `yaml:"regions,omitempty,flow"`
+	// PrepaidSeats is the number of standard-tier sessions that an edge may admit before it hears from the ledger.
+	PrepaidSeats int `yaml:"prepaid_seats,omitempty"`
+	// Pops are the PoPs that report to a pop-agent.
+	Pops []string `yaml:"pops,omitempty,flow"`
+}

@@ -1,0 +1,27 @@
+package message
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/config"
+)
+
+// IsAuthorized reports whether a node of role sender may send payload to a node of role receiver.
+func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
+	switch payload.(type) {
+	case *EdgeHeartbeat, *EventBatch, *TokenRequests, *AllowanceRequest:
+		return sender == config.RoleEdge
+	case *Summary:
+		return sender == config.RoleAggregator
+	case *Batch, *SummaryRequest, *CapacityBids, *SpendBid:
+		return sender == config.RoleController
+	case *TokenGrants, *CapacityShares, *MeterReadings:
+		return sender == config.RolePopAgent
+	case *Allowance, *SpendPrice, *Settings:
+		return sender == config.RoleLedger
+	case *SettingsRequest:
+		return receiver == config.RoleLedger
+	default:
+		return false
+	}
+}

@@ -1,0 +1,93 @@
+// Package player defines what a player and an edge exchange: reports and directives.
+package player
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// ReplyTimeout is the time after sending a report beyond which a player discards the reply.
+	ReplyTimeout = clock.Second
+	// StepInterval is the time between two downward steps of an expired ceiling.
+	StepInterval = clock.Second
+)
+
+// ReportFlags says which measurements a report contains; an absent measurement is not zero.
+type ReportFlags uint8
+
+// The report flags.
+const (
+	// HasBitrate marks BitrateKbps as present.
+	HasBitrate ReportFlags = 1 << iota
+	// HasBuffer marks BufferMs as present.
+	HasBuffer
+	// HasThroughput marks ThroughputKbps as present.
+	HasThroughput
+	// HasRequest marks RequestAgeMs and RequestBytes as present: a request is in flight.
+	HasRequest
+	// Stalled means that playback has started and is now waiting for data.
+	Stalled
+	// Starting means that playback has not started yet.
+	Starting
+	// Leaving means that the session has ended.
+	Leaving
+)
+
+// Report is one player's state.
+type Report struct {
+	Session uint64
+	// Held echoes the last directive that the player took. It is the zero value before the first one.
+	Held Ceiling
+	// HeldIssuedAt echoes Directive.IssuedAt of the last reply that the player took, or is 0.
+	HeldIssuedAt clock.Millis
+	// ElapsedMs is the time from taking that reply to the measurement. It is negative for an older measurement.
+	ElapsedMs int32
+	Cohort    topology.CohortID
+	// BitrateKbps is the rung of the latest requested segment.
+	BitrateKbps uint32
+	// ThroughputKbps is the size of the last completed segment divided by the time since its request, on Path.
+	ThroughputKbps uint32
+	BufferMs       uint32
+	RequestBytes   uint32
+	RequestAgeMs   uint16
+	// Path is the PoP in use, or topology.NoPop for a joiner.
+	Path topology.PopID
+	// ErrorCount is the number of failed requests on Path since the previous report.
+	ErrorCount uint8
+	Flags      ReportFlags
+}
+
+// MeasuredAt returns a lower bound of the measurement's time on the clock of the edge that issued the echoed
+// directive. Queueing on the way to the edge does not change it.
+func (r *Report) MeasuredAt() clock.Millis { return r.HeldIssuedAt + clock.Millis(r.ElapsedMs) }
+
+// Ceiling is a bitrate limit that holds until HoldUntil. At HoldUntil, and every StepInterval after it, the player
+// lowers it by one rung, down to the lowest.
+type Ceiling struct {
+	HoldUntil clock.Millis
+	Kbps      uint32
+}
+
+// RungAt returns the rung that c permits at instant.
+func (c Ceiling) RungAt(ladder topology.Ladder, instant clock.Millis) int {
+	rung := ladder.FindRung(c.Kbps)
+	if instant < c.HoldUntil {
+		return rung
+	}
+	return int(max(0, clock.Millis(rung)-1-(instant-c.HoldUntil)/StepInterval))
+}
+
+// Directive is an edge's reply to a report. Its times are on the edge's clock; a player converts them by equating
+// IssuedAt with the time at which it sent the report, so that a delayed reply expires no later.
+type Directive struct {
+	IssuedAt clock.Millis
+	// Ceiling replaces the player's ceiling unless its Kbps is 0.
+	Ceiling Ceiling
+	// MoveTo is the PoP to change to, or topology.NoPop to stay (or, for a joiner, to wait).
+	MoveTo topology.PopID
+	// ReportAfterMs is 0, or a longer report interval that an overloaded edge requests.
+	ReportAfterMs uint16
+	// UseSibling tells the player to send its next report to another edge of its region.
+	UseSibling bool
+}

@@ -1,0 +1,23 @@
+package telemetry
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/topology"
+)
+
+// PopReport is what a PoP reports once a second.
+type PopReport struct {
+	Pop topology.PopID
+	// At is the time of the report on the PoP's clock.
+	At           clock.Millis
+	CapacityKbps int64
+	// LoadKbps is the mean over the last second.
+	LoadKbps int64
+	// Headroom is the number of new viewers that the PoP accepts in each 10 s window starting in [At+4s, At+5s).
+	Headroom int64
+	// CumulativeBytes is the billing meter at MeteredAt. A decrease or a new MeterEpoch is a counter reset.
+	CumulativeBytes int64
+	MeterEpoch      uint64
+	// MeteredAt equals At for a live meter, is earlier for a delayed one, and is 0 if the report has no reading.
+	MeteredAt clock.Millis
+}

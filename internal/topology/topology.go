@@ -1,0 +1,180 @@
+// Package topology is the indexed, immutable form of a deployment: identifiers, prices and placement.
+package topology
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/money"
+)
+
+type (
+	// NodeID is a node's name.
+	NodeID string
+	// RegionID indexes Topology.Regions.
+	RegionID uint16
+	// PopID indexes Topology.Pops.
+	PopID uint16
+	// ShardID indexes Topology.Shards.
+	ShardID uint32
+)
+
+// NoPop is the absence of a path.
+const NoPop PopID = math.MaxUint16
+
+// Topology is derived from one version of a deployment. Identifiers keep their meaning in later versions.
+type Topology struct {
+	Deployment *config.Deployment
+	Ladder     Ladder
+	Windows    BudgetWindows
+	Regions    []Region
+	Pops       []Pop
+	Shards     []Shard
+	// LowestPrice is the price of the cheapest provider.
+	LowestPrice money.Price
+
+	nodes        map[NodeID]*Node
+	nodesByRole  map[config.Role][]NodeID
+	regionByName map[string]RegionID
+	popByName    map[string]PopID
+	ispByName    map[string]int
+}
+
+// Region is a group of cohorts that share their candidate PoPs.
+type Region struct {
+	Name string
+	// Pops are the PoPs that the region's cohorts may use, in ascending order.
+	Pops   []PopID
+	Shards []ShardID
+	Edges  []NodeID
+	// Aggregators are the primary and, if the deployment has one, the hot standby.
+	Aggregators []NodeID
+}
+
+// Pop is a delivery path.
+type Pop struct {
+	Name string
+	// Provider indexes Deployment.Providers.
+	Provider int
+	Region   RegionID
+	Premium  bool
+	Price    money.Price
+	Agent    NodeID
+}
+
+// Shard is a Raft group that decides for a part of one region's cohorts.
+type Shard struct {
+	Region RegionID
+	// Cohorts is in ascending order; ShardOf gives a cohort's index in it.
+	Cohorts []CohortID
+	// Replicas are controllers, with the preferred leader first.
+	Replicas []NodeID
+}
+
+// Node is one process.
+type Node struct {
+	config.Node
+	// RegionIDs are the regions of an edge or aggregator.
+	RegionIDs []RegionID
+	// PopIDs are the PoPs of a pop-agent.
+	PopIDs []PopID
+	// ShardIDs are the shards that a controller replicates.
+	ShardIDs []ShardID
+}
+
+// New indexes deployment, which must be valid, have its defaults applied, and not change afterwards.
+func New(deployment *config.Deployment) *Topology {
+	t := &Topology{
+		Deployment:   deployment,
+		Windows:      newBudgetWindows(deployment.Budget),
+		Regions:      make([]Region, len(deployment.Regions)),
+		nodes:        map[NodeID]*Node{},
+		nodesByRole:  map[config.Role][]NodeID{},
+		regionByName: map[string]RegionID{},
+		popByName:    map[string]PopID{},
+		ispByName:    map[string]int{},
+	}
+	for _, kbps := range deployment.LadderKbps {
+		t.Ladder = append(t.Ladder, uint32(kbps))
+	}
+	for index, name := range deployment.ISPs {
+		t.ispByName[name] = index
+	}
+	for index, region := range deployment.Regions {
+		t.Regions[index].Name = region.Name
+		t.regionByName[region.Name] = RegionID(index)
+	}
+	t.indexPops()
+	t.indexNodes()
+	t.placeShards()
+	t.placeAggregators()
+	return t
+}
+
+func (t *Topology) indexPops() {
+	providers := t.Deployment.Providers
+	localPops := map[string][]PopID{}
+	t.LowestPrice = math.MaxInt64
+	for index, pop := range t.Deployment.Pops {
+		provider := slices.IndexFunc(providers, func(p config.Provider) bool { return p.Name == pop.Provider })
+		price := money.Price(money.FromDollars(providers[provider].PricePerGB))
+		t.Pops = append(t.Pops, Pop{
+			Name: pop.Name, Provider: provider, Region: t.regionByName[pop.Region],
+			Premium: providers[provider].Tier == config.TierPremium, Price: price,
+		})
+		t.LowestPrice = min(t.LowestPrice, price)
+		t.popByName[pop.Name] = PopID(index)
+		localPops[pop.Region] = append(localPops[pop.Region], PopID(index))
+	}
+	for index, region := range t.Deployment.Regions {
+		pops := slices.Clone(localPops[region.Name])
+		for _, neighbor := range region.Neighbors {
+			pops = append(pops, localPops[neighbor]...)
+		}
+		slices.Sort(pops)
+		t.Regions[index].Pops = slices.Compact(pops)
+	}
+}
+
+func (t *Topology) indexNodes() {
+	for _, configured := range t.Deployment.Nodes {
+		id, node := NodeID(configured.Name), &Node{Node: configured}
+		t.nodes[id] = node
+		t.nodesByRole[node.Role] = append(t.nodesByRole[node.Role], id)
+		for _, name := range node.Regions {
+			region := t.regionByName[name]
+			node.RegionIDs = append(node.RegionIDs, region)
+			t.Regions[region].Edges = append(t.Regions[region].Edges, id)
+		}
+		for _, name := range node.Pops {
+			pop := t.popByName[name]
+			node.PopIDs = append(node.PopIDs, pop)
+			t.Pops[pop].Agent = id
+		}
+	}
+}
+
+// FindNode returns the node named id, or nil.
+func (t *Topology) FindNode(id NodeID) *Node { return t.nodes[id] }
+
+// ListNodes returns the nodes that have role, in the order of the deployment file.
+func (t *Topology) ListNodes(role config.Role) []NodeID { return t.nodesByRole[role] }
+
+// FindRegion returns the region with the given name.
+func (t *Topology) FindRegion(name string) (RegionID, bool) {
+	id, found := t.regionByName[name]
+	return id, found
+}
+
+// FindPop returns the PoP with the given name.
+func (t *Topology) FindPop(name string) (PopID, bool) {
+	id, found := t.popByName[name]
+	return id, found
+}
+
+// FindISP returns the index of the ISP with the given name.
+func (t *Topology) FindISP(name string) (int, bool) {
+	index, found := t.ispByName[name]
+	return index, found
+}
