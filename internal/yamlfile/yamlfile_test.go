@@ -1,0 +1,58 @@
+package yamlfile
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+)
+
+type sample struct {
+	Period time.Duration `yaml:"period"`
+	Items  []struct {
+		Name  string  `yaml:"name"`
+		Share float64 `yaml:"share"`
+	} `yaml:"items"`
+}
+
+func TestDecodeKeepsDefaults(t *testing.T) {
+	for _, text := range []string{"", "# comment\n", "---\n", "\ufeffitems: []\r\n", "items: []\n---\n"} {
+		decoded := sample{Period: time.Second}
+		if _, err := Decode("f.yaml", []byte(text), &decoded); err != nil || decoded.Period != time.Second {
+			t.Errorf("Decode(%q): period %v, error %v; expected 1s and no error", text, decoded.Period, err)
+		}
+	}
+}
+
+func TestDecodeErrorsNameTheLine(t *testing.T) {
+	for text, expected := range map[string]string{
+		"period: 1s\nitems:\n  - {name: a, shore: 1}\n": "f.yaml:3: field shore not found",
+		"\nperiod: 10\n":                "f.yaml:2: ",
+		"period: 1s\nperiod: 2s\n":      "f.yaml:2: ",
+		"period: 1s\n\titems: []\n":     "f.yaml:2: ",
+		"period: 1s\n---\nperiod: 2s\n": "f.yaml:3: second YAML document",
+	} {
+		if _, err := Decode("f.yaml", []byte(text), &sample{}); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("Decode(%q) = %v; expected prefix %q", text, err, expected)
+		}
+	}
+}
+
+func TestLocateNamesTheLineOfTheFieldOrItsAncestor(t *testing.T) {
+	document, err := Decode("f.yaml", []byte("items:\n  - name: a\n  - name: b\n    share: 2\n"), &sample{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var validator Validator
+	if err := document.Locate(validator.Err()); err != nil {
+		t.Fatalf("Locate(nil) = %v", err)
+	}
+	RequireRange(&validator, "items[1].share", 2.0, 0, 1)
+	RequireRange(&validator, "items[0].share", math.NaN(), 0, 1)
+	validator.Require(false, "period", "is required")
+	expected := "f.yaml:4: items[1].share: 2 is outside the range 0 to 1\n" +
+		"f.yaml:2: items[0].share: NaN is outside the range 0 to 1\nf.yaml:1: period: is required"
+	if actual := document.Locate(validator.Err()).Error(); actual != expected {
+		t.Errorf("got:\n%s\nexpected:\n%s", actual, expected)
+	}
+}
