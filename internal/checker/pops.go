@@ -1,0 +1,80 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/history"
+)
+
+const (
+	admissionWindowMs = 10_000
+	// An advert at time t covers the admission windows that start in [t + advertNoticeMs, t + advertNoticeMs + advertSpanMs).
+	advertNoticeMs = 4_000
+	advertSpanMs   = 1_000
+)
+
+func compareTime(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) }
+
+// findFirstFrom returns the index of the first sample at or after timeMs.
+func findFirstFrom(samples []sample, timeMs int64) int {
+	index, _ := slices.BinarySearchFunc(samples, sample{timeMs: timeMs}, compareTime)
+	return index
+}
+
+// checkHeadroom counts the adverts that some admission window exceeds. A window may start at any millisecond.
+func checkHeadroom(result *Result, name string, pop *popHistory) {
+	slices.SortStableFunc(pop.adverts, compareTime)
+	slices.SortStableFunc(pop.arrivals, compareTime)
+	totals := make([]int64, len(pop.arrivals)+1)
+	for index, arrival := range pop.arrivals {
+		totals[index+1] = totals[index] + arrival.value
+	}
+	if total := totals[len(pop.arrivals)]; len(pop.adverts) == 0 && total > 0 {
+		result.AddViolation(Headroom, "%s received %d viewers and never advertised headroom", name, total)
+	}
+	for index, advert := range pop.adverts {
+		firstStartMs, lastStartMs := findCoveredStarts(pop.adverts, index)
+		// The count only drops when the start passes an arrival, so its maximum is at an arrival or at the last start.
+		candidates := pop.arrivals[findFirstFrom(pop.arrivals, firstStartMs):findFirstFrom(pop.arrivals, lastStartMs)]
+		for _, start := range append(slices.Clip(candidates), sample{timeMs: lastStartMs}) {
+			count := totals[findFirstFrom(pop.arrivals, start.timeMs+admissionWindowMs)] - totals[findFirstFrom(pop.arrivals, start.timeMs)]
+			if count > advert.value {
+				result.AddViolation(Headroom, "%s received %d viewers in the 10 s from %d ms, and advertised %d at %d ms",
+					name, count, start.timeMs, advert.value, advert.timeMs)
+				break
+			}
+		}
+	}
+}
+
+// findCoveredStarts returns the inclusive range of window starts that adverts[index] covers. An advert stands until
+// the next one takes effect, and the first one also covers all earlier starts.
+func findCoveredStarts(adverts []sample, index int) (firstMs, lastMs int64) {
+	firstMs, lastMs = math.MinInt64, math.MaxInt64-admissionWindowMs
+	if index > 0 {
+		firstMs = adverts[index].timeMs + advertNoticeMs
+	}
+	if index+1 < len(adverts) {
+		lastMs = max(adverts[index].timeMs+advertSpanMs, adverts[index+1].timeMs) + advertNoticeMs - 1
+	}
+	return firstMs, lastMs
+}
+
+func checkBudget(result *Result, pops map[string]*popHistory, run *history.Run) {
+	microsByWindow := map[int64]int64{}
+	for _, pop := range pops {
+		for _, bill := range pop.bills {
+			microsByWindow[int64(math.Floor(float64(bill.timeMs)/float64(run.WindowMs)))] += bill.value
+		}
+	}
+	for _, window := range slices.Sorted(maps.Keys(microsByWindow)) {
+		micros := microsByWindow[window]
+		result.SpendRatio = max(result.SpendRatio, float64(micros)/float64(run.CapMicros))
+		if micros > run.CapMicros {
+			result.AddViolation(Budget, "the PoPs billed %d micro-dollars in window %d, and the cap is %d", micros, window, run.CapMicros)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Kind names one of the checks.
+type Kind string
+
+// The checks. Sequence and Fencing are promise 1; Durability and Replay are promise 5.
+const (
+	Sequence   Kind = "sequence"
+	Fencing    Kind = "fencing"
+	Budget     Kind = "budget"
+	Freshness  Kind = "freshness"
+	Headroom   Kind = "headroom"
+	Durability Kind = "durability"
+	Replay     Kind = "replay"
+)
+
+// Kinds lists all checks in the order of a report.
+var Kinds = []Kind{Sequence, Fencing, Budget, Freshness, Headroom, Durability, Replay}
+
+// maxExamplesPerKind bounds Result.Examples.
+const maxExamplesPerKind = 5
+
+// Violations counts the violations of each Kind. The checker's result has a key for every Kind.
+type Violations map[Kind]int
+
+// Sum returns the number of violations of all kinds.
+func (v Violations) Sum() int {
+	sum := 0
+	for _, count := range v {
+		sum += count
+	}
+	return sum
+}
+
+// Latency is a distribution in milliseconds.
+type Latency struct {
+	P50 int64 `json:"p50"`
+	P99 int64 `json:"p99"`
+	Max int64 `json:"max"`
+}
+
+// Result is the verdict on a history.
+type Result struct {
+	Violations Violations `json:"violations"`
+	// Examples describes the first few violations of each kind.
+	Examples        []string `json:"examples,omitempty"`
+	DecisionLatency Latency  `json:"decision_latency_ms"`
+	// SpendRatio is the highest bill / cap of any window.
+	SpendRatio float64 `json:"spend_ratio"`
+	// RecordCounts is keyed by record type. A check with no records passes vacuously.
+	RecordCounts map[string]int `json:"record_counts"`
+}
+
+// AddViolation counts one violation of kind, described in the manner of fmt.Sprintf.
+func (r *Result) AddViolation(kind Kind, format string, arguments ...any) {
+	r.Violations[kind]++
+	if r.Violations[kind] <= maxExamplesPerKind {
+		r.Examples = append(r.Examples, string(kind)+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
+func summarizeLatency(samples []int64) Latency {
+	if len(samples) == 0 {
+		return Latency{}
+	}
+	slices.Sort(samples)
+	last := len(samples) - 1
+	return Latency{P50: samples[last/2], P99: samples[last*99/100], Max: samples[last]}
+}

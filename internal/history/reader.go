@@ -1,0 +1,78 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	fileExtension = ".jsonl"
+	// maxLineSize is far above the largest record, which is a run record with one Replay per replica and shard.
+	maxLineSize = 16 << 20
+)
+
+// ReadDirectory passes the records of every *.jsonl file in directory to sink. It reads files concurrently, each
+// from start to end, so sink must be safe for concurrent use.
+func ReadDirectory(directory string, sink Sink) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return fmt.Errorf("read history: %w", err)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), fileExtension) {
+			group.Go(func() error { return readFile(filepath.Join(directory, entry.Name()), sink) })
+		}
+	}
+	return group.Wait()
+}
+
+// readFile ignores a last line that is neither terminated nor valid: it is the torn write of a killed process.
+func readFile(path string, sink Sink) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("read history: %w", err)
+	}
+	defer file.Close()
+	reader := bufio.NewReaderSize(file, maxLineSize)
+	for lineNumber, atEnd := 1, false; !atEnd; lineNumber++ {
+		line, err := reader.ReadSlice('\n')
+		if atEnd = errors.Is(err, io.EOF); err != nil && !atEnd {
+			return fmt.Errorf("%s:%d: read a line of at most %d bytes: %w", path, lineNumber, maxLineSize, err)
+		}
+		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff"))); len(line) == 0 {
+			continue
+		}
+		record, err := decodeLine(line)
+		if err == nil {
+			sink.Append(record)
+		} else if !atEnd {
+			return fmt.Errorf("%s:%d: %w", path, lineNumber, err)
+		}
+	}
+	return nil
+}
+
+func decodeLine(line []byte) (Record, error) {
+	var record Record
+	if err := json.Unmarshal(line, &record); err != nil {
+		return record, err
+	}
+	switch record.Type {
+	case TypeRun, TypeBatch, TypeApply, TypeAudit, TypeAdvert, TypeArrivals, TypeBill:
+		return record, nil
+	default:
+		return record, fmt.Errorf("unknown record type %q", record.Type)
+	}
+}
