@@ -16,6 +16,7 @@ func (d *Deployment) ApplyDefaults() {
 	d.Player.DirectiveHold = cmp.Or(d.Player.DirectiveHold, min(20*time.Second, 6*time.Second+2*d.Player.ReportInterval))
 	d.Policy.Name = cmp.Or(d.Policy.Name, "mpc")
 	d.Policy.Period = cmp.Or(d.Policy.Period, time.Second)
+	d.Steering.Mode = cmp.Or(d.Steering.Mode, ModeActive)
 	d.ReplicaCount = cmp.Or(d.ReplicaCount, 3)
 	for index := range d.Providers {
 		d.Providers[index].Tier = cmp.Or(d.Providers[index].Tier, TierStandard)

@@ -10,6 +10,7 @@ type Deployment struct {
 	Budget        Budget        `yaml:"budget"`
 	Player        Player        `yaml:"player"`
 	Policy        Policy        `yaml:"policy"`
+	Steering      Steering      `yaml:"steering"`
 	Providers     []Provider    `yaml:"providers"`
 	Regions       []Region      `yaml:"regions"`
 	ISPs          []string      `yaml:"isps"`
@@ -28,8 +29,17 @@ type Budget struct {
 	CapDollars float64   `yaml:"cap_dollars"`
 	// TargetDollars is the spend per window that pacing aims at; the rest of the cap is a reserve. 0 means the cap.
 	TargetDollars float64 `yaml:"target_dollars,omitempty"`
+	// Next replaces CapDollars and TargetDollars from a later window on.
+	Next *ScheduledCap `yaml:"next,omitempty"`
 	// ExpectedAudience is an optional piecewise linear forecast for pacing.
 	ExpectedAudience []AudiencePoint `yaml:"expected_audience,omitempty"`
+}
+
+// ScheduledCap is the cap and target of every window that starts at or after From.
+type ScheduledCap struct {
+	From          time.Time `yaml:"from"`
+	CapDollars    float64   `yaml:"cap_dollars"`
+	TargetDollars float64   `yaml:"target_dollars,omitempty"`
 }
 
 // AudiencePoint is one point of the operator's audience forecast.
@@ -58,6 +68,25 @@ type Policy struct {
 	Period time.Duration `yaml:"period"`
 	// Parameters overrides the policy's tuned constants by name.
 	Parameters map[string]float64 `yaml:"parameters,omitempty"`
+}
+
+// Mode says which sessions follow the planner.
+type Mode string
+
+// The steering modes.
+const (
+	// ModeActive steers every session.
+	ModeActive Mode = "active"
+	// ModeCanary steers Steering.CanaryShare of the sessions.
+	ModeCanary Mode = "canary"
+	// ModeShadow plans and records decisions, and steers no session.
+	ModeShadow Mode = "shadow"
+)
+
+// Steering selects the sessions that follow the planner.
+type Steering struct {
+	Mode        Mode    `yaml:"mode"`
+	CanaryShare float64 `yaml:"canary_share,omitempty"`
 }
 
 // Tier is a provider's price class.
@@ -98,6 +127,8 @@ type Pop struct {
 	Provider string `yaml:"provider"`
 	Region   string `yaml:"region"`
 	BaseURL  string `yaml:"base_url,omitempty"`
+	// Retired drains the PoP permanently. It stays in the list so that later PoPs keep their index.
+	Retired bool `yaml:"retired,omitempty"`
 }
 
 // Role is the job of a node.

@@ -66,12 +66,19 @@ func (x *SettingsRequest) GetVersion() uint64 {
 	return 0
 }
 
-// Settings is one committed version of the operator's settings.
+// Settings is one version of the operator's settings, complete in itself.
 type Settings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	ChangedAtMs int64                  `protobuf:"varint,2,opt,name=changed_at_ms,json=changedAtMs,proto3" json:"changed_at_ms,omitempty"`
+	Author      string                 `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// changes describes the differences from the previous version, one per item.
+	Changes        []string    `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
+	DeploymentYaml []byte      `protobuf:"bytes,6,opt,name=deployment_yaml,json=deploymentYaml,proto3" json:"deployment_yaml,omitempty"`
+	Overrides      []*Override `protobuf:"bytes,7,rep,name=overrides,proto3" json:"overrides,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -111,15 +118,242 @@ func (x *Settings) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Settings) GetChangedAtMs() int64 {
+	if x != nil {
+		return x.ChangedAtMs
+	}
+	return 0
+}
+
+func (x *Settings) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Settings) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Settings) GetChanges() []string {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Settings) GetDeploymentYaml() []byte {
+	if x != nil {
+		return x.DeploymentYaml
+	}
+	return nil
+}
+
+func (x *Settings) GetOverrides() []*Override {
+	if x != nil {
+		return x.Overrides
+	}
+	return nil
+}
+
+// SettingsHistory is the retained versions in ascending order.
+type SettingsHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      []*Settings            `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingsHistory) Reset() {
+	*x = SettingsHistory{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsHistory) ProtoMessage() {}
+
+func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
+func (*SettingsHistory) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SettingsHistory) GetVersions() []*Settings {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// Override is an operator's temporary restriction on paths or ceilings.
+type Override struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// id is the settings version that introduced the override.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// kind is drain, forbid, pin or limit.
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// cohorts and pops are glob patterns of names. A PoP is selected if it matches pops or belongs to provider.
+	Cohorts       string   `protobuf:"bytes,3,opt,name=cohorts,proto3" json:"cohorts,omitempty"`
+	Pops          []string `protobuf:"bytes,4,rep,name=pops,proto3" json:"pops,omitempty"`
+	Provider      string   `protobuf:"bytes,5,opt,name=provider,proto3" json:"provider,omitempty"`
+	CeilingKbps   uint32   `protobuf:"varint,6,opt,name=ceiling_kbps,json=ceilingKbps,proto3" json:"ceiling_kbps,omitempty"`
+	Author        string   `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
+	Reason        string   `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	CreatedAtMs   int64    `protobuf:"varint,9,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	ExpiresAtMs   int64    `protobuf:"varint,10,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Override) Reset() {
+	*x = Override{}
+	mi := &file_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Override) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Override) ProtoMessage() {}
+
+func (x *Override) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Override.ProtoReflect.Descriptor instead.
+func (*Override) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Override) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Override) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Override) GetCohorts() string {
+	if x != nil {
+		return x.Cohorts
+	}
+	return ""
+}
+
+func (x *Override) GetPops() []string {
+	if x != nil {
+		return x.Pops
+	}
+	return nil
+}
+
+func (x *Override) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *Override) GetCeilingKbps() uint32 {
+	if x != nil {
+		return x.CeilingKbps
+	}
+	return 0
+}
+
+func (x *Override) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Override) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Override) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
+}
+
+func (x *Override) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05steer\"+\n" +
 	"\x0fSettingsRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"$\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xea\x01\n" +
 	"\bSettings\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversionB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
+	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x18\n" +
+	"\achanges\x18\x05 \x03(\tR\achanges\x12'\n" +
+	"\x0fdeployment_yaml\x18\x06 \x01(\fR\x0edeploymentYaml\x12-\n" +
+	"\toverrides\x18\a \x03(\v2\x0f.steer.OverrideR\toverrides\">\n" +
+	"\x0fSettingsHistory\x12+\n" +
+	"\bversions\x18\x01 \x03(\v2\x0f.steer.SettingsR\bversions\"\x93\x02\n" +
+	"\bOverride\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
+	"\acohorts\x18\x03 \x01(\tR\acohorts\x12\x12\n" +
+	"\x04pops\x18\x04 \x03(\tR\x04pops\x12\x1a\n" +
+	"\bprovider\x18\x05 \x01(\tR\bprovider\x12!\n" +
+	"\fceiling_kbps\x18\x06 \x01(\rR\vceilingKbps\x12\x16\n" +
+	"\x06author\x18\a \x01(\tR\x06author\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x12\"\n" +
+	"\rcreated_at_ms\x18\t \x01(\x03R\vcreatedAtMs\x12\"\n" +
+	"\rexpires_at_ms\x18\n" +
+	" \x01(\x03R\vexpiresAtMsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_operator_proto_rawDescOnce sync.Once
@@ -133,17 +367,21 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
+	(*SettingsHistory)(nil), // 2: steer.SettingsHistory
+	(*Override)(nil),        // 3: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: steer.Settings.overrides:type_name -> steer.Override
+	1, // 1: steer.SettingsHistory.versions:type_name -> steer.Settings
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -157,7 +395,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,8 +1,15 @@
-// Package settings is the versioned state that an operator controls: the deployment, overrides and steering mode.
+// Package settings is the versioned state that an operator controls: the deployment, with its cap and steering
+// mode, and the overrides.
 package settings
 
 import (
+	"fmt"
+	"math"
+
+	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -11,9 +18,117 @@ import (
 type Settings struct {
 	Version  uint64
 	Topology *topology.Topology
+	// Overrides includes those that have expired since the version was made.
+	Overrides []*Override
+
+	overridesByRegion [][]*Override
+	// maxSteeredHash is the highest session hash in the canary.
+	maxSteeredHash uint64
 }
 
 // NewInitial returns version 0 for a valid deployment.
 func NewInitial(deployment *config.Deployment) *Settings {
-	return &Settings{Topology: topology.New(deployment)}
+	return &Settings{
+		Topology:          topology.New(deployment),
+		overridesByRegion: make([][]*Override, len(deployment.Regions)),
+		maxSteeredHash:    uint64(deployment.Steering.CanaryShare*math.MaxUint32) << 32,
+	}
+}
+
+// Decode validates and indexes a version.
+func Decode(encoded *message.Settings) (*Settings, error) {
+	deployment, err := config.Parse(fmt.Sprintf("settings version %d", encoded.Version), encoded.DeploymentYaml)
+	if err != nil {
+		return nil, err
+	}
+	s := NewInitial(deployment)
+	s.Version = encoded.Version
+	for _, definition := range encoded.Overrides {
+		override, err := NewOverride(s.Topology, definition)
+		if err != nil {
+			return nil, fmt.Errorf("override %d: %w", definition.Id, err)
+		}
+		s.Overrides = append(s.Overrides, override)
+		for region, isSelected := range override.cohorts.regions {
+			if isSelected {
+				s.overridesByRegion[region] = append(s.overridesByRegion[region], override)
+			}
+		}
+	}
+	return s, nil
+}
+
+// BuildFirstVersion returns the deployment of s as version 1, which a ledger leader proposes to an empty history.
+func (s *Settings) BuildFirstVersion(now clock.Millis) (*message.Settings, error) {
+	data, err := s.Topology.Deployment.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	return &message.Settings{
+		Version: 1, ChangedAtMs: int64(now), Author: "steer", Reason: "deployment file at the first start", DeploymentYaml: data,
+	}, nil
+}
+
+// GetCap returns the configured cap of window, and the spend that pacing aims at.
+func (s *Settings) GetCap(window topology.BudgetWindow) (limit, target money.Micros) {
+	budget := &s.Topology.Deployment.Budget
+	capDollars, targetDollars := budget.CapDollars, budget.TargetDollars
+	if next := budget.Next; next != nil && s.Topology.Windows.StartOf(window) >= clock.FromTime(next.From) {
+		capDollars, targetDollars = next.CapDollars, next.TargetDollars
+	}
+	if targetDollars == 0 {
+		targetDollars = capDollars
+	}
+	return money.FromDollars(capDollars), money.FromDollars(targetDollars)
+}
+
+// IsSteered reports whether session follows the planner. Raising the canary share only adds sessions.
+func (s *Settings) IsSteered(session uint64) bool {
+	switch s.Topology.Deployment.Steering.Mode {
+	case config.ModeShadow:
+		return false
+	case config.ModeCanary:
+		return hashSession(session) <= s.maxSteeredHash
+	default:
+		return true
+	}
+}
+
+// hashSession is independent of the low-order patterns in session identifiers, and of other hashes of them.
+func hashSession(session uint64) uint64 {
+	hash := (session ^ 0x63616e617279) * 0xd6e8feb86659fd93
+	hash = (hash ^ hash>>32) * 0xd6e8feb86659fd93
+	return hash ^ hash>>32
+}
+
+// IsPopAllowed reports whether cohort may use pop: the PoP is not retired, drained or forbidden, and the cohort is
+// not pinned to other PoPs.
+func (s *Settings) IsPopAllowed(now clock.Millis, cohort topology.CohortID, pop topology.PopID) bool {
+	for _, override := range s.overridesByRegion[cohort.Region()] {
+		if override.excludedPops[pop] && override.AppliesTo(now, cohort) {
+			return false
+		}
+	}
+	return !s.Topology.Deployment.Pops[pop].Retired
+}
+
+// IsPinned reports whether a pin override selects cohort.
+func (s *Settings) IsPinned(now clock.Millis, cohort topology.CohortID) bool {
+	for _, override := range s.overridesByRegion[cohort.Region()] {
+		if override.Kind == KindPin && override.AppliesTo(now, cohort) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetCeilingLimit returns the lowest ceiling limit on cohort in kbit/s, or math.MaxUint32 if there is none.
+func (s *Settings) GetCeilingLimit(now clock.Millis, cohort topology.CohortID) uint32 {
+	limit := uint32(math.MaxUint32)
+	for _, override := range s.overridesByRegion[cohort.Region()] {
+		if override.CeilingKbps != 0 && override.AppliesTo(now, cohort) {
+			limit = min(limit, override.CeilingKbps)
+		}
+	}
+	return limit
 }

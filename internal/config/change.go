@@ -1,0 +1,48 @@
+package config
+
+// ValidateChange returns an error if a running deployment cannot go from previous to d. Both must be valid.
+//
+// Identifiers are list indices, and logs, directives and allowances outlive a version, so an index keeps its meaning.
+func (d *Deployment) ValidateChange(previous *Deployment) error {
+	root := newRootField()
+	const fixed = "cannot change in a running deployment; it is %v"
+	root.at("budget", "window").require(d.Budget.Window == previous.Budget.Window, fixed, previous.Budget.Window)
+	root.at("budget", "origin").require(d.Budget.Origin.Equal(previous.Budget.Origin), fixed, previous.Budget.Origin)
+	root.at("player").require(d.Player == previous.Player,
+		"cannot change in a running deployment, because the outstanding allowances were priced with its values")
+	requireAppendOnly(root.at("isps"), previous.ISPs, d.ISPs, func(name string) string { return name })
+	requireAppendOnly(root.at("providers"), previous.Providers, d.Providers, func(p Provider) string {
+		return p.Name + " (tier " + string(p.Tier) + ")"
+	})
+	requireAppendOnly(root.at("regions"), previous.Regions, d.Regions, func(r Region) string {
+		return r.Name + " (shard_count " + formatValue(r.ShardCount) + ")"
+	})
+	requireAppendOnly(root.at("pops"), previous.Pops, d.Pops, func(p Pop) string {
+		return p.Name + " (provider " + p.Provider + ", region " + p.Region + ")"
+	})
+	root.at("device_classes").require(len(d.DeviceClasses) == len(previous.DeviceClasses),
+		"must keep its %d entries in a running deployment", len(previous.DeviceClasses))
+	requireAppendOnly(root.at("device_classes"), previous.DeviceClasses, d.DeviceClasses, func(c DeviceClass) string { return c.Name })
+
+	roleByName := map[string]Role{}
+	for _, node := range previous.Nodes {
+		roleByName[node.Name] = node.Role
+	}
+	for index, node := range d.Nodes {
+		role, existed := roleByName[node.Name]
+		root.at("nodes", index, "role").require(!existed || role == node.Role, fixed, role)
+	}
+	return root.validator.Err()
+}
+
+func requireAppendOnly[T any](list field, previous, next []T, formatIdentity func(T) string) {
+	for index, entry := range previous {
+		expected := formatIdentity(entry)
+		if !list.require(index < len(next), "%s was removed; a running deployment only appends to this list", expected) {
+			return
+		}
+		actual := formatIdentity(next[index])
+		list.at(index).require(actual == expected,
+			"is %s, expected %s; a running deployment only appends to this list", actual, expected)
+	}
+}

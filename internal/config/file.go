@@ -1,0 +1,39 @@
+package config
+
+import (
+	"go.yaml.in/yaml/v4"
+
+	"kiwara.example/steer/internal/yamlfile"
+)
+
+// Check is a validation beyond Deployment.Validate. It receives a valid deployment, and may return
+// yamlfile.FieldErrors to have lines added.
+type Check func(*Deployment) error
+
+// Parse decodes a deployment, applies its defaults and validates it. Errors have the form name:line: message.
+func Parse(name string, data []byte, checks ...Check) (*Deployment, error) {
+	deployment := &Deployment{}
+	document, err := yamlfile.Decode(name, data, deployment)
+	if err != nil {
+		return nil, err
+	}
+	deployment.ApplyDefaults()
+	for _, check := range append([]Check{(*Deployment).Validate}, checks...) {
+		if err := check(deployment); err != nil {
+			return nil, document.Locate(err)
+		}
+	}
+	return deployment, nil
+}
+
+// Load parses the deployment file at path, whose nodes must have their addresses.
+func Load(path string, checks ...Check) (*Deployment, error) {
+	data, err := yamlfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, data, append([]Check{(*Deployment).RequireAddresses}, checks...)...)
+}
+
+// Marshal returns d as a deployment file.
+func (d *Deployment) Marshal() ([]byte, error) { return yaml.Dump(d) }

@@ -1,0 +1,176 @@
+package config
+
+import (
+	"net/url"
+	"slices"
+	"time"
+)
+
+// Limits of a deployment.
+const (
+	// MaxISPCount and MaxDeviceClassCount follow from the bit fields of a cohort identifier.
+	MaxISPCount         = 1 << 12
+	MaxDeviceClassCount = 1 << 4
+
+	maxRungCount     = 16
+	maxKbps          = 65_535
+	maxProviderCount = 64
+	maxRegionCount   = 1024
+	maxPopCount      = 8192
+	maxCohortCount   = 1 << 20
+	maxShardCount    = 256
+	maxNodeCount     = 4096
+	maxReplicaCount  = 7
+	maxForecastCount = 1024
+	maxViewerCount   = 1_000_000_000
+	// The limits on money keep price x bitrate x viewers within an int64.
+	minDollars    = 1e-6
+	maxCapDollars = 1e9
+	maxPricePerGB = 10
+)
+
+// validator holds the names that the lists validated so far define.
+type validator struct {
+	*Deployment
+	root                     field
+	providers, regions, pops nameSet
+}
+
+// Validate returns the mistakes in d as yamlfile.FieldErrors. Defaults must have been applied. Nodes may lack
+// addresses, as they do in the simulator.
+func (d *Deployment) Validate() error {
+	v := validator{Deployment: d, root: newRootField(),
+		providers: newNameSet("providers"), regions: newNameSet("regions"), pops: newNameSet("pops")}
+	v.validateLadder()
+	v.validateBudget()
+	v.validatePlayer()
+	v.validateSteering()
+	v.validateProviders()
+	v.validateCohorts()
+	v.validatePops()
+	v.validateNodes()
+	return v.root.validator.Err()
+}
+
+func (v *validator) validateLadder() {
+	ladder := v.root.at("ladder_kbps")
+	ladder.requireCount(len(v.LadderKbps), 1, maxRungCount)
+	for index, kbps := range v.LadderKbps {
+		requireRange(ladder.at(index), kbps, 1, maxKbps)
+		if index > 0 {
+			previous := v.LadderKbps[index-1]
+			ladder.at(index).require(kbps > previous, "%d must be above the previous rung, %d", kbps, previous)
+		}
+	}
+}
+
+func (v *validator) validateBudget() {
+	budget := v.root.at("budget")
+	requireRange(budget.at("window"), v.Budget.Window, 10*time.Second, 24*time.Hour)
+	validateCap(budget, v.Budget.CapDollars, v.Budget.TargetDollars)
+	if next := v.Budget.Next; next != nil {
+		budget.at("next", "from").require(!next.From.IsZero(), "is required")
+		validateCap(budget.at("next"), next.CapDollars, next.TargetDollars)
+	}
+	forecast := budget.at("expected_audience")
+	forecast.requireCount(len(v.Budget.ExpectedAudience), 0, maxForecastCount)
+	var previous time.Time
+	for index, point := range v.Budget.ExpectedAudience {
+		forecast.at(index, "at").require(point.At.After(previous), "is required, and must be later than the previous point")
+		requireRange(forecast.at(index, "viewers"), point.Viewers, 0, maxViewerCount)
+		previous = point.At
+	}
+}
+
+func validateCap(parent field, capDollars, targetDollars float64) {
+	if f := parent.at("cap_dollars"); f.require(capDollars != 0, "is required, and must be above 0") &&
+		requireRange(f, capDollars, minDollars, maxCapDollars) {
+		requireRange(parent.at("target_dollars"), targetDollars, 0, capDollars)
+	}
+}
+
+func (v *validator) validatePlayer() {
+	f, player := v.root.at("player"), v.Player
+	requireRange(f.at("segment_duration"), player.SegmentDuration, 100*time.Millisecond, 30*time.Second)
+	requireRange(f.at("max_buffer"), player.MaxBuffer, player.SegmentDuration, 2*time.Minute)
+	requireRange(f.at("request_timeout"), player.RequestTimeout, 100*time.Millisecond, time.Minute)
+	requireRange(f.at("retry_interval"), player.RetryInterval, 50*time.Millisecond, time.Minute)
+	requireRange(f.at("report_interval"), player.ReportInterval, 100*time.Millisecond, 10*time.Second)
+	requireRange(f.at("directive_hold"), player.DirectiveHold, player.ReportInterval+time.Second, 20*time.Second)
+}
+
+func (v *validator) validateSteering() {
+	requireRange(v.root.at("policy", "period"), v.Policy.Period, 100*time.Millisecond, 5*time.Second)
+	mode, share := v.Steering.Mode, v.Steering.CanaryShare
+	v.root.at("steering", "mode").require(slices.Contains([]Mode{ModeActive, ModeCanary, ModeShadow}, mode),
+		"%q is not one of active, canary, shadow", mode)
+	if f := v.root.at("steering", "canary_share"); mode == ModeCanary {
+		f.require(share > 0 && share < 1, "%v must be above 0 and below 1 in mode canary", share)
+	} else {
+		f.require(share == 0, "requires mode canary, but the mode is %s", mode)
+	}
+}
+
+func (v *validator) validateProviders() {
+	v.root.at("providers").requireCount(len(v.Providers), 1, maxProviderCount)
+	for index, provider := range v.Providers {
+		f := v.root.at("providers", index)
+		v.providers.define(f.at("name"), provider.Name, index)
+		f.at("tier").require(provider.Tier == TierStandard || provider.Tier == TierPremium,
+			"%q is not one of standard, premium", provider.Tier)
+		requireRange(f.at("price_per_gb"), provider.PricePerGB, minDollars, maxPricePerGB)
+		requireRange(f.at("share_limit"), provider.ShareLimit, 0, 1)
+	}
+}
+
+func (v *validator) validateCohorts() {
+	v.root.at("isps").requireCount(len(v.ISPs), 1, MaxISPCount)
+	isps := newNameSet("isps")
+	for index, name := range v.ISPs {
+		isps.define(v.root.at("isps", index), name, index)
+	}
+	v.root.at("device_classes").requireCount(len(v.DeviceClasses), 1, MaxDeviceClassCount)
+	devices := newNameSet("device_classes")
+	for index, device := range v.DeviceClasses {
+		devices.define(v.root.at("device_classes", index, "name"), device.Name, index)
+		requireRange(v.root.at("device_classes", index, "max_kbps"), device.MaxKbps, 1, 1_000_000)
+	}
+	v.root.at("regions").requireCount(len(v.Regions), 1, maxRegionCount)
+	for index, region := range v.Regions {
+		v.regions.define(v.root.at("regions", index, "name"), region.Name, index)
+		requireRange(v.root.at("regions", index, "shard_count"), region.ShardCount, 1, min(len(v.ISPs), maxShardCount))
+	}
+	for index, region := range v.Regions {
+		v.regions.requireAllDefined(v.root.at("regions", index, "neighbors"), region.Neighbors)
+	}
+	cohortCount := len(v.Regions) * len(v.ISPs) * len(v.DeviceClasses)
+	v.root.at("isps").require(cohortCount <= maxCohortCount,
+		"regions x isps x device_classes is %d cohorts, above the limit of %d", cohortCount, maxCohortCount)
+}
+
+func (v *validator) validatePops() {
+	v.root.at("pops").requireCount(len(v.Pops), 1, maxPopCount)
+	hasStandardPop := map[string]bool{}
+	for index, pop := range v.Pops {
+		f := v.root.at("pops", index)
+		v.pops.define(f.at("name"), pop.Name, index)
+		v.regions.requireDefined(f.at("region"), pop.Region)
+		if v.providers.requireDefined(f.at("provider"), pop.Provider) && !pop.Retired &&
+			v.Providers[v.providers.indices[pop.Provider]].Tier == TierStandard {
+			hasStandardPop[pop.Region] = true
+		}
+		f.at("base_url").require(pop.BaseURL == "" || isHTTPURL(pop.BaseURL),
+			"%q is not an absolute http or https URL", pop.BaseURL)
+	}
+	for index, region := range v.Regions {
+		isServed := hasStandardPop[region.Name] ||
+			slices.ContainsFunc(region.Neighbors, func(neighbor string) bool { return hasStandardPop[neighbor] })
+		v.root.at("regions", index).require(isServed,
+			"neither region %q nor a neighbor has a standard-tier PoP in service", region.Name)
+	}
+}
+
+func isHTTPURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != ""
+}
