@@ -1,0 +1,79 @@
+// Package ingest is the HTTP interface, server and client, for packed batches of player reports (to an edge) and for
+// PoP reports (to a pop-agent).
+package ingest
+
+import (
+	"encoding/binary"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// ReportsPath accepts a POST of packed reports, and answers with one packed directive for each.
+	ReportsPath = "/v1/reports"
+	// MaxBatchReports is the largest number of reports in one request.
+	MaxBatchReports = 8192
+
+	packedContentType = "application/vnd.steer.packed.v1"
+	reportSize        = 58
+	directiveSize     = 25
+)
+
+var littleEndian = binary.LittleEndian
+
+func packReport(record *[reportSize]byte, report *player.Report) {
+	littleEndian.PutUint64(record[0:], report.Session)
+	littleEndian.PutUint64(record[8:], uint64(report.HeldIssuedAt))
+	littleEndian.PutUint64(record[16:], uint64(report.Held.HoldUntil))
+	littleEndian.PutUint32(record[24:], report.Held.Kbps)
+	littleEndian.PutUint32(record[28:], uint32(report.ElapsedMs))
+	littleEndian.PutUint32(record[32:], uint32(report.Cohort))
+	littleEndian.PutUint32(record[36:], report.BitrateKbps)
+	littleEndian.PutUint32(record[40:], report.ThroughputKbps)
+	littleEndian.PutUint32(record[44:], report.BufferMs)
+	littleEndian.PutUint32(record[48:], report.RequestBytes)
+	littleEndian.PutUint16(record[52:], report.RequestAgeMs)
+	littleEndian.PutUint16(record[54:], uint16(report.Path))
+	record[56] = report.ErrorCount
+	record[57] = byte(report.Flags)
+}
+
+func unpackReport(record *[reportSize]byte, report *player.Report) {
+	report.Session = littleEndian.Uint64(record[0:])
+	report.HeldIssuedAt = clock.Millis(littleEndian.Uint64(record[8:]))
+	report.Held.HoldUntil = clock.Millis(littleEndian.Uint64(record[16:]))
+	report.Held.Kbps = littleEndian.Uint32(record[24:])
+	report.ElapsedMs = int32(littleEndian.Uint32(record[28:]))
+	report.Cohort = topology.CohortID(littleEndian.Uint32(record[32:]))
+	report.BitrateKbps = littleEndian.Uint32(record[36:])
+	report.ThroughputKbps = littleEndian.Uint32(record[40:])
+	report.BufferMs = littleEndian.Uint32(record[44:])
+	report.RequestBytes = littleEndian.Uint32(record[48:])
+	report.RequestAgeMs = littleEndian.Uint16(record[52:])
+	report.Path = topology.PopID(littleEndian.Uint16(record[54:]))
+	report.ErrorCount = record[56]
+	report.Flags = player.ReportFlags(record[57])
+}
+
+func packDirective(record *[directiveSize]byte, directive *player.Directive) {
+	littleEndian.PutUint64(record[0:], uint64(directive.IssuedAt))
+	littleEndian.PutUint64(record[8:], uint64(directive.Ceiling.HoldUntil))
+	littleEndian.PutUint32(record[16:], directive.Ceiling.Kbps)
+	littleEndian.PutUint16(record[20:], uint16(directive.MoveTo))
+	littleEndian.PutUint16(record[22:], directive.ReportAfterMs)
+	record[24] = 0
+	if directive.UseSibling {
+		record[24] = 1
+	}
+}
+
+func unpackDirective(record *[directiveSize]byte, directive *player.Directive) {
+	directive.IssuedAt = clock.Millis(littleEndian.Uint64(record[0:]))
+	directive.Ceiling.HoldUntil = clock.Millis(littleEndian.Uint64(record[8:]))
+	directive.Ceiling.Kbps = littleEndian.Uint32(record[16:])
+	directive.MoveTo = topology.PopID(littleEndian.Uint16(record[20:]))
+	directive.ReportAfterMs = littleEndian.Uint16(record[22:])
+	directive.UseSibling = record[24]&1 != 0
+}

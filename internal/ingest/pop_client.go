@@ -1,0 +1,119 @@
+package ingest
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"kiwara.example/steer/internal/telemetry"
+)
+
+const (
+	popRequestTimeout = time.Second
+	popRetryInterval  = 100 * time.Millisecond
+	// maxPopReportAge is the age at which an undelivered report is dropped: every admission window that it covers
+	// has ended, and later reports repeat the meter.
+	maxPopReportAge = 15_000
+)
+
+// PopReporter delivers the reports of any number of PoPs to one pop-agent, in order, and retries after a failure.
+type PopReporter struct {
+	client *http.Client
+	url    string
+	logger *slog.Logger
+	queue  chan []popReport
+}
+
+// NamedPopReport is a report with the name of its PoP.
+type NamedPopReport struct {
+	Name   string
+	Report telemetry.PopReport
+}
+
+// NewPopReporter returns a reporter for the pop-agent at baseURL. client needs the PoP credential.
+func NewPopReporter(client *http.Client, baseURL string, logger *slog.Logger) *PopReporter {
+	return &PopReporter{client: client, url: baseURL + PopReportsPath, logger: logger, queue: make(chan []popReport, MaxPopReports)}
+}
+
+// Enqueue queues reports without blocking. It drops them if MaxPopReports earlier calls are still queued.
+func (r *PopReporter) Enqueue(reports ...NamedPopReport) {
+	encoded := make([]popReport, len(reports))
+	for index, named := range reports {
+		report := &named.Report
+		encoded[index] = popReport{
+			Pop: named.Name, AtMs: report.At, CapacityKbps: &report.CapacityKbps, LoadKbps: &report.LoadKbps, Headroom: &report.Headroom,
+		}
+		if report.MeteredAt != 0 {
+			encoded[index].CumulativeBytes = &report.CumulativeBytes
+			encoded[index].MeterEpoch, encoded[index].MeteredAtMs = report.MeterEpoch, report.MeteredAt
+		}
+	}
+	select {
+	case r.queue <- encoded:
+	default:
+	}
+}
+
+// Run delivers the queued reports until ctx is done.
+func (r *PopReporter) Run(ctx context.Context) {
+	var pending []popReport
+	wasFailing := false
+	for ctx.Err() == nil {
+		if pending = r.collectReports(ctx, pending); len(pending) == 0 {
+			continue
+		}
+		count := min(len(pending), MaxPopReports)
+		err := r.sendReports(ctx, pending[:count])
+		if err == nil {
+			pending, wasFailing = pending[count:], false
+			continue
+		}
+		if !wasFailing {
+			r.logger.Warn("sending PoP reports failed; retrying", "error", err)
+		}
+		wasFailing = true
+		select {
+		case <-ctx.Done():
+		case <-time.After(popRetryInterval):
+		}
+	}
+}
+
+// collectReports appends the queue to pending and drops expired reports. It blocks while both are empty.
+func (r *PopReporter) collectReports(ctx context.Context, pending []popReport) []popReport {
+	for len(pending) == 0 || len(r.queue) > 0 {
+		select {
+		case <-ctx.Done():
+			return nil
+		case reports := <-r.queue:
+			pending = append(pending, reports...)
+		}
+	}
+	oldest := pending[len(pending)-1].AtMs - maxPopReportAge
+	return slices.DeleteFunc(pending, func(report popReport) bool { return report.AtMs < oldest })
+}
+
+func (r *PopReporter) sendReports(ctx context.Context, reports []popReport) error {
+	body, err := json.Marshal(popRequest{Reports: reports})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, popRequestTimeout)
+	defer cancel()
+	response, err := post(ctx, r.client, r.url, "application/json", body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var decoded popResponse
+	if err := json.NewDecoder(response.Body).Decode(&decoded); err != nil {
+		return err
+	}
+	if len(decoded.Rejected) > 0 {
+		r.logger.Warn("the pop-agent rejected PoP reports", "count", len(decoded.Rejected), "first_error", decoded.Rejected[0].Error)
+	}
+	return nil
+}

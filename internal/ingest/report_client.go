@@ -1,0 +1,68 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"kiwara.example/steer/internal/player"
+)
+
+// maxErrorBodyBytes bounds the part of an error response that a client quotes.
+const maxErrorBodyBytes = 512
+
+// SendReports posts reports to the edge at baseURL and writes one directive per report to directives. client needs
+// the log-stream credential. A slice of more than MaxBatchReports is sent in several requests, one after the other;
+// answeredCount is the number of leading reports that have a directive, also after an error.
+func SendReports(ctx context.Context, client *http.Client, baseURL string, reports []player.Report, directives []player.Directive) (answeredCount int, err error) {
+	for batch := range slices.Chunk(reports, MaxBatchReports) {
+		if err := sendBatch(ctx, client, baseURL, batch, directives[answeredCount:]); err != nil {
+			return answeredCount, err
+		}
+		answeredCount += len(batch)
+	}
+	return answeredCount, nil
+}
+
+func sendBatch(ctx context.Context, client *http.Client, baseURL string, reports []player.Report, directives []player.Directive) error {
+	// The HTTP transport may read the body after Do has returned, so the buffer is not reused.
+	body := make([]byte, len(reports)*reportSize)
+	for index := range reports {
+		packReport((*[reportSize]byte)(body[index*reportSize:]), &reports[index])
+	}
+	response, err := post(ctx, client, baseURL+ReportsPath, packedContentType, body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	packed := make([]byte, len(reports)*directiveSize)
+	if _, err := io.ReadFull(response.Body, packed); err != nil {
+		return fmt.Errorf("read %d directives from %s: %w", len(reports), baseURL, err)
+	}
+	for index := range reports {
+		unpackDirective((*[directiveSize]byte)(packed[index*directiveSize:]), &directives[index])
+	}
+	return nil
+}
+
+// post returns the response if its status is 200, and otherwise an error that quotes it.
+func post(ctx context.Context, client *http.Client, url, contentType string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", contentType)
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+		return nil, fmt.Errorf("POST %s: %s: %s", url, response.Status, bytes.TrimSpace(text))
+	}
+	return response, nil
+}

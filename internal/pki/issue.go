@@ -1,0 +1,132 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+)
+
+const (
+	authorityLifetime = 10 * 365 * 24 * time.Hour
+	nodeLifetime      = 365 * 24 * time.Hour
+	// backdating keeps a new certificate valid on a machine whose clock is behind.
+	backdating = 24 * time.Hour
+)
+
+// Create fills a new secrets directory with an authority, a certificate for each of nodes, tokens and keys.
+func Create(directory string, nodes []config.Node) error {
+	if _, err := os.Stat(filepath.Join(directory, trustedFile)); err == nil {
+		return fmt.Errorf("%s already holds a deployment's secrets", directory)
+	}
+	certificate, key, err := generateAuthority()
+	if err != nil {
+		return err
+	}
+	err = errors.Join(
+		writeSecret(filepath.Join(directory, authorityFile), slices.Concat(certificate, key)),
+		writeSecret(filepath.Join(directory, trustedFile), certificate))
+	for _, credential := range Credentials {
+		token, digest := generateToken()
+		err = errors.Join(err, writeSecret(buildTokenPath(directory, credential), token),
+			writeValues(buildAcceptedPath(directory, credential), []value{digest}))
+	}
+	for _, purpose := range KeyPurposes {
+		err = errors.Join(err, writeValues(buildKeyPath(directory, purpose), []value{generateValue()}))
+	}
+	if err != nil {
+		return err
+	}
+	return IssueCertificates(directory, nodes)
+}
+
+// IssueCertificates writes a new key and certificate for each of nodes. A certificate binds the node's name (common
+// name) to its role (organizational unit), and is valid for the hosts of the node's addresses.
+func IssueCertificates(directory string, nodes []config.Node) error {
+	authority, err := loadKeyPair(filepath.Join(directory, authorityFile))
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		certificate, key, err := generateCertificate(buildNodeTemplate(node), nodeLifetime, authority)
+		if err != nil {
+			return fmt.Errorf("issue the certificate of %s: %w", node.Name, err)
+		}
+		if err := writeSecret(buildNodePath(directory, node.Name), slices.Concat(certificate, key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func buildNodeTemplate(node config.Node) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: node.Name, OrganizationalUnit: []string{string(node.Role)}},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	hosts := []string{getHost(node.Address), getHost(node.AdminAddress), getHost(node.PublicAddress)}
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+func generateAuthority() (certificate, key []byte, err error) {
+	return generateCertificate(&x509.Certificate{
+		Subject:  pkix.Name{CommonName: "steer authority " + rand.Text()[:8]},
+		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}, authorityLifetime, nil)
+}
+
+// generateCertificate returns a certificate and its new key in PEM. It is self-signed if issuer is nil.
+func generateCertificate(template *x509.Certificate, lifetime time.Duration, issuer *tls.Certificate) (certificate, key []byte, err error) {
+	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
+	certificate, err = x509.CreateCertificate(rand.Reader, template, issuer.Leaf, privateKey.Public(), issuer.PrivateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	key, err = x509.MarshalPKCS8PrivateKey(privateKey)
+	return encodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), err
+}
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
+
+// loadKeyPair reads a file that holds both a certificate and its private key.
+func loadKeyPair(path string) (*tls.Certificate, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair(data, data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &pair, nil
+}
