@@ -1,0 +1,109 @@
+package disk
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func readFile(t *testing.T, d *Disk, name string) []byte {
+	t.Helper()
+	opened, err := d.Open(name)
+	if err != nil {
+		return nil
+	}
+	data, err := io.ReadAll(opened)
+	requireNoError(t, err)
+	return data
+}
+
+func createSyncedFile(t *testing.T, d *Disk, name, content string) vfs.File {
+	t.Helper()
+	created, err := d.Create(name, "")
+	requireNoError(t, err)
+	_, err = created.Write([]byte(content))
+	requireNoError(t, err)
+	requireNoError(t, created.Sync())
+	return created
+}
+
+func TestPowerLossKeepsSyncedDataAndMayDropTheRest(t *testing.T) {
+	d := New()
+	log := createSyncedFile(t, d, "log", "synced")
+	root, err := d.OpenDir("/")
+	requireNoError(t, err)
+	requireNoError(t, root.Sync())
+	_, err = log.Write([]byte(" unsynced"))
+	requireNoError(t, err)
+	createSyncedFile(t, d, "unlisted", "x")
+
+	lengths, entryOutcomes := map[int]bool{}, map[bool]bool{}
+	for seed := range uint64(100) {
+		after := d.Copy().CopyAfterPowerLoss(seed)
+		data := readFile(t, after, "log")
+		if !bytes.HasPrefix(data, []byte("synced")) {
+			t.Fatalf("seed %d left %q", seed, data)
+		}
+		lengths[len(data)] = true
+		entryOutcomes[readFile(t, after, "unlisted") != nil] = true
+	}
+	if !lengths[len("synced")] || len(lengths) < 3 || len(entryOutcomes) != 2 {
+		t.Errorf("file lengths were %v and unsynced entry outcomes %v; expected loss, tearing and survival", lengths, entryOutcomes)
+	}
+	if data := readFile(t, d.Copy(), "log"); string(data) != "synced unsynced" {
+		t.Errorf("a killed process left %q", data)
+	}
+}
+
+func TestCorruptionAndWritesDoNotReachCopies(t *testing.T) {
+	d := New()
+	log := createSyncedFile(t, d, "log", "content")
+	before := d.Copy()
+	_, err := log.WriteAt([]byte("C"), 0)
+	requireNoError(t, err)
+	if d.Corrupt("/", 1) != "/log" || string(readFile(t, d, "log")) == "Content" {
+		t.Error("Corrupt changed nothing")
+	}
+	if data := readFile(t, before, "log"); string(data) != "content" {
+		t.Errorf("the copy holds %q", data)
+	}
+}
+
+func TestFullDiskTearsWrites(t *testing.T) {
+	d := New()
+	log := createSyncedFile(t, d, "log", "")
+	d.SetFull(true)
+	if count, err := log.Write([]byte("abcd")); count != 2 || !vfs.IsNoSpaceError(err) {
+		t.Errorf("Write returned %d, %v; expected 2 and ENOSPC", count, err)
+	}
+}
+
+func TestPebbleRecoversAcknowledgedWritesAfterScheduledPowerLoss(t *testing.T) {
+	for seed := range uint64(20) {
+		d := New()
+		store, err := pebble.Open("data/store", &pebble.Options{FS: d})
+		requireNoError(t, err)
+		var after *Disk
+		d.SchedulePowerLoss(3, seed, func(image *Disk) { after = image })
+		for key := range byte(4) {
+			requireNoError(t, store.Set([]byte{key}, []byte("value"), pebble.Sync))
+		}
+		requireNoError(t, store.Close())
+		store, err = pebble.Open("data/store", &pebble.Options{FS: after})
+		requireNoError(t, err)
+		_, closer, err := store.Get([]byte{2})
+		requireNoError(t, err)
+		requireNoError(t, closer.Close())
+		requireNoError(t, store.Close())
+	}
+}
