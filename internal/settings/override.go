@@ -140,3 +140,22 @@ func matchNames[T any](noun, pattern string, entries []T, getName func(T) string
 	}
 	return matches, nil
 }
+
+// String describes the override, as in "forbid alpha-* to north/*/tv".
+func (o *Override) String() string {
+	targets := slices.Clone(o.Pops)
+	if o.Provider != "" {
+		targets = append(targets, "provider "+o.Provider)
+	}
+	pops := strings.Join(targets, ", ")
+	switch o.Kind {
+	case KindDrain:
+		return "drain " + pops
+	case KindForbid:
+		return "forbid " + pops + " to " + o.Cohorts
+	case KindPin:
+		return "pin " + o.Cohorts + " to " + pops
+	default:
+		return fmt.Sprintf("limit %s to %d kbit/s", o.Cohorts, o.CeilingKbps)
+	}
+}

@@ -1,0 +1,177 @@
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// maxOverrideCount bounds the work of the per-report queries.
+	maxOverrideCount = 64
+	// MaxOverrideDuration keeps a forgotten override from lasting for ever.
+	MaxOverrideDuration = 7 * 24 * clock.Hour
+	maxTextBytes        = 500
+	// maxDeploymentBytes keeps a version within one message between nodes.
+	maxDeploymentBytes = 2 << 20
+)
+
+// Draft is the next version while it is being edited. It starts as the base version less its expired overrides.
+type Draft struct {
+	// Deployment may be modified or replaced.
+	Deployment *config.Deployment
+
+	base      *Settings
+	next      *message.Settings
+	overrides []*message.Override
+}
+
+// NewDraft starts the version that follows base.
+func NewDraft(base *Settings, now clock.Millis, author, reason string) (*Draft, error) {
+	if err := errors.Join(ValidateText("author", author), ValidateText("reason", reason)); err != nil {
+		return nil, err
+	}
+	data, err := base.Topology.Deployment.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	d := &Draft{base: base, next: &message.Settings{Version: base.Version + 1, ChangedAtMs: int64(now), Author: author, Reason: reason}}
+	for _, override := range base.Overrides {
+		if override.IsActive(now) {
+			d.overrides = append(d.overrides, override.Override)
+		}
+	}
+	d.Deployment, err = config.Parse("settings", data)
+	return d, err
+}
+
+// ValidateText checks the author or reason of a change. Control characters are refused because terminals print both.
+func ValidateText(name, text string) error {
+	if strings.TrimSpace(text) == "" || len(text) > maxTextBytes || strings.ContainsFunc(text, unicode.IsControl) {
+		return fmt.Errorf("%s is required, and must be at most %d bytes with no control characters", name, maxTextBytes)
+	}
+	return nil
+}
+
+// AddOverride completes definition with its identifier, author, reason and times, and adds it.
+func (d *Draft) AddOverride(definition *message.Override, duration clock.Millis) (*Override, error) {
+	if duration < clock.Second || duration > MaxOverrideDuration {
+		return nil, fmt.Errorf("duration %v is outside the range 1s to %v", duration.Duration(), MaxOverrideDuration.Duration())
+	}
+	if len(d.overrides) >= maxOverrideCount {
+		return nil, fmt.Errorf("%d overrides are active, which is the limit; undo one first", maxOverrideCount)
+	}
+	definition.Id, definition.Author, definition.Reason = d.next.Version, d.next.Author, d.next.Reason
+	definition.CreatedAtMs, definition.ExpiresAtMs = d.next.ChangedAtMs, d.next.ChangedAtMs+int64(duration)
+	override, err := NewOverride(d.base.Topology, definition)
+	if err != nil {
+		return nil, err
+	}
+	d.overrides = append(d.overrides, definition)
+	d.next.Changes = append(d.next.Changes, fmt.Sprintf("override %d added: %s for %v", definition.Id, override, duration.Duration()))
+	return override, nil
+}
+
+// RemoveOverride removes the active override id.
+func (d *Draft) RemoveOverride(id uint64) (*Override, error) {
+	index := slices.IndexFunc(d.overrides, func(o *message.Override) bool { return o.Id == id })
+	if index < 0 {
+		return nil, fmt.Errorf("no active override has id %d", id)
+	}
+	override, err := NewOverride(d.base.Topology, d.overrides[index])
+	if err != nil {
+		return nil, err
+	}
+	d.overrides = slices.Delete(d.overrides, index, index+1)
+	d.next.Changes = append(d.next.Changes, fmt.Sprintf("override %d undone: %s", id, override))
+	return override, nil
+}
+
+// RollBack restores the deployment of an earlier version. The nodes stay as they are, and so do the entries that
+// were appended since, because their identifiers are in use; a PoP added to an existing region is retired.
+func (d *Draft) RollBack(earlier *message.Settings) error {
+	restored, err := config.Parse(fmt.Sprintf("settings version %d", earlier.Version), earlier.DeploymentYaml)
+	if err != nil {
+		return err
+	}
+	current := d.Deployment
+	for _, pop := range current.Pops[len(restored.Pops):] {
+		pop.Retired = pop.Retired || slices.ContainsFunc(restored.Regions, func(r config.Region) bool { return r.Name == pop.Region })
+		restored.Pops = append(restored.Pops, pop)
+	}
+	restored.Providers = append(restored.Providers, current.Providers[len(restored.Providers):]...)
+	restored.Regions = append(restored.Regions, current.Regions[len(restored.Regions):]...)
+	restored.ISPs, restored.Nodes, restored.ReplicaCount = current.ISPs, current.Nodes, current.ReplicaCount
+	d.Deployment = restored
+	return nil
+}
+
+// Build validates the draft against its base, and returns it in encoded and decoded form. The encoded form has no
+// Changes if the draft equals its base.
+func (d *Draft) Build() (*message.Settings, *Settings, error) {
+	previous := d.base.Topology.Deployment
+	if err := d.Deployment.Validate(); err != nil {
+		return nil, nil, err
+	}
+	if err := d.Deployment.ValidateChange(previous); err != nil {
+		return nil, nil, err
+	}
+	data, err := d.Deployment.Marshal()
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(data) > maxDeploymentBytes {
+		return nil, nil, fmt.Errorf("the deployment has %d bytes, above the limit of %d", len(data), maxDeploymentBytes)
+	}
+	differences, err := d.Deployment.ListDifferences(previous)
+	if err != nil {
+		return nil, nil, err
+	}
+	d.next.DeploymentYaml, d.next.Overrides, d.next.Changes = data, d.overrides, append(d.next.Changes, differences...)
+	decoded, err := Decode(d.next)
+	if err != nil {
+		return nil, nil, err
+	}
+	return d.next, decoded, errors.Join(decoded.requirePaths(clock.Millis(d.next.ChangedAtMs)),
+		requireQuorums(d.base.Topology, decoded.Topology))
+}
+
+// requirePaths returns an error if a cohort has no allowed PoP. Expiry only allows more, so checking now suffices.
+func (s *Settings) requirePaths(now clock.Millis) error {
+	for _, shard := range s.Topology.Shards {
+		for _, cohort := range shard.Cohorts {
+			isAllowed := func(pop topology.PopID) bool { return s.IsPopAllowed(now, cohort, pop) }
+			if !slices.ContainsFunc(s.Topology.Regions[shard.Region].Pops, isAllowed) {
+				return fmt.Errorf("the change would leave cohort %s with no allowed PoP in its own or a neighboring region",
+					s.Topology.FormatCohort(cohort))
+			}
+		}
+	}
+	return nil
+}
+
+// requireQuorums returns an error if next removes so many nodes that a Raft group cannot commit its own
+// membership change.
+func requireQuorums(previous, next *topology.Topology) error {
+	requireQuorum := func(group string, members []topology.NodeID) error {
+		remaining := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool { return next.FindNode(id) == nil })
+		if 2*len(remaining) <= len(members) {
+			return fmt.Errorf("the change keeps %d of the %d replicas of %s, which is no majority; add or replace nodes one at a time",
+				len(remaining), len(members), group)
+		}
+		return nil
+	}
+	for id, shard := range previous.Shards {
+		if err := requireQuorum(fmt.Sprintf("shard %d", id), shard.Replicas); err != nil {
+			return err
+		}
+	}
+	return requireQuorum("the ledger", previous.ListNodes(config.RoleLedger))
+}
