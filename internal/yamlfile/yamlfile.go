@@ -98,12 +98,20 @@ func (d *Document) Locate(err error) error {
 	}
 	located := make([]error, len(fieldErrors))
 	for index, fieldError := range fieldErrors {
-		located[index] = fmt.Errorf("%s:%d: %w", d.name, d.findLine(fieldError.Path), fieldError)
+		_, line := d.findNode(fieldError.Path)
+		located[index] = fmt.Errorf("%s:%d: %w", d.name, line, fieldError)
 	}
 	return errors.Join(located...)
 }
 
-func (d *Document) findLine(path string) int {
+// HasField reports whether the file sets the field at path.
+func (d *Document) HasField(path string) bool {
+	node, _ := d.findNode(path)
+	return node != nil
+}
+
+// findNode returns the value and the line of the field at path, or nil and the line of its nearest ancestor.
+func (d *Document) findNode(path string) (*yaml.Node, int) {
 	line, node := 1, d.root
 	for _, key := range strings.FieldsFunc(path, func(r rune) bool { return strings.ContainsRune(".[]", r) }) {
 		if node == nil {
@@ -111,7 +119,7 @@ func (d *Document) findLine(path string) int {
 		}
 		node, line = findChild(node, key, line)
 	}
-	return line
+	return node, line
 }
 
 // findChild returns the value and the line of a mapping key or sequence index, or nil and parentLine.

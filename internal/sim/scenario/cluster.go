@@ -1,0 +1,114 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/config"
+)
+
+const (
+	viewersPerEdge       = 500_000
+	viewersPerAggregator = 2_000_000
+	popsPerAgent         = 50
+	// replicasPerController is the number of shard replicas that one controller hosts by default.
+	replicasPerController = 60
+	// prepaidSeatShare is the share of an edge's peak sessions that it may admit before it hears from the ledger.
+	prepaidSeatShare = 0.05
+)
+
+// Cluster is the size of the control plane. A zero field is derived from the audience and the topology.
+type Cluster struct {
+	Edges       int `yaml:"edges,omitempty"`
+	Aggregators int `yaml:"aggregators,omitempty"`
+	Controllers int `yaml:"controllers,omitempty"`
+	Ledgers     int `yaml:"ledgers,omitempty"`
+	PopAgents   int `yaml:"pop_agents,omitempty"`
+	// Replicas is the number of controllers that replicate each shard.
+	Replicas int `yaml:"replicas,omitempty"`
+	Shards   int `yaml:"shards,omitempty"`
+	// Sites are the failure domains. The nodes of each role are assigned to them in turn.
+	Sites []string `yaml:"sites,omitempty,flow"`
+}
+
+// ResolveCluster returns s.Cluster with its zero fields derived.
+func (s *Scenario) ResolveCluster() Cluster {
+	c, t, viewers := s.Cluster, &s.Topology, s.Audience.PeakViewers
+	popCount := t.Regions * t.CountPopsPerRegion()
+	c.Edges = cmp.Or(c.Edges, max(4, divideRoundingUp(viewers, viewersPerEdge)))
+	c.Aggregators = cmp.Or(c.Aggregators, max(2, divideRoundingUp(viewers, viewersPerAggregator)))
+	c.PopAgents = cmp.Or(c.PopAgents, min(popCount, max(3, divideRoundingUp(popCount, popsPerAgent))))
+	c.Shards = cmp.Or(c.Shards, min(t.Regions*5/2, t.Regions*t.countMaxShardsPerRegion()))
+	c.Replicas = cmp.Or(c.Replicas, min(3, cmp.Or(c.Controllers, 3)))
+	c.Controllers = cmp.Or(c.Controllers, max(c.Replicas, divideRoundingUp(c.Shards*c.Replicas, replicasPerController)))
+	c.Ledgers = cmp.Or(c.Ledgers, c.Replicas)
+	if len(c.Sites) == 0 {
+		c.Sites = []string{"site-a", "site-b", "site-c"}
+	}
+	return c
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+func (c Cluster) countNodes(role config.Role) int {
+	return map[config.Role]int{
+		config.RoleEdge: c.Edges, config.RoleAggregator: c.Aggregators, config.RoleController: c.Controllers,
+		config.RoleLedger: c.Ledgers, config.RolePopAgent: c.PopAgents,
+	}[role]
+}
+
+func (s *Scenario) buildNodes(cluster Cluster) []config.Node {
+	var all []config.Node
+	for _, role := range config.Roles {
+		nodes := make([]config.Node, cluster.countNodes(role))
+		for index := range nodes {
+			nodes[index] = config.Node{Name: fmt.Sprintf("%s-%d", role, index+1), Role: role, Site: cluster.Sites[index%len(cluster.Sites)]}
+		}
+		if role == config.RoleEdge {
+			s.assignRegions(nodes)
+		}
+		if role == config.RolePopAgent {
+			s.assignPops(nodes)
+		}
+		all = append(all, nodes...)
+	}
+	return all
+}
+
+// assignRegions gives each region enough edges that none carries over 2/3 of the mean load for that region, and at
+// least two. It prefers a site that the region does not use yet, then the lowest load.
+func (s *Scenario) assignRegions(edges []config.Node) {
+	loads := make([]float64, len(edges))
+	for region, weight := range s.Topology.ComputeRegionWeights() {
+		edgeCount := min(len(edges), max(2, int(math.Ceil(1.5*weight*float64(len(edges))))))
+		candidates, usedSites := make([]int, len(edges)), map[string]int{}
+		for index := range candidates {
+			candidates[index] = index
+		}
+		for range edgeCount {
+			selected := slices.MinFunc(candidates, func(a, b int) int {
+				return cmp.Or(usedSites[edges[a].Site]-usedSites[edges[b].Site], cmp.Compare(loads[a], loads[b]))
+			})
+			candidates = slices.DeleteFunc(candidates, func(index int) bool { return index == selected })
+			usedSites[edges[selected].Site] = 1
+			loads[selected] += weight / float64(edgeCount)
+			edges[selected].Regions = append(edges[selected].Regions, FormatRegion(region))
+		}
+	}
+	for index, load := range loads {
+		edges[index].PrepaidSeats = int(math.Ceil(prepaidSeatShare * load * float64(s.Audience.PeakViewers)))
+	}
+}
+
+// assignPops spreads each region's PoPs over a few consecutive agents, so that no agent holds a whole region and
+// each has few regions.
+func (s *Scenario) assignPops(agents []config.Node) {
+	regionCount, popsPerRegion := s.Topology.Regions, s.Topology.CountPopsPerRegion()
+	agentsPerRegion := max(3, divideRoundingUp(len(agents), regionCount))
+	for index, pop := range s.ListPops() {
+		agent := &agents[(pop.Region*len(agents)/regionCount+index%popsPerRegion%agentsPerRegion)%len(agents)]
+		agent.Pops = append(agent.Pops, pop.Name)
+	}
+}
