@@ -27,11 +27,9 @@ type TokenRequest struct {
 	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
 	// used_count is the number of tokens that this edge incarnation has ever spent on the PoP.
 	UsedCount int64 `protobuf:"varint,2,opt,name=used_count,json=usedCount,proto3" json:"used_count,omitempty"`
-	// held_limit is the used_limit of the newest grant that the edge has accepted.
-	HeldLimit int64 `protobuf:"varint,3,opt,name=held_limit,json=heldLimit,proto3" json:"held_limit,omitempty"`
 	// demand_count is the number of tokens that the edge expects to need before its next request is answered.
-	DemandCount   int64           `protobuf:"varint,4,opt,name=demand_count,json=demandCount,proto3" json:"demand_count,omitempty"`
-	Observation   *PopObservation `protobuf:"bytes,5,opt,name=observation,proto3" json:"observation,omitempty"`
+	DemandCount   int64           `protobuf:"varint,3,opt,name=demand_count,json=demandCount,proto3" json:"demand_count,omitempty"`
+	Observation   *PopObservation `protobuf:"bytes,4,opt,name=observation,proto3" json:"observation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,13 +74,6 @@ func (x *TokenRequest) GetPop() uint32 {
 func (x *TokenRequest) GetUsedCount() int64 {
 	if x != nil {
 		return x.UsedCount
-	}
-	return 0
-}
-
-func (x *TokenRequest) GetHeldLimit() int64 {
-	if x != nil {
-		return x.HeldLimit
 	}
 	return 0
 }
@@ -312,19 +303,78 @@ func (x *TokenGrants) GetGrants() []*TokenGrant {
 	return nil
 }
 
+// EdgeHealth tells an edge's siblings which roles it has heard from recently.
+type EdgeHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasTokens     bool                   `protobuf:"varint,1,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"`
+	HasBatches    bool                   `protobuf:"varint,2,opt,name=has_batches,json=hasBatches,proto3" json:"has_batches,omitempty"`
+	HasAllowance  bool                   `protobuf:"varint,3,opt,name=has_allowance,json=hasAllowance,proto3" json:"has_allowance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EdgeHealth) Reset() {
+	*x = EdgeHealth{}
+	mi := &file_admission_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeHealth) ProtoMessage() {}
+
+func (x *EdgeHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_admission_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeHealth.ProtoReflect.Descriptor instead.
+func (*EdgeHealth) Descriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EdgeHealth) GetHasTokens() bool {
+	if x != nil {
+		return x.HasTokens
+	}
+	return false
+}
+
+func (x *EdgeHealth) GetHasBatches() bool {
+	if x != nil {
+		return x.HasBatches
+	}
+	return false
+}
+
+func (x *EdgeHealth) GetHasAllowance() bool {
+	if x != nil {
+		return x.HasAllowance
+	}
+	return false
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\x05steer\x1a\x0eplanning.proto\"\xba\x01\n" +
+	"\x0fadmission.proto\x12\x05steer\x1a\x0eplanning.proto\"\x9b\x01\n" +
 	"\fTokenRequest\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +
-	"used_count\x18\x02 \x01(\x03R\tusedCount\x12\x1d\n" +
-	"\n" +
-	"held_limit\x18\x03 \x01(\x03R\theldLimit\x12!\n" +
-	"\fdemand_count\x18\x04 \x01(\x03R\vdemandCount\x127\n" +
-	"\vobservation\x18\x05 \x01(\v2\x15.steer.PopObservationR\vobservation\"\xb9\x01\n" +
+	"used_count\x18\x02 \x01(\x03R\tusedCount\x12!\n" +
+	"\fdemand_count\x18\x03 \x01(\x03R\vdemandCount\x127\n" +
+	"\vobservation\x18\x04 \x01(\v2\x15.steer.PopObservationR\vobservation\"\xb9\x01\n" +
 	"\rTokenRequests\x12)\n" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1c\n" +
 	"\n" +
@@ -344,7 +394,14 @@ const file_admission_proto_rawDesc = "" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x02 \x01(\x03R\trequestMs\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grantsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\"q\n" +
+	"\n" +
+	"EdgeHealth\x12\x1d\n" +
+	"\n" +
+	"has_tokens\x18\x01 \x01(\bR\thasTokens\x12\x1f\n" +
+	"\vhas_batches\x18\x02 \x01(\bR\n" +
+	"hasBatches\x12#\n" +
+	"\rhas_allowance\x18\x03 \x01(\bR\fhasAllowanceB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once
@@ -358,19 +415,20 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_admission_proto_goTypes = []any{
 	(*TokenRequest)(nil),   // 0: steer.TokenRequest
 	(*TokenRequests)(nil),  // 1: steer.TokenRequests
 	(*TokenGrant)(nil),     // 2: steer.TokenGrant
 	(*TokenGrants)(nil),    // 3: steer.TokenGrants
-	(*PopObservation)(nil), // 4: steer.PopObservation
-	(*PopSignal)(nil),      // 5: steer.PopSignal
+	(*EdgeHealth)(nil),     // 4: steer.EdgeHealth
+	(*PopObservation)(nil), // 5: steer.PopObservation
+	(*PopSignal)(nil),      // 6: steer.PopSignal
 }
 var file_admission_proto_depIdxs = []int32{
-	4, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
+	5, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
 	0, // 1: steer.TokenRequests.requests:type_name -> steer.TokenRequest
-	5, // 2: steer.TokenGrant.signal:type_name -> steer.PopSignal
+	6, // 2: steer.TokenGrant.signal:type_name -> steer.PopSignal
 	2, // 3: steer.TokenGrants.grants:type_name -> steer.TokenGrant
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
@@ -391,7 +449,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

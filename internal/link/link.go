@@ -1,0 +1,134 @@
+// Package link delivers messages only between nodes whose clocks agree within clock.MaxSkew.
+package link
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// refreshInterval is the longest time that a node lets a sending peer go without a header to echo.
+	refreshInterval = 10 * clock.Second
+	// echoLifetime is the age beyond which an echo is too imprecise to send a payload with.
+	echoLifetime = 60 * clock.Second
+	// minProbeInterval limits the probes to one peer.
+	minProbeInterval clock.Millis = 50
+	// maxQueuedCount and maxQueuedAge bound the payloads that wait for a handshake.
+	maxQueuedCount = 64
+	maxQueuedAge   = clock.Second
+	// peerTimeout is the silence after which a peer no longer counts in CountPeers.
+	peerTimeout = 3 * clock.Second
+)
+
+// Envelope is the unit that a transport carries. A nil Payload is a clock probe.
+type Envelope struct {
+	Header  *message.LinkHeader
+	Payload proto.Message
+}
+
+// Endpoint is one node's end of all its links.
+type Endpoint struct {
+	incarnation uint64
+	transmit    func(to topology.NodeID, envelope Envelope)
+	peers       map[topology.NodeID]*peer
+}
+
+type peer struct {
+	// lastHeader is the header to echo; it was received at receivedAt.
+	lastHeader *message.LinkHeader
+	receivedAt clock.Millis
+	sentAt     clock.Millis
+	offset     offsetBounds
+	queued     []queuedPayload
+}
+
+type queuedPayload struct {
+	payload  proto.Message
+	queuedAt clock.Millis
+}
+
+// NewEndpoint returns an endpoint that hands its envelopes to transmit.
+func NewEndpoint(incarnation uint64, transmit func(to topology.NodeID, envelope Envelope)) *Endpoint {
+	return &Endpoint{incarnation: incarnation, transmit: transmit, peers: map[topology.NodeID]*peer{}}
+}
+
+func (e *Endpoint) getPeer(id topology.NodeID) *peer {
+	p := e.peers[id]
+	if p == nil {
+		p = &peer{}
+		e.peers[id] = p
+	}
+	return p
+}
+
+// Send transmits payload, after a handshake if the peer has not been heard recently.
+func (e *Endpoint) Send(now clock.Millis, to topology.NodeID, payload proto.Message) {
+	p := e.getPeer(to)
+	if p.lastHeader != nil && now-p.receivedAt <= echoLifetime {
+		e.transmit(to, Envelope{e.buildHeader(now, p, false), payload})
+		return
+	}
+	for len(p.queued) > 0 && (len(p.queued) >= maxQueuedCount || now-p.queued[0].queuedAt > maxQueuedAge) {
+		p.queued[0] = queuedPayload{}
+		p.queued = p.queued[1:]
+	}
+	p.queued = append(p.queued, queuedPayload{payload, now})
+	if now-p.sentAt >= minProbeInterval {
+		e.transmit(to, Envelope{Header: e.buildHeader(now, p, true)})
+	}
+}
+
+func (e *Endpoint) buildHeader(now clock.Millis, p *peer, replyRequested bool) *message.LinkHeader {
+	p.sentAt = now
+	return &message.LinkHeader{
+		Incarnation: e.incarnation, SentAtMs: int64(now), ReplyRequested: replyRequested,
+		EchoIncarnation: p.lastHeader.GetIncarnation(), EchoSentAtMs: p.lastHeader.GetSentAtMs(),
+		EchoReceivedAtMs: int64(p.receivedAt),
+	}
+}
+
+// Accept processes the header of envelope, and reports whether it has a payload that the core may receive.
+func (e *Endpoint) Accept(now clock.Millis, from topology.NodeID, envelope Envelope) bool {
+	header, p := envelope.Header, e.getPeer(from)
+	if header == nil {
+		return false
+	}
+	sample := measureOffset(now, header, e.incarnation)
+	if header.Incarnation == p.lastHeader.GetIncarnation() {
+		sample = p.offset.widen(now - p.receivedAt).intersect(sample)
+	}
+	p.lastHeader, p.receivedAt, p.offset = header, now, sample
+
+	for _, queued := range p.queued {
+		if now-queued.queuedAt <= maxQueuedAge {
+			e.transmit(from, Envelope{e.buildHeader(now, p, false), queued.payload})
+		}
+	}
+	p.queued = nil
+
+	inStep, probeInterval := p.offset.isInStep(), refreshInterval
+	if !inStep {
+		probeInterval = minProbeInterval
+	}
+	if header.ReplyRequested || envelope.Payload != nil && now-p.sentAt >= probeInterval {
+		e.transmit(from, Envelope{Header: e.buildHeader(now, p, false)})
+	}
+	return inStep && envelope.Payload != nil
+}
+
+// CountPeers counts the recently heard peers that match filter and are proven within, and beyond, clock.MaxSkew.
+func (e *Endpoint) CountPeers(now clock.Millis, filter func(topology.NodeID) bool) (inStepCount, outOfStepCount int) {
+	for id, p := range e.peers {
+		switch {
+		case p.lastHeader == nil || now-p.receivedAt > peerTimeout || !filter(id):
+		case p.offset.isInStep():
+			inStepCount++
+		case p.offset.isOutOfStep():
+			outOfStepCount++
+		}
+	}
+	return inStepCount, outOfStepCount
+}
