@@ -16,6 +16,7 @@ type Deployment struct {
 	ISPs          []string      `yaml:"isps"`
 	DeviceClasses []DeviceClass `yaml:"device_classes"`
 	Pops          []Pop         `yaml:"pops"`
+	Audience      Audience      `yaml:"audience,omitempty"`
 	// ReplicaCount is the number of controllers that replicate each shard.
 	ReplicaCount int    `yaml:"replica_count"`
 	Nodes        []Node `yaml:"nodes"`

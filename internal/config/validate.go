@@ -48,6 +48,7 @@ func (d *Deployment) Validate() error {
 	v.validateProviders()
 	v.validateCohorts()
 	v.validatePops()
+	v.validateAudience()
 	v.validateNodes()
 	return v.root.validator.Err()
 }

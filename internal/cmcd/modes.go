@@ -1,0 +1,115 @@
+package cmcd
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+)
+
+// HeaderNames are the four request headers of the header mode, in canonical form.
+var HeaderNames = [...]string{"Cmcd-Request", "Cmcd-Object", "Cmcd-Status", "Cmcd-Session"}
+
+// ParseHeaders adds the members of the CMCD headers to r.
+func (r *Record) ParseHeaders(header http.Header) {
+	for _, name := range HeaderNames {
+		for _, value := range header[name] {
+			r.Parse([]byte(value))
+		}
+	}
+}
+
+// ParseQueryValue adds the members of encoded, the raw value of a CMCD query parameter, to r. It decodes in place, so
+// it overwrites encoded. A value that was percent-encoded twice is decoded twice.
+func (r *Record) ParseQueryValue(encoded []byte) {
+	decoded := DecodePercent(encoded)
+	if bytes.IndexByte(decoded, '=') < 0 {
+		decoded = DecodePercent(decoded)
+	}
+	r.Parse(decoded)
+}
+
+// hexValues maps a hexadecimal digit to its value and any other byte to 0xff.
+var hexValues = func() (table [256]byte) {
+	for index := range table {
+		table[index] = 0xff
+	}
+	for value := range byte(16) {
+		table["0123456789abcdef"[value]], table["0123456789ABCDEF"[value]] = value, value
+	}
+	return table
+}()
+
+// DecodePercent decodes a query value in place. Unlike url.QueryUnescape it keeps a malformed escape sequence as it
+// is, so that the sequence invalidates one key and not the record.
+func DecodePercent(text []byte) []byte {
+	length := 0
+	for index := 0; index < len(text); index++ {
+		character := text[index]
+		if character == '%' && index+2 < len(text) {
+			if high, low := hexValues[text[index+1]], hexValues[text[index+2]]; high|low < 16 {
+				character = high<<4 | low
+				index += 2
+			}
+		} else if character == '+' {
+			character = ' '
+		}
+		text[length] = character
+		length++
+	}
+	return text[:length]
+}
+
+// ByteOrderMark is the UTF-8 prefix that a body may carry.
+const ByteOrderMark = "\xef\xbb\xbf"
+
+// ParseLines returns the records of an event-mode body, one for each line that has a member.
+func ParseLines(body []byte) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for line := range bytes.SplitSeq(bytes.TrimPrefix(body, []byte(ByteOrderMark)), []byte("\n")) {
+			var record Record
+			record.Parse(line)
+			if record.KeyCount+record.BadKeyCount > 0 && !yield(record) {
+				return
+			}
+		}
+	}
+}
+
+// ParseJSON returns the records of a JSON-mode body, which is an object or an array of objects.
+func ParseJSON(body []byte) (iter.Seq[Record], error) {
+	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte(ByteOrderMark)))
+	if bytes.HasPrefix(body, []byte("{")) {
+		body = slices.Concat([]byte("["), body, []byte("]"))
+	}
+	var objects []map[string]json.RawMessage
+	if err := json.Unmarshal(body, &objects); err != nil {
+		return nil, fmt.Errorf("CMCD body is not a JSON object or an array of objects: %w", err)
+	}
+	return func(yield func(Record) bool) {
+		for _, object := range objects {
+			var record Record
+			for key, value := range object {
+				record.addMember([]byte(key), convertJSONValue(value), true)
+			}
+			if !yield(record) {
+				return
+			}
+		}
+	}, nil
+}
+
+// convertJSONValue rewrites an array as an inner list. JSON scalars already have the syntax of items.
+func convertJSONValue(value json.RawMessage) []byte {
+	var items []json.RawMessage
+	if value[0] != '[' || json.Unmarshal(value, &items) != nil {
+		return value
+	}
+	list := []byte("(")
+	for _, item := range items {
+		list = append(append(list, item...), ' ')
+	}
+	return append(list, ')')
+}

@@ -1,0 +1,176 @@
+// Package cmcd parses Common Media Client Data, versions 1 and 2 (CTA-5004), in all of its transmission modes.
+//
+// The parser never rejects a record: a malformed member is dropped and counted, and the others are kept.
+package cmcd
+
+// Fields is a set of the optional members of a Record. An absent member is not zero.
+type Fields uint16
+
+// The members of a Record whose presence its zero value cannot express.
+const (
+	HasBitrate Fields = 1 << iota
+	HasBuffer
+	HasThroughput
+	HasTimestamp
+	HasRequestAge
+	// Starved is the key bs: the buffer was empty at some time since the previous request.
+	Starved
+	// Urgent is the key su: the request is for startup, a seek or recovery from a stall.
+	Urgent
+)
+
+// Record holds the keys that steering uses. Its byte slices alias the parser's input or buffer.
+//
+// Of a version 2 list with one entry per track, a Record keeps the video entry or else the first untagged one.
+type Record struct {
+	// SessionID is the key sid, with its escape sequences unresolved.
+	SessionID []byte
+	// URL is the key url: the request that a response-received event describes.
+	URL []byte
+	// Event, State and ObjectType are the tokens of the keys e, sta and ot.
+	Event, State, ObjectType []byte
+	// TimestampMs is the key ts, on the player's clock.
+	TimestampMs int64
+	// BitrateKbps, BufferMs and ThroughputKbps are the keys br, bl and mtp.
+	BitrateKbps, BufferMs, ThroughputKbps uint32
+	// ResponseCode is the key rc, or 0.
+	ResponseCode uint32
+	// ErrorCount is the number of codes in the key ec.
+	ErrorCount uint32
+	// RequestAgeMs and RequestBytes are the custom keys that describe the segment request in flight.
+	RequestAgeMs, RequestBytes uint32
+	// KeyCount is the number of well-formed members, used or not. BadKeyCount is the number of dropped ones.
+	KeyCount, BadKeyCount int
+	Fields                Fields
+}
+
+// The custom keys that the browser module adds.
+const (
+	keyRequestAge   = "com.kiwara-age"
+	keyRequestBytes = "com.kiwara-bytes"
+)
+
+// Limits of values. A value beyond its limit is a bad key.
+const (
+	maxSessionIDLength = 64
+	maxBitrateKbps     = 1_000_000
+	maxDurationMs      = 3_600_000
+	maxResponseCode    = 999
+	maxTimestampMs     = 1 << 48
+	maxUint32          = 1<<32 - 1
+)
+
+// DescribesVideo reports whether the record's br, bl and mtp can refer to the video track. Players give audio and
+// text requests the values of those tracks.
+func (r *Record) DescribesVideo() bool {
+	switch string(r.ObjectType) {
+	case "a", "c", "tt":
+		return false
+	}
+	return true
+}
+
+// setMember stores one member and reports whether its value has the type and range that its key requires.
+func (r *Record) setMember(key, value []byte) bool {
+	switch string(key) {
+	case "bl":
+		return r.setTrackValue(&r.BufferMs, HasBuffer, value, maxDurationMs)
+	case "br":
+		return r.setTrackValue(&r.BitrateKbps, HasBitrate, value, maxBitrateKbps)
+	case "mtp":
+		return r.setTrackValue(&r.ThroughputKbps, HasThroughput, value, maxUint32)
+	case "bs":
+		return r.setFlag(Starved, value)
+	case "su":
+		return r.setFlag(Urgent, value)
+	case "e":
+		return setToken(&r.Event, value)
+	case "sta":
+		return setToken(&r.State, value)
+	case "ot":
+		return setToken(&r.ObjectType, value)
+	case "sid":
+		// Each character of the identifier can take two bytes when escaped.
+		return setString(&r.SessionID, value, 2*maxSessionIDLength)
+	case "url":
+		return setString(&r.URL, value, len(value))
+	case "ts":
+		timestamp, valid := parseNumber(value, maxTimestampMs)
+		if valid {
+			r.TimestampMs, r.Fields = timestamp, r.Fields|HasTimestamp
+		}
+		return valid
+	case "rc":
+		return setNumber(&r.ResponseCode, value, maxResponseCode)
+	case "ec":
+		return r.setErrorCount(value)
+	case keyRequestAge:
+		return r.setTrackValue(&r.RequestAgeMs, HasRequestAge, value, maxDurationMs)
+	case keyRequestBytes:
+		return setNumber(&r.RequestBytes, value, maxUint32)
+	}
+	return true
+}
+
+func (r *Record) setTrackValue(target *uint32, field Fields, value []byte, limit int64) bool {
+	number, found, valid := selectVideoValue(value, limit)
+	if found {
+		*target, r.Fields = uint32(number), r.Fields|field
+	}
+	return valid
+}
+
+func (r *Record) setFlag(field Fields, value []byte) bool {
+	switch string(value) {
+	case "?1", "true":
+		r.Fields |= field
+	case "?0", "false":
+		r.Fields &^= field
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Record) setErrorCount(value []byte) bool {
+	items, valid := unwrapList(value)
+	if !valid {
+		return false
+	}
+	r.ErrorCount = 0
+	for item, rest := cutItem(items); len(item) > 0; item, rest = cutItem(rest) {
+		r.ErrorCount++
+	}
+	return true
+}
+
+func setNumber(target *uint32, value []byte, limit int64) bool {
+	number, valid := parseNumber(value, limit)
+	if valid {
+		*target = uint32(number)
+	}
+	return valid
+}
+
+// setToken also accepts a quoted token, which is how the JSON mode and some players write one.
+func setToken(target *[]byte, value []byte) bool {
+	if unquoted, isString := unquote(value); isString {
+		value = unquoted
+	}
+	for _, character := range value {
+		if character < 'a' || character > 'z' {
+			return false
+		}
+	}
+	*target = value
+	return len(value) > 0
+}
+
+func setString(target *[]byte, value []byte, maxLength int) bool {
+	unquoted, isString := unquote(value)
+	if !isString || len(unquoted) > maxLength {
+		return false
+	}
+	*target = unquoted
+	return true
+}

@@ -1,0 +1,105 @@
+package playback
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"hash"
+	"slices"
+	"sync"
+
+	"kiwara.example/steer/internal/pki"
+)
+
+// Purpose separates the uses of a signed State: text signed for one purpose is invalid for the others.
+type Purpose byte
+
+// The purposes.
+const (
+	// Token is the playback token: a session's first state, which stays in its media URLs on every path.
+	Token Purpose = iota + 1
+	// Reload is the state in RELOAD-URI.
+	Reload
+	// Ticket is the result of a ceiling check, which a CDN passes to the admission check and to later ceiling checks.
+	Ticket
+)
+
+// The text form is the session in hexadecimal, on which a load balancer can hash, and then the rest of the state, the
+// key's identifier and the truncated HMAC in base64.
+const (
+	sessionSize = 8
+	keyIDSize   = 4
+	macSize     = 16
+	signedSize  = stateSize + keyIDSize
+	binarySize  = signedSize + macSize
+	// TextLength is the length of a signed State.
+	TextLength = 2*sessionSize + ((binarySize-sessionSize)*8+5)/6
+)
+
+var encoding = base64.RawURLEncoding.Strict()
+
+// Signer signs and verifies states. It is safe for concurrent use.
+type Signer struct {
+	purpose    Purpose
+	keyPurpose pki.KeyPurpose
+	getKeys    func(pki.KeyPurpose) []pki.Key
+	workspaces sync.Pool
+}
+
+// workspace keeps a keyed HMAC, because keying one costs three times as much as using it.
+type workspace struct {
+	keyID  uint32
+	mac    hash.Hash
+	data   [binarySize]byte
+	digest [sha256.Size]byte
+}
+
+// NewSigner returns a signer for purpose. It calls getKeys for each operation; the first key signs, and all verify.
+func NewSigner(purpose Purpose, getKeys func(pki.KeyPurpose) []pki.Key) *Signer {
+	signer := &Signer{purpose: purpose, keyPurpose: pki.DirectiveKey, getKeys: getKeys}
+	if purpose == Token {
+		signer.keyPurpose = pki.PlaybackKey
+	}
+	signer.workspaces.New = func() any { return &workspace{} }
+	return signer
+}
+
+// AppendSigned appends the signed text form of state, which is safe in a URL path, a query and JSON.
+func (s *Signer) AppendSigned(text []byte, state *State) []byte {
+	work, key := s.workspaces.Get().(*workspace), s.getKeys(s.keyPurpose)[0]
+	defer s.workspaces.Put(work)
+	binary.BigEndian.AppendUint32(state.appendBinary(work.data[:0]), key.ID)
+	copy(work.data[signedSize:], work.computeMAC(key, s.purpose))
+	return encoding.AppendEncode(hex.AppendEncode(text, work.data[:sessionSize]), work.data[sessionSize:])
+}
+
+// Verify returns the state that text holds, if its signature is valid. The caller checks State.ExpiresAt.
+func (s *Signer) Verify(text []byte) (state State, valid bool) {
+	if len(text) != TextLength {
+		return State{}, false
+	}
+	work := s.workspaces.Get().(*workspace)
+	defer s.workspaces.Put(work)
+	_, hexErr := hex.Decode(work.data[:sessionSize], text[:2*sessionSize])
+	length, base64Err := encoding.Decode(work.data[sessionSize:], text[2*sessionSize:])
+	keys, keyID := s.getKeys(s.keyPurpose), binary.BigEndian.Uint32(work.data[stateSize:])
+	keyIndex := slices.IndexFunc(keys, func(key pki.Key) bool { return key.ID == keyID })
+	if hexErr != nil || base64Err != nil || length != binarySize-sessionSize || keyIndex < 0 ||
+		!hmac.Equal(work.data[signedSize:], work.computeMAC(keys[keyIndex], s.purpose)) {
+		return State{}, false
+	}
+	return decodeState((*[stateSize]byte)(work.data[:])), true
+}
+
+// computeMAC authenticates the purpose and the signed part of w.data: 55 bytes, which is one SHA-256 block.
+func (w *workspace) computeMAC(key pki.Key, purpose Purpose) []byte {
+	if w.mac == nil || w.keyID != key.ID {
+		w.keyID, w.mac = key.ID, hmac.New(sha256.New, key.Secret)
+	}
+	w.mac.Reset()
+	w.mac.Write(append(w.digest[:0], byte(purpose)))
+	w.mac.Write(w.data[:signedSize])
+	return w.mac.Sum(w.digest[:0])[:macSize]
+}
