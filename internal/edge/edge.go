@@ -1,0 +1,134 @@
+// Package edge is the role that answers each player report with a directive, within its leases, its allowance and
+// its admission tokens.
+package edge
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/dispatch"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+// Edge is the core of an edge process. All its state is soft.
+type Edge struct {
+	env        node.Environment
+	leases     *leaseTable
+	tokens     *tokenTable
+	siblings   *siblingTracker
+	sessions   sessionTable
+	wallet     *escrow.Wallet
+	dispatcher *dispatch.Dispatcher
+	forwarder  *telemetry.Forwarder
+	// measurements holds, by session, what HandleMeasurements took since the session's last directive.
+	measurements map[uint64]player.Report
+	// report and request are the scratch values of the report being handled.
+	report   player.Report
+	request  dispatch.Request
+	counters Counters
+}
+
+// Counters are totals since the edge started.
+type Counters struct {
+	ReportCount uint64
+	// RejectedReportCount counts reports of a cohort that the edge does not serve, or beyond MaxSessionCount.
+	RejectedReportCount uint64
+	JoinCount           uint64
+	MoveCount           uint64
+	// WaitingJoinCount counts replies that left a joiner without a path.
+	WaitingJoinCount   uint64
+	BatchCount         uint64
+	RejectedBatchCount uint64
+}
+
+// New returns an edge. observer may be nil.
+func New(env node.Environment, observer Observer) *Edge {
+	e := &Edge{
+		env:          env,
+		leases:       newLeaseTable(env, observer),
+		tokens:       newTokenTable(env),
+		siblings:     newSiblingTracker(env),
+		sessions:     newSessionTable(env.Incarnation),
+		wallet:       escrow.NewWallet(env),
+		forwarder:    telemetry.NewForwarder(env),
+		measurements: map[uint64]player.Report{},
+	}
+	e.dispatcher = dispatch.New(env, e.tokens)
+	return e
+}
+
+// Reconfigure implements node.Core.
+func (e *Edge) Reconfigure(now clock.Millis, updated *settings.Settings) {
+	e.env.Settings = updated
+	e.leases.reconfigure(updated.Topology)
+	e.tokens.reconfigure(updated.Topology)
+	e.siblings.reconfigure(updated.Topology)
+	e.wallet.Reconfigure(now, updated)
+	e.dispatcher.Reconfigure(now, updated)
+	e.forwarder.Reconfigure(now, updated)
+}
+
+// Receive implements node.Core.
+func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
+	switch m := payload.(type) {
+	case *message.Batch:
+		if e.leases.apply(now, m) {
+			e.counters.BatchCount++
+		} else {
+			e.counters.RejectedBatchCount++
+		}
+	case *message.TokenGrants:
+		e.tokens.accept(now, from, m, e.dispatcher.RecordSignal)
+	case *message.Allowance:
+		e.wallet.Accept(now, m)
+	case *message.EdgeHealth:
+		e.siblings.record(now, from, m)
+	}
+}
+
+// Tick implements node.Core.
+func (e *Edge) Tick(now clock.Millis) {
+	e.sweepSessions(now)
+	e.wallet.Tick(now)
+	e.dispatcher.Tick(now)
+	e.forwarder.Tick(now)
+	e.leases.sendHeartbeats(now)
+	e.tokens.sendRequests(now, e.dispatcher.BuildObservation)
+	e.siblings.update(now, health{
+		hasTokens:    now-e.tokens.acceptedAt <= cutOffTimeout,
+		hasBatches:   now-e.leases.appliedAt <= cutOffTimeout,
+		hasAllowance: e.wallet.IsConfirmed(now),
+	})
+}
+
+// Drain makes every later directive send its player to a sibling, ahead of a shutdown.
+func (e *Edge) Drain() { e.siblings.draining = true }
+
+// NeedsSibling reports whether a new session should use another edge.
+func (e *Edge) NeedsSibling(now clock.Millis) bool { return e.siblings.shouldRedirect(now, now, true) }
+
+// GetFallbackPops returns the paths of cohort's lease in fallback order. The caller must not modify them.
+func (e *Edge) GetFallbackPops(cohort topology.CohortID) []uint32 {
+	if current := e.leases.findCohort(cohort); current != nil {
+		return current.lease.Pops
+	}
+	return nil
+}
+
+// GetCounters returns the totals since start.
+func (e *Edge) GetCounters() Counters { return e.counters }
+
+// CountSessions returns the number of sessions that the edge tracks.
+func (e *Edge) CountSessions() int { return e.sessions.count }
+
+// Flush implements node.Core.
+func (*Edge) Flush(clock.Millis) error { return nil }
+
+// Close implements node.Core.
+func (*Edge) Close() error { return nil }

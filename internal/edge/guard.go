@@ -1,0 +1,95 @@
+package edge
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/dispatch"
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+// enforce turns the dispatcher's proposal into a directive that keeps the promises whatever was proposed.
+func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, proposal dispatch.Proposal) (topology.PopID, player.Ceiling) {
+	path := request.Report.Path
+	if proposal.MoveTo != topology.NoPop && proposal.MoveTo != path {
+		if ceiling, moved := e.move(now, s, request, proposal.MoveTo, proposal.MoveRung); moved {
+			return proposal.MoveTo, ceiling
+		}
+	}
+	if path == topology.NoPop {
+		return topology.NoPop, player.Ceiling{}
+	}
+	leaseKbps, _ := lease.FindCeiling(request.Lease, path)
+	ceiling, _ := e.wallet.Authorize(now, &s.holding, path, e.limitRung(now, request, leaseKbps, proposal.StayRung), request.Dither)
+	return topology.NoPop, ceiling
+}
+
+// move spends a token and money to send the session to target, if the lease and the guards permit it.
+func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, target topology.PopID, rung int) (player.Ceiling, bool) {
+	leaseKbps, listed := lease.FindCeiling(request.Lease, target)
+	if !listed || !e.leases.isCandidate(s.cohort, target) {
+		return player.Ceiling{}, false
+	}
+	if !e.tokens.HasToken(target) {
+		e.tokens.RecordShortage(target)
+		return player.Ceiling{}, false
+	}
+	rung, permitted := e.limitMoveCost(now, request, target, e.limitRung(now, request, leaseKbps, rung))
+	if !permitted {
+		return player.Ceiling{}, false
+	}
+	ceiling, authorized := e.wallet.Authorize(now, &s.holding, target, rung, request.Dither)
+	if !authorized {
+		return player.Ceiling{}, false
+	}
+	e.tokens.spend(target)
+	e.dispatcher.RecordMove(now, &s.dispatch, request, target)
+	if request.Report.Path == topology.NoPop {
+		e.counters.JoinCount++
+	} else {
+		e.counters.MoveCount++
+	}
+	return ceiling, true
+}
+
+// limitRung clamps rung to the lease's ceiling and, without fresh telemetry, to the ceiling that the session holds.
+func (e *Edge) limitRung(now clock.Millis, request *dispatch.Request, leaseKbps uint32, rung int) int {
+	ladder := e.env.Settings.Topology.Ladder
+	rung = min(max(rung, 0), dispatch.SelectRung(ladder, leaseKbps, request.Dither))
+	if !request.Fresh {
+		rung = min(rung, findHeldRung(now, ladder, request.Report))
+	}
+	return rung
+}
+
+// limitMoveCost keeps a move from escalating cost: without fresh telemetry the price may not rise, and with an
+// unconfirmed budget price x ceiling may not rise.
+func (e *Edge) limitMoveCost(now clock.Millis, request *dispatch.Request, target topology.PopID, rung int) (int, bool) {
+	t, report := e.env.Settings.Topology, request.Report
+	to := &t.Pops[target]
+	if report.Path == topology.NoPop {
+		return rung, request.Fresh || !to.Premium
+	}
+	from := &t.Pops[report.Path]
+	if !request.Fresh && to.Premium && !from.Premium {
+		return 0, false
+	}
+	if to.Price <= from.Price || request.Fresh && request.BudgetConfirmed {
+		return rung, true
+	}
+	affordableKbps := int64(from.Price.RateAt(int64(t.Ladder[findHeldRung(now, t.Ladder, report)]))) / int64(to.Price)
+	return min(rung, t.Ladder.FindRung(uint32(affordableKbps))), affordableKbps >= int64(t.Ladder[0])
+}
+
+// findHeldRung returns the rung that the player may use without a new directive. For a player that has never had
+// one, that is the rung that it plays.
+func findHeldRung(now clock.Millis, ladder topology.Ladder, report *player.Report) int {
+	switch {
+	case report.Held.Kbps != 0:
+		return report.Held.RungAt(ladder, now)
+	case report.Path != topology.NoPop && report.Flags&player.HasBitrate != 0:
+		return ladder.FindRung(report.BitrateKbps)
+	default:
+		return len(ladder) - 1
+	}
+}

@@ -1,0 +1,195 @@
+package edge
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+// heartbeatInterval is the period of nonces.
+const heartbeatInterval clock.Millis = 200
+
+// Observer records what an edge applies.
+type Observer interface {
+	RecordBatch(AppliedBatch)
+}
+
+// AppliedBatch describes one batch that an edge applied at Now.
+type AppliedBatch struct {
+	Now   clock.Millis
+	Batch *message.Batch
+	// Changed are the leases whose sequence is new at this edge.
+	Changed []*message.Lease
+	// Replaced is the shard's previous batch, or nil.
+	Replaced *message.Batch
+}
+
+// leaseTable holds the newest batch of each shard of the edge's regions, and fences all others.
+type leaseTable struct {
+	env      node.Environment
+	observer Observer
+	topology *topology.Topology
+	// regions is indexed by RegionID, and is nil for regions that the edge does not serve.
+	regions []*regionLeases
+	// batches is indexed by ShardID.
+	batches                    []*message.Batch
+	controllers                []heartbeatTarget
+	appliedAt, heartbeatSentAt clock.Millis
+}
+
+type regionLeases struct {
+	// cohorts is indexed by Topology.IndexInRegion.
+	cohorts []cohortLease
+	// isCandidate is indexed by PopID.
+	isCandidate []bool
+}
+
+type cohortLease struct {
+	lease           *message.Lease
+	freshUntil      clock.Millis
+	budgetConfirmed bool
+}
+
+type heartbeatTarget struct {
+	controller topology.NodeID
+	shards     []topology.ShardID
+}
+
+func newLeaseTable(env node.Environment, observer Observer) *leaseTable {
+	table := &leaseTable{env: env, observer: observer}
+	table.reconfigure(env.Settings.Topology)
+	return table
+}
+
+func (l *leaseTable) reconfigure(t *topology.Topology) {
+	l.topology, l.controllers, l.regions = t, nil, make([]*regionLeases, len(t.Regions))
+	l.batches = append(l.batches, make([]*message.Batch, max(0, len(t.Shards)-len(l.batches)))...)
+	for _, id := range listRegions(t, l.env.Self) {
+		region := &regionLeases{cohorts: make([]cohortLease, t.CohortsPerRegion()), isCandidate: make([]bool, len(t.Pops))}
+		l.regions[id] = region
+		for _, pop := range t.Regions[id].Pops {
+			region.isCandidate[pop] = true
+		}
+		defaultLease := lease.NewDefault(t, id)
+		for index := range region.cohorts {
+			region.cohorts[index].lease = defaultLease
+		}
+		for _, shard := range t.Regions[id].Shards {
+			l.install(l.batches[shard])
+			l.addHeartbeatTargets(shard)
+		}
+	}
+}
+
+// listRegions returns the regions of edge, which may have been removed from the deployment.
+func listRegions(t *topology.Topology, edge topology.NodeID) []topology.RegionID {
+	if self := t.FindNode(edge); self != nil {
+		return self.RegionIDs
+	}
+	return nil
+}
+
+func (l *leaseTable) addHeartbeatTargets(shard topology.ShardID) {
+	for _, replica := range l.topology.Shards[shard].Replicas {
+		index := slices.IndexFunc(l.controllers, func(target heartbeatTarget) bool { return target.controller == replica })
+		if index < 0 {
+			index = len(l.controllers)
+			l.controllers = append(l.controllers, heartbeatTarget{controller: replica})
+		}
+		l.controllers[index].shards = append(l.controllers[index].shards, shard)
+	}
+}
+
+// findCohort returns the lease of cohort, or nil if the edge does not serve it.
+func (l *leaseTable) findCohort(cohort topology.CohortID) *cohortLease {
+	if !l.topology.HasCohort(cohort) || l.regions[cohort.Region()] == nil {
+		return nil
+	}
+	return &l.regions[cohort.Region()].cohorts[l.topology.IndexInRegion(cohort)]
+}
+
+// isCandidate reports whether cohort, which the edge serves, may use pop.
+func (l *leaseTable) isCandidate(cohort topology.CohortID, pop topology.PopID) bool {
+	candidates := l.regions[cohort.Region()].isCandidate
+	return int(pop) < len(candidates) && candidates[pop]
+}
+
+func (l *leaseTable) sendHeartbeats(now clock.Millis) {
+	if now-l.heartbeatSentAt < heartbeatInterval {
+		return
+	}
+	l.heartbeatSentAt = now
+	nonce := &message.Nonce{Incarnation: l.env.Incarnation, CreatedAtMs: int64(now)}
+	for _, target := range l.controllers {
+		heartbeat := &message.EdgeHeartbeat{Nonce: nonce, Positions: make([]*message.ShardPosition, 0, len(target.shards))}
+		for _, shard := range target.shards {
+			if batch := l.batches[shard]; batch != nil {
+				heartbeat.Positions = append(heartbeat.Positions, batch.Position)
+			}
+		}
+		l.env.Send(target.controller, heartbeat)
+	}
+}
+
+// apply installs batch unless a guard rejects it.
+func (l *leaseTable) apply(now clock.Millis, batch *message.Batch) bool {
+	position := batch.GetPosition()
+	if position == nil || int(position.Shard) >= len(l.topology.Shards) || !l.isNonceValid(now, batch.Nonce) {
+		return false
+	}
+	replaced := l.batches[position.Shard]
+	if previous := replaced.GetPosition(); position.Epoch < previous.GetEpoch() || position.BatchNumber <= previous.GetBatchNumber() {
+		return false
+	}
+	if batch.TelemetryOldestMs != 0 && now-clock.Millis(batch.TelemetryOldestMs) > telemetry.MaxUsableAge {
+		return false
+	}
+	changed, valid := l.listChanges(batch)
+	if !valid {
+		return false
+	}
+	l.install(batch)
+	l.batches[position.Shard], l.appliedAt = batch, now
+	if l.observer != nil {
+		l.observer.RecordBatch(AppliedBatch{Now: now, Batch: batch, Changed: changed, Replaced: replaced})
+	}
+	return true
+}
+
+// isNonceValid proves, with no clocks compared, that the batch's sender led its shard within lease.NonceLifetime.
+func (l *leaseTable) isNonceValid(now clock.Millis, nonce *message.Nonce) bool {
+	return nonce.GetIncarnation() == l.env.Incarnation && now-clock.Millis(nonce.GetCreatedAtMs()) <= lease.NonceLifetime
+}
+
+// listChanges returns the leases of batch that have a higher sequence. valid is false if one has a lower sequence, or
+// names something that the edge's settings do not have yet.
+func (l *leaseTable) listChanges(batch *message.Batch) (changed []*message.Lease, valid bool) {
+	for _, next := range batch.Leases {
+		current := l.findCohort(topology.CohortID(next.Cohort))
+		if current == nil || next.Sequence < current.lease.Sequence {
+			return nil, false
+		}
+		if next.Sequence > current.lease.Sequence {
+			if slices.ContainsFunc(next.Pops, func(pop uint32) bool { return int(pop) >= len(l.topology.Pops) }) {
+				return nil, false
+			}
+			changed = append(changed, next)
+		}
+	}
+	return changed, true
+}
+
+func (l *leaseTable) install(batch *message.Batch) {
+	for _, next := range batch.GetLeases() {
+		installed := cohortLease{lease: next, budgetConfirmed: batch.BudgetConfirmed}
+		if !next.Hold && batch.TelemetryOldestMs != 0 {
+			installed.freshUntil = clock.Millis(batch.TelemetryOldestMs) + telemetry.MaxUsableAge
+		}
+		*l.findCohort(topology.CohortID(next.Cohort)) = installed
+	}
+}

@@ -1,0 +1,104 @@
+package edge
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/dispatch"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// prefetchCount is the number of reports whose session look-ups overlap.
+	prefetchCount = 32
+	// measurementFlags are the flags that make a report a measurement.
+	measurementFlags = player.HasBitrate | player.HasBuffer | player.HasThroughput | player.HasRequest | player.Stalled
+)
+
+// HandleReports writes the reply to reports[i] into directives[i]. The caller must deliver each one.
+func (e *Edge) HandleReports(now clock.Millis, reports []player.Report, directives []player.Directive) {
+	e.tokens.now = now
+	e.counters.ReportCount += uint64(len(reports))
+	var ids [prefetchCount]uint64
+	for chunk := range slices.Chunk(reports, prefetchCount) {
+		for index := range chunk {
+			ids[index] = chunk[index].Session
+		}
+		e.sessions.prefetch(ids[:len(chunk)])
+		for index := range chunk {
+			e.report = chunk[index]
+			directives[index] = e.handleReport(now, &e.report)
+		}
+		directives = directives[len(chunk):]
+	}
+}
+
+func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Directive {
+	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop}
+	s, current := e.openSession(now, report)
+	if s == nil {
+		e.counters.RejectedReportCount++
+		directive.UseSibling = true
+		return directive
+	}
+	if report.Flags&player.Leaving != 0 {
+		e.wallet.Release(now, &s.holding)
+		e.deleteSession(s)
+		return directive
+	}
+	measured := isMeasured(now, report)
+	if measured {
+		e.forwarder.Add(now, report)
+	}
+	if len(e.measurements) > 0 {
+		measured = e.takeMeasurement(now, report, measured)
+	}
+	e.wallet.Observe(now, &s.holding, report, measured)
+	e.request = dispatch.Request{
+		Report: report, Measured: measured, Lease: current.lease, Dither: computeDither(s.id),
+		Fresh: now <= current.freshUntil, BudgetConfirmed: current.budgetConfirmed && e.wallet.IsConfirmed(now),
+	}
+	proposal := e.dispatcher.Decide(now, &s.dispatch, &e.request)
+	directive.MoveTo, directive.Ceiling = e.enforce(now, s, &e.request, proposal)
+	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
+	if isWaiting {
+		e.counters.WaitingJoinCount++
+	}
+	directive.UseSibling = e.siblings.shouldRedirect(now, s.createdAt, isWaiting)
+	return directive
+}
+
+// openSession returns the session and lease of report, or nil if the edge cannot serve it. It normalizes report:
+// a session keeps its first cohort, and a path that the cohort may not use counts as none.
+func (e *Edge) openSession(now clock.Millis, report *player.Report) (*session, *cohortLease) {
+	current := e.leases.findCohort(report.Cohort)
+	if current == nil {
+		return nil, nil
+	}
+	s := e.sessions.findOrCreate(report.Session)
+	switch {
+	case s == nil:
+		return nil, nil
+	case s.reportedAt == 0:
+		s.createdAt, s.cohort = now, report.Cohort
+	case s.cohort != report.Cohort:
+		if report.Cohort, current = s.cohort, e.leases.findCohort(s.cohort); current == nil {
+			return nil, nil
+		}
+	}
+	s.reportedAt = now
+	if !e.leases.isCandidate(report.Cohort, report.Path) {
+		report.Path = topology.NoPop
+	}
+	return s, current
+}
+
+// isMeasured reports whether report has a measurement that its echo dates within the telemetry window. The time of
+// arrival proves nothing, since a report can queue for any time.
+func isMeasured(now clock.Millis, report *player.Report) bool {
+	age := now - report.MeasuredAt()
+	return report.HeldIssuedAt != 0 && report.Path != topology.NoPop && age <= telemetry.MaxWindow &&
+		age >= -clock.MaxSkew && (report.Flags&measurementFlags != 0 || report.ErrorCount > 0)
+}

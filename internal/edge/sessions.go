@@ -1,0 +1,169 @@
+package edge
+
+import (
+	"math/bits"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/dispatch"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// MaxSessionCount is the number of sessions beyond which an edge sends new ones to a sibling.
+	MaxSessionCount = 8 << 20
+	// chunkLength is the number of sessions per allocation; the table grows without copying sessions.
+	chunkLength = 1 << 10
+	// sweepTickCount is the number of ticks in which the sweep visits every session once.
+	sweepTickCount = int(clock.Second / node.TickInterval)
+)
+
+// session holds no pointer, so the garbage collector does not scan the table.
+type session struct {
+	id uint64
+	// reportedAt is 0 in a free slot.
+	reportedAt clock.Millis
+	createdAt  clock.Millis
+	cohort     topology.CohortID
+	holding    escrow.Holding
+	dispatch   dispatch.Session
+}
+
+// sessionTable maps session identifiers to slots. The index is an open-addressing table with linear probing, whose
+// entries are the top 32 bits of the identifier's hash and the slot plus 1. It exists apart from Go's map so that a
+// batch of reports can overlap its cache misses; see prefetch.
+type sessionTable struct {
+	seed      uint64
+	index     []uint64
+	shift     int
+	chunks    []*[chunkLength]session
+	freeSlots []uint32
+	slotCount uint32
+	count     int
+	// sweepSlot is the next slot that the sweep visits.
+	sweepSlot uint32
+	// prefetched keeps the compiler from removing the loads of prefetch.
+	prefetched uint64
+}
+
+func newSessionTable(seed uint64) sessionTable {
+	const initialBits = 10
+	return sessionTable{seed: seed, index: make([]uint64, 1<<initialBits), shift: 64 - initialBits}
+}
+
+// mixBits is a bijective hash.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>32) * 0x9e3779b97f4a7c15
+	value = (value ^ value>>29) * 0xbf58476d1ce4e5b9
+	return value ^ value>>32
+}
+
+// computeDither maps a session to [0, 1), identically on every edge.
+func computeDither(id uint64) float32 { return float32(mixBits(id)>>40) / (1 << 24) }
+
+func (t *sessionTable) hash(id uint64) uint64 { return mixBits(id^t.seed) >> 32 << 32 }
+
+func (t *sessionTable) getSlot(slot uint32) *session {
+	return &t.chunks[slot/chunkLength][slot%chunkLength]
+}
+
+// locate returns the position of id in the index and its session, or the position at which to insert it and nil.
+func (t *sessionTable) locate(id uint64) (position uint64, found *session) {
+	hash, mask := t.hash(id), uint64(len(t.index)-1)
+	for position = hash >> t.shift; t.index[position] != 0; position = (position + 1) & mask {
+		if entry := t.index[position]; entry>>32 == hash>>32 {
+			if candidate := t.getSlot(uint32(entry) - 1); candidate.id == id {
+				return position, candidate
+			}
+		}
+	}
+	return position, nil
+}
+
+// prefetch loads the index entries and then the sessions of ids. The loads of each loop are independent, so the
+// processor overlaps their cache misses.
+func (t *sessionTable) prefetch(ids []uint64) {
+	for position, id := range ids {
+		ids[position] = t.index[t.hash(id)>>t.shift]
+	}
+	for _, entry := range ids {
+		if entry != 0 {
+			s := t.getSlot(uint32(entry) - 1)
+			t.prefetched += s.id + uint64(s.cohort)
+		}
+	}
+}
+
+// findOrCreate returns the session with id, or nil if the table is full. A new session has a reportedAt of 0.
+func (t *sessionTable) findOrCreate(id uint64) *session {
+	position, found := t.locate(id)
+	if found != nil || t.count >= MaxSessionCount {
+		return found
+	}
+	slot := t.slotCount
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
+	} else if t.slotCount++; slot%chunkLength == 0 {
+		t.chunks = append(t.chunks, new([chunkLength]session))
+	}
+	t.index[position] = t.hash(id) | uint64(slot+1)
+	if t.count++; t.count*2 > len(t.index) {
+		t.growIndex()
+	}
+	created := t.getSlot(slot)
+	created.id = id
+	return created
+}
+
+func (t *sessionTable) growIndex() {
+	previous := t.index
+	t.index = make([]uint64, 2*len(previous))
+	t.shift = 64 - bits.TrailingZeros(uint(len(t.index)))
+	mask := uint64(len(t.index) - 1)
+	for _, entry := range previous {
+		if entry != 0 {
+			position := entry >> t.shift
+			for t.index[position] != 0 {
+				position = (position + 1) & mask
+			}
+			t.index[position] = entry
+		}
+	}
+}
+
+// remove frees s, and shifts later index entries back so that no probe sequence is broken.
+func (t *sessionTable) remove(s *session) {
+	gap, _ := t.locate(s.id)
+	t.freeSlots = append(t.freeSlots, uint32(t.index[gap])-1)
+	t.count--
+	*s = session{}
+	mask := uint64(len(t.index) - 1)
+	for position := (gap + 1) & mask; t.index[position] != 0; position = (position + 1) & mask {
+		if home := t.index[position] >> t.shift; (position-home)&mask >= (position-gap)&mask {
+			t.index[gap], gap = t.index[position], position
+		}
+	}
+	t.index[gap] = 0
+}
+
+// sweepSessions offers the wallet each silent session about once a second, and deletes those that it releases.
+func (e *Edge) sweepSessions(now clock.Millis) {
+	table := &e.sessions
+	silentBefore := now - 2*clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
+	for range (int(table.slotCount) + sweepTickCount - 1) / sweepTickCount {
+		if table.sweepSlot++; table.sweepSlot >= table.slotCount {
+			table.sweepSlot = 0
+		}
+		s := table.getSlot(table.sweepSlot)
+		if s.reportedAt != 0 && s.reportedAt < silentBefore && e.wallet.Sweep(now, &s.holding) {
+			e.deleteSession(s)
+		}
+	}
+}
+
+func (e *Edge) deleteSession(s *session) {
+	e.dispatcher.Remove(&s.dispatch)
+	delete(e.measurements, s.id)
+	e.sessions.remove(s)
+}

@@ -1,0 +1,159 @@
+package edge
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// tokenRequestInterval is the period of requests to a pop-agent; shortageRequestInterval replaces it while the
+	// edge lacks tokens that the agent has.
+	tokenRequestInterval    clock.Millis = 250
+	shortageRequestInterval clock.Millis = 100
+	// demandFactor scales the demand of the last interval to cover a round trip and growth.
+	demandFactor = 3
+)
+
+// tokenTable holds the edge's admission tokens. It implements dispatch.Tokens for the time in now.
+type tokenTable struct {
+	env node.Environment
+	now clock.Millis
+	// pops is indexed by PopID.
+	pops       []popTokens
+	agents     []*agentLink
+	acceptedAt clock.Millis
+	// shortageMemory keeps one token in demand until the session that lacked it has reported again.
+	shortageMemory clock.Millis
+}
+
+type popTokens struct {
+	usedCount, usedLimit, spareCount int64
+	validUntil                       clock.Millis
+	// recentDemand counts uses and shortages since the last request.
+	recentDemand int64
+	shortageAt   clock.Millis
+}
+
+type agentLink struct {
+	agent                     topology.NodeID
+	pops                      []topology.PopID
+	sentAt, acceptedRequestAt clock.Millis
+}
+
+func newTokenTable(env node.Environment) *tokenTable {
+	table := &tokenTable{env: env}
+	table.reconfigure(env.Settings.Topology)
+	return table
+}
+
+func (t *tokenTable) reconfigure(updated *topology.Topology) {
+	t.shortageMemory = 2 * clock.FromDuration(updated.Deployment.Player.ReportInterval)
+	t.pops = append(t.pops, make([]popTokens, max(0, len(updated.Pops)-len(t.pops)))...)
+	for _, link := range t.agents {
+		link.pops = nil
+	}
+	for _, region := range listRegions(updated, t.env.Self) {
+		for _, pop := range updated.Regions[region].Pops {
+			link := t.findAgent(updated.Pops[pop].Agent)
+			if link == nil {
+				link = &agentLink{agent: updated.Pops[pop].Agent}
+				t.agents = append(t.agents, link)
+			}
+			if !slices.Contains(link.pops, pop) {
+				link.pops = append(link.pops, pop)
+			}
+		}
+	}
+}
+
+func (t *tokenTable) findAgent(agent topology.NodeID) *agentLink {
+	if index := slices.IndexFunc(t.agents, func(link *agentLink) bool { return link.agent == agent }); index >= 0 {
+		return t.agents[index]
+	}
+	return nil
+}
+
+// HasToken reports whether the edge may name pop to one more session.
+func (t *tokenTable) HasToken(pop topology.PopID) bool {
+	tokens := &t.pops[pop]
+	return tokens.usedCount < tokens.usedLimit && t.now <= tokens.validUntil
+}
+
+// GetSpareCount returns the headroom of pop that no edge had spent at the last grant.
+func (t *tokenTable) GetSpareCount(pop topology.PopID) int64 {
+	if t.now > t.pops[pop].validUntil {
+		return 0
+	}
+	return t.pops[pop].spareCount
+}
+
+// RecordShortage notes that a session needed a token for pop and found none.
+func (t *tokenTable) RecordShortage(pop topology.PopID) {
+	t.pops[pop].recentDemand++
+	t.pops[pop].shortageAt = t.now
+}
+
+func (t *tokenTable) spend(pop topology.PopID) {
+	t.pops[pop].usedCount++
+	t.pops[pop].recentDemand++
+}
+
+func (t *tokenTable) sendRequests(now clock.Millis, observe func(clock.Millis, topology.PopID) *message.PopObservation) {
+	t.now = now
+	for _, link := range t.agents {
+		if len(link.pops) == 0 || !t.isRequestDue(link) {
+			continue
+		}
+		link.sentAt = now
+		requests := &message.TokenRequests{
+			EdgeIncarnation: t.env.Incarnation, SentAtMs: int64(now), AcceptedRequestMs: int64(link.acceptedRequestAt),
+			Requests: make([]*message.TokenRequest, len(link.pops)),
+		}
+		for index, pop := range link.pops {
+			tokens := &t.pops[pop]
+			request := &message.TokenRequest{
+				Pop: uint32(pop), UsedCount: tokens.usedCount, DemandCount: tokens.recentDemand * demandFactor,
+				Observation: observe(now, pop),
+			}
+			if now-tokens.shortageAt <= t.shortageMemory {
+				request.DemandCount = max(request.DemandCount, 1)
+			}
+			requests.Requests[index], tokens.recentDemand = request, 0
+		}
+		t.env.Send(link.agent, requests)
+	}
+}
+
+func (t *tokenTable) isRequestDue(link *agentLink) bool {
+	elapsed := t.now - link.sentAt
+	return elapsed >= tokenRequestInterval || elapsed >= shortageRequestInterval &&
+		slices.ContainsFunc(link.pops, func(pop topology.PopID) bool {
+			return t.pops[pop].recentDemand > 0 && !t.HasToken(pop) && t.GetSpareCount(pop) > 0
+		})
+}
+
+// accept replaces all tokens of agent by those in grants, unless it has accepted newer ones.
+func (t *tokenTable) accept(now clock.Millis, agent topology.NodeID, grants *message.TokenGrants,
+	recordSignal func(clock.Millis, topology.PopID, *message.PopSignal),
+) {
+	link := t.findAgent(agent)
+	if link == nil || grants.EdgeIncarnation != t.env.Incarnation || clock.Millis(grants.RequestMs) <= link.acceptedRequestAt {
+		return
+	}
+	link.acceptedRequestAt, t.acceptedAt = clock.Millis(grants.RequestMs), now
+	for _, pop := range link.pops {
+		t.pops[pop].validUntil = 0
+	}
+	for _, grant := range grants.Grants {
+		if pop := topology.PopID(grant.Pop); slices.Contains(link.pops, pop) {
+			tokens := &t.pops[pop]
+			tokens.usedLimit, tokens.spareCount = grant.UsedLimit, grant.SpareCount
+			tokens.validUntil = clock.Millis(grant.ValidUntilMs)
+			recordSignal(now, pop, grant.Signal)
+		}
+	}
+}

@@ -1,0 +1,199 @@
+// Package popagent is the role that escrows the headroom of PoPs, prices their capacity and forwards their meters.
+package popagent
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/capacity"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// maxRequestAge is the age beyond which a token request is ignored, since its edge has sent newer ones.
+	maxRequestAge = clock.Second
+	// meterInterval is the shortest time between two MeterReadings messages.
+	meterInterval clock.Millis = 200
+	// maxPendingReadingCount bounds the readings of one message.
+	maxPendingReadingCount = 4096
+	// cleanupInterval is the period at which expired accounts and gate sessions are deleted.
+	cleanupInterval = clock.Second
+	// maxHeadroom keeps products of token counts within an int64.
+	maxHeadroom = 1 << 30
+)
+
+// Agent is the core of a pop-agent process.
+type Agent struct {
+	env node.Environment
+	// pops is indexed by PopID, and is nil for the PoPs of other agents.
+	pops            []*popState
+	pendingReadings []*message.MeterReading
+	meterSentAt     clock.Millis
+	cleanedAt       clock.Millis
+	// inStepAt and outOfStepAt are the times of the last report whose timestamp was, and was not, plausible.
+	inStepAt, outOfStepAt clock.Millis
+}
+
+type popState struct {
+	tokens tokenPool
+	gate   gate
+	market *capacity.Market
+}
+
+// New returns an agent that assumes that a predecessor granted all headroom.
+func New(env node.Environment) *Agent {
+	a := &Agent{env: env}
+	a.Reconfigure(env.StartedAt, env.Settings)
+	return a
+}
+
+// Reconfigure implements node.Core.
+func (a *Agent) Reconfigure(_ clock.Millis, updated *settings.Settings) {
+	a.env.Settings = updated
+	pops := make([]*popState, len(updated.Topology.Pops))
+	for index, pop := range updated.Topology.Pops {
+		if pop.Agent != a.env.Self {
+			continue
+		}
+		id := topology.PopID(index)
+		if pops[id] = a.findPop(id); pops[id] != nil {
+			pops[id].market.Reconfigure(updated)
+		} else {
+			pops[id] = &popState{market: capacity.NewMarket(updated, id), gate: gate{lastRequestAt: map[uint64]clock.Millis{}}}
+		}
+	}
+	a.pops = pops
+}
+
+func (a *Agent) findPop(pop topology.PopID) *popState {
+	if int(pop) >= len(a.pops) {
+		return nil
+	}
+	return a.pops[pop]
+}
+
+// HandlePopReport takes a PoP's next report. A repeated report is ignored. A missing one stops admission to the PoP
+// for about 15 s, so a client retries in order.
+func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) error {
+	p := a.findPop(report.Pop)
+	switch {
+	case p == nil:
+		return fmt.Errorf("PoP index %d does not report to pop-agent %q", report.Pop, a.env.Self)
+	case min(report.CapacityKbps, report.LoadKbps, report.Headroom, report.CumulativeBytes) < 0:
+		return fmt.Errorf("capacity %d, load %d, headroom %d and bytes %d must not be negative",
+			report.CapacityKbps, report.LoadKbps, report.Headroom, report.CumulativeBytes)
+	case max(report.At, report.MeteredAt) > now+clock.MaxSkew:
+		a.outOfStepAt = now
+		return fmt.Errorf("report time is %d ms ahead of the pop-agent's clock; the limit is %d ms",
+			max(report.At, report.MeteredAt)-now, clock.MaxSkew)
+	case report.At <= p.tokens.adverts.lastReportAt:
+		return nil
+	}
+	if now-report.At <= advertPeriod {
+		a.inStepAt = now
+	} else {
+		a.outOfStepAt = now
+	}
+	report.Headroom = min(report.Headroom, maxHeadroom)
+	p.tokens.adverts.record(now, report)
+	p.market.RecordReport(now, report)
+	if report.MeteredAt != 0 && len(a.pendingReadings) < maxPendingReadingCount {
+		a.pendingReadings = append(a.pendingReadings, &message.MeterReading{
+			Pop: uint32(report.Pop), MeteredAtMs: int64(report.MeteredAt),
+			CumulativeBytes: report.CumulativeBytes, MeterEpoch: report.MeterEpoch,
+		})
+	}
+	return nil
+}
+
+// IsOutOfStep reports whether PoPs are reporting, and none has had a plausible timestamp for an admission window.
+func (a *Agent) IsOutOfStep(now clock.Millis) bool {
+	return now-a.outOfStepAt <= 2*advertPeriod && now-max(a.inStepAt, a.env.StartedAt) > admissionWindow
+}
+
+// Receive implements node.Core.
+func (a *Agent) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
+	switch m := payload.(type) {
+	case *message.TokenRequests:
+		a.grantTokens(now, from, m)
+	case *message.CapacityBids:
+		a.clearBids(now, from, m)
+	}
+}
+
+func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *message.TokenRequests) {
+	if now-clock.Millis(requests.SentAtMs) > maxRequestAge {
+		return
+	}
+	t := a.env.Settings.Topology
+	regions := t.FindNode(edge).RegionIDs
+	reply := &message.TokenGrants{EdgeIncarnation: requests.EdgeIncarnation, RequestMs: requests.SentAtMs}
+	for _, request := range requests.Requests {
+		pop := topology.PopID(request.Pop)
+		p := a.findPop(pop)
+		if p == nil {
+			continue
+		}
+		account := p.tokens.settle(requests, request, slices.Contains(regions, t.Pops[pop].Region))
+		if account == nil {
+			return
+		}
+		p.market.RecordObservation(now, edge, request.Observation)
+		grant := p.tokens.grant(now, account)
+		grant.Pop, grant.Signal = request.Pop, p.market.GetSignal(now)
+		reply.Grants = append(reply.Grants, grant)
+	}
+	a.env.Send(edge, reply)
+}
+
+func (a *Agent) clearBids(now clock.Millis, controller topology.NodeID, bids *message.CapacityBids) {
+	if int(bids.Shard) >= len(a.env.Settings.Topology.Shards) {
+		return
+	}
+	reply := &message.CapacityShares{Shard: bids.Shard}
+	for _, bid := range bids.Bids {
+		if p := a.findPop(topology.PopID(bid.Pop)); p != nil {
+			if share := p.market.Clear(now, topology.ShardID(bids.Shard), bid); share != nil {
+				reply.Shares = append(reply.Shares, share)
+			}
+		}
+	}
+	a.env.Send(controller, reply)
+}
+
+// Tick implements node.Core.
+func (a *Agent) Tick(now clock.Millis) {
+	if len(a.pendingReadings) > 0 && now-a.meterSentAt >= meterInterval {
+		readings := &message.MeterReadings{Readings: a.pendingReadings}
+		a.pendingReadings, a.meterSentAt = nil, now
+		// Readings from a clock that is out of step would be settled in the wrong budget window.
+		if now-a.inStepAt <= admissionWindow {
+			for _, ledger := range a.env.Settings.Topology.ListNodes(config.RoleLedger) {
+				a.env.Send(ledger, readings)
+			}
+		}
+	}
+	if now-a.cleanedAt >= cleanupInterval {
+		a.cleanedAt = now
+		for _, p := range a.pops {
+			if p != nil {
+				p.tokens.deleteExpiredAccounts(now)
+				p.gate.deleteIdleSessions(now)
+			}
+		}
+	}
+}
+
+// Flush implements node.Core.
+func (*Agent) Flush(clock.Millis) error { return nil }
+
+// Close implements node.Core.
+func (*Agent) Close() error { return nil }
