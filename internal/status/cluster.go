@@ -1,0 +1,208 @@
+// Package status turns the nodes' status messages into the view of the cluster that operators see. Its types are
+// the JSON of the admin API.
+package status
+
+import (
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+)
+
+const (
+	// Interval is the time between two status messages of a node.
+	Interval = clock.Second
+	// MaxAge is the age at which a node's status or a PoP's report counts as missing.
+	MaxAge = 4 * clock.Second
+)
+
+// Cluster is one ledger's view of the whole deployment.
+type Cluster struct {
+	Time            time.Time   `json:"time"`
+	Source          string      `json:"source" doc:"The ledger that built this view."`
+	SettingsVersion uint64      `json:"settings_version"`
+	Mode            config.Mode `json:"mode"`
+	CanaryShare     float64     `json:"canary_share"`
+	Freeze          Freeze      `json:"freeze"`
+	Findings        []Finding   `json:"findings" doc:"Open findings, most severe first, then recently resolved ones."`
+	Audience        Audience    `json:"audience"`
+	IsPartial       bool        `json:"is_partial" doc:"Some edges are silent, so audience figures may be too low."`
+	WaitingCount    int64       `json:"waiting_count" doc:"Joiners that have no path yet."`
+	Budget          Budget      `json:"budget"`
+	Comparison      *Comparison `json:"comparison,omitempty" doc:"Present in the modes canary and shadow."`
+	Regions         []Group     `json:"regions"`
+	Pops            []Pop       `json:"pops"`
+	WorstCohorts    []Group     `json:"worst_cohorts"`
+	Moves           []Move      `json:"moves" doc:"The largest flows between PoPs."`
+	MovesPerSecond  float64     `json:"moves_per_second"`
+	Overrides       []Override  `json:"overrides"`
+	Nodes           []Node      `json:"nodes"`
+	Shards          []Shard     `json:"shards"`
+}
+
+// Freeze is the state of the emergency freeze.
+type Freeze struct {
+	IsFrozen  bool      `json:"is_frozen"`
+	ChangedAt time.Time `json:"changed_at,omitzero"`
+	Author    string    `json:"author,omitempty"`
+	Reason    string    `json:"reason,omitempty"`
+}
+
+// NewFreeze converts freeze, which may be nil.
+func NewFreeze(freeze *message.Freeze) Freeze {
+	if freeze == nil {
+		return Freeze{}
+	}
+	return Freeze{freeze.Frozen, clock.Millis(freeze.ChangedAtMs).Time(), freeze.Author, freeze.Reason}
+}
+
+// Audience describes a group of viewers at one moment.
+type Audience struct {
+	ViewerCount     int64   `json:"viewer_count"`
+	StalledCount    int64   `json:"stalled_count"`
+	StallRatio      float64 `json:"stall_ratio"`
+	MeanBitrateKbps float64 `json:"mean_bitrate_kbps"`
+	PremiumShare    float64 `json:"premium_share"`
+	DollarsPerHour  float64 `json:"dollars_per_hour" doc:"Bitrate x price; the bill also includes abandoned downloads."`
+}
+
+// NewAudience converts counts, which may be nil.
+func NewAudience(counts *message.Audience) Audience {
+	viewerCount, stalledCount := counts.GetViewerCount(), counts.GetStalledCount()
+	return Audience{
+		ViewerCount: viewerCount, StalledCount: stalledCount, StallRatio: divide(stalledCount, viewerCount),
+		MeanBitrateKbps: divide(counts.GetBitrateSumKbps(), viewerCount-stalledCount),
+		PremiumShare:    divide(counts.GetPremiumCount(), viewerCount),
+		DollarsPerHour:  money.Rate(counts.GetSpendRate()).CostOver(clock.Hour).Dollars(),
+	}
+}
+
+// divide returns 0 for a denominator of 0.
+func divide[T int64 | float64](numerator, denominator T) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return float64(numerator) / float64(denominator)
+}
+
+// Group is the audience of a region, PoP or cohort.
+type Group struct {
+	Name string `json:"name"`
+	Audience
+}
+
+// Budget describes the current budget window.
+type Budget struct {
+	WindowStart        time.Time `json:"window_start"`
+	WindowEnd          time.Time `json:"window_end"`
+	CapDollars         float64   `json:"cap_dollars"`
+	TargetDollars      float64   `json:"target_dollars"`
+	NextCapDollars     float64   `json:"next_cap_dollars" doc:"The cap of the next window."`
+	EnforcedCapDollars float64   `json:"enforced_cap_dollars" doc:"Above cap_dollars while a lowered cap is pending."`
+	IsCapPending       bool      `json:"is_cap_pending"`
+	MeteredDollars     float64   `json:"metered_dollars"`
+	CommittedDollars   float64   `json:"committed_dollars" doc:"The most that the window can cost under the outstanding allowances."`
+	ForecastDollars    float64   `json:"forecast_dollars" doc:"The spend at the window's end if the current rate continues."`
+	LevelKbps          float64   `json:"level_kbps" doc:"The bitrate that the spend price allows on the cheapest provider."`
+	Leader             string    `json:"leader" doc:"Empty if the ledger has no leader."`
+}
+
+// Comparison sets the steered sessions against the rest, since the mode or the canary share last changed.
+type Comparison struct {
+	Since     time.Time `json:"since"`
+	Steered   Outcome   `json:"steered"`
+	Unsteered Outcome   `json:"unsteered"`
+}
+
+// Outcome describes a group of viewers over a period.
+type Outcome struct {
+	ViewerHours          float64 `json:"viewer_hours"`
+	StallRatio           float64 `json:"stall_ratio"`
+	MeanBitrateKbps      float64 `json:"mean_bitrate_kbps"`
+	DollarsPerViewerHour float64 `json:"dollars_per_viewer_hour"`
+}
+
+// PopHealth classifies a PoP.
+type PopHealth string
+
+// The classes of PoP health.
+const (
+	PopHealthy PopHealth = "healthy"
+	// PopDegraded has stalled viewers, or much less capacity than it reports or recently had.
+	PopDegraded PopHealth = "degraded"
+	// PopSilent does not report to its pop-agent.
+	PopSilent PopHealth = "silent"
+	// PopUnknown has a silent pop-agent.
+	PopUnknown PopHealth = "unknown"
+)
+
+// Pop is the state of one PoP.
+type Pop struct {
+	Group
+	Provider              string    `json:"provider"`
+	Region                string    `json:"region"`
+	IsPremium             bool      `json:"is_premium"`
+	IsDrained             bool      `json:"is_drained" doc:"The PoP is retired, or a drain override selects it."`
+	Health                PopHealth `json:"health" enum:"healthy,degraded,silent,unknown"`
+	ReportedAt            time.Time `json:"reported_at,omitzero"`
+	CapacityKbps          int64     `json:"capacity_kbps"`
+	EstimatedCapacityKbps int64     `json:"estimated_capacity_kbps" doc:"The capacity that the viewers' measurements imply."`
+	LoadKbps              int64     `json:"load_kbps"`
+	Headroom              int64     `json:"headroom"`
+	Price                 float64   `json:"price" doc:"The congestion price."`
+}
+
+// Move is a flow of viewers.
+type Move struct {
+	From      string  `json:"from"`
+	To        string  `json:"to"`
+	PerSecond float64 `json:"per_second"`
+}
+
+// Override is an active override.
+type Override struct {
+	ID          uint64    `json:"id"`
+	Description string    `json:"description"`
+	Author      string    `json:"author"`
+	Reason      string    `json:"reason"`
+	ExpiresAt   time.Time `json:"expires_at"`
+}
+
+// Node is the state of one process.
+type Node struct {
+	Name            string      `json:"name"`
+	Role            config.Role `json:"role"`
+	Site            string      `json:"site"`
+	IsSilent        bool        `json:"is_silent" doc:"The other fields of a silent node are from its last status."`
+	HeardAt         time.Time   `json:"heard_at,omitzero"`
+	StartedAt       time.Time   `json:"started_at,omitzero"`
+	UnreadyReason   string      `json:"unready_reason,omitempty"`
+	SettingsVersion uint64      `json:"settings_version"`
+	IsFrozen        bool        `json:"is_frozen"`
+	LedGroupCount   int         `json:"led_group_count" doc:"The number of Raft groups that the node leads."`
+	ViewerCount     int64       `json:"viewer_count" doc:"The audience of an edge."`
+}
+
+// Shard is the state of one Raft group of controllers.
+type Shard struct {
+	ID                int       `json:"id"`
+	Region            string    `json:"region"`
+	Leader            string    `json:"leader" doc:"Empty if the shard has no leader."`
+	Epoch             uint64    `json:"epoch"`
+	BatchNumber       uint64    `json:"batch_number"`
+	Replicas          []string  `json:"replicas"`
+	CurrentReplicas   []string  `json:"current_replicas" doc:"The replicas that are live and within a few batches of the newest."`
+	TelemetryNewestAt time.Time `json:"telemetry_newest_at,omitzero"`
+	IsBudgetConfirmed bool      `json:"is_budget_confirmed"`
+	HaltReason        string    `json:"halt_reason,omitempty"`
+}
+
+// toTime converts instant, of which 0 means never.
+func toTime(instant int64) time.Time {
+	if instant == 0 {
+		return time.Time{}
+	}
+	return clock.Millis(instant).Time()
+}

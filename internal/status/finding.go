@@ -1,0 +1,187 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+const (
+	// highStallRatio and minStalledCount together mark a group as stalling.
+	highStallRatio  = 0.01
+	minStalledCount = 10
+	// lowCapacityRatio is the share of its reported or recent capacity below which a PoP is degraded.
+	lowCapacityRatio = 0.75
+	maxNamedCount    = 4
+)
+
+// Severity orders findings.
+type Severity string
+
+// The severities.
+const (
+	Critical Severity = "critical"
+	Warning  Severity = "warning"
+	Notice   Severity = "notice"
+)
+
+var severityRanks = map[Severity]int{Critical: 0, Warning: 1, Notice: 2}
+
+// Finding is something that an operator should know.
+type Finding struct {
+	Kind       string    `json:"kind"`
+	Severity   Severity  `json:"severity" enum:"critical,warning,notice"`
+	Subject    string    `json:"subject" doc:"The PoP, provider, region, node or cohorts concerned; may be empty."`
+	Text       string    `json:"text"`
+	Since      time.Time `json:"since"`
+	ResolvedAt time.Time `json:"resolved_at,omitzero"`
+}
+
+type diagnosis struct {
+	*Snapshot
+	cluster  *Cluster
+	findings []Finding
+}
+
+// diagnose returns the open findings, causes before symptoms, and marks the degraded PoPs of cluster.
+func diagnose(snapshot *Snapshot, cluster *Cluster, peaks map[string]capacityPeak) []Finding {
+	d := diagnosis{Snapshot: snapshot, cluster: cluster}
+	d.checkPops(peaks)
+	d.checkLedger()
+	d.checkShards()
+	d.checkNodes()
+	d.checkAudience()
+	return d.findings
+}
+
+func (d *diagnosis) add(severity Severity, kind, subject, format string, arguments ...any) {
+	d.findings = append(d.findings, Finding{Kind: kind, Severity: severity, Subject: subject, Text: fmt.Sprintf(format, arguments...)})
+}
+
+// addForAll adds one finding about all names, if there are any.
+func (d *diagnosis) addForAll(severity Severity, kind, subject, text string, names []string) {
+	if len(names) == 0 {
+		return
+	}
+	list := strings.Join(names[:min(len(names), maxNamedCount)], ", ")
+	if len(names) > maxNamedCount {
+		list += fmt.Sprintf(" and %d more", len(names)-maxNamedCount)
+	}
+	d.add(severity, kind, subject, "%s: %s", text, list)
+}
+
+func isStalling(audience Audience) bool {
+	return audience.StalledCount >= minStalledCount && audience.StallRatio >= highStallRatio
+}
+
+func (d *diagnosis) checkPops(peaks map[string]capacityPeak) {
+	silentByProvider := map[string][]string{}
+	for index := range d.cluster.Pops {
+		pop := &d.cluster.Pops[index]
+		if pop.Health == PopSilent && !pop.IsDrained {
+			silentByProvider[pop.Provider] = append(silentByProvider[pop.Provider], pop.Name)
+		}
+		if pop.Health == PopHealthy && d.checkReportingPop(pop, peaks[pop.Name].kbps) {
+			pop.Health = PopDegraded
+		}
+	}
+	for _, provider := range d.Settings.Topology.Deployment.Providers {
+		d.addForAll(Critical, "pop_silent", provider.Name, "PoPs of "+provider.Name+" are not reporting, and admit no viewer",
+			silentByProvider[provider.Name])
+	}
+}
+
+func (d *diagnosis) checkReportingPop(pop *Pop, peakKbps int64) (isDegraded bool) {
+	switch ofPeak, ofReported := divide(pop.CapacityKbps, peakKbps), divide(pop.EstimatedCapacityKbps, pop.CapacityKbps); {
+	case peakKbps > 0 && ofPeak < lowCapacityRatio:
+		d.add(Critical, "pop_capacity_lost", pop.Name, "%s reports %.0f%% of its earlier capacity", pop.Name, 100*ofPeak)
+	case pop.EstimatedCapacityKbps > 0 && pop.CapacityKbps > 0 && ofReported < lowCapacityRatio:
+		d.add(Critical, "pop_underdelivers", pop.Name, "%s delivers about %.0f%% of the capacity that it reports", pop.Name, 100*ofReported)
+	default:
+		return isStalling(pop.Audience)
+	}
+	return true
+}
+
+func (d *diagnosis) checkLedger() {
+	budget := d.cluster.Budget
+	if budget.Leader == "" {
+		d.add(Critical, "ledger_leaderless", "", "The ledger has no leader: no ceiling rises, and settings cannot change")
+	}
+	for _, id := range d.Settings.Topology.ListNodes(config.RoleLedger) {
+		if reason := d.getLiveStatus(id).GetLedger().GetHaltReason(); reason != "" {
+			d.add(Critical, "halted", "ledger", "The ledger has halted: %s", reason)
+			break
+		}
+	}
+	if budget.IsCapPending {
+		d.add(Warning, "cap_pending", "", "The cap of $%.2f is pending: $%.2f is already spent or committed in this window",
+			budget.CapDollars, budget.CommittedDollars)
+	}
+	if freeze := d.cluster.Freeze; freeze.IsFrozen {
+		d.add(Warning, "frozen", "", "Steering is frozen by %s: %s", freeze.Author, freeze.Reason)
+	}
+}
+
+func (d *diagnosis) checkShards() {
+	var leaderless, stale, unconfirmed, underReplicated []string
+	for _, shard := range d.cluster.Shards {
+		name := fmt.Sprintf("%d (%s)", shard.ID, shard.Region)
+		hasAudience := d.cluster.Regions[d.Settings.Topology.Shards[shard.ID].Region].ViewerCount > 0
+		switch {
+		case shard.HaltReason != "":
+			d.add(Critical, "halted", name, "Shard %s has halted: %s", name, shard.HaltReason)
+		case shard.Leader == "":
+			leaderless = append(leaderless, name)
+		case hasAudience && d.cluster.Time.Sub(shard.TelemetryNewestAt) > telemetry.MaxAge.Duration():
+			stale = append(stale, name)
+		case !shard.IsBudgetConfirmed:
+			unconfirmed = append(unconfirmed, name)
+		case slices.ContainsFunc(shard.Replicas, func(replica string) bool { return !slices.Contains(shard.CurrentReplicas, replica) }):
+			underReplicated = append(underReplicated, name)
+		}
+	}
+	d.addForAll(Critical, "shard_leaderless", "", "Shards have no leader, and their cohorts hold the last decision", leaderless)
+	d.addForAll(Warning, "telemetry_stale", "", "Shards have no fresh telemetry, and raise no cost", stale)
+	d.addForAll(Warning, "budget_unconfirmed", "", "Shards cannot confirm their budget, and raise no cost", unconfirmed)
+	d.addForAll(Notice, "shard_under_replicated", "", "Shards have a replica that is down or catching up", underReplicated)
+}
+
+func (d *diagnosis) checkNodes() {
+	var silent, outdated []string
+	for _, node := range d.cluster.Nodes {
+		switch {
+		case node.IsSilent:
+			silent = append(silent, node.Name)
+		case node.UnreadyReason != "":
+			d.add(Warning, "node_unready", node.Name, "%s is not ready: %s", node.Name, node.UnreadyReason)
+		case node.SettingsVersion < d.cluster.SettingsVersion:
+			outdated = append(outdated, node.Name)
+		}
+	}
+	d.addForAll(Warning, "node_silent", "", "Nodes are down, cut off from "+d.cluster.Source+" or have a wrong clock", silent)
+	d.addForAll(Notice, "settings_outdated", "", "Nodes have not received the newest settings yet", outdated)
+}
+
+func (d *diagnosis) checkAudience() {
+	var stalling []Group
+	for _, region := range d.cluster.Regions {
+		if isStalling(region.Audience) {
+			stalling = append(stalling, region)
+		}
+	}
+	SortWorstFirst(stalling)
+	var names []string
+	for _, region := range stalling {
+		names = append(names, fmt.Sprintf("%.1f%% of %s", 100*region.StallRatio, region.Name))
+	}
+	d.addForAll(Critical, "stalls", "", "Viewers are stalled", names)
+	if waitingCount := d.cluster.WaitingCount; waitingCount >= minStalledCount &&
+		divide(waitingCount, d.cluster.Audience.ViewerCount+waitingCount) >= highStallRatio {
+		d.add(Warning, "joiners_waiting", "", "%d joiners are waiting for PoP headroom or for budget", waitingCount)
+	}
+}

@@ -1,0 +1,130 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+)
+
+const (
+	// retention is how long a monitor keeps samples, resolved findings and a PoP's peak capacity.
+	retention        = 15 * clock.Minute
+	maxResolvedCount = 20
+)
+
+// Sample is one point of the timeline.
+type Sample struct {
+	TimeMs          int64   `json:"time_ms"`
+	ViewerCount     int64   `json:"viewer_count"`
+	StallRatio      float32 `json:"stall_ratio"`
+	MeanBitrateKbps float32 `json:"mean_bitrate_kbps"`
+	MovesPerSecond  float32 `json:"moves_per_second"`
+	MeteredDollars  float32 `json:"metered_dollars"`
+}
+
+// Monitor adds what needs memory to a series of snapshots: the timeline, the start and end of findings, and the
+// canary comparison. The zero value is ready to use. It is not safe for concurrent use.
+type Monitor struct {
+	timeline           []Sample
+	findings           []Finding
+	peaks              map[string]capacityPeak
+	steering           config.Steering
+	comparedSince      clock.Millis
+	observedAt         clock.Millis
+	steered, unsteered outcomeTotals
+}
+
+type capacityPeak struct {
+	kbps int64
+	at   clock.Millis
+}
+
+// outcomeTotals integrates an audience over seconds.
+type outcomeTotals struct{ viewers, stalled, bitrateKbps, dollars float64 }
+
+func (o *outcomeTotals) add(audience *message.Audience, elapsed clock.Millis) {
+	o.viewers += float64(audience.ViewerCount) * elapsed.Seconds()
+	o.stalled += float64(audience.StalledCount) * elapsed.Seconds()
+	o.bitrateKbps += float64(audience.BitrateSumKbps) * elapsed.Seconds()
+	o.dollars += money.Rate(audience.SpendRate).CostOver(elapsed).Dollars()
+}
+
+func (o *outcomeTotals) buildOutcome() Outcome {
+	hours := o.viewers / clock.Hour.Seconds()
+	return Outcome{hours, divide(o.stalled, o.viewers), divide(o.bitrateKbps, o.viewers-o.stalled), divide(o.dollars, hours)}
+}
+
+// Observe returns the view for snapshot. Call it about once an Interval.
+func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
+	totals := snapshot.sumEdges()
+	cluster := snapshot.buildCluster(totals)
+	m.updateComparison(snapshot, totals, cluster)
+	m.updatePeaks(snapshot.Now, cluster.Pops)
+	m.updateFindings(cluster, diagnose(snapshot, cluster, m.peaks))
+	m.timeline = append(m.timeline[max(0, len(m.timeline)+1-int(retention/Interval)):], Sample{
+		int64(snapshot.Now), cluster.Audience.ViewerCount, float32(cluster.Audience.StallRatio),
+		float32(cluster.Audience.MeanBitrateKbps), float32(cluster.MovesPerSecond), float32(cluster.Budget.MeteredDollars),
+	})
+	return cluster
+}
+
+// GetTimeline returns the retained samples, oldest first. Later calls of Observe do not change the result.
+func (m *Monitor) GetTimeline() []Sample { return m.timeline }
+
+func (m *Monitor) updateComparison(snapshot *Snapshot, totals *audienceTotals, cluster *Cluster) {
+	if steering := snapshot.Settings.Topology.Deployment.Steering; steering != m.steering {
+		m.steering, m.comparedSince, m.observedAt = steering, snapshot.Now, snapshot.Now
+		m.steered, m.unsteered = outcomeTotals{}, outcomeTotals{}
+	}
+	elapsed := min(snapshot.Now-m.observedAt, MaxAge)
+	m.observedAt = snapshot.Now
+	m.steered.add(&totals.steered, elapsed)
+	m.unsteered.add(&totals.unsteered, elapsed)
+	if m.steering.Mode != config.ModeActive {
+		cluster.Comparison = &Comparison{m.comparedSince.Time(), m.steered.buildOutcome(), m.unsteered.buildOutcome()}
+	}
+}
+
+func (m *Monitor) updatePeaks(now clock.Millis, pops []Pop) {
+	if m.peaks == nil {
+		m.peaks = map[string]capacityPeak{}
+	}
+	for _, pop := range pops {
+		if peak := m.peaks[pop.Name]; pop.CapacityKbps >= peak.kbps || now-peak.at > retention {
+			m.peaks[pop.Name] = capacityPeak{pop.CapacityKbps, now}
+		}
+	}
+}
+
+// updateFindings dates the open findings, and keeps those that have been resolved recently.
+func (m *Monitor) updateFindings(cluster *Cluster, open []Finding) {
+	type key struct{ kind, subject string }
+	indexByKey := map[key]int{}
+	for index := range open {
+		open[index].Since = cluster.Time
+		indexByKey[key{open[index].Kind, open[index].Subject}] = index
+	}
+	var resolved []Finding
+	for _, earlier := range m.findings {
+		if index, isOpen := indexByKey[key{earlier.Kind, earlier.Subject}]; isOpen {
+			if earlier.ResolvedAt.IsZero() || cluster.Time.Sub(earlier.ResolvedAt) < time.Minute {
+				open[index].Since = earlier.Since
+			}
+			continue
+		}
+		earlier.ResolvedAt = cmp.Or(earlier.ResolvedAt, cluster.Time)
+		// A finding that lasted less than MaxAge is usually a restart or an election.
+		if earlier.ResolvedAt.Sub(earlier.Since) > MaxAge.Duration() && cluster.Time.Sub(earlier.ResolvedAt) < retention.Duration() {
+			resolved = append(resolved, earlier)
+		}
+	}
+	slices.SortStableFunc(open, func(a, b Finding) int { return severityRanks[a.Severity] - severityRanks[b.Severity] })
+	slices.SortStableFunc(resolved, func(a, b Finding) int { return b.ResolvedAt.Compare(a.ResolvedAt) })
+	m.findings = append(append([]Finding{}, open...), resolved[:min(len(resolved), maxResolvedCount)]...)
+	cluster.Findings = m.findings
+}

@@ -1,0 +1,249 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	maxListedCount = 10
+	// maxBatchLag allows for the replicas' status messages being up to MaxAge apart.
+	maxBatchLag = 8
+)
+
+// Snapshot is what a ledger has heard. It shares nothing mutable with the ledger.
+type Snapshot struct {
+	Now      clock.Millis
+	Self     topology.NodeID
+	Settings *settings.Settings
+	Freeze   *message.Freeze
+	Statuses map[topology.NodeID]*message.NodeStatus
+}
+
+// getLiveStatus returns nil for a silent node.
+func (s *Snapshot) getLiveStatus(id topology.NodeID) *message.NodeStatus {
+	if status := s.Statuses[id]; status != nil && s.Now-clock.Millis(status.CreatedAtMs) <= MaxAge {
+		return status
+	}
+	return nil
+}
+
+// audienceTotals is the sum over the live edges.
+type audienceTotals struct {
+	all, steered, unsteered message.Audience
+	regions, pops, cohorts  audienceByKey
+	movesPerSecond          map[[2]uint32]float64
+	waitingCount            int64
+	isPartial               bool
+}
+
+type audienceByKey map[uint32]*message.Audience
+
+func (m audienceByKey) addAll(groups []*message.Audience) {
+	for _, group := range groups {
+		if m[group.Key] == nil {
+			m[group.Key] = &message.Audience{Key: group.Key}
+		}
+		m[group.Key].Add(group)
+	}
+}
+
+func (s *Snapshot) sumEdges() *audienceTotals {
+	totals := &audienceTotals{regions: audienceByKey{}, pops: audienceByKey{}, cohorts: audienceByKey{},
+		movesPerSecond: map[[2]uint32]float64{}}
+	for _, id := range s.Settings.Topology.ListNodes(config.RoleEdge) {
+		edge := s.getLiveStatus(id).GetEdge()
+		totals.isPartial = totals.isPartial || edge == nil
+		totals.steered.Add(edge.GetSteered())
+		totals.unsteered.Add(edge.GetUnsteered())
+		totals.regions.addAll(edge.GetRegions())
+		totals.pops.addAll(edge.GetPops())
+		totals.cohorts.addAll(edge.GetWorstCohorts())
+		totals.waitingCount += edge.GetWaitingCount()
+		for _, move := range edge.GetMoves() {
+			totals.movesPerSecond[[2]uint32{move.FromPop, move.ToPop}] += divide(1000*move.Count, edge.IntervalMs)
+		}
+	}
+	totals.all.Add(&totals.steered)
+	totals.all.Add(&totals.unsteered)
+	return totals
+}
+
+// buildCluster fills the parts of the view that need no earlier snapshot. An identifier that this ledger's settings
+// lack, from a node with a newer version, is left out.
+func (s *Snapshot) buildCluster(totals *audienceTotals) *Cluster {
+	t := s.Settings.Topology
+	cluster := &Cluster{
+		Time: s.Now.Time(), Source: string(s.Self), SettingsVersion: s.Settings.Version, Freeze: NewFreeze(s.Freeze),
+		Mode: t.Deployment.Steering.Mode, CanaryShare: t.Deployment.Steering.CanaryShare,
+		Audience: NewAudience(&totals.all), IsPartial: totals.isPartial, WaitingCount: totals.waitingCount,
+		Budget: s.buildBudget(money.Rate(totals.all.SpendRate)), Pops: s.buildPops(totals.pops),
+		WorstCohorts: []Group{}, Moves: []Move{}, Overrides: ListOverrides(s.Now, s.Settings),
+		Nodes: s.buildNodes(), Shards: s.buildShards(),
+	}
+	for id, region := range t.Regions {
+		cluster.Regions = append(cluster.Regions, Group{region.Name, NewAudience(totals.regions[uint32(id)])})
+	}
+	for key, counts := range totals.cohorts {
+		if cohort := topology.CohortID(key); t.HasCohort(cohort) {
+			cluster.WorstCohorts = append(cluster.WorstCohorts, Group{t.FormatCohort(cohort), NewAudience(counts)})
+		}
+	}
+	SortWorstFirst(cluster.WorstCohorts)
+	cluster.WorstCohorts = cluster.WorstCohorts[:min(len(cluster.WorstCohorts), maxListedCount)]
+	for pair, perSecond := range totals.movesPerSecond {
+		cluster.MovesPerSecond += perSecond
+		if int(max(pair[0], pair[1])) < len(t.Pops) {
+			cluster.Moves = append(cluster.Moves, Move{t.Pops[pair[0]].Name, t.Pops[pair[1]].Name, perSecond})
+		}
+	}
+	slices.SortFunc(cluster.Moves, func(a, b Move) int {
+		return cmp.Or(cmp.Compare(b.PerSecond, a.PerSecond), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
+	cluster.Moves = cluster.Moves[:min(len(cluster.Moves), maxListedCount)]
+	return cluster
+}
+
+// SortWorstFirst orders groups by stalled viewers, then by viewers.
+func SortWorstFirst(groups []Group) {
+	slices.SortFunc(groups, func(a, b Group) int {
+		return cmp.Or(cmp.Compare(b.StalledCount, a.StalledCount), cmp.Compare(b.ViewerCount, a.ViewerCount), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// ListOverrides returns the overrides that are active at now.
+func ListOverrides(now clock.Millis, current *settings.Settings) []Override {
+	overrides := []Override{}
+	for _, o := range current.Overrides {
+		if o.IsActive(now) {
+			overrides = append(overrides, Override{o.Id, o.String(), o.Author, o.Reason, toTime(o.ExpiresAtMs)})
+		}
+	}
+	return overrides
+}
+
+// FindLedgerLeader returns the live ledger that leads in the highest term, or "".
+func (s *Snapshot) FindLedgerLeader() topology.NodeID {
+	var leader topology.NodeID
+	for _, id := range s.Settings.Topology.ListNodes(config.RoleLedger) {
+		ledger := s.getLiveStatus(id).GetLedger()
+		if ledger.GetLeading() && ledger.Term >= s.Statuses[leader].GetLedger().GetTerm() {
+			leader = id
+		}
+	}
+	return leader
+}
+
+func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
+	windows, leader := s.Settings.Topology.Windows, s.FindLedgerLeader()
+	window := windows.WindowAt(s.Now)
+	limit, target := s.Settings.GetCap(window)
+	nextLimit, _ := s.Settings.GetCap(window + 1)
+	end := windows.StartOf(window + 1)
+	ledger := s.Statuses[cmp.Or(leader, s.Self)].GetLedger()
+	if topology.BudgetWindow(ledger.GetWindow()) != window {
+		ledger = nil
+	}
+	metered, enforced := money.Micros(ledger.GetMeteredMicros()), max(limit, money.Micros(ledger.GetEnforcedCapMicros()))
+	return Budget{
+		WindowStart: windows.StartOf(window).Time(), WindowEnd: end.Time(), Leader: string(leader),
+		CapDollars: limit.Dollars(), TargetDollars: target.Dollars(), NextCapDollars: nextLimit.Dollars(),
+		EnforcedCapDollars: enforced.Dollars(), IsCapPending: enforced > limit, MeteredDollars: metered.Dollars(),
+		CommittedDollars: money.Micros(ledger.GetCommittedMicros()).Dollars(), LevelKbps: ledger.GetLevelKbps(),
+		ForecastDollars: (metered + spendRate.CostOver(end-s.Now)).Dollars(),
+	}
+}
+
+func (s *Snapshot) buildPops(audiences audienceByKey) []Pop {
+	t := s.Settings.Topology
+	pops := make([]Pop, len(t.Pops))
+	for id, configured := range t.Deployment.Pops {
+		isDrainOfPop := func(o *settings.Override) bool {
+			return o.Kind == settings.KindDrain && o.IsActive(s.Now) && o.ExcludesPop(topology.PopID(id))
+		}
+		pops[id] = Pop{
+			Group: Group{configured.Name, NewAudience(audiences[uint32(id)])}, Provider: configured.Provider,
+			Region: configured.Region, IsPremium: t.Pops[id].Premium, Health: PopUnknown,
+			IsDrained: configured.Retired || slices.ContainsFunc(s.Settings.Overrides, isDrainOfPop),
+		}
+	}
+	for _, agent := range t.ListNodes(config.RolePopAgent) {
+		for _, reported := range s.getLiveStatus(agent).GetPops() {
+			if int(reported.Pop) >= len(pops) {
+				continue
+			}
+			pop := &pops[reported.Pop]
+			pop.Health, pop.ReportedAt, pop.Price = PopHealthy, toTime(reported.ReportedAtMs), reported.Price
+			pop.CapacityKbps, pop.EstimatedCapacityKbps = reported.CapacityKbps, reported.EstimatedCapacityKbps
+			pop.LoadKbps, pop.Headroom = reported.LoadKbps, reported.Headroom
+			if clock.Millis(s.Statuses[agent].CreatedAtMs-reported.ReportedAtMs) > MaxAge {
+				pop.Health = PopSilent
+			}
+		}
+	}
+	return pops
+}
+
+func (s *Snapshot) buildNodes() []Node {
+	var nodes []Node
+	for _, configured := range s.Settings.Topology.Deployment.Nodes {
+		id := topology.NodeID(configured.Name)
+		last := s.Statuses[id]
+		node := Node{
+			Name: configured.Name, Role: configured.Role, Site: configured.Site, IsSilent: s.getLiveStatus(id) == nil,
+			HeardAt: toTime(last.GetCreatedAtMs()), StartedAt: toTime(last.GetStartedAtMs()), IsFrozen: last.GetFrozen(),
+			UnreadyReason: last.GetUnreadyReason(), SettingsVersion: last.GetSettingsVersion(),
+			ViewerCount: last.GetEdge().GetSteered().GetViewerCount() + last.GetEdge().GetUnsteered().GetViewerCount(),
+		}
+		if last.GetLedger().GetLeading() {
+			node.LedGroupCount++
+		}
+		for _, shard := range last.GetShards() {
+			if shard.Leading {
+				node.LedGroupCount++
+			}
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func (s *Snapshot) buildShards() []Shard {
+	t := s.Settings.Topology
+	shards := make([]Shard, len(t.Shards))
+	for id, configured := range t.Shards {
+		shards[id] = Shard{ID: id, Region: t.Regions[configured.Region].Name, CurrentReplicas: []string{}}
+		for _, replica := range configured.Replicas {
+			shards[id].Replicas = append(shards[id].Replicas, string(replica))
+		}
+	}
+	forEachReplica := func(visit func(string, *Shard, *message.ShardStatus)) {
+		for _, controller := range t.ListNodes(config.RoleController) {
+			for _, replica := range s.getLiveStatus(controller).GetShards() {
+				if int(replica.Shard) < len(shards) {
+					visit(string(controller), &shards[replica.Shard], replica)
+				}
+			}
+		}
+	}
+	forEachReplica(func(controller string, shard *Shard, replica *message.ShardStatus) {
+		shard.BatchNumber, shard.HaltReason = max(shard.BatchNumber, replica.BatchNumber), cmp.Or(shard.HaltReason, replica.HaltReason)
+		if replica.Leading && replica.Epoch >= shard.Epoch {
+			shard.Leader, shard.Epoch = controller, replica.Epoch
+			shard.TelemetryNewestAt, shard.IsBudgetConfirmed = toTime(replica.TelemetryNewestMs), replica.BudgetConfirmed
+		}
+	})
+	forEachReplica(func(controller string, shard *Shard, replica *message.ShardStatus) {
+		if replica.BatchNumber > 0 && replica.BatchNumber+maxBatchLag >= shard.BatchNumber {
+			shard.CurrentReplicas = append(shard.CurrentReplicas, controller)
+		}
+	})
+	return shards
+}
