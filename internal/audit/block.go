@@ -1,0 +1,174 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+)
+
+const (
+	// FormatVersion is the version of the blocks that this release reads and writes.
+	FormatVersion = 1
+	// BlockLength is the number of records that are compressed together.
+	BlockLength = 16
+
+	frameHeaderSize  = 8  // payload length, CRC-32C
+	recordHeaderSize = 20 // term, time, data length
+	// hashPrefixSize bytes of each record's hash are stored, to tell which record of a block was altered.
+	hashPrefixSize = 4
+	maxBlockBytes  = 1 << 30
+)
+
+// ErrFormatVersion means that a file was written by an incompatible release. Such a file is never repaired.
+var ErrFormatVersion = errors.New("unsupported format version")
+
+var (
+	crcTable = crc32.MakeTable(crc32.Castagnoli)
+	// The constructors fail only on invalid options.
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlockBytes))
+)
+
+// block is a frame whose checksum is valid.
+type block struct {
+	*message.AuditBlock
+	path string
+	// endOffset is the file offset after the frame.
+	endOffset int
+}
+
+func (b block) getStart() Position { return NewPosition(b.FirstIndex-1, b.PreviousHash) }
+
+func (b block) getEnd() Position {
+	return NewPosition(b.FirstIndex+uint64(b.RecordCount)-1, b.Hash)
+}
+
+func advanceChain(previous Position, record []byte) Position {
+	digest := sha256.New()
+	digest.Write(binary.LittleEndian.AppendUint64(previous.Hash[:], previous.Index+1))
+	digest.Write(record)
+	next := Position{Index: previous.Index + 1}
+	digest.Sum(next.Hash[:0])
+	return next
+}
+
+// appendRecord encodes entry, which follows previous.
+func appendRecord(buffer []byte, previous Position, entry Entry) ([]byte, Position) {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint64(buffer, entry.Term)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(entry.At))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(entry.Data)))
+	buffer = append(buffer, entry.Data...)
+	next := advanceChain(previous, buffer[start:])
+	return append(buffer, next.Hash[:hashPrefixSize]...), next
+}
+
+// decodeEntries returns the entries up to the first that does not match the hash chain.
+func (b block) decodeEntries() ([]Entry, error) {
+	position := b.getStart()
+	records, err := b.decompress(b.Records)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry, 0, BlockLength)
+	for len(records) >= recordHeaderSize {
+		size := recordHeaderSize + int(binary.LittleEndian.Uint32(records[16:]))
+		if size+hashPrefixSize > len(records) {
+			break
+		}
+		next := advanceChain(position, records[:size])
+		if !bytes.HasPrefix(records[size:], next.Hash[:hashPrefixSize]) {
+			break
+		}
+		entries = append(entries, Entry{Index: next.Index, Term: binary.LittleEndian.Uint64(records),
+			At: clock.Millis(binary.LittleEndian.Uint64(records[8:])), Data: records[recordHeaderSize:size:size]})
+		position, records = next, records[size+hashPrefixSize:]
+	}
+	switch end := b.getEnd(); {
+	case position.Index < end.Index:
+		return entries, &RecordError{Index: position.Index + 1, Problem: Altered, Path: b.path}
+	case position != end || len(records) > 0:
+		return nil, &RecordError{Index: b.FirstIndex, Problem: Altered, Path: b.path}
+	}
+	return entries, nil
+}
+
+func (b block) decompress(data []byte) ([]byte, error) {
+	if !b.Compressed {
+		return data, nil
+	}
+	decompressed, err := decoder.DecodeAll(data, nil)
+	if err != nil {
+		return nil, &RecordError{Index: b.FirstIndex, Problem: Damaged, Path: b.path}
+	}
+	return decompressed, nil
+}
+
+func (b block) restoreSnapshot(consumer Consumer) error {
+	snapshot, err := b.decompress(b.Snapshot)
+	if err != nil {
+		return err
+	}
+	if err := consumer.Restore(snapshot); err != nil {
+		return fmt.Errorf("restore the snapshot in %s: %w", b.path, err)
+	}
+	return nil
+}
+
+func encodeFrame(content *message.AuditBlock) []byte {
+	// Marshal fails only on invalid strings, and an AuditBlock has none.
+	frame, _ := proto.MarshalOptions{}.MarshalAppend(make([]byte, frameHeaderSize), content)
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeaderSize:], crcTable))
+	return frame
+}
+
+// parseFrames returns the longest valid, chained prefix of a file, and the reason that it ends early. firstIndex is
+// the expected first record, or 0 for any.
+func parseFrames(path string, data []byte, firstIndex uint64) ([]block, error) {
+	var blocks []block
+	for offset, nextIndex := 0, firstIndex; offset < len(data); {
+		content, size, problem := parseFrame(data[offset:])
+		parsed := block{AuditBlock: content, path: path, endOffset: offset + size}
+		switch {
+		case problem != "":
+		case content.FormatVersion != FormatVersion:
+			return blocks, fmt.Errorf("%s: %w %d, expected %d", path, ErrFormatVersion, content.FormatVersion, FormatVersion)
+		case nextIndex != 0 && content.FirstIndex != nextIndex:
+			problem = Missing
+		case len(blocks) > 0 && parsed.getStart() != blocks[len(blocks)-1].getEnd():
+			problem = Altered
+		}
+		if problem != "" {
+			return blocks, &RecordError{Index: nextIndex, Problem: problem, Path: path}
+		}
+		blocks = append(blocks, parsed)
+		offset, nextIndex = parsed.endOffset, parsed.getEnd().Index+1
+	}
+	return blocks, nil
+}
+
+func parseFrame(data []byte) (content *message.AuditBlock, size int, problem Problem) {
+	if len(data) < frameHeaderSize {
+		return nil, 0, Torn
+	}
+	size = frameHeaderSize + int(binary.LittleEndian.Uint32(data))
+	if size > len(data) {
+		return nil, 0, Torn
+	}
+	payload, content := data[frameHeaderSize:size], &message.AuditBlock{}
+	if len(payload) == 0 || crc32.Checksum(payload, crcTable) != binary.LittleEndian.Uint32(data[4:]) ||
+		proto.Unmarshal(payload, content) != nil {
+		return nil, 0, Damaged
+	}
+	return content, size, ""
+}

@@ -1,0 +1,138 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"kiwara.example/steer/internal/durable"
+)
+
+// CheckSegment reports whether the segment that holds target, a block boundary, has valid checksums up to target.
+// previous is the position before that segment, or the zero Position if no earlier record is retained.
+func (l Log) CheckSegment(target Position) (previous Position, ok bool, err error) {
+	firstRetained, err := l.ReadFirstRetained()
+	if err != nil || target.Index < firstRetained {
+		return Position{}, err == nil, err
+	}
+	_, blocks, err := l.readValidPrefix(target.Index)
+	if !slices.ContainsFunc(blocks, func(current block) bool { return current.getEnd() == target }) {
+		return Position{}, false, err
+	}
+	if blocks[0].FirstIndex == firstRetained {
+		return Position{}, true, nil
+	}
+	return blocks[0].getStart(), true, nil
+}
+
+// FindGap returns the end of the newest segment that the log lacks for the history up to target, or the zero Position
+// if it lacks none. It reads only the segments next to a gap, so it does not detect damage in the others.
+func (l Log) FindGap(target Position) (Position, error) {
+	segments, _, err := l.listSegments()
+	if err != nil {
+		return Position{}, err
+	}
+	// A segment that is copied may follow a local one that is incomplete, so each run of present segments is checked
+	// at its newest member, and at its oldest, which gives the hash of the gap before it.
+	for checkCount := 0; target.Index > 0; checkCount++ {
+		previous, ok, err := l.CheckSegment(target)
+		if !ok {
+			return target, err
+		}
+		if target = previous; checkCount > 0 && target.Index > 0 {
+			target = l.skipPresentSegments(segments, target)
+		}
+	}
+	return Position{}, nil
+}
+
+// skipPresentSegments returns the position before the run of existing segments that ends at target.
+func (l Log) skipPresentSegments(segments []uint64, target Position) Position {
+	first, _ := l.findSegment(target.Index)
+	index, found := slices.BinarySearch(segments, first)
+	if !found {
+		return target
+	}
+	for ; index > 0; index-- {
+		if _, next := l.findSegment(segments[index-1]); next != segments[index] {
+			break
+		}
+	}
+	if _, blocks, _ := l.readValidPrefix(segments[index]); len(blocks) > 0 {
+		return blocks[0].getStart()
+	}
+	return target
+}
+
+// ReadChunk returns at most maxSize bytes at offset of the segment that holds index, and whether they are its last.
+func (l Log) ReadChunk(index uint64, offset int64, maxSize int) (data []byte, last bool, err error) {
+	file, err := l.fileSystem.Open(l.FindSegmentPath(index))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, true, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || offset >= info.Size() {
+		return nil, true, err
+	}
+	data = make([]byte, min(int64(maxSize), info.Size()-offset))
+	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(data))), data)
+	return data, offset+int64(len(data)) == info.Size(), err
+}
+
+// Install durably replaces the segment that holds target by another replica's copy. It returns false, and changes
+// nothing, unless every record of data up to target matches the hash chain.
+func (w *Writer) Install(target Position, data []byte) (bool, error) {
+	first, _ := w.findSegment(target.Index)
+	path := w.buildPath(first, segmentSuffix)
+	blocks, _ := parseFrames(path, data, first)
+	if _, ok := decodeThrough(blocks, target); !ok {
+		return false, nil
+	}
+	if err := errors.Join(w.createDirectory(), w.abandonConflict(first, blocks)); err != nil {
+		return false, err
+	}
+	w.storedFirst = 0
+	return true, durable.WriteFile(w.fileSystem, path, data[:blocks[len(blocks)-1].endOffset])
+}
+
+// abandonConflict sets aside the local segment at first if its history differs from that of incoming.
+func (w *Writer) abandonConflict(first uint64, incoming []block) error {
+	data, local, err := w.readValidPrefix(first)
+	commonCount := min(len(local), len(incoming))
+	if commonCount == 0 || local[commonCount-1].getEnd() == incoming[commonCount-1].getEnd() {
+		return err
+	}
+	_, next := w.findSegment(first)
+	_, following, err := w.readValidPrefix(next)
+	if err != nil {
+		return err
+	}
+	continuesIncoming := len(following) > 0 && following[0].getStart() == incoming[len(incoming)-1].getEnd()
+	return w.abandonSegment(first, data, !continuesIncoming)
+}
+
+// abandonSegment keeps data, the content of the segment at first, under a name that readers ignore. Such records
+// were committed before a majority of replicas was rolled back. includeLater also renames all later segments.
+func (w *Writer) abandonSegment(first uint64, data []byte, includeLater bool) error {
+	digest := sha256.Sum256(data)
+	suffix := fmt.Sprintf(".abandoned-%x", digest[:4])
+	w.logger.Error("setting aside audit records of an abandoned history", "group", w.group, "path", w.buildPath(first, suffix))
+	segments, _, err := w.listSegments()
+	if err != nil {
+		return err
+	}
+	for _, later := range segments {
+		if includeLater && later > first {
+			if err := w.fileSystem.Rename(w.buildPath(later, segmentSuffix), w.buildPath(later, suffix)); err != nil {
+				return err
+			}
+		}
+	}
+	return durable.WriteFile(w.fileSystem, w.buildPath(first, suffix), data)
+}
