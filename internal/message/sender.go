@@ -21,6 +21,8 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RoleLedger
 	case *SettingsRequest:
 		return receiver == config.RoleLedger
+	case *ReplicaBatch:
+		return sender == receiver && (sender == config.RoleController || sender == config.RoleLedger)
 	default:
 		return false
 	}
