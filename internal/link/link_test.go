@@ -1,0 +1,89 @@
+package link
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+// pair is a sender and a receiver whose clock is ahead by offset, joined by a link with a one-way delay.
+type pair struct {
+	now, offset, delay clock.Millis
+	sender, receiver   *Endpoint
+	inFlight           []transmission
+	deliveredCount     int
+}
+
+type transmission struct {
+	to        topology.NodeID
+	envelope  Envelope
+	arrivesAt clock.Millis
+}
+
+func newPair(offset, delay clock.Millis) *pair {
+	p := &pair{now: 1e12, offset: offset, delay: delay}
+	p.sender, p.receiver = NewEndpoint(1, p.transmit), NewEndpoint(2, p.transmit)
+	return p
+}
+
+func (p *pair) transmit(to topology.NodeID, envelope Envelope) {
+	p.inFlight = append(p.inFlight, transmission{to, envelope, p.now + p.delay})
+}
+
+// sendEverySecond returns how many of payloadCount payloads were delivered.
+func (p *pair) sendEverySecond(payloadCount int) int {
+	p.deliveredCount = 0
+	for range payloadCount {
+		p.sender.Send(p.now, "receiver", &message.SummaryRequest{})
+		for end := p.now + clock.Second; p.now < end; p.now += 10 {
+			for len(p.inFlight) > 0 && p.inFlight[0].arrivesAt <= p.now {
+				next := p.inFlight[0]
+				p.inFlight = p.inFlight[1:]
+				if next.to == "sender" {
+					p.sender.Accept(p.now, "receiver", next.envelope)
+				} else if p.receiver.Accept(p.now+p.offset, "sender", next.envelope) {
+					p.deliveredCount++
+				}
+			}
+		}
+	}
+	return p.deliveredCount
+}
+
+func TestPayloadsCrossOnlyLinksWithinMaxSkew(t *testing.T) {
+	const payloadCount = 600
+	for offset, expected := range map[clock.Millis]int{
+		0: payloadCount, 180: payloadCount, -180: payloadCount, 260: 0, -260: 0, clock.Hour: 0, -clock.Hour: 0,
+	} {
+		p := newPair(offset, 40)
+		if actual := p.sendEverySecond(payloadCount); actual != expected {
+			t.Errorf("offset %d ms: %d payloads delivered, expected %d", offset, actual, expected)
+		}
+		_, outOfStepCount := p.receiver.CountPeers(p.now+offset, func(topology.NodeID) bool { return true })
+		if isLarge := max(offset, -offset) == clock.Hour; isLarge && outOfStepCount != 1 {
+			t.Errorf("offset %d ms: %d peers out of step, expected 1", offset, outOfStepCount)
+		}
+	}
+}
+
+func TestDelayDoesNotLookLikeSkew(t *testing.T) {
+	p := newPair(0, 10)
+	p.sendEverySecond(2)
+	p.delay = 900
+	if actual := p.sendEverySecond(30); actual != 30 {
+		t.Errorf("%d of 30 delayed payloads delivered", actual)
+	}
+}
+
+func TestRestartedReceiverIsMeasuredAgain(t *testing.T) {
+	for offset, expected := range map[clock.Millis]int{0: 4, 5000: 0} {
+		p := newPair(0, 10)
+		p.sendEverySecond(2)
+		p.receiver, p.offset = NewEndpoint(3, p.transmit), offset
+		if actual := p.sendEverySecond(5); actual != expected {
+			t.Errorf("offset %d ms after the restart: %d payloads delivered, expected %d", offset, actual, expected)
+		}
+	}
+}

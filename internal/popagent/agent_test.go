@@ -1,0 +1,219 @@
+package popagent
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+type fixture struct {
+	t      *testing.T
+	now    clock.Millis
+	agent  *Agent
+	outbox *nodetest.Outbox
+}
+
+func newFixture(t *testing.T) *fixture {
+	env, outbox := nodetest.NewEnvironment("agent-1", 1)
+	return &fixture{t: t, now: nodetest.Start, agent: New(env), outbox: outbox}
+}
+
+func (f *fixture) report(headroom int64) {
+	f.t.Helper()
+	report := telemetry.PopReport{Pop: nodetest.AlphaPop, At: f.now, CapacityKbps: 1e6, Headroom: headroom}
+	if err := f.agent.HandlePopReport(f.now, report); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// reportFor advances time by seconds, with one report at the end of each.
+func (f *fixture) reportFor(seconds int, headroom int64) {
+	for range seconds {
+		f.now += clock.Second
+		f.report(headroom)
+		f.agent.Tick(f.now)
+	}
+}
+
+// deliver returns the reply to requests, or nil.
+func (f *fixture) deliver(requests *message.TokenRequests) *message.TokenGrants {
+	f.agent.Receive(f.now, "edge-1", requests)
+	for _, sent := range nodetest.Take[*message.TokenGrants](f.outbox) {
+		return sent.Payload
+	}
+	return nil
+}
+
+func buildRequests(edge uint64, sentAt, acceptedAt clock.Millis, usedCount, demandCount int64) *message.TokenRequests {
+	return &message.TokenRequests{
+		EdgeIncarnation: edge, SentAtMs: int64(sentAt), AcceptedRequestMs: int64(acceptedAt),
+		Requests: []*message.TokenRequest{{Pop: uint32(nodetest.AlphaPop), UsedCount: usedCount, DemandCount: demandCount}},
+	}
+}
+
+// requestAll returns the tokens that a new edge with unlimited demand gets.
+func (f *fixture) requestAll(edge uint64) int64 {
+	return f.deliver(buildRequests(edge, f.now, 0, 0, 1e6)).Grants[0].UsedLimit
+}
+
+func TestHazard17DuplicatedReturnGrantsNothingTwice(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 100)
+	firstAt := f.now
+	if granted := f.requestAll(1); granted != 100 {
+		t.Fatalf("first edge got %d tokens, expected 100", granted)
+	}
+	f.now += 100
+	f.deliver(buildRequests(1, f.now, firstAt, 60, 0))
+	f.now += 100
+	returned := buildRequests(1, f.now, f.now-100, 60, 0)
+	held := f.deliver(returned).Grants[0].UsedLimit - 60
+	if f.deliver(returned) != nil {
+		t.Error("a duplicated request was answered")
+	}
+	if granted := f.requestAll(2); granted == 0 || 60+held+granted > 100 {
+		t.Errorf("60 used, %d held and %d granted of a headroom of 100", held, granted)
+	}
+}
+
+func TestHazard17AgentThatMissedReportsAssumesAllWasGranted(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 100)
+	f.now += 20 * clock.Second
+	if granted := f.requestAll(1); granted != 0 {
+		t.Errorf("an agent that woke with old reports granted %d tokens", granted)
+	}
+	for second := range 15 {
+		f.reportFor(1, 100)
+		if granted := f.requestAll(uint64(2 + second)); granted != 0 {
+			t.Fatalf("%d tokens granted %d s after a gap, within windows that a replacement may have filled", granted, second)
+		}
+	}
+	f.reportFor(2, 100)
+	if granted := f.requestAll(99); granted != 100 {
+		t.Errorf("%d tokens granted after the windows passed, expected 100", granted)
+	}
+}
+
+func TestHazard18ZeroAdvertCoversItsWholeWindow(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 100)
+	f.reportFor(1, 0)
+	f.reportFor(2, 100)
+	for second := 3; second <= 15; second++ {
+		f.reportFor(1, 100)
+		if granted := f.requestAll(uint64(second)); granted != 0 {
+			t.Fatalf("%d tokens granted %d s after an advert of 0", granted, second)
+		}
+	}
+}
+
+func TestSilentEdgeKeepsItsTokensUntilTheyLeaveEveryWindow(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 100)
+	f.requestAll(1)
+	f.reportFor(12, 100)
+	if granted := f.requestAll(2); granted != 0 {
+		t.Errorf("%d tokens of a silent edge were granted again", granted)
+	}
+	f.reportFor(3, 100)
+	if granted := f.requestAll(3); granted != 100 {
+		t.Errorf("%d tokens came back, expected 100", granted)
+	}
+}
+
+func TestInvalidReportsAreRefused(t *testing.T) {
+	f := newFixture(t)
+	for name, report := range map[string]telemetry.PopReport{
+		"other agent's PoP": {Pop: nodetest.BravoPop, At: f.now},
+		"unknown PoP":       {Pop: 900, At: f.now},
+		"negative headroom": {At: f.now, Headroom: -1},
+		"future time":       {At: f.now + clock.Second},
+	} {
+		if f.agent.HandlePopReport(f.now, report) == nil {
+			t.Errorf("%s: report accepted", name)
+		}
+	}
+}
+
+// greedyEdge spends its tokens in bursts, on a skewed clock.
+type greedyEdge struct {
+	skew, acceptedAt, validUntil clock.Millis
+	usedCount, usedLimit         int64
+}
+
+// runGreedyEdges returns each second's advert and the arrivals by time, with lost, duplicated and delayed messages.
+func runGreedyEdges(f *fixture, random *rand.Rand, duration clock.Millis) (headrooms []int64, arrivals map[clock.Millis]int64) {
+	const step = 50
+	edges := []*greedyEdge{{skew: -clock.MaxSkew}, {}, {skew: clock.MaxSkew}}
+	deliveries, arrivals := map[clock.Millis][]func(){}, map[clock.Millis]int64{}
+	transmit := func(deliver func()) {
+		for range []int{0, 1, 1, 1, 2}[random.IntN(5)] {
+			at := f.now + step*clock.Millis(1+random.IntN(1+random.IntN(12)))
+			deliveries[at] = append(deliveries[at], deliver)
+		}
+	}
+	for headroom := int64(100); f.now < nodetest.Start+duration; f.now += step {
+		if f.now%clock.Second == 0 {
+			if random.IntN(15) == 0 {
+				headroom = random.Int64N(200)
+			}
+			f.report(headroom)
+			headrooms = append(headrooms, headroom)
+		}
+		f.agent.Tick(f.now)
+		for _, deliver := range deliveries[f.now] {
+			deliver()
+		}
+		for index, edge := range edges {
+			if f.now+edge.skew <= edge.validUntil && edge.usedLimit > edge.usedCount && random.IntN(8) == 0 {
+				arrivals[f.now+player.ReplyTimeout*clock.Millis(random.IntN(2))] += edge.usedLimit - edge.usedCount
+				edge.usedCount = edge.usedLimit
+			}
+			if random.IntN(5) != 0 {
+				continue
+			}
+			requests := buildRequests(uint64(index+1), f.now+edge.skew, edge.acceptedAt, edge.usedCount, random.Int64N(300))
+			transmit(func() {
+				reply := f.deliver(requests)
+				transmit(func() {
+					if reply != nil && clock.Millis(reply.RequestMs) > edge.acceptedAt {
+						edge.acceptedAt, edge.usedLimit = clock.Millis(reply.RequestMs), reply.Grants[0].UsedLimit
+						edge.validUntil = clock.Millis(reply.Grants[0].ValidUntilMs)
+					}
+				})
+			})
+		}
+	}
+	return headrooms, arrivals
+}
+
+func TestGreedyEdgesStayWithinEveryWindowAndUseMostHeadroom(t *testing.T) {
+	const duration = 2 * clock.Minute
+	var totalArrivals, totalHeadroom int64
+	for seed := range uint64(100) {
+		headrooms, arrivals := runGreedyEdges(newFixture(t), rand.New(rand.NewPCG(seed, 0)), duration)
+		for start := advertNotice; start < duration; start += 50 {
+			var count int64
+			for at, arrivalCount := range arrivals {
+				if offset := at - nodetest.Start - start; offset >= 0 && offset < admissionWindow {
+					count += arrivalCount
+				}
+			}
+			headroom := headrooms[(start-advertNotice)/clock.Second]
+			if count > headroom {
+				t.Fatalf("seed %d: %d arrivals in the window at %d ms, with a headroom of %d", seed, count, start, headroom)
+			}
+			totalArrivals, totalHeadroom = totalArrivals+count, totalHeadroom+headroom
+		}
+	}
+	if 2*totalArrivals < totalHeadroom {
+		t.Errorf("edges used %d of %d advertised admissions, expected at least half", totalArrivals, totalHeadroom)
+	}
+	t.Logf("edges used %.2f of the advertised headroom", float64(totalArrivals)/float64(totalHeadroom))
+}
