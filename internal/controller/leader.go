@@ -1,0 +1,140 @@
+package controller
+
+import (
+	"fmt"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/planner"
+	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/topology"
+)
+
+// proposalTimeout is how long a leader waits for a commit before it proposes again.
+const proposalTimeout = 2 * clock.Second
+
+// leader is the soft state of one shard during one term of this node's leadership.
+type leader struct {
+	controller *Controller
+	shard      topology.ShardID
+	term       uint64
+	// issueFrom is when every nonce that a predecessor could echo has expired.
+	issueFrom   clock.Millis
+	nextRoundAt clock.Millis
+	round       summaryRound
+	planner     planner.Planner
+	// shares is indexed by PopID.
+	shares   []receivedShare
+	price    *message.SpendPrice
+	proposal *proposal
+	// rollbackDetectedAt is when the leader last proposed a halt, or 0.
+	rollbackDetectedAt clock.Millis
+}
+
+// proposal is a record that awaits its commit. Its nonces were received before it was proposed, so the commit proves
+// that this node still led the shard after their creation.
+type proposal struct {
+	issuedAt clock.Millis
+	nonces   []edgeNonce
+}
+
+type edgeNonce struct {
+	edge  topology.NodeID
+	nonce *message.Nonce
+}
+
+func newLeader(now clock.Millis, c *Controller, shard topology.ShardID, term uint64) *leader {
+	l := &leader{controller: c, shard: shard, term: term, issueFrom: now + lease.LeaderWait, nextRoundAt: now}
+	l.resetPlanner()
+	return l
+}
+
+func (l *leader) getTopology() *topology.Topology { return l.controller.env.Settings.Topology }
+
+func (l *leader) getRegion() *topology.Region {
+	t := l.getTopology()
+	return &t.Regions[t.Shards[l.shard].Region]
+}
+
+func (l *leader) getMachine() *stateMachine { return l.controller.machines[l.shard] }
+
+// tick starts a round each period. The round before issueFrom only collects prices for the first batch.
+func (l *leader) tick(now clock.Millis) {
+	if l.round.startedAt != 0 {
+		l.advanceRound(now)
+		return
+	}
+	if now < l.nextRoundAt || l.getMachine().state.HaltReason() != "" {
+		return
+	}
+	period := clock.FromDuration(l.getTopology().Deployment.Policy.Period)
+	if l.nextRoundAt += period; now < l.issueFrom {
+		l.nextRoundAt = l.issueFrom
+	} else if l.nextRoundAt <= now {
+		l.nextRoundAt = now + period
+	}
+	l.startRound(now)
+}
+
+// mayIssue reports whether the leader may propose a batch.
+func (l *leader) mayIssue(now clock.Millis) bool {
+	return now >= l.issueFrom && l.rollbackDetectedAt == 0 && (l.proposal == nil || now-l.proposal.issuedAt > proposalTimeout)
+}
+
+// issue proposes record, unless no edge could apply it.
+func (l *leader) issue(now clock.Millis, record *message.ShardRecord) {
+	next := &proposal{issuedAt: now}
+	for _, edge := range l.getRegion().Edges {
+		if nonce := l.controller.nonces[edge]; now-clock.Millis(nonce.GetCreatedAtMs()) <= lease.NonceLifetime+clock.MaxSkew {
+			next.nonces = append(next.nonces, edgeNonce{edge, nonce})
+		}
+	}
+	if len(next.nonces) > 0 && l.propose(now, record) {
+		l.proposal = next
+	}
+}
+
+func (l *leader) propose(now clock.Millis, record *message.ShardRecord) bool {
+	record.Epoch, record.IssuedAtMs = l.term, int64(now)
+	err := l.controller.host.Propose(now, replica.GroupID(l.shard), message.Encode(record))
+	if err != nil {
+		l.controller.env.Logger.Debug("proposal dropped", "shard", l.shard, "error", err)
+	}
+	return err == nil
+}
+
+// publishCommitted sends the shard's whole state to the edges once the pending proposal is applied.
+func (l *leader) publishCommitted() {
+	if l.proposal == nil {
+		return
+	}
+	machine := l.getMachine()
+	record := machine.lastRecord
+	if record.GetEpoch() != l.term || clock.Millis(record.IssuedAtMs) != l.proposal.issuedAt {
+		return
+	}
+	position := &message.ShardPosition{Shard: uint32(l.shard), Epoch: l.term, BatchNumber: machine.state.BatchNumber()}
+	for _, target := range l.proposal.nonces {
+		l.controller.env.Send(target.edge, &message.Batch{
+			Position: position, Nonce: target.nonce, Leases: machine.state.Leases(), BudgetConfirmed: record.BudgetConfirmed,
+			TelemetryOldestMs: record.TelemetryOldestMs, TelemetryNewestMs: record.TelemetryNewestMs,
+		})
+	}
+	l.proposal = nil
+}
+
+// detectRollback proposes a halt if edge has applied a batch that this leader lacks. Either the leader is deposed, and
+// the halt can never commit, or a majority of replicas lost committed entries.
+func (l *leader) detectRollback(now clock.Millis, edge topology.NodeID, position *message.ShardPosition) {
+	state := l.getMachine().state
+	isAhead := position.Epoch > l.term || position.BatchNumber > state.BatchNumber()
+	if !isAhead || state.HaltReason() != "" || now-l.rollbackDetectedAt <= proposalTimeout {
+		return
+	}
+	l.rollbackDetectedAt = now
+	reason := fmt.Sprintf("edge %s applied batch %d of epoch %d, but the log ends at batch %d in epoch %d",
+		edge, position.BatchNumber, position.Epoch, state.BatchNumber(), l.term)
+	l.controller.env.Logger.Warn("shard is deposed or rolled back", "shard", l.shard, "reason", reason)
+	l.propose(now, &message.ShardRecord{HaltReason: reason})
+}

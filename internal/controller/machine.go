@@ -1,0 +1,42 @@
+package controller
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/replica"
+)
+
+// stateMachine adapts lease.State to a Raft group.
+type stateMachine struct {
+	state *lease.State
+	// lastRecord is the record that produced state, or nil after a restore.
+	lastRecord *message.ShardRecord
+}
+
+func newStateMachine() *stateMachine { return &stateMachine{state: lease.NewState()} }
+
+// Apply drops an entry that does not decode, as every replica does.
+func (m *stateMachine) Apply(entry replica.Entry) {
+	record := &message.ShardRecord{}
+	if proto.Unmarshal(entry.Data, record) != nil {
+		return
+	}
+	if _, accepted := m.state.Apply(entry.Term, record); accepted {
+		m.lastRecord = record
+	}
+}
+
+func (m *stateMachine) Snapshot() []byte { return message.Encode(m.state.Snapshot()) }
+
+func (m *stateMachine) Restore(data []byte) error {
+	snapshot := &message.ShardSnapshot{}
+	if err := proto.Unmarshal(data, snapshot); err != nil {
+		return fmt.Errorf("decode shard snapshot: %w", err)
+	}
+	m.state, m.lastRecord = lease.RestoreState(snapshot), nil
+	return nil
+}

@@ -1,0 +1,75 @@
+package controller
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// standbyDelay is how long a round waits for the preferred aggregator before it asks the other.
+	standbyDelay clock.Millis = 150
+	// roundTimeout is how long a round waits in all.
+	roundTimeout clock.Millis = 400
+	// maxSummaryLag is the age of a summary's newest measurement beyond which the other aggregator may know more.
+	maxSummaryLag clock.Millis = 1500
+)
+
+// summaryRound fetches one period's summary, from the aggregator that last had the best one.
+type summaryRound struct {
+	// startedAt is 0 between rounds.
+	startedAt               clock.Millis
+	askedCount, answerCount int
+	best                    *message.Summary
+	// preferred indexes the region's aggregators; bestIndex becomes the next round's preferred.
+	preferred, bestIndex int
+}
+
+func (l *leader) startRound(now clock.Millis) {
+	l.round = summaryRound{startedAt: now, preferred: l.round.bestIndex, bestIndex: l.round.bestIndex}
+	l.askNextAggregator()
+}
+
+func (l *leader) askNextAggregator() {
+	if aggregators := l.getRegion().Aggregators; l.round.askedCount < len(aggregators) {
+		aggregator := aggregators[(l.round.preferred+l.round.askedCount)%len(aggregators)]
+		l.round.askedCount++
+		l.controller.env.Send(aggregator, &message.SummaryRequest{Shard: uint32(l.shard)})
+	}
+}
+
+func (l *leader) advanceRound(now clock.Millis) {
+	if elapsed := now - l.round.startedAt; elapsed >= roundTimeout {
+		l.finishRound(now)
+	} else if elapsed >= standbyDelay {
+		l.askNextAggregator()
+	}
+}
+
+func (l *leader) recordSummary(now clock.Millis, from topology.NodeID, summary *message.Summary) {
+	round, aggregators := &l.round, l.getRegion().Aggregators
+	index := slices.Index(aggregators, from)
+	if round.startedAt == 0 || index < 0 || clock.Millis(summary.CreatedAtMs) < round.startedAt-roundTimeout-clock.Second {
+		return
+	}
+	round.answerCount++
+	if round.best == nil || summary.NewestMs > round.best.NewestMs {
+		round.best, round.bestIndex = summary, index
+	}
+	if now-clock.Millis(summary.NewestMs) <= maxSummaryLag || round.answerCount >= len(aggregators) {
+		l.finishRound(now)
+	} else {
+		l.askNextAggregator()
+	}
+}
+
+func (l *leader) finishRound(now clock.Millis) {
+	summary := l.round.best
+	l.round.startedAt, l.round.best = 0, nil
+	record := l.buildRecord(now, summary)
+	if l.mayIssue(now) {
+		l.issue(now, record)
+	}
+}

@@ -1,0 +1,200 @@
+// Package role assembles a node from its steady clock, its links, its settings and its role's core. The networked
+// runtime and the simulator both drive a Node.
+package role
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/aggregator"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/controller"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/link"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/popagent"
+	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/topology"
+)
+
+// pollInterval is the period at which a node asks one ledger for newer settings, and checks its clock.
+const pollInterval = clock.Second / 2
+
+// ErrClockReset means that the node's steady clock is out of step while its system clock has moved. The process must
+// restart to anchor a new steady clock.
+var ErrClockReset = errors.New("steady clock disagrees with both the system clock and most peers; restart the process")
+
+// Options are the inputs of Start.
+type Options struct {
+	Self topology.NodeID
+	// Incarnation is random, nonzero and different for each start.
+	Incarnation   uint64
+	Deployment    *config.Deployment
+	Send          func(to topology.NodeID, envelope link.Envelope)
+	Logger        *slog.Logger
+	FileSystem    vfs.FS
+	DataDirectory string
+	// Observer, which may be nil, records what an edge applies.
+	Observer edge.Observer
+	// Monotonic and SystemTime are simultaneous clock readings.
+	Monotonic  time.Duration
+	SystemTime time.Time
+}
+
+// Node is one process's logic. Its methods must not be called concurrently.
+type Node struct {
+	self     topology.NodeID
+	role     config.Role
+	logger   *slog.Logger
+	clock    *clock.Steady
+	now      clock.Millis
+	links    *link.Endpoint
+	settings *settings.Settings
+	core     node.Core
+	polledAt clock.Millis
+	// pollCount selects the ledger to ask.
+	pollCount uint64
+	clockErr  error
+}
+
+func findSelf(t *topology.Topology, self topology.NodeID) (*topology.Node, error) {
+	found := t.FindNode(self)
+	if found == nil {
+		return nil, fmt.Errorf("the deployment has no node named %q", self)
+	}
+	return found, nil
+}
+
+// Bootstrap creates the store of a controller or ledger of a new deployment. It does nothing for other roles.
+func Bootstrap(deployment *config.Deployment, self topology.NodeID, fileSystem vfs.FS, dataDirectory string) error {
+	t := topology.New(deployment)
+	found, err := findSelf(t, self)
+	if err != nil {
+		return err
+	}
+	switch found.Role {
+	case config.RoleController:
+		return replica.Bootstrap(fileSystem, dataDirectory, self, controller.ListGroups(t))
+	case config.RoleLedger:
+		return replica.Bootstrap(fileSystem, dataDirectory, self, []replica.Group{{Members: t.ListNodes(config.RoleLedger)}})
+	default:
+		return nil
+	}
+}
+
+// Start creates the node named options.Self.
+func Start(options Options) (*Node, error) {
+	n := &Node{
+		self: options.Self, logger: options.Logger, settings: settings.NewInitial(options.Deployment),
+		clock: clock.NewSteady(options.Monotonic, options.SystemTime),
+		links: link.NewEndpoint(options.Incarnation, options.Send), pollCount: options.Incarnation >> 1,
+	}
+	self, err := findSelf(n.settings.Topology, options.Self)
+	if err != nil {
+		return nil, err
+	}
+	n.role = self.Role
+	env := node.Environment{
+		Self: options.Self, Incarnation: options.Incarnation, StartedAt: n.Advance(options.Monotonic, options.SystemTime),
+		Settings: n.settings, Send: n.Send, Logger: options.Logger,
+		FileSystem: options.FileSystem, DataDirectory: options.DataDirectory,
+	}
+	switch n.role {
+	case config.RoleEdge:
+		n.core = edge.New(env, options.Observer)
+	case config.RoleAggregator:
+		n.core = aggregator.New(env)
+	case config.RolePopAgent:
+		n.core = popagent.New(env)
+	case config.RoleController:
+		n.core, err = controller.New(env)
+	case config.RoleLedger:
+		n.core, err = ledger.New(env)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// Advance sets the time of the following calls from simultaneous clock readings, and returns it.
+func (n *Node) Advance(monotonic time.Duration, systemTime time.Time) clock.Millis {
+	n.now = n.clock.Advance(monotonic, systemTime)
+	return n.now
+}
+
+// Send sends payload over the node's link to the node named to.
+func (n *Node) Send(to topology.NodeID, payload proto.Message) { n.links.Send(n.now, to, payload) }
+
+// Receive handles an envelope from an authenticated peer.
+func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
+	sender := n.settings.Topology.FindNode(from)
+	if sender == nil || !n.links.Accept(n.now, from, envelope) || !message.IsAuthorized(envelope.Payload, sender.Role, n.role) {
+		return
+	}
+	if encoded, isSettings := envelope.Payload.(*message.Settings); isSettings {
+		n.installSettings(encoded)
+		return
+	}
+	n.core.Receive(n.now, from, envelope.Payload)
+}
+
+func (n *Node) installSettings(encoded *message.Settings) {
+	if encoded.Version <= n.settings.Version {
+		return
+	}
+	updated, err := settings.Decode(encoded)
+	if err != nil {
+		n.logger.Error("settings rejected", "version", encoded.Version, "error", err)
+		return
+	}
+	n.settings = updated
+	n.core.Reconfigure(n.now, updated)
+	n.logger.Info("settings installed", "version", updated.Version)
+}
+
+// Tick runs the timers. Call it every node.TickInterval.
+func (n *Node) Tick() {
+	if n.now-n.polledAt >= pollInterval {
+		n.polledAt = n.now
+		n.pollSettings()
+		if n.needsClockReset() {
+			n.clockErr = ErrClockReset
+		}
+	}
+	n.core.Tick(n.now)
+}
+
+func (n *Node) pollSettings() {
+	ledgers := n.settings.Topology.ListNodes(config.RoleLedger)
+	n.pollCount++
+	if target := ledgers[n.pollCount%uint64(len(ledgers))]; target != n.self {
+		n.Send(target, &message.SettingsRequest{Version: n.settings.Version})
+	}
+}
+
+// Flush follows each run of other calls. After an error the process must terminate.
+func (n *Node) Flush() error {
+	if n.clockErr != nil {
+		return n.clockErr
+	}
+	return n.core.Flush(n.now)
+}
+
+// Close releases the node's files.
+func (n *Node) Close() error { return n.core.Close() }
+
+// Core returns the role's core.
+func (n *Node) Core() node.Core { return n.core }
+
+// Settings returns the newest settings that the node has installed.
+func (n *Node) Settings() *settings.Settings { return n.settings }
