@@ -1,0 +1,175 @@
+package plant
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/steer/internal/sim/scenario"
+)
+
+const joinerEstimateKbps = 1500
+
+// audienceGroup is the cohorts of a region that the same surges match, so that their audiences stay in proportion.
+type audienceGroup struct {
+	surges  []*scenario.Event
+	cohorts []uint16
+	// cumulativeViewers is the running sum of Region.CohortViewers over cohorts.
+	cumulativeViewers []float64
+}
+
+func (g *audienceGroup) sumViewers() float64 { return g.cumulativeViewers[len(g.cohorts)-1] }
+
+// computeViewers returns the group's audience at scenario time at.
+func (g *audienceGroup) computeViewers(curve scenario.Curve, at time.Duration) float64 {
+	viewers := g.sumViewers() * curve.Interpolate(at)
+	for _, surge := range g.surges {
+		viewers *= surge.ComputeFactor(at)
+	}
+	return viewers
+}
+
+func (r *Region) groupCohorts() {
+	for cohort, viewers := range r.CohortViewers {
+		var surges []*scenario.Event
+		for _, event := range r.Events {
+			if event.Type == scenario.EventSurge && event.MatchesCohort[cohort] {
+				surges = append(surges, event.Event)
+			}
+		}
+		index := slices.IndexFunc(r.groups, func(g audienceGroup) bool { return slices.Equal(g.surges, surges) })
+		if index < 0 {
+			index, r.groups = len(r.groups), append(r.groups, audienceGroup{surges: surges})
+		} else {
+			viewers += r.groups[index].sumViewers()
+		}
+		group := &r.groups[index]
+		group.cohorts, group.cumulativeViewers = append(group.cohorts, uint16(cohort)), append(group.cumulativeViewers, viewers)
+		r.groupIndices = append(r.groupIndices, index)
+	}
+}
+
+// ComputeAudienceScale returns the audience of a cohort at scenario time at, relative to CohortViewers.
+func (r *Region) ComputeAudienceScale(curve scenario.Curve, cohort int, at time.Duration) float64 {
+	group := &r.groups[r.groupIndices[cohort]]
+	if group.sumViewers() == 0 {
+		return 0
+	}
+	return group.computeViewers(curve, at) / group.sumViewers()
+}
+
+// groupState is one partition's part of an audienceGroup.
+type groupState struct {
+	viewerCount int
+	// quantile follows a low-discrepancy sequence, which keeps even small cohorts close to their weights.
+	quantile float64
+}
+
+// advanceQuantile returns the next element of the additive recurrence with the irrational increment.
+func advanceQuantile(quantile *float64, increment float64) float64 {
+	_, *quantile = math.Modf(*quantile + increment)
+	return *quantile
+}
+
+func (p *partition) drawCohort(groupIndex int) uint16 {
+	group := &p.region.groups[groupIndex]
+	index, _ := slices.BinarySearch(group.cumulativeViewers, advanceQuantile(&p.groups[groupIndex].quantile, math.Phi)*group.sumViewers())
+	return group.cohorts[index]
+}
+
+// computeTargetCount returns this partition's part of a group's present audience.
+func (p *partition) computeTargetCount(groupIndex int) int {
+	viewers := p.region.groups[groupIndex].computeViewers(p.world.Scenario.Audience.Curve, p.getStepTime())
+	return (int(math.Round(viewers)) + p.rank) / p.partitionCount
+}
+
+// populate creates the audience of time 0, which is already playing.
+func (p *partition) populate() {
+	pathQuantile := p.audienceRandom.Float64()
+	for groupIndex := range p.groups {
+		p.groups[groupIndex].quantile = p.audienceRandom.Float64()
+		count, firstPhase := p.computeTargetCount(groupIndex), p.audienceRandom.IntN(int(p.reportSteps))
+		for ordinal := range count {
+			index := p.addViewer(p.drawCohort(groupIndex))
+			v := &p.viewers[index]
+			p.setPath(v, p.region.selectStaticPath(advanceQuantile(&pathQuantile, math.Sqrt2), noProvider))
+			v.ceilingKbps, v.hasStarted = p.startingCeilingKbps, true
+			v.estimateKbps = v.accessKbps * p.region.Paths[v.path].Factors[v.isp]
+			v.emptyStep = p.requestBufferSteps + p.audienceRandom.Int32N(p.segmentSteps)
+			p.setRung(v, p.selectRung(v, 0))
+			p.setState(v, statePlaying)
+			p.scheduleRequest(index, 0)
+			// Neighbors in memory share a report phase, so that a step reads their sessions sequentially.
+			p.scheduleReport(index, int32(firstPhase+ordinal*int(p.reportSteps)/count)%p.reportSteps)
+		}
+	}
+}
+
+// updateAudience replaces the viewers whose session ends, and follows the audience curve and the surges.
+func (p *partition) updateAudience() {
+	leaveProbability := float64(scenario.Step) / float64(p.world.Scenario.Audience.MeanSession)
+	for range int(leaveProbability*float64(len(p.viewers)) + p.audienceRandom.Float64()) {
+		if index := int32(p.audienceRandom.IntN(len(p.viewers))); p.viewers[index].state != stateVacant {
+			cohort := p.viewers[index].cohort
+			p.removeViewer(index)
+			p.addJoiner(cohort)
+		}
+	}
+	for groupIndex := range p.groups {
+		group, targetCount := &p.groups[groupIndex], p.computeTargetCount(groupIndex)
+		for group.viewerCount < targetCount {
+			p.addJoiner(p.drawCohort(groupIndex))
+		}
+		for group.viewerCount > targetCount {
+			index := int32(p.audienceRandom.IntN(len(p.viewers)))
+			if v := &p.viewers[index]; v.state != stateVacant && p.region.groupIndices[v.cohort] == groupIndex {
+				p.removeViewer(index)
+			}
+		}
+	}
+}
+
+// addViewer returns the index of a new viewer that has no path.
+func (p *partition) addViewer(cohort uint16) int32 {
+	s, random := p.world.Scenario, p.audienceRandom
+	devices := s.Topology.DeviceClasses
+	v := viewer{
+		accessKbps: float32(max(MinAccessKbps, p.region.AccessMedianKbps[cohort]*math.Exp(ViewerSigma*random.NormFloat64()))),
+		logNoise:   float32(NoiseSigma * random.NormFloat64()), download: noDownload, holdUntilMs: math.MaxInt32,
+		deviceMaxKbps: uint32(devices[int(cohort)%len(devices)].MaxKbps), cohort: cohort, isp: uint16(int(cohort) / len(devices)),
+		path: noPath, state: stateJoining,
+	}
+	if len(s.Traces) > 0 {
+		v.trace = uint32(random.IntN(len(s.Traces)))
+		v.traceOffset = uint32(random.IntN(len(s.Traces[v.trace])))
+	}
+	p.groups[p.region.groupIndices[cohort]].viewerCount++
+	if count := len(p.vacantSlots); count > 0 {
+		index := p.vacantSlots[count-1]
+		p.viewers[index], p.sessions[index], p.vacantSlots = v, p.newSession(cohort), p.vacantSlots[:count-1]
+		return index
+	}
+	p.viewers, p.sessions = append(p.viewers, v), append(p.sessions, p.newSession(cohort))
+	return int32(len(p.viewers) - 1)
+}
+
+func (p *partition) addJoiner(cohort uint16) {
+	index := p.addViewer(cohort)
+	v := &p.viewers[index]
+	v.estimateKbps, v.emptyStep = joinerEstimateKbps, p.step+startupGraceSteps
+	if p.isStatic {
+		v.ceilingKbps = p.startingCeilingKbps
+	}
+	p.stallTimers.schedule(v.emptyStep, index)
+	p.scheduleReport(index, p.step)
+}
+
+// removeViewer ends a session without telling the edge.
+func (p *partition) removeViewer(index int32) {
+	v := &p.viewers[index]
+	p.setPath(v, noPath)
+	p.setState(v, stateVacant)
+	p.groups[p.region.groupIndices[v.cohort]].viewerCount--
+	p.sessions[index] = session{reportStep: -1}
+	p.vacantSlots = append(p.vacantSlots, index)
+}

@@ -1,0 +1,216 @@
+package plant
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/topology"
+)
+
+// The distributions of the last mile.
+const (
+	ispSigma = 0.3
+	// ViewerSigma is the standard deviation of the logarithm of a viewer's factor of the access speed.
+	ViewerSigma = 0.6
+	// MinAccessKbps is the lowest access speed before noise and events.
+	MinAccessKbps = 1200
+	// NoiseSigma is the standard deviation of the logarithm of the noise of a request.
+	NoiseSigma       = 0.3
+	noiseCorrelation = 0.75
+)
+
+// StepMs is the time step of the physics.
+const StepMs = clock.Millis(scenario.Step / time.Millisecond)
+
+// The random streams of a region or partition. Each concern has its own, so that two policies see the same world
+// and the same audience.
+const (
+	streamWorld = iota
+	streamAudience
+	streamRequests
+	streamReports
+)
+
+func newRandom(seed uint64, stream, index int) *rand.Rand {
+	// PCG's first outputs are correlated for similar seeds, so a first generator mixes them.
+	mixer := rand.NewPCG(seed, uint64(stream)<<32|uint64(index))
+	mixer.Uint64()
+	return rand.New(rand.NewPCG(mixer.Uint64(), mixer.Uint64()))
+}
+
+// World is the immutable hidden state that a scenario and its seed determine. Every process of a run derives the
+// same one.
+type World struct {
+	Scenario *scenario.Scenario
+	Topology *topology.Topology
+	// Pops is indexed by topology.PopID.
+	Pops    []WorldPop
+	Regions []Region
+}
+
+// WorldPop is a PoP with the events that change its capacity.
+type WorldPop struct {
+	scenario.Pop
+	events []*scenario.Event
+}
+
+// Region is the hidden state of one region. A cohort index is topology.Topology.IndexInRegion.
+type Region struct {
+	ID topology.RegionID
+	// Paths are the PoPs that the region's cohorts may use.
+	Paths []Path
+	// CohortViewers is each cohort's audience at the peak, without surges.
+	CohortViewers []float64
+	// AccessMedianKbps is each cohort's class median x ISP factor.
+	AccessMedianKbps []float64
+	// Events are those whose cohort selector matches in this region.
+	Events []CohortEvent
+
+	majorISPCount int
+	groups        []audienceGroup
+	// groupIndices maps a cohort index to its element of groups.
+	groupIndices []int
+	// pathIndices is the inverse of Paths.
+	pathIndices map[topology.PopID]uint16
+}
+
+// Path is a PoP as one region's viewers experience it.
+type Path struct {
+	Pop topology.PopID
+	RTT clock.Millis
+	// Factors is peering x remote factor, by ISP.
+	Factors []float32
+	// staticWeight is the nominal capacity of a standard PoP of the region itself, and otherwise 0.
+	staticWeight float64
+	provider     int
+}
+
+// CohortEvent is an event with its selectors evaluated for one region.
+type CohortEvent struct {
+	*scenario.Event
+	// MatchesCohort is indexed by cohort index, and MatchesPath like Region.Paths.
+	MatchesCohort, MatchesPath []bool
+}
+
+// NewWorld draws the hidden state of the valid scenario s. topo indexes a deployment that s.BuildDeployment returned.
+func NewWorld(s *scenario.Scenario, topo *topology.Topology) *World {
+	w := &World{Scenario: s, Topology: topo}
+	for _, pop := range s.ListPops() {
+		w.Pops = append(w.Pops, WorldPop{Pop: pop})
+	}
+	for index, weight := range s.Topology.ComputeRegionWeights() {
+		w.Regions = append(w.Regions, w.drawRegion(topology.RegionID(index), weight))
+	}
+	if len(s.Events) > 0 {
+		popNames, cohortNames := s.ListPopNames(), s.Topology.ListCohortNames()
+		for index := range s.Events {
+			w.attachEvent(&s.Events[index], popNames, cohortNames)
+		}
+	}
+	for index := range w.Regions {
+		w.Regions[index].groupCohorts()
+	}
+	return w
+}
+
+func (w *World) drawRegion(id topology.RegionID, weight float64) Region {
+	t, random := &w.Scenario.Topology, newRandom(w.Scenario.Seed, streamWorld, int(id))
+	ispWeights, deviceWeights := t.ComputeISPWeights(), t.ComputeDeviceWeights()
+	region := Region{ID: id, majorISPCount: report.CountMajorISPs(weight, ispWeights), pathIndices: map[topology.PopID]uint16{}}
+	peering := make([][]float64, len(t.Providers))
+	for _, ispWeight := range ispWeights {
+		ispFactor := math.Exp(ispSigma * random.NormFloat64())
+		for index, device := range t.DeviceClasses {
+			region.CohortViewers = append(region.CohortViewers, float64(w.Scenario.Audience.PeakViewers)*weight*ispWeight*deviceWeights[index])
+			region.AccessMedianKbps = append(region.AccessMedianKbps, float64(device.AccessMedianKbps)*ispFactor)
+		}
+		for index, provider := range t.Providers {
+			peering[index] = append(peering[index], math.Exp(-math.Abs(provider.PeeringSigma*random.NormFloat64())))
+		}
+	}
+	for _, popID := range w.Topology.Regions[id].Pops {
+		pop := &w.Pops[popID]
+		path, remoteFactor := Path{Pop: popID, RTT: clock.FromDuration(t.Providers[pop.Provider].RTT), provider: pop.Provider}, 1.0
+		if pop.Region != int(id) {
+			path.RTT += clock.FromDuration(t.RemoteRTT)
+			remoteFactor = t.RemoteThroughputFactor
+		} else if !w.Topology.Pops[popID].Premium {
+			path.staticWeight = pop.CapacityKbps
+		}
+		for _, factor := range peering[pop.Provider] {
+			path.Factors = append(path.Factors, float32(factor*remoteFactor))
+		}
+		region.pathIndices[popID] = uint16(len(region.Paths))
+		region.Paths = append(region.Paths, path)
+	}
+	return region
+}
+
+func (w *World) attachEvent(event *scenario.Event, popNames, cohortNames []string) {
+	matchesPop := scenario.MatchNames(event.Pops, popNames)
+	if event.Cohorts == "" {
+		for pop, matches := range matchesPop {
+			if matches {
+				w.Pops[pop].events = append(w.Pops[pop].events, event)
+			}
+		}
+		return
+	}
+	matchesCohort, cohortCount := scenario.MatchNames(event.Cohorts, cohortNames), w.Topology.CohortsPerRegion()
+	for index := range w.Regions {
+		region := &w.Regions[index]
+		attached := CohortEvent{Event: event, MatchesCohort: matchesCohort[index*cohortCount:][:cohortCount]}
+		if slices.Contains(attached.MatchesCohort, true) {
+			for _, path := range region.Paths {
+				attached.MatchesPath = append(attached.MatchesPath, event.Pops == "" || matchesPop[path.Pop])
+			}
+			region.Events = append(region.Events, attached)
+		}
+	}
+}
+
+// PopState is the condition of a PoP at one time.
+type PopState struct {
+	CapacityKbps float64
+	// ReportedKbps ignores silent events.
+	ReportedKbps float64
+	// Down means that the PoP does not report.
+	Down bool
+}
+
+// ComputeState returns the condition of the PoP at scenario time at.
+func (p *WorldPop) ComputeState(at time.Duration) PopState {
+	state := PopState{CapacityKbps: p.CapacityKbps, ReportedKbps: p.CapacityKbps}
+	for _, event := range p.events {
+		factor := event.ComputeFactor(at)
+		state.CapacityKbps *= factor
+		if !event.Silent {
+			state.ReportedKbps *= factor
+		}
+		state.Down = state.Down || event.Type == scenario.EventPopDown && factor == 0
+	}
+	return state
+}
+
+// selectStaticPath maps uniform, in [0, 1), to a standard PoP of the region in proportion to nominal capacity. It
+// skips the PoPs of excludedProvider, and returns noPath if none is left.
+func (r *Region) selectStaticPath(uniform float64, excludedProvider int) uint16 {
+	total := 0.0
+	for _, path := range r.Paths {
+		if path.provider != excludedProvider {
+			total += path.staticWeight
+		}
+	}
+	selected, remaining := noPath, uniform*total
+	for index, path := range r.Paths {
+		if path.provider != excludedProvider && path.staticWeight > 0 && remaining >= 0 {
+			selected, remaining = uint16(index), remaining-path.staticWeight
+		}
+	}
+	return selected
+}
