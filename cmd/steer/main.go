@@ -16,8 +16,16 @@ type commandLine struct {
 	// Trials.
 
 	// Roles.
+	Edge       edgeCommand     `cmd:"" group:"Roles" help:"Run an edge, which answers players."`
+	Aggregator nodeCommand     `cmd:"" group:"Roles" help:"Run an aggregator, which summarizes telemetry."`
+	Controller nodeCommand     `cmd:"" group:"Roles" help:"Run a controller, which plans and replicates decisions."`
+	Ledger     nodeCommand     `cmd:"" group:"Roles" help:"Run a ledger, which replicates the budget and the settings."`
+	PopAgent   popAgentCommand `cmd:"" group:"Roles" help:"Run a pop-agent, which takes PoP reports and grants admission."`
 
 	// Set-up.
+	Init      initCommand      `cmd:"" group:"Set-up" help:"Create a deployment's certificates, tokens and keys, and an example deployment file if there is none."`
+	Bootstrap bootstrapCommand `cmd:"" group:"Set-up" help:"Create the store of a controller or ledger. Run it once, and only for a new deployment."`
+	Rotate    rotateCommand    `cmd:"" group:"Set-up" help:"Replace the authority, a token or a key without an outage."`
 
 	// Operation.
 

@@ -26,9 +26,15 @@ const (
 	backdating = 24 * time.Hour
 )
 
+// Exists reports whether directory holds a deployment's secrets.
+func Exists(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, trustedFile))
+	return err == nil
+}
+
 // Create fills a new secrets directory with an authority, a certificate for each of nodes, tokens and keys.
 func Create(directory string, nodes []config.Node) error {
-	if _, err := os.Stat(filepath.Join(directory, trustedFile)); err == nil {
+	if Exists(directory) {
 		return fmt.Errorf("%s already holds a deployment's secrets", directory)
 	}
 	certificate, key, err := generateAuthority()
@@ -55,7 +61,17 @@ func Create(directory string, nodes []config.Node) error {
 // IssueCertificates writes a new key and certificate for each of nodes. A certificate binds the node's name (common
 // name) to its role (organizational unit), and is valid for the hosts of the node's addresses.
 func IssueCertificates(directory string, nodes []config.Node) error {
-	authority, err := loadKeyPair(filepath.Join(directory, authorityFile))
+	return issueCertificates(directory, filepath.Join(directory, authorityFile), nodes)
+}
+
+// HasCertificate reports whether directory holds a certificate for the node named name.
+func HasCertificate(directory, name string) bool {
+	_, err := os.Stat(buildNodePath(directory, name))
+	return err == nil
+}
+
+func issueCertificates(directory, authorityPath string, nodes []config.Node) error {
+	authority, err := loadKeyPair(authorityPath)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ type Store struct {
 }
 
 type secrets struct {
+	// tlsVersion increases when certificate or trusted changes.
+	tlsVersion  uint64
 	certificate *tls.Certificate
 	trusted     *x509.CertPool
 	accepted    map[Credential][]value
@@ -73,9 +75,18 @@ func (s *Store) Reload() (err error) {
 			}
 		}
 	}
+	if previous := s.current.Load(); previous != nil {
+		loaded.tlsVersion = previous.tlsVersion
+		if !previous.trusted.Equal(loaded.trusted) || !previous.certificate.Leaf.Equal(loaded.certificate.Leaf) {
+			loaded.tlsVersion++
+		}
+	}
 	s.current.Store(loaded)
 	return nil
 }
+
+// GetTLSVersion returns a number that increases when the node's certificate or the trusted authorities change.
+func (s *Store) GetTLSVersion() uint64 { return s.current.Load().tlsVersion }
 
 // ReloadPeriodically calls Reload every ReloadInterval until ctx is done.
 func (s *Store) ReloadPeriodically(ctx context.Context, logger *slog.Logger) {

@@ -5,7 +5,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
+	"sync"
+	"time"
 
 	"kiwara.example/steer/internal/config"
 )
@@ -74,4 +77,28 @@ func (s *Store) NewPeerClientConfig(expected Identity) *tls.Config {
 			return s.current.Load().certificate, nil
 		},
 	}
+}
+
+// NewFileServerConfig returns a configuration that presents the certificate chain and key in the PEM file at path,
+// such as one from a public authority. It reads the file again at most every ReloadInterval.
+func NewFileServerConfig(path string, logger *slog.Logger) (*tls.Config, error) {
+	certificate, err := loadKeyPair(path)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	loadedAt := time.Now()
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(loadedAt) >= ReloadInterval {
+			loadedAt = time.Now()
+			if reloaded, err := loadKeyPair(path); err == nil {
+				certificate = reloaded
+			} else {
+				logger.Error("reloading the public certificate failed; the previous one stays in force", "error", err)
+			}
+		}
+		return certificate, nil
+	}}, nil
 }

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"kiwara.example/steer/deploy"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/pki"
+)
+
+type initCommand struct {
+	deploymentFlags
+	Renew bool `help:"Also replace the certificates that exist, such as after a change of address or before they expire."`
+}
+
+func (c *initCommand) Run() error {
+	if _, err := os.Stat(c.Deployment); errors.Is(err, fs.ErrNotExist) {
+		if err := os.WriteFile(c.Deployment, deploy.Example, 0o644); err != nil {
+			return err
+		}
+		fmt.Printf("Wrote an example to %s. After editing its nodes, run steer init --renew.\n", c.Deployment)
+	}
+	deployment, err := config.Load(c.Deployment)
+	if err != nil {
+		return err
+	}
+	if !pki.Exists(c.Secrets) {
+		if err := pki.Create(c.Secrets, deployment.Nodes); err != nil {
+			return err
+		}
+		fmt.Printf("Created an authority, %d node certificates, tokens and keys in %s.\n", len(deployment.Nodes), c.Secrets)
+		return nil
+	}
+	nodes := slices.DeleteFunc(deployment.Nodes, func(node config.Node) bool { return !c.Renew && pki.HasCertificate(c.Secrets, node.Name) })
+	if err := pki.IssueCertificates(c.Secrets, nodes); err != nil {
+		return err
+	}
+	fmt.Printf("Issued %d node certificates in %s.\n", len(nodes), c.Secrets)
+	return nil
+}
+
+type rotateCommand struct {
+	deploymentFlags
+	Secret string           `arg:"" help:"authority, admin, read-only, pop, log-stream, backend, playback or directive."`
+	Step   pki.RotationStep `arg:"" enum:"add,activate,retire" help:"add, then activate, then retire. Copy the changed files to every machine after each step."`
+}
+
+func (c *rotateCommand) Run() error {
+	deployment, err := config.Load(c.Deployment)
+	if err != nil {
+		return err
+	}
+	if err := pki.Rotate(c.Secrets, c.Secret, c.Step, deployment.Nodes); err != nil {
+		return err
+	}
+	fmt.Printf("Done. Copy the changed files of %s to every machine; nodes load them within %v.\n", c.Secrets, pki.ReloadInterval)
+	return nil
+}

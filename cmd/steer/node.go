@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+
+	"github.com/alecthomas/kong"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/host"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/supervision"
+	"kiwara.example/steer/internal/topology"
+)
+
+// deploymentFlags locate a deployment's files.
+type deploymentFlags struct {
+	Deployment string `help:"Deployment file." default:"deployment.yaml" env:"STEER_DEPLOYMENT" placeholder:"FILE"`
+	Secrets    string `help:"Directory of certificates, tokens and keys." default:"secrets" env:"STEER_SECRETS" placeholder:"DIR"`
+}
+
+// nodeFlags select one node of a deployment.
+type nodeFlags struct {
+	deploymentFlags
+	Name string `help:"The node's name in the deployment file." required:"" env:"STEER_NAME"`
+	Data string `help:"The node's data directory (default: data/NAME)." env:"STEER_DATA" placeholder:"DIR"`
+}
+
+// loadNode also applies the default of f.Data.
+func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
+	deployment, err := config.Load(f.Deployment)
+	if err != nil {
+		return nil, config.Node{}, err
+	}
+	index := slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == f.Name })
+	if index < 0 {
+		return nil, config.Node{}, fmt.Errorf("%s has no node named %q", f.Deployment, f.Name)
+	}
+	if f.Data == "" {
+		f.Data = "data/" + f.Name
+	}
+	return deployment, deployment.Nodes[index], nil
+}
+
+type bootstrapCommand struct{ nodeFlags }
+
+func (c *bootstrapCommand) Run() error {
+	deployment, self, err := c.loadNode()
+	if err != nil {
+		return err
+	}
+	if self.Role != config.RoleController && self.Role != config.RoleLedger {
+		return fmt.Errorf("%s has role %s; only controllers and ledgers are bootstrapped", self.Name, self.Role)
+	}
+	return role.Bootstrap(deployment, topology.NodeID(self.Name), vfs.Default, c.Data)
+}
+
+// nodeCommand runs a node of the role that the command is named after.
+type nodeCommand struct {
+	nodeFlags
+	LogLevel   slog.Level `help:"Lowest level to log: debug, info, warn or error." default:"info" env:"STEER_LOG_LEVEL"`
+	Supervised bool       `help:"Take faults from a launcher on standard input, and report to it." hidden:""`
+}
+
+// publicFlags belong to the roles that have a public address.
+type publicFlags struct {
+	PublicCertificate string `help:"PEM file with a certificate chain and key for the public address, in place of the node's own." env:"STEER_PUBLIC_CERTIFICATE" placeholder:"FILE"`
+}
+
+type edgeCommand struct {
+	nodeCommand
+	publicFlags
+}
+
+type popAgentCommand struct {
+	nodeCommand
+	publicFlags
+}
+
+func (c *nodeCommand) Run(ctx context.Context, command *kong.Context) error {
+	return c.runNode(ctx, config.Role(command.Selected().Name), publicFlags{}, func(*host.Host) error { return nil })
+}
+
+func (c *edgeCommand) Run(ctx context.Context) error {
+	return c.runNode(ctx, config.RoleEdge, c.publicFlags, func(*host.Host) error { return nil })
+}
+
+func (c *popAgentCommand) Run(ctx context.Context) error {
+	return c.runNode(ctx, config.RolePopAgent, c.publicFlags, func(*host.Host) error { return nil })
+}
+
+func (c *nodeCommand) runNode(ctx context.Context, expectedRole config.Role, public publicFlags, mountRoleHandlers func(*host.Host) error) error {
+	deployment, self, err := c.loadNode()
+	if err != nil {
+		return err
+	}
+	if self.Role != expectedRole {
+		return fmt.Errorf("%s has role %s in %s, not %s", self.Name, self.Role, c.Deployment, expectedRole)
+	}
+	secrets, err := pki.OpenStore(c.Secrets, self)
+	if err != nil {
+		return fmt.Errorf("load the secrets that steer init creates: %w", err)
+	}
+	options := host.Options{
+		Self: self, Deployment: deployment, Secrets: secrets, DataDirectory: c.Data, PublicCertificateFile: public.PublicCertificate,
+		Logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", self.Name),
+	}
+	if c.Supervised {
+		if options.Supervisor, err = supervision.Open(os.Stdin, os.Stdout); err != nil {
+			return err
+		}
+	}
+	h, err := host.New(options)
+	if err != nil {
+		return err
+	}
+	if err := mountRoleHandlers(h); err != nil {
+		return err
+	}
+	return h.Run(ctx)
+}

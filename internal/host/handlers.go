@@ -1,0 +1,48 @@
+package host
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/ingest"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/popagent"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+func (h *Host) mountHandlers() {
+	switch h.Self.Role {
+	case config.RoleEdge:
+		h.Public.Handle("POST "+ingest.ReportsPath, h.Secrets.RequireToken(ingest.NewReportHandler(h.HandleReports), pki.LogStream))
+	case config.RolePopAgent:
+		h.Public.Handle("POST "+ingest.PopReportsPath, h.Secrets.RequireToken(ingest.NewPopReportHandler(h.handlePopReport), pki.Pop))
+	}
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		h.Admin.Handle("GET /debug/pprof/"+path, h.Secrets.RequireToken(handler, pki.Admin))
+	}
+}
+
+// HandleReports passes reports to an edge's core, which writes one directive for each.
+func (h *Host) HandleReports(reports []player.Report, directives []player.Directive) {
+	h.Do(func(now clock.Millis, n *role.Node) { n.Core().(*edge.Edge).HandleReports(now, reports, directives) })
+}
+
+func (h *Host) handlePopReport(popName string, report telemetry.PopReport) (err error) {
+	h.Do(func(now clock.Millis, n *role.Node) {
+		t := n.Settings().Topology
+		pop, found := t.FindPop(popName)
+		if !found || string(t.Pops[pop].Agent) != h.Self.Name {
+			err = fmt.Errorf("no PoP named %.64q reports to %s", popName, h.Self.Name)
+			return
+		}
+		report.Pop = pop
+		err = n.Core().(*popagent.Agent).HandlePopReport(now, report)
+	})
+	return err
+}

@@ -1,0 +1,25 @@
+package host
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+func (h *Host) registerMetrics() {
+	counters := &h.transport.Counters
+	for _, metric := range []struct {
+		name, help string
+		value      *atomic.Int64
+	}{
+		{"steer_transport_sent_bytes_total", "Bytes sent to other nodes.", &counters.SentBytes},
+		{"steer_transport_received_bytes_total", "Bytes received from other nodes.", &counters.ReceivedBytes},
+		{"steer_transport_dropped_messages_total", "Messages dropped because a peer was slow or unreachable.", &counters.DroppedEnvelopes},
+	} {
+		h.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metric.name, Help: metric.help},
+			func() float64 { return float64(metric.value.Load()) }))
+	}
+	h.Registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "steer_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires."},
+		func() float64 { return float64(h.Secrets.GetCertificateExpiry().Unix()) }))
+}

@@ -1,0 +1,177 @@
+package host
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/role"
+)
+
+const (
+	drainMargin = 500 * time.Millisecond
+	// shutdownTimeout is how long requests in progress may take after SIGTERM.
+	shutdownTimeout   = 2 * time.Second
+	readHeaderTimeout = 5 * time.Second
+	readTimeout       = 30 * time.Second
+	idleTimeout       = 2 * time.Minute
+	maxHeaderBytes    = 32 << 10
+	// maxConnections bounds the memory of an HTTP server. Further connections wait in the kernel's backlog.
+	maxConnections = 100_000
+)
+
+// Run serves until ctx is done or the node fails. When ctx is done, it lets requests in progress finish and closes
+// the node's files. After a failure the process must exit.
+func (h *Host) Run(ctx context.Context) error {
+	nodeContext, stopNode := context.WithCancel(context.Background())
+	defer stopNode()
+	defer h.transport.Close()
+	serveErrors := make(chan error, 3)
+	servers, err := h.startServers(serveErrors)
+	for _, server := range servers {
+		defer server.Close()
+	}
+	if err != nil {
+		return err
+	}
+	go h.Secrets.ReloadPeriodically(nodeContext, h.Logger)
+	if h.Supervisor != nil {
+		ctx = h.Supervisor.Follow(ctx, h.setFaults)
+		go h.reportStatus(nodeContext)
+	}
+	closed := make(chan error, 1)
+	go func() {
+		h.driveNode(nodeContext)
+		h.mutex.Lock()
+		closed <- h.node.Close()
+	}()
+	h.Logger.Info("node started", "address", h.Self.Address, "admin_address", h.Self.AdminAddress, "public_address", h.Self.PublicAddress)
+	select {
+	case err := <-h.failure:
+		return err
+	case err := <-serveErrors:
+		return err
+	case <-ctx.Done():
+	}
+
+	h.Logger.Info("node stopping")
+	if err := h.drainEdge(); err != nil {
+		return err
+	}
+	shutdownContext, cancel := context.WithTimeout(nodeContext, shutdownTimeout)
+	defer cancel()
+	for _, server := range servers {
+		_ = server.Shutdown(shutdownContext) // The deferred Close ends the requests that exceed the timeout.
+	}
+	stopNode()
+	select {
+	case err := <-h.failure:
+		return err
+	case err := <-closed:
+		return err
+	}
+}
+
+// drainEdge sends an edge's players to its siblings, and returns once all have had a report interval to hear of it.
+func (h *Host) drainEdge() error {
+	if h.Self.Role != config.RoleEdge {
+		return nil
+	}
+	drained := make(chan struct{})
+	go h.Do(func(_ clock.Millis, n *role.Node) {
+		core, duration := n.Core().(*edge.Edge), h.Deployment.Player.ReportInterval+drainMargin
+		if core.Drain(); core.CountSessions() == 0 {
+			duration = 0
+		}
+		time.AfterFunc(duration, func() { close(drained) })
+	})
+	select {
+	case err := <-h.failure:
+		return err
+	case <-drained:
+		return nil
+	}
+}
+
+// startServers returns the HTTP servers that it has started, also with an error.
+func (h *Host) startServers(serveErrors chan<- error) (servers []*http.Server, err error) {
+	peerListener, err := Listen(h.Self.Address)
+	if err != nil {
+		return nil, err
+	}
+	go func() { serveErrors <- h.transport.Serve(peerListener) }()
+	for _, endpoint := range []struct {
+		address, certificateFile string
+		handler                  http.Handler
+	}{
+		{h.Self.PublicAddress, h.PublicCertificateFile, h.Public},
+		{h.Self.AdminAddress, "", h.Admin},
+	} {
+		if endpoint.address == "" {
+			continue
+		}
+		configuration, err := h.buildTLSConfig(endpoint.address, endpoint.certificateFile)
+		if err != nil {
+			return servers, err
+		}
+		listener, err := Listen(endpoint.address)
+		if err != nil {
+			return servers, err
+		}
+		server := &http.Server{
+			Handler: endpoint.handler, TLSConfig: configuration, ErrorLog: slog.NewLogLogger(h.Logger.Handler(), slog.LevelDebug),
+			ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		}
+		servers = append(servers, server)
+		go func() { serveErrors <- serveHTTP(server, netutil.LimitListener(listener, maxConnections)) }()
+	}
+	return servers, nil
+}
+
+// buildTLSConfig returns nil for an address that serves plain HTTP.
+func (h *Host) buildTLSConfig(address, certificateFile string) (*tls.Config, error) {
+	switch {
+	case certificateFile != "":
+		return pki.NewFileServerConfig(certificateFile, h.Logger)
+	case pki.IsPlaintext(address):
+		return nil, nil
+	default:
+		return h.Secrets.NewServerConfig(), nil
+	}
+}
+
+func serveHTTP(server *http.Server, listener net.Listener) (err error) {
+	if server.TLSConfig == nil {
+		err = server.Serve(listener)
+	} else {
+		err = server.ServeTLS(listener, "", "")
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Listen listens on address if its host is an IP address or localhost. A DNS name says how others reach this
+// machine, which may be through address translation, so it selects all interfaces.
+func Listen(address string) (net.Listener, error) {
+	hostName, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, fmt.Errorf("listen: %w", err)
+	}
+	if net.ParseIP(hostName) == nil && hostName != "localhost" {
+		address = ":" + port
+	}
+	return net.Listen("tcp", address)
+}

@@ -1,0 +1,45 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"kiwara.example/steer/internal/aggregator"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/supervision"
+)
+
+const statusInterval = 500 * time.Millisecond
+
+func (h *Host) setFaults(faults supervision.Faults) { h.faults.Store(&faults) }
+
+// reportStatus sends the node's status to the launcher until ctx is done.
+func (h *Host) reportStatus(ctx context.Context) {
+	ticker := time.NewTicker(statusInterval)
+	defer ticker.Stop()
+	for {
+		h.Supervisor.Send(h.getStatus())
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (h *Host) getStatus() supervision.NodeStatus {
+	counters := &h.transport.Counters
+	status := supervision.NodeStatus{SentBytes: counters.SentBytes.Load(), DroppedMessages: counters.DroppedEnvelopes.Load()}
+	h.Do(func(_ clock.Millis, n *role.Node) {
+		status.SettingsVersion, status.LedGroups = n.Settings().Version, n.ListLedGroups()
+		switch core := n.Core().(type) {
+		case *aggregator.Aggregator:
+			status.EventCount = int64(core.EventCount())
+		case *edge.Edge:
+			status.ReportCount = int64(core.GetCounters().ReportCount)
+		}
+	})
+	return status
+}

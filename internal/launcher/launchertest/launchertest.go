@@ -1,0 +1,56 @@
+// Package launchertest starts real steer processes from tests.
+package launchertest
+
+import (
+	"context"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/launcher"
+)
+
+// Timeout bounds each wait. It is generous, because test machines are often busy.
+const Timeout = time.Minute
+
+// BuildBinary builds the steer command and returns its path.
+func BuildBinary(t testing.TB) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "steer")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "kiwara.example/steer/cmd/steer").CombinedOutput(); err != nil {
+		t.Fatalf("build steer: %v\n%s", err, output)
+	}
+	return path
+}
+
+// StartCluster calls launcher.StartLocal, and closes the cluster at the end of the test. It sets the Binary and
+// Directory of options if they are empty.
+func StartCluster(t testing.TB, options launcher.Options, deployment *config.Deployment) *launcher.Cluster {
+	t.Helper()
+	if options.Binary == "" {
+		options.Binary = BuildBinary(t)
+	}
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	cluster, err := launcher.StartLocal(ctx, options, deployment)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cluster.Close)
+	return cluster
+}
+
+// WaitUntil polls condition, and fails the test if it is still false after Timeout.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %v: expected that %s", Timeout, description)
+		}
+	}
+}

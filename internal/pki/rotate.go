@@ -1,0 +1,184 @@
+package pki
+
+import (
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"kiwara.example/steer/internal/config"
+)
+
+// RotationStep is one of the three steps that replace a secret without an outage. The changed files must reach
+// every machine between two steps.
+type RotationStep string
+
+// The rotation steps, in order.
+const (
+	// StepAdd creates a new secret, which nodes accept but nothing uses yet.
+	StepAdd RotationStep = "add"
+	// StepActivate makes nodes and clients use the new secret. The old one is still accepted.
+	StepActivate RotationStep = "activate"
+	// StepRetire stops accepting the old secret.
+	StepRetire RotationStep = "retire"
+)
+
+// RotationSteps lists the steps in order.
+var RotationSteps = []RotationStep{StepAdd, StepActivate, StepRetire}
+
+// AuthoritySecret is the name of the certificate authority among the secrets.
+const AuthoritySecret = "authority"
+
+// nextSuffix marks the file of a secret that has been added but not activated.
+const nextSuffix = ".next"
+
+// ListSecrets returns the names that Rotate accepts.
+func ListSecrets() []string {
+	names := []string{AuthoritySecret}
+	for _, credential := range Credentials {
+		names = append(names, string(credential))
+	}
+	for _, purpose := range KeyPurposes {
+		names = append(names, string(purpose))
+	}
+	return names
+}
+
+// rotation is the part of a rotation that depends on the kind of secret.
+type rotation struct {
+	// activePath is the file whose name, with nextSuffix, holds the added secret.
+	activePath string
+	// add makes nodes accept a new secret, and returns the content of its file.
+	add func() ([]byte, error)
+	// activate runs while the file with nextSuffix exists, and removes it.
+	activate func() error
+	// retire keeps only the newest secret.
+	retire func() error
+	// countAccepted returns the number of secrets that nodes accept.
+	countAccepted func() (int, error)
+}
+
+// Rotate performs step for the named secret, and refuses a step that is out of order. nodes get new certificates
+// when a new authority is activated.
+func Rotate(directory, secret string, step RotationStep, nodes []config.Node) error {
+	var r rotation
+	switch {
+	case secret == AuthoritySecret:
+		r = newAuthorityRotation(directory, nodes)
+	case slices.Contains(Credentials, Credential(secret)):
+		r = newTokenRotation(directory, Credential(secret))
+	case slices.Contains(KeyPurposes, KeyPurpose(secret)):
+		r = newKeyRotation(directory, KeyPurpose(secret))
+	default:
+		return fmt.Errorf("unknown secret %q, expected one of %v", secret, ListSecrets())
+	}
+	expected, err := r.findNextStep()
+	if err != nil {
+		return err
+	}
+	if step != expected {
+		return fmt.Errorf("the next rotation step of %s is %s, not %s", secret, expected, step)
+	}
+	switch step {
+	case StepAdd:
+		content, err := r.add()
+		if err != nil {
+			return err
+		}
+		return writeSecret(r.activePath+nextSuffix, content)
+	case StepActivate:
+		return r.activate()
+	default:
+		return r.retire()
+	}
+}
+
+func (r rotation) findNextStep() (RotationStep, error) {
+	if _, err := os.Stat(r.activePath + nextSuffix); err == nil {
+		return StepActivate, nil
+	}
+	count, err := r.countAccepted()
+	if count > 1 {
+		return StepRetire, err
+	}
+	return StepAdd, err
+}
+
+func newAuthorityRotation(directory string, nodes []config.Node) rotation {
+	activePath, trustedPath := filepath.Join(directory, authorityFile), filepath.Join(directory, trustedFile)
+	return rotation{
+		activePath: activePath,
+		add: func() ([]byte, error) {
+			trusted, readErr := os.ReadFile(trustedPath)
+			certificate, key, err := generateAuthority()
+			if err = errors.Join(readErr, err); err != nil {
+				return nil, err
+			}
+			return slices.Concat(certificate, key), writeSecret(trustedPath, slices.Concat(trusted, certificate))
+		},
+		activate: func() error {
+			if err := issueCertificates(directory, activePath+nextSuffix, nodes); err != nil {
+				return err
+			}
+			return os.Rename(activePath+nextSuffix, activePath)
+		},
+		retire: func() error {
+			authority, err := loadKeyPair(activePath)
+			if err != nil {
+				return err
+			}
+			return writeSecret(trustedPath, encodeCertificate(authority.Leaf.Raw))
+		},
+		countAccepted: func() (count int, err error) {
+			trusted, err := os.ReadFile(trustedPath)
+			for block, rest := pem.Decode(trusted); block != nil; block, rest = pem.Decode(rest) {
+				count++
+			}
+			return count, err
+		},
+	}
+}
+
+// newValueRotation rotates a list of accepted values. The added value is last until it is activated, and then first.
+func newValueRotation(listPath, activePath string, generate func() ([]byte, value), finishActivation func() error) rotation {
+	editList := func(edit func([]value) []value) error {
+		values, err := readValues(listPath)
+		if err != nil {
+			return err
+		}
+		return writeValues(listPath, edit(values))
+	}
+	return rotation{
+		activePath: activePath,
+		add: func() ([]byte, error) {
+			content, added := generate()
+			return content, editList(func(values []value) []value { return append(values, added) })
+		},
+		activate: func() error {
+			if err := editList(func(values []value) []value { slices.Reverse(values); return values }); err != nil {
+				return err
+			}
+			return finishActivation()
+		},
+		retire: func() error { return editList(func(values []value) []value { return values[:1] }) },
+		countAccepted: func() (int, error) {
+			values, err := readValues(listPath)
+			return len(values), err
+		},
+	}
+}
+
+func newTokenRotation(directory string, credential Credential) rotation {
+	tokenPath := buildTokenPath(directory, credential)
+	return newValueRotation(buildAcceptedPath(directory, credential), tokenPath, generateToken,
+		func() error { return os.Rename(tokenPath+nextSuffix, tokenPath) })
+}
+
+// newKeyRotation uses an empty file to mark the added key, which is in the list itself.
+func newKeyRotation(directory string, purpose KeyPurpose) rotation {
+	keyPath := buildKeyPath(directory, purpose)
+	return newValueRotation(keyPath, keyPath, func() ([]byte, value) { return nil, generateValue() },
+		func() error { return os.Remove(keyPath + nextSuffix) })
+}

@@ -1,0 +1,15 @@
+package supervision
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// NewChildAttributes puts a child in its own process group, so that the launcher alone handles Ctrl-C.
+func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// measureMemory returns the peak for both figures.
+func measureMemory(usage *unix.Rusage) (residentBytes, peakBytes int64) {
+	return usage.Maxrss, usage.Maxrss
+}

@@ -1,0 +1,24 @@
+package supervision
+
+import (
+	"syscall"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// NewChildAttributes puts a child in its own process group, so that the launcher alone handles Ctrl-C, and has the
+// kernel kill it when the launcher dies, even while it is paused.
+func NewChildAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// measureMemory reads /proc, because ru_maxrss includes the memory of the parent at the time of the fork.
+func measureMemory(*unix.Rusage) (residentBytes, peakBytes int64) {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0, 0
+	}
+	status, _ := self.NewStatus()
+	return int64(status.VmRSS), int64(status.VmHWM)
+}
