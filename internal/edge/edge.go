@@ -32,6 +32,8 @@ type Edge struct {
 	report   player.Report
 	request  dispatch.Request
 	counters Counters
+	census   census
+	isFrozen bool
 }
 
 // Counters are totals since the edge started.
@@ -59,6 +61,7 @@ func New(env node.Environment, observer Observer) *Edge {
 		forwarder:    telemetry.NewForwarder(env),
 		measurements: map[uint64]player.Report{},
 	}
+	e.census.reconfigure(env.Settings.Topology, env.StartedAt)
 	e.dispatcher = dispatch.New(env, e.tokens)
 	return e
 }
@@ -69,6 +72,7 @@ func (e *Edge) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	e.leases.reconfigure(updated.Topology)
 	e.tokens.reconfigure(updated.Topology)
 	e.siblings.reconfigure(updated.Topology)
+	e.census.reconfigure(updated.Topology, now)
 	e.wallet.Reconfigure(now, updated)
 	e.dispatcher.Reconfigure(now, updated)
 	e.forwarder.Reconfigure(now, updated)

@@ -46,7 +46,8 @@ type regionLeases struct {
 	// cohorts is indexed by Topology.IndexInRegion.
 	cohorts []cohortLease
 	// isCandidate is indexed by PopID.
-	isCandidate []bool
+	isCandidate  []bool
+	defaultLease *message.Lease
 }
 
 type cohortLease struct {
@@ -75,9 +76,9 @@ func (l *leaseTable) reconfigure(t *topology.Topology) {
 		for _, pop := range t.Regions[id].Pops {
 			region.isCandidate[pop] = true
 		}
-		defaultLease := lease.NewDefault(t, id)
+		region.defaultLease = lease.NewDefault(t, id)
 		for index := range region.cohorts {
-			region.cohorts[index].lease = defaultLease
+			region.cohorts[index].lease = region.defaultLease
 		}
 		for _, shard := range t.Regions[id].Shards {
 			l.install(l.batches[shard])

@@ -55,13 +55,19 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 	if len(e.measurements) > 0 {
 		measured = e.takeMeasurement(now, report, measured)
 	}
-	e.wallet.Observe(now, &s.holding, report, measured)
+	s.playback.update(report, e.env.Settings.IsSteered(s.id))
+	isGuarded := needsGuard(s, report)
+	if isGuarded {
+		e.wallet.Observe(now, &s.holding, report, measured)
+	}
 	e.request = dispatch.Request{
 		Report: report, Measured: measured, Lease: current.lease, Dither: computeDither(s.id),
 		Fresh: now <= current.freshUntil, BudgetConfirmed: current.budgetConfirmed && e.wallet.IsConfirmed(now),
 	}
 	proposal := e.dispatcher.Decide(now, &s.dispatch, &e.request)
-	directive.MoveTo, directive.Ceiling = e.enforce(now, s, &e.request, proposal)
+	if isGuarded {
+		directive.MoveTo, directive.Ceiling = e.enforce(now, s, &e.request, e.overrule(now, s, &e.request, proposal))
+	}
 	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
 	if isWaiting {
 		e.counters.WaitingJoinCount++

@@ -26,6 +26,7 @@ type session struct {
 	reportedAt clock.Millis
 	createdAt  clock.Millis
 	cohort     topology.CohortID
+	playback   playback
 	holding    escrow.Holding
 	dispatch   dispatch.Session
 }
@@ -150,16 +151,24 @@ func (t *sessionTable) remove(s *session) {
 // sweepSessions offers the wallet each silent session about once a second, and deletes those that it releases.
 func (e *Edge) sweepSessions(now clock.Millis) {
 	table := &e.sessions
-	silentBefore := now - 2*clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
+	silentBefore := e.getSilenceLimit(now)
 	for range (int(table.slotCount) + sweepTickCount - 1) / sweepTickCount {
 		if table.sweepSlot++; table.sweepSlot >= table.slotCount {
 			table.sweepSlot = 0
+			e.census.finishPass()
 		}
 		s := table.getSlot(table.sweepSlot)
-		if s.reportedAt != 0 && s.reportedAt < silentBefore && e.wallet.Sweep(now, &s.holding) {
+		if s.reportedAt >= silentBefore {
+			e.census.count(s)
+		} else if s.reportedAt != 0 && e.wallet.Sweep(now, &s.holding) {
 			e.deleteSession(s)
 		}
 	}
+}
+
+// getSilenceLimit returns the time before which a session's last report makes it silent.
+func (e *Edge) getSilenceLimit(now clock.Millis) clock.Millis {
+	return now - 2*clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
 }
 
 func (e *Edge) deleteSession(s *session) {

@@ -3,6 +3,8 @@ package edge
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
@@ -87,12 +89,18 @@ func (s *siblingTracker) update(now clock.Millis, own health) {
 	trackSince(&s.isolatedSince, now, isIsolated)
 	if now-s.sentAt >= healthInterval {
 		s.sentAt = now
-		report := &message.EdgeHealth{HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance}
-		for _, other := range s.siblings {
-			s.env.Send(other.id, report)
-		}
+		s.sendToAll(&message.EdgeHealth{HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance})
 	}
 }
+
+func (s *siblingTracker) sendToAll(payload proto.Message) {
+	for _, other := range s.siblings {
+		s.env.Send(other.id, payload)
+	}
+}
+
+// SendToSiblings sends payload to each edge that shares a region with this one.
+func (e *Edge) SendToSiblings(payload proto.Message) { e.siblings.sendToAll(payload) }
 
 func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 	if !condition {

@@ -19,7 +19,9 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RolePopAgent
 	case *Allowance, *SpendPrice, *Settings:
 		return sender == config.RoleLedger
-	case *SettingsRequest:
+	case *Freeze:
+		return sender == config.RoleLedger || sender == config.RoleEdge && receiver == config.RoleEdge
+	case *SettingsRequest, *NodeStatus:
 		return receiver == config.RoleLedger
 	case *ReplicaBatch:
 		return sender == receiver && (sender == config.RoleController || sender == config.RoleLedger)

@@ -27,8 +27,7 @@ type NodeStatus struct {
 	CreatedAtMs     int64                  `protobuf:"varint,1,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	StartedAtMs     int64                  `protobuf:"varint,2,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
 	SettingsVersion uint64                 `protobuf:"varint,3,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	// frozen is set while the node knows of an emergency freeze.
-	Frozen bool `protobuf:"varint,4,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Freeze          *Freeze                `protobuf:"bytes,4,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	// unready_reason is empty if the node can do its job.
 	UnreadyReason string         `protobuf:"bytes,5,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
 	Edge          *EdgeStatus    `protobuf:"bytes,6,opt,name=edge,proto3" json:"edge,omitempty"`
@@ -94,11 +93,11 @@ func (x *NodeStatus) GetSettingsVersion() uint64 {
 	return 0
 }
 
-func (x *NodeStatus) GetFrozen() bool {
+func (x *NodeStatus) GetFreeze() *Freeze {
 	if x != nil {
-		return x.Frozen
+		return x.Freeze
 	}
-	return false
+	return nil
 }
 
 func (x *NodeStatus) GetUnreadyReason() string {
@@ -153,7 +152,7 @@ func (x *NodeStatus) GetClockErrorMs() int64 {
 // Audience counts the sessions of some group by their latest reports.
 type Audience struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// key identifies the group: a region, PoP or cohort.
+	// key identifies the group, if it is a region, PoP or cohort.
 	Key          uint32 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
 	ViewerCount  int64  `protobuf:"varint,2,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
 	StalledCount int64  `protobuf:"varint,3,opt,name=stalled_count,json=stalledCount,proto3" json:"stalled_count,omitempty"`
@@ -429,10 +428,8 @@ type ShardStatus struct {
 	BatchNumber uint64                 `protobuf:"varint,4,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
 	HaltReason  string                 `protobuf:"bytes,5,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// Only a leader sets the remaining fields.
-	IssuedAtMs        int64  `protobuf:"varint,6,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
-	TelemetryNewestMs int64  `protobuf:"varint,7,opt,name=telemetry_newest_ms,json=telemetryNewestMs,proto3" json:"telemetry_newest_ms,omitempty"`
-	BudgetConfirmed   bool   `protobuf:"varint,8,opt,name=budget_confirmed,json=budgetConfirmed,proto3" json:"budget_confirmed,omitempty"`
-	HoldCount         uint32 `protobuf:"varint,9,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
+	TelemetryNewestMs int64 `protobuf:"varint,6,opt,name=telemetry_newest_ms,json=telemetryNewestMs,proto3" json:"telemetry_newest_ms,omitempty"`
+	BudgetConfirmed   bool  `protobuf:"varint,7,opt,name=budget_confirmed,json=budgetConfirmed,proto3" json:"budget_confirmed,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -502,13 +499,6 @@ func (x *ShardStatus) GetHaltReason() string {
 	return ""
 }
 
-func (x *ShardStatus) GetIssuedAtMs() int64 {
-	if x != nil {
-		return x.IssuedAtMs
-	}
-	return 0
-}
-
 func (x *ShardStatus) GetTelemetryNewestMs() int64 {
 	if x != nil {
 		return x.TelemetryNewestMs
@@ -521,13 +511,6 @@ func (x *ShardStatus) GetBudgetConfirmed() bool {
 		return x.BudgetConfirmed
 	}
 	return false
-}
-
-func (x *ShardStatus) GetHoldCount() uint32 {
-	if x != nil {
-		return x.HoldCount
-	}
-	return 0
 }
 
 // PopStatus is what a pop-agent knows of one PoP.
@@ -801,13 +784,13 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\"\xab\x03\n" +
+	"\fstatus.proto\x12\x05steer\"\xba\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12)\n" +
-	"\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x12\x16\n" +
-	"\x06frozen\x18\x04 \x01(\bR\x06frozen\x12%\n" +
+	"\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x12%\n" +
+	"\x06freeze\x18\x04 \x01(\v2\r.steer.FreezeR\x06freeze\x12%\n" +
 	"\x0eunready_reason\x18\x05 \x01(\tR\runreadyReason\x12%\n" +
 	"\x04edge\x18\x06 \x01(\v2\x11.steer.EdgeStatusR\x04edge\x12*\n" +
 	"\x06shards\x18\a \x03(\v2\x12.steer.ShardStatusR\x06shards\x12$\n" +
@@ -842,20 +825,16 @@ const file_status_proto_rawDesc = "" +
 	"intervalMs\x12)\n" +
 	"\x10budget_confirmed\x18\t \x01(\bR\x0fbudgetConfirmed\x12*\n" +
 	"\x11stale_shard_count\x18\n" +
-	" \x01(\rR\x0fstaleShardCount\"\xb3\x02\n" +
+	" \x01(\rR\x0fstaleShardCount\"\xf2\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12!\n" +
 	"\fbatch_number\x18\x04 \x01(\x04R\vbatchNumber\x12\x1f\n" +
 	"\vhalt_reason\x18\x05 \x01(\tR\n" +
-	"haltReason\x12 \n" +
-	"\fissued_at_ms\x18\x06 \x01(\x03R\n" +
-	"issuedAtMs\x12.\n" +
-	"\x13telemetry_newest_ms\x18\a \x01(\x03R\x11telemetryNewestMs\x12)\n" +
-	"\x10budget_confirmed\x18\b \x01(\bR\x0fbudgetConfirmed\x12\x1d\n" +
-	"\n" +
-	"hold_count\x18\t \x01(\rR\tholdCount\"\xef\x01\n" +
+	"haltReason\x12.\n" +
+	"\x13telemetry_newest_ms\x18\x06 \x01(\x03R\x11telemetryNewestMs\x12)\n" +
+	"\x10budget_confirmed\x18\a \x01(\bR\x0fbudgetConfirmed\"\xef\x01\n" +
 	"\tPopStatus\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12#\n" +
@@ -905,21 +884,22 @@ var file_status_proto_goTypes = []any{
 	(*Freeze)(nil),       // 7: steer.Freeze
 }
 var file_status_proto_depIdxs = []int32{
-	3,  // 0: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
-	4,  // 1: steer.NodeStatus.shards:type_name -> steer.ShardStatus
-	5,  // 2: steer.NodeStatus.pops:type_name -> steer.PopStatus
-	6,  // 3: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
-	1,  // 4: steer.EdgeStatus.regions:type_name -> steer.Audience
-	1,  // 5: steer.EdgeStatus.pops:type_name -> steer.Audience
-	1,  // 6: steer.EdgeStatus.worst_cohorts:type_name -> steer.Audience
-	1,  // 7: steer.EdgeStatus.steered:type_name -> steer.Audience
-	1,  // 8: steer.EdgeStatus.unsteered:type_name -> steer.Audience
-	2,  // 9: steer.EdgeStatus.moves:type_name -> steer.MoveCount
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
+	3,  // 1: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
+	4,  // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
+	5,  // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
+	6,  // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
+	1,  // 5: steer.EdgeStatus.regions:type_name -> steer.Audience
+	1,  // 6: steer.EdgeStatus.pops:type_name -> steer.Audience
+	1,  // 7: steer.EdgeStatus.worst_cohorts:type_name -> steer.Audience
+	1,  // 8: steer.EdgeStatus.steered:type_name -> steer.Audience
+	1,  // 9: steer.EdgeStatus.unsteered:type_name -> steer.Audience
+	2,  // 10: steer.EdgeStatus.moves:type_name -> steer.MoveCount
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }

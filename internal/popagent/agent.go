@@ -46,6 +46,8 @@ type popState struct {
 	tokens tokenPool
 	gate   gate
 	market *capacity.Market
+	// lastReport is for the operator's status.
+	lastReport telemetry.PopReport
 }
 
 // New returns an agent that assumes that a predecessor granted all headroom.
@@ -103,6 +105,7 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 		a.outOfStepAt = now
 	}
 	report.Headroom = min(report.Headroom, maxHeadroom)
+	p.lastReport = report
 	p.tokens.adverts.record(now, report)
 	p.market.RecordReport(now, report)
 	if report.MeteredAt != 0 && len(a.pendingReadings) < maxPendingReadingCount {

@@ -63,7 +63,9 @@ type Node struct {
 	polledAt clock.Millis
 	// pollCount selects the ledger to ask.
 	pollCount uint64
-	clockErr  error
+	// restartErr makes Flush terminate the process.
+	restartErr error
+	operatorState
 }
 
 func findSelf(t *topology.Topology, self topology.NodeID) (*topology.Node, error) {
@@ -98,6 +100,9 @@ func Start(options Options) (*Node, error) {
 		clock: clock.NewSteady(options.Monotonic, options.SystemTime),
 		links: link.NewEndpoint(options.Incarnation, options.Send), pollCount: options.Incarnation >> 1,
 	}
+	if err := n.loadOperatorState(options); err != nil {
+		return nil, err
+	}
 	self, err := findSelf(n.settings.Topology, options.Self)
 	if err != nil {
 		return nil, err
@@ -123,6 +128,8 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.startedAt = env.StartedAt
+	n.applyFreeze()
 	return n, nil
 }
 
@@ -141,25 +148,16 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 	if sender == nil || !n.links.Accept(n.now, from, envelope) || !message.IsAuthorized(envelope.Payload, sender.Role, n.role) {
 		return
 	}
-	if encoded, isSettings := envelope.Payload.(*message.Settings); isSettings {
-		n.installSettings(encoded)
-		return
+	switch payload := envelope.Payload.(type) {
+	case *message.Settings:
+		n.installSettings(payload)
+	case *message.Freeze:
+		n.mergeFreeze(payload)
+	case *message.NodeStatus:
+		n.recordStatus(from, payload)
+	default:
+		n.core.Receive(n.now, from, payload)
 	}
-	n.core.Receive(n.now, from, envelope.Payload)
-}
-
-func (n *Node) installSettings(encoded *message.Settings) {
-	if encoded.Version <= n.settings.Version {
-		return
-	}
-	updated, err := settings.Decode(encoded)
-	if err != nil {
-		n.logger.Error("settings rejected", "version", encoded.Version, "error", err)
-		return
-	}
-	n.settings = updated
-	n.core.Reconfigure(n.now, updated)
-	n.logger.Info("settings installed", "version", updated.Version)
 }
 
 // Tick runs the timers. Call it every node.TickInterval.
@@ -168,10 +166,11 @@ func (n *Node) Tick() {
 		n.polledAt = n.now
 		n.pollSettings()
 		if n.needsClockReset() {
-			n.clockErr = ErrClockReset
+			n.restartErr = ErrClockReset
 		}
 	}
 	n.core.Tick(n.now)
+	n.publishStatus()
 }
 
 func (n *Node) pollSettings() {
@@ -184,8 +183,8 @@ func (n *Node) pollSettings() {
 
 // Flush follows each run of other calls. After an error the process must terminate.
 func (n *Node) Flush() error {
-	if n.clockErr != nil {
-		return n.clockErr
+	if n.restartErr != nil {
+		return n.restartErr
 	}
 	return n.core.Flush(n.now)
 }

@@ -23,7 +23,6 @@ type Snapshot struct {
 	Now      clock.Millis
 	Self     topology.NodeID
 	Settings *settings.Settings
-	Freeze   *message.Freeze
 	Statuses map[topology.NodeID]*message.NodeStatus
 }
 
@@ -33,6 +32,15 @@ func (s *Snapshot) getLiveStatus(id topology.NodeID) *message.NodeStatus {
 		return status
 	}
 	return nil
+}
+
+func (s *Snapshot) findNewestFreeze() (newest *message.Freeze) {
+	for _, status := range s.Statuses {
+		if status.Freeze.GetChangedAtMs() > newest.GetChangedAtMs() {
+			newest = status.Freeze
+		}
+	}
+	return newest
 }
 
 // audienceTotals is the sum over the live edges.
@@ -81,7 +89,7 @@ func (s *Snapshot) sumEdges() *audienceTotals {
 func (s *Snapshot) buildCluster(totals *audienceTotals) *Cluster {
 	t := s.Settings.Topology
 	cluster := &Cluster{
-		Time: s.Now.Time(), Source: string(s.Self), SettingsVersion: s.Settings.Version, Freeze: NewFreeze(s.Freeze),
+		Time: s.Now.Time(), Source: string(s.Self), SettingsVersion: s.Settings.Version, Freeze: NewFreeze(s.findNewestFreeze()),
 		Mode: t.Deployment.Steering.Mode, CanaryShare: t.Deployment.Steering.CanaryShare,
 		Audience: NewAudience(&totals.all), IsPartial: totals.isPartial, WaitingCount: totals.waitingCount,
 		Budget: s.buildBudget(money.Rate(totals.all.SpendRate)), Pops: s.buildPops(totals.pops),
@@ -198,7 +206,7 @@ func (s *Snapshot) buildNodes() []Node {
 		last := s.Statuses[id]
 		node := Node{
 			Name: configured.Name, Role: configured.Role, Site: configured.Site, IsSilent: s.getLiveStatus(id) == nil,
-			HeardAt: toTime(last.GetCreatedAtMs()), StartedAt: toTime(last.GetStartedAtMs()), IsFrozen: last.GetFrozen(),
+			HeardAt: toTime(last.GetCreatedAtMs()), StartedAt: toTime(last.GetStartedAtMs()), IsFrozen: last.GetFreeze().GetFrozen(),
 			UnreadyReason: last.GetUnreadyReason(), SettingsVersion: last.GetSettingsVersion(),
 			ViewerCount: last.GetEdge().GetSteered().GetViewerCount() + last.GetEdge().GetUnsteered().GetViewerCount(),
 		}

@@ -1,0 +1,24 @@
+package controller
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/replica"
+)
+
+// FillStatus adds the controller's part to the node's status.
+func (c *Controller) FillStatus(_ clock.Millis, result *message.NodeStatus) {
+	replicas := c.host.ListStatus()
+	result.UnreadyReason = replica.FindUnreadyReason(replicas)
+	for _, hosted := range replicas {
+		machine := c.machines[hosted.Group]
+		shard := &message.ShardStatus{
+			Shard: uint32(hosted.Group), Epoch: hosted.Term, Leading: c.findLeader(uint32(hosted.Group)) != nil,
+			BatchNumber: machine.state.BatchNumber(), HaltReason: machine.state.HaltReason(),
+		}
+		if record := machine.lastRecord; shard.Leading && record != nil {
+			shard.TelemetryNewestMs, shard.BudgetConfirmed = record.TelemetryNewestMs, record.BudgetConfirmed
+		}
+		result.Shards = append(result.Shards, shard)
+	}
+}

@@ -1,0 +1,63 @@
+package edge
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/dispatch"
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+// SetFrozen starts or ends the emergency freeze.
+func (e *Edge) SetFrozen(isFrozen bool) { e.isFrozen = isFrozen }
+
+// needsGuard reports whether the edge directs the session at all. An unsteered session that chose its own path and
+// holds no ceiling is left alone. Any other stays within the allowance and the tokens, even if it is unsteered.
+func needsGuard(s *session, report *player.Report) bool {
+	return s.playback.isSteered || report.Path == topology.NoPop || report.Held.Kbps != 0
+}
+
+// overrule applies the freeze, the steering mode and the overrides to proposal.
+//
+// A frozen or unsteered session follows the default lease, which it also stores in request: it never moves, and a
+// joiner gets a standard PoP. A frozen session also counts as stale, so it keeps the ceiling that it holds.
+func (e *Edge) overrule(now clock.Millis, s *session, request *dispatch.Request, proposal dispatch.Proposal) dispatch.Proposal {
+	current := e.env.Settings
+	if e.isFrozen || !s.playback.isSteered {
+		topRung := len(current.Topology.Ladder) - 1
+		request.Lease, request.Fresh = e.leases.regions[s.cohort.Region()].defaultLease, request.Fresh && !e.isFrozen
+		proposal = dispatch.Proposal{StayRung: topRung, MoveTo: topology.NoPop, MoveRung: topRung}
+		if request.Report.Path == topology.NoPop {
+			proposal.MoveTo = e.selectDefaultPop(now, request)
+		}
+	}
+	if len(current.Overrides) > 0 && s.playback.isSteered {
+		limitRung := current.Topology.Ladder.FindRung(current.GetCeilingLimit(now, s.cohort))
+		proposal.StayRung, proposal.MoveRung = min(proposal.StayRung, limitRung), min(proposal.MoveRung, limitRung)
+	}
+	if proposal.MoveTo != topology.NoPop && !current.IsPopAllowed(now, s.cohort, proposal.MoveTo) {
+		proposal.MoveTo = topology.NoPop
+	}
+	return proposal
+}
+
+// selectDefaultPop draws a PoP of the default lease by weight, and takes the next allowed standard one that has a
+// token.
+func (e *Edge) selectDefaultPop(now clock.Millis, request *dispatch.Request) topology.PopID {
+	current, pops := e.env.Settings, request.Lease.Pops
+	first := 0
+	for remaining := uint32(request.Dither * lease.TotalWeight); remaining >= request.Lease.Weights[first]; first++ {
+		remaining -= request.Lease.Weights[first]
+	}
+	for offset := range pops {
+		pop := topology.PopID(pops[(first+offset)%len(pops)])
+		if current.Topology.Pops[pop].Premium || !current.IsPopAllowed(now, request.Report.Cohort, pop) {
+			continue
+		}
+		if e.tokens.HasToken(pop) {
+			return pop
+		}
+		e.tokens.RecordShortage(pop)
+	}
+	return topology.NoPop
+}

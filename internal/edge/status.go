@@ -1,0 +1,196 @@
+package edge
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/status"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	worstCohortCount = 32
+	// maxSampledCount bounds the time for which SampleSessions holds the core.
+	maxSampledCount = 1 << 17
+)
+
+// playback is a session's state at its last report.
+type playback struct {
+	path                 topology.PopID
+	bitrateKbps          uint16
+	isStalled, isSteered bool
+}
+
+func (p *playback) update(report *player.Report, isSteered bool) {
+	p.path, p.isSteered = report.Path, isSteered
+	if report.Flags&measurementFlags != 0 {
+		p.isStalled = report.Flags&player.Stalled != 0
+	}
+	if report.Flags&player.HasBitrate != 0 {
+		p.bitrateKbps = uint16(min(report.BitrateKbps, math.MaxUint16))
+	}
+}
+
+// headcount is a compact message.Audience.
+type headcount struct {
+	viewerCount, stalledCount, premiumCount int32
+	bitrateSumKbps, spendRate               int64
+}
+
+func (h *headcount) add(other headcount) {
+	h.viewerCount += other.viewerCount
+	h.stalledCount += other.stalledCount
+	h.premiumCount += other.premiumCount
+	h.bitrateSumKbps += other.bitrateSumKbps
+	h.spendRate += other.spendRate
+}
+
+func (h *headcount) encode(key uint32) *message.Audience {
+	return &message.Audience{Key: key, ViewerCount: int64(h.viewerCount), StalledCount: int64(h.stalledCount),
+		PremiumCount: int64(h.premiumCount), BitrateSumKbps: h.bitrateSumKbps, SpendRate: h.spendRate}
+}
+
+// census counts the sessions during each pass of the sweep, so that it adds no work to a report.
+type census struct {
+	topology *topology.Topology
+	// cohorts is indexed by RegionID and Topology.IndexInRegion. A region's slice is created on first use.
+	cohorts [][]headcount
+	// steered and unsteered are indexed by PopID.
+	steered, unsteered []headcount
+	waitingCount       int64
+	// lastPass has the audience fields of the last complete pass.
+	lastPass   *message.EdgeStatus
+	moveCounts map[[2]topology.PopID]int64
+	movesSince clock.Millis
+}
+
+// reconfigure keeps the counts of the current pass, since identifiers keep their meaning.
+func (c *census) reconfigure(t *topology.Topology, now clock.Millis) {
+	if c.topology == nil {
+		c.moveCounts, c.movesSince = map[[2]topology.PopID]int64{}, now
+	}
+	c.topology = t
+	c.cohorts, c.steered, c.unsteered = extend(c.cohorts, len(t.Regions)), extend(c.steered, len(t.Pops)), extend(c.unsteered, len(t.Pops))
+}
+
+func extend[T any](values []T, length int) []T {
+	return append(values, make([]T, max(0, length-len(values)))...)
+}
+
+func (c *census) count(s *session) {
+	if s.playback.path == topology.NoPop {
+		c.waitingCount++
+		return
+	}
+	pop, one := &c.topology.Pops[s.playback.path], headcount{viewerCount: 1}
+	if pop.Premium {
+		one.premiumCount = 1
+	}
+	if s.playback.isStalled {
+		one.stalledCount = 1
+	} else {
+		one.bitrateSumKbps = int64(s.playback.bitrateKbps)
+		one.spendRate = int64(pop.Price.RateAt(one.bitrateSumKbps))
+	}
+	if s.playback.isSteered {
+		c.steered[s.playback.path].add(one)
+	} else {
+		c.unsteered[s.playback.path].add(one)
+	}
+	cohorts, index := &c.cohorts[s.cohort.Region()], c.topology.IndexInRegion(s.cohort)
+	if index >= len(*cohorts) {
+		*cohorts = extend(*cohorts, c.topology.CohortsPerRegion())
+	}
+	(*cohorts)[index].add(one)
+}
+
+func (c *census) finishPass() {
+	pass := &message.EdgeStatus{WaitingCount: c.waitingCount}
+	var steered, unsteered headcount
+	for pop, total := range c.steered {
+		steered.add(total)
+		unsteered.add(c.unsteered[pop])
+		if total.add(c.unsteered[pop]); total.viewerCount > 0 {
+			pass.Pops = append(pass.Pops, total.encode(uint32(pop)))
+		}
+	}
+	pass.Steered, pass.Unsteered = steered.encode(0), unsteered.encode(0)
+	deviceCount := len(c.topology.Deployment.DeviceClasses)
+	for region, cohorts := range c.cohorts {
+		var total headcount
+		for index, cohort := range cohorts {
+			if total.add(cohort); cohort.stalledCount > 0 {
+				id := topology.NewCohortID(topology.RegionID(region), index/deviceCount, index%deviceCount)
+				pass.WorstCohorts = append(pass.WorstCohorts, cohort.encode(uint32(id)))
+			}
+		}
+		if total.viewerCount > 0 {
+			pass.Regions = append(pass.Regions, total.encode(uint32(region)))
+		}
+		clear(cohorts)
+	}
+	slices.SortStableFunc(pass.WorstCohorts, func(a, b *message.Audience) int { return cmp.Compare(b.StalledCount, a.StalledCount) })
+	pass.WorstCohorts = pass.WorstCohorts[:min(len(pass.WorstCohorts), worstCohortCount)]
+	clear(c.steered)
+	clear(c.unsteered)
+	c.lastPass, c.waitingCount = pass, 0
+}
+
+// takeMoves returns the moves since the previous call, and that interval.
+func (c *census) takeMoves(now clock.Millis) (moves []*message.MoveCount, interval clock.Millis) {
+	for pair, count := range c.moveCounts {
+		moves = append(moves, &message.MoveCount{FromPop: uint32(pair[0]), ToPop: uint32(pair[1]), Count: count})
+	}
+	slices.SortFunc(moves, func(a, b *message.MoveCount) int {
+		return cmp.Or(cmp.Compare(a.FromPop, b.FromPop), cmp.Compare(a.ToPop, b.ToPop))
+	})
+	clear(c.moveCounts)
+	interval, c.movesSince = now-c.movesSince, now
+	return moves, interval
+}
+
+// FillStatus adds the edge's part to the node's status.
+func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
+	pass := e.census.lastPass
+	moves, interval := e.census.takeMoves(now)
+	result.Edge = &message.EdgeStatus{
+		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
+		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
+		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.wallet.IsConfirmed(now),
+	}
+	t := e.env.Settings.Topology
+	for _, region := range listRegions(t, e.env.Self) {
+		for _, shard := range t.Regions[region].Shards {
+			if now-clock.Millis(e.leases.batches[shard].GetNonce().GetCreatedAtMs()) > telemetry.MaxAge {
+				result.Edge.StaleShardCount++
+			}
+		}
+	}
+	switch {
+	case e.NeedsSibling(now):
+		result.UnreadyReason = "it is stopping or cut off, and sends its players to a sibling"
+	case e.tokens.acceptedAt == 0:
+		result.UnreadyReason = "it has not heard from a pop-agent yet"
+	}
+}
+
+// SampleSessions returns the sessions that have a path: all of them, or an even sample on a large edge. Each one
+// returned stands for weight sessions.
+func (e *Edge) SampleSessions(now clock.Millis) (sessions []status.Session, weight int64) {
+	stride, silentBefore := e.sessions.slotCount/maxSampledCount+1, e.getSilenceLimit(now)
+	sessions = make([]status.Session, 0, e.sessions.slotCount/stride+1)
+	for slot := uint32(0); slot < e.sessions.slotCount; slot += stride {
+		if s := e.sessions.getSlot(slot); s.reportedAt >= silentBefore && s.playback.path != topology.NoPop {
+			p := s.playback
+			sessions = append(sessions, status.Session{
+				Cohort: s.cohort, Pop: p.path, BitrateKbps: p.bitrateKbps, IsStalled: p.isStalled, IsSteered: p.isSteered,
+			})
+		}
+	}
+	return sessions, int64(stride)
+}

@@ -1,0 +1,28 @@
+package popagent
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+)
+
+// warmUpDuration is the time after its start during which an agent counts all headroom as granted by its predecessor.
+const warmUpDuration = advertNotice + 2*advertPeriod + admissionWindow
+
+// FillStatus adds the agent's part to the node's status.
+func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
+	for id, p := range a.pops {
+		if p == nil {
+			continue
+		}
+		result.Pops = append(result.Pops, &message.PopStatus{
+			Pop: uint32(id), ReportedAtMs: int64(p.lastReport.At), CapacityKbps: p.lastReport.CapacityKbps,
+			LoadKbps: p.lastReport.LoadKbps, Headroom: p.lastReport.Headroom,
+		})
+	}
+	switch {
+	case now-a.env.StartedAt < warmUpDuration:
+		result.UnreadyReason = "it has just started, and admits no viewer until its predecessor's tokens have left the admission window"
+	case a.IsOutOfStep(now):
+		result.UnreadyReason = "its clock disagrees with the timestamps of its PoPs"
+	}
+}
