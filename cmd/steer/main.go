@@ -30,6 +30,7 @@ type commandLine struct {
 	// Operation.
 
 	// Analysis.
+	Check checkCommand `cmd:"" help:"Check the promises against a recorded history."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Kind names one of the checks.
@@ -35,6 +36,20 @@ func (v Violations) Sum() int {
 		sum += count
 	}
 	return sum
+}
+
+// Err returns an error that names the failed checks, or nil if there is no violation.
+func (v Violations) Err() error {
+	var counts []string
+	for _, kind := range Kinds {
+		if v[kind] > 0 {
+			counts = append(counts, fmt.Sprintf("%s %d", kind, v[kind]))
+		}
+	}
+	if len(counts) == 0 {
+		return nil
+	}
+	return fmt.Errorf("promises were broken; violation counts: %s", strings.Join(counts, ", "))
 }
 
 // Latency is a distribution in milliseconds.

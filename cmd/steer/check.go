@@ -1,0 +1,28 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kiwara.example/steer/internal/checker"
+)
+
+type checkCommand struct {
+	Directory string `arg:"" type:"existingdir" help:"The --out directory of a run with --history; the records are in its history/."`
+}
+
+// Run prints the verdict as JSON, and fails if a promise was broken.
+func (c *checkCommand) Run() error {
+	result, err := checker.CheckDirectory(filepath.Join(c.Directory, "history"))
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	if err := encoder.Encode(result); err != nil {
+		return fmt.Errorf("print verdict: %w", err)
+	}
+	return result.Violations.Err()
+}

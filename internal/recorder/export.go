@@ -1,0 +1,136 @@
+package recorder
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/audit"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/topology"
+)
+
+// Replica is the data directory of a controller or ledger that survived the run.
+type Replica struct {
+	Name          topology.NodeID
+	Role          config.Role
+	FileSystem    vfs.FS
+	DataDirectory string
+}
+
+// Run describes a finished run, whose time 0 is the origin of the budget windows.
+type Run struct {
+	Topology *topology.Topology
+	Replicas []Replica
+	Warmup   time.Duration
+	// GetClockError, which may be nil, returns how far the leader of shard in epoch was ahead of the true clock when
+	// its own clock showed leaderTime.
+	GetClockError func(shard topology.ShardID, epoch uint64, leaderTime clock.Millis) clock.Millis
+}
+
+// ExportRun appends the audit records, replayed from each shard's longest audit log, and then the run record, which
+// compares every replica's log with the longest.
+func ExportRun(sink history.Sink, run Run) {
+	t := run.Topology
+	replays := make([][]history.Replay, len(t.Shards)+1)
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for shard := range t.Shards {
+		group.Go(func() error {
+			var entries entryList
+			entries, replays[shard] = run.compareLogs(config.RoleController, uint32(shard), fmt.Sprint("shard ", shard))
+			records := run.replayShard(topology.ShardID(shard), entries)
+			mutex.Lock()
+			defer mutex.Unlock()
+			records.DrainTo(sink)
+			return nil
+		})
+	}
+	_, replays[len(t.Shards)] = run.compareLogs(config.RoleLedger, 0, "ledger")
+	_ = group.Wait() // Failures are in replays.
+	sink.Append(history.Record{Type: history.TypeRun, Run: &history.Run{
+		WindowMs: int64(t.Windows.Length), CapMicros: int64(money.FromDollars(t.Deployment.Budget.CapDollars)),
+		LadderKbps: t.Deployment.LadderKbps, WarmupMs: run.Warmup.Milliseconds(), Replays: slices.Concat(replays...),
+	}})
+}
+
+// entryList is an audit.Consumer that keeps the entries. It ignores snapshots, so that the history is rebuilt from
+// the records alone.
+type entryList []audit.Entry
+
+func (*entryList) Restore([]byte) error      { return nil }
+func (l *entryList) Apply(entry audit.Entry) { *l = append(*l, entry) }
+
+func (l entryList) computeDigest() string {
+	hash := sha256.New()
+	for _, entry := range l {
+		_ = binary.Write(hash, binary.LittleEndian, []uint64{entry.Index, entry.Term, uint64(entry.At), uint64(len(entry.Data))})
+		hash.Write(entry.Data)
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:8])
+}
+
+// compareLogs reads the log of group from each replica of role, and returns the longest.
+func (r Run) compareLogs(role config.Role, group uint32, groupName string) (longest entryList, replays []history.Replay) {
+	var logs []entryList
+	for _, replica := range r.Replicas {
+		if replica.Role != role {
+			continue
+		}
+		var entries entryList
+		replay := history.Replay{Group: groupName, Replica: string(replica.Name)}
+		if err := audit.NewLog(replica.FileSystem, replica.DataDirectory, group).Replay(audit.Beginning, audit.End, &entries); err != nil {
+			replay.Error = err.Error()
+		} else if len(entries) == 0 {
+			continue
+		}
+		logs, replays = append(logs, entries), append(replays, replay)
+		if len(entries) > len(longest) {
+			longest = entries
+		}
+	}
+	for index, entries := range logs {
+		replay := &replays[index]
+		replay.EntryCount, replay.Digest, replay.ReferenceDigest = len(entries), entries.computeDigest(), longest[:len(entries)].computeDigest()
+	}
+	return longest, replays
+}
+
+func (r Run) replayShard(shard topology.ShardID, entries entryList) (records history.Buffer) {
+	state, cohorts := lease.NewState(), newCohortNames(r.Topology)
+	for _, entry := range entries {
+		committed := &message.ShardRecord{}
+		if proto.Unmarshal(entry.Data, committed) != nil {
+			continue // Every replica drops such an entry.
+		}
+		issued, _ := state.Apply(entry.Term, committed)
+		issuedAt := clock.Millis(committed.IssuedAtMs)
+		timeMs := int64(issuedAt - r.Topology.Windows.Origin)
+		if r.GetClockError != nil {
+			timeMs -= int64(r.GetClockError(shard, entry.Term, issuedAt))
+		}
+		oldestMs := convertOldestTime(committed.TelemetryOldestMs, issuedAt, timeMs)
+		for _, decision := range issued {
+			record := cohorts.describeLease(decision, oldestMs)
+			record.Type, record.TimeMs, record.Shard = history.TypeAudit, timeMs, uint32(shard)
+			record.BudgetUnconfirmed = !committed.BudgetConfirmed
+			records.Append(record)
+		}
+	}
+	return records
+}
