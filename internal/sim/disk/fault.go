@@ -74,7 +74,7 @@ func selectSurvivingData(node *inode, random *rand.Rand) []byte {
 
 // SchedulePowerLoss passes the disk as it is after a power loss to onLoss, just before the next sync but
 // skippedSyncCount takes effect. onLoss must not use d.
-func (d *Disk) SchedulePowerLoss(skippedSyncCount int, seed uint64, onLoss func(*Disk)) {
+func (d *Disk) SchedulePowerLoss(skippedSyncCount int, seed uint64, onLoss func(*Disk)) (cancel func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	lossAtCount := d.syncCount + skippedSyncCount + 1
@@ -82,6 +82,11 @@ func (d *Disk) SchedulePowerLoss(skippedSyncCount int, seed uint64, onLoss func(
 		if d.syncCount == lossAtCount {
 			onLoss(d.copyAfterPowerLoss(seed))
 		}
+	}
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.onSync = nil
 	}
 }
 

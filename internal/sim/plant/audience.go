@@ -3,11 +3,10 @@ package plant
 import (
 	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/sim/parallel"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/topology"
 )
@@ -106,18 +105,7 @@ func NewAudience(world *World, partIndex, partCount, workerCount int, tally *rep
 
 // runParallel calls visit with the index of each partition.
 func (a *Audience) runParallel(visit func(index int)) {
-	var next atomic.Int64
-	work := func() {
-		for index := int(next.Add(1)) - 1; index < len(a.partitions); index = int(next.Add(1)) - 1 {
-			visit(index)
-		}
-	}
-	var workers sync.WaitGroup
-	for range a.workerCount - 1 {
-		workers.Go(work)
-	}
-	work()
-	workers.Wait()
+	parallel.Run(a.workerCount, len(a.partitions), visit)
 }
 
 // GetStepTime returns the scenario time at which the current step starts.

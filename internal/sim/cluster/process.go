@@ -1,0 +1,225 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync/atomic"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/link"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/recorder"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/sim/disk"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// DataDirectory is the data directory of each process on its own disk.
+	DataDirectory = "/data"
+	// RestartDelay is the time after an Exit at which the supervisor starts the process again.
+	RestartDelay = clock.Second
+	// maxInboxLength stands for the socket buffers of a process that does not read them.
+	maxInboxLength = 1 << 16
+)
+
+// ErrPanic is wrapped by the error of an Exit that was a panic.
+var ErrPanic = errors.New("panic")
+
+// Process is one node and its machine.
+type Process struct {
+	ID   topology.NodeID
+	Role config.Role
+
+	cluster    *Cluster
+	deployment *config.Deployment
+	random     *rand.Rand
+	// node is nil while the process is down.
+	node  *role.Node
+	disk  *disk.Disk
+	clock machineClock
+	// nodeTime is the node's steady clock in its last run, which was at ranAt.
+	nodeTime, ranAt    clock.Millis
+	tickAt, busyUntil  clock.Millis
+	inbox              []input
+	outbox             []Message
+	records            history.Buffer
+	log                *processLog
+	exitErr            error
+	killCount          int
+	pauseCount         int
+	fullDiskCount      int
+	syncLatency        clock.Millis
+	syncCountBeforeRun int
+	// diskAfterPowerLoss is set, from any goroutine, at the instant of a scheduled power loss.
+	diskAfterPowerLoss atomic.Pointer[disk.Disk]
+}
+
+// input is an envelope or a Call.
+type input struct {
+	from     topology.NodeID
+	envelope link.Envelope
+	call     Call
+}
+
+// Call is a client's request. Handle runs concurrently with other processes, and Refuse may do so.
+type Call interface {
+	// Handle receives the node's own time.
+	Handle(now clock.Millis, n *role.Node)
+	// Refuse replaces Handle if the process is down, or terminates first.
+	Refuse()
+}
+
+// CallFunc is a Call that ignores a refusal.
+type CallFunc func(now clock.Millis, n *role.Node)
+
+// Handle implements Call.
+func (f CallFunc) Handle(now clock.Millis, n *role.Node) { f(now, n) }
+
+// Refuse implements Call.
+func (CallFunc) Refuse() {}
+
+// AddProcess adds a process with an empty disk, which starts in the next quantum with deployment as its file.
+func (c *Cluster) AddProcess(configured config.Node, deployment *config.Deployment) *Process {
+	p := &Process{
+		ID: topology.NodeID(configured.Name), Role: configured.Role, cluster: c, deployment: deployment,
+		random: rand.New(rand.NewPCG(c.options.Seed, uint64(1+len(c.processes)))), disk: disk.New(), busyUntil: c.now,
+	}
+	p.log = newProcessLog(p)
+	c.processes, c.processByID[p.ID] = append(c.processes, p), p
+	return p
+}
+
+// GetNode returns the running node, or nil. Between quanta, a caller may read its state.
+func (p *Process) GetNode() *role.Node { return p.node }
+
+// GetDisk returns the process's current disk. A restart replaces it.
+func (p *Process) GetDisk() *disk.Disk { return p.disk }
+
+// Submit queues call for the process's next run.
+func (p *Process) Submit(call Call) { p.enqueue(input{call: call}) }
+
+func (p *Process) enqueue(next input) {
+	if p.node != nil && len(p.inbox) < maxInboxLength {
+		p.inbox = append(p.inbox, next)
+	} else if next.call != nil {
+		next.call.Refuse()
+	}
+}
+
+func (p *Process) start() (err error) {
+	c := p.cluster
+	p.disk.SetFull(p.fullDiskCount > 0)
+	options := role.Options{
+		Self: p.ID, Incarnation: p.random.Uint64() | 1, Deployment: p.deployment, Send: p.send,
+		Logger: slog.New(p.log), FileSystem: p.disk, DataDirectory: DataDirectory,
+		Observer: recorder.NewEdge(p.ID, c.topology, &p.records, func() int64 { return int64(c.now) }),
+	}
+	options.Monotonic, options.SystemTime = p.clock.read(c.now, c.topology.Windows.Origin)
+	p.tickAt = c.now
+	p.node, err = role.Start(options)
+	return err
+}
+
+func (p *Process) send(to topology.NodeID, envelope link.Envelope) {
+	c := p.cluster
+	if target := c.processByID[to]; target != nil && p.node != nil && p.diskAfterPowerLoss.Load() == nil {
+		sentAt := c.now + p.computeSyncTime()
+		p.outbox = append(p.outbox, Message{From: p, To: target, Envelope: envelope, SentAt: sentAt, DeliverAt: sentAt + Quantum})
+	}
+}
+
+// computeSyncTime returns the time that the current run has waited for the disk.
+func (p *Process) computeSyncTime() clock.Millis {
+	if p.syncLatency == 0 {
+		return 0
+	}
+	return p.syncLatency * clock.Millis(min(1, p.disk.GetSyncCount()-p.syncCountBeforeRun))
+}
+
+func (p *Process) isRunnable(now clock.Millis) bool {
+	return p.killCount == 0 && p.pauseCount == 0 && now >= p.busyUntil && (p.node == nil || len(p.inbox) > 0 || now >= p.tickAt)
+}
+
+// run executes one quantum, and terminates the process after an error, a panic or a scheduled power loss.
+func (p *Process) run() {
+	p.syncCountBeforeRun = p.disk.GetSyncCount()
+	err := capturePanic(p.runNode)
+	p.busyUntil = p.cluster.now + p.computeSyncTime()
+	if afterLoss := p.diskAfterPowerLoss.Load(); afterLoss != nil {
+		p.terminate(afterLoss)
+		p.busyUntil += RestartDelay
+	} else if err != nil {
+		p.log.write(slog.LevelError, "process exited", slog.Any("error", err))
+		p.terminate(p.disk.Copy())
+		p.exitErr = err
+		p.busyUntil += RestartDelay
+	}
+}
+
+func (p *Process) runNode() error {
+	c := p.cluster
+	if p.node == nil {
+		return p.start()
+	}
+	p.nodeTime, p.ranAt = p.node.Advance(p.clock.read(c.now, c.topology.Windows.Origin)), c.now
+	// After a pause, a real process may run its timers before or after it reads its sockets.
+	if c.now > p.tickAt && p.random.IntN(2) == 0 {
+		p.tick()
+	}
+	for index := range p.inbox {
+		next := p.inbox[index]
+		if p.inbox[index] = (input{}); next.call != nil {
+			next.call.Handle(p.nodeTime, p.node)
+		} else {
+			p.node.Receive(next.from, next.envelope)
+		}
+	}
+	p.inbox = p.inbox[:0]
+	if c.now >= p.tickAt {
+		p.tick()
+	}
+	return p.node.Flush()
+}
+
+func (p *Process) tick() {
+	p.tickAt = p.cluster.now + node.TickInterval
+	p.node.Tick()
+}
+
+// terminate ends the node abruptly, and leaves survivingDisk for the next start.
+func (p *Process) terminate(survivingDisk *disk.Disk) {
+	// Closing only releases goroutines and memory: it writes to the abandoned disk.
+	p.disk.SetFull(false)
+	_ = p.closeNode()
+	p.disk = survivingDisk
+	p.diskAfterPowerLoss.Store(nil)
+	for _, pending := range p.inbox {
+		if pending.call != nil {
+			pending.call.Refuse()
+		}
+	}
+	p.inbox = nil
+}
+
+func (p *Process) closeNode() error {
+	closing := p.node
+	if p.node = nil; closing == nil {
+		return nil
+	}
+	return capturePanic(closing.Close)
+}
+
+func capturePanic(function func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%w: %v\n%s", ErrPanic, value, debug.Stack())
+		}
+	}()
+	return function()
+}

@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/popagent"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/plant"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+// maxReportBacklog is the age at which a PoP gives up on a report that its agent has not taken.
+const maxReportBacklog = 30 * clock.Second
+
+// Hooks let a script observe and disturb the traffic of players and PoPs. Each may be nil.
+type Hooks struct {
+	// OnRequest sees each exchange before it is sent, and may set its delays.
+	OnRequest func(*Exchange)
+	// OnReply sees each exchange that its edge answered, before the players take the directives. It must not retain it.
+	OnReply func(*Exchange)
+	// OnPopReport may change a report's meter reading, and returns false to lose the report.
+	OnPopReport func(*telemetry.PopReport) bool
+}
+
+// Exchange is a batch of player reports and the edge's reply. Its times are true times.
+type Exchange struct {
+	*plant.Batch
+	Process *cluster.Process
+	// HandledAt is set when the edge has answered.
+	SentAt, HandledAt        clock.Millis
+	RequestDelay, ReplyDelay clock.Millis
+
+	cluster              *cluster.Cluster
+	isHandled, isRefused bool
+}
+
+// Handle implements cluster.Call.
+func (e *Exchange) Handle(now clock.Millis, n *role.Node) {
+	n.Core().(*edge.Edge).HandleReports(now, e.Reports, e.Directives)
+	e.isHandled, e.HandledAt = true, e.cluster.Now()
+}
+
+// Refuse implements cluster.Call.
+func (e *Exchange) Refuse() { e.isRefused = true }
+
+func (s *Simulation) sendReports() {
+	for _, batch := range s.Plant.CollectReports() {
+		exchange := &Exchange{Batch: batch, Process: s.Cluster.FindProcess(batch.Edge), SentAt: s.now, cluster: s.Cluster}
+		if s.OnRequest != nil {
+			s.OnRequest(exchange)
+		}
+		s.exchanges = append(s.exchanges, exchange)
+		s.Cluster.Schedule(s.now+exchange.RequestDelay, func() { exchange.Process.Submit(exchange) })
+	}
+}
+
+func (s *Simulation) returnDirectives() {
+	s.exchanges = slices.DeleteFunc(s.exchanges, func(exchange *Exchange) bool {
+		if exchange.isRefused {
+			exchange.Fail()
+			return true
+		}
+		if !exchange.isHandled || s.now < exchange.HandledAt+exchange.ReplyDelay {
+			return false
+		}
+		if s.OnReply != nil {
+			s.OnReply(exchange)
+		}
+		exchange.Complete()
+		return true
+	})
+}
+
+// popReporter is the client of the PoPs of one agent. It has one request in flight, and retries in order.
+type popReporter struct {
+	agent            *cluster.Process
+	queued, inFlight []telemetry.PopReport
+}
+
+// Handle implements cluster.Call. A PoP does not repeat a report that the agent rejects.
+func (r *popReporter) Handle(now clock.Millis, n *role.Node) {
+	for _, report := range r.inFlight {
+		_ = n.Core().(*popagent.Agent).HandlePopReport(now, report)
+	}
+	r.inFlight = nil
+}
+
+// Refuse implements cluster.Call.
+func (r *popReporter) Refuse() { r.queued, r.inFlight = append(r.inFlight, r.queued...), nil }
+
+func (s *Simulation) collectPopReports() {
+	t, reports := s.Cluster.GetTopology(), s.Plant.ReportPops(s.now)
+	for _, reporter := range s.reporters {
+		reporter.queued = slices.DeleteFunc(reporter.queued, func(report telemetry.PopReport) bool {
+			return report.At < t.Windows.Origin+s.now-maxReportBacklog
+		})
+		for _, report := range reports {
+			if t.Pops[report.Pop].Agent == reporter.agent.ID && (s.OnPopReport == nil || s.OnPopReport(&report)) {
+				reporter.queued = append(reporter.queued, report)
+			}
+		}
+	}
+}
+
+func (s *Simulation) sendPopReports() {
+	for _, reporter := range s.reporters {
+		if len(reporter.inFlight) == 0 && len(reporter.queued) > 0 {
+			reporter.inFlight, reporter.queued = reporter.queued, nil
+			reporter.agent.Submit(reporter)
+		}
+	}
+}

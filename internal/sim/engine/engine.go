@@ -1,0 +1,153 @@
+// Package engine runs a scenario in virtual time: the plant, the production nodes, the faults and the checker.
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"kiwara.example/steer/internal/checker"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/planner"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/plant"
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/topology"
+)
+
+// PreRoll is how long the control plane and the PoPs' reports run before time 0. A new pop-agent grants nothing
+// until its predecessor's last admission window has passed, which takes 15 s.
+const PreRoll = 17 * clock.Second
+
+// origin is scenario time 0.
+var origin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Options configure a simulation. The zero value runs on the caller's goroutine and records nothing.
+type Options struct {
+	// WorkerCount is the number of goroutines. The report does not depend on it.
+	WorkerCount int
+	// Sink, which may be nil, receives a copy of the history.
+	Sink history.Sink
+	// Log, which may be nil, receives the nodes' logs.
+	Log io.Writer
+	// EditDeployment, which may be nil, changes the deployment that the scenario implies.
+	EditDeployment func(*config.Deployment)
+}
+
+// Simulation is a run in progress. A script may use its exported fields between calls of RunUntil, and in actions
+// that it schedules on Cluster.
+type Simulation struct {
+	// Cluster has no process under the static policy.
+	Cluster *cluster.Cluster
+	Plant   *plant.Plant
+	Hooks
+
+	scenario *scenario.Scenario
+	checker  *checker.Checker
+	sink     history.Sink
+	// now is the start of the next step.
+	now       clock.Millis
+	exchanges []*Exchange
+	reporters []*popReporter
+	events    eventCounter
+}
+
+// Run simulates the valid scenario s.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+	simulation, err := New(s, options)
+	if err != nil {
+		return nil, err
+	}
+	for end := clock.FromDuration(s.Duration); simulation.now < end; {
+		if err := errors.Join(ctx.Err(), simulation.findPanic()); err != nil {
+			return nil, errors.Join(err, simulation.Cluster.Close())
+		}
+		simulation.RunUntil(min(end, simulation.now+clock.Second))
+	}
+	return simulation.Finish()
+}
+
+// New returns the simulation of the valid scenario s at the start of its pre-roll. The caller must call Finish.
+func New(s *scenario.Scenario, options Options) (*Simulation, error) {
+	deployment := s.BuildDeployment(origin)
+	if options.EditDeployment != nil {
+		options.EditDeployment(deployment)
+	}
+	simulation := &Simulation{scenario: s, checker: checker.New(), now: -PreRoll}
+	if simulation.sink = simulation.checker; options.Sink != nil {
+		simulation.sink = history.Tee{simulation.checker, options.Sink}
+	}
+	t := topology.New(deployment)
+	simulation.Plant = plant.New(s, t, plant.Options{Sink: simulation.sink, Workers: options.WorkerCount})
+	simulation.Cluster = cluster.New(cluster.Options{
+		Topology: t, Seed: s.Seed, StartAt: -PreRoll, WorkerCount: options.WorkerCount, Sink: simulation.sink, Log: options.Log,
+	})
+	if s.Policy.Name == scenario.PolicyStatic {
+		return simulation, nil
+	}
+	if err := planner.ValidatePolicy(deployment.Policy); err != nil {
+		return nil, err
+	}
+	if err := simulation.Cluster.Bootstrap(); err != nil {
+		return nil, errors.Join(err, simulation.Cluster.Close())
+	}
+	for _, agent := range simulation.Cluster.ListProcesses(config.RolePopAgent) {
+		simulation.reporters = append(simulation.reporters, &popReporter{agent: agent})
+	}
+	for index := range s.Faults {
+		simulation.scheduleFault(index)
+	}
+	return simulation, nil
+}
+
+// RunUntil runs the steps that start before end.
+func (s *Simulation) RunUntil(end clock.Millis) {
+	for ; s.now < end; s.now += plant.StepMs {
+		if s.now%clock.Second == 0 {
+			s.collectPopReports()
+			s.events.update(s.Cluster, s.now.Duration() > s.scenario.Warmup)
+		}
+		s.sendPopReports()
+		if s.now >= 0 {
+			s.sendReports()
+			s.Cluster.RunUntil(s.now + cluster.Quantum)
+			s.returnDirectives()
+			s.Plant.Advance()
+		}
+		s.Cluster.RunUntil(s.now + plant.StepMs)
+	}
+}
+
+// Finish runs the rest of the scenario, stops the cluster and checks the promises. It fails if a node panicked.
+func (s *Simulation) Finish() (*report.Report, error) {
+	s.RunUntil(clock.FromDuration(s.scenario.Duration))
+	s.events.update(s.Cluster, true)
+	if err := errors.Join(s.findPanic(), s.Cluster.Close()); err != nil {
+		return nil, err
+	}
+	s.Cluster.ExportAudit(s.sink, s.scenario.Warmup)
+	verdict, err := s.checker.Check()
+	if err != nil {
+		return nil, err
+	}
+	result := report.Build(s.scenario, s.Plant.GetTally())
+	result.SetVerdict(verdict)
+	if measured := s.scenario.Duration - s.scenario.Warmup; measured > 0 {
+		result.EventsPerSecond = float64(s.events.total) / measured.Seconds()
+	}
+	return result, nil
+}
+
+func (s *Simulation) findPanic() error {
+	for _, exit := range s.Cluster.ListExits() {
+		if errors.Is(exit.Err, cluster.ErrPanic) {
+			return fmt.Errorf("%s at %d ms: %w", exit.Process.ID, exit.At, exit.Err)
+		}
+	}
+	return nil
+}
