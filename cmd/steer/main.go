@@ -14,6 +14,7 @@ import (
 // SIGTERM cancel.
 type commandLine struct {
 	// Trials.
+	Sim simCommand `cmd:"" group:"Trials" help:"Run a scenario in one process, in virtual time."`
 
 	// Roles.
 	Edge       edgeCommand     `cmd:"" group:"Roles" help:"Run an edge, which answers players."`

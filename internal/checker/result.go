@@ -38,18 +38,23 @@ func (v Violations) Sum() int {
 	return sum
 }
 
-// Err returns an error that names the failed checks, or nil if there is no violation.
-func (v Violations) Err() error {
+// String lists the nonzero counts.
+func (v Violations) String() string {
 	var counts []string
 	for _, kind := range Kinds {
 		if v[kind] > 0 {
 			counts = append(counts, fmt.Sprintf("%s %d", kind, v[kind]))
 		}
 	}
-	if len(counts) == 0 {
+	return strings.Join(counts, ", ")
+}
+
+// Err returns an error that names the failed checks, or nil if there is no violation.
+func (v Violations) Err() error {
+	if v.Sum() == 0 {
 		return nil
 	}
-	return fmt.Errorf("promises were broken; violation counts: %s", strings.Join(counts, ", "))
+	return fmt.Errorf("promises were broken; violation counts: %s", v)
 }
 
 // Latency is a distribution in milliseconds.

@@ -24,18 +24,27 @@ const (
 // ReadDirectory passes the records of every *.jsonl file in directory to sink. It reads files concurrently, each
 // from start to end, so sink must be safe for concurrent use.
 func ReadDirectory(directory string, sink Sink) error {
-	entries, err := os.ReadDir(directory)
+	paths, err := listFiles(directory)
 	if err != nil {
 		return fmt.Errorf("read history: %w", err)
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), fileExtension) {
-			group.Go(func() error { return readFile(filepath.Join(directory, entry.Name()), sink) })
-		}
+	for _, path := range paths {
+		group.Go(func() error { return readFile(path, sink) })
 	}
 	return group.Wait()
+}
+
+func listFiles(directory string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	var paths []string
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), fileExtension) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, err
 }
 
 // readFile ignores a last line that is neither terminated nor valid: it is the torn write of a killed process.

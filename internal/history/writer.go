@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"sync"
 )
@@ -33,6 +34,18 @@ func Create(directory, prefix string) (*Writer, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &Writer{file: file, buffered: bufio.NewWriterSize(file, writeBufferSize)}, nil
+}
+
+// Clear removes the history files of an earlier run from directory, which need not exist.
+func Clear(directory string) error {
+	paths, err := listFiles(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
 }
 
 // Append implements Sink. Flush and Close return the first write error.

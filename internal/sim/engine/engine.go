@@ -12,7 +12,6 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/history"
-	"kiwara.example/steer/internal/planner"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/plant"
 	"kiwara.example/steer/internal/sim/report"
@@ -89,9 +88,6 @@ func New(s *scenario.Scenario, options Options) (*Simulation, error) {
 	})
 	if s.Policy.Name == scenario.PolicyStatic {
 		return simulation, nil
-	}
-	if err := planner.ValidatePolicy(deployment.Policy); err != nil {
-		return nil, err
 	}
 	if err := simulation.Cluster.Bootstrap(); err != nil {
 		return nil, errors.Join(err, simulation.Cluster.Close())
