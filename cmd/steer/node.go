@@ -75,6 +75,7 @@ type publicFlags struct {
 type edgeCommand struct {
 	nodeCommand
 	publicFlags
+	playerFlags
 }
 
 type popAgentCommand struct {
@@ -87,11 +88,11 @@ func (c *nodeCommand) Run(ctx context.Context, command *kong.Context) error {
 }
 
 func (c *edgeCommand) Run(ctx context.Context) error {
-	return c.runNode(ctx, config.RoleEdge, c.publicFlags, func(*host.Host) error { return nil })
+	return c.runNode(ctx, config.RoleEdge, c.publicFlags, c.mountPlayerAPI)
 }
 
 func (c *popAgentCommand) Run(ctx context.Context) error {
-	return c.runNode(ctx, config.RolePopAgent, c.publicFlags, func(*host.Host) error { return nil })
+	return c.runNode(ctx, config.RolePopAgent, c.publicFlags, mountGate)
 }
 
 func (c *nodeCommand) runNode(ctx context.Context, expectedRole config.Role, public publicFlags, mountRoleHandlers func(*host.Host) error) error {

@@ -26,8 +26,6 @@ type Edge struct {
 	wallet     *escrow.Wallet
 	dispatcher *dispatch.Dispatcher
 	forwarder  *telemetry.Forwarder
-	// measurements holds, by session, what HandleMeasurements took since the session's last directive.
-	measurements map[uint64]player.Report
 	// report and request are the scratch values of the report being handled.
 	report   player.Report
 	request  dispatch.Request
@@ -52,14 +50,13 @@ type Counters struct {
 // New returns an edge. observer may be nil.
 func New(env node.Environment, observer Observer) *Edge {
 	e := &Edge{
-		env:          env,
-		leases:       newLeaseTable(env, observer),
-		tokens:       newTokenTable(env),
-		siblings:     newSiblingTracker(env),
-		sessions:     newSessionTable(env.Incarnation),
-		wallet:       escrow.NewWallet(env),
-		forwarder:    telemetry.NewForwarder(env),
-		measurements: map[uint64]player.Report{},
+		env:       env,
+		leases:    newLeaseTable(env, observer),
+		tokens:    newTokenTable(env),
+		siblings:  newSiblingTracker(env),
+		sessions:  newSessionTable(env.Incarnation),
+		wallet:    escrow.NewWallet(env),
+		forwarder: telemetry.NewForwarder(env),
 	}
 	e.census.reconfigure(env.Settings.Topology, env.StartedAt)
 	e.dispatcher = dispatch.New(env, e.tokens)

@@ -52,9 +52,6 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 	if measured {
 		e.forwarder.Add(now, report)
 	}
-	if len(e.measurements) > 0 {
-		measured = e.takeMeasurement(now, report, measured)
-	}
 	s.playback.update(report, e.env.Settings.IsSteered(s.id))
 	isGuarded := needsGuard(s, report)
 	if isGuarded {

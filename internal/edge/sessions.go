@@ -173,6 +173,5 @@ func (e *Edge) getSilenceLimit(now clock.Millis) clock.Millis {
 
 func (e *Edge) deleteSession(s *session) {
 	e.dispatcher.Remove(&s.dispatch)
-	delete(e.measurements, s.id)
 	e.sessions.remove(s)
 }

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/host"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/playerapi"
+	"kiwara.example/steer/internal/popagent"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/topology"
+)
+
+// playerFlags configure an edge's interface for players.
+type playerFlags struct {
+	AnonymousSessions bool `help:"Steer players that have no playback token. For trials only." env:"STEER_ANONYMOUS_SESSIONS"`
+}
+
+func (f playerFlags) mountPlayerAPI(h *host.Host) error {
+	server, err := playerapi.New(playerapi.Options{
+		Self: topology.NodeID(h.Self.Name), GetSettings: h.GetSettings, Secrets: h.Secrets, Registerer: h.Registry,
+		Logger: h.Logger, AnonymousSessions: f.AnonymousSessions,
+		Do: func(action func(clock.Millis, playerapi.Edge)) {
+			h.Do(func(now clock.Millis, n *role.Node) { action(now, n.Core().(*edge.Edge)) })
+		},
+	})
+	if err == nil {
+		server.Mount(h.Public)
+	}
+	return err
+}
+
+func mountGate(h *host.Host) error {
+	handler := gate.NewHandler(gate.Options{
+		GetSettings: h.GetSettings, GetKeys: h.Secrets.GetKeys,
+		Do: func(action func(clock.Millis, gate.Agent)) {
+			h.Do(func(now clock.Millis, n *role.Node) { action(now, n.Core().(*popagent.Agent)) })
+		},
+	})
+	h.Public.Handle("GET "+gate.AdmissionPath, h.Secrets.RequireToken(handler, pki.Pop))
+	return nil
+}

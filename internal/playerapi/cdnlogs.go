@@ -1,0 +1,185 @@
+package playerapi
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/valyala/fastjson"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/cmcd"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// maxLogBodyBytes applies after decompression.
+	maxLogBodyBytes = 64 << 20
+	maxLogLineBytes = 64 << 10
+	// logChunkLength is the number of records per entry into the core.
+	logChunkLength = 256
+)
+
+// logResult is the response to a batch of log lines.
+type logResult struct {
+	Accepted int `json:"accepted"`
+	Stale    int `json:"stale"`
+	Ignored  int `json:"ignored"`
+	Invalid  int `json:"invalid"`
+	// FirstError describes the first invalid line.
+	FirstError string `json:"first_error,omitempty"`
+}
+
+// logRecord is a valid line.
+type logRecord struct {
+	session     uint64
+	expiresAt   clock.Millis
+	measurement measurement
+	cohort      topology.CohortID
+}
+
+// logBatch is one request's progress.
+type logBatch struct {
+	server  *Server
+	catalog *catalog
+	// replicated means that every edge of the region receives this batch, so each uses only the sessions that poll it.
+	replicated  bool
+	parser      fastjson.Parser
+	records     []logRecord
+	reports     []player.Report
+	result      logResult
+	badKeyCount int
+}
+
+// handleCDNLogs takes a CDN's access log as JSON Lines. The CDN is authenticated, so its timestamps date the records.
+func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request) {
+	batch := &logBatch{server: s, catalog: s.getCatalog(), replicated: request.URL.Query().Get("replicated") == "true"}
+	body, err := decompressBody(request)
+	if err == nil {
+		err = batch.readLines(http.MaxBytesReader(writer, body, maxLogBodyBytes))
+	}
+	addCount(s.metrics.acceptedRecords, batch.result.Accepted)
+	addCount(s.metrics.staleRecords, batch.result.Stale)
+	addCount(s.metrics.unattributedRecords, batch.result.Ignored)
+	addCount(s.metrics.invalidRecords, batch.result.Invalid)
+	addCount(s.metrics.badKeys, batch.badKeyCount)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge || errors.Is(err, bufio.ErrTooLong) {
+		refuse(writer, http.StatusRequestEntityTooLarge,
+			fmt.Sprintf("a body may have at most %d bytes, and a line %d", maxLogBodyBytes, maxLogLineBytes))
+	} else if err != nil {
+		refuse(writer, http.StatusBadRequest, "read the body: "+err.Error())
+	} else {
+		writeJSON(writer, http.StatusOK, batch.result)
+	}
+}
+
+func decompressBody(request *http.Request) (io.ReadCloser, error) {
+	switch encoding := request.Header.Get("Content-Encoding"); encoding {
+	case "", "identity":
+		return request.Body, nil
+	case "gzip":
+		return gzip.NewReader(request.Body)
+	default:
+		return nil, fmt.Errorf("Content-Encoding %q is not gzip", encoding)
+	}
+}
+
+func (b *logBatch) readLines(body io.Reader) error {
+	scanner := bufio.NewScanner(body)
+	scanner.Buffer(make([]byte, maxLogLineBytes), maxLogLineBytes)
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(cmcd.ByteOrderMark)))
+		if len(line) == 0 {
+			continue
+		}
+		if err := b.addLine(line); err != nil {
+			if b.result.Invalid++; b.result.Invalid == 1 {
+				b.result.FirstError = fmt.Sprintf("line %d: %.200v", lineNumber, err)
+			}
+		}
+		if len(b.records) == logChunkLength {
+			b.server.options.Do(b.flushRecords)
+		}
+	}
+	b.server.options.Do(b.flushRecords)
+	return scanner.Err()
+}
+
+func (b *logBatch) addLine(line []byte) error {
+	object, err := b.parser.ParseBytes(line)
+	if err != nil {
+		return err
+	}
+	state, valid := b.server.tokens.Verify(object.GetStringBytes("token"))
+	if !valid || !b.catalog.knows(&state) {
+		return errors.New("token is not a valid playback token")
+	}
+	popName := object.GetStringBytes("pop")
+	path := b.catalog.findPathway(state.Cohort, popName)
+	if path == topology.NoPop {
+		return fmt.Errorf("pop %q is not a PoP of the session's region", popName)
+	}
+	seconds := readNumber(object, "time")
+	if !(seconds > 0 && seconds < 1e11) {
+		return errors.New("time is not a Unix time in seconds")
+	}
+	var record cmcd.Record
+	record.ParseQueryValue(object.GetStringBytes("cmcd"))
+	record.URL, record.ResponseCode = nil, uint32(min(max(readNumber(object, "status"), 0), 999))
+	b.badKeyCount += record.BadKeyCount
+	m := b.catalog.convertRecord(state.Cohort, &record)
+	m.at, m.path = clock.Millis(seconds*1000), path
+	b.records = append(b.records, logRecord{session: state.Session, expiresAt: state.ExpiresAt, cohort: state.Cohort, measurement: m})
+	return nil
+}
+
+// readNumber accepts a number in a string too, since many CDNs quote every value. It returns 0 for anything else.
+func readNumber(object *fastjson.Value, key string) float64 {
+	value := object.Get(key)
+	if text := value.GetStringBytes(); text != nil {
+		number, _ := strconv.ParseFloat(string(text), 64)
+		return number
+	}
+	return value.GetFloat64()
+}
+
+// flushRecords runs inside Options.Do.
+func (b *logBatch) flushRecords(now clock.Millis, edge Edge) {
+	for index := range b.records {
+		record := &b.records[index]
+		if age := now - record.measurement.at; age > telemetry.MaxWindow || age < -clock.MaxSkew || now >= record.expiresAt {
+			b.result.Stale++
+			continue
+		}
+		current := b.findSession(now, record.session)
+		if current == nil || !current.addReported(now, &record.measurement, b.catalog.interval) {
+			b.result.Ignored++
+			continue
+		}
+		b.result.Accepted++
+		var report player.Report
+		if current.takeUnpolledReport(now, b.catalog.interval, record.session, record.cohort, &report) {
+			b.reports = append(b.reports, report)
+		}
+	}
+	edge.HandleMeasurements(now, b.reports)
+	b.records, b.reports = b.records[:0], b.reports[:0]
+}
+
+// findSession returns the session whose records this edge uses, or nil.
+func (b *logBatch) findSession(now clock.Millis, id uint64) *session {
+	if !b.replicated {
+		return b.server.sessions.findOrCreate(now, id)
+	}
+	if found := b.server.sessions.find(now, id); found != nil && found.isPolling(now, b.catalog.interval) {
+		return found
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package playerapi
+
+import "kiwara.example/steer/internal/clock"
+
+const (
+	// delayTolerance is the difference within which two delays count as the same.
+	delayTolerance clock.Millis = 500
+	// confirmationGap is the least time between the arrivals of two records that confirm a delay.
+	confirmationGap = 2 * delayTolerance
+	// relearnTimeout is the time without a record near the smallest delay after which the player's clock is assumed to
+	// have been set back.
+	relearnTimeout = clock.Minute
+)
+
+// playerClock dates CMCD events, whose timestamps are on a clock that may be wrong by any amount.
+//
+// A record's delay is its arrival time minus its timestamp: the clock's offset plus the time in transit and in queues.
+// The smallest delay of a session stands for the offset. It is used only once a record that arrived at least
+// confirmationGap later has had the same delay: a backlog arrives all at once, so it cannot confirm itself.
+type playerClock struct {
+	smallestDelay clock.Millis
+	// firstSeenAt and lastSeenAt are the first and last arrival of a record near smallestDelay, or 0.
+	firstSeenAt, lastSeenAt clock.Millis
+	newestTimestamp         clock.Millis
+}
+
+// dateRecord returns the time on the edge's clock at which a record that arrives now was made. It returns false for a
+// record that cannot be dated, or that is older than one that was already seen.
+func (c *playerClock) dateRecord(now, timestamp clock.Millis) (measuredAt clock.Millis, dated bool) {
+	delay := now - timestamp
+	switch {
+	case delay < c.smallestDelay-delayTolerance || now-c.lastSeenAt > relearnTimeout:
+		*c = playerClock{smallestDelay: delay, firstSeenAt: now, lastSeenAt: now}
+	case delay <= c.smallestDelay+delayTolerance:
+		c.smallestDelay, c.lastSeenAt = min(c.smallestDelay, delay), now
+	}
+	if timestamp < c.newestTimestamp {
+		return 0, false
+	}
+	c.newestTimestamp = timestamp
+	return timestamp + c.smallestDelay - delayTolerance, c.lastSeenAt-c.firstSeenAt >= confirmationGap
+}

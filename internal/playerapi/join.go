@@ -1,0 +1,115 @@
+package playerapi
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+
+	"kiwara.example/steer/internal/audience"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/cmcd"
+	"kiwara.example/steer/internal/playback"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	maxSessionBodyBytes = 8 << 10
+	defaultLifetime     = 6 * clock.Hour
+	maxLifetime         = 7 * 24 * clock.Hour
+)
+
+// SessionRequest is the body of a request to SessionsPath. Every field is optional.
+type SessionRequest struct {
+	Region          string `json:"region,omitempty"`
+	ISP             string `json:"isp,omitempty"`
+	Device          string `json:"device,omitempty"`
+	ClientAddress   string `json:"client_address,omitempty"`
+	UserAgent       string `json:"user_agent,omitempty"`
+	LifetimeSeconds uint32 `json:"lifetime_seconds,omitempty"`
+}
+
+// SessionResponse is an admitted session.
+type SessionResponse struct {
+	Session     string       `json:"session"`
+	Token       string       `json:"token"`
+	ExpiresAtMs clock.Millis `json:"expires_at_ms"`
+	Cohort      string       `json:"cohort"`
+	Pathway     string       `json:"pathway"`
+	BaseURL     string       `json:"base_url"`
+	CeilingKbps uint32       `json:"ceiling_kbps"`
+}
+
+// waitResponse names the session, so that the backend's retry is the same joiner.
+type waitResponse struct {
+	Session string `json:"session"`
+	Error   string `json:"error"`
+}
+
+// handleCreateSession admits a join before the player's first request.
+func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.Request) {
+	body, complete := readBody(writer, request, maxSessionBodyBytes)
+	if !complete {
+		return
+	}
+	decoded, id, err := parseSessionRequest(body, request.URL.Query().Get("session"))
+	if err != nil {
+		refuse(writer, http.StatusBadRequest, err.Error())
+		return
+	}
+	c := s.getCatalog()
+	state := playback.NewState(id, c.resolver.ResolveCohort(audience.Viewer{
+		Region: decoded.Region, ISP: decoded.ISP, Device: decoded.Device,
+		Address: audience.ParseAddress(decoded.ClientAddress), UserAgent: decoded.UserAgent,
+	}), 0)
+	if !s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
+		s.report[0] = player.Report{Session: id, Cohort: state.Cohort, Path: topology.NoPop, Flags: player.Starting}
+		edge.HandleReports(now, s.report[:], s.directive[:])
+		applyDirective(&state, topology.NoPop, &s.directive[0])
+		state.PollDueAt, state.ExpiresAt = now, now+cmp.Or(clock.Millis(decoded.LifetimeSeconds)*clock.Second, defaultLifetime)
+	}) {
+		return
+	}
+	sessionName := fmt.Sprintf("%016x", id)
+	if state.Path == topology.NoPop {
+		writer.Header().Set("Retry-After", "1")
+		writeJSON(writer, http.StatusTooManyRequests, waitResponse{sessionName, "no path has headroom and budget for a new viewer"})
+		return
+	}
+	pop := &c.topology.Deployment.Pops[state.Path]
+	writeJSON(writer, http.StatusCreated, SessionResponse{
+		Session: sessionName, Token: string(s.tokens.AppendSigned(nil, &state)), ExpiresAtMs: state.ExpiresAt,
+		Cohort: c.topology.FormatCohort(state.Cohort), Pathway: pop.Name, BaseURL: pop.BaseURL,
+		CeilingKbps: c.limitsKbps[c.topology.Ladder.FindRung(state.Ceiling.Kbps)],
+	})
+}
+
+func parseSessionRequest(body []byte, sessionName string) (decoded SessionRequest, id uint64, err error) {
+	if body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte(cmcd.ByteOrderMark))); len(body) > 0 {
+		decoder := json.NewDecoder(bytes.NewReader(body))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&decoded); err != nil {
+			return decoded, 0, fmt.Errorf("decode the body: %w", err)
+		}
+	}
+	if limit := uint32(maxLifetime / clock.Second); decoded.LifetimeSeconds > limit {
+		return decoded, 0, fmt.Errorf("lifetime_seconds %d is above the limit of %d", decoded.LifetimeSeconds, limit)
+	}
+	if sessionName == "" {
+		return decoded, rand.Uint64(), nil
+	}
+	if id, err = strconv.ParseUint(sessionName, 16, 64); err != nil || len(sessionName) != 16 {
+		return decoded, 0, fmt.Errorf("session %q is not 16 hexadecimal digits", sessionName)
+	}
+	return decoded, id, nil
+}
+
+func writeJSON(writer http.ResponseWriter, status int, value any) {
+	writer.Header()["Content-Type"], writer.Header()["Cache-Control"] = jsonType, noStore
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(value)
+}

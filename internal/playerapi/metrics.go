@@ -1,0 +1,40 @@
+package playerapi
+
+import "github.com/prometheus/client_golang/prometheus"
+
+type metrics struct {
+	// The outcomes of steering requests.
+	decidedPolls, rateLimitedPolls, shedPolls, unauthorizedPolls prometheus.Counter
+	// The outcomes of CMCD and CDN log records.
+	acceptedRecords, staleRecords, unattributedRecords, invalidRecords prometheus.Counter
+	badKeys                                                            prometheus.Counter
+	passedChecks, refusedChecks                                        prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	newOutcomes := func(name, help string) func(outcome ...string) prometheus.Counter {
+		vector := prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"outcome"})
+		registerer.MustRegister(vector)
+		return vector.WithLabelValues
+	}
+	polls := newOutcomes("steer_steering_requests_total", "Content-steering requests.")
+	records := newOutcomes("steer_cmcd_records_total", "CMCD records from the collector and from CDN logs.")
+	checks := newOutcomes("steer_ceiling_checks_total", "Ceiling checks by CDNs.")
+	badKeys := prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "steer_cmcd_bad_keys_total", Help: "CMCD keys that were dropped because they were malformed or out of range.",
+	})
+	registerer.MustRegister(badKeys)
+	return metrics{
+		decidedPolls: polls("decided"), rateLimitedPolls: polls("rate_limited"), shedPolls: polls("shed"),
+		unauthorizedPolls: polls("unauthorized"),
+		acceptedRecords:   records("accepted"), staleRecords: records("stale"),
+		unattributedRecords: records("unattributed"), invalidRecords: records("invalid"),
+		badKeys: badKeys, passedChecks: checks("passed"), refusedChecks: checks("refused"),
+	}
+}
+
+func addCount(counter prometheus.Counter, count int) {
+	if count > 0 {
+		counter.Add(float64(count))
+	}
+}

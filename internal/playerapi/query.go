@@ -1,0 +1,116 @@
+package playerapi
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/http"
+
+	"kiwara.example/steer/internal/audience"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/cmcd"
+	"kiwara.example/steer/internal/playback"
+)
+
+// maxQueryBytes is the longest query of any request.
+const maxQueryBytes = 8 << 10
+
+// query holds the decoded parameters of a player's request. Players append parameters again when they retry, so the
+// last occurrence applies.
+type query struct {
+	token, state, session []byte
+	region, isp, device   []byte
+	// pathways and throughputs are parallel comma-separated lists.
+	pathways, throughputs []byte
+	// record is the request's own CMCD, from the query and the headers.
+	record cmcd.Record
+}
+
+func parseQuery(request *http.Request) (q query) {
+	var encodedCMCD []byte
+	for parameter := range bytes.SplitSeq([]byte(request.URL.RawQuery), []byte("&")) {
+		name, value, _ := bytes.Cut(parameter, []byte("="))
+		if target := q.findParameter(name); target != nil {
+			*target = bytes.Trim(cmcd.DecodePercent(value), `" `)
+		} else if bytes.EqualFold(name, []byte("CMCD")) {
+			encodedCMCD = value
+		}
+	}
+	q.record.ParseHeaders(request.Header)
+	q.record.ParseQueryValue(encodedCMCD)
+	return q
+}
+
+func (q *query) findParameter(name []byte) *[]byte {
+	switch string(name) {
+	case "token":
+		return &q.token
+	case "state":
+		return &q.state
+	case "session":
+		return &q.session
+	case "region":
+		return &q.region
+	case "isp":
+		return &q.isp
+	case "device":
+		return &q.device
+	case "_HLS_pathway", "_DASH_pathway":
+		return &q.pathways
+	case "_HLS_throughput", "_DASH_throughput":
+		return &q.throughputs
+	}
+	return nil
+}
+
+// credential says how a request identified its session.
+type credential uint8
+
+const (
+	credentialNone credential = iota
+	credentialAnonymous
+	credentialToken
+	credentialReload
+)
+
+const unauthorizedProblem = "the request needs a valid, unexpired playback token in the parameter token"
+
+// authenticate returns the state that the request carries. The caller checks its expiry. An anonymous state has only
+// its session and cohort.
+func (s *Server) authenticate(c *catalog, request *http.Request, q *query) (playback.State, credential) {
+	if state, valid := s.reloads.Verify(q.state); valid && c.knows(&state) {
+		return state, credentialReload
+	}
+	if state, valid := s.tokens.Verify(q.token); valid && c.knows(&state) {
+		return state, credentialToken
+	}
+	if !s.options.AnonymousSessions {
+		return playback.State{}, credentialNone
+	}
+	cohort := c.resolver.ResolveCohort(audience.Viewer{
+		Region: string(q.region), ISP: string(q.isp), Device: string(q.device),
+		Address: c.proxies.FindClientAddress(request), UserAgent: request.UserAgent(),
+	})
+	return playback.NewState(deriveSession(q.session, q.record.SessionID), cohort, 0), credentialAnonymous
+}
+
+// deriveSession returns the anonymous session that the first nonempty name identifies, or else a random one. Names
+// are hashed so that no name selects the session of a playback token.
+func deriveSession(names ...[]byte) uint64 {
+	for _, name := range names {
+		if len(name) > 0 {
+			digest := sha256.Sum256(name)
+			return binary.BigEndian.Uint64(digest[:])
+		}
+	}
+	return rand.Uint64()
+}
+
+// renewOrExpire gives a new anonymous state its lifetime, and reports whether state is still valid.
+func renewOrExpire(now clock.Millis, state *playback.State, kind credential) bool {
+	if kind == credentialAnonymous {
+		state.ExpiresAt = now + maxLifetime
+	}
+	return now < state.ExpiresAt
+}

@@ -1,0 +1,172 @@
+// Package playerapi is an edge's HTTP interface for players, the service's backend and CDNs: content steering, CMCD,
+// the session API, CDN logs and the gate's ceiling check. It turns their requests into the reports of the edge's core.
+package playerapi
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/playback"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/topology"
+	"kiwara.example/steer/web"
+)
+
+// The paths that the server handles.
+const (
+	SteerPath    = "/v1/steer"
+	CMCDPath     = "/v1/cmcd"
+	SessionsPath = "/v1/sessions"
+	CDNLogsPath  = "/v1/cdn-logs"
+	CeilingPath  = "/v1/gate/ceiling"
+	ModulePath   = "/v1/player.js"
+)
+
+// MayDeclineHeader is set by a load balancer that retries on another edge after a 503.
+const MayDeclineHeader = "Steer-May-Decline"
+
+// Edge is the part of the edge's core that the server uses.
+type Edge interface {
+	HandleReports(now clock.Millis, reports []player.Report, directives []player.Directive)
+	HandleMeasurements(now clock.Millis, reports []player.Report)
+	// NeedsSibling reports whether another edge of the region would serve sessions better.
+	NeedsSibling(now clock.Millis) bool
+	// GetFallbackPops returns the paths of cohort's lease in fallback order.
+	GetFallbackPops(cohort topology.CohortID) []uint32
+}
+
+// Secrets is the part of pki.Store that the server uses.
+type Secrets interface {
+	GetKeys(purpose pki.KeyPurpose) []pki.Key
+	RequireToken(next http.Handler, credentials ...pki.Credential) http.Handler
+}
+
+// Options are the inputs of New.
+type Options struct {
+	Self topology.NodeID
+	// Do calls its argument before it returns, and never concurrently with another call or with the edge's core.
+	Do          func(func(now clock.Millis, edge Edge))
+	GetSettings func() *settings.Settings
+	Secrets     Secrets
+	Registerer  prometheus.Registerer
+	Logger      *slog.Logger
+	// AnonymousSessions lets a player without a playback token start a session.
+	AnonymousSessions bool
+}
+
+// Server holds the state of the interface. It is safe for concurrent use.
+type Server struct {
+	options                  Options
+	tokens, reloads, tickets *playback.Signer
+	metrics                  metrics
+	startedAt                clock.Millis
+
+	catalog      atomic.Pointer[catalog]
+	catalogMutex sync.Mutex
+	// pendingPollCount is the number of steering requests that are waiting for the core.
+	pendingPollCount atomic.Int32
+	// lastPollAt is the time of the last request that reached the core, for those that are answered without it.
+	lastPollAt atomic.Int64
+
+	// The fields below are used only inside Options.Do.
+	sessions  sessionTable
+	report    [1]player.Report
+	directive [1]player.Directive
+}
+
+// New returns the server of the edge options.Self. It fails if an MMDB file of the deployment cannot be opened.
+func New(options Options) (*Server, error) {
+	s := &Server{
+		options: options, metrics: newMetrics(options.Registerer),
+		tokens:  playback.NewSigner(playback.Token, options.Secrets.GetKeys),
+		reloads: playback.NewSigner(playback.Reload, options.Secrets.GetKeys),
+		tickets: playback.NewSigner(playback.Ticket, options.Secrets.GetKeys),
+	}
+	if err := s.openCatalog(); err != nil {
+		return nil, err
+	}
+	options.Do(func(now clock.Millis, _ Edge) { s.startedAt = now })
+	return s, nil
+}
+
+// Mount adds the server's routes to mux.
+func (s *Server) Mount(mux *http.ServeMux) {
+	requireToken := func(handler http.HandlerFunc, credential pki.Credential) http.HandlerFunc {
+		return s.options.Secrets.RequireToken(handler, credential).ServeHTTP
+	}
+	for pattern, handler := range map[string]http.HandlerFunc{
+		"GET " + SteerPath:     s.handleSteer,
+		"OPTIONS " + SteerPath: handlePreflight,
+		"POST " + CMCDPath:     s.handleCMCD,
+		"OPTIONS " + CMCDPath:  handlePreflight,
+		"GET " + ModulePath:    handleModule,
+		"POST " + SessionsPath: requireToken(s.handleCreateSession, pki.Backend),
+		"POST " + CDNLogsPath:  requireToken(s.handleCDNLogs, pki.LogStream),
+		"GET " + CeilingPath:   requireToken(s.handleCeilingCheck, pki.Pop),
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if len(request.URL.RawQuery) > maxQueryBytes {
+				refuse(writer, http.StatusRequestURITooLong, fmt.Sprintf("a query may have at most %d bytes", maxQueryBytes))
+				return
+			}
+			handler(writer, request)
+		})
+	}
+}
+
+// enterCore calls handle inside Options.Do. If the load balancer permits it and a sibling is healthier, it instead
+// answers 503 and returns false.
+func (s *Server) enterCore(writer http.ResponseWriter, request *http.Request, handle func(now clock.Millis, edge Edge)) bool {
+	mayDecline, declined := len(request.Header[MayDeclineHeader]) > 0, false
+	s.options.Do(func(now clock.Millis, edge Edge) {
+		if declined = mayDecline && edge.NeedsSibling(now); !declined {
+			handle(now, edge)
+		}
+	})
+	if declined {
+		refuse(writer, http.StatusServiceUnavailable, "this edge is draining or cut off; try another")
+	}
+	return !declined
+}
+
+// Shared header values. net/http does not modify them.
+var (
+	anyOrigin = []string{"*"}
+	noStore   = []string{"no-store"}
+	jsonType  = []string{"application/json"}
+)
+
+// allowAnyOrigin is safe because no endpoint for players uses cookies or other ambient credentials.
+func allowAnyOrigin(writer http.ResponseWriter) {
+	writer.Header()["Access-Control-Allow-Origin"] = anyOrigin
+}
+
+// refuse writes an error that a script on another origin can read.
+func refuse(writer http.ResponseWriter, status int, problem string) {
+	allowAnyOrigin(writer)
+	http.Error(writer, problem, status)
+}
+
+func handlePreflight(writer http.ResponseWriter, _ *http.Request) {
+	allowAnyOrigin(writer)
+	writer.Header().Set("Access-Control-Allow-Methods", "GET, POST")
+	writer.Header().Set("Access-Control-Allow-Headers", "Content-Type, CMCD-Request, CMCD-Object, CMCD-Status, CMCD-Session")
+	writer.Header().Set("Access-Control-Max-Age", "86400")
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+func handleModule(writer http.ResponseWriter, request *http.Request) {
+	allowAnyOrigin(writer)
+	writer.Header().Set("Content-Type", "text/javascript; charset=utf-8")
+	writer.Header().Set("Cache-Control", "max-age=300")
+	http.ServeContent(writer, request, "", clock.Millis(0).Time(), bytes.NewReader(web.PlayerModule))
+}
