@@ -28,45 +28,6 @@ func (l Log) CheckSegment(target Position) (previous Position, ok bool, err erro
 	return blocks[0].getStart(), true, nil
 }
 
-// FindGap returns the end of the newest segment that the log lacks for the history up to target, or the zero Position
-// if it lacks none. It reads only the segments next to a gap, so it does not detect damage in the others.
-func (l Log) FindGap(target Position) (Position, error) {
-	segments, _, err := l.listSegments()
-	if err != nil {
-		return Position{}, err
-	}
-	// A segment that is copied may follow a local one that is incomplete, so each run of present segments is checked
-	// at its newest member, and at its oldest, which gives the hash of the gap before it.
-	for checkCount := 0; target.Index > 0; checkCount++ {
-		previous, ok, err := l.CheckSegment(target)
-		if !ok {
-			return target, err
-		}
-		if target = previous; checkCount > 0 && target.Index > 0 {
-			target = l.skipPresentSegments(segments, target)
-		}
-	}
-	return Position{}, nil
-}
-
-// skipPresentSegments returns the position before the run of existing segments that ends at target.
-func (l Log) skipPresentSegments(segments []uint64, target Position) Position {
-	first, _ := l.findSegment(target.Index)
-	index, found := slices.BinarySearch(segments, first)
-	if !found {
-		return target
-	}
-	for ; index > 0; index-- {
-		if _, next := l.findSegment(segments[index-1]); next != segments[index] {
-			break
-		}
-	}
-	if _, blocks, _ := l.readValidPrefix(segments[index]); len(blocks) > 0 {
-		return blocks[0].getStart()
-	}
-	return target
-}
-
 // ReadChunk returns at most maxSize bytes at offset of the segment that holds index, and whether they are its last.
 func (l Log) ReadChunk(index uint64, offset int64, maxSize int) (data []byte, last bool, err error) {
 	file, err := l.fileSystem.Open(l.FindSegmentPath(index))

@@ -21,13 +21,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Membership is a Raft group's configuration. Both lists are sorted.
+// Membership is a Raft group's configuration. All lists are sorted.
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Voters        []string               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []string               `protobuf:"bytes,2,rep,name=learners,proto3" json:"learners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Voters   []string               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	Learners []string               `protobuf:"bytes,2,rep,name=learners,proto3" json:"learners,omitempty"`
+	// previous_voters is set from a change of voters until the next membership entry. Until that entry commits, a
+	// candidate that has not applied the change may still count votes among them.
+	PreviousVoters []string `protobuf:"bytes,3,rep,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -70,6 +73,13 @@ func (x *Membership) GetVoters() []string {
 func (x *Membership) GetLearners() []string {
 	if x != nil {
 		return x.Learners
+	}
+	return nil
+}
+
+func (x *Membership) GetPreviousVoters() []string {
+	if x != nil {
+		return x.PreviousVoters
 	}
 	return nil
 }
@@ -856,11 +866,12 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\x05steer\"@\n" +
+	"\rreplica.proto\x12\x05steer\"i\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x02 \x03(\tR\blearners\"\x85\x01\n" +
+	"\blearners\x18\x02 \x03(\tR\blearners\x12'\n" +
+	"\x0fprevious_voters\x18\x03 \x03(\tR\x0epreviousVoters\"\x85\x01\n" +
 	"\aLogBase\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +

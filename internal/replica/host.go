@@ -1,53 +1,308 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/topology"
 )
 
-// Host runs a node's replicas.
-type Host struct{}
+const (
+	// maxTickStep is the most that one Tick adds to a host's uptime. Timeouts run on uptime, so a host that was paused,
+	// or is blocked by its disk, does not blame its peers for the silence.
+	maxTickStep = 2 * node.TickInterval
+	// hostCompactionInterval limits the audit syncs of a host. groupCompactionInterval leaves a follower time to use
+	// a snapshot before the next one replaces it.
+	hostCompactionInterval  clock.Millis = 500
+	groupCompactionInterval              = 5 * clock.Second
+	// scrubInterval is the time between two checks of an audit segment on one host.
+	scrubInterval = clock.Second
+)
 
-// Bootstrap creates the store.
-func Bootstrap(vfs.FS, string, topology.NodeID, []Group) error { return errors.ErrUnsupported }
+// Host runs the replicas of one node. The caller serializes all calls, and calls Flush after each run of the others.
+type Host struct {
+	env             node.Environment
+	random          *rand.Rand
+	newStateMachine func(GroupID) StateMachine
+	store           *store
+	outbox          outbox
 
-// Open opens the store.
-func Open(node.Environment, []Group, func(GroupID) StateMachine) (*Host, error) {
-	return nil, errors.ErrUnsupported
+	// placement has the desired members of every group of the role.
+	placement map[GroupID][]topology.NodeID
+	// groups is sorted by ID.
+	groups []*group
+	// unplaced has the stored logs of groups that are not in placement.
+	unplaced map[GroupID]*raftLog
+	peers    map[topology.NodeID]hostPeer
+
+	now, lastTickAt, uptime clock.Millis
+	// The times of the next periodic tasks. nextBeatAt is a clock time, and the others are uptimes.
+	nextBeatAt, nextCompactionAt, nextScrubAt, nextBalanceAt clock.Millis
+	scrubCount                                               int
+	resigning                                                bool
+	failure                                                  error
 }
 
-// Receive handles a *message.ReplicaBatch.
-func (h *Host) Receive(clock.Millis, topology.NodeID, proto.Message) {}
+// hostPeer is what another host last said about itself.
+type hostPeer struct {
+	ledGroupCount int
+	resigning     bool
+}
 
-// Tick runs timers.
-func (h *Host) Tick(clock.Millis) {}
+// Open starts the recovery of each of groups that has env.Self as a member, or state on this node. groups lists all
+// groups of the role. An empty directory is a lost disk, never a new deployment; see Bootstrap.
+func Open(env node.Environment, groups []Group, newStateMachine func(GroupID) StateMachine) (*Host, error) {
+	s, logs, err := openStore(env.FileSystem, env.DataDirectory, env.Logger)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{env: env, random: rand.New(rand.NewPCG(env.Incarnation, 0x7265706c696361)), newStateMachine: newStateMachine,
+		store: s, placement: map[GroupID][]topology.NodeID{}, unplaced: logs, peers: map[topology.NodeID]hostPeer{},
+		outbox: outbox{openIndex: map[topology.NodeID]int{}}, lastTickAt: env.StartedAt}
+	for _, placed := range groups {
+		h.placement[placed.ID] = placed.Members
+	}
+	if h.SetGroups(env.StartedAt, groups); h.failure != nil {
+		return nil, errors.Join(h.failure, h.Close())
+	}
+	return h, nil
+}
 
-// Flush syncs, sends and applies.
-func (h *Host) Flush(clock.Millis) error { return nil }
+// SetGroups installs the desired placement of all groups of the role. Leaders then add and remove members one at a
+// time. A group that no earlier call listed is created, once every host confirms that it has no state for it.
+func (h *Host) SetGroups(now clock.Millis, groups []Group) {
+	h.run(now, func() {
+		for _, placed := range groups {
+			_, isKnown := h.placement[placed.ID]
+			h.placement[placed.ID] = placed.Members
+			isMember := slices.Contains(placed.Members, h.env.Self)
+			if isMember && !isKnown && h.unplaced[placed.ID] == nil {
+				h.unplaced[placed.ID] = newInitialLog(placed)
+				h.unplaced[placed.ID].founding = true
+			}
+			if isMember || h.unplaced[placed.ID] != nil {
+				h.ensureGroup(placed.ID)
+			}
+		}
+	})
+}
 
-// Close releases the store.
-func (h *Host) Close() error { return nil }
+func (h *Host) searchGroup(id GroupID) (index int, found bool) {
+	return slices.BinarySearchFunc(h.groups, id, func(g *group, id GroupID) int { return cmp.Compare(g.id, id) })
+}
 
-// SetGroups installs the desired placement.
-func (h *Host) SetGroups(clock.Millis, []Group) {}
+func (h *Host) findGroup(id GroupID) *group {
+	if index, found := h.searchGroup(id); found {
+		return h.groups[index]
+	}
+	return nil
+}
 
-// Propose appends data.
-func (h *Host) Propose(clock.Millis, GroupID, []byte) error { return ErrNotLeader }
+func (h *Host) ensureGroup(id GroupID) *group {
+	index, found := h.searchGroup(id)
+	if !found {
+		h.groups = slices.Insert(h.groups, index, newGroup(h, id, cmp.Or(h.unplaced[id], newRaftLog(nil, nil))))
+		delete(h.unplaced, id)
+	}
+	return h.groups[index]
+}
 
-// GetLeadership reports the term.
-func (h *Host) GetLeadership(GroupID) (term uint64, leading bool) { return 0, false }
+// listHosts returns the desired members of all groups, with repetitions.
+func (h *Host) listHosts() []topology.NodeID {
+	var hosts []topology.NodeID
+	for _, id := range listSortedKeys(h.placement) {
+		hosts = append(hosts, h.placement[id]...)
+	}
+	return hosts
+}
 
-// Resign transfers all leaderships.
-func (h *Host) Resign(clock.Millis) {}
+func listSortedKeys[K cmp.Ordered, V any](values map[K]V) []K {
+	return slices.Sorted(maps.Keys(values))
+}
 
-// CountLedGroups counts the led groups.
-func (h *Host) CountLedGroups() int { return 0 }
+// invariantError is the panic value with which the Raft library and this package reject an inconsistent state.
+type invariantError struct{ error }
 
-// ListStatus describes each replica.
-func (h *Host) ListStatus() []Status { return nil }
+// run calls action unless the host has failed. An invariantError fails the host, which then recovers at its next start.
+func (h *Host) run(now clock.Millis, action func()) {
+	if h.failure != nil {
+		return
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			violation, ok := value.(invariantError)
+			if !ok {
+				panic(value)
+			}
+			h.failure = fmt.Errorf("inconsistent replica state: %w", violation)
+		}
+	}()
+	h.now = now
+	action()
+}
+
+// checkError records err, which the next Flush returns, and reports whether the host is healthy.
+func (h *Host) checkError(err error) bool {
+	h.failure = cmp.Or(h.failure, err)
+	return h.failure == nil
+}
+
+// Receive handles a *message.ReplicaBatch, and ignores any other payload.
+func (h *Host) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
+	batch, ok := payload.(*message.ReplicaBatch)
+	if !ok || from == h.env.Self {
+		return
+	}
+	h.run(now, func() {
+		h.peers[from] = hostPeer{int(batch.LedGroupCount), batch.Resigning}
+		for _, received := range batch.Messages {
+			// A node outside the placement may still be a member, whose answer a recovering replica needs.
+			if _, ok := h.placement[GroupID(received.Group)]; ok {
+				h.ensureGroup(GroupID(received.Group)).receive(from, received)
+			}
+		}
+	})
+}
+
+// Tick runs the timers.
+func (h *Host) Tick(now clock.Millis) {
+	h.run(now, func() {
+		h.uptime += min(now-h.lastTickAt, maxTickStep)
+		h.lastTickAt = now
+		// All groups beat together, so that one message per peer carries all heartbeats.
+		isBeat := now >= h.nextBeatAt
+		if isBeat {
+			h.nextBeatAt = now + heartbeatInterval - node.TickInterval/2
+		}
+		for _, g := range h.groups {
+			g.tick(isBeat)
+		}
+		if h.uptime >= h.nextCompactionAt {
+			h.nextCompactionAt = h.uptime + hostCompactionInterval
+			h.compactLongestLog()
+		}
+		if h.uptime >= h.nextScrubAt && len(h.groups) > 0 {
+			h.nextScrubAt, h.scrubCount = h.uptime+scrubInterval, h.scrubCount+1
+			h.groups[h.scrubCount%len(h.groups)].scrubSegment()
+		}
+	})
+}
+
+func (h *Host) compactLongestLog() {
+	var longest *group
+	for _, g := range h.groups {
+		if g.canCompact() && (longest == nil || len(g.log.entries) > len(longest.log.entries)) {
+			longest = g
+		}
+	}
+	if longest != nil {
+		longest.compact()
+	}
+}
+
+// Flush syncs the writes of all groups at once, and then sends the queued messages and applies the committed entries.
+// After an error the host does nothing more, and must be closed.
+func (h *Host) Flush(now clock.Millis) error {
+	h.run(now, func() {
+		// A state machine may propose from Apply.
+		for hasApplied := true; hasApplied && h.checkError(h.saveLogs()); {
+			h.sendBatches()
+			hasApplied = false
+			for _, g := range h.groups {
+				hasApplied = g.applyCommitted() || hasApplied
+			}
+		}
+	})
+	return h.failure
+}
+
+func (h *Host) saveLogs() error {
+	if h.failure != nil {
+		return h.failure
+	}
+	var batch *pebble.Batch
+	for _, g := range h.groups {
+		if g.log.dirty {
+			if batch == nil {
+				batch = h.store.database.NewBatch()
+			}
+			addChanges(batch, g.id, g.log)
+		}
+	}
+	if batch == nil {
+		return nil
+	}
+	return h.store.commit(batch)
+}
+
+// Propose appends data, which must not be empty, to the log of group. The entry may still be lost with the leadership.
+func (h *Host) Propose(now clock.Millis, group GroupID, data []byte) error {
+	if len(data) == 0 || len(data) > MaxProposalSize {
+		return fmt.Errorf("a proposal has %d bytes, expected 1 to %d", len(data), MaxProposalSize)
+	}
+	err := ErrNotLeader
+	h.run(now, func() {
+		if g := h.findGroup(group); g != nil && g.isLeader() && g.raft.Propose(encodeProposal(now, data)) == nil {
+			g.processReady("", 0)
+			err = nil
+		}
+	})
+	return cmp.Or(h.failure, err)
+}
+
+// GetLeadership returns the replica's term. It is leading once it has applied an entry of that term as the leader.
+func (h *Host) GetLeadership(group GroupID) (term uint64, leading bool) {
+	g := h.findGroup(group)
+	if g == nil {
+		return 0, false
+	}
+	return g.log.term, h.failure == nil && g.isLeader() && g.appliedTerm == g.log.term
+}
+
+// Resign transfers each leadership to another member, and accepts no new one. Before a planned stop, keep driving
+// the host until CountLedGroups returns 0, or a timeout passes.
+func (h *Host) Resign(now clock.Millis) {
+	h.resigning, h.nextBeatAt = true, now
+}
+
+// CountLedGroups returns the number of groups that this host leads.
+func (h *Host) CountLedGroups() int {
+	count := 0
+	for _, g := range h.groups {
+		if g.isLeader() {
+			count++
+		}
+	}
+	return count
+}
+
+// ListStatus describes each replica on this host, by group ID.
+func (h *Host) ListStatus() []Status {
+	var statuses []Status
+	for _, g := range h.groups {
+		if !g.isRetired() {
+			statuses = append(statuses, g.buildStatus())
+		}
+	}
+	return statuses
+}
+
+// Close releases the files. It writes nothing.
+func (h *Host) Close() error {
+	h.checkError(errors.New("the replica host is closed"))
+	err := h.store.close()
+	for _, g := range h.groups {
+		err = errors.Join(err, g.audit.Close())
+	}
+	return err
+}

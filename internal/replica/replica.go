@@ -34,8 +34,12 @@ type Group struct {
 	Members []topology.NodeID
 }
 
-// ErrNotLeader is the result of a proposal on a replica that does not lead, or that is transferring its leadership.
-var ErrNotLeader = errors.New("this replica does not lead the group")
+// MaxProposalSize is the largest entry, in bytes.
+const MaxProposalSize = 2 << 20
+
+// ErrNotLeader is the result of a proposal on a replica that does not lead, is transferring its leadership, or has
+// too many uncommitted bytes.
+var ErrNotLeader = errors.New("this replica does not accept proposals for the group")
 
 // Status describes one replica for the operator.
 type Status struct {

@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"kiwara.example/steer/internal/audit"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+// retirementDelay is how long a replica outside the membership and the placement runs after a leader's last message.
+const retirementDelay = 2 * clock.Second
+
+// group is this host's replica of one Raft group. Exactly one of recovery and raft is set. Its times are uptimes.
+type group struct {
+	host   *Host
+	id     GroupID
+	logger *slog.Logger
+	log    *raftLog
+	// membership is the one at log.commit.
+	membership *message.Membership
+	peers      map[topology.NodeID]*peer
+	// names maps the Raft IDs of peers.
+	names map[uint64]topology.NodeID
+	// generation and round are described in incarnation.go.
+	generation, round uint64
+	// addressedUntil is when a replica that does not know that it is a member retires.
+	addressedUntil clock.Millis
+
+	recovery *recovery
+	raft     *raft.RawNode
+	election election
+	// acknowledgedIndex is the highest index that this incarnation has acknowledged in acknowledgedTerm.
+	acknowledgedTerm, acknowledgedIndex uint64
+
+	audit           *audit.Writer
+	initialSnapshot []byte
+	// loaded is set while the state machine is at or after log.base.
+	loaded      bool
+	appliedTerm uint64
+	// blockEnds are the audit block boundaries that were applied after log.base.
+	blockEnds        []audit.Position
+	nextCompactionAt clock.Millis
+	history          history
+}
+
+// peer is what a replica knows about another one.
+type peer struct {
+	generation uint64
+	// probeIncarnation is that of the last probe that this replica answered.
+	probeIncarnation uint64
+	// The peer's Raft messages have had no long gap from responsiveSince to responsiveUntil.
+	responsiveSince, responsiveUntil clock.Millis
+}
+
+func newGroup(h *Host, id GroupID, log *raftLog) *group {
+	machine := h.newStateMachine(id)
+	g := &group{host: h, id: id, logger: h.env.Logger.With("group", id), log: log, membership: log.findMembership(log.commit),
+		peers: map[topology.NodeID]*peer{}, names: map[uint64]topology.NodeID{}, recovery: &recovery{},
+		generation: h.random.Uint64(), round: h.random.Uint64(), initialSnapshot: machine.Snapshot(),
+		audit: audit.NewWriter(audit.NewLog(h.env.FileSystem, h.env.DataDirectory, uint32(id)), machine, h.env.Logger)}
+	g.history.completeIndex = log.base.Index
+	g.registerMembers()
+	if g.membership != nil {
+		g.loadState()
+	}
+	return g
+}
+
+func (g *group) getDesiredMembers() []topology.NodeID { return g.host.placement[g.id] }
+
+func (g *group) getPeer(name topology.NodeID) *peer {
+	if g.peers[name] == nil {
+		g.peers[name], g.names[computeRaftID(name)] = &peer{}, name
+	}
+	return g.peers[name]
+}
+
+func (g *group) registerMembers() {
+	for _, name := range listMembers(g.membership) {
+		g.getPeer(name)
+	}
+}
+
+// listContacts returns the other members, and then the other desired members.
+func (g *group) listContacts() []topology.NodeID {
+	return g.selectOthers(append(listMembers(g.membership), g.getDesiredMembers()...))
+}
+
+// selectOthers removes this node and repetitions from names.
+func (g *group) selectOthers(names []topology.NodeID) []topology.NodeID {
+	var others []topology.NodeID
+	for _, name := range names {
+		if name != g.host.env.Self && !slices.Contains(others, name) {
+			others = append(others, name)
+		}
+	}
+	return others
+}
+
+// isRetired reports whether the replica has no part in the group. It keeps its files, and answers requests.
+func (g *group) isRetired() bool {
+	self := g.host.env.Self
+	return !slices.Contains(g.getDesiredMembers(), self) && !slices.Contains(listMembers(g.membership), self) &&
+		g.host.uptime >= g.addressedUntil
+}
+
+func (g *group) send(to topology.NodeID, outgoing *message.GroupMessage) {
+	outgoing.Group, outgoing.Generation, outgoing.Round = uint32(g.id), g.generation, g.round
+	g.host.outbox.add(to, outgoing)
+}
+
+func (g *group) receive(from topology.NodeID, received *message.GroupMessage) {
+	g.observeGeneration(from, received.Generation)
+	switch body := received.Body.(type) {
+	case *message.GroupMessage_Raft:
+		if g.raft != nil {
+			g.stepRaft(from, received)
+		} else {
+			g.addressedUntil = g.host.uptime + retirementDelay
+		}
+	case *message.GroupMessage_Probe:
+		g.answerProbe(from, body.Probe)
+	case *message.GroupMessage_Answer:
+		if g.recovery != nil {
+			g.acceptAnswer(from, body.Answer)
+		}
+	case *message.GroupMessage_SegmentRequest:
+		g.serveSegment(from, body.SegmentRequest)
+	case *message.GroupMessage_SegmentChunk:
+		g.acceptChunk(from, body.SegmentChunk)
+	}
+}
+
+func (g *group) tick(isBeat bool) {
+	if g.isRetired() {
+		return
+	}
+	if isBeat {
+		g.tickHistory()
+	}
+	switch {
+	case g.recovery != nil:
+		if isBeat {
+			g.tickRecovery()
+		}
+	case !g.isLeader():
+		g.tickFollower()
+	case isBeat:
+		g.tickLeader()
+	}
+}
+
+// loadState resets the state machine to log.base, if the audit log holds it.
+func (g *group) loadState() {
+	loaded, err := g.audit.Load(getAuditPosition(g.log.base), g.initialSnapshot)
+	g.loaded, g.appliedTerm, g.blockEnds = g.host.checkError(err) && loaded, 0, nil
+}
+
+// requireState is loadState after the checksums up to log.base were found valid.
+func (g *group) requireState() {
+	if g.loadState(); !g.loaded {
+		g.host.checkError(fmt.Errorf("%s does not match its hash chain; remove it, and the next start copies it from a peer",
+			g.audit.FindSegmentPath(g.log.base.Index)))
+	}
+}
+
+// applyCommitted applies the entries that are committed and synced, and reports whether there were any. A recovering
+// replica applies them too, because a peer may need the resulting audit records for its own recovery.
+func (g *group) applyCommitted() (hasApplied bool) {
+	for g.loaded && g.host.failure == nil && g.audit.GetPosition().Index < min(g.log.commit, g.log.storedValid) {
+		entry := convertEntry(g.log.getEntry(g.audit.GetPosition().Index + 1))
+		g.appliedTerm, hasApplied = entry.Term, true
+		if g.host.checkError(g.audit.Append(entry)) && entry.Index%audit.BlockLength == 0 {
+			g.blockEnds = append(g.blockEnds, g.audit.GetPosition())
+		}
+	}
+	return hasApplied
+}
+
+func (g *group) canCompact() bool {
+	return g.raft != nil && len(g.blockEnds) >= 2 && g.host.uptime >= g.nextCompactionAt
+}
+
+// compact drops all but one to two blocks of applied entries. They serve followers that are slightly behind.
+func (g *group) compact() {
+	last := len(g.blockEnds) - 1
+	if base := g.blockEnds[last-1]; g.host.checkError(g.audit.Sync(g.log.base.Index, base.Index)) {
+		g.log.compact(base)
+		g.blockEnds, g.nextCompactionAt = []audit.Position{g.blockEnds[last]}, g.host.uptime+groupCompactionInterval
+	}
+}
+
+func (g *group) buildStatus() Status {
+	status := Status{Group: g.id, Leader: g.election.leader, Term: g.log.term, Recovering: g.recovery != nil,
+		BaseIndex: g.log.base.Index, CommitIndex: g.log.commit, LastIndex: g.log.getLastIndex(),
+		Voters: g.membership.GetVoters(), Learners: g.membership.GetLearners(),
+		Reconfiguring: !slices.Equal(g.membership.GetVoters(), buildMembership(g.getDesiredMembers()).Voters) ||
+			len(g.membership.GetLearners())+len(g.membership.GetPreviousVoters()) > 0}
+	if g.loaded {
+		status.AppliedIndex = g.audit.GetPosition().Index
+	}
+	if g.history.download != nil {
+		status.CopyingAuditIndex = g.history.download.target.Index
+	}
+	if g.recovery != nil {
+		status.AwaitedPeers = g.listSilentPeers()
+	}
+	return status
+}

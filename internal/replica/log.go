@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/audit"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+)
+
+// timeSize is the length of the proposer's time, which precedes the data of each proposal.
+const timeSize = 8
+
+// raftLog is the in-memory image of one replica's stored state, and its raft.Storage.
+type raftLog struct {
+	// base is immutable, so that messages can share it.
+	base               *message.LogBase
+	term, vote, commit uint64
+	founding           bool
+	// entries follow base.
+	entries []*raftpb.Entry
+
+	// dirty is set by a change that must be synced before the next output. Advances of commit and base are not such
+	// changes, and are stored with the next one.
+	dirty bool
+	// The store holds the entries after storedBase up to storedLast. Those up to storedValid are current.
+	storedBase, storedValid, storedLast uint64
+}
+
+func newRaftLog(state *message.ReplicaState, entries []*raftpb.Entry) *raftLog {
+	l := &raftLog{base: state.GetBase(), term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit(),
+		founding: state.GetFounding(), entries: entries}
+	if l.base == nil {
+		l.base = &message.LogBase{}
+	}
+	l.markStored()
+	return l
+}
+
+func (l *raftLog) markStored() {
+	l.dirty, l.storedBase, l.storedValid, l.storedLast = false, l.base.Index, l.getLastIndex(), l.getLastIndex()
+}
+
+func (l *raftLog) buildState() *message.ReplicaState {
+	return &message.ReplicaState{Base: l.base, Term: l.term, Vote: l.vote, Commit: l.commit, Founding: l.founding}
+}
+
+func (l *raftLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }
+
+func (l *raftLog) getEntry(index uint64) *raftpb.Entry { return l.entries[index-l.base.Index-1] }
+
+func (l *raftLog) getTerm(index uint64) uint64 {
+	if index == l.base.Index {
+		return l.base.Term
+	}
+	return l.getEntry(index).GetTerm()
+}
+
+// appendEntries replaces the log from the first of entries on.
+func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
+	previous := entries[0].GetIndex() - 1
+	if previous < l.getLastIndex() {
+		l.entries = slices.Clip(l.entries[:previous-l.base.Index])
+	}
+	l.entries = append(l.entries, entries...)
+	l.dirty, l.storedValid = true, min(l.storedValid, previous)
+}
+
+// replace installs a snapshot or another replica's log.
+func (l *raftLog) replace(base *message.LogBase, entries []*raftpb.Entry, commit uint64) {
+	l.base, l.entries, l.commit = base, entries, commit
+	l.dirty, l.storedValid = true, 0
+}
+
+// compact drops the entries up to position, which the audit log has synced.
+func (l *raftLog) compact(position audit.Position) {
+	base := &message.LogBase{Index: position.Index, Term: l.getTerm(position.Index), AuditHash: position.Hash[:],
+		Membership: l.findMembership(position.Index)}
+	l.base, l.entries = base, slices.Clone(l.entries[position.Index-l.base.Index:])
+}
+
+// findMembership returns the membership after the entry at index, or nil if the replica has no state.
+func (l *raftLog) findMembership(index uint64) *message.Membership {
+	for ; index > l.base.Index; index-- {
+		if entry := l.getEntry(index); isMembershipEntry(entry) {
+			_, membership := decodeMembershipEntry(entry)
+			return membership
+		}
+	}
+	return l.base.Membership
+}
+
+// listPendingMemberships returns the memberships of the uncommitted entries.
+func (l *raftLog) listPendingMemberships() []*message.Membership {
+	var pending []*message.Membership
+	for _, entry := range l.entries[l.commit-l.base.Index:] {
+		if isMembershipEntry(entry) {
+			_, membership := decodeMembershipEntry(entry)
+			pending = append(pending, membership)
+		}
+	}
+	return pending
+}
+
+// InitialState implements raft.Storage for a RawNode whose applied index is commit.
+func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)},
+		buildConfState(l.findMembership(l.commit)), nil
+}
+
+// Entries implements raft.Storage.
+func (l *raftLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low <= l.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	entries := l.entries[low-l.base.Index-1 : high-l.base.Index-1]
+	size := uint64(0)
+	for count, entry := range entries {
+		if size += uint64(len(entry.Data)); size > maxSize && count > 0 {
+			return slices.Clip(entries[:count]), nil
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+// Term implements raft.Storage.
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.base.Index:
+		return 0, raft.ErrCompacted
+	case index > l.getLastIndex():
+		return 0, raft.ErrUnavailable
+	}
+	return l.getTerm(index), nil
+}
+
+// LastIndex implements raft.Storage.
+func (l *raftLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
+
+// FirstIndex implements raft.Storage.
+func (l *raftLog) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
+
+// Snapshot implements raft.Storage. The snapshot's data is the base; the receiver copies the state as audit segments.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Data: encode(l.base), Metadata: &raftpb.SnapshotMetadata{
+		Index: new(l.base.Index), Term: new(l.base.Term), ConfState: buildConfState(l.base.Membership)}}, nil
+}
+
+func getAuditPosition(base *message.LogBase) audit.Position {
+	return audit.NewPosition(base.GetIndex(), base.GetAuditHash())
+}
+
+func encodeProposal(at clock.Millis, data []byte) []byte {
+	return append(binary.LittleEndian.AppendUint64(make([]byte, 0, timeSize+len(data)), uint64(at)), data...)
+}
+
+func convertEntry(entry *raftpb.Entry) Entry {
+	converted := Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
+	if !isMembershipEntry(entry) && len(entry.Data) >= timeSize {
+		converted.At, converted.Data = clock.Millis(binary.LittleEndian.Uint64(entry.Data)), entry.Data[timeSize:]
+	}
+	return converted
+}
+
+// encode marshals a message that this package built.
+func encode(content proto.Message) []byte {
+	encoded, err := proto.Marshal(content)
+	if err != nil {
+		panic(invariantError{err})
+	}
+	return encoded
+}
+
+// decode unmarshals bytes that another replica or a checksummed file supplied.
+func decode[T proto.Message](encoded []byte, content T) T {
+	if err := proto.Unmarshal(encoded, content); err != nil {
+		panic(invariantError{err})
+	}
+	return content
+}

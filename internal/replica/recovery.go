@@ -1,0 +1,260 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+// surveyTimeout is how long a survey's answers are kept without progress. The peer with the newest log may have died.
+const surveyTimeout = clock.Second
+
+// recovery is the state of a replica between its start and its first vote. The replica probes its peers in surveys.
+// It finishes when no answer has a newer log than its own, and each set of voters that may be in use is covered:
+//
+//   - by n - quorum + 1 other voters that have finished their own recovery. They intersect every quorum that
+//     counted this replica.
+//   - or by all other voters, each with the same incarnation in two consecutive surveys. So there was one instant at
+//     which all of them ran, and at any instant only a minority has lost its disk.
+type recovery struct {
+	nonce     uint64
+	expiresAt clock.Millis
+	// answers belong to the current survey, and previousAnswers to the one before it.
+	answers, previousAnswers map[topology.NodeID]*message.RecoveryAnswer
+	// source is the peer that was asked for its entries in this survey.
+	source topology.NodeID
+	// copied is a newer log. It replaces the replica's own once the audit log holds its base.
+	copied *message.RecoveryAnswer
+}
+
+func (g *group) describeLog() *message.RecoveryAnswer {
+	lastIndex := g.log.getLastIndex()
+	return &message.RecoveryAnswer{Incarnation: g.host.env.Incarnation, Recovered: g.recovery == nil,
+		State: g.log.buildState(), LastIndex: lastIndex, LastTerm: g.log.getTerm(lastIndex)}
+}
+
+func (g *group) answerProbe(from topology.NodeID, probe *message.RecoveryProbe) {
+	g.recordProbe(from, probe.Incarnation)
+	answer := g.describeLog()
+	answer.Nonce = probe.Nonce
+	if probe.IncludeEntries {
+		for _, entry := range g.log.entries {
+			answer.Entries = append(answer.Entries, encode(entry))
+		}
+	}
+	g.send(from, &message.GroupMessage{Body: &message.GroupMessage_Answer{Answer: answer}})
+}
+
+// compareLogs orders logs as a Raft vote does. Among empty logs, an established membership is newest, then the
+// founding one that sorts first.
+func compareLogs(a, b *message.RecoveryAnswer) int {
+	if order := cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex)); order != 0 || a.LastIndex > 0 {
+		return order
+	}
+	rank := func(answer *message.RecoveryAnswer) int {
+		switch {
+		case getInitialVoters(answer) == nil:
+			return 0
+		case answer.State.Founding:
+			return 1
+		}
+		return 2
+	}
+	return cmp.Or(rank(a)-rank(b), slices.Compare(getInitialVoters(b), getInitialVoters(a)))
+}
+
+func getInitialVoters(answer *message.RecoveryAnswer) []string {
+	return answer.GetState().GetBase().GetMembership().GetVoters()
+}
+
+// listVoterSets returns each set of voters in which a leader or candidate may have counted this replica. A later
+// set is found by copying a log from an earlier one.
+func (g *group) listVoterSets() [][]topology.NodeID {
+	var sets [][]topology.NodeID
+	for _, membership := range append(g.log.listPendingMemberships(), g.membership) {
+		for _, voters := range [][]string{membership.GetVoters(), membership.GetPreviousVoters()} {
+			if len(voters) > 0 {
+				sets = append(sets, convertNames(voters))
+			}
+		}
+	}
+	return sets
+}
+
+// listProbeTargets includes every peer that has written to this replica: a new member may know no other.
+func (g *group) listProbeTargets() []topology.NodeID {
+	targets := slices.Concat(g.listContacts(), slices.Concat(g.listVoterSets()...), listSortedKeys(g.peers))
+	if g.log.founding {
+		targets = append(targets, g.host.listHosts()...)
+	}
+	return g.selectOthers(targets)
+}
+
+func (g *group) listSilentPeers() []topology.NodeID {
+	return slices.DeleteFunc(g.listContacts(), func(name topology.NodeID) bool {
+		return g.recovery.answers[name] != nil || g.recovery.previousAnswers[name] != nil
+	})
+}
+
+func (g *group) tickRecovery() {
+	if g.host.uptime >= g.recovery.expiresAt && !g.isCopyingHistory() {
+		g.startSurvey()
+	} else {
+		g.sendProbes()
+	}
+	g.advanceRecovery()
+}
+
+func (g *group) startSurvey() {
+	*g.recovery = recovery{nonce: g.host.random.Uint64(), expiresAt: g.host.uptime + surveyTimeout, copied: g.recovery.copied,
+		answers: map[topology.NodeID]*message.RecoveryAnswer{}, previousAnswers: g.recovery.answers}
+	g.sendProbes()
+}
+
+func (g *group) sendProbes() {
+	for _, target := range g.listProbeTargets() {
+		if g.recovery.answers[target] == nil {
+			g.sendProbe(target, false)
+		}
+	}
+}
+
+func (g *group) sendProbe(to topology.NodeID, includeEntries bool) {
+	g.send(to, &message.GroupMessage{Body: &message.GroupMessage_Probe{Probe: &message.RecoveryProbe{
+		Incarnation: g.host.env.Incarnation, Nonce: g.recovery.nonce, IncludeEntries: includeEntries}}})
+}
+
+func (g *group) acceptAnswer(from topology.NodeID, answer *message.RecoveryAnswer) {
+	r := g.recovery
+	if r.answers == nil || answer.GetState().GetBase() == nil {
+		return
+	}
+	if answer.Nonce == r.nonce {
+		r.answers[from] = answer
+	}
+	// Any newer log is safe to adopt, so a large one that outlasted its survey is not wasted.
+	hasAllEntries := answer.State.Base.Index+uint64(len(answer.Entries)) == answer.LastIndex
+	if hasAllEntries && compareLogs(answer, cmp.Or(r.copied, g.describeLog())) > 0 {
+		r.copied, r.source = answer, from
+	}
+	g.advanceRecovery()
+}
+
+// advanceRecovery takes each step that the answers allow.
+func (g *group) advanceRecovery() {
+	r := g.recovery
+	if r.copied != nil {
+		// The replica keeps its own entries until then, because they may be the only other copy.
+		if !g.ensureHistory(getAuditPosition(r.copied.State.Base), r.source) {
+			return
+		}
+		g.adoptLog(r.copied)
+		r.copied, r.source = nil, ""
+	}
+	if source := g.findNewerLog(); source != "" {
+		if r.source == "" {
+			r.source = source
+			g.sendProbe(source, true)
+		}
+		return
+	}
+	if !g.loaded && g.membership != nil && g.ensureHistory(getAuditPosition(g.log.base), "") {
+		g.requireState()
+	}
+	if !g.loaded || !g.hasUncontestedMembership() {
+		return
+	}
+	if g.isCovered(r.hasStableAnswer) {
+		g.finishRecovery()
+	} else if g.isCovered(r.hasAnswer) {
+		g.startSurvey()
+	}
+}
+
+// findNewerLog returns the peer with the newest log, if that is newer than this replica's.
+func (g *group) findNewerLog() (source topology.NodeID) {
+	newest := g.describeLog()
+	for _, name := range listSortedKeys(g.recovery.answers) {
+		if answer := g.recovery.answers[name]; compareLogs(answer, newest) > 0 {
+			source, newest = name, answer
+		}
+	}
+	return source
+}
+
+func (g *group) adoptLog(copied *message.RecoveryAnswer) {
+	g.logger.Info("copied a newer log", "last_index", copied.LastIndex, "own_last_index", g.log.getLastIndex())
+	entries := make([]*raftpb.Entry, len(copied.Entries))
+	for index, encoded := range copied.Entries {
+		entries[index] = decode(encoded, &raftpb.Entry{})
+	}
+	g.log.term, g.log.founding = max(g.log.term, copied.State.Term), copied.State.Founding
+	g.replaceLog(copied.State.Base, entries, copied.State.Commit)
+}
+
+// hasUncontestedMembership holds a founding replica back until no host has the group with other members.
+func (g *group) hasUncontestedMembership() bool {
+	return !g.log.founding || !slices.ContainsFunc(g.selectOthers(g.host.listHosts()), func(name topology.NodeID) bool {
+		voters := getInitialVoters(g.recovery.answers[name])
+		return !g.recovery.hasAnswer(name) || (voters != nil && !slices.Equal(voters, g.membership.Voters))
+	})
+}
+
+func (r *recovery) hasAnswer(name topology.NodeID) bool { return r.answers[name] != nil }
+
+func (r *recovery) hasRecoveredAnswer(name topology.NodeID) bool {
+	return r.answers[name].GetRecovered()
+}
+
+func (r *recovery) hasStableAnswer(name topology.NodeID) bool {
+	return r.hasAnswer(name) && r.answers[name].Incarnation == r.previousAnswers[name].GetIncarnation()
+}
+
+// isCovered applies the rule in the comment on recovery, with isPresent as the test for the all-voters case.
+func (g *group) isCovered(isPresent func(topology.NodeID) bool) bool {
+	// An old disk may name only voters that were removed and erased since, so the desired members must be heard too.
+	desired := g.getDesiredMembers()
+	silentCount := len(g.selectOthers(desired)) - countMatches(g.selectOthers(desired), g.recovery.hasAnswer)
+	hasHeardPlacement := silentCount <= len(desired)/2
+	for _, voters := range g.listVoterSets() {
+		others := g.selectOthers(voters)
+		hasRecoveredPeers := countMatches(others, g.recovery.hasRecoveredAnswer) >= len(voters)-computeQuorum(len(voters))+1
+		hasAllPeers := hasHeardPlacement && countMatches(others, isPresent) == len(others)
+		if !hasRecoveredPeers && !hasAllPeers {
+			return false
+		}
+	}
+	return true
+}
+
+func countMatches(names []topology.NodeID, matches func(topology.NodeID) bool) int {
+	count := 0
+	for _, name := range names {
+		if matches(name) {
+			count++
+		}
+	}
+	return count
+}
+
+// finishRecovery gives up the replica's vote in every term that a peer has seen, and starts Raft.
+func (g *group) finishRecovery() {
+	isFirst := true
+	for _, answer := range g.recovery.answers {
+		g.log.term, isFirst = max(g.log.term, answer.State.Term), isFirst && !answer.Recovered
+	}
+	// If every disk was rolled back, a later term may have been used. A disk from that abandoned history must not
+	// outrank the new one, so the first replica to recover skips to the Unix time in seconds.
+	if isFirst && g.log.term > 0 {
+		g.log.term = max(g.log.term, uint64(g.host.now/clock.Second))
+		g.logger.Info("recovered first after a stop of the whole group")
+	}
+	g.log.vote, g.log.founding, g.log.dirty = computeRaftID(g.host.env.Self), false, true
+	g.logger.Info("finished recovery", "term", g.log.term, "last_index", g.log.getLastIndex())
+	g.startRaft()
+}
