@@ -197,19 +197,19 @@ func (p *partition) deliver(shares []int32) {
 		d.remainingBytes -= bytes
 		usages[d.path].Bytes += int64(bytes)
 		// The sign bit is set if the download is complete or has timed out. A branch here would be unpredictable.
-		finished[finishedCount] = int32(index)
+		finished[finishedCount] = d.viewer
 		finishedCount += int(uint32((d.remainingBytes-1)|(d.lastStep-step-1)) >> 31)
 	}
 	p.step++
-	for _, index := range finished[:finishedCount] {
-		p.finishRequest(&downloads[index])
+	for _, index := range p.prefetchViewers(finished[:finishedCount]) {
+		p.finishRequest(index)
 	}
 }
 
 // finishRequest handles a download that completed or timed out at the end of the previous step.
-func (p *partition) finishRequest(d *download) {
-	index, isComplete := d.viewer, d.remainingBytes == 0
+func (p *partition) finishRequest(index int32) {
 	v := &p.viewers[index]
+	isComplete := p.downloads[v.download].remainingBytes == 0
 	p.releaseDownload(v)
 	if !isComplete {
 		p.failRequest(index, p.step)

@@ -118,6 +118,8 @@ type partition struct {
 	pendingBatches, spareBatches []*Batch
 
 	census census
+	// prefetchSum keeps the compiler from removing the loads of prefetchViewers.
+	prefetchSum int32
 }
 
 func countSteps(duration time.Duration) int32 { return int32(duration / scenario.Step) }
@@ -168,7 +170,7 @@ func (p *partition) collectReports(now clock.Millis) {
 func (p *partition) measureDemand(now clock.Millis) {
 	p.takeReplies(now)
 	p.updateLinkEvents()
-	for _, index := range p.requestTimers.takeDue(p.step) {
+	for _, index := range p.prefetchViewers(p.requestTimers.takeDue(p.step)) {
 		p.startRequest(index, now)
 	}
 	for _, index := range p.stallTimers.takeDue(p.step) {
@@ -178,6 +180,17 @@ func (p *partition) measureDemand(now clock.Millis) {
 	}
 	p.census.countStep()
 	p.recordDemands()
+}
+
+// prefetchViewers loads the viewers at indices into the cache, and returns indices. The loads of this short loop
+// overlap, whereas a loop with unpredictable branches would wait for memory once per viewer.
+func (p *partition) prefetchViewers(indices []int32) []int32 {
+	viewers, sum := p.viewers, int32(0)
+	for _, index := range indices {
+		sum += viewers[index].requestStep
+	}
+	p.prefetchSum = sum
+	return indices
 }
 
 // setState changes how v is counted.
