@@ -42,6 +42,8 @@ type Report struct {
 	ViolationExamples    []string           `json:"violation_examples,omitempty"`
 	// PlantMaxLagMs is the longest time by which a plant process fell behind real time.
 	PlantMaxLagMs int64 `json:"plant_max_lag_ms,omitempty"`
+	// PlantMissingProcesses is the number of plant processes whose viewers or bills the figures lack.
+	PlantMissingProcesses int `json:"plant_missing_processes,omitempty"`
 
 	// Series is written to series.csv.
 	Series []Sample `json:"-"`

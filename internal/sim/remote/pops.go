@@ -1,0 +1,154 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/ingest"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/sim/plant"
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// firstReportTime is when PoPs start to report, if their process is running by then.
+	firstReportTime = -15 * clock.Second
+	// silenceTimeout is the time after which a silent player process no longer loads the PoPs.
+	silenceTimeout = 3 * clock.Second
+)
+
+// popProcess simulates the PoPs of consecutive regions.
+type popProcess struct {
+	*Options
+	world   *plant.World
+	history *history.Writer
+	// reporters is keyed by pop-agent.
+	reporters map[topology.NodeID]*ingest.PopReporter
+
+	mutex sync.Mutex
+	// pops is indexed by topology.PopID, and nil for the PoPs of other processes.
+	pops    []*sharedPop
+	sources map[*source]bool
+	result  result
+}
+
+// sharedPop is a PoP with the sums of the latest messages of all player processes.
+type sharedPop struct {
+	*plant.Pop
+	demand               plant.Demand
+	viewerCount, kbpsSum int64
+}
+
+// RunPops simulates the PoPs of process options.Index until the scenario ends or ctx is done, and writes their
+// history and result.
+func RunPops(ctx context.Context, options Options) error {
+	defer options.Listener.Close()
+	client, err := pki.NewHTTPClient(options.SecretsDirectory, pki.Pop)
+	if err != nil {
+		return err
+	}
+	defer client.CloseIdleConnections()
+	p := &popProcess{Options: &options, world: options.buildWorld(), reporters: map[topology.NodeID]*ingest.PopReporter{}, sources: map[*source]bool{}}
+	if p.history, err = history.Create(filepath.Join(options.OutputDirectory, "history"), fmt.Sprintf("pops-%d", options.Index)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	p.pops = make([]*sharedPop, len(p.world.Pops))
+	for id := range topology.PopID(len(p.pops)) {
+		if options.findPopProcess(id) != options.Index {
+			continue
+		}
+		p.pops[id] = &sharedPop{Pop: plant.NewPop(p.world, id, p.history)}
+		if agent := p.world.Topology.Pops[id].Agent; p.reporters[agent] == nil && options.Scenario.Policy.Name != scenario.PolicyStatic {
+			reporter := ingest.NewPopReporter(client, pki.BuildBaseURL(p.world.Topology.FindNode(agent).PublicAddress), options.Logger)
+			p.reporters[agent] = reporter
+			background.Go(func() { reporter.Run(ctx) })
+		}
+	}
+	drained := make(chan struct{})
+	go p.acceptPlayers(ctx, drained)
+	openSecond := p.run(ctx)
+	options.Listener.Close()
+	options.waitUntil(ctx, options.readClock()+closeTimeout, drained)
+	cancel()
+	<-drained
+	background.Wait()
+	if openSecond >= 0 {
+		p.closeSecond(openSecond)
+	}
+	return errors.Join(p.history.Close(), options.writeResult("pops", &p.result))
+}
+
+// run reports once a second, and returns the scenario second that is still to be billed.
+func (p *popProcess) run(ctx context.Context) (openSecond int) {
+	end, now := clock.FromDuration(p.Scenario.Duration), p.readClock()
+	for at := min(0, max(firstReportTime, now-now%clock.Second)); ; at += clock.Second {
+		p.waitUntil(ctx, at, nil)
+		openSecond = int(at/clock.Second) - 1
+		if ctx.Err() != nil || at == end {
+			return openSecond
+		}
+		p.mutex.Lock()
+		lag := p.readClock() - at
+		if openSecond >= 0 {
+			p.closeSecond(openSecond)
+			p.result.MaxLagMs = max(p.result.MaxLagMs, int64(lag))
+			p.OnStatus(p.buildStatus(openSecond, lag))
+		}
+		for s := range p.sources {
+			if at-max(s.heardAt, 0) > silenceTimeout {
+				p.withdraw(s)
+			}
+		}
+		p.sendReports(at)
+		p.mutex.Unlock()
+		if err := p.history.Flush(); err != nil {
+			// Close returns the same error.
+			return openSecond + 1
+		}
+	}
+}
+
+func (p *popProcess) closeSecond(second int) {
+	p.result.Tally.AddDelivery(second, report.Delivery{})
+	for _, pop := range p.pops {
+		if pop != nil {
+			pop.CloseSecond(second, &p.result.Tally)
+		}
+	}
+}
+
+func (p *popProcess) buildStatus(second int, lag clock.Millis) Status {
+	status := Status{Second: second, LagMs: int64(lag)}
+	windowSeconds := int(p.Scenario.Budget.Window.Seconds())
+	for _, delivery := range p.result.Tally.Seconds[second-second%windowSeconds:] {
+		status.WindowBill += delivery.Micros
+	}
+	return status
+}
+
+func (p *popProcess) sendReports(at clock.Millis) {
+	reportsByAgent := map[topology.NodeID][]ingest.NamedPopReport{}
+	for id, pop := range p.pops {
+		if pop == nil {
+			continue
+		}
+		if popReport, isUp := pop.BuildReport(at); isUp {
+			agent := p.world.Topology.Pops[id].Agent
+			reportsByAgent[agent] = append(reportsByAgent[agent], ingest.NamedPopReport{Name: p.world.Pops[id].Name, Report: popReport})
+		}
+	}
+	for agent, reporter := range p.reporters {
+		if reports := reportsByAgent[agent]; len(reports) > 0 {
+			reporter.Enqueue(reports...)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+// Package remote runs the plant in real time, as player processes and PoP processes on any number of machines.
+// Players reach edges, and PoPs reach pop-agents, through the public HTTP interfaces. In each step a player process
+// sends its demand to the processes of the PoPs that it may use, and gets the fair shares back.
+package remote
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/sim/plant"
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	viewersPerProcess = 500_000
+	popsPerProcess    = 100
+)
+
+// Options configures one process.
+type Options struct {
+	Scenario *scenario.Scenario
+	// Deployment is the scenario's, with the nodes' addresses.
+	Deployment *config.Deployment
+	// Origin is scenario time 0. With a monotonic reading, a step of the system clock has no effect.
+	Origin time.Time
+	// OutputDirectory receives the process's result in plant/, and a PoP process's records in history/.
+	SecretsDirectory, OutputDirectory string
+	// Index is below PlayerProcessCount for a player process, and indexes PopAddresses for a PoP process.
+	Index, PlayerProcessCount int
+	PopAddresses              []string
+	// Listener accepts player processes at a PoP process's address. RunPops closes it.
+	Listener net.Listener
+	// Unbatched makes players send one HTTP request per report, to measure what batching saves.
+	Unbatched bool
+	Logger    *slog.Logger
+	// OnStatus is called at the end of each scenario second. It must not block.
+	OnStatus func(Status)
+}
+
+// Status describes the last second of one process. Add combines those of several processes.
+type Status struct {
+	Second int `json:"second"`
+	// Playback is set by a player process.
+	Playback report.Playback `json:"playback"`
+	// WindowBill is set by a PoP process: its bill since the start of the current budget window.
+	WindowBill money.Micros `json:"window_bill"`
+	// LagMs is the longest delay of the start of a step.
+	LagMs int64 `json:"lag_ms"`
+}
+
+// Add adds the status of another process to s.
+func (s *Status) Add(other Status) {
+	s.Second, s.LagMs = max(s.Second, other.Second), max(s.LagMs, other.LagMs)
+	s.Playback.Add(other.Playback)
+	s.WindowBill += other.WindowBill
+}
+
+// SuggestProcessCounts returns numbers of processes at which each needs well under one core.
+func SuggestProcessCounts(s *scenario.Scenario) (playerProcessCount, popProcessCount int) {
+	popCount := s.Topology.Regions * s.Topology.CountPopsPerRegion()
+	return max(2, (s.Audience.PeakViewers+viewersPerProcess-1)/viewersPerProcess), max(2, popCount/popsPerProcess)
+}
+
+func (o *Options) buildWorld() *plant.World {
+	return plant.NewWorld(o.Scenario, topology.New(o.Deployment))
+}
+
+// findPopProcess returns the index of the process that simulates pop. Each has the PoPs of consecutive regions.
+func (o *Options) findPopProcess(pop topology.PopID) int {
+	return int(pop) * len(o.PopAddresses) / len(o.Deployment.Pops)
+}
+
+// readClock returns the present scenario time.
+func (o *Options) readClock() clock.Millis { return clock.FromDuration(time.Since(o.Origin)) }
+
+// waitUntil returns at scenario time at, or earlier if done or ctx is. done may be nil.
+func (o *Options) waitUntil(ctx context.Context, at clock.Millis, done <-chan struct{}) {
+	timer := time.NewTimer(time.Until(o.Origin.Add(at.Duration())))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-done:
+	case <-ctx.Done():
+	}
+}

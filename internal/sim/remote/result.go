@@ -1,0 +1,80 @@
+package remote
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
+)
+
+const resultDirectory = "plant"
+
+// result is what one process contributes to the report.
+type result struct {
+	// ProcessCount is the number of player and PoP processes of the run.
+	ProcessCount int          `json:"process_count"`
+	MaxLagMs     int64        `json:"max_lag_ms"`
+	Tally        report.Tally `json:"tally"`
+}
+
+func (o *Options) writeResult(kind string, r *result) error {
+	r.ProcessCount = o.PlayerProcessCount + len(o.PopAddresses)
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	directory := filepath.Join(o.OutputDirectory, resultDirectory)
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.json", kind, o.Index)), data, 0o644)
+}
+
+// MergeResults builds the plant's part of the report from the output directories of a run's processes. A process
+// without a result, such as one on a machine that was lost, is counted in Report.PlantMissingProcesses.
+func MergeResults(s *scenario.Scenario, directories []string) (*report.Report, error) {
+	var merged result
+	pathByName := map[string]string{}
+	for _, directory := range directories {
+		entries, err := os.ReadDir(filepath.Join(directory, resultDirectory))
+		if err != nil && !os.IsNotExist(err) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			path := filepath.Join(directory, resultDirectory, entry.Name())
+			if earlier, isDuplicate := pathByName[entry.Name()]; isDuplicate {
+				return nil, fmt.Errorf("%s and %s are results of the same process", earlier, path)
+			}
+			pathByName[entry.Name()] = path
+			if err := merged.mergeFile(path); err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+		}
+	}
+	if len(pathByName) == 0 || len(pathByName) > merged.ProcessCount {
+		return nil, fmt.Errorf("found %d results of plant processes in %v; the run had %d", len(pathByName), directories, merged.ProcessCount)
+	}
+	r := report.Build(s, &merged.Tally)
+	r.PlantMaxLagMs, r.PlantMissingProcesses = merged.MaxLagMs, merged.ProcessCount-len(pathByName)
+	return r, nil
+}
+
+func (r *result) mergeFile(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var other result
+	if err := json.Unmarshal(data, &other); err != nil {
+		return err
+	}
+	if r.ProcessCount != 0 && r.ProcessCount != other.ProcessCount {
+		return fmt.Errorf("process_count is %d, but %d in an earlier result: the results are of different runs", other.ProcessCount, r.ProcessCount)
+	}
+	r.ProcessCount, r.MaxLagMs = other.ProcessCount, max(r.MaxLagMs, other.MaxLagMs)
+	r.Tally.Merge(&other.Tally)
+	return nil
+}
