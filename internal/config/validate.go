@@ -11,8 +11,9 @@ const (
 	// MaxISPCount and MaxDeviceClassCount follow from the bit fields of a cohort identifier.
 	MaxISPCount         = 1 << 12
 	MaxDeviceClassCount = 1 << 4
+	// MaxRungCount sizes the tables that are indexed by rung.
+	MaxRungCount = 16
 
-	maxRungCount     = 16
 	maxKbps          = 65_535
 	maxProviderCount = 64
 	maxRegionCount   = 1024
@@ -55,7 +56,7 @@ func (d *Deployment) Validate() error {
 
 func (v *validator) validateLadder() {
 	ladder := v.root.at("ladder_kbps")
-	ladder.requireCount(len(v.LadderKbps), 1, maxRungCount)
+	ladder.requireCount(len(v.LadderKbps), 1, MaxRungCount)
 	for index, kbps := range v.LadderKbps {
 		requireRange(ladder.at(index), kbps, 1, maxKbps)
 		if index > 0 {

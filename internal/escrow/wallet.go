@@ -1,52 +1,169 @@
-// Package escrow is the edge's side of the budget promise: a Wallet keeps the cost of all directives within the
-// allowance that the ledger has committed.
+// Package escrow is the edge's side of the budget promise, and the cost model that it shares with the ledger. A
+// Wallet keeps the cost of all directives within the allowance that the ledger has committed.
 package escrow
 
 import (
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
 	"kiwara.example/steer/internal/node"
-	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/settings"
-	"kiwara.example/steer/internal/topology"
 )
 
-// Holding is what one session holds of a Wallet. The zero value holds nothing.
-type Holding struct{ seenAt clock.Millis }
+const (
+	// refreshInterval is how long the limits of one refresh are used.
+	refreshInterval = 2 * node.TickInterval
+	// raiseShare is the part of the limit that raises may fill. The rest is for joins and moves.
+	raiseShare = 0.995
+	// ThrottleShare is the part of the limit to which the throttle reduces demand.
+	ThrottleShare = 0.985
+)
 
-// Wallet is one edge incarnation's account.
-type Wallet struct{ topology *topology.Topology }
+// Wallet is one edge incarnation's account. Its invariants, for any clock offset up to Guard:
+//
+//   - A directive is issued or extended only if the envelope of rate, from now on, is within the allowance.
+//   - A join or move is authorized only if all seats are within the allowance's floor.
+//   - Costs that are not proportional to time (buffer fills, abandoned and failed requests) are drawn from a bucket
+//     that only unused allowance refills.
+//
+// Observe, Authorize, Sweep and Release take constant time and do not allocate.
+type Wallet struct {
+	env   node.Environment
+	terms *Terms
 
-// NewWallet returns a Wallet that sends its requests through env.Send.
-func NewWallet(env node.Environment) *Wallet { return &Wallet{topology: env.Settings.Topology} }
+	allowance Schedule
+	// version is 0 while the allowance is the prepaid seats.
+	version int64
+	// answeredAt is the time at which the newest answered request was sent.
+	answeredAt, requestedAt clock.Millis
 
-// Tick runs timers.
-func (w *Wallet) Tick(clock.Millis) {}
+	// limit, raiseLimit and floor are valid from refreshedAt for refreshInterval.
+	refreshedAt              clock.Millis
+	limit, raiseLimit, floor money.Rate
+	// holdUntil is the latest Ceiling.HoldUntil that was issued.
+	holdUntil clock.Millis
 
-// Accept installs allowance.
-func (w *Wallet) Accept(clock.Millis, *message.Allowance) {}
+	totals   totals
+	bucket   bucket
+	throttle throttle
+	// orphanPrice is the summed price of the seats of sessions that went silent while the budget was unconfirmed.
+	// They may be playing through another edge, which cannot get seats for them.
+	orphanPrice money.Price
 
-// Reconfigure installs updated.
-func (w *Wallet) Reconfigure(_ clock.Millis, updated *settings.Settings) {
-	w.topology = updated.Topology
+	backlog, bucketLevel          periodPeak[money.Fractional]
+	refusedRate, refusedFloorRate periodPeak[money.Rate]
+	growth                        growthMeter
 }
 
-// Observe is the first call for every report.
-func (w *Wallet) Observe(now clock.Millis, h *Holding, _ *player.Report, _ bool) { h.seenAt = now }
-
-// Authorize returns the ceiling to send for pop, at most rung.
-func (w *Wallet) Authorize(now clock.Millis, _ *Holding, _ topology.PopID, rung int, _ float32) (ceiling player.Ceiling, ok bool) {
-	hold := clock.FromDuration(w.topology.Deployment.Player.DirectiveHold)
-	return player.Ceiling{HoldUntil: now + hold, Kbps: w.topology.Ladder[rung]}, true
+// NewWallet returns a Wallet with the prepaid seats of env.Self. It sends its requests through env.Send.
+func NewWallet(env node.Environment) *Wallet {
+	w := &Wallet{env: env, refreshedAt: env.StartedAt, answeredAt: env.StartedAt - ConfirmationTimeout - 1}
+	w.Reconfigure(env.StartedAt, env.Settings)
+	return w
 }
 
-// Sweep reports whether the silent session h has been released.
-func (w *Wallet) Sweep(now clock.Millis, h *Holding) (released bool) {
-	return now-h.seenAt > 30*clock.Second
+// Reconfigure installs updated. Each session is repriced at its next report.
+func (w *Wallet) Reconfigure(now clock.Millis, updated *settings.Settings) {
+	w.env.Settings, w.terms = updated, NewTerms(updated.Topology)
+	w.totals.resize(len(updated.Topology.Pops))
+	w.throttle.reconfigure(w.terms)
+	if w.version == 0 {
+		w.allowance = NewConstant(w.terms.ComputePrepaidRate(w.env.Self))
+	}
+	w.refresh(now)
 }
 
-// Release frees h, whose player has left.
-func (w *Wallet) Release(_ clock.Millis, h *Holding) { *h = Holding{} }
+// Accept installs allowance unless it is older than the installed one or was granted to another incarnation.
+func (w *Wallet) Accept(now clock.Millis, allowance *message.Allowance) {
+	if allowance.Incarnation != w.env.Incarnation || allowance.Version < w.version {
+		return
+	}
+	w.answeredAt = max(w.answeredAt, clock.Millis(allowance.RequestMs))
+	if w.IsConfirmed(now) {
+		w.orphanPrice = 0
+	}
+	if allowance.Version > w.version {
+		w.refillBucket(now)
+		w.version, w.allowance = allowance.Version, DecodeSchedule(allowance.Schedule)
+		w.refresh(now)
+	}
+}
 
-// IsConfirmed reports whether the ledger has answered recently.
-func (w *Wallet) IsConfirmed(clock.Millis) bool { return true }
+// IsConfirmed reports whether the ledger has answered a request that is at most ConfirmationTimeout old.
+func (w *Wallet) IsConfirmed(now clock.Millis) bool { return now-w.answeredAt <= ConfirmationTimeout }
+
+// Tick refreshes the limits and sends a request when one is due.
+func (w *Wallet) Tick(now clock.Millis) {
+	w.refreshIfDue(now)
+	if now-w.requestedAt < RequestInterval {
+		return
+	}
+	w.requestedAt = now
+	request := w.buildRequest(now)
+	for _, ledger := range w.terms.Topology.ListNodes(config.RoleLedger) {
+		w.env.Send(ledger, request)
+	}
+}
+
+func (w *Wallet) refreshIfDue(now clock.Millis) {
+	if now-w.refreshedAt >= refreshInterval {
+		w.refresh(now)
+	}
+}
+
+func (w *Wallet) refresh(now clock.Millis) {
+	w.refillBucket(now)
+	w.limit, w.floor = w.terms.findLimit(w.allowance, now-Guard, now+refreshInterval+w.terms.Hold+Guard)
+	w.raiseLimit = w.limit.Scale(raiseShare)
+	w.throttle.solve(w.limit.Scale(ThrottleShare))
+
+	w.backlog.rotate(now, BacklogPeriod)
+	w.backlog.current = max(w.backlog.current, w.totals.computeBacklog(now))
+	w.bucketLevel.rotate(now, BacklogPeriod)
+	w.bucketLevel.current = max(w.bucketLevel.current, w.bucket.level)
+	w.refusedRate.rotate(now, w.terms.ReportInterval)
+	w.refusedFloorRate.rotate(now, w.terms.ReportInterval)
+}
+
+func (w *Wallet) refillBucket(now clock.Millis) {
+	allowed, _ := w.allowance.FindRange(w.refreshedAt-Guard, now+refreshInterval+Guard)
+	unused := max(0, allowed-w.totals.peakRate).FractionalCostOver(now - w.refreshedAt)
+	w.bucket.refill(unused, computeBucketDepth(w.terms, now, allowed))
+	w.refreshedAt, w.totals.peakRate = now, w.totals.rate
+}
+
+func (w *Wallet) computeSeatRate() money.Rate {
+	return (w.totals.seatPrice + w.orphanPrice).RateAt(w.terms.SeatKbps)
+}
+
+func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
+	seatRate := w.computeSeatRate()
+	request := &message.AllowanceRequest{
+		Incarnation: w.env.Incarnation, SentAtMs: int64(now), Version: w.version, SettingsVersion: w.env.Settings.Version,
+		Commitment: &message.Commitment{
+			Rate: int64(w.totals.rate), FloorRate: int64(seatRate), HoldUntilMs: int64(w.holdUntil),
+		},
+		DemandRate:       int64(w.throttle.demand + w.refusedRate.getPeak()),
+		DemandFloorRate:  int64(seatRate + w.refusedFloorRate.getPeak()),
+		BacklogMicros:    int64(w.backlog.getPeak().RoundUp()),
+		BucketMicros:     int64(w.bucketLevel.getPeak().RoundUp()),
+		ViewerCount:      w.totals.sessionCount,
+		ViewersPerSecond: w.growth.sample(now),
+	}
+	request.Pops, request.ChargedMicros = w.totals.listCharges(now)
+	return request
+}
+
+// Status is a Wallet's state, for metrics.
+type Status struct {
+	// Rate is the cost of the held directives, and Demand that of the requested ones. Limit bounds Rate.
+	Rate, Demand, Limit money.Rate
+	// Floor bounds SeatRate.
+	SeatRate, Floor money.Rate
+}
+
+// GetStatus returns the state at the last call.
+func (w *Wallet) GetStatus() Status {
+	return Status{Rate: w.totals.rate, Demand: w.throttle.demand, Limit: w.limit, SeatRate: w.computeSeatRate(), Floor: w.floor}
+}

@@ -2,31 +2,239 @@
 package ledger
 
 import (
+	"errors"
+	"fmt"
+
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/pacing"
+	"kiwara.example/steer/internal/replica"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/topology"
 )
 
-// Ledger is one replica of the ledger.
-type Ledger struct{ env node.Environment }
+const (
+	// Group is the ledger's Raft group.
+	Group replica.GroupID = 0
+	// proposalTimeout is the time after which a proposal that was not applied is replaced.
+	proposalTimeout = 2 * clock.Second
+)
+
+// Ledger is one replica of the ledger. Its leader commits a round each second, and replies only after the commit.
+type Ledger struct {
+	env   node.Environment
+	host  *replica.Host
+	state *State
+	// leadership is nil unless this replica leads and the first version of the settings is applied.
+	leadership *leadership
+	// settingsProposedAt is the time at which the first version of the settings was last proposed.
+	settingsProposedAt clock.Millis
+	// isHaltLogged keeps the alarm from repeating.
+	isHaltLogged bool
+}
+
+// ListGroups returns the ledger's one Raft group.
+func ListGroups(t *topology.Topology) []replica.Group {
+	return []replica.Group{{ID: Group, Members: t.ListNodes(config.RoleLedger)}}
+}
 
 // New opens the replica's store.
-func New(env node.Environment) (*Ledger, error) { return &Ledger{env: env}, nil }
+func New(env node.Environment) (*Ledger, error) {
+	l := &Ledger{env: env, state: NewState()}
+	var err error
+	l.host, err = replica.Open(env, ListGroups(env.Settings.Topology), func(replica.GroupID) replica.StateMachine {
+		l.state = NewState()
+		return l.state
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// GetHost returns the ledger's Raft host.
+func (l *Ledger) GetHost() *replica.Host { return l.host }
+
+// GetHistory returns the applied versions of the settings. The caller must not modify it.
+func (l *Ledger) GetHistory() *settings.History { return &l.state.history }
 
 // Receive implements node.Core.
-func (l *Ledger) Receive(clock.Millis, topology.NodeID, proto.Message) {}
+func (l *Ledger) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
+	switch received := payload.(type) {
+	case *message.AllowanceRequest:
+		l.receiveRequest(now, from, received)
+	case *message.MeterReadings:
+		l.receiveReadings(now, from, received)
+	case *message.SpendBid:
+		if l.leadership != nil && int(received.Shard) < len(l.leadership.meter.terms.Topology.Shards) {
+			l.leadership.pacer.RecordBid(now, from, received)
+		}
+	case *message.SettingsRequest:
+		if current := l.state.history.GetCurrentMessage(); current.GetVersion() > received.Version {
+			l.env.Send(from, current)
+		}
+	default:
+		l.host.Receive(now, from, payload)
+	}
+}
+
+func (l *Ledger) receiveRequest(now clock.Millis, from topology.NodeID, request *message.AllowanceRequest) {
+	a := l.state.findAccount(from)
+	if l.leadership == nil || a == nil || request.SentAtMs <= l.leadership.requests[from].GetSentAtMs() ||
+		clock.Millis(request.SentAtMs) > now+escrow.Guard || len(request.Pops) != len(request.ChargedMicros) {
+		return
+	}
+	if request.Version > max(a.version, int64(l.state.resumedAt)) {
+		l.proposeHalt(now, fmt.Sprintf("edge %s holds allowance version %d, and the log ends at version %d", from, request.Version, a.version))
+		return
+	}
+	l.leadership.requests[from] = request
+	l.leadership.meter.recordCharges(from, request)
+}
+
+// proposeHalt stops the rounds at once. A deposed leader that mistakes a successor's grant for a rollback cannot
+// commit the record.
+func (l *Ledger) proposeHalt(now clock.Millis, reason string) {
+	if l.state.halt != nil || now-l.leadership.haltProposedAt < proposalTimeout {
+		return
+	}
+	l.leadership.haltProposedAt = now
+	l.proposeOrLog(now, &message.LedgerRecord{Change: &message.LedgerRecord_Halt{
+		Halt: &message.Halt{Term: l.leadership.term, AtMs: int64(now), Reason: reason},
+	}})
+}
+
+func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, readings *message.MeterReadings) {
+	if l.leadership == nil {
+		return
+	}
+	pops := l.leadership.meter.terms.Topology.Pops
+	for _, reading := range readings.Readings {
+		if int(reading.Pop) < len(pops) && pops[reading.Pop].Agent == from && clock.Millis(reading.MeteredAtMs) <= now+escrow.Guard {
+			l.leadership.meter.recordReading(reading)
+		}
+	}
+}
 
 // Tick implements node.Core.
-func (l *Ledger) Tick(clock.Millis) {}
+func (l *Ledger) Tick(now clock.Millis) {
+	l.host.Tick(now)
+	term, leading := l.host.GetLeadership(Group)
+	switch {
+	case !leading:
+		l.leadership = nil
+	case l.state.terms == nil:
+		l.proposeFirstSettings(now)
+	case l.leadership == nil || l.leadership.term != term:
+		l.leadership = &leadership{
+			term: term, meter: newMeter(l.state.terms, l.state.meter), pacer: &pacing.Pacer{},
+			requests: map[topology.NodeID]*message.AllowanceRequest{}, startedAt: now,
+		}
+	default:
+		l.proposeRoundIfDue(now)
+	}
+}
+
+func (l *Ledger) proposeFirstSettings(now clock.Millis) {
+	if now-l.settingsProposedAt < proposalTimeout {
+		return
+	}
+	l.settingsProposedAt = now
+	first, err := l.env.Settings.BuildFirstVersion(now)
+	if err == nil {
+		err = l.ProposeSettings(now, first)
+	}
+	if err != nil {
+		l.env.Logger.Warn("first settings version not proposed", "error", err)
+	}
+}
+
+func (l *Ledger) proposeRoundIfDue(now clock.Millis) {
+	leader := l.leadership
+	checkpoint := findCheckpoint(l.state.terms.Topology.Windows, now)
+	// A new leader first hears from every edge, so that a rollback is found before any grant.
+	if l.state.halt != nil || checkpoint <= leader.meter.checkpoint || now <= l.state.roundAt ||
+		now-leader.startedAt <= escrow.RequestInterval || now-leader.haltProposedAt < proposalTimeout ||
+		leader.round != nil && now-clock.Millis(leader.round.AtMs) < proposalTimeout {
+		return
+	}
+	leader.round = leader.buildRound(l.state, now, checkpoint)
+	l.proposeOrLog(now, &message.LedgerRecord{Change: &message.LedgerRecord_Round{Round: leader.round}})
+}
+
+// ProposeSettings proposes the next version of the settings. GetHistory shows whether it was applied.
+func (l *Ledger) ProposeSettings(now clock.Millis, next *message.Settings) error {
+	return l.propose(now, &message.LedgerRecord{Change: &message.LedgerRecord_Settings{Settings: next}})
+}
+
+// ProposeResume proposes to end a halt. It is refused until the allowances that the log lost have run out.
+func (l *Ledger) ProposeResume(now clock.Millis, author, reason string) error {
+	if l.state.halt == nil {
+		return errors.New("the ledger is not halted")
+	}
+	if earliest := l.state.findEarliestResume(); now < earliest {
+		return fmt.Errorf("edges may hold allowances that the log lacks for another %v; resume after that", (earliest - now).Duration())
+	}
+	return l.propose(now, &message.LedgerRecord{Change: &message.LedgerRecord_Resume{
+		Resume: &message.Resume{AtMs: int64(now), Author: author, Reason: reason},
+	}})
+}
+
+func (l *Ledger) propose(now clock.Millis, record *message.LedgerRecord) error {
+	data, err := proto.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return l.host.Propose(now, Group, data)
+}
+
+func (l *Ledger) proposeOrLog(now clock.Millis, record *message.LedgerRecord) {
+	if err := l.propose(now, record); err != nil {
+		l.env.Logger.Warn("ledger record not proposed", "error", err)
+	}
+}
 
 // Flush implements node.Core.
-func (l *Ledger) Flush(clock.Millis) error { return nil }
+func (l *Ledger) Flush(now clock.Millis) error {
+	if err := l.host.Flush(now); err != nil {
+		return err
+	}
+	if l.state.halt != nil && !l.isHaltLogged {
+		l.env.Logger.Error("ledger halted after a rollback", "reason", l.state.halt.Reason)
+	}
+	l.isHaltLogged = l.state.halt != nil
+	if leader := l.leadership; leader != nil && leader.round != nil && leader.round.AtMs == int64(l.state.roundAt) {
+		if leader.round.Meter != nil {
+			leader.meter.markCommitted()
+		}
+		leader.round = nil
+		l.sendReplies(now)
+	}
+	return nil
+}
 
-// Reconfigure implements node.Core.
-func (l *Ledger) Reconfigure(_ clock.Millis, updated *settings.Settings) { l.env.Settings = updated }
+// sendReplies follows the commit of a round, which proves that this replica still led when it built the round.
+func (l *Ledger) sendReplies(now clock.Millis) {
+	for _, a := range l.state.accounts {
+		if request := l.leadership.findFreshRequest(a.edge, now); request != nil && request.Incarnation == a.incarnation {
+			l.env.Send(a.edge, &message.Allowance{
+				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
+			})
+		}
+	}
+	l.leadership.pacer.SendPrices(l.state.roundAt, l.env.Send)
+}
+
+// Reconfigure implements node.Core. The money rules follow the replicated settings, which may be ahead of updated.
+func (l *Ledger) Reconfigure(now clock.Millis, updated *settings.Settings) {
+	l.env.Settings = updated
+	l.host.SetGroups(now, ListGroups(updated.Topology))
+}
 
 // Close implements node.Core.
-func (l *Ledger) Close() error { return nil }
+func (l *Ledger) Close() error { return l.host.Close() }

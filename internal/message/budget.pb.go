@@ -21,16 +21,153 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Schedule is a spend rate as a step function of time. The last rate holds indefinitely.
+type Schedule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// rates has one more element than end_deltas_ms.
+	Rates []int64 `protobuf:"varint,1,rep,packed,name=rates,proto3" json:"rates,omitempty"`
+	// end_deltas_ms[i] is the end of step i minus the end of step i-1. The first is a Unix time.
+	EndDeltasMs   []int64 `protobuf:"varint,2,rep,packed,name=end_deltas_ms,json=endDeltasMs,proto3" json:"end_deltas_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule) Reset() {
+	*x = Schedule{}
+	mi := &file_budget_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule) ProtoMessage() {}
+
+func (x *Schedule) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
+func (*Schedule) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Schedule) GetRates() []int64 {
+	if x != nil {
+		return x.Rates
+	}
+	return nil
+}
+
+func (x *Schedule) GetEndDeltasMs() []int64 {
+	if x != nil {
+		return x.EndDeltasMs
+	}
+	return nil
+}
+
+// Commitment bounds the cost of the directives that an edge has already issued.
+type Commitment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rate  int64                  `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	// floor_rate is what the edge's sessions cost at the lowest rung.
+	FloorRate int64 `protobuf:"varint,2,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	// hold_until_ms is the latest time until which a directive holds.
+	HoldUntilMs   int64 `protobuf:"varint,3,opt,name=hold_until_ms,json=holdUntilMs,proto3" json:"hold_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Commitment) Reset() {
+	*x = Commitment{}
+	mi := &file_budget_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Commitment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Commitment) ProtoMessage() {}
+
+func (x *Commitment) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Commitment.ProtoReflect.Descriptor instead.
+func (*Commitment) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Commitment) GetRate() int64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Commitment) GetFloorRate() int64 {
+	if x != nil {
+		return x.FloorRate
+	}
+	return 0
+}
+
+func (x *Commitment) GetHoldUntilMs() int64 {
+	if x != nil {
+		return x.HoldUntilMs
+	}
+	return 0
+}
+
 // AllowanceRequest goes from an edge to the ledger.
 type AllowanceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	SentAtMs    int64                  `protobuf:"varint,2,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	// version acknowledges an Allowance: the edge uses no older one again. It is 0 before the first.
+	Version         int64       `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	SettingsVersion uint64      `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Commitment      *Commitment `protobuf:"bytes,5,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	// demand_rate and demand_floor_rate are the rates at which no session would be throttled or refused.
+	DemandRate      int64 `protobuf:"varint,6,opt,name=demand_rate,json=demandRate,proto3" json:"demand_rate,omitempty"`
+	DemandFloorRate int64 `protobuf:"varint,7,opt,name=demand_floor_rate,json=demandFloorRate,proto3" json:"demand_floor_rate,omitempty"`
+	// backlog_micros and bucket_micros are recent peaks of past allowance that can still be spent: the cost of filling
+	// every buffer, and the level of the burst bucket.
+	BacklogMicros int64 `protobuf:"varint,8,opt,name=backlog_micros,json=backlogMicros,proto3" json:"backlog_micros,omitempty"`
+	BucketMicros  int64 `protobuf:"varint,13,opt,name=bucket_micros,json=bucketMicros,proto3" json:"bucket_micros,omitempty"`
+	ViewerCount   int64 `protobuf:"varint,9,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	// viewers_per_second is the recent rate of joins minus departures.
+	ViewersPerSecond float64 `protobuf:"fixed64,10,opt,name=viewers_per_second,json=viewersPerSecond,proto3" json:"viewers_per_second,omitempty"`
+	// charged_micros is parallel to pops, and is cumulative over the incarnation.
+	Pops          []uint32 `protobuf:"varint,11,rep,packed,name=pops,proto3" json:"pops,omitempty"`
+	ChargedMicros []int64  `protobuf:"varint,12,rep,packed,name=charged_micros,json=chargedMicros,proto3" json:"charged_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AllowanceRequest) Reset() {
 	*x = AllowanceRequest{}
-	mi := &file_budget_proto_msgTypes[0]
+	mi := &file_budget_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +179,7 @@ func (x *AllowanceRequest) String() string {
 func (*AllowanceRequest) ProtoMessage() {}
 
 func (x *AllowanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[0]
+	mi := &file_budget_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,19 +192,116 @@ func (x *AllowanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowanceRequest.ProtoReflect.Descriptor instead.
 func (*AllowanceRequest) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{0}
+	return file_budget_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AllowanceRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetCommitment() *Commitment {
+	if x != nil {
+		return x.Commitment
+	}
+	return nil
+}
+
+func (x *AllowanceRequest) GetDemandRate() int64 {
+	if x != nil {
+		return x.DemandRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetDemandFloorRate() int64 {
+	if x != nil {
+		return x.DemandFloorRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetBacklogMicros() int64 {
+	if x != nil {
+		return x.BacklogMicros
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetBucketMicros() int64 {
+	if x != nil {
+		return x.BucketMicros
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetViewerCount() int64 {
+	if x != nil {
+		return x.ViewerCount
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetViewersPerSecond() float64 {
+	if x != nil {
+		return x.ViewersPerSecond
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetPops() []uint32 {
+	if x != nil {
+		return x.Pops
+	}
+	return nil
+}
+
+func (x *AllowanceRequest) GetChargedMicros() []int64 {
+	if x != nil {
+		return x.ChargedMicros
+	}
+	return nil
 }
 
 // Allowance is the ledger's committed reply to an AllowanceRequest.
 type Allowance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// version is the time of the Round that granted the schedule.
+	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// request_ms echoes sent_at_ms of the newest request.
+	RequestMs     int64     `protobuf:"varint,3,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
+	Schedule      *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_budget_proto_msgTypes[1]
+	mi := &file_budget_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +313,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[1]
+	mi := &file_budget_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,7 +326,35 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{1}
+	return file_budget_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Allowance) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Allowance) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Allowance) GetRequestMs() int64 {
+	if x != nil {
+		return x.RequestMs
+	}
+	return 0
+}
+
+func (x *Allowance) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
 }
 
 // MeterReading is a PoP's cumulative byte counter.
@@ -108,7 +370,7 @@ type MeterReading struct {
 
 func (x *MeterReading) Reset() {
 	*x = MeterReading{}
-	mi := &file_budget_proto_msgTypes[2]
+	mi := &file_budget_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +382,7 @@ func (x *MeterReading) String() string {
 func (*MeterReading) ProtoMessage() {}
 
 func (x *MeterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[2]
+	mi := &file_budget_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +395,7 @@ func (x *MeterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReading.ProtoReflect.Descriptor instead.
 func (*MeterReading) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{2}
+	return file_budget_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MeterReading) GetPop() uint32 {
@@ -174,7 +436,7 @@ type MeterReadings struct {
 
 func (x *MeterReadings) Reset() {
 	*x = MeterReadings{}
-	mi := &file_budget_proto_msgTypes[3]
+	mi := &file_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +448,7 @@ func (x *MeterReadings) String() string {
 func (*MeterReadings) ProtoMessage() {}
 
 func (x *MeterReadings) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[3]
+	mi := &file_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +461,7 @@ func (x *MeterReadings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReadings.ProtoReflect.Descriptor instead.
 func (*MeterReadings) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{3}
+	return file_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MeterReadings) GetReadings() []*MeterReading {
@@ -226,7 +488,7 @@ type SpendBid struct {
 
 func (x *SpendBid) Reset() {
 	*x = SpendBid{}
-	mi := &file_budget_proto_msgTypes[4]
+	mi := &file_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +500,7 @@ func (x *SpendBid) String() string {
 func (*SpendBid) ProtoMessage() {}
 
 func (x *SpendBid) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[4]
+	mi := &file_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +513,7 @@ func (x *SpendBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendBid.ProtoReflect.Descriptor instead.
 func (*SpendBid) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{4}
+	return file_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpendBid) GetShard() uint32 {
@@ -303,7 +565,7 @@ type SpendPrice struct {
 
 func (x *SpendPrice) Reset() {
 	*x = SpendPrice{}
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +577,7 @@ func (x *SpendPrice) String() string {
 func (*SpendPrice) ProtoMessage() {}
 
 func (x *SpendPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +590,7 @@ func (x *SpendPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPrice.ProtoReflect.Descriptor instead.
 func (*SpendPrice) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{5}
+	return file_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SpendPrice) GetShard() uint32 {
@@ -363,9 +625,41 @@ var File_budget_proto protoreflect.FileDescriptor
 
 const file_budget_proto_rawDesc = "" +
 	"\n" +
-	"\fbudget.proto\x12\x05steer\"\x12\n" +
-	"\x10AllowanceRequest\"\v\n" +
-	"\tAllowance\"\x90\x01\n" +
+	"\fbudget.proto\x12\x05steer\"D\n" +
+	"\bSchedule\x12\x14\n" +
+	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"c\n" +
+	"\n" +
+	"Commitment\x12\x12\n" +
+	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x1d\n" +
+	"\n" +
+	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\"\n" +
+	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xef\x03\n" +
+	"\x10AllowanceRequest\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\x02 \x01(\x03R\bsentAtMs\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x03R\aversion\x12)\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x121\n" +
+	"\n" +
+	"commitment\x18\x05 \x01(\v2\x11.steer.CommitmentR\n" +
+	"commitment\x12\x1f\n" +
+	"\vdemand_rate\x18\x06 \x01(\x03R\n" +
+	"demandRate\x12*\n" +
+	"\x11demand_floor_rate\x18\a \x01(\x03R\x0fdemandFloorRate\x12%\n" +
+	"\x0ebacklog_micros\x18\b \x01(\x03R\rbacklogMicros\x12#\n" +
+	"\rbucket_micros\x18\r \x01(\x03R\fbucketMicros\x12!\n" +
+	"\fviewer_count\x18\t \x01(\x03R\vviewerCount\x12,\n" +
+	"\x12viewers_per_second\x18\n" +
+	" \x01(\x01R\x10viewersPerSecond\x12\x12\n" +
+	"\x04pops\x18\v \x03(\rR\x04pops\x12%\n" +
+	"\x0echarged_micros\x18\f \x03(\x03R\rchargedMicros\"\x93\x01\n" +
+	"\tAllowance\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
+	"\n" +
+	"request_ms\x18\x03 \x01(\x03R\trequestMs\x12+\n" +
+	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\"\x90\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
@@ -403,22 +697,26 @@ func file_budget_proto_rawDescGZIP() []byte {
 	return file_budget_proto_rawDescData
 }
 
-var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_budget_proto_goTypes = []any{
-	(*AllowanceRequest)(nil), // 0: steer.AllowanceRequest
-	(*Allowance)(nil),        // 1: steer.Allowance
-	(*MeterReading)(nil),     // 2: steer.MeterReading
-	(*MeterReadings)(nil),    // 3: steer.MeterReadings
-	(*SpendBid)(nil),         // 4: steer.SpendBid
-	(*SpendPrice)(nil),       // 5: steer.SpendPrice
+	(*Schedule)(nil),         // 0: steer.Schedule
+	(*Commitment)(nil),       // 1: steer.Commitment
+	(*AllowanceRequest)(nil), // 2: steer.AllowanceRequest
+	(*Allowance)(nil),        // 3: steer.Allowance
+	(*MeterReading)(nil),     // 4: steer.MeterReading
+	(*MeterReadings)(nil),    // 5: steer.MeterReadings
+	(*SpendBid)(nil),         // 6: steer.SpendBid
+	(*SpendPrice)(nil),       // 7: steer.SpendPrice
 }
 var file_budget_proto_depIdxs = []int32{
-	2, // 0: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: steer.AllowanceRequest.commitment:type_name -> steer.Commitment
+	0, // 1: steer.Allowance.schedule:type_name -> steer.Schedule
+	4, // 2: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }
@@ -432,7 +730,7 @@ func file_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_budget_proto_rawDesc), len(file_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,3 +59,23 @@ func multiplyDivide(a, b int64, divisor, rounding uint64) int64 {
 	quotient, _ := bits.Div64(high, low, divisor)
 	return int64(min(quotient, math.MaxInt64))
 }
+
+// Fractional is an amount in micro-dollars that has not been rounded yet. It holds sums of many small costs, which
+// would be overstated if each were rounded up.
+type Fractional float64
+
+// RoundUp converts f to whole micro-dollars.
+func (f Fractional) RoundUp() Micros { return Micros(math.Ceil(float64(f))) }
+
+// RateOver returns the highest rate that f pays for during duration, which must be positive.
+func (f Fractional) RateOver(duration clock.Millis) Rate {
+	return Rate(min(max(float64(f), 0)*bitsPerGB/float64(duration), math.MaxInt64/4))
+}
+
+// FractionalCostOver returns the cost of r during duration.
+func (r Rate) FractionalCostOver(duration clock.Millis) Fractional {
+	return Fractional(float64(r) * float64(duration) * (1.0 / bitsPerGB))
+}
+
+// Scale returns r x factor, rounded toward zero.
+func (r Rate) Scale(factor float64) Rate { return Rate(float64(r) * factor) }

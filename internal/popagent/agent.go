@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/capacity"
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/settings"
@@ -43,9 +44,10 @@ type Agent struct {
 }
 
 type popState struct {
-	tokens tokenPool
-	gate   gate
-	market *capacity.Market
+	tokens   tokenPool
+	gate     gate
+	market   *capacity.Market
+	boundary escrow.BoundaryReadings
 	// lastReport is for the operator's status.
 	lastReport telemetry.PopReport
 }
@@ -109,7 +111,7 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 	p.tokens.adverts.record(now, report)
 	p.market.RecordReport(now, report)
 	if report.MeteredAt != 0 && len(a.pendingReadings) < maxPendingReadingCount {
-		a.pendingReadings = append(a.pendingReadings, &message.MeterReading{
+		a.pendingReadings = p.boundary.AppendReading(a.pendingReadings, a.env.Settings.Topology.Windows, &message.MeterReading{
 			Pop: uint32(report.Pop), MeteredAtMs: int64(report.MeteredAt),
 			CumulativeBytes: report.CumulativeBytes, MeterEpoch: report.MeterEpoch,
 		})

@@ -87,7 +87,7 @@ func Bootstrap(deployment *config.Deployment, self topology.NodeID, fileSystem v
 	case config.RoleController:
 		return replica.Bootstrap(fileSystem, dataDirectory, self, controller.ListGroups(t))
 	case config.RoleLedger:
-		return replica.Bootstrap(fileSystem, dataDirectory, self, []replica.Group{{Members: t.ListNodes(config.RoleLedger)}})
+		return replica.Bootstrap(fileSystem, dataDirectory, self, ledger.ListGroups(t))
 	default:
 		return nil
 	}

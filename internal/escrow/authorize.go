@@ -1,0 +1,124 @@
+package escrow
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/dispatch"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+// Authorize follows Observe. It returns the ceiling to send for pop, which is the report's path or the target of a
+// join or move. The ceiling is at most rung; a Kbps of 0 keeps the player's directive. ok is false if there is no seat
+// or money for the join or move, and then the holding is unchanged. dither is in [0, 1) and fixed per session.
+func (w *Wallet) Authorize(now clock.Millis, h *Holding, pop topology.PopID, rung int, dither float32) (ceiling player.Ceiling, ok bool) {
+	target := &w.terms.Topology.Pops[pop]
+	isArrival := h.flags&hasPath == 0 || pop != h.pop
+	if h.flags&isMoving != 0 && now-h.movedAt.expand(now) <= player.ReplyTimeout {
+		// The player may yet take the earlier reply, and would then apply this ceiling to that reply's path.
+		return player.Ceiling{}, !isArrival
+	}
+	permittedRung := w.throttleRung(h, target.Price, rung, dither)
+	if isArrival {
+		if ceiling, ok = w.authorizeArrival(now, h, pop, permittedRung); !ok {
+			w.refusedRate.current += w.computeRate(target.Price, w.terms.Topology.Ladder[rung])
+			w.refusedFloorRate.current += w.computeRate(target.Price, 0)
+			return player.Ceiling{}, false
+		}
+	} else {
+		ceiling = w.authorizeStay(now, h, target.Price, permittedRung, rung)
+	}
+	w.throttle.setClass(h, findClass(target.Provider, rung))
+	return ceiling, true
+}
+
+func (w *Wallet) throttleRung(h *Holding, price money.Price, rung int, dither float32) int {
+	ladder := w.terms.Topology.Ladder
+	if h.flags&hasUnpaidWaste != 0 {
+		return 0
+	}
+	if price.RateAt(int64(ladder[rung])) <= w.throttle.sessionLimit {
+		return rung
+	}
+	return dispatch.SelectRung(ladder, uint32(int64(w.throttle.sessionLimit)/int64(price)), dither)
+}
+
+func (w *Wallet) authorizeStay(now clock.Millis, h *Holding, price money.Price, rung, requestedRung int) player.Ceiling {
+	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus())
+	isForeign := h.kbps == 0 && h.flags&(isUnmanaged|hasUnpaidWaste) == 0
+	if isForeign && rung < int(h.heldRung) && int(h.heldRung) <= requestedRung {
+		return player.Ceiling{}
+	}
+	w.bucket.level -= fillCost
+	w.totals.pops[h.pop].charged += fillCost
+	return w.issue(now, h, h.pop, price, rung)
+}
+
+func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.PopID, rung int) (player.Ceiling, bool) {
+	price := w.terms.Topology.Pops[pop].Price
+	if added := (price - money.Price(h.seatPrice)).RateAt(w.terms.SeatKbps); added > 0 && w.computeSeatRate()+added > w.floor {
+		return player.Ceiling{}, false
+	}
+	var abandonCost money.Fractional
+	if h.flags&hasPath != 0 {
+		abandonCost = w.findPaidRate(h).FractionalCostOver(w.terms.Segment)
+	}
+	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus()-abandonCost)
+	rate := w.computeRate(price, w.terms.Topology.Ladder[rung])
+	if abandonCost+fillCost > w.bucket.level || rate > h.rate && w.totals.rate+rate-h.rate > w.limit {
+		return player.Ceiling{}, false
+	}
+	w.bucket.level -= abandonCost + fillCost
+	w.totals.pops[pop].charged += rate.FractionalCostOver(now - h.fullAt.expand(now) + w.terms.ReportInterval)
+	if h.rate == 0 {
+		w.growth.netJoinCount++
+	}
+	if h.flags&hasPath != 0 {
+		w.totals.pops[h.pop].charged += abandonCost
+		pop = h.pop
+	}
+	h.flags, h.movedAt = h.flags|isMoving, shortTime(now)
+	return w.issue(now, h, pop, price, rung), true
+}
+
+// findPaidRate returns the rate at which the session's buffer deficit has been charged, by this edge or by the issuer
+// of its directive.
+func (w *Wallet) findPaidRate(h *Holding) money.Rate {
+	if h.flags&(hasPath|isEchoed) != hasPath {
+		return h.rate
+	}
+	t := w.terms.Topology
+	return max(h.rate, t.Pops[h.pop].Price.RateAt(int64(t.Ladder[h.heldRung])))
+}
+
+// findAffordableRung returns the highest rung up to maxRung whose rate fits the limit and whose fillCost, the extra
+// cost of filling the buffer, is at most maxFillCost. If there is none, it returns rung 0.
+func (w *Wallet) findAffordableRung(now clock.Millis, h *Holding, price money.Price, maxRung int, maxFillCost money.Fractional) (rung int, fillCost money.Fractional) {
+	for rung = maxRung; ; rung-- {
+		kbps := w.terms.Topology.Ladder[rung]
+		rate := w.computeRate(price, kbps)
+		if rate <= h.rate {
+			return rung, 0
+		}
+		fillCost = max(0, price.RateAt(int64(kbps))-w.findPaidRate(h)).FractionalCostOver(now - h.fullAt.expand(now))
+		if rung == 0 || w.totals.rate+rate-h.rate <= w.raiseLimit && fillCost <= max(0, maxFillCost) {
+			return rung, fillCost
+		}
+	}
+}
+
+// issue charges a ceiling of rung at price to chargedPop. It extends the hold only if all directives fit the limit.
+func (w *Wallet) issue(now clock.Millis, h *Holding, chargedPop topology.PopID, price money.Price, rung int) player.Ceiling {
+	kbps := w.terms.Topology.Ladder[rung]
+	w.totals.setCharge(now, h, chargedPop, max(h.rate, w.computeRate(price, kbps)), max(price, money.Price(h.seatPrice)))
+	switch {
+	case w.totals.rate <= w.limit:
+		w.holdUntil = now + w.terms.Hold
+		h.holdUntil = shortTime(w.holdUntil)
+	case h.rate == w.computeRate(money.Price(h.seatPrice), 0):
+		// The seat pays for this ceiling indefinitely.
+		h.holdUntil = shortTime(now + w.terms.Hold)
+	}
+	h.kbps = uint16(kbps)
+	return h.getCeiling(now)
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+)
+
+const (
+	// renewalMargin is how long an edge can extend its directives at the full rate without a further grant.
+	renewalMargin = 5 * clock.Second / 2
+	// maxOutage is how long an allowance sustains the current quality without the ledger, if the money lasts.
+	maxOutage = 330 * clock.Second
+	// maxAllowanceLength is the longest time from a grant to its floor.
+	maxAllowanceLength = maxOutage + clock.Minute
+	// demandMargin keeps a granted demand below the edge's throttle while it fluctuates.
+	demandMargin = 1.005 / escrow.ThrottleShare
+)
+
+// tier is one priority of an allowance. Its rates are multiples of the edge's demand or floor demand.
+type tier struct {
+	// floorFactor is granted indefinitely, outageFactor for maxOutage, and frontFactor for one directive.
+	floorFactor, outageFactor, frontFactor float64
+	// evenShare adds this share of the cap's mean rate, divided among the edges, to the one factor that is set.
+	evenShare float64
+	// freeShare is the most of a window's free money that the tier takes.
+	freeShare float64
+}
+
+// tiers is in descending order of priority. An unused allowance is refunded as the meter passes, so the generous tiers
+// cost nothing unless the edge or the ledger is unreachable.
+var tiers = []tier{
+	// The seats of all sessions, and room for joins.
+	{floorFactor: 1, freeShare: 1},
+	{floorFactor: 1.1, freeShare: 0.5},
+	// The requested ceilings.
+	{frontFactor: 1, freeShare: 1},
+	// Seats for a surge, for a sibling's sessions, or for an escape to premium paths.
+	{floorFactor: 3, evenShare: 0.05, freeShare: 0.5},
+	// Room for raises, moves and adoptions without a round trip.
+	{frontFactor: 2, evenShare: 0.25, freeShare: 0.04},
+	// The requested ceilings during an outage of the ledger. What stays free lets the next round extend the front.
+	{outageFactor: 1.05, freeShare: 0.98},
+	// More room, where money is left. An idle edge can then adopt a whole audience.
+	{frontFactor: 2, evenShare: 2, freeShare: 0.5},
+}
+
+// findOutageLength returns maxOutage, or less for budget windows that are so short that it would span many.
+func findOutageLength(terms *escrow.Terms) clock.Millis {
+	return min(maxOutage, 4*terms.Topology.Windows.Length)
+}
+
+// findAllowanceLength returns the time from a round's start to the floor of its allowances.
+func findAllowanceLength(terms *escrow.Terms) clock.Millis {
+	return max(findOutageLength(terms), renewalMargin) + terms.Lifetime + 2*escrow.Guard
+}
+
+// applicant is an edge that has acknowledged its allowance and gets a new one in this round.
+type applicant struct {
+	request *message.AllowanceRequest
+	grant   *message.Grant
+	// demand is the rate that the edge should be able to extend.
+	demand money.Rate
+	// liability is the account's liability after the acknowledgement. minLiability is what it would be after also
+	// acknowledging the lowest possible allowance, prepaid.
+	liability, minLiability, prepaid escrow.Schedule
+}
+
+// buildTarget returns what a would get of t if money were unlimited.
+func (a *applicant) buildTarget(terms *escrow.Terms, now clock.Millis, t tier, evenRate money.Rate) escrow.Schedule {
+	extra, floor := evenRate.Scale(t.evenShare), money.Rate(a.request.DemandFloorRate)
+	if t.floorFactor > 0 {
+		return escrow.NewConstant(floor.Scale(t.floorFactor) + extra)
+	}
+	rate, extendUntil := a.demand.Scale(t.frontFactor), now+renewalMargin
+	if t.outageFactor > 0 {
+		rate, extendUntil = a.demand.Scale(t.outageFactor), now+findOutageLength(terms)
+	}
+	// The envelope's tail assumes the most seats that the floor tiers can grant.
+	rate += extra
+	envelope := terms.BuildEnvelope(rate, min(rate, 3*floor+evenRate/20), extendUntil+terms.Hold+escrow.Guard)
+	return envelope.SwitchAt(extendUntil+terms.Lifetime+escrow.Guard, noSpend)
+}
+
+// allocate sets the schedule of each applicant's grant. fixed is the liabilities of all other accounts.
+//
+// The first pass divides the money as if the applicants had already given up their allowances, which is what makes
+// an allowance shrink. The second pass grants as much of that as fits beside the allowances that they still hold.
+func allocate(terms *escrow.Terms, now clock.Millis, budgets []windowBudget, applicants []applicant, fixed []escrow.Schedule) {
+	ideal, actual := allocation{budgets: budgets, fixed: fixed}, allocation{budgets: budgets, fixed: fixed}
+	for _, a := range applicants {
+		ideal.reserved, actual.reserved = append(ideal.reserved, a.minLiability), append(actual.reserved, a.liability)
+		ideal.grants = append(ideal.grants, a.prepaid)
+	}
+	actual.grants = slices.Clone(ideal.grants)
+	evenRate := budgets[0].limit.RateOver(terms.Topology.Windows.Length) / money.Rate(max(1, len(applicants)))
+	targets := make([]escrow.Schedule, len(applicants))
+	for _, t := range tiers {
+		for index := range applicants {
+			targets[index] = applicants[index].buildTarget(terms, now, t, evenRate)
+		}
+		ideal.fill(targets, t.freeShare)
+		actual.fill(ideal.grants, 1)
+	}
+	for index, a := range applicants {
+		a.grant.Schedule = actual.grants[index].DropBefore(budgets[0].from).Encode()
+	}
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/topology"
+)
+
+// maxStraddle is the longest increment across a window boundary that simply counts in both windows.
+const maxStraddle = 3 * clock.Second
+
+// applyReadings applies the queued readings of id up to the first that reaches the checkpoint.
+func (m *meter) applyReadings(id topology.PopID) {
+	pop, windows := &m.pops[id], m.terms.Topology.Windows
+	for ; len(pop.queue) > 0 && pop.getMeteredAt() < m.checkpoint; pop.queue = pop.queue[1:] {
+		next := pop.queue[0]
+		from, until := pop.getMeteredAt(), clock.Millis(next.MeteredAtMs)
+		var previous *message.MeterReading
+		if from != 0 {
+			previous = pop.readings[len(pop.readings)-1]
+		}
+		isReset := previous == nil || next.MeterEpoch != previous.MeterEpoch || next.CumulativeBytes < previous.CumulativeBytes
+		isLongStraddle := until-from > maxStraddle && windows.WindowAt(from) != windows.WindowAt(until-1)
+		if (isReset || isLongStraddle) && until > m.checkpoint-escrow.Guard {
+			// The estimates do not cover the whole increment yet.
+			break
+		}
+		if isReset {
+			pop.readings = nil
+			m.applyReset(id, from, next)
+		} else {
+			m.applyIncrement(id, previous, next, isLongStraddle)
+		}
+		pop.readings = append(pop.readings, next)
+	}
+	for len(pop.readings) > 1 && clock.Millis(pop.readings[0].MeteredAtMs) < m.checkpoint-ratePeriod {
+		pop.readings = pop.readings[1:]
+	}
+}
+
+// applyReset handles a PoP's first reading, and the first of a new counter. The bytes between from and the reset are
+// on no counter, so their estimate becomes final.
+func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.MeterReading) {
+	until := clock.Millis(next.MeteredAtMs)
+	if from != 0 {
+		m.recordProviderSpend(id, from, until, next.CumulativeBytes, m.terms.Topology.Pops[id].Price.CostOf(next.CumulativeBytes))
+	}
+	m.finalizeEstimates(id, from, until, math.MaxInt64)
+}
+
+func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterReading, isLongStraddle bool) {
+	price, windows := m.terms.Topology.Pops[id].Price, m.terms.Topology.Windows
+	from, until := clock.Millis(previous.MeteredAtMs), clock.Millis(next.MeteredAtMs)
+	// The difference of two rounded totals does not accumulate rounding errors.
+	cost := price.CostOf(next.CumulativeBytes) - price.CostOf(previous.CumulativeBytes)
+	m.recordProviderSpend(id, from, until, next.CumulativeBytes-previous.CumulativeBytes, cost)
+	if isLongStraddle {
+		m.finalizeEstimates(id, from, until, cost)
+		return
+	}
+	for window := windows.WindowAt(from); window <= windows.WindowAt(until-1); window++ {
+		m.openWindow(window).BoundMicros += int64(cost)
+	}
+}
+
+// finalizeEstimates adds the spend of id in [from, until) to the checkpoint's window: the estimates, or maxCost if that
+// is lower.
+func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, maxCost money.Micros) {
+	windows := m.terms.Topology.Windows
+	window := windows.WindowAt(m.checkpoint)
+	if until <= windows.StartOf(window) {
+		return
+	}
+	from, until = max(from, windows.StartOf(window))-m.getLookback(), until+escrow.Guard
+	sources := []*estimates{&m.pops[id].charges}
+	for _, edge := range m.edges {
+		if len(edge.unattributed) > 0 && m.mayUse(edge.name, id) {
+			sources = append(sources, &edge.unattributed)
+		}
+	}
+	var estimated money.Fractional
+	for _, source := range sources {
+		estimated += source.sumOverlapping(from, until)
+	}
+	m.openWindow(window).BoundMicros += int64(min(estimated.RoundUp(), maxCost))
+	if estimated.RoundUp() < maxCost {
+		for _, source := range sources {
+			*source = source.dropOverlapping(from, until)
+		}
+	}
+}
+
+// recordProviderSpend divides an increment of id among the windows of [from, until) by time.
+func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis, byteCount int64, cost money.Micros) {
+	windows, provider := m.terms.Topology.Windows, m.terms.Topology.Pops[id].Provider
+	last := windows.WindowAt(until - 1)
+	for window := max(windows.WindowAt(from), last-retainedWindowCount); window <= last; window++ {
+		windowBytes, windowCost := byteCount, cost
+		if end := windows.StartOf(window + 1); end < until {
+			share := float64(end-from) / float64(until-from)
+			windowBytes, windowCost, from = int64(share*float64(byteCount)), money.Micros(share*float64(cost)), end
+		}
+		spend := m.openWindow(window)
+		for len(spend.ProviderBytes) <= provider {
+			spend.ProviderBytes, spend.ProviderMicros = append(spend.ProviderBytes, 0), append(spend.ProviderMicros, 0)
+		}
+		spend.ProviderBytes[provider] += windowBytes
+		spend.ProviderMicros[provider] += int64(windowCost)
+		byteCount, cost = byteCount-windowBytes, cost-windowCost
+	}
+}
+
+// openWindow returns the spend of window for an update.
+func (m *meter) openWindow(window topology.BudgetWindow) *message.WindowSpend {
+	index, found := searchWindows(m.windows, window)
+	if !found {
+		m.windows = slices.Insert(m.windows, index, &message.WindowSpend{Window: int64(window)})
+	}
+	m.firstChangedWindow = min(m.firstChangedWindow, window)
+	return m.windows[index]
+}

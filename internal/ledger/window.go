@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/pacing"
+	"kiwara.example/steer/internal/topology"
+)
+
+// WindowStatus is the money of the current or a later budget window at the last round.
+type WindowStatus struct {
+	// Cap and Target are the configured values.
+	Cap, Target money.Micros
+	// Spent bounds the spend up to about 2 s ago. Estimated is its part that no meter confirms.
+	Spent, Estimated money.Micros
+	// Forecast is the expected bill of the current window, and 0 for a later one.
+	Forecast money.Micros
+	// Committed is the most that the bill can reach without another grant.
+	Committed money.Micros
+	// LowestCap is what Committed falls to if all viewers step down to the lowest rung and none joins.
+	LowestCap money.Micros
+}
+
+// IsPending reports whether the cap was lowered below what is already committed. No allowance grows while it is.
+func (s WindowStatus) IsPending() bool { return s.Committed > s.Cap }
+
+// GetWindowStatus returns the status of window. ok is false for a past window, and on a replica that has not built a
+// round as the current leader.
+func (l *Ledger) GetWindowStatus(window topology.BudgetWindow) (status WindowStatus, ok bool) {
+	if l.leadership == nil || len(l.leadership.settlement.budgets) == 0 || window < l.leadership.settlement.budgets[0].window {
+		return WindowStatus{}, false
+	}
+	s, current := &l.leadership.settlement, l.state.history.GetCurrent()
+	status.Cap, status.Target = current.GetCap(window)
+	budget := newWindowBudget(l.state.terms, current, window)
+	if window == s.budgets[0].window {
+		budget = s.budgets[0]
+		status.Spent, status.Estimated = s.spent.RoundUp(), min(s.spent, s.estimated).RoundUp()
+		status.Forecast = (s.spent + l.GetPacing().ForecastSpend).RoundUp()
+	}
+	committed, lowest := budget.spent, budget.spent+budget.sumCosts(s.fixed)
+	for _, a := range l.state.accounts {
+		committed += budget.computeCost(a.liability) + budget.computeCost(a.inherited)
+	}
+	for _, a := range s.applicants {
+		lowest += budget.computeCost(a.minLiability)
+	}
+	status.Committed, status.LowestCap = committed.RoundUp(), min(lowest, committed).RoundUp()
+	return status, true
+}
+
+// GetPacing returns the state of the spend price. It is the zero value unless this replica leads.
+func (l *Ledger) GetPacing() pacing.Status {
+	if l.leadership == nil {
+		return pacing.Status{}
+	}
+	return l.leadership.pacer.GetStatus()
+}
+
+// ListSpend returns the metered spend of the retained budget windows in ascending order. On a follower it is up to
+// 10 s old. The caller must not modify the result, or keep it beyond the next call of the core.
+func (l *Ledger) ListSpend() []*message.WindowSpend {
+	if l.leadership != nil {
+		return l.leadership.meter.windows
+	}
+	return l.state.meter.Windows
+}
+
+// GetHalt returns the record that stopped all grants, or nil.
+func (l *Ledger) GetHalt() *message.Halt { return l.state.halt }

@@ -1,0 +1,87 @@
+package pacing
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// maxBidAge is longer than the longest planning period.
+	maxBidAge = 6 * clock.Second
+	// maxTelemetryAge is the age of the oldest measurement behind a price when it is issued. The rest of the freshness
+	// limit is for the way to the edges.
+	maxTelemetryAge = 21 * clock.Second / 2
+	bisectionCount  = 20
+)
+
+type shardBid struct {
+	*message.SpendBid
+	bidder     topology.NodeID
+	receivedAt clock.Millis
+}
+
+// demand is the sum of the shards' demand curves.
+type demand struct {
+	// bids is indexed by shard.
+	bids  []shardBid
+	fresh []*message.SpendBid
+}
+
+func (d *demand) record(now clock.Millis, from topology.NodeID, bid *message.SpendBid) {
+	d.bids = append(d.bids, make([]shardBid, max(0, int(bid.Shard)+1-len(d.bids)))...)
+	d.bids[bid.Shard] = shardBid{bid, from, now}
+}
+
+func isUsable(bid *message.SpendBid) bool {
+	isInvalid := func(value float64) bool { return !(value >= 0) || math.IsInf(value, 1) }
+	return len(bid.LevelsKbps) > 0 && len(bid.LevelsKbps) == len(bid.SpendKbps) && slices.IsSorted(bid.LevelsKbps) &&
+		bid.LevelsKbps[0] > 0 && !slices.ContainsFunc(bid.LevelsKbps, isInvalid) && !slices.ContainsFunc(bid.SpendKbps, isInvalid)
+}
+
+// selectFresh selects the bids that the other methods use, and returns the time of their oldest measurement.
+func (d *demand) selectFresh(now clock.Millis) (oldestAt clock.Millis) {
+	d.fresh, oldestAt = d.fresh[:0], now
+	for _, bid := range d.bids {
+		if measuredAt := clock.Millis(bid.GetOldestMs()); now-measuredAt <= maxTelemetryAge && isUsable(bid.SpendBid) {
+			d.fresh, oldestAt = append(d.fresh, bid.SpendBid), min(oldestAt, measuredAt)
+		}
+	}
+	return oldestAt
+}
+
+// predictSpend returns the spend at levelKbps, in kbit/s at the lowest price.
+func (d *demand) predictSpend(levelKbps float64) (spendKbps float64) {
+	for _, bid := range d.fresh {
+		spendKbps += interpolate(bid.LevelsKbps, bid.SpendKbps, levelKbps)
+	}
+	return spendKbps
+}
+
+// findLevel returns the highest level in the range of the curves whose spend is at most spendKbps, or else the lowest.
+func (d *demand) findLevel(spendKbps float64) float64 {
+	low, high := math.Inf(1), 0.0
+	for _, bid := range d.fresh {
+		low, high = min(low, bid.LevelsKbps[0]), max(high, bid.LevelsKbps[len(bid.LevelsKbps)-1])
+	}
+	for range bisectionCount {
+		if middle := math.Sqrt(low * high); d.predictSpend(middle) <= spendKbps {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// interpolate evaluates the piecewise linear function through the points (xs[i], ys[i]), which is constant outside them.
+func interpolate(xs, ys []float64, x float64) float64 {
+	index, _ := slices.BinarySearch(xs, x)
+	if index == 0 || index == len(xs) {
+		return ys[min(index, len(ys)-1)]
+	}
+	return ys[index-1] + (ys[index]-ys[index-1])*(x-xs[index-1])/(xs[index]-xs[index-1])
+}

@@ -1,0 +1,146 @@
+// Package pacing finds the bitrate level at which the audience spends the rest of a budget window's money evenly.
+// QoE is concave in bitrate, so a constant level is optimal.
+package pacing
+
+import (
+	"math"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// responseDelay is the mean time from issuing a level until players request segments under it.
+	responseDelay = 3 * clock.Second
+	// levelGain is the share of the way to the clearing level that one update goes.
+	levelGain = 0.3
+	// maxCorrection bounds the ratio of metered to predicted spend in both directions.
+	maxCorrection = 4
+	// noisyViewerCount is the audience at which the correction has half its weight. Segments are requested in bursts, so
+	// a few seconds of a small audience's meter say little.
+	noisyViewerCount = 100
+)
+
+// Input is the state of the current budget window.
+type Input struct {
+	Now      clock.Millis
+	Topology *topology.Topology
+	// Remaining is the money to spend in [From, Until).
+	Remaining   money.Fractional
+	From, Until clock.Millis
+	// FinalLength is the last part of a window, in which a change of level is too late to correct an error.
+	FinalLength clock.Millis
+	// MeasuredRate is the mean spend rate in [MeasuredFrom, MeasuredUntil).
+	MeasuredRate                  money.Rate
+	MeasuredFrom, MeasuredUntil   clock.Millis
+	ViewerCount, ViewersPerSecond float64
+}
+
+// Status is the result of the last update.
+type Status struct {
+	// LevelKbps is 0 while no shard has fresh telemetry.
+	LevelKbps float64
+	// TargetRate is the spend rate that the level aims at, and MeasuredRate the recent actual one.
+	TargetRate, MeasuredRate money.Rate
+	// Correction is metered divided by predicted spend.
+	Correction float64
+	// ForecastSpend is the expected spend from the checkpoint to the window's end.
+	ForecastSpend money.Fractional
+	// ViewerCount is the current audience, and MeanViewerCount the forecast for the rest of the window.
+	ViewerCount, MeanViewerCount float64
+	// ForecastError is the audience that was forecast ForecastErrorHorizon ago divided by the actual one, minus 1.
+	ForecastError float64
+}
+
+type issuedLevel struct {
+	at   clock.Millis
+	kbps float64
+}
+
+// Pacer is the ledger leader's soft state for pricing money. The zero value is ready for use.
+type Pacer struct {
+	demand demand
+	// levels are the recent results, oldest first.
+	levels   []issuedLevel
+	errors   errorMeter
+	status   Status
+	oldestAt clock.Millis
+}
+
+// RecordBid replaces the demand curve of the bid's shard. It ignores a malformed curve.
+func (p *Pacer) RecordBid(now clock.Millis, from topology.NodeID, bid *message.SpendBid) {
+	p.demand.record(now, from, bid)
+}
+
+// GetStatus returns the result of the last update.
+func (p *Pacer) GetStatus() Status { return p.status }
+
+// Update computes the level. Call it about once a second.
+func (p *Pacer) Update(input Input) {
+	forecast := newForecast(input)
+	meanFactor := forecast.computeMeanFactor(input.Until)
+	previous := p.status
+	p.status = Status{
+		TargetRate: computeTargetRate(input, meanFactor, previous.TargetRate), MeasuredRate: input.MeasuredRate, Correction: 1,
+		ViewerCount: input.ViewerCount, MeanViewerCount: input.ViewerCount * meanFactor,
+		ForecastError: p.errors.update(input.Now, forecast),
+	}
+	expectedRate := input.MeasuredRate
+	p.oldestAt = min(input.MeasuredFrom, input.Now-escrow.GrowthPeriod-escrow.RequestInterval, p.demand.selectFresh(input.Now))
+	if len(p.demand.fresh) > 0 {
+		unitRate := input.Topology.LowestPrice.RateAt(1)
+		p.status.Correction = p.computeCorrection(input)
+		level := p.demand.findLevel(float64(p.status.TargetRate) / float64(unitRate) / p.status.Correction)
+		expectedRate = unitRate.Scale(p.status.Correction * p.demand.predictSpend(level))
+		if previous.LevelKbps > 0 {
+			level = previous.LevelKbps * math.Pow(level/previous.LevelKbps, levelGain)
+		}
+		p.status.LevelKbps = level
+		p.levels = append(p.levels, issuedLevel{input.Now, level})
+	}
+	p.status.ForecastSpend = expectedRate.Scale(meanFactor).FractionalCostOver(input.Until - input.From)
+}
+
+// computeTargetRate returns the current spend rate that uses up the remaining money. In the window's final part it
+// fades to the previous target, so that a small error does not cause a large change of bitrate.
+func computeTargetRate(input Input, meanFactor float64, previous money.Rate) money.Rate {
+	remaining, length := input.Remaining/money.Fractional(meanFactor), input.Until-input.From
+	if previous > 0 && length < input.FinalLength {
+		remaining, length = remaining+previous.FractionalCostOver(input.FinalLength-length), input.FinalLength
+	}
+	return remaining.RateOver(length)
+}
+
+// computeCorrection compares the measured rate with the current demand curves at the levels that caused it. Matching
+// the dead time keeps the correction independent of the pacer's own changes.
+func (p *Pacer) computeCorrection(input Input) float64 {
+	for len(p.levels) > 0 && p.levels[0].at < input.MeasuredFrom-responseDelay {
+		p.levels = p.levels[1:]
+	}
+	var predictedKbps, count float64
+	for _, level := range p.levels {
+		if level.at < input.MeasuredUntil-responseDelay {
+			predictedKbps, count = predictedKbps+p.demand.predictSpend(level.kbps), count+1
+		}
+	}
+	if predictedKbps <= 0 {
+		return 1
+	}
+	ratio := float64(input.MeasuredRate) / float64(input.Topology.LowestPrice) / (predictedKbps / count)
+	return math.Pow(min(max(ratio, 1.0/maxCorrection), maxCorrection), input.ViewerCount/(input.ViewerCount+noisyViewerCount))
+}
+
+// SendPrices sends the level of the update at issuedAt to each shard leader that has bid recently.
+func (p *Pacer) SendPrices(issuedAt clock.Millis, send node.SendFunc) {
+	for shard, bid := range p.demand.bids {
+		if issuedAt-bid.receivedAt <= maxBidAge {
+			send(bid.bidder, &message.SpendPrice{
+				Shard: uint32(shard), IssuedAtMs: int64(issuedAt), OldestMs: int64(p.oldestAt), LevelKbps: p.status.LevelKbps,
+			})
+		}
+	}
+}
