@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -41,7 +42,7 @@ func (v Violations) Sum() int {
 // String lists the nonzero counts.
 func (v Violations) String() string {
 	var counts []string
-	for _, kind := range Kinds {
+	for _, kind := range slices.Sorted(maps.Keys(v)) {
 		if v[kind] > 0 {
 			counts = append(counts, fmt.Sprintf("%s %d", kind, v[kind]))
 		}

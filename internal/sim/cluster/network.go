@@ -13,8 +13,7 @@ type Message struct {
 	From, To *Process
 	link.Envelope
 	SentAt, DeliverAt clock.Millis
-	// IsLost may be set by an interceptor.
-	IsLost bool
+	IsLost            bool
 }
 
 // LinkFault degrades the links from each process of From to each other process of To.
@@ -41,12 +40,18 @@ func (f *LinkFault) appliesTo(m *Message) bool {
 }
 
 type network struct {
-	random       *rand.Rand
-	faults       []*LinkFault
-	interceptors []func(*Message)
+	random          *rand.Rand
+	latency, jitter clock.Millis
+	faults          []*LinkFault
+	interceptors    []func(*Message)
 	// inFlight is keyed by the time of delivery. spareQueues are its emptied values.
 	inFlight    map[clock.Millis][]Message
 	spareQueues [][]Message
+}
+
+// SetLatency adds latency, and a uniform part of jitter, to the Quantum that every message takes.
+func (c *Cluster) SetLatency(latency, jitter clock.Millis) {
+	c.network.latency, c.network.jitter = latency, jitter
 }
 
 // AddLinkFault applies fault to the messages sent from now on.
@@ -62,7 +67,7 @@ func (c *Cluster) Partition(targets, peers []*Process) (undo func()) {
 	return c.AddLinkFault(LinkFault{From: targets, To: peers, IsSymmetric: true, LossRate: 1})
 }
 
-// AddInterceptor calls intercept for each message, after the sender's quantum and before the link faults. It may
+// AddInterceptor calls intercept for each message, after the sender's quantum and the link faults. It may
 // set IsLost, increase DeliverAt, or call Schedule. It must not modify the payload.
 func (c *Cluster) AddInterceptor(intercept func(*Message)) {
 	c.network.interceptors = append(c.network.interceptors, intercept)
@@ -75,9 +80,7 @@ func (c *Cluster) Inject(m Message) {
 }
 
 func (n *network) send(m *Message) {
-	for _, intercept := range n.interceptors {
-		intercept(m)
-	}
+	m.DeliverAt += n.latency + n.drawDuration(n.jitter)
 	var duplicateDelay clock.Millis
 	for _, fault := range n.faults {
 		if !fault.appliesTo(m) {
@@ -88,6 +91,9 @@ func (n *network) send(m *Message) {
 		if n.random.Float64() < fault.DuplicateRate {
 			duplicateDelay = 1 + n.drawDuration(fault.DuplicateDelay)
 		}
+	}
+	for _, intercept := range n.interceptors {
+		intercept(m)
 	}
 	if m.IsLost {
 		return

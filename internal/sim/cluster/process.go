@@ -95,6 +95,8 @@ func (c *Cluster) AddProcess(configured config.Node, deployment *config.Deployme
 	return p
 }
 
+func (p *Process) String() string { return string(p.ID) }
+
 // GetNode returns the running node, or nil. Between quanta, a caller may read its state.
 func (p *Process) GetNode() *role.Node { return p.node }
 

@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/popagent"
 	"kiwara.example/steer/internal/role"
 	"kiwara.example/steer/internal/sim/cluster"
@@ -15,14 +16,26 @@ import (
 // maxReportBacklog is the age at which a PoP gives up on a report that its agent has not taken.
 const maxReportBacklog = 30 * clock.Second
 
-// Hooks let a script observe and disturb the traffic of players and PoPs. Each may be nil.
+// Hooks let scripts observe and disturb a simulation. A script appends to them.
 type Hooks struct {
-	// OnRequest sees each exchange before it is sent, and may set its delays.
-	OnRequest func(*Exchange)
+	// OnRequest sees each exchange before it is sent, and may add to its delays.
+	OnRequest []func(*Exchange)
 	// OnReply sees each exchange that its edge answered, before the players take the directives. It must not retain it.
-	OnReply func(*Exchange)
+	OnReply []func(*Exchange)
 	// OnPopReport may change a report's meter reading, and returns false to lose the report.
-	OnPopReport func(*telemetry.PopReport) bool
+	OnPopReport []func(*telemetry.PopReport) bool
+	// OnRecord sees each record of the history: an edge's when it is written, and the audit log's in Finish.
+	OnRecord []func(history.Record)
+}
+
+// recordSink passes records to the checker and the hooks.
+type recordSink struct{ *Simulation }
+
+func (s recordSink) Append(record history.Record) {
+	s.checker.Append(record)
+	for _, hook := range s.OnRecord {
+		hook(record)
+	}
 }
 
 // Exchange is a batch of player reports and the edge's reply. Its times are true times.
@@ -46,11 +59,16 @@ func (e *Exchange) Handle(now clock.Millis, n *role.Node) {
 // Refuse implements cluster.Call.
 func (e *Exchange) Refuse() { e.isRefused = true }
 
+// ListHandledExchanges returns the exchanges that an edge has answered, and that OnReply has not seen yet.
+func (s *Simulation) ListHandledExchanges() []*Exchange {
+	return slices.DeleteFunc(slices.Clone(s.exchanges), func(exchange *Exchange) bool { return !exchange.isHandled })
+}
+
 func (s *Simulation) sendReports() {
 	for _, batch := range s.Plant.CollectReports() {
 		exchange := &Exchange{Batch: batch, Process: s.Cluster.FindProcess(batch.Edge), SentAt: s.now, cluster: s.Cluster}
-		if s.OnRequest != nil {
-			s.OnRequest(exchange)
+		for _, hook := range s.OnRequest {
+			hook(exchange)
 		}
 		s.exchanges = append(s.exchanges, exchange)
 		s.Cluster.Schedule(s.now+exchange.RequestDelay, func() { exchange.Process.Submit(exchange) })
@@ -66,8 +84,8 @@ func (s *Simulation) returnDirectives() {
 		if !exchange.isHandled || s.now < exchange.HandledAt+exchange.ReplyDelay {
 			return false
 		}
-		if s.OnReply != nil {
-			s.OnReply(exchange)
+		for _, hook := range s.OnReply {
+			hook(exchange)
 		}
 		exchange.Complete()
 		return true
@@ -98,7 +116,8 @@ func (s *Simulation) collectPopReports() {
 			return report.At < t.Windows.Origin+s.now-maxReportBacklog
 		})
 		for _, report := range reports {
-			if t.Pops[report.Pop].Agent == reporter.agent.ID && (s.OnPopReport == nil || s.OnPopReport(&report)) {
+			isLost := func(hook func(*telemetry.PopReport) bool) bool { return !hook(&report) }
+			if t.Pops[report.Pop].Agent == reporter.agent.ID && !slices.ContainsFunc(s.OnPopReport, isLost) {
 				reporter.queued = append(reporter.queued, report)
 			}
 		}

@@ -42,13 +42,12 @@ type Options struct {
 // that it schedules on Cluster.
 type Simulation struct {
 	// Cluster has no process under the static policy.
-	Cluster *cluster.Cluster
-	Plant   *plant.Plant
+	Cluster  *cluster.Cluster
+	Plant    *plant.Plant
+	Scenario *scenario.Scenario
 	Hooks
 
-	scenario *scenario.Scenario
-	checker  *checker.Checker
-	sink     history.Sink
+	checker *checker.Checker
 	// now is the start of the next step.
 	now       clock.Millis
 	exchanges []*Exchange
@@ -77,14 +76,14 @@ func New(s *scenario.Scenario, options Options) (*Simulation, error) {
 	if options.EditDeployment != nil {
 		options.EditDeployment(deployment)
 	}
-	simulation := &Simulation{scenario: s, checker: checker.New(), now: -PreRoll}
-	if simulation.sink = simulation.checker; options.Sink != nil {
-		simulation.sink = history.Tee{simulation.checker, options.Sink}
+	simulation := &Simulation{Scenario: s, checker: checker.New(), now: -PreRoll}
+	if options.Sink != nil {
+		simulation.OnRecord = append(simulation.OnRecord, options.Sink.Append)
 	}
-	t := topology.New(deployment)
-	simulation.Plant = plant.New(s, t, plant.Options{Sink: simulation.sink, Workers: options.WorkerCount})
+	t, sink := topology.New(deployment), recordSink{simulation}
+	simulation.Plant = plant.New(s, t, plant.Options{Sink: sink, Workers: options.WorkerCount})
 	simulation.Cluster = cluster.New(cluster.Options{
-		Topology: t, Seed: s.Seed, StartAt: -PreRoll, WorkerCount: options.WorkerCount, Sink: simulation.sink, Log: options.Log,
+		Topology: t, Seed: s.Seed, StartAt: -PreRoll, WorkerCount: options.WorkerCount, Sink: sink, Log: options.Log,
 	})
 	if s.Policy.Name == scenario.PolicyStatic {
 		return simulation, nil
@@ -106,7 +105,7 @@ func (s *Simulation) RunUntil(end clock.Millis) {
 	for ; s.now < end; s.now += plant.StepMs {
 		if s.now%clock.Second == 0 {
 			s.collectPopReports()
-			s.events.update(s.Cluster, s.now.Duration() > s.scenario.Warmup)
+			s.events.update(s.Cluster, s.now.Duration() > s.Scenario.Warmup)
 		}
 		s.sendPopReports()
 		if s.now >= 0 {
@@ -121,19 +120,19 @@ func (s *Simulation) RunUntil(end clock.Millis) {
 
 // Finish runs the rest of the scenario, stops the cluster and checks the promises. It fails if a node panicked.
 func (s *Simulation) Finish() (*report.Report, error) {
-	s.RunUntil(clock.FromDuration(s.scenario.Duration))
+	s.RunUntil(clock.FromDuration(s.Scenario.Duration))
 	s.events.update(s.Cluster, true)
 	if err := errors.Join(s.findPanic(), s.Cluster.Close()); err != nil {
 		return nil, err
 	}
-	s.Cluster.ExportAudit(s.sink, s.scenario.Warmup)
+	s.Cluster.ExportAudit(recordSink{s}, s.Scenario.Warmup)
 	verdict, err := s.checker.Check()
 	if err != nil {
 		return nil, err
 	}
-	result := report.Build(s.scenario, s.Plant.GetTally())
+	result := report.Build(s.Scenario, s.Plant.GetTally())
 	result.SetVerdict(verdict)
-	if measured := s.scenario.Duration - s.scenario.Warmup; measured > 0 {
+	if measured := s.Scenario.Duration - s.Scenario.Warmup; measured > 0 {
 		result.EventsPerSecond = float64(s.events.total) / measured.Seconds()
 	}
 	return result, nil

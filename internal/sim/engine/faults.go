@@ -11,7 +11,7 @@ import (
 
 // scheduleFault schedules the scenario's fault at index.
 func (s *Simulation) scheduleFault(index int) {
-	c, fault := s.Cluster, &s.scenario.Faults[index]
+	c, fault := s.Cluster, &s.Scenario.Faults[index]
 	at := clock.FromDuration(fault.At)
 	oldDisks := map[*cluster.Process]*disk.Disk{}
 	if fault.Disk == scenario.DiskOld {
@@ -22,7 +22,7 @@ func (s *Simulation) scheduleFault(index int) {
 		})
 	}
 	c.ScheduleFault(at, clock.FromDuration(fault.For), func() func() {
-		targets := s.scenario.SelectTargets(index, c.GetTopology(), s.findLeader)
+		targets := s.Scenario.SelectTargets(index, c.GetTopology(), s.findLeader)
 		if fault.Type == scenario.FaultPartition {
 			return c.Partition(s.findProcesses(targets), s.findProcesses(fault.ListCutPeers(c.GetTopology(), targets)))
 		}

@@ -1,0 +1,80 @@
+package fuzz
+
+import (
+	"fmt"
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+// injectPlayerDelay delays reports and replies to either side of the time at which a player discards a reply.
+func injectPlayerDelay(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	requestLimit, replyLimit, isActive := g.drawLogTime(50, 3*clock.Second), g.drawLogTime(50, 1500), true
+	r.simulation.OnRequest = append(r.simulation.OnRequest, func(exchange *engine.Exchange) {
+		if isActive && slices.Contains(targets, exchange.Process) {
+			exchange.RequestDelay += g.drawTime(0, requestLimit)
+			exchange.ReplyDelay += g.drawTime(0, replyLimit)
+		}
+	})
+	return fmt.Sprintf("by up to %d ms and %d ms", requestLimit, replyLimit), func() { isActive = false }
+}
+
+// filterPopReports applies filter to the reports that go to agents.
+func (r *run) filterPopReports(agents []*cluster.Process, filter func(*telemetry.PopReport) bool) (undo func()) {
+	isActive := true
+	r.simulation.OnPopReport = append(r.simulation.OnPopReport, func(report *telemetry.PopReport) bool {
+		agent := r.cluster.FindProcess(r.cluster.GetTopology().Pops[report.Pop].Agent)
+		return !isActive || !slices.Contains(agents, agent) || filter(report)
+	})
+	return func() { isActive = false }
+}
+
+func injectReportLoss(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	rate := selectOne(g, 0.2, 1)
+	return fmt.Sprintf("at rate %g", rate), r.filterPopReports(targets, func(*telemetry.PopReport) bool { return !g.drawChance(rate) })
+}
+
+// injectLateMeter makes each report carry the reading of an earlier one.
+func injectLateMeter(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	delayCount, earlier := 1+g.IntN(20), map[topology.PopID][]telemetry.PopReport{}
+	return fmt.Sprintf("by %d reports", delayCount), r.filterPopReports(targets, func(report *telemetry.PopReport) bool {
+		earlier[report.Pop] = append(earlier[report.Pop], *report)
+		var late telemetry.PopReport
+		if index := len(earlier[report.Pop]) - 1 - delayCount; index >= 0 {
+			late = earlier[report.Pop][index]
+		}
+		report.MeteredAt, report.MeterEpoch, report.CumulativeBytes = late.MeteredAt, late.MeterEpoch, late.CumulativeBytes
+		return true
+	})
+}
+
+// injectMeterReset restarts the meters at 0 just before the next report, so the bytes since the last one are unreported.
+func injectMeterReset(r *run, _ generator, targets []*cluster.Process) (string, func()) {
+	for _, agent := range targets {
+		for _, pop := range r.cluster.GetTopology().FindNode(agent.ID).PopIDs {
+			r.meters[pop].isResetDue = true
+		}
+	}
+	return "", func() {}
+}
+
+// meter is the state of a PoP's counter relative to the plant's, which never resets.
+type meter struct {
+	isResetDue      bool
+	resetCount      uint64
+	bytesAtLastZero int64
+}
+
+func (r *run) applyMeterResets(report *telemetry.PopReport) bool {
+	m := &r.meters[report.Pop]
+	if m.isResetDue {
+		*m = meter{resetCount: m.resetCount + 1, bytesAtLastZero: report.CumulativeBytes}
+	}
+	report.MeterEpoch += m.resetCount
+	report.CumulativeBytes -= m.bytesAtLastZero
+	return true
+}

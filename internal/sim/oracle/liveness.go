@@ -1,0 +1,89 @@
+package oracle
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// FreshDecisionTimeout is the time from the last fault's end until every cohort has a fresh decision.
+	FreshDecisionTimeout = 5 * clock.Second
+	// RecoveryTimeout is the time from the last fault's end until replicas and tokens are all back in use. A
+	// restarted pop-agent takes 15 s of it.
+	RecoveryTimeout = 22 * clock.Second
+)
+
+// ExpectRecovery checks liveness after healedAt, when the last fault and the last event end. The scenario must last
+// at least RecoveryTimeout longer.
+func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
+	o.expectFreshDecisions(healedAt)
+	deadline := healedAt + RecoveryTimeout - clock.Second
+	o.expectTokens(deadline)
+	o.simulation.Cluster.Schedule(deadline, o.checkProcesses)
+}
+
+// expectFreshDecisions checks that each edge applies a fresh lease of each cohort that reports after healedAt.
+func (o *Oracle) expectFreshDecisions(healedAt clock.Millis) {
+	type edgeCohort struct{ edge, cohort string }
+	isHold, hasFreshLease, isReporting := map[edgeCohort]bool{}, map[edgeCohort]bool{}, map[string]bool{}
+	c := o.simulation.Cluster
+	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) {
+		switch at := clock.Millis(record.TimeMs); {
+		case record.Type == history.TypeApply:
+			isHold[edgeCohort{record.Edge, record.Cohort}] = record.TelemetryOldestMs == nil
+		case record.Type == history.TypeBatch && record.TelemetryOldestMs != nil && at >= healedAt && at <= healedAt+FreshDecisionTimeout:
+			// The batch's apply records follow it.
+			c.Schedule(at, func() {
+				for _, cohort := range o.topology.Shards[record.Shard].Cohorts {
+					key := edgeCohort{record.Edge, o.cohorts[cohort].name}
+					if held, hasLease := isHold[key]; hasLease && !held {
+						hasFreshLease[key] = true
+					}
+				}
+			})
+		}
+	})
+	// A player's first report after an outage of the edges may only fetch the timestamp that dates its second.
+	reportInterval := clock.FromDuration(o.simulation.Scenario.Player.ReportInterval)
+	c.Schedule(healedAt+reportInterval, func() {
+		for _, cohort := range o.cohorts {
+			isReporting[cohort.name] = cohort.measuredAt > healedAt
+		}
+	})
+	c.Schedule(healedAt+FreshDecisionTimeout+2*cluster.Quantum, func() {
+		for _, shard := range o.topology.Shards {
+			for _, id := range shard.Cohorts {
+				o.checkFreshLeases(id, func(edge topology.NodeID, cohort *cohortState) bool {
+					return !isReporting[cohort.name] || cohort.measuredAt < healedAt+reportInterval || hasFreshLease[edgeCohort{string(edge), cohort.name}]
+				})
+			}
+		}
+	})
+}
+
+func (o *Oracle) checkFreshLeases(id topology.CohortID, isSatisfied func(topology.NodeID, *cohortState) bool) {
+	for _, edge := range o.topology.Regions[id.Region()].Edges {
+		if cohort := o.cohorts[id]; !isSatisfied(edge, cohort) {
+			o.result.AddViolation(Liveness, "at %d ms, %s has applied no fresh decision of %s in the %d ms since the last fault",
+				o.simulation.Cluster.Now(), edge, cohort.name, FreshDecisionTimeout)
+		}
+	}
+}
+
+// checkProcesses checks that every process runs, and that every replica has caught up and knows its leader.
+func (o *Oracle) checkProcesses() {
+	c := o.simulation.Cluster
+	for _, p := range c.ListProcesses() {
+		if p.GetNode() == nil {
+			o.result.AddViolation(Liveness, "at %d ms, %s is down", c.Now(), p.ID)
+		} else if p.Role == config.RoleController || p.Role == config.RoleLedger {
+			if reason := replica.FindUnreadyReason(p.GetHost().ListStatus()); reason != "" {
+				o.result.AddViolation(Liveness, "at %d ms, on %s, %s", c.Now(), p.ID, reason)
+			}
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package oracle
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/sim/cluster"
+)
+
+const (
+	// tokenMemory covers every advert and arrival that can limit a grant.
+	tokenMemory = 17 * clock.Second
+	// The edges must hold minHeldShare of a PoP's free headroom, if that is minFreeCount or more.
+	minHeldShare = 0.2
+	minFreeCount = 10
+)
+
+type tokenCounts struct {
+	used, limit int64
+}
+
+// popTokens describes one PoP in the tokenMemory before a deadline.
+type popTokens struct {
+	advertCount                  int
+	lowestHeadroom, arrivalCount int64
+	byEdge                       map[*cluster.Process]*tokenCounts
+	// mostHeldCount is the highest number of tokens that the edges held at once in the last 2 s.
+	mostHeldCount int64
+}
+
+// expectTokens checks that the edges hold a part of each PoP's free headroom at deadline, so none is stranded.
+func (o *Oracle) expectTokens(deadline clock.Millis) {
+	c, pops := o.simulation.Cluster, make([]popTokens, len(o.topology.Pops))
+	for index := range pops {
+		pops[index].byEdge = map[*cluster.Process]*tokenCounts{}
+	}
+	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) {
+		if id, isPop := o.topology.FindPop(record.Pop); isPop && clock.Millis(record.TimeMs) >= deadline-tokenMemory {
+			pops[id].observeRecord(record)
+		}
+	})
+	c.AddInterceptor(func(m *cluster.Message) {
+		if m.SentAt < deadline-2*clock.Second || m.SentAt > deadline {
+			return
+		}
+		switch payload := m.Payload.(type) {
+		case *message.TokenRequests:
+			for _, request := range payload.Requests {
+				pops[request.Pop].byEdge[m.From] = &tokenCounts{used: request.UsedCount, limit: request.UsedCount}
+			}
+		case *message.TokenGrants:
+			for _, grant := range payload.Grants {
+				pops[grant.Pop].recordGrant(m.To, grant.UsedLimit)
+			}
+		}
+	})
+	c.Schedule(deadline, func() {
+		for id, pop := range pops {
+			freeCount := pop.lowestHeadroom - pop.arrivalCount
+			if freeCount >= minFreeCount && float64(pop.mostHeldCount) < minHeldShare*float64(freeCount) {
+				o.result.AddViolation(Liveness, "at %d ms, %s has headroom for %d viewers, and the edges hold %d tokens",
+					deadline, o.topology.Pops[id].Name, freeCount, pop.mostHeldCount)
+			}
+		}
+	})
+}
+
+func (p *popTokens) observeRecord(record history.Record) {
+	p.arrivalCount += record.Count
+	if record.Type == history.TypeAdvert {
+		if p.advertCount++; p.advertCount == 1 || record.Headroom < p.lowestHeadroom {
+			p.lowestHeadroom = record.Headroom
+		}
+	}
+}
+
+func (p *popTokens) recordGrant(edge *cluster.Process, usedLimit int64) {
+	if counts := p.byEdge[edge]; counts != nil {
+		counts.limit = usedLimit
+	}
+	var heldCount int64
+	for _, counts := range p.byEdge {
+		heldCount += counts.limit - counts.used
+	}
+	p.mostHeldCount = max(p.mostHeldCount, heldCount)
+}
