@@ -14,7 +14,8 @@ import (
 // SIGTERM cancel.
 type commandLine struct {
 	// Trials.
-	Sim simCommand `cmd:"" group:"Trials" help:"Run a scenario in one process, in virtual time."`
+	Sim  simCommand  `cmd:"" group:"Trials" help:"Run a scenario in one process, in virtual time."`
+	Fuzz fuzzCommand `cmd:"" group:"Trials" help:"Run small clusters through random faults, and check safety and liveness."`
 
 	// Roles.
 	Edge       edgeCommand     `cmd:"" group:"Roles" help:"Run an edge, which answers players."`

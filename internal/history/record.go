@@ -82,6 +82,16 @@ type Sink interface {
 	Append(Record)
 }
 
+// Tee is a Sink that passes each record to all of its elements.
+type Tee []Sink
+
+// Append implements Sink.
+func (t Tee) Append(record Record) {
+	for _, sink := range t {
+		sink.Append(record)
+	}
+}
+
 // Buffer is a Sink that keeps records in memory. It is not safe for concurrent use.
 type Buffer []Record
 
