@@ -6,12 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/klauspost/compress/zstd"
-	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/durable"
 	"kiwara.example/steer/internal/message"
 )
 
@@ -21,18 +20,13 @@ const (
 	// BlockLength is the number of records that are compressed together.
 	BlockLength = 16
 
-	frameHeaderSize  = 8  // payload length, CRC-32C
 	recordHeaderSize = 20 // term, time, data length
 	// hashPrefixSize bytes of each record's hash are stored, to tell which record of a block was altered.
 	hashPrefixSize = 4
 	maxBlockBytes  = 1 << 30
 )
 
-// ErrFormatVersion means that a file was written by an incompatible release. Such a file is never repaired.
-var ErrFormatVersion = errors.New("unsupported format version")
-
 var (
-	crcTable = crc32.MakeTable(crc32.Castagnoli)
 	// The constructors fail only on invalid options.
 	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
 	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlockBytes))
@@ -124,25 +118,22 @@ func (b block) restoreSnapshot(consumer Consumer) error {
 	return nil
 }
 
-func encodeFrame(content *message.AuditBlock) []byte {
-	// Marshal fails only on invalid strings, and an AuditBlock has none.
-	frame, _ := proto.MarshalOptions{}.MarshalAppend(make([]byte, frameHeaderSize), content)
-	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
-	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeaderSize:], crcTable))
-	return frame
-}
-
 // parseFrames returns the longest valid, chained prefix of a file, and the reason that it ends early. firstIndex is
 // the expected first record, or 0 for any.
 func parseFrames(path string, data []byte, firstIndex uint64) ([]block, error) {
 	var blocks []block
 	for offset, nextIndex := 0, firstIndex; offset < len(data); {
-		content, size, problem := parseFrame(data[offset:])
+		content := &message.AuditBlock{}
+		size, err := durable.ParseFrame(data[offset:], content)
 		parsed := block{AuditBlock: content, path: path, endOffset: offset + size}
+		var problem Problem
 		switch {
-		case problem != "":
+		case errors.Is(err, durable.ErrTorn):
+			problem = Torn
+		case err != nil:
+			problem = Damaged
 		case content.FormatVersion != FormatVersion:
-			return blocks, fmt.Errorf("%s: %w %d, expected %d", path, ErrFormatVersion, content.FormatVersion, FormatVersion)
+			return blocks, fmt.Errorf("%s: %w %d, expected %d", path, durable.ErrFormatVersion, content.FormatVersion, FormatVersion)
 		case nextIndex != 0 && content.FirstIndex != nextIndex:
 			problem = Missing
 		case len(blocks) > 0 && parsed.getStart() != blocks[len(blocks)-1].getEnd():
@@ -155,20 +146,4 @@ func parseFrames(path string, data []byte, firstIndex uint64) ([]block, error) {
 		offset, nextIndex = parsed.endOffset, parsed.getEnd().Index+1
 	}
 	return blocks, nil
-}
-
-func parseFrame(data []byte) (content *message.AuditBlock, size int, problem Problem) {
-	if len(data) < frameHeaderSize {
-		return nil, 0, Torn
-	}
-	size = frameHeaderSize + int(binary.LittleEndian.Uint32(data))
-	if size > len(data) {
-		return nil, 0, Torn
-	}
-	payload, content := data[frameHeaderSize:size], &message.AuditBlock{}
-	if len(payload) == 0 || crc32.Checksum(payload, crcTable) != binary.LittleEndian.Uint32(data[4:]) ||
-		proto.Unmarshal(payload, content) != nil {
-		return nil, 0, Damaged
-	}
-	return content, size, ""
 }

@@ -1,12 +1,13 @@
 package audit
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
 	"sort"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/durable"
+	"kiwara.example/steer/internal/message"
 )
 
 // The bounds of a Replay that covers the whole log.
@@ -193,13 +194,14 @@ func (l Log) readPreviousTime(first uint64) (previousTime clock.Millis, ok bool)
 		return 0, false
 	}
 	defer file.Close()
-	header := make([]byte, frameHeaderSize)
+	header := make([]byte, durable.FrameHeaderSize)
 	info, err := file.Stat()
-	if count, _ := file.ReadAt(header, 0); err != nil || count < frameHeaderSize {
+	if count, _ := file.ReadAt(header, 0); err != nil || count < durable.FrameHeaderSize {
 		return 0, false
 	}
-	frame := make([]byte, min(frameHeaderSize+int64(binary.LittleEndian.Uint32(header)), info.Size()))
+	frame := make([]byte, min(int64(durable.GetFrameSize(header)), info.Size()))
 	count, _ := file.ReadAt(frame, 0)
-	content, _, problem := parseFrame(frame[:count])
-	return clock.Millis(content.GetPreviousTimeMs()), problem == ""
+	content := &message.AuditBlock{}
+	_, err = durable.ParseFrame(frame[:count], content)
+	return clock.Millis(content.PreviousTimeMs), err == nil
 }

@@ -59,7 +59,7 @@ func (w *Writer) Install(target Position, data []byte) (bool, error) {
 		return false, err
 	}
 	w.storedFirst = 0
-	return true, durable.WriteFile(w.fileSystem, path, data[:blocks[len(blocks)-1].endOffset])
+	return true, durable.WriteFile(w.fileSystem, path, slices.Clone(data[:blocks[len(blocks)-1].endOffset]))
 }
 
 // abandonConflict sets aside the local segment at first if its history differs from that of incoming.
@@ -95,5 +95,5 @@ func (w *Writer) abandonSegment(first uint64, data []byte, includeLater bool) er
 			}
 		}
 	}
-	return durable.WriteFile(w.fileSystem, w.buildPath(first, suffix), data)
+	return durable.WriteFile(w.fileSystem, w.buildPath(first, suffix), slices.Clone(data))
 }

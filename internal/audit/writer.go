@@ -139,7 +139,7 @@ func (w *Writer) writeTail(single *message.AuditBlock) (err error) {
 		}
 		w.tail = tail
 	}
-	_, err = w.tail.Write(encodeFrame(single))
+	_, err = w.tail.Write(durable.AppendFrame(nil, single))
 	return err
 }
 
@@ -163,7 +163,7 @@ func (w *Writer) writeBlock() error {
 	}
 	content.Compressed = true
 	content.Records, content.Snapshot = encoder.EncodeAll(content.Records, nil), encoder.EncodeAll(content.Snapshot, nil)
-	frame, offset := encodeFrame(content), w.getStoredSize()
+	frame, offset := durable.AppendFrame(nil, content), w.getStoredSize()
 	file, err := w.fileSystem.OpenReadWrite(w.FindSegmentPath(content.FirstIndex), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -25,15 +25,14 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return content.Bytes(), err
 }
 
-// WriteFile atomically creates or replaces the file at path.
+// WriteFile atomically creates or replaces the file at path. Like a vfs.File, it may modify content.
 func WriteFile(fileSystem vfs.FS, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	// A vfs.File may modify the buffer that it is given.
-	_, err = file.Write(bytes.Clone(content))
+	_, err = file.Write(content)
 	if err = errors.Join(err, syncAndClose(file)); err != nil {
 		return err
 	}

@@ -862,6 +862,129 @@ func (x *AuditBlock) GetCompressed() bool {
 	return false
 }
 
+// StoreFrame is one atomic write to a host's Raft store.
+type StoreFrame struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Updates       []*LogUpdate           `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreFrame) Reset() {
+	*x = StoreFrame{}
+	mi := &file_replica_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreFrame) ProtoMessage() {}
+
+func (x *StoreFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreFrame.ProtoReflect.Descriptor instead.
+func (*StoreFrame) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StoreFrame) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *StoreFrame) GetUpdates() []*LogUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+// LogUpdate replaces a replica's state, and its entries from first_index on.
+type LogUpdate struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	State      *ReplicaState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// entries are encoded raftpb.Entry values.
+	Entries       [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogUpdate) Reset() {
+	*x = LogUpdate{}
+	mi := &file_replica_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogUpdate) ProtoMessage() {}
+
+func (x *LogUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogUpdate.ProtoReflect.Descriptor instead.
+func (*LogUpdate) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LogUpdate) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *LogUpdate) GetState() *ReplicaState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *LogUpdate) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *LogUpdate) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
@@ -938,7 +1061,17 @@ const file_replica_proto_rawDesc = "" +
 	"\arecords\x18\b \x01(\fR\arecords\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\t \x01(\bR\n" +
-	"compressedB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"compressed\"_\n" +
+	"\n" +
+	"StoreFrame\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12*\n" +
+	"\aupdates\x18\x02 \x03(\v2\x10.steer.LogUpdateR\aupdates\"\x87\x01\n" +
+	"\tLogUpdate\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12)\n" +
+	"\x05state\x18\x02 \x01(\v2\x13.steer.ReplicaStateR\x05state\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\x12\x18\n" +
+	"\aentries\x18\x04 \x03(\fR\aentriesB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -952,7 +1085,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_replica_proto_goTypes = []any{
 	(*Membership)(nil),     // 0: steer.Membership
 	(*LogBase)(nil),        // 1: steer.LogBase
@@ -964,21 +1097,25 @@ var file_replica_proto_goTypes = []any{
 	(*SegmentRequest)(nil), // 7: steer.SegmentRequest
 	(*SegmentChunk)(nil),   // 8: steer.SegmentChunk
 	(*AuditBlock)(nil),     // 9: steer.AuditBlock
+	(*StoreFrame)(nil),     // 10: steer.StoreFrame
+	(*LogUpdate)(nil),      // 11: steer.LogUpdate
 }
 var file_replica_proto_depIdxs = []int32{
-	0, // 0: steer.LogBase.membership:type_name -> steer.Membership
-	1, // 1: steer.ReplicaState.base:type_name -> steer.LogBase
-	4, // 2: steer.ReplicaBatch.messages:type_name -> steer.GroupMessage
-	5, // 3: steer.GroupMessage.probe:type_name -> steer.RecoveryProbe
-	6, // 4: steer.GroupMessage.answer:type_name -> steer.RecoveryAnswer
-	7, // 5: steer.GroupMessage.segment_request:type_name -> steer.SegmentRequest
-	8, // 6: steer.GroupMessage.segment_chunk:type_name -> steer.SegmentChunk
-	2, // 7: steer.RecoveryAnswer.state:type_name -> steer.ReplicaState
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: steer.LogBase.membership:type_name -> steer.Membership
+	1,  // 1: steer.ReplicaState.base:type_name -> steer.LogBase
+	4,  // 2: steer.ReplicaBatch.messages:type_name -> steer.GroupMessage
+	5,  // 3: steer.GroupMessage.probe:type_name -> steer.RecoveryProbe
+	6,  // 4: steer.GroupMessage.answer:type_name -> steer.RecoveryAnswer
+	7,  // 5: steer.GroupMessage.segment_request:type_name -> steer.SegmentRequest
+	8,  // 6: steer.GroupMessage.segment_chunk:type_name -> steer.SegmentChunk
+	2,  // 7: steer.RecoveryAnswer.state:type_name -> steer.ReplicaState
+	11, // 8: steer.StoreFrame.updates:type_name -> steer.LogUpdate
+	2,  // 9: steer.LogUpdate.state:type_name -> steer.ReplicaState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -999,7 +1136,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -235,7 +235,7 @@ func (c *cluster) recordApply(name topology.NodeID, id GroupID, entry Entry, che
 
 func (c *cluster) send(from, to topology.NodeID, batch *message.ReplicaBatch) {
 	if c.trace != 0 {
-		c.trace = crc64.Update(c.trace, checksumTable, append(encode(batch), to...))
+		c.trace = crc64.Update(c.trace, checksumTable, append(message.Encode(batch), to...))
 	}
 	for remaining := c.random.Float64() >= c.lossRatio; remaining; remaining = c.random.Float64() < c.duplicateRatio {
 		delay := c.delay + clock.Millis(c.random.Int64N(int64(c.jitter)+1))

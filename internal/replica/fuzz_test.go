@@ -219,7 +219,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, event := range []string{
 		"copied a newer log", "copied an audit segment", "installing a snapshot", "changed membership", "host failure",
 		"recovered first after a stop of the whole group", "discarding votes after a peer's restart",
-		"removing a torn audit tail", "found a damaged audit segment", "setting aside a corrupt Raft store",
+		"removing a torn audit tail", "found a damaged audit segment", "dropping the end of the Raft store",
 	} {
 		if totals[event] == 0 {
 			t.Errorf("no seed reached the event %q", event)

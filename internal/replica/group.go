@@ -58,8 +58,8 @@ type peer struct {
 	responsiveSince, responsiveUntil clock.Millis
 }
 
-func newGroup(h *Host, id GroupID, log *raftLog) *group {
-	machine := h.newStateMachine(id)
+func newGroup(h *Host, id GroupID) *group {
+	machine, log := h.newStateMachine(id), h.store.ensureLog(id)
 	g := &group{host: h, id: id, logger: h.env.Logger.With("group", id), log: log, membership: log.findMembership(log.commit),
 		peers: map[topology.NodeID]*peer{}, names: map[uint64]topology.NodeID{}, recovery: &recovery{},
 		generation: h.random.Uint64(), round: h.random.Uint64(), initialSnapshot: machine.Snapshot(),
@@ -173,7 +173,7 @@ func (g *group) requireState() {
 // applyCommitted applies the entries that are committed and synced, and reports whether there were any. A recovering
 // replica applies them too, because a peer may need the resulting audit records for its own recovery.
 func (g *group) applyCommitted() (hasApplied bool) {
-	for g.loaded && g.host.failure == nil && g.audit.GetPosition().Index < min(g.log.commit, g.log.storedValid) {
+	for g.loaded && g.host.failure == nil && g.audit.GetPosition().Index < min(g.log.commit, g.log.storedIndex) {
 		entry := convertEntry(g.log.getEntry(g.audit.GetPosition().Index + 1))
 		g.appliedTerm, hasApplied = entry.Term, true
 		if g.host.checkError(g.audit.Append(entry)) && entry.Index%audit.BlockLength == 0 {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/clock"
@@ -41,9 +40,7 @@ type Host struct {
 	placement map[GroupID][]topology.NodeID
 	// groups is sorted by ID.
 	groups []*group
-	// unplaced has the stored logs of groups that are not in placement.
-	unplaced map[GroupID]*raftLog
-	peers    map[topology.NodeID]hostPeer
+	peers  map[topology.NodeID]hostPeer
 
 	now, lastTickAt, uptime clock.Millis
 	// The times of the next periodic tasks. nextBeatAt is a clock time, and the others are uptimes.
@@ -62,12 +59,12 @@ type hostPeer struct {
 // Open starts the recovery of each of groups that has env.Self as a member, or state on this node. groups lists all
 // groups of the role. An empty directory is a lost disk, never a new deployment; see Bootstrap.
 func Open(env node.Environment, groups []Group, newStateMachine func(GroupID) StateMachine) (*Host, error) {
-	s, logs, err := openStore(env.FileSystem, env.DataDirectory, env.Logger)
+	s, err := openStore(env.FileSystem, env.DataDirectory, env.Logger)
 	if err != nil {
 		return nil, err
 	}
 	h := &Host{env: env, random: rand.New(rand.NewPCG(env.Incarnation, 0x7265706c696361)), newStateMachine: newStateMachine,
-		store: s, placement: map[GroupID][]topology.NodeID{}, unplaced: logs, peers: map[topology.NodeID]hostPeer{},
+		store: s, placement: map[GroupID][]topology.NodeID{}, peers: map[topology.NodeID]hostPeer{},
 		outbox: outbox{openIndex: map[topology.NodeID]int{}}, lastTickAt: env.StartedAt}
 	for _, placed := range groups {
 		h.placement[placed.ID] = placed.Members
@@ -86,11 +83,12 @@ func (h *Host) SetGroups(now clock.Millis, groups []Group) {
 			_, isKnown := h.placement[placed.ID]
 			h.placement[placed.ID] = placed.Members
 			isMember := slices.Contains(placed.Members, h.env.Self)
-			if isMember && !isKnown && h.unplaced[placed.ID] == nil {
-				h.unplaced[placed.ID] = newInitialLog(placed)
-				h.unplaced[placed.ID].founding = true
+			if isMember && !isKnown && h.store.logs[placed.ID] == nil {
+				log := h.store.ensureLog(placed.ID)
+				log.initialize(placed.Members)
+				log.founding = true
 			}
-			if isMember || h.unplaced[placed.ID] != nil {
+			if isMember || h.store.logs[placed.ID] != nil {
 				h.ensureGroup(placed.ID)
 			}
 		}
@@ -111,8 +109,7 @@ func (h *Host) findGroup(id GroupID) *group {
 func (h *Host) ensureGroup(id GroupID) *group {
 	index, found := h.searchGroup(id)
 	if !found {
-		h.groups = slices.Insert(h.groups, index, newGroup(h, id, cmp.Or(h.unplaced[id], newRaftLog(nil, nil))))
-		delete(h.unplaced, id)
+		h.groups = slices.Insert(h.groups, index, newGroup(h, id))
 	}
 	return h.groups[index]
 }
@@ -230,19 +227,16 @@ func (h *Host) saveLogs() error {
 	if h.failure != nil {
 		return h.failure
 	}
-	var batch *pebble.Batch
+	var updates []*message.LogUpdate
 	for _, g := range h.groups {
 		if g.log.dirty {
-			if batch == nil {
-				batch = h.store.database.NewBatch()
-			}
-			addChanges(batch, g.id, g.log)
+			updates = append(updates, g.log.takeUpdate())
 		}
 	}
-	if batch == nil {
+	if len(updates) == 0 {
 		return nil
 	}
-	return h.store.commit(batch)
+	return h.store.save(updates)
 }
 
 // Propose appends data, which must not be empty, to the log of group. The entry may still be lost with the leadership.

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -11,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/audit"
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
 )
 
 // timeSize is the length of the proposer's time, which precedes the data of each proposal.
@@ -18,6 +22,7 @@ const timeSize = 8
 
 // raftLog is the in-memory image of one replica's stored state, and its raft.Storage.
 type raftLog struct {
+	id GroupID
 	// base is immutable, so that messages can share it.
 	base               *message.LogBase
 	term, vote, commit uint64
@@ -28,22 +33,58 @@ type raftLog struct {
 	// dirty is set by a change that must be synced before the next output. Advances of commit and base are not such
 	// changes, and are stored with the next one.
 	dirty bool
-	// The store holds the entries after storedBase up to storedLast. Those up to storedValid are current.
-	storedBase, storedValid, storedLast uint64
+	// storedIndex is the index up to which the store has the current entries.
+	storedIndex uint64
 }
 
-func newRaftLog(state *message.ReplicaState, entries []*raftpb.Entry) *raftLog {
-	l := &raftLog{base: state.GetBase(), term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit(),
-		founding: state.GetFounding(), entries: entries}
-	if l.base == nil {
-		l.base = &message.LogBase{}
+// initialize gives an empty log the state of a new group.
+func (l *raftLog) initialize(members []topology.NodeID) {
+	l.replace(&message.LogBase{Membership: buildMembership(members)}, nil, 0)
+}
+
+// takeUpdate returns the changes that the store lacks, and marks them as stored.
+func (l *raftLog) takeUpdate() *message.LogUpdate {
+	first := max(l.storedIndex, l.base.Index) + 1
+	l.dirty, l.storedIndex = false, l.getLastIndex()
+	return &message.LogUpdate{Group: uint32(l.id), State: l.buildState(), FirstIndex: first, Entries: l.encodeEntries(first)}
+}
+
+// applyUpdate is the inverse of takeUpdate.
+func (l *raftLog) applyUpdate(update *message.LogUpdate) error {
+	state, base := update.State, update.GetState().GetBase()
+	var kept []*raftpb.Entry
+	if update.FirstIndex > base.GetIndex()+1 {
+		if base.GetIndex() < l.base.Index || update.FirstIndex > l.getLastIndex()+1 {
+			return fmt.Errorf("entry %d has no predecessor", update.FirstIndex)
+		}
+		kept = l.entries[base.GetIndex()-l.base.Index : update.FirstIndex-1-l.base.Index]
 	}
-	l.markStored()
-	return l
+	entries, err := decodeEntries(update.Entries)
+	if err != nil || base == nil {
+		return cmp.Or(err, errors.New("the update has no base"))
+	}
+	l.replace(base, append(kept, entries...), state.Commit)
+	l.term, l.vote, l.founding = state.Term, state.Vote, state.Founding
+	return nil
 }
 
-func (l *raftLog) markStored() {
-	l.dirty, l.storedBase, l.storedValid, l.storedLast = false, l.base.Index, l.getLastIndex(), l.getLastIndex()
+func (l *raftLog) encodeEntries(first uint64) [][]byte {
+	encoded := make([][]byte, 0, l.getLastIndex()+1-first)
+	for _, entry := range l.entries[first-l.base.Index-1:] {
+		encoded = append(encoded, message.Encode(entry))
+	}
+	return encoded
+}
+
+func decodeEntries(encoded [][]byte) ([]*raftpb.Entry, error) {
+	entries := make([]*raftpb.Entry, len(encoded))
+	for index := range entries {
+		entries[index] = &raftpb.Entry{}
+		if err := proto.Unmarshal(encoded[index], entries[index]); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
 }
 
 func (l *raftLog) buildState() *message.ReplicaState {
@@ -68,13 +109,13 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
 		l.entries = slices.Clip(l.entries[:previous-l.base.Index])
 	}
 	l.entries = append(l.entries, entries...)
-	l.dirty, l.storedValid = true, min(l.storedValid, previous)
+	l.dirty, l.storedIndex = true, min(l.storedIndex, previous)
 }
 
 // replace installs a snapshot or another replica's log.
 func (l *raftLog) replace(base *message.LogBase, entries []*raftpb.Entry, commit uint64) {
 	l.base, l.entries, l.commit = base, entries, commit
-	l.dirty, l.storedValid = true, 0
+	l.dirty, l.storedIndex = true, 0
 }
 
 // compact drops the entries up to position, which the audit log has synced.
@@ -147,7 +188,7 @@ func (l *raftLog) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
 
 // Snapshot implements raft.Storage. The snapshot's data is the base; the receiver copies the state as audit segments.
 func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
-	return &raftpb.Snapshot{Data: encode(l.base), Metadata: &raftpb.SnapshotMetadata{
+	return &raftpb.Snapshot{Data: message.Encode(l.base), Metadata: &raftpb.SnapshotMetadata{
 		Index: new(l.base.Index), Term: new(l.base.Term), ConfState: buildConfState(l.base.Membership)}}, nil
 }
 
@@ -165,15 +206,6 @@ func convertEntry(entry *raftpb.Entry) Entry {
 		converted.At, converted.Data = clock.Millis(binary.LittleEndian.Uint64(entry.Data)), entry.Data[timeSize:]
 	}
 	return converted
-}
-
-// encode marshals a message that this package built.
-func encode(content proto.Message) []byte {
-	encoded, err := proto.Marshal(content)
-	if err != nil {
-		panic(invariantError{err})
-	}
-	return encoded
 }
 
 // decode unmarshals bytes that another replica or a checksummed file supplied.

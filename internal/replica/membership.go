@@ -136,7 +136,7 @@ func (g *group) proposeMembership(changeType raftpb.ConfChangeType, subject topo
 	if !slices.Equal(voters, g.membership.Voters) {
 		next.PreviousVoters = g.membership.Voters
 	}
-	err := g.raft.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(computeRaftID(subject)), Context: encode(next)})
+	err := g.raft.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(computeRaftID(subject)), Context: message.Encode(next)})
 	g.processReady("", 0)
 	return err == nil
 }

@@ -149,7 +149,7 @@ func (g *group) sendRaft(outgoing *raftpb.Message, requester topology.NodeID, re
 			g.deferCampaign()
 		}
 	}
-	wrapped := &message.GroupMessage{Body: &message.GroupMessage_Raft{Raft: encode(outgoing)}}
+	wrapped := &message.GroupMessage{Body: &message.GroupMessage_Raft{Raft: message.Encode(outgoing)}}
 	if to == requester {
 		wrapped.EchoedRound = requestRound
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/topology"
@@ -43,9 +41,7 @@ func (g *group) answerProbe(from topology.NodeID, probe *message.RecoveryProbe) 
 	answer := g.describeLog()
 	answer.Nonce = probe.Nonce
 	if probe.IncludeEntries {
-		for _, entry := range g.log.entries {
-			answer.Entries = append(answer.Entries, encode(entry))
-		}
+		answer.Entries = g.log.encodeEntries(g.log.base.Index + 1)
 	}
 	g.send(from, &message.GroupMessage{Body: &message.GroupMessage_Answer{Answer: answer}})
 }
@@ -189,9 +185,9 @@ func (g *group) findNewerLog() (source topology.NodeID) {
 
 func (g *group) adoptLog(copied *message.RecoveryAnswer) {
 	g.logger.Info("copied a newer log", "last_index", copied.LastIndex, "own_last_index", g.log.getLastIndex())
-	entries := make([]*raftpb.Entry, len(copied.Entries))
-	for index, encoded := range copied.Entries {
-		entries[index] = decode(encoded, &raftpb.Entry{})
+	entries, err := decodeEntries(copied.Entries)
+	if !g.host.checkError(err) {
+		return
 	}
 	g.log.term, g.log.founding = max(g.log.term, copied.State.Term), copied.State.Founding
 	g.replaceLog(copied.State.Base, entries, copied.State.Commit)

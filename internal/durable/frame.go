@@ -1,0 +1,51 @@
+package durable
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/message"
+)
+
+// FrameHeaderSize covers the payload's length and its CRC-32C, both little-endian.
+const FrameHeaderSize = 8
+
+var (
+	// ErrTorn means that the data ends inside a frame.
+	ErrTorn = errors.New("incomplete frame")
+	// ErrDamaged means that a frame fails its checksum.
+	ErrDamaged = errors.New("damaged frame")
+	// ErrFormatVersion means that a file was written by an incompatible release. Such a file is never repaired.
+	ErrFormatVersion = errors.New("unsupported format version")
+
+	crcTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// AppendFrame appends content, whose encoding must not be empty, to buffer.
+func AppendFrame(buffer []byte, content proto.Message) []byte {
+	payload := message.Encode(content)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
+	return append(binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(payload, crcTable)), payload...)
+}
+
+// GetFrameSize returns the size of the frame that starts with header.
+func GetFrameSize(header []byte) int {
+	return FrameHeaderSize + int(binary.LittleEndian.Uint32(header))
+}
+
+// ParseFrame decodes the first frame of data into content, and returns its size, or ErrTorn or ErrDamaged.
+func ParseFrame(data []byte, content proto.Message) (size int, err error) {
+	if len(data) < FrameHeaderSize || len(data) < GetFrameSize(data) {
+		return 0, ErrTorn
+	}
+	size = GetFrameSize(data)
+	// Zeros, which a power loss can leave, would pass as an empty frame.
+	if payload := data[FrameHeaderSize:size]; len(payload) == 0 ||
+		crc32.Checksum(payload, crcTable) != binary.LittleEndian.Uint32(data[4:]) || proto.Unmarshal(payload, content) != nil {
+		return 0, ErrDamaged
+	}
+	return size, nil
+}
