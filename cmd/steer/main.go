@@ -32,7 +32,9 @@ type commandLine struct {
 	// Operation.
 
 	// Analysis.
-	Check checkCommand `cmd:"" help:"Check the promises against a recorded history."`
+	Generate generateCommand `cmd:"" help:"Write random scenarios."`
+	Bound    boundCommand    `cmd:"" help:"Compute the highest QoE that a scenario's capacity and cap allow. Needs clp."`
+	Check    checkCommand    `cmd:"" help:"Check the promises against a recorded history."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

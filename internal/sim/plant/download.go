@@ -2,6 +2,7 @@ package plant
 
 import (
 	"math"
+	"math/rand/v2"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/player"
@@ -10,7 +11,8 @@ import (
 const (
 	// EstimateSafety is the share of its throughput estimate that a player's bitrate may use.
 	EstimateSafety = 0.8
-	estimateGain   = 0.4
+	// EstimateGain is the weight of the latest segment in the estimate.
+	EstimateGain = 0.4
 	// newPathRTTCount is the number of round trips before the first byte of a path's first request.
 	newPathRTTCount = 4
 	// maxRateKbps keeps rate x StepMs within an int32.
@@ -19,6 +21,11 @@ const (
 
 // noiseInnovationSigma keeps the stationary standard deviation of the AR(1) noise at NoiseSigma.
 var noiseInnovationSigma = NoiseSigma * math.Sqrt(1-noiseCorrelation*noiseCorrelation)
+
+// AdvanceLogNoise returns the logarithm of a request's noise, given that of the previous request.
+func AdvanceLogNoise(previous float64, random *rand.Rand) float64 {
+	return noiseCorrelation*previous + noiseInnovationSigma*random.NormFloat64()
+}
 
 // download is a request in flight. Only downloads are visited in every step.
 type download struct {
@@ -108,7 +115,7 @@ func (p *partition) drawNoise(v *viewer) float32 {
 		trace := traces[v.trace]
 		return trace[(v.traceOffset+uint32(p.step))%uint32(len(trace))]
 	}
-	logNoise := noiseCorrelation*float64(v.logNoise) + noiseInnovationSigma*p.requestRandom.NormFloat64()
+	logNoise := AdvanceLogNoise(float64(v.logNoise), p.requestRandom)
 	v.logNoise = float32(logNoise)
 	return float32(math.Exp(logNoise))
 }
@@ -216,7 +223,7 @@ func (p *partition) finishRequest(index int32) {
 		return
 	}
 	throughputKbps := float32(v.bitrateKbps) * float32(p.segmentSteps) / float32(p.step-v.requestStep)
-	v.estimateKbps += estimateGain * (throughputKbps - v.estimateKbps)
+	v.estimateKbps += EstimateGain * (throughputKbps - v.estimateKbps)
 	v.throughputKbps, v.errorRunLength = uint32(throughputKbps), 0
 	if v.state != statePlaying {
 		v.emptyStep, v.hasStarted = p.step, true

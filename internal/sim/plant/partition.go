@@ -143,7 +143,7 @@ func newPartition(world *World, layout partitionLayout, index int) *partition {
 	p.requestTimers, p.stallTimers = newTimerWheel(horizonSteps), newTimerWheel(horizonSteps)
 	p.reportTimers = newTimerWheel(math.MaxUint16/int32(StepMs) + 1)
 	for index := range region.Events {
-		if event := &region.Events[index]; event.Type == scenario.EventPeering || event.Type == scenario.EventAccess {
+		if event := &region.Events[index]; event.ChangesRate() {
 			p.linkEvents = append(p.linkEvents, linkEvent{CohortEvent: event, factor: 1})
 		}
 	}

@@ -20,13 +20,17 @@ type audienceGroup struct {
 
 func (g *audienceGroup) sumViewers() float64 { return g.cumulativeViewers[len(g.cohorts)-1] }
 
-// computeViewers returns the group's audience at scenario time at.
-func (g *audienceGroup) computeViewers(curve scenario.Curve, at time.Duration) float64 {
-	viewers := g.sumViewers() * curve.Interpolate(at)
+// computeScale returns the group's audience at scenario time at, relative to Region.CohortViewers.
+func (g *audienceGroup) computeScale(curve scenario.Curve, at time.Duration) float64 {
+	scale := curve.Interpolate(at)
 	for _, surge := range g.surges {
-		viewers *= surge.ComputeFactor(at)
+		scale *= surge.ComputeFactor(at)
 	}
-	return viewers
+	return scale
+}
+
+func (g *audienceGroup) computeViewers(curve scenario.Curve, at time.Duration) float64 {
+	return g.sumViewers() * g.computeScale(curve, at)
 }
 
 func (r *Region) groupCohorts() {
@@ -49,13 +53,19 @@ func (r *Region) groupCohorts() {
 	}
 }
 
-// ComputeAudienceScale returns the audience of a cohort at scenario time at, relative to CohortViewers.
-func (r *Region) ComputeAudienceScale(curve scenario.Curve, cohort int, at time.Duration) float64 {
-	group := &r.groups[r.groupIndices[cohort]]
-	if group.sumViewers() == 0 {
-		return 0
+// ComputeMeanViewers returns each cohort's mean audience over the scenario times in instants.
+func (r *Region) ComputeMeanViewers(curve scenario.Curve, instants []time.Duration) []float64 {
+	viewers := make([]float64, len(r.CohortViewers))
+	for _, group := range r.groups {
+		scale := 0.0
+		for _, at := range instants {
+			scale += group.computeScale(curve, at) / float64(len(instants))
+		}
+		for _, cohort := range group.cohorts {
+			viewers[cohort] = scale * r.CohortViewers[cohort]
+		}
 	}
-	return group.computeViewers(curve, at) / group.sumViewers()
+	return viewers
 }
 
 // groupState is one partition's part of an audienceGroup.

@@ -38,6 +38,9 @@ type Event struct {
 	Delay     time.Duration `yaml:"delay,omitempty"`
 }
 
+// ChangesRate reports whether the event's factor applies to download rates.
+func (e *Event) ChangesRate() bool { return e.Type == EventPeering || e.Type == EventAccess }
+
 // ComputeIntensity returns 0 outside the event, 1 once its ramp has ended, and the ramp's progress in between.
 func (e *Event) ComputeIntensity(at time.Duration) float64 {
 	elapsed := at - e.At
