@@ -1,4 +1,4 @@
-// Package web holds the browser module that an edge serves, and the demo page.
+// Package web holds the browser module that an edge serves, the demo page and the dashboard.
 package web
 
 import "embed"
@@ -12,3 +12,8 @@ var PlayerModule []byte
 //
 //go:embed demo package.json package-lock.json
 var Demo embed.FS
+
+// Dashboard is the operator's page, which a ledger serves.
+//
+//go:embed dashboard/*.html dashboard/*.js dashboard/*.css
+var Dashboard embed.FS

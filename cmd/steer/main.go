@@ -30,6 +30,21 @@ type commandLine struct {
 	Rotate    rotateCommand    `cmd:"" group:"Set-up" help:"Replace the authority, a token or a key without an outage."`
 
 	// Operation.
+	Status    statusCommand       `cmd:"" group:"Operation" help:"Show the audience, the spend, the findings and the cluster."`
+	Explain   explainCommand      `cmd:"" group:"Operation" help:"Show why a cohort got a decision, from the audit log."`
+	Spend     spendCommand        `cmd:"" group:"Operation" help:"Export the spend by window, provider and tier as CSV."`
+	Drain     drainCommand        `cmd:"" group:"Operation" help:"Move all viewers off PoPs or a provider."`
+	Forbid    pathOverrideCommand `cmd:"" group:"Operation" help:"Keep cohorts off PoPs or a provider."`
+	Pin       pathOverrideCommand `cmd:"" group:"Operation" help:"Keep cohorts on PoPs or a provider."`
+	Limit     limitCommand        `cmd:"" group:"Operation" help:"Limit the bitrate ceiling of cohorts."`
+	Overrides overridesCommand    `cmd:"" group:"Operation" help:"List the active drains, forbids, pins and limits."`
+	Undo      undoCommand         `cmd:"" group:"Operation" help:"End an override before it expires."`
+	Freeze    freezeCommand       `cmd:"" group:"Operation" help:"Stop all moves and hold all ceilings, even with no quorum."`
+	Unfreeze  freezeCommand       `cmd:"" group:"Operation" help:"End a freeze."`
+	Cap       capCommand          `cmd:"" group:"Operation" help:"Change the spend cap and target."`
+	Mode      modeCommand         `cmd:"" group:"Operation" help:"Steer no session (shadow), a share (canary) or all (active)."`
+	Settings  settingsCommand     `cmd:"" group:"Operation" help:"Check, show, apply or roll back the deployment file."`
+	Resume    resumeCommand       `cmd:"" group:"Operation" help:"End the ledger's halt after a restore."`
 
 	// Analysis.
 	Generate generateCommand `cmd:"" help:"Write random scenarios."`

@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/host"
 	"kiwara.example/steer/internal/pki"
@@ -33,7 +34,7 @@ type nodeFlags struct {
 
 // loadNode also applies the default of f.Data.
 func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
-	deployment, err := config.Load(f.Deployment)
+	deployment, err := config.Load(f.Deployment, admin.CheckPolicy)
 	if err != nil {
 		return nil, config.Node{}, err
 	}
@@ -123,5 +124,6 @@ func (c *nodeCommand) runNode(ctx context.Context, expectedRole config.Role, pub
 	if err := mountRoleHandlers(h); err != nil {
 		return err
 	}
+	admin.Mount(ctx, h)
 	return h.Run(ctx)
 }

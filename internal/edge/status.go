@@ -36,32 +36,18 @@ func (p *playback) update(report *player.Report, isSteered bool) {
 	}
 }
 
-// headcount is a compact message.Audience.
-type headcount struct {
-	viewerCount, stalledCount, premiumCount int32
-	bitrateSumKbps, spendRate               int64
-}
-
-func (h *headcount) add(other headcount) {
-	h.viewerCount += other.viewerCount
-	h.stalledCount += other.stalledCount
-	h.premiumCount += other.premiumCount
-	h.bitrateSumKbps += other.bitrateSumKbps
-	h.spendRate += other.spendRate
-}
-
-func (h *headcount) encode(key uint32) *message.Audience {
-	return &message.Audience{Key: key, ViewerCount: int64(h.viewerCount), StalledCount: int64(h.stalledCount),
-		PremiumCount: int64(h.premiumCount), BitrateSumKbps: h.bitrateSumKbps, SpendRate: h.spendRate}
+func (s *session) describe() status.Session {
+	p := s.playback
+	return status.Session{Cohort: s.cohort, Pop: p.path, BitrateKbps: p.bitrateKbps, IsStalled: p.isStalled, IsSteered: p.isSteered}
 }
 
 // census counts the sessions during each pass of the sweep, so that it adds no work to a report.
 type census struct {
 	topology *topology.Topology
 	// cohorts is indexed by RegionID and Topology.IndexInRegion. A region's slice is created on first use.
-	cohorts [][]headcount
+	cohorts [][]message.Headcount
 	// steered and unsteered are indexed by PopID.
-	steered, unsteered []headcount
+	steered, unsteered []message.Headcount
 	waitingCount       int64
 	// lastPass has the audience fields of the last complete pass.
 	lastPass   *message.EdgeStatus
@@ -87,54 +73,53 @@ func (c *census) count(s *session) {
 		c.waitingCount++
 		return
 	}
-	pop, one := &c.topology.Pops[s.playback.path], headcount{viewerCount: 1}
-	if pop.Premium {
-		one.premiumCount = 1
-	}
-	if s.playback.isStalled {
-		one.stalledCount = 1
+	viewer := s.describe()
+	if viewer.IsSteered {
+		viewer.AddTo(&c.steered[viewer.Pop], c.topology, 1)
 	} else {
-		one.bitrateSumKbps = int64(s.playback.bitrateKbps)
-		one.spendRate = int64(pop.Price.RateAt(one.bitrateSumKbps))
-	}
-	if s.playback.isSteered {
-		c.steered[s.playback.path].add(one)
-	} else {
-		c.unsteered[s.playback.path].add(one)
+		viewer.AddTo(&c.unsteered[viewer.Pop], c.topology, 1)
 	}
 	cohorts, index := &c.cohorts[s.cohort.Region()], c.topology.IndexInRegion(s.cohort)
 	if index >= len(*cohorts) {
 		*cohorts = extend(*cohorts, c.topology.CohortsPerRegion())
 	}
-	(*cohorts)[index].add(one)
+	viewer.AddTo(&(*cohorts)[index], c.topology, 1)
+}
+
+// sumHeadcounts returns a new headcount for the group key.
+func sumHeadcounts(key uint32, parts ...*message.Headcount) *message.Headcount {
+	sum := &message.Headcount{Key: key}
+	for _, part := range parts {
+		sum.Add(part)
+	}
+	return sum
 }
 
 func (c *census) finishPass() {
-	pass := &message.EdgeStatus{WaitingCount: c.waitingCount}
-	var steered, unsteered headcount
-	for pop, total := range c.steered {
-		steered.add(total)
-		unsteered.add(c.unsteered[pop])
-		if total.add(c.unsteered[pop]); total.viewerCount > 0 {
-			pass.Pops = append(pass.Pops, total.encode(uint32(pop)))
+	pass := &message.EdgeStatus{WaitingCount: c.waitingCount, Steered: &message.Headcount{}, Unsteered: &message.Headcount{}}
+	for pop := range c.steered {
+		if steered, unsteered := &c.steered[pop], &c.unsteered[pop]; steered.ViewerCount+unsteered.ViewerCount > 0 {
+			pass.Steered.Add(steered)
+			pass.Unsteered.Add(unsteered)
+			pass.Pops = append(pass.Pops, sumHeadcounts(uint32(pop), steered, unsteered))
 		}
 	}
-	pass.Steered, pass.Unsteered = steered.encode(0), unsteered.encode(0)
 	deviceCount := len(c.topology.Deployment.DeviceClasses)
 	for region, cohorts := range c.cohorts {
-		var total headcount
-		for index, cohort := range cohorts {
-			if total.add(cohort); cohort.stalledCount > 0 {
+		if len(cohorts) == 0 {
+			continue
+		}
+		total := &message.Headcount{Key: uint32(region)}
+		for index := range cohorts {
+			if total.Add(&cohorts[index]); cohorts[index].StalledCount > 0 {
 				id := topology.NewCohortID(topology.RegionID(region), index/deviceCount, index%deviceCount)
-				pass.WorstCohorts = append(pass.WorstCohorts, cohort.encode(uint32(id)))
+				pass.WorstCohorts = append(pass.WorstCohorts, sumHeadcounts(uint32(id), &cohorts[index]))
 			}
 		}
-		if total.viewerCount > 0 {
-			pass.Regions = append(pass.Regions, total.encode(uint32(region)))
-		}
+		pass.Regions = append(pass.Regions, total)
 		clear(cohorts)
 	}
-	slices.SortStableFunc(pass.WorstCohorts, func(a, b *message.Audience) int { return cmp.Compare(b.StalledCount, a.StalledCount) })
+	slices.SortStableFunc(pass.WorstCohorts, func(a, b *message.Headcount) int { return cmp.Compare(b.StalledCount, a.StalledCount) })
 	pass.WorstCohorts = pass.WorstCohorts[:min(len(pass.WorstCohorts), worstCohortCount)]
 	clear(c.steered)
 	clear(c.unsteered)
@@ -186,10 +171,7 @@ func (e *Edge) SampleSessions(now clock.Millis) (sessions []status.Session, weig
 	sessions = make([]status.Session, 0, e.sessions.slotCount/stride+1)
 	for slot := uint32(0); slot < e.sessions.slotCount; slot += stride {
 		if s := e.sessions.getSlot(slot); s.reportedAt >= silentBefore && s.playback.path != topology.NoPop {
-			p := s.playback
-			sessions = append(sessions, status.Session{
-				Cohort: s.cohort, Pop: p.path, BitrateKbps: p.bitrateKbps, IsStalled: p.isStalled, IsSteered: p.isSteered,
-			})
+			sessions = append(sessions, s.describe())
 		}
 	}
 	return sessions, int64(stride)

@@ -106,8 +106,8 @@ func (h *Host) tryDo(action func(now clock.Millis, n *role.Node)) bool {
 	defer h.failOnPanic()
 	action(h.node.Advance(h.readClocks()), h.node)
 	err := h.node.Flush()
-	if errors.Is(err, role.ErrClockReset) {
-		h.Logger.Warn("restarting the node to follow a step of the system clock")
+	if errors.Is(err, role.ErrClockReset) || errors.Is(err, role.ErrSettingsReset) {
+		h.Logger.Warn("restarting the node", "reason", err)
 		if err = h.node.Close(); err == nil {
 			err = h.startNode()
 		}

@@ -77,8 +77,12 @@ type Settings struct {
 	Changes        []string    `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	DeploymentYaml []byte      `protobuf:"bytes,6,opt,name=deployment_yaml,json=deploymentYaml,proto3" json:"deployment_yaml,omitempty"`
 	Overrides      []*Override `protobuf:"bytes,7,rep,name=overrides,proto3" json:"overrides,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// file_cap and file_steering describe those fields in the deployment file that was last applied. A later file with
+	// the same values leaves the running ones alone, since commands may have changed them.
+	FileCap       string `protobuf:"bytes,8,opt,name=file_cap,json=fileCap,proto3" json:"file_cap,omitempty"`
+	FileSteering  string `protobuf:"bytes,9,opt,name=file_steering,json=fileSteering,proto3" json:"file_steering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -158,6 +162,20 @@ func (x *Settings) GetOverrides() []*Override {
 		return x.Overrides
 	}
 	return nil
+}
+
+func (x *Settings) GetFileCap() string {
+	if x != nil {
+		return x.FileCap
+	}
+	return ""
+}
+
+func (x *Settings) GetFileSteering() string {
+	if x != nil {
+		return x.FileSteering
+	}
+	return ""
 }
 
 // SettingsHistory is the retained versions in ascending order.
@@ -331,7 +349,7 @@ const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05steer\"+\n" +
 	"\x0fSettingsRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xea\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xaa\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -339,7 +357,9 @@ const file_operator_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x18\n" +
 	"\achanges\x18\x05 \x03(\tR\achanges\x12'\n" +
 	"\x0fdeployment_yaml\x18\x06 \x01(\fR\x0edeploymentYaml\x12-\n" +
-	"\toverrides\x18\a \x03(\v2\x0f.steer.OverrideR\toverrides\">\n" +
+	"\toverrides\x18\a \x03(\v2\x0f.steer.OverrideR\toverrides\x12\x19\n" +
+	"\bfile_cap\x18\b \x01(\tR\afileCap\x12#\n" +
+	"\rfile_steering\x18\t \x01(\tR\ffileSteering\">\n" +
 	"\x0fSettingsHistory\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.steer.SettingsR\bversions\"\x93\x02\n" +
 	"\bOverride\x12\x0e\n" +

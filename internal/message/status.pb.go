@@ -149,8 +149,8 @@ func (x *NodeStatus) GetClockErrorMs() int64 {
 	return 0
 }
 
-// Audience counts the sessions of some group by their latest reports.
-type Audience struct {
+// Headcount counts the sessions of some group by their latest reports.
+type Headcount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// key identifies the group, if it is a region, PoP or cohort.
 	Key          uint32 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -165,20 +165,20 @@ type Audience struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Audience) Reset() {
-	*x = Audience{}
+func (x *Headcount) Reset() {
+	*x = Headcount{}
 	mi := &file_status_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Audience) String() string {
+func (x *Headcount) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Audience) ProtoMessage() {}
+func (*Headcount) ProtoMessage() {}
 
-func (x *Audience) ProtoReflect() protoreflect.Message {
+func (x *Headcount) ProtoReflect() protoreflect.Message {
 	mi := &file_status_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -190,47 +190,47 @@ func (x *Audience) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Audience.ProtoReflect.Descriptor instead.
-func (*Audience) Descriptor() ([]byte, []int) {
+// Deprecated: Use Headcount.ProtoReflect.Descriptor instead.
+func (*Headcount) Descriptor() ([]byte, []int) {
 	return file_status_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Audience) GetKey() uint32 {
+func (x *Headcount) GetKey() uint32 {
 	if x != nil {
 		return x.Key
 	}
 	return 0
 }
 
-func (x *Audience) GetViewerCount() int64 {
+func (x *Headcount) GetViewerCount() int64 {
 	if x != nil {
 		return x.ViewerCount
 	}
 	return 0
 }
 
-func (x *Audience) GetStalledCount() int64 {
+func (x *Headcount) GetStalledCount() int64 {
 	if x != nil {
 		return x.StalledCount
 	}
 	return 0
 }
 
-func (x *Audience) GetBitrateSumKbps() int64 {
+func (x *Headcount) GetBitrateSumKbps() int64 {
 	if x != nil {
 		return x.BitrateSumKbps
 	}
 	return 0
 }
 
-func (x *Audience) GetPremiumCount() int64 {
+func (x *Headcount) GetPremiumCount() int64 {
 	if x != nil {
 		return x.PremiumCount
 	}
 	return 0
 }
 
-func (x *Audience) GetSpendRate() int64 {
+func (x *Headcount) GetSpendRate() int64 {
 	if x != nil {
 		return x.SpendRate
 	}
@@ -301,12 +301,12 @@ func (x *MoveCount) GetCount() int64 {
 // EdgeStatus is an edge's audience.
 type EdgeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Regions []*Audience            `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
-	Pops    []*Audience            `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
+	Regions []*Headcount           `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	Pops    []*Headcount           `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
 	// worst_cohorts are the cohorts with the most stalled viewers.
-	WorstCohorts []*Audience `protobuf:"bytes,3,rep,name=worst_cohorts,json=worstCohorts,proto3" json:"worst_cohorts,omitempty"`
-	Steered      *Audience   `protobuf:"bytes,4,opt,name=steered,proto3" json:"steered,omitempty"`
-	Unsteered    *Audience   `protobuf:"bytes,5,opt,name=unsteered,proto3" json:"unsteered,omitempty"`
+	WorstCohorts []*Headcount `protobuf:"bytes,3,rep,name=worst_cohorts,json=worstCohorts,proto3" json:"worst_cohorts,omitempty"`
+	Steered      *Headcount   `protobuf:"bytes,4,opt,name=steered,proto3" json:"steered,omitempty"`
+	Unsteered    *Headcount   `protobuf:"bytes,5,opt,name=unsteered,proto3" json:"unsteered,omitempty"`
 	// waiting_count is the number of joiners that have no path yet.
 	WaitingCount int64 `protobuf:"varint,6,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	// moves are those of the last interval_ms.
@@ -349,35 +349,35 @@ func (*EdgeStatus) Descriptor() ([]byte, []int) {
 	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *EdgeStatus) GetRegions() []*Audience {
+func (x *EdgeStatus) GetRegions() []*Headcount {
 	if x != nil {
 		return x.Regions
 	}
 	return nil
 }
 
-func (x *EdgeStatus) GetPops() []*Audience {
+func (x *EdgeStatus) GetPops() []*Headcount {
 	if x != nil {
 		return x.Pops
 	}
 	return nil
 }
 
-func (x *EdgeStatus) GetWorstCohorts() []*Audience {
+func (x *EdgeStatus) GetWorstCohorts() []*Headcount {
 	if x != nil {
 		return x.WorstCohorts
 	}
 	return nil
 }
 
-func (x *EdgeStatus) GetSteered() *Audience {
+func (x *EdgeStatus) GetSteered() *Headcount {
 	if x != nil {
 		return x.Steered
 	}
 	return nil
 }
 
-func (x *EdgeStatus) GetUnsteered() *Audience {
+func (x *EdgeStatus) GetUnsteered() *Headcount {
 	if x != nil {
 		return x.Unsteered
 	}
@@ -523,10 +523,11 @@ type PopStatus struct {
 	LoadKbps     int64 `protobuf:"varint,4,opt,name=load_kbps,json=loadKbps,proto3" json:"load_kbps,omitempty"`
 	Headroom     int64 `protobuf:"varint,5,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// estimated_capacity_kbps is the capacity that the viewers' measurements imply.
-	EstimatedCapacityKbps int64   `protobuf:"varint,6,opt,name=estimated_capacity_kbps,json=estimatedCapacityKbps,proto3" json:"estimated_capacity_kbps,omitempty"`
-	Price                 float64 `protobuf:"fixed64,7,opt,name=price,proto3" json:"price,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	EstimatedCapacityKbps int64 `protobuf:"varint,6,opt,name=estimated_capacity_kbps,json=estimatedCapacityKbps,proto3" json:"estimated_capacity_kbps,omitempty"`
+	// level_kbps is the congestion price, as the bitrate at which demand fits the capacity. It is 0 if all demand fits.
+	LevelKbps     float64 `protobuf:"fixed64,7,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PopStatus) Reset() {
@@ -601,26 +602,27 @@ func (x *PopStatus) GetEstimatedCapacityKbps() int64 {
 	return 0
 }
 
-func (x *PopStatus) GetPrice() float64 {
+func (x *PopStatus) GetLevelKbps() float64 {
 	if x != nil {
-		return x.Price
+		return x.LevelKbps
 	}
 	return 0
 }
 
 // LedgerStatus is one ledger replica's view of the current budget window. Amounts are micro-dollars.
 type LedgerStatus struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Term       uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Leading    bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
-	HaltReason string                 `protobuf:"bytes,3,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
-	Window     int64                  `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
-	// enforced_cap_micros is above the configured cap while a lowered cap is pending.
-	EnforcedCapMicros int64 `protobuf:"varint,5,opt,name=enforced_cap_micros,json=enforcedCapMicros,proto3" json:"enforced_cap_micros,omitempty"`
-	MeteredMicros     int64 `protobuf:"varint,6,opt,name=metered_micros,json=meteredMicros,proto3" json:"metered_micros,omitempty"`
-	// committed_micros is the most that the window can cost under the outstanding allowances.
-	CommittedMicros int64   `protobuf:"varint,7,opt,name=committed_micros,json=committedMicros,proto3" json:"committed_micros,omitempty"`
-	LevelKbps       float64 `protobuf:"fixed64,8,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Term        uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Leading     bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	HaltReason  string                 `protobuf:"bytes,3,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	Window      int64                  `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
+	SpentMicros int64                  `protobuf:"varint,5,opt,name=spent_micros,json=spentMicros,proto3" json:"spent_micros,omitempty"`
+	// Only a leader sets the remaining fields. committed_micros is the most that the window can cost without another
+	// grant, and lowest_cap_micros what that falls to with every viewer at the lowest rung.
+	CommittedMicros int64   `protobuf:"varint,6,opt,name=committed_micros,json=committedMicros,proto3" json:"committed_micros,omitempty"`
+	LowestCapMicros int64   `protobuf:"varint,7,opt,name=lowest_cap_micros,json=lowestCapMicros,proto3" json:"lowest_cap_micros,omitempty"`
+	ForecastMicros  int64   `protobuf:"varint,8,opt,name=forecast_micros,json=forecastMicros,proto3" json:"forecast_micros,omitempty"`
+	LevelKbps       float64 `protobuf:"fixed64,9,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -683,16 +685,9 @@ func (x *LedgerStatus) GetWindow() int64 {
 	return 0
 }
 
-func (x *LedgerStatus) GetEnforcedCapMicros() int64 {
+func (x *LedgerStatus) GetSpentMicros() int64 {
 	if x != nil {
-		return x.EnforcedCapMicros
-	}
-	return 0
-}
-
-func (x *LedgerStatus) GetMeteredMicros() int64 {
-	if x != nil {
-		return x.MeteredMicros
+		return x.SpentMicros
 	}
 	return 0
 }
@@ -700,6 +695,20 @@ func (x *LedgerStatus) GetMeteredMicros() int64 {
 func (x *LedgerStatus) GetCommittedMicros() int64 {
 	if x != nil {
 		return x.CommittedMicros
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetLowestCapMicros() int64 {
+	if x != nil {
+		return x.LowestCapMicros
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetForecastMicros() int64 {
+	if x != nil {
+		return x.ForecastMicros
 	}
 	return 0
 }
@@ -799,8 +808,8 @@ const file_status_proto_rawDesc = "" +
 	"\vevent_count\x18\n" +
 	" \x01(\x04R\n" +
 	"eventCount\x12$\n" +
-	"\x0eclock_error_ms\x18\v \x01(\x03R\fclockErrorMs\"\xd2\x01\n" +
-	"\bAudience\x12\x10\n" +
+	"\x0eclock_error_ms\x18\v \x01(\x03R\fclockErrorMs\"\xd3\x01\n" +
+	"\tHeadcount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12#\n" +
 	"\rstalled_count\x18\x03 \x01(\x03R\fstalledCount\x12(\n" +
@@ -811,14 +820,14 @@ const file_status_proto_rawDesc = "" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\xb1\x03\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xb6\x03\n" +
 	"\n" +
-	"EdgeStatus\x12)\n" +
-	"\aregions\x18\x01 \x03(\v2\x0f.steer.AudienceR\aregions\x12#\n" +
-	"\x04pops\x18\x02 \x03(\v2\x0f.steer.AudienceR\x04pops\x124\n" +
-	"\rworst_cohorts\x18\x03 \x03(\v2\x0f.steer.AudienceR\fworstCohorts\x12)\n" +
-	"\asteered\x18\x04 \x01(\v2\x0f.steer.AudienceR\asteered\x12-\n" +
-	"\tunsteered\x18\x05 \x01(\v2\x0f.steer.AudienceR\tunsteered\x12#\n" +
+	"EdgeStatus\x12*\n" +
+	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
+	"\x04pops\x18\x02 \x03(\v2\x10.steer.HeadcountR\x04pops\x125\n" +
+	"\rworst_cohorts\x18\x03 \x03(\v2\x10.steer.HeadcountR\fworstCohorts\x12*\n" +
+	"\asteered\x18\x04 \x01(\v2\x10.steer.HeadcountR\asteered\x12.\n" +
+	"\tunsteered\x18\x05 \x01(\v2\x10.steer.HeadcountR\tunsteered\x12#\n" +
 	"\rwaiting_count\x18\x06 \x01(\x03R\fwaitingCount\x12&\n" +
 	"\x05moves\x18\a \x03(\v2\x10.steer.MoveCountR\x05moves\x12\x1f\n" +
 	"\vinterval_ms\x18\b \x01(\x03R\n" +
@@ -834,26 +843,28 @@ const file_status_proto_rawDesc = "" +
 	"\vhalt_reason\x18\x05 \x01(\tR\n" +
 	"haltReason\x12.\n" +
 	"\x13telemetry_newest_ms\x18\x06 \x01(\x03R\x11telemetryNewestMs\x12)\n" +
-	"\x10budget_confirmed\x18\a \x01(\bR\x0fbudgetConfirmed\"\xef\x01\n" +
+	"\x10budget_confirmed\x18\a \x01(\bR\x0fbudgetConfirmed\"\xf8\x01\n" +
 	"\tPopStatus\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12#\n" +
 	"\rcapacity_kbps\x18\x03 \x01(\x03R\fcapacityKbps\x12\x1b\n" +
 	"\tload_kbps\x18\x04 \x01(\x03R\bloadKbps\x12\x1a\n" +
 	"\bheadroom\x18\x05 \x01(\x03R\bheadroom\x126\n" +
-	"\x17estimated_capacity_kbps\x18\x06 \x01(\x03R\x15estimatedCapacityKbps\x12\x14\n" +
-	"\x05price\x18\a \x01(\x01R\x05price\"\x96\x02\n" +
+	"\x17estimated_capacity_kbps\x18\x06 \x01(\x03R\x15estimatedCapacityKbps\x12\x1d\n" +
+	"\n" +
+	"level_kbps\x18\a \x01(\x01R\tlevelKbps\"\xb7\x02\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
 	"\vhalt_reason\x18\x03 \x01(\tR\n" +
 	"haltReason\x12\x16\n" +
-	"\x06window\x18\x04 \x01(\x03R\x06window\x12.\n" +
-	"\x13enforced_cap_micros\x18\x05 \x01(\x03R\x11enforcedCapMicros\x12%\n" +
-	"\x0emetered_micros\x18\x06 \x01(\x03R\rmeteredMicros\x12)\n" +
-	"\x10committed_micros\x18\a \x01(\x03R\x0fcommittedMicros\x12\x1d\n" +
+	"\x06window\x18\x04 \x01(\x03R\x06window\x12!\n" +
+	"\fspent_micros\x18\x05 \x01(\x03R\vspentMicros\x12)\n" +
+	"\x10committed_micros\x18\x06 \x01(\x03R\x0fcommittedMicros\x12*\n" +
+	"\x11lowest_cap_micros\x18\a \x01(\x03R\x0flowestCapMicros\x12'\n" +
+	"\x0fforecast_micros\x18\b \x01(\x03R\x0eforecastMicros\x12\x1d\n" +
 	"\n" +
-	"level_kbps\x18\b \x01(\x01R\tlevelKbps\"t\n" +
+	"level_kbps\x18\t \x01(\x01R\tlevelKbps\"t\n" +
 	"\x06Freeze\x12\"\n" +
 	"\rchanged_at_ms\x18\x01 \x01(\x03R\vchangedAtMs\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x16\n" +
@@ -875,7 +886,7 @@ func file_status_proto_rawDescGZIP() []byte {
 var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),   // 0: steer.NodeStatus
-	(*Audience)(nil),     // 1: steer.Audience
+	(*Headcount)(nil),    // 1: steer.Headcount
 	(*MoveCount)(nil),    // 2: steer.MoveCount
 	(*EdgeStatus)(nil),   // 3: steer.EdgeStatus
 	(*ShardStatus)(nil),  // 4: steer.ShardStatus
@@ -889,11 +900,11 @@ var file_status_proto_depIdxs = []int32{
 	4,  // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
 	5,  // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
 	6,  // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
-	1,  // 5: steer.EdgeStatus.regions:type_name -> steer.Audience
-	1,  // 6: steer.EdgeStatus.pops:type_name -> steer.Audience
-	1,  // 7: steer.EdgeStatus.worst_cohorts:type_name -> steer.Audience
-	1,  // 8: steer.EdgeStatus.steered:type_name -> steer.Audience
-	1,  // 9: steer.EdgeStatus.unsteered:type_name -> steer.Audience
+	1,  // 5: steer.EdgeStatus.regions:type_name -> steer.Headcount
+	1,  // 6: steer.EdgeStatus.pops:type_name -> steer.Headcount
+	1,  // 7: steer.EdgeStatus.worst_cohorts:type_name -> steer.Headcount
+	1,  // 8: steer.EdgeStatus.steered:type_name -> steer.Headcount
+	1,  // 9: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
 	2,  // 10: steer.EdgeStatus.moves:type_name -> steer.MoveCount
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type

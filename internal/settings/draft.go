@@ -25,8 +25,9 @@ const (
 
 // Draft is the next version while it is being edited. It starts as the base version less its expired overrides.
 type Draft struct {
-	// Deployment may be modified or replaced.
 	Deployment *config.Deployment
+	// Notes tell the operator of effects that were not asked for explicitly.
+	Notes []string
 
 	base      *Settings
 	next      *message.Settings
@@ -42,7 +43,10 @@ func NewDraft(base *Settings, now clock.Millis, author, reason string) (*Draft, 
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{base: base, next: &message.Settings{Version: base.Version + 1, ChangedAtMs: int64(now), Author: author, Reason: reason}}
+	d := &Draft{base: base, next: &message.Settings{
+		Version: base.Version + 1, ChangedAtMs: int64(now), Author: author, Reason: reason,
+		FileCap: base.encoded.GetFileCap(), FileSteering: base.encoded.GetFileSteering(),
+	}}
 	for _, override := range base.Overrides {
 		if override.IsActive(now) {
 			d.overrides = append(d.overrides, override.Override)
@@ -61,55 +65,36 @@ func ValidateText(name, text string) error {
 }
 
 // AddOverride completes definition with its identifier, author, reason and times, and adds it.
-func (d *Draft) AddOverride(definition *message.Override, duration clock.Millis) (*Override, error) {
+func (d *Draft) AddOverride(definition *message.Override, duration clock.Millis) error {
 	if duration < clock.Second || duration > MaxOverrideDuration {
-		return nil, fmt.Errorf("duration %v is outside the range 1s to %v", duration.Duration(), MaxOverrideDuration.Duration())
+		return fmt.Errorf("duration %v is outside the range 1s to %v", duration.Duration(), MaxOverrideDuration.Duration())
 	}
 	if len(d.overrides) >= maxOverrideCount {
-		return nil, fmt.Errorf("%d overrides are active, which is the limit; undo one first", maxOverrideCount)
+		return fmt.Errorf("%d overrides are active, which is the limit; undo one first", maxOverrideCount)
 	}
 	definition.Id, definition.Author, definition.Reason = d.next.Version, d.next.Author, d.next.Reason
 	definition.CreatedAtMs, definition.ExpiresAtMs = d.next.ChangedAtMs, d.next.ChangedAtMs+int64(duration)
 	override, err := NewOverride(d.base.Topology, definition)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	d.overrides = append(d.overrides, definition)
 	d.next.Changes = append(d.next.Changes, fmt.Sprintf("override %d added: %s for %v", definition.Id, override, duration.Duration()))
-	return override, nil
+	return nil
 }
 
 // RemoveOverride removes the active override id.
-func (d *Draft) RemoveOverride(id uint64) (*Override, error) {
+func (d *Draft) RemoveOverride(id uint64) error {
 	index := slices.IndexFunc(d.overrides, func(o *message.Override) bool { return o.Id == id })
 	if index < 0 {
-		return nil, fmt.Errorf("no active override has id %d", id)
+		return fmt.Errorf("no active override has id %d", id)
 	}
 	override, err := NewOverride(d.base.Topology, d.overrides[index])
 	if err != nil {
-		return nil, err
+		return err
 	}
 	d.overrides = slices.Delete(d.overrides, index, index+1)
 	d.next.Changes = append(d.next.Changes, fmt.Sprintf("override %d undone: %s", id, override))
-	return override, nil
-}
-
-// RollBack restores the deployment of an earlier version. The nodes stay as they are, and so do the entries that
-// were appended since, because their identifiers are in use; a PoP added to an existing region is retired.
-func (d *Draft) RollBack(earlier *message.Settings) error {
-	restored, err := config.Parse(fmt.Sprintf("settings version %d", earlier.Version), earlier.DeploymentYaml)
-	if err != nil {
-		return err
-	}
-	current := d.Deployment
-	for _, pop := range current.Pops[len(restored.Pops):] {
-		pop.Retired = pop.Retired || slices.ContainsFunc(restored.Regions, func(r config.Region) bool { return r.Name == pop.Region })
-		restored.Pops = append(restored.Pops, pop)
-	}
-	restored.Providers = append(restored.Providers, current.Providers[len(restored.Providers):]...)
-	restored.Regions = append(restored.Regions, current.Regions[len(restored.Regions):]...)
-	restored.ISPs, restored.Nodes, restored.ReplicaCount = current.ISPs, current.Nodes, current.ReplicaCount
-	d.Deployment = restored
 	return nil
 }
 

@@ -31,19 +31,27 @@ const AllCohorts = "*/*/*"
 // Override is a message.Override with its patterns resolved against one topology.
 type Override struct {
 	*message.Override
-	cohorts      cohortSet
+	cohorts      CohortSet
 	excludedPops []bool
 }
 
-// cohortSet is the product of three sets, each indexed like its list in the deployment.
-type cohortSet struct{ regions, isps, devices []bool }
+// CohortSet is the product of three sets, each indexed like its list in the deployment.
+type CohortSet struct{ regions, isps, devices []bool }
+
+// Contains reports whether the set has cohort, which must exist in the set's deployment.
+func (s *CohortSet) Contains(cohort topology.CohortID) bool {
+	return s.regions[cohort.Region()] && s.isps[cohort.ISP()] && s.devices[cohort.Device()]
+}
+
+// HasRegion reports whether the set has a cohort of region.
+func (s *CohortSet) HasRegion(region topology.RegionID) bool { return s.regions[region] }
 
 // NewOverride resolves definition. A pattern that matches nothing is an error.
 func NewOverride(t *topology.Topology, definition *message.Override) (*Override, error) {
 	if err := validateKind(t, definition); err != nil {
 		return nil, err
 	}
-	cohorts, err := selectCohorts(t.Deployment, definition.Cohorts)
+	cohorts, err := SelectCohorts(t.Deployment, definition.Cohorts)
 	if err != nil {
 		return nil, err
 	}
@@ -64,8 +72,7 @@ func (o *Override) IsActive(now clock.Millis) bool { return now < clock.Millis(o
 
 // AppliesTo reports whether the override is active and selects cohort.
 func (o *Override) AppliesTo(now clock.Millis, cohort topology.CohortID) bool {
-	return o.IsActive(now) && o.cohorts.regions[cohort.Region()] && o.cohorts.isps[cohort.ISP()] &&
-		o.cohorts.devices[cohort.Device()]
+	return o.IsActive(now) && o.cohorts.Contains(cohort)
 }
 
 // ExcludesPop reports whether the override takes pop from the cohorts that it selects.
@@ -94,16 +101,17 @@ func validateKind(t *topology.Topology, definition *message.Override) error {
 	return nil
 }
 
-func selectCohorts(deployment *config.Deployment, pattern string) (cohortSet, error) {
+// SelectCohorts resolves a pattern of the form REGION/ISP/DEVICE, each part of which is a glob.
+func SelectCohorts(deployment *config.Deployment, pattern string) (CohortSet, error) {
 	parts := strings.Split(pattern, "/")
 	if len(parts) != 3 {
-		return cohortSet{}, fmt.Errorf("cohort pattern %q is not REGION/ISP/DEVICE; use * for a part that matches all", pattern)
+		return CohortSet{}, fmt.Errorf("cohort pattern %q is not REGION/ISP/DEVICE; use * for a part that matches all", pattern)
 	}
 	regions, regionErr := matchNames("region", parts[0], deployment.Regions, func(r config.Region) string { return r.Name })
 	isps, ispErr := matchNames("ISP", parts[1], deployment.ISPs, func(name string) string { return name })
 	devices, deviceErr := matchNames("device class", parts[2], deployment.DeviceClasses,
 		func(d config.DeviceClass) string { return d.Name })
-	return cohortSet{regions, isps, devices}, errors.Join(regionErr, ispErr, deviceErr)
+	return CohortSet{regions, isps, devices}, errors.Join(regionErr, ispErr, deviceErr)
 }
 
 func selectPops(deployment *config.Deployment, definition *message.Override) ([]bool, error) {

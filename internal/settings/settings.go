@@ -21,6 +21,8 @@ type Settings struct {
 	// Overrides includes those that have expired since the version was made.
 	Overrides []*Override
 
+	// encoded is nil in version 0.
+	encoded           *message.Settings
 	overridesByRegion [][]*Override
 	// maxSteeredHash is the highest session hash in the canary.
 	maxSteeredHash uint64
@@ -42,7 +44,7 @@ func Decode(encoded *message.Settings) (*Settings, error) {
 		return nil, err
 	}
 	s := NewInitial(deployment)
-	s.Version = encoded.Version
+	s.Version, s.encoded = encoded.Version, encoded
 	for _, definition := range encoded.Overrides {
 		override, err := NewOverride(s.Topology, definition)
 		if err != nil {
@@ -66,6 +68,7 @@ func (s *Settings) BuildFirstVersion(now clock.Millis) (*message.Settings, error
 	}
 	return &message.Settings{
 		Version: 1, ChangedAtMs: int64(now), Author: "steer", Reason: "deployment file at the first start", DeploymentYaml: data,
+		FileCap: formatCap(s.Topology.Deployment), FileSteering: formatSteering(s.Topology.Deployment),
 	}, nil
 }
 

@@ -53,10 +53,7 @@ func commitChange(history *History, edit func(*Draft) error) error {
 }
 
 func addOverride(history *History, definition *message.Override) error {
-	return commitChange(history, func(d *Draft) error {
-		_, err := d.AddOverride(definition, clock.Minute)
-		return err
-	})
+	return commitChange(history, func(d *Draft) error { return d.AddOverride(definition, clock.Minute) })
 }
 
 func editDeployment(history *History, edit func(*config.Deployment)) error {
@@ -111,7 +108,7 @@ func TestOverridesCombineAndExpire(t *testing.T) {
 		t.Errorf("the queries allocate %v times", count)
 	}
 
-	requireNoError(t, commitChange(history, func(d *Draft) error { _, err := d.RemoveOverride(2); return err }))
+	requireNoError(t, commitChange(history, func(d *Draft) error { return d.RemoveOverride(2) }))
 	if pops := listAllowedPops(history.GetCurrent(), startTime, "south/other/tv"); pops != "alpha-south bravo-south" {
 		t.Errorf("after undoing the drain, allowed PoPs are %q", pops)
 	}

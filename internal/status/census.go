@@ -1,6 +1,9 @@
 package status
 
 import (
+	"maps"
+	"slices"
+
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/money"
@@ -16,6 +19,21 @@ type Session struct {
 	IsStalled, IsSteered bool
 }
 
+// AddTo counts the session, which must have a path, as weight viewers of group.
+func (s Session) AddTo(group *message.Headcount, t *topology.Topology, weight int64) {
+	pop := &t.Pops[s.Pop]
+	group.ViewerCount += weight
+	if pop.Premium {
+		group.PremiumCount += weight
+	}
+	if s.IsStalled {
+		group.StalledCount += weight
+	} else {
+		group.BitrateSumKbps += weight * int64(s.BitrateKbps)
+		group.SpendRate += int64(pop.Price.RateAt(weight * int64(s.BitrateKbps)))
+	}
+}
+
 // Census is a sample of an edge's sessions, each of which stands for Weight sessions.
 type Census struct {
 	Now      clock.Millis
@@ -24,57 +42,29 @@ type Census struct {
 	Weight   int64
 }
 
-// Breakdown returns the audience of each group. getKey returns a session's group, or false to leave it out.
-func (c *Census) Breakdown(getKey func(Session) (uint32, bool)) map[uint32]*message.Audience {
-	groups := map[uint32]*message.Audience{}
+// CountBy returns the headcount of each group, in no order. getKey returns a session's group.
+func (c *Census) CountBy(getKey func(Session) uint32) []*message.Headcount {
+	groups := HeadcountByKey{}
 	for _, session := range c.Sessions {
-		key, isSelected := getKey(session)
-		if !isSelected {
-			continue
-		}
-		if groups[key] == nil {
-			groups[key] = &message.Audience{Key: key}
-		}
-		group, pop := groups[key], &c.Settings.Topology.Pops[session.Pop]
-		group.ViewerCount += c.Weight
-		if pop.Premium {
-			group.PremiumCount += c.Weight
-		}
-		if session.IsStalled {
-			group.StalledCount += c.Weight
-		} else {
-			group.BitrateSumKbps += c.Weight * int64(session.BitrateKbps)
-			group.SpendRate += c.Weight * int64(pop.Price.RateAt(int64(session.BitrateKbps)))
-		}
+		session.AddTo(groups.findOrCreate(getKey(session)), c.Settings.Topology, c.Weight)
 	}
-	return groups
+	return slices.Collect(maps.Values(groups))
 }
 
-// Effect is what new settings would do to the viewers of one region or edge, at their current bitrates.
+// Effect is what new settings would do to the viewers of one edge, at their current bitrates.
 type Effect struct {
 	MovedCount   int64 `json:"moved_count"`
-	MovedKbps    int64 `json:"moved_kbps"`
 	LimitedCount int64 `json:"limited_count"`
 	// LowRateChange and HighRateChange assume the cheapest and the dearest allowed PoP for each moved viewer.
 	LowRateChange  money.Rate `json:"low_rate_change"`
 	HighRateChange money.Rate `json:"high_rate_change"`
 }
 
-// Add adds other to e.
-func (e *Effect) Add(other Effect) {
-	e.MovedCount += other.MovedCount
-	e.MovedKbps += other.MovedKbps
-	e.LimitedCount += other.LimitedCount
-	e.LowRateChange += other.LowRateChange
-	e.HighRateChange += other.HighRateChange
-}
-
-// EstimateEffects returns the effect of next, a successor of the census's settings, by RegionID. Viewers whom the
+// EstimateEffect returns the effect of next, a successor of the census's settings. Viewers whom the
 // current settings already move or limit are not counted again.
-func (c *Census) EstimateEffects(next *settings.Settings) []Effect {
-	effects := make([]Effect, len(next.Topology.Regions))
+func (c *Census) EstimateEffect(next *settings.Settings) (effect Effect) {
 	for _, session := range c.Sessions {
-		effect, cohort := &effects[session.Cohort.Region()], session.Cohort
+		cohort := session.Cohort
 		kbps, nextKbps := int64(session.BitrateKbps), int64(session.BitrateKbps)
 		lowPrice := next.Topology.Pops[session.Pop].Price
 		highPrice := lowPrice
@@ -84,7 +74,7 @@ func (c *Census) EstimateEffects(next *settings.Settings) []Effect {
 				effect.LimitedCount, nextKbps = effect.LimitedCount+c.Weight, rungKbps
 			}
 			if !next.IsPopAllowed(c.Now, cohort, session.Pop) && c.Settings.IsPopAllowed(c.Now, cohort, session.Pop) {
-				effect.MovedCount, effect.MovedKbps = effect.MovedCount+c.Weight, effect.MovedKbps+c.Weight*nextKbps
+				effect.MovedCount += c.Weight
 				lowPrice, highPrice = findPriceRange(c.Now, next, cohort)
 			}
 		}
@@ -92,7 +82,7 @@ func (c *Census) EstimateEffects(next *settings.Settings) []Effect {
 		effect.LowRateChange += lowPrice.RateAt(c.Weight*nextKbps) - currentRate
 		effect.HighRateChange += highPrice.RateAt(c.Weight*nextKbps) - currentRate
 	}
-	return effects
+	return effect
 }
 
 // findPriceRange returns the lowest and highest price among the allowed PoPs of cohort.

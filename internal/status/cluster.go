@@ -69,7 +69,7 @@ type Audience struct {
 }
 
 // NewAudience converts counts, which may be nil.
-func NewAudience(counts *message.Audience) Audience {
+func NewAudience(counts *message.Headcount) Audience {
 	viewerCount, stalledCount := counts.GetViewerCount(), counts.GetStalledCount()
 	return Audience{
 		ViewerCount: viewerCount, StalledCount: stalledCount, StallRatio: divide(stalledCount, viewerCount),
@@ -95,18 +95,18 @@ type Group struct {
 
 // Budget describes the current budget window.
 type Budget struct {
-	WindowStart        time.Time `json:"window_start"`
-	WindowEnd          time.Time `json:"window_end"`
-	CapDollars         float64   `json:"cap_dollars"`
-	TargetDollars      float64   `json:"target_dollars"`
-	NextCapDollars     float64   `json:"next_cap_dollars" doc:"The cap of the next window."`
-	EnforcedCapDollars float64   `json:"enforced_cap_dollars" doc:"Above cap_dollars while a lowered cap is pending."`
-	IsCapPending       bool      `json:"is_cap_pending"`
-	MeteredDollars     float64   `json:"metered_dollars"`
-	CommittedDollars   float64   `json:"committed_dollars" doc:"The most that the window can cost under the outstanding allowances."`
-	ForecastDollars    float64   `json:"forecast_dollars" doc:"The spend at the window's end if the current rate continues."`
-	LevelKbps          float64   `json:"level_kbps" doc:"The bitrate that the spend price allows on the cheapest provider."`
-	Leader             string    `json:"leader" doc:"Empty if the ledger has no leader."`
+	WindowStart      time.Time `json:"window_start"`
+	WindowEnd        time.Time `json:"window_end"`
+	CapDollars       float64   `json:"cap_dollars"`
+	TargetDollars    float64   `json:"target_dollars"`
+	NextCapDollars   float64   `json:"next_cap_dollars" doc:"The cap of the next window."`
+	IsCapPending     bool      `json:"is_cap_pending" doc:"The cap was lowered below committed_dollars."`
+	SpentDollars     float64   `json:"spent_dollars" doc:"Metered, plus a bound for what the meters have not reported yet."`
+	CommittedDollars float64   `json:"committed_dollars" doc:"The most that the window can cost without another grant."`
+	LowestCapDollars float64   `json:"lowest_cap_dollars" doc:"The lowest cap that the window can still meet."`
+	ForecastDollars  float64   `json:"forecast_dollars" doc:"The expected spend at the window's end."`
+	LevelKbps        float64   `json:"level_kbps" doc:"The bitrate that the spend price allows on the cheapest provider."`
+	Leader           string    `json:"leader" doc:"Empty if the ledger has no leader."`
 }
 
 // Comparison sets the steered sessions against the rest, since the mode or the canary share last changed.
@@ -151,7 +151,7 @@ type Pop struct {
 	EstimatedCapacityKbps int64     `json:"estimated_capacity_kbps" doc:"The capacity that the viewers' measurements imply."`
 	LoadKbps              int64     `json:"load_kbps"`
 	Headroom              int64     `json:"headroom"`
-	Price                 float64   `json:"price" doc:"The congestion price."`
+	LevelKbps             float64   `json:"level_kbps" doc:"The congestion price, as the bitrate at which demand fits; 0 if all demand fits."`
 }
 
 // Move is a flow of viewers.

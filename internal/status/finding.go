@@ -31,14 +31,44 @@ const (
 
 var severityRanks = map[Severity]int{Critical: 0, Warning: 1, Notice: 2}
 
+// FindingKind classifies findings. docs/operations.md has an entry for each.
+type FindingKind string
+
+const (
+	kindPopSilent            FindingKind = "pop_silent"
+	kindPopCapacityLost      FindingKind = "pop_capacity_lost"
+	kindPopUnderdelivers     FindingKind = "pop_underdelivers"
+	kindLedgerLeaderless     FindingKind = "ledger_leaderless"
+	kindHalted               FindingKind = "halted"
+	kindCapPending           FindingKind = "cap_pending"
+	kindFrozen               FindingKind = "frozen"
+	kindShardLeaderless      FindingKind = "shard_leaderless"
+	kindTelemetryStale       FindingKind = "telemetry_stale"
+	kindBudgetUnconfirmed    FindingKind = "budget_unconfirmed"
+	kindShardUnderReplicated FindingKind = "shard_under_replicated"
+	kindNodeUnready          FindingKind = "node_unready"
+	kindNodeSilent           FindingKind = "node_silent"
+	kindSettingsOutdated     FindingKind = "settings_outdated"
+	kindStalls               FindingKind = "stalls"
+	kindJoinersWaiting       FindingKind = "joiners_waiting"
+)
+
+// FindingKinds lists every FindingKind.
+var FindingKinds = []FindingKind{
+	kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, kindLedgerLeaderless, kindHalted,
+	kindCapPending, kindFrozen, kindShardLeaderless, kindTelemetryStale, kindBudgetUnconfirmed,
+	kindShardUnderReplicated, kindNodeUnready, kindNodeSilent, kindSettingsOutdated, kindStalls,
+	kindJoinersWaiting,
+}
+
 // Finding is something that an operator should know.
 type Finding struct {
-	Kind       string    `json:"kind"`
-	Severity   Severity  `json:"severity" enum:"critical,warning,notice"`
-	Subject    string    `json:"subject" doc:"The PoP, provider, region, node or cohorts concerned; may be empty."`
-	Text       string    `json:"text"`
-	Since      time.Time `json:"since"`
-	ResolvedAt time.Time `json:"resolved_at,omitzero"`
+	Kind       FindingKind `json:"kind"`
+	Severity   Severity    `json:"severity" enum:"critical,warning,notice"`
+	Subject    string      `json:"subject" doc:"The PoP, provider, region, node or cohorts concerned; may be empty."`
+	Text       string      `json:"text"`
+	Since      time.Time   `json:"since"`
+	ResolvedAt time.Time   `json:"resolved_at,omitzero"`
 }
 
 type diagnosis struct {
@@ -58,12 +88,12 @@ func diagnose(snapshot *Snapshot, cluster *Cluster, peaks map[string]capacityPea
 	return d.findings
 }
 
-func (d *diagnosis) add(severity Severity, kind, subject, format string, arguments ...any) {
+func (d *diagnosis) add(severity Severity, kind FindingKind, subject, format string, arguments ...any) {
 	d.findings = append(d.findings, Finding{Kind: kind, Severity: severity, Subject: subject, Text: fmt.Sprintf(format, arguments...)})
 }
 
 // addForAll adds one finding about all names, if there are any.
-func (d *diagnosis) addForAll(severity Severity, kind, subject, text string, names []string) {
+func (d *diagnosis) addForAll(severity Severity, kind FindingKind, subject, text string, names []string) {
 	if len(names) == 0 {
 		return
 	}
@@ -72,6 +102,14 @@ func (d *diagnosis) addForAll(severity Severity, kind, subject, text string, nam
 		list += fmt.Sprintf(" and %d more", len(names)-maxNamedCount)
 	}
 	d.add(severity, kind, subject, "%s: %s", text, list)
+}
+
+// FormatDollars shows cents, and two more digits for an amount below a dollar.
+func FormatDollars(dollars float64) string {
+	if dollars > 0 && dollars < 1 {
+		return fmt.Sprintf("$%.4f", dollars)
+	}
+	return fmt.Sprintf("$%.2f", dollars)
 }
 
 func isStalling(audience Audience) bool {
@@ -90,7 +128,7 @@ func (d *diagnosis) checkPops(peaks map[string]capacityPeak) {
 		}
 	}
 	for _, provider := range d.Settings.Topology.Deployment.Providers {
-		d.addForAll(Critical, "pop_silent", provider.Name, "PoPs of "+provider.Name+" are not reporting, and admit no viewer",
+		d.addForAll(Critical, kindPopSilent, provider.Name, "PoPs of "+provider.Name+" are not reporting, and admit no viewer",
 			silentByProvider[provider.Name])
 	}
 }
@@ -98,9 +136,9 @@ func (d *diagnosis) checkPops(peaks map[string]capacityPeak) {
 func (d *diagnosis) checkReportingPop(pop *Pop, peakKbps int64) (isDegraded bool) {
 	switch ofPeak, ofReported := divide(pop.CapacityKbps, peakKbps), divide(pop.EstimatedCapacityKbps, pop.CapacityKbps); {
 	case peakKbps > 0 && ofPeak < lowCapacityRatio:
-		d.add(Critical, "pop_capacity_lost", pop.Name, "%s reports %.0f%% of its earlier capacity", pop.Name, 100*ofPeak)
+		d.add(Critical, kindPopCapacityLost, pop.Name, "%s reports %.0f%% of its earlier capacity", pop.Name, 100*ofPeak)
 	case pop.EstimatedCapacityKbps > 0 && pop.CapacityKbps > 0 && ofReported < lowCapacityRatio:
-		d.add(Critical, "pop_underdelivers", pop.Name, "%s delivers about %.0f%% of the capacity that it reports", pop.Name, 100*ofReported)
+		d.add(Critical, kindPopUnderdelivers, pop.Name, "%s delivers about %.0f%% of the capacity that it reports", pop.Name, 100*ofReported)
 	default:
 		return isStalling(pop.Audience)
 	}
@@ -110,20 +148,20 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peakKbps int64) (isDegraded bool
 func (d *diagnosis) checkLedger() {
 	budget := d.cluster.Budget
 	if budget.Leader == "" {
-		d.add(Critical, "ledger_leaderless", "", "The ledger has no leader: no ceiling rises, and settings cannot change")
+		d.add(Critical, kindLedgerLeaderless, "", "The ledger has no leader: no ceiling rises, and settings cannot change")
 	}
 	for _, id := range d.Settings.Topology.ListNodes(config.RoleLedger) {
 		if reason := d.getLiveStatus(id).GetLedger().GetHaltReason(); reason != "" {
-			d.add(Critical, "halted", "ledger", "The ledger has halted: %s", reason)
+			d.add(Critical, kindHalted, "ledger", "The ledger has halted: %s", reason)
 			break
 		}
 	}
 	if budget.IsCapPending {
-		d.add(Warning, "cap_pending", "", "The cap of $%.2f is pending: $%.2f is already spent or committed in this window",
-			budget.CapDollars, budget.CommittedDollars)
+		d.add(Warning, kindCapPending, "", "The cap of %s is pending: %s is spent or committed; the lowest possible cap is %s",
+			FormatDollars(budget.CapDollars), FormatDollars(budget.CommittedDollars), FormatDollars(budget.LowestCapDollars))
 	}
 	if freeze := d.cluster.Freeze; freeze.IsFrozen {
-		d.add(Warning, "frozen", "", "Steering is frozen by %s: %s", freeze.Author, freeze.Reason)
+		d.add(Warning, kindFrozen, "", "Steering is frozen by %s: %s", freeze.Author, freeze.Reason)
 	}
 }
 
@@ -134,7 +172,7 @@ func (d *diagnosis) checkShards() {
 		hasAudience := d.cluster.Regions[d.Settings.Topology.Shards[shard.ID].Region].ViewerCount > 0
 		switch {
 		case shard.HaltReason != "":
-			d.add(Critical, "halted", name, "Shard %s has halted: %s", name, shard.HaltReason)
+			d.add(Critical, kindHalted, name, "Shard %s has halted: %s", name, shard.HaltReason)
 		case shard.Leader == "":
 			leaderless = append(leaderless, name)
 		case hasAudience && d.cluster.Time.Sub(shard.TelemetryNewestAt) > telemetry.MaxAge.Duration():
@@ -145,10 +183,10 @@ func (d *diagnosis) checkShards() {
 			underReplicated = append(underReplicated, name)
 		}
 	}
-	d.addForAll(Critical, "shard_leaderless", "", "Shards have no leader, and their cohorts hold the last decision", leaderless)
-	d.addForAll(Warning, "telemetry_stale", "", "Shards have no fresh telemetry, and raise no cost", stale)
-	d.addForAll(Warning, "budget_unconfirmed", "", "Shards cannot confirm their budget, and raise no cost", unconfirmed)
-	d.addForAll(Notice, "shard_under_replicated", "", "Shards have a replica that is down or catching up", underReplicated)
+	d.addForAll(Critical, kindShardLeaderless, "", "Shards have no leader, and their cohorts hold the last decision", leaderless)
+	d.addForAll(Warning, kindTelemetryStale, "", "Shards have no fresh telemetry, and raise no cost", stale)
+	d.addForAll(Warning, kindBudgetUnconfirmed, "", "Shards cannot confirm their budget, and raise no cost", unconfirmed)
+	d.addForAll(Notice, kindShardUnderReplicated, "", "Shards have a replica that is down or catching up", underReplicated)
 }
 
 func (d *diagnosis) checkNodes() {
@@ -158,13 +196,13 @@ func (d *diagnosis) checkNodes() {
 		case node.IsSilent:
 			silent = append(silent, node.Name)
 		case node.UnreadyReason != "":
-			d.add(Warning, "node_unready", node.Name, "%s is not ready: %s", node.Name, node.UnreadyReason)
+			d.add(Warning, kindNodeUnready, node.Name, "%s is not ready: %s", node.Name, node.UnreadyReason)
 		case node.SettingsVersion < d.cluster.SettingsVersion:
 			outdated = append(outdated, node.Name)
 		}
 	}
-	d.addForAll(Warning, "node_silent", "", "Nodes are down, cut off from "+d.cluster.Source+" or have a wrong clock", silent)
-	d.addForAll(Notice, "settings_outdated", "", "Nodes have not received the newest settings yet", outdated)
+	d.addForAll(Warning, kindNodeSilent, "", "Nodes are down, cut off from "+d.cluster.Source+" or have a wrong clock", silent)
+	d.addForAll(Notice, kindSettingsOutdated, "", "Nodes have not received the newest settings yet", outdated)
 }
 
 func (d *diagnosis) checkAudience() {
@@ -179,9 +217,9 @@ func (d *diagnosis) checkAudience() {
 	for _, region := range stalling {
 		names = append(names, fmt.Sprintf("%.1f%% of %s", 100*region.StallRatio, region.Name))
 	}
-	d.addForAll(Critical, "stalls", "", "Viewers are stalled", names)
+	d.addForAll(Critical, kindStalls, "", "Viewers are stalled", names)
 	if waitingCount := d.cluster.WaitingCount; waitingCount >= minStalledCount &&
 		divide(waitingCount, d.cluster.Audience.ViewerCount+waitingCount) >= highStallRatio {
-		d.add(Warning, "joiners_waiting", "", "%d joiners are waiting for PoP headroom or for budget", waitingCount)
+		d.add(Warning, kindJoinersWaiting, "", "%d joiners are waiting for PoP headroom or for budget", waitingCount)
 	}
 }

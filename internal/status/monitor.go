@@ -24,7 +24,7 @@ type Sample struct {
 	StallRatio      float32 `json:"stall_ratio"`
 	MeanBitrateKbps float32 `json:"mean_bitrate_kbps"`
 	MovesPerSecond  float32 `json:"moves_per_second"`
-	MeteredDollars  float32 `json:"metered_dollars"`
+	SpentDollars    float32 `json:"spent_dollars"`
 }
 
 // Monitor adds what needs memory to a series of snapshots: the timeline, the start and end of findings, and the
@@ -47,7 +47,7 @@ type capacityPeak struct {
 // outcomeTotals integrates an audience over seconds.
 type outcomeTotals struct{ viewers, stalled, bitrateKbps, dollars float64 }
 
-func (o *outcomeTotals) add(audience *message.Audience, elapsed clock.Millis) {
+func (o *outcomeTotals) add(audience *message.Headcount, elapsed clock.Millis) {
 	o.viewers += float64(audience.ViewerCount) * elapsed.Seconds()
 	o.stalled += float64(audience.StalledCount) * elapsed.Seconds()
 	o.bitrateKbps += float64(audience.BitrateSumKbps) * elapsed.Seconds()
@@ -68,7 +68,7 @@ func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
 	m.updateFindings(cluster, diagnose(snapshot, cluster, m.peaks))
 	m.timeline = append(m.timeline[max(0, len(m.timeline)+1-int(retention/Interval)):], Sample{
 		int64(snapshot.Now), cluster.Audience.ViewerCount, float32(cluster.Audience.StallRatio),
-		float32(cluster.Audience.MeanBitrateKbps), float32(cluster.MovesPerSecond), float32(cluster.Budget.MeteredDollars),
+		float32(cluster.Audience.MeanBitrateKbps), float32(cluster.MovesPerSecond), float32(cluster.Budget.SpentDollars),
 	})
 	return cluster
 }
@@ -103,7 +103,10 @@ func (m *Monitor) updatePeaks(now clock.Millis, pops []Pop) {
 
 // updateFindings dates the open findings, and keeps those that have been resolved recently.
 func (m *Monitor) updateFindings(cluster *Cluster, open []Finding) {
-	type key struct{ kind, subject string }
+	type key struct {
+		kind    FindingKind
+		subject string
+	}
 	indexByKey := map[key]int{}
 	for index := range open {
 		open[index].Since = cluster.Time

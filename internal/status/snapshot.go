@@ -45,35 +45,53 @@ func (s *Snapshot) findNewestFreeze() (newest *message.Freeze) {
 
 // audienceTotals is the sum over the live edges.
 type audienceTotals struct {
-	all, steered, unsteered message.Audience
-	regions, pops, cohorts  audienceByKey
+	all, steered, unsteered message.Headcount
+	regions, pops, cohorts  HeadcountByKey
 	movesPerSecond          map[[2]uint32]float64
 	waitingCount            int64
 	isPartial               bool
 }
 
-type audienceByKey map[uint32]*message.Audience
+// HeadcountByKey sums the headcounts of regions, PoPs or cohorts.
+type HeadcountByKey map[uint32]*message.Headcount
 
-func (m audienceByKey) addAll(groups []*message.Audience) {
+func (m HeadcountByKey) findOrCreate(key uint32) *message.Headcount {
+	if m[key] == nil {
+		m[key] = &message.Headcount{Key: key}
+	}
+	return m[key]
+}
+
+// AddAll adds each of groups to the sum for its key.
+func (m HeadcountByKey) AddAll(groups []*message.Headcount) {
 	for _, group := range groups {
-		if m[group.Key] == nil {
-			m[group.Key] = &message.Audience{Key: group.Key}
-		}
-		m[group.Key].Add(group)
+		m.findOrCreate(group.GetKey()).Add(group)
 	}
 }
 
+// ListCohorts names the cohorts of t in m, and returns the worst maxCount, worst first.
+func (m HeadcountByKey) ListCohorts(t *topology.Topology, maxCount int) []Group {
+	groups := []Group{}
+	for key, counts := range m {
+		if cohort := topology.CohortID(key); t.HasCohort(cohort) {
+			groups = append(groups, Group{t.FormatCohort(cohort), NewAudience(counts)})
+		}
+	}
+	SortWorstFirst(groups)
+	return groups[:min(len(groups), maxCount)]
+}
+
 func (s *Snapshot) sumEdges() *audienceTotals {
-	totals := &audienceTotals{regions: audienceByKey{}, pops: audienceByKey{}, cohorts: audienceByKey{},
+	totals := &audienceTotals{regions: HeadcountByKey{}, pops: HeadcountByKey{}, cohorts: HeadcountByKey{},
 		movesPerSecond: map[[2]uint32]float64{}}
 	for _, id := range s.Settings.Topology.ListNodes(config.RoleEdge) {
 		edge := s.getLiveStatus(id).GetEdge()
 		totals.isPartial = totals.isPartial || edge == nil
 		totals.steered.Add(edge.GetSteered())
 		totals.unsteered.Add(edge.GetUnsteered())
-		totals.regions.addAll(edge.GetRegions())
-		totals.pops.addAll(edge.GetPops())
-		totals.cohorts.addAll(edge.GetWorstCohorts())
+		totals.regions.AddAll(edge.GetRegions())
+		totals.pops.AddAll(edge.GetPops())
+		totals.cohorts.AddAll(edge.GetWorstCohorts())
 		totals.waitingCount += edge.GetWaitingCount()
 		for _, move := range edge.GetMoves() {
 			totals.movesPerSecond[[2]uint32{move.FromPop, move.ToPop}] += divide(1000*move.Count, edge.IntervalMs)
@@ -93,19 +111,12 @@ func (s *Snapshot) buildCluster(totals *audienceTotals) *Cluster {
 		Mode: t.Deployment.Steering.Mode, CanaryShare: t.Deployment.Steering.CanaryShare,
 		Audience: NewAudience(&totals.all), IsPartial: totals.isPartial, WaitingCount: totals.waitingCount,
 		Budget: s.buildBudget(money.Rate(totals.all.SpendRate)), Pops: s.buildPops(totals.pops),
-		WorstCohorts: []Group{}, Moves: []Move{}, Overrides: ListOverrides(s.Now, s.Settings),
+		WorstCohorts: totals.cohorts.ListCohorts(t, maxListedCount), Moves: []Move{}, Overrides: ListOverrides(s.Now, s.Settings),
 		Nodes: s.buildNodes(), Shards: s.buildShards(),
 	}
 	for id, region := range t.Regions {
 		cluster.Regions = append(cluster.Regions, Group{region.Name, NewAudience(totals.regions[uint32(id)])})
 	}
-	for key, counts := range totals.cohorts {
-		if cohort := topology.CohortID(key); t.HasCohort(cohort) {
-			cluster.WorstCohorts = append(cluster.WorstCohorts, Group{t.FormatCohort(cohort), NewAudience(counts)})
-		}
-	}
-	SortWorstFirst(cluster.WorstCohorts)
-	cluster.WorstCohorts = cluster.WorstCohorts[:min(len(cluster.WorstCohorts), maxListedCount)]
 	for pair, perSecond := range totals.movesPerSecond {
 		cluster.MovesPerSecond += perSecond
 		if int(max(pair[0], pair[1])) < len(t.Pops) {
@@ -159,17 +170,18 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 	if topology.BudgetWindow(ledger.GetWindow()) != window {
 		ledger = nil
 	}
-	metered, enforced := money.Micros(ledger.GetMeteredMicros()), max(limit, money.Micros(ledger.GetEnforcedCapMicros()))
+	spent, committed := money.Micros(ledger.GetSpentMicros()), money.Micros(ledger.GetCommittedMicros())
 	return Budget{
 		WindowStart: windows.StartOf(window).Time(), WindowEnd: end.Time(), Leader: string(leader),
 		CapDollars: limit.Dollars(), TargetDollars: target.Dollars(), NextCapDollars: nextLimit.Dollars(),
-		EnforcedCapDollars: enforced.Dollars(), IsCapPending: enforced > limit, MeteredDollars: metered.Dollars(),
-		CommittedDollars: money.Micros(ledger.GetCommittedMicros()).Dollars(), LevelKbps: ledger.GetLevelKbps(),
-		ForecastDollars: (metered + spendRate.CostOver(end-s.Now)).Dollars(),
+		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: committed > limit,
+		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), LevelKbps: ledger.GetLevelKbps(),
+		// Without a leader's forecast, the current rate is extrapolated.
+		ForecastDollars: cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(end-s.Now)).Dollars(),
 	}
 }
 
-func (s *Snapshot) buildPops(audiences audienceByKey) []Pop {
+func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 	t := s.Settings.Topology
 	pops := make([]Pop, len(t.Pops))
 	for id, configured := range t.Deployment.Pops {
@@ -188,7 +200,7 @@ func (s *Snapshot) buildPops(audiences audienceByKey) []Pop {
 				continue
 			}
 			pop := &pops[reported.Pop]
-			pop.Health, pop.ReportedAt, pop.Price = PopHealthy, toTime(reported.ReportedAtMs), reported.Price
+			pop.Health, pop.ReportedAt, pop.LevelKbps = PopHealthy, toTime(reported.ReportedAtMs), reported.LevelKbps
 			pop.CapacityKbps, pop.EstimatedCapacityKbps = reported.CapacityKbps, reported.EstimatedCapacityKbps
 			pop.LoadKbps, pop.Headroom = reported.LoadKbps, reported.Headroom
 			if clock.Millis(s.Statuses[agent].CreatedAtMs-reported.ReportedAtMs) > MaxAge {

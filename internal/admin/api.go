@@ -1,0 +1,174 @@
+package admin
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/status"
+)
+
+// The paths of the operations.
+const (
+	pathHealth        = "/healthz"
+	pathReadiness     = "/readyz"
+	pathStatus        = "/v1/status"
+	pathTimeline      = "/v1/timeline"
+	pathAudience      = "/v1/audience"
+	pathDecisions     = "/v1/decisions"
+	pathSpend         = "/v1/spend"
+	pathSpendCSV      = "/v1/spend.csv"
+	pathSettings      = "/v1/settings"
+	pathHistory       = "/v1/settings/history"
+	pathRollback      = "/v1/settings/rollback"
+	pathOverrides     = "/v1/overrides"
+	pathUndo          = "/v1/overrides/undo"
+	pathCap           = "/v1/cap"
+	pathMode          = "/v1/mode"
+	pathFreeze        = "/v1/freeze"
+	pathResume        = "/v1/ledger/resume"
+	pathNodeFreeze    = "/v1/node/freeze"
+	pathNodeAudience  = "/v1/node/audience"
+	pathNodeEffects   = "/v1/node/effects"
+	pathNodeDecisions = "/v1/node/decisions"
+)
+
+// Change is common to all requests that make a new settings version.
+type Change struct {
+	Author string `json:"author"`
+	Reason string `json:"reason"`
+	DryRun bool   `json:"dry_run,omitempty" doc:"Validate and estimate the change, and commit nothing."`
+}
+
+// OverrideRequest adds an override.
+type OverrideRequest struct {
+	Change
+	Kind            string   `json:"kind" enum:"drain,forbid,pin,limit"`
+	Cohorts         string   `json:"cohorts,omitempty" maxLength:"400" doc:"A glob of the form REGION/ISP/DEVICE. The default is all."`
+	Pops            []string `json:"pops,omitempty" maxItems:"256" doc:"Globs of PoP names."`
+	Provider        string   `json:"provider,omitempty" doc:"Selects all PoPs of a provider."`
+	CeilingKbps     uint32   `json:"ceiling_kbps,omitempty"`
+	DurationSeconds uint32   `json:"duration_seconds"`
+}
+
+// UndoRequest ends an override.
+type UndoRequest struct {
+	Change
+	ID uint64 `json:"id"`
+}
+
+// CapRequest changes the cap.
+type CapRequest struct {
+	Change
+	CapDollars     float64  `json:"cap_dollars"`
+	TargetDollars  *float64 `json:"target_dollars,omitempty" doc:"The default keeps the target's share of the cap. 0 means the cap."`
+	FromNextWindow bool     `json:"from_next_window,omitempty"`
+}
+
+// ModeRequest changes the steering mode.
+type ModeRequest struct {
+	Change
+	Mode        config.Mode `json:"mode" enum:"active,canary,shadow"`
+	CanaryShare float64     `json:"canary_share,omitempty"`
+}
+
+// SettingsRequest applies a deployment file.
+type SettingsRequest struct {
+	Change
+	FileName string `json:"file_name,omitempty" maxLength:"400" doc:"The name to use in error messages."`
+	YAML     string `json:"yaml"`
+}
+
+// RollbackRequest restores an earlier version of the deployment.
+type RollbackRequest struct {
+	Change
+	Version uint64 `json:"version"`
+}
+
+// ChangeResult is the reply to a Change.
+type ChangeResult struct {
+	IsCommitted bool        `json:"is_committed" doc:"False for a dry run, and for a change that changes nothing."`
+	Version     uint64      `json:"version" doc:"The version in force. A new override has it as its ID."`
+	Changes     []string    `json:"changes"`
+	Notes       []string    `json:"notes"`
+	Impact      *Impact     `json:"impact,omitempty" doc:"Present in a dry run."`
+	PendingCap  *PendingCap `json:"pending_cap,omitempty" doc:"Present if the cap is below the lowest that the window can meet."`
+}
+
+// Impact is what a change would do to the current viewers, at their current bitrates.
+type Impact struct {
+	MovedCount         int64    `json:"moved_count"`
+	LimitedCount       int64    `json:"limited_count" doc:"Viewers whose bitrate would fall."`
+	LowDollarsPerHour  float64  `json:"low_dollars_per_hour" doc:"The change in spend if each moved viewer gets its cheapest allowed PoP."`
+	HighDollarsPerHour float64  `json:"high_dollars_per_hour" doc:"The same for the dearest allowed PoP. The cap still holds."`
+	SilentEdges        []string `json:"silent_edges" doc:"Edges whose viewers are not counted."`
+}
+
+// PendingCap explains why a cap cannot take effect in the current window.
+type PendingCap struct {
+	LowestCapDollars float64   `json:"lowest_cap_dollars" doc:"The spend so far, plus every viewer at the lowest rung until the window's end."`
+	SpentDollars     float64   `json:"spent_dollars"`
+	WindowEnd        time.Time `json:"window_end"`
+}
+
+// ResumeRequest ends the halt that follows a rollback of the ledger.
+type ResumeRequest struct {
+	Author string `json:"author"`
+	Reason string `json:"reason"`
+}
+
+// FreezeRequest starts or ends the emergency freeze.
+type FreezeRequest struct {
+	IsFrozen bool   `json:"is_frozen"`
+	Author   string `json:"author"`
+	Reason   string `json:"reason"`
+}
+
+// FreezeResult says which edges and ledgers have stored a FreezeRequest. The others get it from those.
+type FreezeResult struct {
+	Nodes []NodeResult `json:"nodes"`
+}
+
+// CheckEdges returns an error if an edge has not confirmed the order.
+func (r FreezeResult) CheckEdges() error {
+	if slices.ContainsFunc(r.Nodes, func(node NodeResult) bool { return node.Role == config.RoleEdge && node.Error != "" }) {
+		return errors.New("not every edge confirmed; such an edge gets the order once it reaches a sibling or a ledger that has it")
+	}
+	return nil
+}
+
+// NodeResult is the outcome of a call to one node.
+type NodeResult struct {
+	Name  string      `json:"name"`
+	Role  config.Role `json:"role"`
+	Error string      `json:"error,omitempty"`
+}
+
+// Version is one version of the settings.
+type Version struct {
+	Version   uint64    `json:"version"`
+	ChangedAt time.Time `json:"changed_at"`
+	Author    string    `json:"author"`
+	Reason    string    `json:"reason"`
+	Changes   []string  `json:"changes"`
+	YAML      string    `json:"yaml,omitempty" doc:"The deployment file. It is left out of lists."`
+}
+
+// Breakdown divides selected viewers by PoP and by cohort.
+type Breakdown struct {
+	Total       status.Audience `json:"total"`
+	Pops        []status.Group  `json:"pops"`
+	Cohorts     []status.Group  `json:"cohorts" doc:"At most 50, with the most stalled viewers first."`
+	SilentEdges []string        `json:"silent_edges"`
+}
+
+// SpendRow is what one provider's PoPs metered in one budget window.
+type SpendRow struct {
+	WindowStart time.Time   `json:"window_start"`
+	WindowEnd   time.Time   `json:"window_end"`
+	Provider    string      `json:"provider"`
+	Tier        config.Tier `json:"tier"`
+	ByteCount   int64       `json:"byte_count"`
+	Dollars     float64     `json:"dollars"`
+}

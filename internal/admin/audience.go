@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/status"
+	"kiwara.example/steer/internal/topology"
+)
+
+const maxCohortRowCount = 50
+
+func (s *server) takeCensus() *status.Census {
+	census := &status.Census{}
+	s.host.Do(func(now clock.Millis, n *role.Node) {
+		census.Now, census.Settings = now, n.Settings()
+		census.Sessions, census.Weight = n.Core().(*edge.Edge).SampleSessions(now)
+	})
+	return census
+}
+
+type audienceQuery struct {
+	Cohorts string `query:"cohorts" default:"*/*/*" maxLength:"400" doc:"A glob of the form REGION/ISP/DEVICE."`
+	Pop     string `query:"pop" maxLength:"400" doc:"A PoP's name. The default is all."`
+}
+
+// selection is a resolved audienceQuery. pop is NoPop for all PoPs.
+type selection struct {
+	cohorts settings.CohortSet
+	pop     topology.PopID
+}
+
+func (q *audienceQuery) convert(t *topology.Topology) (selection, error) {
+	cohorts, err := settings.SelectCohorts(t.Deployment, q.Cohorts)
+	if err != nil {
+		return selection{}, huma.Error422UnprocessableEntity(err.Error())
+	}
+	if q.Pop == "" {
+		return selection{cohorts, topology.NoPop}, nil
+	}
+	pop, found := t.FindPop(q.Pop)
+	if !found {
+		return selection{}, huma.Error404NotFound(fmt.Sprintf("no PoP is named %q", q.Pop))
+	}
+	return selection{cohorts, pop}, nil
+}
+
+// listEdges returns the edges that can have selected viewers.
+func (s selection) listEdges(t *topology.Topology) []topology.NodeID {
+	var edges []topology.NodeID
+	for id, region := range t.Regions {
+		if s.cohorts.HasRegion(topology.RegionID(id)) && (s.pop == topology.NoPop || slices.Contains(region.Pops, s.pop)) {
+			edges = append(edges, region.Edges...)
+		}
+	}
+	slices.Sort(edges)
+	return slices.Compact(edges)
+}
+
+// EdgeAudience is one edge's part of a Breakdown. Keys are indices into the deployment's lists.
+type EdgeAudience struct {
+	Pops    []*message.Headcount `json:"pops"`
+	Cohorts []*message.Headcount `json:"cohorts"`
+}
+
+func (s *server) getNodeAudience(_ context.Context, query *audienceQuery) (EdgeAudience, error) {
+	census := s.takeCensus()
+	selected, err := query.convert(census.Settings.Topology)
+	if err != nil {
+		return EdgeAudience{}, err
+	}
+	census.Sessions = slices.DeleteFunc(census.Sessions, func(session status.Session) bool {
+		return !selected.cohorts.Contains(session.Cohort) || selected.pop != topology.NoPop && selected.pop != session.Pop
+	})
+	return EdgeAudience{
+		Pops:    census.CountBy(func(session status.Session) uint32 { return uint32(session.Pop) }),
+		Cohorts: census.CountBy(func(session status.Session) uint32 { return uint32(session.Cohort) }),
+	}, nil
+}
+
+func (s *server) getAudience(ctx context.Context, query *audienceQuery) (Breakdown, error) {
+	t := s.host.GetSettings().Topology
+	selected, err := query.convert(t)
+	if err != nil {
+		return Breakdown{}, err
+	}
+	edges := s.listEndpoints(t, selected.listEdges(t)...)
+	parts, errs := callAll[EdgeAudience](ctx, edges, http.MethodGet,
+		pathNodeAudience+"?"+url.Values{"cohorts": {query.Cohorts}, "pop": {query.Pop}}.Encode(), nil)
+	pops, cohorts := status.HeadcountByKey{}, status.HeadcountByKey{}
+	for _, part := range parts {
+		pops.AddAll(part.Pops)
+		cohorts.AddAll(part.Cohorts)
+	}
+	breakdown := Breakdown{Pops: []status.Group{}, Cohorts: cohorts.ListCohorts(t, maxCohortRowCount), SilentEdges: listFailed(edges, errs)}
+	var total message.Headcount
+	for id, pop := range t.Pops {
+		if counts := pops[uint32(id)]; counts != nil {
+			total.Add(counts)
+			breakdown.Pops = append(breakdown.Pops, status.Group{Name: pop.Name, Audience: status.NewAudience(counts)})
+		}
+	}
+	status.SortWorstFirst(breakdown.Pops)
+	breakdown.Total = status.NewAudience(&total)
+	return breakdown, nil
+}
+
+// EffectsRequest asks an edge what new settings would do to its viewers.
+type EffectsRequest struct {
+	Settings []byte `json:"settings" doc:"A Settings message of proto/operator.proto."`
+}
+
+func (s *server) estimateNodeEffects(_ context.Context, request *struct{ Body EffectsRequest }) (status.Effect, error) {
+	encoded := &message.Settings{}
+	if err := proto.Unmarshal(request.Body.Settings, encoded); err != nil {
+		return status.Effect{}, huma.Error422UnprocessableEntity(err.Error())
+	}
+	next, err := settings.Decode(encoded)
+	census := s.takeCensus()
+	if err == nil {
+		err = next.Topology.Deployment.ValidateChange(census.Settings.Topology.Deployment)
+	}
+	if err != nil {
+		return status.Effect{}, huma.Error422UnprocessableEntity(err.Error())
+	}
+	return census.EstimateEffect(next), nil
+}
+
+func (s *server) estimateImpact(ctx context.Context, next *message.Settings) *Impact {
+	t := s.host.GetSettings().Topology
+	edges := s.listEndpoints(t, t.ListNodes(config.RoleEdge)...)
+	effects, errs := callAll[status.Effect](ctx, edges, http.MethodPost, pathNodeEffects, EffectsRequest{message.Encode(next)})
+	impact := &Impact{SilentEdges: listFailed(edges, errs)}
+	for _, effect := range effects {
+		impact.MovedCount += effect.MovedCount
+		impact.LimitedCount += effect.LimitedCount
+		impact.LowDollarsPerHour += convertToHourly(effect.LowRateChange)
+		impact.HighDollarsPerHour += convertToHourly(effect.HighRateChange)
+	}
+	return impact
+}
+
+// convertToHourly returns the dollars per hour of a rate of either sign.
+func convertToHourly(change money.Rate) float64 {
+	return (change.CostOver(clock.Hour) - (-change).CostOver(clock.Hour)).Dollars()
+}

@@ -1,0 +1,229 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/planner"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/status"
+	"kiwara.example/steer/internal/topology"
+	"kiwara.example/steer/internal/yamlfile"
+)
+
+const (
+	commitTimeout      = 5 * time.Second
+	commitPollInterval = 10 * time.Millisecond
+	unknownOutcome     = "the change may or may not be committed, so check the settings history before you repeat it"
+)
+
+// makeChange builds the next settings version with edit, and commits it unless change is a dry run.
+func (s *server) makeChange(ctx context.Context, change Change, edit func(*settings.Draft) error) (*ChangeResult, error) {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	var base *settings.Settings
+	var now clock.Millis
+	s.host.Do(func(instant clock.Millis, n *role.Node) {
+		now, base = instant, getLedger(n).GetHistory().GetCurrent()
+	})
+	if base == nil {
+		return nil, huma.Error503ServiceUnavailable("the ledger has not committed its first settings yet")
+	}
+	draft, encoded, next, err := buildVersion(base, now, change, edit)
+	if err != nil {
+		return nil, huma.Error422UnprocessableEntity(err.Error())
+	}
+	result := &ChangeResult{Version: base.Version, Changes: append([]string{}, encoded.Changes...), Notes: append([]string{}, draft.Notes...)}
+	switch {
+	case change.DryRun:
+		result.Impact = s.estimateImpact(ctx, encoded)
+	case len(encoded.Changes) > 0:
+		if err := s.commitVersion(ctx, encoded); err != nil {
+			return nil, err
+		}
+		result.IsCommitted, result.Version = true, encoded.Version
+		s.host.Logger.Info("settings changed", "version", encoded.Version, "author", change.Author, "reason", change.Reason, "changes", encoded.Changes)
+	}
+	result.PendingCap = s.findPendingCap(next)
+	return result, nil
+}
+
+func buildVersion(base *settings.Settings, now clock.Millis, change Change, edit func(*settings.Draft) error,
+) (*settings.Draft, *message.Settings, *settings.Settings, error) {
+	draft, err := settings.NewDraft(base, now, change.Author, change.Reason)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if err := edit(draft); err != nil {
+		return nil, nil, nil, err
+	}
+	encoded, next, err := draft.Build()
+	return draft, encoded, next, err
+}
+
+// commitVersion returns nil once encoded itself is in the committed history.
+func (s *server) commitVersion(ctx context.Context, encoded *message.Settings) (err error) {
+	s.host.Do(func(now clock.Millis, n *role.Node) { err = getLedger(n).ProposeSettings(now, encoded) })
+	if err != nil {
+		return huma.Error503ServiceUnavailable(fmt.Sprintf(
+			"nothing was changed, because the ledger has no leader that can commit (%v); a freeze needs none", err))
+	}
+	var committed *message.Settings
+	if err := waitForCommit(ctx, func() bool {
+		committed, _ = findVersion(s.listVersions(), encoded.Version)
+		return committed != nil
+	}); err != nil {
+		return err
+	}
+	if !proto.Equal(committed, encoded) {
+		return huma.Error409Conflict(settings.ErrVersionConflict.Error() + "; check the settings history, and try again")
+	}
+	return nil
+}
+
+func waitForCommit(ctx context.Context, isApplied func() bool) error {
+	for deadline := time.Now().Add(commitTimeout); !isApplied(); time.Sleep(commitPollInterval) {
+		if time.Now().After(deadline) || ctx.Err() != nil {
+			return huma.Error504GatewayTimeout(fmt.Sprintf("the ledger did not commit within %v; %s", commitTimeout, unknownOutcome))
+		}
+	}
+	return nil
+}
+
+func (s *server) resumeLedger(ctx context.Context, request *struct{ Body ResumeRequest }) (_ Health, err error) {
+	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
+		return Health{}, err
+	}
+	s.host.Do(func(now clock.Millis, n *role.Node) {
+		err = getLedger(n).ProposeResume(now, request.Body.Author, request.Body.Reason)
+	})
+	if err != nil {
+		return Health{}, huma.Error409Conflict(err.Error())
+	}
+	return Health{topology.NodeID(s.host.Self.Name)}, waitForCommit(ctx, func() (isResumed bool) {
+		s.host.Do(func(_ clock.Millis, n *role.Node) { isResumed = getLedger(n).GetHalt() == nil })
+		return isResumed
+	})
+}
+
+// findPendingCap returns nil if the current window can meet the cap of next.
+func (s *server) findPendingCap(next *settings.Settings) (pending *PendingCap) {
+	s.host.Do(func(now clock.Millis, n *role.Node) {
+		windows := next.Topology.Windows
+		window := windows.WindowAt(now)
+		limit, _ := next.GetCap(window)
+		if current, isKnown := getLedger(n).GetWindowStatus(window); isKnown && current.LowestCap > limit {
+			pending = &PendingCap{current.LowestCap.Dollars(), current.Spent.Dollars(), windows.StartOf(window + 1).Time()}
+		}
+	})
+	return pending
+}
+
+func (s *server) addOverride(ctx context.Context, request *struct{ Body OverrideRequest }) (*ChangeResult, error) {
+	body := request.Body
+	return s.makeChange(ctx, body.Change, func(draft *settings.Draft) error {
+		return draft.AddOverride(&message.Override{
+			Kind: body.Kind, Cohorts: cmp.Or(body.Cohorts, settings.AllCohorts), Pops: body.Pops, Provider: body.Provider,
+			CeilingKbps: body.CeilingKbps,
+		}, clock.Millis(body.DurationSeconds)*clock.Second)
+	})
+}
+
+func (s *server) undoOverride(ctx context.Context, request *struct{ Body UndoRequest }) (*ChangeResult, error) {
+	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error { return draft.RemoveOverride(request.Body.ID) })
+}
+
+func (s *server) setCap(ctx context.Context, request *struct{ Body CapRequest }) (*ChangeResult, error) {
+	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error {
+		draft.SetCap(request.Body.CapDollars, request.Body.TargetDollars, request.Body.FromNextWindow)
+		return nil
+	})
+}
+
+func (s *server) setMode(ctx context.Context, request *struct{ Body ModeRequest }) (*ChangeResult, error) {
+	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error {
+		draft.Deployment.Steering = config.Steering{Mode: request.Body.Mode, CanaryShare: request.Body.CanaryShare}
+		return nil
+	})
+}
+
+func (s *server) applySettings(ctx context.Context, request *struct{ Body SettingsRequest }) (*ChangeResult, error) {
+	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error {
+		file, err := config.Parse(cmp.Or(request.Body.FileName, "yaml"), []byte(request.Body.YAML), (*config.Deployment).RequireAddresses,
+			CheckPolicy, func(d *config.Deployment) error { return d.ValidateChange(draft.Deployment) })
+		if err == nil {
+			draft.ApplyFile(file)
+		}
+		return err
+	})
+}
+
+func (s *server) rollBackSettings(ctx context.Context, request *struct{ Body RollbackRequest }) (*ChangeResult, error) {
+	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error {
+		earlier, err := findVersion(s.listVersions(), request.Body.Version)
+		if err != nil {
+			return err
+		}
+		return draft.RollBack(earlier)
+	})
+}
+
+func validateAttribution(author, reason string) error {
+	if err := cmp.Or(settings.ValidateText("author", author), settings.ValidateText("reason", reason)); err != nil {
+		return huma.Error422UnprocessableEntity(err.Error())
+	}
+	return nil
+}
+
+func (s *server) setFreeze(ctx context.Context, request *struct{ Body FreezeRequest }) (FreezeResult, error) {
+	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
+		return FreezeResult{}, err
+	}
+	t := s.host.GetSettings().Topology
+	targets := s.listEndpoints(t, slices.Concat(t.ListNodes(config.RoleEdge), t.ListNodes(config.RoleLedger))...)
+	return broadcastFreeze(ctx, targets, request.Body), nil
+}
+
+func broadcastFreeze(ctx context.Context, targets []endpoint, request FreezeRequest) (result FreezeResult) {
+	_, errs := callAll[status.Freeze](ctx, targets, http.MethodPut, pathNodeFreeze, request)
+	for index, target := range targets {
+		result.Nodes = append(result.Nodes, NodeResult{Name: target.node.Name, Role: target.node.Role})
+		if errs[index] != nil {
+			result.Nodes[index].Error = errs[index].Error()
+		}
+	}
+	return result
+}
+
+func (s *server) setNodeFreeze(_ context.Context, request *struct{ Body FreezeRequest }) (freeze status.Freeze, err error) {
+	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
+		return freeze, err
+	}
+	s.host.Do(func(_ clock.Millis, n *role.Node) {
+		err = n.SetFreeze(request.Body.IsFrozen, request.Body.Author, request.Body.Reason)
+		freeze = status.NewFreeze(n.GetFreeze())
+	})
+	if err != nil {
+		return freeze, huma.Error500InternalServerError("the order is in force, but the node could not store it: " + err.Error())
+	}
+	return freeze, nil
+}
+
+// CheckPolicy is the config.Check of a deployment's policy.
+func CheckPolicy(deployment *config.Deployment) error {
+	if err := planner.ValidatePolicy(deployment.Policy); err != nil {
+		return yamlfile.FieldErrors{{Path: "policy", Message: err.Error()}}
+	}
+	return nil
+}

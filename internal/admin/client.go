@@ -1,0 +1,151 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/explain"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/status"
+)
+
+const (
+	// readyTimeout is how long the client prefers waiting for a ready ledger to using one that is not ready.
+	readyTimeout   = 500 * time.Millisecond
+	requestTimeout = 30 * time.Second
+)
+
+// Client calls a deployment's admin API.
+type Client struct {
+	edges, ledgers []endpoint
+}
+
+// NewClient returns a client for the nodes of deployment that presents the token of credential.
+func NewClient(deployment *config.Deployment, secretsDirectory string, credential pki.Credential) (*Client, error) {
+	httpClient, err := pki.NewHTTPClient(secretsDirectory, credential)
+	if err != nil {
+		return nil, err
+	}
+	client := &Client{}
+	for _, node := range deployment.Nodes {
+		switch node.Role {
+		case config.RoleEdge:
+			client.edges = append(client.edges, endpoint{node, httpClient})
+		case config.RoleLedger:
+			client.ledgers = append(client.ledgers, endpoint{node, httpClient})
+		}
+	}
+	return client, nil
+}
+
+// selectLedger returns the first ledger that says it is ready or, failing that, one that answers at all.
+func (c *Client) selectLedger(ctx context.Context) (endpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	type probe struct {
+		ledger endpoint
+		err    error
+	}
+	probes := make(chan probe, len(c.ledgers))
+	for _, ledger := range c.ledgers {
+		go func() { probes <- probe{ledger, ledger.call(ctx, http.MethodGet, pathReadiness, nil, &Health{})} }()
+	}
+	var unready *endpoint
+	var failures []error
+	for range c.ledgers {
+		result := <-probes
+		if result.err == nil {
+			return result.ledger, nil
+		}
+		if _, hasAnswered := errors.AsType[*huma.ErrorModel](result.err); hasAnswered {
+			unready = cmp.Or(unready, &result.ledger)
+			time.AfterFunc(readyTimeout, cancel)
+		}
+		failures = append(failures, result.err)
+	}
+	if unready == nil {
+		return endpoint{}, fmt.Errorf("no ledger answers on its admin_address:\n%w", errors.Join(failures...))
+	}
+	return *unready, nil
+}
+
+func callLedger[T any](ctx context.Context, c *Client, method, pathAndQuery string, input any) (output T, err error) {
+	ledger, err := c.selectLedger(ctx)
+	if err != nil {
+		return output, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	err = ledger.call(ctx, method, pathAndQuery, input, &output)
+	return output, err
+}
+
+// GetStatus returns the state of the deployment.
+func (c *Client) GetStatus(ctx context.Context) (*status.Cluster, error) {
+	return callLedger[*status.Cluster](ctx, c, http.MethodGet, pathStatus, nil)
+}
+
+// GetDecisions explains a cohort's decisions.
+func (c *Client) GetDecisions(ctx context.Context, query DecisionQuery) (*explain.Explanation, error) {
+	return callLedger[*explain.Explanation](ctx, c, http.MethodGet, pathDecisions+query.encode(), nil)
+}
+
+// GetSpend returns the metered spend by window and provider.
+func (c *Client) GetSpend(ctx context.Context) ([]SpendRow, error) {
+	return callLedger[[]SpendRow](ctx, c, http.MethodGet, pathSpend, nil)
+}
+
+// GetOverrides lists the active overrides.
+func (c *Client) GetOverrides(ctx context.Context) ([]status.Override, error) {
+	return callLedger[[]status.Override](ctx, c, http.MethodGet, pathOverrides, nil)
+}
+
+// GetHistory lists the retained settings versions.
+func (c *Client) GetHistory(ctx context.Context) ([]Version, error) {
+	return callLedger[[]Version](ctx, c, http.MethodGet, pathHistory, nil)
+}
+
+// GetSettings returns a version with its deployment file, or the newest for 0.
+func (c *Client) GetSettings(ctx context.Context, version uint64) (Version, error) {
+	return callLedger[Version](ctx, c, http.MethodGet, fmt.Sprintf("%s?version=%d", pathSettings, version), nil)
+}
+
+// ChangeRequest is a request that makes a new settings version.
+type ChangeRequest interface {
+	getRoute() (method, path string)
+}
+
+func (OverrideRequest) getRoute() (method, path string) { return http.MethodPost, pathOverrides }
+func (UndoRequest) getRoute() (method, path string)     { return http.MethodPost, pathUndo }
+func (CapRequest) getRoute() (method, path string)      { return http.MethodPut, pathCap }
+func (ModeRequest) getRoute() (method, path string)     { return http.MethodPut, pathMode }
+func (SettingsRequest) getRoute() (method, path string) { return http.MethodPut, pathSettings }
+func (RollbackRequest) getRoute() (method, path string) { return http.MethodPost, pathRollback }
+
+// Submit sends request once. It never repeats it, because the first attempt may have been committed.
+func (c *Client) Submit(ctx context.Context, request ChangeRequest) (*ChangeResult, error) {
+	method, path := request.getRoute()
+	return callLedger[*ChangeResult](ctx, c, method, path, request)
+}
+
+// ResumeLedger ends the ledger's halt.
+func (c *Client) ResumeLedger(ctx context.Context, request ResumeRequest) error {
+	_, err := callLedger[Health](ctx, c, http.MethodPost, pathResume, request)
+	return err
+}
+
+// SetFreeze sends request straight to every edge and ledger.
+func (c *Client) SetFreeze(ctx context.Context, request FreezeRequest) (FreezeResult, error) {
+	if err := validateAttribution(request.Author, request.Reason); err != nil {
+		return FreezeResult{}, err
+	}
+	return broadcastFreeze(ctx, slices.Concat(c.edges, c.ledgers), request), nil
+}

@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// peerTimeout bounds a call that one node answers by itself.
+	peerTimeout      = 3 * time.Second
+	maxResponseBytes = 64 << 20
+	// forwardedHeader marks a request that a ledger has forwarded, so that it is never forwarded twice.
+	forwardedHeader = "Steer-Forwarded"
+)
+
+// endpoint is one node's admin address.
+type endpoint struct {
+	node   config.Node
+	client *http.Client
+}
+
+// call sends input, unless it is nil, and decodes the reply into output. A reply that is not a success gives a
+// *huma.ErrorModel. If ctx belongs to a request, call presents that request's token.
+func (e endpoint) call(ctx context.Context, method, pathAndQuery string, input, output any) error {
+	var body bytes.Buffer
+	if input != nil {
+		if err := json.NewEncoder(&body).Encode(input); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, pki.BuildBaseURL(e.node.AdminAddress)+pathAndQuery, &body)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if authorization, isForwarded := ctx.Value(authorizationKey{}).(string); isForwarded {
+		request.Header.Set("Authorization", authorization)
+	}
+	reply, err := e.client.Do(request)
+	if err != nil {
+		return fmt.Errorf("%s: %w", e.node.Name, err)
+	}
+	defer reply.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(reply.Body, maxResponseBytes))
+	if err != nil {
+		return fmt.Errorf("%s: %w", e.node.Name, err)
+	}
+	if reply.StatusCode != http.StatusOK {
+		return decodeProblem(reply.StatusCode, data)
+	}
+	return json.Unmarshal(data, output)
+}
+
+// decodeProblem accepts both the API's problem documents and the plain text with which a token is refused.
+func decodeProblem(statusCode int, data []byte) error {
+	problem := &huma.ErrorModel{Status: statusCode, Title: http.StatusText(statusCode)}
+	if json.Unmarshal(data, problem) != nil {
+		problem.Detail = strings.TrimSpace(string(data))
+	}
+	for _, detail := range problem.Errors {
+		problem.Detail += fmt.Sprintf("; %s: %s", detail.Location, detail.Message)
+	}
+	return problem
+}
+
+// callAll calls every endpoint at once. Both results are parallel to endpoints.
+func callAll[T any](ctx context.Context, endpoints []endpoint, method, pathAndQuery string, input any) ([]T, []error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	outputs, errs := make([]T, len(endpoints)), make([]error, len(endpoints))
+	var group sync.WaitGroup
+	for index, target := range endpoints {
+		group.Go(func() { errs[index] = target.call(ctx, method, pathAndQuery, input, &outputs[index]) })
+	}
+	group.Wait()
+	return outputs, errs
+}
+
+// listFailed returns the names of the endpoints whose call failed.
+func listFailed(endpoints []endpoint, errs []error) []string {
+	names := []string{}
+	for index, err := range errs {
+		if err != nil {
+			names = append(names, endpoints[index].node.Name)
+		}
+	}
+	return names
+}
+
+// listEndpoints returns the endpoints of the nodes ids of t.
+func (s *server) listEndpoints(t *topology.Topology, ids ...topology.NodeID) []endpoint {
+	endpoints := make([]endpoint, len(ids))
+	for index, id := range ids {
+		node := t.FindNode(id).Node
+		identity := pki.NewIdentity(node)
+		transport, _ := s.transports.LoadOrStore(identity,
+			&http.Transport{TLSClientConfig: s.host.Secrets.NewPeerClientConfig(identity), IdleConnTimeout: time.Minute})
+		endpoints[index] = endpoint{node, &http.Client{Transport: transport.(*http.Transport), CheckRedirect: refuseRedirect}}
+	}
+	return endpoints
+}
+
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+// forwardToLeader is the middleware that passes a request to the ledger's leader, if that is another node.
+func (s *server) forwardToLeader(ctx huma.Context, next func(huma.Context)) {
+	request, writer := humago.Unwrap(ctx)
+	var leader topology.NodeID
+	s.host.Do(func(_ clock.Millis, n *role.Node) { leader = getLedger(n).FindLeader() })
+	t := s.host.GetSettings().Topology
+	if t.FindNode(leader) == nil || string(leader) == s.host.Self.Name || request.Header.Get(forwardedHeader) != "" {
+		next(ctx)
+		return
+	}
+	target := s.listEndpoints(t, leader)[0]
+	proxy := &httputil.ReverseProxy{
+		Transport: target.client.Transport,
+		Rewrite: func(forwarded *httputil.ProxyRequest) {
+			scheme, address, _ := strings.Cut(pki.BuildBaseURL(target.node.AdminAddress), "://")
+			forwarded.SetURL(&url.URL{Scheme: scheme, Host: address})
+			forwarded.Out.Header.Set(forwardedHeader, s.host.Self.Name)
+		},
+		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
+			http.Error(writer, fmt.Sprintf("the leader, %s, did not answer (%v); %s", leader, err, unknownOutcome), http.StatusBadGateway)
+		},
+	}
+	forwardContext, cancel := context.WithTimeout(request.Context(), commitTimeout+peerTimeout)
+	defer cancel()
+	proxy.ServeHTTP(writer, request.WithContext(forwardContext))
+}

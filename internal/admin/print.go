@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"kiwara.example/steer/internal/explain"
+	"kiwara.example/steer/internal/status"
+)
+
+// printTable prints an empty line, the tab-separated header and a row for each item. It prints nothing for no items.
+func printTable[T any](output io.Writer, header string, items []T, formatRow func(T) string) {
+	if len(items) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\n%s\n", header)
+	for _, item := range items {
+		fmt.Fprintln(table, formatRow(item))
+	}
+	table.Flush()
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
+
+// PrintOverrides prints a table of overrides.
+func PrintOverrides(output io.Writer, overrides []status.Override) {
+	if len(overrides) == 0 {
+		fmt.Fprintln(output, "No override is active.")
+	}
+	printTable(output, "ID\tOVERRIDE\tEXPIRES\tAUTHOR\tREASON", overrides, func(o status.Override) string {
+		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s", o.ID, o.Description, formatTime(o.ExpiresAt), o.Author, o.Reason)
+	})
+}
+
+// PrintHistory prints each version with its changes.
+func PrintHistory(output io.Writer, history []Version) {
+	for _, version := range history {
+		fmt.Fprintf(output, "version %d  %s  %s: %s\n", version.Version, formatTime(version.ChangedAt), version.Author, version.Reason)
+		for _, change := range version.Changes {
+			fmt.Fprintln(output, " ", change)
+		}
+	}
+}
+
+// PrintChange prints the reply to a change.
+func PrintChange(output io.Writer, result *ChangeResult) {
+	switch {
+	case result.IsCommitted:
+		fmt.Fprintf(output, "Committed settings version %d:\n", result.Version)
+	case len(result.Changes) == 0:
+		fmt.Fprintf(output, "Nothing differs from settings version %d.\n", result.Version)
+	default:
+		fmt.Fprintln(output, "Dry run; nothing was changed:")
+	}
+	for _, change := range result.Changes {
+		fmt.Fprintln(output, " ", change)
+	}
+	for _, note := range result.Notes {
+		fmt.Fprintf(output, "Note: %s.\n", note)
+	}
+	if impact := result.Impact; impact != nil {
+		fmt.Fprintf(output, "It moves %d viewers, and lowers the bitrate of %d.\n", impact.MovedCount, impact.LimitedCount)
+		fmt.Fprintf(output, "At the current bitrates, spend changes by %+.2f to %+.2f dollars an hour (cheapest to dearest allowed PoPs), within the cap.\n",
+			impact.LowDollarsPerHour, impact.HighDollarsPerHour)
+		if len(impact.SilentEdges) > 0 {
+			fmt.Fprintf(output, "Not counted: the viewers of %s, which did not answer.\n", strings.Join(impact.SilentEdges, ", "))
+		}
+	}
+	if pending := result.PendingCap; pending != nil {
+		fmt.Fprintf(output, "The cap is PENDING until the window ends at %s: %s is spent, and even the lowest rung for every viewer "+
+			"brings that to %s, the lowest possible cap.\nMeanwhile all viewers step down to the lowest rung. "+
+			"To avoid that, set a higher cap, and use --next-window for this one.\n",
+			formatTime(pending.WindowEnd), status.FormatDollars(pending.SpentDollars), status.FormatDollars(pending.LowestCapDollars))
+	}
+}
+
+// PrintFreeze prints which nodes have stored a freeze order.
+func PrintFreeze(output io.Writer, result FreezeResult) {
+	storedCount := 0
+	for _, node := range result.Nodes {
+		if node.Error == "" {
+			storedCount++
+		} else {
+			fmt.Fprintf(output, "%s did not confirm: %s\n", node.Name, node.Error)
+		}
+	}
+	fmt.Fprintf(output, "%d of %d edges and ledgers have stored the order.\n", storedCount, len(result.Nodes))
+}
+
+// PrintExplanation prints each decision with its paths and reasons.
+func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
+	fmt.Fprintf(output, "%s, shard %d. The first decision below was last renewed at %s.\n",
+		explanation.Cohort, explanation.Shard, formatTime(explanation.RenewedAt))
+	for _, decision := range explanation.Decisions {
+		fmt.Fprintf(output, "\nEpoch %d, sequence %d, digest %s\n", decision.Epoch, decision.Sequence, decision.Digest)
+		switch {
+		case decision.IssuedAt.IsZero():
+			fmt.Fprintln(output, "Issued before the oldest retained record.")
+		case decision.IsHold:
+			fmt.Fprintf(output, "Issued at %s as a hold, without fresh telemetry.\n", formatTime(decision.IssuedAt))
+		default:
+			fmt.Fprintf(output, "Issued at %s, from telemetry up to %.1f s old, with the budget %s.\n", formatTime(decision.IssuedAt),
+				float64(decision.TelemetryAgeMs)/1000, formatConfirmation(decision.IsBudgetConfirmed))
+		}
+		for _, reason := range decision.Reasons {
+			fmt.Fprintln(output, " ", reason)
+		}
+		printTable(output, "  PATH\tSHARE OF ARRIVALS\tCEILING", decision.Paths, func(path explain.Path) string {
+			return fmt.Sprintf("  %s\t%.1f%%\t%d kbit/s", path.Pop, 100*path.Share, path.CeilingKbps)
+		})
+	}
+}
+
+func formatConfirmation(isConfirmed bool) string {
+	if isConfirmed {
+		return "confirmed"
+	}
+	return "unconfirmed"
+}
+
+// PrintSpendCSV prints rows as CSV with a header.
+func PrintSpendCSV(output io.Writer, rows []SpendRow) {
+	table := csv.NewWriter(output)
+	defer table.Flush()
+	_ = table.Write([]string{"window_start", "window_end", "provider", "tier", "bytes", "dollars"})
+	for _, row := range rows {
+		// A spreadsheet evaluates a cell that starts with one of these characters, unless an apostrophe precedes it.
+		if strings.IndexAny(row.Provider, "=+-@") == 0 {
+			row.Provider = "'" + row.Provider
+		}
+		_ = table.Write([]string{formatTime(row.WindowStart), formatTime(row.WindowEnd), row.Provider, string(row.Tier),
+			strconv.FormatInt(row.ByteCount, 10), strconv.FormatFloat(row.Dollars, 'f', 6, 64)})
+	}
+}

@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"kiwara.example/steer/internal/status"
+)
+
+// StatusPrinter prints a status.Cluster for people.
+type StatusPrinter struct {
+	// IsComplete also lists the PoPs, nodes and shards that need no attention.
+	IsComplete bool
+}
+
+// Print prints the summary, and then a table for each part that has something to show.
+func (p StatusPrinter) Print(output io.Writer, cluster *status.Cluster) {
+	printSummary(output, cluster)
+	if len(cluster.Findings) == 0 {
+		fmt.Fprintln(output, "\nNothing needs attention.")
+	}
+	printTable(output, "SINCE\tSEVERITY\tKIND\tFINDING", cluster.Findings, func(f status.Finding) string {
+		if !f.ResolvedAt.IsZero() {
+			f.Severity, f.Text = "resolved", fmt.Sprintf("%s (until %s)", f.Text, f.ResolvedAt.Format(time.TimeOnly))
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%s", f.Since.Format(time.TimeOnly), f.Severity, f.Kind, f.Text)
+	})
+	if len(cluster.Overrides) > 0 {
+		PrintOverrides(output, cluster.Overrides)
+	}
+	printComparison(output, cluster.Comparison)
+	p.printPops(output, cluster.Pops)
+	printTable(output, "WORST COHORT\tVIEWERS\tSTALLED\tKBIT/S", cluster.WorstCohorts, formatGroup)
+	printTable(output, "MOVING FROM\tTO\tVIEWERS/S", cluster.Moves, func(m status.Move) string {
+		return fmt.Sprintf("%s\t%s\t%.0f", m.From, m.To, m.PerSecond)
+	})
+	p.printNodes(output, cluster.Nodes)
+	p.printShards(output, cluster.Shards)
+}
+
+func countMatches[T any](items []T, isMatch func(T) bool) (count int) {
+	for _, item := range items {
+		if isMatch(item) {
+			count++
+		}
+	}
+	return count
+}
+
+func isHealthyPop(pop status.Pop) bool { return pop.Health == status.PopHealthy && !pop.IsDrained }
+
+func isReadyNode(node status.Node) bool { return !node.IsSilent && node.UnreadyReason == "" }
+
+func isLedShard(shard status.Shard) bool { return shard.Leader != "" && shard.HaltReason == "" }
+
+func printSummary(output io.Writer, cluster *status.Cluster) {
+	mode, audience, budget := string(cluster.Mode), cluster.Audience, cluster.Budget
+	if cluster.CanaryShare > 0 {
+		mode += fmt.Sprintf(" %v", cluster.CanaryShare)
+	}
+	if cluster.Freeze.IsFrozen {
+		mode += ", FROZEN"
+	}
+	fmt.Fprintf(output, "Status    %s from %s; settings version %d; mode %s\n", formatTime(cluster.Time), cluster.Source, cluster.SettingsVersion, mode)
+	fmt.Fprintf(output, "Audience  %d viewers, %.2f%% stalled, %.0f kbit/s, %.1f%% on premium paths, %.0f moves/s, %d waiting\n",
+		audience.ViewerCount, 100*audience.StallRatio, audience.MeanBitrateKbps, 100*audience.PremiumShare, cluster.MovesPerSecond, cluster.WaitingCount)
+	if cluster.IsPartial {
+		fmt.Fprintln(output, "          (incomplete: an edge is silent)")
+	}
+	fmt.Fprintf(output, "Spend     %s of a cap of %s (target %s); forecast %s at %s; next window's cap %s\n",
+		status.FormatDollars(budget.SpentDollars), status.FormatDollars(budget.CapDollars), status.FormatDollars(budget.TargetDollars),
+		status.FormatDollars(budget.ForecastDollars), budget.WindowEnd.Format(time.TimeOnly), status.FormatDollars(budget.NextCapDollars))
+	fmt.Fprintf(output, "Cluster   %d/%d PoPs healthy, %d/%d nodes ready, %d/%d shards led; ledger leader: %s\n",
+		countMatches(cluster.Pops, isHealthyPop), len(cluster.Pops), countMatches(cluster.Nodes, isReadyNode), len(cluster.Nodes),
+		countMatches(cluster.Shards, isLedShard), len(cluster.Shards), cmp.Or(budget.Leader, "none"))
+}
+
+func printComparison(output io.Writer, comparison *status.Comparison) {
+	if comparison == nil {
+		return
+	}
+	outcomes := map[string]status.Outcome{"steered": comparison.Steered, "unsteered": comparison.Unsteered}
+	header := fmt.Sprintf("SINCE %s\tVIEWER-HOURS\tSTALLED\tKBIT/S\t$/VIEWER-HOUR", comparison.Since.Format(time.TimeOnly))
+	printTable(output, header, []string{"steered", "unsteered"}, func(name string) string {
+		o := outcomes[name]
+		return fmt.Sprintf("%s\t%.1f\t%.3f%%\t%.0f\t%.5f", name, o.ViewerHours, 100*o.StallRatio, o.MeanBitrateKbps, o.DollarsPerViewerHour)
+	})
+}
+
+func formatGroup(group status.Group) string {
+	return fmt.Sprintf("%s\t%d\t%.1f%%\t%.0f", group.Name, group.ViewerCount, 100*group.StallRatio, group.MeanBitrateKbps)
+}
+
+func selectRows[T any](p StatusPrinter, items []T, isNormal func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !p.IsComplete && isNormal(item) })
+}
+
+func (p StatusPrinter) printPops(output io.Writer, pops []status.Pop) {
+	const header = "POP\tVIEWERS\tSTALLED\tKBIT/S\tHEALTH\tLOAD MBIT/S\tCAPACITY\tESTIMATED\tHEADROOM"
+	printTable(output, header, selectRows(p, pops, isHealthyPop), func(pop status.Pop) string {
+		if pop.IsDrained {
+			pop.Health += ", drained"
+		}
+		return fmt.Sprintf("%s\t%s\t%d\t%d\t%d\t%d", formatGroup(pop.Group), pop.Health,
+			pop.LoadKbps/1000, pop.CapacityKbps/1000, pop.EstimatedCapacityKbps/1000, pop.Headroom)
+	})
+}
+
+func (p StatusPrinter) printNodes(output io.Writer, nodes []status.Node) {
+	printTable(output, "NODE\tROLE\tSITE\tSTATE\tSETTINGS\tGROUPS LED\tVIEWERS", selectRows(p, nodes, isReadyNode), func(node status.Node) string {
+		state := "ready"
+		if node.IsSilent {
+			state, node.LedGroupCount, node.ViewerCount = "silent", 0, 0
+		} else if node.UnreadyReason != "" {
+			state = "not ready"
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%d\t%d", node.Name, node.Role, cmp.Or(node.Site, "-"), state,
+			node.SettingsVersion, node.LedGroupCount, node.ViewerCount)
+	})
+}
+
+func (p StatusPrinter) printShards(output io.Writer, shards []status.Shard) {
+	printTable(output, "SHARD\tREGION\tLEADER\tEPOCH\tBATCH\tCURRENT REPLICAS", selectRows(p, shards, isLedShard), func(s status.Shard) string {
+		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d\t%d/%d %s", s.ID, s.Region, cmp.Or(s.Leader, "none"), s.Epoch, s.BatchNumber,
+			len(s.CurrentReplicas), len(s.Replicas), strings.Join(s.CurrentReplicas, " "))
+	})
+}

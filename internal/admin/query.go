@@ -1,0 +1,192 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/danielgtaylor/huma/v2"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/explain"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/status"
+	"kiwara.example/steer/internal/topology"
+)
+
+func getLedger(n *role.Node) *ledger.Ledger { return n.Core().(*ledger.Ledger) }
+
+func (s *server) getStatus(context.Context, *struct{}) (*status.Cluster, error) {
+	return s.view.Load().cluster, nil
+}
+
+type timelineQuery struct {
+	AfterMs int64 `query:"after_ms" doc:"Only samples after this Unix time."`
+}
+
+func (s *server) getTimeline(_ context.Context, query *timelineQuery) ([]status.Sample, error) {
+	timeline := s.view.Load().timeline
+	first := len(timeline)
+	for first > 0 && timeline[first-1].TimeMs > query.AfterMs {
+		first--
+	}
+	return timeline[first:], nil
+}
+
+func (s *server) getOverrides(context.Context, *struct{}) (overrides []status.Override, _ error) {
+	s.host.Do(func(now clock.Millis, n *role.Node) { overrides = status.ListOverrides(now, n.Settings()) })
+	return overrides, nil
+}
+
+func (s *server) listVersions() (versions []*message.Settings) {
+	s.host.Do(func(_ clock.Millis, n *role.Node) { versions = getLedger(n).GetHistory().Snapshot().Versions })
+	return versions
+}
+
+// findVersion returns the newest version for 0.
+func findVersion(versions []*message.Settings, version uint64) (*message.Settings, error) {
+	for _, candidate := range slices.Backward(versions) {
+		if version == 0 || candidate.Version == version {
+			return candidate, nil
+		}
+	}
+	return nil, huma.Error404NotFound(fmt.Sprintf("version %d is not among the %d retained settings versions", version, len(versions)))
+}
+
+func newVersion(encoded *message.Settings) Version {
+	return Version{Version: encoded.Version, ChangedAt: clock.Millis(encoded.ChangedAtMs).Time(), Author: encoded.Author,
+		Reason: encoded.Reason, Changes: append([]string{}, encoded.Changes...)}
+}
+
+func (s *server) getHistory(context.Context, *struct{}) ([]Version, error) {
+	history := []Version{}
+	for _, encoded := range s.listVersions() {
+		history = append(history, newVersion(encoded))
+	}
+	return history, nil
+}
+
+type versionQuery struct {
+	Version uint64 `query:"version" doc:"The default is the newest."`
+}
+
+func (s *server) getSettings(_ context.Context, query *versionQuery) (Version, error) {
+	encoded, err := findVersion(s.listVersions(), query.Version)
+	if err != nil {
+		return Version{}, err
+	}
+	version := newVersion(encoded)
+	version.YAML = string(encoded.DeploymentYaml)
+	return version, nil
+}
+
+// DecisionQuery selects decisions.
+type DecisionQuery struct {
+	Cohort string    `query:"cohort" required:"true" doc:"REGION/ISP/DEVICE"`
+	At     time.Time `query:"at" doc:"The default is now."`
+	Count  int       `query:"count" default:"1" minimum:"1" maximum:"100"`
+}
+
+func (q *DecisionQuery) encode() string {
+	values := url.Values{"cohort": {q.Cohort}, "count": {strconv.Itoa(q.Count)}}
+	if !q.At.IsZero() {
+		values.Set("at", q.At.Format(time.RFC3339Nano))
+	}
+	return "?" + values.Encode()
+}
+
+// Convert resolves the query for t. now is the default time, and also the latest.
+func (q *DecisionQuery) Convert(t *topology.Topology, now clock.Millis) (explain.Query, error) {
+	cohort, found := t.FindCohort(q.Cohort)
+	if !found {
+		return explain.Query{}, huma.Error404NotFound(fmt.Sprintf("no cohort is named %.200q; a name is REGION/ISP/DEVICE, such as %s",
+			q.Cohort, t.FormatCohort(0)))
+	}
+	if !q.At.IsZero() {
+		now = min(now, clock.FromTime(q.At))
+	}
+	return explain.Query{Cohort: cohort, At: now, Count: q.Count}, nil
+}
+
+// getDecisions asks the shard's replicas in turn, those known to be current first.
+func (s *server) getDecisions(ctx context.Context, query *DecisionQuery) (explanation *explain.Explanation, err error) {
+	t := s.host.GetSettings().Topology
+	converted, err := query.Convert(t, 0)
+	if err != nil {
+		return nil, err
+	}
+	shard, _ := t.ShardOf(converted.Cohort)
+	replicas := slices.Clone(t.Shards[shard].Replicas)
+	if shards := s.view.Load().cluster.Shards; int(shard) < len(shards) {
+		slices.SortStableFunc(replicas, func(a, b topology.NodeID) int {
+			return slices.Index(shards[shard].CurrentReplicas, string(b)) - slices.Index(shards[shard].CurrentReplicas, string(a))
+		})
+	}
+	var failures []error
+	for _, replica := range s.listEndpoints(t, replicas...) {
+		callContext, cancel := context.WithTimeout(ctx, peerTimeout)
+		err = replica.call(callContext, http.MethodGet, pathNodeDecisions+query.encode(), nil, &explanation)
+		cancel()
+		if problem, isProblem := errors.AsType[*huma.ErrorModel](err); err == nil || isProblem && problem.Status == http.StatusNotFound {
+			return explanation, err
+		}
+		failures = append(failures, err)
+	}
+	return nil, huma.Error502BadGateway(fmt.Sprintf("no replica of shard %d answered: %v", shard, errors.Join(failures...)))
+}
+
+func (s *server) getNodeDecisions(_ context.Context, query *DecisionQuery) (*explain.Explanation, error) {
+	var now clock.Millis
+	s.host.Do(func(instant clock.Millis, _ *role.Node) { now = instant })
+	t := s.host.GetSettings().Topology
+	converted, err := query.Convert(t, now+clock.MaxSkew)
+	if err != nil {
+		return nil, err
+	}
+	explanation, err := explain.Read(vfs.Default, s.host.DataDirectory, t, converted)
+	switch {
+	case errors.Is(err, explain.ErrNoDecision):
+		return nil, huma.Error404NotFound(err.Error())
+	case err != nil:
+		return nil, huma.Error500InternalServerError(err.Error())
+	}
+	return explanation, nil
+}
+
+func (s *server) getSpend(context.Context, *struct{}) ([]SpendRow, error) {
+	rows := []SpendRow{}
+	s.host.Do(func(_ clock.Millis, n *role.Node) {
+		current := getLedger(n).GetHistory().GetCurrent()
+		for _, spend := range getLedger(n).ListSpend() {
+			t, window := current.Topology, topology.BudgetWindow(spend.Window)
+			for index, byteCount := range spend.ProviderBytes {
+				provider := t.Deployment.Providers[index]
+				rows = append(rows, SpendRow{t.Windows.StartOf(window).Time(), t.Windows.StartOf(window + 1).Time(),
+					provider.Name, provider.Tier, byteCount, money.Micros(spend.ProviderMicros[index]).Dollars()})
+			}
+		}
+	})
+	return rows, nil
+}
+
+type csvResponse struct {
+	ContentType string `header:"Content-Type"`
+	Body        []byte
+}
+
+func (s *server) getSpendCSV(ctx context.Context, _ *struct{}) (*csvResponse, error) {
+	rows, err := s.getSpend(ctx, nil)
+	var body bytes.Buffer
+	PrintSpendCSV(&body, rows)
+	return &csvResponse{"text/csv; charset=utf-8", body.Bytes()}, err
+}

@@ -1,0 +1,216 @@
+// Package admin is the HTTP API for operators, and its client.
+//
+// Every node serves health, readiness and metrics. Each ledger also serves the whole deployment's status, the
+// dashboard and all changes, for which it calls the /v1/node/ operations of other nodes with its caller's token.
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/host"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/metrics"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/status"
+	"kiwara.example/steer/internal/topology"
+)
+
+const maxBodyBytes = 8 << 20
+
+// server handles the requests to one node's admin address.
+type server struct {
+	host *host.Host
+	// view is the newest result of the monitor, on a ledger.
+	view atomic.Pointer[view]
+	// transports holds an *http.Transport for each pki.Identity that the node has called.
+	transports sync.Map
+	// changeMutex makes concurrent changes follow one another.
+	changeMutex sync.Mutex
+}
+
+type view struct {
+	cluster  *status.Cluster
+	timeline []status.Sample
+}
+
+// Mount adds the operator's endpoints and metrics to h. On a ledger it monitors the deployment until ctx is done.
+func Mount(ctx context.Context, h *host.Host) {
+	s := &server{host: h}
+	s.registerOperations(humago.New(h.Admin, newAPIConfig()), h.Self.Role)
+	h.Registry.MustRegister(metrics.NewNodeCollector(h.Do))
+	h.Admin.Handle("GET /metrics", h.Secrets.RequireToken(promhttp.HandlerFor(h.Registry, promhttp.HandlerOpts{}), readAccess...))
+	if h.Self.Role == config.RoleLedger {
+		monitor := &status.Monitor{}
+		s.updateView(monitor)
+		go s.monitorCluster(ctx, monitor)
+		h.Registry.MustRegister(metrics.NewClusterCollector(func() *status.Cluster { return s.view.Load().cluster }))
+		h.Admin.HandleFunc("GET /{$}", serveDashboard)
+		h.Admin.HandleFunc("GET /dashboard/{file}", serveDashboard)
+	}
+}
+
+func newAPIConfig() huma.Config {
+	configuration := huma.DefaultConfig("steer admin API", "1")
+	configuration.OpenAPIPath, configuration.DocsPath, configuration.SchemasPath, configuration.CreateHooks = "", "", "", nil
+	configuration.RejectUnknownQueryParameters = true
+	configuration.Components.SecuritySchemes = map[string]*huma.SecurityScheme{}
+	for _, credential := range readAccess {
+		configuration.Components.SecuritySchemes[string(credential)] = &huma.SecurityScheme{
+			Type: "http", Scheme: "bearer", Description: fmt.Sprintf("The content of tokens/%s in the secrets directory.", credential),
+		}
+	}
+	return configuration
+}
+
+func (s *server) monitorCluster(ctx context.Context, monitor *status.Monitor) {
+	ticker := time.NewTicker(status.Interval.Duration())
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			s.updateView(monitor)
+		}
+	}
+}
+
+func (s *server) updateView(monitor *status.Monitor) {
+	var snapshot *status.Snapshot
+	s.host.Do(func(_ clock.Millis, n *role.Node) { snapshot = n.GetStatusSnapshot() })
+	s.view.Store(&view{monitor.Observe(snapshot), monitor.GetTimeline()})
+}
+
+// The credentials that an operation accepts. None means that it is open.
+var (
+	readAccess  = []pki.Credential{pki.ReadOnly, pki.Admin}
+	writeAccess = []pki.Credential{pki.Admin}
+)
+
+// route describes one operation.
+type route struct {
+	method, path, id, summary string
+	roles                     []config.Role
+	credentials               []pki.Credential
+	// needsLeader makes a ledger that does not lead forward the request.
+	needsLeader bool
+}
+
+// router registers the operations of one role, or of all roles if role is "".
+type router struct {
+	*server
+	api  huma.API
+	role config.Role
+}
+
+// response has a JSON body.
+type response[T any] struct{ Body T }
+
+func register[In, Out any](r router, operation route, handle func(context.Context, *In) (Out, error)) {
+	registerRaw(r, operation, func(ctx context.Context, input *In) (*response[Out], error) {
+		body, err := handle(ctx, input)
+		return &response[Out]{body}, err
+	})
+}
+
+func registerRaw[In, Out any](r router, operation route, handle func(context.Context, *In) (*Out, error)) {
+	if r.role != "" && !slices.Contains(operation.roles, r.role) {
+		return
+	}
+	described := huma.Operation{
+		Method: operation.method, Path: operation.path, OperationID: operation.id, Summary: operation.summary,
+		Description: fmt.Sprintf("Served by the roles %v.", operation.roles), MaxBodyBytes: maxBodyBytes,
+	}
+	for _, credential := range operation.credentials {
+		described.Security = append(described.Security, map[string][]string{string(credential): {}})
+	}
+	if len(operation.credentials) > 0 {
+		described.Middlewares = append(described.Middlewares, r.requireToken(operation.credentials))
+	}
+	if operation.needsLeader {
+		described.Middlewares = append(described.Middlewares, r.forwardToLeader)
+	}
+	huma.Register(r.api, described, handle)
+}
+
+// authorizationKey is the context key of the caller's Authorization header.
+type authorizationKey struct{}
+
+func (s *server) requireToken(credentials []pki.Credential) func(huma.Context, func(huma.Context)) {
+	return func(ctx huma.Context, next func(huma.Context)) {
+		request, writer := humago.Unwrap(ctx)
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		s.host.Secrets.RequireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			next(huma.WithValue(ctx, authorizationKey{}, request.Header.Get("Authorization")))
+		}), credentials...).ServeHTTP(writer, request)
+	}
+}
+
+func (s *server) registerOperations(api huma.API, nodeRole config.Role) {
+	r := router{s, api, nodeRole}
+	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
+	ledger, edge, controller := []config.Role{config.RoleLedger}, []config.Role{config.RoleEdge}, []config.Role{config.RoleController}
+
+	register(r, route{get, pathHealth, "getHealth", "Check that the node's core runs", config.Roles, nil, false}, s.getHealth)
+	register(r, route{get, pathReadiness, "getReadiness", "Check that the node can do its job", config.Roles, nil, false}, s.getReadiness)
+
+	register(r, route{get, pathStatus, "getStatus", "Get the state of the deployment", ledger, readAccess, false}, s.getStatus)
+	register(r, route{get, pathTimeline, "getTimeline", "Get the last 15 minutes, by second", ledger, readAccess, false}, s.getTimeline)
+	register(r, route{get, pathAudience, "getAudience", "Break down the viewers of cohorts or a PoP", ledger, readAccess, false}, s.getAudience)
+	register(r, route{get, pathDecisions, "getDecisions", "Explain a cohort's decisions", ledger, readAccess, false}, s.getDecisions)
+	register(r, route{get, pathSpend, "getSpend", "Get the spend by window and provider", ledger, readAccess, false}, s.getSpend)
+	registerRaw(r, route{get, pathSpendCSV, "getSpendCSV", "Get the spend as CSV", ledger, readAccess, false}, s.getSpendCSV)
+	register(r, route{get, pathSettings, "getSettings", "Get one version of the deployment file", ledger, readAccess, false}, s.getSettings)
+	register(r, route{get, pathHistory, "getHistory", "List the retained settings versions", ledger, readAccess, false}, s.getHistory)
+	register(r, route{get, pathOverrides, "getOverrides", "List the active overrides", ledger, readAccess, false}, s.getOverrides)
+
+	register(r, route{post, pathOverrides, "addOverride", "Drain, forbid, pin or limit", ledger, writeAccess, true}, s.addOverride)
+	register(r, route{post, pathUndo, "undoOverride", "End an override", ledger, writeAccess, true}, s.undoOverride)
+	register(r, route{put, pathCap, "setCap", "Change the cap and the spend target", ledger, writeAccess, true}, s.setCap)
+	register(r, route{put, pathMode, "setMode", "Change the steering mode", ledger, writeAccess, true}, s.setMode)
+	register(r, route{put, pathSettings, "applySettings", "Apply a deployment file", ledger, writeAccess, true}, s.applySettings)
+	register(r, route{post, pathRollback, "rollBackSettings", "Restore an earlier version", ledger, writeAccess, true}, s.rollBackSettings)
+	register(r, route{post, pathResume, "resumeLedger", "End the ledger's halt after a restore", ledger, writeAccess, true}, s.resumeLedger)
+	register(r, route{put, pathFreeze, "setFreeze", "Freeze or unfreeze every edge, with no quorum", ledger, writeAccess, false}, s.setFreeze)
+
+	register(r, route{put, pathNodeFreeze, "setNodeFreeze", "Freeze or unfreeze one node", append(edge, ledger...), writeAccess, false}, s.setNodeFreeze)
+	register(r, route{get, pathNodeAudience, "getNodeAudience", "Break down one edge's viewers", edge, readAccess, false}, s.getNodeAudience)
+	register(r, route{post, pathNodeEffects, "estimateNodeEffects", "Estimate a change on one edge", edge, writeAccess, false}, s.estimateNodeEffects)
+	register(r, route{get, pathNodeDecisions, "getNodeDecisions", "Read one controller's audit log", controller, readAccess, false}, s.getNodeDecisions)
+}
+
+// Health names the node that answered.
+type Health struct {
+	Node topology.NodeID `json:"node"`
+}
+
+func (s *server) getHealth(context.Context, *struct{}) (Health, error) {
+	s.host.Do(func(clock.Millis, *role.Node) {})
+	return Health{topology.NodeID(s.host.Self.Name)}, nil
+}
+
+func (s *server) getReadiness(context.Context, *struct{}) (Health, error) {
+	var current *message.NodeStatus
+	s.host.Do(func(_ clock.Millis, n *role.Node) { current = n.GetStatus() })
+	switch {
+	case current == nil:
+		return Health{}, huma.Error503ServiceUnavailable("not ready: it is starting")
+	case current.UnreadyReason != "":
+		return Health{}, huma.Error503ServiceUnavailable("not ready: " + current.UnreadyReason)
+	default:
+		return Health{topology.NodeID(s.host.Self.Name)}, nil
+	}
+}

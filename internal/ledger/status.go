@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/topology"
+)
+
+// FindLeader returns the replica that this one believes to lead, or "".
+func (l *Ledger) FindLeader() topology.NodeID {
+	if hosted := l.host.ListStatus(); len(hosted) > 0 {
+		return hosted[0].Leader
+	}
+	return ""
+}
+
+// FillStatus adds the ledger's part to the node's status.
+func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
+	result.UnreadyReason = replica.FindUnreadyReason(l.host.ListStatus())
+	windows := l.env.Settings.Topology.Windows
+	window := windows.WindowAt(now)
+	ledger := &message.LedgerStatus{Window: int64(window), HaltReason: l.state.halt.GetReason(), LevelKbps: l.GetPacing().LevelKbps}
+	ledger.Term, ledger.Leading = l.host.GetLeadership(Group)
+	if current, isKnown := l.GetWindowStatus(window); isKnown {
+		ledger.SpentMicros, ledger.ForecastMicros = int64(current.Spent), int64(current.Forecast)
+		ledger.CommittedMicros, ledger.LowestCapMicros = int64(current.Committed), int64(current.LowestCap)
+	} else if windows.WindowAt(l.state.roundAt-escrow.Guard) == window {
+		ledger.SpentMicros = int64(l.state.spentBound)
+	}
+	result.Ledger = ledger
+}

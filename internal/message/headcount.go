@@ -1,0 +1,10 @@
+package message
+
+// Add adds the counts of other, which may be nil, to h.
+func (h *Headcount) Add(other *Headcount) {
+	h.ViewerCount += other.GetViewerCount()
+	h.StalledCount += other.GetStalledCount()
+	h.BitrateSumKbps += other.GetBitrateSumKbps()
+	h.PremiumCount += other.GetPremiumCount()
+	h.SpendRate += other.GetSpendRate()
+}

@@ -1,0 +1,70 @@
+package metrics
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiwara.example/steer/internal/status"
+)
+
+// NewClusterCollector exports a ledger's view of the deployment. Every ledger exports the same series.
+func NewClusterCollector(getCluster func() *status.Cluster) prometheus.Collector {
+	return collector(func(w writer) {
+		cluster := getCluster()
+		w.writeGauge("waiting_joiners", "Joiners that have no path yet.", float64(cluster.WaitingCount))
+		w.writeGauge("overrides", "Active overrides.", float64(len(cluster.Overrides)))
+		writeBudget(w, cluster.Budget)
+		writeFindings(w, cluster.Findings)
+		for _, region := range cluster.Regions {
+			writeAudience(w.withLabels(prometheus.Labels{"region": region.Name}), "region", region.Audience)
+		}
+		for _, pop := range cluster.Pops {
+			writePop(w.withLabels(prometheus.Labels{"pop": pop.Name, "provider": pop.Provider}), pop)
+		}
+		for _, node := range cluster.Nodes {
+			w.withLabels(prometheus.Labels{"node": node.Name, "role": string(node.Role)}).
+				writeFlag("node_silent", "Whether the ledger has had no status from the node for 4 s.", node.IsSilent)
+		}
+		for _, shard := range cluster.Shards {
+			labeled := w.withLabels(prometheus.Labels{"shard": strconv.Itoa(shard.ID), "region": shard.Region})
+			labeled.writeFlag("shard_has_leader", "Whether a controller leads the shard.", shard.Leader != "")
+			labeled.writeGauge("shard_current_replicas", "Replicas that are live and have the newest batches.", float64(len(shard.CurrentReplicas)))
+		}
+	})
+}
+
+func writeBudget(w writer, budget status.Budget) {
+	w.writeGauge("budget_cap_dollars", "The configured cap of the current window.", budget.CapDollars)
+	w.writeGauge("budget_target_dollars", "The spend that pacing aims at.", budget.TargetDollars)
+	w.writeGauge("budget_spent_dollars", "The spend of the current window.", budget.SpentDollars)
+	w.writeGauge("budget_committed_dollars", "The most that the window can cost under the outstanding allowances.", budget.CommittedDollars)
+	w.writeGauge("budget_forecast_dollars", "The expected spend at the window's end.", budget.ForecastDollars)
+}
+
+func writeFindings(w writer, findings []status.Finding) {
+	countByKind := map[status.FindingKind]float64{}
+	for _, finding := range findings {
+		if finding.ResolvedAt.IsZero() {
+			countByKind[finding.Kind]++
+		}
+	}
+	for _, kind := range status.FindingKinds {
+		w.withLabels(prometheus.Labels{"kind": string(kind)}).writeGauge("findings", "Open findings, as steer status lists them.", countByKind[kind])
+	}
+}
+
+func writeAudience(w writer, prefix string, audience status.Audience) {
+	w.writeGauge(prefix+"_viewers", "Viewers that have a path.", float64(audience.ViewerCount))
+	w.writeGauge(prefix+"_stalled_viewers", "Viewers whose last report was a stall.", float64(audience.StalledCount))
+	w.writeGauge(prefix+"_mean_bitrate_bytes_per_second", "The mean bitrate of the playing viewers.", convertKbps(audience.MeanBitrateKbps))
+}
+
+func writePop(w writer, pop status.Pop) {
+	writeAudience(w, "pop", pop.Audience)
+	w.writeFlag("pop_healthy", "Whether the PoP reports, and is not degraded.", pop.Health == status.PopHealthy)
+	w.writeGauge("pop_capacity_bytes_per_second", "The capacity that the PoP reports.", convertKbps(pop.CapacityKbps))
+	w.writeGauge("pop_estimated_capacity_bytes_per_second", "The capacity that the viewers' measurements imply.", convertKbps(pop.EstimatedCapacityKbps))
+	w.writeGauge("pop_load_bytes_per_second", "The load that the PoP reports.", convertKbps(pop.LoadKbps))
+	w.writeGauge("pop_headroom_viewers", "The new viewers that the PoP accepts in 10 s.", float64(pop.Headroom))
+}

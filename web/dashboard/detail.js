@@ -1,0 +1,60 @@
+// The side panel for one PoP or one cohort.
+
+import {createElement, renderLink, renderNote, renderTable} from './dom.js';
+import {formatBitrate, formatNumber, formatPercent, formatTime} from './format.js';
+import {renderGroups, renderMoves} from './overview.js';
+import {getPopState} from './pops.js';
+
+/** @import {Breakdown, Cluster, Decision, Explanation} from './types.js' */
+
+/** @param {string} text */
+const renderHeading = (text) => createElement('h3', {}, text);
+
+/** @param {string} name @param {...Node} children */
+export const renderDetail = (name, ...children) =>
+  [createElement('a', {class: 'close', href: '#'}, 'Close'), createElement('h2', {}, name), ...children];
+
+/** @param {Error} error */
+export const renderError = (error) => createElement('p', {class: 'warning'}, error.message);
+
+/** @param {Breakdown} breakdown */
+function renderTotal({total, silent_edges: silentEdges}) {
+  const omitted = silentEdges.length ? ` Not counted: the viewers of ${silentEdges.join(', ')}.` : '';
+  return createElement('p', {}, `${formatNumber(total.viewer_count)} viewers at ${formatBitrate(total.mean_bitrate_kbps)}, ` +
+    `${formatPercent(total.stall_ratio)} stalled.${omitted}`);
+}
+
+/** @param {Cluster} cluster @param {string} name @param {Breakdown} breakdown */
+export function renderPopDetail(cluster, name, breakdown) {
+  const figures = cluster.pops.filter((pop) => pop.name === name).flatMap((pop) => [
+    ['State', getPopState(pop)], ['Provider', `${pop.provider} (${pop.is_premium ? 'premium' : 'standard'})`],
+    ['Last report', pop.reported_at ? formatTime(pop.reported_at) : 'none'], ['Load', formatBitrate(pop.load_kbps)],
+    ['Reported capacity', formatBitrate(pop.capacity_kbps)], ['Estimated capacity', formatBitrate(pop.estimated_capacity_kbps)],
+    ['Headroom, viewers in 10 s', formatNumber(pop.headroom)],
+    ['Bitrate at which demand fits', pop.level_kbps ? formatBitrate(pop.level_kbps) : 'any'],
+  ]);
+  return renderDetail(name, renderTotal(breakdown), renderTable(['Figure', 'Value'], figures, ''),
+    renderHeading('Moves'), renderMoves(cluster.moves.filter((move) => move.from === name || move.to === name)),
+    renderHeading('Cohorts on this PoP'), renderGroups('cohort', breakdown.cohorts, 'The PoP has no viewers.'));
+}
+
+/** @param {Decision} decision */
+function renderDecision(decision) {
+  const telemetry = decision.is_hold ? 'held without fresh telemetry' : `telemetry up to ${formatNumber(decision.telemetry_age_ms / 1000, 1)} s old`;
+  return createElement('article', {},
+    createElement('b', {}, `Sequence ${decision.sequence}${decision.issued_at ? ` at ${formatTime(decision.issued_at)}` : ''}`),
+    renderNote(`epoch ${decision.epoch}, ${telemetry}`),
+    renderTable(['Path', 'Share of arrivals', 'Ceiling'], decision.paths.map((path) =>
+      [renderLink('pop', path.pop), path.share ? formatPercent(path.share, 1) : 'fallback', formatBitrate(path.ceiling_kbps)]), ''),
+    createElement('ul', {}, ...decision.reasons.map((reason) => createElement('li', {}, reason))));
+}
+
+/** @param {string} name @param {Breakdown} breakdown @param {Explanation | Error} explanation */
+export function renderCohortDetail(name, breakdown, explanation) {
+  const decisions = explanation instanceof Error ? [renderError(explanation)] : [
+    renderNote(`Shard ${explanation.shard} last renewed the first one at ${formatTime(explanation.renewed_at)}.`),
+    ...explanation.decisions.map(renderDecision),
+  ];
+  return renderDetail(name, renderTotal(breakdown), renderGroups('pop', breakdown.pops, 'The cohort has no viewers.'),
+    renderHeading('Decisions'), ...decisions);
+}

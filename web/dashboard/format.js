@@ -1,0 +1,21 @@
+/** @param {number} value @param {number} digits */
+export const formatNumber = (value, digits = 0) =>
+  value.toLocaleString('en-US', {minimumFractionDigits: digits, maximumFractionDigits: digits});
+
+/** @param {number} ratio @param {number} digits */
+export const formatPercent = (ratio, digits = 2) => `${(100 * ratio).toFixed(digits)}%`;
+
+/** @param {number} dollars */
+export const formatDollars = (dollars) => `$${formatNumber(dollars, dollars >= 100 ? 0 : dollars >= 0.1 ? 2 : 4)}`;
+
+/** @param {number} kbps */
+export const formatBitrate = (kbps) => kbps >= 1e6 ? `${formatNumber(kbps / 1e6, 1)} Gbit/s` : `${formatNumber(kbps / 1e3, 2)} Mbit/s`;
+
+/** Returns the UTC time of day. @param {string} instant */
+export const formatTime = (instant) => new Date(instant).toISOString().slice(11, 19);
+
+/** @param {number} milliseconds */
+export function formatDuration(milliseconds) {
+  const seconds = Math.max(0, Math.round(milliseconds / 1000));
+  return seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}

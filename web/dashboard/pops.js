@@ -1,0 +1,51 @@
+// The grid of PoPs: one card per region, one bar per PoP.
+
+import {buildDetailHash, createElement, renderPanel} from './dom.js';
+import {HIGH_STALL_RATIO} from './figures.js';
+import {formatBitrate, formatNumber, formatPercent} from './format.js';
+
+/** @import {Cluster, Group, Pop} from './types.js' */
+
+const BUSY_LOAD_RATIO = 0.9;
+const STATES = ['healthy', 'busy', 'degraded', 'silent', 'drained', 'unknown'];
+
+/** @param {Pop} pop */
+const getLoadRatio = (pop) => pop.capacity_kbps ? pop.load_kbps / pop.capacity_kbps : 0;
+
+/** @param {Pop} pop */
+export function getPopState(pop) {
+  if (pop.is_drained) {
+    return 'drained';
+  }
+  return pop.health === 'healthy' && getLoadRatio(pop) >= BUSY_LOAD_RATIO ? 'busy' : pop.health;
+}
+
+/** @param {Pop} pop */
+function renderPop(pop) {
+  const isCurrent = pop.health === 'healthy' || pop.health === 'degraded';
+  const height = isCurrent ? Math.min(100, Math.round(100 * getLoadRatio(pop))) : 0;
+  const load = isCurrent ? `${formatPercent(getLoadRatio(pop), 0)} of ${formatBitrate(pop.capacity_kbps)}` : 'load unknown';
+  const label = `${pop.name}: ${getPopState(pop)}, ${load}, ${formatNumber(pop.viewer_count)} viewers`;
+  return createElement('a', {class: `pop ${getPopState(pop)}`, href: buildDetailHash('pop', pop.name), title: label, 'aria-label': label},
+    createElement('svg', {viewBox: '0 0 1 100', preserveAspectRatio: 'none'}, createElement('rect', {y: 100 - height, width: 1, height})),
+    createElement('span', {class: pop.is_premium ? 'premium' : ''}, [...pop.provider][0]));
+}
+
+/** @param {Group} region @param {Pop[]} pops */
+function renderRegion(region, pops) {
+  const isStalling = region.stall_ratio >= HIGH_STALL_RATIO;
+  const viewers = region.viewer_count.toLocaleString('en-US', {notation: 'compact'});
+  return createElement('div', {class: 'region'},
+    createElement('p', {}, createElement('b', {}, region.name),
+      createElement('span', {class: isStalling ? 'critical' : 'note'}, isStalling ? `${formatPercent(region.stall_ratio, 0)} stalled` : viewers)),
+    createElement('div', {}, ...pops.map(renderPop)));
+}
+
+/** @param {Cluster} cluster */
+export function renderPops(cluster) {
+  return renderPanel('pops', `${cluster.pops.length} PoPs, by load and health`,
+    createElement('div', {class: 'regions'},
+      ...cluster.regions.map((region) => renderRegion(region, cluster.pops.filter((pop) => pop.region === region.name)))),
+    createElement('p', {class: 'legend'}, ...STATES.map((state) => createElement('span', {class: state}, state)),
+      createElement('i', {}, 'Letter: provider, underlined if premium.')));
+}
