@@ -174,6 +174,9 @@ func (n *Node) Tick() {
 }
 
 func (n *Node) pollSettings() {
+	if own, isLedger := n.core.(*ledger.Ledger); isLedger {
+		n.installSettings(own.GetHistory().GetCurrentMessage())
+	}
 	ledgers := n.settings.Topology.ListNodes(config.RoleLedger)
 	n.pollCount++
 	if target := ledgers[n.pollCount%uint64(len(ledgers))]; target != n.self {
