@@ -14,7 +14,7 @@ import (
 func (w *Wallet) Authorize(now clock.Millis, h *Holding, pop topology.PopID, rung int, dither float32) (ceiling player.Ceiling, ok bool) {
 	target := &w.terms.Topology.Pops[pop]
 	isArrival := h.flags&hasPath == 0 || pop != h.pop
-	if h.flags&isMoving != 0 && now-h.movedAt.expand(now) <= player.ReplyTimeout {
+	if h.flags&isMoving != 0 && now-h.issuedAt.expand(now) <= player.ReplyTimeout {
 		// The player may yet take the earlier reply, and would then apply this ceiling to that reply's path.
 		return player.Ceiling{}, !isArrival
 	}
@@ -49,6 +49,7 @@ func (w *Wallet) authorizeStay(now clock.Millis, h *Holding, price money.Price, 
 	if isForeign && rung < int(h.heldRung) && int(h.heldRung) <= requestedRung {
 		return player.Ceiling{}
 	}
+	h.flags &^= isMoving
 	w.bucket.level -= fillCost
 	w.totals.pops[h.pop].charged += fillCost
 	return w.issue(now, h, h.pop, price, rung)
@@ -77,7 +78,7 @@ func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.Pop
 		w.totals.pops[h.pop].charged += abandonCost
 		pop = h.pop
 	}
-	h.flags, h.movedAt = h.flags|isMoving, shortTime(now)
+	h.flags |= isMoving
 	return w.issue(now, h, pop, price, rung), true
 }
 
@@ -113,12 +114,12 @@ func (w *Wallet) issue(now clock.Millis, h *Holding, chargedPop topology.PopID, 
 	w.totals.setCharge(now, h, chargedPop, max(h.rate, w.computeRate(price, kbps)), max(price, money.Price(h.seatPrice)))
 	switch {
 	case w.totals.rate <= w.limit:
-		w.holdUntil = now + w.terms.Hold
+		w.holdUntil = w.extendUntil
 		h.holdUntil = shortTime(w.holdUntil)
 	case h.rate == w.computeRate(money.Price(h.seatPrice), 0):
 		// The seat pays for this ceiling indefinitely.
 		h.holdUntil = shortTime(now + w.terms.Hold)
 	}
-	h.kbps = uint16(kbps)
+	h.kbps, h.issuedAt = uint16(kbps), shortTime(now)
 	return h.getCeiling(now)
 }

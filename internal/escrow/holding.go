@@ -23,7 +23,7 @@ const (
 	isEchoed
 	// isUnmanaged means that the last report echoed no directive.
 	isUnmanaged
-	// isMoving means that a move was issued at movedAt and has not been echoed.
+	// isMoving means that the last directive was a move and has not been echoed.
 	isMoving
 	// hasUnpaidWaste means that the bucket could not pay for the failed requests of the last report.
 	hasUnpaidWaste
@@ -34,12 +34,11 @@ type Holding struct {
 	// rate and seatPrice are the highest of all directives of this Wallet that the player may hold.
 	rate      money.Rate
 	seatPrice uint32
-	// holdUntil and kbps are the last issued ceiling. kbps is 0 if there is none.
-	holdUntil shortTime
+	// issuedAt, holdUntil and kbps are the last directive. kbps is 0 if there is none.
+	issuedAt, holdUntil shortTime
 	// fullAt bounds the buffer deficit: at time t, the player has room for at most t - fullAt of media.
-	fullAt  shortTime
-	movedAt shortTime
-	kbps    uint16
+	fullAt shortTime
+	kbps   uint16
 	// pop is the reported path, or the target of a join.
 	pop   topology.PopID
 	class classIndex
@@ -62,8 +61,7 @@ func (w *Wallet) Observe(now clock.Millis, h *Holding, report *player.Report, me
 	w.refreshIfDue(now)
 	fullAt := now - w.terms.MaxBuffer
 	if measured && report.Flags&player.HasBuffer != 0 {
-		deficit := max(0, w.terms.MaxBuffer-clock.Millis(report.BufferMs))
-		fullAt = max(fullAt, min(now, report.MeasuredAt())-deficit)
+		fullAt = max(fullAt, min(now, report.MeasuredAt())-w.computeDeficit(report))
 	}
 	w.totals.setFullAt(now, h, fullAt)
 	h.flags &= isMoving
@@ -86,12 +84,21 @@ func (w *Wallet) Observe(now clock.Millis, h *Holding, report *player.Report, me
 	}
 }
 
+// computeDeficit returns the media that the player of report had room for and had not been sent.
+func (w *Wallet) computeDeficit(report *player.Report) clock.Millis {
+	received := clock.Millis(report.BufferMs)
+	if report.Flags&player.HasRequest != 0 && report.BitrateKbps != 0 {
+		received += min(w.terms.Segment, clock.Millis(report.RequestBytes/report.BitrateKbps)*8)
+	}
+	return max(0, w.terms.MaxBuffer-received)
+}
+
 // chargeHeldDirective lowers the charge to the echoed directive if that is the last one, and otherwise only raises it.
 // It cannot refuse, because the player is already using the path.
 func (w *Wallet) chargeHeldDirective(now clock.Millis, h *Holding, report *player.Report) {
 	price := w.terms.Topology.Pops[report.Path].Price
 	heldRate := w.computeRate(price, w.terms.Topology.Ladder[h.heldRung])
-	if h.kbps != 0 && report.Held == h.getCeiling(now) {
+	if h.kbps != 0 && report.Held == h.getCeiling(now) && report.HeldIssuedAt >= h.issuedAt.expand(now) {
 		if heldRate < h.rate && report.Flags&player.HasRequest != 0 {
 			// The request in flight may predate the lower ceiling.
 			heldRate = max(heldRate, min(h.rate, price.RateAt(int64(report.BitrateKbps))))

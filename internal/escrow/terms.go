@@ -29,6 +29,8 @@ type Terms struct {
 	// SeatKbps is the most that a player at the lowest rung downloads, retries included.
 	SeatKbps                                                int64
 	Segment, MaxBuffer, Hold, ReportInterval, RetryInterval clock.Millis
+	// MinHold is the shortest hold of a directive. It outlasts one lost reply.
+	MinHold clock.Millis
 	// Lifetime is the time from issuing a directive until the player is at the lowest rung.
 	Lifetime clock.Millis
 	// MaxBurst is the greatest depth of an edge's burst bucket, as a duration at the current rate of its allowance.
@@ -50,7 +52,8 @@ func NewTerms(t *topology.Topology) *Terms {
 		tailFactors:    []float64{1},
 	}
 	terms.SeatKbps = int64(ladder[0]) + divideRoundingUp(int64(ladder[0])*int64(terms.Segment), int64(terms.RetryInterval))
-	terms.RetryReserve = clock.Millis(divideRoundingUp(int64(terms.Segment*terms.ReportInterval), int64(terms.RetryInterval)))
+	terms.RetryReserve = terms.Segment * clock.Millis(divideRoundingUp(int64(terms.ReportInterval), int64(terms.RetryInterval)))
+	terms.MinHold = min(terms.Hold, 2*terms.ReportInterval+player.ReplyTimeout/2)
 	terms.MaxBurst = min(terms.MaxBuffer, t.Windows.Length/maxBurstDivisor)
 	for stepCount := 1; stepCount < len(ladder)-1; stepCount++ {
 		factor := 0.0

@@ -13,7 +13,7 @@ import (
 type throttle struct {
 	// classes is indexed by classIndex.
 	classes []demandClass
-	// demand is the cost of the requested ceilings at the last solve.
+	// demand is the cost of the requested ceilings.
 	demand money.Rate
 	// sessionLimit is math.MaxInt64 while the demand fits.
 	sessionLimit money.Rate
@@ -58,9 +58,12 @@ func (t *throttle) computeRate(sessionLimit money.Rate) (total money.Rate) {
 	return total
 }
 
+func (t *throttle) measureDemand() { t.demand = t.computeRate(math.MaxInt64) }
+
+// solve sets sessionLimit. It follows measureDemand.
 func (t *throttle) solve(limit money.Rate) {
 	t.sessionLimit = math.MaxInt64
-	if t.demand = t.computeRate(t.sessionLimit); t.demand > limit {
+	if t.demand > limit {
 		t.sessionLimit = money.Rate(sort.Search(int(limit), func(rate int) bool {
 			return t.computeRate(money.Rate(rate+1)) > limit
 		}))

@@ -41,8 +41,8 @@ type Wallet struct {
 	// limit, raiseLimit and floor are valid from refreshedAt for refreshInterval.
 	refreshedAt              clock.Millis
 	limit, raiseLimit, floor money.Rate
-	// holdUntil is the latest Ceiling.HoldUntil that was issued.
-	holdUntil clock.Millis
+	// extendUntil is the Ceiling.HoldUntil that limit permits, and holdUntil the latest that was issued.
+	extendUntil, holdUntil clock.Millis
 
 	totals   totals
 	bucket   bucket
@@ -114,7 +114,8 @@ func (w *Wallet) refreshIfDue(now clock.Millis) {
 
 func (w *Wallet) refresh(now clock.Millis) {
 	w.refillBucket(now)
-	w.limit, w.floor = w.terms.findLimit(w.allowance, now-Guard, now+refreshInterval+w.terms.Hold+Guard)
+	w.throttle.measureDemand()
+	w.selectHold(now)
 	w.raiseLimit = w.limit.Scale(raiseShare)
 	w.throttle.solve(w.limit.Scale(ThrottleShare))
 
@@ -124,6 +125,20 @@ func (w *Wallet) refresh(now clock.Millis) {
 	w.bucketLevel.current = max(w.bucketLevel.current, w.bucket.level)
 	w.refusedRate.rotate(now, w.terms.ReportInterval)
 	w.refusedFloorRate.rotate(now, w.terms.ReportInterval)
+}
+
+// selectHold sets the limit and the hold of new directives. Where the allowance drops soon, as at the end of a budget
+// window, a short hold is better than a lower ceiling.
+func (w *Wallet) selectHold(now clock.Millis) {
+	w.extendUntil = now + w.terms.Hold
+	w.limit, w.floor = w.terms.findLimit(w.allowance, now-Guard, w.extendUntil+Guard)
+	if max(w.throttle.demand, w.totals.rate) <= w.limit.Scale(ThrottleShare) {
+		return
+	}
+	shortUntil := max(w.holdUntil, now+w.terms.MinHold)
+	if limit, _ := w.terms.findLimit(w.allowance, now-Guard, shortUntil+Guard); limit > w.limit {
+		w.limit, w.extendUntil = limit, shortUntil
+	}
 }
 
 func (w *Wallet) refillBucket(now clock.Millis) {

@@ -12,6 +12,8 @@ import (
 const (
 	// renewalMargin is how long an edge can extend its directives at the full rate without a further grant.
 	renewalMargin = 5 * clock.Second / 2
+	// minRenewalMargin lasts until the next round's grant arrives.
+	minRenewalMargin = 3 * clock.Second / 2
 	// maxOutage is how long an allowance sustains the current quality without the ledger, if the money lasts.
 	maxOutage = 330 * clock.Second
 	// maxAllowanceLength is the longest time from a grant to its floor.
@@ -20,32 +22,51 @@ const (
 	demandMargin = 1.005 / escrow.ThrottleShare
 )
 
-// tier is one priority of an allowance. Its rates are multiples of the edge's demand or floor demand.
+// span is how long a tier's rate lasts.
+type span int
+
+const (
+	// spanShortHold and spanHold let an edge issue directives with that hold until the next grant.
+	spanShortHold span = iota
+	spanHold
+	spanOutage
+	// spanFloor is indefinite.
+	spanFloor
+)
+
+// tier is one priority of an allowance.
 type tier struct {
-	// floorFactor is granted indefinitely, outageFactor for maxOutage, and frontFactor for one directive.
-	floorFactor, outageFactor, frontFactor float64
-	// evenShare adds this share of the cap's mean rate, divided among the edges, to the one factor that is set.
-	evenShare float64
+	span span
+	// The rate is demandFactor x the edge's demand (for spanFloor, its floor demand) + evenFactor x the cap's mean rate
+	// per edge.
+	demandFactor, evenFactor float64
 	// freeShare is the most of a window's free money that the tier takes.
 	freeShare float64
 }
 
+// spareSeats is the most seats that an edge gets: for a surge, a sibling's sessions, or an escape to premium paths.
+var spareSeats = tier{span: spanFloor, demandFactor: 3, evenFactor: 0.05, freeShare: 0.5}
+
 // tiers is in descending order of priority. An unused allowance is refunded as the meter passes, so the generous tiers
 // cost nothing unless the edge or the ledger is unreachable.
 var tiers = []tier{
-	// The seats of all sessions, and room for joins.
-	{floorFactor: 1, freeShare: 1},
-	{floorFactor: 1.1, freeShare: 0.5},
+	// The seats of all sessions, and some for joins.
+	{span: spanFloor, demandFactor: 1, freeShare: 1},
+	{span: spanFloor, demandFactor: 1.1, freeShare: 0.5},
 	// The requested ceilings.
-	{frontFactor: 1, freeShare: 1},
-	// Seats for a surge, for a sibling's sessions, or for an escape to premium paths.
-	{floorFactor: 3, evenShare: 0.05, freeShare: 0.5},
+	{span: spanShortHold, demandFactor: 1, freeShare: 1},
+	{span: spanHold, demandFactor: 1, freeShare: 0.5},
+	spareSeats,
 	// Room for raises, moves and adoptions without a round trip.
-	{frontFactor: 2, evenShare: 0.25, freeShare: 0.04},
-	// The requested ceilings during an outage of the ledger. What stays free lets the next round extend the front.
-	{outageFactor: 1.05, freeShare: 0.98},
+	{span: spanHold, demandFactor: 2, evenFactor: 0.25, freeShare: 0.04},
+	// The requested ceilings while the ledger is unreachable. What stays free lets the next round renew the hold.
+	{span: spanOutage, demandFactor: 1.05, freeShare: 0.98},
 	// More room, where money is left. An idle edge can then adopt a whole audience.
-	{frontFactor: 2, evenShare: 2, freeShare: 0.5},
+	{span: spanHold, demandFactor: 2, evenFactor: 2, freeShare: 0.5},
+}
+
+func (t tier) computeRate(demand, evenRate money.Rate) money.Rate {
+	return demand.Scale(t.demandFactor) + evenRate.Scale(t.evenFactor)
 }
 
 // findOutageLength returns maxOutage, or less for budget windows that are so short that it would span many.
@@ -55,7 +76,7 @@ func findOutageLength(terms *escrow.Terms) clock.Millis {
 
 // findAllowanceLength returns the time from a round's start to the floor of its allowances.
 func findAllowanceLength(terms *escrow.Terms) clock.Millis {
-	return max(findOutageLength(terms), renewalMargin) + terms.Lifetime + 2*escrow.Guard
+	return findOutageLength(terms) + terms.Lifetime + 2*escrow.Guard
 }
 
 // applicant is an edge that has acknowledged its allowance and gets a new one in this round.
@@ -64,6 +85,8 @@ type applicant struct {
 	grant   *message.Grant
 	// demand is the rate that the edge should be able to extend.
 	demand money.Rate
+	// maxRate limits all tiers but the floor.
+	maxRate money.Rate
 	// liability is the account's liability after the acknowledgement. minLiability is what it would be after also
 	// acknowledging the lowest possible allowance, prepaid.
 	liability, minLiability, prepaid escrow.Schedule
@@ -71,18 +94,21 @@ type applicant struct {
 
 // buildTarget returns what a would get of t if money were unlimited.
 func (a *applicant) buildTarget(terms *escrow.Terms, now clock.Millis, t tier, evenRate money.Rate) escrow.Schedule {
-	extra, floor := evenRate.Scale(t.evenShare), money.Rate(a.request.DemandFloorRate)
-	if t.floorFactor > 0 {
-		return escrow.NewConstant(floor.Scale(t.floorFactor) + extra)
+	floor := money.Rate(a.request.DemandFloorRate)
+	holdUntil := now + escrow.Guard
+	switch t.span {
+	case spanShortHold:
+		holdUntil += minRenewalMargin + terms.MinHold
+	case spanHold:
+		holdUntil += renewalMargin + terms.Hold
+	case spanOutage:
+		holdUntil += findOutageLength(terms) + terms.Hold
+	case spanFloor:
+		return escrow.NewConstant(t.computeRate(floor, evenRate))
 	}
-	rate, extendUntil := a.demand.Scale(t.frontFactor), now+renewalMargin
-	if t.outageFactor > 0 {
-		rate, extendUntil = a.demand.Scale(t.outageFactor), now+findOutageLength(terms)
-	}
-	// The envelope's tail assumes the most seats that the floor tiers can grant.
-	rate += extra
-	envelope := terms.BuildEnvelope(rate, min(rate, 3*floor+evenRate/20), extendUntil+terms.Hold+escrow.Guard)
-	return envelope.SwitchAt(extendUntil+terms.Lifetime+escrow.Guard, noSpend)
+	rate := min(a.maxRate, t.computeRate(a.demand, evenRate))
+	envelope := terms.BuildEnvelope(rate, min(rate, spareSeats.computeRate(floor, evenRate)), holdUntil)
+	return envelope.SwitchAt(holdUntil+terms.Lifetime-terms.Hold, noSpend)
 }
 
 // allocate sets the schedule of each applicant's grant. fixed is the liabilities of all other accounts.

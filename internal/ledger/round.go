@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/message"
@@ -58,6 +60,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) *mes
 	spentBound := l.settle(state, now)
 	l.collectApplicants(state, now)
 	l.pace(state, now)
+	l.limitUnpacedDemand()
 	allocate(state.terms, now, l.settlement.budgets, l.settlement.applicants, l.settlement.fixed)
 
 	round := &message.Round{
@@ -146,7 +149,8 @@ func (l *leadership) collectApplicants(state *State, now clock.Millis) {
 		lowest.granted = prepaid
 		s.fixed = append(s.fixed, acknowledged.inherited.DropBefore(from))
 		s.applicants = append(s.applicants, applicant{
-			request: request, grant: grant, demand: money.Rate(request.DemandRate).Scale(demandMargin), prepaid: prepaid,
+			request: request, grant: grant, demand: money.Rate(request.DemandRate).Scale(demandMargin), maxRate: math.MaxInt64,
+			prepaid:      prepaid,
 			liability:    acknowledged.liability.DropBefore(from).Max(prepaid),
 			minLiability: lowest.acknowledge(terms, from, grant).liability.DropBefore(from),
 		})

@@ -11,6 +11,8 @@ const (
 	ForecastErrorHorizon = 30 * clock.Second
 	// trendLength is the time constant with which the current growth is assumed to fade.
 	trendLength = 60 * clock.Second
+	// maxGrowthPerSecond limits the trend. Faster growth is a burst, such as the reconnections after an interruption.
+	maxGrowthPerSecond = 0.015
 	// curveTolerance is the logarithm of the ratio of actual to expected audience at which the operator's curve has
 	// 1/e of its weight.
 	curveTolerance = 0.7
@@ -40,7 +42,7 @@ func newForecast(input Input) forecast {
 	// A decline is not extrapolated, because a wrong one would spend money that the audience still needs. Neither are
 	// the few joins that chance explains.
 	const chanceViewersPerSecond = 0.5
-	f.growthPerSecond = max(0, input.ViewersPerSecond-chanceViewersPerSecond) / input.ViewerCount
+	f.growthPerSecond = min(max(0, input.ViewersPerSecond-chanceViewersPerSecond)/input.ViewerCount, maxGrowthPerSecond)
 	for _, point := range input.Topology.Deployment.Budget.ExpectedAudience {
 		f.curveTimes = append(f.curveTimes, float64(clock.FromTime(point.At)))
 		f.curveViewers = append(f.curveViewers, max(1, float64(point.Viewers)))

@@ -22,7 +22,7 @@ const (
 	maxCorrection = 4
 	// noisyViewerCount is the audience at which the correction has half its weight. Segments are requested in bursts, so
 	// a few seconds of a small audience's meter say little.
-	noisyViewerCount = 100
+	noisyViewerCount = 20
 )
 
 // Input is the state of the current budget window.
@@ -52,6 +52,8 @@ type Status struct {
 	ForecastSpend money.Fractional
 	// ViewerCount is the current audience, and MeanViewerCount the forecast for the rest of the window.
 	ViewerCount, MeanViewerCount float64
+	// BidViewerCount is the audience of the shards whose demand curves are fresh.
+	BidViewerCount float64
 	// ForecastError is the audience that was forecast ForecastErrorHorizon ago divided by the actual one, minus 1.
 	ForecastError float64
 }
@@ -91,6 +93,9 @@ func (p *Pacer) Update(input Input) {
 	}
 	expectedRate := input.MeasuredRate
 	p.oldestAt = min(input.MeasuredFrom, input.Now-escrow.GrowthPeriod-escrow.RequestInterval, p.demand.selectFresh(input.Now))
+	for _, bid := range p.demand.fresh {
+		p.status.BidViewerCount += bid.ViewerCount
+	}
 	if len(p.demand.fresh) > 0 {
 		unitRate := input.Topology.LowestPrice.RateAt(1)
 		p.status.Correction = p.computeCorrection(input)

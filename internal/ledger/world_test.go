@@ -1,0 +1,459 @@
+package ledger_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/dispatch"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	step = node.TickInterval
+	// origin is the start of budget window 0, at which the audience appears.
+	origin  = nodetest.Start
+	preRoll = 5 * clock.Second
+	// controller stands for all shards.
+	controller topology.NodeID = "controller-1"
+	topKbps                    = 4500
+)
+
+type worldOptions struct {
+	seed        uint64
+	viewerCount int
+	window      time.Duration
+	// capKbps is the bitrate of viewerCount viewers on a standard path that spends the cap.
+	capKbps     float64
+	ledgerCount int
+	edit        func(*config.Deployment)
+}
+
+type testEdge struct {
+	name topology.NodeID
+	// wallet is nil while the edge is dead.
+	wallet   *escrow.Wallet
+	sessions map[uint64]*testSession
+	skew     clock.Millis
+	isPaused bool
+}
+
+type testSession struct {
+	holding    escrow.Holding
+	reportedAt clock.Millis
+}
+
+type testLedger struct {
+	name topology.NodeID
+	// core is nil while the ledger is dead.
+	core *ledger.Ledger
+	disk *vfs.MemFS
+}
+
+type testPop struct {
+	byteCount int64
+	epoch     uint64
+	boundary  escrow.BoundaryReadings
+	isSilent  bool
+	// delayed holds the readings of the last meterDelay.
+	delayed []*message.MeterReading
+}
+
+type packet struct {
+	from, to  topology.NodeID
+	payload   proto.Message
+	deliverAt clock.Millis
+}
+
+// world runs real wallets and ledgers against model players, PoPs and one shard, in virtual time.
+type world struct {
+	t        testing.TB
+	random   *rand.Rand
+	now      clock.Millis
+	settings *settings.Settings
+	terms    *escrow.Terms
+	edges    []*testEdge
+	ledgers  []*testLedger
+	pops     []testPop
+	viewers  []*viewer
+	packets  []packet
+	// bills is indexed by budget window, and billsBySecond by the seconds since origin.
+	bills, billsBySecond []float64
+	levelKbps            float64
+	lastSessionID        uint64
+
+	network    network
+	meterDelay clock.Millis
+	// isCut holds the nodes that exchange no message with a node that is not cut.
+	isCut map[topology.NodeID]bool
+	// lossRatio applies to messages and to replies to players. maxDelay applies to messages.
+	lossRatio float64
+	maxDelay  clock.Millis
+	// hasShard is false while no controller bids.
+	hasShard bool
+	// propose returns the path and rung that the edge asks the wallet for.
+	propose func(v *viewer) (topology.PopID, int)
+}
+
+func newWorld(t testing.TB, options worldOptions) *world {
+	deployment := nodetest.NewDeployment()
+	deployment.Budget = config.Budget{
+		Window: options.window, Origin: origin.Time(),
+		CapDollars: float64(options.viewerCount) * options.capKbps * 125 * options.window.Seconds() * 0.002 / 1e9,
+	}
+	deployment.Player.RetryInterval = 4500 * time.Millisecond
+	for index := range deployment.Nodes {
+		deployment.Nodes[index].PrepaidSeats = min(deployment.Nodes[index].PrepaidSeats, options.viewerCount/40)
+	}
+	for index := 1; index < options.ledgerCount; index++ {
+		deployment.Nodes = append(deployment.Nodes, config.Node{Name: fmt.Sprintf("ledger-%d", index+1), Role: config.RoleLedger})
+	}
+	if options.edit != nil {
+		options.edit(deployment)
+	}
+	w := &world{
+		t: t, random: rand.New(rand.NewPCG(options.seed, 1)), now: origin - preRoll, isCut: map[topology.NodeID]bool{},
+		pops: make([]testPop, len(deployment.Pops)), hasShard: true, levelKbps: options.capKbps,
+	}
+	w.propose = w.followLevel
+	w.installSettings(settings.NewInitial(deployment))
+	w.startNodes()
+	w.runUntil(0)
+	w.addViewers(options.viewerCount)
+	return w
+}
+
+func (w *world) startNodes() {
+	t := w.settings.Topology
+	for _, name := range t.ListNodes(config.RoleEdge) {
+		w.edges = append(w.edges, &testEdge{name: name})
+		w.startEdge(w.edges[len(w.edges)-1])
+	}
+	for _, name := range t.ListNodes(config.RoleLedger) {
+		l := &testLedger{name: name, disk: vfs.NewCrashableMem()}
+		w.require(replica.Bootstrap(l.disk, "data", name, ledger.ListGroups(t)))
+		w.ledgers = append(w.ledgers, l)
+		w.startLedger(l)
+		w.t.Cleanup(func() { w.stopLedger(l) })
+	}
+}
+
+func (w *world) require(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) installSettings(updated *settings.Settings) {
+	w.settings, w.terms = updated, escrow.NewTerms(updated.Topology)
+}
+
+func (w *world) newEnvironment(self topology.NodeID, now clock.Millis) node.Environment {
+	return node.Environment{
+		Self: self, Incarnation: w.random.Uint64() | 1, StartedAt: now, Settings: w.settings, Logger: slog.New(slog.DiscardHandler),
+		Send: func(to topology.NodeID, payload proto.Message) { w.send(self, to, payload) },
+	}
+}
+
+func (w *world) startEdge(e *testEdge) {
+	e.wallet, e.sessions = escrow.NewWallet(w.newEnvironment(e.name, w.now+e.skew)), map[uint64]*testSession{}
+}
+
+func (w *world) startLedger(l *testLedger) {
+	env := w.newEnvironment(l.name, w.now)
+	env.FileSystem, env.DataDirectory = l.disk, "data"
+	var err error
+	l.core, err = ledger.New(env)
+	w.require(err)
+}
+
+func (w *world) stopLedger(l *testLedger) {
+	if l.core != nil {
+		w.require(l.core.Close())
+		l.core = nil
+	}
+}
+
+// findLeader returns nil if no ledger leads.
+func (w *world) findLeader() *testLedger {
+	for _, l := range w.ledgers {
+		if l.core != nil && l.core.GetHost().CountLedGroups() > 0 {
+			return l
+		}
+	}
+	return nil
+}
+
+func (w *world) getWindow() topology.BudgetWindow { return w.settings.Topology.Windows.WindowAt(w.now) }
+
+func (w *world) getStatus(window topology.BudgetWindow) ledger.WindowStatus {
+	w.t.Helper()
+	status, ok := w.findLeader().core.GetWindowStatus(window)
+	if !ok {
+		w.t.Fatalf("the leader has no status of window %d", window)
+	}
+	return status
+}
+
+// changeSettings commits an edit of the deployment. PoPs bill at its prices at once.
+func (w *world) changeSettings(edit func(*config.Deployment)) {
+	leader := w.findLeader().core
+	draft, err := settings.NewDraft(leader.GetHistory().GetCurrent(), w.now, "operator", "test")
+	w.require(err)
+	edit(draft.Deployment)
+	encoded, decoded, err := draft.Build()
+	w.require(err)
+	w.require(leader.ProposeSettings(w.now, encoded))
+	w.installSettings(decoded)
+}
+
+// addViewers adds joiners.
+func (w *world) addViewers(count int) {
+	for range count {
+		w.lastSessionID++
+		w.viewers = append(w.viewers, &viewer{
+			id: w.lastSessionID, edgeIndex: w.random.IntN(len(w.edges)), path: topology.NoPop,
+			reportAt: w.now + clock.Millis(w.random.Int64N(int64(w.terms.ReportInterval))),
+		})
+	}
+}
+
+func (w *world) followLevel(v *viewer) (topology.PopID, int) {
+	path, _ := w.demandTopRung(v)
+	return path, dispatch.SelectRung(w.settings.Topology.Ladder, uint32(w.levelKbps), v.getDither())
+}
+
+func (w *world) demandTopRung(v *viewer) (topology.PopID, int) {
+	if v.path == topology.NoPop {
+		return topology.PopID(v.id % 2), len(w.settings.Topology.Ladder) - 1
+	}
+	return v.path, len(w.settings.Topology.Ladder) - 1
+}
+
+func (w *world) send(from, to topology.NodeID, payload proto.Message) {
+	if w.isCut[from] != w.isCut[to] || w.random.Float64() < w.lossRatio {
+		return
+	}
+	w.packets = append(w.packets, packet{from, to, payload, w.now + clock.Millis(w.random.Int64N(int64(w.maxDelay)+1))})
+}
+
+func (w *world) sendToLedgers(from topology.NodeID, payload proto.Message) {
+	for _, l := range w.ledgers {
+		w.send(from, l.name, payload)
+	}
+}
+
+// runUntil runs up to seconds after origin.
+func (w *world) runUntil(seconds float64) {
+	for ; w.now < origin+clock.Millis(seconds*1000); w.now += step {
+		if w.now%clock.Second == 0 {
+			w.readMeters()
+			w.bid()
+		}
+		w.deliverPackets()
+		w.tickNodes()
+		for _, v := range w.viewers {
+			if w.now >= v.reportAt {
+				v.reportAt += w.terms.ReportInterval
+				w.exchange(v)
+			}
+			if byteCount := v.advance(w); byteCount > 0 {
+				w.bill(v.path, byteCount)
+			}
+		}
+	}
+}
+
+func (w *world) bill(pop topology.PopID, byteCount int64) {
+	w.pops[pop].byteCount += byteCount
+	micros := float64(byteCount) * float64(w.settings.Topology.Pops[pop].Price) / 1e9
+	w.bills = addAt(w.bills, int(w.getWindow()), micros)
+	w.billsBySecond = addAt(w.billsBySecond, int((w.now-origin)/clock.Second), micros)
+}
+
+func addAt(totals []float64, index int, amount float64) []float64 {
+	for len(totals) <= index {
+		totals = append(totals, 0)
+	}
+	totals[index] += amount
+	return totals
+}
+
+func (w *world) readMeters() {
+	t := w.settings.Topology
+	for id := range w.pops {
+		pop := &w.pops[id]
+		pop.delayed = append(pop.delayed, &message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(w.now), CumulativeBytes: pop.byteCount, MeterEpoch: pop.epoch})
+		for ; len(pop.delayed) > 0 && clock.Millis(pop.delayed[0].MeteredAtMs) <= w.now-w.meterDelay; pop.delayed = pop.delayed[1:] {
+			if !pop.isSilent {
+				w.sendToLedgers(t.Pops[id].Agent, &message.MeterReadings{Readings: pop.boundary.AppendReading(nil, t.Windows, pop.delayed[0])})
+			}
+		}
+	}
+}
+
+// bid overstates the spend by a fifth, which the pacer must correct.
+func (w *world) bid() {
+	if viewerCount := float64(w.countPlaying()); w.hasShard {
+		w.sendToLedgers(controller, &message.SpendBid{
+			OldestMs: int64(w.now - 8*clock.Second), ViewerCount: viewerCount, LevelsKbps: []float64{365, topKbps},
+			SpendKbps: []float64{1.2 * viewerCount * 365, 1.2 * viewerCount * topKbps},
+		})
+	}
+}
+
+func (w *world) deliverPackets() {
+	pending := w.packets
+	w.packets = nil
+	for _, p := range pending {
+		if p.deliverAt > w.now {
+			w.packets = append(w.packets, p)
+		} else {
+			w.deliver(p)
+		}
+	}
+}
+
+func (w *world) deliver(p packet) {
+	if price, isPrice := p.payload.(*message.SpendPrice); isPrice && price.LevelKbps > 0 {
+		w.levelKbps = price.LevelKbps
+	}
+	for _, l := range w.ledgers {
+		if l.name == p.to && l.core != nil {
+			l.core.Receive(w.now, p.from, p.payload)
+		}
+	}
+	for _, e := range w.edges {
+		if e.name != p.to || e.wallet == nil || e.isPaused {
+			continue
+		}
+		switch payload := p.payload.(type) {
+		case *message.Allowance:
+			e.wallet.Accept(w.now+e.skew, payload)
+		case *message.Settings:
+			decoded, err := settings.Decode(payload)
+			w.require(err)
+			e.wallet.Reconfigure(w.now+e.skew, decoded)
+		}
+	}
+	if request, isRequest := p.payload.(*message.AllowanceRequest); isRequest {
+		w.deliver(packet{from: p.from, to: p.to, payload: &message.SettingsRequest{Version: request.SettingsVersion}})
+	}
+}
+
+func (w *world) tickNodes() {
+	for _, l := range w.ledgers {
+		if l.core != nil {
+			l.core.Tick(w.now)
+			w.require(l.core.Flush(w.now))
+		}
+	}
+	for _, e := range w.edges {
+		if e.wallet == nil || e.isPaused {
+			continue
+		}
+		e.wallet.Tick(w.now + e.skew)
+		if w.now%clock.Second != 0 {
+			continue
+		}
+		for id, s := range e.sessions {
+			if w.now-s.reportedAt > 2*w.terms.ReportInterval && e.wallet.Sweep(w.now+e.skew, &s.holding) {
+				delete(e.sessions, id)
+			}
+		}
+	}
+}
+
+// exchange sends the report of v to its edge. After no reply from a dead or paused edge, v uses the next one.
+func (w *world) exchange(v *viewer) {
+	e, report := w.edges[v.edgeIndex], v.buildReport(w.now, w.terms.Segment)
+	v.isUnanswered = true
+	if e.wallet == nil || e.isPaused {
+		v.edgeIndex = (v.edgeIndex + 1) % len(w.edges)
+		return
+	}
+	if e.sessions[v.id] == nil {
+		e.sessions[v.id] = &testSession{}
+	}
+	s, now := e.sessions[v.id], w.now+e.skew
+	s.reportedAt = w.now
+	e.wallet.Observe(now, &s.holding, &report, v.heldIssuedAt != 0)
+	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop}
+	target, rung := w.propose(v)
+	if target != v.path {
+		var ok bool
+		if directive.Ceiling, ok = e.wallet.Authorize(now, &s.holding, target, rung, v.getDither()); ok {
+			directive.MoveTo = target
+		}
+	}
+	if directive.MoveTo == topology.NoPop && v.path != topology.NoPop {
+		directive.Ceiling, _ = e.wallet.Authorize(now, &s.holding, v.path, rung, v.getDither())
+	}
+	if w.random.Float64() >= w.lossRatio {
+		v.takeDirective(w.now, directive)
+	}
+}
+
+func (w *world) countPlaying() (count int) {
+	for _, v := range w.viewers {
+		if v.path != topology.NoPop {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *world) computeSpendRatio(window topology.BudgetWindow) float64 {
+	limit, _ := w.settings.GetCap(window)
+	return w.bills[window] / float64(limit)
+}
+
+func (w *world) requireWithinCap() {
+	w.t.Helper()
+	for window := range topology.BudgetWindow(len(w.bills)) {
+		if ratio := w.computeSpendRatio(window); ratio > 1 {
+			w.t.Fatalf("window %d billed %.4f of the cap", window, ratio)
+		}
+	}
+}
+
+// sumBills returns the bill of the seconds [from, until) after origin.
+func (w *world) sumBills(from, until int) (micros float64) {
+	for _, bill := range w.billsBySecond[from:min(until, len(w.billsBySecond))] {
+		micros += bill
+	}
+	return micros
+}
+
+// computeMeanKbps returns the mean bitrate in the seconds [from, until), if all viewers use standard paths.
+func (w *world) computeMeanKbps(from, until int) float64 {
+	unitCost := money.Price(2000).RateAt(int64(len(w.viewers))).FractionalCostOver(clock.Millis(until-from) * clock.Second)
+	return w.sumBills(from, until) / float64(unitCost)
+}
+
+// findKbpsRange returns the lowest and highest mean bitrate of any four seconds in [from, until).
+func (w *world) findKbpsRange(from, until int) (lowest, highest float64) {
+	var means []float64
+	for second := from; second+4 <= until; second++ {
+		means = append(means, w.computeMeanKbps(second, second+4))
+	}
+	return slices.Min(means), slices.Max(means)
+}
