@@ -14,8 +14,12 @@ import (
 // SIGTERM cancel.
 type commandLine struct {
 	// Trials.
-	Sim  simCommand  `cmd:"" group:"Trials" help:"Run a scenario in one process, in virtual time."`
-	Fuzz fuzzCommand `cmd:"" group:"Trials" help:"Run small clusters through random faults, and check safety and liveness."`
+	Up      upCommand      `cmd:"" group:"Trials" help:"Run a cluster of real processes with simulated viewers on this machine."`
+	Sim     simCommand     `cmd:"" group:"Trials" help:"Run a scenario in one process, in virtual time."`
+	Fuzz    fuzzCommand    `cmd:"" group:"Trials" help:"Run small clusters through random faults, and check safety and liveness."`
+	Bench   benchCommand   `cmd:"" group:"Trials" help:"Measure a cluster of real processes under load on this machine."`
+	Cluster clusterCommand `cmd:"" group:"Trials" help:"Run a scenario on many machines."`
+	Plant   plantCommand   `cmd:"" hidden:"" help:"Run simulated players or PoPs for a launcher."`
 
 	// Roles.
 	Edge       edgeCommand     `cmd:"" group:"Roles" help:"Run an edge, which answers players."`

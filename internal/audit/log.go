@@ -13,8 +13,10 @@ import (
 	"kiwara.example/steer/internal/durable"
 )
 
+// DirectoryName is the subdirectory of a data directory that holds its audit logs.
+const DirectoryName = "audit"
+
 const (
-	directoryName = "audit"
 	tailName      = "tail"
 	groupPrefix   = "group-"
 	segmentSuffix = ".segment"
@@ -34,12 +36,12 @@ type Log struct {
 
 // NewLog returns the log of group in a controller's or ledger's dataDirectory. The log need not exist.
 func NewLog(fileSystem vfs.FS, dataDirectory string, group uint32) Log {
-	return Log{fileSystem, fileSystem.PathJoin(dataDirectory, directoryName, fmt.Sprint(groupPrefix, group)), group}
+	return Log{fileSystem, fileSystem.PathJoin(dataDirectory, DirectoryName, fmt.Sprint(groupPrefix, group)), group}
 }
 
 // ListGroups returns the groups that have a log in dataDirectory, in ascending order.
 func ListGroups(fileSystem vfs.FS, dataDirectory string) ([]uint32, error) {
-	return listNumbers[uint32](fileSystem, fileSystem.PathJoin(dataDirectory, directoryName), groupPrefix, "")
+	return listNumbers[uint32](fileSystem, fileSystem.PathJoin(dataDirectory, DirectoryName), groupPrefix, "")
 }
 
 // listNumbers returns the sorted numbers of the files that are named prefix, number, suffix.

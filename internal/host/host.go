@@ -19,6 +19,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/link"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/pki"
@@ -60,7 +61,9 @@ type Host struct {
 	faults    atomic.Pointer[supervision.Faults]
 	failure   chan error
 	startedAt time.Time
-	observer  edge.Observer
+	// history and observer are nil unless a launcher has asked an edge for its history.
+	history  *history.Writer
+	observer edge.Observer
 
 	// mutex serializes all calls into node. It stays locked once node has failed or is closed, so that no caller
 	// acts on a result that the core did not produce.
@@ -80,7 +83,7 @@ func New(options Options) (*Host, error) {
 		h.setFaults(options.Supervisor.Initial.Faults)
 	}
 	h.transport = transport.New(options.Secrets, topology.New(options.Deployment), options.Logger)
-	if err := h.startNode(); err != nil {
+	if err := errors.Join(h.openHistory(), h.startNode()); err != nil {
 		h.transport.Close()
 		return nil, err
 	}

@@ -12,15 +12,10 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"kiwara.example/steer/internal/clock"
-	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/pki"
-	"kiwara.example/steer/internal/role"
 )
 
 const (
-	drainMargin = 500 * time.Millisecond
 	// shutdownTimeout is how long requests in progress may take after SIGTERM.
 	shutdownTimeout   = 2 * time.Second
 	readHeaderTimeout = 5 * time.Second
@@ -54,7 +49,7 @@ func (h *Host) Run(ctx context.Context) error {
 	go func() {
 		h.driveNode(nodeContext)
 		h.mutex.Lock()
-		closed <- h.node.Close()
+		closed <- errors.Join(h.node.Close(), h.closeHistory())
 	}()
 	h.Logger.Info("node started", "address", h.Self.Address, "admin_address", h.Self.AdminAddress, "public_address", h.Self.PublicAddress)
 	select {
@@ -66,7 +61,7 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 
 	h.Logger.Info("node stopping")
-	if err := h.drainEdge(); err != nil {
+	if err := h.handOver(); err != nil {
 		return err
 	}
 	shutdownContext, cancel := context.WithTimeout(nodeContext, shutdownTimeout)
@@ -80,27 +75,6 @@ func (h *Host) Run(ctx context.Context) error {
 		return err
 	case err := <-closed:
 		return err
-	}
-}
-
-// drainEdge sends an edge's players to its siblings, and returns once all have had a report interval to hear of it.
-func (h *Host) drainEdge() error {
-	if h.Self.Role != config.RoleEdge {
-		return nil
-	}
-	drained := make(chan struct{})
-	go h.Do(func(_ clock.Millis, n *role.Node) {
-		core, duration := n.Core().(*edge.Edge), h.Deployment.Player.ReportInterval+drainMargin
-		if core.Drain(); core.CountSessions() == 0 {
-			duration = 0
-		}
-		time.AfterFunc(duration, func() { close(drained) })
-	})
-	select {
-	case err := <-h.failure:
-		return err
-	case <-drained:
-		return nil
 	}
 }
 

@@ -206,16 +206,19 @@ func (c *Cluster) WaitForLeaders(ctx context.Context) error {
 	return nil
 }
 
-// Terminate stops all running nodes gracefully, and returns the errors of those that did not exit with status 0.
-func (c *Cluster) Terminate() error {
-	processes := c.ListProcesses()
-	results := make(chan error)
-	maps.DeleteFunc(processes, func(_ string, process *NodeProcess) bool { return process.HasExited() })
-	for _, process := range processes {
-		go func() { results <- process.Terminate() }()
+// Terminate stops the running nodes of roles gracefully, and returns the errors of those that did not exit with
+// status 0.
+func (c *Cluster) Terminate(roles ...config.Role) (err error) {
+	results, count := make(chan error), 0
+	c.mutex.Lock()
+	for _, node := range c.deployment.Nodes {
+		if process := c.processes[node.Name]; slices.Contains(roles, node.Role) && process != nil && !process.HasExited() {
+			count++
+			go func() { results <- process.Terminate() }()
+		}
 	}
-	var err error
-	for range processes {
+	c.mutex.Unlock()
+	for range count {
 		err = errors.Join(err, <-results)
 	}
 	return err

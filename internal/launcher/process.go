@@ -139,12 +139,17 @@ func (p *Process[Status]) Kill() {
 	<-p.exited
 }
 
-// Terminate sends SIGTERM, also to a paused process, and returns the result of Wait.
+// Terminate sends SIGTERM, also to a paused process, and waits for the exit. It returns an error if the process fails
+// or has to be killed.
 func (p *Process[Status]) Terminate() error {
 	p.Signal(syscall.SIGTERM)
 	p.Signal(syscall.SIGCONT)
-	defer time.AfterFunc(terminationTimeout, p.Kill).Stop()
-	return p.Wait()
+	timer := time.AfterFunc(terminationTimeout, p.Kill)
+	// A process that has only just started dies of the signal, having done nothing.
+	if err := p.Wait(); !timer.Stop() || p.HasFailed() {
+		return err
+	}
+	return nil
 }
 
 // HasFailed reports whether the process has exited by itself with a status other than 0. A signal is no failure.

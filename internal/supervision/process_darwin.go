@@ -13,3 +13,6 @@ func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Set
 func measureMemory(usage *unix.Rusage) (residentBytes, peakBytes int64) {
 	return usage.Maxrss, usage.Maxrss
 }
+
+// ReadBootID returns a value that changes when the machine boots, which resets its monotonic clock.
+func ReadBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }

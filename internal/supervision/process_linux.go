@@ -1,6 +1,8 @@
 package supervision
 
 import (
+	"bytes"
+	"os"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -21,4 +23,10 @@ func measureMemory(*unix.Rusage) (residentBytes, peakBytes int64) {
 	}
 	status, _ := self.NewStatus()
 	return int64(status.VmRSS), int64(status.VmHWM)
+}
+
+// ReadBootID returns a value that changes when the machine boots, which resets its monotonic clock.
+func ReadBootID() (string, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(bytes.TrimSpace(id)), err
 }

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+
+	"golang.org/x/term"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/loadtest"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/sim/scenario"
+)
+
+// The built-in incident has viewersPerCore viewers for each core, up to maxDemoViewers.
+const (
+	viewersPerCore = 25_000
+	maxDemoViewers = 400_000
+)
+
+// outputFlags say where a run on real processes puts its results.
+type outputFlags struct {
+	Out     string `placeholder:"DIR" help:"The directory for report.json, series.csv, usage.json and logs (default: a new temporary one)."`
+	History bool   `help:"Also write what the edges, the PoPs and the audit log recorded to DIR/history."`
+}
+
+type upCommand struct {
+	Scenario string `placeholder:"FILE" help:"The scenario file (default: a built-in incident of three minutes, sized to this machine)."`
+	scenarioOverrides
+	outputFlags
+	PlayerAddress string `placeholder:"HOST:PORT" help:"The first edge's address for real players (default: a free port)."`
+	playerFlags
+}
+
+// Run fails if a promise was broken.
+func (c *upCommand) Run(ctx context.Context) error {
+	s, err := c.selectScenario()
+	if err != nil {
+		return err
+	}
+	options := loadtest.LocalOptions{Scenario: s, PlayerAddress: c.PlayerAddress}
+	if c.AnonymousSessions {
+		options.Arguments = map[config.Role][]string{config.RoleEdge: {"--anonymous-sessions"}}
+	}
+	result, err := c.runLocally(ctx, options)
+	if err != nil {
+		return err
+	}
+	return result.Err()
+}
+
+func (c *upCommand) selectScenario() (*scenario.Scenario, error) {
+	if c.Scenario != "" {
+		return c.loadScenario(c.Scenario)
+	}
+	s, err := scenario.LoadDemo()
+	if err != nil {
+		return nil, err
+	}
+	s.Audience.PeakViewers = min(viewersPerCore*runtime.GOMAXPROCS(0), maxDemoViewers)
+	return s, c.apply(s)
+}
+
+// createDirectory applies the default of f.Out.
+func (f *outputFlags) createDirectory() (err error) {
+	if f.Out == "" {
+		f.Out, err = os.MkdirTemp("", "steer-")
+		return err
+	}
+	return os.MkdirAll(f.Out, 0o755)
+}
+
+// runLocally completes options, plays the scenario and prints the summary.
+func (f *outputFlags) runLocally(ctx context.Context, options loadtest.LocalOptions) (_ *loadtest.Result, err error) {
+	if options.Binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	if err := f.createDirectory(); err != nil {
+		return nil, err
+	}
+	options.OutputDirectory, options.KeepHistory, options.Display = f.Out, f.History, newDisplay()
+	local, err := loadtest.NewLocal(options)
+	if err != nil {
+		return nil, err
+	}
+	defer local.Close()
+	if err := printAddresses(local.Machine); err != nil {
+		return nil, err
+	}
+	result, err := local.Complete(ctx)
+	if err != nil {
+		return nil, err
+	}
+	f.printSummary(result)
+	return result, nil
+}
+
+func (f *outputFlags) printSummary(result *loadtest.Result) {
+	fmt.Println()
+	result.PrintSummary(os.Stdout)
+	fmt.Printf("%-18s%s\n", "results", f.Out)
+}
+
+func newDisplay() *loadtest.Display {
+	return &loadtest.Display{Output: os.Stdout, IsTerminal: term.IsTerminal(int(os.Stdout.Fd()))}
+}
+
+func printAddresses(machine *loadtest.Machine) error {
+	s, secrets := machine.Run.Scenario, machine.Run.GetSecretsDirectory()
+	token, err := pki.ReadToken(secrets, pki.ReadOnly)
+	if err != nil {
+		return err
+	}
+	firstNodes := map[config.Role]config.Node{}
+	for _, node := range slices.Backward(machine.Deployment.Nodes) {
+		firstNodes[node.Role] = node
+	}
+	fmt.Printf("Playing %s for %v: %d viewers, %d PoPs, %d control-plane processes.\n",
+		s.Name, s.Duration, s.Audience.PeakViewers, len(machine.Deployment.Pops), len(machine.Deployment.Nodes))
+	fmt.Printf("dashboard  %s/#token=%s\n", pki.BuildBaseURL(firstNodes[config.RoleLedger].AdminAddress), token)
+	fmt.Printf("players    %s\n", pki.BuildBaseURL(firstNodes[config.RoleEdge].PublicAddress))
+	fmt.Printf("commands   export STEER_DEPLOYMENT=%s STEER_SECRETS=%s\n\n", machine.Cluster.GetDeploymentPath(), secrets)
+	return nil
+}
