@@ -66,9 +66,12 @@ func cutMember(text []byte) (key, value, rest []byte, wellFormed bool) {
 func findUnquoted(text []byte, delimiter byte) (index int, quotesBalanced bool) {
 	quotesBalanced = true
 	for ; index < len(text) && text[index] != delimiter; index++ {
-		// The scan stays linear: after a failure, only a later member starts another scan.
 		if text[index] == '"' && quotesBalanced {
-			length := measureString(text[index:])
+			// An escaped quotation mark starts no scan, so every scan ends at the start of the next, and time is linear.
+			length := 0
+			if index == 0 || text[index-1] != '\\' {
+				length = measureString(text[index:])
+			}
 			quotesBalanced = length > 0
 			index += max(length-1, 0)
 		}

@@ -92,6 +92,8 @@ func buildNodeTemplate(node config.Node) *x509.Certificate {
 		Subject:     pkix.Name{CommonName: node.Name, OrganizationalUnit: []string{string(node.Role)}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		// A load balancer such as nginx verifies one name for all nodes of a role.
+		DNSNames: []string{string(node.Role) + ".steer.internal"},
 	}
 	hosts := []string{getHost(node.Address), getHost(node.AdminAddress), getHost(node.PublicAddress)}
 	slices.Sort(hosts)

@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -34,8 +35,8 @@ const (
 	macSize     = 16
 	signedSize  = stateSize + keyIDSize
 	binarySize  = signedSize + macSize
-	// TextLength is the length of a signed State.
-	TextLength = 2*sessionSize + ((binarySize-sessionSize)*8+5)/6
+	// textLength is the length of a signed State.
+	textLength = 2*sessionSize + ((binarySize-sessionSize)*8+5)/6
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -77,7 +78,8 @@ func (s *Signer) AppendSigned(text []byte, state *State) []byte {
 
 // Verify returns the state that text holds, if its signature is valid. The caller checks State.ExpiresAt.
 func (s *Signer) Verify(text []byte) (state State, valid bool) {
-	if len(text) != TextLength {
+	// A CDN tells sessions apart by the text, so each state has only one valid spelling.
+	if len(text) != textLength || bytes.ContainsAny(text[:2*sessionSize], "ABCDEF") {
 		return State{}, false
 	}
 	work := s.workspaces.Get().(*workspace)

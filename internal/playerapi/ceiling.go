@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/money"
 	"kiwara.example/steer/internal/playback"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
@@ -18,6 +19,22 @@ const (
 	// notVideo is the rung of a request for a manifest, audio or text.
 	notVideo = -1
 )
+
+// permit is a directive that a cached ceiling check relies on.
+type permit struct {
+	ceiling               player.Ceiling
+	issuedAt, cachedUntil clock.Millis
+	rate                  money.Rate
+}
+
+// deferConfirmation makes report echo the permit's directive while a CDN can still use it, if that costs more than the
+// echoed one. The wallet frees the difference on an echo, but a player that ignores its ceiling echoes too.
+func (p *permit) deferConfirmation(now clock.Millis, t *topology.Topology, echoed *playback.State, report *player.Report) {
+	if now < p.cachedUntil && p.issuedAt < echoed.IssuedAt && echoed.Ceiling.Kbps != 0 &&
+		p.rate > t.Pops[echoed.PricedPath].Price.RateAt(int64(echoed.Ceiling.Kbps)) {
+		report.Held, report.HeldIssuedAt = p.ceiling, p.issuedAt
+	}
+}
 
 // handleCeilingCheck is the first half of the gate: it tells a CDN whether the session's directive covers a request at
 // its PoP and bitrate. The ETag is the session's state. The CDN sends it back when it revalidates, so an edge that has
@@ -66,15 +83,26 @@ func (s *Server) refuseCheck(writer http.ResponseWriter, problem string) {
 
 // checkCeiling returns the time until which the session may request rung from pop, and updates state to the newest
 // known one. A lower ceiling binds only once the player has echoed it, so a request that crosses it is not refused.
-func (s *Server) checkCeiling(now clock.Millis, c *catalog, state *playback.State, pop topology.PopID, rung int) (until clock.Millis) {
-	expiresAt := state.ExpiresAt
-	if current := s.sessions.findOrCreate(now, state.Session); current != nil {
-		if state.IssuedAt > current.issued.IssuedAt {
-			current.issued, current.echoed = *state, playback.State{}
-		}
-		*state, until = current.issued, s.findPermitEnd(c, &current.echoed, pop, rung)
+func (s *Server) checkCeiling(now clock.Millis, c *catalog, state *playback.State, pop topology.PopID, rung int) clock.Millis {
+	current := s.sessions.findOrCreate(now, state.Session)
+	if current == nil {
+		return min(s.findPermitEnd(c, state, pop, rung), state.ExpiresAt)
 	}
-	return min(max(until, s.findPermitEnd(c, state, pop, rung)), expiresAt)
+	if state.IssuedAt > current.issued.IssuedAt {
+		current.issued, current.echoed = *state, playback.State{}
+	}
+	*state = current.issued
+	basis := state
+	if s.findPermitEnd(c, basis, pop, rung) <= now {
+		basis = &current.echoed
+	}
+	until := min(s.findPermitEnd(c, basis, pop, rung), state.ExpiresAt)
+	if until > now && rung != notVideo {
+		if rate := c.topology.Pops[pop].Price.RateAt(int64(c.topology.Ladder[rung])); now >= current.permit.cachedUntil || rate >= current.permit.rate {
+			current.permit = permit{ceiling: basis.Ceiling, issuedAt: basis.IssuedAt, cachedUntil: now + permitLifetime, rate: rate}
+		}
+	}
+	return until
 }
 
 // findPermitEnd returns the time until which the budget behind state pays for rung on pop, or 0.

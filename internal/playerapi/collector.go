@@ -143,7 +143,7 @@ func (s *session) addReported(now clock.Millis, m *measurement, interval clock.M
 	if m.path == topology.NoPop {
 		return false
 	}
-	s.addMeasurement(now, m, interval)
+	s.addMeasurement(now, m)
 	return true
 }
 

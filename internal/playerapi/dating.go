@@ -21,11 +21,10 @@ type playerClock struct {
 	smallestDelay clock.Millis
 	// firstSeenAt and lastSeenAt are the first and last arrival of a record near smallestDelay, or 0.
 	firstSeenAt, lastSeenAt clock.Millis
-	newestTimestamp         clock.Millis
 }
 
-// dateRecord returns the time on the edge's clock at which a record that arrives now was made. It returns false for a
-// record that cannot be dated, or that is older than one that was already seen.
+// dateRecord returns the time on the edge's clock at which a record that arrives now was made. It returns false while
+// the smallest delay is unconfirmed.
 func (c *playerClock) dateRecord(now, timestamp clock.Millis) (measuredAt clock.Millis, dated bool) {
 	delay := now - timestamp
 	switch {
@@ -34,9 +33,5 @@ func (c *playerClock) dateRecord(now, timestamp clock.Millis) (measuredAt clock.
 	case delay <= c.smallestDelay+delayTolerance:
 		c.smallestDelay, c.lastSeenAt = min(c.smallestDelay, delay), now
 	}
-	if timestamp < c.newestTimestamp {
-		return 0, false
-	}
-	c.newestTimestamp = timestamp
 	return timestamp + c.smallestDelay - delayTolerance, c.lastSeenAt-c.firstSeenAt >= confirmationGap
 }

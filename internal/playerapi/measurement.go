@@ -7,12 +7,15 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/cmcd"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
 
 const (
 	// startupTimeout is the session age after which a player that waits for data counts as stalled, not as starting.
 	startupTimeout = 4 * clock.Second
+	// maxPendingAge keeps an old part from making a merged report older than the telemetry window.
+	maxPendingAge = telemetry.MaxWindow - clock.Second
 	// maxThroughputKbps caps a reported throughput. Larger values come from a cache or a timer's resolution.
 	maxThroughputKbps = 1_000_000
 	// pathFlags are the measurements that describe a path and not the player.
@@ -100,12 +103,13 @@ func (m *measurement) restrictToPath(path topology.PopID) {
 }
 
 // merge adds newer, which is on a known path, to m. Errors add up, and any other value replaces the older one. The
-// result has the time of its oldest part, so parts from over maxSpan before newer are discarded.
-func (m *measurement) merge(newer *measurement, maxSpan clock.Millis) {
+// result has the time of its oldest remaining part.
+func (m *measurement) merge(newer *measurement) {
 	if newer.isEmpty() {
 		return
 	}
-	if m.isEmpty() || newer.at-m.at > maxSpan {
+	isSuperseded := m.flags&^stateFlags&^newer.flags == 0 && m.errorCount == 0 && (newer.hasState || !m.hasState)
+	if isSuperseded {
 		*m = *newer
 		return
 	}
@@ -131,13 +135,20 @@ func (m *measurement) merge(newer *measurement, maxSpan clock.Millis) {
 }
 
 // addMeasurement keeps m for the session's next report.
-func (s *session) addMeasurement(now clock.Millis, m *measurement, interval clock.Millis) {
+func (s *session) addMeasurement(now clock.Millis, m *measurement) {
+	if now-s.pending.at > maxPendingAge {
+		s.pending = measurement{}
+	}
 	// dash.js reports rebuffering while it fills its buffer for the first time.
 	if m.flags&player.Stalled != 0 && !s.hasPlayed && now-s.createdAt < startupTimeout {
 		m.flags = m.flags&^player.Stalled | player.Starting
 	}
 	s.hasPlayed = s.hasPlayed || m.hasState && m.flags&stateFlags == 0
-	s.pending.merge(m, 2*interval)
+	if !s.pending.isEmpty() && m.at < s.pending.at && !m.isEmpty() {
+		// Players resend out of order, and a CDN's servers ship their logs independently.
+		s.pending, *m = *m, s.pending
+	}
+	s.pending.merge(m)
 }
 
 // takePending moves the session's pending measurements into report, whose Path and HeldIssuedAt are set.

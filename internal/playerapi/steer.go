@@ -145,10 +145,11 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 	}
 	s.metrics.decidedPolls.Inc()
 	path := p.findCurrentPath()
-	p.collectMeasurements(c, current, path)
+	p.collectMeasurements(current, path)
 	s.report[0] = player.Report{
 		Session: p.state.Session, Cohort: p.state.Cohort, Path: path, Held: p.state.Ceiling, HeldIssuedAt: p.state.IssuedAt,
 	}
+	current.permit.deferConfirmation(p.now, c.topology, &p.state, &s.report[0])
 	current.takePending(&s.report[0])
 	edge.HandleReports(p.now, s.report[:], s.directive[:])
 
@@ -162,7 +163,7 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 
 // collectMeasurements adds the request's own values to the session's pending ones. A player sends a request no earlier
 // than the TTL allows, so PollDueAt dates them however long the request has queued.
-func (p *poll) collectMeasurements(c *catalog, current *session, path topology.PopID) {
+func (p *poll) collectMeasurements(current *session, path topology.PopID) {
 	m := &p.measurement
 	hasOwnSource := m.path != topology.NoPop
 	m.at = min(p.state.PollDueAt, p.now)
@@ -173,10 +174,7 @@ func (p *poll) collectMeasurements(c *catalog, current *session, path topology.P
 	if p.estimateKbps > 0 && describesPath && !hasOwnSource && (m.flags|current.pending.flags)&player.HasThroughput == 0 {
 		m.throughputKbps, m.flags = p.estimateKbps, m.flags|player.HasThroughput
 	}
-	if current.pending.at < p.now-2*c.interval {
-		current.pending = measurement{}
-	}
-	current.addMeasurement(p.now, m, c.interval)
+	current.addMeasurement(p.now, m)
 }
 
 // applyDirective updates the state of a session on path.

@@ -7,7 +7,7 @@ import (
 )
 
 // NewChildAttributes puts a child in its own process group, so that the launcher alone handles Ctrl-C.
-func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+func NewChildAttributes(syscall.Signal) *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 // measureMemory returns the peak for both figures.
 func measureMemory(usage *unix.Rusage) (residentBytes, peakBytes int64) {

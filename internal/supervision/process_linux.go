@@ -10,9 +10,9 @@ import (
 )
 
 // NewChildAttributes puts a child in its own process group, so that the launcher alone handles Ctrl-C, and has the
-// kernel kill it when the launcher dies, even while it is paused.
-func NewChildAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+// kernel send it deathSignal when the launcher dies. Only SIGKILL reaches a paused child.
+func NewChildAttributes(deathSignal syscall.Signal) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: deathSignal}
 }
 
 // measureMemory reads /proc, because ru_maxrss includes the memory of the parent at the time of the fork.

@@ -1,0 +1,241 @@
+// Package demo runs a whole service on one machine, with real parts only: a cluster, a live stream from ffmpeg, nginx
+// origins with the gate, a load balancer, and a site whose pages play the stream. The browser tests use it too.
+package demo
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kiwara.example/steer/deploy/nginx"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ingest"
+	"kiwara.example/steer/internal/launcher"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/playerapi"
+)
+
+const (
+	defaultHeadroom = 100
+	publishInterval = 200 * time.Millisecond
+)
+
+// Providers are the names of the providers. Each has one origin in each region, named PROVIDER-REGION.
+var Providers = []string{"alpha", "bravo"}
+
+// Options configure a Service.
+type Options struct {
+	// Binary is the path of the steer executable, and Directory receives all files.
+	Binary, Directory string
+	Regions           []string
+	Picture           Picture
+	Logger            *slog.Logger
+}
+
+// Service is the running parts.
+type Service struct {
+	Cluster    *launcher.Cluster
+	Deployment *config.Deployment
+	Origins    []*Origin
+	// EdgeURL is the base URL of the edges' load balancer.
+	EdgeURL string
+
+	options Options
+	ports   launcher.Ports
+	stream  *stream
+	// stops undo the steps of Start, last first.
+	stops []func()
+}
+
+// Start returns once the stream is playable.
+func Start(ctx context.Context, options Options) (_ *Service, err error) {
+	for _, program := range []string{"ffmpeg", "nginx"} {
+		if _, err := exec.LookPath(program); err != nil {
+			return nil, fmt.Errorf("the demo needs %s: %w", program, err)
+		}
+	}
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, err
+	}
+	s := &Service{options: options}
+	s.stops = append(s.stops, s.ports.Close)
+	for _, step := range []func(context.Context) error{s.startStream, s.startCluster, s.startServers, s.startReporting, s.waitForStream} {
+		if err := step(ctx); err != nil {
+			s.Close()
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// Close stops all processes.
+func (s *Service) Close() {
+	for _, stop := range slices.Backward(s.stops) {
+		stop()
+	}
+}
+
+// FindOrigin returns the origin named name, or nil.
+func (s *Service) FindOrigin(name string) *Origin {
+	if index := slices.IndexFunc(s.Origins, func(origin *Origin) bool { return origin.Name == name }); index >= 0 {
+		return s.Origins[index]
+	}
+	return nil
+}
+
+// startStream chooses the public addresses, which the manifests contain, and starts the encoder.
+func (s *Service) startStream(context.Context) error {
+	balancerAddress, err := s.ports.Reserve()
+	if err != nil {
+		return err
+	}
+	s.EdgeURL = "http://" + balancerAddress
+	s.stream = &stream{mediaRoot: filepath.Join(s.options.Directory, "media"), picture: s.options.Picture, edgeURL: s.EdgeURL}
+	for _, region := range s.options.Regions {
+		for _, provider := range Providers {
+			address, err := s.ports.Reserve()
+			if err != nil {
+				return err
+			}
+			// Shaka Player tells pathways apart by host name. Browsers resolve every name below localhost to loopback.
+			name := provider + "-" + region
+			origin := &Origin{
+				Name: name, BaseURL: "http://" + strings.Replace(address, "127.0.0.1", name+".localhost", 1) + "/", headroom: defaultHeadroom,
+				server: nginxServer{directory: filepath.Join(s.options.Directory, "nginx", name), address: address},
+			}
+			s.Origins = append(s.Origins, origin)
+			s.stream.pops = append(s.stream.pops, config.Pop{Name: name, Provider: provider, Region: region, BaseURL: origin.BaseURL})
+		}
+	}
+	encoder, err := s.stream.startEncoder(filepath.Join(s.options.Directory, "ffmpeg.log"))
+	if err == nil {
+		s.stops = append(s.stops, encoder.Stop)
+		s.runPeriodically(publishInterval, s.stream.publishMPD)
+	}
+	return err
+}
+
+func (s *Service) startCluster(ctx context.Context) (err error) {
+	s.Deployment = buildDeployment(s.options.Regions, s.stream.pops)
+	s.Cluster, err = launcher.StartLocal(ctx, launcher.Options{Binary: s.options.Binary, Directory: s.options.Directory}, s.Deployment)
+	if err == nil {
+		s.stops = append(s.stops, s.Cluster.Close)
+	}
+	return err
+}
+
+func (s *Service) startServers(context.Context) error {
+	edges := s.ListNodes(config.RoleEdge)
+	balancer := nginxServer{directory: filepath.Join(s.options.Directory, "nginx", "balancer"), address: strings.TrimPrefix(s.EdgeURL, "http://")}
+	credential, err := pki.ReadToken(s.Cluster.SecretsDirectory, pki.Pop)
+	if err = errors.Join(err, balancer.writeConfiguration(nginx.BalancerConfiguration,
+		"edge-1.internal:7331", edges[0].PublicAddress, "edge-2.internal:7331", edges[1].PublicAddress)); err != nil {
+		return err
+	}
+	process, err := balancer.start()
+	if err != nil {
+		return err
+	}
+	s.stops = append(s.stops, process.Stop)
+	for _, origin := range s.Origins {
+		s.stops = append(s.stops, func() { _ = origin.SetCondition(Stopped) })
+		if err := origin.writeConfiguration(s.stream.mediaRoot, balancer.address, s.findAgent(origin).PublicAddress, credential); err != nil {
+			return err
+		}
+		if err := origin.SetCondition(Healthy); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListNodes returns the nodes that have role.
+func (s *Service) ListNodes(role config.Role) []config.Node {
+	return slices.DeleteFunc(slices.Clone(s.Deployment.Nodes), func(node config.Node) bool { return node.Role != role })
+}
+
+func (s *Service) findAgent(origin *Origin) config.Node {
+	return s.Deployment.Nodes[slices.IndexFunc(s.Deployment.Nodes, func(node config.Node) bool { return slices.Contains(node.Pops, origin.Name) })]
+}
+
+// startReporting does what a CDN does once a second: it reports to the pop-agent, and ships its log to every edge.
+func (s *Service) startReporting(context.Context) error {
+	popClient, popErr := pki.NewHTTPClient(s.Cluster.SecretsDirectory, pki.Pop)
+	logClient, logErr := pki.NewHTTPClient(s.Cluster.SecretsDirectory, pki.LogStream)
+	if err := errors.Join(popErr, logErr); err != nil {
+		return err
+	}
+	logClient.Timeout = 300 * time.Millisecond
+	for _, origin := range s.Origins {
+		reporter := ingest.NewPopReporter(popClient, pki.BuildBaseURL(s.findAgent(origin).PublicAddress), s.options.Logger)
+		s.runInBackground(reporter.Run)
+		s.runPeriodically(time.Second, func() error {
+			report, lines, err := origin.meter(time.Now())
+			if report != nil {
+				reporter.Enqueue(ingest.NamedPopReport{Name: origin.Name, Report: *report})
+			}
+			if len(lines) > 0 {
+				s.shipLog(logClient, lines)
+			}
+			return err
+		})
+	}
+	return nil
+}
+
+// shipLog does not retry, because the lines would be stale.
+func (s *Service) shipLog(client *http.Client, lines []byte) {
+	for _, edge := range s.ListNodes(config.RoleEdge) {
+		url := pki.BuildBaseURL(edge.PublicAddress) + playerapi.CDNLogsPath + "?replicated=true"
+		if response, err := client.Post(url, "application/jsonl", bytes.NewReader(lines)); err == nil {
+			_ = response.Body.Close()
+		}
+	}
+}
+
+func (s *Service) waitForStream(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*startupSegmentCount*segmentSeconds*time.Second)
+	defer cancel()
+	for !s.stream.isPlayable() {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the stream (see %s): %w", filepath.Join(s.options.Directory, "ffmpeg.log"), ctx.Err())
+		case <-time.After(publishInterval):
+		}
+	}
+	return nil
+}
+
+// runInBackground calls run with a context that ends at Close.
+func (s *Service) runInBackground(run func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { run(ctx) })
+	s.stops = append(s.stops, group.Wait, cancel)
+}
+
+func (s *Service) runPeriodically(interval time.Duration, step func() error) {
+	s.runInBackground(func(ctx context.Context) {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			if err := step(); err != nil {
+				s.options.Logger.Warn("a periodic step of the demo failed", "error", err)
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			}
+		}
+	})
+}

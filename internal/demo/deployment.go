@@ -1,0 +1,44 @@
+package demo
+
+import (
+	"fmt"
+
+	"kiwara.example/steer/internal/config"
+)
+
+// buildDeployment returns a deployment without node addresses. Its cap is ample for a few dozen players.
+func buildDeployment(regions []string, pops []config.Pop) *config.Deployment {
+	d := &config.Deployment{
+		LadderKbps:    LadderKbps,
+		Budget:        config.Budget{CapDollars: 10},
+		ISPs:          []string{"other"},
+		DeviceClasses: []config.DeviceClass{{Name: "desktop", MaxKbps: LadderKbps[len(LadderKbps)-1]}},
+		Pops:          pops,
+		Audience:      config.Audience{TrustedProxies: []string{"127.0.0.1/32"}},
+	}
+	for _, region := range regions {
+		d.Regions = append(d.Regions, config.Region{Name: region})
+	}
+	addNodes := func(count int, template config.Node) {
+		for index := range count {
+			template.Name = fmt.Sprintf("%s-%d", template.Role, index+1)
+			d.Nodes = append(d.Nodes, template)
+		}
+	}
+	addNodes(3, config.Node{Role: config.RoleLedger})
+	addNodes(3, config.Node{Role: config.RoleController})
+	addNodes(2, config.Node{Role: config.RoleAggregator})
+	addNodes(2, config.Node{Role: config.RoleEdge, Regions: regions, PrepaidSeats: 100})
+	for _, provider := range Providers {
+		d.Providers = append(d.Providers, config.Provider{Name: provider, PricePerGB: 0.002})
+		agent := config.Node{Name: "pop-agent-" + provider, Role: config.RolePopAgent}
+		for _, pop := range pops {
+			if pop.Provider == provider {
+				agent.Pops = append(agent.Pops, pop.Name)
+			}
+		}
+		d.Nodes = append(d.Nodes, agent)
+	}
+	d.ApplyDefaults()
+	return d
+}

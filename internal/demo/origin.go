@@ -1,0 +1,153 @@
+package demo
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"kiwara.example/steer/deploy/nginx"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+const (
+	originCapacityKbps = 500_000
+	// throttledRate is the bytes per second of each response of a throttled origin: 200 kbit/s, below the lowest rung.
+	throttledRate = "25k"
+)
+
+// Condition is the state of an origin.
+type Condition string
+
+// The conditions. A throttled origin goes on reporting that it is healthy, and a stopped one reports nothing.
+const (
+	Healthy   Condition = "healthy"
+	Throttled Condition = "throttled"
+	Stopped   Condition = "stopped"
+)
+
+// Request is one line of an origin's access log.
+type Request struct {
+	// UnixSeconds is the time at which the response ended.
+	UnixSeconds float64 `json:"time"`
+	Token       string  `json:"token"`
+	Path        string  `json:"path"`
+	// Kbps is the rung of a video segment, or 0.
+	Kbps   int   `json:"kbps"`
+	Status int   `json:"status"`
+	Bytes  int64 `json:"bytes"`
+}
+
+// GetTime returns the time at which the response ended.
+func (r Request) GetTime() time.Time { return time.UnixMilli(int64(r.UnixSeconds * 1000)) }
+
+// Origin is a PoP: nginx with the gate. Its methods are safe for concurrent use.
+type Origin struct {
+	Name, BaseURL string
+	server        nginxServer
+
+	mutex     sync.Mutex
+	process   *Process
+	condition Condition
+	headroom  int64
+	// logOffset is the length of the log that has been metered.
+	logOffset       int64
+	cumulativeBytes int64
+	loadKbps        int64
+}
+
+func (o *Origin) getLogPath() string { return filepath.Join(o.server.directory, "steer.jsonl") }
+
+// getThrottlePath returns the file whose existence throttles the origin.
+func (o *Origin) getThrottlePath() string { return filepath.Join(o.server.directory, "throttled") }
+
+func (o *Origin) writeConfiguration(mediaRoot, balancerAddress, agentAddress, credential string) error {
+	return o.server.writeConfiguration(nginx.PopConfiguration,
+		"steer.example.com:443", balancerAddress, "agent-1.internal:7341", agentAddress, "alpha-north", o.Name, "POP_TOKEN", credential,
+		"root /srv/media;", fmt.Sprintf("root %q;\n    if (-f %q) { set $limit_rate %s; }", mediaRoot, o.getThrottlePath(), throttledRate))
+}
+
+// SetCondition starts, stops or throttles the origin.
+func (o *Origin) SetCondition(condition Condition) (err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	switch condition {
+	case Throttled:
+		err = os.WriteFile(o.getThrottlePath(), nil, 0o644)
+	case Healthy, Stopped:
+		err = os.RemoveAll(o.getThrottlePath())
+	default:
+		err = fmt.Errorf("condition %q is not one of healthy, throttled, stopped", condition)
+	}
+	switch {
+	case err != nil:
+	case condition == Stopped && o.process != nil:
+		o.process.Stop()
+		o.process = nil
+	case condition != Stopped && o.process == nil:
+		o.process, err = o.server.start()
+	}
+	if err == nil {
+		o.condition = condition
+	}
+	return err
+}
+
+// SetHeadroom sets the number of new viewers per 10 s that the origin advertises.
+func (o *Origin) SetHeadroom(headroom int64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.headroom = headroom
+}
+
+// ReadLog returns all requests that the origin has answered.
+func (o *Origin) ReadLog() ([]Request, error) {
+	requests, _, err := o.readLogFrom(0)
+	return requests, err
+}
+
+// readLogFrom returns the complete lines after offset, parsed and as they are.
+func (o *Origin) readLogFrom(offset int64) (requests []Request, lines []byte, err error) {
+	file, err := os.Open(o.getLogPath())
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	if lines, err = io.ReadAll(io.NewSectionReader(file, offset, 1<<62)); err != nil {
+		return nil, nil, err
+	}
+	lines = lines[:bytes.LastIndexByte(lines, '\n')+1]
+	for line := range bytes.Lines(lines) {
+		var request Request
+		if err := json.Unmarshal(line, &request); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", o.getLogPath(), err)
+		}
+		requests = append(requests, request)
+	}
+	return requests, lines, nil
+}
+
+// meter reads the log lines of the last second, and returns them with the PoP report. The report is nil while the
+// origin is stopped.
+func (o *Origin) meter(now time.Time) (report *telemetry.PopReport, lines []byte, err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	requests, lines, err := o.readLogFrom(o.logOffset)
+	o.logOffset, o.loadKbps = o.logOffset+int64(len(lines)), 0
+	for _, request := range requests {
+		o.cumulativeBytes += request.Bytes
+		o.loadKbps += request.Bytes * 8 / 1000
+	}
+	if o.condition != Stopped {
+		report = &telemetry.PopReport{
+			At: clock.FromTime(now), MeteredAt: clock.FromTime(now), CapacityKbps: originCapacityKbps, LoadKbps: o.loadKbps,
+			Headroom: o.headroom, CumulativeBytes: o.cumulativeBytes,
+		}
+	}
+	return report, lines, err
+}

@@ -1,0 +1,79 @@
+package demo
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"kiwara.example/steer/web"
+)
+
+// Run serves the demo page on address until ctx is done, and prints its progress to output.
+func Run(ctx context.Context, options Options, address string, output io.Writer) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	playersDirectory, err := installPlayers(ctx, output)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Starting the cluster, the live stream and two nginx origins in %s (about 15 s)\n", options.Directory)
+	options.Regions, options.Picture = []string{"local"}, Picture{Height: 360, FramesPerSecond: 25}
+	service, err := Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer service.Close()
+	site, err := service.NewSite(playersDirectory)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: site, ReadHeaderTimeout: 5 * time.Second}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	fmt.Fprintf(output, "Open http://%s/ in Chrome or Firefox. Ctrl-C stops everything.\n", listener.Addr())
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// installPlayers returns a node_modules directory, in the user's cache, with the players that the lock file pins.
+func installPlayers(ctx context.Context, output io.Writer) (string, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	lockFile, _ := web.Demo.ReadFile("package-lock.json")
+	packageFile, _ := web.Demo.ReadFile("package.json")
+	directory := filepath.Join(cache, "steer", fmt.Sprintf("players-%.8x", sha256.Sum256(lockFile)))
+	modules := filepath.Join(directory, "node_modules")
+	// npm writes this file last.
+	if _, err := os.Stat(filepath.Join(modules, ".package-lock.json")); err == nil {
+		return modules, nil
+	}
+	fmt.Fprintf(output, "Installing hls.js, dash.js and Shaka Player with npm into %s\n", directory)
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return "", err
+	}
+	for name, content := range map[string][]byte{"package.json": packageFile, "package-lock.json": lockFile} {
+		if err := os.WriteFile(filepath.Join(directory, name), content, 0o644); err != nil {
+			return "", err
+		}
+	}
+	command := exec.CommandContext(ctx, "npm", "ci", "--omit=dev", "--ignore-scripts", "--no-audit", "--no-fund")
+	command.Dir = directory
+	if log, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("the demo installs its players with npm: %w\n%s", err, bytes.TrimSpace(log))
+	}
+	return modules, nil
+}
