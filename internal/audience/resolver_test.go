@@ -43,7 +43,8 @@ func loadDeployment(t *testing.T, audience config.Audience) (*config.Deployment,
 		t.Fatal(err)
 	}
 	deployment.Audience = audience
-	deployment.Regions = append(deployment.Regions, config.Region{Name: "south", Neighbors: []string{deployment.Regions[0].Name}, ShardCount: 1})
+	deployment.ISPs = []string{"fibernet", "cablecom", "wireless", "other"}
+	deployment.DeviceClasses = append(deployment.DeviceClasses, config.DeviceClass{Name: "desktop", MaxKbps: 6000})
 	return deployment, deployment.Validate()
 }
 
@@ -51,7 +52,7 @@ func TestResolveCohort(t *testing.T) {
 	buildEntity := func(code string) mmdbtype.Map { return mmdbtype.Map{"iso_code": mmdbtype.String(code)} }
 	deployment, err := loadDeployment(t, config.Audience{
 		Prefixes: []config.AddressPrefix{
-			{Prefix: "192.0.2.0/24", Region: "south", ISP: "fibernet"}, {Prefix: "192.0.2.128/25", Region: "north", ISP: "wireless"},
+			{Prefix: "192.0.2.0/24", Region: "west", ISP: "fibernet"}, {Prefix: "192.0.2.128/25", Region: "east", ISP: "wireless"},
 			{Prefix: "2001:db8::/32", ISP: "cablecom"}, {Prefix: "198.51.100.7/32", ISP: "wireless"},
 		},
 		MMDBFiles: []string{
@@ -61,7 +62,7 @@ func TestResolveCohort(t *testing.T) {
 				"198.51.100.128/25": {"country": buildEntity("US"), "subdivisions": mmdbtype.Slice{buildEntity("WA")}},
 			}),
 		},
-		ISPByASN: map[uint32]string{64500: "cablecom"}, RegionByLocation: map[string]string{"us": "south", "US-WA": "north"},
+		ISPByASN: map[uint32]string{64500: "cablecom"}, RegionByLocation: map[string]string{"us": "west", "US-WA": "east"},
 		UserAgents: []config.UserAgentRule{{Contains: "KiwaraBox", Device: "tv"}},
 	})
 	if err != nil {
@@ -74,24 +75,24 @@ func TestResolveCohort(t *testing.T) {
 	indexed := topology.New(deployment)
 	resolver := NewResolver(indexed, []topology.RegionID{0, 1}, databases)
 	for viewer, expected := range map[Viewer]string{
-		{}: "north/other/desktop",
-		{Region: "atlantis", ISP: "nobody", Device: "fridge"}:                                   "north/other/desktop",
-		{Region: " South", ISP: "WIRELESS", Device: "tv", Address: ParseAddress("192.0.2.200")}: "south/wireless/tv",
-		{Address: ParseAddress("192.0.2.1:443")}:                                                "south/fibernet/desktop",
-		{Address: ParseAddress("::ffff:192.0.2.200")}:                                           "north/wireless/desktop",
-		{Address: ParseAddress("[2001:db8::1]:443")}:                                            "north/cablecom/desktop",
-		{Address: ParseAddress("198.51.100.1")}:                                                 "south/cablecom/desktop",
-		{Address: ParseAddress("198.51.100.7")}:                                                 "south/wireless/desktop",
-		{Address: ParseAddress("198.51.100.200")}:                                               "north/cablecom/desktop",
-		{UserAgent: "Mozilla/5.0 (iPhone; CPU iPhone OS 18_0 like Mac OS X) Mobile/15E148"}:     "north/other/mobile",
-		{UserAgent: "Mozilla/5.0 (Linux; Android 9; AFTMM Build/PS7233) Mobile Safari"}:         "north/other/tv",
-		{UserAgent: "kiwarabox/2 Mobile"}:                                                       "north/other/tv",
+		{}: "east/other/desktop",
+		{Region: "atlantis", ISP: "nobody", Device: "fridge"}:                                  "east/other/desktop",
+		{Region: " West", ISP: "WIRELESS", Device: "tv", Address: ParseAddress("192.0.2.200")}: "west/wireless/tv",
+		{Address: ParseAddress("192.0.2.1:443")}:                                               "west/fibernet/desktop",
+		{Address: ParseAddress("::ffff:192.0.2.200")}:                                          "east/wireless/desktop",
+		{Address: ParseAddress("[2001:db8::1]:443")}:                                           "east/cablecom/desktop",
+		{Address: ParseAddress("198.51.100.1")}:                                                "west/cablecom/desktop",
+		{Address: ParseAddress("198.51.100.7")}:                                                "west/wireless/desktop",
+		{Address: ParseAddress("198.51.100.200")}:                                              "east/cablecom/desktop",
+		{UserAgent: "Mozilla/5.0 (iPhone; CPU iPhone OS 18_0 like Mac OS X) Mobile/15E148"}:    "east/other/mobile",
+		{UserAgent: "Mozilla/5.0 (Linux; Android 9; AFTMM Build/PS7233) Mobile Safari"}:        "east/other/tv",
+		{UserAgent: "kiwarabox/2 Mobile"}:                                                      "east/other/tv",
 	} {
 		if actual := indexed.FormatCohort(resolver.ResolveCohort(viewer)); actual != expected {
 			t.Errorf("the cohort of %+v is %s, expected %s", viewer, actual, expected)
 		}
 	}
-	if cohort := NewResolver(indexed, []topology.RegionID{1}, nil).ResolveCohort(Viewer{Region: "north"}); cohort.Region() != 1 {
+	if cohort := NewResolver(indexed, []topology.RegionID{1}, nil).ResolveCohort(Viewer{Region: "east"}); cohort.Region() != 1 {
 		t.Errorf("an edge of region 1 returned region %d", cohort.Region())
 	}
 }
