@@ -14,9 +14,6 @@ import (
 	"kiwara.example/steer/internal/sim/fuzz"
 )
 
-// fuzzGCPercent lets the garbage collector run rarely: a seed allocates tens of megabytes and keeps few.
-const fuzzGCPercent = 1600
-
 type fuzzCommand struct {
 	Seed        uint64 `default:"1" help:"The first seed."`
 	Count       uint64 `default:"1000" help:"The number of consecutive seeds."`
@@ -38,7 +35,7 @@ func (c *fuzzCommand) Run(ctx context.Context) error {
 	default:
 		return errors.New("--faults, --verbose and --out need --count 1")
 	}
-	debug.SetGCPercent(fuzzGCPercent)
+	debug.SetGCPercent(fuzz.GCPercent)
 	summary, err := fuzz.RunCampaign(ctx, fuzz.Campaign{
 		FirstSeed: c.Seed, SeedCount: c.Count, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: c.MaxFailures, Shrinks: c.Shrink,
 		OnFailure: func(outcome *fuzz.Outcome) { fmt.Print(outcome.Describe()) },

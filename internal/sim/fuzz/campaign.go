@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// GCPercent suits a process that runs campaigns: a seed allocates tens of megabytes and keeps few of them.
+const GCPercent = 1600
+
 // Campaign is a range of seeds to run.
 type Campaign struct {
 	FirstSeed, SeedCount         uint64
