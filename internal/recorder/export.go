@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/audit"
@@ -47,22 +46,23 @@ type Run struct {
 func ExportRun(sink history.Sink, run Run) {
 	t := run.Topology
 	replays := make([][]history.Replay, len(t.Shards)+1)
-	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for shard := range t.Shards {
-		group.Go(func() error {
-			var entries entryList
-			entries, replays[shard] = run.compareLogs(config.RoleController, uint32(shard), fmt.Sprint("shard ", shard))
-			records := run.replayShard(topology.ShardID(shard), entries)
-			mutex.Lock()
-			defer mutex.Unlock()
-			records.DrainTo(sink)
-			return nil
-		})
+	// Shards are replayed in parallel and appended in order, a few at a time to bound the memory.
+	buffers := make([]history.Buffer, runtime.GOMAXPROCS(0))
+	for first := 0; first < len(t.Shards); first += len(buffers) {
+		var workers sync.WaitGroup
+		for shard := first; shard < min(first+len(buffers), len(t.Shards)); shard++ {
+			workers.Go(func() {
+				var entries entryList
+				entries, replays[shard] = run.compareLogs(config.RoleController, uint32(shard), fmt.Sprint("shard ", shard))
+				run.replayShard(topology.ShardID(shard), entries, &buffers[shard-first])
+			})
+		}
+		workers.Wait()
+		for index := range buffers {
+			buffers[index].DrainTo(sink)
+		}
 	}
 	_, replays[len(t.Shards)] = run.compareLogs(config.RoleLedger, 0, "ledger")
-	_ = group.Wait() // Failures are in replays.
 	sink.Append(history.Record{Type: history.TypeRun, Run: &history.Run{
 		WindowMs: int64(t.Windows.Length), CapMicros: int64(money.FromDollars(t.Deployment.Budget.CapDollars)),
 		LadderKbps: t.Deployment.LadderKbps, WarmupMs: run.Warmup.Milliseconds(), Replays: slices.Concat(replays...),
@@ -111,7 +111,7 @@ func (r Run) compareLogs(role config.Role, group uint32, groupName string) (long
 	return longest, replays
 }
 
-func (r Run) replayShard(shard topology.ShardID, entries entryList) (records history.Buffer) {
+func (r Run) replayShard(shard topology.ShardID, entries entryList, sink history.Sink) {
 	state, cohorts := lease.NewState(), newCohortNames(r.Topology)
 	for _, entry := range entries {
 		committed := &message.ShardRecord{}
@@ -129,8 +129,7 @@ func (r Run) replayShard(shard topology.ShardID, entries entryList) (records his
 			record := cohorts.describeLease(decision, oldestMs)
 			record.Type, record.TimeMs, record.Shard = history.TypeAudit, timeMs, uint32(shard)
 			record.BudgetUnconfirmed = !committed.BudgetConfirmed
-			records.Append(record)
+			sink.Append(record)
 		}
 	}
-	return records
 }

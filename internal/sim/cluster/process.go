@@ -170,8 +170,10 @@ func (p *Process) runNode() error {
 		return p.start()
 	}
 	p.nodeTime, p.ranAt = p.node.Advance(p.clock.read(c.now, c.topology.Windows.Origin)), c.now
-	// After a pause, a real process may run its timers before or after it reads its sockets.
-	if c.now > p.tickAt && p.random.IntN(2) == 0 {
+	// After a pause, a real process may run its timers before or after it reads its sockets, and it acts on the first
+	// messages before it has read the last.
+	wasSuspended := c.now > p.tickAt
+	if wasSuspended && p.random.IntN(2) == 0 {
 		p.tick()
 	}
 	for index := range p.inbox {
@@ -180,6 +182,11 @@ func (p *Process) runNode() error {
 			next.call.Handle(p.nodeTime, p.node)
 		} else {
 			p.node.Receive(next.from, next.envelope)
+		}
+		if wasSuspended {
+			if err := p.node.Flush(); err != nil {
+				return err
+			}
 		}
 	}
 	p.inbox = p.inbox[:0]
