@@ -2,25 +2,88 @@
 package aggregator
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
 
-// Aggregator is a node.Core.
-type Aggregator struct{ eventCount uint64 }
+// Aggregator is a node.Core. All of its state is soft, and expires within telemetry.MaxWindow.
+type Aggregator struct {
+	self     topology.NodeID
+	send     node.SendFunc
+	topology *topology.Topology
+	// windows is indexed by RegionID. An element is nil until the region's first event arrives.
+	windows    []*regionWindow
+	eventCount uint64
+}
 
 // New returns an aggregator with empty windows.
-func New(_ node.Environment) *Aggregator { return &Aggregator{} }
+func New(env node.Environment) *Aggregator {
+	a := &Aggregator{self: env.Self, send: env.Send}
+	a.Reconfigure(env.StartedAt, env.Settings)
+	return a
+}
 
 // EventCount returns the number of events received for the regions of which this node is the primary.
 func (a *Aggregator) EventCount() uint64 { return a.eventCount }
 
 // Receive implements node.Core.
-func (a *Aggregator) Receive(_ clock.Millis, _ topology.NodeID, _ proto.Message) {}
+func (a *Aggregator) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
+	switch received := payload.(type) {
+	case *message.EventBatch:
+		a.recordBatch(now, received)
+	case *message.SummaryRequest:
+		if summary := a.buildSummary(now, topology.ShardID(received.Shard)); summary != nil {
+			a.send(from, summary)
+		}
+	}
+}
+
+func (a *Aggregator) recordBatch(now clock.Millis, batch *message.EventBatch) {
+	if int(batch.Region) >= len(a.windows) {
+		return
+	}
+	rank := slices.Index(a.topology.Regions[batch.Region].Aggregators, a.self)
+	if rank < 0 {
+		return
+	}
+	if rank == 0 {
+		a.eventCount += uint64(len(batch.Events) / telemetry.EventSize)
+	}
+	if a.windows[batch.Region] == nil {
+		a.windows[batch.Region] = newRegionWindow(now, newLayout(a.topology, topology.RegionID(batch.Region)))
+	}
+	a.windows[batch.Region].recordBatch(now, batch)
+}
+
+// buildSummary returns nil if another aggregator has better data for shard: this one does not serve the region, or
+// has received events for less than a report interval and so lacks some cohorts.
+func (a *Aggregator) buildSummary(now clock.Millis, shard topology.ShardID) *message.Summary {
+	if int(shard) >= len(a.topology.Shards) {
+		return nil
+	}
+	region := a.topology.Shards[shard].Region
+	if !slices.Contains(a.topology.Regions[region].Aggregators, a.self) {
+		return nil
+	}
+	summary := &message.Summary{
+		Shard: uint32(shard), CreatedAtMs: int64(now), CohortReportCounts: make([]uint32, len(a.topology.Shards[shard].Cohorts)),
+	}
+	if window := a.windows[region]; window != nil {
+		if window.isFilling(now) {
+			return nil
+		}
+		window.summarize(now, slices.Index(a.topology.Regions[region].Shards, shard), summary)
+	}
+	return summary
+}
 
 // Tick implements node.Core.
 func (a *Aggregator) Tick(clock.Millis) {}
@@ -28,8 +91,18 @@ func (a *Aggregator) Tick(clock.Millis) {}
 // Flush implements node.Core.
 func (a *Aggregator) Flush(clock.Millis) error { return nil }
 
-// Reconfigure implements node.Core.
-func (a *Aggregator) Reconfigure(clock.Millis, *settings.Settings) {}
+// Reconfigure implements node.Core. It discards the window of a region whose cohorts, PoPs or ladder have changed.
+func (a *Aggregator) Reconfigure(_ clock.Millis, updated *settings.Settings) {
+	a.topology = updated.Topology
+	previous := a.windows
+	a.windows = make([]*regionWindow, len(a.topology.Regions))
+	for region, window := range previous[:min(len(previous), len(a.windows))] {
+		if window != nil && slices.Contains(a.topology.Regions[region].Aggregators, a.self) &&
+			window.layout.isEqual(newLayout(a.topology, topology.RegionID(region))) {
+			a.windows[region] = window
+		}
+	}
+}
 
 // Close implements node.Core.
 func (a *Aggregator) Close() error { return nil }

@@ -21,11 +21,211 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Tactics tells an edge how to execute a lease: the move rate and the contingency.
+// Reason is the main cause of a lease.
+type Reason int32
+
+const (
+	Reason_REASON_UNSPECIFIED Reason = 0
+	// No path of the cohort is impaired, and no viewer is asked to move.
+	Reason_REASON_STEADY Reason = 1
+	// Another path gains more than a move costs.
+	Reason_REASON_REBALANCE Reason = 2
+	// A PoP has less capacity than its viewers demand.
+	Reason_REASON_POP_CAPACITY Reason = 3
+	// A PoP delivers less than the capacity that it reports.
+	Reason_REASON_POP_SILENT_BROWNOUT Reason = 4
+	// Requests to a PoP fail for all ISPs.
+	Reason_REASON_POP_FAILURE Reason = 5
+	// A path is slow or fails for this ISP only.
+	Reason_REASON_PEERING Reason = 6
+	// The ISP is slow on every path, so a move gains nothing.
+	Reason_REASON_LAST_MILE Reason = 7
+	// An operator's override excludes a path.
+	Reason_REASON_OVERRIDE Reason = 8
+)
+
+// Enum value maps for Reason.
+var (
+	Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_STEADY",
+		2: "REASON_REBALANCE",
+		3: "REASON_POP_CAPACITY",
+		4: "REASON_POP_SILENT_BROWNOUT",
+		5: "REASON_POP_FAILURE",
+		6: "REASON_PEERING",
+		7: "REASON_LAST_MILE",
+		8: "REASON_OVERRIDE",
+	}
+	Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED":         0,
+		"REASON_STEADY":              1,
+		"REASON_REBALANCE":           2,
+		"REASON_POP_CAPACITY":        3,
+		"REASON_POP_SILENT_BROWNOUT": 4,
+		"REASON_POP_FAILURE":         5,
+		"REASON_PEERING":             6,
+		"REASON_LAST_MILE":           7,
+		"REASON_OVERRIDE":            8,
+	}
+)
+
+func (x Reason) Enum() *Reason {
+	p := new(Reason)
+	*p = x
+	return p
+}
+
+func (x Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_planning_proto_enumTypes[0].Descriptor()
+}
+
+func (Reason) Type() protoreflect.EnumType {
+	return &file_planning_proto_enumTypes[0]
+}
+
+func (x Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reason.Descriptor instead.
+func (Reason) EnumDescriptor() ([]byte, []int) {
+	return file_planning_proto_rawDescGZIP(), []int{0}
+}
+
+// Limit is the constraint that sets a ceiling.
+type Limit int32
+
+const (
+	Limit_LIMIT_UNSPECIFIED        Limit = 0
+	Limit_LIMIT_DEVICE             Limit = 1
+	Limit_LIMIT_BUDGET             Limit = 2
+	Limit_LIMIT_CAPACITY           Limit = 3
+	Limit_LIMIT_OVERRIDE           Limit = 4
+	Limit_LIMIT_BUDGET_UNCONFIRMED Limit = 5
+)
+
+// Enum value maps for Limit.
+var (
+	Limit_name = map[int32]string{
+		0: "LIMIT_UNSPECIFIED",
+		1: "LIMIT_DEVICE",
+		2: "LIMIT_BUDGET",
+		3: "LIMIT_CAPACITY",
+		4: "LIMIT_OVERRIDE",
+		5: "LIMIT_BUDGET_UNCONFIRMED",
+	}
+	Limit_value = map[string]int32{
+		"LIMIT_UNSPECIFIED":        0,
+		"LIMIT_DEVICE":             1,
+		"LIMIT_BUDGET":             2,
+		"LIMIT_CAPACITY":           3,
+		"LIMIT_OVERRIDE":           4,
+		"LIMIT_BUDGET_UNCONFIRMED": 5,
+	}
+)
+
+func (x Limit) Enum() *Limit {
+	p := new(Limit)
+	*p = x
+	return p
+}
+
+func (x Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_planning_proto_enumTypes[1].Descriptor()
+}
+
+func (Limit) Type() protoreflect.EnumType {
+	return &file_planning_proto_enumTypes[1]
+}
+
+func (x Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Limit.Descriptor instead.
+func (Limit) EnumDescriptor() ([]byte, []int) {
+	return file_planning_proto_rawDescGZIP(), []int{1}
+}
+
+// PopState is a pop-agent's diagnosis of a PoP.
+type PopState int32
+
+const (
+	PopState_POP_STATE_HEALTHY PopState = 0
+	// Players share a bottleneck at the PoP now, or did within the telemetry window.
+	PopState_POP_STATE_CONGESTED PopState = 1
+	// Most requests fail or receive no bytes.
+	PopState_POP_STATE_FAILING PopState = 2
+	// The PoP's own reports have stopped, so it admits nobody.
+	PopState_POP_STATE_UNREPORTED PopState = 3
+)
+
+// Enum value maps for PopState.
+var (
+	PopState_name = map[int32]string{
+		0: "POP_STATE_HEALTHY",
+		1: "POP_STATE_CONGESTED",
+		2: "POP_STATE_FAILING",
+		3: "POP_STATE_UNREPORTED",
+	}
+	PopState_value = map[string]int32{
+		"POP_STATE_HEALTHY":    0,
+		"POP_STATE_CONGESTED":  1,
+		"POP_STATE_FAILING":    2,
+		"POP_STATE_UNREPORTED": 3,
+	}
+)
+
+func (x PopState) Enum() *PopState {
+	p := new(PopState)
+	*p = x
+	return p
+}
+
+func (x PopState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PopState) Descriptor() protoreflect.EnumDescriptor {
+	return file_planning_proto_enumTypes[2].Descriptor()
+}
+
+func (PopState) Type() protoreflect.EnumType {
+	return &file_planning_proto_enumTypes[2]
+}
+
+func (x PopState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PopState.Descriptor instead.
+func (PopState) EnumDescriptor() ([]byte, []int) {
+	return file_planning_proto_rawDescGZIP(), []int{2}
+}
+
+// Tactics tells an edge how to move the sessions of a lease.
 type Tactics struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// departure_ppm is empty or parallel to the lease's paths. It is the probability per second, in parts per million,
+	// that a session leaves the path for one drawn by weight.
+	DeparturePpm []uint32 `protobuf:"varint,1,rep,packed,name=departure_ppm,json=departurePpm,proto3" json:"departure_ppm,omitempty"`
+	// standby_pops are fallbacks on which the edge keeps one probe session.
+	StandbyPops []uint32 `protobuf:"varint,2,rep,packed,name=standby_pops,json=standbyPops,proto3" json:"standby_pops,omitempty"`
+	// preferred_provider indexes the deployment's providers. It is meaningful if advantage_percent is not 0.
+	PreferredProvider uint32 `protobuf:"varint,3,opt,name=preferred_provider,json=preferredProvider,proto3" json:"preferred_provider,omitempty"`
+	// advantage_percent is how much faster than the other providers the preferred one is for the cohort's ISP.
+	AdvantagePercent uint32 `protobuf:"varint,4,opt,name=advantage_percent,json=advantagePercent,proto3" json:"advantage_percent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Tactics) Reset() {
@@ -58,9 +258,48 @@ func (*Tactics) Descriptor() ([]byte, []int) {
 	return file_planning_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *Tactics) GetDeparturePpm() []uint32 {
+	if x != nil {
+		return x.DeparturePpm
+	}
+	return nil
+}
+
+func (x *Tactics) GetStandbyPops() []uint32 {
+	if x != nil {
+		return x.StandbyPops
+	}
+	return nil
+}
+
+func (x *Tactics) GetPreferredProvider() uint32 {
+	if x != nil {
+		return x.PreferredProvider
+	}
+	return 0
+}
+
+func (x *Tactics) GetAdvantagePercent() uint32 {
+	if x != nil {
+		return x.AdvantagePercent
+	}
+	return 0
+}
+
 // Explanation is the reason for a lease, with the figures behind it.
 type Explanation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=steer.Reason" json:"reason,omitempty"`
+	// limit sets the ceiling of the best path.
+	Limit Limit `protobuf:"varint,2,opt,name=limit,proto3,enum=steer.Limit" json:"limit,omitempty"`
+	// subject_pop is the path that the reason refers to.
+	SubjectPop uint32 `protobuf:"varint,3,opt,name=subject_pop,json=subjectPop,proto3" json:"subject_pop,omitempty"`
+	BestPop    uint32 `protobuf:"varint,4,opt,name=best_pop,json=bestPop,proto3" json:"best_pop,omitempty"`
+	// runner_up_pop equals best_pop if no other path accepts viewers.
+	RunnerUpPop uint32 `protobuf:"varint,5,opt,name=runner_up_pop,json=runnerUpPop,proto3" json:"runner_up_pop,omitempty"`
+	// runner_up_gap is the best path's score less the runner-up's, in thousandths.
+	RunnerUpGap   uint32 `protobuf:"varint,6,opt,name=runner_up_gap,json=runnerUpGap,proto3" json:"runner_up_gap,omitempty"`
+	ViewerCount   uint32 `protobuf:"varint,7,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,16 +334,150 @@ func (*Explanation) Descriptor() ([]byte, []int) {
 	return file_planning_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *Explanation) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *Explanation) GetLimit() Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return Limit_LIMIT_UNSPECIFIED
+}
+
+func (x *Explanation) GetSubjectPop() uint32 {
+	if x != nil {
+		return x.SubjectPop
+	}
+	return 0
+}
+
+func (x *Explanation) GetBestPop() uint32 {
+	if x != nil {
+		return x.BestPop
+	}
+	return 0
+}
+
+func (x *Explanation) GetRunnerUpPop() uint32 {
+	if x != nil {
+		return x.RunnerUpPop
+	}
+	return 0
+}
+
+func (x *Explanation) GetRunnerUpGap() uint32 {
+	if x != nil {
+		return x.RunnerUpGap
+	}
+	return 0
+}
+
+func (x *Explanation) GetViewerCount() uint32 {
+	if x != nil {
+		return x.ViewerCount
+	}
+	return 0
+}
+
+// PopFigures are the inputs of a plan for one PoP.
+type PopFigures struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	State PopState               `protobuf:"varint,2,opt,name=state,proto3,enum=steer.PopState" json:"state,omitempty"`
+	// level_kbps is CapacityShare.level_kbps.
+	LevelKbps           uint32 `protobuf:"varint,3,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	ViewerCount         uint32 `protobuf:"varint,4,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	ForecastViewerCount uint32 `protobuf:"varint,5,opt,name=forecast_viewer_count,json=forecastViewerCount,proto3" json:"forecast_viewer_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PopFigures) Reset() {
+	*x = PopFigures{}
+	mi := &file_planning_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PopFigures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PopFigures) ProtoMessage() {}
+
+func (x *PopFigures) ProtoReflect() protoreflect.Message {
+	mi := &file_planning_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PopFigures.ProtoReflect.Descriptor instead.
+func (*PopFigures) Descriptor() ([]byte, []int) {
+	return file_planning_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PopFigures) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *PopFigures) GetState() PopState {
+	if x != nil {
+		return x.State
+	}
+	return PopState_POP_STATE_HEALTHY
+}
+
+func (x *PopFigures) GetLevelKbps() uint32 {
+	if x != nil {
+		return x.LevelKbps
+	}
+	return 0
+}
+
+func (x *PopFigures) GetViewerCount() uint32 {
+	if x != nil {
+		return x.ViewerCount
+	}
+	return 0
+}
+
+func (x *PopFigures) GetForecastViewerCount() uint32 {
+	if x != nil {
+		return x.ForecastViewerCount
+	}
+	return 0
+}
+
 // PlanFigures are the inputs that all leases of one plan share.
 type PlanFigures struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// level_kbps is the ledger's bitrate level, or 0 if the plan had none.
+	LevelKbps uint32 `protobuf:"varint,1,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	// pops lists the PoPs that carry viewers of the shard or are not healthy.
+	Pops []*PopFigures `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
+	// forecast_error is the sum over PoPs of the absolute error of the viewer forecast that has just matured, as a
+	// share of the shard's viewers.
+	ForecastError float32 `protobuf:"fixed32,3,opt,name=forecast_error,json=forecastError,proto3" json:"forecast_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanFigures) Reset() {
 	*x = PlanFigures{}
-	mi := &file_planning_proto_msgTypes[2]
+	mi := &file_planning_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +489,7 @@ func (x *PlanFigures) String() string {
 func (*PlanFigures) ProtoMessage() {}
 
 func (x *PlanFigures) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[2]
+	mi := &file_planning_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,19 +502,46 @@ func (x *PlanFigures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanFigures.ProtoReflect.Descriptor instead.
 func (*PlanFigures) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{2}
+	return file_planning_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PlanFigures) GetLevelKbps() uint32 {
+	if x != nil {
+		return x.LevelKbps
+	}
+	return 0
+}
+
+func (x *PlanFigures) GetPops() []*PopFigures {
+	if x != nil {
+		return x.Pops
+	}
+	return nil
+}
+
+func (x *PlanFigures) GetForecastError() float32 {
+	if x != nil {
+		return x.ForecastError
+	}
+	return 0
 }
 
 // EventBatch carries one region's packed events from an edge to an aggregator.
 type EventBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	// base_ms is the time from which the events' ages count back.
+	BaseMs int64 `protobuf:"varint,2,opt,name=base_ms,json=baseMs,proto3" json:"base_ms,omitempty"`
+	// sample_interval is the number of reports that each event stands for.
+	SampleInterval uint32 `protobuf:"varint,3,opt,name=sample_interval,json=sampleInterval,proto3" json:"sample_interval,omitempty"`
+	Events         []byte `protobuf:"bytes,4,opt,name=events,proto3" json:"events,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_planning_proto_msgTypes[3]
+	mi := &file_planning_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +553,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[3]
+	mi := &file_planning_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +566,35 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{3}
+	return file_planning_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EventBatch) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *EventBatch) GetBaseMs() int64 {
+	if x != nil {
+		return x.BaseMs
+	}
+	return 0
+}
+
+func (x *EventBatch) GetSampleInterval() uint32 {
+	if x != nil {
+		return x.SampleInterval
+	}
+	return 0
+}
+
+func (x *EventBatch) GetEvents() []byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
 }
 
 // SummaryRequest asks an aggregator for the current telemetry window of a shard.
@@ -179,7 +607,7 @@ type SummaryRequest struct {
 
 func (x *SummaryRequest) Reset() {
 	*x = SummaryRequest{}
-	mi := &file_planning_proto_msgTypes[4]
+	mi := &file_planning_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +619,7 @@ func (x *SummaryRequest) String() string {
 func (*SummaryRequest) ProtoMessage() {}
 
 func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[4]
+	mi := &file_planning_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +632,7 @@ func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryRequest.ProtoReflect.Descriptor instead.
 func (*SummaryRequest) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{4}
+	return file_planning_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SummaryRequest) GetShard() uint32 {
@@ -224,13 +652,20 @@ type Summary struct {
 	NewestMs int64 `protobuf:"varint,4,opt,name=newest_ms,json=newestMs,proto3" json:"newest_ms,omitempty"`
 	// cohort_report_counts is parallel to the shard's cohorts, and counts each cohort's own reports with measurements.
 	CohortReportCounts []uint32 `protobuf:"varint,5,rep,packed,name=cohort_report_counts,json=cohortReportCounts,proto3" json:"cohort_report_counts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// cell_keys and cell_values hold the totals of each (cohort, PoP) with a report; telemetry.ForEachCell reads them.
+	CellKeys   []uint32  `protobuf:"fixed32,6,rep,packed,name=cell_keys,json=cellKeys,proto3" json:"cell_keys,omitempty"`
+	CellValues []float32 `protobuf:"fixed32,7,rep,packed,name=cell_values,json=cellValues,proto3" json:"cell_values,omitempty"`
+	// reach_viewers has a row for each PoP of the region and a column for each rung. It counts the viewers whose
+	// device and throughput allow that rung and no higher one.
+	ReachViewers   []float32 `protobuf:"fixed32,8,rep,packed,name=reach_viewers,json=reachViewers,proto3" json:"reach_viewers,omitempty"`
+	JoinsPerSecond float32   `protobuf:"fixed32,9,opt,name=joins_per_second,json=joinsPerSecond,proto3" json:"joins_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_planning_proto_msgTypes[5]
+	mi := &file_planning_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +677,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[5]
+	mi := &file_planning_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +690,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{5}
+	return file_planning_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Summary) GetShard() uint32 {
@@ -293,17 +728,59 @@ func (x *Summary) GetCohortReportCounts() []uint32 {
 	return nil
 }
 
+func (x *Summary) GetCellKeys() []uint32 {
+	if x != nil {
+		return x.CellKeys
+	}
+	return nil
+}
+
+func (x *Summary) GetCellValues() []float32 {
+	if x != nil {
+		return x.CellValues
+	}
+	return nil
+}
+
+func (x *Summary) GetReachViewers() []float32 {
+	if x != nil {
+		return x.ReachViewers
+	}
+	return nil
+}
+
+func (x *Summary) GetJoinsPerSecond() float32 {
+	if x != nil {
+		return x.JoinsPerSecond
+	}
+	return 0
+}
+
 // CapacityBid is a shard's demand curve for one PoP.
 type CapacityBid struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pop           uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	// oldest_ms is the time of the oldest measurement behind the bid.
+	OldestMs int64 `protobuf:"varint,2,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	// viewer_count is the forecast number of the shard's viewers on the PoP.
+	ViewerCount float32 `protobuf:"fixed32,3,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	// mean_kbps is their mean bitrate with the ceiling at each rung.
+	MeanKbps []float32 `protobuf:"fixed32,4,rep,packed,name=mean_kbps,json=meanKbps,proto3" json:"mean_kbps,omitempty"`
+	// budget_ceiling_kbps is the ceiling that the spend price alone would set.
+	BudgetCeilingKbps float32 `protobuf:"fixed32,5,opt,name=budget_ceiling_kbps,json=budgetCeilingKbps,proto3" json:"budget_ceiling_kbps,omitempty"`
+	// arrivals_per_second is the rate of planned moves to the PoP that the shard asks for.
+	ArrivalsPerSecond float32 `protobuf:"fixed32,6,opt,name=arrivals_per_second,json=arrivalsPerSecond,proto3" json:"arrivals_per_second,omitempty"`
+	// admission_count is the headroom that the shard forecasts to need for viewers who cannot wait.
+	AdmissionCount float32 `protobuf:"fixed32,7,opt,name=admission_count,json=admissionCount,proto3" json:"admission_count,omitempty"`
+	// standby_count is the number of viewers that would fall back to the PoP if a provider failed.
+	StandbyCount  float32 `protobuf:"fixed32,8,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CapacityBid) Reset() {
 	*x = CapacityBid{}
-	mi := &file_planning_proto_msgTypes[6]
+	mi := &file_planning_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +792,7 @@ func (x *CapacityBid) String() string {
 func (*CapacityBid) ProtoMessage() {}
 
 func (x *CapacityBid) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[6]
+	mi := &file_planning_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,12 +805,61 @@ func (x *CapacityBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityBid.ProtoReflect.Descriptor instead.
 func (*CapacityBid) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{6}
+	return file_planning_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CapacityBid) GetPop() uint32 {
 	if x != nil {
 		return x.Pop
+	}
+	return 0
+}
+
+func (x *CapacityBid) GetOldestMs() int64 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return 0
+}
+
+func (x *CapacityBid) GetViewerCount() float32 {
+	if x != nil {
+		return x.ViewerCount
+	}
+	return 0
+}
+
+func (x *CapacityBid) GetMeanKbps() []float32 {
+	if x != nil {
+		return x.MeanKbps
+	}
+	return nil
+}
+
+func (x *CapacityBid) GetBudgetCeilingKbps() float32 {
+	if x != nil {
+		return x.BudgetCeilingKbps
+	}
+	return 0
+}
+
+func (x *CapacityBid) GetArrivalsPerSecond() float32 {
+	if x != nil {
+		return x.ArrivalsPerSecond
+	}
+	return 0
+}
+
+func (x *CapacityBid) GetAdmissionCount() float32 {
+	if x != nil {
+		return x.AdmissionCount
+	}
+	return 0
+}
+
+func (x *CapacityBid) GetStandbyCount() float32 {
+	if x != nil {
+		return x.StandbyCount
 	}
 	return 0
 }
@@ -349,7 +875,7 @@ type CapacityBids struct {
 
 func (x *CapacityBids) Reset() {
 	*x = CapacityBids{}
-	mi := &file_planning_proto_msgTypes[7]
+	mi := &file_planning_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +887,7 @@ func (x *CapacityBids) String() string {
 func (*CapacityBids) ProtoMessage() {}
 
 func (x *CapacityBids) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[7]
+	mi := &file_planning_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +900,7 @@ func (x *CapacityBids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityBids.ProtoReflect.Descriptor instead.
 func (*CapacityBids) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{7}
+	return file_planning_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CapacityBids) GetShard() uint32 {
@@ -396,14 +922,30 @@ type CapacityShare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
 	// oldest_ms is the time of the oldest measurement behind the share.
-	OldestMs      int64 `protobuf:"varint,2,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	OldestMs int64    `protobuf:"varint,2,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	State    PopState `protobuf:"varint,3,opt,name=state,proto3,enum=steer.PopState" json:"state,omitempty"`
+	// level_kbps is the reciprocal of the capacity price: the ceiling at which all bids fit. It is 0 if they fit at
+	// every ceiling.
+	LevelKbps float32 `protobuf:"fixed32,4,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	// pressure is the demand at the budget ceiling divided by the usable capacity.
+	Pressure float32 `protobuf:"fixed32,5,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	// arrival_limit is the rate of planned moves per second that the PoP takes from all shards.
+	ArrivalLimit float32 `protobuf:"fixed32,6,opt,name=arrival_limit,json=arrivalLimit,proto3" json:"arrival_limit,omitempty"`
+	// arrival_share is the shard's part of arrival_limit.
+	ArrivalShare float32 `protobuf:"fixed32,7,opt,name=arrival_share,json=arrivalShare,proto3" json:"arrival_share,omitempty"`
+	// is_distrusted is true while the capacity in use is below the one that the PoP reports.
+	IsDistrusted bool `protobuf:"varint,8,opt,name=is_distrusted,json=isDistrusted,proto3" json:"is_distrusted,omitempty"`
+	// The remaining fields repeat the PoP's own report.
+	CapacityKbps  float32 `protobuf:"fixed32,9,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	LoadKbps      float32 `protobuf:"fixed32,10,opt,name=load_kbps,json=loadKbps,proto3" json:"load_kbps,omitempty"`
+	Headroom      float32 `protobuf:"fixed32,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CapacityShare) Reset() {
 	*x = CapacityShare{}
-	mi := &file_planning_proto_msgTypes[8]
+	mi := &file_planning_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +957,7 @@ func (x *CapacityShare) String() string {
 func (*CapacityShare) ProtoMessage() {}
 
 func (x *CapacityShare) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[8]
+	mi := &file_planning_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +970,7 @@ func (x *CapacityShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityShare.ProtoReflect.Descriptor instead.
 func (*CapacityShare) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{8}
+	return file_planning_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CapacityShare) GetPop() uint32 {
@@ -445,6 +987,69 @@ func (x *CapacityShare) GetOldestMs() int64 {
 	return 0
 }
 
+func (x *CapacityShare) GetState() PopState {
+	if x != nil {
+		return x.State
+	}
+	return PopState_POP_STATE_HEALTHY
+}
+
+func (x *CapacityShare) GetLevelKbps() float32 {
+	if x != nil {
+		return x.LevelKbps
+	}
+	return 0
+}
+
+func (x *CapacityShare) GetPressure() float32 {
+	if x != nil {
+		return x.Pressure
+	}
+	return 0
+}
+
+func (x *CapacityShare) GetArrivalLimit() float32 {
+	if x != nil {
+		return x.ArrivalLimit
+	}
+	return 0
+}
+
+func (x *CapacityShare) GetArrivalShare() float32 {
+	if x != nil {
+		return x.ArrivalShare
+	}
+	return 0
+}
+
+func (x *CapacityShare) GetIsDistrusted() bool {
+	if x != nil {
+		return x.IsDistrusted
+	}
+	return false
+}
+
+func (x *CapacityShare) GetCapacityKbps() float32 {
+	if x != nil {
+		return x.CapacityKbps
+	}
+	return 0
+}
+
+func (x *CapacityShare) GetLoadKbps() float32 {
+	if x != nil {
+		return x.LoadKbps
+	}
+	return 0
+}
+
+func (x *CapacityShare) GetHeadroom() float32 {
+	if x != nil {
+		return x.Headroom
+	}
+	return 0
+}
+
 // CapacityShares is a pop-agent's reply to CapacityBids.
 type CapacityShares struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +1061,7 @@ type CapacityShares struct {
 
 func (x *CapacityShares) Reset() {
 	*x = CapacityShares{}
-	mi := &file_planning_proto_msgTypes[9]
+	mi := &file_planning_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +1073,7 @@ func (x *CapacityShares) String() string {
 func (*CapacityShares) ProtoMessage() {}
 
 func (x *CapacityShares) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[9]
+	mi := &file_planning_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +1086,7 @@ func (x *CapacityShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityShares.ProtoReflect.Descriptor instead.
 func (*CapacityShares) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{9}
+	return file_planning_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CapacityShares) GetShard() uint32 {
@@ -500,14 +1105,25 @@ func (x *CapacityShares) GetShares() []*CapacityShare {
 
 // PopObservation is what an edge's sessions recently measured on one PoP. It travels with token requests.
 type PopObservation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	OldestMs int64                  `protobuf:"varint,1,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	// viewer_count includes sessions that report no measurements.
+	ViewerCount float32 `protobuf:"fixed32,2,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	// mean_kbps is 0 if no report had a bitrate.
+	MeanKbps float32 `protobuf:"fixed32,3,opt,name=mean_kbps,json=meanKbps,proto3" json:"mean_kbps,omitempty"`
+	// sample_count is the viewer time, in report intervals, of the newest reports with a download rate or an error.
+	SampleCount float32 `protobuf:"fixed32,4,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	// fast_count is the part of sample_count with a download rate well above mean_kbps.
+	FastCount float32 `protobuf:"fixed32,5,opt,name=fast_count,json=fastCount,proto3" json:"fast_count,omitempty"`
+	// failing_count is the part of sample_count whose request failed or receives no bytes.
+	FailingCount  float32 `protobuf:"fixed32,6,opt,name=failing_count,json=failingCount,proto3" json:"failing_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PopObservation) Reset() {
 	*x = PopObservation{}
-	mi := &file_planning_proto_msgTypes[10]
+	mi := &file_planning_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +1135,7 @@ func (x *PopObservation) String() string {
 func (*PopObservation) ProtoMessage() {}
 
 func (x *PopObservation) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[10]
+	mi := &file_planning_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,19 +1148,65 @@ func (x *PopObservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopObservation.ProtoReflect.Descriptor instead.
 func (*PopObservation) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{10}
+	return file_planning_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PopObservation) GetOldestMs() int64 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return 0
+}
+
+func (x *PopObservation) GetViewerCount() float32 {
+	if x != nil {
+		return x.ViewerCount
+	}
+	return 0
+}
+
+func (x *PopObservation) GetMeanKbps() float32 {
+	if x != nil {
+		return x.MeanKbps
+	}
+	return 0
+}
+
+func (x *PopObservation) GetSampleCount() float32 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
+func (x *PopObservation) GetFastCount() float32 {
+	if x != nil {
+		return x.FastCount
+	}
+	return 0
+}
+
+func (x *PopObservation) GetFailingCount() float32 {
+	if x != nil {
+		return x.FailingCount
+	}
+	return 0
 }
 
 // PopSignal is a pop-agent's current estimate of one PoP's state. It travels with token grants.
 type PopSignal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	OldestMs int64                  `protobuf:"varint,1,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	State    PopState               `protobuf:"varint,2,opt,name=state,proto3,enum=steer.PopState" json:"state,omitempty"`
+	// ceiling_kbps lowers the ceiling of every session on the PoP, unless it is 0.
+	CeilingKbps   uint32 `protobuf:"varint,3,opt,name=ceiling_kbps,json=ceilingKbps,proto3" json:"ceiling_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PopSignal) Reset() {
 	*x = PopSignal{}
-	mi := &file_planning_proto_msgTypes[11]
+	mi := &file_planning_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +1218,7 @@ func (x *PopSignal) String() string {
 func (*PopSignal) ProtoMessage() {}
 
 func (x *PopSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[11]
+	mi := &file_planning_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,40 +1231,144 @@ func (x *PopSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopSignal.ProtoReflect.Descriptor instead.
 func (*PopSignal) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{11}
+	return file_planning_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PopSignal) GetOldestMs() int64 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return 0
+}
+
+func (x *PopSignal) GetState() PopState {
+	if x != nil {
+		return x.State
+	}
+	return PopState_POP_STATE_HEALTHY
+}
+
+func (x *PopSignal) GetCeilingKbps() uint32 {
+	if x != nil {
+		return x.CeilingKbps
+	}
+	return 0
 }
 
 var File_planning_proto protoreflect.FileDescriptor
 
 const file_planning_proto_rawDesc = "" +
 	"\n" +
-	"\x0eplanning.proto\x12\x05steer\"\t\n" +
-	"\aTactics\"\r\n" +
-	"\vExplanation\"\r\n" +
-	"\vPlanFigures\"\f\n" +
+	"\x0eplanning.proto\x12\x05steer\"\xad\x01\n" +
+	"\aTactics\x12#\n" +
+	"\rdeparture_ppm\x18\x01 \x03(\rR\fdeparturePpm\x12!\n" +
+	"\fstandby_pops\x18\x02 \x03(\rR\vstandbyPops\x12-\n" +
+	"\x12preferred_provider\x18\x03 \x01(\rR\x11preferredProvider\x12+\n" +
+	"\x11advantage_percent\x18\x04 \x01(\rR\x10advantagePercent\"\xff\x01\n" +
+	"\vExplanation\x12%\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\r.steer.ReasonR\x06reason\x12\"\n" +
+	"\x05limit\x18\x02 \x01(\x0e2\f.steer.LimitR\x05limit\x12\x1f\n" +
+	"\vsubject_pop\x18\x03 \x01(\rR\n" +
+	"subjectPop\x12\x19\n" +
+	"\bbest_pop\x18\x04 \x01(\rR\abestPop\x12\"\n" +
+	"\rrunner_up_pop\x18\x05 \x01(\rR\vrunnerUpPop\x12\"\n" +
+	"\rrunner_up_gap\x18\x06 \x01(\rR\vrunnerUpGap\x12!\n" +
+	"\fviewer_count\x18\a \x01(\rR\vviewerCount\"\xbb\x01\n" +
 	"\n" +
-	"EventBatch\"&\n" +
+	"PopFigures\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12%\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.steer.PopStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"level_kbps\x18\x03 \x01(\rR\tlevelKbps\x12!\n" +
+	"\fviewer_count\x18\x04 \x01(\rR\vviewerCount\x122\n" +
+	"\x15forecast_viewer_count\x18\x05 \x01(\rR\x13forecastViewerCount\"z\n" +
+	"\vPlanFigures\x12\x1d\n" +
+	"\n" +
+	"level_kbps\x18\x01 \x01(\rR\tlevelKbps\x12%\n" +
+	"\x04pops\x18\x02 \x03(\v2\x11.steer.PopFiguresR\x04pops\x12%\n" +
+	"\x0eforecast_error\x18\x03 \x01(\x02R\rforecastError\"~\n" +
+	"\n" +
+	"EventBatch\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\rR\x06region\x12\x17\n" +
+	"\abase_ms\x18\x02 \x01(\x03R\x06baseMs\x12'\n" +
+	"\x0fsample_interval\x18\x03 \x01(\rR\x0esampleInterval\x12\x16\n" +
+	"\x06events\x18\x04 \x01(\fR\x06events\"&\n" +
 	"\x0eSummaryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xaf\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xbc\x02\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\x12\x1b\n" +
 	"\toldest_ms\x18\x03 \x01(\x03R\boldestMs\x12\x1b\n" +
 	"\tnewest_ms\x18\x04 \x01(\x03R\bnewestMs\x120\n" +
-	"\x14cohort_report_counts\x18\x05 \x03(\rR\x12cohortReportCounts\"\x1f\n" +
+	"\x14cohort_report_counts\x18\x05 \x03(\rR\x12cohortReportCounts\x12\x1b\n" +
+	"\tcell_keys\x18\x06 \x03(\aR\bcellKeys\x12\x1f\n" +
+	"\vcell_values\x18\a \x03(\x02R\n" +
+	"cellValues\x12#\n" +
+	"\rreach_viewers\x18\b \x03(\x02R\freachViewers\x12(\n" +
+	"\x10joins_per_second\x18\t \x01(\x02R\x0ejoinsPerSecond\"\xaa\x02\n" +
 	"\vCapacityBid\x12\x10\n" +
-	"\x03pop\x18\x01 \x01(\rR\x03pop\"L\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
+	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +
+	"\fviewer_count\x18\x03 \x01(\x02R\vviewerCount\x12\x1b\n" +
+	"\tmean_kbps\x18\x04 \x03(\x02R\bmeanKbps\x12.\n" +
+	"\x13budget_ceiling_kbps\x18\x05 \x01(\x02R\x11budgetCeilingKbps\x12.\n" +
+	"\x13arrivals_per_second\x18\x06 \x01(\x02R\x11arrivalsPerSecond\x12'\n" +
+	"\x0fadmission_count\x18\a \x01(\x02R\x0eadmissionCount\x12#\n" +
+	"\rstandby_count\x18\b \x01(\x02R\fstandbyCount\"L\n" +
 	"\fCapacityBids\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04bids\x18\x02 \x03(\v2\x12.steer.CapacityBidR\x04bids\">\n" +
+	"\x04bids\x18\x02 \x03(\v2\x12.steer.CapacityBidR\x04bids\"\xed\x02\n" +
 	"\rCapacityShare\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
-	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\"T\n" +
+	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12%\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x0f.steer.PopStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"level_kbps\x18\x04 \x01(\x02R\tlevelKbps\x12\x1a\n" +
+	"\bpressure\x18\x05 \x01(\x02R\bpressure\x12#\n" +
+	"\rarrival_limit\x18\x06 \x01(\x02R\farrivalLimit\x12#\n" +
+	"\rarrival_share\x18\a \x01(\x02R\farrivalShare\x12#\n" +
+	"\ris_distrusted\x18\b \x01(\bR\fisDistrusted\x12#\n" +
+	"\rcapacity_kbps\x18\t \x01(\x02R\fcapacityKbps\x12\x1b\n" +
+	"\tload_kbps\x18\n" +
+	" \x01(\x02R\bloadKbps\x12\x1a\n" +
+	"\bheadroom\x18\v \x01(\x02R\bheadroom\"T\n" +
 	"\x0eCapacityShares\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
-	"\x06shares\x18\x02 \x03(\v2\x14.steer.CapacityShareR\x06shares\"\x10\n" +
-	"\x0ePopObservation\"\v\n" +
-	"\tPopSignalB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\x06shares\x18\x02 \x03(\v2\x14.steer.CapacityShareR\x06shares\"\xd4\x01\n" +
+	"\x0ePopObservation\x12\x1b\n" +
+	"\toldest_ms\x18\x01 \x01(\x03R\boldestMs\x12!\n" +
+	"\fviewer_count\x18\x02 \x01(\x02R\vviewerCount\x12\x1b\n" +
+	"\tmean_kbps\x18\x03 \x01(\x02R\bmeanKbps\x12!\n" +
+	"\fsample_count\x18\x04 \x01(\x02R\vsampleCount\x12\x1d\n" +
+	"\n" +
+	"fast_count\x18\x05 \x01(\x02R\tfastCount\x12#\n" +
+	"\rfailing_count\x18\x06 \x01(\x02R\ffailingCount\"r\n" +
+	"\tPopSignal\x12\x1b\n" +
+	"\toldest_ms\x18\x01 \x01(\x03R\boldestMs\x12%\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.steer.PopStateR\x05state\x12!\n" +
+	"\fceiling_kbps\x18\x03 \x01(\rR\vceilingKbps*\xd9\x01\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rREASON_STEADY\x10\x01\x12\x14\n" +
+	"\x10REASON_REBALANCE\x10\x02\x12\x17\n" +
+	"\x13REASON_POP_CAPACITY\x10\x03\x12\x1e\n" +
+	"\x1aREASON_POP_SILENT_BROWNOUT\x10\x04\x12\x16\n" +
+	"\x12REASON_POP_FAILURE\x10\x05\x12\x12\n" +
+	"\x0eREASON_PEERING\x10\x06\x12\x14\n" +
+	"\x10REASON_LAST_MILE\x10\a\x12\x13\n" +
+	"\x0fREASON_OVERRIDE\x10\b*\x88\x01\n" +
+	"\x05Limit\x12\x15\n" +
+	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fLIMIT_DEVICE\x10\x01\x12\x10\n" +
+	"\fLIMIT_BUDGET\x10\x02\x12\x12\n" +
+	"\x0eLIMIT_CAPACITY\x10\x03\x12\x12\n" +
+	"\x0eLIMIT_OVERRIDE\x10\x04\x12\x1c\n" +
+	"\x18LIMIT_BUDGET_UNCONFIRMED\x10\x05*k\n" +
+	"\bPopState\x12\x15\n" +
+	"\x11POP_STATE_HEALTHY\x10\x00\x12\x17\n" +
+	"\x13POP_STATE_CONGESTED\x10\x01\x12\x15\n" +
+	"\x11POP_STATE_FAILING\x10\x02\x12\x18\n" +
+	"\x14POP_STATE_UNREPORTED\x10\x03B'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_planning_proto_rawDescOnce sync.Once
@@ -616,29 +1382,40 @@ func file_planning_proto_rawDescGZIP() []byte {
 	return file_planning_proto_rawDescData
 }
 
-var file_planning_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_planning_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_planning_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_planning_proto_goTypes = []any{
-	(*Tactics)(nil),        // 0: steer.Tactics
-	(*Explanation)(nil),    // 1: steer.Explanation
-	(*PlanFigures)(nil),    // 2: steer.PlanFigures
-	(*EventBatch)(nil),     // 3: steer.EventBatch
-	(*SummaryRequest)(nil), // 4: steer.SummaryRequest
-	(*Summary)(nil),        // 5: steer.Summary
-	(*CapacityBid)(nil),    // 6: steer.CapacityBid
-	(*CapacityBids)(nil),   // 7: steer.CapacityBids
-	(*CapacityShare)(nil),  // 8: steer.CapacityShare
-	(*CapacityShares)(nil), // 9: steer.CapacityShares
-	(*PopObservation)(nil), // 10: steer.PopObservation
-	(*PopSignal)(nil),      // 11: steer.PopSignal
+	(Reason)(0),            // 0: steer.Reason
+	(Limit)(0),             // 1: steer.Limit
+	(PopState)(0),          // 2: steer.PopState
+	(*Tactics)(nil),        // 3: steer.Tactics
+	(*Explanation)(nil),    // 4: steer.Explanation
+	(*PopFigures)(nil),     // 5: steer.PopFigures
+	(*PlanFigures)(nil),    // 6: steer.PlanFigures
+	(*EventBatch)(nil),     // 7: steer.EventBatch
+	(*SummaryRequest)(nil), // 8: steer.SummaryRequest
+	(*Summary)(nil),        // 9: steer.Summary
+	(*CapacityBid)(nil),    // 10: steer.CapacityBid
+	(*CapacityBids)(nil),   // 11: steer.CapacityBids
+	(*CapacityShare)(nil),  // 12: steer.CapacityShare
+	(*CapacityShares)(nil), // 13: steer.CapacityShares
+	(*PopObservation)(nil), // 14: steer.PopObservation
+	(*PopSignal)(nil),      // 15: steer.PopSignal
 }
 var file_planning_proto_depIdxs = []int32{
-	6, // 0: steer.CapacityBids.bids:type_name -> steer.CapacityBid
-	8, // 1: steer.CapacityShares.shares:type_name -> steer.CapacityShare
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: steer.Explanation.reason:type_name -> steer.Reason
+	1,  // 1: steer.Explanation.limit:type_name -> steer.Limit
+	2,  // 2: steer.PopFigures.state:type_name -> steer.PopState
+	5,  // 3: steer.PlanFigures.pops:type_name -> steer.PopFigures
+	10, // 4: steer.CapacityBids.bids:type_name -> steer.CapacityBid
+	2,  // 5: steer.CapacityShare.state:type_name -> steer.PopState
+	12, // 6: steer.CapacityShares.shares:type_name -> steer.CapacityShare
+	2,  // 7: steer.PopSignal.state:type_name -> steer.PopState
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_planning_proto_init() }
@@ -651,13 +1428,14 @@ func file_planning_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_planning_proto_rawDesc), len(file_planning_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   12,
+			NumEnums:      3,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_planning_proto_goTypes,
 		DependencyIndexes: file_planning_proto_depIdxs,
+		EnumInfos:         file_planning_proto_enumTypes,
 		MessageInfos:      file_planning_proto_msgTypes,
 	}.Build()
 	File_planning_proto = out.File

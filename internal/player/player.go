@@ -11,6 +11,8 @@ const (
 	ReplyTimeout = clock.Second
 	// StepInterval is the time between two downward steps of an expired ceiling.
 	StepInterval = clock.Second
+	// SafetyFactor is the share of its throughput estimate up to which a typical player chooses a rung.
+	SafetyFactor = 0.8
 )
 
 // ReportFlags says which measurements a report contains; an absent measurement is not zero.

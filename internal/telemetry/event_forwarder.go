@@ -1,23 +1,120 @@
 package telemetry
 
 import (
+	"math"
+	"math/rand/v2"
+
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/topology"
 )
 
-// Forwarder packs an edge's reports into events and sends them to the aggregators.
-type Forwarder struct{}
+const (
+	// forwardInterval is the longest time that an event waits in the edge.
+	forwardInterval clock.Millis = 100
+	// maxBatchEvents bounds a batch, and so the forwarder's memory.
+	maxBatchEvents = 16384
+	// maxEventsPerInterval is the number of reports per region and forwardInterval above which they are sampled.
+	maxEventsPerInterval = 200_000
+)
+
+// Annotation is what the edge knows about a report from the session's earlier ones.
+type Annotation struct {
+	// IntervalMs is the viewer time that the report stands for. Weighting by it makes every total independent of how
+	// often a session reports.
+	IntervalMs uint16
+	// Rate is the session's current download rate.
+	Rate  RateCode
+	Flags EventFlags
+}
+
+// Forwarder packs an edge's reports into events and sends them to both aggregators of their region.
+type Forwarder struct {
+	topology *topology.Topology
+	send     node.SendFunc
+	random   *rand.PCG
+	queues   []eventQueue
+	sentAt   clock.Millis
+}
+
+type eventQueue struct {
+	events []byte
+	baseAt clock.Millis
+	// offeredCount is the number of reports since the last timed flush.
+	offeredCount int
+	// skipRatio is the mean number of reports that are dropped for each one that is kept.
+	skipRatio uint64
+}
 
 // NewForwarder returns an empty forwarder.
-func NewForwarder(node.Environment) *Forwarder { return &Forwarder{} }
+func NewForwarder(env node.Environment) *Forwarder {
+	f := &Forwarder{send: env.Send, random: rand.NewPCG(env.Incarnation, 0)}
+	f.Reconfigure(env.StartedAt, env.Settings)
+	return f
+}
 
-// Add queues a report that has usable measurements or errors.
-func (f *Forwarder) Add(clock.Millis, *player.Report) {}
+// Add queues a report whose measurements are usable.
+func (f *Forwarder) Add(now clock.Millis, report *player.Report, annotation Annotation) {
+	region := report.Cohort.Region()
+	queue := &f.queues[region]
+	queue.offeredCount++
+	if queue.skipRatio > 0 && f.random.Uint64()%(queue.skipRatio+1) != 0 {
+		return
+	}
+	if len(queue.events) == 0 {
+		queue.baseAt = now
+	}
+	age := (max(queue.baseAt-report.MeasuredAt(), 0) + EventTimeUnit - 1) / EventTimeUnit
+	event := Event{
+		CohortIndex: uint16(f.topology.IndexInRegion(report.Cohort)),
+		Pop:         report.Path,
+		Age:         uint8(min(age, math.MaxUint8)),
+		Weight:      uint8(min((clock.Millis(annotation.IntervalMs)+EventTimeUnit/2)/EventTimeUnit, math.MaxUint8)),
+		Rate:        annotation.Rate,
+		Flags:       annotation.Flags,
+	}
+	if report.Flags&player.HasBitrate != 0 {
+		event.Bitrate = uint16(min(report.BitrateKbps/EventBitrateUnit, math.MaxUint16))
+	}
+	queue.events = AppendEvent(queue.events, event)
+	if len(queue.events) >= maxBatchEvents*EventSize {
+		f.sendBatch(region)
+	}
+}
 
-// Tick sends the queued events.
-func (f *Forwarder) Tick(clock.Millis) {}
+// Tick sends the queued events, and adapts the sampling to the report rate.
+func (f *Forwarder) Tick(now clock.Millis) {
+	elapsed := now - f.sentAt
+	if elapsed < forwardInterval-node.TickInterval/2 {
+		return
+	}
+	f.sentAt = now
+	for region := range f.queues {
+		queue := &f.queues[region]
+		if len(queue.events) > 0 {
+			f.sendBatch(topology.RegionID(region))
+		}
+		queue.skipRatio = uint64(clock.Millis(queue.offeredCount) * forwardInterval / elapsed / maxEventsPerInterval)
+		queue.offeredCount = 0
+	}
+}
+
+func (f *Forwarder) sendBatch(region topology.RegionID) {
+	queue := &f.queues[region]
+	batch := &message.EventBatch{
+		Region: uint32(region), BaseMs: int64(queue.baseAt), SampleInterval: uint32(queue.skipRatio + 1), Events: queue.events,
+	}
+	for _, aggregator := range f.topology.Regions[region].Aggregators {
+		f.send(aggregator, batch)
+	}
+	queue.events = make([]byte, 0, min(len(queue.events)*5/4, maxBatchEvents*EventSize))
+}
 
 // Reconfigure installs updated settings.
-func (f *Forwarder) Reconfigure(clock.Millis, *settings.Settings) {}
+func (f *Forwarder) Reconfigure(_ clock.Millis, updated *settings.Settings) {
+	f.topology = updated.Topology
+	f.queues = append(f.queues, make([]eventQueue, max(len(f.topology.Regions)-len(f.queues), 0))...)
+}

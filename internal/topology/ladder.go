@@ -11,3 +11,13 @@ func (l Ladder) FindRung(kbps uint32) int {
 	}
 	return rung
 }
+
+// Interpolate returns the value at kbps of the piecewise linear function that has values[rung] at each rung and is
+// constant beyond both ends.
+func (l Ladder) Interpolate(values []float64, kbps float64) float64 {
+	rung := l.FindRung(uint32(min(kbps, float64(l[len(l)-1]))))
+	if rung == len(l)-1 || kbps <= float64(l[rung]) {
+		return values[rung]
+	}
+	return values[rung] + (values[rung+1]-values[rung])*(kbps-float64(l[rung]))/float64(l[rung+1]-l[rung])
+}

@@ -1,0 +1,190 @@
+package aggregator
+
+import (
+	"math"
+	"math/bits"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+// slotLength is the granularity at which a window forgets.
+const slotLength clock.Millis = 500
+
+// regionWindow is a ring of slots by arrival time. An event is accepted only if it is still within
+// telemetry.MaxWindow of its measurement when its slot expires.
+type regionWindow struct {
+	layout    *layout
+	createdAt clock.Millis
+	slots     []slot
+	// merged is scratch space for summarize.
+	merged shardSlot
+}
+
+type slot struct {
+	// number is the slot's start time divided by slotLength.
+	number int64
+	shards []shardSlot
+}
+
+// shardSlot holds sums weighted by viewer time, in units of telemetry.EventTimeUnit.
+type shardSlot struct {
+	// cells has a row for each cohort and a column for each path.
+	cells []cell
+	// usedCells has a bit for each nonzero cell, so that clearing and merging skip the others.
+	usedCells []uint64
+	// reach has a row for each path and a column for each rung.
+	reach              []float32
+	joinCount          float32
+	oldestAt, newestAt clock.Millis
+}
+
+type cell struct {
+	telemetry.Totals
+	reportCount uint32
+}
+
+func newRegionWindow(now clock.Millis, l *layout) *regionWindow {
+	w := &regionWindow{layout: l, createdAt: now, slots: make([]slot, l.windowLength/slotLength+1)}
+	for index := range w.slots {
+		for _, cohortCount := range l.cohortCounts {
+			w.slots[index].shards = append(w.slots[index].shards, newShardSlot(l, cohortCount))
+		}
+	}
+	// ISPs are dealt to shards in turn, so the first shard is the largest.
+	w.merged = newShardSlot(l, l.cohortCounts[0])
+	return w
+}
+
+func newShardSlot(l *layout, cohortCount int) shardSlot {
+	cellCount := cohortCount * len(l.pops)
+	return shardSlot{
+		cells: make([]cell, cellCount), usedCells: make([]uint64, (cellCount+63)/64),
+		reach: make([]float32, len(l.pops)*len(l.ladder)), oldestAt: math.MaxInt64,
+	}
+}
+
+func (s *shardSlot) forEachUsedCell(visit func(index int)) {
+	for wordIndex, word := range s.usedCells {
+		for ; word != 0; word &= word - 1 {
+			visit(wordIndex*64 + bits.TrailingZeros64(word))
+		}
+	}
+}
+
+func (s *shardSlot) reset() {
+	s.forEachUsedCell(func(index int) { s.cells[index] = cell{} })
+	clear(s.usedCells)
+	clear(s.reach)
+	s.joinCount, s.oldestAt, s.newestAt = 0, math.MaxInt64, 0
+}
+
+func (s *shardSlot) merge(other *shardSlot) {
+	other.forEachUsedCell(func(index int) {
+		s.cells[index].Add(&other.cells[index].Totals)
+		s.cells[index].reportCount += other.cells[index].reportCount
+	})
+	for index, word := range other.usedCells {
+		s.usedCells[index] |= word
+	}
+	for index, weight := range other.reach {
+		s.reach[index] += weight
+	}
+	s.joinCount += other.joinCount
+	s.oldestAt, s.newestAt = min(s.oldestAt, other.oldestAt), max(s.newestAt, other.newestAt)
+}
+
+func (w *regionWindow) getCurrentSlot(now clock.Millis) *slot {
+	number := int64(now / slotLength)
+	current := &w.slots[uint64(number)%uint64(len(w.slots))]
+	if current.number != number {
+		current.number = number
+		for index := range current.shards {
+			current.shards[index].reset()
+		}
+	}
+	return current
+}
+
+func (w *regionWindow) recordBatch(now clock.Millis, batch *message.EventBatch) {
+	l, current := w.layout, w.getCurrentSlot(now)
+	minMeasuredAt := clock.Millis(current.number+int64(len(w.slots)))*slotLength - telemetry.MaxWindow
+	baseAt, scale := min(clock.Millis(batch.BaseMs), now), float32(batch.SampleInterval)
+	var event telemetry.Event
+	for data := batch.Events; len(data) >= telemetry.EventSize; data = data[telemetry.EventSize:] {
+		event.Decode(data)
+		measuredAt := baseAt - clock.Millis(event.Age)*telemetry.EventTimeUnit
+		if measuredAt < minMeasuredAt || int(event.CohortIndex) >= len(l.cohorts) || int(event.Pop+1) >= len(l.pathByPop) {
+			continue
+		}
+		address, path := l.cohorts[event.CohortIndex], int(l.pathByPop[event.Pop+1])
+		if path < 0 {
+			continue
+		}
+		shard, weight, rate := &current.shards[address.shardOffset], scale*float32(event.Weight), l.rates[event.Rate]
+		shard.oldestAt, shard.newestAt = min(shard.oldestAt, measuredAt), max(shard.newestAt, measuredAt)
+		shard.reach[path*len(l.ladder)+int(min(rate.rung, address.topRung))] += weight
+		if event.Flags&telemetry.EventJoined != 0 {
+			shard.joinCount += scale
+		}
+		index := uint(address.firstCell) + uint(path)
+		shard.usedCells[index/64] |= 1 << (index % 64)
+		shard.cells[index].addEvent(&event, weight, rate.logKbps, float32(l.ladder[address.topRung]))
+	}
+}
+
+func (c *cell) addEvent(event *telemetry.Event, weight, logKbps, topKbps float32) {
+	c.reportCount++
+	c.Viewers += weight
+	if event.Flags&telemetry.EventStalled != 0 {
+		c.StalledViewers += weight
+	}
+	if event.Flags&telemetry.EventError != 0 {
+		c.ErrorViewers += weight
+	}
+	if event.Bitrate != 0 {
+		c.BitrateViewers += weight
+		c.BitrateKbps += weight * min(float32(event.Bitrate)*telemetry.EventBitrateUnit, topKbps)
+	}
+	if event.Rate != 0 && event.Flags&telemetry.EventSelected == 0 {
+		c.RateViewers += weight
+		c.LogRate += weight * logKbps
+	}
+}
+
+func (w *regionWindow) isFilling(now clock.Millis) bool {
+	return now-w.createdAt < w.layout.windowLength/2
+}
+
+// summarize completes summary with the window of the shard at shardOffset in Region.Shards.
+func (w *regionWindow) summarize(now clock.Millis, shardOffset int, summary *message.Summary) {
+	firstNumber, merged := int64(now/slotLength)-int64(len(w.slots))+1, &w.merged
+	merged.reset()
+	for index := range w.slots {
+		if w.slots[index].number >= firstNumber {
+			merged.merge(&w.slots[index].shards[shardOffset])
+		}
+	}
+	if merged.oldestAt > merged.newestAt {
+		return
+	}
+	summary.OldestMs, summary.NewestMs = int64(merged.oldestAt), int64(merged.newestAt)
+	span := now - max(clock.Millis(firstNumber)*slotLength, w.createdAt)
+	scale, pops := float32(telemetry.EventTimeUnit)/float32(span), w.layout.pops
+	summary.JoinsPerSecond = merged.joinCount / float32(span.Seconds())
+	cellCount := 0
+	for _, word := range merged.usedCells {
+		cellCount += bits.OnesCount64(word)
+	}
+	telemetry.ReserveCells(summary, cellCount)
+	merged.forEachUsedCell(func(index int) {
+		cohortIndex := index / len(pops)
+		summary.CohortReportCounts[cohortIndex] += merged.cells[index].reportCount
+		telemetry.AppendCell(summary, &telemetry.Cell{CohortIndex: cohortIndex, Pop: pops[index%len(pops)], Totals: merged.cells[index].Totals}, scale)
+	})
+	summary.ReachViewers = make([]float32, (len(pops)-1)*len(w.layout.ladder))
+	for index := range summary.ReachViewers {
+		summary.ReachViewers[index] = scale * merged.reach[index]
+	}
+}

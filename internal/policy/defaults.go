@@ -1,0 +1,59 @@
+package policy
+
+// define returns the name, default and range of each parameter of the policy p.Name.
+func (p *Parameters) define() []Definition {
+	switch p.Name {
+	case MPC:
+		return []Definition{
+			{"horizon_seconds", 30, 1, 60, &p.HorizonSeconds},
+			{"move_cost", 3, 0, 10, &p.MoveCost},
+			{"move_gain", 0.04, 0.005, 0.2, &p.MoveGain},
+			{"temperature", 0.04, 0.01, 0.3, &p.Temperature},
+			{"pressure_price", 0.08, 0, 0.5, &p.PressurePrice},
+			{"error_cost", 6, 0, 30, &p.ErrorCost},
+			{"suspension_seconds", 30, 0, 120, &p.SuspensionSeconds},
+			{"standby_share", 0.01, 0, 0.05, &p.StandbyShare},
+			{"max_utilization", 0.94, 0.7, 1, &p.MaxUtilization},
+			{"burst_margin", 0.06, 0, 0.2, &p.BurstMargin},
+			{"drain_utilization", 0.6, 0.3, 1, &p.DrainUtilization},
+			{"congested_goodput", 0.73, 0, 1, &p.CongestedGoodput},
+			{"probe_seconds", 30, 5, 90, &p.ProbeSeconds},
+			{"arrival_gain", 0.02, 0.002, 0.1, &p.ArrivalGain},
+			{"rescue_margin", 0.3, 0, 1.5, &p.RescueMargin},
+			{"rescue_lead", 0.75, -1, 3, &p.RescueLead},
+			{"buffer_spend", 0.4, 0.1, 10, &p.BufferSpend},
+			{"join_kbps", 730, 0, 10000, &p.JoinKbps},
+			{"fast_ratio", 1.8, 0, 3, &p.FastRatio},
+			{"upgrade_gain", 0.1, 0.02, 10, &p.UpgradeGain},
+		}
+	case Reactive:
+		return []Definition{
+			{"failover_errors", 1, 1, 3, &p.FailoverErrors},
+			{"premium_exponent", 1, 0, 2, &p.PremiumExponent},
+			{"departure_rate", 0.2, 0.01, 0.6, &p.DepartureRate},
+			{"high_utilization", 0.93, 0.7, 1, &p.HighUtilization},
+			{"low_utilization", 0.88, 0.6, 0.98, &p.LowUtilization},
+			{"detour_gain", 0.2, 0.01, 1, &p.DetourGain},
+			{"error_threshold", 0.08, 0.01, 0.5, &p.ErrorThreshold},
+			{"slow_ratio", 0.35, 0.05, 0.8, &p.SlowRatio},
+			{"hold_seconds", 30, 1, 120, &p.HoldSeconds},
+			{"return_rate", 0.02, 0.001, 0.2, &p.ReturnRate},
+		}
+	case Bandit:
+		return []Definition{
+			{"failover_errors", 1, 1, 3, &p.FailoverErrors},
+			{"premium_exponent", 1, 0, 2, &p.PremiumExponent},
+			{"departure_rate", 0.05, 0.002, 0.6, &p.DepartureRate},
+			{"temperature", 0.1, 0.01, 1, &p.Temperature},
+			{"error_cost", 6, 0, 30, &p.ErrorCost},
+			{"discount", 0.8, 0.1, 1, &p.Discount},
+			{"exploration", 0.05, 0, 1, &p.Exploration},
+			{"prior_viewers", 50, 1, 500, &p.PriorViewers},
+			{"throughput_reward", 0.2, 0, 1, &p.ThroughputReward},
+			{"cost_penalty", 0.2, 0, 1, &p.CostPenalty},
+			{"switch_gap", 0.3, 0, 2, &p.SwitchGap},
+		}
+	default:
+		return nil
+	}
+}
