@@ -2,16 +2,19 @@
 package dispatch
 
 import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/policy"
 	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
-
-// Session is the dispatcher's state for one session. The zero value is a new session.
-type Session struct{}
 
 // Tokens is the edge's stock of admission tokens.
 type Tokens interface {
@@ -44,53 +47,106 @@ type Proposal struct {
 	MoveRung int
 }
 
-// Dispatcher chooses each session's path and ceiling within its cohort's lease.
+// Dispatcher chooses each session's path and ceiling within its cohort's lease. It allocates nothing per report.
 type Dispatcher struct {
-	ladder topology.Ladder
-	tokens Tokens
+	settings   *settings.Settings
+	ladder     topology.Ladder
+	parameters *policy.Parameters
+	// isPredictive is false for the rival policies, which fail over after errors and use no pooled evidence.
+	isPredictive bool
+	model        playerModel
+	// maxViewerMs bounds the viewer time that one report stands for.
+	maxViewerMs float32
+	// topRungs is indexed by device class.
+	topRungs []int
+	tokens   Tokens
+	random   rand.PCG
+	// pops is indexed by PopID, and usedPops lists those of the edge's regions.
+	pops     []popView
+	usedPops []topology.PopID
+	// freshAt is indexed by RegionID, and holds when a lease of the region was last fresh.
+	freshAt    []clock.Millis
+	self       topology.NodeID
+	slotNumber clock.Millis
 }
 
 // New returns a dispatcher with no observations.
 func New(env node.Environment, tokens Tokens) *Dispatcher {
-	return &Dispatcher{ladder: env.Settings.Topology.Ladder, tokens: tokens}
-}
-
-// Decide returns the proposal for one report.
-func (d *Dispatcher) Decide(_ clock.Millis, _ *Session, r *Request) Proposal {
-	proposal := Proposal{MoveTo: topology.NoPop}
-	for index, pop := range r.Lease.Pops {
-		rung := SelectRung(d.ladder, r.Lease.CeilingsKbps[index], r.Dither)
-		if topology.PopID(pop) == r.Report.Path {
-			return Proposal{StayRung: rung, MoveTo: topology.NoPop}
-		}
-		if proposal.MoveTo == topology.NoPop && d.tokens.HasToken(topology.PopID(pop)) {
-			proposal.MoveTo, proposal.MoveRung = topology.PopID(pop), rung
-		}
-	}
-	return proposal
-}
-
-// RecordMove notes that the guard accepted a proposed move or join.
-func (d *Dispatcher) RecordMove(clock.Millis, *Session, *Request, topology.PopID) {}
-
-// Remove forgets a session that has ended.
-func (d *Dispatcher) Remove(*Session) {}
-
-// Tick runs timers.
-func (d *Dispatcher) Tick(clock.Millis) {}
-
-// RecordSignal installs a pop-agent's estimate of a PoP.
-func (d *Dispatcher) RecordSignal(clock.Millis, topology.PopID, *message.PopSignal) {}
-
-// BuildObservation returns what the edge's sessions recently measured on a PoP, or nil.
-func (d *Dispatcher) BuildObservation(clock.Millis, topology.PopID) *message.PopObservation {
-	return nil
+	d := &Dispatcher{self: env.Self, tokens: tokens, random: *rand.NewPCG(env.Incarnation, 1), slotNumber: env.StartedAt / slotLength}
+	d.Reconfigure(env.StartedAt, env.Settings)
+	return d
 }
 
 // Reconfigure installs updated settings.
-func (d *Dispatcher) Reconfigure(_ clock.Millis, updated *settings.Settings) {
-	d.ladder = updated.Topology.Ladder
+func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
+	t := updated.Topology
+	d.settings, d.ladder, d.model = updated, t.Ladder, newPlayerModel(&t.Deployment.Player, t.Ladder)
+	d.parameters = policy.ResolveOrDefault(t.Deployment.Policy)
+	d.isPredictive = d.parameters.Name == policy.MPC
+	d.maxViewerMs = min(4*d.model.intervalMs, math.MaxUint8*float32(telemetry.EventTimeUnit))
+	d.topRungs, d.usedPops = nil, nil
+	for _, device := range t.Deployment.DeviceClasses {
+		d.topRungs = append(d.topRungs, t.Ladder.FindRung(uint32(device.MaxKbps)))
+	}
+	for len(d.pops) < len(t.Pops) {
+		d.pops = append(d.pops, popView{probeAt: now})
+	}
+	d.freshAt = append(d.freshAt, make([]clock.Millis, max(len(t.Regions)-len(d.freshAt), 0))...)
+	if self := t.FindNode(d.self); self != nil {
+		for _, region := range self.RegionIDs {
+			d.usedPops = append(d.usedPops, t.Regions[region].Pops...)
+		}
+	}
+	slices.Sort(d.usedPops)
+	d.usedPops = slices.Compact(d.usedPops)
 }
+
+// Tick advances the windows of the PoPs.
+func (d *Dispatcher) Tick(now clock.Millis) {
+	elapsedSlotCount := int(now/slotLength - d.slotNumber)
+	if elapsedSlotCount <= 0 {
+		return
+	}
+	d.slotNumber = now / slotLength
+	// A whole number of report intervals counts each session equally often.
+	intervalSlots := max(int(d.model.intervalMs/float32(slotLength)), 1)
+	countingSlots := min(max(int(2*clock.Second/slotLength)/intervalSlots, 1)*intervalSlots, slotCount-1)
+	for _, pop := range d.usedPops {
+		view := &d.pops[pop]
+		view.rotate(elapsedSlotCount)
+		if view.observation = view.summarize(countingSlots, d.model.intervalMs); view.observation != nil {
+			view.probeAt = now
+		}
+		view.fastKbps = float32(d.parameters.FastRatio) * view.observation.GetMeanKbps()
+		view.diagnose(now)
+	}
+}
+
+// RecordSignal installs a pop-agent's estimate of a PoP.
+func (d *Dispatcher) RecordSignal(now clock.Millis, pop topology.PopID, signal *message.PopSignal) {
+	view := &d.pops[pop]
+	view.signal, view.signalAt = signal, now
+	view.diagnose(now)
+}
+
+// BuildObservation returns what the edge's sessions recently measured on a PoP, or nil.
+func (d *Dispatcher) BuildObservation(_ clock.Millis, pop topology.PopID) *message.PopObservation {
+	return d.pops[pop].observation
+}
+
+// RecordMove notes that the guard accepted a proposed move or join.
+func (d *Dispatcher) RecordMove(now clock.Millis, s *Session, r *Request, to topology.PopID) {
+	s.flags, s.movedAt, s.errorCount, s.slowCount = s.proposedFlags, newStamp(now), 0, 0
+	d.pops[to].probeAt = now
+	if r.Report.Path == topology.NoPop {
+		s.flags |= hasJustJoined
+	} else {
+		s.flags, s.previousPop = s.flags|hasPreviousPop, r.Report.Path
+	}
+}
+
+// drawUniform returns a random number in [0, 1).
+func (d *Dispatcher) drawUniform() float32 { return float32(d.random.Uint64()>>40) / (1 << 24) }
 
 // SelectRung returns a session's rung under ceilingKbps. If the ceiling is between two rungs, the share of dither
 // values that get the higher one makes the mean equal to the ceiling.

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/dispatch"
 	"kiwara.example/steer/internal/player"
 )
 
@@ -14,7 +15,11 @@ func (e *Edge) HandleMeasurements(now clock.Millis, reports []player.Report) {
 		if e.leases.findCohort(report.Cohort) == nil || !e.leases.isCandidate(report.Cohort, report.Path) {
 			e.counters.RejectedReportCount++
 		} else if isMeasured(now, report) {
-			e.forwarder.Add(now, report)
+			history := &dispatch.Session{}
+			if _, s := e.sessions.locate(report.Session); s != nil {
+				history = &s.dispatch
+			}
+			e.forwarder.Add(now, report, e.dispatcher.Observe(now, history, report, true))
 		}
 	}
 }

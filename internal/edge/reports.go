@@ -49,8 +49,9 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 		return directive
 	}
 	measured := isMeasured(now, report)
-	if measured {
-		e.forwarder.Add(now, report)
+	annotation := e.dispatcher.Observe(now, &s.dispatch, report, measured)
+	if hasWaited := report.Path == topology.NoPop && report.HeldIssuedAt != 0; measured || hasWaited {
+		e.forwarder.Add(now, report, annotation)
 	}
 	s.playback.update(report, e.env.Settings.IsSteered(s.id))
 	isGuarded := needsGuard(s, report)

@@ -172,6 +172,5 @@ func (e *Edge) getSilenceLimit(now clock.Millis) clock.Millis {
 }
 
 func (e *Edge) deleteSession(s *session) {
-	e.dispatcher.Remove(&s.dispatch)
 	e.sessions.remove(s)
 }

@@ -71,16 +71,7 @@ func ComputeDigest(l *message.Lease) string {
 // NewDefault returns the lease that an edge uses for a cohort of region that has none. It spreads joiners over the
 // region's own standard PoPs, and leaves the ceiling to the edge's allowance.
 func NewDefault(t *topology.Topology, region topology.RegionID) *message.Lease {
-	rank := func(id topology.PopID) int {
-		switch pop := t.Pops[id]; {
-		case pop.Premium:
-			return 2
-		case pop.Region != region:
-			return 1
-		default:
-			return 0
-		}
-	}
+	rank := func(pop topology.PopID) int { return RankFallback(t, region, pop) }
 	pops := slices.Clone(t.Regions[region].Pops)
 	slices.SortStableFunc(pops, func(a, b topology.PopID) int { return rank(a) - rank(b) })
 	weightedCount := 0
@@ -96,4 +87,16 @@ func NewDefault(t *topology.Topology, region topology.RegionID) *message.Lease {
 		}
 	}
 	return l
+}
+
+// RankFallback orders the paths of region: the standard tier before the premium one, and within a tier local PoPs first.
+func RankFallback(t *topology.Topology, region topology.RegionID, pop topology.PopID) int {
+	rank := 0
+	if t.Pops[pop].Premium {
+		rank += 2
+	}
+	if t.Pops[pop].Region != region {
+		rank++
+	}
+	return rank
 }

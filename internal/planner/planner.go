@@ -5,6 +5,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/policy"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/topology"
 )
@@ -38,14 +39,69 @@ type Planner interface {
 	Plan(Input) Output
 }
 
-type holding struct{}
+// strategy is the part of planning in which the policies differ.
+type strategy interface {
+	// prepare runs once per plan, after the shard's state is updated. It returns Output.OldestMs.
+	prepare(shard *shardState) clock.Millis
+	// decide completes the draft of a cohort that has reports, whose ceilings are preset to the budget's.
+	decide(shard *shardState, cohortIndex int, d *draft)
+	// finish may adjust all drafts together, and completes the capacity bids.
+	finish(shard *shardState, drafts []draft, bids []*message.CapacityBid)
+}
 
-func (holding) Plan(input Input) Output {
-	return Output{Leases: make([]*message.Lease, len(input.Leases))}
+type shardPlanner struct {
+	state    *shardState
+	strategy strategy
+	// drafts is parallel to the shard's cohorts.
+	drafts []draft
+	issuer issuer
 }
 
 // New returns the planner that the deployment's policy names.
-func New(_ *settings.Settings, _ topology.ShardID) (Planner, error) { return holding{}, nil }
+func New(s *settings.Settings, shard topology.ShardID) (Planner, error) {
+	parameters, err := policy.Resolve(s.Topology.Deployment.Policy)
+	if err != nil {
+		return nil, err
+	}
+	state := newShardState(s, shard, parameters)
+	p := &shardPlanner{state: state, drafts: newDrafts(len(state.cohorts), len(state.paths))}
+	switch parameters.Name {
+	case policy.Reactive:
+		p.strategy = newReactive(state)
+	case policy.Bandit:
+		p.strategy = newBandit(state)
+	default:
+		p.strategy = newPredictive(state)
+	}
+	return p, nil
+}
 
-// ValidatePolicy returns an error if policy has an unknown name or an invalid parameter.
-func ValidatePolicy(_ config.Policy) error { return nil }
+// ValidatePolicy returns an error if configured has an unknown name or an invalid parameter.
+func ValidatePolicy(configured config.Policy) error {
+	_, err := policy.Resolve(configured)
+	return err
+}
+
+// Plan implements Planner. A cohort without reports of its own is not planned, whatever its neighbors show.
+func (p *shardPlanner) Plan(input Input) Output {
+	state := p.state
+	state.update(input)
+	output := Output{Leases: make([]*message.Lease, len(p.drafts)), OldestMs: p.strategy.prepare(state)}
+	for index := range p.drafts {
+		d := &p.drafts[index]
+		if d.isPlanned = input.Summary.CohortReportCounts[index] > 0; d.isPlanned {
+			d.reset(state, index)
+			p.strategy.decide(state, index, d)
+			d.constrainWeights(state, index)
+		}
+	}
+	output.CapacityBids = state.buildCapacityBids()
+	p.strategy.finish(state, p.drafts, output.CapacityBids)
+	for index := range p.drafts {
+		if p.drafts[index].isPlanned {
+			output.Leases[index] = p.issuer.issueLease(state, index, &p.drafts[index])
+		}
+	}
+	output.SpendBid, output.Figures = state.buildSpendBid(), state.buildFigures()
+	return output
+}

@@ -1,0 +1,130 @@
+package capacity
+
+import (
+	"math"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+const (
+	// failureMemory keeps viewers away from a failing PoP for a while after the last of them has left it.
+	failureMemory = 8 * clock.Second
+	// drainDuration is how long the ceiling stays low after congestion, while buffers refill.
+	drainDuration = clock.Second
+	// minCongestedUtilization is the load below which slow downloads show slow viewers, not a congested PoP.
+	minCongestedUtilization = 0.02
+	// fillSeconds is the time in which planned moves may fill a PoP's spare capacity.
+	fillSeconds = 10
+	// assumedRampShare is a low estimate of the share of its capacity that a PoP admits per admission window.
+	assumedRampShare = 0.15
+	// loadTolerance is the ratio of load to the players' bitrates that refills and abandoned requests explain.
+	loadTolerance = 1.15
+	// minStandbyViewers is the number of viewers that a PoP in standby may always have.
+	minStandbyViewers = 6
+)
+
+// outcome is the result of one clearing.
+type outcome struct {
+	state message.PopState
+	// levelKbps is the ceiling at which the forecast demand fits, or 0 for any.
+	levelKbps, pressure, arrivalLimit float64
+}
+
+// update clears the market unless the last clearing is recent.
+func (m *Market) update(now clock.Millis) {
+	if now-m.updatedAt < updateInterval {
+		return
+	}
+	elapsed := min(now-m.updatedAt, clock.Second)
+	m.updatedAt = now
+	oldestMs := m.expire(now)
+	observed := m.mergeObservations()
+	m.demand.merge(m.ladder, m.bids)
+	m.outcome.state = m.diagnose(now, elapsed, observed)
+	var ceilingKbps float64
+	if len(m.reports) > 0 && m.parameters.MaxUtilization > 0 {
+		ceilingKbps = m.clearCapacity(now, observed)
+	} else {
+		m.outcome = outcome{state: m.outcome.state}
+	}
+	m.signal = &message.PopSignal{OldestMs: oldestMs, State: m.outcome.state, CeilingKbps: uint32(math.Ceil(ceilingKbps))}
+}
+
+// diagnose returns the PoP's state, and adapts the capacity limit to it.
+func (m *Market) diagnose(now, elapsed clock.Millis, observed *message.PopObservation) message.PopState {
+	state, _ := telemetry.DiagnosePop(observed)
+	if state == message.PopState_POP_STATE_FAILING {
+		m.failingAt = now
+	}
+	if now-m.failingAt <= failureMemory {
+		return message.PopState_POP_STATE_FAILING
+	}
+	if len(m.reports) == 0 {
+		return message.PopState_POP_STATE_UNREPORTED
+	}
+	latest := m.reports[len(m.reports)-1]
+	loadKbps, reportedKbps := float64(latest.LoadKbps), float64(latest.CapacityKbps)
+	if state == message.PopState_POP_STATE_HEALTHY || loadKbps < minCongestedUtilization*reportedKbps {
+		m.limit.grow(elapsed.Seconds(), m.parameters.ProbeSeconds, loadKbps, reportedKbps)
+		return message.PopState_POP_STATE_HEALTHY
+	}
+	m.congestedAt = now
+	if m.parameters.CongestedGoodput > 0 {
+		m.limit.cut(now, loadKbps/m.parameters.CongestedGoodput, reportedKbps)
+	}
+	return state
+}
+
+// clearCapacity sets the level, the pressure and the arrival limit, and returns the signal's ceiling or 0.
+func (m *Market) clearCapacity(now clock.Millis, observed *message.PopObservation) float64 {
+	p, d, result := m.parameters, &m.demand, &m.outcome
+	latest := m.reports[len(m.reports)-1]
+	capacityKbps, backgroundKbps := m.limit.apply(float64(latest.CapacityKbps)), m.estimateBackground(observed)
+	utilization := max(p.MaxUtilization-p.BurstMargin*math.Sqrt(1e6/max(capacityKbps, 1)), p.DrainUtilization)
+	usableKbps := max(utilization*capacityKbps-backgroundKbps, 1)
+	viewerCount := max(d.viewerCount, float64(observed.ViewerCount), 1)
+	if d.hasBids() {
+		meanKbps := m.ladder.Interpolate(d.meanKbps, d.budgetCeilingKbps)
+		result.levelKbps, result.pressure = d.findLevel(usableKbps/viewerCount), viewerCount*meanKbps/usableKbps
+		result.arrivalLimit = p.ArrivalGain*min(viewerCount, usableKbps/float64(m.ladder[0])) + max(usableKbps/meanKbps-viewerCount, 0)/fillSeconds
+	}
+	ceilingKbps := result.levelKbps
+	if now-m.congestedAt <= drainDuration {
+		ceilingKbps = lowerLevel(ceilingKbps, d.findLevel((p.DrainUtilization*capacityKbps-backgroundKbps)/viewerCount))
+	}
+	// Headroom is spare capacity divided by the mean bitrate, so a lower ceiling lets more viewers in.
+	if d.admissionCount >= 1 {
+		rampKbps := max(float64(latest.Headroom)*float64(observed.MeanKbps), assumedRampShare*capacityKbps)
+		ceilingKbps = lowerLevel(ceilingKbps, d.findLevel(min(rampKbps/d.admissionCount, usableKbps/(viewerCount+d.admissionCount))))
+	}
+	if d.standbyCount > 0 && float64(observed.ViewerCount) <= max(p.StandbyShare*d.standbyCount, minStandbyViewers) {
+		m.standbyUntilAt = now + m.standbyRelease
+	}
+	if now < m.standbyUntilAt {
+		ceilingKbps = float64(m.ladder[0])
+	}
+	return ceilingKbps
+}
+
+// lowerLevel returns the lower of two levels, of which 0 means unlimited.
+func lowerLevel(a, b float64) float64 {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
+
+// estimateBackground returns the load in kbit/s that the observed sessions do not explain, such as other tenants'.
+func (m *Market) estimateBackground(observed *message.PopObservation) float64 {
+	if observed.ViewerCount > 0 && observed.MeanKbps == 0 {
+		return 0
+	}
+	lowestLoadKbps := m.reports[0].LoadKbps
+	for _, report := range m.reports {
+		lowestLoadKbps = min(lowestLoadKbps, report.LoadKbps)
+	}
+	viewerCount := max(float64(observed.ViewerCount), m.demand.viewerCount)
+	return max(float64(lowestLoadKbps)-loadTolerance*viewerCount*float64(observed.MeanKbps), 0)
+}

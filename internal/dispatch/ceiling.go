@@ -1,0 +1,73 @@
+package dispatch
+
+import (
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+// irreversibleArrivalDivisor divides the bitrate of a session that is rescued while its ceiling cannot rise again.
+const irreversibleArrivalDivisor = 3
+
+// selectPathRung returns the session's ceiling on pop before its own buffer is considered.
+func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps uint32) int {
+	cohort, t := c.Report.Cohort, d.settings.Topology
+	topRung := d.topRungs[cohort.Device()]
+	if view := &d.pops[pop]; d.isPredictive && view.ceilingKbps != 0 && (c.isReversible || !view.isHealthy()) {
+		leaseKbps = min(leaseKbps, view.ceilingKbps)
+	}
+	rung := min(SelectRung(d.ladder, leaseKbps, c.Dither), topRung)
+	if price := t.Pops[pop].Price; !c.BudgetConfirmed && price > t.LowestPrice && t.Pops[pop].Premium {
+		// The session may cost what its lease would allow it on the cheapest path.
+		cheapestKbps := min(lease.FindMaxCeiling(c.Lease), d.ladder[topRung])
+		rung = min(rung, d.ladder.FindRung(uint32(int64(t.LowestPrice.RateAt(int64(cheapestKbps)))/int64(price))))
+	}
+	return rung
+}
+
+// selectStayRung returns the ceiling on the current path. A session with a short buffer gets a rung whose download
+// takes only a part of that buffer.
+func (d *Dispatcher) selectStayRung(c *decision) int {
+	var leaseKbps uint32
+	if c.pathIndex >= 0 {
+		leaseKbps = c.Lease.CeilingsKbps[c.pathIndex]
+	} else {
+		leaseKbps = lease.FindMaxCeiling(c.Lease)
+	}
+	rung := d.selectPathRung(c, c.Report.Path, leaseKbps)
+	if !d.isPredictive || !c.Measured || c.Report.Flags&player.HasBuffer == 0 {
+		return rung
+	}
+	f, m := &c.forecast, &d.model
+	if !c.isReversible && (f.nextBufferMs > m.requestBufferMs/2 || c.Report.Flags&player.Starting != 0) {
+		return rung
+	}
+	if f.rateKbps == 0 {
+		if f.nextBufferMs < m.requestBufferMs/2 {
+			return min(rung, d.ladder.FindRung(uint32(d.parameters.JoinKbps)))
+		}
+		return rung
+	}
+	downloadMs := min(float32(d.parameters.BufferSpend)*f.nextBufferMs, max(m.timeoutMs/2, m.segmentMs)*float32(d.parameters.BufferSpend)*3)
+	if safeKbps := f.rateKbps * downloadMs / m.segmentMs; safeKbps < float32(d.ladder[rung]) {
+		return d.ladder.FindRung(uint32(safeKbps))
+	}
+	return rung
+}
+
+// selectMoveRung returns the first ceiling on the lease's path at targetIndex.
+func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind) int {
+	rung := d.selectPathRung(c, topology.PopID(c.Lease.Pops[targetIndex]), c.Lease.CeilingsKbps[targetIndex])
+	switch {
+	case !d.isPredictive:
+		return rung
+	case kind == moveRescue && !c.isReversible:
+		return min(rung, d.ladder.FindRung(max(c.Report.BitrateKbps, c.Report.Held.Kbps)/irreversibleArrivalDivisor))
+	case kind == moveRescue || kind == moveProbe:
+		return 0
+	case kind == moveJoin && c.isReversible:
+		return min(rung, d.ladder.FindRung(uint32(d.parameters.JoinKbps)))
+	default:
+		return rung
+	}
+}

@@ -1,0 +1,192 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// plannedDwell is how long a session stays on a path before a planned move.
+	plannedDwell = 10 * clock.Second
+	// rescueDwell is how long a session stays on a healthy PoP before a rescue, since its last mile may be at fault.
+	rescueDwell = 3 * clock.Second
+	// reversalDwell is how long a session does not return to its previous path.
+	reversalDwell = 65 * clock.Second
+	// probeDuration is how long a session serves as a probe.
+	probeDuration = 3 * clock.Minute
+	// drainRate is the share of sessions per second that leave a path that the operator has excluded.
+	drainRate = 0.1
+	// slowReportCount is the number of consecutive slow reports after which a session tries a faster path.
+	slowReportCount = 3
+)
+
+// decision is the context of one call of Decide.
+type decision struct {
+	*Request
+	now     clock.Millis
+	session *Session
+	// pathIndex is the position of the current path in the lease, or -1.
+	pathIndex int
+	forecast  forecast
+	// isReversible is false while the region has no fresh lease, since a lowered ceiling can then not rise again.
+	isReversible bool
+}
+
+// Decide returns the proposal for one report.
+func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
+	report, region := r.Report, r.Report.Cohort.Region()
+	if r.Fresh {
+		d.freshAt[region] = now
+	}
+	c := decision{Request: r, now: now, session: s, pathIndex: -1}
+	c.isReversible = r.Fresh || float32(now-d.freshAt[region]) <= d.model.intervalMs
+	s.proposedFlags = 0
+	if report.Path == topology.NoPop {
+		return d.proposeMove(&c, 0, d.selectPath(&c, moveJoin), moveJoin)
+	}
+	c.pathIndex = slices.Index(r.Lease.Pops, uint32(report.Path))
+	if r.Measured {
+		c.forecast = d.model.predictDownload(report)
+		s.recordErrors(now, report.ErrorCount)
+	}
+	stayRung := d.selectStayRung(&c)
+	kind := d.selectMoveKind(&c, stayRung)
+	if kind == moveNone {
+		return Proposal{StayRung: stayRung, MoveTo: topology.NoPop}
+	}
+	return d.proposeMove(&c, stayRung, d.selectPath(&c, kind), kind)
+}
+
+func (s *Session) recordErrors(now clock.Millis, count uint8) {
+	if s.errorCount > 0 && s.failedAt.getAge(now) > telemetry.MaxWindow {
+		s.errorCount = 0
+	}
+	if count > 0 {
+		s.errorCount, s.failedAt = uint8(min(int(s.errorCount)+int(count), math.MaxUint8)), newStamp(now)
+	}
+}
+
+func (d *Dispatcher) proposeMove(c *decision, stayRung, targetIndex int, kind moveKind) Proposal {
+	if targetIndex < 0 {
+		return Proposal{StayRung: stayRung, MoveTo: topology.NoPop}
+	}
+	switch kind {
+	case moveProbe:
+		c.session.proposedFlags = isProbe
+	case moveUpgrade, moveExplore:
+		c.session.proposedFlags = isUpgraded
+	default:
+	}
+	return Proposal{StayRung: stayRung, MoveTo: topology.PopID(c.Lease.Pops[targetIndex]), MoveRung: d.selectMoveRung(c, targetIndex, kind)}
+}
+
+// selectMoveKind returns the most urgent reason for the session to change path.
+func (d *Dispatcher) selectMoveKind(c *decision, stayRung int) moveKind {
+	s, report := c.session, c.Report
+	if d.needsRescue(c) {
+		return moveRescue
+	}
+	if c.pathIndex < 0 || !d.settings.IsPopAllowed(c.now, report.Cohort, report.Path) {
+		if d.drawUniform() < drainRate*d.model.intervalMs/1000 {
+			return moveDrain
+		}
+		return moveNone
+	}
+	tactics, dwell := c.Lease.Tactics, s.movedAt.getAge(c.now)
+	if !c.Fresh || dwell < plannedDwell || s.flags&isProbe != 0 && dwell < probeDuration {
+		return moveNone
+	}
+	if rates := tactics.GetDeparturePpm(); c.pathIndex < len(rates) && rates[c.pathIndex] > 0 &&
+		d.drawUniform() < float32(rates[c.pathIndex])*d.model.intervalMs/1e9 {
+		return movePlanned
+	}
+	if !d.isPredictive || !c.Measured || c.forecast.rateKbps == 0 {
+		return moveNone
+	}
+	if d.findProbeTarget(c) >= 0 {
+		return moveProbe
+	}
+	return d.selectMoveOfSlowSession(c, dwell)
+}
+
+// needsRescue reports whether the session must leave now. Only a move abandons the request in flight.
+func (d *Dispatcher) needsRescue(c *decision) bool {
+	s, report := c.session, c.Report
+	if !d.isPredictive {
+		return float64(s.errorCount) >= d.parameters.FailoverErrors
+	}
+	view := &d.pops[report.Path]
+	if view.isFailing() {
+		return true
+	}
+	if !c.Measured || view.isHealthy() && s.movedAt.getAge(c.now) < rescueDwell && c.forecast.rateKbps > minRateKbps {
+		return false
+	}
+	if s.errorCount >= 2 && report.ErrorCount > 0 {
+		return true
+	}
+	if d.parameters.RescueLead < 0 {
+		return false
+	}
+	if !isRequestSampled(report) && report.Flags&player.Stalled != 0 {
+		return report.ErrorCount > 0 || c.forecast.rateKbps < d.model.lowestKbps
+	}
+	bufferMs, readyMs := float32(report.BufferMs), c.forecast.readyMs
+	if readyMs+float32(d.parameters.RescueMargin)*d.model.segmentMs <= bufferMs || readyMs <= d.model.predictReadyAfterMove(c.forecast.rateKbps) {
+		return false
+	}
+	return !view.isHealthy() || bufferMs <= d.model.intervalMs+float32(d.parameters.RescueLead)*d.model.segmentMs
+}
+
+// selectMoveOfSlowSession handles a session whose bitrate is limited by its download rate. It tries the provider that
+// is fastest for its ISP or, if the PoP has too few sessions for pooled evidence, any other path.
+func (d *Dispatcher) selectMoveOfSlowSession(c *decision, dwell clock.Millis) moveKind {
+	s, view := c.session, &d.pops[c.Report.Path]
+	ceilingKbps := float32(min(c.Lease.CeilingsKbps[c.pathIndex], d.ladder[d.topRungs[c.Report.Cohort.Device()]]))
+	reachKbps := player.SafetyFactor * c.forecast.rateKbps
+	if reachKbps >= ceilingKbps {
+		s.slowCount = 0
+		return moveNone
+	}
+	s.slowCount = min(s.slowCount+1, slowReportCount)
+	if s.slowCount < slowReportCount {
+		return moveNone
+	}
+	if !view.isDiagnosed && c.Lease.Explanation.GetViewerCount() < diagnosisSampleCount && len(c.Lease.Tactics.GetStandbyPops()) == 0 {
+		if 2*reachKbps < ceilingKbps && (s.flags&isUpgraded == 0 || dwell > reversalDwell) {
+			return moveExplore
+		}
+		return moveNone
+	}
+	tactics := c.Lease.Tactics
+	if s.flags&isUpgraded != 0 || !view.isHealthy() || tactics.GetAdvantagePercent() == 0 ||
+		int(tactics.PreferredProvider) == d.settings.Topology.Pops[c.Report.Path].Provider {
+		return moveNone
+	}
+	// The bitrate rises by the advantage up to the ceiling, and costs reachKbps / level per unit of QoE.
+	increase := min(float32(tactics.AdvantagePercent)/100, ceilingKbps/reachKbps-1)
+	if increase*(1-reachKbps/float32(c.Lease.CeilingsKbps[c.pathIndex])) < float32(d.parameters.UpgradeGain) {
+		return moveNone
+	}
+	return moveUpgrade
+}
+
+// findProbeTarget returns the lease index of a standby PoP that lacks a session and would take this one, or -1. A
+// probe plays the lowest rung, so the slowest sessions qualify first, and one more rung with each report interval.
+func (d *Dispatcher) findProbeTarget(c *decision) int {
+	for _, pop := range c.Lease.Tactics.GetStandbyPops() {
+		if int(pop) >= len(d.pops) {
+			continue
+		}
+		vacantIntervals := int(float32(c.now-d.pops[pop].probeAt)/d.model.intervalMs) - 2
+		if vacantIntervals >= 0 && d.ladder.FindRung(uint32(player.SafetyFactor*c.forecast.rateKbps)) <= vacantIntervals {
+			return slices.Index(c.Lease.Pops, pop)
+		}
+	}
+	return -1
+}

@@ -1,0 +1,145 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+// banditMemory is how long the rewards of one plan are discounted before they are dropped. With the length of a
+// summary's own window, it stays within the freshness promise.
+const banditMemory = 3 * clock.Second
+
+// arm is the discounted reward of one path.
+type arm struct{ viewers, reward float64 }
+
+type banditRound struct {
+	plannedAt, oldestAt clock.Millis
+	// arms has a row for each cohort and a column for each path.
+	arms []arm
+}
+
+// bandit is discounted UCB per cohort, as in Pytheas, with a weighted split over the arms. A small cohort borrows the
+// rewards of its ISP and shard as a prior.
+type bandit struct {
+	rounds []banditRound
+	// cohortArms, ispArms and shardArms have a column for each path.
+	cohortArms, ispArms, shardArms []arm
+}
+
+func newBandit(s *shardState) *bandit {
+	return &bandit{cohortArms: make([]arm, len(s.cells)), ispArms: make([]arm, len(s.ispCells)), shardArms: make([]arm, len(s.paths))}
+}
+
+// computeRewards returns each cell's QoE relative to the mean of its cohort's device class.
+func computeRewards(s *shardState, arms []arm) {
+	devices := make([]arm, s.deviceCount)
+	for index, cell := range s.cells {
+		arms[index] = arm{}
+		if cell.BitrateViewers == 0 {
+			continue
+		}
+		reward := math.Log(float64(cell.BitrateKbps/cell.BitrateViewers)) -
+			(stallCost*float64(cell.StalledViewers)+s.parameters.ErrorCost*float64(cell.ErrorViewers))/float64(cell.Viewers)
+		if cell.RateViewers > 0 {
+			reward += s.parameters.ThroughputReward * float64(cell.LogRate/cell.RateViewers)
+		} else {
+			reward += s.parameters.ThroughputReward * math.Log(float64(cell.BitrateKbps/cell.BitrateViewers))
+		}
+		arms[index] = arm{float64(cell.Viewers), float64(cell.Viewers) * reward}
+		devices[index/len(s.paths)%s.deviceCount].add(arms[index], 1)
+	}
+	for index := range arms {
+		if device := devices[index/len(s.paths)%s.deviceCount]; arms[index].viewers > 0 {
+			arms[index].reward -= arms[index].viewers * device.reward / device.viewers
+		}
+	}
+}
+
+func (a *arm) add(other arm, weight float64) {
+	a.viewers, a.reward = a.viewers+weight*other.viewers, a.reward+weight*other.reward
+}
+
+func (a *arm) estimate(prior, priorViewers float64) float64 {
+	return (a.reward + priorViewers*prior) / (a.viewers + priorViewers)
+}
+
+func (b *bandit) prepare(s *shardState) clock.Millis {
+	applyPremiumExponent(s)
+	var arms []arm
+	b.rounds = slices.DeleteFunc(b.rounds, func(round banditRound) bool {
+		isExpired := s.Now-round.plannedAt > banditMemory || s.Now-round.oldestAt > telemetry.MaxWindow+banditMemory
+		if isExpired {
+			arms = round.arms
+		}
+		return isExpired
+	})
+	if arms == nil {
+		arms = make([]arm, len(s.cells))
+	}
+	computeRewards(s, arms)
+	if s.Summary.OldestMs != 0 {
+		b.rounds = append(b.rounds, banditRound{s.Now, clock.Millis(s.Summary.OldestMs), arms})
+	}
+	return b.sumRounds(s)
+}
+
+// sumRounds discounts the retained rewards, and returns the time of the oldest measurement among them.
+func (b *bandit) sumRounds(s *shardState) clock.Millis {
+	clear(b.cohortArms)
+	clear(b.ispArms)
+	clear(b.shardArms)
+	var oldestAt clock.Millis
+	var totalWeight float64
+	for _, round := range b.rounds {
+		totalWeight += math.Pow(s.parameters.Discount, (s.Now - round.plannedAt).Seconds())
+		if oldestAt == 0 || round.oldestAt < oldestAt {
+			oldestAt = round.oldestAt
+		}
+	}
+	for _, round := range b.rounds {
+		weight := math.Pow(s.parameters.Discount, (s.Now-round.plannedAt).Seconds()) / totalWeight
+		for index, sample := range round.arms {
+			if sample.viewers > 0 {
+				cohortIndex, pathIndex := index/len(s.paths), index%len(s.paths)
+				b.cohortArms[index].add(sample, weight)
+				getRow(s, b.ispArms, cohortIndex/s.deviceCount)[pathIndex].add(sample, weight)
+				b.shardArms[pathIndex].add(sample, weight)
+			}
+		}
+	}
+	return oldestAt
+}
+
+func (b *bandit) decide(s *shardState, cohortIndex int, d *draft) {
+	parameters := s.parameters
+	arms, ispArms := getRow(s, b.cohortArms, cohortIndex), getRow(s, b.ispArms, cohortIndex/s.deviceCount)
+	logViewers := math.Log(s.viewerCount + 2)
+	for index := range d.options {
+		o, p := &d.options[index], &s.paths[index]
+		if !o.isAllowed {
+			continue
+		}
+		var prior float64
+		if !p.isLocal {
+			prior = remoteLogRate * (0.3 + parameters.ThroughputReward)
+		}
+		prior = ispArms[index].estimate(b.shardArms[index].estimate(prior, minThresholdViewers), parameters.PriorViewers)
+		bonus := parameters.Exploration * math.Sqrt(logViewers/(b.shardArms[index].viewers+1))
+		o.score = arms[index].estimate(prior, parameters.PriorViewers) + bonus - parameters.CostPenalty*(p.priceRatio-1)
+		o.weight = float64(p.share.GetCapacityKbps())
+	}
+	d.weighByScore(parameters.Temperature)
+	arrivalScore := d.computeMeanScore()
+	for index := range d.options {
+		if o := &d.options[index]; o.isAllowed && arms[index].viewers > 0 && arrivalScore-o.score > parameters.SwitchGap {
+			o.departureRate = min(parameters.DepartureRate*(arrivalScore-o.score-parameters.SwitchGap), 1)
+			d.explain(message.Reason_REASON_REBALANCE, index)
+		}
+	}
+}
+
+func (*bandit) finish(*shardState, []draft, []*message.CapacityBid) {}

@@ -1,0 +1,183 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+// Every changed lease is replicated and audited, so a lease changes only when its distance from the draft exceeds a
+// deadband. Each of these constants is a distance of 1.
+const (
+	ceilingDeadband   = 0.015
+	weightDeadband    = 0.2
+	departureDeadband = 0.004
+	advantageDeadband = 0.08
+)
+
+const (
+	// turnPeriod is the number of plans between two in which a small cohort's lease may change by a small distance.
+	turnPeriod = 10
+	// urgentDistance is the distance from which a lease changes at once.
+	urgentDistance = 4.5
+	// largeCohortShare is the share of a shard's viewers from which a cohort has a turn in every second plan.
+	largeCohortShare = 0.03
+	// ceilingStepKbps rounds ceilings, so that the leases of a batch compress well.
+	ceilingStepKbps = 5
+)
+
+// issuer turns drafts into leases.
+type issuer struct {
+	// listed holds the indices of the paths of the lease being built.
+	listed []int
+}
+
+// issueLease returns the lease for d, or nil if the current one is close enough.
+func (i *issuer) issueLease(s *shardState, cohortIndex int, d *draft) *message.Lease {
+	current := s.Leases[cohortIndex]
+	i.listed = i.listed[:0]
+	for index := range d.options {
+		if d.options[index].isAllowed {
+			i.listed = append(i.listed, index)
+		}
+	}
+	if len(i.listed) == 0 {
+		return nil
+	}
+	limitCeilings(s, cohortIndex, d)
+	if !s.BudgetConfirmed {
+		d.limitWeight(s, math.Max(float64(current.GetPremiumWeight())-float64(len(i.listed)), 0)/lease.TotalWeight, func(p *path) bool { return p.isPremium })
+	}
+	period, threshold := turnPeriod, urgentDistance
+	if s.cohortViewers[cohortIndex] >= largeCohortShare*s.viewerCount {
+		period = 2
+	}
+	if (s.planCount+cohortIndex)%period == 0 {
+		threshold = 1
+	}
+	if current != nil && i.measureDistance(s, cohortIndex, d) < threshold {
+		return nil
+	}
+	return i.buildLease(s, cohortIndex, d)
+}
+
+// limitCeilings clamps the ceilings of d to the ladder and the operator's limit. Without a confirmed level they stay
+// as they are, because a lowered one could not rise again.
+func limitCeilings(s *shardState, cohortIndex int, d *draft) {
+	current := s.Leases[cohortIndex]
+	limitKbps := min(s.getTopKbps(), float64(s.settings.GetCeilingLimit(s.Now, s.cohorts[cohortIndex])))
+	for index := range d.options {
+		o := &d.options[index]
+		if current != nil && (!s.BudgetConfirmed || s.LevelKbps == 0) {
+			heldKbps, _ := lease.FindCeiling(current, s.paths[index].pop)
+			o.ceilingKbps = float64(heldKbps)
+		} else {
+			o.ceilingKbps = math.Round(o.ceilingKbps/ceilingStepKbps) * ceilingStepKbps
+		}
+		o.ceilingKbps = max(min(o.ceilingKbps, limitKbps), s.getLowestKbps())
+	}
+}
+
+// measureDistance returns how far the cohort's current lease is from d, in deadbands.
+func (i *issuer) measureDistance(s *shardState, cohortIndex int, d *draft) float64 {
+	current, cells := s.Leases[cohortIndex], getRow(s, s.cells, cohortIndex)
+	tactics, topKbps := current.Tactics, s.topKbps[cohortIndex%s.deviceCount]
+	if len(current.Pops) != len(i.listed) || !slices.Equal(tactics.GetStandbyPops(), d.standbyPops) {
+		return math.Inf(1)
+	}
+	var ceilingChange, fallbackChange, weightChange, departureChange float64
+	for position, index := range i.listed {
+		if current.Pops[position] != uint32(s.paths[index].pop) {
+			return math.Inf(1)
+		}
+		o, viewerShare := &d.options[index], float64(cells[index].Viewers)/max(s.cohortViewers[cohortIndex], 1e-3)
+		heldKbps, nextKbps := min(float64(current.CeilingsKbps[position]), topKbps), min(o.ceilingKbps, topKbps)
+		change := math.Abs(nextKbps-heldKbps) / max(heldKbps, nextKbps)
+		ceilingChange, fallbackChange = ceilingChange+viewerShare*change, max(fallbackChange, change)
+		weightChange += math.Abs(o.weight-float64(current.Weights[position])/lease.TotalWeight) / 2
+		var heldRate float64
+		if position < len(tactics.GetDeparturePpm()) {
+			heldRate = float64(tactics.DeparturePpm[position]) / 1e6
+		}
+		if viewerShare > 0 {
+			departureChange += math.Sqrt(viewerShare) * math.Abs(o.departureRate-heldRate) / (1 + 20*min(heldRate, o.departureRate))
+		}
+	}
+	advantageChange := math.Abs(d.advantage - float64(tactics.GetAdvantagePercent())/100)
+	if int(tactics.GetPreferredProvider()) != d.preferredProvider {
+		advantageChange = d.advantage + float64(tactics.GetAdvantagePercent())/100
+	}
+	// A change that affects no current viewer waits for the cohort's turn.
+	deferrable := min(max(fallbackChange/(10*ceilingDeadband), advantageChange/advantageDeadband), 1)
+	if d.reason != current.Explanation.GetReason() && max(d.reason, current.Explanation.GetReason()) > message.Reason_REASON_REBALANCE {
+		deferrable = 1
+	}
+	return max(ceilingChange/ceilingDeadband, weightChange/weightDeadband, departureChange/departureDeadband, deferrable)
+}
+
+func (i *issuer) buildLease(s *shardState, cohortIndex int, d *draft) *message.Lease {
+	count := len(i.listed)
+	values := make([]uint32, 4*count)
+	next := &message.Lease{
+		Cohort: uint32(s.cohorts[cohortIndex]), Pops: values[:count:count], Weights: values[count : 2*count : 2*count],
+		CeilingsKbps: values[2*count : 3*count : 3*count], Explanation: buildExplanation(s, cohortIndex, d),
+		Tactics: &message.Tactics{
+			StandbyPops: d.standbyPops, PreferredProvider: uint32(d.preferredProvider), AdvantagePercent: uint32(100 * d.advantage),
+		},
+	}
+	departures, cumulativeWeight, assignedWeight := values[3*count:], 0.0, uint32(0)
+	for position, index := range i.listed {
+		o := &d.options[index]
+		cumulativeWeight += o.weight
+		next.Pops[position], next.CeilingsKbps[position] = uint32(s.paths[index].pop), uint32(o.ceilingKbps)
+		next.Weights[position] = uint32(math.Round(cumulativeWeight*lease.TotalWeight)) - assignedWeight
+		assignedWeight += next.Weights[position]
+		if departures[position] = 100 * uint32(o.departureRate*1e4); departures[position] > 0 {
+			next.Tactics.DeparturePpm = departures
+		}
+	}
+	return next
+}
+
+func buildExplanation(s *shardState, cohortIndex int, d *draft) *message.Explanation {
+	best, runnerUp := 0, -1
+	for index := 1; index < len(d.options); index++ {
+		if d.options[index].score > d.options[best].score {
+			best, runnerUp = index, best
+		} else if runnerUp < 0 || d.options[index].score > d.options[runnerUp].score {
+			runnerUp = index
+		}
+	}
+	explanation := &message.Explanation{
+		Reason: d.reason, Limit: findLimit(s, s.cohorts[cohortIndex], &s.paths[best]), BestPop: uint32(s.paths[best].pop),
+		RunnerUpPop: uint32(s.paths[best].pop), ViewerCount: uint32(math.Ceil(s.cohortViewers[cohortIndex])),
+	}
+	if d.reason != message.Reason_REASON_STEADY {
+		explanation.SubjectPop = uint32(s.paths[d.subject].pop)
+	}
+	if runnerUp >= 0 && !math.IsInf(d.options[runnerUp].score, -1) {
+		explanation.RunnerUpPop = uint32(s.paths[runnerUp].pop)
+		explanation.RunnerUpGap = uint32(1000 * (d.options[best].score - d.options[runnerUp].score))
+	}
+	return explanation
+}
+
+// findLimit returns the constraint that sets the ceiling of cohort on p.
+func findLimit(s *shardState, cohort topology.CohortID, p *path) message.Limit {
+	overrideKbps, topKbps := float64(s.settings.GetCeilingLimit(s.Now, cohort)), s.topKbps[cohort.Device()]
+	switch lowest := min(topKbps, overrideKbps, p.capacityKbps, p.budgetKbps); {
+	case lowest == topKbps:
+		return message.Limit_LIMIT_DEVICE
+	case lowest == overrideKbps:
+		return message.Limit_LIMIT_OVERRIDE
+	case lowest == p.capacityKbps:
+		return message.Limit_LIMIT_CAPACITY
+	case !s.BudgetConfirmed:
+		return message.Limit_LIMIT_BUDGET_UNCONFIRMED
+	default:
+		return message.Limit_LIMIT_BUDGET
+	}
+}
