@@ -50,6 +50,11 @@ type commandLine struct {
 	Settings  settingsCommand     `cmd:"" group:"Operation" help:"Check, show, apply or roll back the deployment file."`
 	Resume    resumeCommand       `cmd:"" group:"Operation" help:"End the ledger's halt after a restore."`
 
+	// Storage.
+	Audit   auditCommand   `cmd:"" group:"Storage" help:"Verify, replay or prune the audit log of a controller or ledger."`
+	Backup  backupCommand  `cmd:"" group:"Storage" help:"Copy the audit log of a controller or ledger, which may be running."`
+	Restore restoreCommand `cmd:"" group:"Storage" help:"Rebuild a controller or ledger from a backup, after all replicas were lost."`
+
 	// Analysis.
 	Generate generateCommand `cmd:"" help:"Write random scenarios."`
 	Bound    boundCommand    `cmd:"" help:"Compute the highest QoE that a scenario's capacity and cap allow. Needs clp."`

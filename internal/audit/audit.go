@@ -38,6 +38,8 @@ type Consumer interface {
 type StateMachine interface {
 	Consumer
 	Snapshot() []byte
+	// GetKind returns a constant name, by which readers select the state machine for a log.
+	GetKind() string
 }
 
 // Hash is a value of the hash chain.

@@ -179,29 +179,41 @@ func (l Log) countSegmentsBefore(segments []uint64, limit clock.Millis) int {
 	}
 	return sort.Search(len(segments), func(index int) bool {
 		for _, first := range segments[index:] {
-			if previousTime, ok := l.readPreviousTime(first); ok {
-				return previousTime >= limit
+			if header := l.readFirstFrame(l.FindSegmentPath(first)); header != nil {
+				return clock.Millis(header.PreviousTimeMs) >= limit
 			}
 		}
 		return true
 	})
 }
 
-// readPreviousTime reads only the first frame of a segment.
-func (l Log) readPreviousTime(first uint64) (previousTime clock.Millis, ok bool) {
-	file, err := l.fileSystem.Open(l.buildPath(first, segmentSuffix))
+// ReadKind returns the GetKind of the state machine that wrote the log, or "" if no snapshot is readable.
+func (l Log) ReadKind() (string, error) {
+	segments, _, err := l.listSegments()
+	for _, first := range segments {
+		if header := l.readFirstFrame(l.FindSegmentPath(first)); header != nil {
+			return header.Kind, nil
+		}
+	}
+	return l.readFirstFrame(l.getTailPath()).GetKind(), err
+}
+
+// readFirstFrame returns nil if the file at path has no valid first frame.
+func (l Log) readFirstFrame(path string) *message.AuditBlock {
+	file, err := l.fileSystem.Open(path)
 	if err != nil {
-		return 0, false
+		return nil
 	}
 	defer file.Close()
 	header := make([]byte, durable.FrameHeaderSize)
 	info, err := file.Stat()
 	if count, _ := file.ReadAt(header, 0); err != nil || count < durable.FrameHeaderSize {
-		return 0, false
+		return nil
 	}
-	frame := make([]byte, min(int64(durable.GetFrameSize(header)), info.Size()))
+	frame, content := make([]byte, min(int64(durable.GetFrameSize(header)), info.Size())), &message.AuditBlock{}
 	count, _ := file.ReadAt(frame, 0)
-	content := &message.AuditBlock{}
-	_, err = durable.ParseFrame(frame[:count], content)
-	return clock.Millis(content.PreviousTimeMs), err == nil
+	if _, err := durable.ParseFrame(frame[:count], content); err != nil {
+		return nil
+	}
+	return content
 }

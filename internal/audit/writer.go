@@ -67,6 +67,9 @@ func (w *Writer) replaySegment(base Position) (bool, error) {
 	if err != nil || !ok {
 		return false, err
 	}
+	if blocks[0].Kind != w.machine.GetKind() {
+		return false, fmt.Errorf("%s is the log of a %s, expected a %s", blocks[0].path, blocks[0].Kind, w.machine.GetKind())
+	}
 	if err := blocks[0].restoreSnapshot(w.machine); err != nil {
 		return false, err
 	}
@@ -105,7 +108,7 @@ func (w *Writer) Append(entry Entry) error {
 	single := &message.AuditBlock{FormatVersion: FormatVersion, FirstIndex: entry.Index, RecordCount: 1,
 		PreviousHash: previous.Hash[:], PreviousTimeMs: int64(w.latestAt)}
 	if first, _ := w.findSegment(entry.Index); first == entry.Index {
-		single.Snapshot = w.machine.Snapshot()
+		single.Snapshot, single.Kind = w.machine.Snapshot(), w.machine.GetKind()
 	}
 	single.Records, w.position = appendRecord(nil, previous, entry)
 	single.Hash = slices.Clone(w.position.Hash[:])

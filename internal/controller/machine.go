@@ -15,6 +15,16 @@ type stateMachine struct {
 	state *lease.State
 	// lastRecord is the record that produced state, or nil after a restore.
 	lastRecord *message.ShardRecord
+	// observe may be nil.
+	observe RecordObserver
+}
+
+// RecordObserver receives each entry of a shard, with the leases that it issued. record is empty if it does not decode.
+type RecordObserver func(entry replica.Entry, record *message.ShardRecord, issued []*message.Lease)
+
+// NewStateMachine returns a shard's state machine, for the replay of an audit log. observe may be nil.
+func NewStateMachine(observe RecordObserver) replica.StateMachine {
+	return &stateMachine{state: lease.NewState(), observe: observe}
 }
 
 func newStateMachine() *stateMachine { return &stateMachine{state: lease.NewState()} }
@@ -23,12 +33,18 @@ func newStateMachine() *stateMachine { return &stateMachine{state: lease.NewStat
 func (m *stateMachine) Apply(entry replica.Entry) {
 	record := &message.ShardRecord{}
 	if proto.Unmarshal(entry.Data, record) != nil {
-		return
+		record.Reset()
 	}
-	if _, accepted := m.state.Apply(entry.Term, record); accepted {
+	issued, accepted := m.state.Apply(entry.Term, record)
+	if accepted {
 		m.lastRecord = record
 	}
+	if m.observe != nil {
+		m.observe(entry, record, issued)
+	}
 }
+
+func (*stateMachine) GetKind() string { return "shard" }
 
 func (m *stateMachine) Snapshot() []byte { return message.Encode(m.state.Snapshot()) }
 

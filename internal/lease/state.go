@@ -11,13 +11,16 @@ import (
 
 // State is a shard's replicated state. It depends only on the committed records, so replaying them reproduces it.
 //
-// Invariants: a cohort's sequences count up from 1 across epochs; a lease that is not a hold was issued with
+// Invariants: a cohort's sequences count up from 1 across epochs, and skip ahead at a resume;
+// a lease that is not a hold was issued with
 // telemetry of at most telemetry.MaxUsableAge; a hold, or a lease issued with an unconfirmed budget, is no upgrade.
 type State struct {
 	batchNumber uint64
 	// leases is sorted by cohort. It is replaced, never modified, because batches share it.
 	leases     []*message.Lease
 	haltReason string
+	// sequenceFloor is below every sequence that was issued after the last resume.
+	sequenceFloor uint64
 }
 
 // NewState returns the state of a shard that has issued nothing.
@@ -25,12 +28,13 @@ func NewState() *State { return &State{} }
 
 // RestoreState is the inverse of Snapshot.
 func RestoreState(snapshot *message.ShardSnapshot) *State {
-	return &State{batchNumber: snapshot.BatchNumber, leases: snapshot.Leases, haltReason: snapshot.HaltReason}
+	return &State{batchNumber: snapshot.BatchNumber, leases: snapshot.Leases, haltReason: snapshot.HaltReason,
+		sequenceFloor: snapshot.SequenceFloor}
 }
 
 // Snapshot returns the whole state. The caller must not modify it.
 func (s *State) Snapshot() *message.ShardSnapshot {
-	return &message.ShardSnapshot{BatchNumber: s.batchNumber, Leases: s.leases, HaltReason: s.haltReason}
+	return &message.ShardSnapshot{BatchNumber: s.batchNumber, Leases: s.leases, HaltReason: s.haltReason, SequenceFloor: s.sequenceFloor}
 }
 
 // BatchNumber returns the number of accepted batches.
@@ -45,7 +49,10 @@ func (s *State) HaltReason() string { return s.haltReason }
 // Apply applies a record that was committed in term, and takes ownership of its leases. It returns the leases that
 // received a new sequence, and whether the record counts as a batch.
 func (s *State) Apply(term uint64, record *message.ShardRecord) (issued []*message.Lease, accepted bool) {
-	if record.Epoch != term || s.haltReason != "" {
+	if record.Epoch == term && record.Resume != nil && s.haltReason != "" {
+		s.resume(uint64(record.Resume.AtMs))
+	}
+	if record.Epoch != term || record.Resume != nil || s.haltReason != "" {
 		return nil, false
 	}
 	if record.HaltReason != "" {
@@ -71,7 +78,7 @@ func (s *State) Apply(term uint64, record *message.ShardRecord) (issued []*messa
 		if !isPermitted(previous, next, hasTelemetry, record.BudgetConfirmed) {
 			continue
 		}
-		next.Epoch, next.Sequence = term, previous.GetSequence()+1
+		next.Epoch, next.Sequence = term, max(previous.GetSequence(), s.sequenceFloor)+1
 		if found {
 			s.leases[index] = next
 		} else {
@@ -80,6 +87,12 @@ func (s *State) Apply(term uint64, record *message.ShardRecord) (issued []*messa
 		issued = append(issued, next)
 	}
 	return issued, true
+}
+
+// resume skips the batch number and all sequences to the Unix time nowMs. A shard issues less than one batch per
+// millisecond, so they then exceed all that the lost history issued. Edges would reject the old leases.
+func (s *State) resume(nowMs uint64) {
+	*s = State{batchNumber: max(s.batchNumber, nowMs), sequenceFloor: max(s.batchNumber, nowMs)}
 }
 
 // isPermitted is the guard that every replica applies to every change.

@@ -154,6 +154,9 @@ func (s *State) findAccount(edge topology.NodeID) *account {
 	return nil
 }
 
+// GetKind implements replica.StateMachine.
+func (*State) GetKind() string { return "ledger" }
+
 // Snapshot implements replica.StateMachine.
 func (s *State) Snapshot() []byte {
 	snapshot := &message.LedgerSnapshot{

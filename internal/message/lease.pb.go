@@ -158,7 +158,9 @@ type ShardRecord struct {
 	// halt_reason is set when a leader finds that a majority of replicas was rolled back.
 	HaltReason string `protobuf:"bytes,7,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// figures are the shard-wide inputs of the plan, such as prices.
-	Figures       *PlanFigures `protobuf:"bytes,8,opt,name=figures,proto3" json:"figures,omitempty"`
+	Figures *PlanFigures `protobuf:"bytes,8,opt,name=figures,proto3" json:"figures,omitempty"`
+	// resume is the operator's order to end a halt.
+	Resume        *Resume `protobuf:"bytes,15,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,12 +251,20 @@ func (x *ShardRecord) GetFigures() *PlanFigures {
 	return nil
 }
 
+func (x *ShardRecord) GetResume() *Resume {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 // ShardSnapshot is the state of a shard's state machine.
 type ShardSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BatchNumber   uint64                 `protobuf:"varint,1,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
 	Leases        []*Lease               `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	HaltReason    string                 `protobuf:"bytes,3,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
+	SequenceFloor uint64                 `protobuf:"varint,4,opt,name=sequence_floor,json=sequenceFloor,proto3" json:"sequence_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +318,13 @@ func (x *ShardSnapshot) GetHaltReason() string {
 		return x.HaltReason
 	}
 	return ""
+}
+
+func (x *ShardSnapshot) GetSequenceFloor() uint64 {
+	if x != nil {
+		return x.SequenceFloor
+	}
+	return 0
 }
 
 // Nonce identifies a moment on one edge's clock.
@@ -568,7 +585,7 @@ var File_lease_proto protoreflect.FileDescriptor
 
 const file_lease_proto_rawDesc = "" +
 	"\n" +
-	"\vlease.proto\x12\x05steer\x1a\x0eplanning.proto\"\xbf\x02\n" +
+	"\vlease.proto\x12\x05steer\x1a\fledger.proto\x1a\x0eplanning.proto\"\xbf\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06cohort\x18\x01 \x01(\rR\x06cohort\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -580,7 +597,7 @@ const file_lease_proto_rawDesc = "" +
 	"\atactics\x18\b \x01(\v2\x0e.steer.TacticsR\atactics\x124\n" +
 	"\vexplanation\x18\t \x01(\v2\x12.steer.ExplanationR\vexplanation\x12\x12\n" +
 	"\x04hold\x18\n" +
-	" \x01(\bR\x04hold\"\xc7\x02\n" +
+	" \x01(\bR\x04hold\"\xee\x02\n" +
 	"\vShardRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
@@ -591,12 +608,14 @@ const file_lease_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x03(\v2\f.steer.LeaseR\achanges\x12\x1f\n" +
 	"\vhalt_reason\x18\a \x01(\tR\n" +
 	"haltReason\x12,\n" +
-	"\afigures\x18\b \x01(\v2\x12.steer.PlanFiguresR\afigures\"y\n" +
+	"\afigures\x18\b \x01(\v2\x12.steer.PlanFiguresR\afigures\x12%\n" +
+	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\"\xa0\x01\n" +
 	"\rShardSnapshot\x12!\n" +
 	"\fbatch_number\x18\x01 \x01(\x04R\vbatchNumber\x12$\n" +
 	"\x06leases\x18\x02 \x03(\v2\f.steer.LeaseR\x06leases\x12\x1f\n" +
 	"\vhalt_reason\x18\x03 \x01(\tR\n" +
-	"haltReason\"M\n" +
+	"haltReason\x12%\n" +
+	"\x0esequence_floor\x18\x04 \x01(\x04R\rsequenceFloor\"M\n" +
 	"\x05Nonce\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\"^\n" +
@@ -639,23 +658,25 @@ var file_lease_proto_goTypes = []any{
 	(*Tactics)(nil),       // 7: steer.Tactics
 	(*Explanation)(nil),   // 8: steer.Explanation
 	(*PlanFigures)(nil),   // 9: steer.PlanFigures
+	(*Resume)(nil),        // 10: steer.Resume
 }
 var file_lease_proto_depIdxs = []int32{
 	7,  // 0: steer.Lease.tactics:type_name -> steer.Tactics
 	8,  // 1: steer.Lease.explanation:type_name -> steer.Explanation
 	0,  // 2: steer.ShardRecord.changes:type_name -> steer.Lease
 	9,  // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
-	0,  // 4: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	3,  // 5: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
-	4,  // 6: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
-	4,  // 7: steer.Batch.position:type_name -> steer.ShardPosition
-	3,  // 8: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 9: steer.Batch.leases:type_name -> steer.Lease
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 4: steer.ShardRecord.resume:type_name -> steer.Resume
+	0,  // 5: steer.ShardSnapshot.leases:type_name -> steer.Lease
+	3,  // 6: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
+	4,  // 7: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
+	4,  // 8: steer.Batch.position:type_name -> steer.ShardPosition
+	3,  // 9: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 10: steer.Batch.leases:type_name -> steer.Lease
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
@@ -663,6 +684,7 @@ func file_lease_proto_init() {
 	if File_lease_proto != nil {
 		return
 	}
+	file_ledger_proto_init()
 	file_planning_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

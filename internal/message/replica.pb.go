@@ -162,7 +162,9 @@ type ReplicaState struct {
 	Vote   uint64                 `protobuf:"fixed64,3,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// founding marks a group that was added at run time and is not yet known to be new on every host.
-	Founding      bool `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding bool `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	// restored_at_ms marks a log that was rebuilt from a backup, and that no replica has finished recovery with.
+	RestoredAtMs  int64 `protobuf:"varint,6,opt,name=restored_at_ms,json=restoredAtMs,proto3" json:"restored_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *ReplicaState) GetFounding() bool {
 		return x.Founding
 	}
 	return false
+}
+
+func (x *ReplicaState) GetRestoredAtMs() int64 {
+	if x != nil {
+		return x.RestoredAtMs
+	}
+	return 0
 }
 
 // ReplicaBatch carries the messages of all groups from one host to another.
@@ -764,7 +773,9 @@ type AuditBlock struct {
 	Snapshot []byte `protobuf:"bytes,7,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Records  []byte `protobuf:"bytes,8,opt,name=records,proto3" json:"records,omitempty"`
 	// compressed applies to snapshot and records.
-	Compressed    bool `protobuf:"varint,9,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	Compressed bool `protobuf:"varint,9,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// kind names the state machine. It accompanies snapshot.
+	Kind          string `protobuf:"bytes,10,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +871,13 @@ func (x *AuditBlock) GetCompressed() bool {
 		return x.Compressed
 	}
 	return false
+}
+
+func (x *AuditBlock) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
 }
 
 // StoreFrame is one atomic write to a host's Raft store.
@@ -1002,13 +1020,14 @@ const file_replica_proto_rawDesc = "" +
 	"audit_hash\x18\x03 \x01(\fR\tauditHash\x121\n" +
 	"\n" +
 	"membership\x18\x04 \x01(\v2\x11.steer.MembershipR\n" +
-	"membership\"\x8e\x01\n" +
+	"membership\"\xb4\x01\n" +
 	"\fReplicaState\x12\"\n" +
 	"\x04base\x18\x01 \x01(\v2\x0e.steer.LogBaseR\x04base\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x06R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1a\n" +
-	"\bfounding\x18\x05 \x01(\bR\bfounding\"\x85\x01\n" +
+	"\bfounding\x18\x05 \x01(\bR\bfounding\x12$\n" +
+	"\x0erestored_at_ms\x18\x06 \x01(\x03R\frestoredAtMs\"\x85\x01\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\bmessages\x18\x01 \x03(\v2\x13.steer.GroupMessageR\bmessages\x12&\n" +
 	"\x0fled_group_count\x18\x02 \x01(\rR\rledGroupCount\x12\x1c\n" +
@@ -1047,7 +1066,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x120\n" +
-	"\x14first_retained_index\x18\x05 \x01(\x04R\x12firstRetainedIndex\"\xb0\x02\n" +
+	"\x14first_retained_index\x18\x05 \x01(\x04R\x12firstRetainedIndex\"\xc4\x02\n" +
 	"\n" +
 	"AuditBlock\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
@@ -1061,7 +1080,9 @@ const file_replica_proto_rawDesc = "" +
 	"\arecords\x18\b \x01(\fR\arecords\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\t \x01(\bR\n" +
-	"compressed\"_\n" +
+	"compressed\x12\x12\n" +
+	"\x04kind\x18\n" +
+	" \x01(\tR\x04kind\"_\n" +
 	"\n" +
 	"StoreFrame\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12*\n" +

@@ -43,6 +43,8 @@ func (m *checksumMachine) Apply(entry Entry) {
 	}
 }
 
+func (*checksumMachine) GetKind() string { return "checksum" }
+
 func (m *checksumMachine) Snapshot() []byte { return binary.LittleEndian.AppendUint64(nil, m.checksum) }
 
 func (m *checksumMachine) Restore(snapshot []byte) error {

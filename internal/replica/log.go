@@ -27,6 +27,7 @@ type raftLog struct {
 	base               *message.LogBase
 	term, vote, commit uint64
 	founding           bool
+	restoredAt         clock.Millis
 	// entries follow base.
 	entries []*raftpb.Entry
 
@@ -64,7 +65,7 @@ func (l *raftLog) applyUpdate(update *message.LogUpdate) error {
 		return cmp.Or(err, errors.New("the update has no base"))
 	}
 	l.replace(base, append(kept, entries...), state.Commit)
-	l.term, l.vote, l.founding = state.Term, state.Vote, state.Founding
+	l.term, l.vote, l.founding, l.restoredAt = state.Term, state.Vote, state.Founding, clock.Millis(state.RestoredAtMs)
 	return nil
 }
 
@@ -88,7 +89,8 @@ func decodeEntries(encoded [][]byte) ([]*raftpb.Entry, error) {
 }
 
 func (l *raftLog) buildState() *message.ReplicaState {
-	return &message.ReplicaState{Base: l.base, Term: l.term, Vote: l.vote, Commit: l.commit, Founding: l.founding}
+	return &message.ReplicaState{Base: l.base, Term: l.term, Vote: l.vote, Commit: l.commit, Founding: l.founding,
+		RestoredAtMs: int64(l.restoredAt)}
 }
 
 func (l *raftLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }

@@ -46,22 +46,37 @@ func (g *group) answerProbe(from topology.NodeID, probe *message.RecoveryProbe) 
 	g.send(from, &message.GroupMessage{Body: &message.GroupMessage_Answer{Answer: answer}})
 }
 
-// compareLogs orders logs as a Raft vote does. Among empty logs, an established membership is newest, then the
-// founding one that sorts first.
+// compareLogs orders logs as a Raft vote does. The last entry of a restored log, and the members of a founding one,
+// did not come from a leader, so such a log yields to that of a running replica, and to an equally long regular one.
 func compareLogs(a, b *message.RecoveryAnswer) int {
-	if order := cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex)); order != 0 || a.LastIndex > 0 {
-		return order
+	aRestoredAt, bRestoredAt := a.State.RestoredAtMs, b.State.RestoredAtMs
+	return cmp.Or(
+		compareBools(a.Recovered && bRestoredAt != 0, b.Recovered && aRestoredAt != 0),
+		cmp.Compare(a.LastTerm, b.LastTerm),
+		cmp.Compare(a.LastIndex, b.LastIndex),
+		compareBools(getInitialVoters(a) != nil, getInitialVoters(b) != nil),
+		compareBools(aRestoredAt == 0, bRestoredAt == 0),
+		cmp.Compare(aRestoredAt, bRestoredAt),
+		compareBools(!a.State.Founding, !b.State.Founding),
+		compareFoundingVoters(a, b))
+}
+
+// compareFoundingVoters makes all founders of a group agree on the members that sort first.
+func compareFoundingVoters(a, b *message.RecoveryAnswer) int {
+	if !a.State.Founding {
+		return 0
 	}
-	rank := func(answer *message.RecoveryAnswer) int {
-		switch {
-		case getInitialVoters(answer) == nil:
-			return 0
-		case answer.State.Founding:
-			return 1
-		}
-		return 2
+	return slices.Compare(getInitialVoters(b), getInitialVoters(a))
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
 	}
-	return cmp.Or(rank(a)-rank(b), slices.Compare(getInitialVoters(b), getInitialVoters(a)))
+	return -1
 }
 
 func getInitialVoters(answer *message.RecoveryAnswer) []string {
@@ -190,6 +205,7 @@ func (g *group) adoptLog(copied *message.RecoveryAnswer) {
 		return
 	}
 	g.log.term, g.log.founding = max(g.log.term, copied.State.Term), copied.State.Founding
+	g.log.restoredAt = clock.Millis(copied.State.RestoredAtMs)
 	g.replaceLog(copied.State.Base, entries, copied.State.Commit)
 }
 
@@ -250,7 +266,7 @@ func (g *group) finishRecovery() {
 		g.log.term = max(g.log.term, uint64(g.host.now/clock.Second))
 		g.logger.Info("recovered first after a stop of the whole group")
 	}
-	g.log.vote, g.log.founding, g.log.dirty = computeRaftID(g.host.env.Self), false, true
+	g.log.vote, g.log.founding, g.log.restoredAt, g.log.dirty = computeRaftID(g.host.env.Self), false, 0, true
 	g.logger.Info("finished recovery", "term", g.log.term, "last_index", g.log.getLastIndex())
 	g.startRaft()
 }
