@@ -16,6 +16,7 @@ type commandLine struct {
 	// Trials.
 	Up      upCommand      `cmd:"" group:"Trials" help:"Run a cluster of real processes with simulated viewers on this machine."`
 	Sim     simCommand     `cmd:"" group:"Trials" help:"Run a scenario in one process, in virtual time."`
+	Compare compareCommand `cmd:"" group:"Trials" help:"Run policies, caps or scenario variants side by side, and plot the results."`
 	Fuzz    fuzzCommand    `cmd:"" group:"Trials" help:"Run small clusters through random faults, and check safety and liveness."`
 	Bench   benchCommand   `cmd:"" group:"Trials" help:"Measure a cluster of real processes under load on this machine."`
 	Cluster clusterCommand `cmd:"" group:"Trials" help:"Run a scenario on many machines."`
