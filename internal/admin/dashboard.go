@@ -3,9 +3,7 @@ package admin
 import (
 	"cmp"
 	"net/http"
-	"net/url"
 
-	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/web"
 )
 
@@ -17,9 +15,4 @@ func serveDashboard(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Security-Policy", contentPolicy)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	http.ServeFileFS(writer, request, web.Dashboard, "dashboard/"+cmp.Or(request.PathValue("file"), "index.html"))
-}
-
-// BuildDashboardURL returns the address of the dashboard of the ledger at adminAddress, with token in its fragment.
-func BuildDashboardURL(adminAddress, token string) string {
-	return pki.BuildBaseURL(adminAddress) + "/#token=" + url.QueryEscape(token)
 }

@@ -1,0 +1,366 @@
+package role_test
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/disk"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/status"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	viewerCount = 4000
+	smallWorld  = `
+duration: 3m
+warmup: 20s
+topology: {regions: 2, isps_per_region: 4}
+audience: {peak_viewers: 4000, mean_session: 10m}
+`
+	// deliveryDuration covers the distribution of a change, and one report of every player after it.
+	deliveryDuration = 4 * clock.Second
+)
+
+// trial is a simulation that an operator acts on, judged by what players send and receive.
+type trial struct {
+	testing.TB
+	*engine.Simulation
+	topology *topology.Topology
+	observe  func(player.Report, player.Directive)
+	monitor  status.Monitor
+}
+
+func startTrial(t testing.TB, scenarioText string, options engine.Options) *trial {
+	t.Helper()
+	parsed, err := scenario.Parse("trial.yaml", []byte(scenarioText))
+	requireNoError(t, err)
+	simulation, err := engine.New(parsed, options)
+	requireNoError(t, err)
+	tr := &trial{TB: t, Simulation: simulation, topology: simulation.Cluster.GetTopology()}
+	tr.OnReply = append(tr.OnReply, func(exchange *engine.Exchange) {
+		for index, sent := range exchange.Reports {
+			if tr.observe != nil && sent.Flags&player.Leaving == 0 {
+				tr.observe(sent, exchange.Directives[index])
+			}
+		}
+	})
+	tr.RunUntil(20 * clock.Second)
+	return tr
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (tr *trial) runFor(duration clock.Millis) { tr.RunUntil(tr.Cluster.Now() + duration) }
+
+// measureShare runs for duration, and returns the share of exchanges that isMatch accepts.
+func (tr *trial) measureShare(duration clock.Millis, isMatch func(player.Report, player.Directive) bool) float64 {
+	var matchCount, count float64
+	tr.observe = func(sent player.Report, received player.Directive) {
+		if count++; isMatch(sent, received) {
+			matchCount++
+		}
+	}
+	tr.runFor(duration)
+	if tr.observe = nil; count == 0 {
+		tr.Fatal("no player reported")
+	}
+	return matchCount / count
+}
+
+func (tr *trial) requireShare(description string, duration clock.Millis, low, high float64, isMatch func(player.Report, player.Directive) bool) {
+	tr.Helper()
+	if share := tr.measureShare(duration, isMatch); share < low || share > high {
+		tr.Errorf("at %v, the share of %s is %.4f, expected %v to %v", tr.Cluster.Now().Duration(), description, share, low, high)
+	}
+}
+
+func isMove(sent player.Report, received player.Directive) bool {
+	return sent.Path != topology.NoPop && received.MoveTo != topology.NoPop
+}
+
+func (tr *trial) isOn(popPrefix string) func(player.Report, player.Directive) bool {
+	return func(sent player.Report, _ player.Directive) bool {
+		return int(sent.Path) < len(tr.topology.Pops) && strings.HasPrefix(tr.topology.Pops[sent.Path].Name, popPrefix)
+	}
+}
+
+// call runs action on process, as a request to its admin API would.
+func (tr *trial) call(process *cluster.Process, action func(clock.Millis, *role.Node) error) {
+	tr.Helper()
+	err := fmt.Errorf("%s did not take the call", process)
+	process.Submit(cluster.CallFunc(func(now clock.Millis, n *role.Node) { err = action(now, n) }))
+	tr.runFor(200)
+	requireNoError(tr, err)
+}
+
+func (tr *trial) changeSettings(edit func(*settings.Draft) error) {
+	tr.Helper()
+	tr.call(tr.Cluster.FindLeader(config.RoleLedger, 0), func(now clock.Millis, n *role.Node) error {
+		core := n.Core().(*ledger.Ledger)
+		draft, err := settings.NewDraft(core.GetHistory().GetCurrent(), now, "ana", "test")
+		if err != nil {
+			return err
+		}
+		if err := edit(draft); err != nil {
+			return err
+		}
+		encoded, _, err := draft.Build()
+		if err != nil {
+			return err
+		}
+		return core.ProposeSettings(now, encoded)
+	})
+	tr.runFor(deliveryDuration)
+}
+
+func (tr *trial) addOverride(definition *message.Override, duration clock.Millis) {
+	tr.Helper()
+	tr.changeSettings(func(draft *settings.Draft) error { return draft.AddOverride(definition, duration) })
+}
+
+func (tr *trial) editDeployment(edit func(*config.Deployment)) {
+	tr.Helper()
+	tr.changeSettings(func(draft *settings.Draft) error { edit(draft.Deployment); return nil })
+}
+
+// getStatus advances the trial's monitor by one second.
+func (tr *trial) getStatus() *status.Cluster {
+	tr.runFor(clock.Second)
+	return tr.monitor.Observe(tr.Cluster.FindLeader(config.RoleLedger, 0).GetNode().GetStatusSnapshot())
+}
+
+// finish requires that no promise was broken.
+func (tr *trial) finish() *report.Report {
+	tr.Helper()
+	result, err := tr.Finish()
+	requireNoError(tr, err)
+	if err := result.Violations.Err(); err != nil {
+		tr.Errorf("%v: %v", err, result.ViolationExamples)
+	}
+	return result
+}
+
+func newDrain(pattern string) *message.Override {
+	return &message.Override{Kind: settings.KindDrain, Cohorts: settings.AllCohorts, Pops: []string{pattern}}
+}
+
+func TestDrainEmptiesAProviderUntilItExpires(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld, engine.Options{})
+	tr.requireShare("viewers on alpha", 2*clock.Second, 0.3, 1, tr.isOn("alpha"))
+	tr.addOverride(newDrain("alpha-*"), 110*clock.Second)
+	tr.requireShare("arrivals on alpha", 100*clock.Second, 0, 0, func(_ player.Report, received player.Directive) bool {
+		return tr.isOn("alpha")(player.Report{Path: received.MoveTo}, received)
+	})
+	tr.requireShare("viewers on alpha", 2*clock.Second, 0, 0, tr.isOn("alpha"))
+	tr.runFor(45 * clock.Second)
+	tr.requireShare("viewers on alpha", 2*clock.Second, 0.03, 1, tr.isOn("alpha"))
+	if result := tr.finish(); result.StallRatio > 0.002 {
+		t.Errorf("the stall ratio is %v", result.StallRatio)
+	}
+}
+
+// BenchmarkLargeDrain drains a PoP that has over 300,000 viewers.
+func BenchmarkLargeDrain(b *testing.B) {
+	for b.Loop() {
+		tr := startTrial(b, "duration: 150s\nwarmup: 20s\ntopology: {regions: 1}\naudience: {peak_viewers: 1150000}",
+			engine.Options{WorkerCount: runtime.GOMAXPROCS(0)})
+		isOnPop := tr.isOn("alpha-r01-1")
+		share, startedAt := tr.measureShare(2*clock.Second, isOnPop), tr.Cluster.Now()
+		tr.addOverride(newDrain("alpha-r01-1"), clock.Hour)
+		for tr.measureShare(2*clock.Second, isOnPop) > share/100 {
+			continue
+		}
+		b.ReportMetric(share*float64(tr.Scenario.Audience.PeakViewers), "drained-viewers")
+		b.ReportMetric((tr.Cluster.Now() - startedAt).Seconds(), "seconds-to-99%")
+		b.ReportMetric(tr.finish().StallRatio, "stall-ratio")
+	}
+}
+
+func TestPinForbidAndLimitReachOnlyTheirCohorts(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld, engine.Options{})
+	tr.addOverride(&message.Override{Kind: settings.KindPin, Cohorts: "r01/isp004/*", Pops: []string{"cobalt-r02-1"}}, clock.Hour)
+	tr.addOverride(&message.Override{Kind: settings.KindForbid, Cohorts: "r02/isp001/*", Provider: "bravo"}, clock.Hour)
+	tr.addOverride(&message.Override{Kind: settings.KindLimit, Cohorts: "*/isp002/tv", CeilingKbps: 1500}, clock.Hour)
+	isIn := func(sent player.Report, part string) bool { return strings.Contains(tr.topology.FormatCohort(sent.Cohort), part) }
+	isLimitedAndAbove := func(sent player.Report, received player.Directive) bool {
+		return isIn(sent, "/isp002/tv") && received.Ceiling.Kbps > 1100
+	}
+	tr.requireShare("ceilings above the limit", 90*clock.Second, 0, 0, isLimitedAndAbove)
+	tr.requireShare("viewers on an excluded PoP", 2*clock.Second, 0, 0, func(sent player.Report, received player.Directive) bool {
+		return isIn(sent, "r01/isp004/") && sent.Path != topology.NoPop && !tr.isOn("cobalt-r02-1")(sent, received) ||
+			isIn(sent, "r02/isp001/") && tr.isOn("bravo")(sent, received)
+	})
+	tr.requireShare("other viewers on bravo above the limit", 2*clock.Second, 0.15, 1, func(sent player.Report, received player.Directive) bool {
+		return tr.isOn("bravo")(sent, received) && sent.BitrateKbps > 1500
+	})
+	tr.changeSettings(func(draft *settings.Draft) error { return draft.RemoveOverride(4) })
+	tr.runFor(15 * clock.Second)
+	tr.requireShare("ceilings above the undone limit", 2*clock.Second, 0.05, 1, isLimitedAndAbove)
+	tr.finish()
+}
+
+func TestOverridesOutlastTheLedgerAndAnEdgeRestart(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld, engine.Options{})
+	tr.addOverride(&message.Override{Kind: settings.KindLimit, Cohorts: settings.AllCohorts, CeilingKbps: 730}, clock.Hour)
+	tr.addOverride(newDrain("alpha-r01-1"), clock.Hour)
+	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger, config.RoleController), (*cluster.Process).Kill)
+	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleEdge), (*cluster.Process).CutPower)()
+	tr.requireShare("directives that break an override", 60*clock.Second, 0, 0, func(_ player.Report, received player.Directive) bool {
+		return received.Ceiling.Kbps > 730 || tr.isOn("alpha-r01-1")(player.Report{Path: received.MoveTo}, received)
+	})
+	tr.finish()
+}
+
+func TestFreezeNeedsNoQuorumAndSurvivesRestarts(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld+"events: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3}]", engine.Options{})
+	edges := tr.Cluster.ListProcesses(config.RoleEdge)
+	restartLedgers := cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
+	tr.call(edges[0], func(_ clock.Millis, n *role.Node) error { return n.SetFreeze(true, "ana", "test") })
+	tr.runFor(deliveryDuration)
+	isSteering := func(sent player.Report, received player.Directive) bool {
+		return isMove(sent, received) || sent.Held.Kbps != 0 && received.Ceiling.Kbps > sent.Held.Kbps
+	}
+	tr.requireShare("moves and raises", 20*clock.Second, 0, 0, isSteering)
+
+	cluster.InjectEach(edges, (*cluster.Process).CutPower)()
+	restartLedgers()
+	tr.requireShare("moves and raises after a power loss", 20*clock.Second, 0, 0, isSteering)
+	tr.requireShare("joins", 10*clock.Second, 0.001, 1, func(sent player.Report, received player.Directive) bool {
+		return sent.Path == topology.NoPop && received.MoveTo != topology.NoPop
+	})
+	edges[0].KillWithDisk(disk.New())()
+	tr.runFor(deliveryDuration)
+	tr.requireShare("moves and raises after a disk loss", 10*clock.Second, 0, 0, isSteering)
+	if freeze := tr.getStatus().Freeze; !freeze.IsFrozen || freeze.Author != "ana" {
+		t.Errorf("the status shows %+v", freeze)
+	}
+
+	tr.call(tr.Cluster.ListProcesses(config.RoleLedger)[0], func(_ clock.Millis, n *role.Node) error { return n.SetFreeze(false, "ana", "test") })
+	tr.requireShare("moves after the freeze", 20*clock.Second, 0.002, 1, isMove)
+	tr.finish()
+}
+
+func TestShadowModeDecidesAndDirectsNoViewerWithItsOwnPath(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld+"budget: {cap_ratio: 2}\nevents: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3}]",
+		engine.Options{EditDeployment: func(d *config.Deployment) { d.Steering.Mode = config.ModeShadow }})
+	tr.requireShare("directed viewers", 40*clock.Second, 0, 0, func(sent player.Report, received player.Directive) bool {
+		return isMove(sent, received) || sent.Path != topology.NoPop && sent.Held.Kbps == 0 && received.Ceiling.Kbps != 0
+	})
+	view := tr.getStatus()
+	if view.Shards[0].BatchNumber < 40 || view.Shards[0].TelemetryNewestAt.IsZero() {
+		t.Errorf("the shard does not decide: %+v", view.Shards[0])
+	}
+	tr.editDeployment(func(d *config.Deployment) { d.Steering.Mode = config.ModeActive })
+	tr.requireShare("moves in active mode", 10*clock.Second, 0.002, 1, isMove)
+	tr.finish()
+}
+
+func TestCanaryMovesOnlyItsShareAndComparesWithTheRest(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld+"events: [{at: 30s, type: peering, cohorts: '*/isp001/*', pops: 'alpha-*', factor: 0.03}]", engine.Options{})
+	tr.editDeployment(func(d *config.Deployment) { d.Steering = config.Steering{Mode: config.ModeCanary, CanaryShare: 0.3} })
+	current := tr.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Settings()
+	moveCounts := map[bool]int{}
+	tr.observe = func(sent player.Report, received player.Directive) {
+		if isMove(sent, received) {
+			moveCounts[current.IsSteered(sent.Session)]++
+		}
+	}
+	var comparison *status.Comparison
+	for range 100 {
+		comparison = tr.getStatus().Comparison
+	}
+	if moveCounts[false] != 0 || moveCounts[true] < 100 {
+		t.Errorf("%d steered and %d unsteered sessions moved", moveCounts[true], moveCounts[false])
+	}
+	steered, unsteered := comparison.Steered, comparison.Unsteered
+	if share := steered.ViewerHours / (steered.ViewerHours + unsteered.ViewerHours); math.Abs(share-0.3) > 0.03 ||
+		steered.StallRatio > unsteered.StallRatio/2 {
+		t.Errorf("comparison %+v", comparison)
+	}
+	tr.finish()
+}
+
+func TestCapAndTopologyChangesTakeEffect(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld, engine.Options{})
+	before := tr.getStatus()
+	tr.changeSettings(func(draft *settings.Draft) error { draft.SetCap(before.Budget.CapDollars/2, nil, false); return nil })
+	tr.runFor(20 * clock.Second)
+	if after := tr.getStatus(); after.Audience.MeanBitrateKbps > 0.7*before.Audience.MeanBitrateKbps || after.Budget.IsCapPending {
+		t.Errorf("with half the cap: %+v and %+v; before: %+v", after.Audience, after.Budget, before.Audience)
+	}
+	tr.changeSettings(func(draft *settings.Draft) error { draft.SetCap(before.Budget.SpentDollars, nil, false); return nil })
+	if budget := tr.getStatus().Budget; !budget.IsCapPending || budget.LowestCapDollars <= budget.SpentDollars {
+		t.Errorf("with a cap below the spend: %+v", budget)
+	}
+	tr.editDeployment(func(d *config.Deployment) {
+		d.Budget.CapDollars, d.Providers[1].PricePerGB, d.Pops[1].Retired = before.Budget.CapDollars, 0.0025, true
+		d.ISPs, d.LadderKbps = append(d.ISPs, "added"), slices.Delete(d.LadderKbps, 6, 8)
+		d.Pops = append(d.Pops, config.Pop{Name: "added", Provider: "alpha", Region: "r01"})
+		agent := &d.Nodes[slices.IndexFunc(d.Nodes, func(n config.Node) bool { return n.Role == config.RolePopAgent })]
+		agent.Pops = append(agent.Pops, "added")
+	})
+	tr.requireShare("ceilings above the new ladder", 80*clock.Second, 0, 0, func(_ player.Report, received player.Directive) bool {
+		return received.Ceiling.Kbps > 4500
+	})
+	if after := tr.getStatus(); after.Pops[1].ViewerCount != 0 || after.Audience.MeanBitrateKbps < 0.75*before.Audience.MeanBitrateKbps {
+		t.Errorf("with the cap restored: %+v; the retired PoP has %d viewers", after.Audience, after.Pops[1].ViewerCount)
+	}
+	tr.finish()
+}
+
+func TestStatusNamesTheCauseOfAnIncident(t *testing.T) {
+	for _, incident := range []struct{ text, kind, expected string }{
+		{"events: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3}]", "pop_capacity_lost", "alpha-r01-1 reports 30%"},
+		{"events: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3, silent: true}]", "pop_underdelivers", "alpha-r01-1"},
+		{"events: [{at: 30s, type: pop_down, pops: bravo-r02-*}]", "pop_silent", "bravo-r02-1, bravo-r02-2, bravo-r02-3"},
+		{"events: [{at: 30s, type: peering, cohorts: r01/isp001/*, pops: alpha-*, factor: 0.1}]", "peering", "r01/isp001"},
+		{"events: [{at: 30s, type: access, cohorts: r01/isp002/*, factor: 0.1}]", "last_mile", "r01/isp002"},
+		{"events: [{at: 30s, type: telemetry_loss, cohorts: r02/*/*, fraction: 1}]", "telemetry_stale", "(r02)"},
+		{"faults: [{at: 30s, for: 1m, type: kill, targets: [{role: controller, count: 2}]}]", "shard_leaderless", "(r01)"},
+	} {
+		t.Run(incident.kind, func(t *testing.T) {
+			t.Parallel()
+			tr := startTrial(t, strings.Replace(smallWorld, "3m", "70s", 1)+incident.text, engine.Options{})
+			view := tr.getStatus()
+			if len(view.Findings) > 0 || math.Abs(float64(view.Audience.ViewerCount-viewerCount)) > 0.02*viewerCount {
+				t.Errorf("before the incident: findings %+v, audience %+v", view.Findings, view.Audience)
+			}
+			for range 45 {
+				view = tr.getStatus()
+			}
+			if !slices.ContainsFunc(view.Findings, func(f status.Finding) bool {
+				return string(f.Kind) == incident.kind && strings.Contains(f.Text, incident.expected)
+			}) {
+				t.Errorf("findings %+v, expected one that names %q", view.Findings, incident.expected)
+			}
+			tr.finish()
+		})
+	}
+}
