@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os/user"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -155,7 +157,14 @@ func (c *resumeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return client.ResumeLedger(ctx, admin.ResumeRequest{Author: c.getAuthor(), Reason: c.Reason})
+	result, err := client.Resume(ctx, admin.ResumeRequest{Author: c.getAuthor(), Reason: c.Reason})
+	if err != nil {
+		return err
+	}
+	if err := printResult(&c.clientFlags, result, admin.PrintResume); err != nil || len(result.Errors) == 0 {
+		return err
+	}
+	return errors.New(strings.Join(result.Errors, "\n"))
 }
 
 type settingsCommand struct {

@@ -49,7 +49,7 @@ type commandLine struct {
 	Cap       capCommand          `cmd:"" group:"Operation" help:"Change the spend cap and target."`
 	Mode      modeCommand         `cmd:"" group:"Operation" help:"Steer no session (shadow), a share (canary) or all (active)."`
 	Settings  settingsCommand     `cmd:"" group:"Operation" help:"Check, show, apply or roll back the deployment file."`
-	Resume    resumeCommand       `cmd:"" group:"Operation" help:"End the ledger's halt after a restore."`
+	Resume    resumeCommand       `cmd:"" group:"Operation" help:"End the halt of the ledger and the shards after a restore."`
 
 	// Storage.
 	Audit   auditCommand   `cmd:"" group:"Storage" help:"Verify, replay or prune the audit log of a controller or ledger."`

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/status"
+	"kiwara.example/steer/internal/topology"
 )
 
 // The paths of the operations.
@@ -27,7 +28,8 @@ const (
 	pathCap           = "/v1/cap"
 	pathMode          = "/v1/mode"
 	pathFreeze        = "/v1/freeze"
-	pathResume        = "/v1/ledger/resume"
+	pathResume        = "/v1/resume"
+	pathNodeResume    = "/v1/node/resume"
 	pathNodeFreeze    = "/v1/node/freeze"
 	pathNodeAudience  = "/v1/node/audience"
 	pathNodeEffects   = "/v1/node/effects"
@@ -112,10 +114,17 @@ type PendingCap struct {
 	WindowEnd        time.Time `json:"window_end"`
 }
 
-// ResumeRequest ends the halt that follows a rollback of the ledger.
+// ResumeRequest ends the halts that follow a rollback of a majority of replicas.
 type ResumeRequest struct {
 	Author string `json:"author"`
 	Reason string `json:"reason"`
+}
+
+// ResumeResult says what a ResumeRequest has resumed.
+type ResumeResult struct {
+	Shards          []topology.ShardID `json:"shards" doc:"The shards whose leader has proposed to resume."`
+	IsLedgerResumed bool               `json:"is_ledger_resumed"`
+	Errors          []string           `json:"errors"`
 }
 
 // FreezeRequest starts or ends the emergency freeze.

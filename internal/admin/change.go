@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
-	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -17,8 +15,6 @@ import (
 	"kiwara.example/steer/internal/planner"
 	"kiwara.example/steer/internal/role"
 	"kiwara.example/steer/internal/settings"
-	"kiwara.example/steer/internal/status"
-	"kiwara.example/steer/internal/topology"
 	"kiwara.example/steer/internal/yamlfile"
 )
 
@@ -101,22 +97,6 @@ func waitForCommit(ctx context.Context, isApplied func() bool) error {
 	return nil
 }
 
-func (s *server) resumeLedger(ctx context.Context, request *struct{ Body ResumeRequest }) (_ Health, err error) {
-	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
-		return Health{}, err
-	}
-	s.host.Do(func(now clock.Millis, n *role.Node) {
-		err = getLedger(n).ProposeResume(now, request.Body.Author, request.Body.Reason)
-	})
-	if err != nil {
-		return Health{}, huma.Error409Conflict(err.Error())
-	}
-	return Health{topology.NodeID(s.host.Self.Name)}, waitForCommit(ctx, func() (isResumed bool) {
-		s.host.Do(func(_ clock.Millis, n *role.Node) { isResumed = getLedger(n).GetHalt() == nil })
-		return isResumed
-	})
-}
-
 // findPendingCap returns nil if the current window can meet the cap of next.
 func (s *server) findPendingCap(next *settings.Settings) (pending *PendingCap) {
 	s.host.Do(func(now clock.Millis, n *role.Node) {
@@ -177,47 +157,6 @@ func (s *server) rollBackSettings(ctx context.Context, request *struct{ Body Rol
 		}
 		return draft.RollBack(earlier)
 	})
-}
-
-func validateAttribution(author, reason string) error {
-	if err := cmp.Or(settings.ValidateText("author", author), settings.ValidateText("reason", reason)); err != nil {
-		return huma.Error422UnprocessableEntity(err.Error())
-	}
-	return nil
-}
-
-func (s *server) setFreeze(ctx context.Context, request *struct{ Body FreezeRequest }) (FreezeResult, error) {
-	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
-		return FreezeResult{}, err
-	}
-	t := s.host.GetSettings().Topology
-	targets := s.listEndpoints(t, slices.Concat(t.ListNodes(config.RoleEdge), t.ListNodes(config.RoleLedger))...)
-	return broadcastFreeze(ctx, targets, request.Body), nil
-}
-
-func broadcastFreeze(ctx context.Context, targets []endpoint, request FreezeRequest) (result FreezeResult) {
-	_, errs := callAll[status.Freeze](ctx, targets, http.MethodPut, pathNodeFreeze, request)
-	for index, target := range targets {
-		result.Nodes = append(result.Nodes, NodeResult{Name: target.node.Name, Role: target.node.Role})
-		if errs[index] != nil {
-			result.Nodes[index].Error = errs[index].Error()
-		}
-	}
-	return result
-}
-
-func (s *server) setNodeFreeze(_ context.Context, request *struct{ Body FreezeRequest }) (freeze status.Freeze, err error) {
-	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
-		return freeze, err
-	}
-	s.host.Do(func(_ clock.Millis, n *role.Node) {
-		err = n.SetFreeze(request.Body.IsFrozen, request.Body.Author, request.Body.Reason)
-		freeze = status.NewFreeze(n.GetFreeze())
-	})
-	if err != nil {
-		return freeze, huma.Error500InternalServerError("the order is in force, but the node could not store it: " + err.Error())
-	}
-	return freeze, nil
 }
 
 // CheckPolicy is the config.Check of a deployment's policy.

@@ -136,10 +136,9 @@ func (c *Client) Submit(ctx context.Context, request ChangeRequest) (*ChangeResu
 	return callLedger[*ChangeResult](ctx, c, method, path, request)
 }
 
-// ResumeLedger ends the ledger's halt.
-func (c *Client) ResumeLedger(ctx context.Context, request ResumeRequest) error {
-	_, err := callLedger[Health](ctx, c, http.MethodPost, pathResume, request)
-	return err
+// Resume ends the halts of the ledger and the shards.
+func (c *Client) Resume(ctx context.Context, request ResumeRequest) (ResumeResult, error) {
+	return callLedger[ResumeResult](ctx, c, http.MethodPost, pathResume, request)
 }
 
 // SetFreeze sends request straight to every edge and ledger.

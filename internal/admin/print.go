@@ -93,6 +93,14 @@ func PrintFreeze(output io.Writer, result FreezeResult) {
 	fmt.Fprintf(output, "%d of %d edges and ledgers have stored the order.\n", storedCount, len(result.Nodes))
 }
 
+// PrintResume prints what has resumed.
+func PrintResume(output io.Writer, result ResumeResult) {
+	fmt.Fprintf(output, "Resumed %d shards.\n", len(result.Shards))
+	if result.IsLedgerResumed {
+		fmt.Fprintln(output, "Resumed the ledger.")
+	}
+}
+
 // PrintExplanation prints each decision with its paths and reasons.
 func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 	fmt.Fprintf(output, "%s, shard %d. The first decision below was last renewed at %s.\n",
@@ -111,8 +119,8 @@ func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 		for _, reason := range decision.Reasons {
 			fmt.Fprintln(output, " ", reason)
 		}
-		printTable(output, "  PATH\tSHARE OF ARRIVALS\tCEILING", decision.Paths, func(path explain.Path) string {
-			return fmt.Sprintf("  %s\t%.1f%%\t%d kbit/s", path.Pop, 100*path.Share, path.CeilingKbps)
+		printTable(output, "  PATH\tSHARE OF ARRIVALS\tLEAVING\tCEILING", decision.Paths, func(path explain.Path) string {
+			return fmt.Sprintf("  %s\t%.1f%%\t%.1f%%/s\t%d kbit/s", path.Pop, 100*path.Share, 100*path.DepartureRate, path.CeilingKbps)
 		})
 	}
 }

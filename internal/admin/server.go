@@ -183,12 +183,13 @@ func (s *server) registerOperations(api huma.API, nodeRole config.Role) {
 	register(r, route{put, pathMode, "setMode", "Change the steering mode", ledger, writeAccess, true}, s.setMode)
 	register(r, route{put, pathSettings, "applySettings", "Apply a deployment file", ledger, writeAccess, true}, s.applySettings)
 	register(r, route{post, pathRollback, "rollBackSettings", "Restore an earlier version", ledger, writeAccess, true}, s.rollBackSettings)
-	register(r, route{post, pathResume, "resumeLedger", "End the ledger's halt after a restore", ledger, writeAccess, true}, s.resumeLedger)
+	register(r, route{post, pathResume, "resume", "End the halts after a restore", ledger, writeAccess, true}, s.resume)
 	register(r, route{put, pathFreeze, "setFreeze", "Freeze or unfreeze every edge, with no quorum", ledger, writeAccess, false}, s.setFreeze)
 
 	register(r, route{put, pathNodeFreeze, "setNodeFreeze", "Freeze or unfreeze one node", append(edge, ledger...), writeAccess, false}, s.setNodeFreeze)
 	register(r, route{get, pathNodeAudience, "getNodeAudience", "Break down one edge's viewers", edge, readAccess, false}, s.getNodeAudience)
 	register(r, route{post, pathNodeEffects, "estimateNodeEffects", "Estimate a change on one edge", edge, writeAccess, false}, s.estimateNodeEffects)
+	register(r, route{post, pathNodeResume, "resumeNode", "Resume the shards that one controller leads", controller, writeAccess, false}, s.resumeNode)
 	register(r, route{get, pathNodeDecisions, "getNodeDecisions", "Read one controller's audit log", controller, readAccess, false}, s.getNodeDecisions)
 }
 

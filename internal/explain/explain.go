@@ -25,9 +25,8 @@ var ErrNoDecision = errors.New("the audit log has no decision")
 
 // Explanation is the decisions for one cohort up to some time.
 type Explanation struct {
-	Cohort string `json:"cohort"`
-	Shard  uint32 `json:"shard"`
-	// RenewedAt is the time of the shard's last batch, which renewed the decision in force.
+	Cohort    string     `json:"cohort"`
+	Shard     uint32     `json:"shard"`
 	RenewedAt time.Time  `json:"renewed_at" doc:"The time of the last batch, which renewed the first decision."`
 	Decisions []Decision `json:"decisions" doc:"The decision in force, then those of the five minutes before, newest first."`
 }
@@ -47,9 +46,10 @@ type Decision struct {
 
 // Path is one PoP of a decision.
 type Path struct {
-	Pop         string  `json:"pop"`
-	Share       float64 `json:"share"`
-	CeilingKbps uint32  `json:"ceiling_kbps"`
+	Pop           string  `json:"pop"`
+	Share         float64 `json:"share" doc:"The share of joins and moves that it gets; 0 for a fallback."`
+	DepartureRate float64 `json:"departure_rate" doc:"The share of its viewers that leave each second."`
+	CeilingKbps   uint32  `json:"ceiling_kbps"`
 }
 
 // Query selects the newest Count decisions for Cohort at the time At.
@@ -80,6 +80,9 @@ func Read(fileSystem vfs.FS, dataDirectory string, t *topology.Topology, query Q
 		}
 		issues = []issue{found}
 	}
+	if slices.ContainsFunc(current.Pops, func(pop uint32) bool { return int(pop) >= len(t.Pops) }) {
+		return nil, errors.New("the decision names a PoP that the deployment lacks; use the output of steer settings show as the deployment file")
+	}
 	explanation := &Explanation{Cohort: t.FormatCohort(query.Cohort), Shard: uint32(shard), RenewedAt: recent.renewedAt.Time()}
 	for _, issued := range slices.Backward(issues[max(0, len(issues)-query.Count):]) {
 		explanation.Decisions = append(explanation.Decisions, issued.describe(t))
@@ -107,7 +110,6 @@ func findIssue(log audit.Log, current *message.Lease, latest clock.Millis) (issu
 	// The segment that contains low starts before the issue, and the one that contains high starts after it.
 	replay, err := replayCohort(log, cohort, low, high)
 	if err != nil || len(replay.issues) == 0 {
-		// With no later snapshot, the issue is in the log's last segment, which the caller has replayed, or is pruned.
 		return issue{lease: current}, err
 	}
 	return replay.issues[len(replay.issues)-1], nil
@@ -122,7 +124,7 @@ type issue struct {
 func (i issue) describe(t *topology.Topology) Decision {
 	decision := Decision{
 		Epoch: i.lease.Epoch, Sequence: i.lease.Sequence, Digest: lease.ComputeDigest(i.lease), IsHold: i.lease.Hold,
-		IsBudgetConfirmed: i.record.GetBudgetConfirmed(),
+		IsBudgetConfirmed: i.record.GetBudgetConfirmed(), Reasons: listReasons(t, i.lease, i.record.GetFigures()),
 	}
 	if i.record != nil {
 		decision.IssuedAt = clock.Millis(i.record.IssuedAtMs).Time()
@@ -131,8 +133,11 @@ func (i issue) describe(t *topology.Topology) Decision {
 		decision.TelemetryAgeMs = i.record.IssuedAtMs - oldest
 	}
 	for index, pop := range i.lease.Pops {
-		decision.Paths = append(decision.Paths,
-			Path{t.Pops[pop].Name, float64(i.lease.Weights[index]) / lease.TotalWeight, i.lease.CeilingsKbps[index]})
+		path := Path{Pop: t.Pops[pop].Name, Share: float64(i.lease.Weights[index]) / lease.TotalWeight, CeilingKbps: i.lease.CeilingsKbps[index]}
+		if departures := i.lease.Tactics.GetDeparturePpm(); index < len(departures) {
+			path.DepartureRate = float64(departures[index]) / 1e6
+		}
+		decision.Paths = append(decision.Paths, path)
 	}
 	return decision
 }

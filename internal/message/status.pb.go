@@ -428,8 +428,9 @@ type ShardStatus struct {
 	BatchNumber uint64                 `protobuf:"varint,4,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
 	HaltReason  string                 `protobuf:"bytes,5,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// Only a leader sets the remaining fields.
-	TelemetryNewestMs int64 `protobuf:"varint,6,opt,name=telemetry_newest_ms,json=telemetryNewestMs,proto3" json:"telemetry_newest_ms,omitempty"`
-	BudgetConfirmed   bool  `protobuf:"varint,7,opt,name=budget_confirmed,json=budgetConfirmed,proto3" json:"budget_confirmed,omitempty"`
+	TelemetryNewestMs int64         `protobuf:"varint,6,opt,name=telemetry_newest_ms,json=telemetryNewestMs,proto3" json:"telemetry_newest_ms,omitempty"`
+	BudgetConfirmed   bool          `protobuf:"varint,7,opt,name=budget_confirmed,json=budgetConfirmed,proto3" json:"budget_confirmed,omitempty"`
+	Impairments       []*Impairment `protobuf:"bytes,8,rep,name=impairments,proto3" json:"impairments,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -513,6 +514,83 @@ func (x *ShardStatus) GetBudgetConfirmed() bool {
 	return false
 }
 
+func (x *ShardStatus) GetImpairments() []*Impairment {
+	if x != nil {
+		return x.Impairments
+	}
+	return nil
+}
+
+// Impairment is a planner's diagnosis of one ISP in the shard's region.
+type Impairment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Isp   uint32                 `protobuf:"varint,1,opt,name=isp,proto3" json:"isp,omitempty"`
+	// last_mile means that all paths are slow. Otherwise the peering with provider is.
+	LastMile      bool   `protobuf:"varint,2,opt,name=last_mile,json=lastMile,proto3" json:"last_mile,omitempty"`
+	Provider      uint32 `protobuf:"varint,3,opt,name=provider,proto3" json:"provider,omitempty"`
+	ViewerCount   uint32 `protobuf:"varint,4,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Impairment) Reset() {
+	*x = Impairment{}
+	mi := &file_status_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Impairment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Impairment) ProtoMessage() {}
+
+func (x *Impairment) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Impairment.ProtoReflect.Descriptor instead.
+func (*Impairment) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Impairment) GetIsp() uint32 {
+	if x != nil {
+		return x.Isp
+	}
+	return 0
+}
+
+func (x *Impairment) GetLastMile() bool {
+	if x != nil {
+		return x.LastMile
+	}
+	return false
+}
+
+func (x *Impairment) GetProvider() uint32 {
+	if x != nil {
+		return x.Provider
+	}
+	return 0
+}
+
+func (x *Impairment) GetViewerCount() uint32 {
+	if x != nil {
+		return x.ViewerCount
+	}
+	return 0
+}
+
 // PopStatus is what a pop-agent knows of one PoP.
 type PopStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -525,14 +603,16 @@ type PopStatus struct {
 	// estimated_capacity_kbps is the capacity that the viewers' measurements imply.
 	EstimatedCapacityKbps int64 `protobuf:"varint,6,opt,name=estimated_capacity_kbps,json=estimatedCapacityKbps,proto3" json:"estimated_capacity_kbps,omitempty"`
 	// level_kbps is the congestion price, as the bitrate at which demand fits the capacity. It is 0 if all demand fits.
-	LevelKbps     float64 `protobuf:"fixed64,7,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	LevelKbps float64 `protobuf:"fixed64,7,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	// failing is set while most of the viewers' requests fail or receive no bytes.
+	Failing       bool `protobuf:"varint,8,opt,name=failing,proto3" json:"failing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PopStatus) Reset() {
 	*x = PopStatus{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +624,7 @@ func (x *PopStatus) String() string {
 func (*PopStatus) ProtoMessage() {}
 
 func (x *PopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +637,7 @@ func (x *PopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopStatus.ProtoReflect.Descriptor instead.
 func (*PopStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PopStatus) GetPop() uint32 {
@@ -609,6 +689,13 @@ func (x *PopStatus) GetLevelKbps() float64 {
 	return 0
 }
 
+func (x *PopStatus) GetFailing() bool {
+	if x != nil {
+		return x.Failing
+	}
+	return false
+}
+
 // LedgerStatus is one ledger replica's view of the current budget window. Amounts are micro-dollars.
 type LedgerStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -629,7 +716,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +728,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +741,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerStatus) GetTerm() uint64 {
@@ -733,7 +820,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +832,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +845,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{7}
+	return file_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Freeze) GetChangedAtMs() int64 {
@@ -834,7 +921,7 @@ const file_status_proto_rawDesc = "" +
 	"intervalMs\x12)\n" +
 	"\x10budget_confirmed\x18\t \x01(\bR\x0fbudgetConfirmed\x12*\n" +
 	"\x11stale_shard_count\x18\n" +
-	" \x01(\rR\x0fstaleShardCount\"\xf2\x01\n" +
+	" \x01(\rR\x0fstaleShardCount\"\xa7\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -843,7 +930,14 @@ const file_status_proto_rawDesc = "" +
 	"\vhalt_reason\x18\x05 \x01(\tR\n" +
 	"haltReason\x12.\n" +
 	"\x13telemetry_newest_ms\x18\x06 \x01(\x03R\x11telemetryNewestMs\x12)\n" +
-	"\x10budget_confirmed\x18\a \x01(\bR\x0fbudgetConfirmed\"\xf8\x01\n" +
+	"\x10budget_confirmed\x18\a \x01(\bR\x0fbudgetConfirmed\x123\n" +
+	"\vimpairments\x18\b \x03(\v2\x11.steer.ImpairmentR\vimpairments\"z\n" +
+	"\n" +
+	"Impairment\x12\x10\n" +
+	"\x03isp\x18\x01 \x01(\rR\x03isp\x12\x1b\n" +
+	"\tlast_mile\x18\x02 \x01(\bR\blastMile\x12\x1a\n" +
+	"\bprovider\x18\x03 \x01(\rR\bprovider\x12!\n" +
+	"\fviewer_count\x18\x04 \x01(\rR\vviewerCount\"\x92\x02\n" +
 	"\tPopStatus\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12#\n" +
@@ -852,7 +946,8 @@ const file_status_proto_rawDesc = "" +
 	"\bheadroom\x18\x05 \x01(\x03R\bheadroom\x126\n" +
 	"\x17estimated_capacity_kbps\x18\x06 \x01(\x03R\x15estimatedCapacityKbps\x12\x1d\n" +
 	"\n" +
-	"level_kbps\x18\a \x01(\x01R\tlevelKbps\"\xb7\x02\n" +
+	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12\x18\n" +
+	"\afailing\x18\b \x01(\bR\afailing\"\xb7\x02\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -883,34 +978,36 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),   // 0: steer.NodeStatus
 	(*Headcount)(nil),    // 1: steer.Headcount
 	(*MoveCount)(nil),    // 2: steer.MoveCount
 	(*EdgeStatus)(nil),   // 3: steer.EdgeStatus
 	(*ShardStatus)(nil),  // 4: steer.ShardStatus
-	(*PopStatus)(nil),    // 5: steer.PopStatus
-	(*LedgerStatus)(nil), // 6: steer.LedgerStatus
-	(*Freeze)(nil),       // 7: steer.Freeze
+	(*Impairment)(nil),   // 5: steer.Impairment
+	(*PopStatus)(nil),    // 6: steer.PopStatus
+	(*LedgerStatus)(nil), // 7: steer.LedgerStatus
+	(*Freeze)(nil),       // 8: steer.Freeze
 }
 var file_status_proto_depIdxs = []int32{
-	7,  // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
+	8,  // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
 	3,  // 1: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
 	4,  // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
-	5,  // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
-	6,  // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
+	6,  // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
+	7,  // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
 	1,  // 5: steer.EdgeStatus.regions:type_name -> steer.Headcount
 	1,  // 6: steer.EdgeStatus.pops:type_name -> steer.Headcount
 	1,  // 7: steer.EdgeStatus.worst_cohorts:type_name -> steer.Headcount
 	1,  // 8: steer.EdgeStatus.steered:type_name -> steer.Headcount
 	1,  // 9: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
 	2,  // 10: steer.EdgeStatus.moves:type_name -> steer.MoveCount
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 11: steer.ShardStatus.impairments:type_name -> steer.Impairment
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -924,7 +1021,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

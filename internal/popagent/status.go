@@ -14,10 +14,12 @@ func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		if p == nil {
 			continue
 		}
-		result.Pops = append(result.Pops, &message.PopStatus{
+		pop := &message.PopStatus{
 			Pop: uint32(id), ReportedAtMs: int64(p.lastReport.At), CapacityKbps: p.lastReport.CapacityKbps,
 			LoadKbps: p.lastReport.LoadKbps, Headroom: p.lastReport.Headroom,
-		})
+		}
+		p.market.FillStatus(pop)
+		result.Pops = append(result.Pops, pop)
 	}
 	switch {
 	case now-a.env.StartedAt < warmUpDuration:

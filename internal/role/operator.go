@@ -85,7 +85,7 @@ func (n *Node) writeFile(name string, content proto.Message) error {
 }
 
 func (n *Node) installSettings(encoded *message.Settings) {
-	if encoded.GetVersion() <= n.settings.Version {
+	if encoded.GetVersion() <= n.settings.Version || n.restartErr != nil {
 		return
 	}
 	updated, err := settings.Decode(encoded)

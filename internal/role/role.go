@@ -162,6 +162,9 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 
 // Tick runs the timers. Call it every node.TickInterval.
 func (n *Node) Tick() {
+	if own, isLedger := n.core.(*ledger.Ledger); isLedger {
+		n.installSettings(own.GetHistory().GetCurrentMessage())
+	}
 	if n.now-n.polledAt >= pollInterval {
 		n.polledAt = n.now
 		n.pollSettings()
@@ -174,9 +177,6 @@ func (n *Node) Tick() {
 }
 
 func (n *Node) pollSettings() {
-	if own, isLedger := n.core.(*ledger.Ledger); isLedger {
-		n.installSettings(own.GetHistory().GetCurrentMessage())
-	}
 	ledgers := n.settings.Topology.ListNodes(config.RoleLedger)
 	n.pollCount++
 	if target := ledgers[n.pollCount%uint64(len(ledgers))]; target != n.self {

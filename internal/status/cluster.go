@@ -146,6 +146,7 @@ type Pop struct {
 	IsPremium             bool      `json:"is_premium"`
 	IsDrained             bool      `json:"is_drained" doc:"The PoP is retired, or a drain override selects it."`
 	Health                PopHealth `json:"health" enum:"healthy,degraded,silent,unknown"`
+	IsFailing             bool      `json:"is_failing" doc:"Most of its viewers' requests fail or receive no bytes."`
 	ReportedAt            time.Time `json:"reported_at,omitzero"`
 	CapacityKbps          int64     `json:"capacity_kbps"`
 	EstimatedCapacityKbps int64     `json:"estimated_capacity_kbps" doc:"The capacity that the viewers' measurements imply."`
@@ -197,6 +198,8 @@ type Shard struct {
 	TelemetryNewestAt time.Time `json:"telemetry_newest_at,omitzero"`
 	IsBudgetConfirmed bool      `json:"is_budget_confirmed"`
 	HaltReason        string    `json:"halt_reason,omitempty"`
+
+	impairments []*message.Impairment
 }
 
 // toTime converts instant, of which 0 means never.

@@ -16,6 +16,9 @@ const (
 	minStalledCount = 10
 	// lowCapacityRatio is the share of its reported or recent capacity below which a PoP is degraded.
 	lowCapacityRatio = 0.75
+	// minImpairedShare and minImpairedCount leave out ISPs too small to matter, whose measurements are also noisy.
+	minImpairedShare = 0.01
+	minImpairedCount = 50
 	maxNamedCount    = 4
 )
 
@@ -36,6 +39,10 @@ type FindingKind string
 
 const (
 	kindPopSilent            FindingKind = "pop_silent"
+	kindPopFailing           FindingKind = "pop_failing"
+	kindPeering              FindingKind = "peering"
+	kindLastMile             FindingKind = "last_mile"
+	kindSettingsAhead        FindingKind = "settings_ahead"
 	kindPopCapacityLost      FindingKind = "pop_capacity_lost"
 	kindPopUnderdelivers     FindingKind = "pop_underdelivers"
 	kindLedgerLeaderless     FindingKind = "ledger_leaderless"
@@ -55,6 +62,7 @@ const (
 
 // FindingKinds lists every FindingKind.
 var FindingKinds = []FindingKind{
+	kindPopFailing, kindPeering, kindLastMile, kindSettingsAhead,
 	kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, kindLedgerLeaderless, kindHalted,
 	kindCapPending, kindFrozen, kindShardLeaderless, kindTelemetryStale, kindBudgetUnconfirmed,
 	kindShardUnderReplicated, kindNodeUnready, kindNodeSilent, kindSettingsOutdated, kindStalls,
@@ -81,6 +89,7 @@ type diagnosis struct {
 func diagnose(snapshot *Snapshot, cluster *Cluster, peaks map[string]capacityPeak) []Finding {
 	d := diagnosis{Snapshot: snapshot, cluster: cluster}
 	d.checkPops(peaks)
+	d.checkISPs()
 	d.checkLedger()
 	d.checkShards()
 	d.checkNodes()
@@ -135,6 +144,8 @@ func (d *diagnosis) checkPops(peaks map[string]capacityPeak) {
 
 func (d *diagnosis) checkReportingPop(pop *Pop, peakKbps int64) (isDegraded bool) {
 	switch ofPeak, ofReported := divide(pop.CapacityKbps, peakKbps), divide(pop.EstimatedCapacityKbps, pop.CapacityKbps); {
+	case pop.IsFailing:
+		d.add(Critical, kindPopFailing, pop.Name, "%s reports to its pop-agent, but most requests to it fail", pop.Name)
 	case peakKbps > 0 && ofPeak < lowCapacityRatio:
 		d.add(Critical, kindPopCapacityLost, pop.Name, "%s reports %.0f%% of its earlier capacity", pop.Name, 100*ofPeak)
 	case pop.EstimatedCapacityKbps > 0 && pop.CapacityKbps > 0 && ofReported < lowCapacityRatio:
@@ -143,6 +154,39 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peakKbps int64) (isDegraded bool
 		return isStalling(pop.Audience)
 	}
 	return true
+}
+
+func (d *diagnosis) checkISPs() {
+	t := d.Settings.Topology
+	var slow []Group
+	peeringByProvider := make([][]Group, len(t.Deployment.Providers))
+	for _, shard := range d.cluster.Shards {
+		minCount := max(minImpairedCount, minImpairedShare*float64(d.cluster.Regions[t.Shards[shard.ID].Region].ViewerCount))
+		for _, impairment := range shard.impairments {
+			if float64(impairment.ViewerCount) < minCount || int(impairment.Isp) >= len(t.Deployment.ISPs) ||
+				int(impairment.Provider) >= len(peeringByProvider) {
+				continue
+			}
+			isp := Group{shard.Region + "/" + t.Deployment.ISPs[impairment.Isp], Audience{ViewerCount: int64(impairment.ViewerCount)}}
+			if impairment.LastMile {
+				slow = append(slow, isp)
+			} else {
+				peeringByProvider[impairment.Provider] = append(peeringByProvider[impairment.Provider], isp)
+			}
+		}
+	}
+	listLargestFirst := func(isps []Group) (names []string) {
+		SortWorstFirst(isps)
+		for _, isp := range isps {
+			names = append(names, isp.Name)
+		}
+		return names
+	}
+	for index, isps := range peeringByProvider {
+		provider := t.Deployment.Providers[index].Name
+		d.addForAll(Warning, kindPeering, provider, "The peering with "+provider+" is slow or fails for these ISPs", listLargestFirst(isps))
+	}
+	d.addForAll(Notice, kindLastMile, "", "ISPs are slow on every path, so no move helps them", listLargestFirst(slow))
 }
 
 func (d *diagnosis) checkLedger() {
@@ -190,7 +234,7 @@ func (d *diagnosis) checkShards() {
 }
 
 func (d *diagnosis) checkNodes() {
-	var silent, outdated []string
+	var silent, outdated, ahead []string
 	for _, node := range d.cluster.Nodes {
 		switch {
 		case node.IsSilent:
@@ -199,9 +243,12 @@ func (d *diagnosis) checkNodes() {
 			d.add(Warning, kindNodeUnready, node.Name, "%s is not ready: %s", node.Name, node.UnreadyReason)
 		case node.SettingsVersion < d.cluster.SettingsVersion:
 			outdated = append(outdated, node.Name)
+		case node.SettingsVersion > d.cluster.SettingsVersion && d.cluster.Budget.Leader == d.cluster.Source:
+			ahead = append(ahead, node.Name)
 		}
 	}
 	d.addForAll(Warning, kindNodeSilent, "", "Nodes are down, cut off from "+d.cluster.Source+" or have a wrong clock", silent)
+	d.addForAll(Critical, kindSettingsAhead, "", "Nodes have stored settings that the ledger lost in a restore, and ignore new ones", ahead)
 	d.addForAll(Notice, kindSettingsOutdated, "", "Nodes have not received the newest settings yet", outdated)
 }
 

@@ -206,6 +206,7 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 			if clock.Millis(s.Statuses[agent].CreatedAtMs-reported.ReportedAtMs) > MaxAge {
 				pop.Health = PopSilent
 			}
+			pop.IsFailing = reported.Failing
 		}
 	}
 	return pops
@@ -258,6 +259,7 @@ func (s *Snapshot) buildShards() []Shard {
 		if replica.Leading && replica.Epoch >= shard.Epoch {
 			shard.Leader, shard.Epoch = controller, replica.Epoch
 			shard.TelemetryNewestAt, shard.IsBudgetConfirmed = toTime(replica.TelemetryNewestMs), replica.BudgetConfirmed
+			shard.impairments = replica.Impairments
 		}
 	})
 	forEachReplica(func(controller string, shard *Shard, replica *message.ShardStatus) {

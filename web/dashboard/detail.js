@@ -41,12 +41,14 @@ export function renderPopDetail(cluster, name, breakdown) {
 /** @param {Decision} decision */
 function renderDecision(decision) {
   const telemetry = decision.is_hold ? 'held without fresh telemetry' : `telemetry up to ${formatNumber(decision.telemetry_age_ms / 1000, 1)} s old`;
+  const paths = decision.paths.filter((path) => path.share > 0 || path.departure_rate > 0);
   return createElement('article', {},
     createElement('b', {}, `Sequence ${decision.sequence}${decision.issued_at ? ` at ${formatTime(decision.issued_at)}` : ''}`),
     renderNote(`epoch ${decision.epoch}, ${telemetry}`),
-    renderTable(['Path', 'Share of arrivals', 'Ceiling'], decision.paths.map((path) =>
-      [renderLink('pop', path.pop), path.share ? formatPercent(path.share, 1) : 'fallback', formatBitrate(path.ceiling_kbps)]), ''),
-    createElement('ul', {}, ...decision.reasons.map((reason) => createElement('li', {}, reason))));
+    createElement('ul', {}, ...decision.reasons.map((reason) => createElement('li', {}, reason))),
+    renderTable(['Path', 'Arrivals', 'Leaving', 'Ceiling'], paths.map((path) => [renderLink('pop', path.pop),
+      formatPercent(path.share, 1), `${formatPercent(path.departure_rate, 1)}/s`, formatBitrate(path.ceiling_kbps)]), ''),
+    renderNote(`${decision.paths.length - paths.length} more paths are fallbacks only.`));
 }
 
 /** @param {string} name @param {Breakdown} breakdown @param {Explanation | Error} explanation */

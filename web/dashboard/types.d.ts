@@ -109,7 +109,7 @@ export interface Decision {
   issued_at?: string;
   is_hold: boolean;
   telemetry_age_ms: number;
-  paths: {pop: string; share: number; ceiling_kbps: number}[];
+  paths: {pop: string; share: number; departure_rate: number; ceiling_kbps: number}[];
   reasons: string[];
 }
 

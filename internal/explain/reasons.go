@@ -1,0 +1,75 @@
+package explain
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+// reasonTexts has POP in place of the path that a reason refers to.
+var reasonTexts = map[message.Reason]string{
+	message.Reason_REASON_STEADY:              "no path is impaired, and no viewer is asked to move",
+	message.Reason_REASON_REBALANCE:           "viewers on POP gain more on another path than a move costs",
+	message.Reason_REASON_POP_CAPACITY:        "POP has less capacity than its viewers demand",
+	message.Reason_REASON_POP_SILENT_BROWNOUT: "POP delivers less than the capacity that it reports",
+	message.Reason_REASON_POP_FAILURE:         "requests to POP fail for all ISPs",
+	message.Reason_REASON_PEERING:             "POP is slow or fails for this ISP only",
+	message.Reason_REASON_LAST_MILE:           "the ISP is slow on every path, so a move gains nothing",
+	message.Reason_REASON_OVERRIDE:            "an operator's override excludes POP",
+}
+
+var limitTexts = map[message.Limit]string{
+	message.Limit_LIMIT_DEVICE:             "the device class's highest bitrate",
+	message.Limit_LIMIT_BUDGET:             "the spend price",
+	message.Limit_LIMIT_CAPACITY:           "the PoP's capacity price",
+	message.Limit_LIMIT_OVERRIDE:           "an operator's limit",
+	message.Limit_LIMIT_BUDGET_UNCONFIRMED: "the previous ceiling, because the budget is unconfirmed",
+}
+
+// listReasons describes why l was issued. figures may be nil.
+func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFigures) []string {
+	why := l.Explanation
+	if l.Hold || why == nil {
+		return []string{"Reason: the cohort had no fresh reports, so it keeps its paths, and no ceiling or cost rises."}
+	}
+	best := t.Pops[why.BestPop].Name
+	reasons := []string{
+		fmt.Sprintf("Reason: %s. The cohort had about %d viewers.",
+			strings.Replace(reasonTexts[why.Reason], "POP", t.Pops[why.SubjectPop].Name, 1), why.ViewerCount),
+		fmt.Sprintf("Best path: %s. Its ceiling is bound by %s.", best, limitTexts[why.Limit]),
+	}
+	if why.RunnerUpPop == why.BestPop {
+		reasons = append(reasons, "Runner-up: none; no other path accepts viewers.")
+	} else {
+		reasons = append(reasons, fmt.Sprintf("Runner-up: %s, with a score %.3f lower.", t.Pops[why.RunnerUpPop].Name, float64(why.RunnerUpGap)/1000))
+	}
+	if figures.GetLevelKbps() > 0 {
+		reasons = append(reasons, fmt.Sprintf("Spend price: the budget affords %d kbit/s on the cheapest provider.", figures.LevelKbps))
+	}
+	return append(reasons, describeCapacityPrices(t, l, why, figures))
+}
+
+func describeCapacityPrices(t *topology.Topology, l *message.Lease, why *message.Explanation, figures *message.PlanFigures) string {
+	if figures == nil {
+		return "The prices are in a pruned part of the log."
+	}
+	var prices []string
+	for _, pop := range figures.Pops {
+		isSubject := why.Reason != message.Reason_REASON_STEADY && pop.Pop == why.SubjectPop
+		if !isSubject && !slices.Contains(l.Pops, pop.Pop) {
+			continue
+		}
+		if name := t.Pops[pop.Pop].Name; pop.LevelKbps > 0 {
+			prices = append(prices, fmt.Sprintf("%s fits its viewers at %d kbit/s", name, pop.LevelKbps))
+		} else if pop.State != message.PopState_POP_STATE_HEALTHY {
+			prices = append(prices, name+" is "+strings.ToLower(strings.TrimPrefix(pop.State.String(), "POP_STATE_")))
+		}
+	}
+	if len(prices) == 0 {
+		return "Capacity prices: 0; every path fits its viewers at any bitrate."
+	}
+	return "Capacity prices: " + strings.Join(prices, "; ") + "."
+}
