@@ -19,16 +19,17 @@ const (
 	sweepTickCount = int(clock.Second / node.TickInterval)
 )
 
-// session holds no pointer, so the garbage collector does not scan the table.
+// session holds no pointer, so the garbage collector does not scan the table. It spans two cache lines, which
+// prefetch loads through its first and last field.
 type session struct {
 	id uint64
 	// reportedAt is 0 in a free slot.
 	reportedAt clock.Millis
-	createdAt  clock.Millis
 	cohort     topology.CohortID
 	playback   playback
 	holding    escrow.Holding
 	dispatch   dispatch.Session
+	createdAt  clock.Millis
 }
 
 // sessionTable maps session identifiers to slots. The index is an open-addressing table with linear probing, whose
@@ -82,18 +83,28 @@ func (t *sessionTable) locate(id uint64) (position uint64, found *session) {
 	return position, nil
 }
 
-// prefetch loads the index entries and then the sessions of ids. The loads of each loop are independent, so the
-// processor overlaps their cache misses.
+// prefetch loads the index entries and then the sessions of ids, which it overwrites. The first and the last loop have
+// no branch on a loaded value, so the processor overlaps their cache misses.
 func (t *sessionTable) prefetch(ids []uint64) {
-	for position, id := range ids {
-		ids[position] = t.index[t.hash(id)>>t.shift]
+	var sum uint64
+	for index, id := range ids {
+		ids[index] = t.hash(id)
+		sum += t.index[ids[index]>>t.shift]
 	}
-	for _, entry := range ids {
-		if entry != 0 {
-			s := t.getSlot(uint32(entry) - 1)
-			t.prefetched += s.id + uint64(s.cohort)
+	slots, mask := ids[:0], uint64(len(t.index)-1)
+	for _, hash := range ids {
+		for position := hash >> t.shift; t.index[position] != 0; position = (position + 1) & mask {
+			if entry := t.index[position]; entry>>32 == hash>>32 {
+				slots = append(slots, entry-1)
+				break
+			}
 		}
 	}
+	for _, slot := range slots {
+		s := t.getSlot(uint32(slot))
+		sum += s.id + uint64(s.createdAt)
+	}
+	t.prefetched += sum
 }
 
 // findOrCreate returns the session with id, or nil if the table is full. A new session has a reportedAt of 0.
