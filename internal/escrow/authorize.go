@@ -20,16 +20,20 @@ func (w *Wallet) Authorize(now clock.Millis, h *Holding, pop topology.PopID, run
 	}
 	permittedRung := w.throttleRung(h, target.Price, rung, dither)
 	if isArrival {
-		if ceiling, ok = w.authorizeArrival(now, h, pop, permittedRung); !ok {
-			w.refusedRate.current += w.computeRate(target.Price, w.terms.Topology.Ladder[rung])
-			w.refusedFloorRate.current += w.computeRate(target.Price, 0)
-			return player.Ceiling{}, false
-		}
+		ceiling, ok = w.authorizeArrival(now, h, pop, permittedRung)
 	} else {
-		ceiling = w.authorizeStay(now, h, target.Price, permittedRung, rung)
+		ceiling, ok = w.authorizeStay(now, h, target.Price, permittedRung, rung), true
 	}
-	w.throttle.setClass(h, findClass(target.Provider, rung))
-	return ceiling, true
+	if ceiling.Kbps != 0 {
+		w.throttle.setClass(h, findClass(target.Provider, rung))
+		return ceiling, true
+	}
+	// The ledger hears of this demand, and the throttle does not lower other sessions for it.
+	w.refusedRate.current += w.computeRate(target.Price, w.terms.Topology.Ladder[rung])
+	if !ok {
+		w.refusedFloorRate.current += w.computeRate(target.Price, 0)
+	}
+	return ceiling, ok
 }
 
 func (w *Wallet) throttleRung(h *Holding, price money.Price, rung int, dither float32) int {
@@ -37,12 +41,16 @@ func (w *Wallet) throttleRung(h *Holding, price money.Price, rung int, dither fl
 	if h.flags&hasUnpaidWaste != 0 {
 		return 0
 	}
+	if w.bucket.debt > 0 {
+		rung = min(rung, int(h.heldRung))
+	}
 	if price.RateAt(int64(ladder[rung])) <= w.throttle.sessionLimit {
 		return rung
 	}
 	return dispatch.SelectRung(ladder, uint32(int64(w.throttle.sessionLimit)/int64(price)), dither)
 }
 
+// authorizeStay leaves an adopted session with its issuer's directive while that is the better one.
 func (w *Wallet) authorizeStay(now clock.Millis, h *Holding, price money.Price, rung, requestedRung int) player.Ceiling {
 	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus())
 	isForeign := h.kbps == 0 && h.flags&(isUnmanaged|hasUnpaidWaste) == 0

@@ -9,8 +9,7 @@ const (
 	// burstDivisor makes the bucket's depth this fraction of the time left in the budget window, because money that is
 	// in the bucket at the window's end stays unspent.
 	burstDivisor = 100
-	// MinBurst is the bucket's depth at the end of a budget window, as a duration at the rate of the allowance.
-	MinBurst = clock.Second / 8
+	minBurst     = clock.Second / 8
 )
 
 // bucket holds unused allowance for one-off costs. Joins and moves may empty it; raises and failed requests may use
@@ -22,14 +21,14 @@ type bucket struct {
 	debt money.Fractional
 }
 
-// computeBucketDepth returns the most that the bucket holds at now, when the allowance is allowed.
-func computeBucketDepth(terms *Terms, now clock.Millis, allowed money.Rate) money.Fractional {
-	t := terms.Topology
-	remaining := t.Windows.StartOf(t.Windows.WindowAt(now-Guard)+1) - now
-	// A small audience needs room for one whole move of a session at the highest rung.
-	oneMove := t.LowestPrice.RateAt(int64(t.Ladder[len(t.Ladder)-1])).FractionalCostOver(2 * terms.Segment)
-	depth := max(oneMove, allowed.FractionalCostOver(max(MinBurst, remaining/burstDivisor)))
-	return min(depth, allowed.FractionalCostOver(terms.MaxBurst))
+// ComputeBucketDepth returns the most that an edge's bucket holds at now, when its allowance is allowed.
+func (t *Terms) ComputeBucketDepth(now clock.Millis, allowed money.Rate) money.Fractional {
+	windows, ladder := t.Topology.Windows, t.Topology.Ladder
+	remaining := windows.StartOf(windows.WindowAt(now-Guard)+1) - now
+	// A small audience needs room for one move of a session at the highest rung.
+	oneMove := t.Topology.LowestPrice.RateAt(int64(ladder[len(ladder)-1])).FractionalCostOver(2 * t.Segment)
+	depth := max(oneMove, allowed.FractionalCostOver(max(minBurst, remaining/burstDivisor)))
+	return min(depth, allowed.FractionalCostOver(t.MaxBurst))
 }
 
 func (b *bucket) refill(amount, depth money.Fractional) {

@@ -14,6 +14,8 @@ import (
 const (
 	// refreshInterval is how long the limits of one refresh are used.
 	refreshInterval = 2 * node.TickInterval
+	// renewalTimeout is the age of the newest answered request at which a round has been missed.
+	renewalTimeout = 5 * clock.Second / 2
 	// raiseShare is the part of the limit that raises may fill. The rest is for joins and moves.
 	raiseShare = 0.995
 	// ThrottleShare is the part of the limit to which the throttle reduces demand.
@@ -128,11 +130,11 @@ func (w *Wallet) refresh(now clock.Millis) {
 }
 
 // selectHold sets the limit and the hold of new directives. Where the allowance drops soon, as at the end of a budget
-// window, a short hold is better than a lower ceiling.
+// window, a short hold is better than a lower ceiling, provided that the ledger keeps renewing the allowance.
 func (w *Wallet) selectHold(now clock.Millis) {
 	w.extendUntil = now + w.terms.Hold
 	w.limit, w.floor = w.terms.findLimit(w.allowance, now-Guard, w.extendUntil+Guard)
-	if max(w.throttle.demand, w.totals.rate) <= w.limit.Scale(ThrottleShare) {
+	if max(w.throttle.demand, w.totals.rate) <= w.limit.Scale(ThrottleShare) || now-w.answeredAt > renewalTimeout {
 		return
 	}
 	shortUntil := max(w.holdUntil, now+w.terms.MinHold)
@@ -144,7 +146,7 @@ func (w *Wallet) selectHold(now clock.Millis) {
 func (w *Wallet) refillBucket(now clock.Millis) {
 	allowed, _ := w.allowance.FindRange(w.refreshedAt-Guard, now+refreshInterval+Guard)
 	unused := max(0, allowed-w.totals.peakRate).FractionalCostOver(now - w.refreshedAt)
-	w.bucket.refill(unused, computeBucketDepth(w.terms, now, allowed))
+	w.bucket.refill(unused, w.terms.ComputeBucketDepth(now, allowed))
 	w.refreshedAt, w.totals.peakRate = now, w.totals.rate
 }
 

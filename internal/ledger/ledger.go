@@ -132,7 +132,7 @@ func (l *Ledger) Tick(now clock.Millis) {
 		l.proposeFirstSettings(now)
 	case l.leadership == nil || l.leadership.term != term:
 		l.leadership = &leadership{
-			term: term, meter: newMeter(l.state.terms, l.state.meter), pacer: &pacing.Pacer{},
+			term: term, meter: newMeter(l.state.terms, l.state.meter), pacer: pacing.NewPacer(l.state.levelKbps),
 			requests: map[topology.NodeID]*message.AllowanceRequest{}, startedAt: now,
 		}
 	default:

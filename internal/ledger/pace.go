@@ -7,9 +7,13 @@ import (
 	"kiwara.example/steer/internal/pacing"
 )
 
-// pacingMargin absorbs the errors of a window's last seconds, as a duration at the current spend rate. Without it an
-// error of 0.1 s lets all directives expire just before the window's end.
-const pacingMargin = 2 * clock.Second / 5
+const (
+	// pacingMargin absorbs the errors of a window's last seconds, as a duration at the current spend rate. Without it an
+	// error of 0.1 s lets all directives expire just before the window's end.
+	pacingMargin = 2 * clock.Second / 5
+	// throttledDemandFactor is the ratio of requested to granted ceilings above which the wallets set the spend.
+	throttledDemandFactor = 1.05
+)
 
 // pace updates the spend price from the settlement.
 func (l *leadership) pace(state *State, now clock.Millis) {
@@ -18,28 +22,45 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 	input := pacing.Input{
 		Now: now, Topology: terms.Topology, From: max(l.meter.checkpoint, terms.Topology.Windows.StartOf(budget.window)),
 		Until: budget.until, MeasuredRate: l.meter.measureRate(), MeasuredFrom: l.meter.checkpoint - ratePeriod,
-		MeasuredUntil: l.meter.checkpoint,
+		MeasuredUntil: l.meter.checkpoint, FinalLength: checkpointDelay + renewalMargin + terms.Hold,
 	}
-	// finalRate is the allowance that must be affordable in the window's last seconds.
-	var finalRate money.Rate
+	var demand, held money.Rate
 	for _, a := range state.accounts {
-		request := l.findFreshRequest(a.edge, now)
-		if request == nil {
-			finalRate += a.getTotal().RateAt(budget.until - 1)
-			continue
+		if request := l.findFreshRequest(a.edge, now); request != nil {
+			demand, held = demand+money.Rate(request.DemandRate), held+money.Rate(request.Commitment.GetRate())
+			input.ViewerCount += float64(request.ViewerCount)
+			input.ViewersPerSecond += request.ViewersPerSecond
 		}
-		finalRate += money.Rate(request.DemandRate).Scale(demandMargin)
-		input.ViewerCount += float64(request.ViewerCount)
-		input.ViewersPerSecond += request.ViewersPerSecond
 	}
-	// The last directives of a window are paid for at their ceilings, and their refund comes too late to be spent.
-	finalLength := checkpointDelay + minRenewalMargin + terms.MinHold + escrow.Guard
-	unspendable := s.backlog + finalRate.FractionalCostOver(terms.RetryReserve+escrow.MinBurst+pacingMargin) +
-		max(0, finalRate-input.MeasuredRate).FractionalCostOver(finalLength)
+	input.IsThrottled = demand > held.Scale(throttledDemandFactor)
 	_, target := current.GetCap(budget.window)
-	input.Remaining = min(money.Fractional(target), budget.limit-unspendable) - s.spent
-	input.FinalLength = checkpointDelay + renewalMargin + terms.Hold
+	input.Remaining = min(money.Fractional(target), budget.limit-l.computeUnspendable(state, now, input.MeasuredRate)) - s.spent
 	l.pacer.Update(input)
+}
+
+// computeUnspendable returns the money that must be left at the window's end if the spend goes on at measuredRate. The
+// last directives are paid for at their ceilings, and their refund comes too late to be spent.
+func (l *leadership) computeUnspendable(state *State, now clock.Millis, measuredRate money.Rate) money.Fractional {
+	terms, end := state.terms, l.settlement.budgets[0].until
+	unspendable := l.settlement.backlog
+	var demand, floorDemand, silentRate money.Rate
+	for _, a := range state.accounts {
+		var rate money.Rate
+		if request := l.findFreshRequest(a.edge, now); request != nil {
+			rate = money.Rate(min(request.DemandRate, request.Commitment.GetRate())).Scale(demandMargin)
+			demand, floorDemand = demand+rate, floorDemand+money.Rate(request.DemandFloorRate)
+		} else {
+			rate = a.getTotal().RateAt(end - 1)
+			silentRate += rate
+		}
+		unspendable += terms.ComputeBucketDepth(end-terms.Lifetime, rate)
+	}
+	// The times are relative to the checkpoint of the last round that must afford a whole directive.
+	holdUntil := checkpointDelay + minRenewalMargin + terms.MinHold + escrow.Guard
+	envelope := terms.BuildEnvelope(demand, min(demand, spareSeats.computeRate(floorDemand, 0)), holdUntil)
+	excess := envelope.Combine(noSpend, func(rate, _ money.Rate) money.Rate { return max(0, rate+silentRate-measuredRate) })
+	return unspendable + excess.Integrate(0, holdUntil+terms.Lifetime-terms.Hold) +
+		(demand + silentRate).FractionalCostOver(terms.RetryReserve+pacingMargin)
 }
 
 // limitUnpacedDemand makes the allowances pace the spend while most viewers have no shard that follows the price.

@@ -65,7 +65,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) *mes
 
 	round := &message.Round{
 		BaseMs: int64(state.roundAt), SettingsVersion: state.history.GetCurrent().Version, AtMs: int64(now),
-		SpentBoundMicros: int64(spentBound),
+		SpentBoundMicros: int64(spentBound), LevelKbps: l.pacer.GetLastLevel(),
 	}
 	for _, a := range l.settlement.applicants {
 		round.Grants = append(round.Grants, a.grant)
@@ -114,7 +114,9 @@ func (s *State) computeSpentBound(instant clock.Millis) money.Fractional {
 func (l *leadership) computeBacklog(terms *escrow.Terms, a *account) (backlog, bucket money.Fractional) {
 	checkpoint, request := l.meter.checkpoint, l.requests[a.edge]
 	rate := a.liability.RateAt(checkpoint)
-	backlog, bucket = rate.FractionalCostOver(terms.MaxBuffer), rate.FractionalCostOver(terms.MaxBurst)
+	backlog = rate.FractionalCostOver(terms.MaxBuffer)
+	// The depth falls during a window, and jumps at its start.
+	bucket = max(terms.ComputeBucketDepth(checkpoint-2*escrow.Guard, rate), terms.ComputeBucketDepth(checkpoint+escrow.Guard, rate))
 	if sentAt := clock.Millis(request.GetSentAtMs()); request.GetIncarnation() == a.incarnation &&
 		sentAt >= checkpoint-maxRequestAge && sentAt-escrow.BacklogPeriod <= checkpoint-escrow.Guard {
 		reported := money.Fractional(request.BacklogMicros) + a.liability.Integrate(sentAt-escrow.Guard, checkpoint)

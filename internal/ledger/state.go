@@ -29,6 +29,7 @@ type State struct {
 	roundAt clock.Millis
 	// spentBound bounds the spend and backlog, up to roundAt - escrow.Guard, of the window that contains that instant.
 	spentBound money.Micros
+	levelKbps  float64
 	// accounts is in ascending order of edge.
 	accounts []*account
 	// meter is immutable.
@@ -108,6 +109,7 @@ func (s *State) applyRound(round *message.Round) {
 		return
 	}
 	s.roundAt, s.spentBound = clock.Millis(round.AtMs), money.Micros(round.SpentBoundMicros)
+	s.levelKbps = round.LevelKbps
 	from := s.roundAt - escrow.Guard
 	for _, grant := range round.Grants {
 		if a := s.findAccount(topology.NodeID(grant.Edge)); a != nil {
@@ -161,7 +163,7 @@ func (*State) GetKind() string { return "ledger" }
 func (s *State) Snapshot() []byte {
 	snapshot := &message.LedgerSnapshot{
 		Settings: s.history.Snapshot(), RoundAtMs: int64(s.roundAt), SpentBoundMicros: int64(s.spentBound),
-		Meter: s.meter, Halt: s.halt, ResumedAtMs: int64(s.resumedAt),
+		LevelKbps: s.levelKbps, Meter: s.meter, Halt: s.halt, ResumedAtMs: int64(s.resumedAt),
 	}
 	for _, a := range s.accounts {
 		snapshot.Accounts = append(snapshot.Accounts, a.encode())
@@ -180,7 +182,7 @@ func (s *State) Restore(data []byte) error {
 		return fmt.Errorf("decode ledger snapshot: %w", err)
 	}
 	restored := State{
-		roundAt: clock.Millis(snapshot.RoundAtMs), spentBound: money.Micros(snapshot.SpentBoundMicros),
+		roundAt: clock.Millis(snapshot.RoundAtMs), spentBound: money.Micros(snapshot.SpentBoundMicros), levelKbps: snapshot.LevelKbps,
 		meter: cmp.Or(snapshot.Meter, &message.MeterState{}), halt: snapshot.Halt, resumedAt: clock.Millis(snapshot.ResumedAtMs),
 	}
 	if err := restored.history.Restore(snapshot.Settings); err != nil {

@@ -104,8 +104,9 @@ type world struct {
 	// isCut holds the nodes that exchange no message with a node that is not cut.
 	isCut map[topology.NodeID]bool
 	// lossRatio applies to messages and to replies to players. maxDelay applies to messages.
-	lossRatio float64
-	maxDelay  clock.Millis
+	lossRatio      float64
+	maxDelay       clock.Millis
+	areRepliesLost bool
 	// hasShard is false while no controller bids.
 	hasShard bool
 	// propose returns the path and rung that the edge asks the wallet for.
@@ -407,7 +408,7 @@ func (w *world) exchange(v *viewer) {
 	if directive.MoveTo == topology.NoPop && v.path != topology.NoPop {
 		directive.Ceiling, _ = e.wallet.Authorize(now, &s.holding, v.path, rung, v.getDither())
 	}
-	if w.random.Float64() >= w.lossRatio {
+	if !w.areRepliesLost && w.random.Float64() >= w.lossRatio {
 		v.takeDirective(w.now, directive)
 	}
 }

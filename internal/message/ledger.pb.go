@@ -147,7 +147,9 @@ type Round struct {
 	SpentBoundMicros int64    `protobuf:"varint,4,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
 	Grants           []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	// meter is present in some rounds. Its windows replace those of the same number.
-	Meter         *MeterState `protobuf:"bytes,6,opt,name=meter,proto3" json:"meter,omitempty"`
+	Meter *MeterState `protobuf:"bytes,6,opt,name=meter,proto3" json:"meter,omitempty"`
+	// level_kbps is the newest spend price, from which the next leader continues.
+	LevelKbps     float64 `protobuf:"fixed64,7,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Round) GetMeter() *MeterState {
 		return x.Meter
 	}
 	return nil
+}
+
+func (x *Round) GetLevelKbps() float64 {
+	if x != nil {
+		return x.LevelKbps
+	}
+	return 0
 }
 
 // Grant records an edge's acknowledgement of its previous allowance, and its next allowance.
@@ -783,6 +792,7 @@ type LedgerSnapshot struct {
 	Meter            *MeterState            `protobuf:"bytes,5,opt,name=meter,proto3" json:"meter,omitempty"`
 	Halt             *Halt                  `protobuf:"bytes,6,opt,name=halt,proto3" json:"halt,omitempty"`
 	ResumedAtMs      int64                  `protobuf:"varint,7,opt,name=resumed_at_ms,json=resumedAtMs,proto3" json:"resumed_at_ms,omitempty"`
+	LevelKbps        float64                `protobuf:"fixed64,8,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -866,6 +876,13 @@ func (x *LedgerSnapshot) GetResumedAtMs() int64 {
 	return 0
 }
 
+func (x *LedgerSnapshot) GetLevelKbps() float64 {
+	if x != nil {
+		return x.LevelKbps
+	}
+	return 0
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -876,14 +893,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\v2\f.steer.RoundH\x00R\x05round\x12!\n" +
 	"\x04halt\x18\x03 \x01(\v2\v.steer.HaltH\x00R\x04halt\x12'\n" +
 	"\x06resume\x18\x04 \x01(\v2\r.steer.ResumeH\x00R\x06resumeB\b\n" +
-	"\x06change\"\xdd\x01\n" +
+	"\x06change\"\xfc\x01\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
 	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12,\n" +
 	"\x12spent_bound_micros\x18\x04 \x01(\x03R\x10spentBoundMicros\x12$\n" +
 	"\x06grants\x18\x05 \x03(\v2\f.steer.GrantR\x06grants\x12'\n" +
-	"\x05meter\x18\x06 \x01(\v2\x11.steer.MeterStateR\x05meter\"\xcb\x01\n" +
+	"\x05meter\x18\x06 \x01(\v2\x11.steer.MeterStateR\x05meter\x12\x1d\n" +
+	"\n" +
+	"level_kbps\x18\a \x01(\x01R\tlevelKbps\"\xcb\x01\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
@@ -925,7 +944,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x12acknowledged_at_ms\x18\x04 \x01(\x03R\x10acknowledgedAtMs\x12)\n" +
 	"\agranted\x18\x05 \x01(\v2\x0f.steer.ScheduleR\agranted\x12-\n" +
 	"\tliability\x18\x06 \x01(\v2\x0f.steer.ScheduleR\tliability\x12-\n" +
-	"\tinherited\x18\a \x01(\v2\x0f.steer.ScheduleR\tinherited\"\xac\x02\n" +
+	"\tinherited\x18\a \x01(\v2\x0f.steer.ScheduleR\tinherited\"\xcb\x02\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
@@ -933,7 +952,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\x12'\n" +
 	"\x05meter\x18\x05 \x01(\v2\x11.steer.MeterStateR\x05meter\x12\x1f\n" +
 	"\x04halt\x18\x06 \x01(\v2\v.steer.HaltR\x04halt\x12\"\n" +
-	"\rresumed_at_ms\x18\a \x01(\x03R\vresumedAtMsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\rresumed_at_ms\x18\a \x01(\x03R\vresumedAtMs\x12\x1d\n" +
+	"\n" +
+	"level_kbps\x18\b \x01(\x01R\tlevelKbpsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once

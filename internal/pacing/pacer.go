@@ -38,6 +38,8 @@ type Input struct {
 	MeasuredRate                  money.Rate
 	MeasuredFrom, MeasuredUntil   clock.Millis
 	ViewerCount, ViewersPerSecond float64
+	// IsThrottled means that the edges grant less than the shards request.
+	IsThrottled bool
 }
 
 // Status is the result of the last update.
@@ -63,15 +65,21 @@ type issuedLevel struct {
 	kbps float64
 }
 
-// Pacer is the ledger leader's soft state for pricing money. The zero value is ready for use.
+// Pacer is the ledger leader's soft state for pricing money.
 type Pacer struct {
 	demand demand
-	// levels are the recent results, oldest first.
-	levels   []issuedLevel
-	errors   errorMeter
-	status   Status
-	oldestAt clock.Millis
+	// levels are the recent results, oldest first. The last one stays in effect while there are no new ones.
+	levels                []issuedLevel
+	errors                errorMeter
+	status                Status
+	oldestAt, throttledAt clock.Millis
 }
+
+// NewPacer returns a Pacer that continues from the previous leader's level, which is 0 if there is none.
+func NewPacer(levelKbps float64) *Pacer { return &Pacer{levels: []issuedLevel{{kbps: levelKbps}}} }
+
+// GetLastLevel returns the level that the shards last heard, or 0.
+func (p *Pacer) GetLastLevel() float64 { return p.levels[len(p.levels)-1].kbps }
 
 // RecordBid replaces the demand curve of the bid's shard. It ignores a malformed curve.
 func (p *Pacer) RecordBid(now clock.Millis, from topology.NodeID, bid *message.SpendBid) {
@@ -85,9 +93,8 @@ func (p *Pacer) GetStatus() Status { return p.status }
 func (p *Pacer) Update(input Input) {
 	forecast := newForecast(input)
 	meanFactor := forecast.computeMeanFactor(input.Until)
-	previous := p.status
 	p.status = Status{
-		TargetRate: computeTargetRate(input, meanFactor, previous.TargetRate), MeasuredRate: input.MeasuredRate, Correction: 1,
+		TargetRate: computeTargetRate(input, meanFactor, p.status.TargetRate), MeasuredRate: input.MeasuredRate, Correction: 1,
 		ViewerCount: input.ViewerCount, MeanViewerCount: input.ViewerCount * meanFactor,
 		ForecastError: p.errors.update(input.Now, forecast),
 	}
@@ -101,13 +108,26 @@ func (p *Pacer) Update(input Input) {
 		p.status.Correction = p.computeCorrection(input)
 		level := p.demand.findLevel(float64(p.status.TargetRate) / float64(unitRate) / p.status.Correction)
 		expectedRate = unitRate.Scale(p.status.Correction * p.demand.predictSpend(level))
-		if previous.LevelKbps > 0 {
-			level = previous.LevelKbps * math.Pow(level/previous.LevelKbps, levelGain)
-		}
-		p.status.LevelKbps = level
-		p.levels = append(p.levels, issuedLevel{input.Now, level})
+		p.status.LevelKbps = p.approachLevel(input, level)
+		p.levels = append(p.levels, issuedLevel{input.Now, p.status.LevelKbps})
 	}
 	p.status.ForecastSpend = expectedRate.Scale(meanFactor).FractionalCostOver(input.Until - input.From)
+}
+
+// approachLevel moves part of the way from the last level to clearingKbps. A spend that the edges have throttled says
+// nothing about the demand, so the level does not rise while the measurement includes such a time.
+func (p *Pacer) approachLevel(input Input, clearingKbps float64) float64 {
+	if input.IsThrottled {
+		p.throttledAt = input.Now
+	}
+	last := p.GetLastLevel()
+	if last == 0 {
+		return clearingKbps
+	}
+	if p.throttledAt >= input.MeasuredFrom {
+		clearingKbps = min(clearingKbps, last)
+	}
+	return last * math.Pow(clearingKbps/last, levelGain)
 }
 
 // computeTargetRate returns the current spend rate that uses up the remaining money. In the window's final part it
@@ -123,12 +143,12 @@ func computeTargetRate(input Input, meanFactor float64, previous money.Rate) mon
 // computeCorrection compares the measured rate with the current demand curves at the levels that caused it. Matching
 // the dead time keeps the correction independent of the pacer's own changes.
 func (p *Pacer) computeCorrection(input Input) float64 {
-	for len(p.levels) > 0 && p.levels[0].at < input.MeasuredFrom-responseDelay {
+	for len(p.levels) > 1 && p.levels[1].at <= input.MeasuredFrom-responseDelay {
 		p.levels = p.levels[1:]
 	}
 	var predictedKbps, count float64
 	for _, level := range p.levels {
-		if level.at < input.MeasuredUntil-responseDelay {
+		if level.kbps > 0 && level.at < input.MeasuredUntil-responseDelay {
 			predictedKbps, count = predictedKbps+p.demand.predictSpend(level.kbps), count+1
 		}
 	}

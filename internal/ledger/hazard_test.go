@@ -1,0 +1,205 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/topology"
+)
+
+// defaultOptions is an audience whose cap binds between two rungs.
+var defaultOptions = worldOptions{viewerCount: 400, window: 5 * time.Minute, capKbps: 3500}
+
+func requireWithin(t *testing.T, name string, actual, lowest, highest float64) {
+	t.Helper()
+	if actual < lowest || actual > highest {
+		t.Errorf("%s is %.4f, expected %.4f to %.4f", name, actual, lowest, highest)
+	}
+}
+
+func (w *world) killEdges() {
+	for _, e := range w.edges {
+		e.wallet = nil
+	}
+}
+
+func TestHazard04IssuedDirectivesStayALiability(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.runUntil(270)
+	// The edges get and acknowledge an allowance at the floor, but their replies no longer reach the players.
+	w.areRepliesLost = true
+	w.changeSettings(func(d *config.Deployment) { d.Budget.CapDollars /= 2 })
+	w.runUntil(273)
+	committed := float64(w.getStatus(0).Committed)
+	w.killEdges()
+	w.runUntil(299)
+	w.network = networkInstant
+	w.runUntil(300)
+	requireWithin(t, "bill / committed", w.bills[0]/committed, 0.95, 1)
+}
+
+func TestHazard05UnusedAllowanceCannotBeSpentLater(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.runUntil(20)
+	// The cut edge spends little of its allowance, and the ledger grants the refunds to the other edge.
+	w.isCut[w.edges[0].name] = true
+	w.propose = func(v *viewer) (topology.PopID, int) {
+		if v.edgeIndex == 0 {
+			return v.path, 0
+		}
+		return w.demandTopRung(v)
+	}
+	w.runUntil(100)
+	w.propose = func(v *viewer) (topology.PopID, int) {
+		_, rung := w.demandTopRung(v)
+		return nodetest.PremiumPop, rung
+	}
+	w.runUntil(300)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
+}
+
+func TestHazard06PremiumMovesNeedPremiumSeats(t *testing.T) {
+	options := defaultOptions
+	options.window, options.capKbps = time.Minute, 1300
+	w := newWorld(t, options)
+	w.runUntil(20)
+	w.isCut[w.ledgers[0].name] = true
+	w.propose = func(*viewer) (topology.PopID, int) { return nodetest.PremiumPop, 0 }
+	w.runUntil(60)
+	w.killEdges()
+	w.runUntil(480)
+	w.requireWithinCap()
+	premiumCount := 0
+	for _, v := range w.viewers {
+		if v.path == nodetest.PremiumPop {
+			premiumCount++
+		}
+	}
+	// At four times the price, the lowest rung of all viewers would cost 1,460 kbit/s each.
+	requireWithin(t, "share of viewers on the premium path", float64(premiumCount)/float64(len(w.viewers)), 0.1, 0.5)
+}
+
+func TestHazard08RetriesStayWithinCap(t *testing.T) {
+	options := defaultOptions
+	options.window, options.capKbps = 2*time.Minute, 3000
+	options.edit = func(d *config.Deployment) { d.Player.RetryInterval = 500 * time.Millisecond }
+	w := newWorld(t, options)
+	w.runUntil(20)
+	w.isCut[w.ledgers[0].name] = true
+	w.network = networkFailing
+	// At the lowest rung each viewer costs 1,460 kbit/s, so the cap has no room for this many joiners.
+	w.addViewers(3 * options.viewerCount)
+	w.runUntil(720)
+	w.requireWithinCap()
+	requireWithin(t, "spend ratio at the floor", w.computeSpendRatio(5), 0.45, 1)
+}
+
+func TestHazard09MeterGapsLoseNoBytes(t *testing.T) {
+	gaps := map[string]func(w *world){
+		"silent across the boundary": func(w *world) {
+			w.pops[0].isSilent = true
+			w.runUntil(340)
+			w.pops[0].isSilent = false
+		},
+		"counter reset while silent": func(w *world) {
+			w.runUntil(310)
+			w.pops[0].isSilent = true
+			w.runUntil(340)
+			w.pops[0].isSilent, w.pops[0].byteCount = false, 0
+		},
+		"new counter that has passed the old one": func(w *world) {
+			w.runUntil(310)
+			w.pops[0].isSilent = true
+			w.runUntil(340)
+			w.pops[0].isSilent, w.pops[0].epoch = false, 1
+			w.pops[0].byteCount -= w.pops[0].byteCount / 12
+		},
+		"ledger cut off across the boundary": func(w *world) {
+			w.isCut[w.ledgers[0].name] = true
+			w.runUntil(340)
+			clear(w.isCut)
+		},
+		"ledger restarted during the silence": func(w *world) {
+			w.pops[0].isSilent = true
+			w.runUntil(335)
+			w.stopLedger(w.ledgers[0])
+			w.startLedger(w.ledgers[0])
+		},
+	}
+	for name, runGap := range gaps {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, defaultOptions)
+			w.runUntil(240)
+			runGap(w)
+			w.runUntil(400)
+			// The last round's checkpoint is 2 s old.
+			requireWithin(t, "spent / billed", float64(w.getStatus(1).Spent)/w.sumBills(300, 398), 0.999, 1.35)
+			w.runUntil(600)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.85, 1)
+		})
+	}
+}
+
+func TestHazard11SilentProviderLocksOnlyItsCharges(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.runUntil(60)
+	w.pops[nodetest.AlphaPop].isSilent = true
+	w.propose = func(v *viewer) (topology.PopID, int) {
+		_, rung := w.followLevel(v)
+		return nodetest.BravoPop, rung
+	}
+	w.runUntil(200)
+	status := w.getStatus(0)
+	requireWithin(t, "estimated / cap", float64(status.Estimated)/float64(status.Cap), 0.001, 0.03)
+	requireWithin(t, "bitrate during the silence", w.computeMeanKbps(100, 200), 3250, 3500)
+}
+
+func TestHazard12AdoptedSessionsKeepTheirCeilings(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.runUntil(100)
+	w.edges[0].wallet = nil
+	w.runUntil(300)
+	lowest, _ := w.findKbpsRange(100, 300)
+	requireWithin(t, "lowest bitrate after the edge's death", lowest, 3150, 3500)
+	w.requireWithinCap()
+}
+
+func TestHazard25RolledBackLedgerHalts(t *testing.T) {
+	options := defaultOptions
+	options.ledgerCount = 3
+	w := newWorld(t, options)
+	w.runUntil(30)
+	var oldDisks []*vfs.MemFS
+	for _, l := range w.ledgers {
+		oldDisks = append(oldDisks, l.disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	w.runUntil(60)
+	for index, l := range w.ledgers {
+		w.stopLedger(l)
+		l.disk = oldDisks[index]
+		w.startLedger(l)
+	}
+	w.runUntil(80)
+	for _, l := range w.ledgers {
+		if l.core.GetHalt() == nil {
+			t.Fatalf("%s has not halted", l.name)
+		}
+	}
+	if w.edges[0].wallet.IsConfirmed(w.now) {
+		t.Fatal("a halted ledger confirmed an edge's budget")
+	}
+	if w.findLeader().core.ProposeResume(w.now, "operator", "restored") == nil {
+		t.Fatal("the ledger accepted a resume while edges hold allowances that it lacks")
+	}
+	w.runUntil(80 + (6*clock.Minute + 30*clock.Second).Seconds())
+	w.require(w.findLeader().core.ProposeResume(w.now, "operator", "restored"))
+	w.runUntil(900)
+	w.requireWithinCap()
+	requireWithin(t, "spend ratio of the window after the resume", w.computeSpendRatio(2), 0.97, 1)
+}

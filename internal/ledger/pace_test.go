@@ -1,0 +1,108 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/topology"
+)
+
+func TestPacingSpendsTheCapEvenly(t *testing.T) {
+	for _, window := range []time.Duration{5 * time.Minute, 10 * time.Minute, time.Hour} {
+		t.Run(window.String(), func(t *testing.T) {
+			t.Parallel()
+			options := defaultOptions
+			options.window = window
+			w := newWorld(t, options)
+			length := int(window.Seconds())
+			w.runUntil(float64(2*length + 20))
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.98, 1)
+			lowest, highest := w.findKbpsRange(length-20, 2*length+20)
+			requireWithin(t, "highest / lowest bitrate", highest/lowest, 1, 1.06)
+			t.Logf("spend ratio %.4f, bitrate %.0f to %.0f kbit/s", w.computeSpendRatio(1), lowest, highest)
+		})
+	}
+}
+
+func TestSmallAudiencesSpendMostOfTheCap(t *testing.T) {
+	for _, viewerCount := range []int{1, 2, 5, 30} {
+		t.Run(fmt.Sprint(viewerCount), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, worldOptions{viewerCount: viewerCount, window: 10 * time.Minute, capKbps: 3500})
+			w.runUntil(5)
+			if count := w.countPlaying(); count != viewerCount {
+				t.Errorf("%d of %d viewers play after 5 s", count, viewerCount)
+			}
+			w.runUntil(1200)
+			w.requireWithinCap()
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.9, 1)
+			t.Logf("spend ratio %.4f", w.computeSpendRatio(1))
+		})
+	}
+}
+
+func TestQualityHoldsWithoutTheLedger(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.runUntil(130)
+	w.isCut[w.ledgers[0].name] = true
+	w.runUntil(430)
+	clear(w.isCut)
+	w.runUntil(600)
+	w.requireWithinCap()
+	lowest, _ := w.findKbpsRange(130, 600)
+	requireWithin(t, "lowest bitrate", lowest, 3000, 3500)
+	requireWithin(t, "spend ratio of the second window", w.computeSpendRatio(1), 0.97, 1)
+}
+
+func TestAllowancesPaceTheSpendWithoutShards(t *testing.T) {
+	options := defaultOptions
+	options.capKbps = 2500
+	w := newWorld(t, options)
+	w.hasShard, w.propose = false, w.demandTopRung
+	w.runUntil(300)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.95, 1)
+	lowest, _ := w.findKbpsRange(10, 280)
+	requireWithin(t, "lowest bitrate", lowest, 1700, 2500)
+}
+
+func TestLateMetersCostOnlyTheirDelay(t *testing.T) {
+	options := defaultOptions
+	options.window = 20 * time.Minute
+	w := newWorld(t, options)
+	w.meterDelay = 3 * clock.Minute
+	w.runUntil(2400)
+	w.requireWithinCap()
+	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.97, 1)
+}
+
+func TestHalfTheAudienceEscapesToPremiumAtOnce(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.runUntil(100)
+	w.propose = func(v *viewer) (topology.PopID, int) {
+		if v.path == nodetest.BravoPop {
+			return w.followLevel(v)
+		}
+		return nodetest.PremiumPop, 1
+	}
+	w.runUntil(102)
+	for _, v := range w.viewers {
+		if v.path == nodetest.AlphaPop {
+			t.Fatalf("viewer %d has not moved after one report interval", v.id)
+		}
+	}
+}
+
+func TestTargetLeavesAReserve(t *testing.T) {
+	options := defaultOptions
+	options.edit = func(d *config.Deployment) { d.Budget.TargetDollars = 0.8 * d.Budget.CapDollars }
+	w := newWorld(t, options)
+	w.runUntil(150)
+	status := w.getStatus(0)
+	requireWithin(t, "forecast / target", float64(status.Forecast)/float64(status.Target), 0.99, 1.01)
+	w.runUntil(300)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.795, 0.805)
+}
