@@ -118,7 +118,7 @@ func (d *Dispatcher) selectMoveKind(c *decision, stayRung int) moveKind {
 func (d *Dispatcher) needsRescue(c *decision) bool {
 	s, report := c.session, c.Report
 	if !d.isPredictive {
-		return float64(s.errorCount) >= d.parameters.FailoverErrors
+		return float64(s.errorCount) >= math.Round(d.parameters.FailoverErrors)
 	}
 	view := &d.pops[report.Path]
 	if view.isFailing() {

@@ -1,0 +1,26 @@
+// Command study is a development tool that evaluates and tunes policies over many simulated scenarios.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"runtime/debug"
+
+	"github.com/alecthomas/kong"
+)
+
+var commands struct {
+	Run       runCommand       `cmd:"" help:"Simulate each variant on each scenario and seed, and print one JSON line per run."`
+	Summarize summarizeCommand `cmd:"" help:"Print Markdown tables from the output of run."`
+	Tune      tuneCommand      `cmd:"" help:"Search the parameters of one policy, its period included."`
+}
+
+func main() {
+	// A simulation's live heap is small, so collecting less often saves time at little cost.
+	debug.SetGCPercent(300)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	parsed := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)))
+	parsed.FatalIfErrorf(parsed.Run())
+}

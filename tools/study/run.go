@@ -1,0 +1,155 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiwara.example/steer/internal/sim/bound"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/sim/generator"
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
+)
+
+// workload selects the scenarios of a study.
+type workload struct {
+	Files          []string `arg:"" optional:"" help:"Scenario files."`
+	Generated      []uint64 `help:"Seeds of the scenario generator."`
+	GeneratedCount uint64   `default:"1" help:"The number of consecutive generator seeds that each of --generated starts."`
+	Viewers        int      `default:"100000"`
+	Regions        int      `help:"Replaces the number of regions of the files, for cheaper runs."`
+	ISPs           int      `name:"isps" help:"Replaces the number of ISPs of the files."`
+	Workers        int      `help:"The number of concurrent simulations. Default: one per core."`
+}
+
+// loadScenarios returns the workload's scenarios with the plant's seed set to seed.
+func (w *workload) loadScenarios(seed uint64) ([]*scenario.Scenario, error) {
+	var scenarios []*scenario.Scenario
+	for _, path := range w.Files {
+		s, err := scenario.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		s.Topology.Regions, s.Topology.ISPsPerRegion = cmp.Or(w.Regions, s.Topology.Regions), cmp.Or(w.ISPs, s.Topology.ISPsPerRegion)
+		scenarios = append(scenarios, s)
+	}
+	for _, first := range w.Generated {
+		for offset := range w.GeneratedCount {
+			scenarios = append(scenarios, generator.Generate(first+offset, generator.Options{Viewers: w.Viewers}))
+		}
+	}
+	for _, s := range scenarios {
+		s.Seed, s.Audience.PeakViewers = seed, w.Viewers
+		if err := s.Validate(); err != nil {
+			return nil, err
+		}
+	}
+	return scenarios, nil
+}
+
+type job struct {
+	scenario scenario.Scenario
+	variant  variant
+}
+
+// result is one line of the output of run.
+type result struct {
+	Variant string `json:"variant"`
+	*report.Report
+	Bound *bound.Result `json:"bound,omitempty"`
+}
+
+// runJobs simulates jobs concurrently, longest first, and calls collect with the index and result of each, serially.
+func (w *workload) runJobs(ctx context.Context, jobs []job, collect func(int, result) error) error {
+	order := make([]int, len(jobs))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(jobs[b].scenario.Duration, jobs[a].scenario.Duration) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cmp.Or(w.Workers, runtime.GOMAXPROCS(0)))
+	var mutex sync.Mutex
+	// Cores that no job occupies go to the simulations themselves.
+	options := engine.Options{WorkerCount: max(cmp.Or(w.Workers, runtime.GOMAXPROCS(0))/max(len(jobs), 1), 1)}
+	for _, index := range order {
+		group.Go(func() error {
+			current := &jobs[index]
+			current.scenario.Policy = current.variant.buildPolicy()
+			figures, err := engine.Run(ctx, &current.scenario, options)
+			if err != nil {
+				return fmt.Errorf("%s, %s, seed %d: %w", current.scenario.Name, current.variant, current.scenario.Seed, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			return collect(index, result{Variant: current.variant.String(), Report: figures})
+		})
+	}
+	return group.Wait()
+}
+
+type runCommand struct {
+	workload  `embed:""`
+	Variants  []variant `default:"mpc,static,reactive,bandit" help:"Policies, each as NAME or NAME:KEY=VALUE:KEY=VALUE."`
+	Seeds     []uint64  `default:"1,2,3"`
+	CapRatio  float64   `help:"Replaces cap_ratio."`
+	Bound     bool      `help:"Add the QoE bound to each run of the variant mpc. It needs clp."`
+	Part      int       `help:"Run only the jobs whose index modulo --part-count is this."`
+	PartCount int       `default:"1"`
+	Out       string    `placeholder:"DIR" help:"Also write each run's report and series below DIR."`
+}
+
+// Run prints the results in the order of completion.
+func (c *runCommand) Run(ctx context.Context) error {
+	jobs, err := c.listJobs()
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	return c.runJobs(ctx, jobs, func(index int, r result) (err error) {
+		if c.Bound && r.Variant == mainVariant {
+			if r.Bound, err = bound.Compute(ctx, &jobs[index].scenario); err != nil {
+				return err
+			}
+		}
+		if c.Out != "" {
+			if err := r.Write(filepath.Join(c.Out, fmt.Sprintf("%s-%s-%d", r.Scenario, r.Variant, r.Seed))); err != nil {
+				return err
+			}
+		}
+		return encoder.Encode(r)
+	})
+}
+
+func (c *runCommand) listJobs() ([]job, error) {
+	if c.Part < 0 || c.Part >= c.PartCount {
+		return nil, fmt.Errorf("--part %d is outside the range 0 to %d", c.Part, c.PartCount-1)
+	}
+	var all, selected []job
+	for _, seed := range c.Seeds {
+		scenarios, err := c.loadScenarios(seed)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range scenarios {
+			s.Budget.CapRatio = cmp.Or(c.CapRatio, s.Budget.CapRatio)
+			for _, v := range c.Variants {
+				all = append(all, job{*s, v})
+			}
+		}
+	}
+	// Sorting spreads the long jobs evenly over the parts.
+	slices.SortStableFunc(all, func(a, b job) int { return cmp.Compare(b.scenario.Duration, a.scenario.Duration) })
+	for index := c.Part; index < len(all); index += c.PartCount {
+		selected = append(selected, all[index])
+	}
+	return selected, nil
+}
