@@ -50,7 +50,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 	}
 	measured := isMeasured(now, report)
 	annotation := e.dispatcher.Observe(now, &s.dispatch, report, measured)
-	if hasWaited := report.Path == topology.NoPop && report.HeldIssuedAt != 0; measured || hasWaited {
+	if hasWaited := report.Path == topology.NoPop && hasFreshMeasurement(now, report); measured || hasWaited {
 		e.forwarder.Add(now, report, annotation)
 	}
 	s.playback.update(report, e.env.Settings.IsSteered(s.id))
@@ -99,10 +99,15 @@ func (e *Edge) openSession(now clock.Millis, report *player.Report) (*session, *
 	return s, current
 }
 
-// isMeasured reports whether report has a measurement that its echo dates within the telemetry window. The time of
-// arrival proves nothing, since a report can queue for any time.
+// isMeasured reports whether report has a fresh measurement of a path.
 func isMeasured(now clock.Millis, report *player.Report) bool {
+	return report.Path != topology.NoPop && hasFreshMeasurement(now, report)
+}
+
+// hasFreshMeasurement reports whether report has a measurement that its echo dates within the telemetry window. The
+// time of arrival proves nothing, since a report can queue for any time.
+func hasFreshMeasurement(now clock.Millis, report *player.Report) bool {
 	age := now - report.MeasuredAt()
-	return report.HeldIssuedAt != 0 && report.Path != topology.NoPop && age <= telemetry.MaxWindow &&
+	return report.HeldIssuedAt != 0 && age <= telemetry.MaxWindow &&
 		age >= -clock.MaxSkew && (report.Flags&measurementFlags != 0 || report.ErrorCount > 0)
 }

@@ -39,7 +39,8 @@ func newCohortState(name string, events []scenario.Event) *cohortState {
 func (o *Oracle) recordMeasurements(exchange *engine.Exchange) {
 	for index := range exchange.Reports {
 		report := &exchange.Reports[index]
-		if report.Path == topology.NoPop || report.Flags&player.HasBuffer == 0 {
+		// A joiner's first report says nothing about the delivery; a later one says that it is still waiting.
+		if report.Flags&player.HasBuffer == 0 || report.Path == topology.NoPop && report.HeldIssuedAt == 0 {
 			continue
 		}
 		cohort, measuredAt := o.cohorts[report.Cohort], exchange.SentAt
