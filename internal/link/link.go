@@ -132,3 +132,20 @@ func (e *Endpoint) CountPeers(now clock.Millis, filter func(topology.NodeID) boo
 	}
 	return inStepCount, outOfStepCount
 }
+
+// CountGainedPeers returns how many more of the recently heard peers that match filter would be proven within
+// clock.MaxSkew if the local clock were ahead by step. The result is negative if fewer would be.
+func (e *Endpoint) CountGainedPeers(now, step clock.Millis, filter func(topology.NodeID) bool) (gainedCount int) {
+	for id, p := range e.peers {
+		if p.lastHeader == nil || now-p.receivedAt > peerTimeout || !filter(id) {
+			continue
+		}
+		if (offsetBounds{p.offset.lower - float64(step), p.offset.upper - float64(step)}).isInStep() {
+			gainedCount++
+		}
+		if p.offset.isInStep() {
+			gainedCount--
+		}
+	}
+	return gainedCount
+}

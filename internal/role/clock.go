@@ -21,22 +21,33 @@ func (n *Node) GetClockStatus() ClockStatus {
 	return status
 }
 
-// needsClockReset reports whether a restart would anchor a different clock while the current one is out of step. The
-// PoPs' clocks decide the bill, so they outrank a pop-agent's peers, and pop-agents outrank other peers.
+// minResetError is the smallest error of the steady clock that a restart corrects. Slewing removes a smaller one.
+const minResetError = clock.MaxSkew / 10
+
+// needsClockReset reports whether a restart would anchor a better clock. The PoPs' clocks decide the bill, so they
+// outrank a pop-agent's peers, and pop-agents outrank other peers.
 func (n *Node) needsClockReset() bool {
-	if systemError := n.clock.SystemError(); max(systemError, -systemError) <= clock.MaxSkew {
+	systemError := n.clock.SystemError()
+	magnitude := max(systemError, -systemError)
+	if magnitude < minResetError {
 		return false
 	}
-	if agent, isAgent := n.core.(*popagent.Agent); isAgent && agent.IsOutOfStep(n.now) {
+	if agent, isAgent := n.core.(*popagent.Agent); isAgent && magnitude > clock.MaxSkew && agent.IsOutOfStep(n.now) {
 		return true
 	}
-	inStepCount, outOfStepCount := n.links.CountPeers(n.now, func(id topology.NodeID) bool {
-		peer := n.settings.Topology.FindNode(id)
-		return peer != nil && peer.Role == config.RolePopAgent
-	})
-	if inStepCount == outOfStepCount {
-		status := n.GetClockStatus()
-		inStepCount, outOfStepCount = status.InStepCount, status.OutOfStepCount
+	for _, filter := range []func(topology.NodeID) bool{n.isPopAgent, func(topology.NodeID) bool { return true }} {
+		// Latency leaves an offset near MaxSkew unproven either way, so a link can be unusable with no peer out of step.
+		if gainedCount := n.links.CountGainedPeers(n.now, systemError, filter); gainedCount != 0 {
+			return gainedCount > 0
+		}
+		if inStepCount, outOfStepCount := n.links.CountPeers(n.now, filter); magnitude > clock.MaxSkew && outOfStepCount > inStepCount {
+			return true
+		}
 	}
-	return outOfStepCount > inStepCount
+	return false
+}
+
+func (n *Node) isPopAgent(id topology.NodeID) bool {
+	peer := n.settings.Topology.FindNode(id)
+	return peer != nil && peer.Role == config.RolePopAgent
 }

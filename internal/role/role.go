@@ -29,7 +29,7 @@ import (
 // pollInterval is the period at which a node asks one ledger for newer settings, and checks its clock.
 const pollInterval = clock.Second / 2
 
-// ErrClockReset means that the node's steady clock is out of step while its system clock has moved. The process must
+// ErrClockReset means that the node's system clock agrees with its peers better than its steady clock. The process must
 // restart to anchor a new steady clock.
 var ErrClockReset = errors.New("steady clock disagrees with both the system clock and most peers; restart the process")
 
