@@ -35,8 +35,6 @@ type group struct {
 	recovery *recovery
 	raft     *raft.RawNode
 	election election
-	// acknowledgedIndex is the highest index that this incarnation has acknowledged in acknowledgedTerm.
-	acknowledgedTerm, acknowledgedIndex uint64
 
 	audit           *audit.Writer
 	initialSnapshot []byte

@@ -56,6 +56,9 @@ func (g *group) ensureHistory(target audit.Position, source topology.NodeID) boo
 	}
 	if target != h.reached && target != h.target && !g.isCopyingHistory() {
 		h.target, h.cursor, h.download, h.progressUntil = target, target, nil, g.host.uptime+maxChunkTimeout
+		if g.loaded {
+			h.completeIndex = max(h.completeIndex, g.log.base.Index)
+		}
 		g.advanceCatchUp(source)
 	}
 	if target != h.reached {
@@ -75,10 +78,11 @@ func (g *group) advanceCatchUp(source topology.NodeID) {
 			return
 		}
 		if !ok {
+			// The damage may extend to the previous segment, so the walk must not finish at this one.
+			h.completeIndex = min(h.completeIndex, h.cursor.Index-1)
 			g.startDownload(h.cursor, source)
 			return
 		}
-		h.completeIndex = max(h.completeIndex, g.log.base.Index)
 		if previous.Index == 0 || h.cursor.Index <= h.completeIndex {
 			if g.host.checkError(g.audit.Sync(previous.Index, h.target.Index)) {
 				*h = history{completeIndex: max(h.completeIndex, h.target.Index), reached: h.target}
@@ -184,6 +188,11 @@ func (g *group) acceptChunk(from topology.NodeID, chunk *message.SegmentChunk) {
 	h.download, h.progressUntil = nil, g.host.uptime+maxChunkTimeout
 	if h.target.Index > 0 {
 		g.advanceCatchUp(from)
+	} else {
+		// A run of damaged segments is repaired without the pauses of the background check.
+		for range maxChecksPerStep {
+			g.scrubSegment()
+		}
 	}
 	if g.recovery != nil {
 		g.advanceRecovery()

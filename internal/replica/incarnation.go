@@ -70,19 +70,3 @@ func (g *group) forgetProgress() {
 	apply(raftpb.ConfChangeRemoveNode, placeholderID)
 	g.processReady("", 0)
 }
-
-func (g *group) recordAcknowledgement(term, index uint64) {
-	if term != g.acknowledgedTerm {
-		g.acknowledgedTerm, g.acknowledgedIndex = term, 0
-	}
-	g.acknowledgedIndex = max(g.acknowledgedIndex, index)
-}
-
-// limitCommit corrects the commit index of a heartbeat, which the leader derives from the follower's match index. A
-// delayed heartbeat may rest on what an earlier incarnation acknowledged.
-func (g *group) limitCommit(term, commit uint64) uint64 {
-	if term != g.acknowledgedTerm {
-		return 0
-	}
-	return min(commit, g.acknowledgedIndex)
-}

@@ -72,6 +72,8 @@ func decodeMembershipEntry(entry *raftpb.Entry) (*raftpb.ConfChange, *message.Me
 func (g *group) applyMembershipEntry(entry *raftpb.Entry) {
 	var change *raftpb.ConfChange
 	change, g.membership = decodeMembershipEntry(entry)
+	// The commit index is synced too, so that a restart does not wait for members that are gone.
+	g.log.dirty = true
 	g.registerMembers()
 	g.raft.ApplyConfChange(change)
 	g.logger.Info("changed membership", "voters", g.membership.Voters, "learners", g.membership.Learners)

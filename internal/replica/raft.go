@@ -52,8 +52,6 @@ func (g *group) stepRaft(from topology.NodeID, received *message.GroupMessage) {
 		if !g.isCurrentRound(received) {
 			return
 		}
-	case raftpb.MsgHeartbeat:
-		incoming.Commit = new(g.limitCommit(incoming.GetTerm(), incoming.GetCommit()))
 	case raftpb.MsgSnap:
 		if !g.prepareSnapshot(from, incoming) {
 			return
@@ -140,10 +138,6 @@ func (g *group) sendRaft(outgoing *raftpb.Message, requester topology.NodeID, re
 	case raftpb.MsgSnap:
 		// Raft then repeats the snapshot after the next heartbeat response, unless the follower has accepted it.
 		g.raft.ReportSnapshot(outgoing.GetTo(), raft.SnapshotFailure)
-	case raftpb.MsgAppResp:
-		if !outgoing.GetReject() {
-			g.recordAcknowledgement(outgoing.GetTerm(), outgoing.GetIndex())
-		}
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !outgoing.GetReject() {
 			g.deferCampaign()

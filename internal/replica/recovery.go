@@ -235,7 +235,7 @@ func (g *group) isCovered(isPresent func(topology.NodeID) bool) bool {
 	hasHeardPlacement := silentCount <= len(desired)/2
 	for _, voters := range g.listVoterSets() {
 		others := g.selectOthers(voters)
-		hasRecoveredPeers := countMatches(others, g.recovery.hasRecoveredAnswer) >= len(voters)-computeQuorum(len(voters))+1
+		hasRecoveredPeers := countMatches(others, g.recovery.hasRecoveredAnswer) >= computeWitnessCount(len(voters))
 		hasAllPeers := hasHeardPlacement && countMatches(others, isPresent) == len(others)
 		if !hasRecoveredPeers && !hasAllPeers {
 			return false
@@ -243,6 +243,9 @@ func (g *group) isCovered(isPresent func(topology.NodeID) bool) bool {
 	}
 	return true
 }
+
+// computeWitnessCount returns the size of the smallest set that intersects every quorum.
+func computeWitnessCount(voterCount int) int { return voterCount - computeQuorum(voterCount) + 1 }
 
 func countMatches(names []topology.NodeID, matches func(topology.NodeID) bool) int {
 	count := 0

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+)
+
+func TestFailoverAt80MillisecondsRoundTrip(t *testing.T) {
+	// Of the 3 s that a cohort may go without a decision, the period and the new leader's wait take 2.1 s, and the
+	// commit and delivery of the first batch 0.12 s.
+	const limit clock.Millis = 780
+	var durations []clock.Millis
+	for seed := range uint64(100) {
+		c := newCluster(t, seed, []string{"ABC", "ABCDE"}[seed%2])
+		c.delay, c.proposalInterval = 40, clock.Second
+		c.waitForConvergence(3 * clock.Second)
+		c.run(clock.Second + clock.Millis(c.random.IntN(1000)))
+		c.kill(string(c.findLeader(0)))
+		durations = append(durations, c.waitUntil("a successor leads", limit, func() bool { return c.findLeader(0) != "" }))
+	}
+	slices.Sort(durations)
+	t.Logf("failover in virtual ms: median %d, maximum %d", durations[len(durations)/2], durations[len(durations)-1])
+}
+
+func TestLeadersSurviveLossJitterAndShortStalls(t *testing.T) {
+	c := newRunningCluster(t, "ABC", "BCA", "CAB")
+	c.delay, c.jitter, c.lossRatio, c.proposalInterval = 40, 20, 0.02, clock.Second
+	for range 60 {
+		c.nodes[c.random.IntN(3)].pausedUntil = c.now + 120
+		c.run(5 * clock.Second)
+	}
+	if count := c.eventCounts["elected leader"]; count != 3 {
+		t.Errorf("%d elections in 3 groups, expected only the first of each", count)
+	}
+}
+
+func TestReturningFollowerCausesNoElection(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.proposalInterval = 200
+	c.getNode("B").pausedUntil = c.now + 20*clock.Second
+	c.run(21 * clock.Second)
+	c.isolate("B")
+	c.run(20 * clock.Second)
+	c.healAndVerify()
+	c.restart("C")
+	if c.healAndVerify(); c.eventCounts["elected leader"] != 1 {
+		t.Errorf("%d elections, expected only the first", c.eventCounts["elected leader"])
+	}
+}
+
+func TestStopOfAllProcessesCausesNoElection(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	for _, n := range c.nodes {
+		n.pausedUntil = c.now + 5*clock.Second
+	}
+	if c.run(10 * clock.Second); c.eventCounts["elected leader"] != 1 {
+		t.Errorf("%d elections, expected only the first", c.eventCounts["elected leader"])
+	}
+}
+
+func TestIsolatedLeaderStepsDown(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.isolate("A")
+	c.run(2 * quorumCheckBeatCount * heartbeatInterval)
+	if err := c.getNode("A").host.Propose(c.now, 0, []byte{1}); !errors.Is(err, ErrNotLeader) {
+		t.Errorf("Propose returned %v, expected ErrNotLeader", err)
+	}
+}
+
+func TestResignTransfersFasterThanAnElectionTimeout(t *testing.T) {
+	c := newRunningCluster(t, "ABC", "ACB")
+	c.getNode("B").host.Resign(c.now)
+	c.run(200)
+	c.getNode("A").host.Resign(c.now)
+	c.waitUntil("C leads both groups", 150, func() bool { return c.findLeader(0) == "C" && c.findLeader(1) == "C" })
+	if count := c.getNode("A").host.CountLedGroups(); count != 0 {
+		t.Errorf("A still leads %d groups", count)
+	}
+}
+
+func TestLeadershipReturnsOnlyWhileThatEvensTheLoad(t *testing.T) {
+	c := newRunningCluster(t, "ABC", "ABC", "ABC", "ABC")
+	c.restart("A")
+	c.kill("A")
+	c.run(2 * clock.Second)
+	c.start("A")
+	if c.run(balanceDelay - clock.Second); c.getNode("A").host.CountLedGroups() != 0 {
+		t.Error("A leads before it was stable for balanceDelay")
+	}
+	if c.run(20 * clock.Second); c.getNode("A").host.CountLedGroups() != 2 || c.eventCounts["transferring leadership"] != 2 {
+		t.Errorf("expected two transfers to A\n%s", c.describe())
+	}
+}
+
+func TestHeartbeatsAreCoalescedByPeer(t *testing.T) {
+	c := newRunningCluster(t, slices.Repeat([]string{"ABC"}, 20)...)
+	c.run(clock.Second)
+	packetCount := 0
+	c.intercept = func(p packet) bool {
+		if p.from == "A" && p.to == "B" {
+			packetCount++
+		}
+		return false
+	}
+	if c.run(10 * heartbeatInterval); packetCount != 10 {
+		t.Errorf("20 groups sent %d packets to one peer in 10 heartbeats", packetCount)
+	}
+}
