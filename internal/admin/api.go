@@ -168,7 +168,7 @@ type Version struct {
 type Breakdown struct {
 	Total       status.Audience `json:"total"`
 	Pops        []status.Group  `json:"pops"`
-	Cohorts     []status.Group  `json:"cohorts" doc:"At most 50, with the most stalled viewers first."`
+	Cohorts     []status.Group  `json:"cohorts" doc:"The worst 50: by stalled viewers, then by low bitrate."`
 	SilentEdges []string        `json:"silent_edges"`
 }
 

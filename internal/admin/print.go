@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -119,9 +120,13 @@ func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 		for _, reason := range decision.Reasons {
 			fmt.Fprintln(output, " ", reason)
 		}
-		printTable(output, "  PATH\tSHARE OF ARRIVALS\tLEAVING\tCEILING", decision.Paths, func(path explain.Path) string {
+		used := slices.DeleteFunc(slices.Clone(decision.Paths), func(path explain.Path) bool { return path.Share == 0 && path.DepartureRate == 0 })
+		printTable(output, "  PATH\tSHARE OF ARRIVALS\tLEAVING\tCEILING", used, func(path explain.Path) string {
 			return fmt.Sprintf("  %s\t%.1f%%\t%.1f%%/s\t%d kbit/s", path.Pop, 100*path.Share, 100*path.DepartureRate, path.CeilingKbps)
 		})
+		if count := len(decision.Paths) - len(used); count > 0 {
+			fmt.Fprintf(output, "  and %d paths that are fallbacks only; --json lists them\n", count)
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ type StatusPrinter struct {
 // Print prints the summary, and then a table for each part that has something to show.
 func (p StatusPrinter) Print(output io.Writer, cluster *status.Cluster) {
 	printSummary(output, cluster)
-	if len(cluster.Findings) == 0 {
+	if len(cluster.Findings) == 0 || !cluster.Findings[0].ResolvedAt.IsZero() {
 		fmt.Fprintln(output, "\nNothing needs attention.")
 	}
 	printTable(output, "SINCE\tSEVERITY\tKIND\tFINDING", cluster.Findings, func(f status.Finding) string {
@@ -34,7 +34,7 @@ func (p StatusPrinter) Print(output io.Writer, cluster *status.Cluster) {
 	}
 	printComparison(output, cluster.Comparison)
 	p.printPops(output, cluster.Pops)
-	printTable(output, "WORST COHORT\tVIEWERS\tSTALLED\tKBIT/S", cluster.WorstCohorts, formatGroup)
+	printTable(output, "WORST COHORT\tVIEWERS\tSTALLED\tKBIT/S", selectRows(p, cluster.WorstCohorts, isPlaying), formatGroup)
 	printTable(output, "MOVING FROM\tTO\tVIEWERS/S", cluster.Moves, func(m status.Move) string {
 		return fmt.Sprintf("%s\t%s\t%.0f", m.From, m.To, m.PerSecond)
 	})
@@ -54,6 +54,8 @@ func countMatches[T any](items []T, isMatch func(T) bool) (count int) {
 func isHealthyPop(pop status.Pop) bool { return pop.Health == status.PopHealthy && !pop.IsDrained }
 
 func isReadyNode(node status.Node) bool { return !node.IsSilent && node.UnreadyReason == "" }
+
+func isPlaying(group status.Group) bool { return group.StalledCount == 0 }
 
 func isLedShard(shard status.Shard) bool { return shard.Leader != "" && shard.HaltReason == "" }
 

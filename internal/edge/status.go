@@ -111,16 +111,20 @@ func (c *census) finishPass() {
 		}
 		total := &message.Headcount{Key: uint32(region)}
 		for index := range cohorts {
-			if total.Add(&cohorts[index]); cohorts[index].StalledCount > 0 {
-				id := topology.NewCohortID(topology.RegionID(region), index/deviceCount, index%deviceCount)
-				pass.WorstCohorts = append(pass.WorstCohorts, sumHeadcounts(uint32(id), &cohorts[index]))
+			if cohort := &cohorts[index]; cohort.ViewerCount > 0 {
+				total.Add(cohort)
+				cohort.Key = uint32(topology.NewCohortID(topology.RegionID(region), index/deviceCount, index%deviceCount))
+				pass.WorstCohorts = status.InsertWorstCohort(pass.WorstCohorts, cohort, c.topology, worstCohortCount)
 			}
 		}
 		pass.Regions = append(pass.Regions, total)
+	}
+	for index, cohort := range pass.WorstCohorts {
+		pass.WorstCohorts[index] = sumHeadcounts(cohort.Key, cohort)
+	}
+	for _, cohorts := range c.cohorts {
 		clear(cohorts)
 	}
-	slices.SortStableFunc(pass.WorstCohorts, func(a, b *message.Headcount) int { return cmp.Compare(b.StalledCount, a.StalledCount) })
-	pass.WorstCohorts = pass.WorstCohorts[:min(len(pass.WorstCohorts), worstCohortCount)]
 	clear(c.steered)
 	clear(c.unsteered)
 	c.lastPass, c.waitingCount = pass, 0

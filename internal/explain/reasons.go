@@ -49,27 +49,31 @@ func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFi
 	if figures.GetLevelKbps() > 0 {
 		reasons = append(reasons, fmt.Sprintf("Spend price: the budget affords %d kbit/s on the cheapest provider.", figures.LevelKbps))
 	}
-	return append(reasons, describeCapacityPrices(t, l, why, figures))
+	return append(reasons, describeCapacityPrices(t, why, figures))
 }
 
-func describeCapacityPrices(t *topology.Topology, l *message.Lease, why *message.Explanation, figures *message.PlanFigures) string {
+func describeCapacityPrices(t *topology.Topology, why *message.Explanation, figures *message.PlanFigures) string {
 	if figures == nil {
 		return "The prices are in a pruned part of the log."
 	}
-	var prices []string
-	for _, pop := range figures.Pops {
-		isSubject := why.Reason != message.Reason_REASON_STEADY && pop.Pop == why.SubjectPop
-		if !isSubject && !slices.Contains(l.Pops, pop.Pop) {
-			continue
-		}
-		if name := t.Pops[pop.Pop].Name; pop.LevelKbps > 0 {
-			prices = append(prices, fmt.Sprintf("%s fits its viewers at %d kbit/s", name, pop.LevelKbps))
-		} else if pop.State != message.PopState_POP_STATE_HEALTHY {
-			prices = append(prices, name+" is "+strings.ToLower(strings.TrimPrefix(pop.State.String(), "POP_STATE_")))
-		}
+	pops := []uint32{why.BestPop, why.RunnerUpPop}
+	if why.Reason != message.Reason_REASON_STEADY && why.Reason != message.Reason_REASON_LAST_MILE && !slices.Contains(pops, why.SubjectPop) {
+		pops = append(pops, why.SubjectPop)
 	}
-	if len(prices) == 0 {
-		return "Capacity prices: 0; every path fits its viewers at any bitrate."
+	var prices []string
+	for _, pop := range slices.Compact(pops) {
+		var known *message.PopFigures
+		if index := slices.IndexFunc(figures.Pops, func(f *message.PopFigures) bool { return f.Pop == pop }); index >= 0 {
+			known = figures.Pops[index]
+		}
+		price := t.Pops[pop].Name + " fits its viewers at any bitrate"
+		if known.GetLevelKbps() > 0 {
+			price = fmt.Sprintf("%s fits its viewers at %d kbit/s", t.Pops[pop].Name, known.LevelKbps)
+		}
+		if state := known.GetState(); state != message.PopState_POP_STATE_HEALTHY {
+			price += " (" + strings.ToLower(strings.TrimPrefix(state.String(), "POP_STATE_")) + ")"
+		}
+		prices = append(prices, price)
 	}
 	return "Capacity prices: " + strings.Join(prices, "; ") + "."
 }

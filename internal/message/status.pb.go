@@ -303,7 +303,7 @@ type EdgeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Regions []*Headcount           `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
 	Pops    []*Headcount           `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
-	// worst_cohorts are the cohorts with the most stalled viewers.
+	// worst_cohorts are the cohorts with the most stalled viewers, then those with the lowest bitrate.
 	WorstCohorts []*Headcount `protobuf:"bytes,3,rep,name=worst_cohorts,json=worstCohorts,proto3" json:"worst_cohorts,omitempty"`
 	Steered      *Headcount   `protobuf:"bytes,4,opt,name=steered,proto3" json:"steered,omitempty"`
 	Unsteered    *Headcount   `protobuf:"bytes,5,opt,name=unsteered,proto3" json:"unsteered,omitempty"`

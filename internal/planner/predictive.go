@@ -119,7 +119,10 @@ func (m *predictive) decide(s *shardState, cohortIndex int, d *draft) {
 	if preference := m.quality.preferences[isp]; s.parameters.HorizonSeconds > 1 {
 		d.preferredProvider, d.advantage = preference.provider, preference.advantage
 	}
-	if m.quality.ispLogRates[isp] < slowISPLogRate && d.reason == message.Reason_REASON_STEADY {
+	// A large ISP dominates its shard's mean, so its rate is also compared with what the device can play.
+	ispLogRate := m.quality.ispLogRates[isp]
+	if min(ispLogRate, deviceLogKbps+ispLogRate-logTop-slowDeviceLogMargin) < slowISPLogRate &&
+		(d.reason <= message.Reason_REASON_REBALANCE || d.reason == message.Reason_REASON_PEERING) {
 		d.explain(message.Reason_REASON_LAST_MILE, 0)
 	}
 }

@@ -34,7 +34,7 @@ type Cluster struct {
 	Comparison      *Comparison `json:"comparison,omitempty" doc:"Present in the modes canary and shadow."`
 	Regions         []Group     `json:"regions"`
 	Pops            []Pop       `json:"pops"`
-	WorstCohorts    []Group     `json:"worst_cohorts"`
+	WorstCohorts    []Group     `json:"worst_cohorts" doc:"By stalled viewers, then by low bitrate. Each edge adds its own worst 32 only."`
 	Moves           []Move      `json:"moves" doc:"The largest flows between PoPs."`
 	MovesPerSecond  float64     `json:"moves_per_second"`
 	Overrides       []Override  `json:"overrides"`

@@ -161,6 +161,10 @@ func (d *diagnosis) checkISPs() {
 	var slow []Group
 	peeringByProvider := make([][]Group, len(t.Deployment.Providers))
 	for _, shard := range d.cluster.Shards {
+		// An evacuation changes bitrates and paths so quickly that the planner's comparison of ISPs is unreliable.
+		if slices.ContainsFunc(d.cluster.Pops, func(pop Pop) bool { return pop.Region == shard.Region && pop.Health == PopDegraded }) {
+			continue
+		}
 		minCount := max(minImpairedCount, minImpairedShare*float64(d.cluster.Regions[t.Shards[shard.ID].Region].ViewerCount))
 		for _, impairment := range shard.impairments {
 			if float64(impairment.ViewerCount) < minCount || int(impairment.Isp) >= len(t.Deployment.ISPs) ||

@@ -121,8 +121,9 @@ func (m *Monitor) updateFindings(cluster *Cluster, open []Finding) {
 			continue
 		}
 		earlier.ResolvedAt = cmp.Or(earlier.ResolvedAt, cluster.Time)
-		// A finding that lasted less than MaxAge is usually a restart or an election.
-		if earlier.ResolvedAt.Sub(earlier.Since) > MaxAge.Duration() && cluster.Time.Sub(earlier.ResolvedAt) < retention.Duration() {
+		// A finding that lasted less than MaxAge is usually an election, and a node that was not ready a restart.
+		isRoutine := earlier.ResolvedAt.Sub(earlier.Since) <= MaxAge.Duration() || earlier.Kind == kindNodeUnready
+		if !isRoutine && cluster.Time.Sub(earlier.ResolvedAt) < retention.Duration() {
 			resolved = append(resolved, earlier)
 		}
 	}

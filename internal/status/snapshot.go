@@ -14,6 +14,8 @@ import (
 
 const (
 	maxListedCount = 10
+	// priorViewerCount viewers at full quality are added to a cohort, so that a few slow ones do not make it the worst.
+	priorViewerCount = 20
 	// maxBatchLag allows for the replicas' status messages being up to MaxAge apart.
 	maxBatchLag = 8
 )
@@ -71,14 +73,35 @@ func (m HeadcountByKey) AddAll(groups []*message.Headcount) {
 
 // ListCohorts names the cohorts of t in m, and returns the worst maxCount, worst first.
 func (m HeadcountByKey) ListCohorts(t *topology.Topology, maxCount int) []Group {
-	groups := []Group{}
+	var worst []*message.Headcount
 	for key, counts := range m {
-		if cohort := topology.CohortID(key); t.HasCohort(cohort) {
-			groups = append(groups, Group{t.FormatCohort(cohort), NewAudience(counts)})
+		if t.HasCohort(topology.CohortID(key)) {
+			worst = InsertWorstCohort(worst, counts, t, maxCount)
 		}
 	}
-	SortWorstFirst(groups)
-	return groups[:min(len(groups), maxCount)]
+	groups := []Group{}
+	for _, counts := range worst {
+		groups = append(groups, Group{t.FormatCohort(topology.CohortID(counts.Key)), NewAudience(counts)})
+	}
+	return groups
+}
+
+// InsertWorstCohort adds cohort to worst, which holds at most maxCount: first those with the most stalled viewers,
+// then those whose bitrate is the smallest share of what their device class can play.
+func InsertWorstCohort(worst []*message.Headcount, cohort *message.Headcount, t *topology.Topology, maxCount int) []*message.Headcount {
+	computeQuality := func(c *message.Headcount) float64 {
+		topKbps := min(int64(t.Deployment.DeviceClasses[topology.CohortID(c.Key).Device()].MaxKbps), int64(t.Ladder[len(t.Ladder)-1]))
+		return divide(c.BitrateSumKbps+priorViewerCount*topKbps, (c.ViewerCount+priorViewerCount)*topKbps)
+	}
+	compare := func(a, b *message.Headcount) int {
+		return cmp.Or(cmp.Compare(b.StalledCount, a.StalledCount), cmp.Compare(computeQuality(a), computeQuality(b)), cmp.Compare(a.Key, b.Key))
+	}
+	if len(worst) == maxCount && compare(cohort, worst[maxCount-1]) > 0 {
+		return worst
+	}
+	index, _ := slices.BinarySearchFunc(worst, cohort, compare)
+	worst = slices.Insert(worst, index, cohort)
+	return worst[:min(len(worst), maxCount)]
 }
 
 func (s *Snapshot) sumEdges() *audienceTotals {

@@ -6,7 +6,7 @@ import {formatBitrate, formatNumber, formatPercent} from './format.js';
 
 /** @import {Cluster, Group, Pop} from './types.js' */
 
-const BUSY_LOAD_RATIO = 0.9;
+const BUSY_LOAD_RATIO = 0.97;
 const STATES = ['healthy', 'busy', 'degraded', 'silent', 'drained', 'unknown'];
 
 /** @param {Pop} pop */
@@ -37,7 +37,7 @@ function renderRegion(region, pops) {
   const viewers = region.viewer_count.toLocaleString('en-US', {notation: 'compact'});
   return createElement('div', {class: 'region'},
     createElement('p', {}, createElement('b', {}, region.name),
-      createElement('span', {class: isStalling ? 'critical' : 'note'}, isStalling ? `${formatPercent(region.stall_ratio, 0)} stalled` : viewers)),
+      createElement('span', {class: isStalling ? 'critical' : 'note'}, isStalling ? `${formatPercent(region.stall_ratio, 0)} stall` : viewers)),
     createElement('div', {}, ...pops.map(renderPop)));
 }
 
