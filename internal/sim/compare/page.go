@@ -2,6 +2,7 @@ package compare
 
 import (
 	"bytes"
+	"cmp"
 	"embed"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"html/template"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -94,8 +96,11 @@ func (c *Comparison) buildTimelines() []chart {
 			series := candidate.Reports[0].Series
 			plot.lines, secondCount = append(plot.lines, downsample(series, timeline.read)), max(secondCount, len(series))
 		}
-		_, highest := findExtent(plot.lines)
-		plot.xAxis, plot.yAxis = newTimeAxis(float64(secondCount)), fitAxis(0, highest.y, "", timeline.unit)
+		lowest, highest := findExtent(plot.lines)
+		if timeline.unit == "%" {
+			lowest.y = 0
+		}
+		plot.xAxis, plot.yAxis = newTimeAxis(float64(secondCount)), fitAxis(lowest.y, highest.y, "", timeline.unit)
 		charts = append(charts, plot)
 	}
 	return charts
@@ -154,5 +159,6 @@ func listIncidents(s *scenario.Scenario) []span {
 		}
 		add(fault.At, fault.For, words...)
 	}
+	slices.SortStableFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	return spans
 }

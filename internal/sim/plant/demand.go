@@ -2,9 +2,9 @@ package plant
 
 import "math"
 
-// The bins of a Demand cover 64 bytes to 16 MiB per step, with 8 bins per octave.
+// The bins of a Demand cover 64 bytes to 256 MiB per step, which is above maxRateKbps, with 8 bins per octave.
 const (
-	demandBinCount = 144
+	demandBinCount = 176
 	// demandBinShift keeps the exponent and three mantissa bits of a float32.
 	demandBinShift = 20
 	// firstDemandBin is the bits of float32(64) after the shift.
@@ -32,7 +32,7 @@ type DemandBin struct {
 
 func (d *Demand) record(bytes int32) {
 	index := int(math.Float32bits(float32(bytes))>>demandBinShift) - firstDemandBin
-	bin := &d.Bins[min(max(index, 0), demandBinCount-1)]
+	bin := &d.Bins[max(index, 0)]
 	bin.Count++
 	bin.Bytes += int64(bytes)
 	d.Bytes += int64(bytes)
@@ -63,7 +63,7 @@ func (d *Demand) ComputeShare(capacityKbps float64) int32 {
 		countAbove += bin.Count
 	}
 	lowerEdge, servedAtLowerEdge := 0.0, 0.0
-	for index, bin := range d.Bins[:demandBinCount-1] {
+	for index, bin := range &d.Bins {
 		countAbove, bytesBelow = countAbove-bin.Count, bytesBelow+bin.Bytes
 		upperEdge := float64(math.Float32frombits(uint32(firstDemandBin+index+1) << demandBinShift))
 		served := float64(bytesBelow) + float64(countAbove)*upperEdge
@@ -72,7 +72,7 @@ func (d *Demand) ComputeShare(capacityKbps float64) int32 {
 		}
 		lowerEdge, servedAtLowerEdge = upperEdge, served
 	}
-	return int32((usable - float64(bytesBelow)) / float64(countAbove))
+	return UnlimitedShare
 }
 
 func convertToStepBytes(kbps float64) float64 { return kbps * float64(StepMs) / 8 }

@@ -74,7 +74,7 @@ func (p *partition) updateLinkEvents() {
 
 func (d *download) setRate(eventFactor float64) {
 	if kbps := float64(d.baseKbps) * eventFactor; kbps < maxRateKbps {
-		d.rateKbps = int32(kbps)
+		d.rateKbps = int32(kbps + 0.5)
 	} else {
 		d.rateKbps = maxRateKbps
 	}
@@ -117,7 +117,18 @@ func (p *partition) drawNoise(v *viewer) float32 {
 	}
 	logNoise := AdvanceLogNoise(float64(v.logNoise), p.requestRandom)
 	v.logNoise = float32(logNoise)
-	return float32(math.Exp(logNoise))
+	return float32(computeExponential(logNoise))
+}
+
+// computeExponential returns e^x, with a relative error below 1e-6 for |x| <= 2, which is 6.7 x NoiseSigma. It is
+// several times faster than math.Exp.
+func computeExponential(x float64) float64 {
+	y := x / 32
+	y = 1 + y*(1+y*(1.0/2+y*(1.0/6+y*(1.0/24))))
+	for range 5 {
+		y *= y
+	}
+	return y
 }
 
 func (p *partition) computeSegmentBytes(v *viewer) int32 {

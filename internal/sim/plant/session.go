@@ -128,11 +128,12 @@ func (p *partition) openBatch(edgeIndex uint16, now clock.Millis) *Batch {
 // measure sets the path and the measurements of report, and resets the error count of v.
 func (p *partition) measure(v *viewer, report *player.Report) {
 	flags := player.HasBuffer
-	if !v.hasStarted {
+	switch {
+	case !v.hasStarted:
 		flags |= player.Starting
-	} else if v.emptyStep > p.step {
+	case v.emptyStep > p.step:
 		report.BufferMs = uint32(v.emptyStep-p.step) * uint32(StepMs)
-	} else {
+	default:
 		flags |= player.Stalled
 	}
 	if report.Path = topology.NoPop; v.path != noPath {

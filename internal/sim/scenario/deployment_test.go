@@ -1,0 +1,76 @@
+package scenario
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/topology"
+)
+
+var origin = time.Unix(1e9, 0)
+
+func TestDefaultDeployment(t *testing.T) {
+	s := Default()
+	s.Audience.ExpectedCurve = Curve{{time.Minute, 0.5}}
+	d := s.BuildDeployment(origin)
+	topo := topology.New(d)
+	if len(topo.Shards) != 50 || len(topo.Regions[0].Pops) != 21 || d.Budget.CapDollars != 2700 || !d.Budget.Origin.Equal(origin) {
+		t.Errorf("%d shards, %d PoPs for r01, budget %+v", len(topo.Shards), len(topo.Regions[0].Pops), d.Budget)
+	}
+	if expected := []config.AudiencePoint{{At: origin.Add(time.Minute), Viewers: 2_000_000}}; !slices.Equal(d.Budget.ExpectedAudience, expected) {
+		t.Errorf("forecast %v; expected %v", d.Budget.ExpectedAudience, expected)
+	}
+	if d.Player.RetryInterval != 4500*time.Millisecond {
+		t.Errorf("retry_interval is %v", d.Player.RetryInterval)
+	}
+}
+
+func TestEdgesAreBalancedAndHaveFewRegions(t *testing.T) {
+	for _, size := range []struct{ viewers, regions, edges, maxRegionsPerEdge int }{{4e6, 20, 8, 8}, {60e6, 300, 120, 12}, {60e6, 300, 400, 6}} {
+		s := Default()
+		s.Audience.PeakViewers, s.Topology.Regions, s.Cluster.Edges = size.viewers, size.regions, size.edges
+		meanSeats := prepaidSeatShare * float64(size.viewers) / float64(size.edges)
+		for _, node := range s.BuildDeployment(origin).Nodes {
+			if float64(node.PrepaidSeats) > 4.0/3*meanSeats || len(node.Regions) > size.maxRegionsPerEdge {
+				t.Errorf("%+v: %s has %.2f x the mean load and %d regions", size, node.Name, float64(node.PrepaidSeats)/meanSeats, len(node.Regions))
+			}
+		}
+	}
+}
+
+func TestEveryClusterIsValidAndSurvivesTheLossOfASiteOrAnAgent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := Default()
+		s.Topology.Regions, s.Topology.RegionSkew = rapid.IntRange(1, 30).Draw(t, "regions"), rapid.Float64Range(0, 4).Draw(t, "skew")
+		s.Topology.ISPsPerRegion = rapid.IntRange(1, 4).Draw(t, "isps")
+		s.Topology.Providers = s.Topology.Providers[:rapid.IntRange(1, 3).Draw(t, "providers")]
+		s.Topology.Providers[0].PopsPerRegion = rapid.IntRange(2, 4).Draw(t, "pops")
+		s.Cluster.Edges = rapid.IntRange(2, 80).Draw(t, "edges")
+		s.Cluster.PopAgents = rapid.IntRange(2, len(s.ListPops())).Draw(t, "agents")
+		s.Cluster.Sites = []string{"a", "b", "c", "d", "e"}[:rapid.IntRange(2, 5).Draw(t, "sites")]
+		d := s.BuildDeployment(origin)
+		if err := errors.Join(s.Validate(), d.Validate()); err != nil {
+			t.Fatal(err)
+		}
+		topo := topology.New(d)
+		for id, region := range topo.Regions {
+			sites, agents := map[string]bool{}, map[topology.NodeID]bool{}
+			for _, edge := range region.Edges {
+				sites[topo.FindNode(edge).Site] = true
+			}
+			for _, pop := range topo.Pops {
+				if int(pop.Region) == id {
+					agents[pop.Agent] = true
+				}
+			}
+			if len(sites) < 2 || len(agents) < 2 {
+				t.Fatalf("%s has edges in %d sites and %d pop-agents", region.Name, len(sites), len(agents))
+			}
+		}
+	})
+}
