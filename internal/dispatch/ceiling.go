@@ -17,6 +17,10 @@ func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps u
 		leaseKbps = min(leaseKbps, view.ceilingKbps)
 	}
 	rung := min(SelectRung(d.ladder, leaseKbps, c.Dither), topRung)
+	if !c.isReversible && float32(c.now-d.strandedAt[cohort.Region()]) <= d.model.intervalMs {
+		// No planner makes headroom for the stranded sessions, so all others give up one rung.
+		rung = max(rung-1, 0)
+	}
 	if price := t.Pops[pop].Price; !c.BudgetConfirmed && price > t.LowestPrice && t.Pops[pop].Premium {
 		// The session may cost what its lease would allow it on the cheapest path.
 		cheapestKbps := min(lease.FindMaxCeiling(c.Lease), d.ladder[topRung])

@@ -73,6 +73,9 @@ func (s *Session) recordErrors(now clock.Millis, count uint8) {
 
 func (d *Dispatcher) proposeMove(c *decision, stayRung, targetIndex int, kind moveKind) Proposal {
 	if targetIndex < 0 {
+		if kind == moveRescue && d.pops[c.Report.Path].isFailing() {
+			d.strandedAt[c.Report.Cohort.Region()] = c.now
+		}
 		return Proposal{StayRung: stayRung, MoveTo: topology.NoPop}
 	}
 	switch kind {

@@ -65,7 +65,9 @@ type Dispatcher struct {
 	pops     []popView
 	usedPops []topology.PopID
 	// freshAt is indexed by RegionID, and holds when a lease of the region was last fresh.
-	freshAt    []clock.Millis
+	freshAt []clock.Millis
+	// strandedAt is indexed by RegionID, and holds when a session last found no path to leave a failing PoP for.
+	strandedAt []clock.Millis
 	self       topology.NodeID
 	slotNumber clock.Millis
 }
@@ -92,6 +94,7 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 		d.pops = append(d.pops, popView{probeAt: now})
 	}
 	d.freshAt = append(d.freshAt, make([]clock.Millis, max(len(t.Regions)-len(d.freshAt), 0))...)
+	d.strandedAt = append(d.strandedAt, make([]clock.Millis, len(d.freshAt)-len(d.strandedAt))...)
 	if self := t.FindNode(d.self); self != nil {
 		for _, region := range self.RegionIDs {
 			d.usedPops = append(d.usedPops, t.Regions[region].Pops...)
