@@ -1,9 +1,70 @@
 package fuzz
 
 import (
+	"fmt"
+	"reflect"
+	"runtime"
 	"runtime/debug"
 	"testing"
 )
+
+// failedSeeds are the seeds that have ever failed. journal/fault-simulation.md describes each bug.
+var failedSeeds = []uint64{
+	// A waiting joiner without measurements kept its cohort fresh.
+	7, 14, 34, 35, 46, 57, 64, 66, 69, 86, 113, 119, 155, 159, 160, 169, 171, 173, 196, 203, 234, 256, 280, 298, 308, 313, 314,
+	317, 348, 363, 369, 394, 395,
+	// A clock offset near the limit left links unusable.
+	508, 867, 1946, 1950,
+}
+
+func runPlan(t *testing.T, plan *Plan) *Outcome {
+	t.Helper()
+	outcome, err := plan.Run(nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return outcome
+}
+
+// runCampaign fails the test for each of the seeds from 1 to seedCount that fails.
+func runCampaign(t *testing.T, seedCount uint64) *Summary {
+	t.Helper()
+	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
+	summary, err := RunCampaign(t.Context(), Campaign{
+		FirstSeed: 1, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 3, Shrinks: true,
+		OnFailure: func(outcome *Outcome) { t.Error(outcome.Describe()) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return summary
+}
+
+func TestSeedsThatOnceFailedPass(t *testing.T) {
+	for _, seed := range failedSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if outcome := runPlan(t, NewPlan(seed)); outcome.HasFailed() {
+				t.Error(outcome.Describe())
+			}
+		})
+	}
+}
+
+func TestFirstSeedsPass(t *testing.T) {
+	if summary := runCampaign(t, 50); summary.SeedCount != 50 {
+		t.Errorf("%d seeds ran, expected 50", summary.SeedCount)
+	}
+}
+
+func TestSeedReproducesItsRun(t *testing.T) {
+	for seed := range uint64(8) {
+		first, second := runPlan(t, NewPlan(seed)), runPlan(t, NewPlan(seed))
+		if !reflect.DeepEqual(first.Report, second.Report) || !reflect.DeepEqual(first.Coverage, second.Coverage) {
+			t.Errorf("two runs of seed %d differ:\n%s%s", seed, first.Describe(), second.Describe())
+		}
+	}
+}
 
 func BenchmarkSeed(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))

@@ -1,0 +1,77 @@
+package mutation
+
+import "kiwara.example/steer/internal/checker"
+
+// Edits that several mutations share.
+var (
+	acceptAnyNonce = edit{"edge/leases.go", "!l.isNonceValid(now, batch.Nonce)", "false"}
+	acceptAnyEpoch = edit{"edge/leases.go",
+		"position.Epoch < previous.GetEpoch() || position.BatchNumber <= previous.GetBatchNumber()", "previous == position"}
+	acceptAnySequence = edit{"edge/leases.go", "current == nil || next.Sequence < current.lease.Sequence", "current == nil"}
+	reportAnySequence = edit{"edge/leases.go", "if next.Sequence > current.lease.Sequence {", "if next.Sequence != current.lease.Sequence {"}
+	acceptAnyAge      = edit{"edge/leases.go", "now-clock.Millis(batch.TelemetryOldestMs) > telemetry.MaxUsableAge", "false"}
+	ignoreAllowance   = edit{"escrow/wallet.go", "DecodeSchedule(allowance.Schedule)", "NewConstant(1 << 50)"}
+	neverUnconfirm    = edit{"controller/plan.go",
+		"now-clock.Millis(l.price.GetIssuedAtMs()) <= l.extendByPeriod(confirmationTimeout)", "l.price != nil"}
+	forgetSilentEdges = edit{"ledger/round.go", "s.fixed = append(s.fixed, a.getTotal().DropBefore(from))", ""}
+)
+
+// plantedBugs are the bugs that steer fuzz must find. Each promise has at least two.
+var plantedBugs = []mutation{
+	{"no nonce check", checker.Fencing, []edit{acceptAnyNonce}},
+	{"new leader does not wait", checker.Fencing, []edit{{"controller/leader.go", "issueFrom: now + lease.LeaderWait", "issueFrom: now + 0*lease.LeaderWait"}}},
+	{"edge applies batches in arrival order", checker.Sequence, []edit{acceptAnyEpoch, acceptAnySequence, reportAnySequence}},
+
+	{"silence of an edge is a refund", checker.Budget, []edit{forgetSilentEdges,
+		{"ledger/round.go", "sinceCheckpoint += a.getTotal()", "sinceCheckpoint += a.getTotal()"}}},
+	{"directives are extended beyond the allowance", checker.Budget, []edit{
+		{"escrow/wallet.go", "w.raiseLimit = w.limit.Scale(raiseShare)", "w.limit = max(w.limit, w.raiseLimit)\nw.raiseLimit = w.limit"}}},
+	{"missing meter reading counts as zero", checker.Budget, []edit{
+		{"ledger/round.go", "s.spent, s.estimated = l.meter.computeSpend(window)", "s.spent, s.estimated = l.meter.computeSpend(window)\ns.spent -= s.estimated"}}},
+	{"budget confirmation never expires", checker.Budget, []edit{neverUnconfirm}},
+
+	{"age is taken from arrival", checker.Freshness, []edit{
+		{"edge/reports.go", "e.report = chunk[index]", "e.report = chunk[index]\ne.report.ElapsedMs = int32(now - e.report.HeldIssuedAt)"}}},
+	{"silent cohort borrows its neighbors' reports", checker.Freshness, []edit{
+		{"controller/guard.go", "input.Summary.CohortReportCounts[index] == 0", "slices.Max(input.Summary.CohortReportCounts) == 0"}}},
+	{"edge follows a lease past its freshness", checker.Freshness, []edit{{"edge/reports.go", "Fresh: now <= current.freshUntil", "Fresh: true"}}},
+
+	{"fixed instead of sliding windows", checker.Headroom, []edit{
+		{"popagent/window.go", "index := (earliest - admissionWindow) / bucketDuration;", "index := earliest / admissionWindow * admissionWindow / bucketDuration;"},
+		{"popagent/window.go", "max(span.firstStart, earliest-admissionWindow) /", "max(span.firstStart, earliest/admissionWindow*admissionWindow) /"}}},
+	{"new pop-agent assumes that nothing was granted", checker.Headroom, []edit{{"popagent/window.go", "span.firstStart, span.headroom = 0, 0", "span.firstStart = 0"}}},
+	{"expired tokens are a refund", checker.Headroom, []edit{
+		{"popagent/tokens.go", "return account.getLastUse()+landingDelay+admissionWindow < now-clock.MaxSkew", "return account.getLastUse() < now"}}},
+
+	{"batch is published before its commit", checker.Durability, []edit{{"controller/leader.go", "\t\tl.proposal = next\n", `
+		speculative := lease.RestoreState(l.getMachine().state.Snapshot())
+		speculative.Apply(l.term, record)
+		committed := *l.getMachine()
+		l.proposal, l.getMachine().state, l.getMachine().lastRecord = next, speculative, record
+		l.publishCommitted()
+		*l.getMachine() = committed
+`}}},
+	{"replica votes from a wiped disk", checker.Durability, []edit{
+		{"replica/recovery.go", "if source := g.findNewerLog(); source != \"\" {", "if source := g.findNewerLog(); source != \"\" && g.membership == nil {"},
+		{"replica/recovery.go", "if g.isCovered(r.hasStableAnswer) {", "if true {"}}},
+	{"log is not synced", checker.Durability, []edit{{"replica/store.go", "return s.file.SyncData()", "return nil"}}},
+	{"audit entries carry the replica's own time", checker.Replay, []edit{
+		{"replica/group.go", "g.appliedTerm, hasApplied = entry.Term, true", "g.appliedTerm, hasApplied, entry.At = entry.Term, true, g.host.now"}}},
+}
+
+// removedGuard is a mutation that must make a test of package systemtest fail with expectedOutput.
+type removedGuard struct {
+	mutation
+	testName, expectedOutput string
+}
+
+var removedGuards = []removedGuard{
+	{mutation{name: "herd without tokens", edits: []edit{
+		{"edge/tokens.go", "return tokens.usedCount < tokens.usedLimit && t.now <= tokens.validUntil", "return tokens != nil"}}},
+		"TestHerdOffAPopWith300000ViewersStaysWithinHeadroom", "headroom: "},
+	{mutation{name: "woken controller without fencing", edits: []edit{acceptAnyNonce, acceptAnyEpoch, acceptAnySequence, reportAnySequence, acceptAnyAge}},
+		"TestControllerThatWakesFromA20SecondPauseIsRejected", "fencing: "},
+	{mutation{name: "partition without escrow", edits: []edit{neverUnconfirm, ignoreAllowance,
+		{"escrow/wallet.go", "return now-w.answeredAt <= ConfirmationTimeout", "return true"}}},
+		"TestFiftyShardsCutOffFromTheLedgerStayWithinTheCap", "budget: the PoPs billed"},
+}
