@@ -62,7 +62,9 @@ func readStudy(paths []string) (study, error) {
 			results = append(results, r)
 		}
 	}
-	slices.SortFunc(results, func(a, b result) int { return cmp.Or(cmp.Compare(a.Scenario, b.Scenario), cmp.Compare(a.Variant, b.Variant)) })
+	slices.SortFunc(results, func(a, b result) int {
+		return cmp.Or(cmp.Compare(a.Scenario, b.Scenario), cmp.Compare(a.Variant, b.Variant))
+	})
 	var s study
 	for index, r := range results {
 		isNewScenario := index == 0 || r.Scenario != results[index-1].Scenario

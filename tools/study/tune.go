@@ -24,11 +24,11 @@ const (
 
 type tuneCommand struct {
 	workload    `embed:""`
-	Start       variant `required:"" help:"The policy, with the parameters to start from."`
-	Generations int     `default:"6"`
-	Population  int     `default:"12" help:"Candidates per generation; the first is the current mean."`
-	Step        float64 `default:"0.2" help:"The first standard deviation, as a share of each parameter's range."`
-	Seed        uint64  `default:"1000" help:"Seeds the search. Generation g runs the plant with seed + g."`
+	Start       []variant `required:"" help:"Variants of one policy. The search starts from their mean, which combines independent searches."`
+	Generations int       `default:"6"`
+	Population  int       `default:"12" help:"Candidates per generation; the first is the current mean."`
+	Step        float64   `default:"0.2" help:"The first standard deviation, as a share of each parameter's range."`
+	Seed        uint64    `default:"1000" help:"Seeds the search. Generation g runs the plant with seed + g."`
 }
 
 type candidate struct {
@@ -39,15 +39,22 @@ type candidate struct {
 
 // Run is an evolution strategy with weighted recombination of the best third. It prints each generation's mean.
 func (c *tuneCommand) Run(ctx context.Context) error {
-	definitions := append(policy.ListDefinitions(c.Start.name), policy.Definition{Name: periodParameter, Default: 1, Min: 0.5, Max: 4})
+	name := c.Start[0].name
+	definitions := append(policy.ListDefinitions(name), policy.Definition{Name: periodParameter, Default: 1, Min: 0.5, Max: 4})
 	mean := make([]float64, len(definitions))
-	for index, definition := range definitions {
-		value, isSet := c.Start.parameters[definition.Name]
-		if !isSet {
-			value = definition.Default
+	for _, start := range c.Start {
+		if start.name != name {
+			return fmt.Errorf("--start mixes the policies %s and %s", name, start.name)
 		}
-		mean[index] = encodeValue(definition, value)
+		for index, definition := range definitions {
+			value, isSet := start.parameters[definition.Name]
+			if !isSet {
+				value = definition.Default
+			}
+			mean[index] += encodeValue(definition, value) / float64(len(c.Start))
+		}
 	}
+	fmt.Println("start", decodeVariant(name, definitions, mean))
 	random, step := rand.New(rand.NewPCG(c.Seed, 0)), c.Step
 	for generation := range c.Generations {
 		candidates := drawCandidates(random, mean, step, c.Population)
@@ -58,7 +65,7 @@ func (c *tuneCommand) Run(ctx context.Context) error {
 		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.objective, a.objective) })
 		mean, step = recombine(candidates[:max(len(candidates)/3, 1)]), step*stepDecay
 		fmt.Printf("generation %d: previous mean %.4f, best %.4f, new mean %s\n", generation, meanObjective, candidates[0].objective,
-			decodeVariant(c.Start.name, definitions, mean))
+			decodeVariant(name, definitions, mean))
 	}
 	return nil
 }
@@ -79,7 +86,7 @@ func drawCandidates(random *rand.Rand, mean []float64, step float64, count int) 
 	return candidates
 }
 
-// evaluate sets each candidate's objective to its mean over the scenarios. A broken promise is an error.
+// evaluate sets each candidate's objective to its mean over the scenarios. A broken promise disqualifies it.
 func (c *tuneCommand) evaluate(ctx context.Context, definitions []policy.Definition, candidates []candidate, seed uint64) error {
 	scenarios, err := c.loadScenarios(seed)
 	if err != nil {
@@ -88,12 +95,13 @@ func (c *tuneCommand) evaluate(ctx context.Context, definitions []policy.Definit
 	var jobs []job
 	for _, current := range candidates {
 		for _, s := range scenarios {
-			jobs = append(jobs, job{*s, decodeVariant(c.Start.name, definitions, current.position)})
+			jobs = append(jobs, job{*s, decodeVariant(c.Start[0].name, definitions, current.position)})
 		}
 	}
 	return c.runJobs(ctx, jobs, func(index int, r result) error {
 		if err := r.Violations.Err(); err != nil {
-			return fmt.Errorf("%s, %s, seed %d: %w", r.Scenario, r.Variant, r.Seed, err)
+			fmt.Printf("%s, %s, seed %d: %v\n", r.Scenario, r.Variant, r.Seed, err)
+			candidates[index/len(scenarios)].objective = math.Inf(-1)
 		}
 		candidates[index/len(scenarios)].objective += (r.QoE - stallWeight*math.Log1p(r.StallRatio/stallFloor)) / float64(len(scenarios))
 		return nil
