@@ -33,10 +33,14 @@ type upCommand struct {
 	outputFlags
 	PlayerAddress string `placeholder:"HOST:PORT" help:"The first edge's address for real players (default: a free port)."`
 	playerFlags
+	Demo bool `help:"In place of a scenario, serve a page on which a real player shows a live stream. Needs ffmpeg, nginx and npm."`
 }
 
 // Run fails if a promise was broken.
 func (c *upCommand) Run(ctx context.Context) error {
+	if c.Demo {
+		return c.runDemo(ctx)
+	}
 	s, err := c.selectScenario()
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -45,6 +46,9 @@ type Request struct {
 
 // GetTime returns the time at which the response ended.
 func (r Request) GetTime() time.Time { return time.UnixMilli(int64(r.UnixSeconds * 1000)) }
+
+// IsServed reports whether the gate passed the request and the origin had the file.
+func (r Request) IsServed() bool { return r.Status < http.StatusBadRequest }
 
 // Origin is a PoP: nginx with the gate. Its methods are safe for concurrent use.
 type Origin struct {

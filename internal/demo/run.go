@@ -16,9 +16,9 @@ import (
 	"kiwara.example/steer/web"
 )
 
-// Run serves the demo page on address until ctx is done, and prints its progress to output.
-func Run(ctx context.Context, options Options, address string, output io.Writer) error {
-	listener, err := net.Listen("tcp", address)
+// Run serves the demo page on a free loopback port until ctx is done, and prints its progress to output.
+func Run(ctx context.Context, options Options, output io.Writer) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}

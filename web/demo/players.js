@@ -54,7 +54,12 @@ async function startHlsJs(video, playback, settings, steer) {
 async function startDashJs(video, playback, settings, steer) {
   const player = libraries.dashjs.MediaPlayer().create();
   player.updateSettings({
-    streaming: {delay: {liveDelay: LATENCY_SECONDS}, buffer: {bufferTimeDefault: BUFFER_SECONDS, bufferTimeAtTopQuality: BUFFER_SECONDS}},
+    streaming: {
+      delay: {liveDelay: LATENCY_SECONDS},
+      buffer: {bufferTimeDefault: BUFFER_SECONDS, bufferTimeAtTopQuality: BUFFER_SECONDS},
+      // The encoder shares this machine's clock, and the default is to ask a public time server.
+      utcSynchronization: {enabled: false},
+    },
   });
   if (steer) {
     steer.steerDashJs(player, video, buildOptions(playback, settings));
