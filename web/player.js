@@ -21,6 +21,7 @@
 const STEP_INTERVAL_MS = 1000;
 // A completed download describes the path for this long.
 const MAX_THROUGHPUT_AGE_MS = 4000;
+const LEVEL_PENALTY_MS = 10000;
 const STEERING_PATH = '/v1/steer?';
 
 /** The state that the three players share: measurements and the ceiling. */
@@ -221,6 +222,8 @@ export function steerHlsJs(hls, video, options = {}) {
     hls.autoLevelCapping = Math.max(hls.levels.findLastIndex((level) => level.bitrate <= 1000 * kbps), 0);
   };
   const client = new SteeringClient(video, options, capLevels);
+  // By default, hls.js never returns to a level on which one request has failed.
+  hls.config.errorPenaltyExpireMs ||= LEVEL_PENALTY_MS;
   const setUpRequest = hls.config.xhrSetup;
   hls.config.xhrSetup = (xhr, url, ...rest) => {
     const reportingUrl = client.addReport(url);

@@ -40,7 +40,7 @@ type Request struct {
 	Path        string  `json:"path"`
 	// Kbps is the rung of a video segment, or 0.
 	Kbps   int   `json:"kbps"`
-	Status int   `json:"status"`
+	Status int   `json:"status,string"`
 	Bytes  int64 `json:"bytes"`
 }
 
@@ -48,7 +48,9 @@ type Request struct {
 func (r Request) GetTime() time.Time { return time.UnixMilli(int64(r.UnixSeconds * 1000)) }
 
 // IsServed reports whether the gate passed the request and the origin had the file.
-func (r Request) IsServed() bool { return r.Status < http.StatusBadRequest }
+func (r Request) IsServed() bool {
+	return r.Status >= http.StatusOK && r.Status < http.StatusBadRequest
+}
 
 // Origin is a PoP: nginx with the gate. Its methods are safe for concurrent use.
 type Origin struct {

@@ -19,8 +19,10 @@ const (
 	reversalDwell = 65 * clock.Second
 	// probeDuration is how long a session serves as a probe.
 	probeDuration = 3 * clock.Minute
-	// drainRate is the share of sessions per second that leave a path that the operator has excluded.
-	drainRate = 0.1
+	// drainPeriod is the time over which sessions leave a path that the operator has excluded.
+	drainPeriod = 10 * clock.Second
+	// drainTurnIntervals is the length of a session's turn in report intervals, which allows for late reports.
+	drainTurnIntervals = 1.25
 	// slowReportCount is the number of consecutive slow reports after which a session tries a faster path.
 	slowReportCount = 3
 )
@@ -95,7 +97,8 @@ func (d *Dispatcher) selectMoveKind(c *decision, stayRung int) moveKind {
 		return moveRescue
 	}
 	if c.pathIndex < 0 || !d.settings.IsPopAllowed(c.now, report.Cohort, report.Path) {
-		if d.drawUniform() < drainRate*d.model.intervalMs/1000 {
+		// Each session has its turn once per period. A random draw would leave a few on the path for minutes.
+		if (c.now+clock.Millis(c.Dither*float32(drainPeriod)))%drainPeriod < clock.Millis(drainTurnIntervals*d.model.intervalMs) {
 			return moveDrain
 		}
 		return moveNone

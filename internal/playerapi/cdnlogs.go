@@ -3,6 +3,7 @@ package playerapi
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -60,7 +61,12 @@ type logBatch struct {
 
 // handleCDNLogs takes a CDN's access log as JSON Lines. The CDN is authenticated, so its timestamps date the records.
 func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request) {
-	batch := &logBatch{server: s, catalog: s.getCatalog(), replicated: request.URL.Query().Get("replicated") == "true"}
+	replicated, err := strconv.ParseBool(cmp.Or(request.URL.Query().Get("replicated"), "false"))
+	if err != nil {
+		refuse(writer, http.StatusBadRequest, "replicated must be true or false")
+		return
+	}
+	batch := &logBatch{server: s, catalog: s.getCatalog(), replicated: replicated}
 	body, err := decompressBody(request)
 	if err == nil {
 		err = batch.readLines(http.MaxBytesReader(writer, body, maxLogBodyBytes))

@@ -1,40 +1,24 @@
 package playerapi
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"kiwara.example/steer/internal/clock"
-	"kiwara.example/steer/internal/money"
 	"kiwara.example/steer/internal/playback"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
 )
 
 const (
-	// permitLifetime is the longest time for which a CDN may reuse a passed check while an edge answers.
-	permitLifetime = 4 * clock.Second
+	// checkLifetime is the longest time for which a CDN may reuse a passed check while an edge answers.
+	checkLifetime = 4 * clock.Second
 	// notVideo is the rung of a request for a manifest, audio or text.
 	notVideo = -1
 )
-
-// permit is a directive that a cached ceiling check relies on.
-type permit struct {
-	ceiling               player.Ceiling
-	issuedAt, cachedUntil clock.Millis
-	rate                  money.Rate
-}
-
-// deferConfirmation makes report echo the permit's directive while a CDN can still use it, if that costs more than the
-// echoed one. The wallet frees the difference on an echo, but a player that ignores its ceiling echoes too.
-func (p *permit) deferConfirmation(now clock.Millis, t *topology.Topology, echoed *playback.State, report *player.Report) {
-	if now < p.cachedUntil && p.issuedAt < echoed.IssuedAt && echoed.Ceiling.Kbps != 0 &&
-		p.rate > t.Pops[echoed.PricedPath].Price.RateAt(int64(echoed.Ceiling.Kbps)) {
-		report.Held, report.HeldIssuedAt = p.ceiling, p.issuedAt
-	}
-}
 
 // handleCeilingCheck is the first half of the gate: it tells a CDN whether the session's directive covers a request at
 // its PoP and bitrate. The ETag is the session's state. The CDN sends it back when it revalidates, so an edge that has
@@ -52,7 +36,7 @@ func (s *Server) handleCeilingCheck(writer http.ResponseWriter, request *http.Re
 	}
 	state, valid := s.tokens.Verify([]byte(parameters.Get("token")))
 	if !valid || !c.knows(&state) {
-		s.refuseCheck(writer, unauthorizedProblem)
+		s.refuseCheck(writer, http.StatusForbidden, unauthorizedProblem)
 		return
 	}
 	ticket, valid := s.tickets.Verify([]byte(strings.Trim(request.Header.Get("If-None-Match"), `"`)))
@@ -61,48 +45,53 @@ func (s *Server) handleCeilingCheck(writer http.ResponseWriter, request *http.Re
 	}
 	pop := c.findPathway(state.Cohort, []byte(parameters.Get("pop")))
 	var remaining clock.Millis
-	if !s.enterCore(writer, request, func(now clock.Millis, _ Edge) { remaining = s.checkCeiling(now, c, &state, pop, rung) - now }) {
+	var isCurrent bool
+	if !s.enterCore(writer, request, func(now clock.Millis, _ Edge) {
+		current := cmp.Or(s.sessions.findOrCreate(now, state.Session), &session{})
+		remaining = s.checkCeiling(now, c, current, &state, pop, rung) - now
+		isCurrent = now-current.polledAt <= c.interval+player.ReplyTimeout || now >= state.ExpiresAt
+	}) {
 		return
 	}
-	if remaining <= 0 {
-		s.refuseCheck(writer, "the session's directive does not cover this PoP and bitrate")
+	if remaining <= 0 && isCurrent {
+		s.refuseCheck(writer, http.StatusForbidden, "the session's directive does not cover this PoP and bitrate")
+		return
+	} else if remaining <= 0 {
+		// The session may just have come from a failed edge, and a player that gets 403 gives up the rendition or pathway.
+		s.refuseCheck(writer, http.StatusUnauthorized, "the session has not polled this edge for a directive; retry")
 		return
 	}
 	s.metrics.passedChecks.Inc()
-	maxAge := min(remaining, permitLifetime)
+	maxAge := min(remaining, checkLifetime)
 	writer.Header().Set("Cache-Control", fmt.Sprintf("max-age=%d, stale-if-error=%d", maxAge/clock.Second, (remaining-maxAge)/clock.Second))
 	writer.Header().Set("ETag", `"`+string(s.tickets.AppendSigned(nil, &state))+`"`)
-	writer.WriteHeader(http.StatusNoContent)
+	// nginx keeps the ETag of a 200 response only.
+	writer.WriteHeader(http.StatusOK)
 }
 
-func (s *Server) refuseCheck(writer http.ResponseWriter, problem string) {
+func (s *Server) refuseCheck(writer http.ResponseWriter, status int, problem string) {
 	s.metrics.refusedChecks.Inc()
 	writer.Header()["Cache-Control"] = noStore
-	refuse(writer, http.StatusForbidden, problem)
+	refuse(writer, status, problem)
 }
 
 // checkCeiling returns the time until which the session may request rung from pop, and updates state to the newest
-// known one. A lower ceiling binds only once the player has echoed it, so a request that crosses it is not refused.
-func (s *Server) checkCeiling(now clock.Millis, c *catalog, state *playback.State, pop topology.PopID, rung int) clock.Millis {
-	current := s.sessions.findOrCreate(now, state.Session)
-	if current == nil {
-		return min(s.findPermitEnd(c, state, pop, rung), state.ExpiresAt)
-	}
+// known one. Players take a few seconds to obey a lower ceiling, so an earlier directive counts too, until it expires
+// or the wallet has freed its cost.
+func (s *Server) checkCeiling(now clock.Millis, c *catalog, current *session, state *playback.State, pop topology.PopID, rung int) clock.Millis {
 	if state.IssuedAt > current.issued.IssuedAt {
 		current.issued, current.echoed = *state, playback.State{}
 	}
 	*state = current.issued
-	basis := state
-	if s.findPermitEnd(c, basis, pop, rung) <= now {
-		basis = &current.echoed
-	}
-	until := min(s.findPermitEnd(c, basis, pop, rung), state.ExpiresAt)
-	if until > now && rung != notVideo {
-		if rate := c.topology.Pops[pop].Price.RateAt(int64(c.topology.Ladder[rung])); now >= current.permit.cachedUntil || rate >= current.permit.rate {
-			current.permit = permit{ceiling: basis.Ceiling, issuedAt: basis.IssuedAt, cachedUntil: now + permitLifetime, rate: rate}
+	for _, basis := range [...]playback.State{current.issued, current.echoed, current.permit.getDirective(now)} {
+		if until := min(s.findPermitEnd(c, &basis, pop, rung), state.ExpiresAt); until > now {
+			if rung != notVideo {
+				current.permit.recordCheck(now, c, &basis, c.topology.Pops[pop].Price.RateAt(int64(c.topology.Ladder[rung])))
+			}
+			return until
 		}
 	}
-	return until
+	return 0
 }
 
 // findPermitEnd returns the time until which the budget behind state pays for rung on pop, or 0.

@@ -18,16 +18,16 @@ func (v *viewer) checkCeiling(pop string, kbps int, headers ...string) *httptest
 func (v *viewer) expectTopBitrate(pop string, expectedKbps int, headers ...string) {
 	v.t.Helper()
 	for _, kbps := range []int{0, 200, 600, 1500} {
-		expectEqual(v.t, fmt.Sprintf("result for %d kbit/s", kbps), v.checkCeiling(pop, kbps, headers...).Code == http.StatusNoContent, kbps <= expectedKbps)
+		expectEqual(v.t, fmt.Sprintf("result for %d kbit/s", kbps), v.checkCeiling(pop, kbps, headers...).Code == http.StatusOK, kbps <= expectedKbps)
 	}
 }
 
-func TestRaisedCeilingPassesAtOnceAndLoweredOneBindsWhenEchoed(t *testing.T) {
+func TestLoweredCeilingBindsWhenEchoedAndARaisedOneAtOnce(t *testing.T) {
 	v := newFixture(t).startPlaying(popA)
 	v.edge.ceilingKbps = 200
 	v.poll("")
-	v.expectTopBitrate("cdn-a", 1500)
 	v.poll("")
+	expectEqual(t, "status above the ceiling", v.checkCeiling("cdn-a", 600).Code, http.StatusForbidden)
 	v.expectTopBitrate("cdn-a", 200)
 	v.edge.ceilingKbps = 600
 	v.poll("")
@@ -65,22 +65,27 @@ func TestSiblingAnswersFromTheCDNsTicket(t *testing.T) {
 	v.poll("")
 	ticket, otherTicket := v.checkCeiling("cdn-a", 0).Header().Get("ETag"), other.checkCeiling("cdn-a", 0).Header().Get("ETag")
 	v.fixture = f.startSibling()
+	expectEqual(t, "status with no ticket", v.checkCeiling("cdn-a", 600).Code, http.StatusUnauthorized)
 	v.expectTopBitrate("cdn-a", 200, "If-None-Match", otherTicket)
 	v.expectTopBitrate("cdn-a", 600, "If-None-Match", ticket)
 	v.expectTopBitrate("cdn-a", 600)
 }
 
-func TestCoreSeesALowerCeilingConfirmedOnlyAfterCachedChecksExpire(t *testing.T) {
+func TestPlayerThatIgnoresALowerCeilingStaysChargedWhileTheGateServesIt(t *testing.T) {
 	v := newFixture(t).startPlaying(popA)
 	v.edge.ceilingKbps = 200
-	v.poll("")
-	*v.now += interval - 1
-	v.checkCeiling("cdn-a", 1500)
-	*v.now -= interval - 1
-	for _, expectedKbps := range []uint32{1500, 1500, 200} {
+	loweredAt, servedUntil := *v.now+interval, clock.Millis(0)
+	for range 12 {
 		v.poll("")
-		expectEqual(t, "held ceiling", v.getLastReport().Held.Kbps, expectedKbps)
+		if v.checkCeiling("cdn-a", 1500).Code == http.StatusOK {
+			servedUntil = *v.now + checkLifetime
+		}
+		if *v.now < servedUntil {
+			expectEqual(t, "held ceiling while the gate serves", v.getLastReport().Held.Kbps, 1500)
+		}
 	}
+	expectEqual(t, "last passed check after the lowering", servedUntil-checkLifetime-loweredAt, hold-2*interval)
+	expectEqual(t, "held ceiling afterwards", v.getLastReport().Held.Kbps, 200)
 }
 
 func TestCeilingCheckRejectsBadInput(t *testing.T) {

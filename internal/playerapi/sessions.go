@@ -20,7 +20,6 @@ type session struct {
 	issued playback.State
 	// echoed is the state that the player sent in its last steering request, and so is known to hold.
 	echoed playback.State
-	// permit is the costliest directive on which a CDN may still be serving requests from a cached ceiling check.
 	permit permit
 	// polledAt is the time of the last steering request here, or 0.
 	polledAt  clock.Millis

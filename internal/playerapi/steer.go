@@ -149,7 +149,7 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 	s.report[0] = player.Report{
 		Session: p.state.Session, Cohort: p.state.Cohort, Path: path, Held: p.state.Ceiling, HeldIssuedAt: p.state.IssuedAt,
 	}
-	current.permit.deferConfirmation(p.now, c.topology, &p.state, &s.report[0])
+	current.permit.deferConfirmation(p.now, c, &p.state, &s.report[0])
 	current.takePending(&s.report[0])
 	edge.HandleReports(p.now, s.report[:], s.directive[:])
 

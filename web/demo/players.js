@@ -42,7 +42,7 @@ async function startHlsJs(video, playback, settings, steer) {
   const {Hls} = libraries;
   /** @type {any} */
   const cmcd = {version: 2, eventTargets: [{url: buildCollectorUrl(playback), events: ['t', 'ps'], interval: 2}]};
-  const hls = new Hls({liveSyncDuration: LATENCY_SECONDS, maxMaxBufferLength: BUFFER_SECONDS, cmcd: steer ? undefined : cmcd});
+  const hls = new Hls({liveSyncDuration: LATENCY_SECONDS, maxMaxBufferLength: BUFFER_SECONDS, ...(steer ? {} : {cmcd, errorPenaltyExpireMs: 10000})});
   steer?.steerHlsJs(hls, video, buildOptions(playback, settings));
   hls.on(Hls.Events.ERROR, (_, error) => error.fatal && settings.onFatalError(error.details));
   hls.attachMedia(video);

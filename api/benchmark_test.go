@@ -1,0 +1,201 @@
+package api_test
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/playback"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	connectionCount = 4000
+	// sessionCount keeps each session within its rate limit at up to 90,000 requests a second.
+	sessionCount        = 160_000
+	measurementDuration = 10 * time.Second
+	oneCore             = "GOMAXPROCS=1"
+	bareServerVariable  = "STEER_BENCHMARK_BARE_ADDRESS"
+)
+
+// TestMain turns the test binary into the bare server when bareServerVariable is set.
+func TestMain(m *testing.M) {
+	if address := os.Getenv(bareServerVariable); address != "" {
+		panic(http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })))
+	}
+	m.Run()
+}
+
+// mintTokens returns the tokens of sessions that are playing on popName.
+func mintTokens(b *testing.B, c *cluster) (tokens [][]byte) {
+	secrets, err := pki.OpenStore(c.SecretsDirectory, c.findNode(edgeName))
+	if err != nil {
+		b.Fatal(err)
+	}
+	signer, random, now := playback.NewSigner(playback.Token, secrets.GetKeys), rand.New(rand.NewPCG(1, 1)), clock.FromTime(time.Now())
+	for index := range sessionCount {
+		state := playback.NewState(random.Uint64(), topology.NewCohortID(0, index%2, index/2%2), now+clock.Hour)
+		state.Path, state.PricedPath, state.IssuedAt, state.Ceiling = 0, 0, now, player.Ceiling{Kbps: 3000, HoldUntil: now + 10*clock.Second}
+		tokens = append(tokens, signer.AppendSigned(nil, &state))
+	}
+	return tokens
+}
+
+// pollSessions sends what hls.js with the browser module sends, for each of tokens in turn, and follows RELOAD-URI.
+func pollSessions(address string, tokens [][]byte, completed *atomic.Int64, until time.Time) error {
+	connection, err := net.Dial("tcp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	var queries, suffixes [][]byte
+	for _, token := range tokens {
+		queries = append(queries, append([]byte("token="), token...))
+		suffixes = append(suffixes, fmt.Appendf(nil, "&_HLS_pathway=%s&_HLS_throughput=39527006&CMCD=%s HTTP/1.1\r\nHost: steer.example.com\r\n"+
+			"Origin: https://www.example.com\r\nAccept: */*\r\nUser-Agent: Mozilla/5.0 (X11; Linux x86_64) Chrome/140.0.0.0\r\n\r\n",
+			popName, url.QueryEscape(`v=2,sta=p,bl=(7400),url="https://north.alpha.example/s/`+string(token)+`/live/segment-2-123.m4s",br=(3032),mtp=(39500)`)))
+	}
+	reader := bufio.NewReader(connection)
+	for index := 0; time.Now().Before(until); index = (index + 1) % len(tokens) {
+		if _, err := fmt.Fprintf(connection, "GET /v1/steer?%s%s", queries[index], suffixes[index]); err != nil {
+			return err
+		}
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil {
+			return err
+		}
+		body, err := io.ReadAll(response.Body)
+		if _ = response.Body.Close(); err != nil || response.StatusCode >= http.StatusMultipleChoices {
+			return fmt.Errorf("status %d, body %q, error %w", response.StatusCode, body, err)
+		}
+		if _, reload, found := bytes.Cut(body, []byte("/v1/steer?")); found {
+			queries[index], _, _ = bytes.Cut(reload, []byte(`"`))
+		}
+		completed.Add(1)
+	}
+	return nil
+}
+
+// measurePollRate returns the requests per second after a warm-up of measurementDuration.
+func measurePollRate(b *testing.B, address string, tokens [][]byte) float64 {
+	var group errgroup.Group
+	var completed atomic.Int64
+	until := time.Now().Add(2 * measurementDuration)
+	for index := range connectionCount {
+		const perConnection = sessionCount / connectionCount
+		group.Go(func() error {
+			return pollSessions(address, tokens[index*perConnection:][:perConnection], &completed, until)
+		})
+	}
+	time.Sleep(measurementDuration)
+	warmupCount := completed.Load()
+	time.Sleep(measurementDuration)
+	rate := float64(completed.Load()-warmupCount) / measurementDuration.Seconds()
+	if err := group.Wait(); err != nil {
+		b.Fatal(err)
+	}
+	return rate
+}
+
+func startBareServer(b *testing.B, c *cluster) (address string) {
+	address, err := c.Ports.Reserve()
+	if err != nil {
+		b.Fatal(err)
+	}
+	server := exec.CommandContext(b.Context(), os.Args[0])
+	server.Env = append(os.Environ(), oneCore, bareServerVariable+"="+address)
+	if err := server.Start(); err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = server.Wait() })
+	return address
+}
+
+// readDecidedShare returns the share of the edge's steering requests that reached its core.
+func readDecidedShare(b *testing.B, c *cluster) float64 {
+	metrics := callEdge(b, c, pki.ReadOnly, http.MethodGet, pki.BuildBaseURL(c.findNode(edgeName).AdminAddress)+"/metrics", nil)
+	counts, total := map[string]float64{}, 0.0
+	for _, match := range regexp.MustCompile(`steer_steering_requests_total\{outcome="(\w+)"\} (\S+)`).FindAllStringSubmatch(string(metrics), -1) {
+		counts[match[1]], _ = strconv.ParseFloat(match[2], 64)
+		total += counts[match[1]]
+	}
+	return counts["decided"] / total
+}
+
+func callEdge(b *testing.B, c *cluster, credential pki.Credential, method, url string, body []byte) []byte {
+	client, err := pki.NewHTTPClient(c.SecretsDirectory, credential)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer client.CloseIdleConnections()
+	request, _ := http.NewRequest(method, url, bytes.NewReader(body))
+	response, err := client.Do(request)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer response.Body.Close()
+	reply, _ := io.ReadAll(response.Body)
+	return reply
+}
+
+// BenchmarkSteering compares a real edge process on one core with a net/http server that answers the same requests
+// with 204. Run it with -benchtime 1x.
+func BenchmarkSteering(b *testing.B) {
+	c := startCluster(b, oneCore)
+	c.startReporting(b)
+	bareAddress := startBareServer(b, c)
+	for b.Loop() {
+		tokens := mintTokens(b, c)
+		edgeRate, bareRate := measurePollRate(b, c.findNode(edgeName).PublicAddress, tokens), measurePollRate(b, bareAddress, tokens)
+		b.ReportMetric(edgeRate, "requests/s")
+		b.ReportMetric(bareRate, "bare-requests/s")
+		b.ReportMetric(edgeRate/bareRate, "ratio")
+		b.ReportMetric(readDecidedShare(b, c), "decided-share")
+	}
+}
+
+// BenchmarkCDNLog posts lines of the example nginx format, with the CMCD of hls.js, to a real edge process on one core.
+func BenchmarkCDNLog(b *testing.B) {
+	const lineCount = 20_000
+	c := startCluster(b, oneCore)
+	c.startReporting(b)
+	tokens, random := mintTokens(b, c), rand.New(rand.NewPCG(2, 2))
+	members := url.QueryEscape(`bl=6000,br=3032,cid="match-1",d=2000,dl=6000,mtp=61900,nor="s2-7.m4s",ot=v,rtp=7700,sf=h,` +
+		`sid="6e2fb550-c457-41e9-bb97-0800200c9a66",st=l`)
+	var body []byte
+	for b.Loop() {
+		b.StopTimer()
+		prefix := fmt.Sprintf(`{"time":%.3f,"pop":%q,"token":"`, clock.FromTime(time.Now()).Seconds(), popName)
+		body = body[:0]
+		for range lineCount {
+			body = append(append(body, prefix...), tokens[random.IntN(len(tokens))]...)
+			body = append(append(append(body, `","path":"/live/segment-2-123.m4s","kbps":3000,"status":200,"bytes":751234,"cmcd":"`...), members...), ",,,,\"}\n"...)
+		}
+		b.StartTimer()
+		var result struct{ Accepted int }
+		reply := callEdge(b, c, pki.LogStream, http.MethodPost, pki.BuildBaseURL(c.findNode(edgeName).PublicAddress)+"/v1/cdn-logs", body)
+		if json.Unmarshal(reply, &result) != nil || result.Accepted != lineCount {
+			b.Fatalf("the result is %s, expected %d accepted lines", strings.TrimSpace(string(reply)), lineCount)
+		}
+	}
+	b.ReportMetric(float64(b.N*lineCount)/b.Elapsed().Seconds(), "records/s")
+}

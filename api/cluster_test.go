@@ -1,0 +1,54 @@
+// Package api_test holds openapi.yaml against real edge and pop-agent processes, and benchmarks an edge.
+package api_test
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ingest"
+	"kiwara.example/steer/internal/launcher"
+	"kiwara.example/steer/internal/launcher/launchertest"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+// The nodes and the PoP of nodetest.NewDeployment that the tests use.
+const edgeName, agentName, popName = "edge-1", "agent-1", "alpha-1"
+
+type cluster struct {
+	*launcher.Cluster
+	deployment *config.Deployment
+}
+
+func startCluster(t testing.TB, environment ...string) *cluster {
+	deployment := nodetest.NewDeployment()
+	deployment.Budget.CapDollars = 1e6
+	return &cluster{launchertest.StartCluster(t, launcher.Options{Environment: environment}, deployment), deployment}
+}
+
+func (c *cluster) findNode(name string) config.Node {
+	return c.deployment.Nodes[slices.IndexFunc(c.deployment.Nodes, func(node config.Node) bool { return node.Name == name })]
+}
+
+// startReporting reports ample capacity and headroom for popName once a second, until the test ends.
+func (c *cluster) startReporting(t testing.TB) {
+	client, err := pki.NewHTTPClient(c.SecretsDirectory, pki.Pop)
+	if err != nil {
+		t.Fatal(err)
+	}
+	reporter := ingest.NewPopReporter(client, pki.BuildBaseURL(c.findNode(agentName).PublicAddress), slog.New(slog.DiscardHandler))
+	ctx := t.Context()
+	go reporter.Run(ctx)
+	go func() {
+		for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
+			reporter.Enqueue(ingest.NamedPopReport{Name: popName, Report: telemetry.PopReport{
+				At: clock.FromTime(time.Now()), CapacityKbps: 1e10, Headroom: 100_000,
+			}})
+		}
+	}()
+}

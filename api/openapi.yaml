@@ -1,0 +1,329 @@
+openapi: 3.0.3
+info:
+  title: steer player and PoP APIs
+  version: "1"
+  description: >-
+    The HTTP interfaces on the public addresses of edges and pop-agents. docs/integration.md explains how to use them.
+    An error has a plain-text body that names its cause. A query of over 8 KiB to an edge gets 414.
+tags:
+  - {name: edge, description: Served by an edge.}
+  - {name: pop-agent, description: Served by the pop-agent that the PoP reports to.}
+paths:
+  /v1/steer:
+    get:
+      operationId: getSteeringManifest
+      tags: [edge]
+      summary: The content-steering manifest, for HLS and DASH.
+      description: An authorized request gets 200 even under overload or with no decision. CMCD headers are read too.
+      parameters:
+        - $ref: "#/components/parameters/OptionalToken"
+        - $ref: "#/components/parameters/State"
+        - $ref: "#/components/parameters/CMCD"
+        - $ref: "#/components/parameters/MayDecline"
+        - {name: _HLS_pathway, in: query, schema: {type: string}}
+        - {name: _HLS_throughput, in: query, description: In bit/s., schema: {type: string}}
+        - {name: _DASH_pathway, in: query, description: "A comma-separated list, quoted or not.", schema: {type: string}}
+        - {name: _DASH_throughput, in: query, description: "A parallel list, in bit/s.", schema: {type: string}}
+        - {name: session, in: query, description: Names an anonymous session. The default is the CMCD sid., schema: {type: string}}
+        - {name: region, in: query, description: The region of an anonymous session., schema: {type: string}}
+        - {name: isp, in: query, description: The ISP of an anonymous session., schema: {type: string}}
+        - {name: device, in: query, description: The device class of an anonymous session., schema: {type: string}}
+      responses:
+        "200":
+          description: The manifest.
+          headers:
+            CMSD-Dynamic: {required: true, description: mb equals X-CEILING-KBPS., schema: {type: string, pattern: '^"steer";mb=\d+$'}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SteeringManifest"}}}
+        "403": {$ref: "#/components/responses/InvalidPlaybackToken"}
+        "414": {$ref: "#/components/responses/Problem"}
+        "503": {$ref: "#/components/responses/Declined"}
+    options:
+      operationId: preflightSteering
+      tags: [edge]
+      responses:
+        "204": {description: Any origin may send the CMCD headers.}
+  /v1/cmcd:
+    post:
+      operationId: postCMCD
+      tags: [edge]
+      summary: The CMCD collector.
+      description: >-
+        Takes version 1 and 2 records from the body (at most 64 KiB, of which the last 32 records are used), the query
+        and the headers. A type other than application/json is read as one record per line.
+      parameters:
+        - $ref: "#/components/parameters/OptionalToken"
+        - $ref: "#/components/parameters/State"
+        - $ref: "#/components/parameters/CMCD"
+        - $ref: "#/components/parameters/MayDecline"
+      requestBody:
+        content:
+          application/cmcd: {}
+          application/json: {}
+      responses:
+        "204": {description: "The request was taken, even if its records were dropped."}
+        "403": {$ref: "#/components/responses/InvalidPlaybackToken"}
+        "413": {$ref: "#/components/responses/Problem"}
+        "503": {$ref: "#/components/responses/Declined"}
+    options:
+      operationId: preflightCMCD
+      tags: [edge]
+      responses:
+        "204": {description: Any origin may post.}
+  /v1/player.js:
+    get:
+      operationId: getPlayerModule
+      tags: [edge]
+      summary: The browser module for hls.js, dash.js and Shaka Player.
+      responses:
+        "200": {description: An ES module., content: {text/javascript: {}}}
+  /v1/sessions:
+    post:
+      operationId: createSession
+      tags: [edge]
+      summary: Admit a viewer, and get its playback token, first path and ceiling.
+      security: [{backend: []}]
+      parameters:
+        - name: session
+          in: query
+          description: A random identifier, repeated in retries. A load balancer hashes on it. The default is a new one.
+          schema: {$ref: "#/components/schemas/SessionID"}
+        - $ref: "#/components/parameters/MayDecline"
+      requestBody:
+        description: At most 8 KiB.
+        content: {application/json: {schema: {$ref: "#/components/schemas/SessionRequest"}}}
+      responses:
+        "201":
+          description: The viewer is admitted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+        "400": {$ref: "#/components/responses/Problem"}
+        "401": {$ref: "#/components/responses/InvalidCredential"}
+        "403": {$ref: "#/components/responses/WrongCredential"}
+        "413": {$ref: "#/components/responses/Problem"}
+        "429":
+          description: No path has headroom and budget now. Retry with the same session.
+          headers:
+            Retry-After: {required: true, schema: {type: integer}}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [session, error]
+                properties:
+                  session: {$ref: "#/components/schemas/SessionID"}
+                  error: {type: string}
+        "503": {$ref: "#/components/responses/Declined"}
+  /v1/cdn-logs:
+    post:
+      operationId: postCDNLog
+      tags: [edge]
+      summary: CMCD and errors from a CDN's access log.
+      security: [{log-stream: []}]
+      parameters:
+        - name: replicated
+          in: query
+          description: Every edge of the region gets this batch, so each uses only the sessions that poll it.
+          schema: {type: boolean}
+      requestBody:
+        required: true
+        description: One LogRecord per line, optionally with Content-Encoding gzip. At most 64 MiB decompressed, and 64 KiB a line.
+        content: {application/jsonl: {}}
+      responses:
+        "200":
+          description: The number of lines with each outcome.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LogResult"}}}
+        "400": {$ref: "#/components/responses/Problem"}
+        "401": {$ref: "#/components/responses/InvalidCredential"}
+        "403": {$ref: "#/components/responses/WrongCredential"}
+        "413": {$ref: "#/components/responses/Problem"}
+  /v1/reports:
+    post:
+      operationId: exchangePackedReports
+      tags: [edge]
+      summary: Packed player reports, for a relay that delivers the directives to its players.
+      description: At most 8,192 records of 58 bytes. internal/ingest/packed.go defines the records.
+      security: [{log-stream: []}]
+      requestBody:
+        content: {application/vnd.steer.packed.v1: {}}
+      responses:
+        "200": {description: One directive of 25 bytes per report., content: {application/vnd.steer.packed.v1: {}}}
+        "401": {$ref: "#/components/responses/InvalidCredential"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/gate/ceiling:
+    get:
+      operationId: checkCeiling
+      tags: [edge]
+      summary: The gate's first check, of whether the session's directive covers a request.
+      security: [{pop: []}]
+      parameters:
+        - $ref: "#/components/parameters/Token"
+        - $ref: "#/components/parameters/Pop"
+        - name: kbps
+          in: query
+          required: true
+          description: The rung of a video segment, or 0 for any other request.
+          schema: {type: integer, minimum: 0}
+        - {name: If-None-Match, in: header, description: The ETag of an earlier check of this session., schema: {type: string}}
+        - $ref: "#/components/parameters/MayDecline"
+      responses:
+        "200":
+          description: The request is covered. Cache the result by token and kbps.
+          headers:
+            Cache-Control: {required: true, schema: {type: string, pattern: '^max-age=\d+, stale-if-error=\d+$'}}
+            ETag: {required: true, description: The ticket for the admission check., schema: {type: string}}
+        "400": {$ref: "#/components/responses/Problem"}
+        "401":
+          description: This edge has no current directive for the session, or the bearer token is invalid. Answer the player with 503.
+          content: {text/plain: {}}
+        "403":
+          description: The token is invalid, the bitrate is above the ceiling, or the PoP costs more than the directive pays for.
+          content: {text/plain: {}}
+        "503": {$ref: "#/components/responses/Declined"}
+  /v1/gate/admission:
+    get:
+      operationId: checkAdmission
+      tags: [pop-agent]
+      summary: The gate's second check, on a session's first request to a PoP.
+      security: [{pop: []}]
+      parameters:
+        - $ref: "#/components/parameters/Token"
+        - $ref: "#/components/parameters/Pop"
+        - {name: Steer-Ticket, in: header, description: The ETag of the ceiling check., schema: {type: string}}
+      responses:
+        "204":
+          description: The session is admitted. Cache the result by token until the session is idle for 15 s.
+          headers:
+            Cache-Control: {required: true, schema: {type: string, pattern: '^max-age=\d+$'}}
+        "400": {$ref: "#/components/responses/Problem"}
+        "401":
+          description: The PoP has no headroom now, or the bearer token is invalid. Answer the player with 503.
+          content: {text/plain: {}}
+        "403": {$ref: "#/components/responses/InvalidPlaybackToken"}
+  /v1/pop-reports:
+    post:
+      operationId: postPopReports
+      tags: [pop-agent]
+      summary: Capacity, headroom and the byte meter, once a second for each PoP.
+      description: Send reports in order, and retry a failed request. A repeated report is ignored.
+      security: [{pop: []}]
+      requestBody:
+        required: true
+        description: At most 1 MiB.
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                reports: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/PopReport"}}
+      responses:
+        "200":
+          description: The reports that are not listed were accepted. Do not send a rejected one again.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [rejected]
+                properties:
+                  rejected:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [index, error]
+                      properties: {index: {type: integer}, error: {type: string}}
+        "400": {$ref: "#/components/responses/Problem"}
+        "401": {$ref: "#/components/responses/InvalidCredential"}
+        "403": {$ref: "#/components/responses/WrongCredential"}
+        "413": {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    backend: {type: http, scheme: bearer}
+    log-stream: {type: http, scheme: bearer}
+    pop: {type: http, scheme: bearer}
+  parameters:
+    Token: {name: token, in: query, required: true, description: The playback token., schema: {type: string}}
+    OptionalToken:
+      {name: token, in: query, description: The playback token. Required without state or anonymous sessions., schema: {type: string}}
+    State: {name: state, in: query, description: The signed state from RELOAD-URI., schema: {type: string}}
+    CMCD: {name: CMCD, in: query, description: One CMCD record., schema: {type: string}}
+    Pop: {name: pop, in: query, required: true, description: The PoP's name in the deployment., schema: {type: string}}
+    MayDecline:
+      {name: Steer-May-Decline, in: header, description: Set by a load balancer that tries another edge after a 503., schema: {type: string}}
+  responses:
+    Problem: {description: The request is malformed or exceeds a limit., content: {text/plain: {}}}
+    InvalidCredential: {description: The bearer token is missing or invalid., content: {text/plain: {}}}
+    WrongCredential: {description: The bearer token is of another kind., content: {text/plain: {}}}
+    InvalidPlaybackToken: {description: "The playback token is missing, invalid or expired.", content: {text/plain: {}}}
+    Declined: {description: "The request has Steer-May-Decline, and the edge is draining or cut off.", content: {text/plain: {}}}
+  schemas:
+    SessionID: {type: string, pattern: "^[0-9a-f]{16}$"}
+    SteeringManifest:
+      type: object
+      additionalProperties: false
+      required: [VERSION, TTL, RELOAD-URI, PATHWAY-PRIORITY, X-CEILING-KBPS, X-CEILING-HOLD-MS, X-CEILING-STEPS-KBPS]
+      properties:
+        VERSION: {type: integer, enum: [1]}
+        TTL: {type: integer, minimum: 1}
+        RELOAD-URI: {type: string, pattern: "^https?://"}
+        PATHWAY-PRIORITY: {type: array, minItems: 1, maxItems: 4, uniqueItems: true, items: {type: string}}
+        X-CEILING-KBPS: {type: integer, description: Play no variant above this bitrate. It lies between two rungs.}
+        X-CEILING-HOLD-MS: {type: integer, description: "The time after the request at which to go down one step, and then one more each second."}
+        X-CEILING-STEPS-KBPS: {type: array, items: {type: integer}, description: "All values of X-CEILING-KBPS, in ascending order."}
+    SessionRequest:
+      type: object
+      additionalProperties: false
+      description: A name that is missing or unknown is derived from client_address or user_agent, or else takes its default.
+      properties:
+        region: {type: string}
+        isp: {type: string}
+        device: {type: string}
+        client_address: {type: string}
+        user_agent: {type: string}
+        lifetime_seconds: {type: integer, minimum: 0, maximum: 604800, description: The default is 6 hours.}
+    Session:
+      type: object
+      additionalProperties: false
+      required: [session, token, expires_at_ms, cohort, pathway, base_url, ceiling_kbps]
+      properties:
+        session: {$ref: "#/components/schemas/SessionID"}
+        token: {type: string, pattern: "^[0-9a-f]{16}[A-Za-z0-9_-]+$"}
+        expires_at_ms: {type: integer}
+        cohort: {type: string, example: east/fiber/tv}
+        pathway: {type: string}
+        base_url: {type: string}
+        ceiling_kbps: {type: integer, description: As X-CEILING-KBPS.}
+    LogRecord:
+      type: object
+      description: Other members are ignored. A number may be written as a string.
+      required: [time, pop, token]
+      properties:
+        time: {type: number, description: Unix seconds. A record that is over 8 s old is stale.}
+        pop: {type: string}
+        token: {type: string}
+        status: {type: integer, description: "404, 429 and 5xx count as errors of the path."}
+        cmcd: {type: string, description: "The CMCD query parameter, encoded or not, and the CMCD headers, joined by commas."}
+    LogResult:
+      type: object
+      additionalProperties: false
+      required: [accepted, stale, ignored, invalid]
+      properties:
+        accepted: {type: integer}
+        stale: {type: integer}
+        ignored: {type: integer, description: Records of sessions that poll another edge.}
+        invalid: {type: integer}
+        first_error: {type: string}
+    PopReport:
+      type: object
+      additionalProperties: false
+      required: [pop, at_ms, capacity_kbps, load_kbps, headroom]
+      properties:
+        pop: {type: string}
+        at_ms: {type: integer, description: "Unix time, within 250 ms of the pop-agent's clock."}
+        capacity_kbps: {type: integer, minimum: 0}
+        load_kbps: {type: integer, minimum: 0, description: The mean over the last second.}
+        headroom: {type: integer, minimum: 0, description: New viewers accepted in each 10 s window that starts 4 to 5 s after at_ms.}
+        cumulative_bytes: {type: integer, minimum: 0, description: The billing meter.}
+        meter_epoch: {type: integer, minimum: 0, description: Changes when the meter restarts from 0.}
+        metered_at_ms: {type: integer, description: The time of a delayed meter's reading. The default is at_ms.}

@@ -1,0 +1,229 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+
+	"kiwara.example/steer/internal/launcher/launchertest"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/playerapi"
+)
+
+// contract sends requests, validates each exchange against the document, and records the responses that it has seen.
+type contract struct {
+	t        *testing.T
+	cluster  *cluster
+	document *openapi3.T
+	seen     map[string]bool
+}
+
+type call struct {
+	method, target, contentType, body string
+	credential                        pki.Credential
+	mayDecline                        bool
+}
+
+func (c *contract) findRoute(request call) *routers.Route {
+	path, _, _ := strings.Cut(request.target, "?")
+	item := c.document.Paths.Value(path)
+	if item == nil || item.GetOperation(request.method) == nil {
+		c.t.Fatalf("the document has no operation %s %s", request.method, path)
+	}
+	return &routers.Route{Spec: c.document, Path: path, PathItem: item, Method: request.method, Operation: item.GetOperation(request.method)}
+}
+
+func (c *contract) buildRequest(request call, route *routers.Route) *http.Request {
+	node := c.cluster.findNode(map[string]string{"edge": edgeName, "pop-agent": agentName}[route.Operation.Tags[0]])
+	built, err := http.NewRequest(request.method, pki.BuildBaseURL(node.PublicAddress)+request.target, strings.NewReader(request.body))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	built.Header.Set("Content-Type", request.contentType)
+	if request.credential != "" {
+		token, err := pki.ReadToken(c.cluster.SecretsDirectory, request.credential)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		built.Header.Set("Authorization", "Bearer "+token)
+	}
+	if request.mayDecline {
+		built.Header.Set(playerapi.MayDeclineHeader, "1")
+	}
+	return built
+}
+
+// send also requires that the document permits every request that the server accepts.
+func (c *contract) send(request call) (status int, body []byte) {
+	c.t.Helper()
+	route := c.findRoute(request)
+	response, err := http.DefaultClient.Do(c.buildRequest(request, route))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		c.t.Fatal(err)
+	}
+	options := &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
+	input := &openapi3filter.RequestValidationInput{Request: c.buildRequest(request, route), Route: route, Options: options}
+	if err := openapi3filter.ValidateRequest(c.t.Context(), input); err != nil && response.StatusCode < http.StatusBadRequest {
+		c.t.Errorf("the server accepts a request to %s that the document forbids: %v", route.Path, err)
+	}
+	if err := openapi3filter.ValidateResponse(c.t.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: input, Status: response.StatusCode, Header: response.Header, Body: io.NopCloser(bytes.NewReader(body)), Options: options,
+	}); err != nil {
+		c.t.Errorf("response %d of %s: %v", response.StatusCode, route.Path, err)
+	}
+	c.seen[route.Operation.OperationID+" "+strconv.Itoa(response.StatusCode)] = true
+	return response.StatusCode, body
+}
+
+func (c *contract) expectStatus(expected int, request call) []byte {
+	c.t.Helper()
+	status, body := c.send(request)
+	if status != expected {
+		c.t.Errorf("%s %.80s returned %d %s, expected %d", request.method, request.target, status, body, expected)
+	}
+	return body
+}
+
+// expectSuccess also sends request with no credential and with one of another kind, if its operation needs one.
+func (c *contract) expectSuccess(expected int, request call) []byte {
+	c.t.Helper()
+	security := c.findRoute(request).Operation.Security
+	if security != nil {
+		if _, isDocumented := (*security)[0][string(request.credential)]; !isDocumented {
+			c.t.Errorf("the document does not name the credential %s for %s", request.credential, request.target)
+		}
+		for credential, status := range map[pki.Credential]int{"": http.StatusUnauthorized, pki.ReadOnly: http.StatusForbidden} {
+			unauthorized := request
+			unauthorized.credential = credential
+			c.expectStatus(status, unauthorized)
+		}
+	}
+	return c.expectStatus(expected, request)
+}
+
+func replaceBody(request call, body string) call {
+	request.body = body
+	return request
+}
+
+func replaceInTarget(request call, old, replacement string) call {
+	request.target = strings.Replace(request.target, old, replacement, 1)
+	return request
+}
+
+// TestServerMatchesTheDocument fails if a response is undocumented, and if a documented response cannot be produced.
+func TestServerMatchesTheDocument(t *testing.T) {
+	document, err := openapi3.NewLoader().LoadFromFile("openapi.yaml")
+	if err == nil {
+		err = document.Validate(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &contract{t: t, cluster: startCluster(t), document: document, seen: map[string]bool{}}
+	c.checkPopReports()
+	join, token := c.checkSessions()
+	declinable := slices.Concat([]call{join}, c.checkPlayerEndpoints(token), c.checkCDNEndpoints(token))
+
+	c.cluster.GetProcess(edgeName).Signal(syscall.SIGTERM)
+	for _, request := range declinable {
+		request.mayDecline = true
+		launchertest.WaitUntil(t, "the draining edge declines", func() bool {
+			status, _ := c.send(request)
+			return status == http.StatusServiceUnavailable
+		})
+	}
+	for _, item := range document.Paths.Map() {
+		for _, operation := range item.Operations() {
+			for status := range operation.Responses.Map() {
+				if status != "default" && !c.seen[operation.OperationID+" "+status] {
+					t.Errorf("the server never returned %s for %s", status, operation.OperationID)
+				}
+			}
+		}
+	}
+}
+
+func (c *contract) checkPopReports() {
+	report := call{method: http.MethodPost, target: "/v1/pop-reports", contentType: "application/json", credential: pki.Pop, body: fmt.Sprintf(
+		`{"reports": [{"pop": "cobalt-1", "at_ms": %[1]d, "capacity_kbps": 1, "load_kbps": 0, "headroom": 0, "cumulative_bytes": 1,
+		"meter_epoch": 1, "metered_at_ms": %[1]d}, {"pop": "nowhere", "at_ms": 1, "capacity_kbps": 1, "load_kbps": 0, "headroom": 0}]}`,
+		time.Now().UnixMilli())}
+	c.expectSuccess(http.StatusOK, report)
+	c.expectStatus(http.StatusBadRequest, replaceBody(report, "{"))
+	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(report, `{"reports": [`+strings.Repeat("{},", 1024)+"{}]}"))
+}
+
+func (c *contract) checkSessions() (join call, token string) {
+	join = call{
+		method: http.MethodPost, target: "/v1/sessions?session=0123456789abcdef", contentType: "application/json", credential: pki.Backend,
+		body: `{"region": "north", "isp": "fiber", "device": "tv", "client_address": "192.0.2.1", "user_agent": "test", "lifetime_seconds": 600}`,
+	}
+	c.expectSuccess(http.StatusTooManyRequests, join)
+	c.expectStatus(http.StatusBadRequest, replaceBody(join, "{"))
+	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(join, strings.Repeat(" ", 9000)))
+	c.cluster.startReporting(c.t)
+	var session playerapi.SessionResponse
+	launchertest.WaitUntil(c.t, "a session is admitted", func() bool {
+		status, body := c.send(join)
+		return status == http.StatusCreated && json.Unmarshal(body, &session) == nil
+	})
+	return join, session.Token
+}
+
+func (c *contract) checkPlayerEndpoints(token string) (declinable []call) {
+	poll := call{method: http.MethodGet, target: "/v1/steer?_HLS_pathway=" + popName + "&token=" + token}
+	event := call{method: http.MethodPost, target: "/v1/cmcd?token=" + token, contentType: "application/cmcd", body: "bl=(100),e=t,ts=1,v=2"}
+	c.expectSuccess(http.StatusOK, poll)
+	c.expectStatus(http.StatusForbidden, replaceInTarget(poll, token, "x"))
+	c.expectStatus(http.StatusRequestURITooLong, replaceInTarget(poll, token, strings.Repeat("x", 9000)))
+	c.expectSuccess(http.StatusNoContent, event)
+	c.expectStatus(http.StatusForbidden, replaceInTarget(event, token, "x"))
+	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(event, strings.Repeat("\n", 70_000)))
+	c.expectSuccess(http.StatusNoContent, call{method: http.MethodOptions, target: "/v1/steer"})
+	c.expectSuccess(http.StatusNoContent, call{method: http.MethodOptions, target: "/v1/cmcd"})
+	c.expectSuccess(http.StatusOK, call{method: http.MethodGet, target: "/v1/player.js"})
+	return []call{poll, event}
+}
+
+func (c *contract) checkCDNEndpoints(token string) (declinable []call) {
+	ceiling := call{method: http.MethodGet, target: "/v1/gate/ceiling?kbps=365&pop=" + popName + "&token=" + token, credential: pki.Pop}
+	c.expectSuccess(http.StatusOK, ceiling)
+	c.expectStatus(http.StatusBadRequest, replaceInTarget(ceiling, "kbps=365", "kbps=x"))
+	admission := call{method: http.MethodGet, target: "/v1/gate/admission?pop=" + popName + "&token=" + token, credential: pki.Pop}
+	c.expectSuccess(http.StatusNoContent, admission)
+	c.expectStatus(http.StatusBadRequest, replaceInTarget(admission, popName, "nowhere"))
+	c.expectStatus(http.StatusUnauthorized, replaceInTarget(admission, popName, "cobalt-1"))
+
+	line := map[string]any{"time": float64(time.Now().UnixMilli()) / 1000, "pop": popName, "token": token, "status": 200.0, "cmcd": "bl%3D100"}
+	if err := c.document.Components.Schemas["LogRecord"].Value.VisitJSON(line); err != nil {
+		c.t.Error(err)
+	}
+	encoded, _ := json.Marshal(line)
+	log := call{method: http.MethodPost, target: "/v1/cdn-logs?replicated=true", contentType: "application/jsonl", credential: pki.LogStream}
+	if result := c.expectSuccess(http.StatusOK, replaceBody(log, string(encoded)+"\nx")); !bytes.Contains(result, []byte(`"accepted":1`)) {
+		c.t.Errorf("the result is %s, expected one accepted line", result)
+	}
+	c.expectStatus(http.StatusBadRequest, replaceInTarget(log, "true", "yes"))
+	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(log, strings.Repeat("x", 70_000)))
+	c.expectSuccess(http.StatusOK, call{
+		method: http.MethodPost, target: "/v1/reports", contentType: "application/vnd.steer.packed.v1", credential: pki.LogStream, body: string(make([]byte, 58)),
+	})
+	return []call{ceiling}
+}
