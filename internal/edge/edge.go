@@ -80,6 +80,7 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 	switch m := payload.(type) {
 	case *message.Batch:
 		if e.leases.apply(now, m) {
+			e.leases.recordLeader(topology.ShardID(m.Position.Shard), from)
 			e.counters.BatchCount++
 		} else {
 			e.counters.RejectedBatchCount++

@@ -36,7 +36,8 @@ type leaseTable struct {
 	topology *topology.Topology
 	// regions is indexed by RegionID, and is nil for regions that the edge does not serve.
 	regions []*regionLeases
-	// batches is indexed by ShardID.
+	// batches and their senders, leaders, are indexed by ShardID.
+	leaders                    []topology.NodeID
 	batches                    []*message.Batch
 	controllers                []heartbeatTarget
 	appliedAt, heartbeatSentAt clock.Millis
@@ -68,8 +69,9 @@ func newLeaseTable(env node.Environment, observer Observer) *leaseTable {
 }
 
 func (l *leaseTable) reconfigure(t *topology.Topology) {
-	l.topology, l.controllers, l.regions = t, nil, make([]*regionLeases, len(t.Regions))
+	l.topology, l.regions = t, make([]*regionLeases, len(t.Regions))
 	l.batches = append(l.batches, make([]*message.Batch, max(0, len(t.Shards)-len(l.batches)))...)
+	l.leaders = append(l.leaders, make([]topology.NodeID, len(l.batches)-len(l.leaders))...)
 	for _, id := range listRegions(t, l.env.Self) {
 		region := &regionLeases{cohorts: make([]cohortLease, t.CohortsPerRegion()), isCandidate: make([]bool, len(t.Pops))}
 		l.regions[id] = region
@@ -82,6 +84,22 @@ func (l *leaseTable) reconfigure(t *topology.Topology) {
 		}
 		for _, shard := range t.Regions[id].Shards {
 			l.install(l.batches[shard])
+		}
+	}
+	l.selectHeartbeatTargets()
+}
+
+func (l *leaseTable) recordLeader(shard topology.ShardID, leader topology.NodeID) {
+	if l.leaders[shard] != leader {
+		l.leaders[shard] = leader
+		l.selectHeartbeatTargets()
+	}
+}
+
+func (l *leaseTable) selectHeartbeatTargets() {
+	l.controllers = nil
+	for _, id := range listRegions(l.topology, l.env.Self) {
+		for _, shard := range l.topology.Regions[id].Shards {
 			l.addHeartbeatTargets(shard)
 		}
 	}
@@ -95,8 +113,13 @@ func listRegions(t *topology.Topology, edge topology.NodeID) []topology.RegionID
 	return nil
 }
 
+// addHeartbeatTargets includes the last leader, which keeps leading a shard that moves until its successors are ready.
 func (l *leaseTable) addHeartbeatTargets(shard topology.ShardID) {
-	for _, replica := range l.topology.Shards[shard].Replicas {
+	replicas := l.topology.Shards[shard].Replicas
+	if leader := l.leaders[shard]; l.topology.FindNode(leader) != nil && !slices.Contains(replicas, leader) {
+		replicas = append(slices.Clip(replicas), leader)
+	}
+	for _, replica := range replicas {
 		index := slices.IndexFunc(l.controllers, func(target heartbeatTarget) bool { return target.controller == replica })
 		if index < 0 {
 			index = len(l.controllers)

@@ -75,7 +75,9 @@ func (s *State) Apply(term uint64, record *message.ShardRecord) (issued []*messa
 		if found {
 			previous = s.leases[index]
 		}
-		if !isPermitted(previous, next, hasTelemetry, record.BudgetConfirmed) {
+		// After a resume, edges may hold a lease that the log has lost, so any first lease could be an upgrade.
+		mayHideUpgrade := previous == nil && s.sequenceFloor > 0 && (next.Hold || !record.BudgetConfirmed)
+		if mayHideUpgrade || !isPermitted(previous, next, hasTelemetry, record.BudgetConfirmed) {
 			continue
 		}
 		next.Epoch, next.Sequence = term, max(previous.GetSequence(), s.sequenceFloor)+1

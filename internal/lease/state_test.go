@@ -70,3 +70,26 @@ func TestDefaultLeaseWeightsOnlyStandardPaths(t *testing.T) {
 		t.Errorf("default lease = %v, expected two standard paths of weight 500 and a premium fallback", l)
 	}
 }
+
+func TestResumeSkipsSequencesToTheTime(t *testing.T) {
+	const nowMs = 1_800_000_000_000
+	state := NewState()
+	issue := func(budgetConfirmed bool) []*message.Lease {
+		issued, _ := state.Apply(1, &message.ShardRecord{Epoch: 1, IssuedAtMs: nowMs, TelemetryOldestMs: nowMs, BudgetConfirmed: budgetConfirmed,
+			Changes: []*message.Lease{{Pops: []uint32{0}, Weights: []uint32{TotalWeight}, CeilingsKbps: []uint32{730}}}})
+		return issued
+	}
+	resume := &message.ShardRecord{Epoch: 1, Resume: &message.Resume{AtMs: nowMs}}
+	if state.Apply(1, resume); issue(true)[0].Sequence != 1 {
+		t.Error("a resume changed a shard that was not halted")
+	}
+	state.Apply(1, &message.ShardRecord{Epoch: 1, HaltReason: "rolled back"})
+	state.Apply(1, resume)
+	state = RestoreState(state.Snapshot())
+	if issued := issue(false); len(issued) > 0 {
+		t.Error("the first lease after a resume was issued without a confirmed budget")
+	}
+	if issued := issue(true); issued[0].Sequence != nowMs+1 || state.BatchNumber() <= nowMs {
+		t.Errorf("sequence %d and batch number %d, expected both above %d", issued[0].Sequence, state.BatchNumber(), uint64(nowMs))
+	}
+}

@@ -13,7 +13,8 @@ import (
 
 const (
 	maxInflightMessages = 64
-	maxUncommittedSize  = 2 << 20
+	maxInflightSize     = 2 << 20
+	maxUncommittedSize  = 2 * MaxProposalSize
 )
 
 // startRaft lets the replica vote and acknowledge.
@@ -28,7 +29,7 @@ func (g *group) startRaft() {
 		PreVote:                   true,
 		MaxSizePerMsg:             maxMessageSize,
 		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxUncommittedSize,
+		MaxInflightBytes:          maxInflightSize,
 		MaxUncommittedEntriesSize: maxUncommittedSize,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,

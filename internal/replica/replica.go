@@ -35,7 +35,7 @@ type Group struct {
 }
 
 // MaxProposalSize is the largest entry, in bytes.
-const MaxProposalSize = 2 << 20
+const MaxProposalSize = 4 << 20
 
 // ErrNotLeader is the result of a proposal on a replica that does not lead, is transferring its leadership, or has
 // too many uncommitted bytes.
