@@ -118,20 +118,31 @@ func (s *server) getAudience(ctx context.Context, query *audienceQuery) (Breakdo
 	return breakdown, nil
 }
 
-// EffectsRequest asks an edge what new settings would do to its viewers.
+// EffectsRequest asks an edge what a change would do to its viewers. It carries the current version too, which the
+// edge may not have yet.
 type EffectsRequest struct {
-	Settings []byte `json:"settings" doc:"A Settings message of proto/operator.proto."`
+	Current []byte `json:"current" doc:"A Settings message of proto/operator.proto."`
+	Next    []byte `json:"next" doc:"A Settings message of proto/operator.proto."`
 }
 
-func (s *server) estimateNodeEffects(_ context.Context, request *struct{ Body EffectsRequest }) (status.Effect, error) {
+// decodeSuccessor decodes settings in which the identifiers of previous keep their meaning.
+func decodeSuccessor(data []byte, previous *settings.Settings) (*settings.Settings, error) {
 	encoded := &message.Settings{}
-	if err := proto.Unmarshal(request.Body.Settings, encoded); err != nil {
-		return status.Effect{}, huma.Error422UnprocessableEntity(err.Error())
+	if err := proto.Unmarshal(data, encoded); err != nil {
+		return nil, err
 	}
-	next, err := settings.Decode(encoded)
+	decoded, err := settings.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return decoded, decoded.Topology.Deployment.ValidateChange(previous.Topology.Deployment)
+}
+
+func (s *server) estimateNodeEffects(_ context.Context, request *struct{ Body EffectsRequest }) (_ status.Effect, err error) {
 	census := s.takeCensus()
-	if err == nil {
-		err = next.Topology.Deployment.ValidateChange(census.Settings.Topology.Deployment)
+	var next *settings.Settings
+	if census.Settings, err = decodeSuccessor(request.Body.Current, census.Settings); err == nil {
+		next, err = decodeSuccessor(request.Body.Next, census.Settings)
 	}
 	if err != nil {
 		return status.Effect{}, huma.Error422UnprocessableEntity(err.Error())
@@ -139,10 +150,10 @@ func (s *server) estimateNodeEffects(_ context.Context, request *struct{ Body Ef
 	return census.EstimateEffect(next), nil
 }
 
-func (s *server) estimateImpact(ctx context.Context, next *message.Settings) *Impact {
+func (s *server) estimateImpact(ctx context.Context, current, next *message.Settings) *Impact {
 	t := s.host.GetSettings().Topology
 	edges := s.listEndpoints(t, t.ListNodes(config.RoleEdge)...)
-	effects, errs := callAll[status.Effect](ctx, edges, http.MethodPost, pathNodeEffects, EffectsRequest{message.Encode(next)})
+	effects, errs := callAll[status.Effect](ctx, edges, http.MethodPost, pathNodeEffects, EffectsRequest{message.Encode(current), message.Encode(next)})
 	impact := &Impact{SilentEdges: listFailed(edges, errs)}
 	for _, effect := range effects {
 		impact.MovedCount += effect.MovedCount

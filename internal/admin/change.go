@@ -21,7 +21,10 @@ import (
 const (
 	commitTimeout      = 5 * time.Second
 	commitPollInterval = 10 * time.Millisecond
-	unknownOutcome     = "the change may or may not be committed, so check the settings history before you repeat it"
+	// acknowledgeDuration is how long after a change the ledger may lack the edges' acknowledgements, without which
+	// it overstates the lowest possible cap.
+	acknowledgeDuration = 3 * clock.Second
+	unknownOutcome      = "the change may or may not be committed, so check the settings history before you repeat it"
 )
 
 // makeChange builds the next settings version with edit, and commits it unless change is a dry run.
@@ -41,9 +44,10 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 		return nil, huma.Error422UnprocessableEntity(err.Error())
 	}
 	result := &ChangeResult{Version: base.Version, Changes: append([]string{}, encoded.Changes...), Notes: append([]string{}, draft.Notes...)}
+	result.PendingCap = s.findPendingCap(now, base, next)
 	switch {
 	case change.DryRun:
-		result.Impact = s.estimateImpact(ctx, encoded)
+		result.Impact = s.estimateImpact(ctx, base.GetMessage(), encoded)
 	case len(encoded.Changes) > 0:
 		if err := s.commitVersion(ctx, encoded); err != nil {
 			return nil, err
@@ -51,7 +55,6 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 		result.IsCommitted, result.Version = true, encoded.Version
 		s.host.Logger.Info("settings changed", "version", encoded.Version, "author", change.Author, "reason", change.Reason, "changes", encoded.Changes)
 	}
-	result.PendingCap = s.findPendingCap(next)
 	return result, nil
 }
 
@@ -97,12 +100,16 @@ func waitForCommit(ctx context.Context, isApplied func() bool) error {
 	return nil
 }
 
-// findPendingCap returns nil if the current window can meet the cap of next.
-func (s *server) findPendingCap(next *settings.Settings) (pending *PendingCap) {
-	s.host.Do(func(now clock.Millis, n *role.Node) {
-		windows := next.Topology.Windows
-		window := windows.WindowAt(now)
-		limit, _ := next.GetCap(window)
+// findPendingCap returns nil unless next lowers the current window's cap to one that the window cannot meet.
+func (s *server) findPendingCap(now clock.Millis, base, next *settings.Settings) (pending *PendingCap) {
+	windows := next.Topology.Windows
+	window := windows.WindowAt(now)
+	limit, _ := next.GetCap(window)
+	if previousLimit, _ := base.GetCap(window); limit >= previousLimit {
+		return nil
+	}
+	time.Sleep(min(clock.Millis(base.GetMessage().ChangedAtMs)+acknowledgeDuration-now, acknowledgeDuration).Duration())
+	s.host.Do(func(_ clock.Millis, n *role.Node) {
 		if current, isKnown := getLedger(n).GetWindowStatus(window); isKnown && current.LowestCap > limit {
 			pending = &PendingCap{current.LowestCap.Dollars(), current.Spent.Dollars(), windows.StartOf(window + 1).Time()}
 		}

@@ -66,9 +66,11 @@ func PrintChange(output io.Writer, result *ChangeResult) {
 		fmt.Fprintf(output, "Note: %s.\n", note)
 	}
 	if impact := result.Impact; impact != nil {
-		fmt.Fprintf(output, "It moves %d viewers, and lowers the bitrate of %d.\n", impact.MovedCount, impact.LimitedCount)
-		fmt.Fprintf(output, "At the current bitrates, spend changes by %+.2f to %+.2f dollars an hour (cheapest to dearest allowed PoPs), within the cap.\n",
-			impact.LowDollarsPerHour, impact.HighDollarsPerHour)
+		fmt.Fprintf(output, "It forces %d viewers to move, and %d to a lower bitrate.\n", impact.MovedCount, impact.LimitedCount)
+		if impact.LowDollarsPerHour != 0 || impact.HighDollarsPerHour != 0 {
+			fmt.Fprintf(output, "Spend changes by %+.2f to %+.2f dollars an hour at the current bitrates (cheapest to dearest allowed PoPs). "+
+				"The cap still holds.\n", impact.LowDollarsPerHour, impact.HighDollarsPerHour)
+		}
 		if len(impact.SilentEdges) > 0 {
 			fmt.Fprintf(output, "Not counted: the viewers of %s, which did not answer.\n", strings.Join(impact.SilentEdges, ", "))
 		}

@@ -170,6 +170,9 @@ func (s *server) getSpend(context.Context, *struct{}) ([]SpendRow, error) {
 		for _, spend := range getLedger(n).ListSpend() {
 			t, window := current.Topology, topology.BudgetWindow(spend.Window)
 			for index, byteCount := range spend.ProviderBytes {
+				if byteCount == 0 {
+					continue
+				}
 				provider := t.Deployment.Providers[index]
 				rows = append(rows, SpendRow{t.Windows.StartOf(window).Time(), t.Windows.StartOf(window + 1).Time(),
 					provider.Name, provider.Tier, byteCount, money.Micros(spend.ProviderMicros[index]).Dollars()})

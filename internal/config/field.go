@@ -45,6 +45,9 @@ func formatValue(value any) string {
 	if number, isFloat := value.(float64); isFloat {
 		return strconv.FormatFloat(number, 'f', -1, 64)
 	}
+	if instant, isTime := value.(time.Time); isTime {
+		return instant.Format(time.RFC3339)
+	}
 	return fmt.Sprint(value)
 }
 

@@ -122,7 +122,7 @@ func (m *predictive) decide(s *shardState, cohortIndex int, d *draft) {
 	// A large ISP dominates its shard's mean, so its rate is also compared with what the device can play.
 	ispLogRate := m.quality.ispLogRates[isp]
 	if min(ispLogRate, deviceLogKbps+ispLogRate-logTop-slowDeviceLogMargin) < slowISPLogRate &&
-		(d.reason <= message.Reason_REASON_REBALANCE || d.reason == message.Reason_REASON_PEERING) {
+		(d.reason <= message.Reason_REASON_POP_CAPACITY || d.reason == message.Reason_REASON_PEERING) {
 		d.explain(message.Reason_REASON_LAST_MILE, 0)
 	}
 }

@@ -30,8 +30,8 @@ const (
 	suspensionPenalty = 1.5
 	// slowISPLogRate is the rate, relative to the shard, below which an ISP's last mile is reported as the cause.
 	slowISPLogRate = -1
-	// slowDeviceLogMargin makes that threshold 60% of the device's highest bitrate.
-	slowDeviceLogMargin = 0.5
+	// slowDeviceLogMargin makes that threshold 74% of the device's highest bitrate.
+	slowDeviceLogMargin = 0.7
 )
 
 // link is the estimated quality of one path for one ISP.

@@ -341,7 +341,7 @@ func TestStatusNamesTheCauseOfAnIncident(t *testing.T) {
 		{"events: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3, silent: true}]", "pop_underdelivers", "alpha-r01-1"},
 		{"events: [{at: 30s, type: pop_down, pops: bravo-r02-*}]", "pop_silent", "bravo-r02-1, bravo-r02-2, bravo-r02-3"},
 		{"events: [{at: 30s, type: peering, cohorts: r01/isp001/*, pops: alpha-*, factor: 0.1}]", "peering", "r01/isp001"},
-		{"events: [{at: 30s, type: access, cohorts: r01/isp002/*, factor: 0.1}]", "last_mile", "r01/isp002"},
+		{"events: [{at: 30s, type: access, cohorts: r01/isp002/*, factor: 0.08}]", "last_mile", "r01/isp002"},
 		{"events: [{at: 30s, type: telemetry_loss, cohorts: r02/*/*, fraction: 1}]", "telemetry_stale", "(r02)"},
 		{"faults: [{at: 30s, for: 1m, type: kill, targets: [{role: controller, count: 2}]}]", "shard_leaderless", "(r01)"},
 	} {

@@ -10,11 +10,18 @@ import (
 	"kiwara.example/steer/internal/message"
 )
 
+func formatAmounts(capDollars, targetDollars float64) string {
+	if targetDollars == 0 {
+		return fmt.Sprintf("$%v", capDollars)
+	}
+	return fmt.Sprintf("$%v with a target of $%v", capDollars, targetDollars)
+}
+
 func formatCap(deployment *config.Deployment) string {
 	budget := deployment.Budget
-	text := fmt.Sprintf("$%v with target $%v", budget.CapDollars, budget.TargetDollars)
+	text := formatAmounts(budget.CapDollars, budget.TargetDollars)
 	if next := budget.Next; next != nil {
-		text += fmt.Sprintf(", then $%v with target $%v from %s", next.CapDollars, next.TargetDollars, next.From.UTC().Format(time.RFC3339))
+		text += fmt.Sprintf(", then %s from %s", formatAmounts(next.CapDollars, next.TargetDollars), next.From.UTC().Format(time.RFC3339))
 	}
 	return text
 }

@@ -72,6 +72,9 @@ func (s *Settings) BuildFirstVersion(now clock.Millis) (*message.Settings, error
 	}, nil
 }
 
+// GetMessage returns the encoded form of s, or nil for version 0. The caller must not modify it.
+func (s *Settings) GetMessage() *message.Settings { return s.encoded }
+
 // GetCap returns the configured cap of window, and the spend that pacing aims at.
 func (s *Settings) GetCap(window topology.BudgetWindow) (limit, target money.Micros) {
 	budget := &s.Topology.Deployment.Budget

@@ -223,3 +223,37 @@ func TestHistoryIsACompareAndSetWithBoundedRetention(t *testing.T) {
 		t.Errorf("restored %d versions up to %d", count, version)
 	}
 }
+
+func TestApplyingAFileKeepsWhatCommandsChangedUnlessTheFileChangesIt(t *testing.T) {
+	history := newHistory(t)
+	requireNoError(t, commitChange(history, func(d *Draft) error {
+		d.SetCap(450, nil, false)
+		d.Deployment.Steering.Mode = config.ModeActive
+		return nil
+	}))
+	for _, step := range []struct{ fileCap, expectedCap, expectedTarget float64 }{{900, 450, 400}, {1000, 1000, 800}} {
+		file, err := config.Load("../../deploy/example.yaml")
+		requireNoError(t, err)
+		file.Budget.CapDollars = step.fileCap
+		requireNoError(t, commitChange(history, func(d *Draft) error { d.ApplyFile(file); return nil }))
+		if actual := history.GetCurrent().Topology.Deployment; actual.Budget.CapDollars != step.expectedCap ||
+			actual.Budget.TargetDollars != step.expectedTarget || actual.Steering.Mode != config.ModeActive {
+			t.Errorf("%+v: budget %+v, steering %+v", step, actual.Budget, actual.Steering)
+		}
+	}
+}
+
+func TestSetCapReplacesAScheduledCapThatHasBegun(t *testing.T) {
+	history := newHistory(t)
+	requireNoError(t, commitChange(history, func(d *Draft) error { d.SetCap(450, nil, true); return nil }))
+	draft, err := NewDraft(history.GetCurrent(), startTime+clock.Hour, "ana", "extra time")
+	requireNoError(t, err)
+	draft.SetCap(900, nil, true)
+	_, next, err := draft.Build()
+	requireNoError(t, err)
+	for window, expected := range map[topology.BudgetWindow]money.Micros{1001: 450e6, 1002: 900e6} {
+		if limit, _ := next.GetCap(window); limit != expected {
+			t.Errorf("window %d: cap %d, expected %d", window, limit, expected)
+		}
+	}
+}

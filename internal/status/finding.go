@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/telemetry"
 )
@@ -253,7 +254,9 @@ func (d *diagnosis) checkNodes() {
 	}
 	d.addForAll(Warning, kindNodeSilent, "", "Nodes are down, cut off from "+d.cluster.Source+" or have a wrong clock", silent)
 	d.addForAll(Critical, kindSettingsAhead, "", "Nodes have stored settings that the ledger lost in a restore, and ignore new ones", ahead)
-	d.addForAll(Notice, kindSettingsOutdated, "", "Nodes have not received the newest settings yet", outdated)
+	if d.Now-clock.Millis(d.Settings.GetMessage().GetChangedAtMs()) > MaxAge {
+		d.addForAll(Warning, kindSettingsOutdated, "", "Nodes have not installed the newest settings", outdated)
+	}
 }
 
 func (d *diagnosis) checkAudience() {
