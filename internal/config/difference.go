@@ -4,9 +4,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"unicode"
 
 	"go.yaml.in/yaml/v4"
 )
+
+// maxLeafLength abbreviates long values, such as a table of address prefixes.
+const maxLeafLength = 120
 
 // ListDifferences describes each field in which d differs from previous, as in "budget.cap_dollars: 900 -> 450".
 func (d *Deployment) ListDifferences(previous *Deployment) ([]string, error) {
@@ -72,5 +77,9 @@ func formatLeaf(value any) string {
 	if value == nil {
 		return "unset"
 	}
-	return formatValue(value)
+	text := formatValue(value)
+	if len(text) > maxLeafLength || strings.ContainsFunc(text, unicode.IsControl) {
+		return fmt.Sprintf("%.*q...", maxLeafLength, text)
+	}
+	return text
 }

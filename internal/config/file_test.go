@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-const examplePath = "../../deploy/example.yaml"
+const examplePath = "testdata/deployment.yaml"
 
 func readExample(t *testing.T) string {
 	t.Helper()

@@ -26,7 +26,7 @@ func requireNoError(t *testing.T, err error) {
 
 func newHistory(t *testing.T) *History {
 	t.Helper()
-	deployment, err := config.Load("../../deploy/example.yaml")
+	deployment, err := config.Load("../config/testdata/deployment.yaml")
 	requireNoError(t, err)
 	first, err := NewInitial(deployment).BuildFirstVersion(startTime)
 	requireNoError(t, err)
@@ -232,7 +232,7 @@ func TestApplyingAFileKeepsWhatCommandsChangedUnlessTheFileChangesIt(t *testing.
 		return nil
 	}))
 	for _, step := range []struct{ fileCap, expectedCap, expectedTarget float64 }{{900, 450, 400}, {1000, 1000, 800}} {
-		file, err := config.Load("../../deploy/example.yaml")
+		file, err := config.Load("../config/testdata/deployment.yaml")
 		requireNoError(t, err)
 		file.Budget.CapDollars = step.fileCap
 		requireNoError(t, commitChange(history, func(d *Draft) error { d.ApplyFile(file); return nil }))
