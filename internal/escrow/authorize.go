@@ -74,7 +74,7 @@ func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.Pop
 	}
 	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus()-abandonCost)
 	rate := w.computeRate(price, w.terms.Topology.Ladder[rung])
-	if abandonCost+fillCost > w.bucket.level || rate > h.rate && w.totals.rate+rate-h.rate > w.limit {
+	if abandonCost+fillCost > w.bucket.level || rate > h.rate && w.totals.rate+rate-h.rate > max(w.limit, w.committedRate) {
 		return player.Ceiling{}, false
 	}
 	w.bucket.level -= abandonCost + fillCost

@@ -43,6 +43,9 @@ type Wallet struct {
 	// limit, raiseLimit and floor are valid from refreshedAt for refreshInterval.
 	refreshedAt              clock.Millis
 	limit, raiseLimit, floor money.Rate
+	// committedRate is reported to the ledger with holdUntil. It leaves room for joins and moves at the lowest rung
+	// while a lower limit takes effect.
+	committedRate money.Rate
 	// extendUntil is the Ceiling.HoldUntil that limit permits, and holdUntil the latest that was issued.
 	extendUntil, holdUntil clock.Millis
 
@@ -119,6 +122,9 @@ func (w *Wallet) refresh(now clock.Millis) {
 	w.throttle.measureDemand()
 	w.selectHold(now)
 	w.raiseLimit = w.limit.Scale(raiseShare)
+	if w.totals.rate <= w.limit {
+		w.committedRate = min(w.limit, w.totals.rate.Scale(1/raiseShare))
+	}
 	w.throttle.solve(w.limit.Scale(ThrottleShare))
 
 	w.backlog.rotate(now, BacklogPeriod)
@@ -159,7 +165,7 @@ func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
 	request := &message.AllowanceRequest{
 		Incarnation: w.env.Incarnation, SentAtMs: int64(now), Version: w.version, SettingsVersion: w.env.Settings.Version,
 		Commitment: &message.Commitment{
-			Rate: int64(w.totals.rate), FloorRate: int64(seatRate), HoldUntilMs: int64(w.holdUntil),
+			Rate: int64(max(w.totals.rate, w.committedRate)), FloorRate: int64(seatRate), HoldUntilMs: int64(w.holdUntil),
 		},
 		DemandRate:       int64(w.throttle.demand + w.refusedRate.getPeak()),
 		DemandFloorRate:  int64(seatRate + w.refusedFloorRate.getPeak()),

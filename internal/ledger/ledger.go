@@ -12,7 +12,6 @@ import (
 	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
-	"kiwara.example/steer/internal/pacing"
 	"kiwara.example/steer/internal/replica"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/topology"
@@ -131,10 +130,7 @@ func (l *Ledger) Tick(now clock.Millis) {
 	case l.state.terms == nil:
 		l.proposeFirstSettings(now)
 	case l.leadership == nil || l.leadership.term != term:
-		l.leadership = &leadership{
-			term: term, meter: newMeter(l.state.terms, l.state.meter), pacer: pacing.NewPacer(l.state.levelKbps),
-			requests: map[topology.NodeID]*message.AllowanceRequest{}, startedAt: now,
-		}
+		l.leadership = newLeadership(l.state, term, now)
 	default:
 		l.proposeRoundIfDue(now)
 	}

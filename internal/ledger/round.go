@@ -34,6 +34,13 @@ type leadership struct {
 	settlement settlement
 }
 
+func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
+	return &leadership{
+		term: term, meter: newMeter(state.terms, state.meter), pacer: pacing.NewPacer(state.levelKbps),
+		requests: map[topology.NodeID]*message.AllowanceRequest{}, startedAt: now,
+	}
+}
+
 // settlement is the state of the current budget window at the start of a round.
 type settlement struct {
 	budgets []windowBudget

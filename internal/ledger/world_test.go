@@ -33,8 +33,9 @@ const (
 	preRoll = 5 * clock.Second
 	// controller stands for all shards.
 	controller topology.NodeID = "controller-1"
-	topKbps                    = 4500
 )
+
+const topKbps = 4500
 
 type worldOptions struct {
 	seed        uint64

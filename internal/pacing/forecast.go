@@ -10,7 +10,7 @@ const (
 	// ForecastErrorHorizon is how far ahead the forecast is whose error is exported.
 	ForecastErrorHorizon = 30 * clock.Second
 	// trendLength is the time constant with which the current growth is assumed to fade.
-	trendLength = 60 * clock.Second
+	trendLength = 30 * clock.Second
 	// maxGrowthPerSecond limits the trend. Faster growth is a burst, such as the reconnections after an interruption.
 	maxGrowthPerSecond = 0.015
 	// curveTolerance is the logarithm of the ratio of actual to expected audience at which the operator's curve has

@@ -106,28 +106,31 @@ func (p *Pacer) Update(input Input) {
 	if len(p.demand.fresh) > 0 {
 		unitRate := input.Topology.LowestPrice.RateAt(1)
 		p.status.Correction = p.computeCorrection(input)
-		level := p.demand.findLevel(float64(p.status.TargetRate) / float64(unitRate) / p.status.Correction)
-		expectedRate = unitRate.Scale(p.status.Correction * p.demand.predictSpend(level))
-		p.status.LevelKbps = p.approachLevel(input, level)
+		spendKbps := float64(p.status.TargetRate) / float64(unitRate) / p.status.Correction
+		expectedRate = min(p.status.TargetRate, unitRate.Scale(p.status.Correction*p.demand.predictSpend(math.Inf(1))))
+		p.status.LevelKbps = p.approachLevel(input, spendKbps)
 		p.levels = append(p.levels, issuedLevel{input.Now, p.status.LevelKbps})
 	}
 	p.status.ForecastSpend = expectedRate.Scale(meanFactor).FractionalCostOver(input.Until - input.From)
 }
 
-// approachLevel moves part of the way from the last level to clearingKbps. A spend that the edges have throttled says
-// nothing about the demand, so the level does not rise while the measurement includes such a time.
-func (p *Pacer) approachLevel(input Input, clearingKbps float64) float64 {
+// approachLevel moves part of the way from the last level to the one whose predicted spend is spendKbps.
+func (p *Pacer) approachLevel(input Input, spendKbps float64) float64 {
 	if input.IsThrottled {
 		p.throttledAt = input.Now
 	}
-	last := p.GetLastLevel()
+	last, clearing := p.GetLastLevel(), p.demand.findLevel(spendKbps)
 	if last == 0 {
-		return clearingKbps
+		return clearing
 	}
+	next := last * math.Pow(clearing/last, levelGain)
 	if p.throttledAt >= input.MeasuredFrom {
-		clearingKbps = min(clearingKbps, last)
+		// A spend that the edges have throttled says nothing about the demand.
+		return min(next, last)
 	}
-	return last * math.Pow(clearingKbps/last, levelGain)
+	// Where the curves are flat, a small surplus would multiply the level. Shards would then move viewers to premium
+	// paths, whose cost appears only gradually and overshoots. So the level rises by at most the relative surplus.
+	return min(next, last*max(1, spendKbps/max(1, p.demand.predictSpend(last))))
 }
 
 // computeTargetRate returns the current spend rate that uses up the remaining money. In the window's final part it

@@ -1,0 +1,264 @@
+package escrow_test
+
+import (
+	"math"
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	incarnation               = 7
+	standardPrice money.Price = 2000
+	topRung                   = 5
+	// seatKbps is the lowest rung, retried every 500 ms.
+	seatKbps = 5 * 365
+)
+
+type session struct {
+	holding escrow.Holding
+	report  player.Report
+	dither  float32
+}
+
+type fixture struct {
+	*escrow.Wallet
+	outbox  *nodetest.Outbox
+	now     clock.Millis
+	version int64
+}
+
+func newFixture() *fixture {
+	env, outbox := nodetest.NewEnvironment("edge-1", incarnation)
+	f := &fixture{Wallet: escrow.NewWallet(env), outbox: outbox, now: env.StartedAt}
+	f.advance(clock.Second)
+	return f
+}
+
+func (f *fixture) advance(duration clock.Millis) {
+	for end := f.now + duration; f.now < end; f.Tick(f.now) {
+		f.now += node.TickInterval
+	}
+}
+
+func (f *fixture) grant(schedule escrow.Schedule) *message.Allowance {
+	f.version++
+	allowance := &message.Allowance{Incarnation: incarnation, Version: f.version, RequestMs: int64(f.now), Schedule: schedule.Encode()}
+	f.Accept(f.now, allowance)
+	return allowance
+}
+
+func (f *fixture) grantKbps(kbps int64) *message.Allowance {
+	return f.grant(escrow.NewConstant(standardPrice.RateAt(kbps)))
+}
+
+// exchange handles one report of s, whose player has a full buffer and takes the reply.
+func (f *fixture) exchange(s *session, pop topology.PopID, rung int) bool {
+	s.report.ElapsedMs = int32(f.now - s.report.HeldIssuedAt)
+	f.Observe(f.now, &s.holding, &s.report, s.report.HeldIssuedAt != 0)
+	ceiling, ok := f.Authorize(f.now, &s.holding, pop, rung, s.dither)
+	if ok {
+		s.report.Path, s.report.HeldIssuedAt = pop, f.now
+	}
+	if ceiling.Kbps != 0 {
+		s.report.Held = ceiling
+	}
+	return ok
+}
+
+// join offers count joiners, 20 per second, and returns those that got a seat.
+func (f *fixture) join(count int) (sessions []*session) {
+	for index := range count {
+		f.advance(node.TickInterval)
+		s := &session{dither: float32(index) / float32(count), report: player.Report{Path: topology.NoPop, BufferMs: 8000, Flags: player.HasBuffer}}
+		if f.exchange(s, nodetest.AlphaPop, 0) {
+			sessions = append(sessions, s)
+		}
+	}
+	return sessions
+}
+
+// play runs roundCount report intervals in which each session asks for rung, and returns the mean ceiling.
+func (f *fixture) play(sessions []*session, rung, roundCount int) (meanKbps float64) {
+	for range roundCount {
+		f.advance(2 * clock.Second)
+		for _, s := range sessions {
+			f.exchange(s, s.report.Path, rung)
+		}
+	}
+	for _, s := range sessions {
+		meanKbps += float64(s.report.Held.Kbps) / float64(len(sessions))
+	}
+	return meanKbps
+}
+
+func TestPrepaidSeatsAdmitJoinsWithoutALedger(t *testing.T) {
+	f := newFixture()
+	if count := len(f.join(1500)); count != 1000 {
+		t.Errorf("admitted %d joiners, expected the 1000 prepaid seats", count)
+	}
+	if f.IsConfirmed(f.now) {
+		t.Error("the budget is confirmed without an allowance")
+	}
+}
+
+func TestHazard07SilentSessionsKeepTheirSeatsWithoutTheLedger(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100 * seatKbps)
+	sessions := f.join(400)
+	// During the pause the sessions move to a sibling, which has no seats for them.
+	f.now += 30 * clock.Second
+	for _, s := range sessions {
+		if !f.Sweep(f.now, &s.holding) {
+			t.Fatal("a session is not released 30 s after its last directive")
+		}
+	}
+	if count := len(f.join(400)); len(sessions) != 100 || count != 0 {
+		t.Errorf("admitted %d joiners before the pause and %d after it, expected 100 and 0", len(sessions), count)
+	}
+	f.grantKbps(100 * seatKbps)
+	if count := len(f.join(400)); count != 100 {
+		t.Errorf("admitted %d joiners after the ledger answered, expected 100", count)
+	}
+}
+
+func TestHazard10DelayedAllowanceIsIgnored(t *testing.T) {
+	f := newFixture()
+	older := f.grantKbps(100 * seatKbps)
+	f.advance(10 * clock.Second)
+	f.grantKbps(10 * seatKbps)
+	f.Accept(f.now, older)
+	f.Accept(f.now, &message.Allowance{Incarnation: incarnation + 1, Version: 100, Schedule: older.Schedule})
+	if count := len(f.join(400)); count != 10 {
+		t.Errorf("admitted %d joiners, expected the 10 seats of the newest allowance", count)
+	}
+	requests := nodetest.Take[*message.AllowanceRequest](f.outbox)
+	if version := requests[len(requests)-1].Payload.Version; version != f.version {
+		t.Errorf("acknowledged version %d, expected %d", version, f.version)
+	}
+}
+
+func TestConfirmationAgesFromTheRequest(t *testing.T) {
+	f := newFixture()
+	requestedAt := f.now
+	f.now += escrow.ConfirmationTimeout
+	f.Accept(f.now, &message.Allowance{Incarnation: incarnation, Version: 1, RequestMs: int64(requestedAt)})
+	if !f.IsConfirmed(f.now) || f.IsConfirmed(f.now+1) {
+		t.Errorf("the confirmation does not end %d ms after the request", escrow.ConfirmationTimeout)
+	}
+}
+
+func TestThrottleLowersAllSessionsEvenly(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(200 * 10_000)
+	sessions := f.join(200)
+	if meanKbps := f.play(sessions, topRung, 3); math.Round(meanKbps) != 4500 {
+		t.Fatalf("mean ceiling is %.0f kbit/s with ample money, expected 4500", meanKbps)
+	}
+	f.grantKbps(200 * 2500)
+	meanKbps := f.play(sessions, topRung, 3)
+	if meanKbps < 2400 || meanKbps > 2500 {
+		t.Errorf("mean ceiling is %.0f kbit/s, expected just below 2500", meanKbps)
+	}
+	for _, s := range sessions {
+		if held := s.report.Held; held.Kbps != 2000 && held.Kbps != 3000 || held.HoldUntil != f.now+10*clock.Second {
+			t.Fatalf("a session holds %+v at %d, expected 2000 or 3000 kbit/s for 10 s", held, f.now)
+		}
+	}
+}
+
+func TestLowerCeilingFreesMoneyOnlyOnceEchoed(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100_000)
+	sessions := f.join(1)
+	f.play(sessions, topRung, 3)
+	beforeLostReply := sessions[0].report
+	f.play(sessions, 3, 1)
+	sessions[0].report = beforeLostReply
+	for _, expectedKbps := range []int64{4500, 2000} {
+		f.play(sessions, 3, 1)
+		if rate := f.GetStatus().Rate; rate != standardPrice.RateAt(expectedKbps) {
+			t.Errorf("charged %d kbit/s, expected %d", int64(rate)/int64(standardPrice), expectedKbps)
+		}
+	}
+}
+
+func TestNoDirectiveOutlastsTheAllowance(t *testing.T) {
+	f := newFixture()
+	dropAt := f.now + 40*clock.Second
+	f.grant(escrow.Schedule{{End: dropAt, Rate: standardPrice.RateAt(100 * 10_000)}, {End: escrow.Forever, Rate: standardPrice.RateAt(100 * seatKbps)}})
+	sessions := f.join(100)
+	ladder := topology.New(nodetest.NewDeployment()).Ladder
+	for f.now < dropAt {
+		f.play(sessions, topRung, 1)
+		for _, s := range sessions {
+			if kbps := ladder[s.report.Held.RungAt(ladder, dropAt-escrow.Guard)]; kbps > seatKbps {
+				t.Fatalf("a directive issued %d ms before the drop permits %d kbit/s after it", dropAt-f.now, kbps)
+			}
+		}
+	}
+}
+
+func TestDuplicateReportDoesNotMixTwoReplies(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100_000)
+	s := f.join(1)[0]
+	f.play([]*session{s}, topRung, 3)
+	f.advance(2 * clock.Second)
+	duplicate := s.report
+	if !f.exchange(s, nodetest.PremiumPop, 0) {
+		t.Fatal("the move was refused")
+	}
+	f.Observe(f.now, &s.holding, &duplicate, true)
+	if ceiling, _ := f.Authorize(f.now, &s.holding, nodetest.AlphaPop, topRung, 0); ceiling.Kbps != 0 {
+		t.Errorf("issued %+v at the standard price to a player that may be on the premium path", ceiling)
+	}
+}
+
+func TestUnaskedFailoverIsRepriced(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100_000)
+	s := f.join(1)[0]
+	f.play([]*session{s}, topRung, 3)
+	s.report.Path = nodetest.PremiumPop
+	f.Observe(f.now, &s.holding, &s.report, true)
+	if status := f.GetStatus(); status.Rate != standardPrice.RateAt(4*4500) || status.SeatRate != standardPrice.RateAt(4*seatKbps) {
+		t.Errorf("status is %+v, expected the premium price for the ceiling and the seat", status)
+	}
+	f.Release(f.now, &s.holding)
+	if status := f.GetStatus(); status.Rate != 0 || status.SeatRate != 0 {
+		t.Errorf("status is %+v after the last session left, expected no cost", status)
+	}
+}
+
+func TestReportPathDoesNotAllocate(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100_000)
+	s := f.join(1)[0]
+	allocationCount := testing.AllocsPerRun(100, func() {
+		f.now += 2 * clock.Second
+		f.exchange(s, topology.PopID(f.now/6000%3), int(f.now/2000%6))
+	})
+	if allocationCount != 0 {
+		t.Errorf("a report makes %v allocations, expected 0", allocationCount)
+	}
+}
+
+func BenchmarkObserveAndAuthorize(b *testing.B) {
+	f := newFixture()
+	f.grantKbps(1e8)
+	sessions := f.join(1000)
+	for index := 0; b.Loop(); index++ {
+		if index == len(sessions) {
+			index, f.now = 0, f.now+2*clock.Second
+		}
+		f.exchange(sessions[index], nodetest.AlphaPop, topRung)
+	}
+}
