@@ -49,7 +49,7 @@ func (m *Market) update(now clock.Millis) {
 	} else {
 		m.outcome = outcome{state: m.outcome.state}
 	}
-	m.signal = &message.PopSignal{OldestMs: oldestMs, State: m.outcome.state, CeilingKbps: uint32(math.Ceil(ceilingKbps))}
+	m.signal = &message.PopSignal{OldestMs: oldestMs, State: m.outcome.state, CeilingKbps: uint32(math.Ceil(ceilingKbps)), HasViewers: observed.ViewerCount > 0}
 }
 
 // diagnose returns the PoP's state, and adapts the capacity limit to it.

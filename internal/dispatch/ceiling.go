@@ -6,8 +6,12 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// irreversibleArrivalDivisor divides the bitrate of a session that is rescued while its ceiling cannot rise again.
-const irreversibleArrivalDivisor = 3
+const (
+	// irreversibleArrivalDivisor divides the bitrate of a session that is rescued while its ceiling cannot rise again.
+	irreversibleArrivalDivisor = 3
+	// safeBufferSegments is the buffer from which a longer one allows no higher rung.
+	safeBufferSegments = 3
+)
 
 // selectPathRung returns the session's ceiling on pop before its own buffer is considered.
 func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps uint32) int {
@@ -48,12 +52,12 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 	}
 	if f.rateKbps == 0 {
 		if f.nextBufferMs < m.requestBufferMs/2 {
-			return min(rung, d.ladder.FindRung(uint32(d.parameters.JoinKbps)))
+			return min(rung, d.joinRung)
 		}
 		return rung
 	}
-	downloadMs := min(float32(d.parameters.BufferSpend)*f.nextBufferMs, max(m.timeoutMs/2, m.segmentMs)*float32(d.parameters.BufferSpend)*3)
-	if safeKbps := f.rateKbps * downloadMs / m.segmentMs; safeKbps < float32(d.ladder[rung]) {
+	bufferShare := min(f.nextBufferMs/min(m.requestBufferMs, safeBufferSegments*m.segmentMs), 1)
+	if safeKbps := f.rateKbps * float32(d.parameters.BufferSpend) * bufferShare; safeKbps < float32(d.ladder[rung]) {
 		return d.ladder.FindRung(uint32(safeKbps))
 	}
 	return rung
@@ -70,7 +74,7 @@ func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind)
 	case kind == moveRescue || kind == moveProbe:
 		return 0
 	case kind == moveJoin && c.isReversible:
-		return min(rung, d.ladder.FindRung(uint32(d.parameters.JoinKbps)))
+		return min(rung, d.joinRung)
 	default:
 		return rung
 	}

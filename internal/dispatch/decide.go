@@ -17,6 +17,10 @@ const (
 	rescueDwell = 3 * clock.Second
 	// reversalDwell is how long a session does not return to its previous path.
 	reversalDwell = 65 * clock.Second
+	// upgradeDwell is how long a slow session stays on a path that it took for its speed.
+	upgradeDwell = 5 * clock.Minute
+	// localAdvantage is the assumed gain in download rate from leaving a PoP of another region.
+	localAdvantage = 0.35
 	// probeDuration is how long a session serves as a probe.
 	probeDuration = 3 * clock.Minute
 	// drainPeriod is the time over which sessions leave a path that the operator has excluded.
@@ -57,7 +61,7 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 		s.recordErrors(now, report.ErrorCount)
 	}
 	stayRung := d.selectStayRung(&c)
-	kind := d.selectMoveKind(&c, stayRung)
+	kind := d.selectMoveKind(&c)
 	if kind == moveNone {
 		return Proposal{StayRung: stayRung, MoveTo: topology.NoPop}
 	}
@@ -91,7 +95,7 @@ func (d *Dispatcher) proposeMove(c *decision, stayRung, targetIndex int, kind mo
 }
 
 // selectMoveKind returns the most urgent reason for the session to change path.
-func (d *Dispatcher) selectMoveKind(c *decision, stayRung int) moveKind {
+func (d *Dispatcher) selectMoveKind(c *decision) moveKind {
 	s, report := c.session, c.Report
 	if d.needsRescue(c) {
 		return moveRescue
@@ -149,8 +153,8 @@ func (d *Dispatcher) needsRescue(c *decision) bool {
 	return !view.isHealthy() || bufferMs <= d.model.intervalMs+float32(d.parameters.RescueLead)*d.model.segmentMs
 }
 
-// selectMoveOfSlowSession handles a session whose bitrate is limited by its download rate. It tries the provider that
-// is fastest for its ISP or, if the PoP has too few sessions for pooled evidence, any other path.
+// selectMoveOfSlowSession handles a session whose bitrate is limited by its download rate. It tries a local PoP of the
+// provider that is fastest for its ISP or, if the PoP has too few sessions for pooled evidence, any other path.
 func (d *Dispatcher) selectMoveOfSlowSession(c *decision, dwell clock.Millis) moveKind {
 	s, view := c.session, &d.pops[c.Report.Path]
 	ceilingKbps := float32(min(c.Lease.CeilingsKbps[c.pathIndex], d.ladder[d.topRungs[c.Report.Cohort.Device()]]))
@@ -169,13 +173,19 @@ func (d *Dispatcher) selectMoveOfSlowSession(c *decision, dwell clock.Millis) mo
 		}
 		return moveNone
 	}
-	tactics := c.Lease.Tactics
-	if s.flags&isUpgraded != 0 || !view.isHealthy() || tactics.GetAdvantagePercent() == 0 ||
-		int(tactics.PreferredProvider) == d.settings.Topology.Pops[c.Report.Path].Provider {
+	if s.flags&isUpgraded != 0 && dwell < upgradeDwell || !view.isHealthy() {
 		return moveNone
 	}
+	tactics, pop := c.Lease.Tactics, &d.settings.Topology.Pops[c.Report.Path]
+	var advantage float32
+	if int(tactics.GetPreferredProvider()) != pop.Provider && !pop.Premium {
+		advantage = float32(tactics.GetAdvantagePercent()) / 100
+	}
+	if pop.Region != c.Report.Cohort.Region() {
+		advantage += localAdvantage
+	}
 	// The bitrate rises by the advantage up to the ceiling, and costs reachKbps / level per unit of QoE.
-	increase := min(float32(tactics.AdvantagePercent)/100, ceilingKbps/reachKbps-1)
+	increase := min(advantage, ceilingKbps/reachKbps-1)
 	if increase*(1-reachKbps/float32(c.Lease.CeilingsKbps[c.pathIndex])) < float32(d.parameters.UpgradeGain) {
 		return moveNone
 	}

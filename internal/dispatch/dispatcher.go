@@ -59,6 +59,7 @@ type Dispatcher struct {
 	maxViewerMs float32
 	// topRungs is indexed by device class.
 	topRungs []int
+	joinRung int
 	tokens   Tokens
 	random   rand.PCG
 	// pops is indexed by PopID, and usedPops lists those of the edge's regions.
@@ -86,6 +87,7 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	d.parameters = policy.ResolveOrDefault(t.Deployment.Policy)
 	d.isPredictive = d.parameters.Name == policy.MPC
 	d.maxViewerMs = min(4*d.model.intervalMs, math.MaxUint8*float32(telemetry.EventTimeUnit))
+	d.joinRung = t.Ladder.FindRung(uint32(d.parameters.JoinKilobits / t.Deployment.Player.SegmentDuration.Seconds()))
 	d.topRungs, d.usedPops = nil, nil
 	for _, device := range t.Deployment.DeviceClasses {
 		d.topRungs = append(d.topRungs, t.Ladder.FindRung(uint32(device.MaxKbps)))
@@ -129,6 +131,9 @@ func (d *Dispatcher) Tick(now clock.Millis) {
 func (d *Dispatcher) RecordSignal(now clock.Millis, pop topology.PopID, signal *message.PopSignal) {
 	view := &d.pops[pop]
 	view.signal, view.signalAt = signal, now
+	if signal.GetHasViewers() {
+		view.probeAt = now
+	}
 	view.diagnose(now)
 }
 

@@ -29,7 +29,7 @@ func newPlayerModel(configured *config.Player, ladder topology.Ladder) playerMod
 		timeoutMs:       float32(configured.RequestTimeout.Milliseconds()),
 		retryMs:         float32(configured.RetryInterval.Milliseconds()),
 		intervalMs:      float32(configured.ReportInterval.Milliseconds()),
-		requestBufferMs: float32((configured.MaxBuffer - configured.SegmentDuration).Milliseconds()),
+		requestBufferMs: float32(max(configured.MaxBuffer-configured.SegmentDuration, configured.SegmentDuration/2).Milliseconds()),
 		lowestKbps:      float32(ladder[0]),
 	}
 }

@@ -103,6 +103,12 @@ func (d *Dispatcher) isStranded(c *decision) bool {
 	return d.isPredictive && (d.pops[c.Report.Path].isFailing() || c.forecast.rateKbps == minRateKbps) || c.session.errorCount >= 2 && c.Report.BufferMs == 0
 }
 
+func isUpgradeTarget(c *decision, pop *topology.Pop) bool {
+	tactics := c.Lease.Tactics
+	return pop.Region == c.Report.Cohort.Region() && !pop.Premium &&
+		(tactics.GetAdvantagePercent() == 0 || pop.Provider == int(tactics.PreferredProvider))
+}
+
 // ratePath returns the sum of the penalties of the lease's path at index.
 func (d *Dispatcher) ratePath(c *decision, kind moveKind, index int) int {
 	s, report, pops := c.session, c.Report, d.settings.Topology.Pops
@@ -112,7 +118,7 @@ func (d *Dispatcher) ratePath(c *decision, kind moveKind, index int) int {
 	}
 	isJoiner := report.Path == topology.NoPop
 	if pops[pop].Premium && !c.Fresh && (isJoiner || !pops[report.Path].Premium) ||
-		kind == moveUpgrade && pops[pop].Provider != int(c.Lease.Tactics.PreferredProvider) {
+		kind == moveUpgrade && !isUpgradeTarget(c, &pops[pop]) {
 		return penaltyUnusable
 	}
 	penalty := 0

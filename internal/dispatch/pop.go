@@ -41,7 +41,7 @@ type popView struct {
 	observation *message.PopObservation
 	signal      *message.PopSignal
 	signalAt    clock.Millis
-	// probeAt is when the edge last had a session on the PoP.
+	// probeAt is when the PoP was last known to have a session.
 	probeAt clock.Millis
 }
 

@@ -1199,7 +1199,9 @@ type PopSignal struct {
 	OldestMs int64                  `protobuf:"varint,1,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
 	State    PopState               `protobuf:"varint,2,opt,name=state,proto3,enum=steer.PopState" json:"state,omitempty"`
 	// ceiling_kbps lowers the ceiling of every session on the PoP, unless it is 0.
-	CeilingKbps   uint32 `protobuf:"varint,3,opt,name=ceiling_kbps,json=ceilingKbps,proto3" json:"ceiling_kbps,omitempty"`
+	CeilingKbps uint32 `protobuf:"varint,3,opt,name=ceiling_kbps,json=ceilingKbps,proto3" json:"ceiling_kbps,omitempty"`
+	// has_viewers is true if any edge has a session on the PoP.
+	HasViewers    bool `protobuf:"varint,4,opt,name=has_viewers,json=hasViewers,proto3" json:"has_viewers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,6 +1255,13 @@ func (x *PopSignal) GetCeilingKbps() uint32 {
 		return x.CeilingKbps
 	}
 	return 0
+}
+
+func (x *PopSignal) GetHasViewers() bool {
+	if x != nil {
+		return x.HasViewers
+	}
+	return false
 }
 
 var File_planning_proto protoreflect.FileDescriptor
@@ -1342,11 +1351,13 @@ const file_planning_proto_rawDesc = "" +
 	"\fsample_count\x18\x04 \x01(\x02R\vsampleCount\x12\x1d\n" +
 	"\n" +
 	"fast_count\x18\x05 \x01(\x02R\tfastCount\x12#\n" +
-	"\rfailing_count\x18\x06 \x01(\x02R\ffailingCount\"r\n" +
+	"\rfailing_count\x18\x06 \x01(\x02R\ffailingCount\"\x93\x01\n" +
 	"\tPopSignal\x12\x1b\n" +
 	"\toldest_ms\x18\x01 \x01(\x03R\boldestMs\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.steer.PopStateR\x05state\x12!\n" +
-	"\fceiling_kbps\x18\x03 \x01(\rR\vceilingKbps*\xd9\x01\n" +
+	"\fceiling_kbps\x18\x03 \x01(\rR\vceilingKbps\x12\x1f\n" +
+	"\vhas_viewers\x18\x04 \x01(\bR\n" +
+	"hasViewers*\xd9\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_STEADY\x10\x01\x12\x14\n" +

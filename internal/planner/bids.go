@@ -26,7 +26,7 @@ func (s *shardState) buildCapacityBids() []*message.CapacityBid {
 	return bids
 }
 
-// buildSpendBid returns the shard's spend as a function of the level, with its viewers on their current paths.
+// buildSpendBid returns the shard's spend as a function of the level.
 func (s *shardState) buildSpendBid() *message.SpendBid {
 	ladder := s.topology.Ladder
 	bid := &message.SpendBid{Shard: uint32(s.id), OldestMs: s.Summary.OldestMs, ViewerCount: s.viewerCount}
@@ -49,10 +49,22 @@ func (s *shardState) buildSpendBid() *message.SpendBid {
 		}
 		for position, level := range bid.LevelsKbps {
 			ceilingKbps := min(level*p.budgetKbps/s.levelKbps, p.capacityKbps)
-			bid.SpendKbps[position] += float64(p.totals.Viewers) * p.priceRatio * ladder.Interpolate(p.meanKbps, ceilingKbps)
+			meanKbps := ladder.Interpolate(p.meanKbps, ceilingKbps)
+			bid.SpendKbps[position] += float64(p.totals.Viewers) * (p.priceRatio*meanKbps + s.predictOverflowSpend(p, level, meanKbps))
 		}
 	}
 	return bid
+}
+
+// predictOverflowSpend returns the spend per viewer of p, whose mean bitrate is meanKbps, that moves to the overflow path
+// would add at levelKbps. Without it, the pacer would raise the level far past the one at which those moves start.
+func (s *shardState) predictOverflowSpend(p *path, levelKbps, meanKbps float64) float64 {
+	if s.overflow == nil || p.isPremium || !p.isAdmitting() {
+		return 0
+	}
+	moveCost := s.parameters.PremiumCost + s.parameters.MoveCost/s.parameters.HorizonSeconds
+	ceilingKbps := min(levelKbps/s.overflow.priceRatio, s.overflow.capacityKbps) / (1 + moveCost)
+	return s.overflow.priceRatio * max(s.topology.Ladder.Interpolate(p.meanKbps, ceilingKbps)-meanKbps, 0)
 }
 
 func (s *shardState) buildFigures() *message.PlanFigures {

@@ -35,6 +35,8 @@ type pathPrice struct {
 	ceilingKbps, logCeiling float64
 	// perKbps is the QoE that one kbit/s costs in money and capacity.
 	perKbps float64
+	// fixedCost is the QoE that the path costs at any bitrate.
+	fixedCost float64
 	// stallShare is the share of viewers that the PoP cannot sustain at the lowest rung.
 	stallShare float64
 	// arrivalLimit is the rate of planned moves that the PoP takes, or 0 if it should get no arrivals.
@@ -63,11 +65,16 @@ func (m *predictive) prepare(s *shardState) clock.Millis {
 			p.capacityKbps = levelKbps
 		}
 		levelKbps := min(p.budgetKbps, p.capacityKbps)
-		pressure := min(max(float64(p.share.GetPressure())-minPricedPressure, 0)/(1-minPricedPressure), 1)
 		*price = pathPrice{
 			ceilingKbps: min(max(levelKbps, s.getLowestKbps()), s.getTopKbps()),
-			perKbps:     max((1+s.parameters.PressurePrice*pressure)/p.budgetKbps, (1+s.parameters.PressurePrice)/max(p.capacityKbps, s.getLowestKbps())),
+			perKbps:     computePrice(s, p),
 			stallShare:  max(1-p.capacityKbps/(sustainRatio*s.getLowestKbps()), 0),
+		}
+		if !p.isLocal {
+			price.fixedCost += s.parameters.RemoteCost
+		}
+		if p.isPremium {
+			price.fixedCost += s.parameters.PremiumCost
 		}
 		price.logCeiling = math.Log(price.ceilingKbps)
 		if p.share.GetState() == message.PopState_POP_STATE_FAILING {
@@ -77,7 +84,25 @@ func (m *predictive) prepare(s *shardState) clock.Millis {
 		}
 	}
 	m.forecaster.selectStandbyPops(s)
+	for index := range s.paths {
+		if p := &s.paths[index]; p.isPremium && p.isLocal && m.prices[index].arrivalLimit > 0 && (s.overflow == nil || p.priceRatio < s.overflow.priceRatio) {
+			s.overflow = p
+		}
+	}
 	return 0
+}
+
+// computePrice returns the QoE that one kbit/s costs on p. In equilibrium that is the reciprocal of the path's level.
+// Near the top of the ladder, however, demand hardly depends on the level, so a few viewers more would make that price
+// jump. The price therefore follows the PoP's pressure, which is proportional to its viewers.
+func computePrice(s *shardState, p *path) float64 {
+	pressure, budgetPrice := float64(p.share.GetPressure()), 1/p.budgetKbps
+	fullPrice := (1 + s.parameters.PressurePrice) / min(p.budgetKbps, s.getTopKbps())
+	if pressure <= 1 {
+		return budgetPrice + (fullPrice-budgetPrice)*max(pressure-minPricedPressure, 0)/(1-minPricedPressure)
+	}
+	levelPrice := (1 + s.parameters.PressurePrice) / max(p.capacityKbps, s.getLowestKbps())
+	return max(min(levelPrice, fullPrice*pressure*pressure), fullPrice)
 }
 
 // computeSurplus returns the mean of QoE less price for viewers whose median download rate is rateKbps.
@@ -94,7 +119,7 @@ func (p *pathPrice) computeSurplus(rateKbps, logRate, topKbps, logTop, lowestKbp
 			surplus += node.share * (logRate + node.logFactor + logReachShare - p.perKbps*reachKbps - stallCost*stallShare)
 		}
 	}
-	return surplus - stallCost*p.stallShare
+	return surplus - stallCost*p.stallShare - p.fixedCost
 }
 
 var logReachShare = math.Log(player.SafetyFactor * rungEfficiency)

@@ -74,6 +74,8 @@ type shardState struct {
 	// waitingCount is the number of joiners without a path.
 	waitingCount  float64
 	forecastError float64
+	// overflow is the path to which the policy moves viewers of full PoPs once the level pays for it, or nil.
+	overflow *path
 }
 
 func newShardState(s *settings.Settings, id topology.ShardID, parameters *policy.Parameters) *shardState {
@@ -125,6 +127,7 @@ func (s *shardState) getTopKbps() float64 {
 func (s *shardState) update(input Input) {
 	s.Input = input
 	s.planCount++
+	s.overflow = nil
 	s.levelKbps = s.inferLevel()
 	for index := range s.paths {
 		p := &s.paths[index]

@@ -39,6 +39,9 @@ type Planning struct {
 	Temperature float64
 	// PressurePrice is the relative price increase of a PoP whose demand equals its usable capacity.
 	PressurePrice float64
+	// RemoteCost and PremiumCost are the QoE that a path in another region, or of the premium tier, must gain. They
+	// keep estimation noise from scattering viewers over paths that are equal within it.
+	RemoteCost, PremiumCost float64
 	// ErrorCost is the QoE lost by a viewer whose report has an error.
 	ErrorCost float64
 	// SuspensionSeconds is how long an ISP avoids a path after its peering was found impaired.
@@ -70,10 +73,10 @@ type Contingency struct {
 	// RescueLead is the buffer, in segments beyond a report interval, above which a rescue from a healthy PoP waits
 	// for the next report. A negative value disables rescues on predicted stalls.
 	RescueLead float64
-	// BufferSpend is the share of its buffer that a session's next download may take.
+	// BufferSpend is the time that a session's next download may take, in segments, if its buffer is full.
 	BufferSpend float64
-	// JoinKbps is the ceiling of a session's first segments.
-	JoinKbps float64
+	// JoinKilobits is the largest size of a session's first segments.
+	JoinKilobits float64
 	// FastRatio is the download rate, as a multiple of a PoP's mean bitrate, that shows an uncongested PoP.
 	FastRatio float64
 	// UpgradeGain is the QoE that a slow session must gain by a move to its ISP's fastest provider.
