@@ -30,8 +30,10 @@ type Edge struct {
 	report   player.Report
 	request  dispatch.Request
 	counters Counters
-	census   census
-	isFrozen bool
+	// reportAfterMs is the value of each directive's ReportAfterMs.
+	reportAfterMs uint16
+	census        census
+	isFrozen      bool
 }
 
 // Counters are totals since the edge started.
@@ -111,6 +113,9 @@ func (e *Edge) Tick(now clock.Millis) {
 
 // Drain makes every later directive send its player to a sibling, ahead of a shutdown.
 func (e *Edge) Drain() { e.siblings.draining = true }
+
+// RequestReportInterval makes later directives ask for a longer report interval. 0 restores the usual one.
+func (e *Edge) RequestReportInterval(interval clock.Millis) { e.reportAfterMs = uint16(interval) }
 
 // NeedsSibling reports whether a new session should use another edge.
 func (e *Edge) NeedsSibling(now clock.Millis) bool { return e.siblings.shouldRedirect(now, now, true) }

@@ -36,7 +36,7 @@ func (e *Edge) HandleReports(now clock.Millis, reports []player.Report, directiv
 }
 
 func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Directive {
-	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop}
+	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop, ReportAfterMs: e.reportAfterMs}
 	s, current := e.openSession(now, report)
 	if s == nil {
 		e.counters.RejectedReportCount++

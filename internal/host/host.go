@@ -61,6 +61,8 @@ type Host struct {
 	faults    atomic.Pointer[supervision.Faults]
 	failure   chan error
 	startedAt time.Time
+	// reportIntervalMs is the interval at which an edge asks its players to report.
+	reportIntervalMs atomic.Int64
 	// history and observer are nil unless a launcher has asked an edge for its history.
 	history  *history.Writer
 	observer edge.Observer
@@ -70,6 +72,8 @@ type Host struct {
 	mutex    sync.Mutex
 	node     *role.Node
 	callTime time.Time
+	// busyTime is the time spent in calls since an edge last measured its load.
+	busyTime time.Duration
 }
 
 // New opens the node's state. The node takes no part in the deployment until Run.
@@ -120,6 +124,7 @@ func (h *Host) tryDo(action func(now clock.Millis, n *role.Node)) bool {
 		return false
 	}
 	h.publishSettings()
+	h.busyTime += time.Since(h.callTime)
 	h.mutex.Unlock()
 	return true
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/pki"
 )
 
@@ -41,6 +42,9 @@ func (h *Host) Run(ctx context.Context) error {
 		return err
 	}
 	go h.Secrets.ReloadPeriodically(nodeContext, h.Logger)
+	if h.Self.Role == config.RoleEdge {
+		go h.regulateReportRate(nodeContext)
+	}
 	if h.Supervisor != nil {
 		ctx = h.Supervisor.Follow(ctx, h.setFaults)
 		go h.reportStatus(nodeContext)

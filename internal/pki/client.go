@@ -1,9 +1,11 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -34,35 +36,71 @@ func getHost(address string) string {
 }
 
 // NewHTTPClient returns a client that trusts the deployment's authorities and sends the token of credential with
-// each request. It follows no redirect.
+// each request. It reads both again at most every ReloadInterval, and follows no redirect.
 func NewHTTPClient(directory string, credential Credential) (*http.Client, error) {
-	trusted, err := loadTrusted(directory)
-	if err != nil {
-		return nil, err
-	}
-	token, err := ReadToken(directory, credential)
-	if err != nil {
+	transport := &bearerTransport{directory: directory, credential: credential}
+	if err := transport.reload(); err != nil {
 		return nil, err
 	}
 	return &http.Client{
-		Transport: bearerTransport{token: token, next: &http.Transport{
-			TLSClientConfig:     &tls.Config{RootCAs: trusted},
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-			TLSHandshakeTimeout: dialTimeout,
-			IdleConnTimeout:     idleConnectionTimeout,
-			MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
-		}},
+		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}, nil
 }
 
 type bearerTransport struct {
-	token string
-	next  http.RoundTripper
+	directory  string
+	credential Credential
+
+	mutex    sync.Mutex
+	loadedAt time.Time
+	token    string
+	next     *http.Transport
 }
 
-func (t bearerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (t *bearerTransport) reload() error {
+	trusted, trustedErr := loadTrusted(t.directory)
+	token, tokenErr := ReadToken(t.directory, t.credential)
+	if err := cmp.Or(trustedErr, tokenErr); err != nil {
+		return err
+	}
+	t.loadedAt, t.token = time.Now(), token
+	if t.next == nil || !t.next.TLSClientConfig.RootCAs.Equal(trusted) {
+		t.next = &http.Transport{
+			TLSClientConfig:     &tls.Config{RootCAs: trusted},
+			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSHandshakeTimeout: dialTimeout,
+			IdleConnTimeout:     idleConnectionTimeout,
+			MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
+		}
+	}
+	return nil
+}
+
+func (t *bearerTransport) getCurrent() (token string, next *http.Transport, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if time.Since(t.loadedAt) >= ReloadInterval {
+		err = t.reload()
+	}
+	return t.token, t.next, err
+}
+
+func (t *bearerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	token, next, err := t.getCurrent()
+	if err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, err
+	}
 	request = request.Clone(request.Context())
-	request.Header.Set("Authorization", "Bearer "+t.token)
-	return t.next.RoundTrip(request)
+	request.Header.Set("Authorization", "Bearer "+token)
+	return next.RoundTrip(request)
+}
+
+// CloseIdleConnections implements the optional interface of http.Client.CloseIdleConnections.
+func (t *bearerTransport) CloseIdleConnections() {
+	_, next, _ := t.getCurrent()
+	next.CloseIdleConnections()
 }

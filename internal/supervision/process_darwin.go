@@ -7,11 +7,14 @@ import (
 )
 
 // NewChildAttributes puts a child in its own process group, so that the launcher alone handles Ctrl-C.
-func NewChildAttributes(syscall.Signal) *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+func NewChildAttributes(syscall.Signal) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true}
+}
 
 // measureMemory returns the peak for both figures.
-func measureMemory(usage *unix.Rusage) (residentBytes, peakBytes int64) {
-	return usage.Maxrss, usage.Maxrss
+func measureMemory() (residentBytes, peakBytes int64) {
+	peakBytes = readUsage().Maxrss
+	return peakBytes, peakBytes
 }
 
 // ReadBootID returns a value that changes when the machine boots, which resets its monotonic clock.

@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 // NewChildAttributes puts a child in its own process group, so that the launcher alone handles Ctrl-C, and has the
@@ -16,7 +15,7 @@ func NewChildAttributes(deathSignal syscall.Signal) *syscall.SysProcAttr {
 }
 
 // measureMemory reads /proc, because ru_maxrss includes the memory of the parent at the time of the fork.
-func measureMemory(*unix.Rusage) (residentBytes, peakBytes int64) {
+func measureMemory() (residentBytes, peakBytes int64) {
 	self, err := procfs.Self()
 	if err != nil {
 		return 0, 0

@@ -1,0 +1,208 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/telemetry"
+)
+
+// The generators fill every field, so a field that the packed format lacks fails the test.
+func TestPackedRecordsKeepEveryField(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		report, directive := rapid.Make[player.Report]().Draw(t, "report"), rapid.Make[player.Directive]().Draw(t, "directive")
+		var reportRecord [reportSize]byte
+		var directiveRecord [directiveSize]byte
+		var actualReport player.Report
+		var actualDirective player.Directive
+		packReport(&reportRecord, &report)
+		unpackReport(&reportRecord, &actualReport)
+		packDirective(&directiveRecord, &directive)
+		unpackDirective(&directiveRecord, &actualDirective)
+		if actualReport != report || actualDirective != directive {
+			t.Fatalf("unpacked %+v and %+v", actualReport, actualDirective)
+		}
+	})
+}
+
+func echoSessions(reports []player.Report, directives []player.Directive) {
+	for index := range reports {
+		directives[index].IssuedAt = clock.Millis(reports[index].Session)
+	}
+}
+
+func TestSendReportsSplitsLargeSlicesInOrder(t *testing.T) {
+	server := httptest.NewServer(NewReportHandler(echoSessions))
+	defer server.Close()
+	reports, directives := make([]player.Report, 2*MaxBatchReports+1), make([]player.Directive, 2*MaxBatchReports+1)
+	for index := range reports {
+		reports[index].Session = uint64(index + 1)
+	}
+	if count, err := SendReports(t.Context(), server.Client(), server.URL, reports, directives); err != nil || count != len(reports) {
+		t.Fatalf("%d reports answered, error %v", count, err)
+	}
+	for index, directive := range directives {
+		if directive.IssuedAt != clock.Millis(index+1) {
+			t.Fatalf("directive %d answers session %d", index, directive.IssuedAt)
+		}
+	}
+}
+
+func TestMalformedBatchesAreRefused(t *testing.T) {
+	handler := NewReportHandler(func([]player.Report, []player.Directive) { t.Error("the edge received a malformed batch") })
+	for _, test := range []struct {
+		contentType                string
+		declaredLength, bodyLength int
+		expected                   int
+	}{
+		{"application/json", reportSize, reportSize, http.StatusUnsupportedMediaType},
+		{packedContentType, -1, reportSize, http.StatusLengthRequired},
+		{packedContentType, (MaxBatchReports + 1) * reportSize, 0, http.StatusRequestEntityTooLarge},
+		{packedContentType, reportSize + 1, reportSize + 1, http.StatusBadRequest},
+		{packedContentType, 2 * reportSize, reportSize, http.StatusBadRequest},
+	} {
+		request, response := httptest.NewRequest(http.MethodPost, ReportsPath, bytes.NewReader(make([]byte, test.bodyLength))), httptest.NewRecorder()
+		request.ContentLength = int64(test.declaredLength)
+		request.Header.Set("Content-Type", test.contentType)
+		if handler.ServeHTTP(response, request); response.Code != test.expected {
+			t.Errorf("%+v: status %d", test, response.Code)
+		}
+	}
+}
+
+func TestBlockedEdgeRefusesBatchesAndRecovers(t *testing.T) {
+	const requestCount = 2 * maxBufferedBatches
+	unblock := make(chan struct{})
+	server := httptest.NewServer(NewReportHandler(func([]player.Report, []player.Directive) { <-unblock }))
+	defer server.Close()
+	results := make(chan error)
+	sendReport := func() {
+		_, err := SendReports(t.Context(), server.Client(), server.URL, make([]player.Report, 1), make([]player.Directive, 1))
+		results <- err
+	}
+	for range requestCount {
+		go sendReport()
+	}
+	for range requestCount - 1 {
+		if err := <-results; err == nil || !strings.Contains(err.Error(), "503") {
+			t.Errorf("error is %v, expected status 503", err)
+		}
+	}
+	close(unblock)
+	go sendReport()
+	if err := errors.Join(<-results, <-results); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPopReportsAreValidatedOneByOne(t *testing.T) {
+	var accepted []telemetry.PopReport
+	handler := NewPopReportHandler(func(name string, report telemetry.PopReport) error {
+		if name != "a" {
+			return errors.New("unknown PoP")
+		}
+		accepted = append(accepted, report)
+		return nil
+	})
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, PopReportsPath, strings.NewReader(`{"reports": [
+		{"pop": "a", "at_ms": 5, "capacity_kbps": 9, "load_kbps": 0, "headroom": 0},
+		{"pop": "a", "at_ms": 6, "capacity_kbps": 9, "load_kbps": 1},
+		{"pop": "a", "at_ms": 7, "capacity_kbps": 9, "load_kbps": 1, "headroom": -1},
+		{"pop": "b", "at_ms": 8, "capacity_kbps": 9, "load_kbps": 1, "headroom": 2},
+		{"pop": "a", "at_ms": 8, "capacity_kbps": 9, "load_kbps": 1, "headroom": 2, "cumulative_bytes": 0, "metered_at_ms": 9},
+		{"pop": "a", "at_ms": 9, "capacity_kbps": 9, "load_kbps": 1, "headroom": 2, "cumulative_bytes": 0, "meter_epoch": 3}]}`)))
+	var decoded popResponse
+	if err := json.Unmarshal(response.Body.Bytes(), &decoded); err != nil {
+		t.Fatal(err)
+	}
+	var rejectedIndexes []int
+	for _, rejected := range decoded.Rejected {
+		rejectedIndexes = append(rejectedIndexes, rejected.Index)
+	}
+	expected := []telemetry.PopReport{{At: 5, CapacityKbps: 9}, {At: 9, CapacityKbps: 9, LoadKbps: 1, Headroom: 2, MeterEpoch: 3, MeteredAt: 9}}
+	if !slices.Equal(accepted, expected) || !slices.Equal(rejectedIndexes, []int{1, 2, 3, 4}) {
+		t.Errorf("accepted %+v and rejected %+v", accepted, decoded.Rejected)
+	}
+}
+
+func TestMalformedPopRequestsAreRefused(t *testing.T) {
+	handler := NewPopReportHandler(func(string, telemetry.PopReport) error {
+		t.Error("the pop-agent received a report of a malformed request")
+		return nil
+	})
+	const report = `{"pop":"a","at_ms":5,"capacity_kbps":9,"load_kbps":0,"headroom":0}`
+	for body, expected := range map[string]int{
+		`{"reports":[` + report + `,{"head_room":1}]}`:                             http.StatusBadRequest,
+		`{"reports":[` + report:                                                    http.StatusBadRequest,
+		`{"reports":[` + strings.Repeat(report+",", MaxPopReports) + report + `]}`: http.StatusRequestEntityTooLarge,
+		`{"reports":[` + strings.Repeat(" ", maxPopBodyBytes) + report + `]}`:      http.StatusRequestEntityTooLarge,
+	} {
+		response := httptest.NewRecorder()
+		if handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, PopReportsPath, strings.NewReader(body))); response.Code != expected {
+			t.Errorf("body %.100s: status %d, expected %d", body, response.Code, expected)
+		}
+	}
+}
+
+func TestPopReporterRetriesInOrderAndDropsExpiredReports(t *testing.T) {
+	received := make(chan telemetry.PopReport, 10)
+	handler := NewPopReportHandler(func(_ string, report telemetry.PopReport) error {
+		received <- report
+		return nil
+	})
+	var requestCount atomic.Int32
+	var reporter *PopReporter
+	reports := []telemetry.PopReport{{At: 1}, {At: 2 * maxPopReportAge}, {At: 2*maxPopReportAge + 1, CumulativeBytes: 7, MeteredAt: 3}}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if count := int(requestCount.Add(1)); count < len(reports) {
+			reporter.Enqueue(NamedPopReport{"a", reports[count]})
+			http.Error(writer, "restarting", http.StatusServiceUnavailable)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	reporter = NewPopReporter(server.Client(), server.URL, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go reporter.Run(ctx)
+	reporter.Enqueue()
+	reporter.Enqueue(NamedPopReport{"a", reports[0]})
+	for _, expected := range reports[1:] {
+		select {
+		case actual := <-received:
+			if actual != expected {
+				t.Errorf("received %+v, expected %+v", actual, expected)
+			}
+		case <-ctx.Done():
+			t.Fatal("timeout")
+		}
+	}
+}
+
+func BenchmarkPackedBatchOverHTTP(b *testing.B) {
+	server := httptest.NewServer(NewReportHandler(echoSessions))
+	defer server.Close()
+	reports, directives := make([]player.Report, MaxBatchReports), make([]player.Directive, MaxBatchReports)
+	for b.Loop() {
+		if _, err := SendReports(b.Context(), server.Client(), server.URL, reports, directives); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/MaxBatchReports, "ns/report")
+}
