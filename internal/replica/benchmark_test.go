@@ -46,7 +46,7 @@ func BenchmarkCommitRound(b *testing.B) {
 		}
 		start := time.Now()
 		for _, placed := range groups {
-			random.Read(data[:600])
+			_, _ = random.Read(data[:600])
 			requireNoError(b, host.Propose(now, placed.ID, data))
 		}
 		requireNoError(b, host.Flush(now))

@@ -363,9 +363,9 @@ func (c *cluster) hasConverged() bool {
 	return true
 }
 
-func (c *cluster) waitForConvergence(timeout clock.Millis) clock.Millis {
+func (c *cluster) waitForConvergence(timeout clock.Millis) {
 	c.t.Helper()
-	return c.waitUntil("the replicas converge", timeout, c.hasConverged)
+	c.waitUntil("the replicas converge", timeout, c.hasConverged)
 }
 
 // propose returns the index of a new entry of group 0 on leader.

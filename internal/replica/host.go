@@ -82,13 +82,10 @@ func (h *Host) SetGroups(now clock.Millis, groups []Group) {
 		for _, placed := range groups {
 			_, isKnown := h.placement[placed.ID]
 			h.placement[placed.ID] = placed.Members
-			isMember := slices.Contains(placed.Members, h.env.Self)
-			if isMember && !isKnown && h.store.logs[placed.ID] == nil {
-				log := h.store.ensureLog(placed.ID)
-				log.initialize(placed.Members)
-				log.founding = true
+			if !isKnown && h.store.logs[placed.ID] == nil {
+				h.store.ensureLog(placed.ID).proposeFounding(placed.Members)
 			}
-			if isMember || h.store.logs[placed.ID] != nil {
+			if slices.Contains(placed.Members, h.env.Self) || h.store.logs[placed.ID] != nil {
 				h.ensureGroup(placed.ID)
 			}
 		}

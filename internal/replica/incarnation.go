@@ -42,6 +42,7 @@ func (g *group) observeGeneration(from topology.NodeID, generation uint64) {
 	case raft.StateLeader:
 		g.forgetProgress()
 	case raft.StateCandidate:
+		// The outstanding requests belong to the old round, so this candidacy can no longer win.
 		g.logger.Info("discarding votes after a peer's restart", "term", g.log.term)
 		g.campaign()
 	}

@@ -106,3 +106,37 @@ func TestAddedGroupIsCreatedOnce(t *testing.T) {
 	c.proposalInterval = 0
 	c.healAndVerify()
 }
+
+func TestGroupIsCreatedOnNodesThatStartAfterItWasAdded(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.setGroups("ABC", "DEF")
+	c.run(clock.Second)
+	c.restart("ABC")
+	c.start("DEF")
+	c.waitForConvergence(5 * clock.Second)
+	if c.run(2 * clock.Second); len(c.getNode("A").host.ListStatus()) != 1 {
+		t.Errorf("A still takes part in group 1\n%s", c.describe())
+	}
+	// No proposal is left from which the group could be created again.
+	c.kill("DEF")
+	for _, name := range parseNames("DEF") {
+		c.restartWithDisk(name, disk.New())
+	}
+	if c.run(5 * clock.Second); c.findLeader(1) != "" {
+		t.Error("group 1 was created a second time")
+	}
+}
+
+// A candidate that has not applied the promotion of D counts votes among A, B and C, and B and D do not cover them.
+func TestRecoveryCoversThePreviousVotersAfterAChange(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.setGroups("ABCD")
+	c.start("D")
+	c.waitUntil("B and D apply the promotion", 5*clock.Second, func() bool {
+		return len(c.getReplica("B").membership.GetVoters()) == 4 && len(c.getReplica("D").membership.GetVoters()) == 4
+	})
+	c.isolate("A")
+	c.restartWithDisk("C", disk.New())
+	c.requireRecovering("C", 3*clock.Second)
+	c.healAndVerify()
+}

@@ -61,14 +61,6 @@ func compareLogs(a, b *message.RecoveryAnswer) int {
 		compareFoundingVoters(a, b))
 }
 
-// compareFoundingVoters makes all founders of a group agree on the members that sort first.
-func compareFoundingVoters(a, b *message.RecoveryAnswer) int {
-	if !a.State.Founding {
-		return 0
-	}
-	return slices.Compare(getInitialVoters(b), getInitialVoters(a))
-}
-
 func compareBools(a, b bool) int {
 	switch {
 	case a == b:
@@ -142,7 +134,7 @@ func (g *group) sendProbe(to topology.NodeID, includeEntries bool) {
 
 func (g *group) acceptAnswer(from topology.NodeID, answer *message.RecoveryAnswer) {
 	r := g.recovery
-	if r.answers == nil || answer.GetState().GetBase() == nil {
+	if r.answers == nil || answer.GetState().GetBase() == nil || g.withdrawFounding(answer) {
 		return
 	}
 	if answer.Nonce == r.nonce {
@@ -177,7 +169,7 @@ func (g *group) advanceRecovery() {
 	if !g.loaded && g.membership != nil && g.ensureHistory(getAuditPosition(g.log.base), "") {
 		g.requireState()
 	}
-	if !g.loaded || !g.hasUncontestedMembership() {
+	if !g.loaded || g.log.founding && !g.canFound() {
 		return
 	}
 	if g.isCovered(r.hasStableAnswer) {
@@ -207,14 +199,6 @@ func (g *group) adoptLog(copied *message.RecoveryAnswer) {
 	g.log.term, g.log.founding = max(g.log.term, copied.State.Term), copied.State.Founding
 	g.log.restoredAt = clock.Millis(copied.State.RestoredAtMs)
 	g.replaceLog(copied.State.Base, entries, copied.State.Commit)
-}
-
-// hasUncontestedMembership holds a founding replica back until no host has the group with other members.
-func (g *group) hasUncontestedMembership() bool {
-	return !g.log.founding || !slices.ContainsFunc(g.selectOthers(g.host.listHosts()), func(name topology.NodeID) bool {
-		voters := getInitialVoters(g.recovery.answers[name])
-		return !g.recovery.hasAnswer(name) || (voters != nil && !slices.Equal(voters, g.membership.Voters))
-	})
 }
 
 func (r *recovery) hasAnswer(name topology.NodeID) bool { return r.answers[name] != nil }

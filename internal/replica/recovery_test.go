@@ -294,3 +294,28 @@ func TestDiskOfAnAbandonedHistoryIsSetAside(t *testing.T) {
 		t.Error("the abandoned records were not set aside")
 	}
 }
+
+func TestRecoveredReplicaDoesNotVoteAgainInTheSameTerm(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.restartWithDisk("B", disk.New())
+	c.waitForRecovery("B")
+	voter := c.getReplica("B")
+	requireNoError(t, voter.raft.ForgetLeader())
+	request := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(computeRaftID("C")), Term: new(voter.log.term),
+		LogTerm: new(voter.log.term), Index: new(voter.log.getLastIndex())}
+	voter.stepRaft("C", &message.GroupMessage{Body: &message.GroupMessage_Raft{Raft: message.Encode(request)}})
+	if voter.log.vote == computeRaftID("C") {
+		t.Error("B voted for C in the term in which it had voted for A")
+	}
+}
+
+func TestForgettingProgressDoesNotShrinkTheQuorum(t *testing.T) {
+	c := newRunningCluster(t, "AB")
+	c.connect("AB")
+	c.withholdMessages("A", raftpb.MsgApp)
+	index := c.propose("A")
+	c.restart("B")
+	if c.run(300); c.lastApplied[0] >= index {
+		t.Errorf("entry %d committed with one acknowledgement of two", index)
+	}
+}

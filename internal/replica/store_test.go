@@ -150,7 +150,7 @@ func measureHeap() int {
 func TestDiskAndMemoryStayBounded(t *testing.T) {
 	c := newRunningCluster(t, "ABC")
 	c.proposalInterval, c.proposalSize = clock.Second, 1000
-	c.kill("C") // A dead follower must not hold back compaction.
+	c.kill("C")          // A dead follower must not hold back compaction.
 	c.commitEntries(100) // The shared compressors allocate their buffers on first use.
 	c.run(clock.Minute)
 	baseline, maxEntryCount, maxStoreSize, maxHeapGrowth := measureHeap(), 0, 0, 0
