@@ -22,6 +22,8 @@ type Aggregator struct {
 	// windows is indexed by RegionID. An element is nil until the region's first event arrives.
 	windows    []*regionWindow
 	eventCount uint64
+	// configuredAt is the time of the start or of the last change of settings, either of which may have emptied a window.
+	configuredAt clock.Millis
 }
 
 // New returns an aggregator with empty windows.
@@ -77,7 +79,7 @@ func (a *Aggregator) buildSummary(now clock.Millis, shard topology.ShardID) *mes
 		Shard: uint32(shard), CreatedAtMs: int64(now), CohortReportCounts: make([]uint32, len(a.topology.Shards[shard].Cohorts)),
 	}
 	if window := a.windows[region]; window != nil {
-		if window.isFilling(now) {
+		if window.isFilling(now, a.configuredAt) {
 			return nil
 		}
 		window.summarize(now, slices.Index(a.topology.Regions[region].Shards, shard), summary)
@@ -92,8 +94,8 @@ func (a *Aggregator) Tick(clock.Millis) {}
 func (a *Aggregator) Flush(clock.Millis) error { return nil }
 
 // Reconfigure implements node.Core. It discards the window of a region whose cohorts, PoPs or ladder have changed.
-func (a *Aggregator) Reconfigure(_ clock.Millis, updated *settings.Settings) {
-	a.topology = updated.Topology
+func (a *Aggregator) Reconfigure(now clock.Millis, updated *settings.Settings) {
+	a.topology, a.configuredAt = updated.Topology, now
 	previous := a.windows
 	a.windows = make([]*regionWindow, len(a.topology.Regions))
 	for region, window := range previous[:min(len(previous), len(a.windows))] {

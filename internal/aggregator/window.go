@@ -153,8 +153,9 @@ func (c *cell) addEvent(event *telemetry.Event, weight, logKbps, topKbps float32
 	}
 }
 
-func (w *regionWindow) isFilling(now clock.Millis) bool {
-	return now-w.createdAt < w.layout.windowLength/2
+// isFilling reports whether the window lacks events that the edges sent before the aggregator's configuredAt.
+func (w *regionWindow) isFilling(now, configuredAt clock.Millis) bool {
+	return now-min(w.createdAt, configuredAt) < w.layout.windowLength/2
 }
 
 // summarize completes summary with the window of the shard at shardOffset in Region.Shards.

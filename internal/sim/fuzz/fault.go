@@ -58,6 +58,7 @@ var faultTypes = []faultType{
 	{"message loss", config.Roles, injectLinkFault(drawLoss)},
 	{"message duplication", config.Roles, injectLinkFault(drawDuplication)},
 	{"message reordering", config.Roles, injectLinkFault(drawReordering)},
+	{"failover behind slow links", storageRoles, injectSlowFailover},
 	{"slow disk", storageRoles, injectSlowDisk},
 	{"full disk", storageRoles, injectIntoEach((*cluster.Process).FillDisk)},
 	{"corrupt block", storageRoles, injectDiskDamage(corruptDisk)},
@@ -70,6 +71,7 @@ var faultTypes = []faultType{
 	{"lost PoP reports", agentRole, injectReportLoss},
 	{"late meter", agentRole, injectLateMeter},
 	{"meter reset", agentRole, injectMeterReset},
+	{"operator override", []config.Role{config.RoleLedger}, injectOverride},
 }
 
 // schedule arms fault.

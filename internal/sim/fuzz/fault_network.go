@@ -65,3 +65,27 @@ func drawReordering(g generator) (cluster.LinkFault, string) {
 	jitter := g.drawLogTime(100, 5*clock.Second)
 	return cluster.LinkFault{Jitter: jitter, IsSymmetric: g.drawChance(0.5)}, fmt.Sprintf(", within %d ms", jitter)
 }
+
+// injectSlowFailover delays what a replicated role sends to some edges, and then deposes the next leader that sends
+// one of them a decision. Its successor's decisions can thus reach other edges first.
+func injectSlowFailover(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	c, replicas, edges := r.cluster, r.cluster.ListProcesses(targets[0].Role), r.cluster.ListProcesses(config.RoleEdge)
+	edges = edges[g.IntN(len(edges)):]
+	delay := selectOne(g, g.drawTime(400, clock.Second), g.drawTime(clock.Second, 5*clock.Second))
+	undos, hasEnded := []func(){c.AddLinkFault(cluster.LinkFault{From: replicas, To: edges, Delay: delay})}, false
+	depose := selectOne(g, (*cluster.Process).Kill, (*cluster.Process).Pause, func(p *cluster.Process) func() {
+		return c.Partition([]*cluster.Process{p}, replicas)
+	})
+	c.AddInterceptor(func(m *cluster.Message) {
+		isDecision := TriggerBatch.matches(m.Payload) || TriggerAllowance.matches(m.Payload)
+		if !hasEnded && len(undos) == 1 && isDecision && slices.Contains(replicas, m.From) {
+			undos = append(undos, depose(m.From))
+		}
+	})
+	return fmt.Sprintf("to %v, by %d ms", edges, delay), func() {
+		hasEnded = true
+		for _, undo := range undos {
+			undo()
+		}
+	}
+}

@@ -22,8 +22,7 @@ var plantedBugs = []mutation{
 	{"new leader does not wait", checker.Fencing, []edit{{"controller/leader.go", "issueFrom: now + lease.LeaderWait", "issueFrom: now + 0*lease.LeaderWait"}}},
 	{"edge applies batches in arrival order", checker.Sequence, []edit{acceptAnyEpoch, acceptAnySequence, reportAnySequence}},
 
-	{"silence of an edge is a refund", checker.Budget, []edit{forgetSilentEdges,
-		{"ledger/round.go", "sinceCheckpoint += a.getTotal()", "sinceCheckpoint += a.getTotal()"}}},
+	{"silence of an edge is a refund", checker.Budget, []edit{forgetSilentEdges}},
 	{"directives are extended beyond the allowance", checker.Budget, []edit{
 		{"escrow/wallet.go", "w.raiseLimit = w.limit.Scale(raiseShare)", "w.limit = max(w.limit, w.raiseLimit)\nw.raiseLimit = w.limit"}}},
 	{"missing meter reading counts as zero", checker.Budget, []edit{
@@ -74,4 +73,23 @@ var removedGuards = []removedGuard{
 	{mutation{name: "partition without escrow", edits: []edit{neverUnconfirm, ignoreAllowance,
 		{"escrow/wallet.go", "return now-w.answeredAt <= ConfirmationTimeout", "return true"}}},
 		"TestFiftyShardsCutOffFromTheLedgerStayWithinTheCap", "budget: the PoPs billed"},
+
+	{mutation{name: "deadlines follow the time of day", edits: []edit{
+		{"role/role.go", "n.now = n.clock.Advance(monotonic, systemTime)", "n.clock.Advance(monotonic, systemTime)\nn.now = clock.FromTime(systemTime)"},
+		{"link/link.go", "return inStep && envelope.Payload != nil", "return envelope.Payload != nil"}}},
+		"TestHazard03", "--- FAIL"},
+	{mutation{name: "paused edge's allowance is granted again", edits: []edit{forgetSilentEdges}}, "TestHazard07", "budget: "},
+	{mutation{name: "silent PoP is bounded by the edges' allowances", edits: []edit{
+		{"ledger/meter.go", "if edge.baseline != nil {", "if false {"}}},
+		"TestHazard11", "estimates for the silent PoPs"},
+	{mutation{name: "adopted sessions get only their seats", edits: []edit{
+		{"escrow/authorize.go", "if isForeign && rung <", "if isForeign && false && rung <"},
+		{"ledger/grant.go", "{frontFactor: 2, evenShare: 0.25, freeShare: 0.04},", ""},
+		{"ledger/grant.go", "{frontFactor: 2, evenShare: 2, freeShare: 0.5},", ""}}},
+		"TestHazard12", "the lowest mean bitrate"},
+	{mutation{name: "edge keeps its joiners", edits: []edit{
+		{"edge/reports.go", "directive.UseSibling = e.siblings.shouldRedirect(", "_ = e.siblings.shouldRedirect("}}},
+		"TestHazard19", "of the viewers are stalled"},
+	{mutation{name: "rollback goes unnoticed", edits: []edit{{"controller/controller.go", "l.detectRollback(now, edge, position)", "_, _ = now, l"}}},
+		"TestHazard25", "--- FAIL"},
 }

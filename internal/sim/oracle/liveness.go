@@ -12,7 +12,7 @@ import (
 const (
 	// FreshDecisionTimeout is the time from the last fault's end until every cohort has a fresh decision.
 	FreshDecisionTimeout = 5 * clock.Second
-	// RecoveryTimeout is the time from the last fault's end until replicas and tokens are all back in use. A
+	// RecoveryTimeout is the time from the last fault's end until replicas, tokens and money are all back in use. A
 	// restarted pop-agent takes 15 s of it.
 	RecoveryTimeout = 22 * clock.Second
 )
@@ -23,6 +23,7 @@ func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
 	o.expectFreshDecisions(healedAt)
 	deadline := healedAt + RecoveryTimeout - clock.Second
 	o.expectTokens(deadline)
+	o.simulation.Cluster.Schedule(deadline, o.budget.checkMoneyIsInUse)
 	o.simulation.Cluster.Schedule(deadline, o.checkProcesses)
 }
 

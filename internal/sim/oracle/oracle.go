@@ -31,6 +31,7 @@ type Oracle struct {
 	// cohortByName has the same values as cohorts.
 	cohortByName map[string]*cohortState
 	shards       []shardState
+	budget       *budgetWatcher
 }
 
 type shardState struct {
@@ -58,6 +59,7 @@ func Attach(simulation *engine.Simulation) *Oracle {
 			o.cohorts[cohort], o.cohortByName[state.name] = state, state
 		}
 	}
+	o.budget = watchBudget(o)
 	simulation.Cluster.AddInterceptor(o.observeMessage)
 	simulation.OnRecord = append(simulation.OnRecord, o.observeRecord)
 	simulation.OnReply = append(simulation.OnReply, o.checkDirectives)

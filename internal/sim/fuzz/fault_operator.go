@@ -1,0 +1,44 @@
+package fuzz
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/sim/cluster"
+)
+
+// injectOverride commits a version of the settings with an override, which every node installs amid the other faults.
+func injectOverride(r *run, g generator, _ []*cluster.Process) (string, func()) {
+	override := selectOne(g,
+		&message.Override{Kind: "drain", Pops: []string{selectOne(g, "alpha-*", "bravo-r01-*")}},
+		&message.Override{Kind: "pin", Pops: []string{"cobalt-*"}, Cohorts: "*/*/tv"},
+		&message.Override{Kind: "limit", CeilingKbps: 1100, Cohorts: "r01/*/*"})
+	duration, leader := g.drawTime(clock.Second, r.plan.HealedAt-r.cluster.Now()), r.cluster.FindLeader(config.RoleLedger, 0)
+	if leader == nil {
+		return "with no leader to take it", func() {}
+	}
+	leader.Submit(cluster.CallFunc(func(now clock.Millis, n *role.Node) {
+		if proposeOverride(now, n.Core().(*ledger.Ledger), override, duration) == nil {
+			r.coverage["operator: override proposed"]++
+		}
+	}))
+	return override.Kind, func() {}
+}
+
+func proposeOverride(now clock.Millis, leader *ledger.Ledger, override *message.Override, duration clock.Millis) error {
+	draft, err := settings.NewDraft(leader.GetHistory().GetCurrent(), now, "fuzz", "fault simulation")
+	if err != nil {
+		return err
+	}
+	if err := draft.AddOverride(override, duration); err != nil {
+		return err
+	}
+	encoded, _, err := draft.Build()
+	if err != nil {
+		return err
+	}
+	return leader.ProposeSettings(now, encoded)
+}

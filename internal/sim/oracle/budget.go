@@ -1,0 +1,119 @@
+package oracle
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/checker"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/sim/cluster"
+)
+
+// minCommittedShare is the share of the next window's cap, or of the edges' demand if that is lower, that they must
+// hold once stranded money has returned. The reserves for buffers and retries take up to a third of a short window.
+const minCommittedShare = 0.4
+
+// budgetWatcher checks committed spend: the bill so far plus everything that the edges are still allowed to spend.
+// Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
+type budgetWatcher struct {
+	*Oracle
+	limit, billed money.Micros
+	edges         map[*cluster.Process]*edgeAccount
+}
+
+type edgeAccount struct {
+	// request is the newest of the edge's current incarnation, and held its newest allowance.
+	request  *message.AllowanceRequest
+	held     *message.Allowance
+	inFlight []cluster.Message
+}
+
+func watchBudget(o *Oracle) *budgetWatcher {
+	w := &budgetWatcher{Oracle: o, limit: money.FromDollars(o.topology.Deployment.Budget.CapDollars), edges: map[*cluster.Process]*edgeAccount{}}
+	c := o.simulation.Cluster
+	for _, edge := range c.ListProcesses(config.RoleEdge) {
+		w.edges[edge] = &edgeAccount{}
+	}
+	c.AddInterceptor(w.observeMessage)
+	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) { w.billed += money.Micros(record.Micros) })
+	c.Schedule(0, w.checkCommitments)
+	return w
+}
+
+func (w *budgetWatcher) observeMessage(m *cluster.Message) {
+	switch payload := m.Payload.(type) {
+	case *message.AllowanceRequest:
+		w.edges[m.From].request = payload
+	case *message.Allowance:
+		if account := w.edges[m.To]; !m.IsLost {
+			account.inFlight = append(account.inFlight, *m)
+		}
+	}
+}
+
+// getSchedule returns the allowance that the edge holds at now, or will hold when it next reads its socket.
+func (a *edgeAccount) getSchedule(now clock.Millis) escrow.Schedule {
+	a.inFlight = slices.DeleteFunc(a.inFlight, func(m cluster.Message) bool {
+		allowance := m.Payload.(*message.Allowance)
+		if m.DeliverAt < now && allowance.Version >= a.held.GetVersion() {
+			a.held = allowance
+		}
+		return m.DeliverAt < now
+	})
+	if a.held.GetIncarnation() != a.request.GetIncarnation() {
+		return escrow.NewConstant(0)
+	}
+	return escrow.DecodeSchedule(a.held.GetSchedule())
+}
+
+// sumAllowances returns what the running edges may spend in the true times [from, until).
+func (w *budgetWatcher) sumAllowances(from, until clock.Millis) money.Micros {
+	c := w.simulation.Cluster
+	var total money.Micros
+	for edge, account := range w.edges {
+		if schedule, offset := account.getSchedule(c.Now()), w.topology.Windows.Origin+edge.GetClockError(); edge.GetNode() != nil {
+			total += schedule.Integrate(offset+from, offset+until).RoundUp() - 1
+		}
+	}
+	return total
+}
+
+// checkCommitments runs at each whole second, when the PoPs have billed all earlier ones.
+func (w *budgetWatcher) checkCommitments() {
+	c, length := w.simulation.Cluster, w.topology.Windows.Length
+	now := c.Now()
+	if now%length == 0 {
+		w.billed = 0
+	}
+	end := now - now%length + length
+	// A wallet stays escrow.Guard away from each step of its allowance.
+	for index, committed := range []money.Micros{
+		w.billed + w.sumAllowances(now+escrow.Guard, end-escrow.Guard), w.sumAllowances(end+escrow.Guard, end+length-escrow.Guard),
+	} {
+		if committed > w.limit {
+			w.result.AddViolation(checker.Budget, "at %d ms, the bill and the edges' allowances commit %d micro-dollars of window %d, and the cap is %d",
+				now, committed, int(now/length)+index, w.limit)
+		}
+	}
+	c.Schedule(now+clock.Second, w.checkCommitments)
+}
+
+// checkMoneyIsInUse checks that the edges' allowances cover their demand, as far as the cap can. It looks at the next
+// window if that is near, because the current one may be spent.
+func (w *budgetWatcher) checkMoneyIsInUse() {
+	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
+	start, duration := min(now-now%length+length, now+clock.Minute), min(length, clock.Minute)
+	var demand money.Micros
+	for _, account := range w.edges {
+		demand += money.Rate(account.request.GetDemandRate()).CostOver(duration)
+	}
+	expected := min(demand, w.limit.RateOver(length).CostOver(duration))
+	if committed := w.sumAllowances(start, start+duration); float64(committed) < minCommittedShare*float64(expected) {
+		w.result.AddViolation(Liveness, "at %d ms, the edges hold %d micro-dollars for the %d ms from %d ms, and could use %d",
+			now, committed, duration, start, expected)
+	}
+}
