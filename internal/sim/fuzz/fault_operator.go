@@ -13,9 +13,9 @@ import (
 // injectOverride commits a version of the settings with an override, which every node installs amid the other faults.
 func injectOverride(r *run, g generator, _ []*cluster.Process) (string, func()) {
 	override := selectOne(g,
-		&message.Override{Kind: "drain", Pops: []string{selectOne(g, "alpha-*", "bravo-r01-*")}},
-		&message.Override{Kind: "pin", Pops: []string{"cobalt-*"}, Cohorts: "*/*/tv"},
-		&message.Override{Kind: "limit", CeilingKbps: 1100, Cohorts: "r01/*/*"})
+		&message.Override{Kind: settings.KindDrain, Pops: []string{selectOne(g, "alpha-*", "bravo-r01-*")}},
+		&message.Override{Kind: settings.KindPin, Pops: []string{"cobalt-*"}, Cohorts: "*/*/tv"},
+		&message.Override{Kind: settings.KindLimit, CeilingKbps: 1100, Cohorts: "r01/*/*"})
 	duration, leader := g.drawTime(clock.Second, r.plan.HealedAt-r.cluster.Now()), r.cluster.FindLeader(config.RoleLedger, 0)
 	if leader == nil {
 		return "with no leader to take it", func() {}

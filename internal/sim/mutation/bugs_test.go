@@ -1,6 +1,9 @@
 package mutation
 
-import "kiwara.example/steer/internal/checker"
+import (
+	"kiwara.example/steer/internal/checker"
+	"kiwara.example/steer/internal/sim/oracle"
+)
 
 // Edits that several mutations share.
 var (
@@ -56,6 +59,11 @@ var plantedBugs = []mutation{
 	{"log is not synced", checker.Durability, []edit{{"replica/store.go", "return s.file.SyncData()", "return nil"}}},
 	{"audit entries carry the replica's own time", checker.Replay, []edit{
 		{"replica/group.go", "g.appliedTerm, hasApplied = entry.Term, true", "g.appliedTerm, hasApplied, entry.At = entry.Term, true, g.host.now"}}},
+
+	{"money of a restarted edge never returns", oracle.Liveness, []edit{
+		{"ledger/account.go", "a.inherited = a.inherited.SwitchAt(switchAt+terms.Lifetime, noSpend)", "a.inherited = escrow.NewConstant(a.inherited.RateAt(switchAt))"}}},
+	{"tokens of a dead edge never return", oracle.Liveness, []edit{{"popagent/agent.go", "p.tokens.deleteExpiredAccounts(now)", ""}}},
+	{"restarted replicas wait for a leader", oracle.Liveness, []edit{{"replica/recovery.go", "!hasRecoveredPeers && !hasAllPeers", "!hasRecoveredPeers && (!hasAllPeers || g.log.term > 0)"}}},
 }
 
 // removedGuard is a mutation that must make a test of package systemtest fail with expectedOutput.
@@ -82,10 +90,8 @@ var removedGuards = []removedGuard{
 	{mutation{name: "silent PoP is bounded by the edges' allowances", edits: []edit{
 		{"ledger/meter.go", "if edge.baseline != nil {", "if false {"}}},
 		"TestHazard11", "estimates for the silent PoPs"},
-	{mutation{name: "adopted sessions get only their seats", edits: []edit{
-		{"escrow/authorize.go", "if isForeign && rung <", "if isForeign && false && rung <"},
-		{"ledger/grant.go", "{frontFactor: 2, evenShare: 0.25, freeShare: 0.04},", ""},
-		{"ledger/grant.go", "{frontFactor: 2, evenShare: 2, freeShare: 0.5},", ""}}},
+	{mutation{name: "dead edge keeps its money", edits: []edit{
+		{"ledger/round.go", forgetSilentEdges.old, "s.fixed = append(s.fixed, escrow.NewConstant(a.granted.RateAt(a.acknowledgedAt)))"}}},
 		"TestHazard12", "the lowest mean bitrate"},
 	{mutation{name: "edge keeps its joiners", edits: []edit{
 		{"edge/reports.go", "directive.UseSibling = e.siblings.shouldRedirect(", "_ = e.siblings.shouldRedirect("}}},

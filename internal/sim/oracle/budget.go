@@ -14,8 +14,8 @@ import (
 )
 
 // minCommittedShare is the share of the next window's cap, or of the edges' demand if that is lower, that they must
-// hold once stranded money has returned. The reserves for buffers and retries take up to a third of a short window.
-const minCommittedShare = 0.4
+// hold once stranded money has returned.
+const minCommittedShare = 0.5
 
 // budgetWatcher checks committed spend: the bill so far plus everything that the edges are still allowed to spend.
 // Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
@@ -112,7 +112,10 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 		demand += money.Rate(account.request.GetDemandRate()).CostOver(duration)
 	}
 	expected := min(demand, w.limit.RateOver(length).CostOver(duration))
-	if committed := w.sumAllowances(start, start+duration); float64(committed) < minCommittedShare*float64(expected) {
+	// A window also pays for filling the buffers at its start, which is a large part of a short one.
+	bufferSeconds := money.Micros(w.simulation.Scenario.Player.MaxBuffer.Seconds())
+	committed := w.sumAllowances(start, start+duration) + bufferSeconds*w.sumAllowances(start, start+clock.Second)
+	if float64(committed) < minCommittedShare*float64(expected) {
 		w.result.AddViolation(Liveness, "at %d ms, the edges hold %d micro-dollars for the %d ms from %d ms, and could use %d",
 			now, committed, duration, start, expected)
 	}
