@@ -14,7 +14,6 @@ import (
 	"os/exec"
 	"regexp"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -67,16 +66,16 @@ func pollSessions(address string, tokens [][]byte, completed *atomic.Int64, unti
 		return err
 	}
 	defer connection.Close()
-	var queries, suffixes [][]byte
+	var queries [][]byte
 	for _, token := range tokens {
 		queries = append(queries, append([]byte("token="), token...))
-		suffixes = append(suffixes, fmt.Appendf(nil, "&_HLS_pathway=%s&_HLS_throughput=39527006&CMCD=%s HTTP/1.1\r\nHost: steer.example.com\r\n"+
-			"Origin: https://www.example.com\r\nAccept: */*\r\nUser-Agent: Mozilla/5.0 (X11; Linux x86_64) Chrome/140.0.0.0\r\n\r\n",
-			popName, url.QueryEscape(`v=2,sta=p,bl=(7400),url="https://north.alpha.example/s/`+string(token)+`/live/segment-2-123.m4s",br=(3032),mtp=(39500)`)))
 	}
+	suffix := fmt.Appendf(nil, "&_HLS_pathway=%s&_HLS_throughput=39527006&CMCD=%s HTTP/1.1\r\nHost: steer.example.com\r\n"+
+		"Origin: https://www.example.com\r\nAccept: */*\r\nUser-Agent: Mozilla/5.0 (X11; Linux x86_64) Chrome/140.0.0.0\r\n\r\n",
+		popName, url.QueryEscape(`v=2,sta=p,bl=(7400),url="https://north.alpha.example",br=(3032),mtp=(39500)`))
 	reader := bufio.NewReader(connection)
 	for index := 0; time.Now().Before(until); index = (index + 1) % len(tokens) {
-		if _, err := fmt.Fprintf(connection, "GET /v1/steer?%s%s", queries[index], suffixes[index]); err != nil {
+		if _, err := fmt.Fprintf(connection, "GET /v1/steer?%s%s", queries[index], suffix); err != nil {
 			return err
 		}
 		response, err := http.ReadResponse(reader, nil)
@@ -95,16 +94,13 @@ func pollSessions(address string, tokens [][]byte, completed *atomic.Int64, unti
 	return nil
 }
 
-// measurePollRate returns the requests per second after a warm-up of measurementDuration.
-func measurePollRate(b *testing.B, address string, tokens [][]byte) float64 {
+// measureRate runs clients, and returns the operations that they complete per second after a warm-up.
+func measureRate(b *testing.B, clientCount int, runClient func(index int, until time.Time, completed *atomic.Int64) error) float64 {
 	var group errgroup.Group
 	var completed atomic.Int64
 	until := time.Now().Add(2 * measurementDuration)
-	for index := range connectionCount {
-		const perConnection = sessionCount / connectionCount
-		group.Go(func() error {
-			return pollSessions(address, tokens[index*perConnection:][:perConnection], &completed, until)
-		})
+	for index := range clientCount {
+		group.Go(func() error { return runClient(index, until, &completed) })
 	}
 	time.Sleep(measurementDuration)
 	warmupCount := completed.Load()
@@ -114,6 +110,13 @@ func measurePollRate(b *testing.B, address string, tokens [][]byte) float64 {
 		b.Fatal(err)
 	}
 	return rate
+}
+
+func measurePollRate(b *testing.B, address string, tokens [][]byte) float64 {
+	const perConnection = sessionCount / connectionCount
+	return measureRate(b, connectionCount, func(index int, until time.Time, completed *atomic.Int64) error {
+		return pollSessions(address, tokens[index*perConnection:][:perConnection], completed, until)
+	})
 }
 
 func startBareServer(b *testing.B, c *cluster) (address string) {
@@ -132,7 +135,10 @@ func startBareServer(b *testing.B, c *cluster) (address string) {
 
 // readDecidedShare returns the share of the edge's steering requests that reached its core.
 func readDecidedShare(b *testing.B, c *cluster) float64 {
-	metrics := callEdge(b, c, pki.ReadOnly, http.MethodGet, pki.BuildBaseURL(c.findNode(edgeName).AdminAddress)+"/metrics", nil)
+	metrics, err := callEdge(c, pki.ReadOnly, http.MethodGet, pki.BuildBaseURL(c.findNode(edgeName).AdminAddress)+"/metrics", nil)
+	if err != nil {
+		b.Fatal(err)
+	}
 	counts, total := map[string]float64{}, 0.0
 	for _, match := range regexp.MustCompile(`steer_steering_requests_total\{outcome="(\w+)"\} (\S+)`).FindAllStringSubmatch(string(metrics), -1) {
 		counts[match[1]], _ = strconv.ParseFloat(match[2], 64)
@@ -141,20 +147,19 @@ func readDecidedShare(b *testing.B, c *cluster) float64 {
 	return counts["decided"] / total
 }
 
-func callEdge(b *testing.B, c *cluster, credential pki.Credential, method, url string, body []byte) []byte {
+func callEdge(c *cluster, credential pki.Credential, method, url string, body []byte) ([]byte, error) {
 	client, err := pki.NewHTTPClient(c.SecretsDirectory, credential)
 	if err != nil {
-		b.Fatal(err)
+		return nil, err
 	}
-	defer client.CloseIdleConnections()
 	request, _ := http.NewRequest(method, url, bytes.NewReader(body))
+	request.Close = true
 	response, err := client.Do(request)
 	if err != nil {
-		b.Fatal(err)
+		return nil, err
 	}
 	defer response.Body.Close()
-	reply, _ := io.ReadAll(response.Body)
-	return reply
+	return io.ReadAll(response.Body)
 }
 
 // BenchmarkSteering compares a real edge process on one core with a net/http server that answers the same requests
@@ -175,27 +180,29 @@ func BenchmarkSteering(b *testing.B) {
 
 // BenchmarkCDNLog posts lines of the example nginx format, with the CMCD of hls.js, to a real edge process on one core.
 func BenchmarkCDNLog(b *testing.B) {
-	const lineCount = 20_000
+	const lineCount, senderCount = 10_000, 2
 	c := startCluster(b, oneCore)
 	c.startReporting(b)
-	tokens, random := mintTokens(b, c), rand.New(rand.NewPCG(2, 2))
+	tokens, address := mintTokens(b, c), pki.BuildBaseURL(c.findNode(edgeName).PublicAddress)+"/v1/cdn-logs"
 	members := url.QueryEscape(`bl=6000,br=3032,cid="match-1",d=2000,dl=6000,mtp=61900,nor="s2-7.m4s",ot=v,rtp=7700,sf=h,` +
 		`sid="6e2fb550-c457-41e9-bb97-0800200c9a66",st=l`)
-	var body []byte
-	for b.Loop() {
-		b.StopTimer()
-		prefix := fmt.Sprintf(`{"time":%.3f,"pop":%q,"token":"`, clock.FromTime(time.Now()).Seconds(), popName)
-		body = body[:0]
-		for range lineCount {
-			body = append(append(body, prefix...), tokens[random.IntN(len(tokens))]...)
-			body = append(append(append(body, `","path":"/live/segment-2-123.m4s","kbps":3000,"status":200,"bytes":751234,"cmcd":"`...), members...), ",,,,\"}\n"...)
+	postBatches := func(until time.Time, accepted *atomic.Int64) error {
+		for body := []byte{}; time.Now().Before(until); body = body[:0] {
+			prefix := fmt.Sprintf(`{"time":%.3f,"pop":%q,"token":"`, clock.FromTime(time.Now()).Seconds(), popName)
+			for range lineCount {
+				body = append(append(body, prefix...), tokens[rand.IntN(len(tokens))]...)
+				body = append(append(append(body, `","path":"/live/segment-2-123.m4s","kbps":3000,"status":"200","bytes":751234,"cmcd":"`...), members...), ",,,,\"}\n"...)
+			}
+			var result struct{ Accepted int }
+			reply, err := callEdge(c, pki.LogStream, http.MethodPost, address, body)
+			if err != nil || json.Unmarshal(reply, &result) != nil || result.Accepted != lineCount {
+				return fmt.Errorf("result %s and error %w, expected %d accepted lines", reply, err, lineCount)
+			}
+			accepted.Add(lineCount)
 		}
-		b.StartTimer()
-		var result struct{ Accepted int }
-		reply := callEdge(b, c, pki.LogStream, http.MethodPost, pki.BuildBaseURL(c.findNode(edgeName).PublicAddress)+"/v1/cdn-logs", body)
-		if json.Unmarshal(reply, &result) != nil || result.Accepted != lineCount {
-			b.Fatalf("the result is %s, expected %d accepted lines", strings.TrimSpace(string(reply)), lineCount)
-		}
+		return nil
 	}
-	b.ReportMetric(float64(b.N*lineCount)/b.Elapsed().Seconds(), "records/s")
+	for b.Loop() {
+		b.ReportMetric(measureRate(b, senderCount, func(_ int, until time.Time, accepted *atomic.Int64) error { return postBatches(until, accepted) }), "records/s")
+	}
 }
