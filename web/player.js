@@ -30,7 +30,7 @@ class SteeringClient {
   #request;
   /** @type {{kbps: number, completedAt: number} | undefined} */
   #throughput;
-  #url = '';
+  #origin = '';
   #bitrateKbps = 0;
   #errorCount = 0;
   #hasPlayed = false;
@@ -82,7 +82,7 @@ class SteeringClient {
    * @param {string} url
    */
   recordError(url) {
-    if (!url.includes(STEERING_PATH) && (!this.#url || getOrigin(url) === getOrigin(this.#url))) {
+    if (!url.includes(STEERING_PATH) && (!this.#origin || getOrigin(url) === this.#origin)) {
       this.#errorCount++;
     }
     if (url === this.#request?.url) {
@@ -150,18 +150,18 @@ class SteeringClient {
    * @param {string} url
    */
   #observePath(url) {
-    if (this.#url && getOrigin(url) !== getOrigin(this.#url)) {
+    if (this.#origin && getOrigin(url) !== this.#origin) {
       this.#throughput = undefined;
       this.#errorCount = 0;
     }
-    this.#url = url.split('?')[0];
+    this.#origin = getOrigin(url);
   }
 
   /** @param {number} now */
   #buildMembers(now) {
     const members = ['v=2', `sta=${this.#getPlayerState()}`, `bl=(${Math.round(1000 * measureBuffer(this.#video))})`];
-    if (this.#url) {
-      members.push(`url=${JSON.stringify(this.#url)}`, `br=(${Math.round(this.#bitrateKbps)})`);
+    if (this.#origin) {
+      members.push(`url="${this.#origin}"`, `br=(${Math.round(this.#bitrateKbps)})`);
     }
     if (this.#throughput && now - this.#throughput.completedAt <= MAX_THROUGHPUT_AGE_MS) {
       members.push(`mtp=(${Math.ceil(this.#throughput.kbps)})`);

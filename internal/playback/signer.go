@@ -1,7 +1,6 @@
 package playback
 
 import (
-	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -79,7 +78,7 @@ func (s *Signer) AppendSigned(text []byte, state *State) []byte {
 // Verify returns the state that text holds, if its signature is valid. The caller checks State.ExpiresAt.
 func (s *Signer) Verify(text []byte) (state State, valid bool) {
 	// A CDN tells sessions apart by the text, so each state has only one valid spelling.
-	if len(text) != textLength || bytes.ContainsAny(text[:2*sessionSize], "ABCDEF") {
+	if len(text) != textLength || slices.ContainsFunc(text[:2*sessionSize], isUpperCase) {
 		return State{}, false
 	}
 	work := s.workspaces.Get().(*workspace)
@@ -94,6 +93,8 @@ func (s *Signer) Verify(text []byte) (state State, valid bool) {
 	}
 	return decodeState((*[stateSize]byte)(work.data[:])), true
 }
+
+func isUpperCase(character byte) bool { return character >= 'A' && character <= 'Z' }
 
 // computeMAC authenticates the purpose and the signed part of w.data: 55 bytes, which is one SHA-256 block.
 func (w *workspace) computeMAC(key pki.Key, purpose Purpose) []byte {

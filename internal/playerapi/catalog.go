@@ -33,6 +33,8 @@ type catalog struct {
 	// popByName and quotedPopNames avoid an allocation per request.
 	popByName      map[string]topology.PopID
 	quotedPopNames [][]byte
+	// popNameByOrigin has an empty name for an origin that several PoPs share.
+	popNameByOrigin map[string][]byte
 	// limitsKbps are the bitrate limits that players receive, by rung.
 	limitsKbps  []uint32
 	limitsJSON  []byte
@@ -76,11 +78,17 @@ func newCatalog(current *settings.Settings, self topology.NodeID, databases []*m
 		resolver:  audience.NewResolver(t, regions, databases),
 		proxies:   audience.NewTrustedProxies(t.Deployment.Audience),
 		interval:  roundUpToSecond(clock.FromDuration(t.Deployment.Player.ReportInterval)),
-		popByName: map[string]topology.PopID{}, limitsKbps: computeLimits(t.Ladder),
+		popByName: map[string]topology.PopID{}, popNameByOrigin: map[string][]byte{}, limitsKbps: computeLimits(t.Ladder),
 	}
 	for index, pop := range t.Pops {
 		quoted, _ := json.Marshal(pop.Name)
 		c.quotedPopNames, c.popByName[pop.Name] = append(c.quotedPopNames, quoted), topology.PopID(index)
+		origin := strings.ToLower(string(cutOrigin([]byte(t.Deployment.Pops[index].BaseURL))))
+		if _, isShared := c.popNameByOrigin[origin]; isShared {
+			c.popNameByOrigin[origin] = nil
+		} else {
+			c.popNameByOrigin[origin] = []byte(pop.Name)
+		}
 	}
 	c.limitsJSON, _ = json.Marshal(c.limitsKbps)
 	for _, kbps := range c.limitsKbps {
@@ -130,16 +138,18 @@ func (c *catalog) findPathway(cohort topology.CohortID, name []byte) topology.Po
 	return topology.NoPop
 }
 
-// findPathOfURL returns the PoP of cohort's region that has the longest base URL of url, or topology.NoPop.
+// findPathOfURL returns the only PoP that has the origin of url, or topology.NoPop.
 func (c *catalog) findPathOfURL(cohort topology.CohortID, url []byte) topology.PopID {
-	found, foundLength := topology.NoPop, 0
-	for _, pop := range c.topology.Regions[cohort.Region()].Pops {
-		base := strings.TrimSuffix(c.topology.Deployment.Pops[pop].BaseURL, "/")
-		if rest, hasBase := bytes.CutPrefix(url, []byte(base)); hasBase && len(base) > foundLength && (len(rest) == 0 || rest[0] == '/') {
-			found, foundLength = pop, len(base)
-		}
+	return c.findPathway(cohort, c.popNameByOrigin[string(cutOrigin(url))])
+}
+
+// cutOrigin returns the scheme and authority of url.
+func cutOrigin(url []byte) []byte {
+	_, authority, _ := bytes.Cut(url, []byte("://"))
+	if length := bytes.IndexByte(authority, '/'); length >= 0 {
+		return url[:len(url)-len(authority)+length]
 	}
-	return found
+	return url
 }
 
 // pathwayList is a PATHWAY-PRIORITY: distinct PoPs, best first.

@@ -44,6 +44,9 @@ type logRecord struct {
 	expiresAt   clock.Millis
 	measurement measurement
 	cohort      topology.CohortID
+	// found is the session if this edge knows it, and isPolling says whether it polls here.
+	found     *session
+	isPolling bool
 }
 
 // logBatch is one request's progress.
@@ -158,14 +161,18 @@ func readNumber(object *fastjson.Value, key string) float64 {
 
 // flushRecords runs inside Options.Do.
 func (b *logBatch) flushRecords(now clock.Millis, edge Edge) {
+	b.findSessions(now)
 	for index := range b.records {
 		record := &b.records[index]
 		if age := now - record.measurement.at; age > telemetry.MaxWindow || age < -clock.MaxSkew || now >= record.expiresAt {
 			b.result.Stale++
 			continue
 		}
-		current := b.findSession(now, record.session)
-		if current == nil || !current.addReported(now, &record.measurement, b.catalog.interval) {
+		current := record.found
+		if current == nil && !b.replicated {
+			current = b.server.sessions.findOrCreate(now, record.session)
+		}
+		if current == nil || b.replicated && !record.isPolling || !current.addReported(now, &record.measurement, b.catalog.interval) {
 			b.result.Ignored++
 			continue
 		}
@@ -179,13 +186,14 @@ func (b *logBatch) flushRecords(now clock.Millis, edge Edge) {
 	b.records, b.reports = b.records[:0], b.reports[:0]
 }
 
-// findSession returns the session whose records this edge uses, or nil.
-func (b *logBatch) findSession(now clock.Millis, id uint64) *session {
-	if !b.replicated {
-		return b.server.sessions.findOrCreate(now, id)
+// findSessions loads the sessions of the records. The loads of each loop are independent, so the processor overlaps
+// their cache misses.
+func (b *logBatch) findSessions(now clock.Millis) {
+	for index := range b.records {
+		b.records[index].found = b.server.sessions.find(now, b.records[index].session)
 	}
-	if found := b.server.sessions.find(now, id); found != nil && found.isPolling(now, b.catalog.interval) {
-		return found
+	for index := range b.records {
+		record := &b.records[index]
+		record.isPolling = record.found != nil && record.found.isPolling(now, b.catalog.interval)
 	}
-	return nil
 }

@@ -35,7 +35,7 @@ func (s *Server) handleCMCD(writer http.ResponseWriter, request *http.Request) {
 	if !complete {
 		return
 	}
-	c, q := s.getCatalog(), parseQuery(request)
+	c, q := s.getCatalog(), parseQuery(request, []byte(request.URL.RawQuery))
 	records := s.collectRecords(request, &q, body)
 	if len(records) > 0 {
 		q.record.SessionID = records[0].SessionID

@@ -4,16 +4,12 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/player"
 )
 
-var (
-	exposedHeaders  = []string{"CMSD-Dynamic"}
-	manifestBuffers = sync.Pool{New: func() any { return new([]byte) }}
-)
+var exposedHeaders = []string{"CMSD-Dynamic"}
 
 // writeManifest writes the form that hls.js, dash.js, Shaka Player and ExoPlayer all accept: a whole TTL of at least
 // 1, an absolute RELOAD-URI, a nonempty PATHWAY-PRIORITY without repeats, and no PATHWAY-CLONES.
@@ -25,9 +21,7 @@ func (s *Server) writeManifest(writer http.ResponseWriter, request *http.Request
 	header["Content-Type"], header["Cache-Control"] = jsonType, noStore
 	header["Access-Control-Allow-Origin"], header["Access-Control-Expose-Headers"] = anyOrigin, exposedHeaders
 
-	buffer := manifestBuffers.Get().(*[]byte)
-	defer manifestBuffers.Put(buffer)
-	body := strconv.AppendInt(append((*buffer)[:0], `{"VERSION":1,"TTL":`...), int64(p.ttl/clock.Second), 10)
+	body := strconv.AppendInt(append(p.buffer[:0], `{"VERSION":1,"TTL":`...), int64(p.ttl/clock.Second), 10)
 	body = appendEdgeURL(append(body, `,"RELOAD-URI":"`...), request, c, p)
 	body = s.reloads.AppendSigned(append(body, SteerPath+"?state="...), &p.state)
 	body = append(body, `","PATHWAY-PRIORITY":[`...)
@@ -36,8 +30,8 @@ func (s *Server) writeManifest(writer http.ResponseWriter, request *http.Request
 	}
 	body = strconv.AppendUint(append(body[:len(body)-1], `],"X-CEILING-KBPS":`...), uint64(c.limitsKbps[rung]), 10)
 	body = strconv.AppendInt(append(body, `,"X-CEILING-HOLD-MS":`...), int64(hold), 10)
-	*buffer = append(append(append(body, `,"X-CEILING-STEPS-KBPS":`...), c.limitsJSON...), '}')
-	_, _ = writer.Write(*buffer)
+	p.buffer = append(append(append(body, `,"X-CEILING-STEPS-KBPS":`...), c.limitsJSON...), '}')
+	_, _ = writer.Write(p.buffer)
 }
 
 // findRungAndHold returns the rung that ceiling permits now, and the time until its next step down.

@@ -27,12 +27,16 @@ type query struct {
 	record cmcd.Record
 }
 
-func parseQuery(request *http.Request) (q query) {
+// parseQuery decodes in place, in rawQuery, which is a copy of the request's query.
+func parseQuery(request *http.Request, rawQuery []byte) (q query) {
 	var encodedCMCD []byte
-	for parameter := range bytes.SplitSeq([]byte(request.URL.RawQuery), []byte("&")) {
+	for parameter := range bytes.SplitSeq(rawQuery, []byte("&")) {
 		name, value, _ := bytes.Cut(parameter, []byte("="))
 		if target := q.findParameter(name); target != nil {
-			*target = bytes.Trim(cmcd.DecodePercent(value), `" `)
+			*target = value
+			if bytes.IndexByte(value, '%') >= 0 {
+				*target = cmcd.DecodePercent(value)
+			}
 		} else if bytes.EqualFold(name, []byte("CMCD")) {
 			encodedCMCD = value
 		}

@@ -16,20 +16,22 @@ const (
 
 // session is what an edge remembers of a session between requests. Losing it costs at most one measurement.
 type session struct {
+	// The fields up to hasPlayed are all that a log record uses. They share two cache lines.
+
+	// polledAt is the time of the last steering request here, or 0.
+	polledAt clock.Millis
+	// pending holds the measurements that arrived since the last report.
+	pending measurement
+	// nextReportAt is the theoretical arrival time of the rate limit.
+	nextReportAt clock.Millis
+	createdAt    clock.Millis
+	hasPlayed    bool
 	// issued is the newest state that this edge issued or saw. Its IssuedAt is 0 if there is none.
 	issued playback.State
 	// echoed is the state that the player sent in its last steering request, and so is known to hold.
-	echoed playback.State
-	permit permit
-	// polledAt is the time of the last steering request here, or 0.
-	polledAt  clock.Millis
-	createdAt clock.Millis
-	// nextReportAt is the theoretical arrival time of the rate limit.
-	nextReportAt clock.Millis
-	playerClock  playerClock
-	// pending holds the measurements that arrived since the last report.
-	pending   measurement
-	hasPlayed bool
+	echoed      playback.State
+	permit      permit
+	playerClock playerClock
 }
 
 // isPolling reports whether the player asks this edge for its directives.

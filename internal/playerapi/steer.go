@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"strconv"
+	"sync"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/playback"
@@ -37,14 +38,20 @@ type poll struct {
 	ttl        clock.Millis
 	pathways   pathwayList
 	useSibling bool
+	// buffer holds the query, and then the response's body.
+	buffer []byte
 }
+
+var polls = sync.Pool{New: func() any { return &poll{} }}
 
 // handleSteer answers every authorized request with 200 and a valid steering manifest, because most players stop
 // polling after an error.
 func (s *Server) handleSteer(writer http.ResponseWriter, request *http.Request) {
-	c, q := s.getCatalog(), parseQuery(request)
+	c, p := s.getCatalog(), polls.Get().(*poll)
+	defer polls.Put(p)
+	*p = poll{ttl: c.interval, buffer: append(p.buffer[:0], request.URL.RawQuery...)}
+	q := parseQuery(request, p.buffer)
 	addCount(s.metrics.badKeys, q.record.BadKeyCount)
-	p := &poll{ttl: c.interval}
 	if p.state, p.kind = s.authenticate(c, request, &q); p.kind != credentialNone {
 		p.selectReportedPath(c, &q)
 		p.measurement = c.convertRecord(p.state.Cohort, &q.record)
