@@ -15,6 +15,10 @@ const (
 	plannedDwell = 10 * clock.Second
 	// rescueDwell is how long a session stays on a healthy PoP before a rescue, since its last mile may be at fault.
 	rescueDwell = 3 * clock.Second
+	// rescueMemory is how long after a rescue a second one counts as a repetition.
+	rescueMemory = 20 * clock.Second
+	// maxRescueCount bounds the backoff of repeated rescues.
+	maxRescueCount = suspectRescueCount + 5
 	// reversalDwell is how long a session does not return to its previous path.
 	reversalDwell = 65 * clock.Second
 	// upgradeDwell is how long a slow session stays on a path that it took for its speed.
@@ -51,7 +55,6 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 	}
 	c := decision{Request: r, now: now, session: s, pathIndex: -1}
 	c.isReversible = r.Fresh || float32(now-d.freshAt[region]) <= d.model.intervalMs
-	s.proposedFlags = 0
 	if report.Path == topology.NoPop {
 		return d.proposeMove(&c, 0, d.selectPath(&c, moveJoin), moveJoin)
 	}
@@ -84,13 +87,7 @@ func (d *Dispatcher) proposeMove(c *decision, stayRung, targetIndex int, kind mo
 		}
 		return Proposal{StayRung: stayRung, MoveTo: topology.NoPop}
 	}
-	switch kind {
-	case moveProbe:
-		c.session.proposedFlags = isProbe
-	case moveUpgrade, moveExplore:
-		c.session.proposedFlags = isUpgraded
-	default:
-	}
+	c.session.proposedKind = kind
 	return Proposal{StayRung: stayRung, MoveTo: topology.PopID(c.Lease.Pops[targetIndex]), MoveRung: d.selectMoveRung(c, targetIndex, kind)}
 }
 
@@ -98,7 +95,12 @@ func (d *Dispatcher) proposeMove(c *decision, stayRung, targetIndex int, kind mo
 func (d *Dispatcher) selectMoveKind(c *decision) moveKind {
 	s, report := c.session, c.Report
 	if d.needsRescue(c) {
-		return moveRescue
+		// Rescues that do not help spend tokens that others need, so they back off exponentially.
+		if !s.isSuspect() || d.pops[report.Path].isFailing() || s.movedAt.getAge(c.now) >= rescueDwell<<(s.rescueCount-suspectRescueCount) {
+			return moveRescue
+		}
+	} else if s.rescueCount > 0 && s.movedAt.getAge(c.now) > rescueMemory {
+		s.rescueCount = 0
 	}
 	if c.pathIndex < 0 || !d.settings.IsPopAllowed(c.now, report.Cohort, report.Path) {
 		// Each session has its turn once per period. A random draw would leave a few on the path for minutes.

@@ -144,7 +144,18 @@ func (d *Dispatcher) BuildObservation(_ clock.Millis, pop topology.PopID) *messa
 
 // RecordMove notes that the guard accepted a proposed move or join.
 func (d *Dispatcher) RecordMove(now clock.Millis, s *Session, r *Request, to topology.PopID) {
-	s.flags, s.movedAt, s.errorCount, s.slowCount = s.proposedFlags, newStamp(now), 0, 0
+	s.flags, s.movedAt, s.errorCount, s.slowCount = 0, newStamp(now), 0, 0
+	switch s.proposedKind {
+	case moveProbe:
+		s.flags = isProbe
+	case moveUpgrade, moveExplore:
+		s.flags = isUpgraded
+	case moveRescue:
+		if d.isPredictive {
+			s.rescueCount = min(s.rescueCount+1, maxRescueCount)
+		}
+	default:
+	}
 	d.pops[to].probeAt = now
 	if r.Report.Path == topology.NoPop {
 		s.flags |= hasJustJoined

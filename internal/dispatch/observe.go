@@ -26,7 +26,7 @@ func (d *Dispatcher) Observe(now clock.Millis, s *Session, report *player.Report
 	if rateKbps > 0 {
 		annotation.Rate = telemetry.EncodeRate(uint32(rateKbps))
 	}
-	if measuredAt := report.MeasuredAt(); now-measuredAt <= maxSampleAge {
+	if measuredAt := report.MeasuredAt(); now-measuredAt <= maxSampleAge && !s.isSuspect() {
 		if view.current.oldestAt == 0 || measuredAt < view.current.oldestAt {
 			view.current.oldestAt = measuredAt
 		}
@@ -51,14 +51,14 @@ func takeEventFlags(s *Session, report *player.Report) telemetry.EventFlags {
 	if report.Flags&player.Stalled != 0 {
 		flags |= telemetry.EventStalled
 	}
-	if report.ErrorCount > 0 {
+	if report.ErrorCount > 0 && !s.isSuspect() {
 		flags |= telemetry.EventError
 	}
 	if s.flags&hasJustJoined != 0 {
 		flags |= telemetry.EventJoined
 		s.flags &^= hasJustJoined
 	}
-	if s.flags&(isProbe|isUpgraded) != 0 {
+	if s.flags&(isProbe|isUpgraded) != 0 || s.isSuspect() {
 		flags |= telemetry.EventSelected
 	}
 	return flags

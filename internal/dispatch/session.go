@@ -20,6 +20,9 @@ func (s stamp) getAge(now clock.Millis) clock.Millis {
 	return clock.Millis(newStamp(now) - s)
 }
 
+// suspectRescueCount is the number of rescues in a row from which a session is suspect.
+const suspectRescueCount = 2
+
 type sessionFlags uint8
 
 const (
@@ -42,6 +45,12 @@ type Session struct {
 	flags      sessionFlags
 	// slowCount is the number of consecutive reports in which the path limited the bitrate.
 	slowCount uint8
-	// proposedFlags replace flags if the guard accepts the proposed move.
-	proposedFlags sessionFlags
+	// rescueCount is the number of rescues since the session last played untroubled for rescueMemory.
+	rescueCount uint8
+	// proposedKind is the kind of the move in the last proposal.
+	proposedKind moveKind
 }
+
+// isSuspect reports whether the session's trouble has followed it across paths. Its last mile is then at fault, or its
+// reports are false, so they say nothing about a PoP.
+func (s *Session) isSuspect() bool { return s.rescueCount >= suspectRescueCount }

@@ -63,8 +63,8 @@ func (f *forecaster) selectStandbyPops(s *shardState) {
 	}
 }
 
-// sumFlows sets the rates of planned arrivals, planned departures and joins that drafts cause.
-func (f *forecaster) sumFlows(s *shardState, drafts []draft) {
+// sumFlows sets the mean rates of planned arrivals, planned departures and joins that drafts cause in the next seconds.
+func (f *forecaster) sumFlows(s *shardState, drafts []draft, seconds float64) {
 	clear(f.arrivals)
 	clear(f.departures)
 	clear(f.joins)
@@ -76,8 +76,8 @@ func (f *forecaster) sumFlows(s *shardState, drafts []draft) {
 		var moveRate float64
 		for index, cell := range getRow(s, s.cells, cohortIndex) {
 			if rate := d.options[index].departureRate; rate > 0 {
-				// The path empties, so the mean rate over the dead time is below the initial one.
-				departures := float64(cell.Viewers) * rate / (1 + rate*deadTimeSeconds/2)
+				// The path empties, so the mean rate is below the initial one.
+				departures := float64(cell.Viewers) * rate / (1 + rate*seconds/2)
 				f.departures[index] += departures
 				moveRate += departures
 			}
@@ -93,7 +93,7 @@ func (f *forecaster) sumFlows(s *shardState, drafts []draft) {
 // limitArrivals bids for the planned arrivals, and scales the drafts down to the shard's share of each PoP. The shares
 // bound the sum over all shards, so the gain of the loop does not grow with their number.
 func (f *forecaster) limitArrivals(s *shardState, drafts []draft, bids []*message.CapacityBid) {
-	f.sumFlows(s, drafts)
+	f.sumFlows(s, drafts, 0)
 	admitted, isLimited := make([]float64, len(s.paths)), false
 	for index, requested := range f.arrivals {
 		bids[index].ArrivalsPerSecond, admitted[index] = float32(requested), 1
@@ -118,13 +118,13 @@ func (f *forecaster) limitArrivals(s *shardState, drafts []draft, bids []*messag
 		}
 		d.constrainWeights(s, cohortIndex)
 	}
-	f.sumFlows(s, drafts)
 }
 
 // forecastViewers bids for the viewers that each path will have after the dead time, so that its level falls before
 // they arrive. It does not count on departures, which need tokens elsewhere.
-func (f *forecaster) forecastViewers(s *shardState, bids []*message.CapacityBid) {
+func (f *forecaster) forecastViewers(s *shardState, drafts []draft, bids []*message.CapacityBid) {
 	seconds := min(s.parameters.HorizonSeconds, deadTimeSeconds)
+	f.sumFlows(s, drafts, seconds)
 	forecast := pendingForecast{s.Now + clock.Millis(seconds*1000), make([]float64, len(s.paths))}
 	for index := range s.paths {
 		p := &s.paths[index]

@@ -181,6 +181,6 @@ func (m *predictive) planDepartures(s *shardState, cohortIndex int, d *draft) {
 
 func (m *predictive) finish(s *shardState, drafts []draft, bids []*message.CapacityBid) {
 	m.forecaster.limitArrivals(s, drafts, bids)
-	m.forecaster.forecastViewers(s, bids)
+	m.forecaster.forecastViewers(s, drafts, bids)
 	m.forecaster.bidForHeadroom(s, m.prices, bids)
 }

@@ -1,0 +1,151 @@
+package systemtest
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/topology"
+)
+
+func runPolicy(t *testing.T, s *scenario.Scenario, name string, parameters map[string]float64) *report.Report {
+	t.Helper()
+	copied := *s
+	copied.Policy.Name, copied.Policy.Parameters = name, parameters
+	return startSystem(t, &copied, engine.Options{}).requirePromises()
+}
+
+func TestPredictivePolicyHalvesTheStallsOfBothRivals(t *testing.T) {
+	t.Parallel()
+	for name, event := range map[string]scenario.Event{
+		"outage":          {Type: scenario.EventPopDown, Pops: "alpha-*"},
+		"silent brownout": {Type: scenario.EventPopCapacity, Pops: "bravo-*", Factor: new(0.15), Silent: true},
+		"peering":         {Type: scenario.EventPeering, Cohorts: "*/isp001/*", Pops: "alpha-*", Factor: new(0.1), ErrorRate: 0.2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(100 * time.Second)
+			event.At = 45 * time.Second
+			s.Warmup, s.Budget.Window, s.Events = 30*time.Second, 10*time.Minute, []scenario.Event{event}
+			predictive := runPolicy(t, s, "mpc", nil)
+			for _, policyName := range []string{"reactive", "bandit"} {
+				if rival := runPolicy(t, s, policyName, nil); predictive.StallRatio > rival.StallRatio/2 || predictive.QoE < rival.QoE {
+					t.Errorf("mpc:\n%s%s:\n%s", predictive.FormatSummary(), policyName, rival.FormatSummary())
+				}
+			}
+		})
+	}
+}
+
+func TestFlappingPopCausesNoReversals(t *testing.T) {
+	t.Parallel()
+	s := newScenario(200 * time.Second)
+	for at := 30 * time.Second; at < s.Duration; at += 30 * time.Second {
+		s.Events = append(s.Events, scenario.Event{At: at, For: 15 * time.Second, Type: scenario.EventPopDown, Pops: "alpha-r01-1"})
+	}
+	if result := runPolicy(t, s, "mpc", nil); result.ReversalRatio >= 0.02 || result.MovesPerViewerHour == 0 {
+		t.Errorf("expected moves with a reversal_ratio below 0.02:\n%s", result.FormatSummary())
+	}
+}
+
+func TestSlowLastMileIsNotMovedToPremiumPaths(t *testing.T) {
+	t.Parallel()
+	s := newScenario(120 * time.Second)
+	s.Budget.Window, s.Budget.CapRatio = 10*time.Minute, 0.8
+	s.Events = []scenario.Event{{At: 30 * time.Second, Type: scenario.EventAccess, Cohorts: "r01/isp001/*", Factor: new(0.3)}}
+	if result := runPolicy(t, s, "mpc", nil); result.PremiumByteRatio > 0.002 {
+		t.Errorf("premium_byte_ratio = %.4f, expected at most 0.002", result.PremiumByteRatio)
+	}
+}
+
+// lie changes the report of a dishonest session.
+type lie func(random *rand.Rand, pops []topology.Pop, r *player.Report)
+
+func claimFailure(_ *rand.Rand, _ []topology.Pop, r *player.Report) {
+	r.Flags |= player.Stalled | player.HasRequest | player.HasBuffer
+	r.BufferMs, r.RequestAgeMs, r.RequestBytes, r.ErrorCount = 0, 3000, 0, math.MaxUint8
+}
+
+var lies = map[string]lie{
+	"failure everywhere": claimFailure,
+	"failure of one provider": func(random *rand.Rand, pops []topology.Pop, r *player.Report) {
+		if pops[r.Path].Provider == 0 {
+			claimFailure(random, pops, r)
+		}
+	},
+	"failure of a PoP that it does not use": func(random *rand.Rand, pops []topology.Pop, r *player.Report) {
+		r.Path = 2
+		claimFailure(random, pops, r)
+	},
+	"failure of the premium PoP": func(random *rand.Rand, pops []topology.Pop, r *player.Report) {
+		r.Path = topology.PopID(slices.IndexFunc(pops, func(pop topology.Pop) bool { return pop.Premium }))
+		claimFailure(random, pops, r)
+	},
+	"one provider is slow, and the others are fast": func(_ *rand.Rand, pops []topology.Pop, r *player.Report) {
+		r.Flags, r.ThroughputKbps = r.Flags&^player.HasRequest|player.HasThroughput, math.MaxUint32
+		if pops[r.Path].Provider == 0 {
+			r.ThroughputKbps = 1
+		}
+	},
+	"highest bitrate": func(_ *rand.Rand, _ []topology.Pop, r *player.Report) {
+		r.BitrateKbps, r.ThroughputKbps = math.MaxUint32, math.MaxUint32
+	},
+	"old measurements": func(random *rand.Rand, _ []topology.Pop, r *player.Report) { r.ElapsedMs -= random.Int32N(8000) },
+	"random values": func(random *rand.Rand, _ []topology.Pop, r *player.Report) {
+		r.BitrateKbps, r.ThroughputKbps, r.BufferMs = random.Uint32N(20_000), random.Uint32()>>random.IntN(32), random.Uint32N(10_000)
+		r.RequestAgeMs, r.RequestBytes, r.ErrorCount = uint16(random.IntN(5000)), random.Uint32()>>random.IntN(32), uint8(random.IntN(3))
+		r.Flags = player.ReportFlags(random.IntN(int(player.Leaving)))
+	},
+}
+
+// measureHonestQoE returns the QoE of the 95% of sessions that never lie, from their own reports. The others apply
+// change, which may be nil. A PoP collapses halfway through.
+func measureHonestQoE(t *testing.T, change lie) float64 {
+	t.Helper()
+	world := newScenario(120 * time.Second)
+	world.Budget.Window = 10 * time.Minute
+	world.Events = []scenario.Event{{At: 70 * time.Second, Type: scenario.EventPopCapacity, Pops: "bravo-r01-1", Factor: new(0.15)}}
+	s, random := startSystem(t, world, engine.Options{}), rand.New(rand.NewPCG(1, 2))
+	pops := topology.New(world.BuildDeployment(time.Unix(0, 0))).Pops
+	var sum, count float64
+	s.OnRequest = append(s.OnRequest, func(exchange *engine.Exchange) {
+		for index := range exchange.Reports {
+			r := &exchange.Reports[index]
+			isLiar := rand.NewPCG(r.Session, 0).Uint64()%20 == 0
+			switch {
+			case r.Path == topology.NoPop || r.Flags&player.Leaving != 0:
+			case isLiar && change != nil:
+				change(random, pops, r)
+			case !isLiar && r.Flags&(player.Stalled|player.Starting) != 0:
+				sum, count = sum-30, count+1
+			case !isLiar && r.BitrateKbps > 0:
+				sum, count = sum+math.Log(float64(r.BitrateKbps)/float64(world.LadderKbps[0])), count+1
+			}
+		}
+	})
+	if result, err := s.Finish(); err != nil || result.Violations.Sum() > 0 {
+		t.Fatalf("error %v, report %+v", err, result)
+	}
+	return sum / count
+}
+
+func TestFivePercentOfLyingSessionsCostTheOthersUnderOnePercent(t *testing.T) {
+	t.Parallel()
+	baseline := measureHonestQoE(t, nil)
+	for name, change := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			qoe := measureHonestQoE(t, change)
+			t.Logf("%s: qoe %.4f, %+.2f%% from %.4f", name, qoe, 100*(qoe/baseline-1), baseline)
+			if qoe < 0.99*baseline {
+				t.Errorf("qoe = %.4f, expected at least 99%% of %.4f", qoe, baseline)
+			}
+		})
+	}
+}
