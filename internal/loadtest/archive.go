@@ -95,7 +95,7 @@ func (m *Machine) WriteArchive(archivePath string) error {
 
 // ServeResults serves the machine's packed results to holders of the read-only token, until ctx is done.
 func (m *Machine) ServeResults(ctx context.Context) error {
-	secrets, err := pki.OpenStore(m.Run.GetSecretsDirectory(), m.plan.getIdentity())
+	secrets, err := pki.OpenStore(m.Run.GetSecretsDirectory(), m.plan.GetIdentity())
 	if err != nil {
 		return err
 	}

@@ -64,8 +64,8 @@ func (m *MachinePlan) String() string {
 	return strings.Join(names, " ")
 }
 
-// getIdentity returns the subject of the certificate with which the machine serves its results.
-func (m *MachinePlan) getIdentity() config.Node {
+// GetIdentity returns the subject of the certificate with which the machine serves its results.
+func (m *MachinePlan) GetIdentity() config.Node {
 	return config.Node{Name: "machine." + m.Host, Role: "machine", Address: m.ResultsAddress}
 }
 
@@ -95,7 +95,7 @@ func writeRunDirectory(directory string, s scenario.Scenario, plan *Plan, deploy
 	}
 	subjects := slices.Clone(deployment.Nodes)
 	for _, machine := range plan.Machines {
-		subjects = append(subjects, machine.getIdentity())
+		subjects = append(subjects, machine.GetIdentity())
 	}
 	if err := pki.Create(filepath.Join(directory, secretsDirectory), subjects); err != nil {
 		return err

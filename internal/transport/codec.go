@@ -22,6 +22,10 @@ type frame struct {
 	byteCount int
 }
 
+// bufferPool has size classes up to 1 MiB. gRPC's default has none between 32 KiB and 1 MiB, where most
+// batches fall, and it clears a whole buffer at each reuse.
+var bufferPool = mem.NewTieredBufferPool(256, 1<<10, 4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20)
+
 // frameCodec encodes payloads straight into a pooled buffer; a wrapper message would copy each of them twice more.
 type frameCodec struct{}
 
@@ -34,8 +38,7 @@ func (frameCodec) Marshal(value any) (mem.BufferSlice, error) {
 		size += protowire.SizeBytes(proto.Size(envelope.Header)) +
 			protowire.SizeBytes(len(proto.MessageName(envelope.Payload))) + protowire.SizeBytes(proto.Size(envelope.Payload))
 	}
-	pool := mem.DefaultBufferPool()
-	buffer := pool.Get(size)
+	buffer := bufferPool.Get(size)
 	data := (*buffer)[:0]
 	for _, envelope := range encoded.envelopes {
 		var headerErr, payloadErr error
@@ -47,7 +50,7 @@ func (frameCodec) Marshal(value any) (mem.BufferSlice, error) {
 		}
 	}
 	*buffer, encoded.byteCount = data, len(data)
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
+	return mem.BufferSlice{mem.NewBuffer(buffer, bufferPool)}, nil
 }
 
 // appendMessage requires that proto.Size has been called on value.
@@ -57,7 +60,7 @@ func appendMessage(data []byte, value proto.Message) ([]byte, error) {
 }
 
 func (frameCodec) Unmarshal(buffers mem.BufferSlice, value any) error {
-	buffer := buffers.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := buffers.MaterializeToBuffer(bufferPool)
 	defer buffer.Free()
 	decoded, data := value.(*frame), buffer.ReadOnlyData()
 	decoded.byteCount = len(data)

@@ -1,0 +1,157 @@
+//go:build extended
+
+package loadtest
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/launcher"
+	"kiwara.example/steer/internal/launcher/launchertest"
+	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/topology"
+)
+
+var viewerCount = flag.Int("viewers", 20_000, "peak viewers of the tests of operations under load")
+
+const (
+	operationsDuration = 2 * time.Minute
+	// settleTime separates two steps of an operation.
+	settleTime = 3 * time.Second
+)
+
+// operation is what an operator does to a running cluster.
+type operation struct {
+	*testing.T
+	*Local
+}
+
+// playOperation performs operate during an incident, and returns the result if no promise was broken.
+func playOperation(t *testing.T, binary string, faults []scenario.Fault, operate func(operation)) *Result {
+	s := BuildBenchmark(operationsDuration)
+	s.Audience.PeakViewers, s.Warmup, s.Faults = *viewerCount, 10*time.Second, faults
+	s.Topology.Regions, s.Topology.ISPsPerRegion = 4, 10
+	local, err := NewLocal(LocalOptions{Scenario: s, Binary: binary, OutputDirectory: t.TempDir(), Display: &Display{Output: t.Output()}})
+	requireSuccess(t, err)
+	defer local.Close()
+	var result *Result
+	completed := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = local.Complete(t.Context())
+		completed <- err
+	}()
+	o := operation{t, local}
+	o.waitForTime(s.Warmup)
+	operate(o)
+	if now := local.GetTime(); now > s.Duration-settleTime {
+		t.Errorf("the operation lasted until %v, too close to the end of the run", now)
+	}
+	requireSuccess(t, <-completed)
+	result.PrintSummary(t.Output())
+	t.Logf("stall ratio %.3g", result.Report.StallRatio)
+	requireSuccess(t, result.Err())
+	return result
+}
+
+func (o operation) waitForTime(at time.Duration) { time.Sleep(at - o.GetTime()) }
+
+func TestOperationsUnderLoad(t *testing.T) {
+	binary := launchertest.BuildBinary(t)
+	stopEdge := []scenario.Fault{{At: 40 * time.Second, For: 30 * time.Second, Type: scenario.FaultKill, Targets: []scenario.Target{{Role: config.RoleEdge, Count: 1}}}}
+	for name, test := range map[string]struct {
+		faults  []scenario.Fault
+		operate func(operation)
+	}{
+		"None":           {nil, func(operation) {}},
+		"RollingRestart": {nil, restartEveryNode},
+		"Rotation":       {nil, rotateEverySecret},
+		"Growth":         {stopEdge, replaceNodes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			figures := playOperation(t, binary, test.faults, test.operate).Report
+			// Without steering, this incident stalls over 0.1% of viewer time; without allowances, ceilings fall to 365 kbit/s.
+			if figures.StallRatio > 0.001 || figures.MeanBitrateKbps < 4000 {
+				t.Errorf("stall ratio is %v and mean bitrate %.0f kbit/s", figures.StallRatio, figures.MeanBitrateKbps)
+			}
+		})
+	}
+}
+
+// restartEveryNode relies on the machine to start each node again, as a service manager would.
+func restartEveryNode(o operation) {
+	for _, node := range o.Deployment.Nodes {
+		previous := o.Cluster.GetProcess(node.Name)
+		requireSuccess(o, previous.Terminate())
+		launchertest.WaitUntil(o, node.Name+" has restarted", func() bool {
+			process := o.Cluster.GetProcess(node.Name)
+			return process != previous && process.GetReport() != nil
+		})
+		time.Sleep(settleTime)
+	}
+}
+
+func rotateEverySecret(o operation) {
+	for _, step := range pki.RotationSteps {
+		for _, secret := range pki.ListSecrets() {
+			requireSuccess(o, pki.Rotate(o.Run.GetSecretsDirectory(), secret, step, o.Deployment.Nodes))
+		}
+		time.Sleep(5 * pki.ReloadInterval)
+	}
+}
+
+// replaceNodes adds and removes a controller, an aggregator and an edge.
+func replaceNodes(o operation) {
+	added := []config.Node{{Name: "controller-9", Role: config.RoleController, Site: "site-a"}, {Name: "aggregator-9", Role: config.RoleAggregator, Site: "site-a"}}
+	for index := range added {
+		requireSuccess(o, launcher.AssignAddresses(&added[index], o.Cluster.Ports.Reserve))
+	}
+	grown := *o.Deployment
+	grown.Nodes = slices.Concat(grown.Nodes, added)
+	requireSuccess(o, pki.IssueCertificates(o.Run.GetSecretsDirectory(), added))
+	requireSuccess(o, o.Cluster.SetDeployment(&grown))
+	o.applyWithout(grown)
+	for _, node := range added {
+		requireSuccess(o, o.Cluster.Start(node.Name))
+	}
+	launchertest.WaitUntil(o, "the new controller leads a shard and the new aggregator is a primary", func() bool {
+		controller, aggregator := o.Cluster.GetProcess("controller-9").GetReport(), o.Cluster.GetProcess("aggregator-9").GetReport()
+		return controller != nil && len(controller.Status.LedGroups) > 0 && aggregator != nil && aggregator.Status.EventCount > 0
+	})
+
+	stop := o.Run.Scenario.Faults[0]
+	edge := string(o.Run.Scenario.SelectTargets(0, topology.New(o.Deployment), nil)[0])
+	o.waitForTime(stop.At + settleTime)
+	o.applyWithout(grown, "controller-1", "aggregator-1", edge)
+	launchertest.WaitUntil(o, "the removed controller leads nothing", func() bool {
+		return len(o.Cluster.GetProcess("controller-1").GetReport().Status.LedGroups) == 0
+	})
+	o.waitForTime(stop.At + stop.For - settleTime)
+	o.applyWithout(grown, "controller-1", "aggregator-1")
+	o.waitForTime(stop.At + stop.For + settleTime)
+	launchertest.WaitUntil(o, "the added edge has the newest settings and players", func() bool {
+		report := o.Cluster.GetProcess(edge).GetReport()
+		return report != nil && report.Status.SettingsVersion == 4 && report.Status.ReportCount > 0
+	})
+}
+
+// applyWithout makes deployment, less the named nodes, the next settings version.
+func (o operation) applyWithout(deployment config.Deployment, names ...string) {
+	deployment.Nodes = slices.DeleteFunc(slices.Clone(deployment.Nodes), func(node config.Node) bool { return slices.Contains(names, node.Name) })
+	data, err := deployment.Marshal()
+	requireSuccess(o, err)
+	path := filepath.Join(o.TempDir(), "deployment.yaml")
+	requireSuccess(o, os.WriteFile(path, data, 0o644))
+	command := exec.Command(o.Binary, "settings", "apply", "--deployment", path, "--secrets", o.Run.GetSecretsDirectory(), "--author", "test", "--reason", "growth")
+	if output, err := command.CombinedOutput(); err != nil {
+		o.Fatalf("settings apply: %v\n%s", err, output)
+	}
+}
