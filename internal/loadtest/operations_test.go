@@ -102,7 +102,7 @@ func restartEveryNode(o operation) {
 func rotateEverySecret(o operation) {
 	for _, step := range pki.RotationSteps {
 		for _, secret := range pki.ListSecrets() {
-			requireSuccess(o, pki.Rotate(o.Run.GetSecretsDirectory(), secret, step, o.Deployment.Nodes))
+			requireSuccess(o, pki.Rotate(o.Local.Run.GetSecretsDirectory(), secret, step, o.Deployment.Nodes))
 		}
 		time.Sleep(5 * pki.ReloadInterval)
 	}
@@ -116,7 +116,7 @@ func replaceNodes(o operation) {
 	}
 	grown := *o.Deployment
 	grown.Nodes = slices.Concat(grown.Nodes, added)
-	requireSuccess(o, pki.IssueCertificates(o.Run.GetSecretsDirectory(), added))
+	requireSuccess(o, pki.IssueCertificates(o.Local.Run.GetSecretsDirectory(), added))
 	requireSuccess(o, o.Cluster.SetDeployment(&grown))
 	o.applyWithout(grown)
 	for _, node := range added {
@@ -127,8 +127,8 @@ func replaceNodes(o operation) {
 		return controller != nil && len(controller.Status.LedGroups) > 0 && aggregator != nil && aggregator.Status.EventCount > 0
 	})
 
-	stop := o.Run.Scenario.Faults[0]
-	edge := string(o.Run.Scenario.SelectTargets(0, topology.New(o.Deployment), nil)[0])
+	stop := o.Local.Run.Scenario.Faults[0]
+	edge := string(o.Local.Run.Scenario.SelectTargets(0, topology.New(o.Deployment), nil)[0])
 	o.waitForTime(stop.At + settleTime)
 	o.applyWithout(grown, "controller-1", "aggregator-1", edge)
 	launchertest.WaitUntil(o, "the removed controller leads nothing", func() bool {
@@ -150,7 +150,7 @@ func (o operation) applyWithout(deployment config.Deployment, names ...string) {
 	requireSuccess(o, err)
 	path := filepath.Join(o.TempDir(), "deployment.yaml")
 	requireSuccess(o, os.WriteFile(path, data, 0o644))
-	command := exec.Command(o.Binary, "settings", "apply", "--deployment", path, "--secrets", o.Run.GetSecretsDirectory(), "--author", "test", "--reason", "growth")
+	command := exec.Command(o.Binary, "settings", "apply", "--deployment", path, "--secrets", o.Local.Run.GetSecretsDirectory(), "--author", "test", "--reason", "growth")
 	if output, err := command.CombinedOutput(); err != nil {
 		o.Fatalf("settings apply: %v\n%s", err, output)
 	}
