@@ -168,7 +168,7 @@ func (c *Checker) Check() (*Result, error) {
 	for _, id := range slices.Sorted(maps.Keys(c.shards)) {
 		checkShard(result, id, c.shards[id])
 		for _, batch := range c.shards[id].batches {
-			if batch.latencyMs > 0 && batch.timeMs >= c.run.WarmupMs {
+			if batch.latencyMs > 0 && batch.timeMs >= c.run.WarmupMs && (c.run.EndMs == 0 || batch.timeMs < c.run.EndMs) {
 				latencies = append(latencies, batch.latencyMs)
 			}
 		}

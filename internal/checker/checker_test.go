@@ -71,7 +71,9 @@ func checkRecords(t interface{ Fatal(...any) }, records ...record) *Result {
 
 func TestEachCheckFailsExactlyWhenItsPromiseIsBroken(t *testing.T) {
 	first, second := newAudit(0, 1, 1), newAudit(1000, 1, 2)
-	setAge := func(ageMs int64) func(*record) { return func(r *record) { r.TelemetryOldestMs = new(r.TimeMs - ageMs) } }
+	setAge := func(ageMs int64) func(*record) {
+		return func(r *record) { r.TelemetryOldestMs = new(r.TimeMs - ageMs) }
+	}
 	for _, test := range []struct {
 		name     string
 		expected Kind

@@ -60,8 +60,10 @@ type Run struct {
 	CapMicros  int64 `json:"cap_micros"`
 	LadderKbps []int `json:"ladder_kbps"`
 	// WarmupMs is excluded from the decision latency, and never from the promises.
-	WarmupMs int64    `json:"warmup_ms,omitempty"`
-	Replays  []Replay `json:"replays,omitempty"`
+	WarmupMs int64 `json:"warmup_ms,omitempty"`
+	// EndMs, unless it is 0, is when the players stopped. Later batches are excluded likewise.
+	EndMs   int64    `json:"end_ms,omitempty"`
+	Replays []Replay `json:"replays,omitempty"`
 }
 
 // Replay is the result of replaying one replica's audit log of one Raft group.

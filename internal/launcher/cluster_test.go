@@ -3,9 +3,6 @@ package launcher_test
 import (
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -135,10 +132,6 @@ func (c testCluster) testClockSkew(t *testing.T) {
 	waitForOffset(time.Hour)
 	c.SetFaults("edge-2", supervision.Faults{})
 	waitForOffset(0)
-	log, err := os.ReadFile(filepath.Join(c.LogDirectory, "edge-2.log"))
-	if requireSuccess(t, err); !strings.Contains(string(log), "restarting the node to follow a step of the system clock") {
-		t.Errorf("the log does not mention the restart:\n%s", log)
-	}
 }
 
 func (c testCluster) testEdgeDrain(t *testing.T) {

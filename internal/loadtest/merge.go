@@ -84,7 +84,7 @@ type merger struct {
 
 // Merge checks the promises on the machines' output directories, from which it moves the logs and histories. It
 // writes report.json, series.csv, usage.json, logs/ and, if keepHistory is set, history/ to outputDirectory.
-func Merge(run *Run, machineDirectories []string, outputDirectory string, keepHistory bool) (*Result, error) {
+func Merge(run *Run, machineDirectories []string, outputDirectory string, keepHistory bool) (_ *Result, err error) {
 	m := &merger{run: run, outputDirectory: outputDirectory, mergedHosts: map[string]bool{}}
 	if err := clearOutput(outputDirectory); err != nil {
 		return nil, err
@@ -99,12 +99,12 @@ func Merge(run *Run, machineDirectories []string, outputDirectory string, keepHi
 			m.result.MissingHosts = append(m.result.MissingHosts, machine.Host)
 		}
 	}
-	verdict, err := m.checkHistory(keepHistory)
-	if err != nil {
-		return nil, err
-	}
 	result := &m.result
 	if result.Report, err = remote.MergeResults(run.Scenario, machineDirectories); err != nil {
+		return nil, err
+	}
+	verdict, err := m.checkHistory(keepHistory)
+	if err != nil {
 		return nil, err
 	}
 	result.Usage, result.RecordCounts = summarizeUsage(m.samples, run.Scenario.Warmup), verdict.RecordCounts
@@ -152,7 +152,10 @@ func (m *merger) moveEntries(directory, subdirectory string) error {
 
 // checkHistory passes the audit records straight to the checker, and writes them only if the history is kept.
 func (m *merger) checkHistory(keepHistory bool) (*checker.Result, error) {
-	run := recorder.Run{Topology: topology.New(m.run.BuildDeployment(m.start)), Warmup: m.run.Scenario.Warmup}
+	run := recorder.Run{
+		Topology: topology.New(m.run.BuildDeployment(m.start)),
+		Warmup:   m.run.Scenario.Warmup, End: time.Duration(len(m.result.Report.Series)) * time.Second,
+	}
 	for _, directory := range m.replicaDirectories {
 		node := run.Topology.FindNode(topology.NodeID(filepath.Base(directory)))
 		if node == nil {

@@ -36,6 +36,8 @@ type Run struct {
 	Topology *topology.Topology
 	Replicas []Replica
 	Warmup   time.Duration
+	// End is when the players stopped, or 0 if the nodes stopped with them.
+	End time.Duration
 	// GetClockError, which may be nil, returns how far the leader of shard in epoch was ahead of the true clock when
 	// its own clock showed leaderTime.
 	GetClockError func(shard topology.ShardID, epoch uint64, leaderTime clock.Millis) clock.Millis
@@ -65,7 +67,8 @@ func ExportRun(sink history.Sink, run Run) {
 	_, replays[len(t.Shards)] = run.compareLogs(config.RoleLedger, 0, "ledger")
 	sink.Append(history.Record{Type: history.TypeRun, Run: &history.Run{
 		WindowMs: int64(t.Windows.Length), CapMicros: int64(money.FromDollars(t.Deployment.Budget.CapDollars)),
-		LadderKbps: t.Deployment.LadderKbps, WarmupMs: run.Warmup.Milliseconds(), Replays: slices.Concat(replays...),
+		LadderKbps: t.Deployment.LadderKbps, WarmupMs: run.Warmup.Milliseconds(), EndMs: run.End.Milliseconds(),
+		Replays: slices.Concat(replays...),
 	}})
 }
 
