@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -53,7 +54,7 @@ func Decode(name string, data []byte, out any) (*Document, error) {
 			return nil, document.convertLoadError(err)
 		}
 		content := parsed.Content[0]
-		if content.ShortTag() == "!!null" {
+		if isNull(content) {
 			continue
 		}
 		if document.root != nil {
@@ -67,6 +68,12 @@ func Decode(name string, data []byte, out any) (*Document, error) {
 		}
 	}
 	return document, nil
+}
+
+// DecodeKeyword implements UnmarshalText for an enumeration whose values are in lower case.
+func DecodeKeyword[T ~string](keyword *T, text []byte) error {
+	*keyword = T(bytes.ToLower(text))
+	return nil
 }
 
 func (d *Document) convertLoadError(err error) error {
@@ -128,8 +135,10 @@ func findChild(parent *yaml.Node, key string, parentLine int) (*yaml.Node, int) 
 		parent = parent.Alias
 	}
 	if parent.Kind == yaml.SequenceNode {
-		if index, err := strconv.Atoi(key); err == nil && index < len(parent.Content) {
-			return parent.Content[index], parent.Content[index].Line
+		// Decoding skips empty items, so they have no index.
+		items := slices.DeleteFunc(slices.Clone(parent.Content), isNull)
+		if index, err := strconv.Atoi(key); err == nil && index < len(items) {
+			return items[index], items[index].Line
 		}
 		return nil, parentLine
 	}
@@ -140,3 +149,5 @@ func findChild(parent *yaml.Node, key string, parentLine int) (*yaml.Node, int) 
 	}
 	return nil, parentLine
 }
+
+func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }

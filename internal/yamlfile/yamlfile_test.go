@@ -56,3 +56,14 @@ func TestLocateNamesTheLineOfTheFieldOrItsAncestor(t *testing.T) {
 		t.Errorf("got:\n%s\nexpected:\n%s", actual, expected)
 	}
 }
+
+func TestEmptyItemDoesNotShiftLines(t *testing.T) {
+	var decoded sample
+	document, err := Decode("f.yaml", []byte("items:\n  -\n  - name: a\n"), &decoded)
+	if err != nil || len(decoded.Items) != 1 || !document.HasField("items[0].name") || document.HasField("items[0].share") {
+		t.Fatalf("decoded %+v, error %v", decoded, err)
+	}
+	if actual := document.Locate(FieldErrors{{"items[0].share", "is required"}}).Error(); !strings.HasPrefix(actual, "f.yaml:3: ") {
+		t.Errorf("error is %q; expected line 3", actual)
+	}
+}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -80,6 +81,18 @@ func TestErrorsNameTheLine(t *testing.T) {
 	}
 }
 
+func TestKeywordsIgnoreLetterCase(t *testing.T) {
+	const text = `
+topology: {providers: [{name: a, tier: %s, pops_per_region: 1, capacity_ratio: 1, price_per_gb: 1}]}
+events: [{type: %s, pops: "*"}]
+faults: [{type: %s, disk: %s, targets: [{role: %s, count: %s}]}]`
+	lower, lowerErr := Parse("s.yaml", fmt.Appendf(nil, text, "standard", "pop_down", "kill", "old", "edge", "all"))
+	mixed, mixedErr := Parse("s.yaml", fmt.Appendf(nil, text, "Standard", "POP_DOWN", "Kill", "OLD", "Edge", "All"))
+	if lowerErr != nil || mixedErr != nil || !reflect.DeepEqual(lower, mixed) {
+		t.Errorf("the scenarios differ, or errors %v and %v", lowerErr, mixedErr)
+	}
+}
+
 func TestEventRampsInAndEndsAtOnce(t *testing.T) {
 	event := Event{At: 10 * time.Second, For: 30 * time.Second, Ramp: 20 * time.Second, Factor: new(0.5)}
 	for seconds, expected := range map[time.Duration]float64{9: 1, 10: 1, 20: 0.75, 30: 0.5, 39: 0.5, 40: 1} {
@@ -90,14 +103,14 @@ func TestEventRampsInAndEndsAtOnce(t *testing.T) {
 }
 
 func TestTraceIsResampledAndDividedByItsMean(t *testing.T) {
-	for _, text := range []string{"5 1\n5.2 3\n", "\ufeff# seconds, Mbit/s\r\n\r\n5.0\t1000\r\n 5.2  3e3"} {
+	for _, text := range []string{"5 1\n5.2 3\n", "\"5\"\t\"1\"\r5.2 3", "\ufeff# seconds, Mbit/s\r\n\r\n5.0\t1000\r\n 5.2  3e3"} {
 		if trace, err := parseTrace("t", text); err != nil || !slices.Equal(trace, Trace{0.5, 0.5, 1.5, 1.5}) {
 			t.Errorf("parseTrace(%q) = %v, %v", text, trace, err)
 		}
 	}
 	directory := t.TempDir()
 	for text, expected := range map[string]string{
-		"0 1\n1 1,5": "t.txt:2: expected two", "0 1\n1 NaN": "t.txt:2: expected two", "0 1 2": "t.txt:1: expected two",
+		"0 1\n1 1,5": "t.txt:2: expected two", "0 1\n1 NaN": "t.txt:2: expected two", "#N/A 1": "t.txt:1: expected two", "0 1 2": "t.txt:1: expected two",
 		"2 1\n1 1": "t.txt:2: time 1", "0 1\n1e9 1": "t.txt:2: time 1e+09", "0 0": "no throughput", "": "no throughput",
 	} {
 		if err := os.WriteFile(filepath.Join(directory, "t.txt"), []byte(text), 0o600); err != nil {

@@ -3,9 +3,11 @@ package scenario
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/yamlfile"
 )
 
 // EventType is the kind of an incident.
@@ -20,6 +22,9 @@ const (
 	EventSurge         EventType = "surge"
 	EventTelemetryLoss EventType = "telemetry_loss"
 )
+
+// UnmarshalText ignores letter case.
+func (t *EventType) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(t, text) }
 
 // Event is an incident in the simulated world. Pops and Cohorts are path.Match patterns.
 type Event struct {
@@ -75,6 +80,9 @@ const (
 	FaultClockSkew FaultType = "clock_skew"
 )
 
+// UnmarshalText ignores letter case.
+func (t *FaultType) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(t, text) }
+
 // Disk is the state of a killed process's disk at its restart. The empty string means DiskKeep.
 type Disk string
 
@@ -85,6 +93,9 @@ const (
 	// DiskOld is the copy from OldDiskAge before the kill.
 	DiskOld Disk = "old"
 )
+
+// UnmarshalText ignores letter case.
+func (d *Disk) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(d, text) }
 
 // OldDiskAge is the age of the copy that DiskOld restores.
 const OldDiskAge = 30 * time.Second
@@ -118,7 +129,7 @@ const CountAll TargetCount = -1
 
 // UnmarshalText accepts "all" or a positive integer.
 func (c *TargetCount) UnmarshalText(text []byte) error {
-	if string(text) == "all" {
+	if strings.EqualFold(string(text), "all") {
 		*c = CountAll
 		return nil
 	}

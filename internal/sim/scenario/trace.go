@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -16,6 +17,8 @@ const (
 	// maxTraceStepCount limits the traces of one directory to 400 MB of memory.
 	maxTraceStepCount = 100_000_000
 )
+
+var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 
 // Trace is a recorded throughput with one value per Step, divided by its mean over time.
 type Trace []float32
@@ -56,10 +59,10 @@ type traceSample struct{ seconds, throughput float64 }
 
 func parseTrace(name, text string) (Trace, error) {
 	var samples []traceSample
-	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		columns := strings.Fields(line)
-		if len(columns) == 0 {
+	for index, line := range lineBreakPattern.Split(strings.TrimPrefix(text, "\ufeff"), -1) {
+		columns := strings.Fields(strings.ReplaceAll(line, `"`, " "))
+		// A comment needs a space after its #, because a spreadsheet writes an error as #N/A.
+		if len(columns) == 0 || columns[0] == "#" {
 			continue
 		}
 		sample, ok := parseSample(columns)
@@ -75,7 +78,7 @@ func parseTrace(name, text string) (Trace, error) {
 	}
 	trace := resampleTrace(samples)
 	if trace == nil {
-		return nil, fmt.Errorf("%s: the trace has no throughput above 0", name)
+		return nil, fmt.Errorf("%s: the trace is empty, or has no throughput above 0", name)
 	}
 	return trace, nil
 }

@@ -1,0 +1,12 @@
+package config
+
+import "kiwara.example/steer/internal/yamlfile"
+
+// UnmarshalText ignores letter case.
+func (t *Tier) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(t, text) }
+
+// UnmarshalText ignores letter case.
+func (r *Role) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(r, text) }
+
+// UnmarshalText ignores letter case.
+func (m *Mode) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(m, text) }
