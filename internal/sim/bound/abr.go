@@ -77,10 +77,10 @@ func (m *playerModel) getCurve(key curveKey) responseCurve {
 	return m.curves[key]
 }
 
-// computeOutcomes returns the outcome of each ceiling on an uncongested link. The estimate follows the best
-// throughput of any rung that the player could have requested, so no sequence of ceilings gives a higher one.
+// computeOutcomes returns the outcome of each ceiling on an uncongested link. The estimate is that of a player with
+// no ceiling: a smaller segment measures a lower throughput, so no sequence of ceilings gives a higher one.
 func (m *playerModel) computeOutcomes(key curveKey, linkKbps float64) []outcome {
-	countByRung, stepSeconds := make([]float64, key.topRung+1), scenario.Step.Seconds()
+	countByRung := make([]float64, key.topRung+1)
 	for _, noise := range m.noiseRuns {
 		estimate := linkKbps * noise[0]
 		for request, factor := range noise {
@@ -88,12 +88,8 @@ func (m *playerModel) computeOutcomes(key curveKey, linkKbps float64) []outcome 
 			if request >= settlingLength {
 				countByRung[rung]++
 			}
-			best := 0.0
-			for _, kbps := range m.ladder[:rung+1] {
-				kilobits := float64(kbps) * m.segmentSeconds
-				best = max(best, kilobits/math.Ceil((key.rtt.Seconds()+kilobits/(linkKbps*factor))/stepSeconds)/stepSeconds)
-			}
-			estimate += plant.EstimateGain * (best - estimate)
+			kilobits := float64(m.ladder[rung]) * m.segmentSeconds
+			estimate += plant.EstimateGain * (kilobits/(key.rtt.Seconds()+kilobits/(linkKbps*factor)) - estimate)
 		}
 	}
 	outcomes := make([]outcome, key.topRung+1)

@@ -224,16 +224,24 @@ func (p *partition) deliver(shares []int32) {
 	}
 }
 
+// computeDownloadMs returns the time from the request to the last byte, which arrived within the previous step.
+func (p *partition) computeDownloadMs(d *download, requestStep int32) float32 {
+	const stepMs = int32(StepMs)
+	rateKbps := min(float32(d.rateKbps), float32(p.pathShares[d.path])*8/float32(stepMs))
+	transferStartMs := max(d.firstByteMs, (p.step-1)*stepMs) - requestStep*stepMs
+	return min(float32(transferStartMs)+float32(d.demandBytes)*8/rateKbps, float32((p.step-requestStep)*stepMs))
+}
+
 // finishRequest handles a download that completed or timed out at the end of the previous step.
 func (p *partition) finishRequest(index int32) {
 	v := &p.viewers[index]
-	isComplete := p.downloads[v.download].remainingBytes == 0
+	d := p.downloads[v.download]
 	p.releaseDownload(v)
-	if !isComplete {
+	if d.remainingBytes > 0 {
 		p.failRequest(index, p.step)
 		return
 	}
-	throughputKbps := float32(v.bitrateKbps) * float32(p.segmentSteps) / float32(p.step-v.requestStep)
+	throughputKbps := float32(v.bitrateKbps) * float32(p.segmentSteps*int32(StepMs)) / p.computeDownloadMs(&d, v.requestStep)
 	v.estimateKbps += EstimateGain * (throughputKbps - v.estimateKbps)
 	v.throughputKbps, v.errorRunLength = uint32(throughputKbps), 0
 	if v.state != statePlaying {

@@ -15,12 +15,12 @@ func TestDownloadUpdatesEstimateBufferAndBill(t *testing.T) {
 	f, v := newSingleViewer(t, "")
 	reports := f.recordReports()
 	f.runUntil(2100 * time.Millisecond)
-	// 9000 kbit take 50 ms + 1125 ms, which ends in the 12th step.
+	// 9000 kbit take 50 ms + 1125 ms.
 	requireEqual(t, "report", reports[2000], player.Report{
 		Session: reports[0].Session, Held: player.Ceiling{HoldUntil: origin + 10000, Kbps: 4500}, HeldIssuedAt: origin, ElapsedMs: 2000,
-		BitrateKbps: 4500, ThroughputKbps: 7500, BufferMs: 6000, Flags: player.HasBitrate | player.HasBuffer | player.HasThroughput,
+		BitrateKbps: 4500, ThroughputKbps: 9_000_000 / 1175, BufferMs: 6000, Flags: player.HasBitrate | player.HasBuffer | player.HasThroughput,
 	})
-	requireEqual(t, "estimate", v.estimateKbps, 7800)
+	requireNear(t, "estimate", float64(v.estimateKbps), 0.6*8000+0.4*9e6/1175, 1e-6)
 	requireEqual(t, "metered bytes", f.popReports[0].CumulativeBytes, 1_125_000)
 	// At $8 per GB, the 950,000 bytes of the first second cost 7600 micro-dollars.
 	bills := f.listRecords(history.TypeBill)
