@@ -64,7 +64,30 @@ func NewPlan(seed uint64) *Plan {
 		p.Scenario.Events = append(p.Scenario.Events, g.drawEvent(&p.Scenario.Topology, p.HealedAt))
 	}
 	p.Faults = g.drawFaults(p.HealedAt)
+	switch g.IntN(16) {
+	case 0:
+		p.Scenario.Player.SegmentDuration, p.Scenario.Player.MaxBuffer, p.Scenario.Player.RequestTimeout = time.Second, 3*time.Second, 2*time.Second
+	case 1:
+		p.Scenario.Player.SegmentDuration, p.Scenario.Player.MaxBuffer, p.Scenario.Player.RequestTimeout = 4*time.Second, 20*time.Second, 8*time.Second
+		p.Scenario.Budget.Window = time.Minute
+	case 2:
+		p.moveToEndOfLongWindow(g)
+	}
 	return p
+}
+
+// moveToEndOfLongWindow delays the events and faults to the end of a long budget window. Only there does the bill
+// come close to the cap, because the reserves take a large part of a short window.
+func (p *Plan) moveToEndOfLongWindow(g generator) {
+	const window = 3 * clock.Minute
+	s, delay := p.Scenario, window-g.drawTime(10, p.HealedAt/clock.Second+10)*clock.Second
+	s.Budget.Window, s.Duration, p.HealedAt = window.Duration(), s.Duration+delay.Duration(), p.HealedAt+delay
+	for index := range s.Events {
+		s.Events[index].At += delay.Duration()
+	}
+	for index := range p.Faults {
+		p.Faults[index].At += delay
+	}
 }
 
 func (g generator) drawScenario(duration clock.Millis) *scenario.Scenario {

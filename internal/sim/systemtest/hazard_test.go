@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"maps"
 	"math"
 	"testing"
 	"time"
@@ -153,4 +154,29 @@ func TestHazard25RollbackOfEveryReplicaHaltsWithAnAlarm(t *testing.T) {
 			t.Errorf("no node logged %q", alarm)
 		}
 	}
+}
+
+func TestHazard15SilentCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
+	t.Parallel()
+	world := newScenario(90 * time.Second)
+	// Most of the audience leaves while one cohort is silent, which frees money for the rest.
+	world.Budget.CapRatio = 0.3
+	world.Audience.Curve = scenario.Curve{{At: 40 * time.Second, Fraction: 1}, {At: 45 * time.Second, Fraction: 0.3}}
+	const silent, neighbor = "r01/isp001/tv", "r01/isp002/tv"
+	world.Events = []scenario.Event{{At: 20 * time.Second, Type: scenario.EventTelemetryLoss, Cohorts: silent, Fraction: 1}}
+	s := startSystem(t, world, engine.Options{})
+	ceilingsKbps := map[string]uint32{}
+	s.OnRecord = append(s.OnRecord, func(record history.Record) {
+		if record.Type == history.TypeApply {
+			ceilingsKbps[record.Cohort] = record.CeilingKbps
+		}
+	})
+	s.RunUntil(35 * second)
+	before := maps.Clone(ceilingsKbps)
+	s.RunUntil(65 * second)
+	if ceilingsKbps[silent] > before[silent] || ceilingsKbps[neighbor] <= before[neighbor] {
+		t.Errorf("the silent cohort went from %d to %d kbit/s, and its neighbor from %d to %d",
+			before[silent], ceilingsKbps[silent], before[neighbor], ceilingsKbps[neighbor])
+	}
+	s.requirePromises()
 }
