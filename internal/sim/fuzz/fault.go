@@ -64,6 +64,7 @@ var faultTypes = []faultType{
 	{"corrupt block", storageRoles, injectDiskDamage(corruptDisk)},
 	{"empty disk", storageRoles, injectDiskDamage(eraseDisk)},
 	{"old disk", storageRoles, injectDiskDamage(rollBackDisk)},
+	{"disk loss in a bare quorum", storageRoles, injectQuorumLoss},
 	{"clock offset", config.Roles, injectClockOffset},
 	{"clock drift", config.Roles, injectClockDrift},
 	{"clock jump", config.Roles, injectClockJump},

@@ -78,3 +78,25 @@ func rollBackDisk(r *run, g generator, p *cluster.Process) (*disk.Disk, string) 
 	ageIndex := min(int(g.drawLogTime(1, 32))-1, len(copies)-1)
 	return copies[len(copies)-1-ageIndex].Copy(), fmt.Sprintf("up to %d ms old", clock.Millis(ageIndex+1)*diskCopyInterval)
 }
+
+// injectQuorumLoss is the schedule that loses data with plain Raft. A minority is cut off, so that a bare quorum
+// commits. Then the minority returns, one member of the quorum loses its disk, and the other members are down.
+func injectQuorumLoss(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	c, replicas := r.cluster, r.cluster.ListProcesses(targets[0].Role)
+	g.Shuffle(len(replicas), func(a, b int) { replicas[a], replicas[b] = replicas[b], replicas[a] })
+	lagging, quorum := replicas[:len(replicas)/2], replicas[len(replicas)/2:]
+	undo, hasEnded := c.Partition(lagging, quorum), false
+	lossAt := c.Now() + g.drawTime(clock.Second, 6*clock.Second)
+	c.Schedule(lossAt, func() {
+		if !hasEnded {
+			undo()
+			undo = cluster.InjectEach(quorum[1:], (*cluster.Process).Kill)
+			_, restart := injectDiskDamage(selectOne(g, eraseDisk, rollBackDisk))(r, g, quorum[:1])
+			restart()
+		}
+	})
+	return fmt.Sprintf("and its peers: %v lag, and %s loses its disk at %d ms", lagging, quorum[0], lossAt), func() {
+		hasEnded = true
+		undo()
+	}
+}

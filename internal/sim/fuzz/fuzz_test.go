@@ -15,6 +15,10 @@ var failedSeeds = []uint64{
 	317, 348, 363, 369, 394, 395,
 	// A clock offset near the limit left links unusable.
 	508, 867, 1946, 1950,
+	// An aggregator waited for its window to fill after each silence.
+	3491,
+	// The liveness check of money did not count the buffer reserve.
+	190, 485, 522, 739, 1001, 1019, 1236, 1284, 1343, 1409, 1420, 1516, 1538, 1636, 1675, 1679, 1715, 1847,
 }
 
 func runPlan(t *testing.T, plan *Plan) *Outcome {

@@ -79,11 +79,13 @@ var removedGuards = []removedGuard{
 	{mutation{name: "woken controller without fencing", edits: []edit{acceptAnyNonce, acceptAnyEpoch, acceptAnySequence, reportAnySequence, acceptAnyAge}},
 		"TestControllerThatWakesFromA20SecondPauseIsRejected", "fencing: "},
 	{mutation{name: "partition without escrow", edits: []edit{neverUnconfirm, ignoreAllowance,
+		{"controller/plan.go", "record.BudgetConfirmed && oldest.include(now, l.price.OldestMs)", "record.BudgetConfirmed"},
 		{"escrow/wallet.go", "return now-w.answeredAt <= ConfirmationTimeout", "return true"}}},
 		"TestFiftyShardsCutOffFromTheLedgerStayWithinTheCap", "budget: the PoPs billed"},
 
 	{mutation{name: "deadlines follow the time of day", edits: []edit{
 		{"role/role.go", "n.now = n.clock.Advance(monotonic, systemTime)", "n.clock.Advance(monotonic, systemTime)\nn.now = clock.FromTime(systemTime)"},
+		{"role/role.go", "if n.needsClockReset() {", "if false {"},
 		{"link/link.go", "return inStep && envelope.Payload != nil", "return envelope.Payload != nil"}}},
 		"TestHazard03", "--- FAIL"},
 	{mutation{name: "paused edge's allowance is granted again", edits: []edit{forgetSilentEdges}}, "TestHazard07", "budget: "},

@@ -48,8 +48,10 @@ func TestEveryScenarioFileKeepsThePromises(t *testing.T) {
 
 func TestDeathOfALeaderAtPeakRaisesStallsByUnderTenPercent(t *testing.T) {
 	t.Parallel()
+	// Two runs that differ in any way differ by a few stalled viewer-seconds, which is a ratio of about 1e-6 here.
+	const seedCount, noise = 5, 1e-6
 	var undisturbed, disturbed float64
-	for seed := range uint64(5) {
+	for seed := range uint64(seedCount) {
 		measureStallRatio := func(killsLeader bool) float64 {
 			// The largest region of the herd scenario. The leader dies as the PoP collapses, before it can react.
 			world := loadScenario(t, "herd", 100_000)
@@ -71,7 +73,7 @@ func TestDeathOfALeaderAtPeakRaisesStallsByUnderTenPercent(t *testing.T) {
 		}
 		undisturbed, disturbed = undisturbed+measureStallRatio(false), disturbed+measureStallRatio(true)
 	}
-	if disturbed >= 1.1*undisturbed {
-		t.Errorf("the leader's death raised the mean stall ratio from %.3g to %.3g", undisturbed/5, disturbed/5)
+	if disturbed >= 1.1*undisturbed+seedCount*noise {
+		t.Errorf("the leader's death raised the mean stall ratio from %.3g to %.3g", undisturbed/seedCount, disturbed/seedCount)
 	}
 }
