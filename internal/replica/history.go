@@ -1,22 +1,13 @@
 package replica
 
 import (
-	"slices"
-
 	"kiwara.example/steer/internal/audit"
 	"kiwara.example/steer/internal/clock"
-	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/topology"
 )
 
-const (
-	// chunkTimeout is how long a download waits for a chunk before it tries the next peer. It doubles with each
-	// timeout in a row up to maxChunkTimeout, for slow links.
-	chunkTimeout    clock.Millis = 400
-	maxChunkTimeout clock.Millis = 1600
-	// maxChecksPerStep bounds the local segments that a catch-up reads in one call.
-	maxChecksPerStep = 2
-)
+// maxChecksPerStep bounds the local segments that a catch-up reads in one call.
+const maxChecksPerStep = 2
 
 // history completes and repairs a replica's audit log from its peers. Both tasks walk the segments from the newest to
 // the oldest, so the hash that each segment must end with is known before it is read or downloaded.
@@ -32,20 +23,17 @@ type history struct {
 	// scrubCursor is the end of the next segment that the background check reads.
 	scrubCursor audit.Position
 	download    *download
-}
-
-// download fetches the segment that holds target.
-type download struct {
-	target    audit.Position
-	source    topology.NodeID
-	data      []byte
-	timeout   clock.Millis
-	expiresAt clock.Millis
+	// queuedAt orders the group's downloads among the host's. It is the start of the task, or its last failure.
+	queuedAt clock.Millis
 }
 
 func (g *group) isCopyingHistory() bool {
-	return g.history.target.Index > 0 && g.host.uptime < g.history.progressUntil
+	h := &g.history
+	isWaitingForSlot := h.download != nil && !h.download.active && h.download.failureCount == 0
+	return h.target.Index > 0 && (g.host.uptime < h.progressUntil || isWaitingForSlot)
 }
+
+func (g *group) recordProgress() { g.history.progressUntil = g.host.uptime + maxChunkTimeout }
 
 // ensureHistory reports whether the audit log durably holds every retained record up to target. If not, it starts a
 // catch-up from source, or from any peer if that is empty. The caller asks again later.
@@ -55,7 +43,8 @@ func (g *group) ensureHistory(target audit.Position, source topology.NodeID) boo
 		return true
 	}
 	if target != h.reached && target != h.target && !g.isCopyingHistory() {
-		h.target, h.cursor, h.download, h.progressUntil = target, target, nil, g.host.uptime+maxChunkTimeout
+		h.target, h.cursor, h.download, h.queuedAt = target, target, nil, g.host.uptime
+		g.recordProgress()
 		if g.loaded {
 			h.completeIndex = max(h.completeIndex, g.log.base.Index)
 		}
@@ -89,7 +78,8 @@ func (g *group) advanceCatchUp(source topology.NodeID) {
 			}
 			return
 		}
-		h.cursor, h.progressUntil = previous, g.host.uptime+maxChunkTimeout
+		h.cursor = previous
+		g.recordProgress()
 	}
 }
 
@@ -100,8 +90,8 @@ func (g *group) scrubSegment() {
 		return
 	}
 	if h.download != nil {
-		// No peer has supplied the segment yet. Newer ones are checked meanwhile.
-		if h.download.timeout < maxChunkTimeout {
+		// If no peer has the segment, the newer ones must still be checked.
+		if h.download.failureCount < len(g.peers) {
 			return
 		}
 		h.download, h.scrubCursor = nil, audit.Position{}
@@ -117,77 +107,24 @@ func (g *group) scrubSegment() {
 		h.scrubCursor = previous
 	} else if g.host.checkError(err) {
 		g.logger.Error("found a damaged audit segment", "path", g.audit.FindSegmentPath(h.scrubCursor.Index))
+		h.queuedAt = g.host.uptime
 		g.startDownload(h.scrubCursor, "")
 	}
 }
 
 func (g *group) tickHistory() {
 	switch h := &g.history; {
-	case h.download != nil && g.host.uptime >= h.download.expiresAt:
-		h.download.timeout = min(2*h.download.timeout, maxChunkTimeout)
-		g.restartDownload()
-	case h.download == nil && h.target.Index > 0:
+	case h.download != nil:
+		g.tickDownload()
+	case h.target.Index > 0:
 		g.advanceCatchUp("")
 	}
 }
 
-func (g *group) startDownload(target audit.Position, source topology.NodeID) {
-	g.history.download = &download{target: target, source: source, timeout: chunkTimeout}
-	if source == "" {
-		g.restartDownload()
-	} else {
-		g.requestChunk()
-	}
-}
-
-// restartDownload turns to the next peer.
-func (g *group) restartDownload() {
-	d := g.history.download
-	if peers := g.selectOthers(append(g.listContacts(), listSortedKeys(g.peers)...)); len(peers) > 0 {
-		d.source, d.data = peers[(slices.Index(peers, d.source)+1)%len(peers)], nil
-		g.requestChunk()
-	}
-}
-
-func (g *group) requestChunk() {
-	d := g.history.download
-	d.expiresAt = g.host.uptime + d.timeout
-	g.send(d.source, &message.GroupMessage{Body: &message.GroupMessage_SegmentRequest{
-		SegmentRequest: &message.SegmentRequest{Index: d.target.Index, Offset: uint64(len(d.data))}}})
-}
-
-func (g *group) serveSegment(from topology.NodeID, request *message.SegmentRequest) {
-	firstRetained, err := g.audit.ReadFirstRetained()
-	if !g.host.checkError(err) {
-		return
-	}
-	data, last, err := g.audit.ReadChunk(request.Index, int64(request.Offset), maxMessageSize)
-	if g.host.checkError(err) {
-		g.send(from, &message.GroupMessage{Body: &message.GroupMessage_SegmentChunk{SegmentChunk: &message.SegmentChunk{
-			Index: request.Index, Offset: request.Offset, Data: data, Last: last, FirstRetainedIndex: firstRetained}}})
-	}
-}
-
-func (g *group) acceptChunk(from topology.NodeID, chunk *message.SegmentChunk) {
-	h := &g.history
-	d := h.download
-	if d == nil || from != d.source || chunk.Index != d.target.Index || chunk.Offset != uint64(len(d.data)) {
-		return
-	}
-	d.data = append(d.data, chunk.Data...)
-	if !chunk.Last {
-		h.progressUntil = g.host.uptime + maxChunkTimeout
-		g.requestChunk()
-		return
-	}
-	if !g.finishDownload(chunk.FirstRetainedIndex) {
-		// The next heartbeat turns to another peer.
-		d.expiresAt = g.host.uptime
-		return
-	}
-	h.download, h.progressUntil = nil, g.host.uptime+maxChunkTimeout
-	if h.target.Index > 0 {
-		g.advanceCatchUp(from)
+// continueHistory follows a download from source.
+func (g *group) continueHistory(source topology.NodeID) {
+	if g.history.target.Index > 0 {
+		g.advanceCatchUp(source)
 	} else {
 		// A run of damaged segments is repaired without the pauses of the background check.
 		for range maxChecksPerStep {
@@ -197,19 +134,4 @@ func (g *group) acceptChunk(from topology.NodeID, chunk *message.SegmentChunk) {
 	if g.recovery != nil {
 		g.advanceRecovery()
 	}
-}
-
-// finishDownload installs the received segment, or follows the source's operator in pruning it.
-func (g *group) finishDownload(sourceFirstRetained uint64) bool {
-	h := &g.history
-	needed := max(h.target.Index, g.log.base.Index)
-	if h.download.target.Index < sourceFirstRetained && sourceFirstRetained <= needed {
-		g.logger.Warn("skipping audit records that a peer has pruned", "first_retained_index", sourceFirstRetained)
-		return g.host.checkError(g.audit.MarkPruned(sourceFirstRetained))
-	}
-	installed, err := g.audit.Install(h.download.target, h.download.data)
-	if installed {
-		g.logger.Info("copied an audit segment", "from", h.download.source, "index", h.download.target.Index)
-	}
-	return g.host.checkError(err) && installed
 }

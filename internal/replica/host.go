@@ -181,6 +181,7 @@ func (h *Host) Tick(now clock.Millis) {
 		for _, g := range h.groups {
 			g.tick(isBeat)
 		}
+		h.activateDownloads()
 		if h.uptime >= h.nextCompactionAt {
 			h.nextCompactionAt = h.uptime + hostCompactionInterval
 			h.compactLongestLog()

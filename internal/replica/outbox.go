@@ -5,7 +5,7 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// maxMessageSize bounds the entries of one Raft message, a segment chunk, and a batch of several messages.
+// maxMessageSize bounds the entries of one Raft message, and a batch of several messages.
 const maxMessageSize = 512 << 10
 
 // outbox holds messages until the writes behind them are synced, and coalesces them by peer.

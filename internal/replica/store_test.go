@@ -174,3 +174,26 @@ func TestDiskAndMemoryStayBounded(t *testing.T) {
 	c.start("C")
 	c.waitForConvergence(5 * clock.Second)
 }
+
+func TestCatchUpOfManyGroupsLimitsTheBytesInFlight(t *testing.T) {
+	c := newRunningCluster(t, slices.Repeat([]string{"ABC"}, 30)...)
+	c.proposalInterval, c.proposalSize = 100, 2000
+	c.run(20 * clock.Second)
+	c.proposalInterval, c.delay = 0, 40
+	c.restartWithDisk("C", disk.New())
+	maxByteCount := 0
+	c.waitUntil("C catches up", 10*clock.Second, func() bool {
+		byteCount := 0
+		for _, p := range c.packets {
+			for _, m := range p.batch.Messages {
+				byteCount += len(m.GetSegmentChunk().GetData())
+			}
+		}
+		maxByteCount = max(maxByteCount, byteCount)
+		return c.hasConverged()
+	})
+	if maxByteCount == 0 || maxByteCount > 1<<20 {
+		t.Errorf("%d bytes of segments were in flight, expected 1 to %d", maxByteCount, 1<<20)
+	}
+	requireNoError(t, c.verifyAuditLogs())
+}
