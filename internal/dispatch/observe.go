@@ -35,12 +35,13 @@ func (d *Dispatcher) Observe(now clock.Millis, s *Session, report *player.Report
 	return annotation
 }
 
-// takeViewerTime returns the time in ms since last, within limits, and advances last. The sum over a session's reports
-// is at most its duration plus one report interval, however often it reports.
+// takeViewerTime returns the time in ms since last, and advances last. The sum over a session's reports is at most its
+// duration plus one report interval, however often it reports. The first report after a long gap counts one interval,
+// or else the end of a telemetry outage would look like a surge.
 func (d *Dispatcher) takeViewerTime(now clock.Millis, last *stamp) float32 {
 	viewerMs := d.model.intervalMs
-	if *last != 0 {
-		viewerMs = min(float32(last.getAge(now)), d.maxViewerMs)
+	if elapsedMs := float32(last.getAge(now)); elapsedMs <= d.maxViewerMs {
+		viewerMs = elapsedMs
 	}
 	*last = newStamp(now)
 	return viewerMs
