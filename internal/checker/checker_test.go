@@ -24,8 +24,8 @@ func newAudit(timeMs int64, epoch, sequence uint64) record {
 	}
 }
 
-func newApply(timeMs int64, edge string, epoch, sequence uint64) record {
-	applied := newAudit(timeMs, epoch, sequence)
+func newApply(timeMs int64, edge string, sequence uint64) record {
+	applied := newAudit(timeMs, 1, sequence)
 	applied.Type, applied.Edge = history.TypeApply, edge
 	return applied
 }
@@ -79,9 +79,9 @@ func TestEachCheckFailsExactlyWhenItsPromiseIsBroken(t *testing.T) {
 		expected Kind
 		records  []record
 	}{
-		{"sequences in order", "", []record{first, second, newApply(10, "a", 1, 1), newApply(1010, "a", 1, 2), newApply(1020, "b", 1, 1)}},
-		{"same sequence after a restart", "", []record{first, newApply(10, "a", 1, 1), newApply(20, "a", 1, 1)}},
-		{"lower sequence", Sequence, []record{first, second, newApply(1020, "a", 1, 1), newApply(1010, "a", 1, 2)}},
+		{"sequences in order", "", []record{first, second, newApply(10, "a", 1), newApply(1010, "a", 2), newApply(1020, "b", 1)}},
+		{"same sequence after a restart", "", []record{first, newApply(10, "a", 1), newApply(20, "a", 1)}},
+		{"lower sequence", Sequence, []record{first, second, newApply(1020, "a", 1), newApply(1010, "a", 2)}},
 
 		{"old epoch before its successor", "", []record{newBatch(10, "a", 1), newBatch(20, "b", 2)}},
 		{"old epoch at another edge", Fencing, []record{newBatch(20, "b", 2), newBatch(21, "a", 1)}},
@@ -95,7 +95,7 @@ func TestEachCheckFailsExactlyWhenItsPromiseIsBroken(t *testing.T) {
 
 		{"telemetry at the age limit", "", []record{modify(first, setAge(15_000))}},
 		{"old telemetry at issue", Freshness, []record{modify(first, setAge(15_001))}},
-		{"old telemetry at an edge", Freshness, []record{first, modify(newApply(10, "a", 1, 1), setAge(15_001))}},
+		{"old telemetry at an edge", Freshness, []record{first, modify(newApply(10, "a", 1), setAge(15_001))}},
 		{"old telemetry in a renewal", Freshness, []record{modify(newBatch(10, "a", 1), setAge(15_001))}},
 		{"hold steps down one rung", "", []record{first, newHold(730, 0.5)}},
 		{"hold steps down two rungs", Freshness, []record{first, newHold(729, 0.5)}},
@@ -109,8 +109,8 @@ func TestEachCheckFailsExactlyWhenItsPromiseIsBroken(t *testing.T) {
 		{"arrivals within the notice of a zero", "", []record{newAdvert(0, 9), newAdvert(1000, 0), newArrivals(4900, 9)}},
 		{"arrivals without an advert", Headroom, []record{newArrivals(0, 1)}},
 
-		{"applied decision is lost", Durability, []record{first, newApply(1010, "a", 1, 2)}},
-		{"applied decision is replaced", Durability, []record{first, modify(newApply(10, "a", 1, 1), func(r *record) { r.Digest = "x" })}},
+		{"applied decision is lost", Durability, []record{first, newApply(1010, "a", 2)}},
+		{"applied decision is replaced", Durability, []record{first, modify(newApply(10, "a", 1), func(r *record) { r.Digest = "x" })}},
 
 		{"audit log starts late", Replay, []record{second}},
 		{"audit log repeats a sequence", Replay, []record{first, first}},

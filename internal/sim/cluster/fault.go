@@ -40,7 +40,7 @@ func (p *Process) KillWithDisk(replacement *disk.Disk) (undo func()) {
 // CutPowerAtSync cuts the power during a later run, just before the next sync but skippedSyncCount takes effect.
 // Messages that the run has already sent still arrive. The process restarts after RestartDelay.
 func (p *Process) CutPowerAtSync(skippedSyncCount int) (undo func()) {
-	return p.disk.SchedulePowerLoss(skippedSyncCount, p.random.Uint64(), p.diskAfterPowerLoss.Store)
+	return p.disk.SchedulePowerLoss(skippedSyncCount, p.random.Uint64(), func(after *disk.Disk) { p.diskAfterPowerLoss = after })
 }
 
 // Pause is SIGSTOP. Messages and calls wait, and the process handles them all when it resumes.
@@ -75,23 +75,23 @@ func (p *Process) StepClock(offset clock.Millis) (undo func()) {
 // as a time daemon would.
 func (p *Process) DriftClock(partsPerMillion int) (undo func()) {
 	// One part per million of a millisecond is one nanosecond.
-	gainPerMs, startedAt := time.Duration(partsPerMillion), p.cluster.now
-	p.clock.gainPerMs += gainPerMs
-	p.clock.monotonicOffset -= gainPerMs * time.Duration(startedAt)
+	gain, startedAt := time.Duration(partsPerMillion), p.cluster.now
+	p.clock.gain += gain
+	p.clock.monotonicOffset -= gain * time.Duration(startedAt)
 	return func() {
 		now := p.cluster.now
-		p.clock.gainPerMs -= gainPerMs
-		p.clock.monotonicOffset += gainPerMs * time.Duration(now)
-		p.clock.systemOffset -= gainPerMs * time.Duration(now-startedAt)
+		p.clock.gain -= gain
+		p.clock.monotonicOffset += gain * time.Duration(now)
+		p.clock.systemOffset -= gain * time.Duration(now-startedAt)
 	}
 }
 
-// machineClock is a linear function of true time.
+// machineClock is a linear function of true time. gain is per true millisecond.
 type machineClock struct {
-	gainPerMs, monotonicOffset, systemOffset time.Duration
+	gain, monotonicOffset, systemOffset time.Duration
 }
 
 func (m *machineClock) read(now, origin clock.Millis) (monotonic time.Duration, systemTime time.Time) {
-	monotonic = now.Duration() + m.gainPerMs*time.Duration(now) + m.monotonicOffset
+	monotonic = now.Duration() + m.gain*time.Duration(now) + m.monotonicOffset
 	return monotonic, origin.Time().Add(monotonic + m.systemOffset)
 }

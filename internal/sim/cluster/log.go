@@ -6,14 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync"
 )
 
 // processLog is a slog.Handler that counts a process's records by message, and formats them if the cluster has a log.
 type processLog struct {
-	process *Process
-	// mutex is for the background goroutines of the store.
-	mutex           sync.Mutex
+	process         *Process
 	countsByMessage map[string]int
 	text            bytes.Buffer
 }
@@ -39,8 +36,6 @@ func (l *processLog) Handle(_ context.Context, record slog.Record) error {
 }
 
 func (l *processLog) write(level slog.Level, text string, attributes ...slog.Attr) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.countsByMessage[text]++
 	if c := l.process.cluster; c.options.Log != nil {
 		fmt.Fprintf(&l.text, "%8.3f %s %s %s %v\n", c.now.Seconds(), l.process.ID, level, text, attributes)
@@ -49,8 +44,6 @@ func (l *processLog) write(level slog.Level, text string, attributes ...slog.Att
 
 func (l *processLog) drainTo(writer io.Writer) {
 	if writer != nil {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
 		_, _ = l.text.WriteTo(writer) // A diagnostic log must not change the run.
 	}
 }
@@ -59,11 +52,9 @@ func (l *processLog) drainTo(writer io.Writer) {
 func (c *Cluster) CountLogMessages() map[string]int {
 	counts := map[string]int{}
 	for _, p := range c.processes {
-		p.log.mutex.Lock()
 		for text, count := range p.log.countsByMessage {
 			counts[string(p.Role)+": "+text] += count
 		}
-		p.log.mutex.Unlock()
 	}
 	return counts
 }

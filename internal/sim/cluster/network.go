@@ -73,12 +73,6 @@ func (c *Cluster) AddInterceptor(intercept func(*Message)) {
 	c.network.interceptors = append(c.network.interceptors, intercept)
 }
 
-// Inject sends m without interceptors and link faults, for a script that replays a message that it intercepted.
-func (c *Cluster) Inject(m Message) {
-	m.DeliverAt = max(m.DeliverAt, c.now+Quantum)
-	c.network.enqueue(m)
-}
-
 func (n *network) send(m *Message) {
 	m.DeliverAt += n.latency + n.drawDuration(n.jitter)
 	var duplicateDelay clock.Millis

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
-	"sync/atomic"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
@@ -56,8 +55,8 @@ type Process struct {
 	fullDiskCount      int
 	syncLatency        clock.Millis
 	syncCountBeforeRun int
-	// diskAfterPowerLoss is set, from any goroutine, at the instant of a scheduled power loss.
-	diskAfterPowerLoss atomic.Pointer[disk.Disk]
+	// diskAfterPowerLoss is set at the instant of a scheduled power loss.
+	diskAfterPowerLoss *disk.Disk
 }
 
 // input is an envelope or a Call.
@@ -130,7 +129,7 @@ func (p *Process) start() (err error) {
 
 func (p *Process) send(to topology.NodeID, envelope link.Envelope) {
 	c := p.cluster
-	if target := c.processByID[to]; target != nil && p.node != nil && p.diskAfterPowerLoss.Load() == nil {
+	if target := c.processByID[to]; target != nil && p.node != nil && p.diskAfterPowerLoss == nil {
 		sentAt := c.now + p.computeSyncTime()
 		p.outbox = append(p.outbox, Message{From: p, To: target, Envelope: envelope, SentAt: sentAt, DeliverAt: sentAt + Quantum})
 	}
@@ -153,8 +152,8 @@ func (p *Process) run() {
 	p.syncCountBeforeRun = p.disk.GetSyncCount()
 	err := capturePanic(p.runNode)
 	p.busyUntil = p.cluster.now + p.computeSyncTime()
-	if afterLoss := p.diskAfterPowerLoss.Load(); afterLoss != nil {
-		p.terminate(afterLoss)
+	if p.diskAfterPowerLoss != nil {
+		p.terminate(p.diskAfterPowerLoss)
 		p.busyUntil += RestartDelay
 	} else if err != nil {
 		p.log.write(slog.LevelError, "process exited", slog.Any("error", err))
@@ -203,11 +202,7 @@ func (p *Process) tick() {
 
 // terminate ends the node abruptly, and leaves survivingDisk for the next start.
 func (p *Process) terminate(survivingDisk *disk.Disk) {
-	// Closing only releases goroutines and memory: it writes to the abandoned disk.
-	p.disk.SetFull(false)
-	_ = p.closeNode()
-	p.disk = survivingDisk
-	p.diskAfterPowerLoss.Store(nil)
+	p.node, p.disk, p.diskAfterPowerLoss = nil, survivingDisk, nil
 	for _, pending := range p.inbox {
 		if pending.call != nil {
 			pending.call.Refuse()

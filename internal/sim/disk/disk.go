@@ -1,6 +1,6 @@
 // Package disk is an in-memory vfs.FS with faults: power loss, a full device and corruption.
 //
-// Pebble's crashable vfs.MemFS does not fit a long deterministic run: it copies a whole file at each sync, and its
+// The crashable vfs.MemFS does not fit a long deterministic run: it copies a whole file at each sync, and its
 // crash image depends on map iteration order.
 package disk
 

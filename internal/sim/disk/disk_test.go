@@ -5,7 +5,6 @@ import (
 	"io"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -88,22 +87,21 @@ func TestFullDiskTearsWrites(t *testing.T) {
 	}
 }
 
-func TestPebbleRecoversAcknowledgedWritesAfterScheduledPowerLoss(t *testing.T) {
+func TestScheduledPowerLossPrecedesItsSync(t *testing.T) {
+	d := New()
+	log := createSyncedFile(t, d, "log", "")
+	lengths := map[int]bool{}
 	for seed := range uint64(20) {
-		d := New()
-		store, err := pebble.Open("data/store", &pebble.Options{FS: d})
-		requireNoError(t, err)
-		var after *Disk
-		d.SchedulePowerLoss(3, seed, func(image *Disk) { after = image })
-		for key := range byte(4) {
-			requireNoError(t, store.Set([]byte{key}, []byte("value"), pebble.Sync))
+		length := len(readFile(t, d, "log"))
+		cancel := d.SchedulePowerLoss(1, 2*seed, func(after *Disk) { lengths[len(readFile(t, after, "log"))-length] = true })
+		for range 3 {
+			_, err := log.Write([]byte("x"))
+			requireNoError(t, err)
+			requireNoError(t, log.Sync())
 		}
-		requireNoError(t, store.Close())
-		store, err = pebble.Open("data/store", &pebble.Options{FS: after})
-		requireNoError(t, err)
-		_, closer, err := store.Get([]byte{2})
-		requireNoError(t, err)
-		requireNoError(t, closer.Close())
-		requireNoError(t, store.Close())
+		cancel()
+	}
+	if len(lengths) != 2 || !lengths[1] || !lengths[2] {
+		t.Errorf("the numbers of surviving writes were %v, expected 1 and 2", lengths)
 	}
 }

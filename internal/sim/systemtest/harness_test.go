@@ -112,4 +112,3 @@ func computeMean(result *report.Report, from, until int, field func(report.Sampl
 
 func getStallRatio(sample report.Sample) float64 { return sample.StallRatio }
 func getBitrate(sample report.Sample) float64    { return sample.MeanBitrateKbps }
-func getSpendRate(sample report.Sample) float64  { return sample.SpendRate }
