@@ -8,13 +8,17 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ingest"
 	"kiwara.example/steer/internal/launcher"
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/topology"
 )
@@ -73,6 +77,7 @@ func TestOperationsUnderLoad(t *testing.T) {
 		"None":           {nil, func(operation) {}},
 		"RollingRestart": {nil, restartEveryNode},
 		"Rotation":       {nil, rotateEverySecret},
+		"ReportFlood":    {nil, floodEdge},
 		"Growth":         {stopEdge, replaceNodes},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,6 +111,46 @@ func rotateEverySecret(o operation) {
 		}
 		time.Sleep(5 * pki.ReloadInterval)
 	}
+}
+
+// floodEdge sends one edge batches as fast as it answers, from clients that ignore its requests to slow down.
+func floodEdge(o operation) {
+	const clientCount, maxPeakBytes = 128, 512 << 20
+	edge := o.Deployment.Nodes[slices.IndexFunc(o.Deployment.Nodes, func(node config.Node) bool { return node.Role == config.RoleEdge })]
+	region, _ := o.topology.FindRegion(edge.Regions[0])
+	client, err := pki.NewHTTPClient(o.Local.Run.GetSecretsDirectory(), pki.LogStream)
+	requireSuccess(o, err)
+	// The sessions are leaving, so they cost processor time and no money.
+	reports := make([]player.Report, ingest.MaxBatchReports)
+	for index := range reports {
+		reports[index] = player.Report{Session: uint64(index + 1), Cohort: topology.NewCohortID(region, 0, 0), Path: topology.NoPop, Flags: player.Leaving}
+	}
+	sendBatch := func() (player.Directive, error) {
+		directives := make([]player.Directive, len(reports))
+		_, err := ingest.SendReports(o.Context(), client, pki.BuildBaseURL(edge.PublicAddress), reports, directives)
+		return directives[0], err
+	}
+	var clients sync.WaitGroup
+	var wasStretched atomic.Bool
+	for range clientCount {
+		clients.Go(func() {
+			for o.GetTime() < 40*time.Second {
+				if directive, _ := sendBatch(); directive.ReportAfterMs > 0 {
+					wasStretched.Store(true)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	report := o.Cluster.GetProcess(edge.Name).GetReport()
+	o.Logf("the edge answered %d reports, with a peak of %d MiB", report.Status.ReportCount, report.Usage.PeakBytes>>20)
+	if !wasStretched.Load() || report.Usage.PeakBytes > maxPeakBytes {
+		o.Errorf("interval stretched: %t; peak memory: %d bytes", wasStretched.Load(), report.Usage.PeakBytes)
+	}
+	launchertest.WaitUntil(o, "the report interval is back to normal", func() bool {
+		directive, err := sendBatch()
+		return err == nil && directive.ReportAfterMs == 0
+	})
 }
 
 // replaceNodes adds and removes a controller, an aggregator and an edge.

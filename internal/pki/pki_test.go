@@ -121,8 +121,8 @@ func TestRequireTokenAcceptsOnlyTheListedKinds(t *testing.T) {
 	directory := createDirectory(t)
 	handler := openStore(t, directory, edgeNode).RequireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Admin, Pop)
 	for header, expected := range map[string]int{
-		"":        http.StatusUnauthorized,
-		"Bearer ": http.StatusUnauthorized,
+		"":       http.StatusUnauthorized,
+		"Bearer": http.StatusUnauthorized,
 		"Bearer " + readToken(t, createDirectory(t), Admin): http.StatusUnauthorized,
 		"Basic " + readToken(t, directory, Admin):           http.StatusUnauthorized,
 		"Bearer " + readToken(t, directory, ReadOnly):       http.StatusForbidden,

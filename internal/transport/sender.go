@@ -53,7 +53,8 @@ type sender struct {
 	limits    queueLimits
 	cancel    context.CancelFunc
 	wakeup    chan struct{}
-	warnedAt  time.Time
+	// failedAt is the time of the last failure. Failures that continue until warnAt are logged.
+	failedAt, warnAt time.Time
 
 	mutex sync.Mutex
 	queue []queuedEnvelope
@@ -174,10 +175,14 @@ func (s *sender) runStream(ctx context.Context, connection *grpc.ClientConn, tls
 	return cmp.Or(stream.CloseSend(), stream.RecvMsg(&frame{}))
 }
 
-// handleFailure logs err, releases expired envelopes and waits before the next attempt.
+// handleFailure logs err if the failures persist, releases expired envelopes and waits before the next attempt.
 func (s *sender) handleFailure(ctx context.Context, err error) {
-	if ctx.Err() == nil && time.Since(s.warnedAt) >= warningInterval {
-		s.warnedAt = time.Now()
+	now := time.Now()
+	if now.Sub(s.failedAt) > connectTimeout {
+		s.warnAt = now.Add(maxQueueDelay)
+	}
+	if s.failedAt = now; ctx.Err() == nil && now.After(s.warnAt) {
+		s.warnAt = now.Add(warningInterval)
 		s.transport.logger.Warn("a peer is unreachable", "peer", s.peer.Name, "error", err)
 	}
 	s.mutex.Lock()
