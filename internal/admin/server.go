@@ -15,6 +15,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kiwara.example/steer/internal/clock"
@@ -50,7 +51,7 @@ type view struct {
 func Mount(ctx context.Context, h *host.Host) {
 	s := &server{host: h}
 	s.registerOperations(humago.New(h.Admin, newAPIConfig()), h.Self.Role)
-	h.Registry.MustRegister(metrics.NewNodeCollector(h.Do))
+	h.Registry.MustRegister(metrics.NewNodeCollector(h.Do), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	h.Admin.Handle("GET /metrics", h.Secrets.RequireToken(promhttp.HandlerFor(h.Registry, promhttp.HandlerOpts{}), readAccess...))
 	if h.Self.Role == config.RoleLedger {
 		monitor := &status.Monitor{}

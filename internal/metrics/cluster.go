@@ -62,7 +62,8 @@ func writeAudience(w writer, prefix string, audience status.Audience) {
 
 func writePop(w writer, pop status.Pop) {
 	writeAudience(w, "pop", pop.Audience)
-	w.writeFlag("pop_healthy", "Whether the PoP reports, and is not degraded.", pop.Health == status.PopHealthy)
+	w.writeFlag("pop_impaired", "Whether the PoP is degraded or silent, and not drained.",
+		!pop.IsDrained && (pop.Health == status.PopDegraded || pop.Health == status.PopSilent))
 	w.writeGauge("pop_capacity_bytes_per_second", "The capacity that the PoP reports.", convertKbps(pop.CapacityKbps))
 	w.writeGauge("pop_estimated_capacity_bytes_per_second", "The capacity that the viewers' measurements imply.", convertKbps(pop.EstimatedCapacityKbps))
 	w.writeGauge("pop_load_bytes_per_second", "The load that the PoP reports.", convertKbps(pop.LoadKbps))

@@ -1,0 +1,1892 @@
+components:
+  schemas:
+    Audience:
+      additionalProperties: false
+      properties:
+        dollars_per_hour:
+          description: Bitrate x price; the bill also includes abandoned downloads.
+          format: double
+          type: number
+        mean_bitrate_kbps:
+          format: double
+          type: number
+        premium_share:
+          format: double
+          type: number
+        stall_ratio:
+          format: double
+          type: number
+        stalled_count:
+          format: int64
+          type: integer
+        viewer_count:
+          format: int64
+          type: integer
+      required:
+        - viewer_count
+        - stalled_count
+        - stall_ratio
+        - mean_bitrate_kbps
+        - premium_share
+        - dollars_per_hour
+      type: object
+    Breakdown:
+      additionalProperties: false
+      properties:
+        cohorts:
+          description: "The worst 50: by stalled viewers, then by low bitrate."
+          items:
+            $ref: "#/components/schemas/Group"
+          type:
+            - array
+            - "null"
+        pops:
+          items:
+            $ref: "#/components/schemas/Group"
+          type:
+            - array
+            - "null"
+        silent_edges:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        total:
+          $ref: "#/components/schemas/Audience"
+      required:
+        - total
+        - pops
+        - cohorts
+        - silent_edges
+      type: object
+    Budget:
+      additionalProperties: false
+      properties:
+        cap_dollars:
+          format: double
+          type: number
+        committed_dollars:
+          description: The most that the window can cost without another grant.
+          format: double
+          type: number
+        forecast_dollars:
+          description: The expected spend at the window's end.
+          format: double
+          type: number
+        is_cap_pending:
+          description: The cap was lowered below committed_dollars.
+          type: boolean
+        leader:
+          description: Empty if the ledger has no leader.
+          type: string
+        level_kbps:
+          description: The bitrate that the spend price allows on the cheapest provider.
+          format: double
+          type: number
+        lowest_cap_dollars:
+          description: The lowest cap that the window can still meet.
+          format: double
+          type: number
+        next_cap_dollars:
+          description: The cap of the next window.
+          format: double
+          type: number
+        spent_dollars:
+          description: Metered, plus a bound for what the meters have not reported yet.
+          format: double
+          type: number
+        target_dollars:
+          format: double
+          type: number
+        window_end:
+          format: date-time
+          type: string
+        window_start:
+          format: date-time
+          type: string
+      required:
+        - window_start
+        - window_end
+        - cap_dollars
+        - target_dollars
+        - next_cap_dollars
+        - is_cap_pending
+        - spent_dollars
+        - committed_dollars
+        - lowest_cap_dollars
+        - forecast_dollars
+        - level_kbps
+        - leader
+      type: object
+    CapRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        cap_dollars:
+          format: double
+          type: number
+        dry_run:
+          description: Validate and estimate the change, and commit nothing.
+          type: boolean
+        from_next_window:
+          type: boolean
+        reason:
+          type: string
+        target_dollars:
+          description: The default keeps the target's share of the cap. 0 means the cap.
+          format: double
+          type: number
+      required:
+        - cap_dollars
+        - author
+        - reason
+      type: object
+    ChangeResult:
+      additionalProperties: false
+      properties:
+        changes:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        impact:
+          $ref: "#/components/schemas/Impact"
+          description: Present in a dry run.
+        is_committed:
+          description: False for a dry run, and for a change that changes nothing.
+          type: boolean
+        notes:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        pending_cap:
+          $ref: "#/components/schemas/PendingCap"
+          description: Present if the cap is below the lowest that the window can meet.
+        version:
+          description: The version in force. A new override has it as its ID.
+          format: int64
+          minimum: 0
+          type: integer
+      required:
+        - is_committed
+        - version
+        - changes
+        - notes
+      type: object
+    Cluster:
+      additionalProperties: false
+      properties:
+        audience:
+          $ref: "#/components/schemas/Audience"
+        budget:
+          $ref: "#/components/schemas/Budget"
+        canary_share:
+          format: double
+          type: number
+        comparison:
+          $ref: "#/components/schemas/Comparison"
+          description: Present in the modes canary and shadow.
+        findings:
+          description: Open findings, most severe first, then recently resolved ones.
+          items:
+            $ref: "#/components/schemas/Finding"
+          type:
+            - array
+            - "null"
+        freeze:
+          $ref: "#/components/schemas/Freeze"
+        is_partial:
+          description: Some edges are silent, so audience figures may be too low.
+          type: boolean
+        mode:
+          type: string
+        moves:
+          description: The largest flows between PoPs.
+          items:
+            $ref: "#/components/schemas/Move"
+          type:
+            - array
+            - "null"
+        moves_per_second:
+          format: double
+          type: number
+        nodes:
+          items:
+            $ref: "#/components/schemas/Node"
+          type:
+            - array
+            - "null"
+        overrides:
+          items:
+            $ref: "#/components/schemas/Override"
+          type:
+            - array
+            - "null"
+        pops:
+          items:
+            $ref: "#/components/schemas/Pop"
+          type:
+            - array
+            - "null"
+        regions:
+          items:
+            $ref: "#/components/schemas/Group"
+          type:
+            - array
+            - "null"
+        settings_version:
+          format: int64
+          minimum: 0
+          type: integer
+        shards:
+          items:
+            $ref: "#/components/schemas/Shard"
+          type:
+            - array
+            - "null"
+        source:
+          description: The ledger that built this view.
+          type: string
+        time:
+          format: date-time
+          type: string
+        waiting_count:
+          description: Joiners that have no path yet.
+          format: int64
+          type: integer
+        worst_cohorts:
+          description: By stalled viewers, then by low bitrate. Each edge adds its own worst 32 only.
+          items:
+            $ref: "#/components/schemas/Group"
+          type:
+            - array
+            - "null"
+      required:
+        - time
+        - source
+        - settings_version
+        - mode
+        - canary_share
+        - freeze
+        - findings
+        - audience
+        - is_partial
+        - waiting_count
+        - budget
+        - regions
+        - pops
+        - worst_cohorts
+        - moves
+        - moves_per_second
+        - overrides
+        - nodes
+        - shards
+      type: object
+    Comparison:
+      additionalProperties: false
+      properties:
+        since:
+          format: date-time
+          type: string
+        steered:
+          $ref: "#/components/schemas/Outcome"
+        unsteered:
+          $ref: "#/components/schemas/Outcome"
+      required:
+        - since
+        - steered
+        - unsteered
+      type: object
+    Decision:
+      additionalProperties: false
+      properties:
+        digest:
+          type: string
+        epoch:
+          format: int64
+          minimum: 0
+          type: integer
+        is_budget_confirmed:
+          type: boolean
+        is_hold:
+          description: The decision was made without fresh telemetry.
+          type: boolean
+        issued_at:
+          description: Absent if that part of the log has been pruned.
+          format: date-time
+          type: string
+        paths:
+          description: In fallback order.
+          items:
+            $ref: "#/components/schemas/Path"
+          type:
+            - array
+            - "null"
+        reasons:
+          description: "The planner's figures: prices, the limit that bound it and the runner-up."
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        sequence:
+          format: int64
+          minimum: 0
+          type: integer
+        telemetry_age_ms:
+          description: The age of the oldest measurement used; 0 for a hold.
+          format: int64
+          type: integer
+      required:
+        - epoch
+        - sequence
+        - digest
+        - is_hold
+        - telemetry_age_ms
+        - is_budget_confirmed
+        - paths
+        - reasons
+      type: object
+    EdgeAudience:
+      additionalProperties: false
+      properties:
+        cohorts:
+          items:
+            $ref: "#/components/schemas/Headcount"
+          type:
+            - array
+            - "null"
+        pops:
+          items:
+            $ref: "#/components/schemas/Headcount"
+          type:
+            - array
+            - "null"
+      required:
+        - pops
+        - cohorts
+      type: object
+    Effect:
+      additionalProperties: false
+      properties:
+        high_rate_change:
+          format: int64
+          type: integer
+        limited_count:
+          format: int64
+          type: integer
+        low_rate_change:
+          format: int64
+          type: integer
+        moved_count:
+          format: int64
+          type: integer
+      required:
+        - moved_count
+        - limited_count
+        - low_rate_change
+        - high_rate_change
+      type: object
+    EffectsRequest:
+      additionalProperties: false
+      properties:
+        current:
+          contentEncoding: base64
+          description: A Settings message of proto/operator.proto.
+          type: string
+        next:
+          contentEncoding: base64
+          description: A Settings message of proto/operator.proto.
+          type: string
+      required:
+        - current
+        - next
+      type: object
+    ErrorDetail:
+      additionalProperties: false
+      properties:
+        location:
+          description: Where the error occurred, e.g. 'body.items[3].tags' or 'path.thing-id'
+          type: string
+        message:
+          description: Error message text
+          type: string
+        value:
+          description: The value at the given location
+      type: object
+    ErrorModel:
+      additionalProperties: false
+      properties:
+        detail:
+          description: A human-readable explanation specific to this occurrence of the problem.
+          examples:
+            - Property foo is required but is missing.
+          type: string
+        errors:
+          description: Optional list of individual error details
+          items:
+            $ref: "#/components/schemas/ErrorDetail"
+          type:
+            - array
+            - "null"
+        instance:
+          description: A URI reference that identifies the specific occurrence of the problem.
+          examples:
+            - https://example.com/error-log/abc123
+          format: uri
+          type: string
+        status:
+          description: HTTP status code
+          examples:
+            - 400
+          format: int64
+          type: integer
+        title:
+          description: A short, human-readable summary of the problem type. This value should not change between occurrences of the error.
+          examples:
+            - Bad Request
+          type: string
+        type:
+          default: about:blank
+          description: A URI reference to human-readable documentation for the error.
+          examples:
+            - https://example.com/errors/example
+          format: uri
+          type: string
+      type: object
+    Explanation:
+      additionalProperties: false
+      properties:
+        cohort:
+          type: string
+        decisions:
+          description: The decision in force, then those of the five minutes before, newest first.
+          items:
+            $ref: "#/components/schemas/Decision"
+          type:
+            - array
+            - "null"
+        renewed_at:
+          description: The time of the last batch, which renewed the first decision.
+          format: date-time
+          type: string
+        shard:
+          format: int32
+          minimum: 0
+          type: integer
+      required:
+        - cohort
+        - shard
+        - renewed_at
+        - decisions
+      type: object
+    Finding:
+      additionalProperties: false
+      properties:
+        kind:
+          type: string
+        resolved_at:
+          format: date-time
+          type: string
+        severity:
+          enum:
+            - critical
+            - warning
+            - notice
+          type: string
+        since:
+          format: date-time
+          type: string
+        subject:
+          description: The PoP, provider, region, node or cohorts concerned; may be empty.
+          type: string
+        text:
+          type: string
+      required:
+        - kind
+        - severity
+        - subject
+        - text
+        - since
+      type: object
+    Freeze:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        changed_at:
+          format: date-time
+          type: string
+        is_frozen:
+          type: boolean
+        reason:
+          type: string
+      required:
+        - is_frozen
+      type: object
+    FreezeRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        is_frozen:
+          type: boolean
+        reason:
+          type: string
+      required:
+        - is_frozen
+        - author
+        - reason
+      type: object
+    FreezeResult:
+      additionalProperties: false
+      properties:
+        nodes:
+          items:
+            $ref: "#/components/schemas/NodeResult"
+          type:
+            - array
+            - "null"
+      required:
+        - nodes
+      type: object
+    Group:
+      additionalProperties: false
+      properties:
+        dollars_per_hour:
+          description: Bitrate x price; the bill also includes abandoned downloads.
+          format: double
+          type: number
+        mean_bitrate_kbps:
+          format: double
+          type: number
+        name:
+          type: string
+        premium_share:
+          format: double
+          type: number
+        stall_ratio:
+          format: double
+          type: number
+        stalled_count:
+          format: int64
+          type: integer
+        viewer_count:
+          format: int64
+          type: integer
+      required:
+        - name
+        - viewer_count
+        - stalled_count
+        - stall_ratio
+        - mean_bitrate_kbps
+        - premium_share
+        - dollars_per_hour
+      type: object
+    Headcount:
+      additionalProperties: false
+      properties:
+        bitrate_sum_kbps:
+          format: int64
+          type: integer
+        key:
+          format: int32
+          minimum: 0
+          type: integer
+        premium_count:
+          format: int64
+          type: integer
+        spend_rate:
+          format: int64
+          type: integer
+        stalled_count:
+          format: int64
+          type: integer
+        viewer_count:
+          format: int64
+          type: integer
+      type: object
+    Health:
+      additionalProperties: false
+      properties:
+        node:
+          type: string
+      required:
+        - node
+      type: object
+    Impact:
+      additionalProperties: false
+      properties:
+        high_dollars_per_hour:
+          description: The same for the dearest allowed PoP. The cap still holds.
+          format: double
+          type: number
+        limited_count:
+          description: Viewers whose bitrate would fall.
+          format: int64
+          type: integer
+        low_dollars_per_hour:
+          description: The change in spend if each moved viewer gets its cheapest allowed PoP.
+          format: double
+          type: number
+        moved_count:
+          format: int64
+          type: integer
+        silent_edges:
+          description: Edges whose viewers are not counted.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - moved_count
+        - limited_count
+        - low_dollars_per_hour
+        - high_dollars_per_hour
+        - silent_edges
+      type: object
+    ModeRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        canary_share:
+          format: double
+          type: number
+        dry_run:
+          description: Validate and estimate the change, and commit nothing.
+          type: boolean
+        mode:
+          enum:
+            - active
+            - canary
+            - shadow
+          type: string
+        reason:
+          type: string
+      required:
+        - mode
+        - author
+        - reason
+      type: object
+    Move:
+      additionalProperties: false
+      properties:
+        from:
+          type: string
+        per_second:
+          format: double
+          type: number
+        to:
+          type: string
+      required:
+        - from
+        - to
+        - per_second
+      type: object
+    Node:
+      additionalProperties: false
+      properties:
+        heard_at:
+          format: date-time
+          type: string
+        is_frozen:
+          type: boolean
+        is_silent:
+          description: The other fields of a silent node are from its last status.
+          type: boolean
+        led_group_count:
+          description: The number of Raft groups that the node leads.
+          format: int64
+          type: integer
+        name:
+          type: string
+        role:
+          type: string
+        settings_version:
+          format: int64
+          minimum: 0
+          type: integer
+        site:
+          type: string
+        started_at:
+          format: date-time
+          type: string
+        unready_reason:
+          type: string
+        viewer_count:
+          description: The audience of an edge.
+          format: int64
+          type: integer
+      required:
+        - name
+        - role
+        - site
+        - is_silent
+        - settings_version
+        - is_frozen
+        - led_group_count
+        - viewer_count
+      type: object
+    NodeResult:
+      additionalProperties: false
+      properties:
+        error:
+          type: string
+        name:
+          type: string
+        role:
+          type: string
+      required:
+        - name
+        - role
+      type: object
+    Outcome:
+      additionalProperties: false
+      properties:
+        dollars_per_viewer_hour:
+          format: double
+          type: number
+        mean_bitrate_kbps:
+          format: double
+          type: number
+        stall_ratio:
+          format: double
+          type: number
+        viewer_hours:
+          format: double
+          type: number
+      required:
+        - viewer_hours
+        - stall_ratio
+        - mean_bitrate_kbps
+        - dollars_per_viewer_hour
+      type: object
+    Override:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        description:
+          type: string
+        expires_at:
+          format: date-time
+          type: string
+        id:
+          format: int64
+          minimum: 0
+          type: integer
+        reason:
+          type: string
+      required:
+        - id
+        - description
+        - author
+        - reason
+        - expires_at
+      type: object
+    OverrideRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        ceiling_kbps:
+          format: int32
+          minimum: 0
+          type: integer
+        cohorts:
+          description: A glob of the form REGION/ISP/DEVICE. The default is all.
+          maxLength: 400
+          type: string
+        dry_run:
+          description: Validate and estimate the change, and commit nothing.
+          type: boolean
+        duration_seconds:
+          format: int32
+          minimum: 0
+          type: integer
+        kind:
+          enum:
+            - drain
+            - forbid
+            - pin
+            - limit
+          type: string
+        pops:
+          description: Globs of PoP names.
+          items:
+            type: string
+          maxItems: 256
+          type:
+            - array
+            - "null"
+        provider:
+          description: Selects all PoPs of a provider.
+          type: string
+        reason:
+          type: string
+      required:
+        - kind
+        - duration_seconds
+        - author
+        - reason
+      type: object
+    Path:
+      additionalProperties: false
+      properties:
+        ceiling_kbps:
+          format: int32
+          minimum: 0
+          type: integer
+        departure_rate:
+          description: The share of its viewers that leave each second.
+          format: double
+          type: number
+        pop:
+          type: string
+        share:
+          description: The share of joins and moves that it gets; 0 for a fallback.
+          format: double
+          type: number
+      required:
+        - pop
+        - share
+        - departure_rate
+        - ceiling_kbps
+      type: object
+    PendingCap:
+      additionalProperties: false
+      properties:
+        lowest_cap_dollars:
+          description: The spend so far, plus every viewer at the lowest rung until the window's end.
+          format: double
+          type: number
+        spent_dollars:
+          format: double
+          type: number
+        window_end:
+          format: date-time
+          type: string
+      required:
+        - lowest_cap_dollars
+        - spent_dollars
+        - window_end
+      type: object
+    Pop:
+      additionalProperties: false
+      properties:
+        capacity_kbps:
+          format: int64
+          type: integer
+        dollars_per_hour:
+          description: Bitrate x price; the bill also includes abandoned downloads.
+          format: double
+          type: number
+        estimated_capacity_kbps:
+          description: The capacity that the viewers' measurements imply.
+          format: int64
+          type: integer
+        headroom:
+          format: int64
+          type: integer
+        health:
+          enum:
+            - healthy
+            - degraded
+            - silent
+            - unknown
+          type: string
+        is_drained:
+          description: The PoP is retired, or a drain override selects it.
+          type: boolean
+        is_failing:
+          description: Most of its viewers' requests fail or receive no bytes.
+          type: boolean
+        is_premium:
+          type: boolean
+        level_kbps:
+          description: The congestion price, as the bitrate at which demand fits; 0 if all demand fits.
+          format: double
+          type: number
+        load_kbps:
+          format: int64
+          type: integer
+        mean_bitrate_kbps:
+          format: double
+          type: number
+        name:
+          type: string
+        premium_share:
+          format: double
+          type: number
+        provider:
+          type: string
+        region:
+          type: string
+        reported_at:
+          format: date-time
+          type: string
+        stall_ratio:
+          format: double
+          type: number
+        stalled_count:
+          format: int64
+          type: integer
+        viewer_count:
+          format: int64
+          type: integer
+      required:
+        - provider
+        - region
+        - is_premium
+        - is_drained
+        - health
+        - is_failing
+        - capacity_kbps
+        - estimated_capacity_kbps
+        - load_kbps
+        - headroom
+        - level_kbps
+        - name
+        - viewer_count
+        - stalled_count
+        - stall_ratio
+        - mean_bitrate_kbps
+        - premium_share
+        - dollars_per_hour
+      type: object
+    ResumeRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        reason:
+          type: string
+      required:
+        - author
+        - reason
+      type: object
+    ResumeResult:
+      additionalProperties: false
+      properties:
+        errors:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        is_ledger_resumed:
+          type: boolean
+        shards:
+          description: The shards whose leader has proposed to resume.
+          items:
+            format: int32
+            minimum: 0
+            type: integer
+          type:
+            - array
+            - "null"
+      required:
+        - shards
+        - is_ledger_resumed
+        - errors
+      type: object
+    RollbackRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        dry_run:
+          description: Validate and estimate the change, and commit nothing.
+          type: boolean
+        reason:
+          type: string
+        version:
+          format: int64
+          minimum: 0
+          type: integer
+      required:
+        - version
+        - author
+        - reason
+      type: object
+    Sample:
+      additionalProperties: false
+      properties:
+        mean_bitrate_kbps:
+          format: float
+          type: number
+        moves_per_second:
+          format: float
+          type: number
+        spent_dollars:
+          format: float
+          type: number
+        stall_ratio:
+          format: float
+          type: number
+        time_ms:
+          format: int64
+          type: integer
+        viewer_count:
+          format: int64
+          type: integer
+      required:
+        - time_ms
+        - viewer_count
+        - stall_ratio
+        - mean_bitrate_kbps
+        - moves_per_second
+        - spent_dollars
+      type: object
+    SettingsRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        dry_run:
+          description: Validate and estimate the change, and commit nothing.
+          type: boolean
+        file_name:
+          description: The name to use in error messages.
+          maxLength: 400
+          type: string
+        reason:
+          type: string
+        yaml:
+          type: string
+      required:
+        - yaml
+        - author
+        - reason
+      type: object
+    Shard:
+      additionalProperties: false
+      properties:
+        batch_number:
+          format: int64
+          minimum: 0
+          type: integer
+        current_replicas:
+          description: The replicas that are live and within a few batches of the newest.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        epoch:
+          format: int64
+          minimum: 0
+          type: integer
+        halt_reason:
+          type: string
+        id:
+          format: int64
+          type: integer
+        is_budget_confirmed:
+          type: boolean
+        leader:
+          description: Empty if the shard has no leader.
+          type: string
+        region:
+          type: string
+        replicas:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        telemetry_newest_at:
+          format: date-time
+          type: string
+      required:
+        - id
+        - region
+        - leader
+        - epoch
+        - batch_number
+        - replicas
+        - current_replicas
+        - is_budget_confirmed
+      type: object
+    SpendRow:
+      additionalProperties: false
+      properties:
+        byte_count:
+          format: int64
+          type: integer
+        dollars:
+          format: double
+          type: number
+        provider:
+          type: string
+        tier:
+          type: string
+        window_end:
+          format: date-time
+          type: string
+        window_start:
+          format: date-time
+          type: string
+      required:
+        - window_start
+        - window_end
+        - provider
+        - tier
+        - byte_count
+        - dollars
+      type: object
+    UndoRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        dry_run:
+          description: Validate and estimate the change, and commit nothing.
+          type: boolean
+        id:
+          format: int64
+          minimum: 0
+          type: integer
+        reason:
+          type: string
+      required:
+        - id
+        - author
+        - reason
+      type: object
+    Version:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        changed_at:
+          format: date-time
+          type: string
+        changes:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        reason:
+          type: string
+        version:
+          format: int64
+          minimum: 0
+          type: integer
+        yaml:
+          description: The deployment file. It is left out of lists.
+          type: string
+      required:
+        - version
+        - changed_at
+        - author
+        - reason
+        - changes
+      type: object
+  securitySchemes:
+    admin:
+      description: The content of tokens/admin in the secrets directory.
+      scheme: bearer
+      type: http
+    read-only:
+      description: The content of tokens/read-only in the secrets directory.
+      scheme: bearer
+      type: http
+info:
+  title: steer admin API
+  version: "1"
+openapi: 3.1.0
+paths:
+  /healthz:
+    get:
+      description: Served by the roles [edge aggregator controller ledger pop-agent].
+      operationId: getHealth
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Health"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      summary: Check that the node's core runs
+  /readyz:
+    get:
+      description: Served by the roles [edge aggregator controller ledger pop-agent].
+      operationId: getReadiness
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Health"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      summary: Check that the node can do its job
+  /v1/audience:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getAudience
+      parameters:
+        - description: A glob of the form REGION/ISP/DEVICE.
+          explode: false
+          in: query
+          name: cohorts
+          schema:
+            default: "*/*/*"
+            description: A glob of the form REGION/ISP/DEVICE.
+            maxLength: 400
+            type: string
+        - description: A PoP's name. The default is all.
+          explode: false
+          in: query
+          name: pop
+          schema:
+            description: A PoP's name. The default is all.
+            maxLength: 400
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Breakdown"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Break down the viewers of cohorts or a PoP
+  /v1/cap:
+    put:
+      description: Served by the roles [ledger].
+      operationId: setCap
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/CapRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ChangeResult"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Change the cap and the spend target
+  /v1/decisions:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getDecisions
+      parameters:
+        - description: REGION/ISP/DEVICE
+          explode: false
+          in: query
+          name: cohort
+          required: true
+          schema:
+            description: REGION/ISP/DEVICE
+            type: string
+        - description: The default is now.
+          explode: false
+          in: query
+          name: at
+          schema:
+            description: The default is now.
+            format: date-time
+            type: string
+        - explode: false
+          in: query
+          name: count
+          schema:
+            default: 1
+            format: int64
+            maximum: 100
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Explanation"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Explain a cohort's decisions
+  /v1/freeze:
+    put:
+      description: Served by the roles [ledger].
+      operationId: setFreeze
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/FreezeRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/FreezeResult"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Freeze or unfreeze every edge, with no quorum
+  /v1/mode:
+    put:
+      description: Served by the roles [ledger].
+      operationId: setMode
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/ModeRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ChangeResult"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Change the steering mode
+  /v1/node/audience:
+    get:
+      description: Served by the roles [edge].
+      operationId: getNodeAudience
+      parameters:
+        - description: A glob of the form REGION/ISP/DEVICE.
+          explode: false
+          in: query
+          name: cohorts
+          schema:
+            default: "*/*/*"
+            description: A glob of the form REGION/ISP/DEVICE.
+            maxLength: 400
+            type: string
+        - description: A PoP's name. The default is all.
+          explode: false
+          in: query
+          name: pop
+          schema:
+            description: A PoP's name. The default is all.
+            maxLength: 400
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/EdgeAudience"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Break down one edge's viewers
+  /v1/node/decisions:
+    get:
+      description: Served by the roles [controller].
+      operationId: getNodeDecisions
+      parameters:
+        - description: REGION/ISP/DEVICE
+          explode: false
+          in: query
+          name: cohort
+          required: true
+          schema:
+            description: REGION/ISP/DEVICE
+            type: string
+        - description: The default is now.
+          explode: false
+          in: query
+          name: at
+          schema:
+            description: The default is now.
+            format: date-time
+            type: string
+        - explode: false
+          in: query
+          name: count
+          schema:
+            default: 1
+            format: int64
+            maximum: 100
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Explanation"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Read one controller's audit log
+  /v1/node/effects:
+    post:
+      description: Served by the roles [edge].
+      operationId: estimateNodeEffects
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/EffectsRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Effect"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Estimate a change on one edge
+  /v1/node/freeze:
+    put:
+      description: Served by the roles [edge ledger].
+      operationId: setNodeFreeze
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/FreezeRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Freeze"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Freeze or unfreeze one node
+  /v1/node/resume:
+    post:
+      description: Served by the roles [controller].
+      operationId: resumeNode
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/ResumeRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  format: int32
+                  minimum: 0
+                  type: integer
+                type:
+                  - array
+                  - "null"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Resume the shards that one controller leads
+  /v1/overrides:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getOverrides
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  $ref: "#/components/schemas/Override"
+                type:
+                  - array
+                  - "null"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: List the active overrides
+    post:
+      description: Served by the roles [ledger].
+      operationId: addOverride
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/OverrideRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ChangeResult"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Drain, forbid, pin or limit
+  /v1/overrides/undo:
+    post:
+      description: Served by the roles [ledger].
+      operationId: undoOverride
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/UndoRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ChangeResult"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: End an override
+  /v1/resume:
+    post:
+      description: Served by the roles [ledger].
+      operationId: resume
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/ResumeRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ResumeResult"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: End the halts after a restore
+  /v1/settings:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getSettings
+      parameters:
+        - description: The default is the newest.
+          explode: false
+          in: query
+          name: version
+          schema:
+            description: The default is the newest.
+            format: int64
+            minimum: 0
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Version"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Get one version of the deployment file
+    put:
+      description: Served by the roles [ledger].
+      operationId: applySettings
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/SettingsRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ChangeResult"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Apply a deployment file
+  /v1/settings/history:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getHistory
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  $ref: "#/components/schemas/Version"
+                type:
+                  - array
+                  - "null"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: List the retained settings versions
+  /v1/settings/rollback:
+    post:
+      description: Served by the roles [ledger].
+      operationId: rollBackSettings
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/RollbackRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ChangeResult"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - admin: []
+      summary: Restore an earlier version
+  /v1/spend:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getSpend
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  $ref: "#/components/schemas/SpendRow"
+                type:
+                  - array
+                  - "null"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Get the spend by window and provider
+  /v1/spend.csv:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getSpendCSV
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                contentEncoding: base64
+                type: string
+          description: OK
+          headers:
+            Content-Type:
+              schema:
+                type: string
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Get the spend as CSV
+  /v1/status:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getStatus
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Cluster"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Get the state of the deployment
+  /v1/timeline:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getTimeline
+      parameters:
+        - description: Only samples after this Unix time.
+          explode: false
+          in: query
+          name: after_ms
+          schema:
+            description: Only samples after this Unix time.
+            format: int64
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  $ref: "#/components/schemas/Sample"
+                type:
+                  - array
+                  - "null"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Get the last 15 minutes, by second

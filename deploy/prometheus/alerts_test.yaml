@@ -1,0 +1,30 @@
+# promtool test rules deploy/prometheus/alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: one cut-off ledger raises no alarm about the others
+    interval: 15s
+    input_series:
+      - {series: 'steer_findings{instance="a", kind="ledger_leaderless"}', values: 1x10}
+      - {series: 'steer_findings{instance="b", kind="ledger_leaderless"}', values: 0x10}
+      - {series: 'steer_node_silent{instance="a", node="edge-1", role="edge"}', values: 1x10}
+      - {series: 'steer_node_silent{instance="b", node="edge-1", role="edge"}', values: 0x10}
+      - {series: 'steer_node_silent{instance="a", node="edge-2", role="edge"}', values: 1x10}
+      - {series: 'steer_node_silent{instance="b", node="edge-2", role="edge"}', values: 1x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: SteerLedgerLeaderless, exp_alerts: []}
+      - eval_time: 2m
+        alertname: SteerNodeSilent
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: edge-2, role: edge}
+            exp_annotations: {summary: "No ledger hears from edge-2."}
+  - name: the loss of every ledger raises an alarm
+    interval: 15s
+    input_series:
+      - {series: 'steer_ready{instance="edge"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: SteerLedgerLeaderless
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The ledger has no leader, or no ledger can be scraped."}
