@@ -71,10 +71,10 @@ func checkBudget(result *Result, pops map[string]*popHistory, run *history.Run) 
 		}
 	}
 	for _, window := range slices.Sorted(maps.Keys(microsByWindow)) {
-		micros := microsByWindow[window]
-		result.SpendRatio = max(result.SpendRatio, float64(micros)/float64(run.CapMicros))
-		if micros > run.CapMicros {
-			result.AddViolation(Budget, "the PoPs billed %d micro-dollars in window %d, and the cap is %d", micros, window, run.CapMicros)
+		micros, capMicros := microsByWindow[window], cmp.Or(run.ChangedCapMicros[window], run.CapMicros)
+		result.SpendRatio = max(result.SpendRatio, float64(micros)/float64(capMicros))
+		if micros > capMicros {
+			result.AddViolation(Budget, "the PoPs billed %d micro-dollars in window %d, and the cap is %d", micros, window, capMicros)
 		}
 	}
 }

@@ -128,7 +128,8 @@ func (d *Dispatcher) ratePath(c *decision, kind moveKind, index int) int {
 	if (kind == moveRescue || kind == moveExplore) && pops[pop].Provider == pops[report.Path].Provider {
 		penalty += penaltySameProvider
 	}
-	if s.flags&hasPreviousPop != 0 && pop == s.previousPop && s.movedAt.getAge(c.now) < reversalDwell {
+	// An override may leave the previous path as the only allowed one.
+	if kind != moveDrain && s.flags&hasPreviousPop != 0 && pop == s.previousPop && s.movedAt.getAge(c.now) < reversalDwell {
 		penalty += penaltyReversal
 	}
 	if view := &d.pops[pop]; d.isPredictive && view.isFailing() {

@@ -56,9 +56,11 @@ type Record struct {
 
 // Run holds the parameters of a run and the result of replaying each replica's audit log.
 type Run struct {
-	WindowMs   int64 `json:"window_ms"`
-	CapMicros  int64 `json:"cap_micros"`
-	LadderKbps []int `json:"ladder_kbps"`
+	WindowMs  int64 `json:"window_ms"`
+	CapMicros int64 `json:"cap_micros"`
+	// ChangedCapMicros replaces CapMicros in the windows whose cap an operator changed.
+	ChangedCapMicros map[int64]int64 `json:"changed_cap_micros,omitempty"`
+	LadderKbps       []int           `json:"ladder_kbps"`
 	// WarmupMs is excluded from the decision latency, and never from the promises.
 	WarmupMs int64 `json:"warmup_ms,omitempty"`
 	// EndMs, unless it is 0, is when the players stopped. Later batches are excluded likewise.

@@ -64,10 +64,12 @@ func ExportRun(sink history.Sink, run Run) {
 			buffers[index].DrainTo(sink)
 		}
 	}
-	_, replays[len(t.Shards)] = run.compareLogs(config.RoleLedger, 0, "ledger")
+	var ledgerEntries entryList
+	ledgerEntries, replays[len(t.Shards)] = run.compareLogs(config.RoleLedger, 0, "ledger")
 	sink.Append(history.Record{Type: history.TypeRun, Run: &history.Run{
 		WindowMs: int64(t.Windows.Length), CapMicros: int64(money.FromDollars(t.Deployment.Budget.CapDollars)),
-		LadderKbps: t.Deployment.LadderKbps, WarmupMs: run.Warmup.Milliseconds(), EndMs: run.End.Milliseconds(),
+		ChangedCapMicros: findChangedCaps(t, ledgerEntries),
+		LadderKbps:       t.Deployment.LadderKbps, WarmupMs: run.Warmup.Milliseconds(), EndMs: run.End.Milliseconds(),
 		Replays: slices.Concat(replays...),
 	}})
 }

@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/player"
@@ -203,7 +204,9 @@ func TestPinForbidAndLimitReachOnlyTheirCohorts(t *testing.T) {
 	tr.addOverride(&message.Override{Kind: settings.KindPin, Cohorts: "r01/isp004/*", Pops: []string{"cobalt-r02-1"}}, clock.Hour)
 	tr.addOverride(&message.Override{Kind: settings.KindForbid, Cohorts: "r02/isp001/*", Provider: "bravo"}, clock.Hour)
 	tr.addOverride(&message.Override{Kind: settings.KindLimit, Cohorts: "*/isp002/tv", CeilingKbps: 1500}, clock.Hour)
-	isIn := func(sent player.Report, part string) bool { return strings.Contains(tr.topology.FormatCohort(sent.Cohort), part) }
+	isIn := func(sent player.Report, part string) bool {
+		return strings.Contains(tr.topology.FormatCohort(sent.Cohort), part)
+	}
 	isLimitedAndAbove := func(sent player.Report, received player.Directive) bool {
 		return isIn(sent, "/isp002/tv") && received.Ceiling.Kbps > 1100
 	}
@@ -332,6 +335,41 @@ func TestCapAndTopologyChangesTakeEffect(t *testing.T) {
 	if after := tr.getStatus(); after.Pops[1].ViewerCount != 0 || after.Audience.MeanBitrateKbps < 0.75*before.Audience.MeanBitrateKbps {
 		t.Errorf("with the cap restored: %+v; the retired PoP has %d viewers", after.Audience, after.Pops[1].ViewerCount)
 	}
+	tr.finish()
+}
+
+func TestEachWindowSpendsUpToItsOwnCap(t *testing.T) {
+	t.Parallel()
+	const window = 2 * clock.Minute
+	tr := startTrial(t, strings.Replace(smallWorld, "3m", "6m", 1)+"budget: {window: 2m, cap_ratio: 0.6}", engine.Options{})
+	initialCap, billedMicros := tr.topology.Deployment.Budget.CapDollars, make([]int64, 4)
+	tr.OnRecord = append(tr.OnRecord, func(record history.Record) {
+		if record.Type == history.TypeBill {
+			billedMicros[record.TimeMs/int64(window)] += record.Micros
+		}
+	})
+	tr.changeSettings(func(draft *settings.Draft) error { draft.SetCap(initialCap/2, nil, true); return nil })
+	tr.RunUntil(2*window + 5*clock.Second)
+	tr.changeSettings(func(draft *settings.Draft) error { draft.SetCap(1.3*initialCap, nil, false); return nil })
+	tr.finish()
+	for index, factor := range []float64{0.5, 1.3} {
+		if ratio := float64(billedMicros[index+1]) / 1e6 / (factor * initialCap); ratio < 0.88 || ratio > 1 {
+			t.Errorf("window %d billed %v of its cap", index+1, ratio)
+		}
+	}
+}
+
+func TestPinReturnsViewersToThePathThatTheyJustLeft(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld, engine.Options{})
+	for _, kind := range []string{settings.KindPin, settings.KindForbid, settings.KindPin} {
+		tr.runFor(3 * clock.Second)
+		tr.addOverride(&message.Override{Kind: kind, Cohorts: "r01/isp004/*", Pops: []string{"cobalt-r01-1"}}, 35*clock.Second)
+		tr.runFor(28 * clock.Second)
+	}
+	tr.requireShare("pinned viewers elsewhere", 2*clock.Second, 0, 0, func(sent player.Report, received player.Directive) bool {
+		return strings.HasPrefix(tr.topology.FormatCohort(sent.Cohort), "r01/isp004/") && sent.Path != topology.NoPop && !tr.isOn("cobalt")(sent, received)
+	})
 	tr.finish()
 }
 
