@@ -59,8 +59,8 @@ type testNode struct {
 	name topology.NodeID
 	disk *disk.Disk
 	// host is nil while the node is down.
-	host        *Host
-	pausedUntil clock.Millis
+	host                        *Host
+	pausedUntil, nextProposalAt clock.Millis
 	// failure is the error that last stopped the node.
 	failure error
 }
@@ -88,6 +88,8 @@ type cluster struct {
 	packets                   []packet
 	delay, jitter             clock.Millis
 	lossRatio, duplicateRatio float64
+	// syncDuration blocks a node after each Flush that syncs.
+	syncDuration clock.Millis
 	// intercept may withhold a packet at the time of its delivery, by returning true.
 	intercept func(packet) bool
 	// proposalInterval is the period at which each leader proposes, or 0.
@@ -266,15 +268,26 @@ func (c *cluster) step() {
 		if n.host == nil || n.pausedUntil > c.now {
 			continue
 		}
-		if (c.now+clock.Millis(index)*stepDuration)%node.TickInterval == 0 {
+		if (c.now+clock.Millis(index)*stepDuration)%node.TickInterval == 0 || c.now-n.host.lastTickAt > node.TickInterval {
 			n.host.Tick(c.now)
 		}
 		c.driveLeaders(n)
+		syncCount, firstPacket := n.disk.GetSyncCount(), len(c.packets)
 		c.checkFailure(n, n.host.Flush(c.now))
+		if c.syncDuration > 0 && n.disk.GetSyncCount() > syncCount {
+			n.pausedUntil = c.now + c.syncDuration
+			for index := range c.packets[firstPacket:] {
+				c.packets[firstPacket+index].deliverAt += c.syncDuration
+			}
+		}
 	}
 }
 
 func (c *cluster) driveLeaders(n *testNode) {
+	isProposalDue := c.proposalInterval > 0 && c.now >= n.nextProposalAt
+	if isProposalDue {
+		n.nextProposalAt = c.now + c.proposalInterval
+	}
 	for _, g := range n.host.groups {
 		if !g.isLeader() {
 			continue
@@ -284,7 +297,7 @@ func (c *cluster) driveLeaders(n *testNode) {
 			c.t.Fatalf("%s and %s both led term %d of group %d", other, n.name, g.log.term, g.id)
 		}
 		c.leaders[key] = n.name
-		if c.proposalInterval > 0 && c.now%c.proposalInterval == 0 {
+		if isProposalDue {
 			_ = n.host.Propose(c.now, g.id, c.drawProposal()) // A refused proposal is not repeated.
 		}
 	}

@@ -109,3 +109,21 @@ func TestHeartbeatsAreCoalescedByPeer(t *testing.T) {
 		t.Errorf("20 groups sent %d packets to one peer in 10 heartbeats", packetCount)
 	}
 }
+
+func TestGroupWorksWhenRoundTripsOrSyncsExceedTheElectionTimeout(t *testing.T) {
+	for name, condition := range map[string]struct{ delay, syncDuration clock.Millis }{"slow links": {300, 0}, "slow disks": {10, 450}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, "ABC", "BCA")
+			c.delay, c.syncDuration, c.proposalInterval = condition.delay, condition.syncDuration, 50
+			c.run(20 * clock.Second)
+			c.restart("A")
+			c.run(20 * clock.Second)
+			electionCount, appliedIndex := c.eventCounts["elected leader"], c.lastApplied[0]
+			c.run(clock.Minute)
+			electionCount, appliedCount := c.eventCounts["elected leader"]-electionCount, c.lastApplied[0]-appliedIndex
+			if electionCount > 1 || appliedCount < 20 {
+				t.Errorf("%d elections and %d commits in a minute\n%s", electionCount, appliedCount, c.describe())
+			}
+		})
+	}
+}
