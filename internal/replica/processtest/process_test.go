@@ -1,4 +1,5 @@
-package replica_test
+// Package processtest runs replicas as real processes.
+package processtest
 
 import (
 	"bytes"
@@ -48,7 +49,6 @@ func (c processCluster) waitForEntries(name string, previous []byte) (history []
 // A and B acknowledge entries while C is down. A stops, and B returns without them. With a plain Raft library, B and C
 // then elect a leader, and the entries are lost.
 func TestEntriesSurviveOnRealProcessesWhenAHolderLosesItsDisk(t *testing.T) {
-	t.Parallel()
 	const nameA, nameB, nameC = "ledger-1", "ledger-2", "ledger-3"
 	deployment := nodetest.NewDeployment()
 	deployment.Nodes = slices.Concat(deployment.Nodes, []config.Node{{Name: nameB, Role: config.RoleLedger}, {Name: nameC, Role: config.RoleLedger}})
