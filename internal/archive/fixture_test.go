@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/controller"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/topology"
+)
+
+var newFixture = flag.String("create-fixture", "", "create testdata/NAME from this release, after a change of a stored format")
+
+const digestFileName = "replay.sha256"
+
+func computeReplayDigest(t *testing.T, directory Directory) string {
+	return fmt.Sprintf("%x\n", sha256.Sum256([]byte(replayToString(t, directory, everything))))
+}
+
+func createFixture(t *testing.T, path string) {
+	c := runScenario(t, testScenario+"cluster: {replicas: 1, shards: 1}\n", nil)
+	requireNoError(t, os.Mkdir(path, 0o755))
+	for _, role := range []config.Role{config.RoleController, config.RoleLedger} {
+		source, destination := listDirectories(c, role)[0], filepath.Join(path, string(c.ListProcesses(role)[0].ID))
+		_, err := vfs.Clone(source.FileSystem, vfs.Default, source.Path, destination)
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(filepath.Join(destination, digestFileName), []byte(computeReplayDigest(t, source)), 0o644))
+	}
+}
+
+// Each fixture is the data directory of a node that was the only replica of one group. Never edit one.
+func TestStoredDataDirectoriesStillWork(t *testing.T) {
+	if *newFixture != "" {
+		createFixture(t, filepath.Join("testdata", *newFixture))
+	}
+	paths, err := filepath.Glob("testdata/*/*")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no fixture was found: %v", err)
+	}
+	for _, path := range paths {
+		directory := Directory{vfs.Default, t.TempDir()}
+		requireNoError(t, os.CopyFS(directory.Path, os.DirFS(path)))
+		before, err := directory.Verify()
+		requireNoError(t, err)
+		if expected, _ := os.ReadFile(filepath.Join(path, digestFileName)); computeReplayDigest(t, directory) != string(expected) {
+			t.Errorf("%s replays differently than when it was written", path)
+		}
+		electLeader(t, directory, topology.NodeID(filepath.Base(path)), before[0].LastAt)
+		after, err := directory.Verify()
+		if err != nil || after[0].Last.Index <= before[0].Last.Index {
+			t.Errorf("%s has %d records after an election, expected more than %d (error: %v)", path, after[0].Last.Index, before[0].Last.Index, err)
+		}
+	}
+}
+
+func electLeader(t *testing.T, directory Directory, self topology.NodeID, now clock.Millis) {
+	env := node.Environment{Self: self, Incarnation: 1, StartedAt: now, Logger: slog.New(slog.DiscardHandler),
+		FileSystem: directory.FileSystem, DataDirectory: directory.Path}
+	host, err := replica.Open(env, []replica.Group{{Members: []topology.NodeID{self}}}, func(replica.GroupID) replica.StateMachine {
+		if strings.HasPrefix(string(self), string(config.RoleLedger)) {
+			return ledger.NewState()
+		}
+		return controller.NewStateMachine(nil)
+	})
+	requireNoError(t, err)
+	for range clock.Second / node.TickInterval {
+		now += node.TickInterval
+		host.Tick(now)
+		requireNoError(t, host.Flush(now))
+	}
+	requireNoError(t, host.Close())
+}
