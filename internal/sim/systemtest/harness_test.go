@@ -25,7 +25,7 @@ func newScenario(duration time.Duration) *scenario.Scenario {
 	return s
 }
 
-func loadScenario(t *testing.T, name string, viewerCount int) *scenario.Scenario {
+func loadScenario(t testing.TB, name string, viewerCount int) *scenario.Scenario {
 	t.Helper()
 	s, err := scenario.Load("../../../scenarios/" + name + ".yaml")
 	if err != nil {
