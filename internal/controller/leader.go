@@ -11,8 +11,8 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// proposalTimeout is how long a leader waits for a commit before it proposes again.
-const proposalTimeout = 2 * clock.Second
+// haltTimeout is how long a leader waits for the commit of a halt before it proposes another.
+const haltTimeout = 2 * clock.Second
 
 // leader is the soft state of one shard during one term of this node's leadership.
 type leader struct {
@@ -77,9 +77,10 @@ func (l *leader) tick(now clock.Millis) {
 	l.startRound(now)
 }
 
-// mayIssue reports whether the leader may propose a batch.
+// mayIssue reports whether the leader may propose a batch. A record is planned from the applied state, so it must not
+// follow a pending one. That one needs no timeout: within its term, a leader's entry is never lost.
 func (l *leader) mayIssue(now clock.Millis) bool {
-	return now >= l.issueFrom && l.rollbackDetectedAt == 0 && (l.proposal == nil || now-l.proposal.issuedAt > proposalTimeout)
+	return now >= l.issueFrom && l.rollbackDetectedAt == 0 && l.proposal == nil
 }
 
 // issue proposes record, unless no edge could apply it.
@@ -111,7 +112,10 @@ func (l *leader) publishCommitted() {
 	}
 	machine := l.getMachine()
 	record := machine.lastRecord
-	if record.GetEpoch() != l.term || clock.Millis(record.IssuedAtMs) != l.proposal.issuedAt {
+	if !l.isProposed(record) {
+		if l.isProposed(machine.lastRejected) {
+			l.proposal = nil
+		}
 		return
 	}
 	position := &message.ShardPosition{Shard: uint32(l.shard), Epoch: l.term, BatchNumber: machine.state.BatchNumber()}
@@ -124,12 +128,16 @@ func (l *leader) publishCommitted() {
 	l.proposal = nil
 }
 
+func (l *leader) isProposed(record *message.ShardRecord) bool {
+	return record.GetEpoch() == l.term && clock.Millis(record.IssuedAtMs) == l.proposal.issuedAt
+}
+
 // detectRollback proposes a halt if edge has applied a batch that this leader lacks. Either the leader is deposed, and
 // the halt can never commit, or a majority of replicas lost committed entries.
 func (l *leader) detectRollback(now clock.Millis, edge topology.NodeID, position *message.ShardPosition) {
 	state := l.getMachine().state
 	isAhead := position.Epoch > l.term || position.BatchNumber > state.BatchNumber()
-	if !isAhead || state.HaltReason() != "" || now-l.rollbackDetectedAt <= proposalTimeout {
+	if !isAhead || state.HaltReason() != "" || now-l.rollbackDetectedAt <= haltTimeout {
 		return
 	}
 	l.rollbackDetectedAt = now

@@ -15,6 +15,8 @@ type stateMachine struct {
 	state *lease.State
 	// lastRecord is the record that produced state, or nil after a restore.
 	lastRecord *message.ShardRecord
+	// lastRejected is the last record that did not count as a batch.
+	lastRejected *message.ShardRecord
 	// observe may be nil.
 	observe RecordObserver
 }
@@ -38,6 +40,8 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 	issued, accepted := m.state.Apply(entry.Term, record)
 	if accepted {
 		m.lastRecord = record
+	} else {
+		m.lastRejected = record
 	}
 	if m.observe != nil {
 		m.observe(entry, record, issued)

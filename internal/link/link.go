@@ -37,12 +37,12 @@ type Endpoint struct {
 }
 
 type peer struct {
-	// lastHeader is the header to echo; it was received at receivedAt.
-	lastHeader *message.LinkHeader
-	receivedAt clock.Millis
-	sentAt     clock.Millis
-	offset     offsetBounds
-	queued     []queuedPayload
+	// lastHeader is the header to echo, which was received at headerReceivedAt. receivedAt is that of any header.
+	lastHeader                   *message.LinkHeader
+	headerReceivedAt, receivedAt clock.Millis
+	sentAt                       clock.Millis
+	offset                       offsetBounds
+	queued                       []queuedPayload
 }
 
 type queuedPayload struct {
@@ -67,7 +67,7 @@ func (e *Endpoint) getPeer(id topology.NodeID) *peer {
 // Send transmits payload, after a handshake if the peer has not been heard recently.
 func (e *Endpoint) Send(now clock.Millis, to topology.NodeID, payload proto.Message) {
 	p := e.getPeer(to)
-	if p.lastHeader != nil && now-p.receivedAt <= echoLifetime {
+	if p.lastHeader != nil && now-p.headerReceivedAt <= echoLifetime {
 		e.transmit(to, Envelope{e.buildHeader(now, p, false), payload})
 		return
 	}
@@ -86,7 +86,7 @@ func (e *Endpoint) buildHeader(now clock.Millis, p *peer, replyRequested bool) *
 	return &message.LinkHeader{
 		Incarnation: e.incarnation, SentAtMs: int64(now), ReplyRequested: replyRequested,
 		EchoIncarnation: p.lastHeader.GetIncarnation(), EchoSentAtMs: p.lastHeader.GetSentAtMs(),
-		EchoReceivedAtMs: int64(p.receivedAt),
+		EchoReceivedAtMs: int64(p.headerReceivedAt),
 	}
 }
 
@@ -97,10 +97,15 @@ func (e *Endpoint) Accept(now clock.Millis, from topology.NodeID, envelope Envel
 		return false
 	}
 	sample := measureOffset(now, header, e.incarnation)
-	if header.Incarnation == p.lastHeader.GetIncarnation() {
+	isSameIncarnation := header.Incarnation == p.lastHeader.GetIncarnation()
+	if isSameIncarnation {
 		sample = p.offset.widen(now - p.receivedAt).intersect(sample)
 	}
-	p.lastHeader, p.receivedAt, p.offset = header, now, sample
+	// The echo of a header that was overtaken would give the peer a loose bound.
+	if !isSameIncarnation || header.SentAtMs > p.lastHeader.SentAtMs {
+		p.lastHeader, p.headerReceivedAt = header, now
+	}
+	p.receivedAt, p.offset = now, sample
 
 	for _, queued := range p.queued {
 		if now-queued.queuedAt <= maxQueuedAge {

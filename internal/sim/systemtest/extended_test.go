@@ -20,7 +20,7 @@ func TestFiftyShardsCutOffFromTheLedgerStayWithinTheCap(t *testing.T) {
 	world.Topology.ISPsPerRegion = 5
 	// The audience grows during the partition, so the last spend price that the shards heard is too low.
 	world.Budget.CapRatio = 0.6
-	world.Audience.Curve = scenario.Curve{{At: 140 * time.Second, Fraction: 0.65}, {At: 200 * time.Second, Fraction: 1}}
+	world.Audience.Curve = scenario.Curve{{At: 140 * time.Second, Fraction: 0.5}, {At: 170 * time.Second, Fraction: 1}}
 	s := startSystem(t, world, engine.Options{WorkerCount: runtime.GOMAXPROCS(0)})
 	if shardCount := len(s.Cluster.GetTopology().Shards); shardCount != 50 {
 		t.Fatalf("the deployment has %d shards, expected 50", shardCount)
