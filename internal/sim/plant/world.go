@@ -103,8 +103,12 @@ func NewWorld(s *scenario.Scenario, topo *topology.Topology) *World {
 	for _, pop := range s.ListPops() {
 		w.Pops = append(w.Pops, WorldPop{Pop: pop})
 	}
+	cohortViewers, cohortCount := s.ListCohortViewers(), topo.CohortsPerRegion()
 	for index, weight := range s.Topology.ComputeRegionWeights() {
-		w.Regions = append(w.Regions, w.drawRegion(topology.RegionID(index), weight))
+		region := w.drawRegion(topology.RegionID(index))
+		region.CohortViewers = cohortViewers[index*cohortCount:][:cohortCount]
+		region.majorISPCount = report.CountMajorISPs(weight, s.Topology.ComputeISPWeights())
+		w.Regions = append(w.Regions, region)
 	}
 	if len(s.Events) > 0 {
 		popNames, cohortNames := s.ListPopNames(), s.Topology.ListCohortNames()
@@ -118,15 +122,13 @@ func NewWorld(s *scenario.Scenario, topo *topology.Topology) *World {
 	return w
 }
 
-func (w *World) drawRegion(id topology.RegionID, weight float64) Region {
+func (w *World) drawRegion(id topology.RegionID) Region {
 	t, random := &w.Scenario.Topology, newRandom(w.Scenario.Seed, streamWorld, int(id))
-	ispWeights, deviceWeights := t.ComputeISPWeights(), t.ComputeDeviceWeights()
-	region := Region{ID: id, majorISPCount: report.CountMajorISPs(weight, ispWeights), pathIndices: map[topology.PopID]uint16{}}
+	region := Region{ID: id, pathIndices: map[topology.PopID]uint16{}}
 	peering := make([][]float64, len(t.Providers))
-	for _, ispWeight := range ispWeights {
+	for range t.ISPsPerRegion {
 		ispFactor := math.Exp(ispSigma * random.NormFloat64())
-		for index, device := range t.DeviceClasses {
-			region.CohortViewers = append(region.CohortViewers, float64(w.Scenario.Audience.PeakViewers)*weight*ispWeight*deviceWeights[index])
+		for _, device := range t.DeviceClasses {
 			region.AccessMedianKbps = append(region.AccessMedianKbps, float64(device.AccessMedianKbps)*ispFactor)
 		}
 		for index, provider := range t.Providers {

@@ -13,7 +13,6 @@ import (
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/sim/plant"
 	"kiwara.example/steer/internal/sim/report"
-	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -67,7 +66,7 @@ func RunPops(ctx context.Context, options Options) error {
 			continue
 		}
 		p.pops[id] = &sharedPop{Pop: plant.NewPop(p.world, id, p.history)}
-		if agent := p.world.Topology.Pops[id].Agent; p.reporters[agent] == nil && options.Scenario.Policy.Name != scenario.PolicyStatic {
+		if agent := p.world.Topology.Pops[id].Agent; p.reporters[agent] == nil {
 			reporter := ingest.NewPopReporter(client, pki.BuildBaseURL(p.world.Topology.FindNode(agent).PublicAddress), options.Logger)
 			p.reporters[agent] = reporter
 			background.Go(func() { reporter.Run(ctx) })

@@ -55,8 +55,8 @@ func (t *Topology) ComputeISPWeights() []float64 {
 	return computeZipfWeights(t.ISPsPerRegion, t.ISPSkew)
 }
 
-// ComputeDeviceWeights returns each device class's share of an ISP.
-func (t *Topology) ComputeDeviceWeights() []float64 {
+// computeDeviceWeights returns each device class's share of an ISP.
+func (t *Topology) computeDeviceWeights() []float64 {
 	weights := make([]float64, len(t.DeviceClasses))
 	for index, device := range t.DeviceClasses {
 		weights[index] = device.Share
@@ -113,6 +113,20 @@ func (t *Topology) ListCohortNames() []string {
 	return names
 }
 
+// ListCohortViewers returns each cohort's audience at the peak, without surges, in the order of ListCohortNames.
+func (s *Scenario) ListCohortViewers() []float64 {
+	var viewers []float64
+	ispWeights, deviceWeights := s.Topology.ComputeISPWeights(), s.Topology.computeDeviceWeights()
+	for _, regionWeight := range s.Topology.ComputeRegionWeights() {
+		for _, ispWeight := range ispWeights {
+			for _, deviceWeight := range deviceWeights {
+				viewers = append(viewers, float64(s.Audience.PeakViewers)*regionWeight*ispWeight*deviceWeight)
+			}
+		}
+	}
+	return viewers
+}
+
 // MatchNames reports for each name whether it matches pattern. A malformed pattern matches nothing.
 func MatchNames(pattern string, names []string) []bool {
 	matches := make([]bool, len(names))
@@ -137,7 +151,7 @@ func (s *Scenario) ComputeStartingCeiling() uint32 {
 	ceiling := s.LadderKbps[0]
 	for _, kbps := range s.LadderKbps {
 		meanKbps := 0.0
-		for index, weight := range s.Topology.ComputeDeviceWeights() {
+		for index, weight := range s.Topology.computeDeviceWeights() {
 			meanKbps += weight * float64(min(kbps, s.Topology.DeviceClasses[index].MaxKbps))
 		}
 		if meanKbps <= s.Budget.CapRatio*float64(s.Topology.ReferenceKbps)+roundingTolerance {

@@ -39,6 +39,40 @@ func (v *validator) validateEvents() {
 		v.requireMatch(prefix+"pops", event.Pops, popNames)
 		v.requireMatch(prefix+"cohorts", event.Cohorts, cohortNames)
 	}
+	if v.Err() == nil {
+		v.validateSurges(cohortNames)
+	}
+}
+
+// validateSurges limits the audience that overlapping surges can reach, which is what memory grows with.
+func (v *validator) validateSurges(cohortNames []string) {
+	matchesBySurge := make([][]bool, len(v.Events))
+	for index, event := range v.Events {
+		if event.Type == EventSurge && *event.Factor > 1 {
+			matchesBySurge[index] = MatchNames(event.Cohorts, cohortNames)
+		}
+	}
+	for index, event := range v.Events {
+		if matchesBySurge[index] == nil {
+			continue
+		}
+		cohortViewers, viewers := v.ListCohortViewers(), 0.0
+		for otherIndex, other := range v.Events {
+			if other.Ramp = 0; other.ComputeIntensity(event.At) == 0 {
+				continue
+			}
+			for cohort, matches := range matchesBySurge[otherIndex] {
+				if matches {
+					cohortViewers[cohort] *= *other.Factor
+				}
+			}
+		}
+		for _, count := range cohortViewers {
+			viewers += count
+		}
+		v.Require(viewers <= maxViewerCount, fmt.Sprintf("events[%d].factor", index),
+			"the surges raise the peak audience to %.0f viewers, above the limit of %d", viewers, maxViewerCount)
+	}
 }
 
 func (v *validator) validateEventFields(prefix string, event Event) {
