@@ -1,0 +1,68 @@
+# The plant
+
+Times are of one core of an AMD EPYC virtual machine that other jobs shared, so differences below about 5% are noise.
+
+## Layout
+
+Every tuning run pays for the plant. Ten minutes of 100,000 viewers are 600 million viewer-steps, but only 30 million
+segments and 30 million reports. The target was 10 CPU-seconds.
+
+- A buffer is stored as the step at which it empties, and requests, reports and stalls sit on timer wheels. An idle
+  player costs nothing. Only requests in flight, in a dense array of 32-byte slots, are visited in each step.
+- Stalls and bitrates are counters that change on events, summed once per step and partition.
+- Bytes and rates are integers, so sums do not depend on their order. A partition is a random sample of one region with
+  its own random streams, and the scenario alone fixes the partitions. Threads and processes therefore change nothing.
+- The world, the audience, the requests and the reports have separate streams, so two policies see the same viewers.
+
+| Change, each by itself | Run | Before | After | Kept |
+|---|---|---|---|---|
+| Load the viewers of all due timers in a short loop before handling them | 100,000 viewers, 600 s | 15.8 s | 8.2 s | yes |
+| A polynomial in place of `math.Exp` for the noise | 100,000 viewers, 200 s, 3 runs | 2.93-3.15 s | 2.74-2.89 s | yes |
+| Sum a PoP's demand from its bins, not per download | same | 2.74-2.89 s | 2.49-2.92 s | no: within noise, and a fixed cost per PoP that small worlds would pay |
+| The same early loads for reports | 1 million viewers, 30 s, 3 runs | 5.45-5.63 s | 5.24-6.10 s | no: viewers with one report phase are already adjacent |
+
+Wrong guess: I estimated 4 s from instruction counts, and expected 12 MB of state to stay in cache. The profile had 44%
+of the time in the first touch of a viewer, one memory latency each, because the unpredictable branches of the handlers
+kept the loads from overlapping. What remains is flat: no function has over 13%.
+
+At 4 million viewers, 20 scenario seconds and the set-up took 18.8 s on one worker, 6.3 s on 4 and 3.7 s on 16, in 0.8 GB.
+One of 500 parts of a world of 60 million viewers and 120,000 cohorts starts in 0.25 s, and uses 21 to 42 of its 2,100 PoPs.
+
+## Fair shares from histograms
+
+An exact max-min share needs every demand of a PoP in one place. A histogram with a count and a sum per bin can be merged,
+and gives the served bytes exactly at each bin edge. With 8 bins per octave, interpolation serves the usable capacity to
+within 0.1%. Virtual and real time use the same histograms.
+
+Across processes, a barrier per step would let the slowest process or link stop all others. Instead a PoP process answers
+each demand at once from the latest demand of every player process, some of it one step old. A player process waits for
+answers only until fixed deadlines within the step. A lagging process dates reports and arrivals by the true clock, since
+its step time would put an arrival outside its token's interval and cause a false violation.
+
+## When a segment ends
+
+The model advances in steps of 100 ms, and the estimate uses a segment's size / the time since its request. I first took
+the end of the step as that time. All six comparisons with the reference implementation passed (bitrate within 3%, stalls
+within a factor of 1.5), but five were low in stalls and five in bitrate, and `kickoff` passed by 1%. Rounding up adds 50 ms
+to a download of about a second, so estimates were low and players too cautious. Means of five seeds, `static`, 100,000 viewers:
+
+| Scenario | End of the step | Last byte | Reference |
+|---|---|---|---|
+| `herd` | 0.00063, 3581 | 0.00070, 3594 | 0.00076, 3603 |
+| `silent-brownout` | 0.00168, 3318 | 0.00196, 3322 | 0.00212, 3329 |
+| `provider-outage` | 0.0158, 2384 | 0.0226, 2417 | 0.0223, 2421 |
+| `kickoff` | 0.00205, 2697 | 0.00371, 2715 | 0.00305, 2724 |
+| `peering` | 0.00180, 3592 | 0.00185, 3604 | 0.00148, 3614 |
+| `real-traces` | 0.00093, 3569 | 0.00101, 3582 | 0.00119, 3565 |
+
+The plant now times the last byte. A few percent of estimate were worth 43% of the stalls in `provider-outage`.
+
+## Bugs found
+
+- The histogram ended at 16 MiB per step and treated everything beyond as one value. A test with heavy-tailed demands
+  served 0.6% too little at 1.001 x capacity. The bins now cover every possible rate.
+- Rates were truncated, so a factor of 0.1 turned 8,000 kbit/s into 799. They are rounded.
+- In a trace file, a spreadsheet's `#N/A` was read as a comment and its line silently dropped. A comment now needs `# `.
+  CR line ends, quoted numbers and keywords in another letter case were rejected, and are now read.
+- The YAML decoder skips an empty list item, which shifted the line numbers of later errors.
+- Overlapping surges multiply, so a short file could ask for billions of viewers. The sum is now checked.
