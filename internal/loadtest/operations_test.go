@@ -4,6 +4,7 @@ package loadtest
 
 import (
 	"flag"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,7 +27,7 @@ import (
 var viewerCount = flag.Int("viewers", 20_000, "peak viewers of the tests of operations under load")
 
 const (
-	operationsDuration = 2 * time.Minute
+	operationsDuration = 3 * time.Minute
 	// settleTime separates two steps of an operation.
 	settleTime = 3 * time.Second
 )
@@ -60,7 +61,7 @@ func playOperation(t *testing.T, binary string, faults []scenario.Fault, operate
 	}
 	requireSuccess(t, <-completed)
 	result.PrintSummary(t.Output())
-	t.Logf("stall ratio %.3g", result.Report.StallRatio)
+	t.Logf("%s: stall ratio %.3g", t.Name(), result.Report.StallRatio)
 	requireSuccess(t, result.Err())
 	return result
 }
@@ -94,11 +95,10 @@ func TestOperationsUnderLoad(t *testing.T) {
 // restartEveryNode relies on the machine to start each node again, as a service manager would.
 func restartEveryNode(o operation) {
 	for _, node := range o.Deployment.Nodes {
-		previous := o.Cluster.GetProcess(node.Name)
-		requireSuccess(o, previous.Terminate())
-		launchertest.WaitUntil(o, node.Name+" has restarted", func() bool {
-			process := o.Cluster.GetProcess(node.Name)
-			return process != previous && process.GetReport() != nil
+		requireSuccess(o, o.Cluster.GetProcess(node.Name).Terminate())
+		launchertest.WaitUntil(o, node.Name+" is ready again", func() bool {
+			response, err := http.Get(pki.BuildBaseURL(node.AdminAddress) + "/readyz")
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 		})
 		time.Sleep(settleTime)
 	}
