@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/money"
@@ -87,11 +89,28 @@ func (a *allocation) fill(targets []escrow.Schedule, share float64) {
 	}
 }
 
+func (a *allocation) computeFree(budget *windowBudget) money.Fractional {
+	return budget.limit*(1-roundingMargin) - budget.spent - budget.sumCosts(a.reserved) - budget.sumCosts(a.fixed)
+}
+
+// buildGrowthLimit returns a schedule that is 0 in the windows whose liabilities exceed the cap, and unlimited in the
+// others.
+func (a *allocation) buildGrowthLimit() (limit escrow.Schedule) {
+	for index := range a.budgets {
+		rate := money.Rate(math.MaxInt64)
+		if a.computeFree(&a.budgets[index]) < -a.budgets[index].limit*roundingMargin {
+			rate = 0
+		}
+		limit = limit.AppendStep(a.budgets[index].until, rate)
+	}
+	limit[len(limit)-1].End = escrow.Forever
+	return limit
+}
+
 func (a *allocation) findAffordableFractions(shortfalls []escrow.Schedule, share float64) (fractions escrow.Schedule) {
 	for index := range a.budgets {
 		budget := &a.budgets[index]
-		free := budget.limit*(1-roundingMargin) - budget.spent - budget.sumCosts(a.reserved) - budget.sumCosts(a.fixed)
-		fraction := 1.0
+		free, fraction := a.computeFree(budget), 1.0
 		if cost := budget.sumCosts(shortfalls); cost > 0 {
 			fraction = min(max(share*float64(free/cost), 0), 1)
 		}

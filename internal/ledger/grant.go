@@ -90,6 +90,8 @@ type applicant struct {
 	// liability is the account's liability after the acknowledgement. minLiability is what it would be after also
 	// acknowledging the lowest possible allowance, prepaid.
 	liability, minLiability, prepaid escrow.Schedule
+	// held is the acknowledged allowance.
+	held escrow.Schedule
 }
 
 // buildTarget returns what a would get of t if money were unlimited.
@@ -122,6 +124,9 @@ func allocate(terms *escrow.Terms, now clock.Millis, budgets []windowBudget, app
 		ideal.grants = append(ideal.grants, a.prepaid)
 	}
 	actual.grants = slices.Clone(ideal.grants)
+	// An edge cannot refuse an adopted session, so its liability can outgrow its allowance without any free money.
+	// Granting that excess would let the edge give it to new sessions.
+	growthLimit := actual.buildGrowthLimit()
 	evenRate := budgets[0].limit.RateOver(terms.Topology.Windows.Length) / money.Rate(max(1, len(applicants)))
 	targets := make([]escrow.Schedule, len(applicants))
 	for _, t := range tiers {
@@ -132,6 +137,6 @@ func allocate(terms *escrow.Terms, now clock.Millis, budgets []windowBudget, app
 		actual.fill(ideal.grants, 1)
 	}
 	for index, a := range applicants {
-		a.grant.Schedule = actual.grants[index].DropBefore(budgets[0].from).Encode()
+		a.grant.Schedule = actual.grants[index].Min(a.held.Max(growthLimit)).DropBefore(budgets[0].from).Encode()
 	}
 }

@@ -160,6 +160,7 @@ func (l *leadership) collectApplicants(state *State, now clock.Millis) {
 		s.applicants = append(s.applicants, applicant{
 			request: request, grant: grant, demand: money.Rate(request.DemandRate).Scale(demandMargin), maxRate: math.MaxInt64,
 			prepaid:      prepaid,
+			held:         acknowledged.granted.Max(prepaid),
 			liability:    acknowledged.liability.DropBefore(from).Max(prepaid),
 			minLiability: lowest.acknowledge(terms, from, grant).liability.DropBefore(from),
 		})

@@ -20,7 +20,9 @@ var failedSeeds = []uint64{
 	// A leader planned a hold from a state that its pending record then changed.
 	83,
 	// A link echoed delayed headers.
-	2649, 3201, 3478,
+	2649, 3201, 3478, 5857,
+	// The ledger granted the seats of sessions that two edges both counted.
+	5401,
 	// The liveness check of money did not count the buffer reserve.
 	190, 485, 522, 739, 1001, 1019, 1236, 1284, 1343, 1409, 1420, 1516, 1538, 1636, 1675, 1679, 1715, 1847,
 }
