@@ -53,6 +53,30 @@ func TestPlayersFollowTheCluster(t *testing.T) {
 	}
 }
 
+// TestPlayersOutliveTheWholeControlPlane checks that the module and the gate agree on the schedule of an expired
+// ceiling, and that the gate serves admitted sessions at the lowest rung with no edge and no pop-agent.
+func TestPlayersOutliveTheWholeControlPlane(t *testing.T) {
+	t.Parallel()
+	h := startService(t, []string{"r1"})
+	var specifications []playerSpecification
+	for _, kind := range playerKinds {
+		specifications = append(specifications, playerSpecification{Kind: kind, Region: "r1"})
+	}
+	h.startPlayers(specifications)
+	h.waitForBitrate(LadderKbps[len(LadderKbps)-1])
+	before, start := *h.statuses.Load(), time.Now()
+	for _, process := range h.Cluster.ListProcesses() {
+		process.Kill()
+	}
+	h.waitForBitrate(LadderKbps[0])
+	h.waitForPlayback(5 * segmentSeconds * time.Second)
+	for _, node := range h.Deployment.Nodes {
+		h.requireSuccess(h.Cluster.Start(node.Name))
+	}
+	h.waitForBitrate(LadderKbps[len(LadderKbps)-1])
+	h.checkNoStalls(before, start)
+}
+
 // addOverride returns a function that ends the override.
 func (h *harness) addOverride(request admin.OverrideRequest) (undo func()) {
 	client, err := admin.NewClient(h.Deployment, h.Cluster.SecretsDirectory, pki.Admin)
@@ -162,7 +186,6 @@ func (h *harness) waitForPlayback(duration time.Duration) {
 
 // checkNodeDeaths kills each edge, and a controller with it, until every player has lost its edge and its shard's leader.
 func (h *harness) checkNodeDeaths() {
-	const maxStallMs = 1000
 	before, start := *h.statuses.Load(), time.Now()
 	edges, survivingLeaders := h.ListNodes(config.RoleEdge), h.Cluster.ListLeaders(config.RoleController)
 	for round := 0; round < len(edges) || len(survivingLeaders) > 0; round++ {
@@ -187,6 +210,12 @@ func (h *harness) checkNodeDeaths() {
 			return len(h.Cluster.ListLeaders(config.RoleController)) == len(h.specifications)
 		})
 	}
+	h.checkNoStalls(before, start)
+}
+
+func (h *harness) checkNoStalls(before []playerStatus, start time.Time) {
+	h.t.Helper()
+	const maxStallMs = 1000
 	for player, specification := range h.specifications {
 		stalledMs := h.getStatus(player).StalledMs - before[player].StalledMs
 		failedCount := len(slices.DeleteFunc(h.listRequests(player, start), func(r servedRequest) bool { return r.IsServed() }))
