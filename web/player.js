@@ -21,6 +21,8 @@
 const STEP_INTERVAL_MS = 1000;
 // A completed download describes the path for this long.
 const MAX_THROUGHPUT_AGE_MS = 4000;
+// The edges count as unreachable once two steering requests in a row have had no response.
+const OUTAGE_TTL_COUNT = 2.5;
 const LEVEL_PENALTY_MS = 10000;
 const STEERING_PATH = '/v1/steer?';
 
@@ -36,6 +38,7 @@ class SteeringClient {
   #hasPlayed = false;
   #polledAt = 0;
   #stepTimer = 0;
+  #outageTimer = 0;
   #abortController = new AbortController();
   #status = {pathway: '', ceilingKbps: Infinity};
   #video;
@@ -101,7 +104,8 @@ class SteeringClient {
     this.#polledAt = performance.now();
     const members = this.#buildMembers(this.#polledAt);
     this.#errorCount = 0;
-    return `${url}&CMCD=${encodeURIComponent(members.join(','))}`;
+    // After a failed request, Shaka Player bans each pathway whose host name occurs anywhere in the URL.
+    return `${url}&CMCD=${encodeURIComponent(members.join(',')).replaceAll('.', '%2E')}`;
   }
 
   /**
@@ -115,10 +119,14 @@ class SteeringClient {
       /** @type {number[]} */
       const stepsKbps = manifest['X-CEILING-STEPS-KBPS'];
       this.#followSchedule(stepsKbps.filter((kbps) => kbps <= ceilingKbps), this.#polledAt + manifest['X-CEILING-HOLD-MS']);
+      // With no edge, a CDN's gate falls back to the lowest rung before the schedule does, from an older directive.
+      clearTimeout(this.#outageTimer);
+      this.#outageTimer = window.setTimeout(() => this.#followSchedule(stepsKbps.slice(0, 1), 0), OUTAGE_TTL_COUNT * 1000 * manifest.TTL);
     }
   }
 
   stop() {
+    clearTimeout(this.#outageTimer);
     clearTimeout(this.#stepTimer);
     this.#abortController.abort();
   }

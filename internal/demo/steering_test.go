@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +16,11 @@ import (
 	"kiwara.example/steer/internal/pki"
 )
 
-const phaseTimeout = 90 * time.Second
+const (
+	phaseTimeout = 90 * time.Second
+	// clientClosedStatus is what nginx logs for a request that the player abandoned.
+	clientClosedStatus = 499
+)
 
 var testChange = admin.Change{Author: "browser test", Reason: "test"}
 
@@ -53,8 +58,8 @@ func TestPlayersFollowTheCluster(t *testing.T) {
 	}
 }
 
-// TestPlayersOutliveTheWholeControlPlane checks that the module and the gate agree on the schedule of an expired
-// ceiling, and that the gate serves admitted sessions at the lowest rung with no edge and no pop-agent.
+// TestPlayersOutliveTheWholeControlPlane checks that the gate serves admitted sessions with no edge and no pop-agent,
+// and that the module steps down before the gate's limit stalls the player.
 func TestPlayersOutliveTheWholeControlPlane(t *testing.T) {
 	t.Parallel()
 	h := startService(t, []string{"r1"})
@@ -70,6 +75,14 @@ func TestPlayersOutliveTheWholeControlPlane(t *testing.T) {
 	}
 	h.waitForBitrate(LadderKbps[0])
 	h.waitForPlayback(5 * segmentSeconds * time.Second)
+	for player, specification := range specifications {
+		for _, request := range h.listRequests(player, start) {
+			// Shaka Player asks the playlist's first pathway for HLS initialization segments, whichever one it uses.
+			if request.Status >= http.StatusBadRequest && request.Status != clientClosedStatus && !strings.Contains(request.Path, "init-") {
+				t.Errorf("%v got status %d for %s from %s", specification, request.Status, request.Path, request.origin.Name)
+			}
+		}
+	}
 	for _, node := range h.Deployment.Nodes {
 		h.requireSuccess(h.Cluster.Start(node.Name))
 	}

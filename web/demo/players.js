@@ -86,7 +86,7 @@ async function startShaka(video, playback, settings, steer) {
   if (steer) {
     steer.steerShaka(player, video, buildOptions(playback, settings));
   } else {
-    player.configure({cmcd: {enabled: true, version: 1}});
+    player.configure({cmcd: {enabled: true, version: 1, includeKeys: ['bl', 'br', 'bs', 'mtp', 'ot', 'su']}});
   }
   /** @param {any} error */
   const handleError = (error) => error.severity === shaka.util.Error.Severity.CRITICAL && settings.onFatalError(`Shaka error ${error.code}`);
