@@ -119,11 +119,12 @@ func (s *Server) handleEvents(now clock.Millis, edge Edge, c *catalog, state *pl
 			// Players resend only records with a timestamp, so this one left the player after its last steering request.
 			m.at = min(current.echoed.PollDueAt, current.polledAt)
 		}
-		if !dated || now-m.at > telemetry.MaxWindow {
+		switch {
+		case !dated || now-m.at > telemetry.MaxWindow:
 			s.metrics.staleRecords.Inc()
-		} else if current.addReported(now, m, c.interval) {
+		case current.addReported(now, m, c.interval):
 			s.metrics.acceptedRecords.Inc()
-		} else {
+		default:
 			s.metrics.unattributedRecords.Inc()
 		}
 	}
