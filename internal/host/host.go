@@ -54,7 +54,9 @@ type Host struct {
 	Options
 	// Public and Admin route the requests to the node's public and admin address. Add handlers before Run.
 	Public, Admin *http.ServeMux
-	Registry      *prometheus.Registry
+	// PublicFastPaths are the paths of Public whose handlers meet the conditions of fastpath.Serve.
+	PublicFastPaths []string
+	Registry        *prometheus.Registry
 
 	transport *transport.Transport
 	settings  atomic.Pointer[settings.Settings]

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/fastpath"
 	"kiwara.example/steer/internal/pki"
 )
 
@@ -92,9 +93,10 @@ func (h *Host) startServers(serveErrors chan<- error) (servers []*http.Server, e
 	for _, endpoint := range []struct {
 		address, certificateFile string
 		handler                  http.Handler
+		fastPaths                []string
 	}{
-		{h.Self.PublicAddress, h.PublicCertificateFile, h.Public},
-		{h.Self.AdminAddress, "", h.Admin},
+		{h.Self.PublicAddress, h.PublicCertificateFile, h.Public, h.PublicFastPaths},
+		{h.Self.AdminAddress, "", h.Admin, nil},
 	} {
 		if endpoint.address == "" {
 			continue
@@ -112,7 +114,9 @@ func (h *Host) startServers(serveErrors chan<- error) (servers []*http.Server, e
 			ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		}
 		servers = append(servers, server)
-		go func() { serveErrors <- serveHTTP(server, netutil.LimitListener(listener, maxConnections)) }()
+		go func() {
+			serveErrors <- serveHTTP(server, netutil.LimitListener(listener, maxConnections), endpoint.fastPaths)
+		}()
 	}
 	return servers, nil
 }
@@ -129,10 +133,13 @@ func (h *Host) buildTLSConfig(address, certificateFile string) (*tls.Config, err
 	}
 }
 
-func serveHTTP(server *http.Server, listener net.Listener) (err error) {
-	if server.TLSConfig == nil {
+func serveHTTP(server *http.Server, listener net.Listener, fastPaths []string) (err error) {
+	switch {
+	case len(fastPaths) > 0:
+		err = fastpath.Serve(server, listener, fastPaths)
+	case server.TLSConfig == nil:
 		err = server.Serve(listener)
-	} else {
+	default:
 		err = server.ServeTLS(listener, "", "")
 	}
 	if errors.Is(err, http.ErrServerClosed) {

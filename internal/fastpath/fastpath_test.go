@@ -1,0 +1,173 @@
+package fastpath
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+const plainRequest = "GET /fast?a=%22b HTTP/1.1\r\nHost: example.com\r\ncmcd-request: bl=1 \r\nConnection: keep-alive\r\n\r\n"
+
+var testPaths = []string{"/fast"}
+
+// describeRequest answers with the server that took the request, and the request's content.
+func describeRequest(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.RawQuery == "panic" {
+		panic("a handler failed")
+	}
+	_, isFast := writer.(*response)
+	body, _ := io.ReadAll(request.Body)
+	writer.Header().Set("X-Query", request.URL.RawQuery)
+	writer.WriteHeader(http.StatusAccepted)
+	fmt.Fprintf(writer, "fast=%v tls=%v %s %s", isFast, request.TLS != nil, request.Proto, body)
+}
+
+func startServer(t *testing.T, configuration *tls.Config, timeout time.Duration) (*http.Server, string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &http.Server{
+		Handler: http.HandlerFunc(describeRequest), TLSConfig: configuration, ErrorLog: log.New(io.Discard, "", 0),
+		ReadHeaderTimeout: timeout, IdleTimeout: timeout,
+	}
+	result := make(chan error)
+	go func() { result <- Serve(server, listener, testPaths) }()
+	t.Cleanup(func() {
+		if err := errors.Join(server.Close(), <-result); !errors.Is(err, http.ErrServerClosed) {
+			t.Errorf("Serve returned %v, expected ErrServerClosed", err)
+		}
+	})
+	return server, listener.Addr().String()
+}
+
+type client struct {
+	t *testing.T
+	net.Conn
+	reader *bufio.Reader
+}
+
+func connect(t *testing.T, address string) *client {
+	connection, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = connection.Close() })
+	_ = connection.SetDeadline(time.Now().Add(time.Minute))
+	return &client{t, connection, bufio.NewReader(connection)}
+}
+
+func (c *client) expectBodies(request string, expectedBodies ...string) {
+	c.t.Helper()
+	fmt.Fprint(c, request)
+	for _, expected := range expectedBodies {
+		response, err := http.ReadResponse(c.reader, nil)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		_ = response.Body.Close()
+		if string(body) != expected || response.StatusCode != http.StatusAccepted || response.Header.Get("X-Query") == "" || response.Header.Get("Date") == "" {
+			c.t.Errorf("response is %+v with body %q, expected body %q", response, body, expected)
+		}
+	}
+}
+
+func (c *client) expectClosed() {
+	c.t.Helper()
+	if _, err := c.reader.ReadByte(); !errors.Is(err, io.EOF) {
+		c.t.Errorf("read returned %v, expected EOF", err)
+	}
+}
+
+func TestConnectionLeavesTheFastPathWithNoByteLost(t *testing.T) {
+	_, address := startServer(t, nil, time.Minute)
+	const fast, slow = "fast=true tls=false HTTP/1.1 ", "fast=false tls=false HTTP/1.1 "
+	withBody := strings.Replace(plainRequest, "\r\n\r\n", fmt.Sprintf("\r\nContent-Length: %d\r\n\r\n", len(plainRequest)), 1)
+	for request, expectedBodies := range map[string][]string{
+		plainRequest + plainRequest:                                                 {slow, slow},
+		withBody + plainRequest:                                                     {slow + plainRequest},
+		strings.Replace(plainRequest, "/fast", "/other", 1):                         {slow},
+		strings.ReplaceAll(plainRequest, "\r\n", "\n"):                              {slow},
+		strings.Replace(plainRequest, "bl=1", strings.Repeat("x", 2*bufferSize), 1): {slow},
+	} {
+		c := connect(t, address)
+		c.expectBodies(plainRequest, fast)
+		c.expectBodies(plainRequest, fast)
+		c.expectBodies(request, expectedBodies...)
+		c.expectBodies(plainRequest, slow)
+	}
+}
+
+func TestTLS(t *testing.T) {
+	source := httptest.NewTLSServer(nil)
+	defer source.Close()
+	_, address := startServer(t, &tls.Config{Certificates: source.TLS.Certificates}, time.Minute)
+	for _, test := range []struct {
+		path, expected string
+		useHTTP2       bool
+	}{{"/fast", "fast=true tls=true HTTP/1.1 ", false}, {"/other", "fast=false tls=true HTTP/1.1 ", false}, {"/fast", "fast=false tls=true HTTP/2.0 ", true}} {
+		transport := &http.Transport{ForceAttemptHTTP2: test.useHTTP2, TLSClientConfig: source.Client().Transport.(*http.Transport).TLSClientConfig.Clone()}
+		response, err := (&http.Client{Transport: transport}).Get("https://" + address + test.path + "?a")
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		if _ = response.Body.Close(); string(body) != test.expected {
+			t.Errorf("the body for %s is %q, expected %q", test.path, body, test.expected)
+		}
+	}
+}
+
+func TestConnectionEndsAtATimeoutAPanicAndShutdown(t *testing.T) {
+	_, address := startServer(t, nil, time.Second)
+	silent, idle, partial := connect(t, address), connect(t, address), connect(t, address)
+	idle.expectBodies(plainRequest, "fast=true tls=false HTTP/1.1 ")
+	partial.expectBodies(strings.TrimSuffix(plainRequest, "\r\n"))
+	for _, c := range []*client{silent, idle, partial} {
+		c.expectClosed()
+	}
+
+	server, address := startServer(t, nil, time.Hour)
+	panicking, open := connect(t, address), connect(t, address)
+	panicking.expectBodies(strings.Replace(plainRequest, "a=%22b", "panic", 1))
+	panicking.expectClosed()
+	open.expectBodies(plainRequest, "fast=true tls=false HTTP/1.1 ")
+	_ = server.Shutdown(t.Context())
+	open.expectClosed()
+}
+
+// FuzzParseRequest checks that net/http reads each request that the fast path takes in the same way, to the last byte.
+func FuzzParseRequest(f *testing.F) {
+	f.Add(plainRequest)
+	for _, field := range []string{
+		"Content-Length: 0", "Transfer-Encoding: chunked", "Host: other", "Connection: close", "Pragma: no-cache", "CMCD-Request: bs", " folded", "a b: c", "a: b\nc: d", "",
+	} {
+		f.Add(strings.Replace(plainRequest, "\r\nConnection", "\r\n"+field+"\r\nConnection", 1))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		e := exchanges.Get().(*exchange)
+		defer exchanges.Put(e)
+		if !e.parseRequest([]byte(text), testPaths, &peer{}) {
+			return
+		}
+		reader := bufio.NewReader(strings.NewReader(text))
+		expected, err := http.ReadRequest(reader)
+		if err != nil {
+			t.Fatalf("net/http refuses %q: %v", text, err)
+		}
+		if rest, _ := io.ReadAll(reader); len(rest) > 0 || !reflect.DeepEqual(&e.request, expected) {
+			t.Errorf("%q is parsed as %+v, expected %+v with %q left", text, e.request, *expected, rest)
+		}
+	})
+}
