@@ -70,6 +70,10 @@ components:
           description: The most that the window can cost without another grant.
           format: double
           type: number
+        estimated_dollars:
+          description: The part of spent_dollars that no meter confirms.
+          format: double
+          type: number
         forecast_dollars:
           description: The expected spend at the window's end.
           format: double
@@ -113,6 +117,7 @@ components:
         - next_cap_dollars
         - is_cap_pending
         - spent_dollars
+        - estimated_dollars
         - committed_dollars
         - lowest_cap_dollars
         - forecast_dollars

@@ -46,9 +46,10 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 	result := &ChangeResult{Version: base.Version, Changes: append([]string{}, encoded.Changes...), Notes: append([]string{}, draft.Notes...)}
 	result.PendingCap = s.findPendingCap(now, base, next)
 	switch {
+	case len(encoded.Changes) == 0:
 	case change.DryRun:
 		result.Impact = s.estimateImpact(ctx, base.GetMessage(), encoded)
-	case len(encoded.Changes) > 0:
+	default:
 		if err := s.commitVersion(ctx, encoded); err != nil {
 			return nil, err
 		}
@@ -108,12 +109,16 @@ func (s *server) findPendingCap(now clock.Millis, base, next *settings.Settings)
 	if previousLimit, _ := base.GetCap(window); limit >= previousLimit {
 		return nil
 	}
-	time.Sleep(min(clock.Millis(base.GetMessage().ChangedAtMs)+acknowledgeDuration-now, acknowledgeDuration).Duration())
-	s.host.Do(func(_ clock.Millis, n *role.Node) {
+	checkCap := func(_ clock.Millis, n *role.Node) {
+		pending = nil
 		if current, isKnown := getLedger(n).GetWindowStatus(window); isKnown && current.LowestCap > limit {
 			pending = &PendingCap{current.LowestCap.Dollars(), current.Spent.Dollars(), windows.StartOf(window + 1).Time()}
 		}
-	})
+	}
+	if s.host.Do(checkCap); pending != nil {
+		time.Sleep(min(clock.Millis(base.GetMessage().ChangedAtMs)+acknowledgeDuration-now, acknowledgeDuration).Duration())
+		s.host.Do(checkCap)
+	}
 	return pending
 }
 

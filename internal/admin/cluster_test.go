@@ -47,7 +47,7 @@ func TestRunningCluster(t *testing.T) {
 		{"EveryEndpointRefusesTheWrongCredential", checkCredentials},
 		{"RepliesMatchTheirSchemas", checkSchemas},
 		{"BadRequestsAreRefused", checkBadRequests},
-		//{"AlertsUseExportedMetrics", checkMetrics},
+		{"AlertsUseExportedMetrics", checkMetrics},
 		{"ChangesAreVersioned", checkChanges},
 		{"AControllerIsReplaced", checkReplacement},
 		{"FreezeNeedsNoQuorum", checkFreeze},

@@ -76,6 +76,9 @@ func printSummary(output io.Writer, cluster *status.Cluster) {
 	fmt.Fprintf(output, "Spend     %s of a cap of %s (target %s); forecast %s at %s; next window's cap %s\n",
 		status.FormatDollars(budget.SpentDollars), status.FormatDollars(budget.CapDollars), status.FormatDollars(budget.TargetDollars),
 		status.FormatDollars(budget.ForecastDollars), budget.WindowEnd.Format(time.TimeOnly), status.FormatDollars(budget.NextCapDollars))
+	if budget.EstimatedDollars > budget.SpentDollars/10 {
+		fmt.Fprintf(output, "          (%s of that is an upper bound that no meter confirms)\n", status.FormatDollars(budget.EstimatedDollars))
+	}
 	fmt.Fprintf(output, "Cluster   %d/%d PoPs healthy, %d/%d nodes ready, %d/%d shards led; ledger leader: %s\n",
 		countMatches(cluster.Pops, isHealthyPop), len(cluster.Pops), countMatches(cluster.Nodes, isReadyNode), len(cluster.Nodes),
 		countMatches(cluster.Shards, isLedShard), len(cluster.Shards), cmp.Or(budget.Leader, "none"))

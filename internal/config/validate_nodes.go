@@ -18,10 +18,10 @@ func (v *validator) validateNodes() {
 		f.at("name").require(nodeNamePattern.MatchString(node.Name),
 			"%q is not a valid node name: expected 1 to 63 lower-case letters, digits, dots or hyphens", node.Name)
 		names.define(f.at("name"), node.Name, index)
-		f.at("role").require(slices.Contains(Roles, node.Role),
-			"%q is not one of edge, aggregator, controller, ledger, pop-agent", node.Role)
-		countByRole[node.Role]++
-		v.validateRoleFields(f, node)
+		if f.at("role").require(slices.Contains(Roles, node.Role), "%q is not one of edge, aggregator, controller, ledger, pop-agent", node.Role) {
+			countByRole[node.Role]++
+			v.validateRoleFields(f, node)
+		}
 	}
 	for _, role := range Roles {
 		nodes.require(countByRole[role] > 0, "no node has role %s", role)
@@ -100,7 +100,7 @@ func (d *Deployment) RequireAddresses() error {
 		if node.Role == RoleEdge || node.Role == RolePopAgent {
 			f.at("public_address").require(node.PublicAddress != "", "is required for role %s", node.Role)
 		}
-		if node.Role == RoleEdge || node.Role == RoleLedger {
+		if node.Role != RoleAggregator && node.Role != RolePopAgent {
 			f.at("admin_address").require(node.AdminAddress != "", "is required for role %s", node.Role)
 		}
 	}

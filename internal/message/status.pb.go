@@ -710,6 +710,8 @@ type LedgerStatus struct {
 	LowestCapMicros int64   `protobuf:"varint,7,opt,name=lowest_cap_micros,json=lowestCapMicros,proto3" json:"lowest_cap_micros,omitempty"`
 	ForecastMicros  int64   `protobuf:"varint,8,opt,name=forecast_micros,json=forecastMicros,proto3" json:"forecast_micros,omitempty"`
 	LevelKbps       float64 `protobuf:"fixed64,9,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	// estimated_micros is the part of spent_micros that no meter confirms.
+	EstimatedMicros int64 `protobuf:"varint,10,opt,name=estimated_micros,json=estimatedMicros,proto3" json:"estimated_micros,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -803,6 +805,13 @@ func (x *LedgerStatus) GetForecastMicros() int64 {
 func (x *LedgerStatus) GetLevelKbps() float64 {
 	if x != nil {
 		return x.LevelKbps
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetEstimatedMicros() int64 {
+	if x != nil {
+		return x.EstimatedMicros
 	}
 	return 0
 }
@@ -947,7 +956,7 @@ const file_status_proto_rawDesc = "" +
 	"\x17estimated_capacity_kbps\x18\x06 \x01(\x03R\x15estimatedCapacityKbps\x12\x1d\n" +
 	"\n" +
 	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12\x18\n" +
-	"\afailing\x18\b \x01(\bR\afailing\"\xb7\x02\n" +
+	"\afailing\x18\b \x01(\bR\afailing\"\xe2\x02\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -959,7 +968,9 @@ const file_status_proto_rawDesc = "" +
 	"\x11lowest_cap_micros\x18\a \x01(\x03R\x0flowestCapMicros\x12'\n" +
 	"\x0fforecast_micros\x18\b \x01(\x03R\x0eforecastMicros\x12\x1d\n" +
 	"\n" +
-	"level_kbps\x18\t \x01(\x01R\tlevelKbps\"t\n" +
+	"level_kbps\x18\t \x01(\x01R\tlevelKbps\x12)\n" +
+	"\x10estimated_micros\x18\n" +
+	" \x01(\x03R\x0festimatedMicros\"t\n" +
 	"\x06Freeze\x12\"\n" +
 	"\rchanged_at_ms\x18\x01 \x01(\x03R\vchangedAtMs\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x16\n" +

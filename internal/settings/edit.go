@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
 )
 
 func formatAmounts(capDollars, targetDollars float64) string {
@@ -57,7 +58,7 @@ func (d *Draft) SetCap(capDollars float64, targetDollars *float64, fromNextWindo
 	if next := budget.Next; next != nil && clock.FromTime(next.From) <= windows.StartOf(window) {
 		budget.CapDollars, budget.TargetDollars, budget.Next = next.CapDollars, next.TargetDollars, nil
 	}
-	target := min(capDollars, budget.TargetDollars*capDollars/budget.CapDollars)
+	target := min(capDollars, money.FromDollars(budget.TargetDollars*capDollars/budget.CapDollars).Dollars())
 	if targetDollars != nil {
 		target = *targetDollars
 	}

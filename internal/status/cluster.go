@@ -102,6 +102,7 @@ type Budget struct {
 	NextCapDollars   float64   `json:"next_cap_dollars" doc:"The cap of the next window."`
 	IsCapPending     bool      `json:"is_cap_pending" doc:"The cap was lowered below committed_dollars."`
 	SpentDollars     float64   `json:"spent_dollars" doc:"Metered, plus a bound for what the meters have not reported yet."`
+	EstimatedDollars float64   `json:"estimated_dollars" doc:"The part of spent_dollars that no meter confirms."`
 	CommittedDollars float64   `json:"committed_dollars" doc:"The most that the window can cost without another grant."`
 	LowestCapDollars float64   `json:"lowest_cap_dollars" doc:"The lowest cap that the window can still meet."`
 	ForecastDollars  float64   `json:"forecast_dollars" doc:"The expected spend at the window's end."`

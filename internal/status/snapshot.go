@@ -198,6 +198,7 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 		WindowStart: windows.StartOf(window).Time(), WindowEnd: end.Time(), Leader: string(leader),
 		CapDollars: limit.Dollars(), TargetDollars: target.Dollars(), NextCapDollars: nextLimit.Dollars(),
 		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: committed > limit,
+		EstimatedDollars: money.Micros(ledger.GetEstimatedMicros()).Dollars(),
 		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), LevelKbps: ledger.GetLevelKbps(),
 		// Without a leader's forecast, the current rate is extrapolated.
 		ForecastDollars: cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(end-s.Now)).Dollars(),
