@@ -228,9 +228,10 @@ func checkFreeze(o *operator) {
 	o.waitForStatus("the loss of the quorum", hasFinding("ledger_leaderless"))
 	o.requireFailure("cap 500 --reason test", "nothing was changed")
 	o.cluster.GetProcess("ledger-3").Kill()
-	o.requireFailure("status", "no ledger answers")
 	o.run("freeze --reason test", "2 of 5 edges and ledgers have stored", "ledger-2 did not confirm")
 
+	o.cluster.GetProcess("ledger-2").Kill()
+	o.requireFailure("status", "no ledger answers")
 	o.cluster.GetProcess("edge-1").Kill()
 	o.cluster.GetProcess("edge-2").Kill()
 	o.requireFailure("unfreeze --reason test", "not every edge confirmed")

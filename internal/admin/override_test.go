@@ -39,18 +39,22 @@ func TestEachCommandUnderLoadTakesEffectAndBreaksNoPromise(t *testing.T) {
 			return breakdown.Total.ViewerCount > 0 && isExpected(breakdown)
 		})
 	}
-	before := o.waitForStatus("a status", func(*status.Cluster) bool { return true })
+	before := o.waitForStatus("the first decision", func(*status.Cluster) bool {
+		_, err := o.tryCommand("explain", "r01/isp001/tv")
+		return err == nil
+	})
 	impact := decodeJSON[ChangeResult](t, o.run("drain --provider bravo --dry-run --json")).Impact
 	if ratio := float64(impact.MovedCount) / float64(countViewers(before, "bravo")); math.Abs(ratio-1) > 0.1 || impact.HighDollarsPerHour <= 0 {
 		t.Errorf("the dry run gives %+v for %d viewers", impact, countViewers(before, "bravo"))
 	}
+	drainedAt := time.Now()
 	o.run("drain --provider bravo --reason test")
 	o.waitForStatus("bravo is empty", func(c *status.Cluster) bool { return countViewers(c, "bravo") == 0 })
 	decision := decodeJSON[explain.Explanation](t, o.run("explain r01/isp001/tv --json")).Decisions[0]
 	if slices.ContainsFunc(decision.Paths, func(p explain.Path) bool { return p.Pop[0] == 'b' }) || decision.TelemetryAgeMs > 15000 {
 		t.Errorf("the decision during the drain is %+v", decision)
 	}
-	o.run("explain r01/isp001/tv --at "+before.Time.Add(time.Second).Format(time.RFC3339Nano), "bravo-r01-1", "Runner-up", "Capacity prices")
+	o.run("explain r01/isp001/tv --at "+drainedAt.Format(time.RFC3339Nano), "bravo-r01-1", "Runner-up", "Capacity prices")
 	o.run("undo 2 --reason test")
 
 	o.run("pin r01/isp005/* cobalt-r01-1 --reason test")

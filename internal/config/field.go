@@ -51,8 +51,8 @@ func formatValue(value any) string {
 	return fmt.Sprint(value)
 }
 
-func (f field) requireCount(count, lowest, highest int) bool {
-	return f.require(count >= lowest && count <= highest, "has %d entries, expected %d to %d", count, lowest, highest)
+func (f field) requireCount(count, lowest, highest int) {
+	f.require(count >= lowest && count <= highest, "has %d entries, expected %d to %d", count, lowest, highest)
 }
 
 var (

@@ -1,0 +1,49 @@
+package role
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/durable"
+	"kiwara.example/steer/internal/link"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/topology"
+)
+
+func TestNodeWithAnUnappliedFileRestartsOnTheLedgersSettings(t *testing.T) {
+	first, err := settings.NewInitial(nodetest.NewDeployment()).BuildFirstVersion(nodetest.Start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	edited, fileSystem := nodetest.NewDeployment(), vfs.NewMem()
+	edited.ISPs = append(edited.ISPs, "satellite")
+	startEdge := func(file *config.Deployment) *Node {
+		n, err := Start(Options{
+			Self: "edge-1", Incarnation: 1, Deployment: file, Send: func(topology.NodeID, link.Envelope) {},
+			Logger: slog.New(slog.DiscardHandler), FileSystem: fileSystem, DataDirectory: "/data", SystemTime: nodetest.Start.Time(),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	n := startEdge(edited)
+	n.installSettings(first)
+	if err := n.Flush(); !errors.Is(err, ErrSettingsReset) || n.Settings().Version != 0 {
+		t.Errorf("Flush gives %v at version %d, expected ErrSettingsReset at version 0", err, n.Settings().Version)
+	}
+	if current := startEdge(edited).Settings(); current.Version != 1 || len(current.Topology.Deployment.ISPs) != 2 {
+		t.Errorf("after the restart: version %d, ISPs %v", current.Version, current.Topology.Deployment.ISPs)
+	}
+	if err := durable.WriteFile(fileSystem, "/data/"+settingsFile, []byte("damaged")); err != nil {
+		t.Fatal(err)
+	}
+	if version := startEdge(edited).Settings().Version; version != 0 {
+		t.Errorf("with a damaged file: version %d, expected 0", version)
+	}
+}
