@@ -137,10 +137,11 @@ func (w *Wallet) Sweep(now clock.Millis, h *Holding) (released bool) {
 		w.totals.setFullAt(now, h, max(h.fullAt.expand(now), now-w.terms.MaxBuffer))
 		return false
 	}
-	if !w.IsConfirmed(now) {
-		w.orphanPrice += money.Price(h.seatPrice)
-	}
+	seatRate := w.computeRate(money.Price(h.seatPrice), 0)
 	w.Release(now, h)
+	if !w.isSettled(now) {
+		w.totals.addOrphan(seatRate)
+	}
 	return true
 }
 

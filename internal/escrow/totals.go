@@ -15,8 +15,11 @@ const backlogUnit clock.Millis = 32
 type totals struct {
 	// peakRate is the highest rate since the bucket was last refilled.
 	rate, peakRate money.Rate
-	seatPrice      money.Price
-	sessionCount   int64
+	// orphanRate is the part of rate that pays for the seats of sessions that went silent during an outage. They may be
+	// playing through another edge, which cannot get seats for them.
+	orphanRate   money.Rate
+	seatPrice    money.Price
+	sessionCount int64
 	// weightedFullAt is the sum of rate x fullAt in units of backlogUnit. It overflows by design: computeBacklog
 	// subtracts it from a product that overflows equally.
 	weightedFullAt int64
@@ -64,6 +67,13 @@ func (t *totals) setCharge(now clock.Millis, h *Holding, pop topology.PopID, rat
 	h.rate, h.pop = rate, pop
 }
 
+// addOrphan follows the release of a holding that cost at least seatRate.
+func (t *totals) addOrphan(seatRate money.Rate) {
+	t.rate, t.orphanRate = t.rate+seatRate, t.orphanRate+seatRate
+}
+
+func (t *totals) releaseOrphans() { t.rate, t.orphanRate = t.rate-t.orphanRate, 0 }
+
 func (t *totals) setFullAt(now clock.Millis, h *Holding, fullAt clock.Millis) {
 	t.weightedFullAt += int64(h.rate) * int64(fullAt/backlogUnit-h.fullAt.expand(now)/backlogUnit)
 	h.fullAt = shortTime(fullAt)
@@ -71,7 +81,7 @@ func (t *totals) setFullAt(now clock.Millis, h *Holding, fullAt clock.Millis) {
 
 // computeBacklog returns the cost of filling every buffer at now.
 func (t *totals) computeBacklog(now clock.Millis) money.Fractional {
-	weightedDeficit := int64(t.rate)*int64(now/backlogUnit+1) - t.weightedFullAt
+	weightedDeficit := int64(t.rate-t.orphanRate)*int64(now/backlogUnit+1) - t.weightedFullAt
 	return money.Rate(weightedDeficit).FractionalCostOver(backlogUnit)
 }
 

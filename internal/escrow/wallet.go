@@ -39,6 +39,8 @@ type Wallet struct {
 	version int64
 	// answeredAt is the time at which the newest answered request was sent.
 	answeredAt, requestedAt clock.Millis
+	// confirmedSince is the start of the current or last period in which the budget was confirmed.
+	confirmedSince clock.Millis
 
 	// limit, raiseLimit and floor are valid from refreshedAt for refreshInterval.
 	refreshedAt              clock.Millis
@@ -52,9 +54,6 @@ type Wallet struct {
 	totals   totals
 	bucket   bucket
 	throttle throttle
-	// orphanPrice is the summed price of the seats of sessions that went silent while the budget was unconfirmed.
-	// They may be playing through another edge, which cannot get seats for them.
-	orphanPrice money.Price
 
 	backlog, bucketLevel          periodPeak[money.Fractional]
 	refusedRate, refusedFloorRate periodPeak[money.Rate]
@@ -84,9 +83,12 @@ func (w *Wallet) Accept(now clock.Millis, allowance *message.Allowance) {
 	if allowance.Incarnation != w.env.Incarnation || allowance.Version < w.version {
 		return
 	}
+	if !w.IsConfirmed(now) {
+		w.confirmedSince = now
+	}
 	w.answeredAt = max(w.answeredAt, clock.Millis(allowance.RequestMs))
-	if w.IsConfirmed(now) {
-		w.orphanPrice = 0
+	if w.isSettled(now) {
+		w.totals.releaseOrphans()
 	}
 	if allowance.Version > w.version {
 		w.refillBucket(now)
@@ -97,6 +99,12 @@ func (w *Wallet) Accept(now clock.Millis, allowance *message.Allowance) {
 
 // IsConfirmed reports whether the ledger has answered a request that is at most ConfirmationTimeout old.
 func (w *Wallet) IsConfirmed(now clock.Millis) bool { return now-w.answeredAt <= ConfirmationTimeout }
+
+// isSettled reports whether the budget has been confirmed for so long that each session that left this edge in an
+// outage has returned to it, or has a seat at another.
+func (w *Wallet) isSettled(now clock.Millis) bool {
+	return w.IsConfirmed(now) && now-w.confirmedSince >= w.terms.Lifetime
+}
 
 // Tick refreshes the limits and sends a request when one is due.
 func (w *Wallet) Tick(now clock.Millis) {
@@ -125,7 +133,7 @@ func (w *Wallet) refresh(now clock.Millis) {
 	if w.totals.rate <= w.limit {
 		w.committedRate = min(w.limit, w.totals.rate.Scale(1/raiseShare))
 	}
-	w.throttle.solve(w.limit.Scale(ThrottleShare))
+	w.throttle.solve(max(0, w.limit.Scale(ThrottleShare)-w.totals.orphanRate))
 
 	w.backlog.rotate(now, BacklogPeriod)
 	w.backlog.current = max(w.backlog.current, w.totals.computeBacklog(now))
@@ -157,7 +165,7 @@ func (w *Wallet) refillBucket(now clock.Millis) {
 }
 
 func (w *Wallet) computeSeatRate() money.Rate {
-	return (w.totals.seatPrice + w.orphanPrice).RateAt(w.terms.SeatKbps)
+	return w.totals.seatPrice.RateAt(w.terms.SeatKbps) + w.totals.orphanRate
 }
 
 func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
@@ -167,7 +175,7 @@ func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
 		Commitment: &message.Commitment{
 			Rate: int64(max(w.totals.rate, w.committedRate)), FloorRate: int64(seatRate), HoldUntilMs: int64(w.holdUntil),
 		},
-		DemandRate:       int64(w.throttle.demand + w.refusedRate.getPeak()),
+		DemandRate:       int64(w.throttle.demand + w.totals.orphanRate + w.refusedRate.getPeak()),
 		DemandFloorRate:  int64(seatRate + w.refusedFloorRate.getPeak()),
 		BacklogMicros:    int64(w.backlog.getPeak().RoundUp()),
 		BucketMicros:     int64(w.bucketLevel.getPeak().RoundUp()),

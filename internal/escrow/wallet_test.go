@@ -123,7 +123,10 @@ func TestHazard07SilentSessionsKeepTheirSeatsWithoutTheLedger(t *testing.T) {
 	if count := len(f.join(400)); len(sessions) != 100 || count != 0 {
 		t.Errorf("admitted %d joiners before the pause and %d after it, expected 100 and 0", len(sessions), count)
 	}
-	f.grantKbps(100 * seatKbps)
+	for range 20 {
+		f.advance(clock.Second)
+		f.grantKbps(100 * seatKbps)
+	}
 	if count := len(f.join(400)); count != 100 {
 		t.Errorf("admitted %d joiners after the ledger answered, expected 100", count)
 	}

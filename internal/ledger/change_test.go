@@ -73,7 +73,7 @@ func TestScheduledCapHoldsWithoutTheLedger(t *testing.T) {
 func TestPriceRiseIsALiabilityUntilEdgesKnowIt(t *testing.T) {
 	w := newWorld(t, defaultOptions)
 	w.runUntil(100)
-	w.isCut[w.edges[0].name] = true
+	w.isCut[w.edges[0].name], w.isCut[w.edges[1].name] = true, true
 	w.changeSettings(func(d *config.Deployment) { d.Providers[0].PricePerGB *= 2 })
 	w.runUntil(105)
 	status := w.getStatus(0)

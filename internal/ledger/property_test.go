@@ -9,18 +9,23 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/money"
 	"kiwara.example/steer/internal/topology"
 )
 
 var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestWorstCasePlayersStayWithinCap")
 
 // TestWorstCasePlayersStayWithinCap runs players that use every byte that their directives permit, a planner that
-// ignores the price and moves them at random, and random faults.
+// ignores the price and moves them at random, and random faults. It checks the ledger's bounds at every step, because
+// a bill reaches the cap only if all worst cases coincide.
 func TestWorstCasePlayersStayWithinCap(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newRandomWorld(t, seed)
+			w.checkBoundsAtEachStep()
+			w.redirectsPlayers = true
 			end := 4 * w.settings.Topology.Windows.Length.Seconds()
 			for elapsed := 0.0; elapsed < end; w.runUntil(elapsed) {
 				elapsed += 6 * w.random.Float64()
@@ -42,6 +47,127 @@ func TestWorstCasePlayersStayWithinCap(t *testing.T) {
 			t.Logf("highest bill: %.4f of the cap", slices.Max(w.bills)/w.bills[0]*w.computeSpendRatio(0))
 		})
 	}
+}
+
+// TestAbandonedSegmentsStayWithinAllowance has no meter to correct an edge that undercharges.
+func TestAbandonedSegmentsStayWithinAllowance(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.checkBoundsAtEachStep()
+	w.runUntil(20)
+	w.isCut[w.ledgers[0].name], w.abandonsWholeSegments = true, true
+	w.propose = func(v *viewer) (topology.PopID, int) {
+		_, rung := w.demandTopRung(v)
+		return 1 - v.path, rung
+	}
+	w.runUntil(300)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
+}
+
+// TestBufferFillsStayWithinAllowance drains the buffers at the lowest rung and fills them at the highest. The other
+// half of the audience has the allowance meanwhile.
+func TestBufferFillsStayWithinAllowance(t *testing.T) {
+	options := defaultOptions
+	options.capKbps = 2500
+	w := newWorld(t, options)
+	w.checkBoundsAtEachStep()
+	w.runUntil(20)
+	w.isCut[w.ledgers[0].name] = true
+	w.propose = func(v *viewer) (topology.PopID, int) {
+		phase := (w.now/clock.Second + clock.Millis(v.id)) % 16
+		if v.isBlocked = phase < 10; phase < 8 || phase >= 12 {
+			return v.path, 0
+		}
+		return w.demandTopRung(v)
+	}
+	w.network = networkInstant
+	w.runUntil(300)
+	w.requireWithinCap()
+}
+
+func TestRestartedEdgeKeepsItsPredecessorsLiability(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.checkBoundsAtEachStep()
+	w.runUntil(285)
+	w.areRepliesLost = true
+	w.propose = func(v *viewer) (topology.PopID, int) { return v.path, 0 }
+	w.changeSettings(func(d *config.Deployment) { d.Budget.CapDollars /= 2 })
+	for _, e := range w.edges {
+		w.startEdge(e)
+	}
+	w.runUntil(300)
+}
+
+// TestFailuresAtTheWindowsEndStayWithinCap wastes segments of every viewer when no ceiling can react in time.
+func TestFailuresAtTheWindowsEndStayWithinCap(t *testing.T) {
+	options := defaultOptions
+	options.edit = func(d *config.Deployment) { d.Player.RetryInterval = 500 * time.Millisecond }
+	w := newWorld(t, options)
+	w.runUntil(296)
+	w.network = networkBlocked
+	w.runUntil(297.9)
+	w.network = networkFailing
+	w.runUntil(299.4)
+	w.network = networkInstant
+	w.runUntil(300)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.97, 1)
+}
+
+// boundChecker compares the newest committed state with what the players hold and have downloaded.
+type boundChecker struct {
+	*world
+	newest *ledger.State
+	// retryReserve is what the ledger withholds for failures that no edge has heard of.
+	retryReserve money.Fractional
+	failedAt     clock.Millis
+}
+
+func (w *world) checkBoundsAtEachStep() {
+	w.afterStep = (&boundChecker{world: w, newest: ledger.NewState()}).check
+}
+
+func (c *boundChecker) check() {
+	for _, l := range c.ledgers {
+		if state := l.core.GetState(); state.GetRoundAt() > c.newest.GetRoundAt() {
+			c.newest = state
+		}
+	}
+	window := int(c.getWindow())
+	if window >= len(c.bills) || c.newest.GetRoundAt() == 0 {
+		return
+	}
+	rate, backlog := c.sumDirectives()
+	maxRate, maxSpent := c.newest.ComputeBounds(c.now)
+	if rate > maxRate {
+		c.t.Fatalf("at %d ms the directives cost a rate of %d, and the liability is %d", c.now-origin, rate, maxRate)
+	}
+	if c.network == networkFailing {
+		c.failedAt, c.retryReserve = c.now, max(c.retryReserve, maxRate.FractionalCostOver(c.terms.RetryReserve))
+	} else if c.newest.GetRoundAt() > c.failedAt+2*clock.Minute {
+		c.retryReserve = 0
+	}
+	// The bill includes the step that starts now.
+	maxSpent += c.retryReserve + maxRate.FractionalCostOver(step)
+	if spent := money.Fractional(c.bills[window]) + backlog; spent > maxSpent {
+		c.t.Fatalf("at %d ms the bill and the backlog are %.1f micro-dollars, and the bound is %.1f", c.now-origin, spent, maxSpent)
+	}
+}
+
+// sumDirectives returns the spend rate that the players' ceilings permit, and the cost of filling their buffers.
+func (w *world) sumDirectives() (rate money.Rate, backlog money.Fractional) {
+	t := w.settings.Topology
+	for _, v := range w.viewers {
+		if v.path == topology.NoPop {
+			continue
+		}
+		price, room := t.Pops[v.path].Price, w.terms.MaxBuffer-v.buffer
+		viewerRate := price.RateAt(int64(t.Ladder[v.ceiling.RungAt(t.Ladder, w.now)]))
+		if v.remainingBytes > 0 {
+			room -= w.terms.Segment
+			backlog += money.Fractional(float64(v.remainingBytes) * float64(price) / 1e9)
+		}
+		rate, backlog = rate+viewerRate, backlog+viewerRate.FractionalCostOver(room)
+	}
+	return rate, backlog
 }
 
 func newRandomWorld(t *testing.T, seed uint64) *world {

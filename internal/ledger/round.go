@@ -124,7 +124,9 @@ func (l *leadership) computeBacklog(terms *escrow.Terms, a *account) (backlog, b
 	backlog = rate.FractionalCostOver(terms.MaxBuffer)
 	// The depth falls during a window, and jumps at its start.
 	bucket = max(terms.ComputeBucketDepth(checkpoint-2*escrow.Guard, rate), terms.ComputeBucketDepth(checkpoint+escrow.Guard, rate))
-	if sentAt := clock.Millis(request.GetSentAtMs()); request.GetIncarnation() == a.incarnation &&
+	// A report says nothing of the sessions of an earlier incarnation.
+	_, inheritedRate := a.inherited.FindRange(checkpoint, escrow.Forever)
+	if sentAt := clock.Millis(request.GetSentAtMs()); request.GetIncarnation() == a.incarnation && inheritedRate == 0 &&
 		sentAt >= checkpoint-maxRequestAge && sentAt-escrow.BacklogPeriod <= checkpoint-escrow.Guard {
 		reported := money.Fractional(request.BacklogMicros) + a.liability.Integrate(sentAt-escrow.Guard, checkpoint)
 		if reported+money.Fractional(request.BucketMicros) < backlog+bucket {

@@ -105,11 +105,15 @@ type world struct {
 	// isCut holds the nodes that exchange no message with a node that is not cut.
 	isCut map[topology.NodeID]bool
 	// lossRatio applies to messages and to replies to players. maxDelay applies to messages.
-	lossRatio      float64
-	maxDelay       clock.Millis
-	areRepliesLost bool
+	lossRatio                        float64
+	maxDelay                         clock.Millis
+	areRepliesLost, redirectsPlayers bool
+	// abandonsWholeSegments bills each move for a segment that had all but arrived.
+	abandonsWholeSegments bool
 	// hasShard is false while no controller bids.
 	hasShard bool
+	// afterStep may be nil.
+	afterStep func()
 	// propose returns the path and rung that the edge asks the wallet for.
 	propose func(v *viewer) (topology.PopID, int)
 }
@@ -281,6 +285,9 @@ func (w *world) runUntil(seconds float64) {
 				w.bill(v.path, byteCount)
 			}
 		}
+		if w.afterStep != nil {
+			w.afterStep()
+		}
 	}
 }
 
@@ -410,7 +417,15 @@ func (w *world) exchange(v *viewer) {
 		directive.Ceiling, _ = e.wallet.Authorize(now, &s.holding, v.path, rung, v.getDither())
 	}
 	if !w.areRepliesLost && w.random.Float64() >= w.lossRatio {
+		if w.abandonsWholeSegments && directive.MoveTo != topology.NoPop && v.path != topology.NoPop {
+			w.bill(v.path, int64(v.kbps)*int64(w.terms.Segment)/8)
+		}
 		v.takeDirective(w.now, directive)
+	}
+	// As a real edge does, one that has lost the ledger sends its players to a sibling that has not.
+	siblingIndex := (v.edgeIndex + 1) % len(w.edges)
+	if sibling := w.edges[siblingIndex]; w.redirectsPlayers && !e.wallet.IsConfirmed(now) && sibling.wallet != nil && sibling.wallet.IsConfirmed(w.now) {
+		v.edgeIndex = siblingIndex
 	}
 }
 

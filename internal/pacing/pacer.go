@@ -16,6 +16,8 @@ import (
 const (
 	// responseDelay is the mean time from issuing a level until players request segments under it.
 	responseDelay = 3 * clock.Second
+	// bidLag is the time from the audience that a bid describes to the audience that plays at the resulting level.
+	bidLag = 8 * clock.Second
 	// levelGain is the share of the way to the clearing level that one update goes.
 	levelGain = 0.3
 	// maxCorrection bounds the ratio of metered to predicted spend in both directions.
@@ -106,7 +108,7 @@ func (p *Pacer) Update(input Input) {
 	if len(p.demand.fresh) > 0 {
 		unitRate := input.Topology.LowestPrice.RateAt(1)
 		p.status.Correction = p.computeCorrection(input)
-		spendKbps := float64(p.status.TargetRate) / float64(unitRate) / p.status.Correction
+		spendKbps := float64(p.status.TargetRate) / float64(unitRate) / p.status.Correction / forecast.computeFactor(input.Now+bidLag)
 		expectedRate = min(p.status.TargetRate, unitRate.Scale(p.status.Correction*p.demand.predictSpend(math.Inf(1))))
 		p.status.LevelKbps = p.approachLevel(input, spendKbps)
 		p.levels = append(p.levels, issuedLevel{input.Now, p.status.LevelKbps})

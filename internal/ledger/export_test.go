@@ -1,0 +1,21 @@
+package ledger
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/money"
+)
+
+// GetState returns the replica's applied state.
+func (l *Ledger) GetState() *State { return l.state }
+
+// GetRoundAt returns the time of the last applied round.
+func (s *State) GetRoundAt() clock.Millis { return s.roundAt }
+
+// ComputeBounds returns what s claims of instant, which follows its last round: the highest spend rate of all
+// directives, and the most that the window's bill and the backlog sum to, unreported failures aside.
+func (s *State) ComputeBounds(instant clock.Millis) (rate money.Rate, spent money.Fractional) {
+	for _, a := range s.accounts {
+		rate += a.getTotal().RateAt(instant)
+	}
+	return rate, s.computeSpentBound(instant)
+}
