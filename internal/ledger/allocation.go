@@ -27,7 +27,7 @@ type windowBudget struct {
 	carry, retryReserve clock.Millis
 }
 
-// computeCost returns what schedule may add to the window's bill. It is subadditive and homogeneous in schedule.
+// computeCost returns what schedule may add to the window's bill. It is convex and subadditive in schedule.
 func (b *windowBudget) computeCost(schedule escrow.Schedule) money.Fractional {
 	_, highest := schedule.FindRange(b.from, b.until)
 	return schedule.Integrate(b.from, b.until) + schedule.RateAt(b.from).FractionalCostOver(b.carry) +
@@ -75,16 +75,16 @@ type allocation struct {
 // fill raises grants toward targets. Within each window, all get the same fraction of what they lack, and together
 // take at most share of the window's free money.
 func (a *allocation) fill(targets []escrow.Schedule, share float64) {
-	shortfalls := make([]escrow.Schedule, len(targets))
+	raised := make([]escrow.Schedule, len(targets))
 	for index, target := range targets {
-		shortfalls[index] = target.Combine(a.reserved[index], func(target, reserved money.Rate) money.Rate { return max(0, target-reserved) })
+		raised[index] = target.Max(a.reserved[index])
 	}
-	fractions := a.findAffordableFractions(shortfalls, share)
+	fractions := a.findAffordableFractions(raised, share)
 	for index, target := range targets {
-		raise := shortfalls[index].Combine(fractions, func(shortfall, fraction money.Rate) money.Rate {
+		shortfall := raised[index].Combine(a.reserved[index], func(raised, reserved money.Rate) money.Rate { return raised - reserved })
+		a.reserved[index] = a.reserved[index].Add(shortfall.Combine(fractions, func(shortfall, fraction money.Rate) money.Rate {
 			return shortfall.Scale(float64(fraction) / fractionUnit)
-		})
-		a.reserved[index] = a.reserved[index].Add(raise)
+		}))
 		a.grants[index] = a.grants[index].Max(target.Min(a.reserved[index]))
 	}
 }
@@ -107,11 +107,13 @@ func (a *allocation) buildGrowthLimit() (limit escrow.Schedule) {
 	return limit
 }
 
-func (a *allocation) findAffordableFractions(shortfalls []escrow.Schedule, share float64) (fractions escrow.Schedule) {
+// findAffordableFractions returns how far each window can go from reserved toward raised. The cost is convex, so a
+// fraction of the way costs at most that fraction of the whole.
+func (a *allocation) findAffordableFractions(raised []escrow.Schedule, share float64) (fractions escrow.Schedule) {
 	for index := range a.budgets {
 		budget := &a.budgets[index]
 		free, fraction := a.computeFree(budget), 1.0
-		if cost := budget.sumCosts(shortfalls); cost > 0 {
+		if cost := budget.sumCosts(raised) - budget.sumCosts(a.reserved); cost > 0 {
 			fraction = min(max(share*float64(free/cost), 0), 1)
 		}
 		fractions = fractions.AppendStep(budget.until, money.Rate(fraction*fractionUnit))

@@ -18,8 +18,9 @@ const (
 	maxOutage = 330 * clock.Second
 	// maxAllowanceLength is the longest time from a grant to its floor.
 	maxAllowanceLength = maxOutage + clock.Minute
-	// demandMargin keeps a granted demand below the edge's throttle while it fluctuates.
-	demandMargin = 1.005 / escrow.ThrottleShare
+	// heldMargin and demandMargin leave room for fluctuations between two rounds.
+	heldMargin   = 1.005
+	demandMargin = heldMargin / escrow.ThrottleShare
 )
 
 // span is how long a tier's rate lasts.
@@ -92,6 +93,12 @@ type applicant struct {
 	liability, minLiability, prepaid escrow.Schedule
 	// held is the acknowledged allowance.
 	held escrow.Schedule
+}
+
+// computeDemand returns the limit at which the edge of request neither throttles nor stops extending directives. The
+// held rate exceeds the requested one by the sessions that are silent or have not echoed a lower ceiling.
+func computeDemand(request *message.AllowanceRequest) money.Rate {
+	return max(money.Rate(request.DemandRate).Scale(demandMargin), money.Rate(request.Commitment.GetRate()).Scale(heldMargin))
 }
 
 // buildTarget returns what a would get of t if money were unlimited.

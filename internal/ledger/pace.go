@@ -47,7 +47,7 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis, measured
 	for _, a := range state.accounts {
 		var rate money.Rate
 		if request := l.findFreshRequest(a.edge, now); request != nil {
-			rate = money.Rate(min(request.DemandRate, request.Commitment.GetRate())).Scale(demandMargin)
+			rate = min(computeDemand(request), money.Rate(request.Commitment.GetRate()).Scale(demandMargin))
 			demand, floorDemand = demand+rate, floorDemand+money.Rate(request.DemandFloorRate)
 		} else {
 			rate = a.getTotal().RateAt(end - 1)

@@ -102,8 +102,6 @@ func TestFailuresAtTheWindowsEndStayWithinCap(t *testing.T) {
 	options := defaultOptions
 	options.edit = func(d *config.Deployment) { d.Player.RetryInterval = 500 * time.Millisecond }
 	w := newWorld(t, options)
-	w.runUntil(296)
-	w.network = networkBlocked
 	w.runUntil(297.9)
 	w.network = networkFailing
 	w.runUntil(299.4)

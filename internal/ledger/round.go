@@ -160,7 +160,7 @@ func (l *leadership) collectApplicants(state *State, now clock.Millis) {
 		lowest.granted = prepaid
 		s.fixed = append(s.fixed, acknowledged.inherited.DropBefore(from))
 		s.applicants = append(s.applicants, applicant{
-			request: request, grant: grant, demand: money.Rate(request.DemandRate).Scale(demandMargin), maxRate: math.MaxInt64,
+			request: request, grant: grant, demand: computeDemand(request), maxRate: math.MaxInt64,
 			prepaid:      prepaid,
 			held:         acknowledged.granted.Max(prepaid),
 			liability:    acknowledged.liability.DropBefore(from).Max(prepaid),
