@@ -17,12 +17,8 @@ const (
 	minCongestedUtilization = 0.02
 	// fillSeconds is the time in which planned moves may fill a PoP's spare capacity.
 	fillSeconds = 10
-	// assumedRampShare is a low estimate of the share of its capacity that a PoP admits per admission window.
-	assumedRampShare = 0.15
 	// loadTolerance is the ratio of load to the players' bitrates that refills and abandoned requests explain.
 	loadTolerance = 1.15
-	// minStandbyViewers is the number of viewers that a PoP in standby may always have.
-	minStandbyViewers = 6
 )
 
 // outcome is the result of one clearing.
@@ -45,6 +41,7 @@ func (m *Market) update(now clock.Millis) {
 	m.outcome.state = m.diagnose(now, elapsed, observed)
 	var ceilingKbps float64
 	if len(m.reports) > 0 && m.parameters.MaxUtilization > 0 {
+		m.adjustReserve(elapsed)
 		ceilingKbps = m.clearCapacity(now, observed)
 	} else {
 		m.outcome = outcome{state: m.outcome.state}
@@ -83,7 +80,7 @@ func (m *Market) clearCapacity(now clock.Millis, observed *message.PopObservatio
 	latest := m.reports[len(m.reports)-1]
 	capacityKbps, backgroundKbps := m.limit.apply(float64(latest.CapacityKbps)), m.estimateBackground(observed)
 	utilization := max(p.MaxUtilization-p.BurstMargin*math.Sqrt(1e6/max(capacityKbps, 1)), p.DrainUtilization)
-	usableKbps := max(utilization*capacityKbps-backgroundKbps, 1)
+	usableKbps := max((utilization-m.headroom.reserveShare)*capacityKbps-backgroundKbps, 1)
 	viewerCount := max(d.viewerCount, float64(observed.ViewerCount), 1)
 	if d.hasBids() {
 		meanKbps := m.ladder.Interpolate(d.meanKbps, d.budgetCeilingKbps)
@@ -94,18 +91,7 @@ func (m *Market) clearCapacity(now clock.Millis, observed *message.PopObservatio
 	if now-m.congestedAt <= drainDuration {
 		ceilingKbps = lowerLevel(ceilingKbps, d.findLevel((p.DrainUtilization*capacityKbps-backgroundKbps)/viewerCount))
 	}
-	// Headroom is spare capacity divided by the mean bitrate, so a lower ceiling lets more viewers in.
-	if d.admissionCount >= 1 {
-		rampKbps := max(float64(latest.Headroom)*float64(observed.MeanKbps), assumedRampShare*capacityKbps)
-		ceilingKbps = lowerLevel(ceilingKbps, d.findLevel(min(rampKbps/d.admissionCount, usableKbps/(viewerCount+d.admissionCount))))
-	}
-	if d.standbyCount > 0 && float64(observed.ViewerCount) <= max(p.StandbyShare*d.standbyCount, minStandbyViewers) {
-		m.standbyUntilAt = now + m.standbyRelease
-	}
-	if now < m.standbyUntilAt {
-		ceilingKbps = float64(m.ladder[0])
-	}
-	return ceilingKbps
+	return lowerLevel(ceilingKbps, m.selectHeadroomCeiling(now, observed, capacityKbps, usableKbps))
 }
 
 // lowerLevel returns the lower of two levels, of which 0 means unlimited.

@@ -1,10 +1,6 @@
 package capacity
 
-import (
-	"math"
-
-	"kiwara.example/steer/internal/clock"
-)
+import "kiwara.example/steer/internal/clock"
 
 const (
 	// cutInterval lets one cut take effect before the next.
@@ -60,7 +56,8 @@ func (l *capacityLimit) grow(elapsedSeconds, probeSeconds, loadKbps, reportedKbp
 		elapsedSeconds /= 4
 	}
 	l.probedSeconds += elapsedSeconds
-	growthPerSecond := 0.3 * math.Pow(l.probedSeconds/probeSeconds, 2) / probeSeconds
+	progress := l.probedSeconds / probeSeconds
+	growthPerSecond := 0.3 * progress * progress / probeSeconds
 	if l.kbps *= 1 + min(growthPerSecond, maxGrowthPerSecond)*elapsedSeconds; l.kbps >= reportedKbps {
 		l.kbps = 0
 	}

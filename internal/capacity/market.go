@@ -19,7 +19,7 @@ const (
 	// updateInterval is the shortest time between two clearings.
 	updateInterval clock.Millis = 200
 	// reportTimeout is the age at which a PoP's report is dropped.
-	reportTimeout clock.Millis = 3500
+	reportTimeout clock.Millis = 4500
 	// observationTimeout is the silence of an edge after which its observation is dropped.
 	observationTimeout = clock.Second
 	// maxBidAge bounds the age of the measurements behind a bid, so that a share is still usable on arrival.
@@ -34,16 +34,17 @@ type Market struct {
 	bidTimeout clock.Millis
 	// congestionMemory is how long a congested PoP's reports stay in the shards' telemetry windows.
 	congestionMemory clock.Millis
-	// standbyRelease is how long the standby ceiling outlasts the start of an evacuation.
-	standbyRelease clock.Millis
+	// releaseDelay is how long a ceiling that makes headroom outlasts the need for it.
+	releaseDelay clock.Millis
 
 	// reports is in ascending order of time.
 	reports      []telemetry.PopReport
 	observations []edgeObservation
 	bids         []shardBid
 
-	limit                                  capacityLimit
-	congestedAt, failingAt, standbyUntilAt clock.Millis
+	limit                  capacityLimit
+	headroom               headroomControl
+	congestedAt, failingAt clock.Millis
 	// demand, outcome and signal are the results of the clearing at updatedAt.
 	updatedAt clock.Millis
 	demand    demand
@@ -79,7 +80,7 @@ func (m *Market) Reconfigure(updated *settings.Settings) {
 	m.parameters, m.updatedAt = policy.ResolveOrDefault(deployment.Policy), 0
 	m.bidTimeout = 2*clock.FromDuration(deployment.Policy.Period) + clock.Second
 	m.congestionMemory = telemetry.GetWindowLength(&deployment.Player)
-	m.standbyRelease = 2 * clock.FromDuration(deployment.Player.ReportInterval)
+	m.releaseDelay = 2 * clock.FromDuration(deployment.Player.ReportInterval)
 }
 
 // RecordReport adds the PoP's own report, which is newer than the previous one.
@@ -117,7 +118,7 @@ func (m *Market) Clear(now clock.Millis, shard topology.ShardID, bid *message.Ca
 	}
 	if len(m.reports) > 0 {
 		latest := m.reports[len(m.reports)-1]
-		share.CapacityKbps, share.LoadKbps, share.Headroom = float32(latest.CapacityKbps), float32(latest.LoadKbps), float32(latest.Headroom)
+		share.CapacityKbps, share.LoadKbps, share.Headroom = float32(latest.CapacityKbps), float32(latest.LoadKbps), float32(m.findLowestHeadroom())
 	}
 	return share
 }

@@ -131,7 +131,7 @@ func TestMeasurementsExpire(t *testing.T) {
 	if share, _ := w.run(20); w.now-clock.Millis(share.OldestMs) > telemetry.MaxWindow || share.OldestMs > w.bid.OldestMs {
 		t.Errorf("the share's oldest measurement is at %d, the bid's at %d, and the time is %d", share.OldestMs, w.bid.OldestMs, w.now)
 	}
-	if signal := w.market.GetSignal(w.now + 4*clock.Second); signal.OldestMs != 0 || signal.State != message.PopState_POP_STATE_UNREPORTED {
-		t.Errorf("signal = %v after 4 s of silence, expected one without measurements", signal)
+	if signal := w.market.GetSignal(w.now + 5*clock.Second); signal.OldestMs != 0 || signal.State != message.PopState_POP_STATE_UNREPORTED {
+		t.Errorf("signal = %v after 5 s of silence, expected one without measurements", signal)
 	}
 }

@@ -773,7 +773,9 @@ type CapacityBid struct {
 	// admission_count is the headroom that the shard forecasts to need for viewers who cannot wait.
 	AdmissionCount float32 `protobuf:"fixed32,7,opt,name=admission_count,json=admissionCount,proto3" json:"admission_count,omitempty"`
 	// standby_count is the number of viewers that would fall back to the PoP if a provider failed.
-	StandbyCount  float32 `protobuf:"fixed32,8,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
+	StandbyCount float32 `protobuf:"fixed32,8,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
+	// reserve_count is the headroom that the PoP should advertise in every report, so that no joiner has to wait.
+	ReserveCount  float32 `protobuf:"fixed32,9,opt,name=reserve_count,json=reserveCount,proto3" json:"reserve_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +866,13 @@ func (x *CapacityBid) GetStandbyCount() float32 {
 	return 0
 }
 
+func (x *CapacityBid) GetReserveCount() float32 {
+	if x != nil {
+		return x.ReserveCount
+	}
+	return 0
+}
+
 // CapacityBids goes from a shard's leader to a pop-agent.
 type CapacityBids struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -935,9 +944,10 @@ type CapacityShare struct {
 	ArrivalShare float32 `protobuf:"fixed32,7,opt,name=arrival_share,json=arrivalShare,proto3" json:"arrival_share,omitempty"`
 	// is_distrusted is true while the capacity in use is below the one that the PoP reports.
 	IsDistrusted bool `protobuf:"varint,8,opt,name=is_distrusted,json=isDistrusted,proto3" json:"is_distrusted,omitempty"`
-	// The remaining fields repeat the PoP's own report.
-	CapacityKbps  float32 `protobuf:"fixed32,9,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
-	LoadKbps      float32 `protobuf:"fixed32,10,opt,name=load_kbps,json=loadKbps,proto3" json:"load_kbps,omitempty"`
+	// capacity_kbps and load_kbps repeat the PoP's latest report.
+	CapacityKbps float32 `protobuf:"fixed32,9,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	LoadKbps     float32 `protobuf:"fixed32,10,opt,name=load_kbps,json=loadKbps,proto3" json:"load_kbps,omitempty"`
+	// headroom is the lowest of the recent adverts, since each of them bounds the admissions.
 	Headroom      float32 `protobuf:"fixed32,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1314,7 +1324,7 @@ const file_planning_proto_rawDesc = "" +
 	"\vcell_values\x18\a \x03(\x02R\n" +
 	"cellValues\x12#\n" +
 	"\rreach_viewers\x18\b \x03(\x02R\freachViewers\x12(\n" +
-	"\x10joins_per_second\x18\t \x01(\x02R\x0ejoinsPerSecond\"\xaa\x02\n" +
+	"\x10joins_per_second\x18\t \x01(\x02R\x0ejoinsPerSecond\"\xcf\x02\n" +
 	"\vCapacityBid\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +
@@ -1323,7 +1333,8 @@ const file_planning_proto_rawDesc = "" +
 	"\x13budget_ceiling_kbps\x18\x05 \x01(\x02R\x11budgetCeilingKbps\x12.\n" +
 	"\x13arrivals_per_second\x18\x06 \x01(\x02R\x11arrivalsPerSecond\x12'\n" +
 	"\x0fadmission_count\x18\a \x01(\x02R\x0eadmissionCount\x12#\n" +
-	"\rstandby_count\x18\b \x01(\x02R\fstandbyCount\"L\n" +
+	"\rstandby_count\x18\b \x01(\x02R\fstandbyCount\x12#\n" +
+	"\rreserve_count\x18\t \x01(\x02R\freserveCount\"L\n" +
 	"\fCapacityBids\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x04bids\x18\x02 \x03(\v2\x12.steer.CapacityBidR\x04bids\"\xed\x02\n" +

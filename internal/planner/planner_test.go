@@ -131,8 +131,8 @@ func TestStrandedViewersMakeOtherPopsBidForHeadroom(t *testing.T) {
 	h := newSteadyHarness(t, policy.MPC)
 	h.input.Shares[alpha].State, h.input.Shares[bravo].Headroom, h.input.Shares[premium].Headroom = message.PopState_POP_STATE_FAILING, 50, 50
 	output, _ := h.plan(1)
-	if bids := output.CapacityBids; bids[alpha].AdmissionCount != 0 || bids[bravo].AdmissionCount+bids[premium].AdmissionCount != 2000 {
-		t.Errorf("bids = %v, expected the two other PoPs to admit 2000", bids)
+	if bids := output.CapacityBids; bids[alpha].AdmissionCount != 0 || bids[bravo].AdmissionCount+bids[premium].AdmissionCount < 2000 {
+		t.Errorf("bids = %v, expected the two other PoPs to admit at least 2000", bids)
 	}
 }
 

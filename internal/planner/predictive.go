@@ -49,8 +49,9 @@ type pathPrice struct {
 type predictive struct {
 	quality *qualityModel
 	// prices is parallel to the paths.
-	prices     []pathPrice
-	forecaster forecaster
+	prices      []pathPrice
+	forecaster  forecaster
+	standbyPops []uint32
 }
 
 func newPredictive(s *shardState) *predictive {
@@ -59,6 +60,7 @@ func newPredictive(s *shardState) *predictive {
 
 func (m *predictive) prepare(s *shardState) clock.Millis {
 	m.quality.update(s)
+	m.standbyPops = selectStandbyPops(s, m.standbyPops)
 	for index := range s.paths {
 		p, price := &s.paths[index], &m.prices[index]
 		if levelKbps := float64(p.share.GetLevelKbps()); levelKbps > 0 {
@@ -67,7 +69,7 @@ func (m *predictive) prepare(s *shardState) clock.Millis {
 		levelKbps := min(p.budgetKbps, p.capacityKbps)
 		*price = pathPrice{
 			ceilingKbps: min(max(levelKbps, s.getLowestKbps()), s.getTopKbps()),
-			perKbps:     computePrice(s, p),
+			perKbps:     computePrice(s, p) * m.computeExposureFactor(s, p),
 			stallShare:  max(1-p.capacityKbps/(sustainRatio*s.getLowestKbps()), 0),
 		}
 		if !p.isLocal {
@@ -83,7 +85,6 @@ func (m *predictive) prepare(s *shardState) clock.Millis {
 			price.arrivalLimit = float64(p.share.ArrivalLimit)
 		}
 	}
-	m.forecaster.selectStandbyPops(s)
 	for index := range s.paths {
 		if p := &s.paths[index]; p.isPremium && p.isLocal && m.prices[index].arrivalLimit > 0 && (s.overflow == nil || p.priceRatio < s.overflow.priceRatio) {
 			s.overflow = p
@@ -140,7 +141,7 @@ func (m *predictive) decide(s *shardState, cohortIndex int, d *draft) {
 	}
 	d.weighByScore(s.parameters.Temperature)
 	m.planDepartures(s, cohortIndex, d)
-	d.standbyPops = m.forecaster.standbyPops
+	d.standbyPops = m.standbyPops
 	if preference := m.quality.preferences[isp]; s.parameters.HorizonSeconds > 1 {
 		d.preferredProvider, d.advantage = preference.provider, preference.advantage
 	}
@@ -182,5 +183,5 @@ func (m *predictive) planDepartures(s *shardState, cohortIndex int, d *draft) {
 func (m *predictive) finish(s *shardState, drafts []draft, bids []*message.CapacityBid) {
 	m.forecaster.limitArrivals(s, drafts, bids)
 	m.forecaster.forecastViewers(s, drafts, bids)
-	m.forecaster.bidForHeadroom(s, m.prices, bids)
+	m.bidForHeadroom(s, bids)
 }

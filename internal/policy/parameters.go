@@ -46,6 +46,10 @@ type Planning struct {
 	ErrorCost float64
 	// SuspensionSeconds is how long an ISP avoids a path after its peering was found impaired.
 	SuspensionSeconds float64
+	// AdmissionMargin is the headroom that is made for each stranded viewer. 0 makes none.
+	AdmissionMargin float64
+	// ExposurePrice is the relative price increase of a full PoP in a region without a standby PoP.
+	ExposurePrice float64
 	// StandbyShare is the share of the exposed viewers up to which a fallback PoP stays in standby. 0 disables it.
 	StandbyShare float64
 }

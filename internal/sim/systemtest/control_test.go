@@ -14,10 +14,10 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-func runPolicy(t *testing.T, s *scenario.Scenario, name string, parameters map[string]float64) *report.Report {
+func runPolicy(t *testing.T, s *scenario.Scenario, name string) *report.Report {
 	t.Helper()
 	copied := *s
-	copied.Policy.Name, copied.Policy.Parameters = name, parameters
+	copied.Policy.Name = name
 	return startSystem(t, &copied, engine.Options{}).requirePromises()
 }
 
@@ -33,9 +33,9 @@ func TestPredictivePolicyHalvesTheStallsOfBothRivals(t *testing.T) {
 			s := newScenario(100 * time.Second)
 			event.At = 45 * time.Second
 			s.Warmup, s.Budget.Window, s.Events = 30*time.Second, 10*time.Minute, []scenario.Event{event}
-			predictive := runPolicy(t, s, "mpc", nil)
+			predictive := runPolicy(t, s, "mpc")
 			for _, policyName := range []string{"reactive", "bandit"} {
-				if rival := runPolicy(t, s, policyName, nil); predictive.StallRatio > rival.StallRatio/2 || predictive.QoE < rival.QoE {
+				if rival := runPolicy(t, s, policyName); predictive.StallRatio > rival.StallRatio/2 || predictive.QoE < rival.QoE {
 					t.Errorf("mpc:\n%s%s:\n%s", predictive.FormatSummary(), policyName, rival.FormatSummary())
 				}
 			}
@@ -49,7 +49,7 @@ func TestFlappingPopCausesNoReversals(t *testing.T) {
 	for at := 30 * time.Second; at < s.Duration; at += 30 * time.Second {
 		s.Events = append(s.Events, scenario.Event{At: at, For: 15 * time.Second, Type: scenario.EventPopDown, Pops: "alpha-r01-1"})
 	}
-	if result := runPolicy(t, s, "mpc", nil); result.ReversalRatio >= 0.02 || result.MovesPerViewerHour == 0 {
+	if result := runPolicy(t, s, "mpc"); result.ReversalRatio >= 0.02 || result.MovesPerViewerHour == 0 {
 		t.Errorf("expected moves with a reversal_ratio below 0.02:\n%s", result.FormatSummary())
 	}
 }
@@ -59,7 +59,7 @@ func TestSlowLastMileIsNotMovedToPremiumPaths(t *testing.T) {
 	s := newScenario(120 * time.Second)
 	s.Budget.Window, s.Budget.CapRatio = 10*time.Minute, 0.8
 	s.Events = []scenario.Event{{At: 30 * time.Second, Type: scenario.EventAccess, Cohorts: "r01/isp001/*", Factor: new(0.3)}}
-	if result := runPolicy(t, s, "mpc", nil); result.PremiumByteRatio > 0.002 {
+	if result := runPolicy(t, s, "mpc"); result.PremiumByteRatio > 0.002 {
 		t.Errorf("premium_byte_ratio = %.4f, expected at most 0.002", result.PremiumByteRatio)
 	}
 }
