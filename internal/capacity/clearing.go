@@ -112,5 +112,7 @@ func (m *Market) estimateBackground(observed *message.PopObservation) float64 {
 		lowestLoadKbps = min(lowestLoadKbps, report.LoadKbps)
 	}
 	viewerCount := max(float64(observed.ViewerCount), m.demand.viewerCount)
-	return max(float64(lowestLoadKbps)-loadTolerance*viewerCount*float64(observed.MeanKbps), 0)
+	explainedKbps := viewerCount * float64(observed.MeanKbps)
+	// The tolerance fades out as the excess grows, so that a large background counts in full.
+	return max(min(float64(lowestLoadKbps)-explainedKbps, 2*(float64(lowestLoadKbps)-loadTolerance*explainedKbps)), 0)
 }

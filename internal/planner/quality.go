@@ -18,6 +18,9 @@ const (
 	popPriorViewers      = 60
 	// distancePriorViewers shrinks the measured slowness of a remote PoP toward remoteLogRate.
 	distancePriorViewers = 60
+	// maxLoneResidual bounds how far the log rate of a cell with one viewer counts as being from its device class. The
+	// bound widens with each further viewer, so one false report cannot decide an estimate.
+	maxLoneResidual = 1.3
 	// toleratedErrorShare is the share of reports with errors that false reports or bad last miles explain.
 	toleratedErrorShare = 0.08
 	// toleratedErrorViewers keeps a few sessions from impairing a path.
@@ -127,7 +130,9 @@ func (q *qualityModel) collectEvidence(s *shardState) {
 		for index, cell := range getRow(s, s.cells, cohortIndex) {
 			if cell.Viewers > 0 && s.paths[index].isHealthy() {
 				rateViewers := float64(cell.RateViewers)
-				sample := evidence{float64(cell.Viewers), float64(cell.ErrorViewers), rateViewers, float64(cell.LogRate) - rateViewers*deviceLogKbps}
+				maxResidual := rateViewers * (maxLoneResidual + max(rateViewers-1, 0)/2)
+				residual := min(max(float64(cell.LogRate)-rateViewers*deviceLogKbps, -maxResidual), maxResidual)
+				sample := evidence{float64(cell.Viewers), float64(cell.ErrorViewers), rateViewers, residual}
 				row[index].add(sample)
 				pathTotals[index].add(sample)
 			}
