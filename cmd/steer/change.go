@@ -14,6 +14,7 @@ import (
 
 	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/yamlfile"
@@ -178,7 +179,7 @@ type settingsCommand struct {
 type settingsCheckCommand struct{ deploymentFlags }
 
 func (c *settingsCheckCommand) Run() error {
-	deployment, err := config.Load(c.Deployment, admin.CheckPolicy)
+	deployment, err := config.Load(c.Deployment, admin.CheckPolicy, ledger.CheckPrepaidSeats)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/host"
+	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/role"
 	"kiwara.example/steer/internal/supervision"
@@ -34,7 +35,7 @@ type nodeFlags struct {
 
 // loadNode also applies the default of f.Data.
 func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
-	deployment, err := config.Load(f.Deployment, admin.CheckPolicy)
+	deployment, err := config.Load(f.Deployment, admin.CheckPolicy, ledger.CheckPrepaidSeats)
 	if err != nil {
 		return nil, config.Node{}, err
 	}

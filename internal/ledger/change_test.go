@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node/nodetest"
 )
 
 func TestRaisedCapTakesEffectAtOnce(t *testing.T) {
@@ -132,6 +133,17 @@ func TestReplicasAndSnapshotsAgree(t *testing.T) {
 	for index, snapshot := range snapshots {
 		if len(snapshot) == 0 || !bytes.Equal(snapshot, snapshots[0]) {
 			t.Errorf("snapshot %d has %d bytes and differs from the first, which has %d", index, len(snapshot), len(snapshots[0]))
+		}
+	}
+}
+
+func TestCapMustPayForPrepaidSeats(t *testing.T) {
+	// 2,000 seats of 1,825 kbit/s cost $3.29 an hour.
+	for capDollars, isValid := range map[float64]bool{3.2: false, 3.4: true} {
+		deployment := nodetest.NewDeployment()
+		deployment.Budget.CapDollars = capDollars
+		if err := ledger.CheckPrepaidSeats(deployment); (err == nil) != isValid {
+			t.Errorf("a cap of $%v gives the error %v, expected valid = %v", capDollars, err, isValid)
 		}
 	}
 }

@@ -123,7 +123,8 @@ func (p *Pacer) approachLevel(input Input, spendKbps float64) float64 {
 	}
 	last, clearing := p.GetLastLevel(), p.demand.findLevel(spendKbps)
 	if last == 0 {
-		return clearing
+		// The first bids rest on few reports, so start from an equal bitrate for all viewers, unless money is ample.
+		last = min(p.demand.findLevel(math.Inf(1)), max(clearing, spendKbps/max(1, input.ViewerCount)))
 	}
 	next := last * math.Pow(clearing/last, levelGain)
 	if p.throttledAt >= input.MeasuredFrom {

@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"fmt"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/yamlfile"
+)
+
+// CheckPrepaidSeats is the config.Check that the cap pays for the prepaid seats. Edges use them without asking, so no
+// ledger could keep a lower cap.
+func CheckPrepaidSeats(deployment *config.Deployment) error {
+	initial := settings.NewInitial(deployment)
+	terms := escrow.NewTerms(initial.Topology)
+	var rate money.Rate
+	for _, edge := range initial.Topology.ListNodes(config.RoleEdge) {
+		rate += terms.ComputePrepaidRate(edge)
+	}
+	budget, capDollars := newWindowBudget(terms, initial, 0), deployment.Budget.CapDollars
+	if next := deployment.Budget.Next; next != nil {
+		capDollars = min(capDollars, next.CapDollars)
+	}
+	if cost := budget.computeCost(escrow.NewConstant(rate)).RoundUp(); cost > money.FromDollars(capDollars) {
+		return yamlfile.FieldErrors{{Path: "budget.cap_dollars", Message: fmt.Sprintf(
+			"a cap of $%v is below the $%v that the edges' prepaid_seats can cost per window, at %d kbit/s each",
+			capDollars, cost.Dollars(), terms.SeatKbps)}}
+	}
+	return nil
+}
