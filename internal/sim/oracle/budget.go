@@ -108,7 +108,11 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
 	start, duration := min(now-now%length+length, now+clock.Minute), min(length, clock.Minute)
 	var demand money.Micros
-	for _, account := range w.edges {
+	for _, edge := range w.simulation.Cluster.ListProcesses(config.RoleEdge) {
+		account := w.edges[edge]
+		if grantedAt := clock.Millis(account.held.GetVersion()) - w.topology.Windows.Origin; now-grantedAt > maxConfirmationAge {
+			w.result.AddViolation(Liveness, "at %d ms, the newest allowance of %s is from %d ms", now, edge, grantedAt)
+		}
 		demand += money.Rate(account.request.GetDemandRate()).CostOver(duration)
 	}
 	expected := min(demand, w.limit.RateOver(length).CostOver(duration))
