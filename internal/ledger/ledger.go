@@ -4,6 +4,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,8 @@ const (
 	Group replica.GroupID = 0
 	// proposalTimeout is the time after which a proposal that was not applied is replaced.
 	proposalTimeout = 2 * clock.Second
+	// maxUnwitnessedGap is the longest time from one round to the next that no PoP's clock has to confirm.
+	maxUnwitnessedGap = 10 * clock.Second
 )
 
 // Ledger is one replica of the ledger. Its leader commits a round each second, and replies only after the commit.
@@ -33,6 +36,8 @@ type Ledger struct {
 	leadership *leadership
 	// settingsProposedAt is the time at which the first version of the settings was last proposed.
 	settingsProposedAt clock.Millis
+	// readingsReceivedAt is when a pop-agent last sent readings. It does so only while its PoPs' clocks agree with its own.
+	readingsReceivedAt clock.Millis
 	// isHaltLogged keeps the alarm from repeating.
 	isHaltLogged bool
 }
@@ -109,7 +114,7 @@ func (l *Ledger) proposeHalt(now clock.Millis, reason string) {
 }
 
 func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, readings *message.MeterReadings) {
-	if l.leadership == nil {
+	if l.readingsReceivedAt = now; l.leadership == nil {
 		return
 	}
 	pops := l.leadership.meter.terms.Topology.Pops
@@ -154,13 +159,23 @@ func (l *Ledger) proposeRoundIfDue(now clock.Millis) {
 	leader := l.leadership
 	checkpoint := findCheckpoint(l.state.terms.Topology.Windows, now)
 	// A new leader first hears from every edge, so that a rollback is found before any grant.
-	if l.state.halt != nil || checkpoint <= leader.meter.checkpoint || now <= l.state.roundAt ||
+	if l.state.halt != nil || checkpoint <= leader.meter.checkpoint || now <= l.state.roundAt || !l.isTimeWitnessed(now) ||
 		now-leader.startedAt <= escrow.RequestInterval || now-leader.haltProposedAt < proposalTimeout ||
 		leader.round != nil && now-clock.Millis(leader.round.AtMs) < proposalTimeout {
 		return
 	}
 	leader.round = leader.buildRound(l.state, now, checkpoint)
 	l.proposeOrLog(now, &message.LedgerRecord{Change: &message.LedgerRecord_Round{Round: leader.round}})
+}
+
+// isTimeWitnessed reports whether another role's clock confirms now. Rounds never go back in time, so one that a
+// quorum with wrong clocks committed would block all rounds until true time had caught up with it.
+func (l *Ledger) isTimeWitnessed(now clock.Millis) bool {
+	if now-l.readingsReceivedAt <= maxRequestAge {
+		return true
+	}
+	isHeard := func(a *account) bool { return l.leadership.findFreshRequest(a.edge, now) != nil }
+	return (l.state.roundAt == 0 || now-l.state.roundAt <= maxUnwitnessedGap) && slices.ContainsFunc(l.state.accounts, isHeard)
 }
 
 // ProposeSettings proposes the next version of the settings. GetHistory shows whether it was applied.

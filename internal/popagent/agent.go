@@ -41,6 +41,8 @@ type Agent struct {
 	cleanedAt       clock.Millis
 	// inStepAt and outOfStepAt are the times of the last report whose timestamp was, and was not, plausible.
 	inStepAt, outOfStepAt clock.Millis
+	// outOfStepLag is the agent's time minus the timestamp of the report at outOfStepAt.
+	outOfStepLag clock.Millis
 }
 
 type popState struct {
@@ -95,7 +97,7 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 		return fmt.Errorf("capacity %d, load %d, headroom %d and bytes %d must not be negative",
 			report.CapacityKbps, report.LoadKbps, report.Headroom, report.CumulativeBytes)
 	case max(report.At, report.MeteredAt) > now+clock.MaxSkew:
-		a.outOfStepAt = now
+		a.outOfStepAt, a.outOfStepLag = now, now-report.At
 		return fmt.Errorf("report time is %d ms ahead of the pop-agent's clock; the limit is %d ms",
 			max(report.At, report.MeteredAt)-now, clock.MaxSkew)
 	case report.At <= p.tokens.adverts.lastReportAt:
@@ -104,7 +106,7 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 	if now-report.At <= advertPeriod {
 		a.inStepAt = now
 	} else {
-		a.outOfStepAt = now
+		a.outOfStepAt, a.outOfStepLag = now, now-report.At
 	}
 	report.Headroom = min(report.Headroom, maxHeadroom)
 	p.lastReport = report
@@ -122,6 +124,13 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 // IsOutOfStep reports whether PoPs are reporting, and none has had a plausible timestamp for an admission window.
 func (a *Agent) IsOutOfStep(now clock.Millis) bool {
 	return now-a.outOfStepAt <= 2*advertPeriod && now-max(a.inStepAt, a.env.StartedAt) > admissionWindow
+}
+
+// WouldBeInStep reports whether the PoPs' current timestamps are implausible, and would be plausible if the agent's
+// clock were ahead by step.
+func (a *Agent) WouldBeInStep(now, step clock.Millis) bool {
+	lag := a.outOfStepLag + step
+	return now-a.outOfStepAt <= advertPeriod && now-a.inStepAt > 2*advertPeriod && lag >= -clock.MaxSkew && lag <= advertPeriod
 }
 
 // Receive implements node.Core.
@@ -176,7 +185,8 @@ func (a *Agent) clearBids(now clock.Millis, controller topology.NodeID, bids *me
 
 // Tick implements node.Core.
 func (a *Agent) Tick(now clock.Millis) {
-	if len(a.pendingReadings) > 0 && now-a.meterSentAt >= meterInterval {
+	// A message without readings still tells the ledger that its clock agrees with the PoPs'.
+	if (len(a.pendingReadings) > 0 || a.inStepAt > a.meterSentAt) && now-a.meterSentAt >= meterInterval {
 		readings := &message.MeterReadings{Readings: a.pendingReadings}
 		a.pendingReadings, a.meterSentAt = nil, now
 		// Readings from a clock that is out of step would be settled in the wrong budget window.

@@ -32,7 +32,7 @@ func (n *Node) needsClockReset() bool {
 	if magnitude < minResetError {
 		return false
 	}
-	if agent, isAgent := n.core.(*popagent.Agent); isAgent && magnitude > clock.MaxSkew && agent.IsOutOfStep(n.now) {
+	if agent, isAgent := n.core.(*popagent.Agent); isAgent && agent.WouldBeInStep(n.now, systemError) {
 		return true
 	}
 	for _, filter := range []func(topology.NodeID) bool{n.isPopAgent, func(topology.NodeID) bool { return true }} {

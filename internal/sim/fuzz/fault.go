@@ -3,6 +3,7 @@ package fuzz
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
@@ -151,8 +152,18 @@ func injectClockOffset(_ *run, g generator, targets []*cluster.Process) (string,
 	return stepClocks(g, targets, g.drawTime(50, 2*clock.MaxSkew))
 }
 
-func injectClockJump(_ *run, g generator, targets []*cluster.Process) (string, func()) {
-	return stepClocks(g, targets, g.drawLogTime(clock.Second, 2*clock.Hour))
+// injectClockJump sometimes hits every node, as a wrong time server does. Only the PoPs can then tell which clock is
+// right, so the pop-agents restart first and the others follow. That takes clusterResetTime beyond the correction.
+func injectClockJump(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	const clusterResetTime = 5 * clock.Second
+	offset, correctedBy := g.drawLogTime(clock.Second, 2*clock.Hour), r.plan.HealedAt-clusterResetTime
+	if offset%5 != 0 || r.cluster.Now() >= correctedBy {
+		return stepClocks(g, targets, offset)
+	}
+	detail, undo := stepClocks(g, r.cluster.ListProcesses(), offset)
+	undo = sync.OnceFunc(undo)
+	r.cluster.Schedule(correctedBy, undo)
+	return "and all others " + detail, undo
 }
 
 func injectClockDrift(_ *run, g generator, targets []*cluster.Process) (string, func()) {

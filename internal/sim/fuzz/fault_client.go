@@ -18,7 +18,7 @@ func injectPlayerDelay(r *run, g generator, targets []*cluster.Process) (string,
 	minDelay := selectOne(g, 0, 0, 0, 20*clock.Second)
 	r.simulation.OnRequest = append(r.simulation.OnRequest, func(exchange *engine.Exchange) {
 		if isActive && slices.Contains(targets, exchange.Process) {
-			exchange.RequestDelay += minDelay + g.drawTime(0, requestLimit)
+			exchange.RequestDelay += min(minDelay, r.plan.HealedAt-exchange.SentAt) + g.drawTime(0, requestLimit)
 			exchange.ReplyDelay += g.drawTime(0, replyLimit)
 		}
 	})

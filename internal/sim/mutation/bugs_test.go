@@ -87,7 +87,9 @@ var removedGuards = []removedGuard{
 		{"role/role.go", "n.now = n.clock.Advance(monotonic, systemTime)", "n.clock.Advance(monotonic, systemTime)\nn.now = clock.FromTime(systemTime)"},
 		{"role/role.go", "if n.needsClockReset() {", "if false {"},
 		{"link/link.go", "return inStep && envelope.Payload != nil", "return envelope.Payload != nil"}}},
-		"TestHazard03", "--- FAIL"},
+		"TestHazard03Leader", "no fresh batch"},
+	{mutation{name: "ledger trusts its own clock", edits: []edit{{"ledger/ledger.go", "!l.isTimeWitnessed(now)", "false"}}},
+		"TestHazard03Ledgers", "the newest allowance"},
 	{mutation{name: "paused edge's allowance is granted again", edits: []edit{forgetSilentEdges}}, "TestHazard07", "budget: "},
 	{mutation{name: "silent PoP is bounded by the edges' allowances", edits: []edit{
 		{"ledger/meter.go", "if edge.baseline != nil {", "if false {"}}},

@@ -41,6 +41,17 @@ func TestHazard03LeaderWhoseClockJumpsDoesNotBlockItsSuccessors(t *testing.T) {
 	}
 }
 
+func TestHazard03LedgersWhoseClocksAllJumpDoNotBlockLaterRounds(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, newScenario(45*time.Second), engine.Options{})
+	s.scheduleFault(10*second, 10*second, func(p *cluster.Process) func() {
+		p.Kill()()
+		return p.StepClock(clock.Hour)
+	}, config.RoleLedger)
+	s.oracle.ExpectRecovery(20 * second)
+	s.requirePromises()
+}
+
 func TestHazard07ResumedEdgeDoesNotSpendTheAllowanceOfAdoptedSessionsAgain(t *testing.T) {
 	t.Parallel()
 	world := newScenario(2 * time.Minute)
