@@ -1201,6 +1201,10 @@ components:
       description: The content of tokens/admin in the secrets directory.
       scheme: bearer
       type: http
+    node-api:
+      description: The content of tokens/node-api in the secrets directory.
+      scheme: bearer
+      type: http
     read-only:
       description: The content of tokens/read-only in the secrets directory.
       scheme: bearer
@@ -1446,8 +1450,7 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
       security:
-        - read-only: []
-        - admin: []
+        - node-api: []
       summary: Break down one edge's viewers
   /v1/node/decisions:
     get:
@@ -1493,8 +1496,7 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
       security:
-        - read-only: []
-        - admin: []
+        - node-api: []
       summary: Read one controller's audit log
   /v1/node/effects:
     post:
@@ -1520,7 +1522,7 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
       security:
-        - admin: []
+        - node-api: []
       summary: Estimate a change on one edge
   /v1/node/freeze:
     put:
@@ -1546,7 +1548,7 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
       security:
-        - admin: []
+        - node-api: []
       summary: Freeze or unfreeze one node
   /v1/node/resume:
     post:
@@ -1578,7 +1580,7 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
       security:
-        - admin: []
+        - node-api: []
       summary: Resume the shards that one controller leads
   /v1/overrides:
     get:

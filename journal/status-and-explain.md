@@ -37,7 +37,8 @@ The first output listed the price of every candidate PoP and all 21 paths. It no
 ## The HTTP API
 
 huma derives validation and the OpenAPI file from the handlers' types, so the two cannot drift, and the refusal test enumerates that description.
-Nodes hold only digests of tokens. A ledger that calls another node therefore presents its caller's token, and gains no authority of its own.
+At first a ledger presented its caller's token to other nodes, and `steer freeze` sent the admin token to every edge. One compromised edge could then have
+raised the cap. Those calls now use a separate token, which can freeze, resume a shard and read, and cannot change the settings.
 
 ## The deployment file
 

@@ -20,7 +20,7 @@ import (
 	"kiwara.example/steer/internal/yamlfile"
 )
 
-// authorFlags belong to every command that needs the admin token.
+// authorFlags belong to every command that changes something.
 type authorFlags struct {
 	clientFlags
 	Author string `help:"Who makes the change (default: your user name)." env:"STEER_AUTHOR"`
@@ -136,7 +136,7 @@ func (c *modeCommand) Run(ctx context.Context) error {
 type freezeCommand struct{ authorFlags }
 
 func (c *freezeCommand) Run(ctx context.Context, command *kong.Context) error {
-	client, err := c.newClient(pki.Admin)
+	client, err := c.newClient(pki.NodeAPI)
 	if err != nil {
 		return err
 	}

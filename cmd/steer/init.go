@@ -45,7 +45,7 @@ func (c *initCommand) Run() error {
 
 type rotateCommand struct {
 	deploymentFlags
-	Secret string           `arg:"" help:"authority, admin, read-only, pop, log-stream, backend, playback or directive."`
+	Secret string           `arg:"" help:"authority, admin, read-only, node-api, pop, log-stream, backend, playback or directive."`
 	Step   pki.RotationStep `arg:"" enum:"add,activate,retire" help:"add, then activate, then retire. Copy the changed files to every machine after each step."`
 }
 

@@ -141,7 +141,7 @@ func (c *Client) Resume(ctx context.Context, request ResumeRequest) (ResumeResul
 	return callLedger[ResumeResult](ctx, c, http.MethodPost, pathResume, request)
 }
 
-// SetFreeze sends request straight to every edge and ledger.
+// SetFreeze sends request straight to every edge and ledger. The client must have the pki.NodeAPI credential.
 func (c *Client) SetFreeze(ctx context.Context, request FreezeRequest) (FreezeResult, error) {
 	if err := validateAttribution(request.Author, request.Reason); err != nil {
 		return FreezeResult{}, err

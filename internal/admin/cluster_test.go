@@ -72,7 +72,11 @@ func checkCredentials(o *operator) {
 	for _, operation := range operations {
 		expectedByToken := map[string]int{"": http.StatusUnauthorized, "wrong": http.StatusUnauthorized}
 		for _, credential := range pki.Credentials {
-			if credential != pki.Admin && (credential != pki.ReadOnly || operation.Method != http.MethodGet) {
+			isAccepted := credential == pki.Admin || credential == pki.ReadOnly && operation.Method == http.MethodGet
+			if strings.HasPrefix(operation.Path, "/v1/node/") {
+				isAccepted = credential == pki.NodeAPI
+			}
+			if !isAccepted {
 				expectedByToken[o.readToken(credential)] = http.StatusForbidden
 			}
 		}
@@ -134,7 +138,7 @@ func checkBadRequests(o *operator) {
 			}
 		}
 	}
-	if statusCode, _ := o.send("edge-1", o.readToken(pki.Admin), http.MethodPut, pathNodeFreeze, strings.Repeat(" ", maxBodyBytes+1)); statusCode != 413 {
+	if statusCode, _ := o.send("edge-1", o.readToken(pki.NodeAPI), http.MethodPut, pathNodeFreeze, strings.Repeat(" ", maxBodyBytes+1)); statusCode != 413 {
 		o.t.Errorf("an oversized body: status %d", statusCode)
 	}
 }
@@ -170,7 +174,8 @@ func checkMetrics(o *operator) {
 
 func checkChanges(o *operator) {
 	o.run("settings check", "24 cohorts, 5 PoPs")
-	o.run("drain --provider alpha --dry-run", "Dry run", "drain provider alpha")
+	o.run("drain --provider alpha --dry-run --json", `"is_committed": false`, "drain provider alpha", `"silent_edges": []`)
+	o.requireFailure("explain north/other/tv", "the audit log has no decision")
 	o.run("overrides", "No override")
 	o.requireFailure("drain alpha-north", "reason is required")
 	o.run("drain alpha-north --for 5m --reason maintenance", "version 2")

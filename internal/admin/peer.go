@@ -38,7 +38,7 @@ type endpoint struct {
 }
 
 // call sends input, unless it is nil, and decodes the reply into output. A reply that is not a success gives a
-// *huma.ErrorModel. If ctx belongs to a request, call presents that request's token.
+// *huma.ErrorModel.
 func (e endpoint) call(ctx context.Context, method, pathAndQuery string, input, output any) error {
 	var body bytes.Buffer
 	if input != nil {
@@ -51,9 +51,6 @@ func (e endpoint) call(ctx context.Context, method, pathAndQuery string, input, 
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if authorization, isForwarded := ctx.Value(authorizationKey{}).(string); isForwarded {
-		request.Header.Set("Authorization", authorization)
-	}
 	reply, err := e.client.Do(request)
 	if err != nil {
 		return fmt.Errorf("%s: %w", e.node.Name, err)
@@ -105,15 +102,36 @@ func listFailed(endpoints []endpoint, errs []error) []string {
 	return names
 }
 
-// listEndpoints returns the endpoints of the nodes ids of t.
+func (s *server) getTransport(node config.Node) *http.Transport {
+	identity := pki.NewIdentity(node)
+	transport, _ := s.transports.LoadOrStore(identity,
+		&http.Transport{TLSClientConfig: s.host.Secrets.NewPeerClientConfig(identity), IdleConnTimeout: time.Minute})
+	return transport.(*http.Transport)
+}
+
+// nodeAPITransport presents the node-api token. It reads the token for each request, so a rotation takes effect.
+type nodeAPITransport struct {
+	secrets *pki.Store
+	next    http.RoundTripper
+}
+
+func (t nodeAPITransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	token, err := t.secrets.ReadToken(pki.NodeAPI)
+	if err != nil {
+		return nil, err
+	}
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", "Bearer "+token)
+	return t.next.RoundTrip(request)
+}
+
+// listEndpoints returns the endpoints of the nodes ids of t, for their /v1/node/ operations.
 func (s *server) listEndpoints(t *topology.Topology, ids ...topology.NodeID) []endpoint {
 	endpoints := make([]endpoint, len(ids))
 	for index, id := range ids {
 		node := t.FindNode(id).Node
-		identity := pki.NewIdentity(node)
-		transport, _ := s.transports.LoadOrStore(identity,
-			&http.Transport{TLSClientConfig: s.host.Secrets.NewPeerClientConfig(identity), IdleConnTimeout: time.Minute})
-		endpoints[index] = endpoint{node, &http.Client{Transport: transport.(*http.Transport), CheckRedirect: refuseRedirect}}
+		transport := nodeAPITransport{s.host.Secrets, s.getTransport(node)}
+		endpoints[index] = endpoint{node, &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}
 	}
 	return endpoints
 }
@@ -130,11 +148,11 @@ func (s *server) forwardToLeader(ctx huma.Context, next func(huma.Context)) {
 		next(ctx)
 		return
 	}
-	target := s.listEndpoints(t, leader)[0]
+	target := t.FindNode(leader).Node
 	proxy := &httputil.ReverseProxy{
-		Transport: target.client.Transport,
+		Transport: s.getTransport(target),
 		Rewrite: func(forwarded *httputil.ProxyRequest) {
-			scheme, address, _ := strings.Cut(pki.BuildBaseURL(target.node.AdminAddress), "://")
+			scheme, address, _ := strings.Cut(pki.BuildBaseURL(target.AdminAddress), "://")
 			forwarded.SetURL(&url.URL{Scheme: scheme, Host: address})
 			forwarded.Out.Header.Set(forwardedHeader, s.host.Self.Name)
 		},

@@ -1,7 +1,7 @@
 // Package admin is the HTTP API for operators, and its client.
 //
 // Every node serves health, readiness and metrics. Each ledger also serves the whole deployment's status, the
-// dashboard and all changes, for which it calls the /v1/node/ operations of other nodes with its caller's token.
+// dashboard and all changes, for which it calls the /v1/node/ operations of other nodes with the node-api token.
 package admin
 
 import (
@@ -68,7 +68,7 @@ func newAPIConfig() huma.Config {
 	configuration.OpenAPIPath, configuration.DocsPath, configuration.SchemasPath, configuration.CreateHooks = "", "", "", nil
 	configuration.RejectUnknownQueryParameters = true
 	configuration.Components.SecuritySchemes = map[string]*huma.SecurityScheme{}
-	for _, credential := range readAccess {
+	for _, credential := range slices.Concat(readAccess, nodeAccess) {
 		configuration.Components.SecuritySchemes[string(credential)] = &huma.SecurityScheme{
 			Type: "http", Scheme: "bearer", Description: fmt.Sprintf("The content of tokens/%s in the secrets directory.", credential),
 		}
@@ -98,6 +98,7 @@ func (s *server) updateView(monitor *status.Monitor) {
 // The credentials that an operation accepts. None means that it is open.
 var (
 	readAccess  = []pki.Credential{pki.ReadOnly, pki.Admin}
+	nodeAccess  = []pki.Credential{pki.NodeAPI}
 	writeAccess = []pki.Credential{pki.Admin}
 )
 
@@ -147,16 +148,11 @@ func registerRaw[In, Out any](r router, operation route, handle func(context.Con
 	huma.Register(r.api, described, handle)
 }
 
-// authorizationKey is the context key of the caller's Authorization header.
-type authorizationKey struct{}
-
 func (s *server) requireToken(credentials []pki.Credential) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
 		request, writer := humago.Unwrap(ctx)
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		s.host.Secrets.RequireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-			next(huma.WithValue(ctx, authorizationKey{}, request.Header.Get("Authorization")))
-		}), credentials...).ServeHTTP(writer, request)
+		s.host.Secrets.RequireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { next(ctx) }), credentials...).ServeHTTP(writer, request)
 	}
 }
 
@@ -187,11 +183,11 @@ func (s *server) registerOperations(api huma.API, nodeRole config.Role) {
 	register(r, route{post, pathResume, "resume", "End the halts after a restore", ledger, writeAccess, true}, s.resume)
 	register(r, route{put, pathFreeze, "setFreeze", "Freeze or unfreeze every edge, with no quorum", ledger, writeAccess, false}, s.setFreeze)
 
-	register(r, route{put, pathNodeFreeze, "setNodeFreeze", "Freeze or unfreeze one node", append(edge, ledger...), writeAccess, false}, s.setNodeFreeze)
-	register(r, route{get, pathNodeAudience, "getNodeAudience", "Break down one edge's viewers", edge, readAccess, false}, s.getNodeAudience)
-	register(r, route{post, pathNodeEffects, "estimateNodeEffects", "Estimate a change on one edge", edge, writeAccess, false}, s.estimateNodeEffects)
-	register(r, route{post, pathNodeResume, "resumeNode", "Resume the shards that one controller leads", controller, writeAccess, false}, s.resumeNode)
-	register(r, route{get, pathNodeDecisions, "getNodeDecisions", "Read one controller's audit log", controller, readAccess, false}, s.getNodeDecisions)
+	register(r, route{put, pathNodeFreeze, "setNodeFreeze", "Freeze or unfreeze one node", append(edge, ledger...), nodeAccess, false}, s.setNodeFreeze)
+	register(r, route{get, pathNodeAudience, "getNodeAudience", "Break down one edge's viewers", edge, nodeAccess, false}, s.getNodeAudience)
+	register(r, route{post, pathNodeEffects, "estimateNodeEffects", "Estimate a change on one edge", edge, nodeAccess, false}, s.estimateNodeEffects)
+	register(r, route{post, pathNodeResume, "resumeNode", "Resume the shards that one controller leads", controller, nodeAccess, false}, s.resumeNode)
+	register(r, route{get, pathNodeDecisions, "getNodeDecisions", "Read one controller's audit log", controller, nodeAccess, false}, s.getNodeDecisions)
 }
 
 // Health names the node that answered.

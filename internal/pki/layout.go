@@ -27,6 +27,8 @@ const (
 	Admin Credential = "admin"
 	// ReadOnly may use the admin API's queries, the dashboard and the metrics.
 	ReadOnly Credential = "read-only"
+	// NodeAPI may use the /v1/node/ operations, such as the freeze. It exists so that no edge ever sees an Admin token.
+	NodeAPI Credential = "node-api"
 	// Pop may send PoP reports and call the admission gate.
 	Pop Credential = "pop"
 	// LogStream may send batches of player reports on behalf of any session.
@@ -36,7 +38,7 @@ const (
 )
 
 // Credentials lists every Credential.
-var Credentials = []Credential{Admin, ReadOnly, Pop, LogStream, Backend}
+var Credentials = []Credential{Admin, ReadOnly, NodeAPI, Pop, LogStream, Backend}
 
 // KeyPurpose says what a key signs.
 type KeyPurpose string

@@ -111,6 +111,11 @@ func (s *Store) GetKeys(purpose KeyPurpose) []Key { return s.current.Load().keys
 // GetCertificateExpiry returns the end of the validity of the node's certificate.
 func (s *Store) GetCertificateExpiry() time.Time { return s.current.Load().certificate.Leaf.NotAfter }
 
+// ReadToken returns the current bearer token of credential, on a node that has been given it.
+func (s *Store) ReadToken(credential Credential) (string, error) {
+	return ReadToken(s.directory, credential)
+}
+
 // AcceptsToken reports whether token is valid for one of credentials.
 func (s *Store) AcceptsToken(token string, credentials ...Credential) bool {
 	// The timing of a comparison between digests reveals nothing about a token.
