@@ -141,8 +141,8 @@ func (s *sender) createConnection() (*grpc.ClientConn, error) {
 			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: silenceTimeout}),
-		grpc.WithDisableRetry(),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(frameCodec{})))
+		// Even with retries disabled, a stream would keep its first 256 KiB of frames, and their buffers, for a replay.
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(frameCodec{}), grpc.MaxRetryRPCBufferSize(0)))
 }
 
 // runStream returns nil once the peer has read everything that was sent with the TLS files of tlsVersion.

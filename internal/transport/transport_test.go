@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -277,4 +278,28 @@ func TestSenderFollowsAChangeOfAddress(t *testing.T) {
 	f.topology = newFixture(t).topology
 	edge.SetTopology(f.topology)
 	f.requireConnection(edge, f.startTransport("ledger-1"), "ledger-1")
+}
+
+func measureLiveHeap() int64 {
+	var statistics runtime.MemStats
+	// The second collection empties the buffer pools.
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func TestSentFramesAreNotRetained(t *testing.T) {
+	const frameCount, maxBytesPerFrame = 4000, 50
+	f := newFixture(t)
+	edge, ledger := f.startTransport("edge-1"), f.startTransport("ledger-1")
+	f.requireConnection(edge, ledger, "ledger-1")
+	before := measureLiveHeap()
+	for number := range frameCount {
+		edge.Send("ledger-1", newProbe(number))
+		f.receiveDelivery(ledger.ControlInbox)
+	}
+	if growth := measureLiveHeap() - before; growth > frameCount*maxBytesPerFrame {
+		t.Errorf("the heap grew by %d bytes over %d frames", growth, frameCount)
+	}
 }
