@@ -24,11 +24,13 @@ var failedSeeds = []uint64{
 	// The ledger granted the seats of sessions that two edges both counted.
 	5401,
 	// Ledgers with wrong clocks committed a round in the future.
-	596, 655, 785, 9243,
+	596, 655, 785, 9243, 12930,
 	// A pop-agent took 10 s to notice that the PoPs agreed with its corrected system clock.
 	19, 632, 758, 987, 1026, 1112, 1219, 1306,
 	// Delayed player reports outlasted the last fault.
 	973,
+	// The oracle sampled a planned leadership transfer, and counted the allowance of a dead incarnation.
+	3227, 3587,
 	// The liveness check of money did not count the buffer reserve.
 	190, 485, 522, 739, 1001, 1019, 1236, 1284, 1343, 1409, 1420, 1516, 1538, 1636, 1675, 1679, 1715, 1847,
 }

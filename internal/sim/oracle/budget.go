@@ -26,7 +26,8 @@ type budgetWatcher struct {
 }
 
 type edgeAccount struct {
-	// request is the newest of the edge's current incarnation, and held its newest allowance.
+	incarnation uint64
+	// request and held are the edge's newest request and allowance, which may be an earlier incarnation's.
 	request  *message.AllowanceRequest
 	held     *message.Allowance
 	inFlight []cluster.Message
@@ -45,6 +46,9 @@ func watchBudget(o *Oracle) *budgetWatcher {
 }
 
 func (w *budgetWatcher) observeMessage(m *cluster.Message) {
+	if m.From.Role == config.RoleEdge {
+		w.edges[m.From].incarnation = m.Header.Incarnation
+	}
 	switch payload := m.Payload.(type) {
 	case *message.AllowanceRequest:
 		w.edges[m.From].request = payload
@@ -64,7 +68,7 @@ func (a *edgeAccount) getSchedule(now clock.Millis) escrow.Schedule {
 		}
 		return m.DeliverAt < now
 	})
-	if a.held.GetIncarnation() != a.request.GetIncarnation() {
+	if a.held.GetIncarnation() != a.incarnation {
 		return escrow.NewConstant(0)
 	}
 	return escrow.DecodeSchedule(a.held.GetSchedule())

@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"kiwara.example/steer/internal/clock"
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/replica"
 	"kiwara.example/steer/internal/sim/cluster"
@@ -24,7 +23,7 @@ func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
 	deadline := healedAt + RecoveryTimeout - clock.Second
 	o.expectTokens(deadline)
 	o.simulation.Cluster.Schedule(deadline, o.budget.checkMoneyIsInUse)
-	o.simulation.Cluster.Schedule(deadline, o.checkProcesses)
+	o.expectReadyProcesses(deadline)
 }
 
 // expectFreshDecisions checks that each edge applies a fresh lease of each cohort that reports after healedAt.
@@ -75,16 +74,31 @@ func (o *Oracle) checkFreshLeases(id topology.CohortID, isSatisfied func(topolog
 	}
 }
 
-// checkProcesses checks that every process runs, and that every replica has caught up and knows its leader.
-func (o *Oracle) checkProcesses() {
-	c := o.simulation.Cluster
-	for _, p := range c.ListProcesses() {
-		if p.GetNode() == nil {
-			o.result.AddViolation(Liveness, "at %d ms, %s is down", c.Now(), p.ID)
-		} else if p.Role == config.RoleController || p.Role == config.RoleLedger {
-			if reason := replica.FindUnreadyReason(p.GetHost().ListStatus()); reason != "" {
-				o.result.AddViolation(Liveness, "at %d ms, on %s, %s", c.Now(), p.ID, reason)
+// expectReadyProcesses checks that every process runs at deadline, and that every replica has caught up. A replica
+// may instead have been ready half a second earlier, because a planned transfer leaves its group briefly without a leader.
+func (o *Oracle) expectReadyProcesses(deadline clock.Millis) {
+	c, wasReady := o.simulation.Cluster, map[*cluster.Process]bool{}
+	c.Schedule(deadline-clock.Second/2, func() {
+		for _, p := range c.ListProcesses() {
+			wasReady[p] = findUnreadyReason(p) == ""
+		}
+	})
+	c.Schedule(deadline, func() {
+		for _, p := range c.ListProcesses() {
+			if reason := findUnreadyReason(p); reason != "" && (p.GetNode() == nil || !wasReady[p]) {
+				o.result.AddViolation(Liveness, "at %d ms, on %s, %s", deadline, p, reason)
 			}
 		}
+	})
+}
+
+func findUnreadyReason(p *cluster.Process) string {
+	switch {
+	case p.GetNode() == nil:
+		return "no process runs"
+	case p.GetHost() == nil:
+		return ""
+	default:
+		return replica.FindUnreadyReason(p.GetHost().ListStatus())
 	}
 }
