@@ -142,9 +142,7 @@ func (m *predictive) decide(s *shardState, cohortIndex int, d *draft) {
 	d.weighByScore(s.parameters.Temperature)
 	m.planDepartures(s, cohortIndex, d)
 	d.standbyPops = m.standbyPops
-	if preference := m.quality.preferences[isp]; s.parameters.HorizonSeconds > 1 {
-		d.preferredProvider, d.advantage = preference.provider, preference.advantage
-	}
+	d.preferredProvider, d.advantage = m.quality.preferences[isp].provider, m.quality.preferences[isp].advantage
 	// A large ISP dominates its shard's mean, so its rate is also compared with what the device can play.
 	ispLogRate := m.quality.ispLogRates[isp]
 	if min(ispLogRate, deviceLogKbps+ispLogRate-logTop-slowDeviceLogMargin) < slowISPLogRate &&

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kiwara.example/steer/internal/sim/bound"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/generator"
 	"kiwara.example/steer/internal/sim/report"
@@ -65,7 +64,6 @@ type job struct {
 type result struct {
 	Variant string `json:"variant"`
 	*report.Report
-	Bound *bound.Result `json:"bound,omitempty"`
 }
 
 // runJobs simulates jobs concurrently, longest first, and calls collect with the index and result of each, serially.
@@ -101,7 +99,6 @@ type runCommand struct {
 	Variants  []variant `default:"mpc,static,reactive,bandit" help:"Policies, each as NAME or NAME:KEY=VALUE:KEY=VALUE."`
 	Seeds     []uint64  `default:"1,2,3"`
 	CapRatio  float64   `help:"Replaces cap_ratio."`
-	Bound     bool      `help:"Add the QoE bound to each run of the variant mpc. It needs clp."`
 	Part      int       `help:"Run only the jobs whose index modulo --part-count is this."`
 	PartCount int       `default:"1"`
 	Out       string    `placeholder:"DIR" help:"Also write each run's report and series below DIR."`
@@ -114,12 +111,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	encoder := json.NewEncoder(os.Stdout)
-	return c.runJobs(ctx, jobs, func(index int, r result) (err error) {
-		if c.Bound && r.Variant == mainVariant {
-			if r.Bound, err = bound.Compute(ctx, &jobs[index].scenario); err != nil {
-				return err
-			}
-		}
+	return c.runJobs(ctx, jobs, func(_ int, r result) error {
 		if c.Out != "" {
 			if err := r.Write(filepath.Join(c.Out, fmt.Sprintf("%s-%s-%d", r.Scenario, r.Variant, r.Seed))); err != nil {
 				return err

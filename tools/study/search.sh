@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs one of several independent parameter searches from the repository root: search.sh STUDY_BINARY INDEX.
 # INDEX modulo 3 selects the policy, and the quotient selects the scenarios and seeds, so each policy gets the same work.
-# One search takes about 6,000 CPU-seconds.
+# One search takes about 9,000 CPU-seconds.
 set -euo pipefail
 study=$1
 policies=(mpc reactive bandit)

@@ -86,8 +86,8 @@ func (c *summarizeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("| scenario | variant | stall | worst seed | worst minute | recovery s | kbit/s | qoe | worst seed | moves/h | reversal | spend | premium | of paced bound | violations |")
-	fmt.Println(strings.Repeat("|---", 15) + "|")
+	fmt.Println("| scenario | variant | stall | worst seed | worst minute | recovery s | kbit/s | qoe | worst seed | moves/h | reversal | spend | premium | violations |")
+	fmt.Println(strings.Repeat("|---", 14) + "|")
 	for _, variants := range s {
 		for _, r := range variants {
 			printRuns(r)
@@ -98,21 +98,16 @@ func (c *summarizeCommand) Run() error {
 }
 
 func printRuns(r runs) {
-	boundShare := ""
-	if r[0].Bound != nil {
-		boundShare = fmt.Sprintf("%.3f (strict %.3f)", r.computeMean(func(r result) float64 { return r.QoE / r.Bound.PacedQoE }),
-			r.computeMean(func(r result) float64 { return r.QoE / r.Bound.QoE }))
-	}
 	violationCount := 0
 	for _, run := range r {
 		if run.Violations.Err() != nil {
 			violationCount++
 		}
 	}
-	fmt.Printf("| %s | %s | %.6f | %.6f | %.5f | %.0f | %.0f | %.3f | %.3f | %.2f | %.4f | %.3f | %.3f | %s | %d |\n", r[0].Scenario, r[0].Variant,
+	fmt.Printf("| %s | %s | %.6f | %.6f | %.5f | %.0f | %.0f | %.3f | %.3f | %.2f | %.4f | %.3f | %.3f | %d |\n", r[0].Scenario, r[0].Variant,
 		r.computeMean(getStallRatio), r.findMax(getStallRatio), r.computeMean(getWorstMinute), r.computeMean(getRecovery), r.computeMean(getBitrate),
 		r.computeMean(getQoE), -r.findMax(func(r result) float64 { return -r.QoE }), r.computeMean(func(r result) float64 { return r.MovesPerViewerHour }),
-		r.findMax(getReversals), r.computeMean(getSpend), r.computeMean(func(r result) float64 { return r.PremiumByteRatio }), boundShare, violationCount)
+		r.findMax(getReversals), r.computeMean(getSpend), r.computeMean(func(r result) float64 { return r.PremiumByteRatio }), violationCount)
 }
 
 // findBestRival returns the variant of another policy with the highest QoE that stays within the cap, or nil.
