@@ -1,0 +1,77 @@
+# Fault simulation
+
+## Problem
+
+The protocols had been checked on paper and in single-role tests. The promises are about whole clusters under
+overlapping faults, and a failure is only useful if it can be replayed. A seed also has to be cheap enough to run 100,000.
+
+## The engine
+
+| Question | Options | Choice |
+|---|---|---|
+| Scheduling | One event queue with exact times is serial. Quanta of 5 ms, with no message faster than one quantum, make the nodes of a quantum independent. | Quanta. Outputs are merged in deployment order, so 1 and 8 workers give identical histories. |
+| Disk | Pebble's crashable `MemFS` copies a whole file at every sync, and draws its crash image while iterating a map. Read in its source, not measured. | Our own in-memory `vfs.FS`: constant-time sync, seeded torn tails, a power loss at the nth sync. |
+| A resumed process | At first it read its whole backlog and then flushed. A woken leader then always learned of its successor before it published, so the stale batch that fencing exists for would never have been sent. | It flushes after each queued message. |
+| Audit times | They are on the leader's clock, which may be 250 ms off, and fencing has a margin of 100 ms. | The simulator records each leader's clock error and converts them. |
+
+A seed cost 0.12 CPU-s before the planner existed, and costs 0.2 with it. Half is Raft, and a tenth is parsing settings.
+
+## What the checks can see
+
+The first generator, with the checker and an oracle for freshness and fencing, found 15 of 17 planted bugs within 1,000
+seeds, and four of those only after seed 500. Each change below was made for one weak spot. The figures are the first seed
+that reported the bug.
+
+| Planted bug | Before | Change | After |
+|---|---|---|---|
+| Silence of an edge is a refund | not found | The oracle sums the bill and the allowances that edges hold | 2 |
+| A new leader does not wait | not found | A fault that delays a role's links to some edges and then deposes the leader | 4 |
+| No nonce check | 893 | The same | 50 |
+| Batches in arrival order | 504 | The same | 41 |
+| A vote from a wiped disk | 755 | A fault that commits with a bare quorum and then erases one of its disks | 52 |
+
+Adding a fault type redraws every seed's faults, so these are single samples, not rates.
+
+The budget row was the surprise. With the escrow broken, the bill still stayed under the cap, because pacing follows the
+meters. The same happened to the demonstration with 50 shards: without allowances and confirmations the bill was 95% of
+the cap, and 98.6% with a growing audience, since the planner raises nothing without a current price. It overran only
+when it also kept its last price.
+
+Short windows are mostly reserves, so one seed in 16 now puts its faults at the end of a 3-minute window. Two of the bugs
+below were first found by such seeds.
+
+## Bugs in the product
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 7 and 32 others of the first 400 | Freshness: a cohort with no measurements for 15 s was upgraded. The checker saw nothing, because the timestamps were recent. | The edge forwarded every waiting joiner as demand, and the aggregator counted it as the cohort's own report. | A waiting joiner is forwarded only with a fresh measurement. |
+| 83 | Freshness: a hold dropped from 4,715 to 1,935 kbit/s. | With slow disks, the leader proposed again after 2 s. The second record's holds repeated leases that the first then replaced. | No proposal behind a pending one. Within a term, a leader's entry is never lost, so the timeout had no purpose. |
+| 5401 | Budget: the granted floors were 5% above the cap. | Sessions that bounced between two edges held a seat at each, and an edge cannot refuse one. The ledger took those seats as already reserved, and granted them. | No allowance grows in a window that is over-committed. |
+| 596, 655, 785, 9243, 12930 | No allowance for up to an hour. | A quorum of ledgers restarted with their clocks ahead, and committed a round in the future. The first liveness check missed most of these, because old allowances last for minutes. | A round needs a pop-agent whose PoPs agree with its clock, or an edge if the last round is under 10 s old. |
+| 508, 867, 1946, 1950 | Links stayed dead after the clock was corrected. | With latency, an offset near 250 ms is proven neither within nor beyond the limit. The node saw no reason to restart, and slewed at 0.5 ms/s. | A node restarts if its system clock would restore more links than it loses. |
+| 19 and 7 others | After a clock error on all nodes, no tokens 21 s after the correction. | A pop-agent waited 10 s before it doubted its clock. | It restarts as soon as the PoPs agree with its system clock. |
+| 2649, 3201, 3478, 5857 | A healed link stayed unusable until its last delayed message had arrived. | A node echoed the header that arrived last, which gave its peer a loose bound. | It echoes the one that was sent last. |
+| 3491 | A fresh decision took 5.6 s. | An aggregator refused summaries for 2 s after a region's first event, even if it had been running for long. | It waits only after its own start. |
+| A scripted test | With no controller, 21% of a region stalled when a PoP died, and recovery took 51 s. | Premium paths are barred without fresh leases, the standard ones were full, and only the planner made room. | The region's sessions step down one rung while any is stranded: 16 s, of which 14 s are the adverts' notice. |
+
+One more was found by reading, while fixing the ledger's clock: a shard renewed leases whose telemetry was in the future.
+
+## Mistakes in the checks
+
+Each of these failed seeds without a bug in the product.
+
+- The oracle did not count a waiting joiner's empty buffer as a measurement (159). It does now; a report with no
+  measurement still does not count.
+- The check that money returns ignored the reserve for buffers, which is 40% of a 20 s window (20 of 2,000 seeds). It now
+  counts the reserve, and its threshold rose from 40% to 50%. A planted leak still fails it.
+- Player reports that a fault had delayed by 20 s kept arriving after the fault's end, and used tokens (973).
+- The readiness check sampled one instant, which fell in a planned leadership transfer (3227).
+- The oracle credited a restarted edge with its predecessor's allowance if no ledger was up to hear its request (3587).
+- When every node has started with the same wrong clock, the pop-agents restart first and the rest follow, which cannot
+  fit in 5 s. That one fault ends 5 s before the others.
+
+## Limits
+
+A seed keeps its number but not its schedule when the generator or the product's timing changes. The list of failed
+seeds is therefore weak protection. The two clock bugs with the largest effect, and the stranded viewers, also have
+scripted tests.
