@@ -74,8 +74,8 @@ type Server struct {
 	catalogMutex sync.Mutex
 	// pendingPollCount is the number of steering requests that are waiting for the core.
 	pendingPollCount atomic.Int32
-	// lastPollAt is the time of the last request that reached the core, for those that are answered without it.
-	lastPollAt atomic.Int64
+	// clockOffset is the core's time minus the time since monotonicOrigin, for the requests that are answered without it.
+	clockOffset atomic.Int64
 
 	// The fields below are used only inside Options.Do.
 	sessions  sessionTable
@@ -94,7 +94,10 @@ func New(options Options) (*Server, error) {
 	if err := s.openCatalog(); err != nil {
 		return nil, err
 	}
-	options.Do(func(now clock.Millis, _ Edge) { s.startedAt = now })
+	options.Do(func(now clock.Millis, _ Edge) {
+		s.startedAt = now
+		s.clockOffset.Store(int64(now - readMonotonicClock()))
+	})
 	return s, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/playback"
@@ -43,6 +44,10 @@ type poll struct {
 }
 
 var polls = sync.Pool{New: func() any { return &poll{} }}
+
+var monotonicOrigin = time.Now()
+
+func readMonotonicClock() clock.Millis { return clock.FromDuration(time.Since(monotonicOrigin)) }
 
 // handleSteer answers every authorized request with 200 and a valid steering manifest, because most players stop
 // polling after an error.
@@ -98,13 +103,13 @@ func (s *Server) answerPoll(writer http.ResponseWriter, request *http.Request, c
 	defer s.pendingPollCount.Add(-1)
 	if s.pendingPollCount.Add(1) > maxPendingPolls {
 		s.metrics.shedPolls.Inc()
-		p.now, p.ttl = clock.Millis(s.lastPollAt.Load()), 2*c.interval
+		p.now, p.ttl = readMonotonicClock()+clock.Millis(s.clockOffset.Load()), 2*c.interval
 		p.expired = !renewOrExpire(p.now, &p.state, p.kind)
 		p.pathways = c.listPathways(p.now, &p.state, p.findFirstPathway(), nil)
 		return true
 	}
 	return s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
-		s.lastPollAt.Store(int64(now))
+		s.clockOffset.Store(int64(now - readMonotonicClock()))
 		if p.now, p.expired = now, !renewOrExpire(now, &p.state, p.kind); !p.expired {
 			s.decide(c, p, edge)
 			p.pathways = c.listPathways(now, &p.state, p.findFirstPathway(), edge.GetFallbackPops(p.state.Cohort))

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/pki"
@@ -95,7 +96,9 @@ func TestOverloadRaisesTheTTL(t *testing.T) {
 	expectEqual(t, "TTL that the core requests", v.poll("").TTL, 5)
 	reportCount := len(v.edge.reports)
 	v.server.pendingPollCount.Store(maxPendingPolls)
+	time.Sleep(20 * time.Millisecond)
 	m := v.poll("")
+	expectEqual(t, "the hold runs down while the core is busy", m.HoldMs < int(hold), true)
 	expectEqual(t, "TTL of a shed request", m.TTL, 4)
 	expectEqual(t, "pathway of a shed request", m.Pathways[0], "cdn-b")
 	expectEqual(t, "report count", len(v.edge.reports), reportCount)

@@ -7,8 +7,9 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// gateMemory is how long after its last request a session still counts as present on a PoP.
-const gateMemory = 30 * clock.Second
+// gateMemory is how long a repeated check of a session, as from another server of the PoP, is not a new arrival. It is
+// below the 15 s after which a CDN forgets an idle session, so a session that returns is counted.
+const gateMemory = 10 * clock.Second
 
 // gate counts the arrivals that a PoP really sees, which include players that changed path without a token.
 type gate struct {

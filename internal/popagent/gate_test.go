@@ -1,0 +1,58 @@
+package popagent
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/node/nodetest"
+)
+
+func (f *fixture) admit(session uint64, directed bool) bool {
+	return f.agent.AdmitAtGate(f.now, nodetest.AlphaPop, session, directed)
+}
+
+// Directed arrivals can be late, so the gate may not rely on their tokens.
+func TestGateKeepsAllArrivalsWithinEveryWindow(t *testing.T) {
+	const headroom = 5
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
+	f.reportFor(20, headroom)
+	var arrivals []clock.Millis
+	for step := range uint64(1200) {
+		if f.now += 100; step%10 == 9 {
+			f.report(headroom)
+			f.agent.Tick(f.now)
+		}
+		if random.IntN(3) == 0 && f.admit(step, random.IntN(2) == 0) {
+			arrivals = append(arrivals, f.now)
+		}
+	}
+	for index := headroom; index < len(arrivals); index++ {
+		if span := arrivals[index] - arrivals[index-headroom]; span < admissionWindow {
+			t.Errorf("%d arrivals within %d ms", headroom+1, span)
+		}
+	}
+	if len(arrivals) < 45 {
+		t.Errorf("%d arrivals in 120 s, expected at least 45 of the 60 advertised", len(arrivals))
+	}
+}
+
+func TestGateLeavesGrantedTokensToDirectedSessions(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 5)
+	if grantedCount := f.requestAll(1); f.admit(1, false) || !f.admit(2, true) {
+		t.Errorf("with %d of 5 tokens granted, expected that only the directed session is admitted", grantedCount)
+	}
+}
+
+func TestGateCountsASessionAgainOnceACDNCanHaveForgottenIt(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 1)
+	if !f.admit(1, false) || !f.admit(1, false) || f.admit(2, false) {
+		t.Fatal("expected that a repeated check is no arrival, and that a second session is refused")
+	}
+	f.reportFor(15, 1)
+	if !f.admit(2, false) || f.admit(1, false) {
+		t.Error("expected that session 1 is a new arrival after 15 s")
+	}
+}
