@@ -166,24 +166,27 @@ func (l *pathwayList) add(pop topology.PopID) {
 }
 
 // listPathways returns first and then the fallbacks: the lease's, and then the region's others in an order that
-// differs by session. Players take a fallback without asking, so a premium PoP is never one.
+// differs by session. Players take a fallback without asking, so a premium PoP is never one, and the first is of
+// another provider if there is one.
 func (c *catalog) listPathways(now clock.Millis, state *playback.State, first topology.PopID, leasePops []uint32) (list pathwayList) {
 	list.add(first)
-	addFallback := func(pop topology.PopID) {
-		if list.count < len(list.pops) && int(pop) < len(c.topology.Pops) && !c.topology.Pops[pop].Premium &&
-			c.settings.IsPopAllowed(now, state.Cohort, pop) {
-			list.add(pop)
+	pops, candidates := c.topology.Pops, c.topology.Regions[state.Cohort.Region()].Pops
+	start := int(state.Session % uint64(len(candidates)))
+	addFallbacks := func(maxCount, excludedProvider int) {
+		for index := 0; index < len(leasePops)+len(candidates) && list.count < maxCount; index++ {
+			pop := candidates[(start+index)%len(candidates)]
+			if index < len(leasePops) {
+				pop = topology.PopID(leasePops[index])
+			}
+			if int(pop) < len(pops) && !pops[pop].Premium && pops[pop].Provider != excludedProvider && c.settings.IsPopAllowed(now, state.Cohort, pop) {
+				list.add(pop)
+			}
 		}
 	}
-	for _, pop := range leasePops {
-		addFallback(topology.PopID(pop))
+	if first != topology.NoPop {
+		addFallbacks(2, pops[first].Provider)
 	}
-	candidates := c.topology.Regions[state.Cohort.Region()].Pops
-	start := int(state.Session % uint64(len(candidates)))
-	for offset := range candidates {
-		addFallback(candidates[(start+offset)%len(candidates)])
-	}
-	if list.count == 0 {
+	if addFallbacks(len(list.pops), -1); list.count == 0 {
 		list.add(candidates[start])
 	}
 	return list

@@ -8,8 +8,12 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/node/nodetest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/playback"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
@@ -118,6 +122,14 @@ func TestPremiumPathwayIsListedOnlyWhenDirected(t *testing.T) {
 	expectEqual(t, "pathways", strings.Join(v.poll("").Pathways, " "), "cdn-b cdn-a")
 	v.edge.moveTo = popPremium
 	expectEqual(t, "pathways", strings.Join(v.poll("").Pathways, " "), "cdn-premium cdn-a cdn-b")
+}
+
+func TestFirstFallbackIsOfAnotherProvider(t *testing.T) {
+	deployment := nodetest.NewDeployment()
+	deployment.Pops = append(deployment.Pops, config.Pop{Name: "alpha-2", Provider: "alpha", Region: "north"})
+	c := newCatalog(settings.NewInitial(deployment), "edge-1", nil)
+	list := c.listPathways(startTime, &playback.State{}, nodetest.AlphaPop, []uint32{uint32(nodetest.AlphaPop), 3})
+	expectEqual(t, "pathways", list, pathwayList{pops: [4]topology.PopID{nodetest.AlphaPop, nodetest.BravoPop, 3}, count: 3})
 }
 
 func TestValuesOfThePreviousPathAreNotBlamedOnTheNewOne(t *testing.T) {
