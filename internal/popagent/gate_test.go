@@ -48,7 +48,8 @@ func TestGateLeavesGrantedTokensToDirectedSessions(t *testing.T) {
 func TestGateCountsASessionAgainOnceACDNCanHaveForgottenIt(t *testing.T) {
 	f := newFixture(t)
 	f.reportFor(20, 1)
-	if !f.admit(1, false) || !f.admit(1, false) || f.admit(2, false) {
+	isAdmitted := f.admit(1, false)
+	if !isAdmitted || !f.admit(1, false) || f.admit(2, false) {
 		t.Fatal("expected that a repeated check is no arrival, and that a second session is refused")
 	}
 	f.reportFor(15, 1)
