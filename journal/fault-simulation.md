@@ -14,7 +14,7 @@ overlapping faults, and a failure is only useful if it can be replayed. A seed a
 | A resumed process | At first it read its whole backlog and then flushed. A woken leader then always learned of its successor before it published, so the stale batch that fencing exists for would never have been sent. | It flushes after each queued message. |
 | Audit times | They are on the leader's clock, which may be 250 ms off, and fencing has a margin of 100 ms. | The simulator records each leader's clock error and converts them. |
 
-A seed cost 0.12 CPU-s before the planner existed, and costs 0.2 with it. Half is Raft, and a tenth is parsing settings.
+Before the planner existed, a seed cost 0.12 CPU-s: half in Raft, and a tenth in parsing settings. With it, 0.2 CPU-s.
 
 ## What the checks can see
 
@@ -73,5 +73,4 @@ Each of these failed seeds without a bug in the product.
 ## Limits
 
 A seed keeps its number but not its schedule when the generator or the product's timing changes. The list of failed
-seeds is therefore weak protection. The two clock bugs with the largest effect, and the stranded viewers, also have
-scripted tests.
+seeds is therefore weak protection. So all but two of the bugs above (seeds 19 and 3491) also have a scripted test.

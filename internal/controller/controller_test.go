@@ -189,3 +189,17 @@ func TestMalformedLeasesAreDiscarded(t *testing.T) {
 		}
 	}
 }
+
+func TestNoBatchIsProposedBehindAPendingOne(t *testing.T) {
+	f := newFixture(t)
+	before := f.runToBatch(5 * clock.Second).Position.BatchNumber
+	// Without a Flush, nothing commits.
+	for end := f.now + 10*clock.Second; f.now < end; f.now += node.TickInterval {
+		f.controller.Receive(f.now, "edge-1", &message.EdgeHeartbeat{Nonce: &message.Nonce{Incarnation: 9, CreatedAtMs: int64(f.now)}})
+		f.controller.Tick(f.now)
+		f.answerRequests()
+	}
+	if after := f.runToBatch(node.TickInterval).Position.BatchNumber; after != before+1 {
+		t.Errorf("batch %d follows batch %d", after, before)
+	}
+}

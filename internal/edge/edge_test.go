@@ -233,3 +233,16 @@ func TestSilentSessionsAreDeleted(t *testing.T) {
 		t.Errorf("%d sessions remain after 2 minutes of silence", count)
 	}
 }
+
+func TestWaitingJoinerIsForwardedOnlyWithAMeasurement(t *testing.T) {
+	for flags, expectedBatchCount := range map[player.ReportFlags]int{player.HasBuffer: 2, 0: 0} {
+		f := newFixture(1)
+		waiting := f.buildPlayingReport(1)
+		waiting.Path, waiting.Flags = topology.NoPop, flags
+		f.exchange(waiting)
+		f.advance(clock.Second / 4)
+		if actual := len(nodetest.Take[*message.EventBatch](f.outbox)); actual != expectedBatchCount {
+			t.Errorf("flags %d: %d event batches sent, expected %d", flags, actual, expectedBatchCount)
+		}
+	}
+}

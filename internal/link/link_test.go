@@ -87,3 +87,14 @@ func TestRestartedReceiverIsMeasuredAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestOvertakenHeaderIsNotEchoed(t *testing.T) {
+	p := newPair(0, 0)
+	for _, sentAt := range []clock.Millis{p.now, p.now - 5*clock.Second} {
+		p.receiver.Accept(p.now, "sender", Envelope{Header: &message.LinkHeader{Incarnation: 1, SentAtMs: int64(sentAt)}})
+	}
+	p.receiver.Send(p.now, "sender", &message.SummaryRequest{})
+	if echoed := p.inFlight[len(p.inFlight)-1].envelope.Header.EchoSentAtMs; echoed != int64(p.now) {
+		t.Errorf("the echoed header is %d ms old, expected 0", int64(p.now)-echoed)
+	}
+}
