@@ -44,10 +44,12 @@ copy.
 The figures in `docs/storage.md` come from one simulated run of `herd`, whose records were repeated with new times to fill an
 hour and a day. Blocks are compressed separately, so the repetition does not help the compressor.
 
-| Viewers | Uncompressed per hour | Stored per hour | Ratio |
+| Run | Uncompressed per hour | Stored per hour | Ratio |
 |---|---|---|---|
-| 1 million | 260 MB | 84 MB | 3.1 |
-| 4 million | 399 MB | 129 MB | 3.1 |
+| 1 million viewers, first planner | 260 MB | 84 MB | 3.1 |
+| 4 million, first planner | 399 MB | 129 MB | 3.1 |
+| 4 million, a later planner | 242 MB | 84 MB | 2.9 |
 
-The volume is set by how many leases the planner changes: about 14 of a shard's 160 per second here. A planner that changed
+The volume is set by how many leases the planner changes: 14 of a shard's 160 per second with the first planner, and 8 with
+the later one. A planner that changed
 every lease in every batch would exceed the 10 GB. The first format met every target, so no dictionary or delta coding was tried.

@@ -90,6 +90,8 @@ would then overwrite a running group. It has the last term instead, and a restor
 
 ## Bugs that tests found
 
+With the one-file store, `TestRandomFaults` has found none in 10,000 seeds. The scripted schedules found these:
+
 | Bug | Found by |
 |---|---|
 | The commit of the last membership entry was not synced, so a restart right after a change waited for the removed member. | `TestMembershipFollowsThePlacement` |
