@@ -25,6 +25,9 @@ Wrong guess: I estimated 4 s from instruction counts, and expected 12 MB of stat
 of the time in the first touch of a viewer, one memory latency each, because the unpredictable branches of the handlers
 kept the loads from overlapping. What remains is flat: no function has over 13%.
 
+The final plant took 10.4 to 11.3 CPU-seconds for the first run of the table while the machine had about 1.5 runnable
+threads per core. The 8.2 s is from a nearly idle machine.
+
 At 4 million viewers, 20 scenario seconds and the set-up took 18.8 s on one worker, 6.3 s on 4 and 3.7 s on 16, in 0.8 GB.
 One of 500 parts of a world of 60 million viewers and 120,000 cohorts starts in 0.25 s, and uses 21 to 42 of its 2,100 PoPs.
 
@@ -38,6 +41,10 @@ Across processes, a barrier per step would let the slowest process or link stop 
 each demand at once from the latest demand of every player process, some of it one step old. A player process waits for
 answers only until fixed deadlines within the step. A lagging process dates reports and arrivals by the true clock, since
 its step time would put an arrival outside its token's interval and cause a false violation.
+
+One pair of runs of `herd` with `mpc`, at 100,000 viewers, gave 4,422 kbit/s on real processes and 4,446 in virtual time,
+with the plant at most 28 ms behind. The stall ratios were 0.9 and 1.4 per million, a factor of 1.57, but those are only
+50 and 78 stalled viewer-seconds.
 
 ## When a segment ends
 

@@ -10,7 +10,7 @@ the pools and the cap, each viewer class chooses alone. So `clp` solves only a D
 assignment of a region and interval. The reported figure is the Lagrangian dual value, which is a bound at any prices.
 
 Each iteration adds columns at the master's prices, and at 30% and 10% of the way from the best known prices to them.
-The four shipped scenarios that I timed took 3 to 15 s. Generated seeds 1 to 30 all reached a gap below 0.0005, in 3 to
+Before the plant timed segments to their last byte, the four shipped scenarios that I timed took 3 to 15 s. Generated seeds 1 to 30 all reached a gap below 0.0005, in 3 to
 174 s with a median of 12 s.
 
 ## The player's own limit
