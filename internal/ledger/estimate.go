@@ -13,7 +13,8 @@ const coarseEstimateLength = 10 * clock.Second
 // estimate is an upper bound of the money charged in [from, until).
 type estimate struct {
 	from, until clock.Millis
-	cost        money.Fractional
+	// inheritedCost is the part of cost that the charges of an edge's current incarnation do not replace.
+	cost, inheritedCost money.Fractional
 }
 
 // estimates is in ascending order of until.
@@ -32,7 +33,7 @@ func (e estimates) add(next estimate) estimates {
 }
 
 func (e estimate) merge(other estimate) estimate {
-	return estimate{min(e.from, other.from), max(e.until, other.until), e.cost + other.cost}
+	return estimate{min(e.from, other.from), max(e.until, other.until), e.cost + other.cost, e.inheritedCost + other.inheritedCost}
 }
 
 // prune drops the estimates that end at or before dropUntil, and merges those that end before coarseUntil.
@@ -65,9 +66,14 @@ func (e estimates) dropOverlapping(from, until clock.Millis) estimates {
 	return slices.DeleteFunc(e, func(next estimate) bool { return next.until > from && next.from < until })
 }
 
-// dropContained drops the estimates that lie within [from, until).
-func (e estimates) dropContained(from, until clock.Millis) estimates {
-	return slices.DeleteFunc(e, func(next estimate) bool { return next.from >= from && next.until <= until })
+// dropAttributed reduces the estimates that lie within [from, until) to their inherited cost.
+func (e estimates) dropAttributed(from, until clock.Millis) estimates {
+	for index := range e {
+		if next := &e[index]; next.from >= from && next.until <= until {
+			next.cost = next.inheritedCost
+		}
+	}
+	return slices.DeleteFunc(e, func(next estimate) bool { return next.cost == 0 })
 }
 
 // interpolate returns the cost of [from, until), assuming that each estimate accrued evenly.

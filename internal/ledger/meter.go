@@ -68,10 +68,10 @@ func newMeter(terms *escrow.Terms, committed *message.MeterState) *meter {
 			m.pops[pop].readings = []*message.MeterReading{encoded.Reading}
 		}
 		until := m.checkpoint + checkpointDelay + clock.Second
-		m.pops[pop].charges = estimates{}.add(estimate{0, until, money.Fractional(encoded.EstimateMicros)})
+		m.pops[pop].charges = estimates{}.add(estimate{until: until, cost: money.Fractional(encoded.EstimateMicros)})
 	}
 	for _, encoded := range committed.Edges {
-		m.openEdge(topology.NodeID(encoded.Edge)).unattributed = estimates{{0, clock.Millis(encoded.UntilMs), money.Fractional(encoded.Micros)}}
+		m.openEdge(topology.NodeID(encoded.Edge)).unattributed = estimates{{until: clock.Millis(encoded.UntilMs), cost: money.Fractional(encoded.Micros)}}
 	}
 	for _, spend := range committed.Windows {
 		m.windows = append(m.windows, proto.CloneOf(spend))
@@ -138,7 +138,7 @@ func (m *meter) recordCharges(name topology.NodeID, request *message.AllowanceRe
 			charged -= baseline.ChargedMicros[position]
 		}
 		if int(pop) < len(m.pops) {
-			m.pops[pop].charges = m.pops[pop].charges.add(estimate{clock.Millis(baseline.SentAtMs), sentAt, money.Fractional(charged)})
+			m.pops[pop].charges = m.pops[pop].charges.add(estimate{from: clock.Millis(baseline.SentAtMs), until: sentAt, cost: money.Fractional(charged)})
 		}
 	}
 }
@@ -162,12 +162,13 @@ func (m *meter) advance(checkpoint clock.Millis, accounts []*account) {
 	m.checkpoint = checkpoint
 	for _, a := range accounts {
 		edge := m.openEdge(a.edge)
-		edge.unattributed = edge.unattributed.add(estimate{from, checkpoint, a.getTotal().Integrate(from, checkpoint)})
-		if a.inherited.Integrate(from, checkpoint) > 0 {
-			edge.attributedFrom = max(edge.attributedFrom, checkpoint)
+		edge.unattributed = edge.unattributed.add(estimate{from, checkpoint, a.getTotal().Integrate(from, checkpoint), a.inherited.Integrate(from, checkpoint)})
+		if a.incarnation != edge.baseline.GetIncarnation() {
+			// The liability includes the previous incarnation's directives until a round has moved them to inherited.
+			edge.attributedFrom = max(edge.attributedFrom, checkpoint+maxRequestAge)
 		}
 		if edge.baseline != nil {
-			edge.unattributed = edge.unattributed.dropContained(edge.attributedFrom+escrow.Guard, clock.Millis(edge.baseline.SentAtMs)-escrow.Guard)
+			edge.unattributed = edge.unattributed.dropAttributed(edge.attributedFrom+escrow.Guard, clock.Millis(edge.baseline.SentAtMs)-escrow.Guard)
 		}
 	}
 	coarseUntil := checkpoint - m.getLookback() - ratePeriod
