@@ -209,6 +209,38 @@ func TestNoDirectiveOutlastsTheAllowance(t *testing.T) {
 	}
 }
 
+func TestNoDirectiveIsExtendedAboveTheLimit(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100 * 10_000)
+	sessions := f.join(100)
+	f.play(sessions, topRung, 3)
+	holdUntil := sessions[0].report.Held.HoldUntil
+	f.grantKbps(100 * 2500)
+	f.play(sessions, topRung, 1)
+	for _, s := range sessions {
+		// The lower ceilings are not echoed yet, so the players may still hold the higher ones.
+		if held := s.report.Held; held.HoldUntil != holdUntil || held.Kbps > 3000 {
+			t.Fatalf("a session holds %+v, expected at most 3000 kbit/s until %d", held, holdUntil)
+		}
+	}
+}
+
+func TestRaisesPayForFillingTheBuffer(t *testing.T) {
+	const allowedKbps, sessionCount = 100 * 4700, 100
+	f := newFixture()
+	f.grantKbps(allowedKbps)
+	sessions := f.join(sessionCount)
+	f.play(sessions, 0, 10)
+	for _, s := range sessions {
+		s.report.BufferMs = 0
+	}
+	// Raises may use half of a bucket that holds 8 s of the allowance, and each fills 8 s of buffer.
+	fillKbit := (f.play(sessions, topRung, 1) - seatKbps) * sessionCount * 8
+	if fillKbit < 3*allowedKbps || fillKbit > 4*allowedKbps {
+		t.Errorf("the raises cost %.0f kbit, expected just below %d", fillKbit, 4*allowedKbps)
+	}
+}
+
 func TestDuplicateReportDoesNotMixTwoReplies(t *testing.T) {
 	f := newFixture()
 	f.grantKbps(100_000)

@@ -63,27 +63,6 @@ func TestAbandonedSegmentsStayWithinAllowance(t *testing.T) {
 	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
 }
 
-// TestBufferFillsStayWithinAllowance drains the buffers at the lowest rung and fills them at the highest. The other
-// half of the audience has the allowance meanwhile.
-func TestBufferFillsStayWithinAllowance(t *testing.T) {
-	options := defaultOptions
-	options.capKbps = 2500
-	w := newWorld(t, options)
-	w.checkBoundsAtEachStep()
-	w.runUntil(20)
-	w.isCut[w.ledgers[0].name] = true
-	w.propose = func(v *viewer) (topology.PopID, int) {
-		phase := (w.now/clock.Second + clock.Millis(v.id)) % 16
-		if v.isBlocked = phase < 10; phase < 8 || phase >= 12 {
-			return v.path, 0
-		}
-		return w.demandTopRung(v)
-	}
-	w.network = networkInstant
-	w.runUntil(300)
-	w.requireWithinCap()
-}
-
 func TestRestartedEdgeKeepsItsPredecessorsLiability(t *testing.T) {
 	w := newWorld(t, defaultOptions)
 	w.checkBoundsAtEachStep()

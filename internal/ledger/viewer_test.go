@@ -36,8 +36,6 @@ type viewer struct {
 	remainingBytes int64
 	errorCount     uint8
 	isUnanswered   bool
-	// isBlocked applies networkBlocked to this viewer alone.
-	isBlocked bool
 }
 
 func (v *viewer) getDither() float32 { return float32(v.id*2654435761%1024) / 1024 }
@@ -72,7 +70,7 @@ func (v *viewer) advance(w *world) (byteCount int64) {
 		return 0
 	}
 	v.buffer = max(0, v.buffer-step)
-	for !v.isBlocked && (v.remainingBytes > 0 || v.startRequest(w)) {
+	for v.remainingBytes > 0 || v.startRequest(w) {
 		sent := v.remainingBytes
 		switch w.network {
 		case networkBlocked:
