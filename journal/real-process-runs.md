@@ -28,3 +28,8 @@ and the promises must be judged on one true time line.
 The first rolling restart waited 3 s after each node, and raised the stall ratio of 50,000 viewers from 1e-6 to 1e-4. All three
 pop-agents were within their 15 s without admission at once, so joiners waited. Waiting for each node's `/readyz` gave 2.9e-6,
 against 1.8e-6 with no restart. Runs with no restart vary from 0.6e-6 to 1.8e-6, which is 5 to 15 stalled viewer-seconds.
+
+At 400,000 viewers the difference is outside the noise: 2.0e-6 against 1.7e-7, in one run each. A second restart run showed where.
+Nearly all of its 290 stalled viewer-seconds came in the seconds after each edge's restart, most when that coincided with the onset
+of the incident; aggregators, controllers, ledgers and pop-agents added about 4. The aim of a rise under 10% is missed, from a base
+that is almost zero. The cause within the edge's restart was not found.

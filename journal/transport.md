@@ -40,12 +40,25 @@ I expected the pool to save processor time; it saved 7% of memory and no measura
 the time and 6% more memory. The launcher does not do it, because an edge that serves one request per report needs its
 processors, and a container's CPU limit has the same effect.
 
+## Retained frames
+
+On real machines each pop-agent grew from 56 to 95 MiB over minutes, and then shrank. Locally the live heap rose by 1 MB per
+collection. Wrong guesses: huge pages (none were in use), and a pool that gets more than it gives. A heap profile at a sampling
+rate of 8 KiB showed 2 MB of *sent* frames still alive. A gRPC client stream keeps its messages for a transparent retry until the
+server has answered or 256 KiB have passed, even with retries disabled, and our server never answers. Each 100-byte frame held
+a closure and often a pooled buffer: 1.8 MB per stream in `TestSentFramesAreNotRetained`, so gigabytes on a ledger with 1,000
+peers. `MaxRetryRPCBufferSize(0)` ends it. At 100,000 viewers the pop-agents fell from 150 to 128 MiB and the edges from 291 to 261.
+
 ## Overload
 
 An edge's core is single-threaded. Batches queue for it one at a time, so a tick or a lease waits for one batch at most, and a
 batch that has waited 500 ms gets a 503. Once a second the edge multiplies the report interval by its load, the larger of
 (core busy / 0.7) and (process CPU / 0.85). The core's busy time alone would miss players that send one HTTP request per
 report, where net/http is the cost. Events are weighted by the time that they stand for, so the planner needs no notice.
+
+Ten times the report rate at 4 million viewers was tried once, on 32 cores at a load average of 56 to 73. Decision latency was
+1,820 ms at p99 and the control plane took 4.6 GiB, with no violation, but the load generator fell 4.8 s behind, so the run
+does not count. The documented run keeps the load per edge and has a quarter of the edges.
 
 ## Bugs
 
