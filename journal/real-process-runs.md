@@ -32,4 +32,5 @@ against 1.8e-6 with no restart. Runs with no restart vary from 0.6e-6 to 1.8e-6,
 At 400,000 viewers the difference is outside the noise: 2.0e-6 against 1.7e-7, in one run each. A second restart run showed where.
 Nearly all of its 290 stalled viewer-seconds came in the seconds after each edge's restart, most when that coincided with the onset
 of the incident; aggregators, controllers, ledgers and pop-agents added about 4. The aim of a rise under 10% is missed, from a base
-that is almost zero. The cause within the edge's restart was not found.
+that is almost zero. The likely cause, not confirmed: simulated joiners have no load balancer in front of the edges, so one that
+picks the stopped edge waits a whole report interval.

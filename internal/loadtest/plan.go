@@ -14,7 +14,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/durable"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/sim/scenario"
 )
@@ -149,12 +152,13 @@ func (r *Run) BuildDeployment(start time.Time) *config.Deployment {
 // GetSecretsDirectory returns the directory of the run's certificates, tokens and keys.
 func (r *Run) GetSecretsDirectory() string { return filepath.Join(r.Directory, secretsDirectory) }
 
+// writeJSON is atomic, so that a power loss cannot leave a machine without its record.
 func writeJSON(path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	return durable.WriteFile(vfs.Default, path, append(data, '\n'))
 }
 
 func readJSON(path string, value any) error {
