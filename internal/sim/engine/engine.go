@@ -57,7 +57,7 @@ type Simulation struct {
 
 // Run simulates the valid scenario s.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
-	simulation, err := New(s, options)
+	simulation, err := New(spreadRoles(s), options)
 	if err != nil {
 		return nil, err
 	}
