@@ -119,6 +119,8 @@ type Target struct {
 	Count TargetCount `yaml:"count,omitempty"`
 	// Leader selects the leader of the ledger, or of the shard of the largest cohort.
 	Leader bool `yaml:"leader,omitempty"`
+	// Site limits Count to the processes of one site.
+	Site string `yaml:"site,omitempty"`
 }
 
 // TargetCount is a number of processes, or CountAll.

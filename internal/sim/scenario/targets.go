@@ -14,7 +14,9 @@ func (s *Scenario) SelectTargets(faultIndex int, t *topology.Topology, findLeade
 	random := rand.New(rand.NewPCG(s.Seed, uint64(faultIndex)))
 	var selected []topology.NodeID
 	for _, target := range s.Faults[faultIndex].Targets {
-		candidates := slices.Clone(t.ListNodes(target.Role))
+		candidates := slices.DeleteFunc(slices.Clone(t.ListNodes(target.Role)), func(id topology.NodeID) bool {
+			return target.Site != "" && t.FindNode(id).Site != target.Site
+		})
 		switch {
 		case target.Leader:
 			candidates = slices.DeleteFunc([]topology.NodeID{findLeader(target.Role)}, func(id topology.NodeID) bool { return id == "" })

@@ -131,7 +131,14 @@ func (v *validator) validateTarget(prefix string, target Target) {
 	v.Require(target.Leader == (target.Count == 0), prefix+"count", "exactly one of count and leader is required")
 	v.Require(!target.Leader || target.Role == config.RoleController || target.Role == config.RoleLedger, prefix+"leader",
 		"role %s has no leader", target.Role)
-	nodeCount := v.ResolveCluster().countNodes(target.Role)
+	cluster := v.ResolveCluster()
+	nodeCount := cluster.countNodes(target.Role)
+	if target.Site != "" {
+		index := slices.Index(cluster.Sites, target.Site)
+		v.Require(!target.Leader, prefix+"site", "site cannot be combined with leader")
+		v.Require(index >= 0 && index < nodeCount, prefix+"site", "no node with role %s is in site %q; the sites are %v", target.Role, target.Site, cluster.Sites)
+		nodeCount = divideRoundingUp(nodeCount-index, max(1, len(cluster.Sites)))
+	}
 	v.Require(target.Count >= CountAll && int(target.Count) <= nodeCount, prefix+"count",
 		"%d is outside the range 1 to %d, the number of nodes with role %s; the cluster section sets that number", target.Count, nodeCount, target.Role)
 }
