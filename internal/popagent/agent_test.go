@@ -88,16 +88,47 @@ func TestHazard17AgentThatMissedReportsAssumesAllWasGranted(t *testing.T) {
 	if granted := f.requestAll(1); granted != 0 {
 		t.Errorf("an agent that woke with old reports granted %d tokens", granted)
 	}
-	for second := range 15 {
+	f.reportFor(1, 100)
+	f.requireNoGrantFor(15)
+}
+
+// resendBacklog delivers one report for each of the last seconds, as a client does whose requests got no answer.
+func (f *fixture) resendBacklog(seconds int, headroom int64) {
+	f.t.Helper()
+	for at := f.now - clock.Millis(seconds)*clock.Second; at <= f.now; at += clock.Second {
+		if err := f.agent.HandlePopReport(f.now, telemetry.PopReport{Pop: nodetest.AlphaPop, At: at, Headroom: headroom}); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+}
+
+// requireNoGrantFor requests tokens each second for seconds, and expects all of them 2 s later.
+func (f *fixture) requireNoGrantFor(seconds int) {
+	f.t.Helper()
+	for second := range seconds {
 		f.reportFor(1, 100)
-		if granted := f.requestAll(uint64(2 + second)); granted != 0 {
-			t.Fatalf("%d tokens granted %d s after a gap, within windows that a replacement may have filled", granted, second)
+		if granted := f.requestAll(uint64(f.now)); granted != 0 {
+			f.t.Fatalf("%d tokens granted after %d s, within windows that another agent may have filled", granted, second+1)
 		}
 	}
 	f.reportFor(2, 100)
-	if granted := f.requestAll(99); granted != 100 {
-		t.Errorf("%d tokens granted after the windows passed, expected 100", granted)
+	if granted := f.requestAll(uint64(f.now)); granted != 100 {
+		f.t.Errorf("%d tokens granted after the windows passed, expected 100", granted)
 	}
+}
+
+func TestResentBacklogDoesNotShortenTheBlockAfterAStart(t *testing.T) {
+	f := newFixture(t)
+	f.resendBacklog(8, 100)
+	f.requireNoGrantFor(15)
+}
+
+func TestUnbrokenBacklogThatAReplacementCouldHaveUsedIsAGap(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 100)
+	f.now += 17 * clock.Second
+	f.resendBacklog(16, 100)
+	f.requireNoGrantFor(15)
 }
 
 func TestHazard18ZeroAdvertCoversItsWholeWindow(t *testing.T) {

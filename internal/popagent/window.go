@@ -18,10 +18,14 @@ const (
 	advertJitter clock.Millis = 500
 	// maxReportLag bounds how far a PoP's clock can be behind while its agent still grants.
 	maxReportLag = advertNotice
-	// bucketDuration is the resolution of window starts, and bucketCount covers all starts that can matter.
+	// maxBacklogAge is the delay of a report within which no other agent that got it first can have started to grant.
+	maxBacklogAge = advertNotice + admissionWindow
+	// bucketDuration is the resolution of window starts.
 	bucketDuration clock.Millis = 100
-	bucketCount                 = 256
 )
+
+// bucketCount covers all window starts that can matter.
+const bucketCount = 256
 
 // adverts is the headroom that one PoP advertised, by window start on the agent's clock.
 //
@@ -44,9 +48,11 @@ func (a *adverts) record(now clock.Millis, report telemetry.PopReport) {
 		lastStart:  report.At + advertNotice + advertPeriod + min(max(now-report.At, 0), maxReportLag),
 		headroom:   report.Headroom,
 	}
-	if report.At-a.lastReportAt > advertPeriod+advertJitter {
-		// The missing reports went to another incarnation or were lost, so their headroom counts as granted.
+	if report.At-a.lastReportAt > advertPeriod+advertJitter || now-report.At > maxBacklogAge {
+		// Another agent may have had any report up to now, even one that the client sends again because it got no
+		// answer. Their headroom counts as granted.
 		span.firstStart, span.headroom = 0, 0
+		span.lastStart = max(report.At, now) + advertNotice + advertPeriod
 	} else {
 		previous := &a.spans[len(a.spans)-1]
 		previous.lastStart += max(0, report.At-a.lastReportAt-advertPeriod)
