@@ -204,7 +204,9 @@ paths:
       operationId: postPopReports
       tags: [pop-agent]
       summary: Capacity, headroom and the byte meter, once a second for each PoP.
-      description: Send reports in order, and retry a failed request. A repeated report is ignored.
+      description: >-
+        Send each report to the PoP's pop-agent and to its standby, independently. Send reports in order, and retry a
+        failed request. A repeated report is ignored.
       security: [{pop: []}]
       requestBody:
         required: true

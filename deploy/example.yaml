@@ -55,6 +55,7 @@ nodes:
     admin_address: localhost:7241
     public_address: localhost:7341
     pops: [alpha-east, cobalt-east, bravo-west]
+    standby_pops: [bravo-east, alpha-west]
   - name: pop-agent-2
     role: pop-agent
     site: b
@@ -62,3 +63,4 @@ nodes:
     admin_address: localhost:7242
     public_address: localhost:7342
     pops: [bravo-east, alpha-west]
+    standby_pops: [alpha-east, cobalt-east, bravo-west]

@@ -162,4 +162,6 @@ type Node struct {
 	PrepaidSeats int `yaml:"prepaid_seats,omitempty"`
 	// Pops are the PoPs that report to a pop-agent.
 	Pops []string `yaml:"pops,omitempty,flow"`
+	// StandbyPops are PoPs of other pop-agents that also report to this one.
+	StandbyPops []string `yaml:"standby_pops,omitempty,flow"`
 }

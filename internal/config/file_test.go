@@ -102,6 +102,8 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		{"127.0.0.1:7102", "127.0.0.1:7101", `already used by node "ledger-1"`},
 		{"127.0.0.1:7131", "127.0.0.1", "not host:port"},
 		{"[alpha-south, bravo-north]", "[alpha-south, bravo-north, alpha-north]", "already reports to pop-agent"},
+		{"pops: [alpha-south, bravo-north]", "standby_pops: [alpha-south]\n    pops: [alpha-south, bravo-north]", "is also in this node's pops"},
+		{"pops: [alpha-south, bravo-north]", "standby_pops: [alpha-moon]\n    pops: [alpha-south, bravo-north]", "alpha-moon"},
 		{"{name: alpha-south,", "{name: alpha-west,", "no pop-agent lists"},
 		{`address: "127.0.0.1:7121", `, "", "address: is required"},
 	}, (*Deployment).RequireAddresses)

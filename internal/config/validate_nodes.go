@@ -42,14 +42,16 @@ func (v *validator) validateRoleFields(f field, node Node) {
 	v.regions.requireAllDefined(f.at("regions"), node.Regions)
 	f.at("pops").require(isAgent == (len(node.Pops) > 0), "is required for role pop-agent, and invalid for other roles")
 	v.pops.requireAllDefined(f.at("pops"), node.Pops)
+	f.at("standby_pops").require(isAgent || len(node.StandbyPops) == 0, "is valid only for role pop-agent")
+	v.pops.requireAllDefined(f.at("standby_pops"), node.StandbyPops)
 	f.at("prepaid_seats").require(isEdge || node.PrepaidSeats == 0, "is valid only for role edge")
 	requireRange(f.at("prepaid_seats"), node.PrepaidSeats, 0, maxViewerCount)
 	f.at("public_address").require(isEdge || isAgent || node.PublicAddress == "", "is valid only for roles edge and pop-agent")
 }
 
-// validateCoverage requires an edge for each region, and exactly one pop-agent for each PoP.
+// validateCoverage requires an edge for each region, and exactly one pop-agent and at most one standby for each PoP.
 func (v *validator) validateCoverage() {
-	hasEdge, agentByPop := map[string]bool{}, map[string]string{}
+	hasEdge, agentByPop, standbyByPop := map[string]bool{}, map[string]string{}, map[string]string{}
 	for index, node := range v.Nodes {
 		for _, region := range node.Regions {
 			hasEdge[region] = true
@@ -58,6 +60,12 @@ func (v *validator) validateCoverage() {
 			v.root.at("nodes", index, "pops", popIndex).require(agentByPop[pop] == "",
 				"PoP %q already reports to pop-agent %q", pop, agentByPop[pop])
 			agentByPop[pop] = node.Name
+		}
+		for popIndex, pop := range node.StandbyPops {
+			f := v.root.at("nodes", index, "standby_pops", popIndex)
+			f.require(agentByPop[pop] != node.Name, "PoP %q is also in this node's pops", pop)
+			f.require(standbyByPop[pop] == "", "PoP %q already has the standby %q", pop, standbyByPop[pop])
+			standbyByPop[pop] = node.Name
 		}
 	}
 	for index, region := range v.Regions {

@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/popagent"
 	"kiwara.example/steer/internal/role"
 	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
 )
 
 func (h *Host) mountHandlers() {
@@ -37,7 +38,7 @@ func (h *Host) handlePopReport(popName string, report telemetry.PopReport) (err 
 	h.Do(func(now clock.Millis, n *role.Node) {
 		t := n.Settings().Topology
 		pop, found := t.FindPop(popName)
-		if !found || string(t.Pops[pop].Agent) != h.Self.Name {
+		if !found || !t.Pops[pop].ReportsTo(topology.NodeID(h.Self.Name)) {
 			err = fmt.Errorf("no PoP named %.64q reports to %s", popName, h.Self.Name)
 			return
 		}

@@ -119,7 +119,7 @@ func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, reading
 	}
 	pops := l.leadership.meter.terms.Topology.Pops
 	for _, reading := range readings.Readings {
-		if int(reading.Pop) < len(pops) && pops[reading.Pop].Agent == from && clock.Millis(reading.MeteredAtMs) <= now+escrow.Guard {
+		if int(reading.Pop) < len(pops) && pops[reading.Pop].ReportsTo(from) && clock.Millis(reading.MeteredAtMs) <= now+escrow.Guard {
 			l.leadership.meter.recordReading(reading)
 		}
 	}

@@ -34,7 +34,7 @@ const (
 // Agent is the core of a pop-agent process.
 type Agent struct {
 	env node.Environment
-	// pops is indexed by PopID, and is nil for the PoPs of other agents.
+	// pops is indexed by PopID, and is nil for the PoPs that do not report to this agent.
 	pops            []*popState
 	pendingReadings []*message.MeterReading
 	meterSentAt     clock.Millis
@@ -50,8 +50,10 @@ type popState struct {
 	gate     gate
 	market   *capacity.Market
 	boundary escrow.BoundaryReadings
-	// lastReport is for the operator's status.
+	// lastReport is the newest accepted report.
 	lastReport telemetry.PopReport
+	// isStandby means that another agent admits viewers to the PoP, and this one only forwards its meter.
+	isStandby bool
 }
 
 // New returns an agent that assumes that a predecessor granted all headroom.
@@ -66,7 +68,7 @@ func (a *Agent) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 	a.env.Settings = updated
 	pops := make([]*popState, len(updated.Topology.Pops))
 	for index, pop := range updated.Topology.Pops {
-		if pop.Agent != a.env.Self {
+		if !pop.ReportsTo(a.env.Self) {
 			continue
 		}
 		id := topology.PopID(index)
@@ -75,6 +77,7 @@ func (a *Agent) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 		} else {
 			pops[id] = &popState{market: capacity.NewMarket(updated, id), gate: gate{lastRequestAt: map[uint64]clock.Millis{}}}
 		}
+		pops[id].isStandby = pop.Agent != a.env.Self
 	}
 	a.pops = pops
 }
@@ -84,6 +87,14 @@ func (a *Agent) findPop(pop topology.PopID) *popState {
 		return nil
 	}
 	return a.pops[pop]
+}
+
+// findActivePop returns the state of pop, or nil unless this agent admits its viewers.
+func (a *Agent) findActivePop(pop topology.PopID) *popState {
+	if p := a.findPop(pop); p != nil && !p.isStandby {
+		return p
+	}
+	return nil
 }
 
 // HandlePopReport takes a PoP's next report. A repeated report is ignored. A missing one stops admission to the PoP
@@ -100,7 +111,7 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 		a.outOfStepAt, a.outOfStepLag = now, now-report.At
 		return fmt.Errorf("report time is %d ms ahead of the pop-agent's clock; the limit is %d ms",
 			max(report.At, report.MeteredAt)-now, clock.MaxSkew)
-	case report.At <= p.tokens.adverts.lastReportAt:
+	case report.At <= p.lastReport.At:
 		return nil
 	}
 	if now-report.At <= advertPeriod {
@@ -110,8 +121,10 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 	}
 	report.Headroom = min(report.Headroom, maxHeadroom)
 	p.lastReport = report
-	p.tokens.adverts.record(now, report)
-	p.market.RecordReport(now, report)
+	if !p.isStandby {
+		p.tokens.adverts.record(now, report)
+		p.market.RecordReport(now, report)
+	}
 	if report.MeteredAt != 0 && len(a.pendingReadings) < maxPendingReadingCount {
 		a.pendingReadings = p.boundary.AppendReading(a.pendingReadings, a.env.Settings.Topology.Windows, &message.MeterReading{
 			Pop: uint32(report.Pop), MeteredAtMs: int64(report.MeteredAt),
@@ -152,7 +165,7 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 	reply := &message.TokenGrants{EdgeIncarnation: requests.EdgeIncarnation, RequestMs: requests.SentAtMs}
 	for _, request := range requests.Requests {
 		pop := topology.PopID(request.Pop)
-		p := a.findPop(pop)
+		p := a.findActivePop(pop)
 		if p == nil {
 			continue
 		}
@@ -174,7 +187,7 @@ func (a *Agent) clearBids(now clock.Millis, controller topology.NodeID, bids *me
 	}
 	reply := &message.CapacityShares{Shard: bids.Shard}
 	for _, bid := range bids.Bids {
-		if p := a.findPop(topology.PopID(bid.Pop)); p != nil {
+		if p := a.findActivePop(topology.PopID(bid.Pop)); p != nil {
 			if share := p.market.Clear(now, topology.ShardID(bids.Shard), bid); share != nil {
 				reply.Shares = append(reply.Shares, share)
 			}

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node/nodetest"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/telemetry"
 )
 
@@ -155,6 +156,31 @@ func TestSilentEdgeKeepsItsTokensUntilTheyLeaveEveryWindow(t *testing.T) {
 	f.reportFor(3, 100)
 	if granted := f.requestAll(3); granted != 100 {
 		t.Errorf("%d tokens came back, expected 100", granted)
+	}
+}
+
+func newStandbyFixture(t *testing.T) *fixture {
+	deployment := nodetest.NewDeployment()
+	deployment.Nodes[len(deployment.Nodes)-1].StandbyPops = []string{"alpha-1"}
+	env, outbox := nodetest.NewEnvironment("agent-2", 1)
+	env.Settings = settings.NewInitial(deployment)
+	return &fixture{t: t, now: nodetest.Start, agent: New(env), outbox: outbox}
+}
+
+func TestStandbyForwardsTheMeterAndAdmitsNobody(t *testing.T) {
+	f := newStandbyFixture(t)
+	f.reportFor(20, 100)
+	if grants := f.deliver(buildRequests(1, f.now, 0, 0, 1e6)).Grants; len(grants) > 0 || f.agent.AdmitAtGate(f.now, nodetest.AlphaPop, 1, true) {
+		t.Errorf("the standby admitted a viewer at the gate, or granted %v", grants)
+	}
+	f.now += clock.Second
+	if err := f.agent.HandlePopReport(f.now, telemetry.PopReport{At: f.now, MeteredAt: f.now, CumulativeBytes: 7}); err != nil {
+		t.Fatal(err)
+	}
+	f.agent.Tick(f.now)
+	sent := nodetest.Take[*message.MeterReadings](f.outbox)
+	if len(sent) == 0 || len(sent[len(sent)-1].Payload.Readings) != 1 || sent[len(sent)-1].Payload.Readings[0].CumulativeBytes != 7 {
+		t.Errorf("the standby sent %v, expected a reading of 7 bytes", sent)
 	}
 }
 

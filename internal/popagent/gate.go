@@ -20,7 +20,7 @@ type gate struct {
 // AdmitAtGate reports whether pop may serve a request of session. directed means that an edge spent a token to send
 // the session there; any other new session takes a token that no edge holds.
 func (a *Agent) AdmitAtGate(now clock.Millis, pop topology.PopID, session uint64, directed bool) bool {
-	p := a.findPop(pop)
+	p := a.findActivePop(pop)
 	if p == nil {
 		return false
 	}

@@ -11,7 +11,7 @@ const warmUpDuration = advertNotice + 2*advertPeriod + admissionWindow
 // FillStatus adds the agent's part to the node's status.
 func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	for id, p := range a.pops {
-		if p == nil {
+		if p == nil || p.isStandby {
 			continue
 		}
 		pop := &message.PopStatus{

@@ -60,8 +60,20 @@ type Pop struct {
 	Region   RegionID
 	Premium  bool
 	Price    money.Price
-	Agent    NodeID
+	// Agent is the PoP's pop-agent. StandbyAgent gets the same reports, and is empty if the PoP has none.
+	Agent, StandbyAgent NodeID
 }
+
+// ListAgents returns the pop-agents that p reports to, with the standby last.
+func (p *Pop) ListAgents() []NodeID {
+	if p.StandbyAgent == "" {
+		return []NodeID{p.Agent}
+	}
+	return []NodeID{p.Agent, p.StandbyAgent}
+}
+
+// ReportsTo reports whether agent is p's pop-agent or its standby.
+func (p *Pop) ReportsTo(agent NodeID) bool { return agent == p.Agent || agent == p.StandbyAgent }
 
 // Shard is a Raft group that decides for a part of one region's cohorts.
 type Shard struct {
@@ -151,6 +163,9 @@ func (t *Topology) indexNodes() {
 			pop := t.popByName[name]
 			node.PopIDs = append(node.PopIDs, pop)
 			t.Pops[pop].Agent = id
+		}
+		for _, name := range node.StandbyPops {
+			t.Pops[t.popByName[name]].StandbyAgent = id
 		}
 	}
 }

@@ -22,7 +22,7 @@ type Hooks struct {
 	OnRequest []func(*Exchange)
 	// OnReply sees each exchange that its edge answered, before the players take the directives. It must not retain it.
 	OnReply []func(*Exchange)
-	// OnPopReport may change a report's meter reading, and returns false to lose the report.
+	// OnPopReport may change a report's meter reading, and returns false to lose the report for both agents.
 	OnPopReport []func(*telemetry.PopReport) bool
 	// OnRecord sees each record of the history: an edge's when it is written, and the audit log's in Finish.
 	OnRecord []func(history.Record)
@@ -111,16 +111,20 @@ func (r *popReporter) Refuse() { r.queued, r.inFlight = append(r.inFlight, r.que
 
 func (s *Simulation) collectPopReports() {
 	t, reports := s.Cluster.GetTopology(), s.Plant.ReportPops(s.now)
+	for index := range reports {
+		if isLost := func(hook func(*telemetry.PopReport) bool) bool { return !hook(&reports[index]) }; slices.ContainsFunc(s.OnPopReport, isLost) {
+			continue
+		}
+		for _, reporter := range s.reporters {
+			if t.Pops[reports[index].Pop].ReportsTo(reporter.agent.ID) {
+				reporter.queued = append(reporter.queued, reports[index])
+			}
+		}
+	}
 	for _, reporter := range s.reporters {
 		reporter.queued = slices.DeleteFunc(reporter.queued, func(report telemetry.PopReport) bool {
 			return report.At < t.Windows.Origin+s.now-maxReportBacklog
 		})
-		for _, report := range reports {
-			isLost := func(hook func(*telemetry.PopReport) bool) bool { return !hook(&report) }
-			if t.Pops[report.Pop].Agent == reporter.agent.ID && !slices.ContainsFunc(s.OnPopReport, isLost) {
-				reporter.queued = append(reporter.queued, report)
-			}
-		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/sim/plant"
 	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -26,10 +27,9 @@ const (
 // popProcess simulates the PoPs of consecutive regions.
 type popProcess struct {
 	*Options
-	world   *plant.World
-	history *history.Writer
-	// reporters is keyed by pop-agent.
-	reporters map[topology.NodeID]*ingest.PopReporter
+	world    *plant.World
+	history  *history.Writer
+	reporter *ingest.PopFanout
 
 	mutex sync.Mutex
 	// pops is indexed by topology.PopID, and nil for the PoPs of other processes.
@@ -54,7 +54,7 @@ func RunPops(ctx context.Context, options Options) error {
 		return err
 	}
 	defer client.CloseIdleConnections()
-	p := &popProcess{Options: &options, world: options.buildWorld(), reporters: map[topology.NodeID]*ingest.PopReporter{}, sources: map[*source]bool{}}
+	p := &popProcess{Options: &options, world: options.buildWorld(), sources: map[*source]bool{}}
 	if p.history, err = history.Create(filepath.Join(options.OutputDirectory, "history"), fmt.Sprintf("pops-%d", options.Index)); err != nil {
 		return err
 	}
@@ -66,12 +66,9 @@ func RunPops(ctx context.Context, options Options) error {
 			continue
 		}
 		p.pops[id] = &sharedPop{Pop: plant.NewPop(p.world, id, p.history)}
-		if agent := p.world.Topology.Pops[id].Agent; p.reporters[agent] == nil {
-			reporter := ingest.NewPopReporter(client, pki.BuildBaseURL(p.world.Topology.FindNode(agent).PublicAddress), options.Logger)
-			p.reporters[agent] = reporter
-			background.Go(func() { reporter.Run(ctx) })
-		}
 	}
+	p.reporter = ingest.NewPopFanout(client, p.world.Topology, options.Logger)
+	background.Go(func() { p.reporter.Run(ctx) })
 	drained := make(chan struct{})
 	go p.acceptPlayers(ctx, drained)
 	openSecond := p.run(ctx)
@@ -135,19 +132,14 @@ func (p *popProcess) buildStatus(second int, lag clock.Millis) Status {
 }
 
 func (p *popProcess) sendReports(at clock.Millis) {
-	reportsByAgent := map[topology.NodeID][]ingest.NamedPopReport{}
-	for id, pop := range p.pops {
+	var reports []telemetry.PopReport
+	for _, pop := range p.pops {
 		if pop == nil {
 			continue
 		}
 		if popReport, isUp := pop.BuildReport(at); isUp {
-			agent := p.world.Topology.Pops[id].Agent
-			reportsByAgent[agent] = append(reportsByAgent[agent], ingest.NamedPopReport{Name: p.world.Pops[id].Name, Report: popReport})
+			reports = append(reports, popReport)
 		}
 	}
-	for agent, reporter := range p.reporters {
-		if reports := reportsByAgent[agent]; len(reports) > 0 {
-			reporter.Enqueue(reports...)
-		}
-	}
+	p.reporter.Enqueue(reports...)
 }

@@ -70,7 +70,7 @@ func (s *Scenario) buildNodes(cluster Cluster) []config.Node {
 			s.assignRegions(nodes)
 		}
 		if role == config.RolePopAgent {
-			s.assignPops(nodes)
+			s.assignPops(nodes, len(cluster.Sites))
 		}
 		all = append(all, nodes...)
 	}
@@ -103,12 +103,21 @@ func (s *Scenario) assignRegions(edges []config.Node) {
 }
 
 // assignPops spreads each region's PoPs over a few consecutive agents, so that no agent holds a whole region and
-// each has few regions.
-func (s *Scenario) assignPops(agents []config.Node) {
+// each has few regions. A PoP's standby is the next of its region's agents that is in another site.
+func (s *Scenario) assignPops(agents []config.Node, siteCount int) {
 	regionCount, popsPerRegion := s.Topology.Regions, s.Topology.CountPopsPerRegion()
 	agentsPerRegion := max(3, divideRoundingUp(len(agents), regionCount))
 	for index, pop := range s.ListPops() {
-		agent := &agents[(pop.Region*len(agents)/regionCount+index%popsPerRegion%agentsPerRegion)%len(agents)]
+		findAgent := func(position int) *config.Node {
+			return &agents[(pop.Region*len(agents)/regionCount+position%agentsPerRegion)%len(agents)]
+		}
+		agent := findAgent(index % popsPerRegion)
 		agent.Pops = append(agent.Pops, pop.Name)
+		for offset := 1; offset < agentsPerRegion; offset++ {
+			if standby := findAgent(index%popsPerRegion + offset); standby != agent && (standby.Site != agent.Site || siteCount == 1) {
+				standby.StandbyPops = append(standby.StandbyPops, pop.Name)
+				break
+			}
+		}
 	}
 }

@@ -66,6 +66,9 @@ func TestEveryClusterIsValidAndSurvivesTheLossOfASiteOrAnAgent(t *testing.T) {
 			for _, pop := range topo.Pops {
 				if int(pop.Region) == id {
 					agents[pop.Agent] = true
+					if standby := topo.FindNode(pop.StandbyAgent); standby == nil || standby.Site == topo.FindNode(pop.Agent).Site {
+						t.Fatalf("%s has the agent %s and the standby %q, expected two sites", pop.Name, pop.Agent, pop.StandbyAgent)
+					}
 				}
 			}
 			if len(sites) < 2 || len(agents) < 2 {

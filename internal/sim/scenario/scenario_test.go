@@ -71,6 +71,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 		"faults: [{at: 1s, type: kill, targets: [{role: edge, count: some}]}]":          "neither a positive integer nor all",
 		"faults: [{at: 1s, type: kill, targets: [{role: ledger, count: 4}]}]":           "4 is outside the range 1 to 3",
 		"faults: [{at: 1s, type: kill, targets: [{role: edge, leader: true}]}]":         "role edge has no leader",
+		"faults: [{at: 1s, type: kill, targets: [{role: edge, count: 1, site: x}]}]":    `no node with role edge is in site "x"`,
 		"faults: [{at: 1s, type: kill, targets: [{role: edge}]}]":                       "exactly one of count and leader",
 		"faults: [{at: 1s, type: clock_skew, targets: [{role: edge, count: 1}]}]":       "offset: is required",
 		"faults: [{at: 1s, type: pause, disk: old, targets: [{role: edge, count: 1}]}]": "valid only for type kill",

@@ -1,0 +1,36 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/sim/scenario"
+)
+
+// newSiteScenario returns three sites, of which one has a fault of faultType from the time at on.
+func newSiteScenario(duration, at time.Duration, faultType scenario.FaultType) *scenario.Scenario {
+	world := newScenario(duration)
+	world.Budget.CapRatio, world.Cluster.Edges, world.Cluster.Aggregators = 0.8, 3, 3
+	fault := scenario.Fault{At: at, Type: faultType}
+	for _, role := range config.Roles {
+		fault.Targets = append(fault.Targets, scenario.Target{Role: role, Count: scenario.CountAll, Site: "site-c"})
+	}
+	world.Faults = []scenario.Fault{fault}
+	return world
+}
+
+func TestLossOfASiteKeepsTheBitrateToTheEndOfTheWindow(t *testing.T) {
+	for _, faultType := range []scenario.FaultType{scenario.FaultKill, scenario.FaultPartition} {
+		t.Run(string(faultType), func(t *testing.T) {
+			t.Parallel()
+			result := startSystem(t, newSiteScenario(4*time.Minute, time.Minute, faultType), engine.Options{}).requirePromises()
+			before, last := computeMean(result, 40, 60, getBitrate), computeMean(result, 220, 240, getBitrate)
+			if last < 0.93*before || result.SpendRatio < 0.94 {
+				t.Errorf("the bitrate went from %.0f to %.0f kbit/s and %.3f of the cap was spent, expected a fall below 7%% and at least 0.94",
+					before, last, result.SpendRatio)
+			}
+		})
+	}
+}
