@@ -139,16 +139,16 @@ func (e *Endpoint) CountPeers(now clock.Millis, filter func(topology.NodeID) boo
 }
 
 // CountGainedPeers returns how many more of the recently heard peers that match filter would be proven within
-// clock.MaxSkew if the local clock were ahead by step. The result is negative if fewer would be.
-func (e *Endpoint) CountGainedPeers(now, step clock.Millis, filter func(topology.NodeID) bool) (gainedCount int) {
+// tolerance if the local clock were ahead by step. The result is negative if fewer would be.
+func (e *Endpoint) CountGainedPeers(now, step, tolerance clock.Millis, filter func(topology.NodeID) bool) (gainedCount int) {
 	for id, p := range e.peers {
 		if p.lastHeader == nil || now-p.receivedAt > peerTimeout || !filter(id) {
 			continue
 		}
-		if (offsetBounds{p.offset.lower - float64(step), p.offset.upper - float64(step)}).isInStep() {
+		if p.offset.isWithin(step, tolerance) {
 			gainedCount++
 		}
-		if p.offset.isInStep() {
+		if p.offset.isWithin(0, tolerance) {
 			gainedCount--
 		}
 	}

@@ -44,9 +44,11 @@ func (b offsetBounds) intersect(sample offsetBounds) offsetBounds {
 	return combined
 }
 
-func (b offsetBounds) isInStep() bool {
-	return b.lower >= -float64(clock.MaxSkew) && b.upper <= float64(clock.MaxSkew) && !b.isOutOfStep()
+func (b offsetBounds) isWithin(center, tolerance clock.Millis) bool {
+	return min(b.lower, b.upper) >= float64(center-tolerance) && max(b.lower, b.upper) <= float64(center+tolerance)
 }
+
+func (b offsetBounds) isInStep() bool { return b.isWithin(0, clock.MaxSkew) }
 
 func (b offsetBounds) isOutOfStep() bool {
 	return b.lower > float64(clock.MaxSkew) || b.upper < -float64(clock.MaxSkew)

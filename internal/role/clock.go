@@ -35,16 +35,18 @@ func (n *Node) needsClockReset() bool {
 	if agent, isAgent := n.core.(*popagent.Agent); isAgent && agent.WouldBeInStep(n.now, systemError) {
 		return true
 	}
-	for _, filter := range []func(topology.NodeID) bool{n.isPopAgent, func(topology.NodeID) bool { return true }} {
+	isAnyPeer := func(topology.NodeID) bool { return true }
+	for _, filter := range []func(topology.NodeID) bool{n.isPopAgent, isAnyPeer} {
 		// Latency leaves an offset near MaxSkew unproven either way, so a link can be unusable with no peer out of step.
-		if gainedCount := n.links.CountGainedPeers(n.now, systemError, filter); gainedCount != 0 {
+		if gainedCount := n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew, filter); gainedCount != 0 {
 			return gainedCount > 0
 		}
 		if inStepCount, outOfStepCount := n.links.CountPeers(n.now, filter); magnitude > clock.MaxSkew && outOfStepCount > inStepCount {
 			return true
 		}
 	}
-	return false
+	// Two nodes that are each over half the limit from the others would find their link unusable only when they need it.
+	return magnitude >= clock.MaxSkew/4 && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAnyPeer) > 0
 }
 
 func (n *Node) isPopAgent(id topology.NodeID) bool {

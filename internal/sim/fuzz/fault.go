@@ -3,7 +3,6 @@ package fuzz
 import (
 	"fmt"
 	"slices"
-	"sync"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
@@ -19,6 +18,8 @@ const (
 	ScopeLeader Scope = "leader"
 	ScopeSome   Scope = "some"
 	ScopeRole   Scope = "all"
+	// ScopeCluster is every process of every role.
+	ScopeCluster Scope = "cluster"
 )
 
 // Fault is one fault of a plan. It has its own seed, so removing another fault does not change its parameters.
@@ -112,6 +113,8 @@ func (r *run) selectTargets(g generator, fault Fault, aimedAt []*cluster.Process
 	g.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 	leader := r.cluster.FindLeader(fault.Role, 0)
 	switch {
+	case fault.Scope == ScopeCluster:
+		return r.cluster.ListProcesses()
 	case fault.Scope == ScopeRole:
 		return candidates
 	case fault.Scope == ScopeSome:
@@ -152,18 +155,8 @@ func injectClockOffset(_ *run, g generator, targets []*cluster.Process) (string,
 	return stepClocks(g, targets, g.drawTime(50, 2*clock.MaxSkew))
 }
 
-// injectClockJump sometimes hits every node, as a wrong time server does. Only the PoPs can then tell which clock is
-// right, so the pop-agents restart first and the others follow. That takes clusterResetTime beyond the correction.
-func injectClockJump(r *run, g generator, targets []*cluster.Process) (string, func()) {
-	const clusterResetTime = 5 * clock.Second
-	offset, correctedBy := g.drawLogTime(clock.Second, 2*clock.Hour), r.plan.HealedAt-clusterResetTime
-	if offset%5 != 0 || r.cluster.Now() >= correctedBy {
-		return stepClocks(g, targets, offset)
-	}
-	detail, undo := stepClocks(g, r.cluster.ListProcesses(), offset)
-	undo = sync.OnceFunc(undo)
-	r.cluster.Schedule(correctedBy, undo)
-	return "and all others " + detail, undo
+func injectClockJump(_ *run, g generator, targets []*cluster.Process) (string, func()) {
+	return stepClocks(g, targets, g.drawLogTime(clock.Second, 2*clock.Hour))
 }
 
 func injectClockDrift(_ *run, g generator, targets []*cluster.Process) (string, func()) {

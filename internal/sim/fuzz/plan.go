@@ -27,6 +27,8 @@ type Plan struct {
 	Faults          []Fault
 	// HealedAt is when the last fault and the last event have ended.
 	HealedAt clock.Millis
+	// ResetTime is how much later the recovery starts.
+	ResetTime clock.Millis
 }
 
 // generator draws the values of a plan or a fault.
@@ -73,6 +75,14 @@ func NewPlan(seed uint64) *Plan {
 	case 2:
 		p.moveToEndOfLongWindow(g)
 	}
+	for index := range p.Faults {
+		// A wrong time server hits every node. Only the PoPs can then tell which clock is right, so the pop-agents
+		// restart first and the others follow.
+		if fault := &p.Faults[index]; fault.name == "clock jump" && g.drawChance(0.2) {
+			fault.Scope, p.ResetTime = ScopeCluster, 5*clock.Second
+		}
+	}
+	p.Scenario.Duration += p.ResetTime.Duration()
 	return p
 }
 
