@@ -14,6 +14,19 @@ overlapping faults, and a failure is only useful if it can be replayed. A seed a
 | A resumed process | At first it read its whole backlog and then flushed. A woken leader then always learned of its successor before it published, so the stale batch that fencing exists for would never have been sent. | It flushes after each queued message. |
 | Audit times | They are on the leader's clock, which may be 250 ms off, and fencing has a margin of 100 ms. | The simulator records each leader's clock error and converts them. |
 
+Ten minutes of 100,000 viewers took 47 to 64 s on 8 cores. The sum over all quanta of the slowest node's CPU time, for
+120 s of `herd`, shows why, and what more nodes gain:
+
+| Nodes | CPU of all nodes | Critical path |
+|---|---|---|
+| 4 edges, 3 controllers, 2 aggregators | 17.3 s | 5.3 s |
+| 8 controllers and 8 aggregators | 19.8 s | 4.0 s |
+| 8 edges as well | 19.9 s | 3.1 s |
+
+`steer sim` spreads controllers, aggregators and pop-agents, and leaves the edges, whose number affects the results. On
+`budget-partition` the bitrate went from 3,577 to 3,574 kbit/s. Overlapping the roles in time would gain little: planning
+comes in one burst a second.
+
 Before the planner existed, a seed cost 0.12 CPU-s: half in Raft, and a tenth in parsing settings. With it, 0.2 CPU-s.
 
 ## What the checks can see
@@ -51,6 +64,8 @@ below were first found by such seeds.
 | 508, 867, 1946, 1950 | Links stayed dead after the clock was corrected. | With latency, an offset near 250 ms is proven neither within nor beyond the limit. The node saw no reason to restart, and slewed at 0.5 ms/s. | A node restarts if its system clock would restore more links than it loses. |
 | 19 and 7 others | After a clock error on all nodes, no tokens 21 s after the correction. | A pop-agent waited 10 s before it doubted its clock. | It restarts as soon as the PoPs agree with its system clock. |
 | 2649, 3201, 3478, 5857 | A healed link stayed unusable until its last delayed message had arrived. | A node echoed the header that arrived last, which gave its peer a loose bound. | It echoes the one that was sent last. |
+| 14462, 17301 | Recovery from several clock offsets took 5.5 s. | Two nodes were each within 250 ms of the majority, and not of each other. They found out only when one became leader, and then both restarted. | A node restarts once its system clock is within 125 ms of more peers than its steady clock is. |
+| 1255 of a generator limited to clock faults, kills and delays | A group with a leader committed nothing for 10 s after the last fault. | A follower's delayed messages carried its old generation. Each one, and each current one after it, made the leader discard all acknowledgements. | A replica drops an overtaken message of another generation. |
 | 3491 | A fresh decision took 5.6 s. | An aggregator refused summaries for 2 s after a region's first event, even if it had been running for long. | It waits only after its own start. |
 | A scripted test | With no controller, 21% of a region stalled when a PoP died, and recovery took 51 s. | Premium paths are barred without fresh leases, the standard ones were full, and only the planner made room. | The region's sessions step down one rung while any is stranded: 16 s, of which 14 s are the adverts' notice. |
 
@@ -68,9 +83,10 @@ Each of these failed seeds without a bug in the product.
 - The readiness check sampled one instant, which fell in a planned leadership transfer (3227).
 - The oracle credited a restarted edge with its predecessor's allowance if no ledger was up to hear its request (3587).
 - When every node has started with the same wrong clock, the pop-agents restart first and the rest follow, which cannot
-  fit in 5 s. That one fault ends 5 s before the others.
+  fit in 5 s. A plan with that fault gets 5 s more. Ending only that fault 5 s early was not enough, because the pop-agents may be
+  down meanwhile.
 
 ## Limits
 
 A seed keeps its number but not its schedule when the generator or the product's timing changes. The list of failed
-seeds is therefore weak protection. So all but two of the bugs above (seeds 19 and 3491) also have a scripted test.
+seeds is therefore weak protection. So all but three of the bugs above (seeds 19, 3491 and 14462) also have a scripted test.

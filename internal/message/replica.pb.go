@@ -248,7 +248,9 @@ type ReplicaBatch struct {
 	// led_group_count is the number of groups that the sender leads.
 	LedGroupCount uint32 `protobuf:"varint,2,opt,name=led_group_count,json=ledGroupCount,proto3" json:"led_group_count,omitempty"`
 	// resigning is set by a host that is about to stop, and accepts no leadership.
-	Resigning     bool `protobuf:"varint,3,opt,name=resigning,proto3" json:"resigning,omitempty"`
+	Resigning bool `protobuf:"varint,3,opt,name=resigning,proto3" json:"resigning,omitempty"`
+	// sent_at_ms lets the receiver recognize a batch that a later one has overtaken.
+	SentAtMs      int64 `protobuf:"varint,4,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *ReplicaBatch) GetResigning() bool {
 		return x.Resigning
 	}
 	return false
+}
+
+func (x *ReplicaBatch) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
 }
 
 // GroupMessage is a message between two replicas of one group. Without a body, it announces a generation.
@@ -1027,11 +1036,13 @@ const file_replica_proto_rawDesc = "" +
 	"\x04vote\x18\x03 \x01(\x06R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1a\n" +
 	"\bfounding\x18\x05 \x01(\bR\bfounding\x12$\n" +
-	"\x0erestored_at_ms\x18\x06 \x01(\x03R\frestoredAtMs\"\x85\x01\n" +
+	"\x0erestored_at_ms\x18\x06 \x01(\x03R\frestoredAtMs\"\xa3\x01\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\bmessages\x18\x01 \x03(\v2\x13.steer.GroupMessageR\bmessages\x12&\n" +
 	"\x0fled_group_count\x18\x02 \x01(\rR\rledGroupCount\x12\x1c\n" +
-	"\tresigning\x18\x03 \x01(\bR\tresigning\"\xf8\x02\n" +
+	"\tresigning\x18\x03 \x01(\bR\tresigning\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\x04 \x01(\x03R\bsentAtMs\"\xf8\x02\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +

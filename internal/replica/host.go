@@ -54,6 +54,8 @@ type Host struct {
 type hostPeer struct {
 	ledGroupCount int
 	resigning     bool
+	// sentAt is the peer's time of that batch, or the receiver's if that is earlier.
+	sentAt clock.Millis
 }
 
 // Open starts the recovery of each of groups that has env.Self as a member, or state on this node. groups lists all
@@ -158,11 +160,18 @@ func (h *Host) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 		return
 	}
 	h.run(now, func() {
-		h.peers[from] = hostPeer{int(batch.LedGroupCount), batch.Resigning}
+		isOvertaken := clock.Millis(batch.SentAtMs) < h.peers[from].sentAt
+		if !isOvertaken {
+			h.peers[from] = hostPeer{int(batch.LedGroupCount), batch.Resigning, min(clock.Millis(batch.SentAtMs), now)}
+		}
 		for _, received := range batch.Messages {
 			// A node outside the placement may still be a member, whose answer a recovering replica needs.
-			if _, ok := h.placement[GroupID(received.Group)]; ok {
-				h.ensureGroup(GroupID(received.Group)).receive(from, received)
+			if _, ok := h.placement[GroupID(received.Group)]; !ok {
+				continue
+			}
+			// Each change of generation discards all acknowledgements, so a stream of old ones would stop all commits.
+			if g := h.ensureGroup(GroupID(received.Group)); !isOvertaken || received.Generation == g.getPeer(from).generation {
+				g.receive(from, received)
 			}
 		}
 	})

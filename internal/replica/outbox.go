@@ -41,7 +41,9 @@ func (h *Host) sendBatches() {
 	}
 	ledGroupCount := uint32(h.CountLedGroups())
 	for _, batch := range h.outbox.batches {
-		h.env.Send(batch.to, &message.ReplicaBatch{Messages: batch.messages, LedGroupCount: ledGroupCount, Resigning: h.resigning})
+		h.env.Send(batch.to, &message.ReplicaBatch{
+			Messages: batch.messages, LedGroupCount: ledGroupCount, Resigning: h.resigning, SentAtMs: int64(h.now),
+		})
 	}
 	clear(h.outbox.batches)
 	clear(h.outbox.openIndex)

@@ -14,7 +14,7 @@ var failedSeeds = []uint64{
 	7, 14, 34, 35, 46, 57, 64, 66, 69, 86, 113, 119, 155, 159, 160, 169, 171, 173, 196, 203, 234, 256, 280, 298, 308, 313, 314,
 	317, 348, 363, 369, 394, 395,
 	// A clock offset near the limit left links unusable.
-	508, 867, 1946, 1950, 14462,
+	508, 867, 1946, 1950, 14462, 17301,
 	// An aggregator waited for its window to fill after each silence.
 	3491,
 	// A leader planned a hold from a state that its pending record then changed.

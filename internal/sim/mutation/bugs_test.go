@@ -100,6 +100,8 @@ var removedGuards = []removedGuard{
 	{mutation{name: "edge keeps its joiners", edits: []edit{
 		{"edge/reports.go", "directive.UseSibling = e.siblings.shouldRedirect(", "_ = e.siblings.shouldRedirect("}}},
 		"TestHazard19", "of the viewers are stalled"},
+	{mutation{name: "old generations count", edits: []edit{{"replica/host.go", "!isOvertaken || received.Generation", "true || received.Generation"}}},
+		"TestDelayedMessagesOfAnOldGeneration", "liveness: "},
 	{mutation{name: "rollback goes unnoticed", edits: []edit{{"controller/controller.go", "l.detectRollback(now, edge, position)", "_, _ = now, l"}}},
 		"TestHazard25", "--- FAIL"},
 }

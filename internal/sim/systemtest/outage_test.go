@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -103,5 +104,29 @@ func TestNodesRecoverFromAClockOffsetNearTheLimit(t *testing.T) {
 		}, role)
 		s.oracle.ExpectRecovery(10 * second)
 		s.requirePromises()
+	}
+}
+
+func TestDelayedMessagesOfAnOldGenerationDoNotStopCommits(t *testing.T) {
+	t.Parallel()
+	world := newScenario(42 * time.Second)
+	world.Audience.PeakViewers, world.Cluster.Shards, world.Topology.Regions = 500, 1, 1
+	s := startSystem(t, world, engine.Options{})
+	// A round trip is longer than the heartbeat interval, so it always spans an old message.
+	s.Cluster.SetLatency(60, 0)
+	s.RunUntil(5 * second)
+	leader := s.Cluster.FindLeader(config.RoleController, 0)
+	followers := slices.DeleteFunc(s.Cluster.ListProcesses(config.RoleController), func(p *cluster.Process) bool { return p == leader })
+	// The restart of one follower changes the generation of the other, whose older messages arrive until 33 s.
+	s.Cluster.ScheduleFault(5*second, 14*second, func() func() {
+		return s.Cluster.AddLinkFault(cluster.LinkFault{From: followers[:1], To: []*cluster.Process{leader}, Delay: 14 * second})
+	})
+	s.Cluster.ScheduleFault(18*second, second, followers[1].Kill)
+	s.oracle.ExpectRecovery(19 * second)
+	s.RunUntil(21 * second)
+	getLongestGap := s.watchFreshBatches()
+	s.requirePromises()
+	if gap := getLongestGap(); gap > 2*second {
+		t.Errorf("the shard had no fresh batch for %d ms", gap)
 	}
 }
