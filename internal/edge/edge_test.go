@@ -246,3 +246,14 @@ func TestWaitingJoinerIsForwardedOnlyWithAMeasurement(t *testing.T) {
 		}
 	}
 }
+
+// The edge started with its clock an hour behind, so a ceiling that has run out at the player looks valid to it.
+func TestEdgeWithASlowClockDoesNotRestoreAnExpiredCeiling(t *testing.T) {
+	f := newFixture(1)
+	f.advance(10 * clock.Second)
+	report := f.buildPlayingReport(1)
+	report.HeldIssuedAt, report.Held.HoldUntil = f.now+clock.Hour-30*clock.Second, f.now+clock.Hour-20*clock.Second
+	if directive := f.exchange(report); directive.Ceiling.Kbps != 365 {
+		t.Errorf("the ceiling is %d kbit/s with no lease, expected the 365 kbit/s that the player has stepped down to", directive.Ceiling.Kbps)
+	}
+}

@@ -3,6 +3,7 @@ package edge
 import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/dispatch"
+	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/lease"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
@@ -86,6 +87,9 @@ func (e *Edge) limitMoveCost(now clock.Millis, request *dispatch.Request, target
 // one, that is the rung that it plays.
 func findHeldRung(now clock.Millis, ladder topology.Ladder, report *player.Report) int {
 	switch {
+	case report.Held.Kbps != 0 && report.HeldIssuedAt > now+escrow.Guard:
+		// This edge's clock or the issuer's is wrong, so the ceiling may have expired at any time.
+		return 0
 	case report.Held.Kbps != 0:
 		return report.Held.RungAt(ladder, now)
 	case report.Path != topology.NoPop && report.Flags&player.HasBitrate != 0:
