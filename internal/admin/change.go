@@ -31,6 +31,9 @@ const (
 func (s *server) makeChange(ctx context.Context, change Change, edit func(*settings.Draft) error) (*ChangeResult, error) {
 	s.changeMutex.Lock()
 	defer s.changeMutex.Unlock()
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
 	var base *settings.Settings
 	var now clock.Millis
 	s.host.Do(func(instant clock.Millis, n *role.Node) {
@@ -76,8 +79,7 @@ func buildVersion(base *settings.Settings, now clock.Millis, change Change, edit
 func (s *server) commitVersion(ctx context.Context, encoded *message.Settings) (err error) {
 	s.host.Do(func(now clock.Millis, n *role.Node) { err = getLedger(n).ProposeSettings(now, encoded) })
 	if err != nil {
-		return huma.Error503ServiceUnavailable(fmt.Sprintf(
-			"nothing was changed, because the ledger has no leader that can commit (%v); a freeze needs none", err))
+		return newLeaderlessError(err)
 	}
 	var committed *message.Settings
 	if err := waitForCommit(ctx, func() bool {
@@ -90,6 +92,26 @@ func (s *server) commitVersion(ctx context.Context, encoded *message.Settings) (
 		return huma.Error409Conflict(settings.ErrVersionConflict.Error() + "; check the settings history, and try again")
 	}
 	return nil
+}
+
+// confirmLeadership returns nil once this ledger is known to have every acknowledged version of the settings.
+func (s *server) confirmLeadership(ctx context.Context) (err error) {
+	var isPassed func() bool
+	if s.host.Do(func(now clock.Millis, n *role.Node) { isPassed, err = getLedger(n).ProposeReadBarrier(now) }); err != nil {
+		return newLeaderlessError(err)
+	}
+	if waitForCommit(ctx, func() (isConfirmed bool) {
+		s.host.Do(func(clock.Millis, *role.Node) { isConfirmed = isPassed() })
+		return isConfirmed
+	}) != nil {
+		return newLeaderlessError(fmt.Errorf("no quorum within %v", commitTimeout))
+	}
+	return nil
+}
+
+func newLeaderlessError(cause error) error {
+	return huma.Error503ServiceUnavailable(fmt.Sprintf(
+		"nothing was changed, because the ledger has no leader that can commit (%v); a freeze and the status need none", cause))
 }
 
 func waitForCommit(ctx context.Context, isApplied func() bool) error {

@@ -160,7 +160,7 @@ func (s *server) forwardToLeader(ctx huma.Context, next func(huma.Context)) {
 			http.Error(writer, fmt.Sprintf("the leader, %s, did not answer (%v); %s", leader, err, unknownOutcome), http.StatusBadGateway)
 		},
 	}
-	forwardContext, cancel := context.WithTimeout(request.Context(), acknowledgeDuration.Duration()+commitTimeout+peerTimeout)
+	forwardContext, cancel := context.WithTimeout(request.Context(), acknowledgeDuration.Duration()+2*commitTimeout+peerTimeout)
 	defer cancel()
 	proxy.ServeHTTP(writer, request.WithContext(forwardContext))
 }

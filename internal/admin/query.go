@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,8 +44,13 @@ func (s *server) getTimeline(_ context.Context, query *timelineQuery) ([]status.
 	return timeline[first:], nil
 }
 
-func (s *server) getOverrides(context.Context, *struct{}) (overrides []status.Override, _ error) {
-	s.host.Do(func(now clock.Millis, n *role.Node) { overrides = status.ListOverrides(now, n.Settings()) })
+func (s *server) getOverrides(ctx context.Context, _ *struct{}) (overrides []status.Override, _ error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	s.host.Do(func(now clock.Millis, n *role.Node) {
+		overrides = status.ListOverrides(now, cmp.Or(getLedger(n).GetHistory().GetCurrent(), n.Settings()))
+	})
 	return overrides, nil
 }
 
@@ -68,7 +74,10 @@ func newVersion(encoded *message.Settings) Version {
 		Reason: encoded.Reason, Changes: append([]string{}, encoded.Changes...)}
 }
 
-func (s *server) getHistory(context.Context, *struct{}) ([]Version, error) {
+func (s *server) getHistory(ctx context.Context, _ *struct{}) ([]Version, error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
 	history := []Version{}
 	for _, encoded := range s.listVersions() {
 		history = append(history, newVersion(encoded))
@@ -80,7 +89,10 @@ type versionQuery struct {
 	Version uint64 `query:"version" doc:"The default is the newest."`
 }
 
-func (s *server) getSettings(_ context.Context, query *versionQuery) (Version, error) {
+func (s *server) getSettings(ctx context.Context, query *versionQuery) (Version, error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return Version{}, err
+	}
 	encoded, err := findVersion(s.listVersions(), query.Version)
 	if err != nil {
 		return Version{}, err

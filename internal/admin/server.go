@@ -170,9 +170,9 @@ func (s *server) registerOperations(api huma.API, nodeRole config.Role) {
 	register(r, route{get, pathDecisions, "getDecisions", "Explain a cohort's decisions", ledger, readAccess, false}, s.getDecisions)
 	register(r, route{get, pathSpend, "getSpend", "Get the spend by window and provider", ledger, readAccess, false}, s.getSpend)
 	registerRaw(r, route{get, pathSpendCSV, "getSpendCSV", "Get the spend as CSV", ledger, readAccess, false}, s.getSpendCSV)
-	register(r, route{get, pathSettings, "getSettings", "Get one version of the deployment file", ledger, readAccess, false}, s.getSettings)
-	register(r, route{get, pathHistory, "getHistory", "List the retained settings versions", ledger, readAccess, false}, s.getHistory)
-	register(r, route{get, pathOverrides, "getOverrides", "List the active overrides", ledger, readAccess, false}, s.getOverrides)
+	register(r, route{get, pathSettings, "getSettings", "Get one version of the deployment file", ledger, readAccess, true}, s.getSettings)
+	register(r, route{get, pathHistory, "getHistory", "List the retained settings versions", ledger, readAccess, true}, s.getHistory)
+	register(r, route{get, pathOverrides, "getOverrides", "List the active overrides", ledger, readAccess, true}, s.getOverrides)
 
 	register(r, route{post, pathOverrides, "addOverride", "Drain, forbid, pin or limit", ledger, writeAccess, true}, s.addOverride)
 	register(r, route{post, pathUndo, "undoOverride", "End an override", ledger, writeAccess, true}, s.undoOverride)

@@ -16,6 +16,20 @@ func (l *Ledger) FindLeader() topology.NodeID {
 	return ""
 }
 
+// ProposeReadBarrier proposes a record that changes nothing. Once isPassed reports true, the replica's state has every
+// change that was acknowledged before this call. isPassed must be serialized with the other calls of the core.
+func (l *Ledger) ProposeReadBarrier(now clock.Millis) (isPassed func() bool, err error) {
+	barrier := &message.LedgerRecord{Change: &message.LedgerRecord_ReadBarrier{ReadBarrier: &message.ReadBarrier{}}}
+	if err := l.propose(now, barrier); err != nil {
+		return nil, err
+	}
+	proposed := l.host.ListStatus()[0]
+	return func() bool {
+		term, leading := l.host.GetLeadership(Group)
+		return leading && term == proposed.Term && l.host.ListStatus()[0].AppliedIndex >= proposed.LastIndex
+	}, nil
+}
+
 // FillStatus adds the ledger's part to the node's status.
 func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	result.UnreadyReason = replica.FindUnreadyReason(l.host.ListStatus())

@@ -30,6 +30,7 @@ type LedgerRecord struct {
 	//	*LedgerRecord_Round
 	//	*LedgerRecord_Halt
 	//	*LedgerRecord_Resume
+	//	*LedgerRecord_ReadBarrier
 	Change        isLedgerRecord_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +109,15 @@ func (x *LedgerRecord) GetResume() *Resume {
 	return nil
 }
 
+func (x *LedgerRecord) GetReadBarrier() *ReadBarrier {
+	if x != nil {
+		if x, ok := x.Change.(*LedgerRecord_ReadBarrier); ok {
+			return x.ReadBarrier
+		}
+	}
+	return nil
+}
+
 type isLedgerRecord_Change interface {
 	isLedgerRecord_Change()
 }
@@ -128,6 +138,10 @@ type LedgerRecord_Resume struct {
 	Resume *Resume `protobuf:"bytes,4,opt,name=resume,proto3,oneof"`
 }
 
+type LedgerRecord_ReadBarrier struct {
+	ReadBarrier *ReadBarrier `protobuf:"bytes,5,opt,name=read_barrier,json=readBarrier,proto3,oneof"`
+}
+
 func (*LedgerRecord_Settings) isLedgerRecord_Change() {}
 
 func (*LedgerRecord_Round) isLedgerRecord_Change() {}
@@ -135,6 +149,45 @@ func (*LedgerRecord_Round) isLedgerRecord_Change() {}
 func (*LedgerRecord_Halt) isLedgerRecord_Change() {}
 
 func (*LedgerRecord_Resume) isLedgerRecord_Change() {}
+
+func (*LedgerRecord_ReadBarrier) isLedgerRecord_Change() {}
+
+// ReadBarrier changes nothing. Its commit proves that its proposer still led, and so had every acknowledged change.
+type ReadBarrier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBarrier) Reset() {
+	*x = ReadBarrier{}
+	mi := &file_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBarrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBarrier) ProtoMessage() {}
+
+func (x *ReadBarrier) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBarrier.ProtoReflect.Descriptor instead.
+func (*ReadBarrier) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
 
 // Round is one settlement and its grants. It is dropped unless base_ms and settings_version match the state.
 type Round struct {
@@ -156,7 +209,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +221,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +234,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Round) GetBaseMs() int64 {
@@ -247,7 +300,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +312,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +325,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grant) GetEdge() string {
@@ -323,7 +376,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +388,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +401,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Halt) GetTerm() uint64 {
@@ -384,7 +437,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +449,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +462,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resume) GetAtMs() int64 {
@@ -447,7 +500,7 @@ type MeterState struct {
 
 func (x *MeterState) Reset() {
 	*x = MeterState{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +512,7 @@ func (x *MeterState) String() string {
 func (*MeterState) ProtoMessage() {}
 
 func (x *MeterState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +525,7 @@ func (x *MeterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterState.ProtoReflect.Descriptor instead.
 func (*MeterState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MeterState) GetCheckpointMs() int64 {
@@ -514,7 +567,7 @@ type PopMeter struct {
 
 func (x *PopMeter) Reset() {
 	*x = PopMeter{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +579,7 @@ func (x *PopMeter) String() string {
 func (*PopMeter) ProtoMessage() {}
 
 func (x *PopMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +592,7 @@ func (x *PopMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopMeter.ProtoReflect.Descriptor instead.
 func (*PopMeter) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PopMeter) GetReading() *MeterReading {
@@ -568,7 +621,7 @@ type EdgeEstimate struct {
 
 func (x *EdgeEstimate) Reset() {
 	*x = EdgeEstimate{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +633,7 @@ func (x *EdgeEstimate) String() string {
 func (*EdgeEstimate) ProtoMessage() {}
 
 func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +646,7 @@ func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeEstimate.ProtoReflect.Descriptor instead.
 func (*EdgeEstimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EdgeEstimate) GetEdge() string {
@@ -633,7 +686,7 @@ type WindowSpend struct {
 
 func (x *WindowSpend) Reset() {
 	*x = WindowSpend{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +698,7 @@ func (x *WindowSpend) String() string {
 func (*WindowSpend) ProtoMessage() {}
 
 func (x *WindowSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +711,7 @@ func (x *WindowSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSpend.ProtoReflect.Descriptor instead.
 func (*WindowSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WindowSpend) GetWindow() int64 {
@@ -705,7 +758,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +770,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +783,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Account) GetEdge() string {
@@ -799,7 +852,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +864,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +877,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -887,13 +940,15 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\"\xb9\x01\n" +
+	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\"\xf2\x01\n" +
 	"\fLedgerRecord\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x0f.steer.SettingsH\x00R\bsettings\x12$\n" +
 	"\x05round\x18\x02 \x01(\v2\f.steer.RoundH\x00R\x05round\x12!\n" +
 	"\x04halt\x18\x03 \x01(\v2\v.steer.HaltH\x00R\x04halt\x12'\n" +
-	"\x06resume\x18\x04 \x01(\v2\r.steer.ResumeH\x00R\x06resumeB\b\n" +
-	"\x06change\"\xfc\x01\n" +
+	"\x06resume\x18\x04 \x01(\v2\r.steer.ResumeH\x00R\x06resume\x127\n" +
+	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrierB\b\n" +
+	"\x06change\"\r\n" +
+	"\vReadBarrier\"\xfc\x01\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
@@ -968,50 +1023,52 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),    // 0: steer.LedgerRecord
-	(*Round)(nil),           // 1: steer.Round
-	(*Grant)(nil),           // 2: steer.Grant
-	(*Halt)(nil),            // 3: steer.Halt
-	(*Resume)(nil),          // 4: steer.Resume
-	(*MeterState)(nil),      // 5: steer.MeterState
-	(*PopMeter)(nil),        // 6: steer.PopMeter
-	(*EdgeEstimate)(nil),    // 7: steer.EdgeEstimate
-	(*WindowSpend)(nil),     // 8: steer.WindowSpend
-	(*Account)(nil),         // 9: steer.Account
-	(*LedgerSnapshot)(nil),  // 10: steer.LedgerSnapshot
-	(*Settings)(nil),        // 11: steer.Settings
-	(*Commitment)(nil),      // 12: steer.Commitment
-	(*Schedule)(nil),        // 13: steer.Schedule
-	(*MeterReading)(nil),    // 14: steer.MeterReading
-	(*SettingsHistory)(nil), // 15: steer.SettingsHistory
+	(*ReadBarrier)(nil),     // 1: steer.ReadBarrier
+	(*Round)(nil),           // 2: steer.Round
+	(*Grant)(nil),           // 3: steer.Grant
+	(*Halt)(nil),            // 4: steer.Halt
+	(*Resume)(nil),          // 5: steer.Resume
+	(*MeterState)(nil),      // 6: steer.MeterState
+	(*PopMeter)(nil),        // 7: steer.PopMeter
+	(*EdgeEstimate)(nil),    // 8: steer.EdgeEstimate
+	(*WindowSpend)(nil),     // 9: steer.WindowSpend
+	(*Account)(nil),         // 10: steer.Account
+	(*LedgerSnapshot)(nil),  // 11: steer.LedgerSnapshot
+	(*Settings)(nil),        // 12: steer.Settings
+	(*Commitment)(nil),      // 13: steer.Commitment
+	(*Schedule)(nil),        // 14: steer.Schedule
+	(*MeterReading)(nil),    // 15: steer.MeterReading
+	(*SettingsHistory)(nil), // 16: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	11, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
-	1,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
-	3,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
-	4,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
-	2,  // 4: steer.Round.grants:type_name -> steer.Grant
-	5,  // 5: steer.Round.meter:type_name -> steer.MeterState
-	12, // 6: steer.Grant.commitment:type_name -> steer.Commitment
-	13, // 7: steer.Grant.schedule:type_name -> steer.Schedule
-	6,  // 8: steer.MeterState.pops:type_name -> steer.PopMeter
-	7,  // 9: steer.MeterState.edges:type_name -> steer.EdgeEstimate
-	8,  // 10: steer.MeterState.windows:type_name -> steer.WindowSpend
-	14, // 11: steer.PopMeter.reading:type_name -> steer.MeterReading
-	13, // 12: steer.Account.granted:type_name -> steer.Schedule
-	13, // 13: steer.Account.liability:type_name -> steer.Schedule
-	13, // 14: steer.Account.inherited:type_name -> steer.Schedule
-	15, // 15: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	9,  // 16: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	5,  // 17: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 18: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
+	4,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
+	5,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
+	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
+	3,  // 5: steer.Round.grants:type_name -> steer.Grant
+	6,  // 6: steer.Round.meter:type_name -> steer.MeterState
+	13, // 7: steer.Grant.commitment:type_name -> steer.Commitment
+	14, // 8: steer.Grant.schedule:type_name -> steer.Schedule
+	7,  // 9: steer.MeterState.pops:type_name -> steer.PopMeter
+	8,  // 10: steer.MeterState.edges:type_name -> steer.EdgeEstimate
+	9,  // 11: steer.MeterState.windows:type_name -> steer.WindowSpend
+	15, // 12: steer.PopMeter.reading:type_name -> steer.MeterReading
+	14, // 13: steer.Account.granted:type_name -> steer.Schedule
+	14, // 14: steer.Account.liability:type_name -> steer.Schedule
+	14, // 15: steer.Account.inherited:type_name -> steer.Schedule
+	16, // 16: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	10, // 17: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	6,  // 18: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	4,  // 19: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1026,6 +1083,7 @@ func file_ledger_proto_init() {
 		(*LedgerRecord_Round)(nil),
 		(*LedgerRecord_Halt)(nil),
 		(*LedgerRecord_Resume)(nil),
+		(*LedgerRecord_ReadBarrier)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1033,7 +1091,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
