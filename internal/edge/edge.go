@@ -108,7 +108,7 @@ func (e *Edge) Tick(now clock.Millis) {
 		hasTokens:    now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches:   now-e.leases.appliedAt <= cutOffTimeout,
 		hasAllowance: e.wallet.IsConfirmed(now),
-	})
+	}, e.wallet.HasExcessSeats())
 }
 
 // Drain makes every later directive send its player to a sibling, ahead of a shutdown.

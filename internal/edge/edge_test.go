@@ -179,6 +179,7 @@ func TestUnconfirmedBudgetKeepsAMoveWithinTheSessionsCost(t *testing.T) {
 
 func TestHazard16RepeatedReplyNeedsAnotherToken(t *testing.T) {
 	f := newFixture(1)
+	f.grantMoney()
 	joiner := player.Report{Session: 1, Path: topology.NoPop, Flags: player.Starting}
 	for attempt, test := range []struct {
 		usedLimit int64
@@ -255,5 +256,44 @@ func TestEdgeWithASlowClockDoesNotRestoreAnExpiredCeiling(t *testing.T) {
 	report.HeldIssuedAt, report.Held.HoldUntil = f.now+clock.Hour-30*clock.Second, f.now+clock.Hour-20*clock.Second
 	if directive := f.exchange(report); directive.Ceiling.Kbps != 365 {
 		t.Errorf("the ceiling is %d kbit/s with no lease, expected the 365 kbit/s that the player has stepped down to", directive.Ceiling.Kbps)
+	}
+}
+
+// The ledger reserves an edge's prepaid seats once, however often the edge restarts while the ledger is unreachable.
+func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidSeats(t *testing.T) {
+	for _, doSessionsReturn := range []bool{false, true} {
+		env, outbox := nodetest.NewEnvironment("edge-2", 99)
+		sibling := &fixture{now: nodetest.Start, edge: New(env, nil), outbox: outbox}
+		seatCount := env.Settings.Topology.FindNode("edge-1").PrepaidSeats
+		var playing []uint64
+		for incarnation := range uint64(5) {
+			env, outbox := nodetest.NewEnvironment("edge-1", incarnation+1)
+			env.StartedAt = sibling.now
+			f := &fixture{now: sibling.now, edge: New(env, nil), outbox: outbox}
+			adopter, adopted := sibling, playing
+			if doSessionsReturn {
+				adopter = f
+			}
+			for second := range uint64(10) {
+				f.advance(clock.Second)
+				sibling.advance(clock.Second)
+				for _, sent := range nodetest.Take[*message.EdgeHealth](sibling.outbox) {
+					f.edge.Receive(f.now, "edge-2", sent.Payload)
+				}
+				f.grantTokens(nodetest.AlphaPop, 1e9)
+				for index := range uint64(seatCount) {
+					session := incarnation<<40 | second<<32 | index
+					if f.exchange(player.Report{Session: session, Path: topology.NoPop}).MoveTo != topology.NoPop {
+						playing = append(playing, session)
+					}
+				}
+				for _, session := range adopted {
+					adopter.exchange(adopter.buildPlayingReport(session))
+				}
+			}
+		}
+		if limit := 2 * seatCount; len(playing) == 0 || len(playing) > limit {
+			t.Errorf("sessions return %t: %d joins, expected 1 to the %d prepaid seats of both edges", doSessionsReturn, len(playing), limit)
+		}
 	}
 }

@@ -44,9 +44,10 @@ type siblingTracker struct {
 }
 
 type sibling struct {
-	id      topology.NodeID
-	health  health
-	heardAt clock.Millis
+	id             topology.NodeID
+	health         health
+	heardAt        clock.Millis
+	hasExcessSeats bool
 }
 
 func newSiblingTracker(env node.Environment) *siblingTracker {
@@ -71,11 +72,11 @@ func (s *siblingTracker) reconfigure(t *topology.Topology) {
 
 func (s *siblingTracker) record(now clock.Millis, from topology.NodeID, reported *message.EdgeHealth) {
 	if index := slices.IndexFunc(s.siblings, func(other sibling) bool { return other.id == from }); index >= 0 {
-		s.siblings[index] = sibling{from, health{reported.HasTokens, reported.HasBatches, reported.HasAllowance}, now}
+		s.siblings[index] = sibling{from, health{reported.HasTokens, reported.HasBatches, reported.HasAllowance}, now, reported.HasExcessSeats}
 	}
 }
 
-func (s *siblingTracker) update(now clock.Millis, own health) {
+func (s *siblingTracker) update(now clock.Millis, own health, hasExcessSeats bool) {
 	if s.draining {
 		own = health{}
 	}
@@ -89,7 +90,9 @@ func (s *siblingTracker) update(now clock.Millis, own health) {
 	trackSince(&s.isolatedSince, now, isIsolated)
 	if now-s.sentAt >= healthInterval {
 		s.sentAt = now
-		s.sendToAll(&message.EdgeHealth{HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance})
+		s.sendToAll(&message.EdgeHealth{
+			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance, HasExcessSeats: hasExcessSeats,
+		})
 	}
 }
 

@@ -100,6 +100,12 @@ func (w *Wallet) Accept(now clock.Millis, allowance *message.Allowance) {
 // IsConfirmed reports whether the ledger has answered a request that is at most ConfirmationTimeout old.
 func (w *Wallet) IsConfirmed(now clock.Millis) bool { return now-w.answeredAt <= ConfirmationTimeout }
 
+// IsPrepaid reports whether the allowance is still the prepaid seats.
+func (w *Wallet) IsPrepaid() bool { return w.version == 0 }
+
+// HasExcessSeats reports whether adopted sessions take more seats than the allowance has.
+func (w *Wallet) HasExcessSeats() bool { return w.computeSeatRate() > w.floor }
+
 // isSettled reports whether the budget has been confirmed for so long that each session that left this edge in an
 // outage has returned to it, or has a seat at another.
 func (w *Wallet) isSettled(now clock.Millis) bool {

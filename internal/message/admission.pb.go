@@ -305,12 +305,14 @@ func (x *TokenGrants) GetGrants() []*TokenGrant {
 
 // EdgeHealth tells an edge's siblings which roles it has heard from recently.
 type EdgeHealth struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HasTokens     bool                   `protobuf:"varint,1,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"`
-	HasBatches    bool                   `protobuf:"varint,2,opt,name=has_batches,json=hasBatches,proto3" json:"has_batches,omitempty"`
-	HasAllowance  bool                   `protobuf:"varint,3,opt,name=has_allowance,json=hasAllowance,proto3" json:"has_allowance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	HasTokens    bool                   `protobuf:"varint,1,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"`
+	HasBatches   bool                   `protobuf:"varint,2,opt,name=has_batches,json=hasBatches,proto3" json:"has_batches,omitempty"`
+	HasAllowance bool                   `protobuf:"varint,3,opt,name=has_allowance,json=hasAllowance,proto3" json:"has_allowance,omitempty"`
+	// has_excess_seats means that the edge has adopted more sessions than its allowance has seats.
+	HasExcessSeats bool `protobuf:"varint,4,opt,name=has_excess_seats,json=hasExcessSeats,proto3" json:"has_excess_seats,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EdgeHealth) Reset() {
@@ -364,6 +366,13 @@ func (x *EdgeHealth) GetHasAllowance() bool {
 	return false
 }
 
+func (x *EdgeHealth) GetHasExcessSeats() bool {
+	if x != nil {
+		return x.HasExcessSeats
+	}
+	return false
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -394,14 +403,15 @@ const file_admission_proto_rawDesc = "" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x02 \x01(\x03R\trequestMs\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\"q\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\"\x9b\x01\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
 	"has_tokens\x18\x01 \x01(\bR\thasTokens\x12\x1f\n" +
 	"\vhas_batches\x18\x02 \x01(\bR\n" +
 	"hasBatches\x12#\n" +
-	"\rhas_allowance\x18\x03 \x01(\bR\fhasAllowanceB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\rhas_allowance\x18\x03 \x01(\bR\fhasAllowance\x12(\n" +
+	"\x10has_excess_seats\x18\x04 \x01(\bR\x0ehasExcessSeatsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once
