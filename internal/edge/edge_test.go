@@ -195,6 +195,7 @@ func TestHazard16RepeatedReplyNeedsAnotherToken(t *testing.T) {
 
 func TestExpiredTokensAreNotSpent(t *testing.T) {
 	f := newFixture(1)
+	f.grantMoney()
 	f.grantTokens(nodetest.AlphaPop, 10)
 	f.now += clock.Second + 1
 	if directive := f.exchange(player.Report{Session: 1, Path: topology.NoPop}); directive.MoveTo != topology.NoPop {
