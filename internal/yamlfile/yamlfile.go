@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,7 +52,7 @@ func Decode(name string, data []byte, out any) (*Document, error) {
 		if err := loader.Load(&parsed); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, document.convertLoadError(err)
+			return nil, document.convertLoadError(err, out)
 		}
 		content := parsed.Content[0]
 		if isNull(content) {
@@ -64,7 +65,7 @@ func Decode(name string, data []byte, out any) (*Document, error) {
 	}
 	if document.root != nil {
 		if err := document.root.Load(out, yaml.WithKnownFields()); err != nil {
-			return nil, document.convertLoadError(err)
+			return nil, document.convertLoadError(err, out)
 		}
 	}
 	return document, nil
@@ -76,7 +77,7 @@ func DecodeKeyword[T ~string](keyword *T, text []byte) error {
 	return nil
 }
 
-func (d *Document) convertLoadError(err error) error {
+func (d *Document) convertLoadError(err error, out any) error {
 	var loadErrors []*yaml.LoadError
 	if list, ok := errors.AsType[*yaml.LoadErrors](err); ok {
 		loadErrors = list.Errors
@@ -87,7 +88,7 @@ func (d *Document) convertLoadError(err error) error {
 	}
 	var converted []error
 	for _, loadError := range loadErrors[:min(len(loadErrors), maxErrorCount)] {
-		message := loadError.Message
+		message := d.describeError(loadError, reflect.TypeOf(out))
 		if loadError.ContextMsg != "" {
 			message += fmt.Sprintf(" (%s from line %d)", loadError.ContextMsg, loadError.ContextMark.Line)
 		}

@@ -26,8 +26,14 @@ func TestDecodeKeepsDefaults(t *testing.T) {
 
 func TestDecodeErrorsNameTheLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"period: 1s\nitems:\n  - {name: a, shore: 1}\n": "f.yaml:3: field shore not found",
-		"\nperiod: 10\n":                "f.yaml:2: ",
+		"period: 1s\nitems:\n  - {name: a, shore: 1}\n": "f.yaml:3: items[0].shore: unknown field; expected one of name, share",
+		"\nperiod: 10\n":                `f.yaml:2: period: expected a duration such as 2s, found "10"`,
+		"periods: 1s\n":                 "f.yaml:1: periods: unknown field; expected one of period, items",
+		"items:\n  - shore: 1\n":        "f.yaml:2: items[0].shore: unknown field",
+		"items:\n  - share: $1\n":       `f.yaml:2: items[0].share: expected a number, found "$1"`,
+		"items:\n  name: a\n":           "f.yaml:2: items: expected a list, found a mapping",
+		"items: [a]\n":                  `f.yaml:1: items[0]: expected a mapping with the fields name, share, found "a"`,
+		"- a\n":                         "f.yaml:1: expected a mapping with the fields period, items, found a list",
 		"period: 1s\nperiod: 2s\n":      "f.yaml:2: ",
 		"period: 1s\n\titems: []\n":     "f.yaml:2: ",
 		"period: 1s\n---\nperiod: 2s\n": "f.yaml:3: second YAML document",

@@ -48,7 +48,7 @@ func TestShippedScenariosLoadAndSurviveARoundTrip(t *testing.T) {
 
 func TestErrorsNameTheLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"durations: 1m":                "field durations not found",
+		"durations: 1m":                "durations: unknown field",
 		"duration: 30s":                "warmup 1m0s must be shorter than duration 30s",
 		"duration: 600":                "600",
 		"ladder_kbps: [500, 400]":      "400 must be above the previous rung",
