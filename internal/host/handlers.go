@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -34,7 +35,13 @@ func (h *Host) HandleReports(reports []player.Report, directives []player.Direct
 	h.Do(func(now clock.Millis, n *role.Node) { n.Core().(*edge.Edge).HandleReports(now, reports, directives) })
 }
 
+// minReportTime, in 1973, is above any Unix time in seconds. The pop-agent would ignore such a report with no error.
+const minReportTime clock.Millis = 100_000_000_000
+
 func (h *Host) handlePopReport(popName string, report telemetry.PopReport) (err error) {
+	if earliest := min(report.At, cmp.Or(report.MeteredAt, report.At)); earliest < minReportTime {
+		return fmt.Errorf("at_ms and metered_at_ms must be Unix times in milliseconds; found %d", earliest)
+	}
 	h.Do(func(now clock.Millis, n *role.Node) {
 		t := n.Settings().Topology
 		pop, found := t.FindPop(popName)
