@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,9 @@ func (f *changeFlags) buildChange() admin.Change {
 }
 
 func (f *changeFlags) submit(ctx context.Context, request admin.ChangeRequest) error {
+	if f.Reason == "" {
+		return errors.New("--reason is required, unless --dry-run is set")
+	}
 	client, err := f.newClient(pki.Admin)
 	if err != nil {
 		return err
@@ -176,10 +180,14 @@ type settingsCommand struct {
 	Rollback settingsRollbackCommand `cmd:"" help:"Make an earlier version the next one. Nodes and overrides stay as they are."`
 }
 
-type settingsCheckCommand struct{ deploymentFlags }
+type settingsCheckCommand struct {
+	deploymentFlags
+	File string `arg:"" optional:"" help:"The file to validate, in place of --deployment."`
+}
 
 func (c *settingsCheckCommand) Run() error {
-	deployment, err := config.Load(c.Deployment, admin.CheckPolicy, ledger.CheckPrepaidSeats)
+	c.Deployment = cmp.Or(c.File, c.Deployment)
+	deployment, err := c.loadDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats)
 	if err != nil {
 		return err
 	}

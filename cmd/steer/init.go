@@ -50,7 +50,7 @@ type rotateCommand struct {
 }
 
 func (c *rotateCommand) Run() error {
-	deployment, err := config.Load(c.Deployment)
+	deployment, err := c.loadDeployment()
 	if err != nil {
 		return err
 	}
@@ -58,5 +58,13 @@ func (c *rotateCommand) Run() error {
 		return err
 	}
 	fmt.Printf("Done. Copy the changed files of %s to every machine; nodes load them within %v.\n", c.Secrets, pki.ReloadInterval)
+	switch c.Step {
+	case pki.StepAdd:
+		fmt.Printf("Then run: steer rotate %s activate\n", c.Secret)
+	case pki.StepActivate:
+		fmt.Printf("Once no client or playback token depends on the old secret, run: steer rotate %s retire\n", c.Secret)
+	case pki.StepRetire:
+		fmt.Println("That completes the rotation.")
+	}
 	return nil
 }

@@ -57,9 +57,9 @@ type commandLine struct {
 	Restore restoreCommand `cmd:"" group:"Storage" help:"Rebuild a controller or ledger from a backup, after all replicas were lost."`
 
 	// Analysis.
-	Generate generateCommand `cmd:"" help:"Write random scenarios."`
-	Bound    boundCommand    `cmd:"" help:"Compute the highest QoE that a scenario's capacity and cap allow. Needs clp."`
-	Check    checkCommand    `cmd:"" help:"Check the promises against a recorded history."`
+	Generate generateCommand `cmd:"" group:"Analysis" help:"Write random scenarios."`
+	Bound    boundCommand    `cmd:"" group:"Analysis" help:"Compute the highest QoE that a scenario's capacity and cap allow. Needs clp."`
+	Check    checkCommand    `cmd:"" group:"Analysis" help:"Check the promises against a recorded history."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

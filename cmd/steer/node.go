@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
@@ -26,6 +28,15 @@ type deploymentFlags struct {
 	Secrets    string `help:"Directory of certificates, tokens and keys." default:"secrets" env:"STEER_SECRETS" placeholder:"DIR"`
 }
 
+// loadDeployment reads and validates the deployment file, also with checks.
+func (f *deploymentFlags) loadDeployment(checks ...config.Check) (*config.Deployment, error) {
+	deployment, err := config.Load(f.Deployment, checks...)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w; name the deployment file with --deployment or STEER_DEPLOYMENT", err)
+	}
+	return deployment, err
+}
+
 // nodeFlags select one node of a deployment.
 type nodeFlags struct {
 	deploymentFlags
@@ -35,7 +46,7 @@ type nodeFlags struct {
 
 // loadNode also applies the default of f.Data.
 func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
-	deployment, err := config.Load(f.Deployment, admin.CheckPolicy, ledger.CheckPrepaidSeats)
+	deployment, err := f.loadDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats)
 	if err != nil {
 		return nil, config.Node{}, err
 	}

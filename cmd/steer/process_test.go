@@ -187,6 +187,9 @@ func testDeployment(s shell) {
 	s.requireFailure("edge --name ledger-1", "ledger-1 has role ledger")
 	s.requireFailure("bootstrap --name edge-1", "only controllers and ledgers")
 	s.requireFailure("rotate admin retire", "the next rotation step of admin is add")
+	if output := s.runCommand("rotate directive add"); !strings.Contains(output, "steer rotate directive activate") {
+		s.Errorf("the output does not name the next step: %s", output)
+	}
 	var commands []*exec.Cmd
 	for _, node := range deployment.Nodes {
 		if node.Role == config.RoleController || node.Role == config.RoleLedger {

@@ -12,7 +12,6 @@ import (
 
 	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/clock"
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/explain"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/topology"
@@ -25,7 +24,7 @@ type clientFlags struct {
 }
 
 func (f *clientFlags) newClient(credential pki.Credential) (*admin.Client, error) {
-	deployment, err := config.Load(f.Deployment)
+	deployment, err := f.loadDeployment()
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +58,7 @@ func runQuery[T any](ctx context.Context, f *clientFlags, query func(*admin.Clie
 
 type statusCommand struct {
 	clientFlags
-	All bool `help:"List every PoP, node and shard, not only those that need attention."`
+	All bool `help:"List every PoP, node and shard, not only the first few that need attention."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -97,7 +96,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 			return client.GetDecisions(ctx, query)
 		}, admin.PrintExplanation)
 	}
-	deployment, err := config.Load(c.Deployment)
+	deployment, err := c.loadDeployment()
 	if err != nil {
 		return err
 	}

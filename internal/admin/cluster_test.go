@@ -174,10 +174,14 @@ func checkMetrics(o *operator) {
 
 func checkChanges(o *operator) {
 	o.run("settings check", "24 cohorts, 5 PoPs")
+	o.run("settings check ../../deploy/example.yaml", "example.yaml is valid")
+	o.requireFailure("status --deployment absent.yaml", "--deployment or STEER_DEPLOYMENT")
+	o.requireFailure("status --secrets absent", "steer init creates")
+	o.requireFailure("drain alpha --dry-run", `"alpha" is a provider`)
 	o.run("drain --provider alpha --dry-run --json", `"is_committed": false`, "drain provider alpha", `"silent_edges": []`)
 	o.requireFailure("explain north/other/tv", "the audit log has no decision")
 	o.run("overrides", "No override")
-	o.requireFailure("drain alpha-north", "reason is required")
+	o.requireFailure("drain alpha-north", "--reason is required")
 	o.run("drain alpha-north --for 5m --reason maintenance", "version 2")
 	o.run("forbid north/*/tv --provider bravo --reason test", "forbid provider bravo to north/*/tv")
 	o.requireFailure("pin north/other/tv bravo-south --reason test", "north/other/tv with no allowed PoP")

@@ -65,7 +65,8 @@ func PrintChange(output io.Writer, result *ChangeResult) {
 	for _, note := range result.Notes {
 		fmt.Fprintf(output, "Note: %s.\n", note)
 	}
-	if impact := result.Impact; impact != nil {
+	// Impact does not count the step-down under a pending cap, so it would contradict the warning below.
+	if impact := result.Impact; impact != nil && result.PendingCap == nil {
 		fmt.Fprintf(output, "It forces %d viewers to move, and %d to a lower bitrate.\n", impact.MovedCount, impact.LimitedCount)
 		if impact.LowDollarsPerHour != 0 || impact.HighDollarsPerHour != 0 {
 			fmt.Fprintf(output, "Spend changes by %+.2f to %+.2f dollars an hour at the current bitrates (cheapest to dearest allowed PoPs). "+
@@ -127,7 +128,7 @@ func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 			return fmt.Sprintf("  %s\t%.1f%%\t%.1f%%/s\t%d kbit/s", path.Pop, 100*path.Share, 100*path.DepartureRate, path.CeilingKbps)
 		})
 		if count := len(decision.Paths) - len(used); count > 0 {
-			fmt.Fprintf(output, "  and %d paths that are fallbacks only; --json lists them\n", count)
+			fmt.Fprintf(output, "  Paths that are only fallbacks: %d; --json lists them\n", count)
 		}
 	}
 }

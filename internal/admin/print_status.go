@@ -11,9 +11,12 @@ import (
 	"kiwara.example/steer/internal/status"
 )
 
+// maxRowCount limits each table of PoPs, nodes or shards, so that a wide outage leaves the findings on the screen.
+const maxRowCount = 10
+
 // StatusPrinter prints a status.Cluster for people.
 type StatusPrinter struct {
-	// IsComplete also lists the PoPs, nodes and shards that need no attention.
+	// IsComplete also lists the PoPs, nodes and shards that need no attention, and lifts maxRowCount.
 	IsComplete bool
 }
 
@@ -34,7 +37,7 @@ func (p StatusPrinter) Print(output io.Writer, cluster *status.Cluster) {
 	}
 	printComparison(output, cluster.Comparison)
 	p.printPops(output, cluster.Pops)
-	printTable(output, "WORST COHORT\tVIEWERS\tSTALLED\tKBIT/S", selectRows(p, cluster.WorstCohorts, isPlaying), formatGroup)
+	printSelection(p, output, "WORST COHORT\tVIEWERS\tSTALLED\tKBIT/S", cluster.WorstCohorts, isPlaying, formatGroup)
 	printTable(output, "MOVING FROM\tTO\tVIEWERS/S", cluster.Moves, func(m status.Move) string {
 		return fmt.Sprintf("%s\t%s\t%.0f", m.From, m.To, m.PerSecond)
 	})
@@ -77,7 +80,8 @@ func printSummary(output io.Writer, cluster *status.Cluster) {
 		status.FormatDollars(budget.SpentDollars), status.FormatDollars(budget.CapDollars), status.FormatDollars(budget.TargetDollars),
 		status.FormatDollars(budget.ForecastDollars), budget.WindowEnd.Format(time.TimeOnly), status.FormatDollars(budget.NextCapDollars))
 	if budget.EstimatedDollars > budget.SpentDollars/10 {
-		fmt.Fprintf(output, "          (%s of that is an upper bound that no meter confirms)\n", status.FormatDollars(budget.EstimatedDollars))
+		fmt.Fprintf(output, "          (%s of that is unconfirmed: the most that can have been spent while PoP meters or edges were silent, "+
+			"as at start-up)\n", status.FormatDollars(budget.EstimatedDollars))
 	}
 	fmt.Fprintf(output, "Cluster   %d/%d PoPs healthy, %d/%d nodes ready, %d/%d shards led; ledger leader: %s\n",
 		countMatches(cluster.Pops, isHealthyPop), len(cluster.Pops), countMatches(cluster.Nodes, isReadyNode), len(cluster.Nodes),
@@ -100,23 +104,41 @@ func formatGroup(group status.Group) string {
 	return fmt.Sprintf("%s\t%d\t%.1f%%\t%.0f", group.Name, group.ViewerCount, 100*group.StallRatio, group.MeanBitrateKbps)
 }
 
-func selectRows[T any](p StatusPrinter, items []T, isNormal func(T) bool) []T {
-	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !p.IsComplete && isNormal(item) })
+// printSelection prints a table of all items if p.IsComplete, and otherwise of the first maxRowCount that are not normal.
+func printSelection[T any](p StatusPrinter, output io.Writer, header string, items []T, isNormal func(T) bool, formatRow func(T) string) {
+	if p.IsComplete {
+		printTable(output, header, items, formatRow)
+		return
+	}
+	items = slices.DeleteFunc(slices.Clone(items), isNormal)
+	printTable(output, header, items[:min(len(items), maxRowCount)], formatRow)
+	if len(items) > maxRowCount {
+		fmt.Fprintf(output, "and %d more; --all lists them\n", len(items)-maxRowCount)
+	}
 }
 
 func (p StatusPrinter) printPops(output io.Writer, pops []status.Pop) {
 	const header = "POP\tVIEWERS\tSTALLED\tKBIT/S\tHEALTH\tLOAD MBIT/S\tCAPACITY\tESTIMATED\tHEADROOM"
-	printTable(output, header, selectRows(p, pops, isHealthyPop), func(pop status.Pop) string {
+	pops = slices.Clone(pops)
+	if !p.IsComplete {
+		slices.SortStableFunc(pops, func(a, b status.Pop) int {
+			return cmp.Or(cmp.Compare(b.StalledCount, a.StalledCount), cmp.Compare(b.ViewerCount, a.ViewerCount))
+		})
+	}
+	printSelection(p, output, header, pops, isHealthyPop, func(pop status.Pop) string {
+		reported := fmt.Sprintf("%d\t%d\t%d\t%d", pop.LoadKbps/1000, pop.CapacityKbps/1000, pop.EstimatedCapacityKbps/1000, pop.Headroom)
+		if pop.Health == status.PopSilent || pop.Health == status.PopUnknown {
+			reported = "-\t-\t-\t-"
+		}
 		if pop.IsDrained {
 			pop.Health += ", drained"
 		}
-		return fmt.Sprintf("%s\t%s\t%d\t%d\t%d\t%d", formatGroup(pop.Group), pop.Health,
-			pop.LoadKbps/1000, pop.CapacityKbps/1000, pop.EstimatedCapacityKbps/1000, pop.Headroom)
+		return fmt.Sprintf("%s\t%s\t%s", formatGroup(pop.Group), pop.Health, reported)
 	})
 }
 
 func (p StatusPrinter) printNodes(output io.Writer, nodes []status.Node) {
-	printTable(output, "NODE\tROLE\tSITE\tSTATE\tSETTINGS\tGROUPS LED\tVIEWERS", selectRows(p, nodes, isReadyNode), func(node status.Node) string {
+	printSelection(p, output, "NODE\tROLE\tSITE\tSTATE\tSETTINGS\tGROUPS LED\tVIEWERS", nodes, isReadyNode, func(node status.Node) string {
 		state := "ready"
 		if node.IsSilent {
 			state, node.LedGroupCount, node.ViewerCount = "silent", 0, 0
@@ -129,7 +151,7 @@ func (p StatusPrinter) printNodes(output io.Writer, nodes []status.Node) {
 }
 
 func (p StatusPrinter) printShards(output io.Writer, shards []status.Shard) {
-	printTable(output, "SHARD\tREGION\tLEADER\tEPOCH\tBATCH\tCURRENT REPLICAS", selectRows(p, shards, isLedShard), func(s status.Shard) string {
+	printSelection(p, output, "SHARD\tREGION\tLEADER\tEPOCH\tBATCH\tCURRENT REPLICAS", shards, isLedShard, func(s status.Shard) string {
 		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d\t%d/%d %s", s.ID, s.Region, cmp.Or(s.Leader, "none"), s.Epoch, s.BatchNumber,
 			len(s.CurrentReplicas), len(s.Replicas), strings.Join(s.CurrentReplicas, " "))
 	})

@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"kiwara.example/steer/internal/status"
 )
 
 func TestSpendCSVKeepsFormulasAndSeparatorsAsText(t *testing.T) {
@@ -19,5 +22,35 @@ func TestSpendCSVKeepsFormulasAndSeparatorsAsText(t *testing.T) {
 `
 	if output.String() != expected {
 		t.Errorf("got:\n%s\nexpected:\n%s", &output, expected)
+	}
+}
+
+func TestStatusOfAWideOutageIsShortAndOmitsStaleReports(t *testing.T) {
+	cluster := &status.Cluster{Budget: status.Budget{SpentDollars: 2, EstimatedDollars: 1.5}}
+	for index := range 48 {
+		group := status.Group{Name: fmt.Sprintf("alpha-%d", index), Audience: status.Audience{ViewerCount: int64(index)}}
+		cluster.Pops = append(cluster.Pops, status.Pop{Group: group, Health: status.PopSilent, Headroom: 777})
+	}
+	var brief, complete strings.Builder
+	StatusPrinter{}.Print(&brief, cluster)
+	StatusPrinter{IsComplete: true}.Print(&complete, cluster)
+	for _, expected := range []string{"alpha-47", "and 38 more; --all", "$1.50 of that is unconfirmed"} {
+		if !strings.Contains(brief.String(), expected) {
+			t.Errorf("expected %q in:\n%s", expected, &brief)
+		}
+	}
+	if strings.Count(brief.String(), "alpha-") != maxRowCount || strings.Contains(brief.String(), "777") {
+		t.Errorf("expected %d rows without headroom:\n%s", maxRowCount, &brief)
+	}
+	if strings.Count(complete.String(), "alpha-") != len(cluster.Pops) {
+		t.Errorf("expected %d rows:\n%s", len(cluster.Pops), &complete)
+	}
+}
+
+func TestDryRunOfAPendingCapOmitsTheImpact(t *testing.T) {
+	var output strings.Builder
+	PrintChange(&output, &ChangeResult{Changes: []string{"cap"}, Impact: &Impact{}, PendingCap: &PendingCap{}})
+	if strings.Contains(output.String(), "0 to a lower bitrate") || !strings.Contains(output.String(), "all viewers step down") {
+		t.Errorf("expected only the warning about the step-down:\n%s", &output)
 	}
 }

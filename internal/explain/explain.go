@@ -69,7 +69,8 @@ func Read(fileSystem vfs.FS, dataDirectory string, t *topology.Topology, query Q
 	}
 	current := recent.getLease()
 	if current == nil {
-		return nil, fmt.Errorf("%w for %s at or before %s: the cohort had no viewers yet, or that part of the log is pruned",
+		return nil, fmt.Errorf("%w for %s at or before %s: the cohort had no viewers yet, that part of the log is pruned, "+
+			"or the log is not from a controller of the cohort's shard",
 			ErrNoDecision, t.FormatCohort(query.Cohort), query.At.Time().Format(time.RFC3339))
 	}
 	issues := recent.issues

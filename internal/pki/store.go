@@ -146,7 +146,7 @@ func loadTrusted(directory string) (*x509.CertPool, error) {
 	path := filepath.Join(directory, trustedFile)
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; expected the secrets directory that steer init creates", err)
 	}
 	pool := x509.NewCertPool()
 	if !pool.AppendCertsFromPEM(data) {

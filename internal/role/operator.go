@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/durable"
 	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/status"
@@ -177,5 +178,11 @@ func (n *Node) GetStatus() *message.NodeStatus { return n.status }
 
 // GetStatusSnapshot returns what a ledger has heard from all nodes.
 func (n *Node) GetStatusSnapshot() *status.Snapshot {
-	return &status.Snapshot{Now: n.now, Self: n.self, Settings: n.settings, Statuses: maps.Clone(n.statuses)}
+	snapshot := &status.Snapshot{Now: n.now, Self: n.self, Settings: n.settings, Statuses: maps.Clone(n.statuses)}
+	for _, spend := range n.core.(*ledger.Ledger).ListSpend() {
+		if topology.BudgetWindow(spend.Window) == n.settings.Topology.Windows.WindowAt(n.now) {
+			snapshot.Spend = proto.CloneOf(spend)
+		}
+	}
+	return snapshot
 }

@@ -125,6 +125,9 @@ func selectPops(deployment *config.Deployment, definition *message.Override) ([]
 	for _, pattern := range definition.Pops {
 		matches, err := matchNames("PoP", pattern, deployment.Pops, func(p config.Pop) string { return p.Name })
 		if err != nil {
+			if slices.ContainsFunc(deployment.Providers, func(p config.Provider) bool { return p.Name == pattern }) {
+				err = fmt.Errorf("%w; %q is a provider, which --provider selects", err, pattern)
+			}
 			return nil, err
 		}
 		for index, isMatch := range matches {

@@ -127,9 +127,10 @@ func isStalling(audience Audience) bool {
 }
 
 func (d *diagnosis) checkPops(peaks map[string]capacityPeak) {
-	silentByProvider := map[string][]string{}
+	silentByProvider, countByProvider := map[string][]string{}, map[string]int{}
 	for index := range d.cluster.Pops {
 		pop := &d.cluster.Pops[index]
+		countByProvider[pop.Provider]++
 		if pop.Health == PopSilent && !pop.IsDrained {
 			silentByProvider[pop.Provider] = append(silentByProvider[pop.Provider], pop.Name)
 		}
@@ -138,8 +139,9 @@ func (d *diagnosis) checkPops(peaks map[string]capacityPeak) {
 		}
 	}
 	for _, provider := range d.Settings.Topology.Deployment.Providers {
-		d.addForAll(Critical, kindPopSilent, provider.Name, "PoPs of "+provider.Name+" are not reporting, and admit no viewer",
-			silentByProvider[provider.Name])
+		silent := silentByProvider[provider.Name]
+		text := fmt.Sprintf("%d of %d PoPs of %s are not reporting, and admit no viewer", len(silent), countByProvider[provider.Name], provider.Name)
+		d.addForAll(Critical, kindPopSilent, provider.Name, text, silent)
 	}
 }
 
@@ -175,7 +177,7 @@ func (d *diagnosis) checkISPs() {
 			isp := Group{shard.Region + "/" + t.Deployment.ISPs[impairment.Isp], Audience{ViewerCount: int64(impairment.ViewerCount)}}
 			if impairment.LastMile {
 				slow = append(slow, isp)
-			} else {
+			} else if !d.hasSilentPop(shard.Region, t.Deployment.Providers[impairment.Provider].Name) {
 				peeringByProvider[impairment.Provider] = append(peeringByProvider[impairment.Provider], isp)
 			}
 		}
@@ -192,6 +194,13 @@ func (d *diagnosis) checkISPs() {
 		d.addForAll(Warning, kindPeering, provider, "The peering with "+provider+" is slow or fails for these ISPs", listLargestFirst(isps))
 	}
 	d.addForAll(Notice, kindLastMile, "", "ISPs are slow on every path, so no move helps them", listLargestFirst(slow))
+}
+
+// hasSilentPop reports whether a PoP of provider in region is silent. To the planner, its outage also looks like bad peering.
+func (d *diagnosis) hasSilentPop(region, provider string) bool {
+	return slices.ContainsFunc(d.cluster.Pops, func(pop Pop) bool {
+		return pop.Region == region && pop.Provider == provider && pop.Health == PopSilent && !pop.IsDrained
+	})
 }
 
 func (d *diagnosis) checkLedger() {

@@ -26,6 +26,8 @@ type Snapshot struct {
 	Self     topology.NodeID
 	Settings *settings.Settings
 	Statuses map[topology.NodeID]*message.NodeStatus
+	// Spend is the settled spend of the current budget window, or nil if there is none yet.
+	Spend *message.WindowSpend
 }
 
 // getLiveStatus returns nil for a silent node.
@@ -183,6 +185,15 @@ func (s *Snapshot) FindLedgerLeader() topology.NodeID {
 	return leader
 }
 
+// computeFinalEstimate returns the settled spend that no meter will confirm, such as that before a PoP's first reading.
+func (s *Snapshot) computeFinalEstimate() money.Micros {
+	micros := s.Spend.GetBoundMicros()
+	for _, metered := range s.Spend.GetProviderMicros() {
+		micros -= metered
+	}
+	return money.Micros(max(micros, 0))
+}
+
 func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 	windows, leader := s.Settings.Topology.Windows, s.FindLedgerLeader()
 	window := windows.WindowAt(s.Now)
@@ -198,7 +209,7 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 		WindowStart: windows.StartOf(window).Time(), WindowEnd: end.Time(), Leader: string(leader),
 		CapDollars: limit.Dollars(), TargetDollars: target.Dollars(), NextCapDollars: nextLimit.Dollars(),
 		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: committed > limit,
-		EstimatedDollars: money.Micros(ledger.GetEstimatedMicros()).Dollars(),
+		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate()).Dollars(),
 		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), LevelKbps: ledger.GetLevelKbps(),
 		// Without a leader's forecast, the current rate is extrapolated.
 		ForecastDollars: cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(end-s.Now)).Dollars(),

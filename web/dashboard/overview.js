@@ -95,7 +95,7 @@ export function renderOverview(cluster, timeline) {
     createElement('div', {id: 'incident'}, renderPops(cluster), renderFindings(cluster)),
     createElement('div', {id: 'controls'}, renderOverrides(cluster), renderComparison(cluster)),
     createElement('div', {id: 'lists'},
-      renderPanel('cohorts', 'Worst cohorts, by stalls, then bitrate', renderGroups('cohort', cluster.worst_cohorts, 'There are no viewers.')),
+      renderPanel('cohorts', 'Worst cohorts, by stalls, then share of top bitrate', renderGroups('cohort', cluster.worst_cohorts, 'There are no viewers.')),
       renderPanel('moves', 'Moves under way', renderMoves(cluster.moves)), renderCluster(cluster)),
   ];
 }

@@ -34,6 +34,7 @@ export interface Budget {
   next_cap_dollars: number;
   is_cap_pending: boolean;
   spent_dollars: number;
+  estimated_dollars: number;
   committed_dollars: number;
   forecast_dollars: number;
   leader: string;

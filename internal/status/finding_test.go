@@ -1,0 +1,65 @@
+package status
+
+import (
+	"slices"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/topology"
+)
+
+func newSnapshot(t *testing.T) *Snapshot {
+	deployment, err := config.Load("../config/testdata/deployment.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Snapshot{Self: "ledger-1", Settings: &settings.Settings{Topology: topology.New(deployment)}}
+}
+
+func TestProviderOutageIsNotReportedAsPeering(t *testing.T) {
+	snapshot := newSnapshot(t)
+	cluster := snapshot.buildCluster(snapshot.sumEdges())
+	for index, pop := range cluster.Pops {
+		if pop.Provider == "alpha" {
+			cluster.Pops[index].Health = PopSilent
+		}
+	}
+	cluster.Shards[0].impairments = []*message.Impairment{{Provider: 0, ViewerCount: 1000}, {Provider: 1, ViewerCount: 1000}}
+	d := diagnosis{Snapshot: snapshot, cluster: cluster}
+	d.checkPops(nil)
+	d.checkISPs()
+	var actual []string
+	for _, finding := range d.findings {
+		actual = append(actual, finding.Text)
+	}
+	expected := []string{
+		"2 of 2 PoPs of alpha are not reporting, and admit no viewer: alpha-north, alpha-south",
+		"The peering with bravo is slow or fails for these ISPs: north/" + snapshot.Settings.Topology.Deployment.ISPs[0],
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("findings %q, expected %q", actual, expected)
+	}
+}
+
+func TestEstimatedSpendIncludesFinalEstimates(t *testing.T) {
+	snapshot := newSnapshot(t)
+	snapshot.Statuses = map[topology.NodeID]*message.NodeStatus{
+		"ledger-1": {Ledger: &message.LedgerStatus{Leading: true, SpentMicros: 10_000_000, EstimatedMicros: 1_000_000}},
+	}
+	for _, c := range []struct {
+		spend           *message.WindowSpend
+		expectedDollars float64
+	}{
+		{nil, 1},
+		{&message.WindowSpend{BoundMicros: 9_000_000, ProviderMicros: []int64{4_000_000, 3_000_000}}, 3},
+		{&message.WindowSpend{BoundMicros: 9_000_000, ProviderMicros: []int64{9_500_000}}, 1},
+		{&message.WindowSpend{BoundMicros: 20_000_000}, 10},
+	} {
+		snapshot.Spend = c.spend
+		if actual := snapshot.buildBudget(0).EstimatedDollars; actual != c.expectedDollars {
+			t.Errorf("spend %v: estimated $%v, expected $%v", c.spend, actual, c.expectedDollars)
+		}
+	}
+}
