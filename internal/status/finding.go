@@ -78,6 +78,10 @@ type Finding struct {
 	Text       string      `json:"text"`
 	Since      time.Time   `json:"since"`
 	ResolvedAt time.Time   `json:"resolved_at,omitzero"`
+
+	// magnitude compares observations of one finding; higher is worse. A resolved finding shows worstText.
+	magnitude float64
+	worstText string
 }
 
 type diagnosis struct {
@@ -99,19 +103,27 @@ func diagnose(snapshot *Snapshot, cluster *Cluster, peaks map[string]capacityPea
 }
 
 func (d *diagnosis) add(severity Severity, kind FindingKind, subject, format string, arguments ...any) {
-	d.findings = append(d.findings, Finding{Kind: kind, Severity: severity, Subject: subject, Text: fmt.Sprintf(format, arguments...)})
+	d.addWithMagnitude(0, severity, kind, subject, format, arguments...)
+}
+
+func (d *diagnosis) addWithMagnitude(magnitude float64, severity Severity, kind FindingKind, subject, format string, arguments ...any) {
+	text := fmt.Sprintf(format, arguments...)
+	d.findings = append(d.findings, Finding{Kind: kind, Severity: severity, Subject: subject, Text: text, magnitude: magnitude, worstText: text})
 }
 
 // addForAll adds one finding about all names, if there are any.
 func (d *diagnosis) addForAll(severity Severity, kind FindingKind, subject, text string, names []string) {
-	if len(names) == 0 {
-		return
+	if len(names) > 0 {
+		d.addWithMagnitude(float64(len(names)), severity, kind, subject, "%s: %s", text, formatNames(names))
 	}
+}
+
+func formatNames(names []string) string {
 	list := strings.Join(names[:min(len(names), maxNamedCount)], ", ")
 	if len(names) > maxNamedCount {
 		list += fmt.Sprintf(" and %d more", len(names)-maxNamedCount)
 	}
-	d.add(severity, kind, subject, "%s: %s", text, list)
+	return list
 }
 
 // FormatDollars shows cents, and two more digits for an amount below a dollar.
@@ -150,9 +162,10 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peakKbps int64) (isDegraded bool
 	case pop.IsFailing:
 		d.add(Critical, kindPopFailing, pop.Name, "%s reports to its pop-agent, but most requests to it fail", pop.Name)
 	case peakKbps > 0 && ofPeak < lowCapacityRatio:
-		d.add(Critical, kindPopCapacityLost, pop.Name, "%s reports %.0f%% of its earlier capacity", pop.Name, 100*ofPeak)
+		d.addWithMagnitude(1-ofPeak, Critical, kindPopCapacityLost, pop.Name, "%s reports %.0f%% of its earlier capacity", pop.Name, 100*ofPeak)
 	case pop.EstimatedCapacityKbps > 0 && pop.CapacityKbps > 0 && ofReported < lowCapacityRatio:
-		d.add(Critical, kindPopUnderdelivers, pop.Name, "%s delivers about %.0f%% of the capacity that it reports", pop.Name, 100*ofReported)
+		d.addWithMagnitude(1-ofReported, Critical, kindPopUnderdelivers, pop.Name,
+			"%s delivers about %.0f%% of the capacity that it reports", pop.Name, 100*ofReported)
 	default:
 		return isStalling(pop.Audience)
 	}
@@ -280,9 +293,11 @@ func (d *diagnosis) checkAudience() {
 	for _, region := range stalling {
 		names = append(names, fmt.Sprintf("%.1f%% of %s", 100*region.StallRatio, region.Name))
 	}
-	d.addForAll(Critical, kindStalls, "", "Viewers are stalled", names)
+	if len(names) > 0 {
+		d.addWithMagnitude(float64(d.cluster.Audience.StalledCount), Critical, kindStalls, "", "Viewers are stalled: %s", formatNames(names))
+	}
 	if waitingCount := d.cluster.WaitingCount; waitingCount >= minStalledCount &&
 		divide(waitingCount, d.cluster.Audience.ViewerCount+waitingCount) >= highStallRatio {
-		d.add(Warning, kindJoinersWaiting, "", "%d joiners are waiting for PoP headroom or for budget", waitingCount)
+		d.addWithMagnitude(float64(waitingCount), Warning, kindJoinersWaiting, "", "%d joiners are waiting for PoP headroom or for budget", waitingCount)
 	}
 }

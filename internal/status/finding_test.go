@@ -2,7 +2,9 @@ package status
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
@@ -60,6 +62,23 @@ func TestEstimatedSpendIncludesFinalEstimates(t *testing.T) {
 		snapshot.Spend = c.spend
 		if actual := snapshot.buildBudget(0).EstimatedDollars; actual != c.expectedDollars {
 			t.Errorf("spend %v: estimated $%v, expected $%v", c.spend, actual, c.expectedDollars)
+		}
+	}
+}
+
+func TestResolvedFindingShowsItsWorstFigure(t *testing.T) {
+	var monitor Monitor
+	cluster := &Cluster{Time: time.Unix(1_900_000_000, 0)}
+	for _, step := range []struct {
+		estimatedKbps int64
+		expected      string
+	}{{60, "60%"}, {30, "30%"}, {70, "70%"}, {100, "30%"}, {100, "30%"}} {
+		cluster.Time = cluster.Time.Add(10 * time.Second)
+		var d diagnosis
+		d.checkReportingPop(&Pop{CapacityKbps: 100, EstimatedCapacityKbps: step.estimatedKbps}, 100)
+		monitor.updateFindings(cluster, d.findings)
+		if len(cluster.Findings) != 1 || !strings.Contains(cluster.Findings[0].Text, step.expected) {
+			t.Fatalf("at %d kbit/s: findings %+v, expected one with %s", step.estimatedKbps, cluster.Findings, step.expected)
 		}
 	}
 }

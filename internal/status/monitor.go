@@ -117,10 +117,13 @@ func (m *Monitor) updateFindings(cluster *Cluster, open []Finding) {
 		if index, isOpen := indexByKey[key{earlier.Kind, earlier.Subject}]; isOpen {
 			if earlier.ResolvedAt.IsZero() || cluster.Time.Sub(earlier.ResolvedAt) < time.Minute {
 				open[index].Since = earlier.Since
+				if earlier.magnitude > open[index].magnitude {
+					open[index].magnitude, open[index].worstText = earlier.magnitude, earlier.worstText
+				}
 			}
 			continue
 		}
-		earlier.ResolvedAt = cmp.Or(earlier.ResolvedAt, cluster.Time)
+		earlier.ResolvedAt, earlier.Text = cmp.Or(earlier.ResolvedAt, cluster.Time), earlier.worstText
 		// A finding that lasted less than MaxAge is usually an election, and a node that was not ready a restart.
 		isRoutine := earlier.ResolvedAt.Sub(earlier.Since) <= MaxAge.Duration() || earlier.Kind == kindNodeUnready
 		if !isRoutine && cluster.Time.Sub(earlier.ResolvedAt) < retention.Duration() {

@@ -14,7 +14,7 @@ import (
 // The YAML library has no typed errors for these cases. Its messages end with the name of a Go type.
 var (
 	unknownFieldPattern = regexp.MustCompile(`^field .* not found in type (.+)$`)
-	wrongTypePattern    = regexp.MustCompile("(?s)^cannot construct .* into (.+?)(?: \\(TextUnmarshaler\\))?$")
+	wrongTypePattern    = regexp.MustCompile(`(?s)^cannot construct .* into (.+?)(?: \(TextUnmarshaler\))?$`)
 )
 
 // describeError restates an error from decoding into rootType with the field's path and in YAML's terms. It returns
