@@ -175,10 +175,20 @@ func (p *partition) takeReplies(now clock.Millis) {
 		}
 		// The runner still owns a batch that has no outcome.
 		if state != batchPending {
-			p.spareBatches = append(p.spareBatches, batch)
+			p.recycleBatch(batch)
 		}
 	}
+	clear(p.pendingBatches[len(remaining):])
 	p.pendingBatches = remaining
+}
+
+// recycleBatch keeps batch for reuse within limits on the number and the size of spare batches. Without them, the
+// batches that were pending during an overload would each grow to the largest size and stay for the rest of the run.
+func (p *partition) recycleBatch(batch *Batch) {
+	const sparesPerEdge, maxCapacityRatio, smallCapacity = 2, 4, 256
+	if len(p.spareBatches) < sparesPerEdge*len(p.outgoing) && cap(batch.Reports) <= max(smallCapacity, maxCapacityRatio*len(batch.Reports)) {
+		p.spareBatches = append(p.spareBatches, batch)
+	}
 }
 
 // leaveEdge moves s to a random sibling if it still uses the edge at edgeIndex.

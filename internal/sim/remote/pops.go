@@ -24,7 +24,7 @@ const (
 	silenceTimeout = 3 * clock.Second
 )
 
-// popProcess simulates the PoPs of consecutive regions.
+// popProcess simulates the PoPs that findPopProcess assigns to it.
 type popProcess struct {
 	*Options
 	world    *plant.World

@@ -72,9 +72,13 @@ func (o *Options) buildWorld() *plant.World {
 	return plant.NewWorld(o.Scenario, topology.New(o.Deployment))
 }
 
-// findPopProcess returns the index of the process that simulates pop. Each has the PoPs of consecutive regions.
+// findPopProcess returns the index of the process that simulates pop. Regions are assigned round-robin, because their
+// audiences fall with their index and a process's load follows the audience. A region is split only if there are more
+// processes than regions.
 func (o *Options) findPopProcess(pop topology.PopID) int {
-	return int(pop) * len(o.PopAddresses) / len(o.Deployment.Pops)
+	processCount := len(o.PopAddresses)
+	groupSize := min(o.Scenario.Topology.CountPopsPerRegion(), (len(o.Deployment.Pops)+processCount-1)/processCount)
+	return int(pop) / groupSize % processCount
 }
 
 // readClock returns the present scenario time.

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -196,5 +197,22 @@ func TestPlayersFailWithoutTheirPopProcess(t *testing.T) {
 	}
 	if err := RunPlayers(t.Context(), options); err == nil || !strings.Contains(err.Error(), "PoP process at") {
 		t.Errorf("RunPlayers = %v; expected an error that names the PoP process", err)
+	}
+}
+
+func TestPopProcessesShareTheLargestRegionsAndNoneIsIdle(t *testing.T) {
+	s := scenario.Default()
+	options := Options{Scenario: s, Deployment: s.BuildDeployment(time.Time{})}
+	for _, processCount := range []int{1, 5, 70} {
+		options.PopAddresses = make([]string, processCount)
+		capacities, total := make([]float64, processCount), 0.0
+		for id, pop := range s.ListPops() {
+			capacities[options.findPopProcess(topology.PopID(id))] += pop.CapacityKbps
+			total += pop.CapacityKbps
+		}
+		limit := total * (1/float64(processCount) + s.Topology.ComputeRegionWeights()[0])
+		if lowest, highest := slices.Min(capacities), slices.Max(capacities); lowest == 0 || highest > limit {
+			t.Errorf("%d processes have from %g to %g kbit/s of capacity; expected above 0 and at most %g", processCount, lowest, highest, limit)
+		}
 	}
 }
