@@ -34,3 +34,9 @@ Nearly all of its 290 stalled viewer-seconds came in the seconds after each edge
 of the incident; aggregators, controllers, ledgers and pop-agents added about 4. The aim of a rise under 10% is missed, from a base
 that is almost zero. The likely cause, not confirmed: simulated joiners have no load balancer in front of the edges, so one that
 picks the stopped edge waits a whole report interval.
+
+## Checking a large history
+
+A synthetic history of the size expected from 60 million viewers in 6 minutes (48 million records, 6 GB) took 189 s, 340 CPU-seconds
+and 4.3 GiB on 8 threads of a busy machine. Decoding known scalar fields without reflection cut a 3-million-record file from 14.5 to
+4.9 CPU-seconds (three alternating runs). Readers also pass 1,024 records per lock, which a single file does not exercise.

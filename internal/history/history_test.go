@@ -50,6 +50,11 @@ func TestReadDirectory(t *testing.T) {
 		{name: "no final newline", content: line + "\n" + line, expectedCount: 2},
 		{name: "byte-order mark, CRLF and empty lines", content: "\ufeff" + line + "\r\n\r\n" + line + "\r\n", expectedCount: 2},
 		{name: "damaged line", content: line + "\n{\n" + line + "\n", expectedError: "a.jsonl:2:", expectedCount: 1},
+		{name: "value out of range", content: `{"type":"batch","shard":4294967296}` + "\n", expectedError: "shard"},
+		{name: "value of another type", content: `{"type":"bill","micros":"1"}` + "\n", expectedError: "micros"},
+		{name: "fractional integer", content: `{"type":"bill","micros":1.5}` + "\n", expectedError: "micros"},
+		{name: "not a number", content: `{"type":"apply","premium_share":NaN}` + "\n", expectedError: "a.jsonl:1:"},
+		{name: "several chunks", content: strings.Repeat(line+"\n", 2*chunkLength+1), expectedCount: 2*chunkLength + 1},
 		{name: "unknown type", content: `{"type":"bil"}` + "\n", expectedError: `a.jsonl:1: unknown record type "bil"`},
 	} {
 		t.Run(test.name, func(t *testing.T) {

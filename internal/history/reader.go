@@ -3,7 +3,6 @@ package history
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +10,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 
+	"github.com/valyala/fastjson"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -19,19 +20,27 @@ const (
 	fileExtension = ".jsonl"
 	// maxLineSize is far above the largest record, which is a run record with one Replay per replica and shard.
 	maxLineSize = 16 << 20
+	// chunkLength is the number of records that a reader passes to the sink under one lock.
+	chunkLength = 1024
 )
 
 // ReadDirectory passes the records of every *.jsonl file in directory to sink. It reads files concurrently, each
-// from start to end, so sink must be safe for concurrent use.
+// from start to end, and calls sink from one goroutine at a time.
 func ReadDirectory(directory string, sink Sink) error {
 	paths, err := listFiles(directory)
 	if err != nil {
 		return fmt.Errorf("read history: %w", err)
 	}
+	var mutex sync.Mutex
+	drain := func(records *Buffer) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		records.DrainTo(sink)
+	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, path := range paths {
-		group.Go(func() error { return readFile(path, sink) })
+		group.Go(func() error { return readFile(path, drain) })
 	}
 	return group.Wait()
 }
@@ -48,12 +57,15 @@ func listFiles(directory string) ([]string, error) {
 }
 
 // readFile ignores a last line that is neither terminated nor valid: it is the torn write of a killed process.
-func readFile(path string, sink Sink) error {
+func readFile(path string, drain func(*Buffer)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return fmt.Errorf("read history: %w", err)
 	}
 	defer file.Close()
+	var parser fastjson.Parser
+	var records Buffer
+	defer drain(&records)
 	reader := bufio.NewReaderSize(file, maxLineSize)
 	for lineNumber, atEnd := 1, false; !atEnd; lineNumber++ {
 		line, err := reader.ReadSlice('\n')
@@ -63,25 +75,14 @@ func readFile(path string, sink Sink) error {
 		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff"))); len(line) == 0 {
 			continue
 		}
-		record, err := decodeLine(line)
+		record, err := decodeLine(&parser, line)
 		if err == nil {
-			sink.Append(record)
+			if records.Append(record); len(records) == chunkLength {
+				drain(&records)
+			}
 		} else if !atEnd {
 			return fmt.Errorf("%s:%d: %w", path, lineNumber, err)
 		}
 	}
 	return nil
-}
-
-func decodeLine(line []byte) (Record, error) {
-	var record Record
-	if err := json.Unmarshal(line, &record); err != nil {
-		return record, err
-	}
-	switch record.Type {
-	case TypeRun, TypeBatch, TypeApply, TypeAudit, TypeAdvert, TypeArrivals, TypeBill:
-		return record, nil
-	default:
-		return record, fmt.Errorf("unknown record type %q", record.Type)
-	}
 }
