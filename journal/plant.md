@@ -64,6 +64,27 @@ to a download of about a second, so estimates were low and players too cautious.
 
 The plant now times the last byte. A few percent of estimate were worth 43% of the stalls in `provider-outage`.
 
+## Memory under overload
+
+In `report-flood`, two player processes peaked at 3,591 MiB. I suspected the timer wheel, but it held 3% of the heap. An overloaded
+edge keeps up to a second of reports in flight, 2.5 million per process there. Each was stored three times: in its batch, in a
+concatenated request and in packed form. Each partition then kept all of those batches for good. One 65 s run per row:
+
+| Version | Peak MiB of both processes |
+|---|---|
+| Before | 3,591 |
+| At most two spare batches per edge, none oversized | 3,965: the batches were allocated again in every burst |
+| Spare batches in a `sync.Pool`, and requests packed straight from the batches | 2,377 |
+
+The last two changes were measured only together. What remains follows the report rate and not the length of the overload.
+
+## PoP processes
+
+Each PoP process had consecutive regions. With 300 regions, 450 player processes and 40 PoP processes, the first would have served
+about 190 player processes. One demand message for 21 PoPs is 18.6 KB and takes 263 µs to decode and apply, so ten a second from each
+is half a core and 35 MB/s before any system call. Regions are now assigned round-robin. By the same calculation the busiest process
+then has about 130 peers with 7 PoPs each, a quarter of that load.
+
 ## Bugs found
 
 - The histogram ended at 16 MiB per step and treated everything beyond as one value. A test with heavy-tailed demands

@@ -14,12 +14,18 @@ import (
 // maxErrorBodyBytes bounds the part of an error response that a client quotes.
 const maxErrorBodyBytes = 512
 
+// Part is reports and the slice, of at least their length, that receives their directives.
+type Part struct {
+	Reports    []player.Report
+	Directives []player.Directive
+}
+
 // SendReports posts reports to the edge at baseURL and writes one directive per report to directives. client needs
 // the log-stream credential. A slice of more than MaxBatchReports is sent in several requests, one after the other;
 // answeredCount is the number of leading reports that have a directive, also after an error.
 func SendReports(ctx context.Context, client *http.Client, baseURL string, reports []player.Report, directives []player.Directive) (answeredCount int, err error) {
 	for batch := range slices.Chunk(reports, MaxBatchReports) {
-		if err := sendBatch(ctx, client, baseURL, batch, directives[answeredCount:]); err != nil {
+		if err := SendParts(ctx, client, baseURL, []Part{{batch, directives[answeredCount:]}}); err != nil {
 			return answeredCount, err
 		}
 		answeredCount += len(batch)
@@ -27,23 +33,35 @@ func SendReports(ctx context.Context, client *http.Client, baseURL string, repor
 	return answeredCount, nil
 }
 
-func sendBatch(ctx context.Context, client *http.Client, baseURL string, reports []player.Report, directives []player.Directive) error {
+// SendParts is like SendReports for one request, whose parts have at most MaxBatchReports reports in total.
+func SendParts(ctx context.Context, client *http.Client, baseURL string, parts []Part) error {
+	reportCount := 0
+	for _, part := range parts {
+		reportCount += len(part.Reports)
+	}
 	// The HTTP transport may read the body after Do has returned, so the buffer is not reused.
-	body := make([]byte, len(reports)*reportSize)
-	for index := range reports {
-		packReport((*[reportSize]byte)(body[index*reportSize:]), &reports[index])
+	body := make([]byte, reportCount*reportSize)
+	remaining := body
+	for _, part := range parts {
+		for index := range part.Reports {
+			packReport((*[reportSize]byte)(remaining), &part.Reports[index])
+			remaining = remaining[reportSize:]
+		}
 	}
 	response, err := post(ctx, client, baseURL+ReportsPath, packedContentType, body)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	packed := make([]byte, len(reports)*directiveSize)
+	packed := make([]byte, reportCount*directiveSize)
 	if _, err := io.ReadFull(response.Body, packed); err != nil {
-		return fmt.Errorf("read %d directives from %s: %w", len(reports), baseURL, err)
+		return fmt.Errorf("read %d directives from %s: %w", reportCount, baseURL, err)
 	}
-	for index := range reports {
-		unpackDirective((*[directiveSize]byte)(packed[index*directiveSize:]), &directives[index])
+	for _, part := range parts {
+		for index := range part.Reports {
+			unpackDirective((*[directiveSize]byte)(packed), &part.Directives[index])
+			packed = packed[directiveSize:]
+		}
 	}
 	return nil
 }

@@ -114,8 +114,8 @@ type partition struct {
 
 	telemetry telemetryFilter
 	// outgoing holds this step's batch for each edge of the region, or nil.
-	outgoing                     []*Batch
-	pendingBatches, spareBatches []*Batch
+	outgoing       []*Batch
+	pendingBatches []*Batch
 
 	census census
 	// prefetchSum keeps the compiler from removing the loads of prefetchViewers.

@@ -8,9 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/history"
-	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/topology"
 )
@@ -145,27 +143,5 @@ func BenchmarkSecond(b *testing.B) {
 	for b.Loop() {
 		f.records = f.records[:0]
 		f.runUntil(f.GetStepTime().Duration() + time.Second)
-	}
-}
-
-func TestSpareBatchesShrinkAfterAnOverload(t *testing.T) {
-	f := newFixture(parseScenario(t, "topology: {regions: 1}\naudience: {peak_viewers: 8000}\nplayer: {report_interval: 200ms}"), 1)
-	var delayed []*Batch
-	f.resolve = func(batch *Batch) { delayed = append(delayed, batch) }
-	f.runUntil(900 * time.Millisecond)
-	for _, batch := range delayed {
-		batch.Complete()
-	}
-	f.resolve = (*Batch).Complete
-	f.answer = func(_ clock.Millis, r player.Report, d *player.Directive) {
-		d.ReportAfterMs = uint16(2000 + r.Session%2000)
-	}
-	f.runUntil(10 * time.Second)
-	p, capacity := f.audience.partitions[0], 0
-	for _, batch := range p.spareBatches {
-		capacity += cap(batch.Reports)
-	}
-	if capacity > len(p.viewers)/4 {
-		t.Errorf("the spare batches of %d viewers have a capacity of %d reports; expected at most a quarter of that", len(p.viewers), capacity)
 	}
 }

@@ -2,6 +2,7 @@ package plant
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"kiwara.example/steer/internal/clock"
@@ -47,6 +48,9 @@ type Batch struct {
 	// viewers is parallel to Reports.
 	viewers []int32
 }
+
+// spareBatches is a pool, so that the garbage collector frees the many batches that were pending during an overload.
+var spareBatches = sync.Pool{New: func() any { return &Batch{} }}
 
 // Complete says that Directives holds the edge's replies.
 func (b *Batch) Complete() { b.state.Store(batchCompleted) }
@@ -111,14 +115,9 @@ func (p *partition) sendReports(now clock.Millis) {
 }
 
 func (p *partition) openBatch(edgeIndex uint16, now clock.Millis) *Batch {
-	var batch *Batch
-	if count := len(p.spareBatches); count > 0 {
-		batch, p.spareBatches = p.spareBatches[count-1], p.spareBatches[:count-1]
-		batch.Reports, batch.viewers = batch.Reports[:0], batch.viewers[:0]
-		batch.state.Store(batchPending)
-	} else {
-		batch = &Batch{}
-	}
+	batch := spareBatches.Get().(*Batch)
+	batch.Reports, batch.viewers = batch.Reports[:0], batch.viewers[:0]
+	batch.state.Store(batchPending)
 	batch.Edge, batch.edgeIndex = p.world.Topology.Regions[p.region.ID].Edges[edgeIndex], edgeIndex
 	batch.sentAt, batch.sentStep = now, p.step
 	p.outgoing[edgeIndex], p.pendingBatches = batch, append(p.pendingBatches, batch)
@@ -175,20 +174,11 @@ func (p *partition) takeReplies(now clock.Millis) {
 		}
 		// The runner still owns a batch that has no outcome.
 		if state != batchPending {
-			p.recycleBatch(batch)
+			spareBatches.Put(batch)
 		}
 	}
 	clear(p.pendingBatches[len(remaining):])
 	p.pendingBatches = remaining
-}
-
-// recycleBatch keeps batch for reuse within limits on the number and the size of spare batches. Without them, the
-// batches that were pending during an overload would each grow to the largest size and stay for the rest of the run.
-func (p *partition) recycleBatch(batch *Batch) {
-	const sparesPerEdge, maxCapacityRatio, smallCapacity = 2, 4, 256
-	if len(p.spareBatches) < sparesPerEdge*len(p.outgoing) && cap(batch.Reports) <= max(smallCapacity, maxCapacityRatio*len(batch.Reports)) {
-		p.spareBatches = append(p.spareBatches, batch)
-	}
 }
 
 // leaveEdge moves s to a random sibling if it still uses the edge at edgeIndex.

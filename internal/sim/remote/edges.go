@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,7 +22,6 @@ type edgeClient struct {
 	edges     map[topology.NodeID]*edgeTarget
 	unbatched bool
 	logger    *slog.Logger
-	requests  sync.Pool
 }
 
 type edgeTarget struct {
@@ -31,11 +29,10 @@ type edgeTarget struct {
 	isFailing atomic.Bool
 }
 
-// edgeRequest is the batches of one edge, concatenated.
+// edgeRequest is batches of one edge. Only a single batch may exceed ingest.MaxBatchReports.
 type edgeRequest struct {
-	batches    []*plant.Batch
-	reports    []player.Report
-	directives []player.Directive
+	batches     []*plant.Batch
+	reportCount int
 }
 
 func newEdgeClient(options *Options, topo *topology.Topology) (*edgeClient, error) {
@@ -44,7 +41,6 @@ func newEdgeClient(options *Options, topo *topology.Topology) (*edgeClient, erro
 		return nil, err
 	}
 	c := &edgeClient{client: client, edges: map[topology.NodeID]*edgeTarget{}, unbatched: options.Unbatched, logger: options.Logger}
-	c.requests.New = func() any { return &edgeRequest{} }
 	for _, edge := range topo.ListNodes(config.RoleEdge) {
 		c.edges[edge] = &edgeTarget{baseURL: pki.BuildBaseURL(topo.FindNode(edge).PublicAddress)}
 	}
@@ -59,12 +55,11 @@ func (c *edgeClient) sendBatches(ctx context.Context, batches []*plant.Batch) <-
 	openRequests := map[topology.NodeID]*edgeRequest{}
 	for _, batch := range batches {
 		request := openRequests[batch.Edge]
-		if request == nil || c.unbatched || len(request.reports)+len(batch.Reports) > ingest.MaxBatchReports {
-			request = c.requests.Get().(*edgeRequest)
-			request.batches, request.reports = request.batches[:0], request.reports[:0]
+		if request == nil || c.unbatched || request.reportCount+len(batch.Reports) > ingest.MaxBatchReports {
+			request = &edgeRequest{}
 			openRequests[batch.Edge], requests = request, append(requests, request)
 		}
-		request.batches, request.reports = append(request.batches, batch), append(request.reports, batch.Reports...)
+		request.batches, request.reportCount = append(request.batches, batch), request.reportCount+len(batch.Reports)
 	}
 	answered := make(chan struct{})
 	go func() {
@@ -73,35 +68,44 @@ func (c *edgeClient) sendBatches(ctx context.Context, batches []*plant.Batch) <-
 		defer cancel()
 		var inFlight sync.WaitGroup
 		for _, request := range requests {
-			inFlight.Go(func() { c.exchange(ctx, request) })
+			inFlight.Go(func() { c.exchange(ctx, request.batches) })
 		}
 		inFlight.Wait()
 	}()
 	return answered
 }
 
-func (c *edgeClient) exchange(ctx context.Context, request *edgeRequest) {
-	defer c.requests.Put(request)
-	name, reportCount := request.batches[0].Edge, len(request.reports)
-	request.directives = slices.Grow(request.directives[:0], reportCount)[:reportCount]
-	edge, chunkLength := c.edges[name], reportCount
-	if c.unbatched {
-		chunkLength = 1
-	}
-	var err error
-	for start := 0; start < reportCount && err == nil; start += chunkLength {
-		_, err = ingest.SendReports(ctx, c.client, edge.baseURL, request.reports[start:][:chunkLength], request.directives[start:][:chunkLength])
-	}
+func (c *edgeClient) exchange(ctx context.Context, batches []*plant.Batch) {
+	name := batches[0].Edge
+	edge := c.edges[name]
+	err := c.postBatches(ctx, edge.baseURL, batches)
 	if wasFailing := edge.isFailing.Swap(err != nil); err != nil && !wasFailing {
 		c.logger.Warn("edge does not answer", "edge", name, "error", err)
 	}
-	directives := request.directives
-	for _, batch := range request.batches {
+	for _, batch := range batches {
 		if err != nil {
 			batch.Fail()
-			continue
+		} else {
+			batch.Complete()
 		}
-		directives = directives[copy(batch.Directives, directives):]
-		batch.Complete()
 	}
+}
+
+// postBatches packs the batches in place: an overloaded edge keeps a whole second of them in flight.
+func (c *edgeClient) postBatches(ctx context.Context, baseURL string, batches []*plant.Batch) (err error) {
+	if len(batches) > 1 {
+		parts := make([]ingest.Part, len(batches))
+		for index, batch := range batches {
+			parts[index] = ingest.Part{Reports: batch.Reports, Directives: batch.Directives}
+		}
+		return ingest.SendParts(ctx, c.client, baseURL, parts)
+	}
+	batch, chunkLength := batches[0], len(batches[0].Reports)
+	if c.unbatched {
+		chunkLength = 1
+	}
+	for start := 0; start < len(batch.Reports) && err == nil; start += chunkLength {
+		_, err = ingest.SendReports(ctx, c.client, baseURL, batch.Reports[start:][:chunkLength], batch.Directives[start:])
+	}
+	return err
 }
