@@ -58,7 +58,7 @@ function renderSpend({budget, time}, timeline) {
   const renderLevel = (className, dollars) => renderLine(className, [toPoint(start, dollars), toPoint(end, dollars)]);
   const nextCap = budget.next_cap_dollars === budget.cap_dollars ? '' : `, next cap ${formatDollars(budget.next_cap_dollars)}`;
   const unconfirmed = budget.estimated_dollars > budget.spent_dollars / 10 ?
-    `, ${formatDollars(budget.estimated_dollars)} unconfirmed by meters` : '';
+    `, ${formatDollars(budget.estimated_dollars)} unconfirmed` : '';
   return renderPanel('spend', `Spend in this window${unconfirmed}`,
     renderValue(`${formatDollars(budget.spent_dollars)} of ${formatDollars(budget.cap_dollars)}`, budget.is_cap_pending ? 'warning' : ''),
     renderNote(`forecast ${formatDollars(budget.forecast_dollars)} ` +
