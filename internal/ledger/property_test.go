@@ -89,6 +89,21 @@ func TestFailuresAtTheWindowsEndStayWithinCap(t *testing.T) {
 	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.97, 1)
 }
 
+// TestFailuresAfterDrainedBuffersStayWithinCap adds the refill of every buffer to the same failures.
+func TestFailuresAfterDrainedBuffersStayWithinCap(t *testing.T) {
+	options := defaultOptions
+	options.edit = func(d *config.Deployment) { d.Player.RetryInterval = 500 * time.Millisecond }
+	w := newWorld(t, options)
+	w.runUntil(296)
+	w.network = networkBlocked
+	w.runUntil(297.9)
+	w.network = networkFailing
+	w.runUntil(299.4)
+	w.network = networkInstant
+	w.runUntil(300)
+	w.requireWithinCap()
+}
+
 // boundChecker compares the newest committed state with what the players hold and have downloaded.
 type boundChecker struct {
 	*world

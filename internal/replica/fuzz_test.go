@@ -13,7 +13,7 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-var seedCount = flag.Int("seeds", 48, "number of seeds for TestRandomFaults")
+var seedCount = flag.Int("seeds", 120, "number of seeds for TestRandomFaults")
 
 const faultPhaseDuration = 40 * clock.Second
 
@@ -228,7 +228,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSameSeedSendsSameMessages(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(6) {
 		var traces [2]uint64
 		for index := range traces {
 			f := newFaultInjector(t, seed)

@@ -46,7 +46,7 @@ func TestEveryScenarioFileKeepsThePromises(t *testing.T) {
 	}
 }
 
-func TestDeathOfALeaderAtPeakRaisesStallsByUnderTenPercent(t *testing.T) {
+func TestDeathOfALeaderAtPeakAddsAtMostTenPercentPlusNoiseToStalls(t *testing.T) {
 	t.Parallel()
 	// Two runs that differ in any way differ by a few stalled viewer-seconds, which is a ratio of about 1e-6 here.
 	const seedCount, noise = 5, 1e-6
