@@ -1,0 +1,254 @@
+//go:build extended
+
+package promises
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"kiwara.example/steer/internal/admin"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ingest"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// meanSessionReports is the mean number of reports in a session, and lossDivisor that of replies per lost reply.
+	meanSessionReports = 60
+	lossDivisor        = 30
+	// shortestHoldMs stands for the hold of a new HTTP session, which the session API does not return.
+	shortestHoldMs = 4500
+)
+
+// packedPlayer is a viewer that reports in packed batches.
+type packedPlayer struct {
+	*viewer
+	held     player.Ceiling
+	issuedAt clock.Millis
+	takenMs  int64
+}
+
+// packedBatch is the reports of one phase to one edge. players[i] is nil for a report that ends a session.
+type packedBatch struct {
+	players   []*packedPlayer
+	reports   []player.Report
+	exchanges []exchange
+}
+
+// runPackedPlayers runs playerCount players that report at phaseMs of each report interval.
+func (w *world) runPackedPlayers(ctx context.Context, client *http.Client, playerCount int, phaseMs int64, random *rand.Rand) {
+	players := make([]*packedPlayer, playerCount)
+	for index := range players {
+		players[index] = &packedPlayer{viewer: w.addViewer(random)}
+	}
+	for sleepFor(ctx, reportIntervalMs-(w.getTimeMs()+phaseMs)%reportIntervalMs) {
+		var senders sync.WaitGroup
+		for edge, batch := range w.buildBatches(players, random) {
+			batchRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+			senders.Go(func() { w.sendBatch(ctx, client, edge, batch, batchRandom) })
+		}
+		senders.Wait()
+	}
+}
+
+func (w *world) buildBatches(players []*packedPlayer, random *rand.Rand) []packedBatch {
+	w.Lock()
+	defer w.Unlock()
+	nowMs, batches := w.getTimeMs(), make([]packedBatch, len(edgeNames))
+	for _, p := range players {
+		e := w.beginExchange(p.viewer, nowMs)
+		batch, report, sender := &batches[p.edge], w.buildReport(p, e), p
+		if p.path != noPop && random.IntN(meanSessionReports) == 0 {
+			w.endSession(p.viewer, nowMs, random)
+			*p = packedPlayer{viewer: p.viewer}
+			if report.Flags, sender = player.Leaving, nil; random.IntN(2) == 0 {
+				continue // Half of the sessions end silently.
+			}
+		}
+		batch.players, batch.reports, batch.exchanges = append(batch.players, sender), append(batch.reports, report), append(batch.exchanges, e)
+	}
+	return batches
+}
+
+func (w *world) buildReport(p *packedPlayer, e exchange) player.Report {
+	region, isp, device := splitCohort(p.cohort)
+	report := player.Report{
+		Session: p.session, Cohort: topology.NewCohortID(topology.RegionID(region), isp, device), Path: topology.NoPop,
+		Held: p.held, HeldIssuedAt: p.issuedAt, Flags: player.Starting,
+	}
+	if p.path != noPop {
+		report.Path, report.Flags = topology.PopID(p.path), 0
+	}
+	if e.MeasuredMs != noTime {
+		bitrateKbps, throughputKbps, bufferMs := w.measure(p.viewer, e.SentMs)
+		report.BitrateKbps, report.ThroughputKbps, report.BufferMs = uint32(bitrateKbps), uint32(throughputKbps), uint32(bufferMs)
+		report.Flags, report.ElapsedMs = player.HasBitrate|player.HasThroughput|player.HasBuffer, int32(e.MeasuredMs-p.takenMs)
+	}
+	return report
+}
+
+// sendBatch loses some replies, and delays some until just before the players would discard them.
+func (w *world) sendBatch(ctx context.Context, client *http.Client, edge int, batch packedBatch, random *rand.Rand) {
+	if len(batch.reports) == 0 {
+		return
+	}
+	requestCtx, cancel := context.WithTimeout(ctx, replyTimeoutMs*time.Millisecond)
+	defer cancel()
+	directives := make([]player.Directive, len(batch.reports))
+	_, err := ingest.SendReports(requestCtx, client, w.publicURLs[edgeNames[edge]], batch.reports, directives)
+	if random.IntN(8) == 0 {
+		sleepFor(ctx, batch.exchanges[0].SentMs+replyTimeoutMs-30-w.getTimeMs())
+	}
+	w.Lock()
+	defer w.Unlock()
+	for index, p := range batch.players {
+		if p == nil {
+			continue
+		}
+		e, directive := batch.exchanges[index], directives[index]
+		if err != nil || directive.UseSibling {
+			p.edge = selectSibling(edge, random)
+		}
+		if err == nil && random.IntN(lossDivisor) != 0 {
+			w.takeDirective(p, &e, directive)
+		}
+		w.record.Exchanges = append(w.record.Exchanges, e)
+	}
+}
+
+func selectSibling(edge int, random *rand.Rand) int {
+	return (edge + 1 + random.IntN(len(edgeNames)-1)) % len(edgeNames)
+}
+
+func (w *world) takeDirective(p *packedPlayer, e *exchange, directive player.Directive) {
+	if directive.MoveTo != topology.NoPop {
+		e.MoveTo = int(directive.MoveTo)
+	}
+	if directive.Ceiling.Kbps != 0 {
+		e.Ceiling = ceiling{findLadderRung(int(directive.Ceiling.Kbps)), e.SentMs + int64(directive.Ceiling.HoldUntil-directive.IssuedAt)}
+	}
+	if w.takeReply(p.viewer, e) {
+		p.issuedAt, p.takenMs = directive.IssuedAt, e.TakenMs
+		if directive.Ceiling.Kbps != 0 {
+			p.held = directive.Ceiling
+		}
+	}
+}
+
+// steeringReply has the fields of a new session and of a steering manifest.
+type steeringReply struct {
+	Token, Pathway     string
+	SessionCeilingKbps int      `json:"ceiling_kbps"`
+	ReloadURI          string   `json:"RELOAD-URI"`
+	Pathways           []string `json:"PATHWAY-PRIORITY"`
+	CeilingKbps        int      `json:"X-CEILING-KBPS"`
+	HoldMs             int64    `json:"X-CEILING-HOLD-MS"`
+	TTL                int64
+}
+
+// runHTTPPlayer runs consecutive sessions of the session API and HLS content steering.
+func (w *world) runHTTPPlayer(ctx context.Context, client *http.Client, random *rand.Rand) {
+	v, target := w.addViewer(random), ""
+	for waitMs := random.Int64N(reportIntervalMs); sleepFor(ctx, waitMs); {
+		w.Lock()
+		if v.path != noPop && random.IntN(meanSessionReports) == 0 {
+			w.endSession(v, w.getTimeMs(), random)
+		}
+		e := w.beginExchange(v, w.getTimeMs())
+		method, requestURL, input := w.buildHTTPRequest(v, e, target)
+		w.Unlock()
+		var reply steeringReply
+		err := sendJSON(ctx, client, method, requestURL, input, &reply)
+		e.IsHTTP, waitMs = true, max(reportIntervalMs, reply.TTL*1000)
+		w.update(func() {
+			if err != nil {
+				v.edge = selectSibling(v.edge, random)
+			} else if random.IntN(lossDivisor) != 0 {
+				w.takeSteeringReply(v, &e, reply, &target)
+			}
+			w.record.Exchanges = append(w.record.Exchanges, e)
+		})
+	}
+}
+
+func (w *world) buildHTTPRequest(v *viewer, e exchange, target string) (method, requestURL string, input any) {
+	baseURL := w.publicURLs[edgeNames[v.edge]]
+	if v.path == noPop {
+		region, isp, device := splitCohort(v.cohort)
+		return http.MethodPost, fmt.Sprintf("%s/v1/sessions?session=%016x", baseURL, v.session), map[string]string{
+			"region": fmt.Sprint("r", region), "isp": fmt.Sprint("i", isp), "device": fmt.Sprint("d", device),
+		}
+	}
+	requestURL = baseURL + target + "&_HLS_pathway=" + pops[v.path].Name
+	// CMCD on a steering request cannot say that a measurement is old, so a delayed one is left out.
+	if e.MeasuredMs == e.SentMs {
+		bitrateKbps, throughputKbps, bufferMs := w.measure(v, e.SentMs)
+		requestURL += "&CMCD=" + url.QueryEscape(fmt.Sprintf("bl=%d,br=%d,mtp=%d", bufferMs, bitrateKbps, throughputKbps))
+	}
+	return http.MethodGet, requestURL, nil
+}
+
+// takeSteeringReply sets target to the path and query of the next request.
+func (w *world) takeSteeringReply(v *viewer, e *exchange, reply steeringReply, target *string) {
+	pathway, nextTarget, nextEdge := reply.Pathway, "/v1/steer?token="+reply.Token, v.edge
+	e.Ceiling = ceiling{findLadderRung(reply.SessionCeilingKbps), e.SentMs + shortestHoldMs}
+	if reload, err := url.Parse(reply.ReloadURI); err == nil && len(reply.Pathways) > 0 {
+		pathway, nextTarget = reply.Pathways[0], reload.RequestURI()
+		nextEdge = slices.IndexFunc(edgeNames, func(name string) bool { return w.publicURLs[name] == "http://"+reload.Host })
+		e.Ceiling = ceiling{findLadderRung(reply.CeilingKbps), e.SentMs + reply.HoldMs}
+	}
+	if pop := slices.IndexFunc(pops, func(pop config.Pop) bool { return pop.Name == pathway }); pop != v.path {
+		e.MoveTo = pop
+	}
+	if w.takeReply(v, e) {
+		*target, v.edge = nextTarget, nextEdge
+	}
+}
+
+// runOperator adds short overrides and sets the cap to one of three values, so that some changes change nothing. It
+// reads the newest version after each change. Each round goes to all ledgers or to a random one.
+func (w *world) runOperator(ctx context.Context, clients []*admin.Client, capDollars float64, random *rand.Rand) {
+	for index := 0; sleepFor(ctx, 500+random.Int64N(2000)); index++ {
+		change := admin.Change{Author: "test", Reason: fmt.Sprint("change ", index)}
+		override := admin.OverrideRequest{
+			Change: change, Cohorts: formatCohort(splitCohort(random.IntN(cohortCount))), DurationSeconds: uint32(3 + random.IntN(10)),
+		}
+		switch client := clients[random.IntN(len(clients))]; random.IntN(4) {
+		case 0:
+			override.Kind, override.CeilingKbps = "limit", uint32(ladderKbps[random.IntN(3)])
+			w.submitChange(ctx, client, override, write{Reason: change.Reason})
+		case 1:
+			override.Kind, override.Provider = "forbid", "alpha"
+			w.submitChange(ctx, client, override, write{Reason: change.Reason})
+		default:
+			w.setCap(ctx, client, change, capDollars*(1-float64(random.IntN(3))/200))
+		}
+		sentMs := w.getTimeMs()
+		if version, err := clients[random.IntN(len(clients))].GetSettings(ctx, 0); err == nil {
+			w.update(func() { w.record.Reads = append(w.record.Reads, read{sentMs, version.Version}) })
+		}
+	}
+}
+
+func (w *world) setCap(ctx context.Context, client *admin.Client, change admin.Change, capDollars float64) bool {
+	return w.submitChange(ctx, client, admin.CapRequest{Change: change, CapDollars: capDollars}, write{Reason: change.Reason, CapDollars: capDollars})
+}
+
+// submitChange reports whether request was acknowledged.
+func (w *world) submitChange(ctx context.Context, client *admin.Client, request admin.ChangeRequest, recorded write) bool {
+	recorded.SentMs = w.getTimeMs()
+	result, err := client.Submit(ctx, request)
+	if recorded.ReplyMs = w.getTimeMs(); err == nil {
+		recorded.Version, recorded.IsCommitted = result.Version, result.IsCommitted
+	}
+	w.update(func() { w.record.Writes = append(w.record.Writes, recorded) })
+	return err == nil
+}

@@ -1,0 +1,201 @@
+//go:build extended
+
+package promises
+
+import (
+	"fmt"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+)
+
+// All times in this package are milliseconds from the start of budget window 0, on the test's monotonic clock.
+const (
+	budgetWindowMs   = 30_000
+	reportIntervalMs = 2000
+	replyTimeoutMs   = 1000
+	segmentMs        = 1000
+	maxBufferMs      = 3000
+	noPop            = -1
+	noRung           = -1
+	noTime           = int64(-1) << 60
+
+	regionCount, ispCount, deviceCount = 2, 3, 2
+	cohortCount                        = regionCount * ispCount * deviceCount
+	shardCount                         = 3
+
+	standardDollarsPerGB, premiumDollarsPerGB = 0.02, 0.08
+	// capKbps is the bitrate per viewer that the cap pays for. Every viewer could use the highest rung.
+	capKbps = 2400
+)
+
+var (
+	ladderKbps = []int{365, 730, 1100, 2000, 3000, 4500, 6000}
+	edgeNames  = []string{"edge-0", "edge-1", "edge-2"}
+	agentNames = []string{"pop-agent-0", "pop-agent-1"}
+	pops       = []config.Pop{
+		{Name: "alpha-r0", Provider: "alpha", Region: "r0"}, {Name: "bravo-r0", Provider: "bravo", Region: "r0"},
+		{Name: "cobalt-r0", Provider: "cobalt", Region: "r0"}, {Name: "alpha-r1", Provider: "alpha", Region: "r1"},
+		{Name: "bravo-r1", Provider: "bravo", Region: "r1"}, {Name: "cobalt-r1", Provider: "cobalt", Region: "r1"},
+	}
+)
+
+// record is everything that the clients sent and received, and what the nodes' files held after the run.
+type record struct {
+	Exchanges []exchange
+	Adverts   []advert
+	Writes    []write
+	Reads     []read
+	// Applied is what the edges logged, in order of time. Replays is the output of steer audit replay, by node.
+	Applied []appliedLine
+	Replays map[string][]replayLine
+	// Crashes describes each exit of a node that no fault explains.
+	Crashes []string
+
+	InitialCapDollars float64
+	// All controllers and ledgers were down from OutageStartMs to OutageEndMs. No fault was active after HealedMs.
+	OutageStartMs, OutageEndMs, HealedMs, EndMs int64
+}
+
+// ceiling is a rung that holds until HoldUntilMs, and then falls by one rung each second.
+type ceiling struct {
+	Rung        int
+	HoldUntilMs int64
+}
+
+func (c ceiling) findRung(timeMs int64) int {
+	if timeMs < c.HoldUntilMs {
+		return c.Rung
+	}
+	return max(0, c.Rung-1-int((timeMs-c.HoldUntilMs)/1000))
+}
+
+// integrateBits returns the bits of a player that downloads at c from startMs to endMs.
+func (c ceiling) integrateBits(startMs, endMs int64) (bitCount int64) {
+	for startMs < endMs {
+		rung, stepEndMs := c.findRung(startMs), endMs
+		if rung > 0 {
+			stepEndMs = min(endMs, c.HoldUntilMs+int64(c.Rung-rung)*1000)
+		}
+		bitCount += int64(ladderKbps[rung]) * (stepEndMs - startMs)
+		startMs = stepEndMs
+	}
+	return bitCount
+}
+
+// exchange is one request of a player, with the reply if the player took it.
+type exchange struct {
+	Session      uint64
+	Cohort, Edge int
+	IsHTTP       bool
+	// IsLeaving marks the end of the session at SentMs, whether or not an edge heard of it.
+	IsLeaving bool
+	// MeasuredMs is noTime for a request without measurements, and TakenMs for a lost or late reply.
+	SentMs, MeasuredMs, TakenMs int64
+	// MoveTo is noPop, and Ceiling.Rung is noRung, if the reply does not change them.
+	MoveTo  int
+	Ceiling ceiling
+}
+
+type advert struct {
+	Pop              int
+	TimeMs, Headroom int64
+}
+
+// write is an operator's change. Version is 0 if the request failed.
+type write struct {
+	Reason          string
+	CapDollars      float64
+	SentMs, ReplyMs int64
+	Version         uint64
+	IsCommitted     bool
+}
+
+// read is an operator's query of the newest settings version.
+type read struct {
+	SentMs  int64
+	Version uint64
+}
+
+type appliedLine struct {
+	Type, Edge, Cohort, Digest string
+	Shard                      int
+	Epoch, Sequence            uint64
+	TimeMs                     int64  `json:"t_ms"`
+	TelemetryOldestMs          *int64 `json:"telemetry_oldest_ms"`
+}
+
+type replayLine struct {
+	Group, Region, ISP int
+	DeviceClass        int `json:"device_class"`
+	Epoch, Sequence    uint64
+	Digest             string
+	Record             struct {
+		Settings struct {
+			Version uint64 `json:",string"`
+			Reason  string
+		}
+	}
+	// Text is the whole line.
+	Text string
+}
+
+func splitCohort(cohort int) (region, isp, device int) {
+	return cohort / (ispCount * deviceCount), cohort / deviceCount % ispCount, cohort % deviceCount
+}
+
+func formatCohort(region, isp, device int) string {
+	return fmt.Sprintf("r%d/i%d/d%d", region, isp, device)
+}
+
+func isPremium(pop int) bool { return pop != noPop && pops[pop].Provider == "cobalt" }
+
+func computeDollars(pop int, bitCount int64) float64 {
+	if isPremium(pop) {
+		return float64(bitCount) / 8e9 * premiumDollarsPerGB
+	}
+	return float64(bitCount) / 8e9 * standardDollarsPerGB
+}
+
+// findLadderRung returns the highest rung within kbps.
+func findLadderRung(kbps int) (rung int) {
+	for rung+1 < len(ladderKbps) && ladderKbps[rung+1] <= kbps {
+		rung++
+	}
+	return rung
+}
+
+func buildDeployment(origin time.Time, capDollars float64) *config.Deployment {
+	deployment := &config.Deployment{
+		LadderKbps: ladderKbps, Pops: pops, ISPs: []string{"i0", "i1", "i2"},
+		Budget: config.Budget{Window: budgetWindowMs * time.Millisecond, Origin: origin.UTC(), CapDollars: capDollars},
+		// A short buffer and a long retry interval keep the reserves small, so that they cannot hide an overrun.
+		Player: config.Player{SegmentDuration: segmentMs * time.Millisecond, MaxBuffer: maxBufferMs * time.Millisecond, RetryInterval: 4 * time.Second},
+		Providers: []config.Provider{
+			{Name: "alpha", PricePerGB: standardDollarsPerGB}, {Name: "bravo", PricePerGB: standardDollarsPerGB},
+			{Name: "cobalt", PricePerGB: premiumDollarsPerGB, Tier: config.TierPremium},
+		},
+		Regions:       []config.Region{{Name: "r0", Neighbors: []string{"r1"}, ShardCount: 2}, {Name: "r1", Neighbors: []string{"r0"}}},
+		DeviceClasses: []config.DeviceClass{{Name: "d0", MaxKbps: 6000}, {Name: "d1", MaxKbps: 6000}},
+	}
+	for _, role := range []config.Role{config.RoleLedger, config.RoleController, config.RoleEdge, config.RoleAggregator, config.RolePopAgent} {
+		for index := range 3 {
+			node := config.Node{Name: fmt.Sprintf("%s-%d", role, index), Role: role, Site: fmt.Sprintf("site-%d", index)}
+			if role == config.RoleEdge {
+				node.Regions, node.PrepaidSeats = []string{"r0", "r1"}, 50
+			}
+			for pop := range pops {
+				if role == config.RolePopAgent && pop%len(agentNames) == index {
+					node.Pops = append(node.Pops, pops[pop].Name)
+				} else if role == config.RolePopAgent {
+					node.StandbyPops = append(node.StandbyPops, pops[pop].Name)
+				}
+			}
+			if index < 2 || role != config.RoleAggregator && role != config.RolePopAgent {
+				deployment.Nodes = append(deployment.Nodes, node)
+			}
+		}
+	}
+	deployment.ApplyDefaults()
+	return deployment
+}
