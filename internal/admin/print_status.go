@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/status"
 )
 
@@ -45,15 +46,6 @@ func (p StatusPrinter) Print(output io.Writer, cluster *status.Cluster) {
 	p.printShards(output, cluster.Shards)
 }
 
-func countMatches[T any](items []T, isMatch func(T) bool) (count int) {
-	for _, item := range items {
-		if isMatch(item) {
-			count++
-		}
-	}
-	return count
-}
-
 func isHealthyPop(pop status.Pop) bool { return pop.Health == status.PopHealthy && !pop.IsDrained }
 
 func isReadyNode(node status.Node) bool { return !node.IsSilent && node.UnreadyReason == "" }
@@ -84,8 +76,8 @@ func printSummary(output io.Writer, cluster *status.Cluster) {
 			"as at start-up)\n", status.FormatDollars(budget.EstimatedDollars))
 	}
 	fmt.Fprintf(output, "Cluster   %d/%d PoPs healthy, %d/%d nodes ready, %d/%d shards led; ledger leader: %s\n",
-		countMatches(cluster.Pops, isHealthyPop), len(cluster.Pops), countMatches(cluster.Nodes, isReadyNode), len(cluster.Nodes),
-		countMatches(cluster.Shards, isLedShard), len(cluster.Shards), cmp.Or(budget.Leader, "none"))
+		sliceutil.CountMatches(cluster.Pops, isHealthyPop), len(cluster.Pops), sliceutil.CountMatches(cluster.Nodes, isReadyNode), len(cluster.Nodes),
+		sliceutil.CountMatches(cluster.Shards, isLedShard), len(cluster.Shards), cmp.Or(budget.Leader, "none"))
 }
 
 func printComparison(output io.Writer, comparison *status.Comparison) {

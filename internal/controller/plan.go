@@ -7,6 +7,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/planner"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
@@ -33,7 +34,7 @@ func (l *leader) resetPlanner() {
 		env.Logger.Error("policy rejected; the shard holds its leases", "shard", l.shard, "error", err)
 	}
 	l.planner = created
-	l.shares = append(l.shares, make([]receivedShare, max(0, len(env.Settings.Topology.Pops)-len(l.shares)))...)
+	l.shares = sliceutil.Extend(l.shares, len(env.Settings.Topology.Pops))
 }
 
 func (l *leader) recordShares(now clock.Millis, shares []*message.CapacityShare) {

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/policy"
 	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
@@ -95,8 +96,8 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	for len(d.pops) < len(t.Pops) {
 		d.pops = append(d.pops, popView{probeAt: now})
 	}
-	d.freshAt = append(d.freshAt, make([]clock.Millis, max(len(t.Regions)-len(d.freshAt), 0))...)
-	d.strandedAt = append(d.strandedAt, make([]clock.Millis, len(d.freshAt)-len(d.strandedAt))...)
+	d.freshAt = sliceutil.Extend(d.freshAt, len(t.Regions))
+	d.strandedAt = sliceutil.Extend(d.strandedAt, len(d.freshAt))
 	if self := t.FindNode(d.self); self != nil {
 		for _, region := range self.RegionIDs {
 			d.usedPops = append(d.usedPops, t.Regions[region].Pops...)

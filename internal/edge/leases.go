@@ -7,6 +7,7 @@ import (
 	"kiwara.example/steer/internal/lease"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
@@ -70,8 +71,8 @@ func newLeaseTable(env node.Environment, observer Observer) *leaseTable {
 
 func (l *leaseTable) reconfigure(t *topology.Topology) {
 	l.topology, l.regions = t, make([]*regionLeases, len(t.Regions))
-	l.batches = append(l.batches, make([]*message.Batch, max(0, len(t.Shards)-len(l.batches)))...)
-	l.leaders = append(l.leaders, make([]topology.NodeID, len(l.batches)-len(l.leaders))...)
+	l.batches = sliceutil.Extend(l.batches, len(t.Shards))
+	l.leaders = sliceutil.Extend(l.leaders, len(l.batches))
 	for _, id := range listRegions(t, l.env.Self) {
 		region := &regionLeases{cohorts: make([]cohortLease, t.CohortsPerRegion()), isCandidate: make([]bool, len(t.Pops))}
 		l.regions[id] = region

@@ -7,6 +7,7 @@ import (
 	"kiwara.example/steer/internal/dispatch"
 	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -163,7 +164,7 @@ func (t *sessionTable) remove(s *session) {
 func (e *Edge) sweepSessions(now clock.Millis) {
 	table := &e.sessions
 	silentBefore := e.getSilenceLimit(now)
-	for range (int(table.slotCount) + sweepTickCount - 1) / sweepTickCount {
+	for range numeric.DivideRoundingUp(int(table.slotCount), sweepTickCount) {
 		if table.sweepSlot++; table.sweepSlot >= table.slotCount {
 			table.sweepSlot = 0
 			e.census.finishPass()

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/status"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
@@ -61,11 +62,8 @@ func (c *census) reconfigure(t *topology.Topology, now clock.Millis) {
 		c.moveCounts, c.movesSince = map[[2]topology.PopID]int64{}, now
 	}
 	c.topology = t
-	c.cohorts, c.steered, c.unsteered = extend(c.cohorts, len(t.Regions)), extend(c.steered, len(t.Pops)), extend(c.unsteered, len(t.Pops))
-}
-
-func extend[T any](values []T, length int) []T {
-	return append(values, make([]T, max(0, length-len(values)))...)
+	c.cohorts = sliceutil.Extend(c.cohorts, len(t.Regions))
+	c.steered, c.unsteered = sliceutil.Extend(c.steered, len(t.Pops)), sliceutil.Extend(c.unsteered, len(t.Pops))
 }
 
 func (c *census) count(s *session) {
@@ -81,7 +79,7 @@ func (c *census) count(s *session) {
 	}
 	cohorts, index := &c.cohorts[s.cohort.Region()], c.topology.IndexInRegion(s.cohort)
 	if index >= len(*cohorts) {
-		*cohorts = extend(*cohorts, c.topology.CohortsPerRegion())
+		*cohorts = sliceutil.Extend(*cohorts, c.topology.CohortsPerRegion())
 	}
 	viewer.AddTo(&(*cohorts)[index], c.topology, 1)
 }

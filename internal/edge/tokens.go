@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -52,7 +53,7 @@ func newTokenTable(env node.Environment) *tokenTable {
 
 func (t *tokenTable) reconfigure(updated *topology.Topology) {
 	t.shortageMemory = 2 * clock.FromDuration(updated.Deployment.Player.ReportInterval)
-	t.pops = append(t.pops, make([]popTokens, max(0, len(updated.Pops)-len(t.pops)))...)
+	t.pops = sliceutil.Extend(t.pops, len(updated.Pops))
 	for _, link := range t.agents {
 		link.pops = nil
 	}

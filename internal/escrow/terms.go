@@ -4,6 +4,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
 )
@@ -51,8 +52,8 @@ func NewTerms(t *topology.Topology) *Terms {
 		RetryInterval:  clock.FromDuration(configured.RetryInterval),
 		tailFactors:    []float64{1},
 	}
-	terms.SeatKbps = int64(ladder[0]) + divideRoundingUp(int64(ladder[0])*int64(terms.Segment), int64(terms.RetryInterval))
-	terms.RetryReserve = terms.Segment * clock.Millis(divideRoundingUp(int64(terms.ReportInterval), int64(terms.RetryInterval)))
+	terms.SeatKbps = int64(ladder[0]) + numeric.DivideRoundingUp(int64(ladder[0])*int64(terms.Segment), int64(terms.RetryInterval))
+	terms.RetryReserve = terms.Segment * clock.Millis(numeric.DivideRoundingUp(int64(terms.ReportInterval), int64(terms.RetryInterval)))
 	terms.MinHold = min(terms.Hold, 2*terms.ReportInterval+player.ReplyTimeout/2)
 	terms.MaxBurst = min(terms.MaxBuffer, t.Windows.Length/maxBurstDivisor)
 	for stepCount := 1; stepCount < len(ladder)-1; stepCount++ {
@@ -65,8 +66,6 @@ func NewTerms(t *topology.Topology) *Terms {
 	terms.Lifetime = terms.Hold + clock.Millis(len(terms.tailFactors)-1)*player.StepInterval
 	return terms
 }
-
-func divideRoundingUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }
 
 // ComputePrepaidRate returns the floor rate that edge may use without an allowance.
 func (t *Terms) ComputePrepaidRate(edge topology.NodeID) money.Rate {

@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/sliceutil"
 )
 
 // throttle finds the per-session spend rate at which the requested ceilings fit a limit. An equal rate for all
@@ -34,7 +35,7 @@ func findClass(provider, rung int) classIndex {
 func (t *throttle) reconfigure(terms *Terms) {
 	ladder := terms.Topology.Ladder
 	classCount := int(findClass(len(terms.Topology.Deployment.Providers), 0))
-	t.classes = append(t.classes, make([]demandClass, max(0, classCount-len(t.classes)))...)
+	t.classes = sliceutil.Extend(t.classes, classCount)
 	for _, pop := range terms.Topology.Pops {
 		for rung := range config.MaxRungCount {
 			class := &t.classes[findClass(pop.Provider, rung)]

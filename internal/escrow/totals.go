@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -39,7 +40,7 @@ func (c *popCharge) accrue(now clock.Millis) {
 }
 
 func (t *totals) resize(popCount int) {
-	t.pops = append(t.pops, make([]popCharge, max(0, popCount-len(t.pops)))...)
+	t.pops = sliceutil.Extend(t.pops, popCount)
 }
 
 // setCharge makes h cost rate on pop, with a seat at seatPrice.

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -110,7 +111,7 @@ func (m *meter) encode() *message.MeterState {
 
 func (m *meter) reconfigure(terms *escrow.Terms) {
 	m.terms = terms
-	m.pops = append(m.pops, make([]popMeter, len(terms.Topology.Pops)-len(m.pops))...)
+	m.pops = sliceutil.Extend(m.pops, len(terms.Topology.Pops))
 }
 
 // getLookback returns how long before a byte is sent its cost may have been charged.

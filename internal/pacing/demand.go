@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -32,7 +33,7 @@ type demand struct {
 }
 
 func (d *demand) record(now clock.Millis, from topology.NodeID, bid *message.SpendBid) {
-	d.bids = append(d.bids, make([]shardBid, max(0, int(bid.Shard)+1-len(d.bids)))...)
+	d.bids = sliceutil.Extend(d.bids, int(bid.Shard)+1)
 	d.bids[bid.Shard] = shardBid{bid, from, now}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/steer/internal/audience"
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/playback"
 	"kiwara.example/steer/internal/settings"
@@ -77,7 +78,7 @@ func newCatalog(current *settings.Settings, self topology.NodeID, databases []*m
 		settings: current, topology: t, self: self, databases: databases,
 		resolver:  audience.NewResolver(t, regions, databases),
 		proxies:   audience.NewTrustedProxies(t.Deployment.Audience),
-		interval:  roundUpToSecond(clock.FromDuration(t.Deployment.Player.ReportInterval)),
+		interval:  numeric.RoundUp(clock.FromDuration(t.Deployment.Player.ReportInterval), clock.Second),
 		popByName: map[string]topology.PopID{}, popNameByOrigin: map[string][]byte{}, limitsKbps: computeLimits(t.Ladder),
 	}
 	for index, pop := range t.Pops {
@@ -95,10 +96,6 @@ func newCatalog(current *settings.Settings, self topology.NodeID, databases []*m
 		c.cmsdHeaders = append(c.cmsdHeaders, []string{fmt.Sprintf(`"steer";mb=%d`, kbps)})
 	}
 	return c
-}
-
-func roundUpToSecond(duration clock.Millis) clock.Millis {
-	return (duration + clock.Second - 1) / clock.Second * clock.Second
 }
 
 // computeLimits returns, for each rung, the bitrate halfway to the next one. A manifest states a variant's peak rate

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/playback"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
@@ -170,7 +171,7 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 	applyDirective(&p.state, path, directive)
 	current.issued = p.state
 	p.reportedPath = selectKnownPop(p.state.Path, p.reportedPath)
-	p.ttl, p.useSibling = max(p.ttl, roundUpToSecond(clock.Millis(directive.ReportAfterMs))), directive.UseSibling
+	p.ttl, p.useSibling = max(p.ttl, numeric.RoundUp(clock.Millis(directive.ReportAfterMs), clock.Second)), directive.UseSibling
 }
 
 // collectMeasurements adds the request's own values to the session's pending ones. A player sends a request no earlier

@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/player"
 )
 
@@ -125,7 +126,7 @@ func (p *tokenPool) computeShare(now clock.Millis, account *tokenAccount, free i
 		}
 	}
 	if totalDemand > free {
-		return (free*account.demandCount + totalDemand - 1) / totalDemand
+		return numeric.DivideRoundingUp(free*account.demandCount, totalDemand)
 	}
 	standing := (free - totalDemand) * account.getWeight() * standingPercent / (100 * totalWeight)
 	if account.isLocal && free > totalDemand {

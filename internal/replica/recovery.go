@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -215,12 +216,12 @@ func (r *recovery) hasStableAnswer(name topology.NodeID) bool {
 func (g *group) isCovered(isPresent func(topology.NodeID) bool) bool {
 	// An old disk may name only voters that were removed and erased since, so the desired members must be heard too.
 	desired := g.getDesiredMembers()
-	silentCount := len(g.selectOthers(desired)) - countMatches(g.selectOthers(desired), g.recovery.hasAnswer)
+	silentCount := len(g.selectOthers(desired)) - sliceutil.CountMatches(g.selectOthers(desired), g.recovery.hasAnswer)
 	hasHeardPlacement := silentCount <= len(desired)/2
 	for _, voters := range g.listVoterSets() {
 		others := g.selectOthers(voters)
-		hasRecoveredPeers := countMatches(others, g.recovery.hasRecoveredAnswer) >= computeWitnessCount(len(voters))
-		hasAllPeers := hasHeardPlacement && countMatches(others, isPresent) == len(others)
+		hasRecoveredPeers := sliceutil.CountMatches(others, g.recovery.hasRecoveredAnswer) >= computeWitnessCount(len(voters))
+		hasAllPeers := hasHeardPlacement && sliceutil.CountMatches(others, isPresent) == len(others)
 		if !hasRecoveredPeers && !hasAllPeers {
 			return false
 		}
@@ -230,16 +231,6 @@ func (g *group) isCovered(isPresent func(topology.NodeID) bool) bool {
 
 // computeWitnessCount returns the size of the smallest set that intersects every quorum.
 func computeWitnessCount(voterCount int) int { return voterCount - computeQuorum(voterCount) + 1 }
-
-func countMatches(names []topology.NodeID, matches func(topology.NodeID) bool) int {
-	count := 0
-	for _, name := range names {
-		if matches(name) {
-			count++
-		}
-	}
-	return count
-}
 
 // finishRecovery gives up the replica's vote in every term that a peer has seen, and starts Raft.
 func (g *group) finishRecovery() {

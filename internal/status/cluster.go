@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 )
 
 const (
@@ -72,19 +73,11 @@ type Audience struct {
 func NewAudience(counts *message.Headcount) Audience {
 	viewerCount, stalledCount := counts.GetViewerCount(), counts.GetStalledCount()
 	return Audience{
-		ViewerCount: viewerCount, StalledCount: stalledCount, StallRatio: divide(stalledCount, viewerCount),
-		MeanBitrateKbps: divide(counts.GetBitrateSumKbps(), viewerCount-stalledCount),
-		PremiumShare:    divide(counts.GetPremiumCount(), viewerCount),
+		ViewerCount: viewerCount, StalledCount: stalledCount, StallRatio: numeric.DivideOrZero(stalledCount, viewerCount),
+		MeanBitrateKbps: numeric.DivideOrZero(counts.GetBitrateSumKbps(), viewerCount-stalledCount),
+		PremiumShare:    numeric.DivideOrZero(counts.GetPremiumCount(), viewerCount),
 		DollarsPerHour:  money.Rate(counts.GetSpendRate()).CostOver(clock.Hour).Dollars(),
 	}
-}
-
-// divide returns 0 for a denominator of 0.
-func divide[T int64 | float64](numerator, denominator T) float64 {
-	if denominator == 0 {
-		return 0
-	}
-	return float64(numerator) / float64(denominator)
 }
 
 // Group is the audience of a region, PoP or cohort.

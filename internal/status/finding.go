@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/telemetry"
 )
 
@@ -158,7 +159,7 @@ func (d *diagnosis) checkPops(peaks map[string]capacityPeak) {
 }
 
 func (d *diagnosis) checkReportingPop(pop *Pop, peakKbps int64) (isDegraded bool) {
-	switch ofPeak, ofReported := divide(pop.CapacityKbps, peakKbps), divide(pop.EstimatedCapacityKbps, pop.CapacityKbps); {
+	switch ofPeak, ofReported := numeric.DivideOrZero(pop.CapacityKbps, peakKbps), numeric.DivideOrZero(pop.EstimatedCapacityKbps, pop.CapacityKbps); {
 	case pop.IsFailing:
 		d.add(Critical, kindPopFailing, pop.Name, "%s reports to its pop-agent, but most requests to it fail", pop.Name)
 	case peakKbps > 0 && ofPeak < lowCapacityRatio:
@@ -297,7 +298,7 @@ func (d *diagnosis) checkAudience() {
 		d.addWithMagnitude(float64(d.cluster.Audience.StalledCount), Critical, kindStalls, "", "Viewers are stalled: %s", formatNames(names))
 	}
 	if waitingCount := d.cluster.WaitingCount; waitingCount >= minStalledCount &&
-		divide(waitingCount, d.cluster.Audience.ViewerCount+waitingCount) >= highStallRatio {
+		numeric.DivideOrZero(waitingCount, d.cluster.Audience.ViewerCount+waitingCount) >= highStallRatio {
 		d.addWithMagnitude(float64(waitingCount), Warning, kindJoinersWaiting, "", "%d joiners are waiting for PoP headroom or for budget", waitingCount)
 	}
 }

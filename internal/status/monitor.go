@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 )
 
 const (
@@ -56,7 +57,7 @@ func (o *outcomeTotals) add(audience *message.Headcount, elapsed clock.Millis) {
 
 func (o *outcomeTotals) buildOutcome() Outcome {
 	hours := o.viewers / clock.Hour.Seconds()
-	return Outcome{hours, divide(o.stalled, o.viewers), divide(o.bitrateKbps, o.viewers-o.stalled), divide(o.dollars, hours)}
+	return Outcome{hours, numeric.DivideOrZero(o.stalled, o.viewers), numeric.DivideOrZero(o.bitrateKbps, o.viewers-o.stalled), numeric.DivideOrZero(o.dollars, hours)}
 }
 
 // Observe returns the view for snapshot. Call it about once an Interval.

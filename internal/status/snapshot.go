@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/topology"
 )
@@ -93,7 +94,7 @@ func (m HeadcountByKey) ListCohorts(t *topology.Topology, maxCount int) []Group 
 func InsertWorstCohort(worst []*message.Headcount, cohort *message.Headcount, t *topology.Topology, maxCount int) []*message.Headcount {
 	computeQuality := func(c *message.Headcount) float64 {
 		topKbps := min(int64(t.Deployment.DeviceClasses[topology.CohortID(c.Key).Device()].MaxKbps), int64(t.Ladder[len(t.Ladder)-1]))
-		return divide(c.BitrateSumKbps+priorViewerCount*topKbps, (c.ViewerCount+priorViewerCount)*topKbps)
+		return numeric.DivideOrZero(c.BitrateSumKbps+priorViewerCount*topKbps, (c.ViewerCount+priorViewerCount)*topKbps)
 	}
 	compare := func(a, b *message.Headcount) int {
 		return cmp.Or(cmp.Compare(b.StalledCount, a.StalledCount), cmp.Compare(computeQuality(a), computeQuality(b)), cmp.Compare(a.Key, b.Key))
@@ -119,7 +120,7 @@ func (s *Snapshot) sumEdges() *audienceTotals {
 		totals.cohorts.AddAll(edge.GetWorstCohorts())
 		totals.waitingCount += edge.GetWaitingCount()
 		for _, move := range edge.GetMoves() {
-			totals.movesPerSecond[[2]uint32{move.FromPop, move.ToPop}] += divide(1000*move.Count, edge.IntervalMs)
+			totals.movesPerSecond[[2]uint32{move.FromPop, move.ToPop}] += numeric.DivideOrZero(1000*move.Count, edge.IntervalMs)
 		}
 	}
 	totals.all.Add(&totals.steered)

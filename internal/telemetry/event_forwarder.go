@@ -7,8 +7,10 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -67,7 +69,7 @@ func (f *Forwarder) Add(now clock.Millis, report *player.Report, annotation Anno
 	if len(queue.events) == 0 {
 		queue.baseAt = now
 	}
-	age := (max(queue.baseAt-report.MeasuredAt(), 0) + EventTimeUnit - 1) / EventTimeUnit
+	age := numeric.DivideRoundingUp(max(queue.baseAt-report.MeasuredAt(), 0), EventTimeUnit)
 	event := Event{
 		CohortIndex: uint16(f.topology.IndexInRegion(report.Cohort)),
 		Pop:         report.Path,
@@ -116,5 +118,5 @@ func (f *Forwarder) sendBatch(region topology.RegionID) {
 // Reconfigure installs updated settings.
 func (f *Forwarder) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 	f.topology = updated.Topology
-	f.queues = append(f.queues, make([]eventQueue, max(len(f.topology.Regions)-len(f.queues), 0))...)
+	f.queues = sliceutil.Extend(f.queues, len(f.topology.Regions))
 }

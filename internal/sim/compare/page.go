@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/sim/scenario"
 )
@@ -109,7 +110,7 @@ func (c *Comparison) buildTimelines() []chart {
 // downsample returns the means of at most maxPointCount equal runs of seconds.
 func downsample(series []report.Sample, read func(report.Sample) float64) []point {
 	var points []point
-	length := (len(series) + maxPointCount - 1) / maxPointCount
+	length := numeric.DivideRoundingUp(len(series), maxPointCount)
 	for start := 0; start < len(series); start += length {
 		samples, sum := series[start:min(start+length, len(series))], 0.0
 		for _, sample := range samples {

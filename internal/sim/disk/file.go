@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kiwara.example/steer/internal/sliceutil"
 )
 
 type file struct {
@@ -54,7 +56,7 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	if int(offset) < len(node.data) {
 		node.data = slices.Clone(node.data)
 	}
-	node.data = append(node.data, make([]byte, max(0, int(offset)+len(data)-len(node.data)))...)
+	node.data = sliceutil.Extend(node.data, int(offset)+len(data))
 	return copy(node.data[offset:], data), err
 }
 

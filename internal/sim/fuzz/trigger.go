@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/sim/cluster"
 )
 
@@ -35,7 +36,7 @@ func (r *run) scheduleTrigger(fault Fault) {
 	g := newGenerator(fault.seed, 2)
 	if fault.Trigger == TriggerWindowBoundary {
 		window := clock.FromDuration(r.plan.Scenario.Budget.Window)
-		boundary := (fault.At + window - 1) / window * window
+		boundary := numeric.RoundUp(fault.At, window)
 		r.cluster.Schedule(max(firstFaultAt, boundary-g.drawLogTime(5, 10*clock.Second)), func() { r.inject(fault, nil) })
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/sim/plant"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/sim/scenario"
@@ -65,7 +66,7 @@ func (s *Status) Add(other Status) {
 // SuggestProcessCounts returns numbers of processes at which each needs well under one core.
 func SuggestProcessCounts(s *scenario.Scenario) (playerProcessCount, popProcessCount int) {
 	popCount := s.Topology.Regions * s.Topology.CountPopsPerRegion()
-	return max(2, (s.Audience.PeakViewers+viewersPerProcess-1)/viewersPerProcess), max(2, popCount/popsPerProcess)
+	return max(2, numeric.DivideRoundingUp(s.Audience.PeakViewers, viewersPerProcess)), max(2, popCount/popsPerProcess)
 }
 
 func (o *Options) buildWorld() *plant.World {
@@ -77,7 +78,7 @@ func (o *Options) buildWorld() *plant.World {
 // processes than regions.
 func (o *Options) findPopProcess(pop topology.PopID) int {
 	processCount := len(o.PopAddresses)
-	groupSize := min(o.Scenario.Topology.CountPopsPerRegion(), (len(o.Deployment.Pops)+processCount-1)/processCount)
+	groupSize := min(o.Scenario.Topology.CountPopsPerRegion(), numeric.DivideRoundingUp(len(o.Deployment.Pops), processCount))
 	return int(pop) / groupSize % processCount
 }
 

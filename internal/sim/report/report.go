@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/steer/internal/checker"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/sim/scenario"
 )
 
@@ -80,11 +81,11 @@ func Build(s *scenario.Scenario, tally *Tally) *Report {
 		RecoverySeconds:       findLongestOutage(tally, warmupSeconds),
 		MeanBitrateKbps:       playback.ComputeMeanKbps(),
 		QoE:                   playback.ComputeQoE(),
-		MovesPerViewerHour:    divide(float64(playback.MoveCount), convertToHours(playback.ViewerSteps)),
-		ReversalRatio:         divide(playback.ReversalCount, playback.MoveCount),
+		MovesPerViewerHour:    numeric.DivideOrZero(float64(playback.MoveCount), convertToHours(playback.ViewerSteps)),
+		ReversalRatio:         numeric.DivideOrZero(playback.ReversalCount, playback.MoveCount),
 		SpendRatio:            spendRatio,
-		CostPerViewerHour:     divide(totalBill.Dollars(), convertToHours(allViewerSteps)),
-		PremiumByteRatio:      divide(delivery.PremiumBytes, delivery.Bytes),
+		CostPerViewerHour:     numeric.DivideOrZero(totalBill.Dollars(), convertToHours(allViewerSteps)),
+		PremiumByteRatio:      numeric.DivideOrZero(delivery.PremiumBytes, delivery.Bytes),
 		Series:                series,
 	}
 }

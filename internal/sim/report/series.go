@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/sim/scenario"
 )
 
@@ -43,9 +44,9 @@ func buildSeries(s *scenario.Scenario, tally *Tally, playbacks []Playback) []Sam
 		}
 		windowBill += delivery.Micros
 		sample := &series[second]
-		sample.SpendRate = divide(delivery.Micros, windowCap) * float64(windowSeconds)
-		sample.SpendRatio = divide(windowBill, windowCap)
-		sample.PremiumByteRatio = divide(delivery.PremiumBytes, delivery.Bytes)
+		sample.SpendRate = numeric.DivideOrZero(delivery.Micros, windowCap) * float64(windowSeconds)
+		sample.SpendRatio = numeric.DivideOrZero(windowBill, windowCap)
+		sample.PremiumByteRatio = numeric.DivideOrZero(delivery.PremiumBytes, delivery.Bytes)
 	}
 	return series
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/sliceutil"
 )
 
 const (
@@ -30,7 +32,9 @@ func (e *Exposure) Add(other Exposure) {
 }
 
 // ComputeStallRatio returns stalled time / viewer time, or 0 without viewers.
-func (e Exposure) ComputeStallRatio() float64 { return divide(e.StalledSteps, e.ViewerSteps) }
+func (e Exposure) ComputeStallRatio() float64 {
+	return numeric.DivideOrZero(e.StalledSteps, e.ViewerSteps)
+}
 
 // Playback is what a set of players did during a period.
 type Playback struct {
@@ -52,11 +56,13 @@ func (p *Playback) Add(other Playback) {
 }
 
 // ComputeMeanKbps returns the mean bitrate over playing time.
-func (p Playback) ComputeMeanKbps() float64 { return divide(p.KbpsSteps, p.ViewerSteps-p.StalledSteps) }
+func (p Playback) ComputeMeanKbps() float64 {
+	return numeric.DivideOrZero(p.KbpsSteps, p.ViewerSteps-p.StalledSteps)
+}
 
 // ComputeQoE returns the mean QoE per viewer-second.
 func (p Playback) ComputeQoE() float64 {
-	return divide(p.UtilitySteps-StallPenalty*float64(p.StalledSteps), float64(p.ViewerSteps))
+	return numeric.DivideOrZero(p.UtilitySteps-StallPenalty*float64(p.StalledSteps), float64(p.ViewerSteps))
 }
 
 // Delivery is what a set of PoPs sent and billed during a period.
@@ -141,15 +147,8 @@ func CountMajorISPs(regionWeight float64, ispWeights []float64) int {
 
 // growTo returns the address of (*list)[index], after appending zero values as needed.
 func growTo[T any](list *[]T, index int) *T {
-	if missing := index + 1 - len(*list); missing > 0 {
-		*list = append(*list, make([]T, missing)...)
+	if index >= len(*list) {
+		*list = sliceutil.Extend(*list, index+1)
 	}
 	return &(*list)[index]
-}
-
-func divide[T ~int64 | ~float64](dividend, divisor T) float64 {
-	if divisor == 0 {
-		return 0
-	}
-	return float64(dividend) / float64(divisor)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/numeric"
 )
 
 const (
@@ -37,20 +38,18 @@ type Cluster struct {
 func (s *Scenario) ResolveCluster() Cluster {
 	c, t, viewers := s.Cluster, &s.Topology, s.Audience.PeakViewers
 	popCount := t.Regions * t.CountPopsPerRegion()
-	c.Edges = cmp.Or(c.Edges, max(4, divideRoundingUp(viewers, viewersPerEdge)))
-	c.Aggregators = cmp.Or(c.Aggregators, max(2, divideRoundingUp(viewers, viewersPerAggregator)))
-	c.PopAgents = cmp.Or(c.PopAgents, min(popCount, max(3, divideRoundingUp(popCount, popsPerAgent))))
+	c.Edges = cmp.Or(c.Edges, max(4, numeric.DivideRoundingUp(viewers, viewersPerEdge)))
+	c.Aggregators = cmp.Or(c.Aggregators, max(2, numeric.DivideRoundingUp(viewers, viewersPerAggregator)))
+	c.PopAgents = cmp.Or(c.PopAgents, min(popCount, max(3, numeric.DivideRoundingUp(popCount, popsPerAgent))))
 	c.Shards = cmp.Or(c.Shards, min(t.Regions*5/2, t.Regions*t.countMaxShardsPerRegion()))
 	c.Replicas = cmp.Or(c.Replicas, min(3, cmp.Or(c.Controllers, 3)))
-	c.Controllers = cmp.Or(c.Controllers, max(c.Replicas, divideRoundingUp(c.Shards*c.Replicas, replicasPerController)))
+	c.Controllers = cmp.Or(c.Controllers, max(c.Replicas, numeric.DivideRoundingUp(c.Shards*c.Replicas, replicasPerController)))
 	c.Ledgers = cmp.Or(c.Ledgers, c.Replicas)
 	if len(c.Sites) == 0 {
 		c.Sites = []string{"site-a", "site-b", "site-c"}
 	}
 	return c
 }
-
-func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 func (c Cluster) countNodes(role config.Role) int {
 	return map[config.Role]int{
@@ -106,7 +105,7 @@ func (s *Scenario) assignRegions(edges []config.Node) {
 // each has few regions. A PoP's standby is the next of its region's agents that is in another site.
 func (s *Scenario) assignPops(agents []config.Node, siteCount int) {
 	regionCount, popsPerRegion := s.Topology.Regions, s.Topology.CountPopsPerRegion()
-	agentsPerRegion := max(3, divideRoundingUp(len(agents), regionCount))
+	agentsPerRegion := max(3, numeric.DivideRoundingUp(len(agents), regionCount))
 	for index, pop := range s.ListPops() {
 		findAgent := func(position int) *config.Node {
 			return &agents[(pop.Region*len(agents)/regionCount+position%agentsPerRegion)%len(agents)]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/numeric"
 )
 
 // eventFields lists, for each event type, its required and optional fields beyond at, for and ramp.
@@ -137,7 +138,7 @@ func (v *validator) validateTarget(prefix string, target Target) {
 		index := slices.Index(cluster.Sites, target.Site)
 		v.Require(!target.Leader, prefix+"site", "site cannot be combined with leader")
 		v.Require(index >= 0 && index < nodeCount, prefix+"site", "no node with role %s is in site %q; the sites are %v", target.Role, target.Site, cluster.Sites)
-		nodeCount = divideRoundingUp(nodeCount-index, max(1, len(cluster.Sites)))
+		nodeCount = numeric.DivideRoundingUp(nodeCount-index, max(1, len(cluster.Sites)))
 	}
 	v.Require(target.Count >= CountAll && int(target.Count) <= nodeCount, prefix+"count",
 		"%d is outside the range 1 to %d, the number of nodes with role %s; the cluster section sets that number", target.Count, nodeCount, target.Role)
