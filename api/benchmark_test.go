@@ -24,6 +24,7 @@ import (
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/playback"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -47,9 +48,7 @@ func TestMain(m *testing.M) {
 // mintTokens returns the tokens of sessions that are playing on popName.
 func mintTokens(b *testing.B, c *cluster) (tokens [][]byte) {
 	secrets, err := pki.OpenStore(c.SecretsDirectory, c.findNode(edgeName))
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	signer, random, now := playback.NewSigner(playback.Token, secrets.GetKeys), rand.New(rand.NewPCG(1, 1)), clock.FromTime(time.Now())
 	for index := range sessionCount {
 		state := playback.NewState(random.Uint64(), topology.NewCohortID(0, index%2, index/2%2), now+clock.Hour)
@@ -121,9 +120,7 @@ func measurePollRate(b *testing.B, address string, tokens [][]byte) float64 {
 
 func startBareServer(b *testing.B, c *cluster) (address string) {
 	address, err := c.Ports.Reserve()
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	server := exec.CommandContext(b.Context(), os.Args[0])
 	server.Env = append(os.Environ(), oneCore, bareServerVariable+"="+address)
 	if err := server.Start(); err != nil {
@@ -136,9 +133,7 @@ func startBareServer(b *testing.B, c *cluster) (address string) {
 // readDecidedShare returns the share of the edge's steering requests that reached its core.
 func readDecidedShare(b *testing.B, c *cluster) float64 {
 	metrics, err := callEdge(c, pki.ReadOnly, http.MethodGet, pki.BuildBaseURL(c.findNode(edgeName).AdminAddress)+"/metrics", nil)
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	counts, total := map[string]float64{}, 0.0
 	for _, match := range regexp.MustCompile(`steer_steering_requests_total\{outcome="(\w+)"\} (\S+)`).FindAllStringSubmatch(string(metrics), -1) {
 		counts[match[1]], _ = strconv.ParseFloat(match[2], 64)

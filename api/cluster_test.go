@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/node/nodetest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/telemetry"
 )
 
@@ -38,9 +39,7 @@ func (c *cluster) findNode(name string) config.Node {
 // startReporting reports ample capacity and headroom for popName once a second, until the test ends.
 func (c *cluster) startReporting(t testing.TB) {
 	client, err := pki.NewHTTPClient(c.SecretsDirectory, pki.Pop)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	reporter := ingest.NewPopReporter(client, pki.BuildBaseURL(c.findNode(agentName).PublicAddress), slog.New(slog.DiscardHandler))
 	ctx := t.Context()
 	go reporter.Run(ctx)

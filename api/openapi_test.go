@@ -20,6 +20,7 @@ import (
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/playerapi"
+	"kiwara.example/steer/internal/require"
 )
 
 // contract sends requests, validates each exchange against the document, and records the responses that it has seen.
@@ -48,15 +49,11 @@ func (c *contract) findRoute(request call) *routers.Route {
 func (c *contract) buildRequest(request call, route *routers.Route) *http.Request {
 	node := c.cluster.findNode(map[string]string{"edge": edgeName, "pop-agent": agentName}[route.Operation.Tags[0]])
 	built, err := http.NewRequest(request.method, pki.BuildBaseURL(node.PublicAddress)+request.target, strings.NewReader(request.body))
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	built.Header.Set("Content-Type", request.contentType)
 	if request.credential != "" {
 		token, err := pki.ReadToken(c.cluster.SecretsDirectory, request.credential)
-		if err != nil {
-			c.t.Fatal(err)
-		}
+		require.NoError(c.t, err)
 		built.Header.Set("Authorization", "Bearer "+token)
 	}
 	if request.mayDecline {
@@ -70,9 +67,7 @@ func (c *contract) send(request call) (status int, body []byte) {
 	c.t.Helper()
 	route := c.findRoute(request)
 	response, err := http.DefaultClient.Do(c.buildRequest(request, route))
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	defer response.Body.Close()
 	if body, err = io.ReadAll(response.Body); err != nil {
 		c.t.Fatal(err)
@@ -133,9 +128,7 @@ func TestServerMatchesTheDocument(t *testing.T) {
 	if err == nil {
 		err = document.Validate(t.Context())
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	c := &contract{t: t, cluster: startCluster(t), document: document, seen: map[string]bool{}}
 	c.checkPopReports()
 	join, token := c.checkSessions()

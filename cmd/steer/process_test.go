@@ -20,6 +20,7 @@ import (
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/loadtest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/report"
 )
 
@@ -31,19 +32,12 @@ type shell struct {
 	binary, directory string
 }
 
-func (s shell) requireSuccess(err error) {
-	s.Helper()
-	if err != nil {
-		s.Fatal(err)
-	}
-}
-
 func (s shell) getPath(name string) string { return filepath.Join(s.directory, name) }
 
 func (s shell) readFile(name string) string {
 	s.Helper()
 	data, err := os.ReadFile(s.getPath(name))
-	s.requireSuccess(err)
+	require.NoError(s, err)
 	return string(data)
 }
 
@@ -74,11 +68,11 @@ func (s shell) requireFailure(line, expectedText string) {
 // startCommand writes the command's output to the file logName.
 func (s shell) startCommand(line, logName string) *exec.Cmd {
 	log, err := os.Create(s.getPath(logName))
-	s.requireSuccess(err)
+	require.NoError(s, err)
 	defer log.Close()
 	command := s.newCommand(line)
 	command.Stdout, command.Stderr = log, log
-	s.requireSuccess(command.Start())
+	require.NoError(s, command.Start())
 	s.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
 	return command
 }
@@ -96,8 +90,8 @@ func (s shell) requireSteering(directory string) {
 	s.Helper()
 	var figures report.Report
 	var result loadtest.Result
-	s.requireSuccess(json.Unmarshal([]byte(s.readFile(directory+"/report.json")), &figures))
-	s.requireSuccess(json.Unmarshal([]byte(s.readFile(directory+"/usage.json")), &result))
+	require.NoError(s, json.Unmarshal([]byte(s.readFile(directory+"/report.json")), &figures))
+	require.NoError(s, json.Unmarshal([]byte(s.readFile(directory+"/usage.json")), &result))
 	if figures.MovesPerViewerHour == 0 || figures.EventsPerSecond == 0 || figures.ControlPlaneCores == 0 || figures.ControlPlaneRSSBytes == 0 ||
 		result.RecordCounts["apply"] == 0 || result.RecordCounts["audit"] == 0 || result.RecordCounts["bill"] == 0 || len(result.MissingHosts) > 0 {
 		s.Errorf("the run has the report %+v and the result %+v", figures, result)
@@ -116,7 +110,7 @@ func TestCommandsOnRealProcesses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := shell{t, binary, t.TempDir()}
-			s.requireSuccess(os.CopyFS(s.directory, os.DirFS("testdata")))
+			require.NoError(s, os.CopyFS(s.directory, os.DirFS("testdata")))
 			test(s)
 		})
 	}
@@ -138,7 +132,7 @@ func testLauncherExit(s shell, signal syscall.Signal) {
 	s.waitForText("up.log", "STEER_DEPLOYMENT=")
 	_, exported, _ := strings.Cut(s.readFile("up.log"), "STEER_DEPLOYMENT=")
 	deployment, err := config.Load(strings.Fields(exported)[0])
-	s.requireSuccess(err)
+	require.NoError(s, err)
 	// An open connection outlasts everything but its process, and nobody else can take it over as they could a port.
 	var connections []net.Conn
 	for _, node := range deployment.Nodes {
@@ -151,10 +145,10 @@ func testLauncherExit(s shell, signal syscall.Signal) {
 			return err == nil
 		})
 	}
-	s.requireSuccess(command.Process.Signal(signal))
+	require.NoError(s, command.Process.Signal(signal))
 	_ = command.Wait()
 	for index, connection := range connections {
-		s.requireSuccess(connection.SetReadDeadline(time.Now().Add(launchertest.Timeout)))
+		require.NoError(s, connection.SetReadDeadline(time.Now().Add(launchertest.Timeout)))
 		if _, err := io.Copy(io.Discard, connection); os.IsTimeout(err) {
 			s.Errorf("%s is still running", deployment.Nodes[index].Name)
 		}
@@ -165,15 +159,15 @@ func testLauncherExit(s shell, signal syscall.Signal) {
 func (s shell) replacePorts(directory string, ports *launcher.Ports) *config.Deployment {
 	path := s.getPath(directory + "/deployment.yaml")
 	deployment, err := config.Load(path)
-	s.requireSuccess(err)
+	require.NoError(s, err)
 	for index := range deployment.Nodes {
 		node := &deployment.Nodes[index]
 		node.Address, node.AdminAddress, node.PublicAddress = "", "", ""
-		s.requireSuccess(launcher.AssignAddresses(node, ports.Reserve))
+		require.NoError(s, launcher.AssignAddresses(node, ports.Reserve))
 	}
 	data, err := deployment.Marshal()
-	s.requireSuccess(err)
-	s.requireSuccess(os.WriteFile(path, data, 0o644))
+	require.NoError(s, err)
+	require.NoError(s, os.WriteFile(path, data, 0o644))
 	return deployment
 }
 
@@ -202,10 +196,10 @@ func testDeployment(s shell) {
 		s.waitForText(node.Name+".log", "settings installed")
 	}
 	for _, command := range commands {
-		s.requireSuccess(command.Process.Signal(syscall.SIGTERM))
+		require.NoError(s, command.Process.Signal(syscall.SIGTERM))
 	}
 	for _, command := range commands {
-		s.requireSuccess(command.Wait())
+		require.NoError(s, command.Wait())
 	}
 }
 
@@ -214,7 +208,7 @@ func testCluster(s shell) {
 	defer ports.Close()
 	// The hosts are names only: the test replaces their addresses with free loopback ports.
 	hosts := []string{"a", "b", "c", "plant"}
-	s.requireSuccess(os.WriteFile(s.getPath("hosts"), []byte("a east control\nb west control\nc south control\nplant east plant 3\n"), 0o644))
+	require.NoError(s, os.WriteFile(s.getPath("hosts"), []byte("a east control\nb west control\nc south control\nplant east plant 3\n"), 0o644))
 	s.runCommand("cluster prepare faults.yaml --hosts hosts --run run")
 	s.replacePorts("run", &ports)
 	plan := s.replacePlanPorts(&ports)
@@ -229,7 +223,7 @@ func testCluster(s shell) {
 		machines[host] = startMachine(host, "--bootstrap")
 	}
 	s.waitForText("c.log", "fault ends: clock_skew")
-	s.requireSuccess(machines["c"].Process.Kill())
+	require.NoError(s, machines["c"].Process.Kill())
 	_ = machines["c"].Wait()
 	s.requireFailure(fmt.Sprintf("cluster start --run run --host c --start %d --data data-c --out out-c --bootstrap", start.Unix()), "without bootstrapping")
 	startMachine("c", "")
@@ -253,10 +247,10 @@ func testCluster(s shell) {
 }
 
 func (s shell) replacePlanPorts(ports *launcher.Ports) (plan loadtest.Plan) {
-	s.requireSuccess(json.Unmarshal([]byte(s.readFile("run/plan.json")), &plan))
+	require.NoError(s, json.Unmarshal([]byte(s.readFile("run/plan.json")), &plan))
 	reserve := func() string {
 		address, err := ports.Reserve()
-		s.requireSuccess(err)
+		require.NoError(s, err)
 		return address
 	}
 	for index := range plan.PopAddresses {
@@ -265,17 +259,17 @@ func (s shell) replacePlanPorts(ports *launcher.Ports) (plan loadtest.Plan) {
 	for index := range plan.Machines {
 		machine := &plan.Machines[index]
 		machine.ResultsAddress = reserve()
-		s.requireSuccess(pki.IssueCertificates(s.getPath("run/secrets"), []config.Node{machine.GetIdentity()}))
+		require.NoError(s, pki.IssueCertificates(s.getPath("run/secrets"), []config.Node{machine.GetIdentity()}))
 	}
 	data, err := json.Marshal(plan)
-	s.requireSuccess(err)
-	s.requireSuccess(os.WriteFile(s.getPath("run/plan.json"), data, 0o644))
+	require.NoError(s, err)
+	require.NoError(s, os.WriteFile(s.getPath("run/plan.json"), data, 0o644))
 	return plan
 }
 
 func (s shell) requireResultsRefusal(address string) {
 	client, err := pki.NewHTTPClient(s.getPath("run/secrets"), pki.Pop)
-	s.requireSuccess(err)
+	require.NoError(s, err)
 	launchertest.WaitUntil(s, address+" refuses a PoP's token", func() bool {
 		response, err := client.Get("https://" + address + "/results")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusForbidden

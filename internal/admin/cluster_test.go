@@ -18,12 +18,13 @@ import (
 	"kiwara.example/steer/internal/launcher"
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/status"
 )
 
 func startIdleCluster(t *testing.T) *operator {
 	deployment, err := config.Load("../config/testdata/deployment.yaml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range deployment.Nodes {
 		node := &deployment.Nodes[index]
 		node.Address, node.AdminAddress, node.PublicAddress = "", "", ""
@@ -101,7 +102,7 @@ func checkSchemas(o *operator) {
 	for _, path := range []string{pathHealth, pathReadiness, pathStatus, pathTimeline, pathAudience, pathSpend, pathSettings, pathHistory, pathOverrides} {
 		statusCode, reply := o.send("ledger-2", o.readToken(pki.ReadOnly), http.MethodGet, path, "")
 		var value any
-		requireNoError(o.t, json.Unmarshal([]byte(reply), &value))
+		require.NoError(o.t, json.Unmarshal([]byte(reply), &value))
 		result, schema := &huma.ValidateResult{}, api.Paths[path].Get.Responses["200"].Content["application/json"].Schema
 		huma.Validate(api.Components.Schemas, schema, huma.NewPathBuffer(nil, 0), huma.ModeReadFromServer, value, result)
 		if statusCode != http.StatusOK || len(result.Errors) > 0 || strings.Contains(reply, "null") {
@@ -152,9 +153,9 @@ func checkMetrics(o *operator) {
 		}
 	}
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yaml")
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	runbook, err := os.ReadFile("../../docs/operations.md")
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	for _, name := range regexp.MustCompile(`steer_\w+(\{kind="\w+"\})?`).FindAllString(string(rules), -1) {
 		if !regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + `[ {]`).MatchString(exported) {
 			o.t.Errorf("an alert uses %s, which no node exports", name)
@@ -202,7 +203,7 @@ func checkChanges(o *operator) {
 	})
 	o.run("settings history", "version 2 ", "ana: maintenance")
 	shown, err := config.Parse("shown", []byte(o.run("settings show")))
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	if shown.Budget.Next != nil || len(shown.ISPs) != 5 {
 		o.t.Errorf("after the rollback: budget %+v, ISPs %v", shown.Budget, shown.ISPs)
 	}
@@ -214,10 +215,10 @@ func checkReplacement(o *operator) {
 	o.waitForStatus("the dead node", hasFinding("node_silent"))
 	replacement := o.findNode("controller-3")
 	*replacement = config.Node{Name: "controller-4", Role: config.RoleController, Site: replacement.Site}
-	requireNoError(o.t, launcher.AssignAddresses(replacement, o.cluster.Ports.Reserve))
+	require.NoError(o.t, launcher.AssignAddresses(replacement, o.cluster.Ports.Reserve))
 	o.applyDeployment("nodes.controller-3: removed", "nodes.controller-4: added")
 	o.run("init")
-	requireNoError(o.t, o.cluster.Start("controller-4"))
+	require.NoError(o.t, o.cluster.Start("controller-4"))
 	o.waitForStatus("all controllers ready", func(c *status.Cluster) bool {
 		return !slices.ContainsFunc(c.Shards, isLagging) && !slices.ContainsFunc(c.Nodes, func(n status.Node) bool {
 			return n.Role == config.RoleController && (n.IsSilent || n.UnreadyReason != "")
@@ -244,14 +245,14 @@ func checkFreeze(o *operator) {
 	o.cluster.GetProcess("edge-1").Kill()
 	o.cluster.GetProcess("edge-2").Kill()
 	o.requireFailure("unfreeze --reason test", "not every edge confirmed")
-	requireNoError(o.t, o.cluster.Start("edge-1"))
-	requireNoError(o.t, o.cluster.Start("ledger-3"))
+	require.NoError(o.t, o.cluster.Start("edge-1"))
+	require.NoError(o.t, o.cluster.Start("ledger-3"))
 	o.waitForStatus("the stored freeze", hasFinding("frozen"))
 	statusCode, reply := o.send("ledger-3", o.readToken(pki.Admin), http.MethodPut, pathFreeze, `{"is_frozen":false,"author":"a","reason":"b"}`)
 	if statusCode != http.StatusOK {
 		o.t.Fatalf("unfreeze: status %d: %s", statusCode, reply)
 	}
-	requireNoError(o.t, o.cluster.Start("edge-2"))
+	require.NoError(o.t, o.cluster.Start("edge-2"))
 	o.waitForStatus("the edge that missed the order", func(c *status.Cluster) bool {
 		return !c.IsPartial && !slices.ContainsFunc(c.Nodes, func(n status.Node) bool { return n.IsFrozen })
 	})

@@ -20,6 +20,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 )
 
 // page is a tab of headless Chromium.
@@ -38,7 +39,7 @@ func openPage(t *testing.T, origin string) *page {
 	ctx, cancel := chromedp.NewContext(allocator)
 	t.Cleanup(cancel)
 	p := &page{t: t, ctx: ctx}
-	requireNoError(t, chromedp.Listen(ctx, func(event any) {
+	require.NoError(t, chromedp.Listen(ctx, func(event any) {
 		switch e := event.(type) {
 		case *runtime.EventExceptionThrown:
 			p.problems.Store(e.ExceptionDetails.Exception.Description, true)
@@ -54,7 +55,7 @@ func openPage(t *testing.T, origin string) *page {
 
 func (p *page) run(actions ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
-	requireNoError(p.t, chromedp.Do(p.ctx, actions...))
+	require.NoError(p.t, chromedp.Do(p.ctx, actions...))
 }
 
 func (p *page) waitFor(expression string) {
@@ -72,8 +73,8 @@ func (p *page) waitForText(selector, text string) {
 
 func (p *page) saveScreenshot(name string) {
 	image, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
-	requireNoError(p.t, err)
-	requireNoError(p.t, os.WriteFile(filepath.Join(p.t.ArtifactDir(), name), image, 0o644))
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.WriteFile(filepath.Join(p.t.ArtifactDir(), name), image, 0o644))
 }
 
 // TestDashboard follows an incident at 8,000 cohorts and 140 PoPs. With -artifacts it keeps screenshots.
@@ -107,7 +108,7 @@ func TestDashboard(t *testing.T) {
 	o.applyDeployment()
 	p.waitForText("#findings", markup)
 	_, err := o.tryCommand("drain", markup, "--reason", markup, "--author", markup)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	o.run("mode canary 0.5 --reason test")
 	p.waitForText("#overrides", "drain "+markup)
 	p.waitForText("#comparison", "Unsteered")

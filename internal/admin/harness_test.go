@@ -14,15 +14,9 @@ import (
 	"kiwara.example/steer/internal/launcher"
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/status"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // operator uses a running cluster as a person would: with the steer command and with HTTP.
 type operator struct {
@@ -80,7 +74,7 @@ func (o *operator) findNode(name string) *config.Node {
 
 func (o *operator) readToken(credential pki.Credential) string {
 	token, err := pki.ReadToken(o.cluster.SecretsDirectory, credential)
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	return token
 }
 
@@ -88,21 +82,21 @@ func (o *operator) readToken(credential pki.Credential) string {
 func (o *operator) send(nodeName, token, method, path, body string) (statusCode int, reply string) {
 	o.t.Helper()
 	request, err := http.NewRequest(method, pki.BuildBaseURL(o.findNode(nodeName).AdminAddress)+path, strings.NewReader(body))
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	return response.StatusCode, string(data)
 }
 
 // applyDeployment writes the operator's copy of the deployment to the file, and applies it.
 func (o *operator) applyDeployment(expected ...string) {
 	o.t.Helper()
-	requireNoError(o.t, o.cluster.SetDeployment(o.deployment))
+	require.NoError(o.t, o.cluster.SetDeployment(o.deployment))
 	o.run("settings apply --reason test", expected...)
 }

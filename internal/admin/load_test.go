@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/loadtest"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/status"
 )
@@ -17,11 +18,11 @@ import (
 // that no promise was broken.
 func startLoad(t *testing.T, scenarioText string) (o *operator, stop func() *loadtest.Result) {
 	parsed, err := scenario.Parse("load.yaml", []byte(scenarioText))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	local, err := loadtest.NewLocal(loadtest.LocalOptions{
 		Scenario: parsed, Binary: launchertest.BuildBinary(t), OutputDirectory: t.ArtifactDir(), Display: &loadtest.Display{Output: io.Discard},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var result *loadtest.Result
 	var playErr error
@@ -39,8 +40,8 @@ func startLoad(t *testing.T, scenarioText string) (o *operator, stop func() *loa
 	return o, func() *loadtest.Result {
 		cancel()
 		<-done
-		requireNoError(t, playErr)
-		requireNoError(t, result.Err())
+		require.NoError(t, playErr)
+		require.NoError(t, result.Err())
 		return result
 	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"kiwara.example/steer/internal/require"
 )
 
 const openAPIPath = "../../api/admin.openapi.yaml"
@@ -24,12 +26,12 @@ func describeAPI() *huma.OpenAPI {
 
 func TestOpenAPIFileDescribesTheServer(t *testing.T) {
 	expected, err := describeAPI().YAML()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if *update {
-		requireNoError(t, os.WriteFile(openAPIPath, expected, 0o644))
+		require.NoError(t, os.WriteFile(openAPIPath, expected, 0o644))
 	}
 	actual, err := os.ReadFile(openAPIPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !bytes.Equal(actual, expected) {
 		t.Errorf("%s is out of date; run go test ./internal/admin -run OpenAPI -update", openAPIPath)
 	}

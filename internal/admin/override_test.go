@@ -12,12 +12,13 @@ import (
 
 	"kiwara.example/steer/internal/explain"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/status"
 )
 
 func decodeJSON[T any](t *testing.T, text string) (value T) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal([]byte(text), &value))
+	require.NoError(t, json.Unmarshal([]byte(text), &value))
 	return value
 }
 

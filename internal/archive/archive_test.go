@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/disk"
 	"kiwara.example/steer/internal/sim/engine"
@@ -29,13 +30,6 @@ audience: {peak_viewers: 300}
 
 var everything = Selection{From: audit.Beginning, Until: audit.End}
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // appliedDigests collects the decisions that edges applied.
 type appliedDigests map[string]bool
 
@@ -47,11 +41,11 @@ func (a appliedDigests) Append(record history.Record) {
 
 func runScenario(t *testing.T, text string, sink history.Sink) *cluster.Cluster {
 	parsed, err := scenario.Parse("test.yaml", []byte(text))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	simulation, err := engine.New(parsed, engine.Options{Sink: sink})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = simulation.Finish()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return simulation.Cluster
 }
 
@@ -65,7 +59,7 @@ func listDirectories(c *cluster.Cluster, role config.Role) (directories []Direct
 func replayToString(t *testing.T, directory Directory, selection Selection) string {
 	t.Helper()
 	var output bytes.Buffer
-	requireNoError(t, directory.Replay(&output, selection))
+	require.NoError(t, directory.Replay(&output, selection))
 	return output.String()
 }
 
@@ -76,7 +70,7 @@ type replayLine struct {
 }
 
 func parseLine(t *testing.T, line string) (parsed replayLine) {
-	requireNoError(t, json.Unmarshal([]byte(line), &parsed))
+	require.NoError(t, json.Unmarshal([]byte(line), &parsed))
 	return parsed
 }
 
@@ -139,7 +133,7 @@ func TestMistakesGetAnErrorThatNamesTheCause(t *testing.T) {
 	}
 	getError := func(_ []Result, err error) error { return err }
 	damaged := Directory{controller.FileSystem.(*disk.Disk).Copy(), controller.Path}
-	requireNoError(t, damaged.FileSystem.Remove(damaged.getLog(1).FindSegmentPath(1)))
+	require.NoError(t, damaged.FileSystem.Remove(damaged.getLog(1).FindSegmentPath(1)))
 	for _, test := range []struct {
 		err      error
 		expected string

@@ -18,6 +18,7 @@ import (
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -31,12 +32,12 @@ func computeReplayDigest(t *testing.T, directory Directory) string {
 
 func createFixture(t *testing.T, path string) {
 	c := runScenario(t, testScenario+"cluster: {replicas: 1, shards: 1}\n", nil)
-	requireNoError(t, os.Mkdir(path, 0o755))
+	require.NoError(t, os.Mkdir(path, 0o755))
 	for _, role := range []config.Role{config.RoleController, config.RoleLedger} {
 		source, destination := listDirectories(c, role)[0], filepath.Join(path, string(c.ListProcesses(role)[0].ID))
 		_, err := vfs.Clone(source.FileSystem, vfs.Default, source.Path, destination)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(filepath.Join(destination, digestFileName), []byte(computeReplayDigest(t, source)), 0o644))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(destination, digestFileName), []byte(computeReplayDigest(t, source)), 0o644))
 	}
 }
 
@@ -51,9 +52,9 @@ func TestStoredDataDirectoriesStillWork(t *testing.T) {
 	}
 	for _, path := range paths {
 		directory := Directory{vfs.Default, t.TempDir()}
-		requireNoError(t, os.CopyFS(directory.Path, os.DirFS(path)))
+		require.NoError(t, os.CopyFS(directory.Path, os.DirFS(path)))
 		before, err := directory.Verify()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if expected, _ := os.ReadFile(filepath.Join(path, digestFileName)); computeReplayDigest(t, directory) != string(expected) {
 			t.Errorf("%s replays differently than when it was written", path)
 		}
@@ -74,11 +75,11 @@ func electLeader(t *testing.T, directory Directory, self topology.NodeID, now cl
 		}
 		return controller.NewStateMachine(nil)
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for range clock.Second / node.TickInterval {
 		now += node.TickInterval
 		host.Tick(now)
-		requireNoError(t, host.Flush(now))
+		require.NoError(t, host.Flush(now))
 	}
-	requireNoError(t, host.Close())
+	require.NoError(t, host.Close())
 }

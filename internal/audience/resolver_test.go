@@ -12,14 +12,13 @@ import (
 	"github.com/maxmind/mmdbwriter/mmdbtype"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/topology"
 )
 
 func writeDatabase(t *testing.T, records map[string]mmdbtype.Map) string {
 	tree, err := mmdbwriter.New(mmdbwriter.Options{DatabaseType: "test", IncludeReservedNetworks: true})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for prefix, record := range records {
 		_, network, _ := net.ParseCIDR(prefix)
 		if err := tree.Insert(network, record); err != nil {
@@ -27,9 +26,7 @@ func writeDatabase(t *testing.T, records map[string]mmdbtype.Map) string {
 		}
 	}
 	file, err := os.Create(filepath.Join(t.TempDir(), "test.mmdb"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer file.Close()
 	if _, err := tree.WriteTo(file); err != nil {
 		t.Fatal(err)
@@ -39,9 +36,7 @@ func writeDatabase(t *testing.T, records map[string]mmdbtype.Map) string {
 
 func loadDeployment(t *testing.T, audience config.Audience) (*config.Deployment, error) {
 	deployment, err := config.Load("../../deploy/example.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	deployment.Audience = audience
 	deployment.ISPs = []string{"fibernet", "cablecom", "wireless", "other"}
 	deployment.DeviceClasses = append(deployment.DeviceClasses, config.DeviceClass{Name: "desktop", MaxKbps: 6000})
@@ -65,13 +60,9 @@ func TestResolveCohort(t *testing.T) {
 		ISPByASN: map[uint32]string{64500: "cablecom"}, RegionByLocation: map[string]string{"us": "west", "US-WA": "east"},
 		UserAgents: []config.UserAgentRule{{Contains: "KiwaraBox", Device: "tv"}},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	databases, err := OpenDatabases(deployment.Audience)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	indexed := topology.New(deployment)
 	resolver := NewResolver(indexed, []topology.RegionID{0, 1}, databases)
 	for viewer, expected := range map[Viewer]string{

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/durable"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/disk"
 )
 
@@ -36,13 +37,6 @@ func (c *counter) Restore(snapshot []byte) (err error) {
 
 func newCounter() StateMachine { return &counter{} }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func buildEntry(index uint64) Entry {
 	return Entry{Index: index, Term: 1 + index/100, At: clock.Millis(index) * clock.Second, Data: fmt.Append(nil, "entry ", index)}
 }
@@ -58,7 +52,7 @@ func loadWriter(t testing.TB, log Log, base Position) *Writer {
 
 func appendThrough(t testing.TB, w *Writer, lastIndex uint64) Position {
 	for w.GetPosition().Index < lastIndex {
-		requireNoError(t, w.Append(buildEntry(w.GetPosition().Index+1)))
+		require.NoError(t, w.Append(buildEntry(w.GetPosition().Index+1)))
 	}
 	return w.GetPosition()
 }
@@ -71,14 +65,14 @@ func createLog(t testing.TB, lastIndex uint64) Log {
 
 func editFile(t *testing.T, log Log, path string, edit func([]byte) []byte) {
 	data, err := durable.ReadFile(log.fileSystem, path)
-	requireNoError(t, err)
-	requireNoError(t, durable.WriteFile(log.fileSystem, path, edit(data)))
+	require.NoError(t, err)
+	require.NoError(t, durable.WriteFile(log.fileSystem, path, edit(data)))
 }
 
 // editBlock changes the block that holds index, uncompressed, and gives it a valid checksum.
 func editBlock(t *testing.T, log Log, index uint64, edit func(*message.AuditBlock)) {
 	_, blocks, err := log.readValidPrefix(index)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var data []byte
 	for _, current := range blocks {
 		if current.FirstIndex <= index && index <= current.getEnd().Index {
@@ -89,7 +83,7 @@ func editBlock(t *testing.T, log Log, index uint64, edit func(*message.AuditBloc
 		}
 		data = durable.AppendFrame(data, current.AuditBlock)
 	}
-	requireNoError(t, durable.WriteFile(log.fileSystem, log.FindSegmentPath(index), data))
+	require.NoError(t, durable.WriteFile(log.fileSystem, log.FindSegmentPath(index), data))
 }
 
 func requireSameEntries(t *testing.T, entries []Entry, firstIndex, lastIndex uint64) {
@@ -110,7 +104,7 @@ func TestReplayReturnsEveryEntryAtEachLength(t *testing.T) {
 	for lastIndex := range uint64(70) {
 		appendThrough(t, w, lastIndex)
 		var replayed counter
-		requireNoError(t, log.Replay(Beginning, End, &replayed))
+		require.NoError(t, log.Replay(Beginning, End, &replayed))
 		requireSameEntries(t, replayed.applied, 1, lastIndex)
 		if summary, err := log.Verify(newCounter); err != nil || summary.Last != w.GetPosition() {
 			t.Fatalf("Verify ends at record %d with error %v, expected %d", summary.Last.Index, err, lastIndex)
@@ -123,7 +117,7 @@ func TestLookUpByTimeReadsOneSegment(t *testing.T) {
 	for _, index := range []uint64{1, 32, 33, 544, 545, 546, 2000, 2999, 3000} {
 		var replayed counter
 		at := buildEntry(index).At
-		requireNoError(t, log.Replay(at, at, &replayed))
+		require.NoError(t, log.Replay(at, at, &replayed))
 		first, _ := log.findSegment(index)
 		requireSameEntries(t, replayed.applied, first, index)
 	}
@@ -157,7 +151,7 @@ func TestVerifyNamesTheFirstBadRecord(t *testing.T) {
 		"altered segment with recomputed hashes": {func(t *testing.T, log Log) {
 			other := NewLog(disk.New(), "/data", 0)
 			w := loadWriter(t, other, Position{})
-			requireNoError(t, w.Append(Entry{Index: 1, Data: []byte("other")}))
+			require.NoError(t, w.Append(Entry{Index: 1, Data: []byte("other")}))
 			appendThrough(t, w, 32)
 			editFile(t, log, log.FindSegmentPath(1), func([]byte) []byte { data, _, _ := other.ReadChunk(1, 0, 1<<20); return data })
 		}, 33, Altered},
@@ -197,7 +191,7 @@ func TestRestartedWriterProducesIdenticalFiles(t *testing.T) {
 	expected, log := createLog(t, 700), NewLog(disk.New(), "/data", 0)
 	w := loadWriter(t, log, Position{})
 	base := appendThrough(t, w, 528)
-	requireNoError(t, w.Sync(0, base.Index))
+	require.NoError(t, w.Sync(0, base.Index))
 	appendThrough(t, w, 600)
 	for seed := range uint64(20) {
 		restarted := NewLog(log.fileSystem.(*disk.Disk).CopyAfterPowerLoss(seed), "/data", 0)
@@ -217,7 +211,7 @@ func TestWriterSetsAsideAConflictingHistory(t *testing.T) {
 	base := appendThrough(t, w, 64)
 	appendThrough(t, w, 600)
 	w = loadWriter(t, log, base)
-	requireNoError(t, w.Append(Entry{Index: 65, Term: 9}))
+	require.NoError(t, w.Append(Entry{Index: 65, Term: 9}))
 	end := appendThrough(t, w, 90)
 	names, _ := log.fileSystem.List(log.directory)
 	if summary, err := log.Verify(newCounter); err != nil || summary.Last != end || len(names) != 5 {
@@ -253,9 +247,9 @@ func TestPruneKeepsEverythingFromItsLimit(t *testing.T) {
 	log := createLog(t, 3000)
 	for _, test := range []struct{ limit, firstRetained uint64 }{{20, 1}, {544, 33}, {545, 545}, {100, 545}, {9000, 1569}} {
 		firstRetained, err := log.Prune(buildEntry(test.limit).At)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var replayed counter
-		requireNoError(t, log.Replay(Beginning, End, &replayed))
+		require.NoError(t, log.Replay(Beginning, End, &replayed))
 		requireSameEntries(t, replayed.applied, test.firstRetained, 3000)
 		if _, err := log.Verify(newCounter); err != nil || firstRetained != test.firstRetained {
 			t.Errorf("limit %d: the log starts at %d with error %v, expected %d", test.limit, firstRetained, err, test.firstRetained)
@@ -280,11 +274,11 @@ func TestReadersAndBackupsRunBesideAWriter(t *testing.T) {
 	}()
 	for previousIndex := uint64(0); len(finished) == 0; {
 		var replayed counter
-		requireNoError(t, log.Replay(Beginning, End, &replayed))
+		require.NoError(t, log.Replay(Beginning, End, &replayed))
 		requireSameEntries(t, replayed.applied, 1, max(replayed.index, previousIndex))
 		summary, err := log.CopyTo(NewLog(vfs.Default, t.TempDir(), 0))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		previousIndex = summary.Last.Index
 	}
-	requireNoError(t, <-finished)
+	require.NoError(t, <-finished)
 }

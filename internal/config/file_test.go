@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"kiwara.example/steer/internal/require"
 )
 
 const examplePath = "testdata/deployment.yaml"
@@ -13,18 +15,14 @@ const examplePath = "testdata/deployment.yaml"
 func readExample(t *testing.T) string {
 	t.Helper()
 	data, err := os.ReadFile(examplePath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return string(data)
 }
 
 func loadExample(t *testing.T) *Deployment {
 	t.Helper()
 	deployment, err := Load(examplePath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return deployment
 }
 
@@ -35,13 +33,9 @@ func TestMarshalRoundTrips(t *testing.T) {
   expected_audience: [{at: 2030-01-01T19:00:00Z, viewers: 5}]
 `, 1)
 	expected, err := Parse("a.yaml", []byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	data, err := expected.Marshal()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	actual, err := Parse("b.yaml", data)
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("parsed %+v, error %v, expected %+v from\n%s", actual, err, expected, data)

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/node/nodetest"
 	"kiwara.example/steer/internal/planner"
 	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -51,9 +52,7 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	controller, err := New(env)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { controller.Close() })
 	return &fixture{
 		t: t, now: nodetest.Start, controller: controller, outbox: outbox,

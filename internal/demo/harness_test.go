@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/launcher/launchertest"
+	"kiwara.example/steer/internal/require"
 )
 
 const (
@@ -63,9 +64,7 @@ func startService(t *testing.T, regions []string) *harness {
 		Binary: launchertest.BuildBinary(t), Directory: t.ArtifactDir(), Regions: regions,
 		Picture: Picture{Height: 96, FramesPerSecond: 10}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(service.Close)
 	return &harness{Service: service, t: t}
 }
@@ -74,7 +73,7 @@ func (h *harness) startPlayers(specifications []playerSpecification) {
 	h.specifications = specifications
 	h.statuses.Store(new(make([]playerStatus, len(specifications))))
 	site, err := h.NewSite(filepath.Join(webDirectory, "node_modules"))
-	h.requireSuccess(err)
+	require.NoError(h.t, err)
 	mux := http.NewServeMux()
 	mux.Handle("/", site)
 	mux.Handle("GET /test/", http.FileServer(http.Dir(webDirectory)))
@@ -93,7 +92,7 @@ func (h *harness) startPlayers(specifications []playerSpecification) {
 
 	// Chromium's helper processes can outlive it briefly, which t.TempDir would report as an error.
 	profile, err := os.MkdirTemp("", "chromium")
-	h.requireSuccess(err)
+	require.NoError(h.t, err)
 	h.t.Cleanup(func() { _ = os.RemoveAll(profile) })
 	arguments := strings.Fields("--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update " +
 		"--disable-sync --no-proxy-server --mute-audio --disable-audio-output --autoplay-policy=no-user-gesture-required " +
@@ -104,15 +103,8 @@ func (h *harness) startPlayers(specifications []playerSpecification) {
 	browser, err := StartProcess(filepath.Join(h.t.ArtifactDir(), "chromium.log"), "chromium",
 		append(arguments, "--host-resolver-rules=MAP *.localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 			"--user-data-dir="+profile, server.URL+"/test/players.html")...)
-	h.requireSuccess(err)
+	require.NoError(h.t, err)
 	h.t.Cleanup(browser.Stop)
-}
-
-func (h *harness) requireSuccess(err error) {
-	h.t.Helper()
-	if err != nil {
-		h.t.Fatal(err)
-	}
 }
 
 func (h *harness) getStatus(player int) playerStatus { return (*h.statuses.Load())[player] }
@@ -128,7 +120,7 @@ func (h *harness) listRequests(player int, since time.Time) (requests []servedRe
 	for _, provider := range Providers {
 		origin := h.FindOrigin(provider + "-" + h.specifications[player].Region)
 		log, err := origin.ReadLog()
-		h.requireSuccess(err)
+		require.NoError(h.t, err)
 		for _, request := range log {
 			if request.Token == h.getStatus(player).Token && request.GetTime().After(since) {
 				requests = append(requests, servedRequest{request, origin})

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kiwara.example/steer/internal/require"
 )
 
 // listArrivals returns the time of each session's first served request, in order.
@@ -37,14 +39,14 @@ func TestGateHoldsHeadroomWhenTheOtherOriginDies(t *testing.T) {
 	h.startPlayers(specifications)
 	h.waitForPlayers(90*time.Second, "plays", func(player int) bool { return h.getStatus(player).PlayedMs > 2000 })
 
-	h.requireSuccess(large.SetCondition(Stopped))
+	require.NoError(h.t, large.SetCondition(Stopped))
 	stoppedAt := time.Now()
 	h.waitForPlayers(180*time.Second, "gets segments from the surviving origin", func(player int) bool {
 		return len(h.listSegments(player, stoppedAt)) > 0
 	})
 
 	log, err := small.ReadLog()
-	h.requireSuccess(err)
+	require.NoError(h.t, err)
 	arrivals := listArrivals(log)
 	for index := headroom; index < len(arrivals); index++ {
 		if span := arrivals[index].Sub(arrivals[index-headroom]); span < window {

@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 )
 
 const (
@@ -84,7 +85,7 @@ func TestPlayersOutliveTheWholeControlPlane(t *testing.T) {
 		}
 	}
 	for _, node := range h.Deployment.Nodes {
-		h.requireSuccess(h.Cluster.Start(node.Name))
+		require.NoError(h.t, h.Cluster.Start(node.Name))
 	}
 	h.waitForBitrate(LadderKbps[len(LadderKbps)-1])
 	h.checkNoStalls(before, start)
@@ -93,13 +94,13 @@ func TestPlayersOutliveTheWholeControlPlane(t *testing.T) {
 // addOverride returns a function that ends the override.
 func (h *harness) addOverride(request admin.OverrideRequest) (undo func()) {
 	client, err := admin.NewClient(h.Deployment, h.Cluster.SecretsDirectory, pki.Admin)
-	h.requireSuccess(err)
+	require.NoError(h.t, err)
 	request.Change, request.DurationSeconds = testChange, 600
 	result, err := client.Submit(h.t.Context(), request)
-	h.requireSuccess(err)
+	require.NoError(h.t, err)
 	return func() {
 		_, err := client.Submit(h.t.Context(), admin.UndoRequest{Change: testChange, ID: result.Version})
-		h.requireSuccess(err)
+		require.NoError(h.t, err)
 	}
 }
 
@@ -183,7 +184,7 @@ func (h *harness) checkCeilings() {
 func (h *harness) checkThrottling() {
 	origins, since := h.listCurrentOrigins(), time.Now()
 	for _, origin := range origins {
-		h.requireSuccess(origin.SetCondition(Throttled))
+		require.NoError(h.t, origin.SetCondition(Throttled))
 	}
 	h.waitForMoves("the throttling", since, origins)
 	h.waitForPlayback(2 * segmentSeconds * time.Second)
@@ -216,7 +217,7 @@ func (h *harness) checkNodeDeaths() {
 		}
 		h.waitForPlayback(3 * segmentSeconds * time.Second)
 		for _, name := range victims {
-			h.requireSuccess(h.Cluster.Start(name))
+			require.NoError(h.t, h.Cluster.Start(name))
 		}
 		h.waitForPlayback(2 * segmentSeconds * time.Second)
 		launchertest.WaitUntil(h.t, "every shard has a leader", func() bool {

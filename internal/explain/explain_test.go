@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/controller"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -26,19 +27,12 @@ const (
 
 func getRecordTime(index int) clock.Millis { return nodetest.Start + clock.Millis(index)*clock.Second }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // writeLog writes one record a second. Each also changes otherChangeCount of 160 other cohorts, which have 21 paths.
 func writeLog(t testing.TB, fileSystem vfs.FS, directory string, recordCount, otherChangeCount int) audit.Log {
 	log, machine := audit.NewLog(fileSystem, directory, 0), controller.NewStateMachine(nil)
 	writer, random := audit.NewWriter(log, machine, slog.New(slog.DiscardHandler)), rand.New(rand.NewPCG(1, 2))
 	_, err := writer.Load(audit.Position{}, machine.Snapshot())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := 1; index <= recordCount; index++ {
 		at := getRecordTime(index)
 		buildLease := func(cohort topology.CohortID) *message.Lease {
@@ -64,9 +58,9 @@ func writeLog(t testing.TB, fileSystem vfs.FS, directory string, recordCount, ot
 			}
 			record.Changes = append(record.Changes, other)
 		}
-		requireNoError(t, writer.Append(audit.Entry{Index: uint64(index), Term: term, At: at, Data: message.Encode(record)}))
+		require.NoError(t, writer.Append(audit.Entry{Index: uint64(index), Term: term, At: at, Data: message.Encode(record)}))
 	}
-	requireNoError(t, writer.Close())
+	require.NoError(t, writer.Close())
 	return log
 }
 
@@ -84,7 +78,7 @@ func TestReadFindsTheDecisionInForceAndItsRecord(t *testing.T) {
 		{quietCohort, 1999, 1, 1}, {quietCohort, 2000, 2000, 2}, {quietCohort, 2600, 2000, 2}, {quietCohort, 5999, 2000, 2},
 	} {
 		explanation, err := read(c.cohort, getRecordTime(c.atIndex)+999, 1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if d := explanation.Decisions[0]; len(explanation.Decisions) != 1 || d.Sequence != uint64(c.sequence) || d.Epoch != term ||
 			!d.IssuedAt.Equal(getRecordTime(c.issueIndex).Time()) || d.Paths[0] != (Path{"alpha-1", 0.75, 0, uint32(c.issueIndex)}) ||
 			d.TelemetryAgeMs != 2500 || !explanation.RenewedAt.Equal(getRecordTime(min(c.atIndex, 6000)).Time()) {
@@ -93,7 +87,7 @@ func TestReadFindsTheDecisionInForceAndItsRecord(t *testing.T) {
 	}
 
 	explanation, err := read(busyCohort, getRecordTime(3000), 3)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(explanation.Decisions) != 3 || explanation.Decisions[2].Sequence != 2998 {
 		t.Errorf("three decisions: %+v", explanation)
 	}
@@ -106,14 +100,14 @@ func TestReadFindsTheDecisionInForceAndItsRecord(t *testing.T) {
 	}
 
 	_, err = log.Prune(getRecordTime(4000))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, query := range []Query{{busyCohort, getRecordTime(0), 1}, {busyCohort, getRecordTime(3000), 1}, {1 << 4, getRecordTime(5000), 1}} {
 		if _, err := read(query.Cohort, query.At, 1); !errors.Is(err, ErrNoDecision) {
 			t.Errorf("%+v: error %v, expected ErrNoDecision", query, err)
 		}
 	}
 	explanation, err = read(quietCohort, getRecordTime(5999), 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if d := explanation.Decisions[0]; d.Sequence != 2 || !d.IssuedAt.IsZero() {
 		t.Errorf("a decision whose record is pruned: %+v", d)
 	}
@@ -135,7 +129,7 @@ func BenchmarkReadDay(b *testing.B) {
 			for b.Loop() {
 				// The time is 4 minutes into a segment, so that the previous segment is also replayed.
 				_, err := Read(vfs.Default, directory, top, Query{cohort, getRecordTime(recordCount - 140), 1})
-				requireNoError(b, err)
+				require.NoError(b, err)
 			}
 		})
 	}

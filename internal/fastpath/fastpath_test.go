@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kiwara.example/steer/internal/require"
 )
 
 const plainRequest = "GET /fast?a=%22b HTTP/1.1\r\nHost: example.com\r\ncmcd-request: bl=1 \r\nConnection: keep-alive\r\n\r\n"
@@ -34,9 +36,7 @@ func describeRequest(writer http.ResponseWriter, request *http.Request) {
 
 func startServer(t *testing.T, configuration *tls.Config, timeout time.Duration) (*http.Server, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server := &http.Server{
 		Handler: http.HandlerFunc(describeRequest), TLSConfig: configuration, ErrorLog: log.New(io.Discard, "", 0),
 		ReadHeaderTimeout: timeout, IdleTimeout: timeout,
@@ -59,9 +59,7 @@ type client struct {
 
 func connect(t *testing.T, address string) *client {
 	connection, err := net.Dial("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	_ = connection.SetDeadline(time.Now().Add(time.Minute))
 	return &client{t, connection, bufio.NewReader(connection)}
@@ -72,9 +70,7 @@ func (c *client) expectBodies(request string, expectedBodies ...string) {
 	fmt.Fprint(c, request)
 	for _, expected := range expectedBodies {
 		response, err := http.ReadResponse(c.reader, nil)
-		if err != nil {
-			c.t.Fatal(err)
-		}
+		require.NoError(c.t, err)
 		body, _ := io.ReadAll(response.Body)
 		_ = response.Body.Close()
 		if string(body) != expected || response.StatusCode != http.StatusAccepted || response.Header.Get("X-Query") == "" || response.Header.Get("Date") == "" {
@@ -119,9 +115,7 @@ func TestTLS(t *testing.T) {
 	}{{"/fast", "fast=true tls=true HTTP/1.1 ", false}, {"/other", "fast=false tls=true HTTP/1.1 ", false}, {"/fast", "fast=false tls=true HTTP/2.0 ", true}} {
 		transport := &http.Transport{ForceAttemptHTTP2: test.useHTTP2, TLSClientConfig: source.Client().Transport.(*http.Transport).TLSClientConfig.Clone()}
 		response, err := (&http.Client{Transport: transport}).Get("https://" + address + test.path + "?a")
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		body, _ := io.ReadAll(response.Body)
 		if _ = response.Body.Close(); string(body) != test.expected {
 			t.Errorf("the body for %s is %q, expected %q", test.path, body, test.expected)

@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/playback"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/topology"
 )
@@ -23,9 +24,7 @@ func (directedOnlyAgent) AdmitAtGate(_ clock.Millis, _ topology.PopID, _ uint64,
 func TestAdmission(t *testing.T) {
 	const now = 1_799_000_000_000
 	deployment, err := config.Load("../../deploy/example.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	current := settings.NewInitial(deployment)
 	getKeys := func(pki.KeyPurpose) []pki.Key { return []pki.Key{{Secret: []byte("key")}} }
 	handler := NewHandler(Options{

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"kiwara.example/steer/internal/require"
 )
 
 func TestRecordsSurviveWriteAndRead(t *testing.T) {
@@ -21,9 +23,7 @@ func TestRecordsSurviveWriteAndRead(t *testing.T) {
 	}
 	directory := filepath.Join(t.TempDir(), "history")
 	writer, err := Create(directory, "edge")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, record := range expected {
 		writer.Append(record)
 	}

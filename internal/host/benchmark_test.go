@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/link"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
@@ -25,13 +26,6 @@ const (
 	// batchesPerMillisecond offers 10 million events a second.
 	batchesPerMillisecond = 2
 )
-
-func requireSuccess(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
 
 // generateBatches returns events whose regions and ISPs have a Zipf distribution, on all paths of their region.
 func generateBatches(t *topology.Topology) (batches []*message.EventBatch) {
@@ -61,17 +55,17 @@ func BenchmarkAggregatorFromSocket(b *testing.B) {
 	cluster := launcher.NewCluster(launcher.Options{Binary: launchertest.BuildBinary(b), Directory: b.TempDir(), Environment: []string{"GOMAXPROCS=1"}})
 	defer cluster.Close()
 	for index := range deployment.Nodes {
-		requireSuccess(b, launcher.AssignAddresses(&deployment.Nodes[index], cluster.Ports.Reserve))
+		require.NoError(b, launcher.AssignAddresses(&deployment.Nodes[index], cluster.Ports.Reserve))
 	}
 	t := topology.New(deployment)
 	edge, aggregator := t.FindNode(t.ListNodes(config.RoleEdge)[0]).Node, t.ListNodes(config.RoleAggregator)[0]
-	requireSuccess(b, pki.Create(cluster.SecretsDirectory, deployment.Nodes))
-	requireSuccess(b, cluster.SetDeployment(deployment))
-	requireSuccess(b, cluster.Start(string(aggregator)))
+	require.NoError(b, pki.Create(cluster.SecretsDirectory, deployment.Nodes))
+	require.NoError(b, cluster.SetDeployment(deployment))
+	require.NoError(b, cluster.Start(string(aggregator)))
 	secrets, err := pki.OpenStore(cluster.SecretsDirectory, edge)
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	listener, err := net.Listen("tcp", edge.Address)
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	sender := transport.New(secrets, t, slog.New(slog.DiscardHandler))
 	defer sender.Close()
 	go sender.Serve(listener) //nolint:errcheck // A failure shows as a timeout.

@@ -14,28 +14,22 @@ import (
 	"kiwara.example/steer/internal/node/nodetest"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/supervision"
 	"kiwara.example/steer/internal/topology"
 )
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestReservedPortRefusesConnectionsUntilSomethingListens(t *testing.T) {
 	var ports launcher.Ports
 	defer ports.Close()
 	address, err := ports.Reserve()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if connection, err := net.Dial("tcp", address); err == nil {
 		t.Errorf("connected from %v to a port without a listener", connection.LocalAddr())
 	}
 	listener, err := net.Listen("tcp", address)
-	requireSuccess(t, err)
-	requireSuccess(t, listener.Close())
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
 }
 
 type testCluster struct {
@@ -56,9 +50,9 @@ func TestRealProcesses(t *testing.T) {
 	t.Run("TerminatedEdgeRedirectsItsPlayers", c.testEdgeDrain)
 	t.Run("EveryRoleExitsCleanlyOnSIGTERM", func(t *testing.T) {
 		c.GetProcess("aggregator-1").Signal(syscall.SIGSTOP)
-		requireSuccess(t, c.Terminate(config.Roles...))
+		require.NoError(t, c.Terminate(config.Roles...))
 		for _, process := range c.ListProcesses() {
-			requireSuccess(t, process.Wait())
+			require.NoError(t, process.Wait())
 		}
 	})
 }
@@ -80,13 +74,13 @@ func (c testCluster) testCredentials(t *testing.T) {
 			if credential != "" {
 				var err error
 				client, err = pki.NewHTTPClient(c.SecretsDirectory, credential)
-				requireSuccess(t, err)
+				require.NoError(t, err)
 			}
 			request, err := http.NewRequest(endpoint.method, pki.BuildBaseURL(endpoint.address)+endpoint.path, nil)
-			requireSuccess(t, err)
+			require.NoError(t, err)
 			response, err := client.Do(request)
-			requireSuccess(t, err)
-			requireSuccess(t, response.Body.Close())
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
 			isRefused := response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden
 			if isRefused == (credential == endpoint.credential) {
 				t.Errorf("%s with credential %q: status %d", endpoint.path, credential, response.StatusCode)
@@ -111,7 +105,7 @@ func (c testCluster) testPartition(t *testing.T) {
 // sendJoin returns the reply of the edge named name to a joiner, or false if the edge does not answer.
 func (c testCluster) sendJoin(t *testing.T, name topology.NodeID) (player.Directive, bool) {
 	client, err := pki.NewHTTPClient(c.SecretsDirectory, pki.LogStream)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer client.CloseIdleConnections()
 	directives := make([]player.Directive, 1)
 	_, err = ingest.SendReports(t.Context(), client, pki.BuildBaseURL(c.topology.FindNode(name).PublicAddress),
@@ -128,7 +122,7 @@ func (c testCluster) testClockSkew(t *testing.T) {
 	}
 	c.SetFaults("edge-2", supervision.Faults{ClockOffset: time.Hour})
 	c.GetProcess("edge-2").Kill()
-	requireSuccess(t, c.Start("edge-2"))
+	require.NoError(t, c.Start("edge-2"))
 	waitForOffset(time.Hour)
 	c.SetFaults("edge-2", supervision.Faults{})
 	waitForOffset(0)
@@ -147,5 +141,5 @@ func (c testCluster) testEdgeDrain(t *testing.T) {
 		}
 		return directive.UseSibling
 	})
-	requireSuccess(t, c.GetProcess("edge-1").Wait())
+	require.NoError(t, c.GetProcess("edge-1").Wait())
 }

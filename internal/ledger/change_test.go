@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/require"
 )
 
 func TestRaisedCapTakesEffectAtOnce(t *testing.T) {
@@ -126,8 +127,8 @@ func TestReplicasAndSnapshotsAgree(t *testing.T) {
 	for _, l := range w.ledgers {
 		w.stopLedger(l)
 		replayed, restored := ledger.NewState(), ledger.NewState()
-		w.require(audit.NewLog(l.disk, "data", uint32(ledger.Group)).Replay(audit.Beginning, audit.End, replayed))
-		w.require(restored.Restore(replayed.Snapshot()))
+		require.NoError(w.t, audit.NewLog(l.disk, "data", uint32(ledger.Group)).Replay(audit.Beginning, audit.End, replayed))
+		require.NoError(w.t, restored.Restore(replayed.Snapshot()))
 		snapshots = append(snapshots, replayed.Snapshot(), restored.Snapshot())
 	}
 	for index, snapshot := range snapshots {

@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -201,7 +202,7 @@ func TestHazard25RolledBackLedgerHalts(t *testing.T) {
 		t.Fatal("the ledger accepted a resume while edges hold allowances that it lacks")
 	}
 	w.runUntil(80 + (6*clock.Minute + 30*clock.Second).Seconds())
-	w.require(w.findLeader().core.ProposeResume(w.now, "operator", "restored"))
+	require.NoError(w.t, w.findLeader().core.ProposeResume(w.now, "operator", "restored"))
 	w.runUntil(900)
 	w.requireWithinCap()
 	requireWithin(t, "spend ratio of the window after the resume", w.computeSpendRatio(2), 0.97, 1)

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node/nodetest"
 	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/topology"
 )
@@ -41,9 +42,7 @@ func newLargeDeployment() *config.Deployment {
 
 func applyRecord(b *testing.B, state *State, record *message.LedgerRecord) (byteCount int) {
 	data, err := proto.Marshal(record)
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	state.Apply(replica.Entry{Data: data})
 	return len(data)
 }
@@ -53,9 +52,7 @@ func applyRecord(b *testing.B, state *State, record *message.LedgerRecord) (byte
 func BenchmarkRound(b *testing.B) {
 	state, now := NewState(), nodetest.Start
 	first, err := settings.NewInitial(newLargeDeployment()).BuildFirstVersion(now)
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	applyRecord(b, state, &message.LedgerRecord{Change: &message.LedgerRecord_Settings{Settings: first}})
 	leader, logBytes := newLeadership(state, 1, now), 0
 	for b.Loop() {

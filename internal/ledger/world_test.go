@@ -22,7 +22,9 @@ import (
 	"kiwara.example/steer/internal/node/nodetest"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -154,17 +156,10 @@ func (w *world) startNodes() {
 	}
 	for _, name := range t.ListNodes(config.RoleLedger) {
 		l := &testLedger{name: name, disk: vfs.NewCrashableMem()}
-		w.require(replica.Bootstrap(l.disk, "data", name, ledger.ListGroups(t)))
+		require.NoError(w.t, replica.Bootstrap(l.disk, "data", name, ledger.ListGroups(t)))
 		w.ledgers = append(w.ledgers, l)
 		w.startLedger(l)
 		w.t.Cleanup(func() { w.stopLedger(l) })
-	}
-}
-
-func (w *world) require(err error) {
-	w.t.Helper()
-	if err != nil {
-		w.t.Fatal(err)
 	}
 }
 
@@ -188,12 +183,12 @@ func (w *world) startLedger(l *testLedger) {
 	env.FileSystem, env.DataDirectory = l.disk, "data"
 	var err error
 	l.core, err = ledger.New(env)
-	w.require(err)
+	require.NoError(w.t, err)
 }
 
 func (w *world) stopLedger(l *testLedger) {
 	if l.core != nil {
-		w.require(l.core.Close())
+		require.NoError(w.t, l.core.Close())
 		l.core = nil
 	}
 }
@@ -223,11 +218,11 @@ func (w *world) getStatus(window topology.BudgetWindow) ledger.WindowStatus {
 func (w *world) changeSettings(edit func(*config.Deployment)) {
 	leader := w.findLeader().core
 	draft, err := settings.NewDraft(leader.GetHistory().GetCurrent(), w.now, "operator", "test")
-	w.require(err)
+	require.NoError(w.t, err)
 	edit(draft.Deployment)
 	encoded, decoded, err := draft.Build()
-	w.require(err)
-	w.require(leader.ProposeSettings(w.now, encoded))
+	require.NoError(w.t, err)
+	require.NoError(w.t, leader.ProposeSettings(w.now, encoded))
 	w.installSettings(decoded)
 }
 
@@ -299,9 +294,7 @@ func (w *world) bill(pop topology.PopID, byteCount int64) {
 }
 
 func addAt(totals []float64, index int, amount float64) []float64 {
-	for len(totals) <= index {
-		totals = append(totals, 0)
-	}
+	totals = sliceutil.Extend(totals, index+1)
 	totals[index] += amount
 	return totals
 }
@@ -359,7 +352,7 @@ func (w *world) deliver(p packet) {
 			e.wallet.Accept(w.now+e.skew, payload)
 		case *message.Settings:
 			decoded, err := settings.Decode(payload)
-			w.require(err)
+			require.NoError(w.t, err)
 			e.wallet.Reconfigure(w.now+e.skew, decoded)
 		}
 	}
@@ -372,7 +365,7 @@ func (w *world) tickNodes() {
 	for _, l := range w.ledgers {
 		if l.core != nil {
 			l.core.Tick(w.now)
-			w.require(l.core.Flush(w.now))
+			require.NoError(w.t, l.core.Flush(w.now))
 		}
 	}
 	for _, e := range w.edges {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/require"
 )
 
 var (
@@ -21,28 +22,21 @@ var (
 	testNodes  = []config.Node{edgeNode, ledgerNode}
 )
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createDirectory(t *testing.T) string {
 	directory := t.TempDir()
-	requireSuccess(t, Create(directory, testNodes))
+	require.NoError(t, Create(directory, testNodes))
 	return directory
 }
 
 func openStore(t *testing.T, directory string, node config.Node) *Store {
 	store, err := OpenStore(directory, node)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return store
 }
 
 func readToken(t *testing.T, directory string, credential Credential) string {
 	token, err := ReadToken(directory, credential)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return token
 }
 
@@ -76,7 +70,7 @@ func connectStores(client, server *Store) error {
 func TestMutualTLSRequiresTheAuthorityNameAndRole(t *testing.T) {
 	directory := createDirectory(t)
 	edge, ledger, foreign := openStore(t, directory, edgeNode), openStore(t, directory, ledgerNode), openStore(t, createDirectory(t), edgeNode)
-	requireSuccess(t, connectStores(edge, ledger))
+	require.NoError(t, connectStores(edge, ledger))
 	foreignClient := foreign.NewPeerClientConfig(NewIdentity(ledgerNode))
 	foreignClient.VerifyConnection = nil
 	anonymousClient := edge.NewPeerClientConfig(NewIdentity(ledgerNode))
@@ -112,7 +106,7 @@ func TestCreateKeepsExistingSecrets(t *testing.T) {
 func TestNodeNeedsNoTokenAndNoAuthorityKey(t *testing.T) {
 	directory := createDirectory(t)
 	for _, name := range []string{"tokens", "keys", authorityFile, "nodes/edge-1.pem"} {
-		requireSuccess(t, os.RemoveAll(filepath.Join(directory, name)))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
 	}
 	openStore(t, directory, ledgerNode)
 }
@@ -140,7 +134,7 @@ func TestRequireTokenAcceptsOnlyTheListedKinds(t *testing.T) {
 func TestFailedReloadKeepsThePreviousSecrets(t *testing.T) {
 	directory := createDirectory(t)
 	store := openStore(t, directory, edgeNode)
-	requireSuccess(t, os.WriteFile(buildAcceptedPath(directory, Admin), []byte("truncated"), 0o600))
+	require.NoError(t, os.WriteFile(buildAcceptedPath(directory, Admin), []byte("truncated"), 0o600))
 	if err := store.Reload(); err == nil || !store.AcceptsToken(readToken(t, directory, Admin), Admin) {
 		t.Errorf("Reload returned %v, or the admin token is no longer accepted", err)
 	}
@@ -173,7 +167,7 @@ func TestAdjacentRotationStepsInteroperateAndRetireRevokes(t *testing.T) {
 					if Rotate(directory, secret, RotationSteps[(index+1)%len(RotationSteps)], testNodes) == nil {
 						t.Fatalf("skipping the step %s succeeded", step)
 					}
-					requireSuccess(t, Rotate(directory, secret, step, testNodes))
+					require.NoError(t, Rotate(directory, secret, step, testNodes))
 					current := loadView()
 					if !isAccepted(previous, current) || !isAccepted(current, previous) {
 						t.Errorf("machines before and after the step %s reject each other", step)
@@ -197,7 +191,7 @@ func TestHTTPClientTrustsOnlyTheDeploymentAndSendsItsToken(t *testing.T) {
 	defer server.Close()
 	for clientDirectory, expectSuccess := range map[string]bool{directory: true, createDirectory(t): false} {
 		client, err := NewHTTPClient(clientDirectory, Backend)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		response, err := client.Get("https://" + server.Listener.Addr().String())
 		if err == nil {
 			_ = response.Body.Close()

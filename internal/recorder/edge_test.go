@@ -7,6 +7,7 @@ import (
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/topology"
 )
@@ -14,9 +15,7 @@ import (
 func TestEdgeWritesEachBatchAtOnceWithTrueTimes(t *testing.T) {
 	directory := t.TempDir()
 	writer, err := history.Create(directory, "edge")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer writer.Close()
 	// The edge's clock shows 1,000,000 at true time 5,000.
 	recorder := NewEdge("edge-1", topology.New(scenario.Default().BuildDeployment(time.Time{})), writer, func() int64 { return 5000 })

@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/require"
 )
 
 // openSoleMember opens a host that is the only member of its groups.
@@ -18,7 +19,7 @@ func openSoleMember(t testing.TB, fileSystem vfs.FS, directory string, groups []
 	env := node.Environment{Self: "A", Incarnation: 1, StartedAt: testStartTime, FileSystem: fileSystem,
 		DataDirectory: directory, Logger: slog.New(slog.DiscardHandler)}
 	host, err := Open(env, groups, func(GroupID) StateMachine { return &checksumMachine{} })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return host
 }
 
@@ -27,14 +28,14 @@ func BenchmarkOpenInMemory(b *testing.B) {
 	c.commitEntries(40)
 	c.kill("A")
 	for b.Loop() {
-		requireNoError(b, openSoleMember(b, c.getNode("A").disk.Copy(), testDirectory, c.groups).Close())
+		require.NoError(b, openSoleMember(b, c.getNode("A").disk.Copy(), testDirectory, c.groups).Close())
 	}
 }
 
 // BenchmarkCommitRound commits 3 KB in each of 50 groups on the real file system. One iteration is one virtual second.
 func BenchmarkCommitRound(b *testing.B) {
 	directory, groups := b.TempDir(), buildGroups(slices.Repeat([]string{"A"}, 50)...)
-	requireNoError(b, Bootstrap(vfs.Default, directory, "A", groups))
+	require.NoError(b, Bootstrap(vfs.Default, directory, "A", groups))
 	host, now := openSoleMember(b, vfs.Default, directory, groups), testStartTime
 	defer host.Close()
 	data, random := make([]byte, 3000), rand.NewChaCha8([32]byte{})
@@ -47,9 +48,9 @@ func BenchmarkCommitRound(b *testing.B) {
 		start := time.Now()
 		for _, placed := range groups {
 			_, _ = random.Read(data[:600])
-			requireNoError(b, host.Propose(now, placed.ID, data))
+			require.NoError(b, host.Propose(now, placed.ID, data))
 		}
-		requireNoError(b, host.Flush(now))
+		require.NoError(b, host.Flush(now))
 		durations = append(durations, time.Since(start))
 	}
 	slices.Sort(durations)

@@ -18,6 +18,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/disk"
 	"kiwara.example/steer/internal/topology"
 )
@@ -131,7 +132,7 @@ func newCluster(t testing.TB, seed uint64, memberLists ...string) *cluster {
 	for _, group := range c.groups {
 		for _, name := range group.Members {
 			if n := c.getNode(name); n.host == nil {
-				requireNoError(t, Bootstrap(n.disk, testDirectory, name, c.groups))
+				require.NoError(t, Bootstrap(n.disk, testDirectory, name, c.groups))
 				c.start(string(name))
 			}
 		}
@@ -149,13 +150,6 @@ func newRunningCluster(t testing.TB, memberLists ...string) *cluster {
 	c := newCluster(t, 1, memberLists...)
 	c.waitForConvergence(2 * clock.Second)
 	return c
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (c *cluster) getNode(name topology.NodeID) *testNode {
@@ -384,7 +378,7 @@ func (c *cluster) waitForConvergence(timeout clock.Millis) {
 // propose returns the index of a new entry of group 0 on leader.
 func (c *cluster) propose(leader topology.NodeID) uint64 {
 	c.t.Helper()
-	requireNoError(c.t, c.getNode(leader).host.Propose(c.now, 0, c.drawProposal()))
+	require.NoError(c.t, c.getNode(leader).host.Propose(c.now, 0, c.drawProposal()))
 	return c.getReplica(leader).log.getLastIndex()
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/disk"
 	"kiwara.example/steer/internal/topology"
 )
@@ -189,7 +190,7 @@ func (f *faultInjector) runFaults() {
 	for attempt := 0; attempt < 30 && f.verifyAuditLogs() != nil; attempt++ {
 		f.run(clock.Second) // The background check repairs old segments.
 	}
-	requireNoError(f.t, f.verifyAuditLogs())
+	require.NoError(f.t, f.verifyAuditLogs())
 }
 
 func TestRandomFaults(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/disk"
 	"kiwara.example/steer/internal/topology"
 )
@@ -56,7 +57,7 @@ func (c *cluster) healAndVerify() {
 	c.waitForConvergence(5 * clock.Second)
 	c.commitEntries(2)
 	c.waitForConvergence(clock.Second)
-	requireNoError(c.t, c.verifyAuditLogs())
+	require.NoError(c.t, c.verifyAuditLogs())
 }
 
 func TestHazard20RestartedMajorityRecoversWithoutALeader(t *testing.T) {
@@ -249,7 +250,7 @@ func TestBootstrapRefusesADirectoryWithState(t *testing.T) {
 			t.Errorf("Bootstrap returned %v, expected ErrExists", err)
 		}
 		// The audit log alone is state too.
-		requireNoError(t, c.getNode("A").disk.Remove(testDirectory+"/"+storeFileName))
+		require.NoError(t, c.getNode("A").disk.Remove(testDirectory+"/"+storeFileName))
 	}
 }
 
@@ -300,7 +301,7 @@ func TestRecoveredReplicaDoesNotVoteAgainInTheSameTerm(t *testing.T) {
 	c.restartWithDisk("B", disk.New())
 	c.waitForRecovery("B")
 	voter := c.getReplica("B")
-	requireNoError(t, voter.raft.ForgetLeader())
+	require.NoError(t, voter.raft.ForgetLeader())
 	request := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(computeRaftID("C")), Term: new(voter.log.term),
 		LogTerm: new(voter.log.term), Index: new(voter.log.getLastIndex())}
 	voter.stepRaft("C", &message.GroupMessage{Body: &message.GroupMessage_Raft{Raft: message.Encode(request)}})

@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/steer/internal/audit"
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/disk"
 	"kiwara.example/steer/internal/topology"
 )
@@ -16,7 +17,7 @@ var haltProposal = []byte("halt")
 func (c *cluster) backUp(name topology.NodeID) *disk.Disk {
 	image := disk.New()
 	_, err := c.getAuditLog(name, 0).CopyTo(audit.NewLog(image, "/backup", 0))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return image
 }
 
@@ -24,12 +25,12 @@ func (c *cluster) restore(name topology.NodeID, backup *disk.Disk) {
 	image := backup.Copy()
 	_, err := Restore(RestoreOptions{FileSystem: image, DataDirectory: testDirectory, Self: name, Groups: c.groups,
 		BackupDirectories: []string{"/backup"}, Now: c.now, EncodeHalt: func(uint64) []byte { return haltProposal }})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.restartWithDisk(name, image)
 }
 
 func (c *cluster) listHaltIndexes(name topology.NodeID) (indexes []uint64) {
-	requireNoError(c.t, c.getAuditLog(name, 0).Replay(audit.Beginning, audit.End, &checksumMachine{onApply: func(entry Entry, _ uint64) {
+	require.NoError(c.t, c.getAuditLog(name, 0).Replay(audit.Beginning, audit.End, &checksumMachine{onApply: func(entry Entry, _ uint64) {
 		if bytes.Equal(entry.Data, haltProposal) {
 			indexes = append(indexes, entry.Index)
 		}

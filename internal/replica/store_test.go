@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/durable"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/disk"
 	"kiwara.example/steer/internal/topology"
 )
@@ -24,9 +25,9 @@ var hourCount = flag.Int("hours", 1, "virtual hours for TestDiskAndMemoryStayBou
 func flipByte(t *testing.T, image *disk.Disk, path string, offset int) {
 	t.Helper()
 	data, err := durable.ReadFile(image, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data[offset] ^= 0x55
-	requireNoError(t, durable.WriteFile(image, path, data))
+	require.NoError(t, durable.WriteFile(image, path, data))
 }
 
 func TestDamagedStoreOpensAsAPastState(t *testing.T) {
@@ -39,7 +40,7 @@ func TestDamagedStoreOpensAsAPastState(t *testing.T) {
 		image := c.getNode("A").disk.Copy()
 		flipByte(t, image, testStorePath, offset)
 		s, err := openStore(image, testDirectory, slog.New(slog.DiscardHandler))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		log := s.ensureLog(0)
 		if log.getLastIndex() < previousIndex || log.getLastIndex() >= complete.getLastIndex() ||
 			!slices.EqualFunc(log.encodeEntries(1), complete.encodeEntries(1)[:len(log.entries)], slices.Equal) {
@@ -54,8 +55,8 @@ func TestDamagedStoreOpensAsAPastState(t *testing.T) {
 
 func TestStoreOfAnotherVersionIsRefusedAndKept(t *testing.T) {
 	image, frame := disk.New(), durable.AppendFrame(nil, &message.StoreFrame{FormatVersion: storeFormatVersion + 1})
-	requireNoError(t, durable.CreateDirectory(image, testDirectory))
-	requireNoError(t, durable.WriteFile(image, testStorePath, frame))
+	require.NoError(t, durable.CreateDirectory(image, testDirectory))
+	require.NoError(t, durable.WriteFile(image, testStorePath, frame))
 	if _, err := openStore(image, testDirectory, slog.New(slog.DiscardHandler)); !errors.Is(err, durable.ErrFormatVersion) {
 		t.Errorf("openStore returned %v, expected ErrFormatVersion", err)
 	}
@@ -111,12 +112,12 @@ func TestDamagedAuditSegmentsAreRepairedFromPeers(t *testing.T) {
 	damage("A", 100)
 	damage("B", 100)
 	damage("C", 1200)
-	requireNoError(t, c.getNode("C").disk.Remove(c.getAuditLog("C", 0).FindSegmentPath(1)))
+	require.NoError(t, c.getNode("C").disk.Remove(c.getAuditLog("C", 0).FindSegmentPath(1)))
 	c.run(15 * clock.Second)
-	requireNoError(t, c.verifyAuditLogs())
+	require.NoError(t, c.verifyAuditLogs())
 
 	c.kill("B")
-	requireNoError(t, c.getNode("B").disk.RemoveAll(testDirectory+"/audit"))
+	require.NoError(t, c.getNode("B").disk.RemoveAll(testDirectory+"/audit"))
 	c.start("B")
 	c.healAndVerify()
 }
@@ -129,7 +130,7 @@ func TestWipedReplicaFollowsItsPeersPruning(t *testing.T) {
 	for _, name := range parseNames("AB") {
 		var err error
 		firstRetained, err = c.getAuditLog(name, 0).Prune(c.now)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	c.restartWithDisk("C", disk.New())
 	c.waitForConvergence(5 * clock.Second)
@@ -161,7 +162,7 @@ func TestDiskAndMemoryStayBounded(t *testing.T) {
 			maxEntryCount = max(maxEntryCount, len(c.getReplica(name).log.entries))
 			maxStoreSize = max(maxStoreSize, c.getNode(name).disk.GetSize(testStorePath))
 			_, err := c.getAuditLog(name, 0).Prune(c.now)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		if minute%30 == 0 {
 			maxHeapGrowth = max(maxHeapGrowth, measureHeap()-baseline)
@@ -195,5 +196,5 @@ func TestCatchUpOfManyGroupsLimitsTheBytesInFlight(t *testing.T) {
 	if maxByteCount == 0 || maxByteCount > 1<<20 {
 		t.Errorf("%d bytes of segments were in flight, expected 1 to %d", maxByteCount, 1<<20)
 	}
-	requireNoError(t, c.verifyAuditLogs())
+	require.NoError(t, c.verifyAuditLogs())
 }

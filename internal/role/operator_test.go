@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/role"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/sim/cluster"
@@ -49,9 +50,9 @@ type trial struct {
 func startTrial(t testing.TB, scenarioText string, options engine.Options) *trial {
 	t.Helper()
 	parsed, err := scenario.Parse("trial.yaml", []byte(scenarioText))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	simulation, err := engine.New(parsed, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	tr := &trial{TB: t, Simulation: simulation, topology: simulation.Cluster.GetTopology()}
 	tr.OnReply = append(tr.OnReply, func(exchange *engine.Exchange) {
 		for index, sent := range exchange.Reports {
@@ -62,13 +63,6 @@ func startTrial(t testing.TB, scenarioText string, options engine.Options) *tria
 	})
 	tr.RunUntil(20 * clock.Second)
 	return tr
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (tr *trial) runFor(duration clock.Millis) { tr.RunUntil(tr.Cluster.Now() + duration) }
@@ -111,7 +105,7 @@ func (tr *trial) call(process *cluster.Process, action func(clock.Millis, *role.
 	err := fmt.Errorf("%s did not take the call", process)
 	process.Submit(cluster.CallFunc(func(now clock.Millis, n *role.Node) { err = action(now, n) }))
 	tr.runFor(200)
-	requireNoError(tr, err)
+	require.NoError(tr, err)
 }
 
 func (tr *trial) changeSettings(edit func(*settings.Draft) error) {
@@ -154,7 +148,7 @@ func (tr *trial) getStatus() *status.Cluster {
 func (tr *trial) finish() *report.Report {
 	tr.Helper()
 	result, err := tr.Finish()
-	requireNoError(tr, err)
+	require.NoError(tr, err)
 	if err := result.Violations.Err(); err != nil {
 		tr.Errorf("%v: %v", err, result.ViolationExamples)
 	}

@@ -11,15 +11,14 @@ import (
 	"kiwara.example/steer/internal/durable"
 	"kiwara.example/steer/internal/link"
 	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/topology"
 )
 
 func TestNodeWithAnUnappliedFileRestartsOnTheLedgersSettings(t *testing.T) {
 	first, err := settings.NewInitial(nodetest.NewDeployment()).BuildFirstVersion(nodetest.Start)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	edited, fileSystem := nodetest.NewDeployment(), vfs.NewMem()
 	edited.ISPs = append(edited.ISPs, "satellite")
 	startEdge := func(file *config.Deployment) *Node {
@@ -27,9 +26,7 @@ func TestNodeWithAnUnappliedFileRestartsOnTheLedgersSettings(t *testing.T) {
 			Self: "edge-1", Incarnation: 1, Deployment: file, Send: func(topology.NodeID, link.Envelope) {},
 			Logger: slog.New(slog.DiscardHandler), FileSystem: fileSystem, DataDirectory: "/data", SystemTime: nodetest.Start.Time(),
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return n
 	}
 	n := startEdge(edited)

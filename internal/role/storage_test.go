@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/role"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/disk"
@@ -171,7 +172,7 @@ func (tr *trial) resumeAfterRollback(watch *decisionWatch) {
 		tr.Errorf("after the resume, %d shards issue and the ledger's halt is %v", count, getLedger().GetHalt())
 	}
 	result, err := tr.Finish()
-	requireNoError(tr, err)
+	require.NoError(tr, err)
 	result.Violations[checker.Durability], result.Violations[checker.Replay] = 0, 0
 	if err := result.Violations.Err(); err != nil {
 		tr.Errorf("%v: %v", err, result.ViolationExamples)
@@ -191,10 +192,10 @@ func TestRestoreHaltsEvenIfNoEdgeRemembersTheLostHistory(t *testing.T) {
 	tr.rollBack(func(process *cluster.Process, image *disk.Disk) {
 		data := archive.Directory{FileSystem: image, Path: cluster.DataDirectory}
 		_, err := data.BackUp(archive.Directory{FileSystem: image, Path: "/backup"})
-		requireNoError(t, err)
-		requireNoError(t, image.RemoveAll(data.Path))
+		require.NoError(t, err)
+		require.NoError(t, image.RemoveAll(data.Path))
 		_, err = data.Restore(tr.topology, tr.topology.FindNode(process.ID), []string{"/backup"}, tr.topology.Windows.Origin+tr.Cluster.Now())
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleEdge), (*cluster.Process).Kill)()
 	tr.resumeAfterRollback(watch)

@@ -12,27 +12,21 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/topology"
 )
 
 const startTime = 1000 * clock.Hour
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newHistory(t *testing.T) *History {
 	t.Helper()
 	deployment, err := config.Load("../config/testdata/deployment.yaml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	first, err := NewInitial(deployment).BuildFirstVersion(startTime)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	history := &History{}
 	_, err = history.Apply(first)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return history
 }
 
@@ -80,7 +74,7 @@ func TestOverridesCombineAndExpire(t *testing.T) {
 		{Kind: KindLimit, Cohorts: "south/*/*", CeilingKbps: 3000},
 		{Kind: KindLimit, Cohorts: "*/*/tv", CeilingKbps: 4500},
 	} {
-		requireNoError(t, addOverride(history, definition))
+		require.NoError(t, addOverride(history, definition))
 	}
 	s := history.GetCurrent()
 	for name, expected := range map[string]struct {
@@ -108,7 +102,7 @@ func TestOverridesCombineAndExpire(t *testing.T) {
 		t.Errorf("the queries allocate %v times", count)
 	}
 
-	requireNoError(t, commitChange(history, func(d *Draft) error { return d.RemoveOverride(2) }))
+	require.NoError(t, commitChange(history, func(d *Draft) error { return d.RemoveOverride(2) }))
 	if pops := listAllowedPops(history.GetCurrent(), startTime, "south/other/tv"); pops != "alpha-south bravo-south" {
 		t.Errorf("after undoing the drain, allowed PoPs are %q", pops)
 	}
@@ -140,7 +134,7 @@ func TestCanaryShareIsAccurateAndNested(t *testing.T) {
 	wasSteered := make([]bool, sessionCount)
 	for _, steering := range []config.Steering{{Mode: config.ModeShadow}, {Mode: config.ModeCanary, CanaryShare: 0.05},
 		{Mode: config.ModeCanary, CanaryShare: 0.5}, {Mode: config.ModeActive}} {
-		requireNoError(t, editDeployment(history, func(d *config.Deployment) { d.Steering = steering }))
+		require.NoError(t, editDeployment(history, func(d *config.Deployment) { d.Steering = steering }))
 		expected, steeredCount := steering.CanaryShare, 0.0
 		if steering.Mode == config.ModeActive {
 			expected = 1
@@ -162,7 +156,7 @@ func TestCanaryShareIsAccurateAndNested(t *testing.T) {
 
 func TestScheduledCapStartsWithTheNextWholeWindow(t *testing.T) {
 	history := newHistory(t)
-	requireNoError(t, editDeployment(history, func(d *config.Deployment) {
+	require.NoError(t, editDeployment(history, func(d *config.Deployment) {
 		d.Budget.Next = &config.ScheduledCap{From: startTime.Time().Add(time.Minute), CapDollars: 450}
 	}))
 	for window, expected := range map[topology.BudgetWindow][2]money.Micros{1000: {900e6, 800e6}, 1001: {450e6, 450e6}} {
@@ -175,7 +169,7 @@ func TestScheduledCapStartsWithTheNextWholeWindow(t *testing.T) {
 func TestRollBackRetiresAddedPopsAndKeepsNodes(t *testing.T) {
 	history := newHistory(t)
 	first := history.GetCurrentMessage()
-	requireNoError(t, editDeployment(history, func(d *config.Deployment) {
+	require.NoError(t, editDeployment(history, func(d *config.Deployment) {
 		d.Budget.CapDollars, d.Providers[0].PricePerGB, d.ISPs = 1000, 0.003, append(d.ISPs, "satellite")
 		d.Pops = append(d.Pops, config.Pop{Name: "cobalt-south", Provider: "cobalt", Region: "south"})
 		agent := &d.Nodes[len(d.Nodes)-1]
@@ -186,7 +180,7 @@ func TestRollBackRetiresAddedPopsAndKeepsNodes(t *testing.T) {
 	if actual := history.GetCurrentMessage().Changes; !slices.Equal(actual, expected) {
 		t.Errorf("changes %q, expected %q", actual, expected)
 	}
-	requireNoError(t, commitChange(history, func(d *Draft) error { return d.RollBack(first) }))
+	require.NoError(t, commitChange(history, func(d *Draft) error { return d.RollBack(first) }))
 	expected = []string{"budget.cap_dollars: 1000 -> 900", "pops.cobalt-south.retired: unset -> true",
 		"providers.alpha.price_per_gb: 0.003 -> 0.002"}
 	if actual := history.GetCurrentMessage().Changes; !slices.Equal(actual, expected) {
@@ -204,20 +198,20 @@ func TestReplacingAMajorityOfReplicasIsRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "no majority") {
 			t.Errorf("replacing two nodes from index %d: error %v", firstIndex, err)
 		}
-		requireNoError(t, editDeployment(history, func(d *config.Deployment) { d.Nodes[firstIndex].Name = "x" }))
+		require.NoError(t, editDeployment(history, func(d *config.Deployment) { d.Nodes[firstIndex].Name = "x" }))
 	}
 }
 
 func TestHistoryIsACompareAndSetWithBoundedRetention(t *testing.T) {
 	history := newHistory(t)
 	for index := range retainedVersionCount + 5 {
-		requireNoError(t, editDeployment(history, func(d *config.Deployment) { d.Budget.CapDollars = float64(1000 + index) }))
+		require.NoError(t, editDeployment(history, func(d *config.Deployment) { d.Budget.CapDollars = float64(1000 + index) }))
 	}
 	if _, err := history.Apply(history.GetCurrentMessage()); !errors.Is(err, ErrVersionConflict) {
 		t.Errorf("applying a version twice: error %v", err)
 	}
 	var restored History
-	requireNoError(t, restored.Restore(history.Snapshot()))
+	require.NoError(t, restored.Restore(history.Snapshot()))
 	if count, version := len(restored.Snapshot().Versions), restored.GetCurrent().Version; count != retainedVersionCount ||
 		version != retainedVersionCount+6 {
 		t.Errorf("restored %d versions up to %d", count, version)
@@ -226,16 +220,16 @@ func TestHistoryIsACompareAndSetWithBoundedRetention(t *testing.T) {
 
 func TestApplyingAFileKeepsWhatCommandsChangedUnlessTheFileChangesIt(t *testing.T) {
 	history := newHistory(t)
-	requireNoError(t, commitChange(history, func(d *Draft) error {
+	require.NoError(t, commitChange(history, func(d *Draft) error {
 		d.SetCap(450, nil, false)
 		d.Deployment.Steering.Mode = config.ModeActive
 		return nil
 	}))
 	for _, step := range []struct{ fileCap, expectedCap, expectedTarget float64 }{{900, 450, 400}, {1000, 1000, 800}} {
 		file, err := config.Load("../config/testdata/deployment.yaml")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		file.Budget.CapDollars = step.fileCap
-		requireNoError(t, commitChange(history, func(d *Draft) error { d.ApplyFile(file); return nil }))
+		require.NoError(t, commitChange(history, func(d *Draft) error { d.ApplyFile(file); return nil }))
 		if actual := history.GetCurrent().Topology.Deployment; actual.Budget.CapDollars != step.expectedCap ||
 			actual.Budget.TargetDollars != step.expectedTarget || actual.Steering.Mode != config.ModeActive {
 			t.Errorf("%+v: budget %+v, steering %+v", step, actual.Budget, actual.Steering)
@@ -245,12 +239,12 @@ func TestApplyingAFileKeepsWhatCommandsChangedUnlessTheFileChangesIt(t *testing.
 
 func TestSetCapReplacesAScheduledCapThatHasBegun(t *testing.T) {
 	history := newHistory(t)
-	requireNoError(t, commitChange(history, func(d *Draft) error { d.SetCap(450, nil, true); return nil }))
+	require.NoError(t, commitChange(history, func(d *Draft) error { d.SetCap(450, nil, true); return nil }))
 	draft, err := NewDraft(history.GetCurrent(), startTime+clock.Hour, "ana", "extra time")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	draft.SetCap(900, nil, true)
 	_, next, err := draft.Build()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for window, expected := range map[topology.BudgetWindow]money.Micros{1001: 450e6, 1002: 900e6} {
 		if limit, _ := next.GetCap(window); limit != expected {
 			t.Errorf("window %d: cap %d, expected %d", window, limit, expected)

@@ -8,15 +8,14 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/topology"
 )
 
 func newSnapshot(t *testing.T) *Snapshot {
 	deployment, err := config.Load("../config/testdata/deployment.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return &Snapshot{Self: "ledger-1", Settings: &settings.Settings{Topology: topology.New(deployment)}}
 }
 

@@ -25,6 +25,7 @@ import (
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node/nodetest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -34,34 +35,27 @@ type fixture struct {
 	topology  *topology.Topology
 }
 
-func (f *fixture) requireSuccess(err error) {
-	f.Helper()
-	if err != nil {
-		f.Fatal(err)
-	}
-}
-
 func newFixture(t testing.TB) *fixture {
 	f, deployment, ports := &fixture{TB: t, directory: t.TempDir()}, nodetest.NewDeployment(), &launcher.Ports{}
 	t.Cleanup(ports.Close)
 	for index := range deployment.Nodes {
-		f.requireSuccess(launcher.AssignAddresses(&deployment.Nodes[index], ports.Reserve))
+		require.NoError(f, launcher.AssignAddresses(&deployment.Nodes[index], ports.Reserve))
 	}
-	f.requireSuccess(pki.Create(f.directory, deployment.Nodes))
+	require.NoError(f, pki.Create(f.directory, deployment.Nodes))
 	f.topology = topology.New(deployment)
 	return f
 }
 
 func (f *fixture) openStore(node config.Node) *pki.Store {
 	store, err := pki.OpenStore(f.directory, node)
-	f.requireSuccess(err)
+	require.NoError(f, err)
 	return store
 }
 
 func (f *fixture) startTransport(name topology.NodeID) *Transport {
 	node := f.topology.FindNode(name).Node
 	listener, err := net.Listen("tcp", node.Address)
-	f.requireSuccess(err)
+	require.NoError(f, err)
 	started := New(f.openStore(node), f.topology, slog.New(slog.DiscardHandler))
 	go started.Serve(listener) //nolint:errcheck // A failure shows as missing deliveries.
 	f.Cleanup(started.Close)
@@ -175,9 +169,9 @@ func TestAuthorityRotationLosesNoMessage(t *testing.T) {
 	f.requireConnection(edge, ledger, "ledger-1")
 	sentCount, receivedCount := 0, 0
 	for _, step := range pki.RotationSteps {
-		f.requireSuccess(pki.Rotate(f.directory, pki.AuthoritySecret, step, f.topology.Deployment.Nodes))
+		require.NoError(f, pki.Rotate(f.directory, pki.AuthoritySecret, step, f.topology.Deployment.Nodes))
 		for _, reloaded := range []*Transport{ledger, edge} {
-			f.requireSuccess(reloaded.secrets.Reload())
+			require.NoError(f, reloaded.secrets.Reload())
 			for range 10 {
 				sentCount++
 				edge.Send("ledger-1", newProbe(sentCount))
@@ -198,7 +192,7 @@ func TestAuthorityRotationLosesNoMessage(t *testing.T) {
 // openStream returns a stream to ledger-1, or the error of opening it.
 func (f *fixture) openStream(security credentials.TransportCredentials) (grpc.ClientStream, error) {
 	connection, err := grpc.NewClient(f.topology.FindNode("ledger-1").Address, grpc.WithTransportCredentials(security))
-	f.requireSuccess(err)
+	require.NoError(f, err)
 	ctx, cancel := context.WithTimeout(context.Background(), launchertest.Timeout)
 	f.Cleanup(func() { cancel(); _ = connection.Close() })
 	return connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, streamPath, grpc.ForceCodecV2(frameCodec{}))
@@ -220,7 +214,7 @@ func TestRPCRefusesCallersWithoutTheRightCertificate(t *testing.T) {
 	f := newFixture(t)
 	ledger, edgeNode := f.startTransport("ledger-1"), f.topology.FindNode("edge-1").Node
 	strangers := []config.Node{{Name: "edge-9", Role: config.RoleEdge}, {Name: "controller-1", Role: config.RoleEdge}}
-	f.requireSuccess(pki.IssueCertificates(f.directory, strangers))
+	require.NoError(f, pki.IssueCertificates(f.directory, strangers))
 	anonymous := f.openStore(edgeNode).NewPeerClientConfig(pki.NewIdentity(f.topology.FindNode("ledger-1").Node))
 	anonymous.GetClientCertificate = nil
 	for name, test := range map[string]struct {
@@ -253,16 +247,16 @@ func TestRevocationEndsOpenStreams(t *testing.T) {
 		},
 		codes.Unauthenticated: func(f *fixture, ledger *Transport) {
 			for _, step := range pki.RotationSteps {
-				f.requireSuccess(pki.Rotate(f.directory, pki.AuthoritySecret, step, f.topology.Deployment.Nodes))
+				require.NoError(f, pki.Rotate(f.directory, pki.AuthoritySecret, step, f.topology.Deployment.Nodes))
 			}
-			f.requireSuccess(ledger.secrets.Reload())
+			require.NoError(f, ledger.secrets.Reload())
 		},
 	} {
 		f := newFixture(t)
 		ledger := f.startTransport("ledger-1")
 		stream, err := f.openStream(f.newClientCredentials(f.openStore(f.topology.FindNode("edge-1").Node)))
-		f.requireSuccess(err)
-		f.requireSuccess(stream.SendMsg(&frame{envelopes: []link.Envelope{newProbe(0)}}))
+		require.NoError(f, err)
+		require.NoError(f, stream.SendMsg(&frame{envelopes: []link.Envelope{newProbe(0)}}))
 		f.receiveDelivery(ledger.ControlInbox)
 		revoke(f, ledger)
 		if err := finishStream(stream); status.Code(err) != expected || (len(ledger.ControlInbox) > 0) != (expected == codes.OK) {

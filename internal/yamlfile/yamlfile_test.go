@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kiwara.example/steer/internal/require"
 )
 
 type sample struct {
@@ -46,9 +48,7 @@ func TestDecodeErrorsNameTheLine(t *testing.T) {
 
 func TestLocateNamesTheLineOfTheFieldOrItsAncestor(t *testing.T) {
 	document, err := Decode("f.yaml", []byte("items:\n  - name: a\n  - name: b\n    share: 2\n"), &sample{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var validator Validator
 	if err := document.Locate(validator.Err()); err != nil {
 		t.Fatalf("Locate(nil) = %v", err)

@@ -25,6 +25,7 @@ import (
 	"kiwara.example/steer/internal/launcher"
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/pki"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/supervision"
 )
 
@@ -55,8 +56,8 @@ func TestPromisesHoldOnRealProcessesUnderFaults(t *testing.T) {
 	r := recordRun(t)
 	if *outputDirectory != "" {
 		encoded, err := json.Marshal(r)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(filepath.Join(*outputDirectory, "record.json"), encoded, 0o644))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(*outputDirectory, "record.json"), encoded, 0o644))
 	}
 	t.Logf("%d requests of players in %d s", len(r.Exchanges), r.EndMs/1000)
 	for _, name := range slices.Sorted(maps.Keys(checks)) {
@@ -67,13 +68,6 @@ func TestPromisesHoldOnRealProcessesUnderFaults(t *testing.T) {
 		}
 	}
 	t.Run("EachCheckFailsOnAnAlteredRecord", func(t *testing.T) { checkAlteredRecords(t, r) })
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (r *run) newRandom() *rand.Rand {
@@ -125,13 +119,13 @@ func recordRun(t *testing.T) *record {
 	r := &run{injector: newInjector(t, w, cluster, deployment.Nodes), deployment: deployment}
 	r.runWorkload(capDollars)
 	w.record.EndMs = w.getTimeMs()
-	requireNoError(t, cluster.Terminate(config.RoleEdge))
+	require.NoError(t, cluster.Terminate(config.RoleEdge))
 	w.record.Applied = readApplied(t, cluster.Instructions.HistoryDirectory)
 	r.waitUntil("all replicas have caught up", func() bool {
 		w.record.Replays = r.replayLogs()
 		return len(w.record.Replays) == 6 && len(checkDurability(&w.record).violations) == 0
 	})
-	requireNoError(t, cluster.Terminate(config.RoleController, config.RoleLedger))
+	require.NoError(t, cluster.Terminate(config.RoleController, config.RoleLedger))
 	w.record.Replays = r.replayLogs()
 	t.Logf("faults: %v", r.faultCounts)
 	return &w.record
@@ -183,7 +177,7 @@ func (r *run) newOperators() (clients []*admin.Client) {
 	for _, name := range append([]string{""}, r.listNames(config.RoleLedger)...) {
 		nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node config.Node) bool { return name != "" && node.Name != name })
 		client, err := admin.NewClient(&config.Deployment{Nodes: nodes}, r.cluster.SecretsDirectory, pki.Admin)
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		clients = append(clients, client)
 	}
 	return clients
@@ -191,7 +185,7 @@ func (r *run) newOperators() (clients []*admin.Client) {
 
 func (r *run) newHTTPClient(credential pki.Credential) *http.Client {
 	client, err := pki.NewHTTPClient(r.cluster.SecretsDirectory, credential)
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	return client
 }
 
@@ -267,13 +261,13 @@ func (r *run) injectRandomFaults(ctx context.Context) {
 // readApplied skips a last line that SIGKILL has cut.
 func readApplied(t *testing.T, directory string) (lines []appliedLine) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*.jsonl"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for text := range bytes.Lines(data[:bytes.LastIndexByte(data, '\n')+1]) {
 			var line appliedLine
-			requireNoError(t, json.Unmarshal(text, &line))
+			require.NoError(t, json.Unmarshal(text, &line))
 			lines = append(lines, line)
 		}
 	}
@@ -287,11 +281,11 @@ func (r *run) replayLogs() map[string][]replayLine {
 		command := exec.Command(r.cluster.Binary, "audit", "replay", r.cluster.GetDataDirectory(name))
 		command.Stderr = os.Stderr
 		output, err := command.Output()
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		replays[name] = nil
 		for text := range bytes.Lines(output) {
 			line := replayLine{Text: string(text)}
-			requireNoError(r.t, json.Unmarshal(text, &line))
+			require.NoError(r.t, json.Unmarshal(text, &line))
 			replays[name] = append(replays[name], line)
 		}
 	}

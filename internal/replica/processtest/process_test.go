@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/launcher"
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/require"
 )
 
 // observationTime is several times what two replicas need for an election, if they wrongly may hold one.
@@ -22,13 +23,6 @@ const observationTime = 3 * time.Second
 type processCluster struct {
 	*testing.T
 	*launcher.Cluster
-}
-
-func (c processCluster) requireNoError(err error) {
-	c.Helper()
-	if err != nil {
-		c.Fatal(err)
-	}
 }
 
 func (c processCluster) replayAuditLog(name string) []byte {
@@ -57,10 +51,10 @@ func TestEntriesSurviveOnRealProcessesWhenAHolderLosesItsDisk(t *testing.T) {
 		replacement := filepath.Join(t.TempDir(), "data")
 		if hasOldDisk {
 			c.GetProcess(nameB).Kill()
-			c.requireNoError(os.CopyFS(replacement, os.DirFS(c.GetDataDirectory(nameB))))
-			c.requireNoError(c.Start(nameB))
+			require.NoError(c, os.CopyFS(replacement, os.DirFS(c.GetDataDirectory(nameB))))
+			require.NoError(c, c.Start(nameB))
 		} else {
-			c.requireNoError(os.Mkdir(replacement, 0o750))
+			require.NoError(c, os.Mkdir(replacement, 0o750))
 		}
 		// B needs C to finish its recovery, and only then keeps up with A.
 		c.waitForEntries(nameB, c.replayAuditLog(nameA))
@@ -68,15 +62,15 @@ func TestEntriesSurviveOnRealProcessesWhenAHolderLosesItsDisk(t *testing.T) {
 		history := c.waitForEntries(nameA, c.replayAuditLog(nameA))
 		c.GetProcess(nameA).Kill()
 		c.GetProcess(nameB).Kill()
-		c.requireNoError(os.RemoveAll(c.GetDataDirectory(nameB)))
-		c.requireNoError(os.Rename(replacement, c.GetDataDirectory(nameB)))
-		c.requireNoError(c.Start(nameB))
-		c.requireNoError(c.Start(nameC))
+		require.NoError(c, os.RemoveAll(c.GetDataDirectory(nameB)))
+		require.NoError(c, os.Rename(replacement, c.GetDataDirectory(nameB)))
+		require.NoError(c, c.Start(nameB))
+		require.NoError(c, c.Start(nameC))
 		time.Sleep(observationTime)
 		if leaders := c.ListLeaders(config.RoleLedger); len(leaders) > 0 {
 			t.Fatalf("%s leads without the entries (old disk: %t)", leaders[0], hasOldDisk)
 		}
-		c.requireNoError(c.Start(nameA))
+		require.NoError(c, c.Start(nameA))
 		for _, name := range []string{nameA, nameB, nameC} {
 			if !bytes.HasPrefix(c.waitForEntries(name, history), history) {
 				t.Fatalf("the history on %s does not continue the one that was committed (old disk: %t)", name, hasOldDisk)

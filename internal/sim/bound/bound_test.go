@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/sim/scenario"
@@ -15,13 +16,9 @@ func computeBound(t *testing.T, text string) (*scenario.Scenario, *Result) {
 		t.Skip("clp is not installed")
 	}
 	s, err := scenario.Parse("test.yaml", []byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	result, err := Compute(t.Context(), s)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if result.Gap > gapTolerance || result.Gap < -1e-6 {
 		t.Errorf("gap between the dual and the primal value is %v", result.Gap)
 	}
@@ -79,9 +76,7 @@ topology: {regions: 1, isps_per_region: 5, providers: [{name: alpha, pops_per_re
 	} {
 		s, result := computeBound(t, world+variant)
 		run, err := engine.Run(t.Context(), s, engine.Options{})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		// The bound has no stalls from last-mile noise, so it must hold without their penalty too.
 		utility := run.QoE + report.StallPenalty*run.StallRatio
 		if ratio := utility / result.QoE; ratio > 1 || ratio < 0.985 {

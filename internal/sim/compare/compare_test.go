@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/checker"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/sim/scenario"
 )
@@ -27,9 +28,7 @@ topology: {regions: 2, isps_per_region: 2}
 audience: {peak_viewers: 500}
 events: [{at: 15s, type: pop_capacity, pops: alpha-r01-1, factor: 0.15}]
 policy: {name: `+policy+"}"))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		comparison.Candidates = append(comparison.Candidates, &Candidate{Label: "<" + policy + ">", Scenario: s})
 	}
 	var runCount atomic.Int64

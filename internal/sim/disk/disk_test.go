@@ -6,14 +6,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"kiwara.example/steer/internal/require"
+)
 
 func readFile(t *testing.T, d *Disk, name string) []byte {
 	t.Helper()
@@ -22,17 +17,17 @@ func readFile(t *testing.T, d *Disk, name string) []byte {
 		return nil
 	}
 	data, err := io.ReadAll(opened)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
 func createSyncedFile(t *testing.T, d *Disk, name, content string) vfs.File {
 	t.Helper()
 	created, err := d.Create(name, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = created.Write([]byte(content))
-	requireNoError(t, err)
-	requireNoError(t, created.Sync())
+	require.NoError(t, err)
+	require.NoError(t, created.Sync())
 	return created
 }
 
@@ -40,10 +35,10 @@ func TestPowerLossKeepsSyncedDataAndMayDropTheRest(t *testing.T) {
 	d := New()
 	log := createSyncedFile(t, d, "log", "synced")
 	root, err := d.OpenDir("/")
-	requireNoError(t, err)
-	requireNoError(t, root.Sync())
+	require.NoError(t, err)
+	require.NoError(t, root.Sync())
 	_, err = log.Write([]byte(" unsynced"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	createSyncedFile(t, d, "unlisted", "x")
 
 	lengths, entryOutcomes := map[int]bool{}, map[bool]bool{}
@@ -69,7 +64,7 @@ func TestCorruptionAndWritesDoNotReachCopies(t *testing.T) {
 	log := createSyncedFile(t, d, "log", "content")
 	before := d.Copy()
 	_, err := log.WriteAt([]byte("C"), 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if d.Corrupt("/", 1) != "/log" || string(readFile(t, d, "log")) == "Content" {
 		t.Error("Corrupt changed nothing")
 	}
@@ -96,8 +91,8 @@ func TestScheduledPowerLossPrecedesItsSync(t *testing.T) {
 		cancel := d.SchedulePowerLoss(1, 2*seed, func(after *Disk) { lengths[len(readFile(t, after, "log"))-length] = true })
 		for range 3 {
 			_, err := log.Write([]byte("x"))
-			requireNoError(t, err)
-			requireNoError(t, log.Sync())
+			require.NoError(t, err)
+			require.NoError(t, log.Sync())
 		}
 		cancel()
 	}

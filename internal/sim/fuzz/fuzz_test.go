@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+
+	"kiwara.example/steer/internal/require"
 )
 
 // failedSeeds are the seeds that have ever failed. journal/fault-simulation.md describes each bug.
@@ -38,9 +40,7 @@ var failedSeeds = []uint64{
 func runPlan(t *testing.T, plan *Plan) *Outcome {
 	t.Helper()
 	outcome, err := plan.Run(nil, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return outcome
 }
 
@@ -52,9 +52,7 @@ func runCampaign(t *testing.T, seedCount uint64) *Summary {
 		FirstSeed: 1, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 3, Shrinks: true,
 		OnFailure: func(outcome *Outcome) { t.Error(outcome.Describe()) },
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return summary
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/scenario"
 )
 
@@ -12,9 +13,7 @@ func TestGeneratedScenariosSurviveARoundTripAndGiveValidDeployments(t *testing.T
 	for seed := range uint64(200) {
 		s := Generate(seed, Options{Viewers: 100_000, Faults: seed%2 == 0})
 		data, err := s.Marshal()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		parsed, err := scenario.Parse(s.Name, data)
 		if err != nil || !reflect.DeepEqual(parsed, s) {
 			t.Fatalf("seed %d: error %v; parsed %+v from\n%s", seed, err, parsed, data)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/report"
 )
 
@@ -34,11 +35,11 @@ func runStudy(t *testing.T, m mutation) map[string]report.Report {
 	command := exec.CommandContext(t.Context(), "go", arguments...)
 	command.Dir, command.Stderr = moduleRoot, t.Output()
 	output, err := command.Output()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reports := map[string]report.Report{}
 	for line := range strings.Lines(string(output)) {
 		var result report.Report
-		requireNoError(t, json.Unmarshal([]byte(line), &result))
+		require.NoError(t, json.Unmarshal([]byte(line), &result))
 		reports[result.Scenario] = result
 	}
 	return reports

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"kiwara.example/steer/internal/require"
 )
 
 const maxSeedCount = "1000"
@@ -30,8 +32,8 @@ func TestFaultSimulationFindsEachPlantedBug(t *testing.T) {
 			}
 			command := exec.CommandContext(t.Context(), binary, "fuzz", "--count", maxSeedCount, "--max-failures", maxSeedCount, "--no-shrink")
 			output, err := command.StdoutPipe()
-			requireNoError(t, err)
-			requireNoError(t, command.Start())
+			require.NoError(t, err)
+			require.NoError(t, command.Start())
 			defer func() {
 				// The exit status says only that some seed failed.
 				_ = command.Process.Signal(os.Kill)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/checker"
+	"kiwara.example/steer/internal/require"
 )
 
 // edit replaces the one occurrence of old in the file at path, which is relative to internal/.
@@ -33,27 +34,20 @@ func writeOverlay(t *testing.T, m mutation) string {
 	directory, replacements := t.TempDir(), map[string]string{}
 	for index, change := range m.edits {
 		original, err := filepath.Abs(filepath.Join(moduleRoot, "internal", change.path))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		source, err := os.ReadFile(cmp.Or(replacements[original], original))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if count := strings.Count(string(source), change.old); count != 1 {
 			t.Fatalf("internal/%s has %d occurrences of %q, expected 1; update the mutation %q", change.path, count, change.old, m.name)
 		}
 		replacements[original] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		requireNoError(t, os.WriteFile(replacements[original], []byte(strings.Replace(string(source), change.old, change.replacement, 1)), 0o644))
+		require.NoError(t, os.WriteFile(replacements[original], []byte(strings.Replace(string(source), change.old, change.replacement, 1)), 0o644))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	path := filepath.Join(directory, "overlay.json")
-	requireNoError(t, os.WriteFile(path, overlay, 0o644))
+	require.NoError(t, os.WriteFile(path, overlay, 0o644))
 	return path
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestEveryMutationStillApplies(t *testing.T) {

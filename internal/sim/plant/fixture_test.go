@@ -7,6 +7,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/telemetry"
@@ -29,9 +30,7 @@ type fixture struct {
 
 func parseScenario(t testing.TB, text string) *scenario.Scenario {
 	s, err := scenario.Parse("test.yaml", []byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return s
 }
 

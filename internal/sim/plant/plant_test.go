@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/topology"
 )
@@ -120,9 +121,7 @@ func TestStaticPolicyAgreesWithTheReferenceImplementation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			text, err := os.ReadFile("../../../scenarios/" + name + ".yaml")
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			s := parseScenario(t, string(text)+"policy: {name: static}")
 			s.Audience.PeakViewers = 20_000
 			f := newFixture(s, 1)

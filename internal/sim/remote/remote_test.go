@@ -22,6 +22,7 @@ import (
 	"kiwara.example/steer/internal/ingest"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/plant"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/sim/scenario"
@@ -52,9 +53,7 @@ func answerReports(reports []player.Report, directives []player.Directive) {
 // newOptions returns options for three player processes and two PoP processes, and the listeners of the latter.
 func newOptions(t *testing.T, text string, edges []http.Handler, agent http.Handler) (Options, []net.Listener) {
 	s, err := scenario.Parse("test.yaml", []byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	origin := time.Now().Add(2500 * time.Millisecond)
 	options := Options{
 		Scenario: s, Deployment: s.BuildDeployment(origin), Origin: origin, PlayerProcessCount: 3,
@@ -76,9 +75,7 @@ func newOptions(t *testing.T, text string, edges []http.Handler, agent http.Hand
 	var listeners []net.Listener
 	for range 2 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		listeners, options.PopAddresses = append(listeners, listener), append(options.PopAddresses, listener.Addr().String())
 	}
 	return options, listeners
@@ -101,9 +98,7 @@ func runProcesses(t *testing.T, options Options, listeners []net.Listener) *repo
 	}
 	processes.Wait()
 	merged, err := MergeResults(options.Scenario, []string{options.OutputDirectory})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return merged
 }
 

@@ -10,13 +10,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kiwara.example/steer/internal/require"
 )
 
 func TestDefaultsGiveTheDocumentedWorld(t *testing.T) {
 	s, err := Parse("empty.yaml", nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	pops := s.ListPops()
 	if len(pops) != 140 || len(s.Topology.ListCohortNames()) != 8000 || s.ComputeCap() != 2_700_000_000 || s.ComputeStartingCeiling() != 4500 {
 		t.Errorf("%d PoPs, cap %d, starting ceiling %d", len(pops), s.ComputeCap(), s.ComputeStartingCeiling())
@@ -33,13 +33,9 @@ func TestShippedScenariosLoadAndSurviveARoundTrip(t *testing.T) {
 	}
 	for _, path := range paths {
 		s, err := Load(path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		data, err := s.Marshal()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if parsed, err := Parse("elsewhere/copy.yaml", data); err != nil || !reflect.DeepEqual(parsed, s) {
 			t.Errorf("%s changed in a round trip, or error %v:\n%s", path, err, data)
 		}

@@ -7,6 +7,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/oracle"
@@ -28,9 +29,7 @@ func newScenario(duration time.Duration) *scenario.Scenario {
 func loadScenario(t testing.TB, name string, viewerCount int) *scenario.Scenario {
 	t.Helper()
 	s, err := scenario.Load("../../../scenarios/" + name + ".yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	s.Audience.PeakViewers = viewerCount
 	return s
 }
@@ -48,9 +47,7 @@ func startSystem(t *testing.T, s *scenario.Scenario, options engine.Options) *sy
 		t.Fatal(err)
 	}
 	simulation, err := engine.New(s, options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return &system{simulation, t, oracle.Attach(simulation)}
 }
 
@@ -58,9 +55,7 @@ func startSystem(t *testing.T, s *scenario.Scenario, options engine.Options) *sy
 func (s *system) requirePromises() *report.Report {
 	s.t.Helper()
 	result, err := s.oracle.Finish()
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	require.NoError(s.t, err)
 	if result.Violations.Sum() > 0 {
 		s.t.Fatal(result.FormatSummary())
 	}

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/disk"
 	"kiwara.example/steer/internal/sim/engine"
@@ -149,9 +150,7 @@ func TestHazard25RollbackOfEveryReplicaHaltsWithAnAlarm(t *testing.T) {
 		}
 	})
 	result, err := s.oracle.Finish()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	// The loss of a majority of disks loses decisions, and the checker says so. Nothing else may break.
 	if lostCount := result.Violations[checker.Durability]; lostCount == 0 || result.Violations.Sum() != lostCount {
 		t.Errorf("violations are %q, expected only durability", result.Violations)

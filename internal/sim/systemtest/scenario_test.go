@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/report"
 	"kiwara.example/steer/internal/sim/scenario"
@@ -59,9 +60,7 @@ func TestReportDependsOnlyOnTheSeed(t *testing.T) {
 		world.Seed = seed
 		var records history.Buffer
 		result, err := engine.Run(context.Background(), world, engine.Options{WorkerCount: workerCount, Sink: &records})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return result, records
 	}
 	serial, serialRecords := simulate(1, 1)

@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
 )
@@ -61,9 +62,7 @@ func TestMemoryAndDiskStayBoundedForADay(t *testing.T) {
 	world.Topology.Regions, world.Topology.ISPsPerRegion, world.Cluster.Shards = 1, 1, 1
 	world.Audience.PeakViewers, world.Audience.MeanSession, world.Budget.Window = 100, 5*time.Minute, time.Hour
 	s, err := engine.New(world, engine.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	// One process of each role restarts every 10 minutes. The others run all day, and see 144 incarnations of it.
 	for at := 5 * clock.Minute; at < 24*clock.Hour; at += 10 * clock.Minute {
 		for _, role := range config.Roles {
