@@ -739,6 +739,25 @@ components:
         - led_group_count
         - viewer_count
       type: object
+    NodeFreezeRequest:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        is_frozen:
+          type: boolean
+        ordered_at:
+          description: The sender's time, which is the same for all nodes. The latest order wins.
+          format: date-time
+          type: string
+        reason:
+          type: string
+      required:
+        - ordered_at
+        - is_frozen
+        - author
+        - reason
+      type: object
     NodeResult:
       additionalProperties: false
       properties:
@@ -1532,7 +1551,7 @@ paths:
         content:
           application/json:
             schema:
-              $ref: "#/components/schemas/FreezeRequest"
+              $ref: "#/components/schemas/NodeFreezeRequest"
         required: true
       responses:
         "200":

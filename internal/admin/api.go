@@ -134,6 +134,12 @@ type FreezeRequest struct {
 	Reason   string `json:"reason"`
 }
 
+// NodeFreezeRequest is a FreezeRequest to one node.
+type NodeFreezeRequest struct {
+	FreezeRequest
+	OrderedAt time.Time `json:"ordered_at" doc:"The sender's time, which is the same for all nodes. The latest order wins."`
+}
+
 // FreezeResult says which edges and ledgers have stored a FreezeRequest. The others get it from those.
 type FreezeResult struct {
 	Nodes []NodeResult `json:"nodes"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -35,7 +36,7 @@ func (s *server) setFreeze(ctx context.Context, request *struct{ Body FreezeRequ
 }
 
 func broadcastFreeze(ctx context.Context, targets []endpoint, request FreezeRequest) (result FreezeResult) {
-	_, errs := callAll[status.Freeze](ctx, targets, http.MethodPut, pathNodeFreeze, request)
+	_, errs := callAll[status.Freeze](ctx, targets, http.MethodPut, pathNodeFreeze, NodeFreezeRequest{request, time.Now()})
 	for index, target := range targets {
 		result.Nodes = append(result.Nodes, NodeResult{Name: target.node.Name, Role: target.node.Role})
 		if errs[index] != nil {
@@ -45,12 +46,12 @@ func broadcastFreeze(ctx context.Context, targets []endpoint, request FreezeRequ
 	return result
 }
 
-func (s *server) setNodeFreeze(_ context.Context, request *struct{ Body FreezeRequest }) (freeze status.Freeze, err error) {
+func (s *server) setNodeFreeze(_ context.Context, request *struct{ Body NodeFreezeRequest }) (freeze status.Freeze, err error) {
 	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
 		return freeze, err
 	}
 	s.host.Do(func(_ clock.Millis, n *role.Node) {
-		err = n.SetFreeze(request.Body.IsFrozen, request.Body.Author, request.Body.Reason)
+		err = n.SetFreeze(clock.FromTime(request.Body.OrderedAt), request.Body.IsFrozen, request.Body.Author, request.Body.Reason)
 		freeze = status.NewFreeze(n.GetFreeze())
 	})
 	if err != nil {

@@ -107,9 +107,10 @@ func (n *Node) installSettings(encoded *message.Settings) {
 }
 
 // SetFreeze starts or ends the emergency freeze on this node, which passes it on. It needs no quorum. After an
-// error the change is in force, but will not survive a restart.
-func (n *Node) SetFreeze(isFrozen bool, author, reason string) error {
-	changedAt := max(int64(n.now), n.freeze.GetChangedAtMs()+1)
+// error the change is in force, but will not survive a restart. orderedAt is on the sender's clock, so that a node
+// with a wrong clock does not rank the order above later ones.
+func (n *Node) SetFreeze(orderedAt clock.Millis, isFrozen bool, author, reason string) error {
+	changedAt := max(int64(orderedAt), n.freeze.GetChangedAtMs()+1)
 	return n.replaceFreeze(&message.Freeze{ChangedAtMs: changedAt, Frozen: isFrozen, Author: author, Reason: reason})
 }
 

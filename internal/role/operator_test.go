@@ -236,7 +236,7 @@ func TestFreezeNeedsNoQuorumAndSurvivesRestarts(t *testing.T) {
 	tr := startTrial(t, smallWorld+"events: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3}]", engine.Options{})
 	edges := tr.Cluster.ListProcesses(config.RoleEdge)
 	restartLedgers := cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
-	tr.call(edges[0], func(_ clock.Millis, n *role.Node) error { return n.SetFreeze(true, "ana", "test") })
+	tr.call(edges[0], func(now clock.Millis, n *role.Node) error { return n.SetFreeze(now, true, "ana", "test") })
 	tr.runFor(deliveryDuration)
 	isSteering := func(sent player.Report, received player.Directive) bool {
 		return isMove(sent, received) || sent.Held.Kbps != 0 && received.Ceiling.Kbps > sent.Held.Kbps
@@ -256,7 +256,7 @@ func TestFreezeNeedsNoQuorumAndSurvivesRestarts(t *testing.T) {
 		t.Errorf("the status shows %+v", freeze)
 	}
 
-	tr.call(tr.Cluster.ListProcesses(config.RoleLedger)[0], func(_ clock.Millis, n *role.Node) error { return n.SetFreeze(false, "ana", "test") })
+	tr.call(tr.Cluster.ListProcesses(config.RoleLedger)[0], func(now clock.Millis, n *role.Node) error { return n.SetFreeze(now, false, "ana", "test") })
 	tr.requireShare("moves after the freeze", 20*clock.Second, 0.002, 1, isMove)
 	tr.finish()
 }
@@ -394,5 +394,31 @@ func TestStatusNamesTheCauseOfAnIncident(t *testing.T) {
 			}
 			tr.finish()
 		})
+	}
+}
+
+func TestOrderThatAnEdgeStoredUnderAWrongClockDoesNotUndoALaterFreeze(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld, engine.Options{})
+	edges := tr.Cluster.ListProcesses(config.RoleEdge)
+	orderFreeze := func(targets []*cluster.Process, isFrozen bool) {
+		orderedAt := tr.topology.Windows.Origin + tr.Cluster.Now()
+		for _, target := range targets {
+			tr.call(target, func(_ clock.Millis, n *role.Node) error { return n.SetFreeze(orderedAt, isFrozen, "ana", "test") })
+		}
+	}
+	correctClock := edges[0].StepClock(30 * clock.Minute)
+	edges[0].Kill()()
+	tr.runFor(deliveryDuration)
+	orderFreeze(edges, false)
+	restart := edges[0].Kill()
+	correctClock()
+	orderFreeze(edges[1:], true)
+	restart()
+	tr.runFor(deliveryDuration)
+	for _, edge := range edges {
+		if !edge.GetNode().GetFreeze().GetFrozen() {
+			t.Errorf("%s is not frozen", edge)
+		}
 	}
 }
