@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -46,11 +45,6 @@ type Request struct {
 
 // GetTime returns the time at which the response ended.
 func (r Request) GetTime() time.Time { return time.UnixMilli(int64(r.UnixSeconds * 1000)) }
-
-// IsServed reports whether the gate passed the request and the origin had the file.
-func (r Request) IsServed() bool {
-	return r.Status >= http.StatusOK && r.Status < http.StatusBadRequest
-}
 
 // Origin is a PoP: nginx with the gate. Its methods are safe for concurrent use.
 type Origin struct {
@@ -102,19 +96,6 @@ func (o *Origin) SetCondition(condition Condition) (err error) {
 		o.condition = condition
 	}
 	return err
-}
-
-// SetHeadroom sets the number of new viewers per 10 s that the origin advertises.
-func (o *Origin) SetHeadroom(headroom int64) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.headroom = headroom
-}
-
-// ReadLog returns all requests that the origin has answered.
-func (o *Origin) ReadLog() ([]Request, error) {
-	requests, _, err := o.readLogFrom(0)
-	return requests, err
 }
 
 // readLogFrom returns the complete lines after offset, parsed and as they are.

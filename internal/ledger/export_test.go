@@ -19,3 +19,6 @@ func (s *State) ComputeBounds(instant clock.Millis) (rate money.Rate, spent mone
 	}
 	return rate, s.computeSpentBound(instant)
 }
+
+// IsPending reports whether the cap was lowered below what is already committed. No allowance grows while it is.
+func (s WindowStatus) IsPending() bool { return s.Committed > s.Cap }

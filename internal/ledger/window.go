@@ -21,9 +21,6 @@ type WindowStatus struct {
 	LowestCap money.Micros
 }
 
-// IsPending reports whether the cap was lowered below what is already committed. No allowance grows while it is.
-func (s WindowStatus) IsPending() bool { return s.Committed > s.Cap }
-
 // GetWindowStatus returns the status of window. ok is false for a past window, and on a replica that has not built a
 // round as the current leader.
 func (l *Ledger) GetWindowStatus(window topology.BudgetWindow) (status WindowStatus, ok bool) {

@@ -35,9 +35,7 @@ type NodeStatus struct {
 	Pops          []*PopStatus   `protobuf:"bytes,8,rep,name=pops,proto3" json:"pops,omitempty"`
 	Ledger        *LedgerStatus  `protobuf:"bytes,9,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// event_count is the number of events that an aggregator has received since it started.
-	EventCount uint64 `protobuf:"varint,10,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
-	// clock_error_ms is the system clock minus the clock that the node uses.
-	ClockErrorMs  int64 `protobuf:"varint,11,opt,name=clock_error_ms,json=clockErrorMs,proto3" json:"clock_error_ms,omitempty"`
+	EventCount    uint64 `protobuf:"varint,10,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,13 +136,6 @@ func (x *NodeStatus) GetLedger() *LedgerStatus {
 func (x *NodeStatus) GetEventCount() uint64 {
 	if x != nil {
 		return x.EventCount
-	}
-	return 0
-}
-
-func (x *NodeStatus) GetClockErrorMs() int64 {
-	if x != nil {
-		return x.ClockErrorMs
 	}
 	return 0
 }
@@ -889,7 +880,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\"\xba\x03\n" +
+	"\fstatus.proto\x12\x05steer\"\x94\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -903,8 +894,7 @@ const file_status_proto_rawDesc = "" +
 	"\x06ledger\x18\t \x01(\v2\x13.steer.LedgerStatusR\x06ledger\x12\x1f\n" +
 	"\vevent_count\x18\n" +
 	" \x01(\x04R\n" +
-	"eventCount\x12$\n" +
-	"\x0eclock_error_ms\x18\v \x01(\x03R\fclockErrorMs\"\xd3\x01\n" +
+	"eventCount\"\xd3\x01\n" +
 	"\tHeadcount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12#\n" +

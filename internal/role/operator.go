@@ -146,7 +146,6 @@ func (n *Node) publishStatus() {
 	}
 	n.status = &message.NodeStatus{
 		CreatedAtMs: int64(n.now), StartedAtMs: int64(n.startedAt), SettingsVersion: n.settings.Version, Freeze: n.freeze,
-		ClockErrorMs: int64(n.clock.SystemError()),
 	}
 	if filler, fills := n.core.(statusFiller); fills {
 		filler.FillStatus(n.now, n.status)

@@ -118,16 +118,6 @@ func (s *Settings) IsPopAllowed(now clock.Millis, cohort topology.CohortID, pop 
 	return !s.Topology.Deployment.Pops[pop].Retired
 }
 
-// IsPinned reports whether a pin override selects cohort.
-func (s *Settings) IsPinned(now clock.Millis, cohort topology.CohortID) bool {
-	for _, override := range s.overridesByRegion[cohort.Region()] {
-		if override.Kind == KindPin && override.AppliesTo(now, cohort) {
-			return true
-		}
-	}
-	return false
-}
-
 // GetCeilingLimit returns the lowest ceiling limit on cohort in kbit/s, or math.MaxUint32 if there is none.
 func (s *Settings) GetCeilingLimit(now clock.Millis, cohort topology.CohortID) uint32 {
 	limit := uint32(math.MaxUint32)

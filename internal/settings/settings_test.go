@@ -78,22 +78,20 @@ func TestOverridesCombineAndExpire(t *testing.T) {
 	}
 	s := history.GetCurrent()
 	for name, expected := range map[string]struct {
-		pops     string
-		limit    uint32
-		isPinned bool
+		pops  string
+		limit uint32
 	}{
-		"north/fibernet/tv":     {"bravo-north bravo-south cobalt-north", 4500, false},
-		"north/cablecom/mobile": {"bravo-south cobalt-north", math.MaxUint32, false},
-		"south/other/tv":        {"bravo-south", 3000, true},
+		"north/fibernet/tv":     {"bravo-north bravo-south cobalt-north", 4500},
+		"north/cablecom/mobile": {"bravo-south cobalt-north", math.MaxUint32},
+		"south/other/tv":        {"bravo-south", 3000},
 	} {
 		cohort, _ := s.Topology.FindCohort(name)
-		pops, limit, isPinned := listAllowedPops(s, startTime, name), s.GetCeilingLimit(startTime, cohort), s.IsPinned(startTime, cohort)
-		if pops != expected.pops || limit != expected.limit || isPinned != expected.isPinned {
-			t.Errorf("%s: PoPs %q, limit %d, pinned %v; expected %+v", name, pops, limit, isPinned, expected)
+		pops, limit := listAllowedPops(s, startTime, name), s.GetCeilingLimit(startTime, cohort)
+		if pops != expected.pops || limit != expected.limit {
+			t.Errorf("%s: PoPs %q, limit %d; expected %+v", name, pops, limit, expected)
 		}
 		expiry := startTime + clock.Minute
-		if len(strings.Fields(listAllowedPops(s, expiry, name))) != 5 || s.GetCeilingLimit(expiry, cohort) != math.MaxUint32 ||
-			s.IsPinned(expiry, cohort) {
+		if len(strings.Fields(listAllowedPops(s, expiry, name))) != 5 || s.GetCeilingLimit(expiry, cohort) != math.MaxUint32 {
 			t.Errorf("%s: an override applies at its expiry", name)
 		}
 	}

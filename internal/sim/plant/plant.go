@@ -45,9 +45,6 @@ func New(s *scenario.Scenario, topo *topology.Topology, options Options) *Plant 
 // GetStepTime returns the scenario time at which the current step starts.
 func (p *Plant) GetStepTime() clock.Millis { return p.audience.GetStepTime() }
 
-// IsDone reports whether the scenario has ended.
-func (p *Plant) IsDone() bool { return p.GetStepTime().Duration() >= p.world.Scenario.Duration }
-
 // CollectReports returns the reports that players send at the start of the current step. The list is valid until
 // the next call. Players take the replies that are complete at the next Advance.
 func (p *Plant) CollectReports() []*Batch { return p.audience.CollectReports(p.GetStepTime()) }

@@ -104,7 +104,7 @@ func runProcesses(t *testing.T, options Options, listeners []net.Listener) *repo
 
 func simulateInVirtualTime(options Options) *report.Report {
 	p := plant.New(options.Scenario, topology.New(options.Deployment), plant.Options{Sink: history.Tee{}, Workers: 1})
-	for !p.IsDone() {
+	for p.GetStepTime().Duration() < options.Scenario.Duration {
 		for _, batch := range p.CollectReports() {
 			answerReports(batch.Reports, batch.Directives)
 			batch.Complete()
