@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,33 +27,6 @@ const (
 	testStartTime clock.Millis = 1_800_000_000_000
 	stepDuration  clock.Millis = 10
 )
-
-var checksumTable = crc64.MakeTable(crc64.ECMA)
-
-// checksumMachine's state is a checksum of all applied entries.
-type checksumMachine struct {
-	checksum uint64
-	onApply  func(entry Entry, checksum uint64)
-}
-
-func (m *checksumMachine) Apply(entry Entry) {
-	m.checksum = crc64.Update(m.checksum^entry.Term^uint64(entry.At), checksumTable, entry.Data)
-	if m.onApply != nil {
-		m.onApply(entry, m.checksum)
-	}
-}
-
-func (*checksumMachine) GetKind() string { return "checksum" }
-
-func (m *checksumMachine) Snapshot() []byte { return binary.LittleEndian.AppendUint64(nil, m.checksum) }
-
-func (m *checksumMachine) Restore(snapshot []byte) error {
-	if len(snapshot) != 8 {
-		return fmt.Errorf("snapshot has %d bytes", len(snapshot))
-	}
-	m.checksum = binary.LittleEndian.Uint64(snapshot)
-	return nil
-}
 
 type testNode struct {
 	name topology.NodeID
@@ -434,16 +406,4 @@ func (c *cluster) verifyAuditLogs() (err error) {
 		}
 	}
 	return err
-}
-
-// eventCounter is a slog.Handler that counts records by message.
-type eventCounter map[string]int
-
-func (eventCounter) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
-func (e eventCounter) WithAttrs([]slog.Attr) slog.Handler             { return e }
-func (e eventCounter) WithGroup(string) slog.Handler                  { return e }
-
-func (e eventCounter) Handle(_ context.Context, record slog.Record) error {
-	e[record.Message]++
-	return nil
 }
