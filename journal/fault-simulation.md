@@ -41,6 +41,7 @@ that reported the bug.
 | A new leader does not wait | not found | A fault that delays a role's links to some edges and then deposes the leader | 4 |
 | No nonce check | 893 | The same | 50 |
 | Batches in arrival order | 504 | The same | 41 |
+| Directives outlast the allowance | 47, and not found after later changes to the product | The oracle sums each edge's recent directives against its allowance | 16 |
 | A vote from a wiped disk | 755 | A fault that commits with a bare quorum and then erases one of its disks | 52 |
 
 Adding a fault type redraws every seed's faults, so these are single samples, not rates.
@@ -82,6 +83,7 @@ Each of these failed seeds without a bug in the product.
 - Player reports that a fault had delayed by 20 s kept arriving after the fault's end, and used tokens (973).
 - The readiness check sampled one instant, which fell in a planned leadership transfer (3227).
 - The oracle credited a restarted edge with its predecessor's allowance if no ledger was up to hear its request (3587).
+- The sum of an edge's directives read its predecessor's on the new incarnation's clock (822 and four others).
 - When every node has started with the same wrong clock, the pop-agents restart first and the rest follow, which cannot
   fit in 5 s. A plan with that fault gets 5 s more. Ending only that fault 5 s early was not enough, because the pop-agents may be
   down meanwhile.

@@ -33,6 +33,8 @@ var failedSeeds = []uint64{
 	973,
 	// The oracle sampled a planned leadership transfer, and counted the allowance of a dead incarnation.
 	3227, 3587,
+	// The oracle dated the directives of a dead incarnation by the clock of its successor.
+	822, 1604, 2411, 2900, 3058,
 	// The liveness check of money did not count the buffer reserve.
 	190, 485, 522, 739, 1001, 1019, 1236, 1284, 1343, 1409, 1420, 1516, 1538, 1636, 1675, 1679, 1715, 1847,
 }

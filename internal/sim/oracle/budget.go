@@ -30,6 +30,8 @@ type edgeAccount struct {
 	// request and held are the edge's newest request and allowance, which may be an earlier incarnation's.
 	request  *message.AllowanceRequest
 	held     *message.Allowance
+	recent   []replacedAllowance
+	issued   map[uint64]issuedDirective
 	inFlight []cluster.Message
 }
 
@@ -37,10 +39,11 @@ func watchBudget(o *Oracle) *budgetWatcher {
 	w := &budgetWatcher{Oracle: o, limit: money.FromDollars(o.topology.Deployment.Budget.CapDollars), edges: map[*cluster.Process]*edgeAccount{}}
 	c := o.simulation.Cluster
 	for _, edge := range c.ListProcesses(config.RoleEdge) {
-		w.edges[edge] = &edgeAccount{}
+		w.edges[edge] = &edgeAccount{issued: map[uint64]issuedDirective{}}
 	}
 	c.AddInterceptor(w.observeMessage)
 	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) { w.billed += money.Micros(record.Micros) })
+	o.simulation.OnReply = append(o.simulation.OnReply, w.recordDirectives)
 	c.Schedule(0, w.checkCommitments)
 	return w
 }
@@ -64,7 +67,7 @@ func (a *edgeAccount) getSchedule(now clock.Millis) escrow.Schedule {
 	a.inFlight = slices.DeleteFunc(a.inFlight, func(m cluster.Message) bool {
 		allowance := m.Payload.(*message.Allowance)
 		if m.DeliverAt < now && allowance.Version >= a.held.GetVersion() {
-			a.held = allowance
+			a.held, a.recent = allowance, append(a.recent, replacedAllowance{a.held, now})
 		}
 		return m.DeliverAt < now
 	})
@@ -103,6 +106,7 @@ func (w *budgetWatcher) checkCommitments() {
 				now, committed, int(now/length)+index, w.limit)
 		}
 	}
+	w.checkDirectiveCosts(now)
 	c.Schedule(now+clock.Second, w.checkCommitments)
 }
 
