@@ -42,6 +42,8 @@ type popMeter struct {
 	readings []*message.MeterReading
 	queue    []*message.MeterReading
 	charges  estimates
+	// advancedAt is the checkpoint at which a reading was last applied.
+	advancedAt clock.Millis
 }
 
 // getMeteredAt returns the time of the last applied reading, or 0.
@@ -187,13 +189,28 @@ func (m *meter) advance(checkpoint clock.Millis, accounts []*account) {
 
 // findMeteredAt returns the time, at most the checkpoint, up to which all PoPs in service at edge are metered.
 func (m *meter) findMeteredAt(edge topology.NodeID) clock.Millis {
-	t, meteredAt := m.terms.Topology, m.checkpoint
+	meteredAt := m.checkpoint
 	for id := range m.pops {
-		if at := m.pops[id].getMeteredAt(); at < meteredAt && !t.Deployment.Pops[id].Retired && m.mayUse(edge, topology.PopID(id)) {
+		if at := m.pops[id].getMeteredAt(); at < meteredAt && m.isInService(edge, topology.PopID(id)) {
 			meteredAt = at
 		}
 	}
 	return meteredAt
+}
+
+// measureSilence returns the longest time for which a PoP in service at edge has delivered no new reading.
+func (m *meter) measureSilence(edge topology.NodeID) (silence clock.Millis) {
+	for id := range m.pops {
+		pop := &m.pops[id]
+		if age := m.checkpoint - max(pop.advancedAt, pop.getMeteredAt()); age > silence && m.isInService(edge, topology.PopID(id)) {
+			silence = age
+		}
+	}
+	return silence
+}
+
+func (m *meter) isInService(edge topology.NodeID, pop topology.PopID) bool {
+	return !m.terms.Topology.Deployment.Pops[pop].Retired && m.mayUse(edge, pop)
 }
 
 // mayUse reports whether the sessions of edge may play from pop. Those of a removed edge may use any.

@@ -13,6 +13,8 @@ const (
 	pacingMargin = 2 * clock.Second / 5
 	// throttledDemandFactor is the ratio of requested to granted ceilings above which the wallets set the spend.
 	throttledDemandFactor = 1.05
+	// silenceFactor is how much longer a PoP is expected to stay silent, as a multiple of its silence so far.
+	silenceFactor = 4
 )
 
 // pace updates the spend price from the settlement.
@@ -34,8 +36,21 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 	}
 	input.IsThrottled = demand > held.Scale(throttledDemandFactor)
 	_, target := current.GetCap(budget.window)
-	input.Remaining = min(money.Fractional(target), budget.limit-l.computeUnspendable(state, now, input.MeasuredRate)) - s.spent
+	input.Remaining = min(money.Fractional(target), budget.limit-l.computeUnspendable(state, now, input.MeasuredRate)) -
+		s.spent - l.forecastUnrefunded(state, now)
 	l.pacer.Update(input)
+}
+
+// forecastUnrefunded returns the future liability of silent edges that silent PoPs are expected to keep from being
+// refunded. Pacing that ignored it would lower the bitrate ever faster, down to the lowest rung at the window's end.
+func (l *leadership) forecastUnrefunded(state *State, now clock.Millis) (total money.Fractional) {
+	from, end := l.settlement.budgets[0].from, l.settlement.budgets[0].until
+	for _, a := range state.accounts {
+		if l.findFreshRequest(a.edge, now) == nil {
+			total += a.getTotal().Integrate(from, min(end, from+silenceFactor*l.meter.measureSilence(a.edge)))
+		}
+	}
+	return total
 }
 
 // computeUnspendable returns the money that must be left at the window's end if the spend goes on at measuredRate. The

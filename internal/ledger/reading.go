@@ -36,7 +36,7 @@ func (m *meter) applyReadings(id topology.PopID) {
 		} else {
 			m.applyIncrement(id, previous, next, isLongStraddle)
 		}
-		pop.readings = append(pop.readings, next)
+		pop.readings, pop.advancedAt = append(pop.readings, next), m.checkpoint
 	}
 	for len(pop.readings) > 1 && clock.Millis(pop.readings[0].MeteredAtMs) < m.checkpoint-ratePeriod {
 		pop.readings = pop.readings[1:]

@@ -34,3 +34,13 @@ func TestLossOfASiteKeepsTheBitrateToTheEndOfTheWindow(t *testing.T) {
 		})
 	}
 }
+
+func TestSilentPopBesideADeadEdgeLowersTheBitrateEvenly(t *testing.T) {
+	t.Parallel()
+	world := newSiteScenario(4*time.Minute, time.Minute, scenario.FaultKill)
+	world.Events = []scenario.Event{{At: 30 * time.Second, Type: scenario.EventPopDown, Pops: "alpha-r01-3"}}
+	result := startSystem(t, world, engine.Options{}).requirePromises()
+	if middle, last := computeMean(result, 120, 140, getBitrate), computeMean(result, 220, 240, getBitrate); last < 0.9*middle {
+		t.Errorf("the bitrate fell from %.0f to %.0f kbit/s toward the window's end", middle, last)
+	}
+}
