@@ -141,6 +141,7 @@ func (v *validator) validateCohorts() {
 	for index, region := range v.Regions {
 		v.regions.define(v.root.at("regions", index, "name"), region.Name, index)
 		requireRange(v.root.at("regions", index, "shard_count"), region.ShardCount, 1, min(len(v.ISPs), maxShardCount))
+		requireRange(v.root.at("regions", index, "expected_viewers"), region.ExpectedViewers, 0, maxViewerCount)
 	}
 	for index, region := range v.Regions {
 		v.regions.requireAllDefined(v.root.at("regions", index, "neighbors"), region.Neighbors)

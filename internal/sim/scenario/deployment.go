@@ -51,6 +51,7 @@ func (s *Scenario) buildRegions(shardCount int) []config.Region {
 	for index := range regions {
 		region := &regions[index]
 		region.Name, region.ShardCount = FormatRegion(index), 1
+		region.ExpectedViewers = int(math.Ceil(weights[index] * float64(s.Audience.PeakViewers)))
 		for _, neighbor := range []int{(index + len(regions) - 1) % len(regions), (index + 1) % len(regions)} {
 			if name := FormatRegion(neighbor); neighbor != index && !slices.Contains(region.Neighbors, name) {
 				region.Neighbors = append(region.Neighbors, name)
