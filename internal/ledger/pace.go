@@ -15,6 +15,11 @@ const (
 	throttledDemandFactor = 1.05
 	// silenceFactor is how much longer a PoP is expected to stay silent, as a multiple of its silence so far.
 	silenceFactor = 4
+	// finalPartDivisor is the part of a window in which the pacing plans for such a silence. An earlier one usually ends
+	// in time, and its refund then raises the bitrate by more than it had to fall.
+	finalPartDivisor = 3
+	// viewerCountTolerance is the ratio of the shards' audience to that of the edges that sampling errors can explain.
+	viewerCountTolerance = 1.1
 )
 
 // pace updates the spend price from the settlement.
@@ -45,6 +50,12 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 // refunded. Pacing that ignored it would lower the bitrate ever faster, down to the lowest rung at the window's end.
 func (l *leadership) forecastUnrefunded(state *State, now clock.Millis) (total money.Fractional) {
 	from, end := l.settlement.budgets[0].from, l.settlement.budgets[0].until
+	// If the shards count more viewers than the other edges, silent edges still follow the level. A lower one would
+	// only waste their allowances.
+	status := l.pacer.GetStatus()
+	if status.BidViewerCount > viewerCountTolerance*status.ViewerCount || end-from > state.terms.Topology.Windows.Length/finalPartDivisor {
+		return 0
+	}
 	for _, a := range state.accounts {
 		if l.findFreshRequest(a.edge, now) == nil {
 			total += a.getTotal().Integrate(from, min(end, from+silenceFactor*l.meter.measureSilence(a.edge)))
