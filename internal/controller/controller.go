@@ -80,7 +80,7 @@ func (c *Controller) Receive(now clock.Millis, from topology.NodeID, payload pro
 		}
 	case *message.CapacityShares:
 		if l := c.findLeader(m.Shard); l != nil {
-			l.recordShares(now, m.Shares)
+			l.recordShares(now, from, m.Shares)
 		}
 	case *message.SpendPrice:
 		if l := c.findLeader(m.Shard); l != nil && m.IssuedAtMs > l.price.GetIssuedAtMs() {

@@ -22,6 +22,7 @@ const (
 )
 
 type receivedShare struct {
+	agent      topology.ActiveAgent
 	share      *message.CapacityShare
 	receivedAt clock.Millis
 }
@@ -37,10 +38,10 @@ func (l *leader) resetPlanner() {
 	l.shares = sliceutil.Extend(l.shares, len(env.Settings.Topology.Pops))
 }
 
-func (l *leader) recordShares(now clock.Millis, shares []*message.CapacityShare) {
+func (l *leader) recordShares(now clock.Millis, from topology.NodeID, shares []*message.CapacityShare) {
 	for _, share := range shares {
-		if int(share.Pop) < len(l.shares) {
-			l.shares[share.Pop] = receivedShare{share, now}
+		if int(share.Pop) < len(l.shares) && l.shares[share.Pop].agent.Accept(from, clock.Millis(share.ReportedAtMs)) {
+			l.shares[share.Pop].share, l.shares[share.Pop].receivedAt = share, now
 		}
 	}
 }
@@ -83,7 +84,7 @@ func (l *leader) buildRecord(now clock.Millis, summary *message.Summary) *messag
 		input.LevelKbps = l.price.LevelKbps
 	}
 	output := l.planner.Plan(input)
-	l.sendBids(output)
+	l.sendBids(now, output)
 	if summary.OldestMs == 0 || !oldest.include(now, int64(output.OldestMs)) {
 		record.Changes = buildHolds(current)
 		return record
@@ -123,18 +124,22 @@ func (l *leader) listCurrentLeases() []*message.Lease {
 	return current
 }
 
-func (l *leader) sendBids(output planner.Output) {
+func (l *leader) sendBids(now clock.Millis, output planner.Output) {
 	t, send := l.getTopology(), l.controller.env.Send
 	var agents []topology.NodeID
 	var bidsByAgent []*message.CapacityBids
 	for _, bid := range output.CapacityBids {
-		agent := t.Pops[bid.Pop].Agent
-		index := slices.Index(agents, agent)
-		if index < 0 {
-			index = len(agents)
-			agents, bidsByAgent = append(agents, agent), append(bidsByAgent, &message.CapacityBids{Shard: uint32(l.shard)})
+		for _, agent := range t.Pops[bid.Pop].ListAgents() {
+			if !l.shares[bid.Pop].agent.ShouldAsk(now, &t.Pops[bid.Pop], agent) {
+				continue
+			}
+			index := slices.Index(agents, agent)
+			if index < 0 {
+				index = len(agents)
+				agents, bidsByAgent = append(agents, agent), append(bidsByAgent, &message.CapacityBids{Shard: uint32(l.shard)})
+			}
+			bidsByAgent[index].Bids = append(bidsByAgent[index].Bids, bid)
 		}
-		bidsByAgent[index].Bids = append(bidsByAgent[index].Bids, bid)
 	}
 	for index, agent := range agents {
 		send(agent, bidsByAgent[index])

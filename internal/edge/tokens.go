@@ -21,8 +21,9 @@ const (
 
 // tokenTable holds the edge's admission tokens. It implements dispatch.Tokens for the time in now.
 type tokenTable struct {
-	env node.Environment
-	now clock.Millis
+	env      node.Environment
+	topology *topology.Topology
+	now      clock.Millis
 	// pops is indexed by PopID.
 	pops       []popTokens
 	agents     []*agentLink
@@ -37,6 +38,8 @@ type popTokens struct {
 	// recentDemand counts uses and shortages since the last request.
 	recentDemand int64
 	shortageAt   clock.Millis
+	// agent granted the tokens.
+	agent topology.ActiveAgent
 }
 
 type agentLink struct {
@@ -52,6 +55,7 @@ func newTokenTable(env node.Environment) *tokenTable {
 }
 
 func (t *tokenTable) reconfigure(updated *topology.Topology) {
+	t.topology = updated
 	t.shortageMemory = 2 * clock.FromDuration(updated.Deployment.Player.ReportInterval)
 	t.pops = sliceutil.Extend(t.pops, len(updated.Pops))
 	for _, link := range t.agents {
@@ -59,15 +63,21 @@ func (t *tokenTable) reconfigure(updated *topology.Topology) {
 	}
 	for _, region := range listRegions(updated, t.env.Self) {
 		for _, pop := range updated.Regions[region].Pops {
-			link := t.findAgent(updated.Pops[pop].Agent)
-			if link == nil {
-				link = &agentLink{agent: updated.Pops[pop].Agent}
-				t.agents = append(t.agents, link)
-			}
-			if !slices.Contains(link.pops, pop) {
-				link.pops = append(link.pops, pop)
+			for _, agent := range updated.Pops[pop].ListAgents() {
+				t.addPop(agent, pop)
 			}
 		}
+	}
+}
+
+func (t *tokenTable) addPop(agent topology.NodeID, pop topology.PopID) {
+	link := t.findAgent(agent)
+	if link == nil {
+		link = &agentLink{agent: agent}
+		t.agents = append(t.agents, link)
+	}
+	if !slices.Contains(link.pops, pop) {
+		link.pops = append(link.pops, pop)
 	}
 }
 
@@ -112,28 +122,40 @@ func (t *tokenTable) sendRequests(now clock.Millis, observe func(clock.Millis, t
 		link.sentAt = now
 		requests := &message.TokenRequests{
 			EdgeIncarnation: t.env.Incarnation, SentAtMs: int64(now), AcceptedRequestMs: int64(link.acceptedRequestAt),
-			Requests: make([]*message.TokenRequest, len(link.pops)),
 		}
-		for index, pop := range link.pops {
-			tokens := &t.pops[pop]
-			request := &message.TokenRequest{
-				Pop: uint32(pop), UsedCount: tokens.usedCount, DemandCount: tokens.recentDemand * demandFactor,
-				Observation: observe(now, pop),
+		for _, pop := range link.pops {
+			switch tokens := &t.pops[pop]; {
+			case tokens.agent.Is(&t.topology.Pops[pop], link.agent):
+				requests.Requests = append(requests.Requests, t.buildRequest(pop, observe(now, pop)))
+			case tokens.agent.ShouldAsk(now, &t.topology.Pops[pop], link.agent):
+				requests.Requests = append(requests.Requests, &message.TokenRequest{Pop: uint32(pop), UsedCount: tokens.usedCount})
 			}
-			if now-tokens.shortageAt <= t.shortageMemory {
-				request.DemandCount = max(request.DemandCount, 1)
-			}
-			requests.Requests[index], tokens.recentDemand = request, 0
 		}
-		t.env.Send(link.agent, requests)
+		if len(requests.Requests) > 0 {
+			t.env.Send(link.agent, requests)
+		}
 	}
+}
+
+// buildRequest takes the demand since the last request for pop.
+func (t *tokenTable) buildRequest(pop topology.PopID, observation *message.PopObservation) *message.TokenRequest {
+	tokens := &t.pops[pop]
+	request := &message.TokenRequest{
+		Pop: uint32(pop), UsedCount: tokens.usedCount, DemandCount: tokens.recentDemand * demandFactor, Observation: observation,
+	}
+	if t.now-tokens.shortageAt <= t.shortageMemory {
+		request.DemandCount = max(request.DemandCount, 1)
+	}
+	tokens.recentDemand = 0
+	return request
 }
 
 func (t *tokenTable) isRequestDue(link *agentLink) bool {
 	elapsed := t.now - link.sentAt
 	return elapsed >= tokenRequestInterval || elapsed >= shortageRequestInterval &&
 		slices.ContainsFunc(link.pops, func(pop topology.PopID) bool {
-			return t.pops[pop].recentDemand > 0 && !t.HasToken(pop) && t.GetSpareCount(pop) > 0
+			return t.pops[pop].recentDemand > 0 && !t.HasToken(pop) && t.GetSpareCount(pop) > 0 &&
+				t.pops[pop].agent.Is(&t.topology.Pops[pop], link.agent)
 		})
 }
 
@@ -147,10 +169,12 @@ func (t *tokenTable) accept(now clock.Millis, agent topology.NodeID, grants *mes
 	}
 	link.acceptedRequestAt, t.acceptedAt = clock.Millis(grants.RequestMs), now
 	for _, pop := range link.pops {
-		t.pops[pop].validUntil = 0
+		if t.pops[pop].agent.Is(&t.topology.Pops[pop], agent) {
+			t.pops[pop].validUntil = 0
+		}
 	}
 	for _, grant := range grants.Grants {
-		if pop := topology.PopID(grant.Pop); slices.Contains(link.pops, pop) {
+		if pop := topology.PopID(grant.Pop); slices.Contains(link.pops, pop) && t.pops[pop].agent.Accept(agent, clock.Millis(grant.ReportedAtMs)) {
 			tokens := &t.pops[pop]
 			tokens.usedLimit, tokens.spareCount = grant.UsedLimit, grant.SpareCount
 			tokens.validUntil = clock.Millis(grant.ValidUntilMs)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"kiwara.example/steer/internal/telemetry"
@@ -25,6 +26,9 @@ type PopReporter struct {
 	url    string
 	logger *slog.Logger
 	queue  chan []popReport
+
+	mutex   sync.Mutex
+	backlog telemetry.AgentBacklog
 }
 
 // NamedPopReport is a report with the name of its PoP.
@@ -40,11 +44,15 @@ func NewPopReporter(client *http.Client, baseURL string, logger *slog.Logger) *P
 
 // Enqueue queues reports without blocking. It drops them if MaxPopReports earlier calls are still queued.
 func (r *PopReporter) Enqueue(reports ...NamedPopReport) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	encoded := make([]popReport, len(reports))
 	for index, named := range reports {
 		report := &named.Report
+		r.backlog.RecordQueued(report.At)
 		encoded[index] = popReport{
 			Pop: named.Name, AtMs: report.At, CapacityKbps: &report.CapacityKbps, LoadKbps: &report.LoadKbps, Headroom: &report.Headroom,
+			UseStandby: report.UseStandby,
 		}
 		if report.MeteredAt != 0 {
 			encoded[index].CumulativeBytes = &report.CumulativeBytes
@@ -55,6 +63,12 @@ func (r *PopReporter) Enqueue(reports ...NamedPopReport) {
 	case r.queue <- encoded:
 	default:
 	}
+}
+
+func (r *PopReporter) getBacklog() telemetry.AgentBacklog {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.backlog
 }
 
 // Run delivers the queued reports until ctx is done.
@@ -69,6 +83,9 @@ func (r *PopReporter) Run(ctx context.Context) {
 		err := r.sendReports(ctx, pending[:count])
 		if err == nil {
 			pending, wasFailing = pending[count:], false
+			r.mutex.Lock()
+			r.backlog.RecordAnswer()
+			r.mutex.Unlock()
 			continue
 		}
 		if !wasFailing {

@@ -27,11 +27,13 @@ func NewPopFanout(client *http.Client, t *topology.Topology, logger *slog.Logger
 	return f
 }
 
-// Enqueue queues reports without blocking.
+// Enqueue sets UseStandby in copies of reports, and queues them without blocking.
 func (f *PopFanout) Enqueue(reports ...telemetry.PopReport) {
 	reportsByAgent := map[topology.NodeID][]NamedPopReport{}
 	for _, report := range reports {
 		pop := &f.topology.Pops[report.Pop]
+		report.UseStandby = pop.StandbyAgent != "" &&
+			telemetry.ShouldUseStandby(report.At, f.reporters[pop.Agent].getBacklog(), f.reporters[pop.StandbyAgent].getBacklog())
 		for _, agent := range pop.ListAgents() {
 			reportsByAgent[agent] = append(reportsByAgent[agent], NamedPopReport{Name: pop.Name, Report: report})
 		}

@@ -29,6 +29,7 @@ type popReport struct {
 	CumulativeBytes *int64       `json:"cumulative_bytes,omitempty"`
 	MeterEpoch      uint64       `json:"meter_epoch,omitempty"`
 	MeteredAtMs     clock.Millis `json:"metered_at_ms,omitempty"`
+	UseStandby      bool         `json:"use_standby,omitempty"`
 }
 
 type popRequest struct {
@@ -83,7 +84,7 @@ func (r *popReport) convert() (telemetry.PopReport, error) {
 	if r.AtMs <= 0 || r.CapacityKbps == nil || r.LoadKbps == nil || r.Headroom == nil {
 		return telemetry.PopReport{}, errors.New("at_ms, capacity_kbps, load_kbps and headroom are required")
 	}
-	report := telemetry.PopReport{At: r.AtMs, CapacityKbps: *r.CapacityKbps, LoadKbps: *r.LoadKbps, Headroom: *r.Headroom}
+	report := telemetry.PopReport{At: r.AtMs, CapacityKbps: *r.CapacityKbps, LoadKbps: *r.LoadKbps, Headroom: *r.Headroom, UseStandby: r.UseStandby}
 	if r.CumulativeBytes != nil {
 		report.CumulativeBytes, report.MeterEpoch, report.MeteredAt = *r.CumulativeBytes, r.MeterEpoch, r.MeteredAtMs
 		if report.MeteredAt == 0 {

@@ -170,8 +170,10 @@ type TokenGrant struct {
 	UsedLimit    int64                  `protobuf:"varint,2,opt,name=used_limit,json=usedLimit,proto3" json:"used_limit,omitempty"`
 	ValidUntilMs int64                  `protobuf:"varint,3,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
 	// spare_count is the PoP's headroom that no edge has spent.
-	SpareCount    int64      `protobuf:"varint,4,opt,name=spare_count,json=spareCount,proto3" json:"spare_count,omitempty"`
-	Signal        *PopSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	SpareCount int64      `protobuf:"varint,4,opt,name=spare_count,json=spareCount,proto3" json:"spare_count,omitempty"`
+	Signal     *PopSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	// reported_at_ms is the time of the PoP's newest report. Of a PoP's two agents, the one with the newer report counts.
+	ReportedAtMs  int64 `protobuf:"varint,6,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +241,13 @@ func (x *TokenGrant) GetSignal() *PopSignal {
 		return x.Signal
 	}
 	return nil
+}
+
+func (x *TokenGrant) GetReportedAtMs() int64 {
+	if x != nil {
+		return x.ReportedAtMs
+	}
+	return 0
 }
 
 // TokenGrants is a pop-agent's reply to TokenRequests. It replaces all earlier grants for its PoPs.
@@ -389,7 +398,7 @@ const file_admission_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ms\x18\x02 \x01(\x03R\bsentAtMs\x12.\n" +
 	"\x13accepted_request_ms\x18\x03 \x01(\x03R\x11acceptedRequestMs\x12/\n" +
-	"\brequests\x18\x04 \x03(\v2\x13.steer.TokenRequestR\brequests\"\xae\x01\n" +
+	"\brequests\x18\x04 \x03(\v2\x13.steer.TokenRequestR\brequests\"\xd4\x01\n" +
 	"\n" +
 	"TokenGrant\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
@@ -398,7 +407,8 @@ const file_admission_proto_rawDesc = "" +
 	"\x0evalid_until_ms\x18\x03 \x01(\x03R\fvalidUntilMs\x12\x1f\n" +
 	"\vspare_count\x18\x04 \x01(\x03R\n" +
 	"spareCount\x12(\n" +
-	"\x06signal\x18\x05 \x01(\v2\x10.steer.PopSignalR\x06signal\"\x82\x01\n" +
+	"\x06signal\x18\x05 \x01(\v2\x10.steer.PopSignalR\x06signal\x12$\n" +
+	"\x0ereported_at_ms\x18\x06 \x01(\x03R\freportedAtMs\"\x82\x01\n" +
 	"\vTokenGrants\x12)\n" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1d\n" +
 	"\n" +

@@ -948,7 +948,9 @@ type CapacityShare struct {
 	CapacityKbps float32 `protobuf:"fixed32,9,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
 	LoadKbps     float32 `protobuf:"fixed32,10,opt,name=load_kbps,json=loadKbps,proto3" json:"load_kbps,omitempty"`
 	// headroom is the lowest of the recent adverts, since each of them bounds the admissions.
-	Headroom      float32 `protobuf:"fixed32,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	Headroom float32 `protobuf:"fixed32,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
+	// reported_at_ms is as in TokenGrant.
+	ReportedAtMs  int64 `protobuf:"varint,12,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1058,13 @@ func (x *CapacityShare) GetLoadKbps() float32 {
 func (x *CapacityShare) GetHeadroom() float32 {
 	if x != nil {
 		return x.Headroom
+	}
+	return 0
+}
+
+func (x *CapacityShare) GetReportedAtMs() int64 {
+	if x != nil {
+		return x.ReportedAtMs
 	}
 	return 0
 }
@@ -1337,7 +1346,7 @@ const file_planning_proto_rawDesc = "" +
 	"\rreserve_count\x18\t \x01(\x02R\freserveCount\"L\n" +
 	"\fCapacityBids\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04bids\x18\x02 \x03(\v2\x12.steer.CapacityBidR\x04bids\"\xed\x02\n" +
+	"\x04bids\x18\x02 \x03(\v2\x12.steer.CapacityBidR\x04bids\"\x93\x03\n" +
 	"\rCapacityShare\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12%\n" +
@@ -1351,7 +1360,8 @@ const file_planning_proto_rawDesc = "" +
 	"\rcapacity_kbps\x18\t \x01(\x02R\fcapacityKbps\x12\x1b\n" +
 	"\tload_kbps\x18\n" +
 	" \x01(\x02R\bloadKbps\x12\x1a\n" +
-	"\bheadroom\x18\v \x01(\x02R\bheadroom\"T\n" +
+	"\bheadroom\x18\v \x01(\x02R\bheadroom\x12$\n" +
+	"\x0ereported_at_ms\x18\f \x01(\x03R\freportedAtMs\"T\n" +
 	"\x0eCapacityShares\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x06shares\x18\x02 \x03(\v2\x14.steer.CapacityShareR\x06shares\"\xd4\x01\n" +

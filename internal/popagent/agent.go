@@ -52,8 +52,6 @@ type popState struct {
 	boundary escrow.BoundaryReadings
 	// lastReport is the newest accepted report.
 	lastReport telemetry.PopReport
-	// isStandby means that another agent admits viewers to the PoP, and this one only forwards its meter.
-	isStandby bool
 }
 
 // New returns an agent that assumes that a predecessor granted all headroom.
@@ -77,7 +75,6 @@ func (a *Agent) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 		} else {
 			pops[id] = &popState{market: capacity.NewMarket(updated, id), gate: gate{lastRequestAt: map[uint64]clock.Millis{}}}
 		}
-		pops[id].isStandby = pop.Agent != a.env.Self
 	}
 	a.pops = pops
 }
@@ -89,9 +86,9 @@ func (a *Agent) findPop(pop topology.PopID) *popState {
 	return a.pops[pop]
 }
 
-// findActivePop returns the state of pop, or nil unless this agent admits its viewers.
+// findActivePop returns the state of pop, or nil unless its last report lets this agent admit viewers.
 func (a *Agent) findActivePop(pop topology.PopID) *popState {
-	if p := a.findPop(pop); p != nil && !p.isStandby {
+	if p := a.findPop(pop); p != nil && p.lastReport.UseStandby == (a.env.Settings.Topology.Pops[pop].StandbyAgent == a.env.Self) {
 		return p
 	}
 	return nil
@@ -107,6 +104,8 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 	case min(report.CapacityKbps, report.LoadKbps, report.Headroom, report.CumulativeBytes) < 0:
 		return fmt.Errorf("capacity %d, load %d, headroom %d and bytes %d must not be negative",
 			report.CapacityKbps, report.LoadKbps, report.Headroom, report.CumulativeBytes)
+	case report.UseStandby && a.env.Settings.Topology.Pops[report.Pop].StandbyAgent == "":
+		return fmt.Errorf("use_standby is set, but no pop-agent lists PoP %q in its standby_pops", a.env.Settings.Topology.Pops[report.Pop].Name)
 	case max(report.At, report.MeteredAt) > now+clock.MaxSkew:
 		a.outOfStepAt, a.outOfStepLag = now, now-report.At
 		return fmt.Errorf("report time is %d ms ahead of the pop-agent's clock; the limit is %d ms",
@@ -121,9 +120,12 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 	}
 	report.Headroom = min(report.Headroom, maxHeadroom)
 	p.lastReport = report
-	if !p.isStandby {
+	p.market.RecordReport(now, report)
+	if a.findActivePop(report.Pop) != nil {
 		p.tokens.adverts.record(now, report)
-		p.market.RecordReport(now, report)
+	} else {
+		// The other agent may grant this headroom, so the next report for this agent follows a gap.
+		p.tokens.adverts = adverts{}
 	}
 	if report.MeteredAt != 0 && len(a.pendingReadings) < maxPendingReadingCount {
 		a.pendingReadings = p.boundary.AppendReading(a.pendingReadings, a.env.Settings.Topology.Windows, &message.MeterReading{
@@ -175,7 +177,7 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 		}
 		p.market.RecordObservation(now, edge, request.Observation)
 		grant := p.tokens.grant(now, account)
-		grant.Pop, grant.Signal = request.Pop, p.market.GetSignal(now)
+		grant.Pop, grant.Signal, grant.ReportedAtMs = request.Pop, p.market.GetSignal(now), int64(p.lastReport.At)
 		reply.Grants = append(reply.Grants, grant)
 	}
 	a.env.Send(edge, reply)
@@ -189,6 +191,7 @@ func (a *Agent) clearBids(now clock.Millis, controller topology.NodeID, bids *me
 	for _, bid := range bids.Bids {
 		if p := a.findActivePop(topology.PopID(bid.Pop)); p != nil {
 			if share := p.market.Clear(now, topology.ShardID(bids.Shard), bid); share != nil {
+				share.ReportedAtMs = int64(p.lastReport.At)
 				reply.Shares = append(reply.Shares, share)
 			}
 		}

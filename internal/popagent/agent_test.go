@@ -17,6 +17,8 @@ type fixture struct {
 	now    clock.Millis
 	agent  *Agent
 	outbox *nodetest.Outbox
+	// useStandby is set in each report.
+	useStandby bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -26,7 +28,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) report(headroom int64) {
 	f.t.Helper()
-	report := telemetry.PopReport{Pop: nodetest.AlphaPop, At: f.now, CapacityKbps: 1e6, Headroom: headroom}
+	report := telemetry.PopReport{Pop: nodetest.AlphaPop, At: f.now, CapacityKbps: 1e6, Headroom: headroom, UseStandby: f.useStandby}
 	if err := f.agent.HandlePopReport(f.now, report); err != nil {
 		f.t.Fatal(err)
 	}
@@ -184,11 +186,26 @@ func TestStandbyForwardsTheMeterAndAdmitsNobody(t *testing.T) {
 	}
 }
 
+func TestEachChangeOfAgentAssumesThatTheOtherGrantedEverything(t *testing.T) {
+	f := newStandbyFixture(t)
+	f.reportFor(20, 100)
+	for range 2 {
+		f.useStandby = true
+		f.reportFor(1, 100)
+		f.requireNoGrantFor(15)
+		// The stream of reports for this agent has no gap in time.
+		f.useStandby, f.now = false, f.now+100
+		f.report(100)
+		f.now -= 100
+	}
+}
+
 func TestInvalidReportsAreRefused(t *testing.T) {
 	f := newFixture(t)
 	for name, report := range map[string]telemetry.PopReport{
 		"other agent's PoP": {Pop: nodetest.BravoPop, At: f.now},
 		"unknown PoP":       {Pop: 900, At: f.now},
+		"no standby":        {At: f.now, UseStandby: true},
 		"negative headroom": {At: f.now, Headroom: -1},
 		"future time":       {At: f.now + clock.Second},
 	} {

@@ -3,6 +3,7 @@ package popagent
 import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
 )
 
 // warmUpDuration is the time after its start during which an agent counts all headroom as granted by its predecessor.
@@ -11,7 +12,7 @@ const warmUpDuration = advertNotice + 2*advertPeriod + admissionWindow
 // FillStatus adds the agent's part to the node's status.
 func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	for id, p := range a.pops {
-		if p == nil || p.isStandby {
+		if a.findActivePop(topology.PopID(id)) == nil {
 			continue
 		}
 		pop := &message.PopStatus{

@@ -232,7 +232,7 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 	}
 	for _, agent := range t.ListNodes(config.RolePopAgent) {
 		for _, reported := range s.getLiveStatus(agent).GetPops() {
-			if int(reported.Pop) >= len(pops) {
+			if int(reported.Pop) >= len(pops) || toTime(reported.ReportedAtMs).Before(pops[reported.Pop].ReportedAt) {
 				continue
 			}
 			pop := &pops[reported.Pop]

@@ -20,4 +20,7 @@ type PopReport struct {
 	MeterEpoch      uint64
 	// MeteredAt equals At for a live meter, is earlier for a delayed one, and is 0 if the report has no reading.
 	MeteredAt clock.Millis
+	// UseStandby gives Headroom to the PoP's standby agent. It is the same in every copy and retry of a report, so no
+	// two agents grant from one report.
+	UseStandby bool
 }

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/plant"
 	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
 )
 
 // maxReportBacklog is the age at which a PoP gives up on a report that its agent has not taken.
@@ -96,6 +97,7 @@ func (s *Simulation) returnDirectives() {
 type popReporter struct {
 	agent            *cluster.Process
 	queued, inFlight []telemetry.PopReport
+	backlog          telemetry.AgentBacklog
 }
 
 // Handle implements cluster.Call. A PoP does not repeat a report that the agent rejects.
@@ -104,6 +106,7 @@ func (r *popReporter) Handle(now clock.Millis, n *role.Node) {
 		_ = n.Core().(*popagent.Agent).HandlePopReport(now, report)
 	}
 	r.inFlight = nil
+	r.backlog.RecordAnswer()
 }
 
 // Refuse implements cluster.Call.
@@ -111,20 +114,29 @@ func (r *popReporter) Refuse() { r.queued, r.inFlight = append(r.inFlight, r.que
 
 func (s *Simulation) collectPopReports() {
 	t, reports := s.Cluster.GetTopology(), s.Plant.ReportPops(s.now)
-	for index := range reports {
-		if isLost := func(hook func(*telemetry.PopReport) bool) bool { return !hook(&reports[index]) }; slices.ContainsFunc(s.OnPopReport, isLost) {
-			continue
-		}
-		for _, reporter := range s.reporters {
-			if t.Pops[reports[index].Pop].ReportsTo(reporter.agent.ID) {
-				reporter.queued = append(reporter.queued, reports[index])
-			}
+	for _, report := range reports {
+		if isLost := func(hook func(*telemetry.PopReport) bool) bool { return !hook(&report) }; !slices.ContainsFunc(s.OnPopReport, isLost) {
+			s.queuePopReport(&t.Pops[report.Pop], report)
 		}
 	}
 	for _, reporter := range s.reporters {
 		reporter.queued = slices.DeleteFunc(reporter.queued, func(report telemetry.PopReport) bool {
 			return report.At < t.Windows.Origin+s.now-maxReportBacklog
 		})
+	}
+}
+
+func (s *Simulation) queuePopReport(pop *topology.Pop, report telemetry.PopReport) {
+	var reporters []*popReporter
+	for _, agent := range pop.ListAgents() {
+		if index := slices.IndexFunc(s.reporters, func(r *popReporter) bool { return r.agent.ID == agent }); index >= 0 {
+			reporters = append(reporters, s.reporters[index])
+		}
+	}
+	report.UseStandby = len(reporters) > 1 && telemetry.ShouldUseStandby(report.At, reporters[0].backlog, reporters[1].backlog)
+	for _, reporter := range reporters {
+		reporter.queued = append(reporter.queued, report)
+		reporter.backlog.RecordQueued(report.At)
 	}
 }
 

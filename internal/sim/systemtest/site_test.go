@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/scenario"
 )
@@ -40,7 +42,33 @@ func TestSilentPopBesideADeadEdgeLowersTheBitrateEvenly(t *testing.T) {
 	world := newSiteScenario(4*time.Minute, time.Minute, scenario.FaultKill)
 	world.Events = []scenario.Event{{At: 30 * time.Second, Type: scenario.EventPopDown, Pops: "alpha-r01-3"}}
 	result := startSystem(t, world, engine.Options{}).requirePromises()
-	if middle, last := computeMean(result, 120, 140, getBitrate), computeMean(result, 220, 240, getBitrate); last < 0.9*middle {
+	if middle, last := computeMean(result, 180, 200, getBitrate), computeMean(result, 220, 240, getBitrate); last < 0.9*middle {
 		t.Errorf("the bitrate fell from %.0f to %.0f kbit/s toward the window's end", middle, last)
+	}
+}
+
+func TestStandbyAdmitsViewersWhileASiteIsLost(t *testing.T) {
+	t.Parallel()
+	world := newSiteScenario(3*time.Minute, 20*time.Second, scenario.FaultKill)
+	world.Faults[0].For = 90 * time.Second
+	world.Audience.Curve = scenario.Curve{{At: 0, Fraction: 0.1}, {At: world.Duration, Fraction: 1}}
+	s := startSystem(t, world, engine.Options{})
+	indexed := s.Cluster.GetTopology()
+	var duringCount, afterCount int64
+	s.OnRecord = append(s.OnRecord, func(record history.Record) {
+		pop, _ := indexed.FindPop(record.Pop)
+		if record.Type != history.TypeArrivals || indexed.FindNode(indexed.Pops[pop].Agent).Site != "site-c" {
+			return
+		}
+		switch at := clock.Millis(record.TimeMs); {
+		case at > 30*second && at < 50*second:
+			duringCount += record.Count
+		case at > 120*second && at < 135*second:
+			afterCount += record.Count
+		}
+	})
+	s.requirePromises()
+	if duringCount == 0 || afterCount == 0 {
+		t.Errorf("the site's PoPs took %d viewers within 30 s of its loss and %d within 25 s of its return", duringCount, afterCount)
 	}
 }
