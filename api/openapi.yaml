@@ -329,3 +329,4 @@ components:
         cumulative_bytes: {type: integer, minimum: 0, description: The billing meter.}
         meter_epoch: {type: integer, minimum: 0, description: Changes when the meter restarts from 0.}
         metered_at_ms: {type: integer, description: The time of a delayed meter's reading. The default is at_ms.}
+        use_standby: {type: boolean, description: The standby admits viewers instead of the pop-agent. The same in every copy and retry of a report.}
