@@ -73,6 +73,7 @@ func FuzzParse(f *testing.F) {
 
 func FuzzDecodePercent(f *testing.F) {
 	f.Add("bl%3d1+%2C%4")
+	f.Add("a%3D1%2Cb%3D2%2Cc%3D%22a+value-of-several-words%22%2Cd%3D%25%2541")
 	f.Fuzz(func(t *testing.T, text string) {
 		actual := DecodePercent([]byte(text))
 		if expected, err := url.QueryUnescape(text); err == nil && string(actual) != expected {

@@ -2,9 +2,11 @@ package cmcd
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"iter"
+	"math/bits"
 	"net/http"
 	"slices"
 )
@@ -45,21 +47,48 @@ var hexValues = func() (table [256]byte) {
 // DecodePercent decodes a query value in place. Unlike url.QueryUnescape it keeps a malformed escape sequence as it
 // is, so that the sequence invalidates one key and not the record.
 func DecodePercent(text []byte) []byte {
-	length := 0
-	for index := 0; index < len(text); index++ {
+	for rest := text; ; {
+		index := bytes.IndexByte(rest, '+')
+		if index < 0 {
+			break
+		}
+		rest[index], rest = ' ', rest[index+1:]
+	}
+	index := bytes.IndexByte(text, '%')
+	if index < 0 {
+		return text
+	}
+	length := index
+	for index < len(text) {
+		// Once the output is a word behind the input, storing a whole word overwrites nothing that is unread.
+		if index-length >= wordSize && index+wordSize <= len(text) {
+			word := binary.LittleEndian.Uint64(text[index : index+wordSize])
+			binary.LittleEndian.PutUint64(text[length:length+wordSize], word)
+			literalCount := findByte(word, '%')
+			if index, length = index+literalCount, length+literalCount; literalCount == wordSize {
+				continue
+			}
+		}
 		character := text[index]
 		if character == '%' && index+2 < len(text) {
 			if high, low := hexValues[text[index+1]], hexValues[text[index+2]]; high|low < 16 {
 				character = high<<4 | low
 				index += 2
 			}
-		} else if character == '+' {
-			character = ' '
 		}
 		text[length] = character
-		length++
+		index, length = index+1, length+1
 	}
 	return text[:length]
+}
+
+const wordSize = 8
+
+// findByte returns the index of the first character in the little-endian word, or wordSize.
+func findByte(word uint64, character byte) int {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	difference := word ^ lowBits*uint64(character)
+	return bits.TrailingZeros64((difference-lowBits)&^difference&highBits) >> 3
 }
 
 // ByteOrderMark is the UTF-8 prefix that a body may carry.

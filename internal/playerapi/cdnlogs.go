@@ -12,7 +12,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/valyala/fastjson"
-	"github.com/valyala/fastjson/fastfloat"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/cmcd"
@@ -123,9 +122,11 @@ func (b *logBatch) readLines(body io.Reader) error {
 }
 
 func (b *logBatch) addLine(line []byte) error {
-	fields, err := b.parseLine(line)
-	if err != nil {
-		return err
+	var fields logFields
+	if !fields.scanFlatObject(line) {
+		if err := fields.parseObject(&b.parser, line); err != nil {
+			return err
+		}
 	}
 	state, valid := b.server.tokens.Verify(fields.token)
 	if !valid || !b.catalog.knows(&state) {
@@ -135,54 +136,18 @@ func (b *logBatch) addLine(line []byte) error {
 	if path == topology.NoPop {
 		return fmt.Errorf("pop %q is not a PoP of the session's region", fields.pop)
 	}
-	if !(fields.seconds > 0 && fields.seconds < 1e11) {
+	seconds := readNumber(fields.time)
+	if !(seconds > 0 && seconds < 1e11) {
 		return errors.New("time is not a Unix time in seconds")
 	}
 	var record cmcd.Record
 	record.ParseQueryValue(fields.cmcd)
-	record.URL, record.ResponseCode = nil, uint32(min(max(fields.status, 0), 999))
+	record.URL, record.ResponseCode = nil, uint32(min(max(readNumber(fields.status), 0), 999))
 	b.badKeyCount += record.BadKeyCount
 	m := b.catalog.convertRecord(state.Cohort, &record)
-	m.at, m.path = clock.Millis(fields.seconds*1000), path
+	m.at, m.path = clock.Millis(seconds*1000), path
 	b.records = append(b.records, logRecord{session: state.Session, expiresAt: state.ExpiresAt, cohort: state.Cohort, measurement: m})
 	return nil
-}
-
-// logFields are the members of a line that are used. They are valid until the next line is parsed.
-type logFields struct {
-	token, pop, cmcd []byte
-	seconds, status  float64
-}
-
-func (b *logBatch) parseLine(line []byte) (fields logFields, err error) {
-	value, err := b.parser.ParseBytes(line)
-	if err != nil {
-		return fields, err
-	}
-	object, err := value.Object()
-	object.Visit(func(key []byte, member *fastjson.Value) {
-		switch string(key) {
-		case "token":
-			fields.token = member.GetStringBytes()
-		case "pop":
-			fields.pop = member.GetStringBytes()
-		case "cmcd":
-			fields.cmcd = member.GetStringBytes()
-		case "time":
-			fields.seconds = readNumber(member)
-		case "status":
-			fields.status = readNumber(member)
-		}
-	})
-	return fields, err
-}
-
-// readNumber accepts a number in a string too, since many CDNs quote every value. It returns 0 for anything else.
-func readNumber(value *fastjson.Value) float64 {
-	if value.Type() == fastjson.TypeString {
-		return fastfloat.ParseBestEffort(string(value.GetStringBytes()))
-	}
-	return value.GetFloat64()
 }
 
 // flushRecords runs inside Options.Do.
