@@ -71,6 +71,24 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
+// FuzzSimpleMembers checks that parseSimpleMembers changes no result of cutMember.
+func FuzzSimpleMembers(f *testing.F) {
+	for _, text := range []string{`bl=1,,sid="a,\b",ot=v`, `sid="a\",bl=1"`, `sid="\\",bl=1`, `sid=""`, `sid="`, `sid="a"b,bl=`, `bl=1 ,br=2"`, `=1`} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var expected Record
+		for remaining := trimLeadingSeparators(text); len(remaining) > 0; {
+			key, value, rest, wellFormed := cutMember(remaining)
+			expected.addMember(key, value, wellFormed)
+			remaining = trimLeadingSeparators(rest)
+		}
+		if actual := parseText(string(text)); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("Parse(%q) = %+v, expected %+v", text, actual, expected)
+		}
+	})
+}
+
 func FuzzDecodePercent(f *testing.F) {
 	f.Add("bl%3d1+%2C%4")
 	f.Add("a%3D1%2Cb%3D2%2Cc%3D%22a+value-of-several-words%22%2Cd%3D%25%2541")

@@ -8,7 +8,7 @@ var implicitTrue = []byte("?1")
 // Parse adds the comma-separated members of text to r. A repeated key replaces the earlier value.
 func (r *Record) Parse(text []byte) {
 	for {
-		text = trimLeadingSeparators(text)
+		text = trimLeadingSeparators(r.parseSimpleMembers(text))
 		if len(text) == 0 {
 			return
 		}
@@ -17,6 +17,46 @@ func (r *Record) Parse(text []byte) {
 		key, value, text, wellFormed = cutMember(text)
 		r.addMember(key, value, wellFormed)
 	}
+}
+
+// parseSimpleMembers adds the leading members of the form key=word or key="string" that have no space around them and
+// no escaped quotation mark, and returns the rest of text. Words consist of key characters, which include numbers.
+func (r *Record) parseSimpleMembers(text []byte) []byte {
+	start := 0
+	for start < len(text) {
+		if text[start] == ',' {
+			start++
+			continue
+		}
+		keyEnd := skipKeyCharacters(text, start)
+		if keyEnd == start || keyEnd+1 >= len(text) || text[keyEnd] != '=' {
+			break
+		}
+		end := skipKeyCharacters(text, keyEnd+1)
+		if end == keyEnd+1 {
+			if text[end] != '"' {
+				break
+			}
+			length := bytes.IndexByte(text[end+1:], '"')
+			if length < 0 || text[end+length] == '\\' {
+				break
+			}
+			end += length + 2
+		}
+		if end < len(text) && text[end] != ',' {
+			break
+		}
+		r.addMember(text[start:keyEnd], text[keyEnd+1:end], true)
+		start = min(end+1, len(text))
+	}
+	return text[start:]
+}
+
+func skipKeyCharacters(text []byte, index int) int {
+	for uint(index) < uint(len(text)) && isKeyCharacter[text[index]] {
+		index++
+	}
+	return index
 }
 
 func (r *Record) addMember(key, value []byte, wellFormed bool) {
@@ -46,10 +86,7 @@ var isKeyCharacter = func() (table [256]bool) {
 
 // cutMember splits off the first member of text, which starts with no separator. It always consumes input.
 func cutMember(text []byte) (key, value, rest []byte, wellFormed bool) {
-	keyLength := 0
-	for keyLength < len(text) && isKeyCharacter[text[keyLength]] {
-		keyLength++
-	}
+	keyLength := skipKeyCharacters(text, 0)
 	length, quotesBalanced := findUnquoted(text[keyLength:], ',')
 	key, value, rest = text[:keyLength], text[keyLength:keyLength+length], text[keyLength+length:]
 	for len(value) > 0 && isSpace(value[len(value)-1]) {

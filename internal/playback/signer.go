@@ -50,10 +50,11 @@ type Signer struct {
 
 // workspace keeps a keyed HMAC, because keying one costs three times as much as using it.
 type workspace struct {
-	keyID  uint32
-	mac    hash.Hash
-	data   [binarySize]byte
-	digest [sha256.Size]byte
+	keyID   uint32
+	mac     hash.Hash
+	data    [binarySize]byte
+	message [1 + signedSize]byte
+	digest  [sha256.Size]byte
 }
 
 // NewSigner returns a signer for purpose. It calls getKeys for each operation; the first key signs, and all verify.
@@ -102,7 +103,6 @@ func (w *workspace) computeMAC(key pki.Key, purpose Purpose) []byte {
 		w.keyID, w.mac = key.ID, hmac.New(sha256.New, key.Secret)
 	}
 	w.mac.Reset()
-	w.mac.Write(append(w.digest[:0], byte(purpose)))
-	w.mac.Write(w.data[:signedSize])
+	w.mac.Write(append(append(w.message[:0], byte(purpose)), w.data[:signedSize]...))
 	return w.mac.Sum(w.digest[:0])[:macSize]
 }
