@@ -51,4 +51,23 @@ contention costs nearly half.
 | Look up 256 sessions in loops of independent loads, and put the fields that a record uses first | Session look-ups fell from 24% to 13% of the profile |
 | One pass over the JSON members in place of five look-ups | 1.14 to 1.01 µs a line, best of six alternating runs |
 
-Not tried: remembering each session's verified token, which would save most of the HMAC's 19%.
+A second round closed the gap. Each row adds to the kept rows above it. The figures are the best and the median of 31 alternating runs
+of `BenchmarkParseLogLine`, at load averages of 30 to 60. Two series of the same builds differed by up to 8 points in a row's gain.
+
+| Change | Best, ns a line | Median | Kept |
+|---|---|---|---|
+| Before | 1,112 | 1,887 | |
+| Scan flat JSON objects in place; any other line goes to the parser | 950 | 1,591 | yes |
+| Percent-decode a word at a time once the output lags the input by a word | 887 | 1,478 | yes |
+| Search for CMCD delimiters a word at a time (own series: 882 and 1,282 before) | 854 | 1,270 | no: within the noise |
+| One loop for `key=word` and `key="string"` members | 880 | 1,305 | yes |
+| One write to the HMAC in place of two | 828 | 1,244 | yes |
+
+`BenchmarkCDNLog`, alternately: 362,000, 436,000 and 438,000 records a second before; 584,000, 577,000 and 554,000 after. The load
+average fell from 99 to 21 meanwhile. With only the first two changes, one pair gave 313,000 and 421,000 at a load of 60.
+
+Word-wise decoding showed no gain while the benchmark repeated one line, because the processor had learned every branch of the byte
+loop. The benchmark now varies the values. Both shortcuts are fuzzed against the general code.
+
+Not tried: remembering each session's verified token. It would save a third of the parse time, but add a cache miss and 100 bytes for
+each session, and need invalidation when keys rotate.
