@@ -27,6 +27,7 @@ func (e *Edge) HandleReports(now clock.Millis, reports []player.Report, directiv
 			ids[index] = chunk[index].Session
 		}
 		e.sessions.prefetch(ids[:len(chunk)])
+		e.sessions.prefetched += e.leases.prefetch(chunk)
 		for index := range chunk {
 			e.report = chunk[index]
 			directives[index] = e.handleReport(now, &e.report)
