@@ -92,7 +92,7 @@ func TestHazard17AgentThatMissedReportsAssumesAllWasGranted(t *testing.T) {
 		t.Errorf("an agent that woke with old reports granted %d tokens", granted)
 	}
 	f.reportFor(1, 100)
-	f.requireNoGrantFor(15)
+	f.requireAdmissionBlock()
 }
 
 // resendBacklog delivers one report for each of the last seconds, as a client does whose requests got no answer.
@@ -105,10 +105,10 @@ func (f *fixture) resendBacklog(seconds int, headroom int64) {
 	}
 }
 
-// requireNoGrantFor requests tokens each second for seconds, and expects all of them 2 s later.
-func (f *fixture) requireNoGrantFor(seconds int) {
+// requireAdmissionBlock expects no token for 15 s, and all of them 2 s later.
+func (f *fixture) requireAdmissionBlock() {
 	f.t.Helper()
-	for second := range seconds {
+	for second := range 15 {
 		f.reportFor(1, 100)
 		if granted := f.requestAll(uint64(f.now)); granted != 0 {
 			f.t.Fatalf("%d tokens granted after %d s, within windows that another agent may have filled", granted, second+1)
@@ -123,7 +123,7 @@ func (f *fixture) requireNoGrantFor(seconds int) {
 func TestResentBacklogDoesNotShortenTheBlockAfterAStart(t *testing.T) {
 	f := newFixture(t)
 	f.resendBacklog(8, 100)
-	f.requireNoGrantFor(15)
+	f.requireAdmissionBlock()
 }
 
 func TestUnbrokenBacklogThatAReplacementCouldHaveUsedIsAGap(t *testing.T) {
@@ -131,7 +131,7 @@ func TestUnbrokenBacklogThatAReplacementCouldHaveUsedIsAGap(t *testing.T) {
 	f.reportFor(20, 100)
 	f.now += 17 * clock.Second
 	f.resendBacklog(16, 100)
-	f.requireNoGrantFor(15)
+	f.requireAdmissionBlock()
 }
 
 func TestHazard18ZeroAdvertCoversItsWholeWindow(t *testing.T) {
@@ -192,7 +192,7 @@ func TestEachChangeOfAgentAssumesThatTheOtherGrantedEverything(t *testing.T) {
 	for range 2 {
 		f.useStandby = true
 		f.reportFor(1, 100)
-		f.requireNoGrantFor(15)
+		f.requireAdmissionBlock()
 		// The stream of reports for this agent has no gap in time.
 		f.useStandby, f.now = false, f.now+100
 		f.report(100)
