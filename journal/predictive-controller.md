@@ -2,7 +2,7 @@
 
 ## Problem
 
-Minimize stalled time during incidents at the best bitrate that the cap allows. The physics set the design:
+Viewers should stall as little as possible in an incident, and otherwise get all the bitrate that the cap pays for. The physics set the design:
 
 - A player sends a request with 6 s of buffer and reports every 2 s, so the edge gets three chances before a stall. A round through
   aggregator, planner and Raft takes about as long as all three.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Raft assumes that a disk never forgets. With three replicas, let A and B acknowledge an entry while C is down. A stops, and B
+Raft assumes that a disk never forgets. With three replicas, suppose that C is offline and an entry commits on the other two. A then fails, and B
 returns with an empty or an old disk. B and C elect a leader, and the entry is gone. An old disk looks exactly like an intact
 one, so the only safe policy is to treat every start as a rollback.
 

@@ -23,7 +23,7 @@ const (
 	TypeBill Type = "bill"
 )
 
-// Record is one line of a history. Times are milliseconds from scenario time 0 on the true clock.
+// Record is one line of a history. Its times are unskewed scenario time, in milliseconds.
 type Record struct {
 	Type   Type  `json:"type"`
 	TimeMs int64 `json:"t_ms"`

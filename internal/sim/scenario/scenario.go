@@ -45,7 +45,7 @@ type Topology struct {
 	// RemoteRTT and RemoteThroughputFactor apply on a PoP of an adjacent region.
 	RemoteRTT              time.Duration `yaml:"remote_rtt"`
 	RemoteThroughputFactor float64       `yaml:"remote_throughput_factor"`
-	// RampLimit is the share of its capacity that a PoP takes on per 10 s.
+	// RampLimit bounds the load that a PoP accepts within 10 s, as a fraction of its capacity.
 	RampLimit     float64       `yaml:"ramp_limit"`
 	Providers     []Provider    `yaml:"providers"`
 	DeviceClasses []DeviceClass `yaml:"device_classes"`
