@@ -45,11 +45,11 @@ type Signer struct {
 	purpose    Purpose
 	keyPurpose pki.KeyPurpose
 	getKeys    func(pki.KeyPurpose) []pki.Key
-	workspaces sync.Pool
+	macStates  sync.Pool
 }
 
-// workspace keeps a keyed HMAC, because keying one costs three times as much as using it.
-type workspace struct {
+// macState keeps a keyed HMAC, because keying one costs three times as much as using it.
+type macState struct {
 	keyID   uint32
 	mac     hash.Hash
 	data    [binarySize]byte
@@ -63,14 +63,14 @@ func NewSigner(purpose Purpose, getKeys func(pki.KeyPurpose) []pki.Key) *Signer 
 	if purpose == Token {
 		signer.keyPurpose = pki.PlaybackKey
 	}
-	signer.workspaces.New = func() any { return &workspace{} }
+	signer.macStates.New = func() any { return &macState{} }
 	return signer
 }
 
 // AppendSigned appends the signed text form of state, which is safe in a URL path, a query and JSON.
 func (s *Signer) AppendSigned(text []byte, state *State) []byte {
-	work, key := s.workspaces.Get().(*workspace), s.getKeys(s.keyPurpose)[0]
-	defer s.workspaces.Put(work)
+	work, key := s.macStates.Get().(*macState), s.getKeys(s.keyPurpose)[0]
+	defer s.macStates.Put(work)
 	binary.BigEndian.AppendUint32(state.appendBinary(work.data[:0]), key.ID)
 	copy(work.data[signedSize:], work.computeMAC(key, s.purpose))
 	return encoding.AppendEncode(hex.AppendEncode(text, work.data[:sessionSize]), work.data[sessionSize:])
@@ -82,8 +82,8 @@ func (s *Signer) Verify(text []byte) (state State, valid bool) {
 	if len(text) != textLength || slices.ContainsFunc(text[:2*sessionSize], isUpperCase) {
 		return State{}, false
 	}
-	work := s.workspaces.Get().(*workspace)
-	defer s.workspaces.Put(work)
+	work := s.macStates.Get().(*macState)
+	defer s.macStates.Put(work)
 	_, hexErr := hex.Decode(work.data[:sessionSize], text[:2*sessionSize])
 	length, base64Err := encoding.Decode(work.data[sessionSize:], text[2*sessionSize:])
 	keys, keyID := s.getKeys(s.keyPurpose), binary.BigEndian.Uint32(work.data[stateSize:])
@@ -98,7 +98,7 @@ func (s *Signer) Verify(text []byte) (state State, valid bool) {
 func isUpperCase(character byte) bool { return character >= 'A' && character <= 'Z' }
 
 // computeMAC authenticates the purpose and the signed part of w.data: 55 bytes, which is one SHA-256 block.
-func (w *workspace) computeMAC(key pki.Key, purpose Purpose) []byte {
+func (w *macState) computeMAC(key pki.Key, purpose Purpose) []byte {
 	if w.mac == nil || w.keyID != key.ID {
 		w.keyID, w.mac = key.ID, hmac.New(sha256.New, key.Secret)
 	}

@@ -117,8 +117,8 @@ func (c *catalog) findNearestRung(kbps uint32) int {
 	return min(rung, len(c.limitsKbps)-1)
 }
 
-// knows reports whether the identifiers in state exist here. Another edge can have newer settings.
-func (c *catalog) knows(state *playback.State) bool {
+// hasIdentifiers reports whether the identifiers in state exist here. Another edge can have newer settings.
+func (c *catalog) hasIdentifiers(state *playback.State) bool {
 	for _, pop := range [...]topology.PopID{state.Path, state.PreviousPath, state.PricedPath} {
 		if pop != topology.NoPop && int(pop) >= len(c.topology.Pops) {
 			return false

@@ -129,7 +129,7 @@ func (b *logBatch) addLine(line []byte) error {
 		}
 	}
 	state, valid := b.server.tokens.Verify(fields.token)
-	if !valid || !b.catalog.knows(&state) {
+	if !valid || !b.catalog.hasIdentifiers(&state) {
 		return errors.New("token is not a valid playback token")
 	}
 	path := b.catalog.findPathway(state.Cohort, fields.pop)

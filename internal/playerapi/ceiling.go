@@ -35,12 +35,12 @@ func (s *Server) handleCeilingCheck(writer http.ResponseWriter, request *http.Re
 		rung = c.findNearestRung(uint32(kbps))
 	}
 	state, valid := s.tokens.Verify([]byte(parameters.Get("token")))
-	if !valid || !c.knows(&state) {
+	if !valid || !c.hasIdentifiers(&state) {
 		s.refuseCheck(writer, http.StatusForbidden, unauthorizedProblem)
 		return
 	}
 	ticket, valid := s.tickets.Verify([]byte(strings.Trim(request.Header.Get("If-None-Match"), `"`)))
-	if valid && ticket.Session == state.Session && c.knows(&ticket) && ticket.IssuedAt > state.IssuedAt {
+	if valid && ticket.Session == state.Session && c.hasIdentifiers(&ticket) && ticket.IssuedAt > state.IssuedAt {
 		state = ticket
 	}
 	pop := c.findPathway(state.Cohort, []byte(parameters.Get("pop")))

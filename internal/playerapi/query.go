@@ -83,10 +83,10 @@ const unauthorizedProblem = "the request needs a valid, unexpired playback token
 // authenticate returns the state that the request carries. The caller checks its expiry. An anonymous state has only
 // its session and cohort.
 func (s *Server) authenticate(c *catalog, request *http.Request, q *query) (playback.State, credential) {
-	if state, valid := s.reloads.Verify(q.state); valid && c.knows(&state) {
+	if state, valid := s.reloads.Verify(q.state); valid && c.hasIdentifiers(&state) {
 		return state, credentialReload
 	}
-	if state, valid := s.tokens.Verify(q.token); valid && c.knows(&state) {
+	if state, valid := s.tokens.Verify(q.token); valid && c.hasIdentifiers(&state) {
 		return state, credentialToken
 	}
 	if !s.options.AnonymousSessions {

@@ -27,7 +27,7 @@ func compareFoundingVoters(a, b *message.RecoveryAnswer) int {
 
 // canFound reports whether every host has answered, and none has the group with other members.
 func (g *group) canFound() bool {
-	return !g.isOutsider() && !slices.ContainsFunc(g.selectOthers(g.host.listHosts()), func(name topology.NodeID) bool {
+	return !g.isNonMember() && !slices.ContainsFunc(g.selectOthers(g.host.listHosts()), func(name topology.NodeID) bool {
 		voters := getInitialVoters(g.recovery.answers[name])
 		return !g.recovery.hasAnswer(name) || (voters != nil && !slices.Equal(voters, g.membership.Voters))
 	})
@@ -35,7 +35,7 @@ func (g *group) canFound() bool {
 
 // withdrawFounding drops an outsider's proposal if answer shows that the group exists, and reports whether it did.
 func (g *group) withdrawFounding(answer *message.RecoveryAnswer) bool {
-	if !g.log.founding || !g.isOutsider() || answer.State.Founding || getInitialVoters(answer) == nil {
+	if !g.log.founding || !g.isNonMember() || answer.State.Founding || getInitialVoters(answer) == nil {
 		return false
 	}
 	g.log.replace(&message.LogBase{}, nil, 0)

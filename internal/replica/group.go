@@ -101,8 +101,8 @@ func (g *group) selectOthers(names []topology.NodeID) []topology.NodeID {
 	return others
 }
 
-// isOutsider reports whether this node is neither a member nor a desired one.
-func (g *group) isOutsider() bool {
+// isNonMember reports whether this node is neither a member nor a desired one.
+func (g *group) isNonMember() bool {
 	self := g.host.env.Self
 	return !slices.Contains(g.getDesiredMembers(), self) && !slices.Contains(g.membership.GetVoters(), string(self)) &&
 		!slices.Contains(g.membership.GetLearners(), string(self))
@@ -110,7 +110,7 @@ func (g *group) isOutsider() bool {
 
 // isRetired reports whether the replica has no part in the group. It keeps its files, and answers requests.
 func (g *group) isRetired() bool {
-	return g.isOutsider() && !g.log.founding && g.host.uptime >= g.addressedUntil
+	return g.isNonMember() && !g.log.founding && g.host.uptime >= g.addressedUntil
 }
 
 func (g *group) send(to topology.NodeID, outgoing *message.GroupMessage) {

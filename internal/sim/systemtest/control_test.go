@@ -64,15 +64,15 @@ func TestSlowLastMileIsNotMovedToPremiumPaths(t *testing.T) {
 	}
 }
 
-// lie changes the report of a dishonest session.
-type lie func(random *rand.Rand, pops []topology.Pop, r *player.Report)
+// reportFalsifier changes the report of a dishonest session.
+type reportFalsifier func(random *rand.Rand, pops []topology.Pop, r *player.Report)
 
 func claimFailure(_ *rand.Rand, _ []topology.Pop, r *player.Report) {
 	r.Flags |= player.Stalled | player.HasRequest | player.HasBuffer
 	r.BufferMs, r.RequestAgeMs, r.RequestBytes, r.ErrorCount = 0, 3000, 0, math.MaxUint8
 }
 
-var lies = map[string]lie{
+var reportFalsifiers = map[string]reportFalsifier{
 	"failure everywhere": claimFailure,
 	"failure of one provider": func(random *rand.Rand, pops []topology.Pop, r *player.Report) {
 		if pops[r.Path].Provider == 0 {
@@ -104,9 +104,9 @@ var lies = map[string]lie{
 	},
 }
 
-// measureHonestQoE returns the QoE of the 95% of sessions that never lie, from their own reports. The others apply
+// measureHonestQoE returns the QoE of the 95% of sessions that report truthfully, from their own reports. The others apply
 // change, which may be nil. A PoP collapses halfway through.
-func measureHonestQoE(t *testing.T, change lie) float64 {
+func measureHonestQoE(t *testing.T, change reportFalsifier) float64 {
 	t.Helper()
 	world := newScenario(120 * time.Second)
 	world.Budget.Window = 10 * time.Minute
@@ -138,7 +138,7 @@ func measureHonestQoE(t *testing.T, change lie) float64 {
 func TestFivePercentOfLyingSessionsCostTheOthersUnderOnePercent(t *testing.T) {
 	t.Parallel()
 	baseline := measureHonestQoE(t, nil)
-	for name, change := range lies {
+	for name, change := range reportFalsifiers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			qoe := measureHonestQoE(t, change)
