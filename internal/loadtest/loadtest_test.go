@@ -15,21 +15,15 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/supervision"
 	"kiwara.example/steer/internal/topology"
 )
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestParseHosts(t *testing.T) {
 	hosts, err := ParseHosts("hosts", "\ufeff# comment\r\nA.example East Control\r\n\r\nb\twest players,pops 4 # plant\r\n")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	expected := []Host{{"a.example", "east", controlJobs, 1}, {"b", "west", []Job{JobPlayers, JobPops}, 4}}
 	if !reflect.DeepEqual(hosts, expected) {
 		t.Errorf("parsed %v, expected %v", hosts, expected)
@@ -58,15 +52,15 @@ func TestThousandHostsEachRunOneProcess(t *testing.T) {
 		fmt.Fprintf(&text, "host%d site%d %s\n", index, index%3, jobs)
 	}
 	hosts, err := ParseHosts("hosts", text.String())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	s := scenario.Default()
 	s.Topology.Regions, s.Audience.PeakViewers = 300, 60_000_000
 	s.Cluster = scenario.Cluster{Replicas: 3, Controllers: 60, Aggregators: 60, PopAgents: 60}
 	directory := t.TempDir()
 	plan, err := PrepareHosts(directory, s, hosts, PlantSize{}, 7000)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	run, err := LoadRun(directory)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	indexed := topology.New(run.BuildDeployment(time.Unix(1, 0)))
 	for index, machine := range plan.Machines {
 		if len(machine.Nodes)+len(machine.Workers) != 1 || (len(machine.Workers) == 1) != (index >= 600) {
@@ -83,7 +77,7 @@ func TestThousandHostsEachRunOneProcess(t *testing.T) {
 func TestUsageExcludesTheWarmupAndSumsRestarts(t *testing.T) {
 	path := filepath.Join(t.TempDir(), usageFile)
 	file, err := os.Create(path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	recorder := usageRecorder{file: file, totals: map[processStart]usageCounts{}}
 	for second, sample := range []struct {
 		pid                          int
@@ -91,15 +85,15 @@ func TestUsageExcludesTheWarmupAndSumsRestarts(t *testing.T) {
 	}{{1, 900, 10, 50}, {1, 1400, 30, 70}, {2, 300, 40, 60}} {
 		now := time.Duration(second+1) * time.Second
 		usage := supervision.Usage{CPU: time.Duration(sample.cpuMs) * time.Millisecond, PeakBytes: sample.peakBytes}
-		requireSuccess(t, recorder.record(now, processStart{"aggregator-1", sample.pid}, Job(config.RoleAggregator), usage,
+		require.NoError(t, recorder.record(now, processStart{"aggregator-1", sample.pid}, Job(config.RoleAggregator), usage,
 			supervision.NodeStatus{EventCount: sample.eventCount}))
 		recorder.sampledAt = now
 	}
 	_, err = file.WriteString(`{"process":"torn`)
-	requireSuccess(t, err)
-	requireSuccess(t, file.Close())
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
 	samples, err := readUsage(path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	actual := summarizeUsage(samples, time.Second)[Job(config.RoleAggregator)]
 	if actual.ProcessCount != 1 || math.Abs(actual.Cores-0.4) > 1e-9 || actual.EventsPerSecond != 30 || actual.PeakBytes != 70 {
 		t.Errorf("usage is %+v, expected 1 process, 0.4 cores, 30 events/s and 70 bytes", actual)
@@ -109,11 +103,11 @@ func TestUsageExcludesTheWarmupAndSumsRestarts(t *testing.T) {
 func TestArchiveCannotWriteOutsideItsDirectory(t *testing.T) {
 	var packed bytes.Buffer
 	compressor, err := zstd.NewWriter(&packed)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	archive := tar.NewWriter(compressor)
-	requireSuccess(t, archive.WriteHeader(&tar.Header{Name: "../outside", Typeflag: tar.TypeReg}))
-	requireSuccess(t, archive.Close())
-	requireSuccess(t, compressor.Close())
+	require.NoError(t, archive.WriteHeader(&tar.Header{Name: "../outside", Typeflag: tar.TypeReg}))
+	require.NoError(t, archive.Close())
+	require.NoError(t, compressor.Close())
 	parent := t.TempDir()
 	err = unpackDirectory(&packed, filepath.Join(parent, "inside"))
 	if _, statErr := os.Stat(filepath.Join(parent, "outside")); err == nil || statErr == nil {
@@ -124,17 +118,17 @@ func TestArchiveCannotWriteOutsideItsDirectory(t *testing.T) {
 func TestRestartedMachineKeepsItsOriginAfterAClockStep(t *testing.T) {
 	directory := t.TempDir()
 	_, err := PrepareHosts(directory, scenario.Default(), []Host{{"a", "east", allJobs, 1}}, PlantSize{}, 7000)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	run, err := LoadRun(directory)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	options := MachineOptions{Run: run, Host: "a", Start: time.Unix(time.Now().Unix(), 0), DataDirectory: t.TempDir(), OutputDirectory: t.TempDir()}
 	first, err := NewMachine(options)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	// After a step of an hour, the monotonic origin and the start on the system clock are an hour apart.
 	first.record.Origin += supervision.Instant(time.Hour)
-	requireSuccess(t, first.saveRecord())
+	require.NoError(t, first.saveRecord())
 	restarted, err := NewMachine(options)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if difference := first.origin.Add(time.Hour).Sub(restarted.origin); difference.Abs() > time.Millisecond {
 		t.Errorf("the restarted machine's origin is off by %v", difference)
 	}

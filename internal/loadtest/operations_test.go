@@ -20,6 +20,7 @@ import (
 	"kiwara.example/steer/internal/launcher/launchertest"
 	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/topology"
 )
@@ -44,7 +45,7 @@ func playOperation(t *testing.T, binary string, faults []scenario.Fault, operate
 	s.Audience.PeakViewers, s.Warmup, s.Faults = *viewerCount, 10*time.Second, faults
 	s.Topology.Regions, s.Topology.ISPsPerRegion = 4, 10
 	local, err := NewLocal(LocalOptions{Scenario: s, Binary: binary, OutputDirectory: t.TempDir(), Display: &Display{Output: t.Output()}})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer local.Close()
 	var result *Result
 	completed := make(chan error, 1)
@@ -59,10 +60,10 @@ func playOperation(t *testing.T, binary string, faults []scenario.Fault, operate
 	if now := local.GetTime(); now > s.Duration-settleTime {
 		t.Errorf("the operation lasted until %v, too close to the end of the run", now)
 	}
-	requireSuccess(t, <-completed)
+	require.NoError(t, <-completed)
 	result.PrintSummary(t.Output())
 	t.Logf("%s: stall ratio %.3g", t.Name(), result.Report.StallRatio)
-	requireSuccess(t, result.Err())
+	require.NoError(t, result.Err())
 	return result
 }
 
@@ -95,7 +96,7 @@ func TestOperationsUnderLoad(t *testing.T) {
 // restartEveryNode relies on the machine to start each node again, as a service manager would.
 func restartEveryNode(o operation) {
 	for _, node := range o.Deployment.Nodes {
-		requireSuccess(o, o.Cluster.GetProcess(node.Name).Terminate())
+		require.NoError(o, o.Cluster.GetProcess(node.Name).Terminate())
 		launchertest.WaitUntil(o, node.Name+" is ready again", func() bool {
 			response, err := http.Get(pki.BuildBaseURL(node.AdminAddress) + "/readyz")
 			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
@@ -107,7 +108,7 @@ func restartEveryNode(o operation) {
 func rotateEverySecret(o operation) {
 	for _, step := range pki.RotationSteps {
 		for _, secret := range pki.ListSecrets() {
-			requireSuccess(o, pki.Rotate(o.Local.Run.GetSecretsDirectory(), secret, step, o.Deployment.Nodes))
+			require.NoError(o, pki.Rotate(o.Local.Run.GetSecretsDirectory(), secret, step, o.Deployment.Nodes))
 		}
 		time.Sleep(5 * pki.ReloadInterval)
 	}
@@ -119,7 +120,7 @@ func floodEdge(o operation) {
 	edge := o.Deployment.Nodes[slices.IndexFunc(o.Deployment.Nodes, func(node config.Node) bool { return node.Role == config.RoleEdge })]
 	region, _ := o.topology.FindRegion(edge.Regions[0])
 	client, err := pki.NewHTTPClient(o.Local.Run.GetSecretsDirectory(), pki.LogStream)
-	requireSuccess(o, err)
+	require.NoError(o, err)
 	// The sessions are leaving, so they cost processor time and no money.
 	reports := make([]player.Report, ingest.MaxBatchReports)
 	for index := range reports {
@@ -157,15 +158,15 @@ func floodEdge(o operation) {
 func replaceNodes(o operation) {
 	added := []config.Node{{Name: "controller-9", Role: config.RoleController, Site: "site-a"}, {Name: "aggregator-9", Role: config.RoleAggregator, Site: "site-a"}}
 	for index := range added {
-		requireSuccess(o, launcher.AssignAddresses(&added[index], o.Cluster.Ports.Reserve))
+		require.NoError(o, launcher.AssignAddresses(&added[index], o.Cluster.Ports.Reserve))
 	}
 	grown := *o.Deployment
 	grown.Nodes = slices.Concat(grown.Nodes, added)
-	requireSuccess(o, pki.IssueCertificates(o.Local.Run.GetSecretsDirectory(), added))
-	requireSuccess(o, o.Cluster.SetDeployment(&grown))
+	require.NoError(o, pki.IssueCertificates(o.Local.Run.GetSecretsDirectory(), added))
+	require.NoError(o, o.Cluster.SetDeployment(&grown))
 	o.applyWithout(grown)
 	for _, node := range added {
-		requireSuccess(o, o.Cluster.Start(node.Name))
+		require.NoError(o, o.Cluster.Start(node.Name))
 	}
 	launchertest.WaitUntil(o, "the new controller leads a shard and the new aggregator is a primary", func() bool {
 		controller, aggregator := o.Cluster.GetProcess("controller-9").GetReport(), o.Cluster.GetProcess("aggregator-9").GetReport()
@@ -192,9 +193,9 @@ func replaceNodes(o operation) {
 func (o operation) applyWithout(deployment config.Deployment, names ...string) {
 	deployment.Nodes = slices.DeleteFunc(slices.Clone(deployment.Nodes), func(node config.Node) bool { return slices.Contains(names, node.Name) })
 	data, err := deployment.Marshal()
-	requireSuccess(o, err)
+	require.NoError(o, err)
 	path := filepath.Join(o.TempDir(), "deployment.yaml")
-	requireSuccess(o, os.WriteFile(path, data, 0o644))
+	require.NoError(o, os.WriteFile(path, data, 0o644))
 	command := exec.Command(o.Binary, "settings", "apply", "--deployment", path, "--secrets", o.Local.Run.GetSecretsDirectory(), "--author", "test", "--reason", "growth")
 	if output, err := command.CombinedOutput(); err != nil {
 		o.Fatalf("settings apply: %v\n%s", err, output)
