@@ -40,3 +40,4 @@ picks the stopped edge waits a whole report interval.
 A synthetic history of the size expected from 60 million viewers in 6 minutes (48 million records, 6 GB) took 189 s, 340 CPU-seconds
 and 4.3 GiB on 8 threads of a busy machine. Decoding known scalar fields without reflection cut a 3-million-record file from 14.5 to
 4.9 CPU-seconds (three alternating runs). Readers also pass 1,024 records per lock, which a single file does not exercise.
+With both changes the large history took 30 s, 71 CPU-seconds and 3.8 GiB, in one run at a somewhat lower load.
