@@ -34,6 +34,8 @@ type Edge struct {
 	reportAfterMs uint16
 	census        census
 	isFrozen      bool
+	// isClockConfirmed is set by the first message, since a link delivers only those of a peer whose clock agrees.
+	isClockConfirmed bool
 }
 
 // Counters are totals since the edge started.
@@ -79,6 +81,7 @@ func (e *Edge) Reconfigure(now clock.Millis, updated *settings.Settings) {
 
 // Receive implements node.Core.
 func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
+	e.isClockConfirmed = true
 	switch m := payload.(type) {
 	case *message.Batch:
 		if e.leases.apply(now, m) {

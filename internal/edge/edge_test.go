@@ -252,6 +252,7 @@ func TestWaitingJoinerIsForwardedOnlyWithAMeasurement(t *testing.T) {
 // The edge started with its clock an hour behind, so a ceiling that has run out at the player looks valid to it.
 func TestEdgeWithASlowClockDoesNotRestoreAnExpiredCeiling(t *testing.T) {
 	f := newFixture(1)
+	f.grantTokens(nodetest.AlphaPop, 1)
 	f.advance(10 * clock.Second)
 	report := f.buildPlayingReport(1)
 	report.HeldIssuedAt, report.Held.HoldUntil = f.now+clock.Hour-30*clock.Second, f.now+clock.Hour-20*clock.Second
@@ -296,5 +297,16 @@ func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidSeats(t *testing.T) {
 		if limit := 2 * seatCount; len(playing) == 0 || len(playing) > limit {
 			t.Errorf("sessions return %t: %d joins, expected 1 to the %d prepaid seats of both edges", doSessionsReturn, len(playing), limit)
 		}
+	}
+}
+
+// The ceiling is 6 s old and has run out, but the edge's clock is 5 s behind. Only a peer could have shown that.
+func TestEdgeThatHasHeardNoPeerDoesNotRestoreACeiling(t *testing.T) {
+	f := newFixture(1)
+	f.advance(10 * clock.Second)
+	report := f.buildPlayingReport(1)
+	report.HeldIssuedAt, report.Held.HoldUntil = f.now-clock.Second, f.now+100
+	if directive := f.exchange(report); directive.Ceiling.Kbps != 365 {
+		t.Errorf("the ceiling is %d kbit/s on an unconfirmed clock, expected 365", directive.Ceiling.Kbps)
 	}
 }

@@ -72,7 +72,7 @@ func (e *Edge) limitRung(now clock.Millis, request *dispatch.Request, leaseKbps 
 	ladder := e.env.Settings.Topology.Ladder
 	rung = min(max(rung, 0), dispatch.SelectRung(ladder, leaseKbps, request.Dither))
 	if !request.Fresh {
-		rung = min(rung, findHeldRung(now, ladder, request.Report))
+		rung = min(rung, e.findHeldRung(now, request.Report))
 	}
 	return rung
 }
@@ -92,16 +92,17 @@ func (e *Edge) limitMoveCost(now clock.Millis, request *dispatch.Request, target
 	if to.Price <= from.Price || request.Fresh && request.BudgetConfirmed {
 		return rung, true
 	}
-	affordableKbps := int64(from.Price.RateAt(int64(t.Ladder[findHeldRung(now, t.Ladder, report)]))) / int64(to.Price)
+	affordableKbps := int64(from.Price.RateAt(int64(t.Ladder[e.findHeldRung(now, report)]))) / int64(to.Price)
 	return min(rung, t.Ladder.FindRung(uint32(affordableKbps))), affordableKbps >= int64(t.Ladder[0])
 }
 
 // findHeldRung returns the rung that the player may use without a new directive. For a player that has never had
 // one, that is the rung that it plays.
-func findHeldRung(now clock.Millis, ladder topology.Ladder, report *player.Report) int {
+func (e *Edge) findHeldRung(now clock.Millis, report *player.Report) int {
+	ladder := e.env.Settings.Topology.Ladder
 	switch {
-	case report.Held.Kbps != 0 && report.HeldIssuedAt > now+escrow.Guard:
-		// This edge's clock or the issuer's is wrong, so the ceiling may have expired at any time.
+	case report.Held.Kbps != 0 && (!e.isClockConfirmed || report.HeldIssuedAt > now+escrow.Guard):
+		// This edge's clock or the issuer's may be wrong, so the ceiling may have expired at any time.
 		return 0
 	case report.Held.Kbps != 0:
 		return report.Held.RungAt(ladder, now)
