@@ -1,0 +1,116 @@
+# Independent check
+
+A model that had written none of the product listed its promises, recorded clients on real processes under faults, read
+the guards, and reviewed the history of the fault tests. The check is model-run. To repeat the recording:
+
+```sh
+go test -tags extended -v ./test/promises
+```
+
+## The promises
+
+From the README and `docs/`. "Recorded" means that `test/promises` checks it. "Elsewhere" means that only the tests that
+the documents name do.
+
+| Promise | Checked |
+|---|---|
+| An edge applies no lower sequence, even across a restart, and nothing of a deposed controller | Recorded |
+| A window's bill is within the cap, during any partition, with worst-case players | Recorded |
+| No decision rests on telemetry over 15 s old; a stale cohort gets no higher ceiling and no premium path | Recorded |
+| No PoP gets more arrivals in any 10 s than it advertised | Recorded |
+| An applied decision survives the loss of a minority of disks; all replicas replay alike, with no gap | Recorded |
+| An acknowledged settings change is in every ledger's log, and later queries see it | Recorded |
+| Viewers join with all controllers and ledgers down; a node with a wrong clock restarts once it is corrected | Recorded |
+| Fresh decisions within 5 s of the last fault, everything else within 21 s | Measured, with no limit |
+| No raise after 5 s without the ledger; quality holds for 5.5 min; late and reset meters | Elsewhere |
+| A leader's death costs at most 3 s; an edge's death under 10% of the bitrate; escape from a dead PoP in 20 s | Elsewhere |
+| A majority rollback halts with an alarm; restore, membership changes, power loss, damaged disks | Elsewhere |
+| A freeze needs no quorum and survives restarts; a lowered cap takes effect within seconds | Elsewhere |
+| The gate's limits on real players | Elsewhere |
+
+## Method
+
+13 processes serve packed-report players and 60 HTTP steering sessions, in 12 cohorts on 6 PoPs. The cap pays for
+2,400 kbit/s per viewer in 30 s windows, and the ladder ends at 6,000. Players download at their ceiling, fill their buffer
+on joining and waste a segment per move. They lose 1 reply in 30, and take 1 batch in 8 after 970 ms. Headroom jumps between 0
+and 20% of the audience. A cohort's measurements are 7 s late, and then absent or 16 or 40 s late.
+
+First all controllers and ledgers are down for a whole window while the audience nearly triples. Then two streams of faults per
+role overlap with restarts of every node. Fencing and durability use the edges' own log of what they applied, since a
+directive carries no sequence. All other checks use only what the clients sent and received.
+
+Each run also alters its record in 14 ways, and requires the matching check to fail. Three bugs were planted through `go build -overlay`:
+
+| Planted bug | Result |
+|---|---|
+| The wallet's limit is 100 times too high | A window at 1.64 of the cap |
+| Every lease is fresh | 4,004 freshness violations |
+| The admission window is 8 s | 18,853 windows over their headroom |
+
+The first workload had no growth during the outage. Pacing alone could then have kept its spend under the cap, so the growth
+was added.
+
+## Counts
+
+Seeds 7, 8 and 9, each with 10,000 viewers and 7 minutes of faults, before the fix of finding 6:
+
+| What | Count | Result |
+|---|---|---|
+| Faults | 681, and 9 restarts of every node | No crash |
+| Player requests | 7.4 million | |
+| Arrivals, in windows from each millisecond | 136,307 in 9.1 million | None over; the fullest at 1.00 |
+| Budget windows | 51 | At most 0.75 of the cap |
+| Raises and moves to premium | 335,467 | 1 violation, among 1.03 million replies to stale cohorts |
+| Applied batches and leases | 16,240 in 251 epochs | All in order, and all leases in all logs |
+| Acknowledged changes, and reads | 480, and 582 | None lost or stale |
+| From the last fault to fresh batches at all edges | | 0.9 to 1.5 s |
+
+Short windows and constant faults leave much of the cap unspent, so this check finds a broken escrow but not an error of a few
+percent. The ledger's property tests cover that.
+
+## Findings
+
+Each was reproduced before its fix.
+
+| | Promise | Schedule | Found by | Fix |
+|---|---|---|---|---|
+| 1 | Settings | A ledger answered from the version before an acknowledged change. | The record | Queries and changes go to the leader, behind a committed read barrier. |
+| 2 | Headroom | A PoP resends a backlog to a new pop-agent, which then grants windows that its predecessor filled. | Reading | The wait runs from now. The work on standby agents found and fixed it too. |
+| 3 | Budget | Each restart of an edge in a ledger outage uses its prepaid seats again: 1.028 of the cap after 45 restarts. | Reading | It waits for its predecessor's sessions, and for siblings to have seats for them. |
+| 4 | Freshness | An edge that starts an hour behind restores an expired ceiling. | Reading | A ceiling from the future counts as expired. |
+| 5 | Freeze | An edge stores an order under a fast clock, misses a later freeze, returns, and unfreezes every edge. | Reading | Orders carry the sender's time. |
+| 6 | Freshness | As 4 with an edge 5 s behind, which the fix of 4 could not see. | The record | An edge that has heard no peer counts every held ceiling as expired. |
+
+The fix of 6 has a cost: a session that reports in the moment between an edge's start and its first message falls to the
+lowest rung. The fix of 1 has one too: `steer settings` and `steer overrides` fail without a quorum.
+
+Still open, from reading only:
+
+- Finding 3 remains if the restarted edge cannot hear the siblings that adopted its sessions. The budget promise now states
+  that assumption. `prepaid_seats` is 0 by default.
+- Findings 4 and 6 remain for an offset of a few seconds if another node shares the wrong clock.
+- An edge that starts on an empty disk with no ledger knows no override, so its prepaid joins can go to a drained PoP.
+- While the gate's permit makes a session echo an older ceiling, an edge with a stale lease may go back up to that ceiling.
+
+## Changes to the fault tests
+
+Every change to the checker, oracle, fuzzer, planted bugs, plant, and the tests of `replica` and `ledger` was read, up to
+commit `b286e90`. No check of a safety promise in the checker was loosened. These changes were less strict than what they replaced:
+
+| Commit | Change | With the original | State |
+|---|---|---|---|
+| `58e633a` | Replica fault seeds 120 to 48, determinism seeds 6 to 4 | Passes | Restored |
+| `6b2ac90` | The failures at a window's end no longer follow drained buffers | Within the cap, but at 0.968 for a lower limit of 0.97 | Restored as a second test, with the cap as its limit |
+| `2406663` | Hazard 6 needs 2% of viewers on premium paths, not 10% | Fails at 3% | Left; the cap's check is unchanged |
+| `862a2a5` | Hazard 9 needs a spend of 0.75, not 0.85 | Fails at 0.79, with edge and PoP both silent | Left; the cap's check is unchanged |
+| `242e23f` | A leader's death may add 1e-6 to the stall ratio beyond 10% | Fails: 1.17e-6 to 1.31e-6, or 12% | Left and renamed; the limit is now about 95% |
+| `4270855` | Money in use counts the buffer reserve, with a share of 0.5 for 0.4 | Not rerun | Left; looser for short windows, stricter for long ones |
+| `5f21c50` | A replica may have been ready 0.5 s before the deadline instead of at it | Not rerun | Left |
+| `e2934bd` | The oracle counts a waiting joiner's report as a measurement | Not rerun | Left; it is the cohort's own report |
+| `3d53075` | Decision latency leaves out the shutdown | Not rerun | Left; no player is affected |
+
+`de32ddf` replaced a test of buffer fills that could not fail; the removed test still passes. For finding 3, this check gave
+the edges of `TestHazard16…` and `TestExpiredTokensAreNotSpent` an allowance, with the same assertions. Nobody else has reviewed that.
+
+The plant's downloads, fair share, adverts, arrivals and player rules match the scenario format. Its one change of behavior,
+`62f1b0c`, times a segment to its last byte. That is the stated rule, and it raised the static policy's stalls.
