@@ -258,7 +258,7 @@ components:
     InvalidCredential: {description: The bearer token is missing or invalid., content: {text/plain: {}}}
     WrongCredential: {description: The bearer token is of another kind., content: {text/plain: {}}}
     InvalidPlaybackToken: {description: "The playback token is missing, invalid or expired.", content: {text/plain: {}}}
-    Declined: {description: "The request has Steer-May-Decline, and the edge is draining or cut off.", content: {text/plain: {}}}
+    Declined: {description: "The request has Steer-May-Decline, and the edge is starting, draining or cut off.", content: {text/plain: {}}}
   schemas:
     SessionID: {type: string, pattern: "^[0-9a-f]{16}$"}
     SteeringManifest:

@@ -111,11 +111,8 @@ func (e *Edge) Tick(now clock.Millis) {
 		hasTokens:    now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches:   now-e.leases.appliedAt <= cutOffTimeout,
 		hasAllowance: e.wallet.IsConfirmed(now),
-	}, e.wallet.HasExcessSeats())
+	}, e.wallet)
 }
-
-// Drain makes every later directive send its player to a sibling, ahead of a shutdown.
-func (e *Edge) Drain() { e.siblings.draining = true }
 
 // RequestReportInterval makes later directives ask for a longer report interval. 0 restores the usual one.
 func (e *Edge) RequestReportInterval(interval clock.Millis) { e.reportAfterMs = uint16(interval) }

@@ -88,6 +88,7 @@ func (e *Edge) openSession(now clock.Millis, report *player.Report) (*session, *
 		return nil, nil
 	case s.reportedAt == 0:
 		s.createdAt, s.cohort = now, report.Cohort
+		e.siblings.handover.sessionCounts[s.cohort.Region()]++
 	case s.cohort != report.Cohort:
 		if report.Cohort, current = s.cohort, e.leases.findCohort(s.cohort); current == nil {
 			return nil, nil

@@ -184,5 +184,6 @@ func (e *Edge) getSilenceLimit(now clock.Millis) clock.Millis {
 }
 
 func (e *Edge) deleteSession(s *session) {
+	e.siblings.handover.sessionCounts[s.cohort.Region()]--
 	e.sessions.remove(s)
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/topology"
@@ -34,13 +35,14 @@ func (h health) isWorseThan(other health) bool {
 // alike, and then moving sessions would only charge them to two allowances.
 type siblingTracker struct {
 	env      node.Environment
+	topology *topology.Topology
 	siblings []sibling
 	sentAt   clock.Millis
 	// worseSince is the time since which a sibling is healthier, or 0.
 	worseSince clock.Millis
 	// isolatedSince is the time since which the edge hears neither pop-agents nor siblings, or 0.
 	isolatedSince clock.Millis
-	draining      bool
+	handover      handover
 }
 
 type sibling struct {
@@ -48,15 +50,18 @@ type sibling struct {
 	health         health
 	heardAt        clock.Millis
 	hasExcessSeats bool
+	handover       handoverReport
 }
 
 func newSiblingTracker(env node.Environment) *siblingTracker {
-	tracker := &siblingTracker{env: env}
+	tracker := &siblingTracker{env: env, handover: handover{isStarting: true}}
 	tracker.reconfigure(env.Settings.Topology)
 	return tracker
 }
 
 func (s *siblingTracker) reconfigure(t *topology.Topology) {
+	s.topology = t
+	s.handover.sessionCounts = append(s.handover.sessionCounts, make([]int, max(0, len(t.Regions)-len(s.handover.sessionCounts)))...)
 	var ids []topology.NodeID
 	for _, region := range listRegions(t, s.env.Self) {
 		ids = append(ids, t.Regions[region].Edges...)
@@ -72,12 +77,16 @@ func (s *siblingTracker) reconfigure(t *topology.Topology) {
 
 func (s *siblingTracker) record(now clock.Millis, from topology.NodeID, reported *message.EdgeHealth) {
 	if index := slices.IndexFunc(s.siblings, func(other sibling) bool { return other.id == from }); index >= 0 {
-		s.siblings[index] = sibling{from, health{reported.HasTokens, reported.HasBatches, reported.HasAllowance}, now, reported.HasExcessSeats}
+		s.siblings[index] = sibling{
+			from, health{reported.HasTokens, reported.HasBatches, reported.HasAllowance}, now, reported.HasExcessSeats,
+			decodeHandoverReport(reported),
+		}
 	}
 }
 
-func (s *siblingTracker) update(now clock.Millis, own health, hasExcessSeats bool) {
-	if s.draining {
+func (s *siblingTracker) update(now clock.Millis, own health, wallet *escrow.Wallet) {
+	wallet.ExpectDemand(s.updateHandover(now, own, wallet.GetStatus()))
+	if s.handover.isRedirecting && s.handover.isDraining {
 		own = health{}
 	}
 	isWorse, isIsolated := false, !own.hasTokens && len(s.siblings) > 0
@@ -90,20 +99,22 @@ func (s *siblingTracker) update(now clock.Millis, own health, hasExcessSeats boo
 	trackSince(&s.isolatedSince, now, isIsolated)
 	if now-s.sentAt >= healthInterval {
 		s.sentAt = now
-		s.sendToAll(&message.EdgeHealth{
-			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance, HasExcessSeats: hasExcessSeats,
-		})
-	}
-}
-
-func (s *siblingTracker) sendToAll(payload proto.Message) {
-	for _, other := range s.siblings {
-		s.env.Send(other.id, payload)
+		for _, other := range s.siblings {
+			report := &message.EdgeHealth{
+				HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance, HasExcessSeats: wallet.HasExcessSeats(),
+			}
+			s.encodeHandoverReport(report, other.id, wallet.GetStatus())
+			s.env.Send(other.id, report)
+		}
 	}
 }
 
 // SendToSiblings sends payload to each edge that shares a region with this one.
-func (e *Edge) SendToSiblings(payload proto.Message) { e.siblings.sendToAll(payload) }
+func (e *Edge) SendToSiblings(payload proto.Message) {
+	for _, other := range e.siblings.siblings {
+		e.env.Send(other.id, payload)
+	}
+}
 
 func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 	if !condition {
@@ -116,6 +127,6 @@ func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 // shouldRedirect reports whether to send a session that arrived at createdAt to a sibling. An isolated edge cannot
 // know whether its siblings are any better, so it keeps a playing session that has already been sent back to it.
 func (s *siblingTracker) shouldRedirect(now, createdAt clock.Millis, isJoiner bool) bool {
-	return s.draining || s.worseSince != 0 && now-s.worseSince >= healthierDelay ||
+	return s.handover.isRedirecting || s.worseSince != 0 && now-s.worseSince >= healthierDelay ||
 		s.isolatedSince != 0 && (isJoiner || createdAt < s.isolatedSince)
 }

@@ -159,8 +159,8 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		}
 	}
 	switch {
-	case e.NeedsSibling(now):
-		result.UnreadyReason = "it is stopping or cut off, and sends its players to a sibling"
+	case e.NeedsSibling(now) || e.siblings.handover.isDraining:
+		result.UnreadyReason = "it is starting, stopping or cut off, and sends its players to a sibling"
 	case e.tokens.acceptedAt == 0:
 		result.UnreadyReason = "it has not heard from a pop-agent yet"
 	}

@@ -58,6 +58,25 @@ type Wallet struct {
 	backlog, bucketLevel          periodPeak[money.Fractional]
 	refusedRate, refusedFloorRate periodPeak[money.Rate]
 	growth                        growthMeter
+	expected                      Demand
+}
+
+// Demand is the cost of a set of sessions' seats, and of their ceilings.
+type Demand struct{ SeatRate, Rate money.Rate }
+
+// Add returns the cost of both sets.
+func (d Demand) Add(other Demand) Demand {
+	return Demand{d.SeatRate + other.SeatRate, d.Rate + other.Rate}
+}
+
+// Scale returns the cost of a fraction of the set.
+func (d Demand) Scale(fraction float64) Demand {
+	return Demand{d.SeatRate.Scale(fraction), d.Rate.Scale(fraction)}
+}
+
+// Covers reports whether both rates of d are at least those of other.
+func (d Demand) Covers(other Demand) bool {
+	return d.SeatRate >= other.SeatRate && d.Rate >= other.Rate
 }
 
 // NewWallet returns a Wallet with the prepaid seats of env.Self. It sends its requests through env.Send.
@@ -105,6 +124,9 @@ func (w *Wallet) IsPrepaid() bool { return w.version == 0 }
 
 // HasExcessSeats reports whether adopted sessions take more seats than the allowance has.
 func (w *Wallet) HasExcessSeats() bool { return w.computeSeatRate() > w.floor }
+
+// ExpectDemand makes later requests ask for spare money up to expected. It authorizes nothing.
+func (w *Wallet) ExpectDemand(expected Demand) { w.expected = expected }
 
 // isSettled reports whether the budget has been confirmed for so long that each session that left this edge in an
 // outage has returned to it, or has a seat at another.
@@ -181,12 +203,14 @@ func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
 		Commitment: &message.Commitment{
 			Rate: int64(max(w.totals.rate, w.committedRate)), FloorRate: int64(seatRate), HoldUntilMs: int64(w.holdUntil),
 		},
-		DemandRate:       int64(w.throttle.demand + w.totals.orphanRate + w.refusedRate.getPeak()),
-		DemandFloorRate:  int64(seatRate + w.refusedFloorRate.getPeak()),
-		BacklogMicros:    int64(w.backlog.getPeak().RoundUp()),
-		BucketMicros:     int64(w.bucketLevel.getPeak().RoundUp()),
-		ViewerCount:      w.totals.sessionCount,
-		ViewersPerSecond: w.growth.sample(now),
+		DemandRate:        int64(w.throttle.demand + w.totals.orphanRate + w.refusedRate.getPeak()),
+		DemandFloorRate:   int64(seatRate + w.refusedFloorRate.getPeak()),
+		ExpectedRate:      int64(w.expected.Rate),
+		ExpectedFloorRate: int64(w.expected.SeatRate),
+		BacklogMicros:     int64(w.backlog.getPeak().RoundUp()),
+		BucketMicros:      int64(w.bucketLevel.getPeak().RoundUp()),
+		ViewerCount:       w.totals.sessionCount,
+		ViewersPerSecond:  w.growth.sample(now),
 	}
 	request.Pops, request.ChargedMicros = w.totals.listCharges(now)
 	return request

@@ -39,11 +39,13 @@ func (h *Host) handOver() error {
 // drainEdge returns once each player has had a report interval in which to be redirected.
 func (h *Host) drainEdge() {
 	sessionCount := 0
-	h.Do(func(_ clock.Millis, n *role.Node) {
-		core := n.Core().(*edge.Edge)
-		core.Drain()
-		sessionCount = core.CountSessions()
-	})
+	for isRedirecting := false; !isRedirecting; time.Sleep(node.TickInterval.Duration()) {
+		h.Do(func(now clock.Millis, n *role.Node) {
+			core := n.Core().(*edge.Edge)
+			core.Drain(now)
+			isRedirecting, sessionCount = core.NeedsSibling(now), core.CountSessions()
+		})
+	}
 	if sessionCount > 0 {
 		time.Sleep(h.Deployment.Player.ReportInterval + drainMargin)
 	}

@@ -41,12 +41,14 @@ type tier struct {
 	// The rate is demandFactor x the edge's demand (for spanFloor, its floor demand) + evenFactor x the cap's mean rate
 	// per edge.
 	demandFactor, evenFactor float64
+	// The rate is at least expectedFactor x the demand that the edge expects after a handover.
+	expectedFactor float64
 	// freeShare is the most of a window's free money that the tier takes.
 	freeShare float64
 }
 
 // spareSeats is the most seats that an edge gets: for a surge, a sibling's sessions, or an escape to premium paths.
-var spareSeats = tier{span: spanFloor, demandFactor: 3, evenFactor: 0.05, freeShare: 0.5}
+var spareSeats = tier{span: spanFloor, demandFactor: 3, evenFactor: 0.05, expectedFactor: 1.1, freeShare: 0.5}
 
 // tiers is in descending order of priority. An unused allowance is refunded as the meter passes, so the generous tiers
 // cost nothing unless the edge or the ledger is unreachable.
@@ -57,6 +59,9 @@ var tiers = []tier{
 	// The requested ceilings.
 	{span: spanShortHold, demandFactor: 1, freeShare: 1},
 	{span: spanHold, demandFactor: 1, freeShare: 0.5},
+	// The sessions that a sibling is about to hand over.
+	{span: spanFloor, expectedFactor: 1.1, freeShare: 0.5},
+	{span: spanHold, expectedFactor: 1.1, freeShare: 0.5},
 	spareSeats,
 	// Room for raises, moves and adoptions without a round trip.
 	{span: spanHold, demandFactor: 2, evenFactor: 0.25, freeShare: 0.04},
@@ -66,8 +71,8 @@ var tiers = []tier{
 	{span: spanHold, demandFactor: 2, evenFactor: 2, freeShare: 0.5},
 }
 
-func (t tier) computeRate(demand, evenRate money.Rate) money.Rate {
-	return demand.Scale(t.demandFactor) + evenRate.Scale(t.evenFactor)
+func (t tier) computeRate(demand, expected, evenRate money.Rate) money.Rate {
+	return max(demand.Scale(t.demandFactor)+evenRate.Scale(t.evenFactor), expected.Scale(t.expectedFactor))
 }
 
 // findOutageLength returns maxOutage, or less for budget windows that are so short that it would span many.
@@ -103,7 +108,7 @@ func computeDemand(request *message.AllowanceRequest) money.Rate {
 
 // buildTarget returns what a would get of t if money were unlimited.
 func (a *applicant) buildTarget(terms *escrow.Terms, now clock.Millis, t tier, evenRate money.Rate) escrow.Schedule {
-	floor := money.Rate(a.request.DemandFloorRate)
+	floor, expectedFloor := money.Rate(a.request.DemandFloorRate), money.Rate(a.request.ExpectedFloorRate)
 	holdUntil := now + escrow.Guard
 	switch t.span {
 	case spanShortHold:
@@ -113,10 +118,10 @@ func (a *applicant) buildTarget(terms *escrow.Terms, now clock.Millis, t tier, e
 	case spanOutage:
 		holdUntil += findOutageLength(terms) + terms.Hold
 	case spanFloor:
-		return escrow.NewConstant(t.computeRate(floor, evenRate))
+		return escrow.NewConstant(t.computeRate(floor, expectedFloor, evenRate))
 	}
-	rate := min(a.maxRate, t.computeRate(a.demand, evenRate))
-	envelope := terms.BuildEnvelope(rate, min(rate, spareSeats.computeRate(floor, evenRate)), holdUntil)
+	rate := min(a.maxRate, t.computeRate(a.demand, money.Rate(a.request.ExpectedRate), evenRate))
+	envelope := terms.BuildEnvelope(rate, min(rate, spareSeats.computeRate(floor, expectedFloor, evenRate)), holdUntil)
 	return envelope.SwitchAt(holdUntil+terms.Lifetime-terms.Hold, noSpend)
 }
 

@@ -83,7 +83,7 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis, measured
 	}
 	// The times are relative to the checkpoint of the last round that must afford a whole directive.
 	holdUntil := checkpointDelay + minRenewalMargin + terms.MinHold + escrow.Guard
-	envelope := terms.BuildEnvelope(demand, min(demand, spareSeats.computeRate(floorDemand, 0)), holdUntil)
+	envelope := terms.BuildEnvelope(demand, min(demand, spareSeats.computeRate(floorDemand, 0, 0)), holdUntil)
 	excess := envelope.Combine(noSpend, func(rate, _ money.Rate) money.Rate { return max(0, rate+silentRate-measuredRate) })
 	return unspendable + excess.Integrate(0, holdUntil+terms.Lifetime-terms.Hold) +
 		(demand + silentRate).FractionalCostOver(terms.RetryReserve+pacingMargin)

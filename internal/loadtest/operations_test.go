@@ -25,7 +25,10 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-var viewerCount = flag.Int("viewers", 20_000, "peak viewers of the tests of operations under load")
+var (
+	viewerCount = flag.Int("viewers", 20_000, "peak viewers of the tests of operations under load")
+	hasIncident = flag.Bool("incident", true, "whether the largest PoP loses capacity during the operations")
+)
 
 const (
 	operationsDuration = 3 * time.Minute
@@ -44,6 +47,9 @@ func playOperation(t *testing.T, binary string, faults []scenario.Fault, operate
 	s := BuildBenchmark(operationsDuration)
 	s.Audience.PeakViewers, s.Warmup, s.Faults = *viewerCount, 10*time.Second, faults
 	s.Topology.Regions, s.Topology.ISPsPerRegion = 4, 10
+	if !*hasIncident {
+		s.Events = nil
+	}
 	local, err := NewLocal(LocalOptions{Scenario: s, Binary: binary, OutputDirectory: t.TempDir(), Display: &Display{Output: t.Output()}})
 	require.NoError(t, err)
 	defer local.Close()
@@ -63,6 +69,11 @@ func playOperation(t *testing.T, binary string, faults []scenario.Fault, operate
 	require.NoError(t, <-completed)
 	result.PrintSummary(t.Output())
 	t.Logf("%s: stall ratio %.3g", t.Name(), result.Report.StallRatio)
+	for second, sample := range result.Report.Series {
+		if stalled := sample.StallRatio * float64(*viewerCount); stalled >= 1 {
+			t.Logf("%s: %.1f viewers stalled in second %d", t.Name(), stalled, second)
+		}
+	}
 	require.NoError(t, result.Err())
 	return result
 }

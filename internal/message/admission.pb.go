@@ -320,8 +320,18 @@ type EdgeHealth struct {
 	HasAllowance bool                   `protobuf:"varint,3,opt,name=has_allowance,json=hasAllowance,proto3" json:"has_allowance,omitempty"`
 	// has_excess_seats means that the edge has adopted more sessions than its allowance has seats.
 	HasExcessSeats bool `protobuf:"varint,4,opt,name=has_excess_seats,json=hasExcessSeats,proto3" json:"has_excess_seats,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_starting and is_draining mean that the edge is no target for the sessions of another.
+	IsStarting bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	IsDraining bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The rates of the seats and ceilings that the receiver should expect to adopt: from a draining edge its part of
+	// the sessions, and otherwise those that a load balancer would return to it after a restart.
+	ShareSeatRate int64 `protobuf:"varint,7,opt,name=share_seat_rate,json=shareSeatRate,proto3" json:"share_seat_rate,omitempty"`
+	ShareRate     int64 `protobuf:"varint,8,opt,name=share_rate,json=shareRate,proto3" json:"share_rate,omitempty"`
+	// The parts of the allowance's floor and limit that no session takes.
+	SpareSeatRate int64 `protobuf:"varint,9,opt,name=spare_seat_rate,json=spareSeatRate,proto3" json:"spare_seat_rate,omitempty"`
+	SpareRate     int64 `protobuf:"varint,10,opt,name=spare_rate,json=spareRate,proto3" json:"spare_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeHealth) Reset() {
@@ -382,6 +392,48 @@ func (x *EdgeHealth) GetHasExcessSeats() bool {
 	return false
 }
 
+func (x *EdgeHealth) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
+	}
+	return false
+}
+
+func (x *EdgeHealth) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+func (x *EdgeHealth) GetShareSeatRate() int64 {
+	if x != nil {
+		return x.ShareSeatRate
+	}
+	return 0
+}
+
+func (x *EdgeHealth) GetShareRate() int64 {
+	if x != nil {
+		return x.ShareRate
+	}
+	return 0
+}
+
+func (x *EdgeHealth) GetSpareSeatRate() int64 {
+	if x != nil {
+		return x.SpareSeatRate
+	}
+	return 0
+}
+
+func (x *EdgeHealth) GetSpareRate() int64 {
+	if x != nil {
+		return x.SpareRate
+	}
+	return 0
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -413,7 +465,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x02 \x01(\x03R\trequestMs\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\"\x9b\x01\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\"\xeb\x02\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -421,7 +473,18 @@ const file_admission_proto_rawDesc = "" +
 	"\vhas_batches\x18\x02 \x01(\bR\n" +
 	"hasBatches\x12#\n" +
 	"\rhas_allowance\x18\x03 \x01(\bR\fhasAllowance\x12(\n" +
-	"\x10has_excess_seats\x18\x04 \x01(\bR\x0ehasExcessSeatsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\x10has_excess_seats\x18\x04 \x01(\bR\x0ehasExcessSeats\x12\x1f\n" +
+	"\vis_starting\x18\x05 \x01(\bR\n" +
+	"isStarting\x12\x1f\n" +
+	"\vis_draining\x18\x06 \x01(\bR\n" +
+	"isDraining\x12&\n" +
+	"\x0fshare_seat_rate\x18\a \x01(\x03R\rshareSeatRate\x12\x1d\n" +
+	"\n" +
+	"share_rate\x18\b \x01(\x03R\tshareRate\x12&\n" +
+	"\x0fspare_seat_rate\x18\t \x01(\x03R\rspareSeatRate\x12\x1d\n" +
+	"\n" +
+	"spare_rate\x18\n" +
+	" \x01(\x03R\tspareRateB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once

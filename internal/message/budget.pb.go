@@ -161,8 +161,11 @@ type AllowanceRequest struct {
 	// charged_micros is parallel to pops, and is cumulative over the incarnation.
 	Pops          []uint32 `protobuf:"varint,11,rep,packed,name=pops,proto3" json:"pops,omitempty"`
 	ChargedMicros []int64  `protobuf:"varint,12,rep,packed,name=charged_micros,json=chargedMicros,proto3" json:"charged_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The demand that the edge expects once a sibling's sessions have moved to it, or 0. Only spare money is granted for it.
+	ExpectedRate      int64 `protobuf:"varint,14,opt,name=expected_rate,json=expectedRate,proto3" json:"expected_rate,omitempty"`
+	ExpectedFloorRate int64 `protobuf:"varint,15,opt,name=expected_floor_rate,json=expectedFloorRate,proto3" json:"expected_floor_rate,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AllowanceRequest) Reset() {
@@ -284,6 +287,20 @@ func (x *AllowanceRequest) GetChargedMicros() []int64 {
 		return x.ChargedMicros
 	}
 	return nil
+}
+
+func (x *AllowanceRequest) GetExpectedRate() int64 {
+	if x != nil {
+		return x.ExpectedRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetExpectedFloorRate() int64 {
+	if x != nil {
+		return x.ExpectedFloorRate
+	}
+	return 0
 }
 
 // Allowance is the ledger's committed reply to an AllowanceRequest.
@@ -634,7 +651,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\"\n" +
-	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xef\x03\n" +
+	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xc4\x04\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -653,7 +670,9 @@ const file_budget_proto_rawDesc = "" +
 	"\x12viewers_per_second\x18\n" +
 	" \x01(\x01R\x10viewersPerSecond\x12\x12\n" +
 	"\x04pops\x18\v \x03(\rR\x04pops\x12%\n" +
-	"\x0echarged_micros\x18\f \x03(\x03R\rchargedMicros\"\x93\x01\n" +
+	"\x0echarged_micros\x18\f \x03(\x03R\rchargedMicros\x12#\n" +
+	"\rexpected_rate\x18\x0e \x01(\x03R\fexpectedRate\x12.\n" +
+	"\x13expected_floor_rate\x18\x0f \x01(\x03R\x11expectedFloorRate\"\x93\x01\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +

@@ -136,7 +136,7 @@ func (s *Server) enterCore(writer http.ResponseWriter, request *http.Request, ha
 		}
 	})
 	if declined {
-		refuse(writer, http.StatusServiceUnavailable, "this edge is draining or cut off; try another")
+		refuse(writer, http.StatusServiceUnavailable, "this edge is starting, draining or cut off; try another")
 	}
 	return !declined
 }

@@ -177,3 +177,35 @@ events:
 	requireEqual(t, "bitrates", [3]uint32{reports[28000].BitrateKbps, delayed.BitrateKbps, reports[32000].BitrateKbps}, [3]uint32{730, 4500, 730})
 	requireEqual(t, "echoed ceiling", delayed.Held.Kbps, 730)
 }
+
+func TestRefusedOrDeclinedJoinIsResentOncePerReport(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRefused, useSibling bool
+		expectedGaps          [3]clock.Millis
+	}{
+		"Refused":  {true, false, [3]clock.Millis{100, 2000, 100}},
+		"Declined": {false, true, [3]clock.Millis{100, 2000, 100}},
+		"Waiting":  {false, false, [3]clock.Millis{2000, 2000, 2000}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newSingleViewer(t, "cluster: {edges: 2}")
+			f.audience.partitions[0].removeViewer(0)
+			f.audience.partitions[0].addJoiner(0)
+			var gaps []clock.Millis
+			var sentAt clock.Millis
+			f.answer = func(_ clock.Millis, _ player.Report, d *player.Directive) {
+				d.MoveTo, d.UseSibling = topology.NoPop, test.useSibling
+			}
+			f.resolve = func(batch *Batch) {
+				gaps, sentAt = append(gaps, batch.sentAt-sentAt), batch.sentAt
+				if test.isRefused {
+					batch.Fail()
+				} else {
+					batch.Complete()
+				}
+			}
+			f.runUntil(9 * time.Second)
+			requireEqual(t, "times between requests", [3]clock.Millis(gaps[1:]), test.expectedGaps)
+		})
+	}
+}

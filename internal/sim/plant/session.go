@@ -23,6 +23,8 @@ type session struct {
 	previousPath        uint16
 	// edge indexes the edges of the region.
 	edge uint16
+	// isResent marks a join request that has been passed on to a second edge.
+	isResent bool
 }
 
 // The states of a Batch.
@@ -171,6 +173,9 @@ func (p *partition) takeReplies(now clock.Millis) {
 			} else {
 				p.leaveEdge(s, batch.edgeIndex)
 			}
+			if batch.Reports[offset].Path == topology.NoPop {
+				p.resendJoin(index, !isLate && s.edge != batch.edgeIndex)
+			}
 		}
 		// The runner still owns a batch that has no outcome.
 		if state != batchPending {
@@ -185,6 +190,15 @@ func (p *partition) takeReplies(now clock.Millis) {
 func (p *partition) leaveEdge(s *session, edgeIndex uint16) {
 	if edgeCount := len(p.outgoing); s.edge == edgeIndex && edgeCount > 1 {
 		s.edge = uint16((int(edgeIndex) + 1 + p.reportRandom.IntN(edgeCount-1)) % edgeCount)
+	}
+}
+
+// resendJoin stands for the region's load balancer, which passes a request that an edge has refused or declined on to
+// another edge. It does so once per report, in the next step.
+func (p *partition) resendJoin(index int32, isDeclined bool) {
+	s := &p.sessions[index]
+	if s.isResent = isDeclined && !s.isResent && p.viewers[index].path == noPath; s.isResent {
+		p.scheduleReport(index, p.step+1)
 	}
 }
 
