@@ -154,8 +154,8 @@ func (c *Cluster) runQuantum() {
 func (c *Cluster) mergeOutput(p *Process) {
 	p.records.DrainTo(c.options.Sink)
 	p.log.drainTo(c.options.Log)
+	c.recordLeaderClocks(p)
 	for index := range p.outbox {
-		c.recordLeaderClock(&p.outbox[index])
 		c.network.send(&p.outbox[index])
 	}
 	clear(p.outbox)

@@ -7,7 +7,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/history"
-	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/recorder"
 	"kiwara.example/steer/internal/replica"
 	"kiwara.example/steer/internal/topology"
@@ -49,17 +49,19 @@ type clockSample struct {
 // leaderClocks holds the changes of each leader's clock error, which convert audit times to true times.
 type leaderClocks map[shardEpoch][]clockSample
 
-// recordLeaderClock samples a leader's clock at the request that starts each of its rounds.
-func (c *Cluster) recordLeaderClock(m *Message) {
-	request, isRequest := m.Payload.(*message.SummaryRequest)
-	if !isRequest || m.From.GetHost() == nil {
+// recordLeaderClocks samples the clock of a controller that has just ticked, for each shard that it leads. A leader
+// ticks before it issues.
+func (c *Cluster) recordLeaderClocks(p *Process) {
+	if p.Role != config.RoleController || p.node == nil || p.tickAt != p.ranAt+node.TickInterval {
 		return
 	}
-	term, leading := m.From.GetHost().GetLeadership(replica.GroupID(request.Shard))
-	key := shardEpoch{topology.ShardID(request.Shard), term}
-	samples, sample := c.leaderClocks[key], clockSample{m.From.nodeTime, m.From.GetClockError()}
-	if leading && (len(samples) == 0 || samples[len(samples)-1].clockError != sample.clockError) {
-		c.leaderClocks[key] = append(samples, sample)
+	host, sample := p.GetHost(), clockSample{p.nodeTime, p.GetClockError()}
+	for shard := range p.node.Settings().Topology.Shards {
+		term, leading := host.GetLeadership(replica.GroupID(shard))
+		key := shardEpoch{topology.ShardID(shard), term}
+		if samples := c.leaderClocks[key]; leading && (len(samples) == 0 || samples[len(samples)-1].clockError != sample.clockError) {
+			c.leaderClocks[key] = append(samples, sample)
+		}
 	}
 }
 
