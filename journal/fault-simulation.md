@@ -68,6 +68,10 @@ below were first found by such seeds.
 | 14462, 17301 | Recovery from several clock offsets took 5.5 s. | Two nodes were each within 250 ms of the majority, and not of each other. They found out only when one became leader, and then both restarted. | A node restarts once its system clock is within 125 ms of more peers than its steady clock is. |
 | 1255 of a generator limited to clock faults, kills and delays | A group with a leader committed nothing for 10 s after the last fault. | A follower's delayed messages carried its old generation. Each one, and each current one after it, made the leader discard all acknowledgements. | A replica drops an overtaken message of another generation. |
 | 3491 | A fresh decision took 5.6 s. | An aggregator refused summaries for 2 s after a region's first event, even if it had been running for long. | It waits only after its own start. |
+| 56362 | After a clock error on all nodes, the aggregators restarted 5 s after the pop-agents. | Only edges and leaders exchanged messages with pop-agents. Other nodes learned of the error from their peers' restarts, one role after another. | A node whose two clocks disagree probes three pop-agents, and decides at each tick instead of twice a second. |
+| 95904 | An edge kept an offset of 370 ms for 32 s after its correction, and restarted during the recovery. | The pop-agents had a similar offset, and outranked all other peers. But their PoPs confirm their clocks only to within 1 s. | Pop-agents prevent a restart only for a difference of over 1 s. |
+| 81701 | A small cohort had no fresh decision for over 5 s after an edge's clock was corrected. | The edge had kept the sessions of a restarted sibling, as any isolated edge does. Their next reports echoed its wrong clock, so each needed two reports to be dated. Deciding at each tick only moved the failure to another cohort. | An isolated edge that is proven out of step with most peers, among them a sibling, redirects every session. |
+| 26369, 64838 | A restarted node's link stayed unusable while its predecessor's delayed messages arrived. | Each one replaced the successor's offset bounds and the header to echo. Asking for an immediate echo fixed 64838; the longer delays of 26369 were found next, and the fix below covers both. | Another incarnation replaces the known one only if its header echoes a later local time. Otherwise it gets a probe, which only a live one answers. |
 | A scripted test | With no controller, 21% of a region stalled when a PoP died, and recovery took 51 s. | Premium paths are barred without fresh leases, the standard ones were full, and only the planner made room. | The region's sessions step down one rung while any is stranded: 16 s, of which 14 s are the adverts' notice. |
 
 One more was found by reading, while fixing the ledger's clock: a shard renewed leases whose telemetry was in the future.
@@ -84,6 +88,9 @@ Each of these failed seeds without a bug in the product.
 - The readiness check sampled one instant, which fell in a planned leadership transfer (3227).
 - The oracle credited a restarted edge with its predecessor's allowance if no ledger was up to hear its request (3587).
 - The sum of an edge's directives read its predecessor's on the new incarnation's clock (822 and four others).
+- The simulator sampled a leader's clock error when it sent a summary request. A leader that never reached an aggregator
+  had no sample, so its audit times stayed 398 s early and failed the fencing check (28333). The clock is now sampled at
+  each tick of a leader. The check itself is unchanged.
 - When every node has started with the same wrong clock, the pop-agents restart first and the rest follow, which cannot
   fit in 5 s. A plan with that fault gets 5 s more. Ending only that fault 5 s early was not enough, because the pop-agents may be
   down meanwhile.

@@ -42,6 +42,8 @@ type siblingTracker struct {
 	worseSince clock.Millis
 	// isolatedSince is the time since which the edge hears neither pop-agents nor siblings, or 0.
 	isolatedSince clock.Millis
+	// hasWrongClock is the last argument of SetWrongClock.
+	hasWrongClock bool
 	handover      handover
 }
 
@@ -116,6 +118,9 @@ func (e *Edge) SendToSiblings(payload proto.Message) {
 	}
 }
 
+// SetWrongClock says whether the edge's clock is proven to disagree with most peers, among them a sibling.
+func (e *Edge) SetWrongClock(hasWrongClock bool) { e.siblings.hasWrongClock = hasWrongClock }
+
 func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 	if !condition {
 		*since = 0
@@ -125,8 +130,9 @@ func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 }
 
 // shouldRedirect reports whether to send a session that arrived at createdAt to a sibling. An isolated edge cannot
-// know whether its siblings are any better, so it keeps a playing session that has already been sent back to it.
+// know whether its siblings are any better, so it keeps a playing session that has already been sent back to it,
+// unless a wrong clock is the cause of its isolation.
 func (s *siblingTracker) shouldRedirect(now, createdAt clock.Millis, isJoiner bool) bool {
 	return s.handover.isRedirecting || s.worseSince != 0 && now-s.worseSince >= healthierDelay ||
-		s.isolatedSince != 0 && (isJoiner || createdAt < s.isolatedSince)
+		s.isolatedSince != 0 && (isJoiner || s.hasWrongClock || createdAt < s.isolatedSince)
 }

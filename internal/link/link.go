@@ -76,7 +76,12 @@ func (e *Endpoint) Send(now clock.Millis, to topology.NodeID, payload proto.Mess
 		p.queued = p.queued[1:]
 	}
 	p.queued = append(p.queued, queuedPayload{payload, now})
-	if now-p.sentAt >= minProbeInterval {
+	e.SendProbe(now, to)
+}
+
+// SendProbe asks the peer for a header, which bounds its clock's offset.
+func (e *Endpoint) SendProbe(now clock.Millis, to topology.NodeID) {
+	if p := e.getPeer(to); now-p.sentAt >= minProbeInterval {
 		e.transmit(to, Envelope{Header: e.buildHeader(now, p, true)})
 	}
 }
@@ -100,6 +105,12 @@ func (e *Endpoint) Accept(now clock.Millis, from topology.NodeID, envelope Envel
 	isSameIncarnation := header.Incarnation == p.lastHeader.GetIncarnation()
 	if isSameIncarnation {
 		sample = p.offset.widen(now - p.receivedAt).intersect(sample)
+	} else if e.getEchoedTime(header) < e.getEchoedTime(p.lastHeader) {
+		// The sender is either dead, and its message delayed, or new. Only a new one can answer with a later echo.
+		if header.ReplyRequested || envelope.Payload != nil {
+			e.transmit(from, Envelope{Header: e.buildHeader(now, &peer{lastHeader: header, headerReceivedAt: now}, true)})
+		}
+		return sample.isInStep() && envelope.Payload != nil
 	}
 	// The echo of a header that was overtaken would give the peer a loose bound.
 	if !isSameIncarnation || header.SentAtMs > p.lastHeader.SentAtMs {
@@ -122,6 +133,14 @@ func (e *Endpoint) Accept(now clock.Millis, from topology.NodeID, envelope Envel
 		e.transmit(from, Envelope{Header: e.buildHeader(now, p, false)})
 	}
 	return inStep && envelope.Payload != nil
+}
+
+// getEchoedTime returns a local time after which header was sent, or 0 if it echoes no header of this incarnation.
+func (e *Endpoint) getEchoedTime(header *message.LinkHeader) clock.Millis {
+	if header.GetEchoIncarnation() != e.incarnation {
+		return 0
+	}
+	return clock.Millis(header.EchoSentAtMs)
 }
 
 // CountPeers counts the recently heard peers that match filter and are proven within, and beyond, clock.MaxSkew.

@@ -98,3 +98,23 @@ func TestOvertakenHeaderIsNotEchoed(t *testing.T) {
 		t.Errorf("the echoed header is %d ms old, expected 0", int64(p.now)-echoed)
 	}
 }
+
+func TestDelayedHeaderOfADeadIncarnationIsNotEchoed(t *testing.T) {
+	p := newPair(0, 10)
+	p.sendEverySecond(2)
+	delayed := &message.LinkHeader{Incarnation: 3, SentAtMs: int64(p.now - clock.Hour), EchoIncarnation: 1, EchoSentAtMs: int64(p.now - 5*clock.Second)}
+	p.sender.Accept(p.now, "receiver", Envelope{Header: delayed})
+	p.sender.Send(p.now, "receiver", &message.SummaryRequest{})
+	if echoed := p.inFlight[len(p.inFlight)-1].envelope.Header.EchoIncarnation; echoed != 2 {
+		t.Errorf("incarnation %d is echoed, expected 2", echoed)
+	}
+}
+
+func TestRestartedSenderLosesNoPayload(t *testing.T) {
+	p := newPair(0, 10)
+	p.sendEverySecond(2)
+	p.sender = NewEndpoint(3, p.transmit)
+	if actual := p.sendEverySecond(5); actual != 5 {
+		t.Errorf("%d of 5 payloads delivered", actual)
+	}
+}

@@ -3,6 +3,7 @@ package role
 import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/popagent"
 	"kiwara.example/steer/internal/topology"
 )
@@ -21,11 +22,29 @@ func (n *Node) GetClockStatus() ClockStatus {
 	return status
 }
 
-// minResetError is the smallest error of the steady clock that a restart corrects. Slewing removes a smaller one.
-const minResetError = clock.MaxSkew / 10
+const (
+	// minResetError is the smallest error of the steady clock that a restart corrects. Slewing removes a smaller one.
+	minResetError = clock.MaxSkew / 10
+	// maxAgentError is how far a pop-agent's clock can be ahead while its PoPs' timestamps stay plausible.
+	maxAgentError = clock.Second
+	// probedAgentCount is the number of pop-agents with which a node compares its two clocks.
+	probedAgentCount = 3
+)
+
+// probePopAgents measures the clocks of some pop-agents while the node's two clocks disagree. Aggregators and
+// followers exchange no other messages with them.
+func (n *Node) probePopAgents() {
+	if systemError := n.clock.SystemError(); n.role == config.RolePopAgent || max(systemError, -systemError) <= clock.MaxSkew/2 {
+		return
+	}
+	agents := n.settings.Topology.ListNodes(config.RolePopAgent)
+	for index := range uint64(min(probedAgentCount, len(agents))) {
+		n.links.SendProbe(n.now, agents[(n.firstAgentIndex+index)%uint64(len(agents))])
+	}
+}
 
 // needsClockReset reports whether a restart would anchor a better clock. The PoPs' clocks decide the bill, so they
-// outrank a pop-agent's peers, and pop-agents outrank other peers.
+// outrank a pop-agent's peers, and pop-agents outrank other peers. They prevent a restart only beyond maxAgentError.
 func (n *Node) needsClockReset() bool {
 	systemError := n.clock.SystemError()
 	magnitude := max(systemError, -systemError)
@@ -36,9 +55,10 @@ func (n *Node) needsClockReset() bool {
 		return true
 	}
 	isAnyPeer := func(topology.NodeID) bool { return true }
-	for _, filter := range []func(topology.NodeID) bool{n.isPopAgent, isAnyPeer} {
+	for rank, filter := range []func(topology.NodeID) bool{n.buildRoleFilter(config.RolePopAgent), isAnyPeer} {
 		// Latency leaves an offset near MaxSkew unproven either way, so a link can be unusable with no peer out of step.
-		if gainedCount := n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew, filter); gainedCount != 0 {
+		gainedCount, mayPrevent := n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew, filter), rank > 0 || magnitude > maxAgentError
+		if gainedCount > 0 || gainedCount < 0 && mayPrevent {
 			return gainedCount > 0
 		}
 		if inStepCount, outOfStepCount := n.links.CountPeers(n.now, filter); magnitude > clock.MaxSkew && outOfStepCount > inStepCount {
@@ -49,7 +69,19 @@ func (n *Node) needsClockReset() bool {
 	return magnitude >= clock.MaxSkew/4 && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAnyPeer) > 0
 }
 
-func (n *Node) isPopAgent(id topology.NodeID) bool {
-	peer := n.settings.Topology.FindNode(id)
-	return peer != nil && peer.Role == config.RolePopAgent
+// updateEdgeClockStatus tells an edge whether a sibling may have a better clock. Nobody else can date the reports that
+// echo a wrong one.
+func (n *Node) updateEdgeClockStatus() {
+	if core, isEdge := n.core.(*edge.Edge); isEdge {
+		status := n.GetClockStatus()
+		_, outOfStepEdgeCount := n.links.CountPeers(n.now, n.buildRoleFilter(config.RoleEdge))
+		core.SetWrongClock(outOfStepEdgeCount > 0 && status.OutOfStepCount > status.InStepCount)
+	}
+}
+
+func (n *Node) buildRoleFilter(role config.Role) func(topology.NodeID) bool {
+	return func(id topology.NodeID) bool {
+		peer := n.settings.Topology.FindNode(id)
+		return peer != nil && peer.Role == role
+	}
 }

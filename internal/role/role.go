@@ -26,7 +26,7 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// pollInterval is the period at which a node asks one ledger for newer settings, and checks its clock.
+// pollInterval is the period at which a node asks one ledger for newer settings, and compares its clock with its peers'.
 const pollInterval = clock.Second / 2
 
 // ErrClockReset means that the node's system clock agrees with its peers better than its steady clock. The process must
@@ -63,6 +63,8 @@ type Node struct {
 	polledAt clock.Millis
 	// pollCount selects the ledger to ask.
 	pollCount uint64
+	// firstAgentIndex selects the pop-agents to probe, modulo their number.
+	firstAgentIndex uint64
 	// restartErr makes Flush terminate the process.
 	restartErr error
 	operatorState
@@ -99,6 +101,7 @@ func Start(options Options) (*Node, error) {
 		self: options.Self, logger: options.Logger, settings: settings.NewInitial(options.Deployment),
 		clock: clock.NewSteady(options.Monotonic, options.SystemTime),
 		links: link.NewEndpoint(options.Incarnation, options.Send), pollCount: options.Incarnation >> 1,
+		firstAgentIndex: options.Incarnation >> 1,
 	}
 	if err := n.loadOperatorState(options); err != nil {
 		return nil, err
@@ -168,9 +171,11 @@ func (n *Node) Tick() {
 	if n.now-n.polledAt >= pollInterval {
 		n.polledAt = n.now
 		n.pollSettings()
-		if n.needsClockReset() {
-			n.restartErr = ErrClockReset
-		}
+		n.probePopAgents()
+		n.updateEdgeClockStatus()
+	}
+	if n.needsClockReset() {
+		n.restartErr = ErrClockReset
 	}
 	n.core.Tick(n.now)
 	n.publishStatus()

@@ -17,6 +17,14 @@ var failedSeeds = []uint64{
 	317, 348, 363, 369, 394, 395,
 	// A clock offset near the limit left links unusable.
 	508, 867, 1946, 1950, 14462, 17301,
+	// A node learned late that its clock was wrong, or kept it because of the pop-agents' offset.
+	56362, 95904,
+	// An edge with a wrong clock kept its sessions.
+	81701,
+	// Delayed headers of a dead incarnation displaced its successor's.
+	26369, 64838,
+	// The simulator did not record the clock of a leader that reached no aggregator.
+	28333,
 	// An aggregator waited for its window to fill after each silence.
 	3491,
 	// A leader planned a hold from a state that its pending record then changed.

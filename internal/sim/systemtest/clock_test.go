@@ -1,0 +1,65 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/engine"
+)
+
+func startSmallSystem(t *testing.T) *system {
+	t.Helper()
+	t.Parallel()
+	world := newScenario(30 * time.Second)
+	world.Audience.PeakViewers = 500
+	return startSystem(t, world, engine.Options{})
+}
+
+func buildRestartWithOffset(offset clock.Millis) func(*cluster.Process) func() {
+	return func(p *cluster.Process) func() {
+		p.Kill()()
+		return p.StepClock(offset)
+	}
+}
+
+func (s *system) requireCorrectClocks(processes []*cluster.Process) {
+	s.t.Helper()
+	for _, p := range processes {
+		if clockError := p.GetClockError(); p.GetNode() == nil || clockError != 0 {
+			s.t.Errorf("at %d ms, %s is down or has a clock error of %d ms", s.Cluster.Now(), p, clockError)
+		}
+	}
+}
+
+func TestAllRolesRestartRightAfterThePopAgentsOnceACommonClockErrorIsCorrected(t *testing.T) {
+	s := startSmallSystem(t)
+	s.scheduleFault(5*second, 5*second, buildRestartWithOffset(clock.Minute), config.Roles...)
+	s.RunUntil(13 * second)
+	s.requireCorrectClocks(s.Cluster.ListProcesses())
+}
+
+func TestPopAgentsWithASmallOffsetDoNotPreventTheCorrectionOfAnEdge(t *testing.T) {
+	s := startSmallSystem(t)
+	edges := s.Cluster.ListProcesses(config.RoleEdge)
+	s.scheduleFault(5*second, 0, buildRestartWithOffset(350), config.RolePopAgent)
+	s.Cluster.ScheduleFault(6*second, 4*second, func() func() { return buildRestartWithOffset(350)(edges[0]) })
+	s.RunUntil(12 * second)
+	s.requireCorrectClocks(edges)
+}
+
+func TestEdgeWithAWrongClockSendsItsSessionsToASibling(t *testing.T) {
+	s := startSmallSystem(t)
+	edges := s.Cluster.ListProcesses(config.RoleEdge)
+	s.Cluster.ScheduleFault(5*second, 0, func() func() { return buildRestartWithOffset(clock.Minute)(edges[0]) })
+	s.Cluster.ScheduleFault(8*second, 3*second, edges[1].Kill)
+	s.RunUntil(20 * second)
+	reportCounts := map[*cluster.Process]int{}
+	s.OnReply = append(s.OnReply, func(exchange *engine.Exchange) { reportCounts[exchange.Process] += len(exchange.Reports) })
+	s.requirePromises()
+	if 10*reportCounts[edges[0]] >= reportCounts[edges[1]] {
+		t.Errorf("the edge with the wrong clock got %d reports, and its sibling %d", reportCounts[edges[0]], reportCounts[edges[1]])
+	}
+}
