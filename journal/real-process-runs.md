@@ -31,9 +31,48 @@ against 1.8e-6 with no restart. Runs with no restart vary from 0.6e-6 to 1.8e-6,
 
 At 400,000 viewers the difference is outside the noise: 2.0e-6 against 1.7e-7, in one run each. A second restart run showed where.
 Nearly all of its 290 stalled viewer-seconds came in the seconds after each edge's restart, most when that coincided with the onset
-of the incident; aggregators, controllers, ledgers and pop-agents added about 4. The aim of a rise under 10% is missed, from a base
-that is almost zero. The likely cause, not confirmed: simulated joiners have no load balancer in front of the edges, so one that
-picks the stopped edge waits a whole report interval.
+of the incident; aggregators, controllers, ledgers and pop-agents added about 4. The simulator reproduced it, and showed three
+reasons for which a joiner waited a report interval:
+
+1. A restarted edge took joiners for 1 to 2 s before its first allowance, and its prepaid seats may not be used that early.
+2. Adopted sessions used up a sibling's allowance before the ledger's next grant. In the traced case that was the rate limit; seats
+   and the bucket, the first guesses, refused nobody.
+3. Simulated joiners had no load balancer, so one that picked a stopped or declining edge did not reach another.
+
+Stalled viewer-seconds in the simulator, with 400,000 viewers, four edges restarted in turn, and one seed. The interval between
+restarts was 7 s in the first row, 13 s in the second and 9 s in the others.
+
+| Attempt | Steady | With an incident |
+|---|---|---|
+| Before | 196 | 201 |
+| A starting edge declines, and a draining edge announces an even share of its demand | 93 | 100 |
+| Also, a refused or declined join goes to a sibling in the next step | 12.5 | 22.4 |
+| Shares by region, granted within the existing tiers for spare money. Their 4% was too little, so drains timed out. | 83 | 102 |
+| Shares by region, in tiers of their own after the requested ceilings (kept) | 0.8 | 9.4 |
+| The kept edge and ledger, with no resent join | 83 | 93 |
+| The resent join, with the old edge and ledger | 139 | 163 |
+| No restart | 0.3 | 12.2 |
+
+An even share was too small because siblings serve different regions. Adding it to the ordinary demand would also have told the pacer
+that edges were throttling. Over seeds 1 to 10, the kept version stalled 37 viewer-seconds against 22 with no restart when steady,
+and 223 against 372 with the incident; one seed gave 16 of the 37, and another 155 of the 372. With `cap_ratio` 0.7 and 0.5, no run
+exceeded 3.8. A steady run's mean bitrate is 2% lower over the minute with the restarts (3% before); the cause was not traced.
+
+`stall_ratio` on real processes, for 400,000 viewers and 3 minutes, with each pair run side by side on a busy machine:
+
+| Version | Run | No restart | Every node restarted |
+|---|---|---|---|
+| Before | Incident | 2.9e-7 | 2.1e-6 |
+| After | Incident | 2.2e-7, 2.0e-7, 1.3e-7 | 2.4e-7, 3.2e-7, 3.4e-7 |
+| After | Steady | 3.1e-8, 1.3e-8 | 1.6e-7, 7.5e-8 |
+
+The extra stalls fell from 121 viewer-seconds to 7 or 8, of 68 million. **The aim of a rise under 10% is still missed**: it is 63%
+with the incident, and 5 times in a steady run. In the one simulated seed that was traced, the remaining stalls were single viewers
+who were already playing at about 730 kbit/s, with no completed segment on their path. A guess, not tested: an edge that has just
+restarted has too few sessions for pooled evidence, and moves slow ones to explore.
+
+The simulated players do not return to a restarted edge, whereas the load balancer's hash returns them all at once. The edge requests
+money for that, but no run has measured it.
 
 ## Checking a large history
 
