@@ -72,9 +72,14 @@ below were first found by such seeds.
 | 95904 | An edge kept an offset of 370 ms for 32 s after its correction, and restarted during the recovery. | The pop-agents had a similar offset, and outranked all other peers. But their PoPs confirm their clocks only to within 1 s. | Pop-agents prevent a restart only for a difference of over 1 s. |
 | 81701 | A small cohort had no fresh decision for over 5 s after an edge's clock was corrected. | The edge had kept the sessions of a restarted sibling, as any isolated edge does. Their next reports echoed its wrong clock, so each needed two reports to be dated. Deciding at each tick only moved the failure to another cohort. | An isolated edge that is proven out of step with most peers, among them a sibling, redirects every session. |
 | 26369, 64838 | A restarted node's link stayed unusable while its predecessor's delayed messages arrived. | Each one replaced the successor's offset bounds and the header to echo. Asking for an immediate echo fixed 64838; the longer delays of 26369 were found next, and the fix below covers both. | Another incarnation replaces the known one only if its header echoes a later local time. Otherwise it gets a probe, which only a live one answers. |
+| 75201 | Freshness: a decision rested on measurements that were 18 s old. | Every node restarted with its clock 15.5 s ahead, and again once it was corrected. Players still echoed the fast clock's timestamps, which made measurements from 6.6 s look like 22.1 s. The edge checked only that the measurement was not in the future. | An echo that was ever in the future dates nothing. A measurement from before its echo counts only if this edge can have issued that echo. |
 | A scripted test | With no controller, 21% of a region stalled when a PoP died, and recovery took 51 s. | Premium paths are barred without fresh leases, the standard ones were full, and only the planner made room. | The region's sessions step down one rung while any is stranded: 16 s, of which 14 s are the adverts' notice. |
 
 One more was found by reading, while fixing the ledger's clock: a shard renewed leases whose telemetry was in the future.
+
+The fix for 75201 leaves a gap: a fast clock's echo that is already in the past when an edge first sees it, in a report
+that then also was delayed. Ignoring every echo of another edge would close it, but costs one report interval of telemetry
+after each restart and failover, out of the 5 s that recovery may take. That option was not measured.
 
 ## Mistakes in the checks
 

@@ -4,6 +4,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/dispatch"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
 )
 
 // HandleMeasurements forwards reports whose sender cannot receive a directive, such as the CDN log records of a session
@@ -14,7 +15,7 @@ func (e *Edge) HandleMeasurements(now clock.Millis, reports []player.Report) {
 		report := &reports[index]
 		if e.leases.findCohort(report.Cohort) == nil || !e.leases.isCandidate(report.Cohort, report.Path) {
 			e.counters.RejectedReportCount++
-		} else if isMeasured(now, report) {
+		} else if report.Path != topology.NoPop && hasFreshMeasurement(now, report) {
 			history := &dispatch.Session{}
 			if _, s := e.sessions.locate(report.Session); s != nil {
 				history = &s.dispatch

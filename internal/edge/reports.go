@@ -49,9 +49,11 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 		e.deleteSession(s)
 		return directive
 	}
-	measured := isMeasured(now, report)
+	isFresh := s.checkEcho(now, report) && hasFreshMeasurement(now, report)
+	s.reportedAt = now
+	measured := isFresh && report.Path != topology.NoPop
 	annotation := e.dispatcher.Observe(now, &s.dispatch, report, measured)
-	if hasWaited := report.Path == topology.NoPop && hasFreshMeasurement(now, report); measured || hasWaited {
+	if isFresh {
 		e.forwarder.Add(now, report, annotation)
 	}
 	s.playback.update(report, e.env.Settings.IsSteered(s.id))
@@ -87,23 +89,17 @@ func (e *Edge) openSession(now clock.Millis, report *player.Report) (*session, *
 	case s == nil:
 		return nil, nil
 	case s.reportedAt == 0:
-		s.createdAt, s.cohort = now, report.Cohort
+		s.createdAt, s.reportedAt, s.cohort = now, now, report.Cohort
 		e.siblings.handover.sessionCounts[s.cohort.Region()]++
 	case s.cohort != report.Cohort:
 		if report.Cohort, current = s.cohort, e.leases.findCohort(s.cohort); current == nil {
 			return nil, nil
 		}
 	}
-	s.reportedAt = now
 	if !e.leases.isCandidate(report.Cohort, report.Path) {
 		report.Path = topology.NoPop
 	}
 	return s, current
-}
-
-// isMeasured reports whether report has a fresh measurement of a path.
-func isMeasured(now clock.Millis, report *player.Report) bool {
-	return report.Path != topology.NoPop && hasFreshMeasurement(now, report)
 }
 
 // hasFreshMeasurement reports whether report has a measurement that its echo dates within the telemetry window. The

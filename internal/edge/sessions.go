@@ -28,9 +28,12 @@ type session struct {
 	reportedAt clock.Millis
 	cohort     topology.CohortID
 	playback   playback
-	holding    escrow.Holding
-	dispatch   dispatch.Session
-	createdAt  clock.Millis
+	// futureEcho is the low 32 bits of the last HeldIssuedAt that was ahead of this edge's clock, if hasFutureEcho.
+	hasFutureEcho bool
+	futureEcho    uint32
+	holding       escrow.Holding
+	dispatch      dispatch.Session
+	createdAt     clock.Millis
 }
 
 // sessionTable maps session identifiers to slots. The index is an open-addressing table with linear probing, whose

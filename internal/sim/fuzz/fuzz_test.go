@@ -15,6 +15,8 @@ var failedSeeds = []uint64{
 	// A waiting joiner without measurements kept its cohort fresh.
 	7, 14, 34, 35, 46, 57, 64, 66, 69, 86, 113, 119, 155, 159, 160, 169, 171, 173, 196, 203, 234, 256, 280, 298, 308, 313, 314,
 	317, 348, 363, 369, 394, 395,
+	// The echo of a fast clock made an old measurement look fresh.
+	75201,
 	// A clock offset near the limit left links unusable.
 	508, 867, 1946, 1950, 14462, 17301,
 	// A node learned late that its clock was wrong, or kept it because of the pop-agents' offset.
