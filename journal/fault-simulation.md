@@ -90,6 +90,11 @@ Each of these failed seeds without a bug in the product.
 - The check that money returns ignored the reserve for buffers, which is 40% of a 20 s window (20 of 2,000 seeds). It now
   counts the reserve, and its threshold rose from 40% to 50%. A planted leak still fails it.
 - Player reports that a fault had delayed by 20 s kept arriving after the fault's end, and used tokens (973).
+- Two such faults add their delays, so reports sent at 20 s still arrived at 61 s, the time of the check for stranded tokens
+  (74541, 78099). The tokens were spent, not stranded: 97 and 652 of them went to first join requests, which have no
+  timestamp, and the headroom promise requires a token for each. The check now subtracts these tokens from the free
+  headroom, as it does arrivals; its threshold and its time are unchanged. Refusing moves to reports that a later one had
+  overtaken was tried and dropped. It left 53 and 397, since an edge cannot recognize a session that left or uses a sibling.
 - The readiness check sampled one instant, which fell in a planned leadership transfer (3227).
 - The oracle credited a restarted edge with its predecessor's allowance if no ledger was up to hear its request (3587).
 - The sum of an edge's directives read its predecessor's on the new incarnation's clock (822 and four others).

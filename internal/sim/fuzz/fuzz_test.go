@@ -17,6 +17,8 @@ var failedSeeds = []uint64{
 	317, 348, 363, 369, 394, 395,
 	// The echo of a fast clock made an old measurement look fresh.
 	75201,
+	// Two overlapping delays of player reports outlasted the faults, and the late reports used tokens.
+	74541, 78099,
 	// A clock offset near the limit left links unusable.
 	508, 867, 1946, 1950, 14462, 17301,
 	// A node learned late that its clock was wrong, or kept it because of the pop-agents' offset.

@@ -4,7 +4,10 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/topology"
 )
 
 const (
@@ -23,7 +26,10 @@ type tokenCounts struct {
 type popTokens struct {
 	advertCount                  int
 	lowestHeadroom, arrivalCount int64
-	byEdge                       map[*cluster.Process]*tokenCounts
+	// discardedCount counts the tokens spent on reports that a fault delayed beyond the reply timeout. No arrival
+	// follows, but an edge cannot know that.
+	discardedCount int64
+	byEdge         map[*cluster.Process]*tokenCounts
 	// mostHeldCount is the highest number of tokens that the edges held at once in the last 2 s.
 	mostHeldCount int64
 }
@@ -37,6 +43,16 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) {
 		if id, isPop := o.topology.FindPop(record.Pop); isPop && clock.Millis(record.TimeMs) >= deadline-tokenMemory {
 			pops[id].observeRecord(record)
+		}
+	})
+	o.simulation.OnReply = append(o.simulation.OnReply, func(exchange *engine.Exchange) {
+		if exchange.HandledAt < deadline-tokenMemory || exchange.RequestDelay <= player.ReplyTimeout {
+			return
+		}
+		for _, directive := range exchange.Directives {
+			if directive.MoveTo != topology.NoPop {
+				pops[directive.MoveTo].discardedCount++
+			}
 		}
 	})
 	c.AddInterceptor(func(m *cluster.Message) {
@@ -56,7 +72,7 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 	})
 	c.Schedule(deadline, func() {
 		for id, pop := range pops {
-			freeCount := pop.lowestHeadroom - pop.arrivalCount
+			freeCount := pop.lowestHeadroom - pop.arrivalCount - pop.discardedCount
 			if freeCount >= minFreeCount && float64(pop.mostHeldCount) < minHeldShare*float64(freeCount) {
 				o.result.AddViolation(Liveness, "at %d ms, %s has headroom for %d viewers, and the edges hold %d tokens",
 					deadline, o.topology.Pops[id].Name, freeCount, pop.mostHeldCount)

@@ -127,3 +127,18 @@ func TestDelayedMessagesOfAnOldGenerationDoNotStopCommits(t *testing.T) {
 		t.Errorf("the shard had no fresh batch for %d ms", gap)
 	}
 }
+
+func TestTokensSpentOnLateReportsAreNotReportedAsStranded(t *testing.T) {
+	t.Parallel()
+	world := newScenario(42 * time.Second)
+	world.Audience.PeakViewers, world.Cluster.Shards, world.Topology.Regions = 500, 1, 1
+	s := startSystem(t, world, engine.Options{})
+	// Joiners repeat their first request until 20 s, and all these requests arrive between 31 s and 40 s.
+	s.OnRequest = append(s.OnRequest, func(exchange *engine.Exchange) {
+		if exchange.SentAt > 3*second && exchange.SentAt < 20*second {
+			exchange.RequestDelay = 30*second + exchange.SentAt/2 - exchange.SentAt
+		}
+	})
+	s.oracle.ExpectRecovery(20 * second)
+	s.requirePromises()
+}
