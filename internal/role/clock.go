@@ -51,7 +51,8 @@ func (n *Node) needsClockReset() bool {
 	if magnitude < minResetError {
 		return false
 	}
-	if agent, isAgent := n.core.(*popagent.Agent); isAgent && agent.WouldBeInStep(n.now, systemError) {
+	agent, isAgent := n.core.(*popagent.Agent)
+	if isAgent && agent.WouldBeInStep(n.now, systemError) {
 		return true
 	}
 	isAnyPeer := func(topology.NodeID) bool { return true }
@@ -66,7 +67,12 @@ func (n *Node) needsClockReset() bool {
 		}
 	}
 	// Two nodes that are each over half the limit from the others would find their link unusable only when they need it.
-	return magnitude >= clock.MaxSkew/4 && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAnyPeer) > 0
+	// Below that, the result varies with latency, which does not justify the 15 s that a pop-agent's restart costs.
+	minMagnitude := clock.MaxSkew / 4
+	if isAgent {
+		minMagnitude = clock.MaxSkew / 2
+	}
+	return magnitude >= minMagnitude && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAnyPeer) > 0
 }
 
 // updateEdgeClockStatus tells an edge whether a sibling may have a better clock. Nobody else can date the reports that
