@@ -73,6 +73,7 @@ below were first found by such seeds.
 | 81701 | A small cohort had no fresh decision for over 5 s after an edge's clock was corrected. | The edge had kept the sessions of a restarted sibling, as any isolated edge does. Their next reports echoed its wrong clock, so each needed two reports to be dated. Deciding at each tick only moved the failure to another cohort. | An isolated edge that is proven out of step with most peers, among them a sibling, redirects every session. |
 | 26369, 64838 | A restarted node's link stayed unusable while its predecessor's delayed messages arrived. | Each one replaced the successor's offset bounds and the header to echo. Asking for an immediate echo fixed 64838; the longer delays of 26369 were found next, and the fix below covers both. | Another incarnation replaces the known one only if its header echoes a later local time. Otherwise it gets a probe, which only a live one answers. |
 | 75201 | Freshness: a decision rested on measurements that were 18 s old. | Every node restarted with its clock 15.5 s ahead, and again once it was corrected. Players still echoed the fast clock's timestamps, which made measurements from 6.6 s look like 22.1 s. The edge checked only that the measurement was not in the future. | An echo that was ever in the future dates nothing. A measurement from before its echo counts only if this edge can have issued that echo. |
+| 50293 | A pop-agent with an offset of 69 ms restarted 11 s after the last fault, so no edge had tokens 10 s later. | With 35 to 55 ms of latency, the bounds of that offset only rarely reached 125 ms, the limit of the rule for 14462. | That rule restarts a pop-agent only for a difference of 125 ms or more, where jitter cannot change the result. |
 | A scripted test | With no controller, 21% of a region stalled when a PoP died, and recovery took 51 s. | Premium paths are barred without fresh leases, the standard ones were full, and only the planner made room. | The region's sessions step down one rung while any is stranded: 16 s, of which 14 s are the adverts' notice. |
 
 One more was found by reading, while fixing the ledger's clock: a shard renewed leases whose telemetry was in the future.
@@ -101,6 +102,11 @@ Each of these failed seeds without a bug in the product.
 - The simulator sampled a leader's clock error when it sent a summary request. A leader that never reached an aggregator
   had no sample, so its audit times stayed 398 s early and failed the fencing check (28333). The clock is now sampled at
   each tick of a leader. The check itself is unchanged.
+- In a 3-minute window, the check that money returns expected the cap's mean rate in the rest of the current window
+  (37576, 82459). Both seeds reset the meters near a restart of the whole cluster. The bytes before a reset are on no
+  counter and the edges' charges were lost, so the ledger has to keep the allowances as spent: it had counted 52% and 58% of the cap
+  after 44 and 65 s. After a meter reset, the check now looks at the next window, with the same threshold, as it does for all
+  windows of up to a minute. Runs without a reset are checked as before.
 - When every node has started with the same wrong clock, the pop-agents restart first and the rest follow, which cannot
   fit in 5 s. A plan with that fault gets 5 s more. Ending only that fault 5 s early was not enough, because the pop-agents may be
   down meanwhile.
@@ -108,4 +114,4 @@ Each of these failed seeds without a bug in the product.
 ## Limits
 
 A seed keeps its number but not its schedule when the generator or the product's timing changes. The list of failed
-seeds is therefore weak protection. So all but three of the bugs above (seeds 19, 3491 and 14462) also have a scripted test.
+seeds is therefore weak protection. So all but four of the bugs above (seeds 19, 3491, 14462 and 50293) also have a scripted test.

@@ -23,6 +23,10 @@ var failedSeeds = []uint64{
 	508, 867, 1946, 1950, 14462, 17301,
 	// A node learned late that its clock was wrong, or kept it because of the pop-agents' offset.
 	56362, 95904,
+	// Jitter restarted a pop-agent for a harmless offset.
+	50293,
+	// The liveness check of money expected a refund that a meter reset had made impossible.
+	37576, 82459,
 	// An edge with a wrong clock kept its sessions.
 	81701,
 	// Delayed headers of a dead incarnation displaced its successor's.

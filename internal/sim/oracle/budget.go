@@ -23,6 +23,9 @@ type budgetWatcher struct {
 	*Oracle
 	limit, billed money.Micros
 	edges         map[*cluster.Process]*edgeAccount
+	// meterEpochs has each PoP's last epoch. hasMeterReset is set once one has changed.
+	meterEpochs   map[uint32]uint64
+	hasMeterReset bool
 }
 
 type edgeAccount struct {
@@ -36,7 +39,10 @@ type edgeAccount struct {
 }
 
 func watchBudget(o *Oracle) *budgetWatcher {
-	w := &budgetWatcher{Oracle: o, limit: money.FromDollars(o.topology.Deployment.Budget.CapDollars), edges: map[*cluster.Process]*edgeAccount{}}
+	w := &budgetWatcher{
+		Oracle: o, limit: money.FromDollars(o.topology.Deployment.Budget.CapDollars),
+		edges: map[*cluster.Process]*edgeAccount{}, meterEpochs: map[uint32]uint64{},
+	}
 	c := o.simulation.Cluster
 	for _, edge := range c.ListProcesses(config.RoleEdge) {
 		w.edges[edge] = &edgeAccount{issued: map[uint64]issuedDirective{}}
@@ -58,6 +64,11 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 	case *message.Allowance:
 		if account := w.edges[m.To]; !m.IsLost {
 			account.inFlight = append(account.inFlight, *m)
+		}
+	case *message.MeterReadings:
+		for _, reading := range payload.Readings {
+			epoch, isKnown := w.meterEpochs[reading.Pop]
+			w.meterEpochs[reading.Pop], w.hasMeterReset = reading.MeterEpoch, w.hasMeterReset || isKnown && epoch != reading.MeterEpoch
 		}
 	}
 }
@@ -111,10 +122,14 @@ func (w *budgetWatcher) checkCommitments() {
 }
 
 // checkMoneyIsInUse checks that the edges' allowances cover their demand, as far as the cap can. It looks at the next
-// window if that is near, because the current one may be spent.
+// window if that is near, because the current one may be spent. It also does after a meter reset, which makes the
+// ledger's upper bound of the unmetered spend final.
 func (w *budgetWatcher) checkMoneyIsInUse() {
 	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
 	start, duration := min(now-now%length+length, now+clock.Minute), min(length, clock.Minute)
+	if w.hasMeterReset {
+		start = now - now%length + length
+	}
 	var demand money.Micros
 	for _, edge := range w.simulation.Cluster.ListProcesses(config.RoleEdge) {
 		account := w.edges[edge]
