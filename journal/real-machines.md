@@ -1,0 +1,29 @@
+# Runs on real machines
+
+## Problem
+
+One machine hides cross-site latency, silent partitions, real power loss and costs that grow with the number of peers. The runs
+below used virtual machines whose traffic goes through tunnels on their own cores, and whose speeds differ by up to a factor
+of 2. The scenarios are in `scenarios/machines/`, and the figures that still hold are in `docs/performance.md`.
+
+## Runs, in order
+
+| Machines | Run | Commit | Outcome |
+|---|---|---|---|
+| 23 | 1 million viewers, 3 minutes, no fault | before 13a694a | Worked at the first attempt. p99 latency 1,542 ms. |
+| 23 | `random-faults` | 13a694a | No result: the load generator's machine disappeared after about 29 minutes, with the PoPs' record. A machine that ran only `steer sim` disappeared too, and the generator stayed under 1 GiB in the repeat, so memory is an unlikely cause. |
+| 19 | `soak` | 13a694a | No violation. The control plane's memory was flat. The generator's grew from 4.2 to 10.4 GiB and stayed there. |
+| 50 | `kiwara` | 9f10a05 | No violation. Each pop-agent used 100 MiB, twice as much as on one machine. |
+| 200 | `site-loss` | 32f9afd | No violation and few stalls, but the bitrate fell from 4,136 to 730 kbit/s in the window's last two minutes. |
+| 23 | `random-faults`, again | de32ddf | No violation. |
+
+## What they found
+
+- **gRPC kept the first 256 KiB of each stream for replay**, which cost 1 to 3 MB per peer and would have been about 1 GB on a
+  ledger with 1,000 peers. The pop-agents' size showed it. See [transport.md](transport.md).
+- **A lost site starved the window's end.** Its pop-agents died with its edges, so the dead edges' allowances could not be checked
+  against any meter, and the same viewers were paid for twice. Losing either role alone does not do this. The summary's
+  mean bitrate of 4,246 kbit/s hid it; only the time series showed it. See [site-loss.md](site-loss.md). The fix was measured in
+  simulation, and this run was not repeated.
+- **Catch-up is the controllers' peak.** In the fault run the five controllers' peaks summed to 2,682 MiB against a usual 500.
+  Two of them refilled empty disks, which is the likely cause; it was not profiled.
