@@ -111,6 +111,16 @@ Each of these failed seeds without a bug in the product.
   fit in 5 s. A plan with that fault gets 5 s more. Ending only that fault 5 s early was not enough, because the pop-agents may be
   down meanwhile.
 
+## Campaigns
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| cc0f01a | 40,001 to 100,000 | 7 |
+| Between it and 25576c1 | 1 to 40,000, and about 21,000 runs of the seeds with two or more clock steps | 5 more |
+| 25576c1 | 1 to 100,000 | 0 |
+
+About a tenth of the seeds have two or more clock steps, and most failures were among them, so they are the ones to run first.
+
 ## Limits
 
 A seed keeps its number but not its schedule when the generator or the product's timing changes. The list of failed
