@@ -27,7 +27,7 @@ type Plan struct {
 	Faults          []Fault
 	// HealedAt is when the last fault and the last event have ended.
 	HealedAt clock.Millis
-	// ResetTime is how much later the recovery starts.
+	// ResetTime is how much later fresh decisions are due.
 	ResetTime clock.Millis
 }
 

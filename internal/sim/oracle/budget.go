@@ -23,9 +23,9 @@ type budgetWatcher struct {
 	*Oracle
 	limit, billed money.Micros
 	edges         map[*cluster.Process]*edgeAccount
-	// meterEpochs has each PoP's last epoch. hasMeterReset is set once one has changed.
-	meterEpochs   map[uint32]uint64
-	hasMeterReset bool
+	// meterEpochs has each PoP's last epoch. meterResetAt is when one last changed.
+	meterEpochs  map[uint32]uint64
+	meterResetAt clock.Millis
 }
 
 type edgeAccount struct {
@@ -41,7 +41,7 @@ type edgeAccount struct {
 func watchBudget(o *Oracle) *budgetWatcher {
 	w := &budgetWatcher{
 		Oracle: o, limit: money.FromDollars(o.topology.Deployment.Budget.CapDollars),
-		edges: map[*cluster.Process]*edgeAccount{}, meterEpochs: map[uint32]uint64{},
+		edges: map[*cluster.Process]*edgeAccount{}, meterEpochs: map[uint32]uint64{}, meterResetAt: never,
 	}
 	c := o.simulation.Cluster
 	for _, edge := range c.ListProcesses(config.RoleEdge) {
@@ -67,8 +67,10 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 		}
 	case *message.MeterReadings:
 		for _, reading := range payload.Readings {
-			epoch, isKnown := w.meterEpochs[reading.Pop]
-			w.meterEpochs[reading.Pop], w.hasMeterReset = reading.MeterEpoch, w.hasMeterReset || isKnown && epoch != reading.MeterEpoch
+			if epoch, isKnown := w.meterEpochs[reading.Pop]; isKnown && epoch != reading.MeterEpoch {
+				w.meterResetAt = m.SentAt
+			}
+			w.meterEpochs[reading.Pop] = reading.MeterEpoch
 		}
 	}
 }
@@ -122,12 +124,12 @@ func (w *budgetWatcher) checkCommitments() {
 }
 
 // checkMoneyIsInUse checks that the edges' allowances cover their demand, as far as the cap can. It looks at the next
-// window if that is near, because the current one may be spent. It also does after a meter reset, which makes the
-// ledger's upper bound of the unmetered spend final.
+// window if that is near, because the current one may be spent. It also does after a meter reset in the current
+// window, which makes the ledger's upper bound of the unmetered spend final.
 func (w *budgetWatcher) checkMoneyIsInUse() {
 	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
 	start, duration := min(now-now%length+length, now+clock.Minute), min(length, clock.Minute)
-	if w.hasMeterReset {
+	if w.meterResetAt >= now-now%length {
 		start = now - now%length + length
 	}
 	var demand money.Micros

@@ -19,7 +19,12 @@ const (
 // ExpectRecovery checks liveness after healedAt, when the last fault and the last event end. The scenario must last
 // at least RecoveryTimeout longer.
 func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
-	o.expectFreshDecisions(healedAt)
+	o.ExpectDelayedRecovery(healedAt, 0)
+}
+
+// ExpectDelayedRecovery is ExpectRecovery, with the check of fresh decisions postponed by decisionDelay.
+func (o *Oracle) ExpectDelayedRecovery(healedAt, decisionDelay clock.Millis) {
+	o.expectFreshDecisions(healedAt + decisionDelay)
 	deadline := healedAt + RecoveryTimeout - clock.Second
 	o.expectTokens(deadline)
 	o.simulation.Cluster.Schedule(deadline, o.budget.checkMoneyIsInUse)
