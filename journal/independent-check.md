@@ -110,7 +110,46 @@ commit `b286e90`. No check of a safety promise in the checker was loosened. Thes
 | `3d53075` | Decision latency leaves out the shutdown | Not rerun | Left; no player is affected |
 
 `de32ddf` replaced a test of buffer fills that could not fail; the removed test still passes. For finding 3, this check gave
-the edges of `TestHazard16…` and `TestExpiredTokensAreNotSpent` an allowance, with the same assertions. Nobody else has reviewed that.
+the edges of `TestHazard16…` and `TestExpiredTokensAreNotSpent` an allowance, with the same assertions.
 
 The plant's downloads, fair share, adverts, arrivals and player rules match the scenario format. Its one change of behavior,
 `62f1b0c`, times a segment to its last byte. That is the stated rule, and it raised the static policy's stalls.
+
+## Second check, after the last fixes
+
+Another model that had written none of the product repeated the recording at `25576c1`, with
+`-seed 41 -faults 7m -viewers 10000`. No promise was broken, and each check failed on its altered record.
+
+| What | Count | Result |
+|---|---|---|
+| Faults | 234, and 3 restarts of every node | |
+| Player requests | 2.47 million | |
+| Arrivals, in windows from each millisecond | 46,871 in 3.0 million | None over; the fullest at 1.00 |
+| Budget windows | 17 | At most 0.71 of the cap |
+| Raises and moves to premium | 122,970 | On measurements of at most 10.8 s; 401,590 replies went to stale cohorts |
+| Applied batches and leases | 5,405 in 104 epochs | All in order, and all leases in all logs |
+| Acknowledged changes, and reads | 178, and 207 | None lost or stale |
+| From the last fault to fresh batches at all edges | | 0.9 s |
+
+It also reviewed the changes that authors had made to a check after it failed. Nine of the planted bugs, those nearest to these
+checks, were rerun and found.
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|
+| Tokens spent on late reports | The injector was: two delays outlast the last fault. With their sum limited, the old check passes 74541 and 78099. | Yes. A planted token leak fails the same 2 of 58 other seeds with two such faults. |
+| Money after a meter reset | Yes, unmetered spend cannot be refunded. | It also applied after a reset in an earlier window. **Tightened** to the current window, which passes all 1,300 seeds up to 175,335 that have a reset and a 3-minute window. A planted leak fails the same 5 of 40 seeds as with the original check. |
+| 5 s more after a wrong clock on all nodes | Yes, without it 10 of 500 such seeds fail. | It also moved the 21 s limit for tokens, money and replicas. **Tightened** to fresh decisions only, which passes all 3,700 such seeds up to 101,203. It still applies if the fault ends early or restarts no node. |
+| A leader's clock is sampled at each tick | Yes, 28333 fails again with the old sampling, at negative times. | Yes. A leader that does not wait fails the same 2 of 600 seeds, which is a thin margin for a test of 1,000. |
+| A waiting joiner's report is a measurement | Yes. | Yes. Forwarding every waiting joiner again fails 5 of 10 of that bug's seeds. |
+| Readiness 0.5 s before the deadline | Yes, 3227 fails again in a leadership transfer. | Weaker than needed: it excuses any unready state, not only a missing leader. Left: the stricter form passes 3,000 seeds, too few to show that it would pass 100,000. |
+| The reserve for buffers counts as money in use | Yes. | Looser for short windows, as noted above. The planted leak is found at seed 17. |
+| Delays end with the last fault; a dead incarnation's allowance and directives do not count | Yes, by reading. | Yes. Two planted bugs in allowances are found, at seeds 1 and 22. |
+| An allowance in `TestHazard16…` and `TestExpiredTokensAreNotSpent` | Yes. Without it, the second passes even if tokens never expire. | Yes, each fails without its guard. |
+
+The plant's resending of a refused join (`9155ba5`) **departs from the original player rule**, under which a joiner asks again only at its next
+report. It models the shipped load balancer, `docs/scenarios.md` states it, and it favors steer when an edge is down. On
+`bench/failover` with 30,000 viewers, seeds 1 to 3 have stall ratios of 3.0e-6, 9.0e-7 and 8.5e-7 with it, and 8.5e-6, 5.6e-6 and 4.1e-6
+without. The figures for edge failures and rolling restarts therefore assume a balancer. The nine reference scenarios have no edge fault, and gave the same stall ratio and bitrate either way, with 10,000 viewers (`herd`: 30,000).
+
+`docs/guarantees.md` stated only the first of the four open cases above, and now states all. Two of them are exceptions to
+the freshness promise under default settings. They are still neither reproduced nor fixed.
