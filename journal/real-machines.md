@@ -16,6 +16,8 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
 | 50 | `kiwara` | 9f10a05 | No violation. Each pop-agent used 100 MiB, twice as much as on one machine. |
 | 200 | `site-loss` | 32f9afd | No violation and few stalls, but the bitrate fell from 4,136 to 730 kbit/s in the window's last two minutes. |
 | 23 | `random-faults`, again | de32ddf | No violation. |
+| 1,000 | `sixty-million` | 10f5414 | No violation at the first attempt. 95.6 cores; `merge` took 63 s. |
+| 16 | `report-flood` with 4 million viewers | 25576c1 | Invalid: the generator fell 3.8 s behind. p99 latency 4,364 ms, and 0.7% stalled. Not diagnosed. |
 
 ## What they found
 
@@ -27,3 +29,10 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
   simulation, and this run was not repeated.
 - **Catch-up is the controllers' peak.** In the fault run the five controllers' peaks summed to 2,682 MiB against a usual 500.
   Two of them refilled empty disks, which is the likely cause; it was not profiled.
+- **Two edges per region are too few for a mass failure.** The 1,000-machine run killed every tenth control-plane machine. Each site had
+  170, so the kills hit the same positions in all three, and placement gives a region the edges at equal positions: 11 regions lost
+  all their edges, against about 3 for independent kills. 132 PoPs lost both pop-agents. Stalls grew steadily to 0.2%, as joiners
+  who wait would make them, and the bitrate sagged from 4,500 to 2,700 kbit/s, as dead edges beside unmetered PoPs do in simulation.
+  Neither cause was confirmed from the logs.
+- **The 60-million scenario has a region skew of 0.7, not 1.** With 1, the largest region's aggregator would take 4.8 million events a
+  second, which extrapolates to 0.55 cores. A region cannot yet be split over aggregators.
