@@ -80,3 +80,9 @@ A synthetic history of the size expected from 60 million viewers in 6 minutes (4
 and 4.3 GiB on 8 threads of a busy machine. Decoding known scalar fields without reflection cut a 3-million-record file from 14.5 to
 4.9 CPU-seconds (three alternating runs). Readers also pass 1,024 records per lock, which a single file does not exercise.
 With both changes the large history took 30 s, 71 CPU-seconds and 3.8 GiB, in one run at a somewhat lower load.
+
+## The join resend is optional
+
+The resend of a refused join was first part of every scenario. An independent review found that it changed the player model in steer's
+favor: `bench/failover` stalled 3 to 6 times less with it. It is now `player.load_balancer`, off by default. The fault simulation and the
+rolling-restart tests turn it on, so their workloads are unchanged.

@@ -45,6 +45,7 @@ type operation struct {
 // playOperation performs operate during an incident, and returns the result if no promise was broken.
 func playOperation(t *testing.T, binary string, faults []scenario.Fault, operate func(operation)) *Result {
 	s := BuildBenchmark(operationsDuration)
+	s.Player.LoadBalancer = true
 	s.Audience.PeakViewers, s.Warmup, s.Faults = *viewerCount, 10*time.Second, faults
 	s.Topology.Regions, s.Topology.ISPsPerRegion = 4, 10
 	if !*hasIncident {

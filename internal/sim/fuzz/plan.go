@@ -102,7 +102,7 @@ func (p *Plan) moveToEndOfLongWindow(g generator) {
 
 func (g generator) drawScenario(duration clock.Millis) *scenario.Scenario {
 	s := scenario.Default()
-	s.Duration, s.Warmup = duration.Duration(), 0
+	s.Duration, s.Warmup, s.Player.LoadBalancer = duration.Duration(), 0, true
 	t := &s.Topology
 	t.Regions, t.ISPsPerRegion, t.RampLimit = selectOne(g, 1, 1, 1, 2, 2, 3), 1+g.IntN(2), selectOne(g, 0.1, 0.25, 0.25)
 	t.DeviceClasses = []scenario.DeviceClass{t.DeviceClasses[0], t.DeviceClasses[3]}

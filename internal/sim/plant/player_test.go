@@ -180,15 +180,17 @@ events:
 
 func TestRefusedOrDeclinedJoinIsResentOncePerReport(t *testing.T) {
 	for name, test := range map[string]struct {
-		isRefused, useSibling bool
-		expectedGaps          [3]clock.Millis
+		hasBalancer, isRefused, useSibling bool
+		expectedGaps                       [3]clock.Millis
 	}{
-		"Refused":  {true, false, [3]clock.Millis{100, 2000, 100}},
-		"Declined": {false, true, [3]clock.Millis{100, 2000, 100}},
-		"Waiting":  {false, false, [3]clock.Millis{2000, 2000, 2000}},
+		"NoBalancer": {false, true, false, [3]clock.Millis{2000, 2000, 2000}},
+		"Refused":    {true, true, false, [3]clock.Millis{100, 2000, 100}},
+		"Declined":   {true, false, true, [3]clock.Millis{100, 2000, 100}},
+		"Waiting":    {true, false, false, [3]clock.Millis{2000, 2000, 2000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _ := newSingleViewer(t, "cluster: {edges: 2}")
+			f.world.Scenario.Player.LoadBalancer = test.hasBalancer
 			f.audience.partitions[0].removeViewer(0)
 			f.audience.partitions[0].addJoiner(0)
 			var gaps []clock.Millis

@@ -173,7 +173,7 @@ func (p *partition) takeReplies(now clock.Millis) {
 			} else {
 				p.leaveEdge(s, batch.edgeIndex)
 			}
-			if batch.Reports[offset].Path == topology.NoPop {
+			if batch.Reports[offset].Path == topology.NoPop && p.world.Scenario.Player.LoadBalancer {
 				p.resendJoin(index, !isLate && s.edge != batch.edgeIndex)
 			}
 		}

@@ -42,7 +42,7 @@ func TestRollingRestartOfEdgesMakesNoJoinerWait(t *testing.T) {
 	t.Parallel()
 	world := newScenario(time.Minute)
 	world.Warmup, world.Budget.Window, world.Topology.Regions = 10*time.Second, 10*time.Minute, 4
-	world.Cluster.Edges, world.Cluster.Shards = 4, 4
+	world.Cluster.Edges, world.Cluster.Shards, world.Player.LoadBalancer = 4, 4, true
 	world.Audience.PeakViewers, world.Audience.MeanSession = 20_000, 10*time.Minute
 	s := startSystem(t, world, engine.Options{})
 	s.RunUntil(10 * second)
