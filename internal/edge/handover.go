@@ -13,6 +13,8 @@ import (
 const (
 	// drainTimeout is how long a draining edge waits for its siblings' allowances. A grant takes two or three ledger rounds.
 	drainTimeout = 4 * clock.Second
+	// drainMargin allows for players that report late.
+	drainMargin = clock.Second / 2
 	// startTimeout is how long a starting edge waits for its own allowance.
 	startTimeout = 5 * clock.Second
 	// returnPeriod is how long after its start an edge requests money for the sessions that may return to it.
@@ -25,6 +27,8 @@ type handover struct {
 	isStarting, isDraining bool
 	isRedirecting          bool
 	drainingSince          clock.Millis
+	// redirectingSince is the time since which a draining edge redirects, or 0.
+	redirectingSince clock.Millis
 	// ownDemand is the edge's demand before the sessions that it expects.
 	ownDemand escrow.Demand
 	// sessionCounts is indexed by RegionID.
@@ -37,12 +41,17 @@ type handoverReport struct {
 	share, spare           escrow.Demand
 }
 
-// Drain asks the siblings to request money for the edge's sessions, ahead of a shutdown. Once they have it, or after
-// drainTimeout, NeedsSibling is true and every directive sends its player to a sibling. Further calls do nothing.
-func (e *Edge) Drain(now clock.Millis) {
-	if h := &e.siblings.handover; !h.isDraining {
+// HandOver asks the siblings to request money for the edge's sessions, ahead of a shutdown. Once they have it, or after
+// drainTimeout, NeedsSibling is true and every directive sends its player to a sibling. It returns true once each
+// player has had a report interval in which to be redirected.
+func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
+	h := &e.siblings.handover
+	if !h.isDraining {
 		h.isDraining, h.drainingSince, e.siblings.sentAt = true, now, 0
 	}
+	trackSince(&h.redirectingSince, now, e.NeedsSibling(now))
+	interval := clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
+	return h.redirectingSince != 0 && (e.sessions.count == 0 || now-h.redirectingSince >= interval+drainMargin)
 }
 
 // isAvailable reports whether the sibling takes sessions.

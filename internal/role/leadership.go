@@ -9,13 +9,6 @@ import (
 // replicatedCore is the core of a controller or ledger.
 type replicatedCore interface{ GetHost() *replica.Host }
 
-// Resign makes a controller or ledger transfer its leaderships, before it stops.
-func (n *Node) Resign() {
-	if core, isReplicated := n.core.(replicatedCore); isReplicated {
-		core.GetHost().Resign(n.now)
-	}
-}
-
 // ListLedGroups returns the shards that a controller leads, or group 0 on the ledger's leader.
 func (n *Node) ListLedGroups() []topology.ShardID {
 	core, isReplicated := n.core.(replicatedCore)

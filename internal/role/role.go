@@ -65,6 +65,8 @@ type Node struct {
 	pollCount uint64
 	// firstAgentIndex selects the pop-agents to probe, modulo their number.
 	firstAgentIndex uint64
+	// resignedAt is when a controller or ledger began to hand over, or 0.
+	resignedAt clock.Millis
 	// restartErr makes Flush terminate the process.
 	restartErr error
 	operatorState

@@ -25,6 +25,14 @@ func InjectEach(targets []*Process, inject func(*Process) (undo func())) (undo f
 // Kill is SIGKILL. The process restarts with everything that it had written.
 func (p *Process) Kill() (undo func()) { return p.KillWithDisk(p.disk.Copy()) }
 
+// Terminate is SIGTERM: the process hands over its work and exits. It restarts RestartDelay later, or once undo has
+// been called if that is later.
+func (p *Process) Terminate() (undo func()) {
+	p.isStopping = p.node != nil
+	p.terminateCount++
+	return func() { p.terminateCount-- }
+}
+
 // CutPower is Kill, and drops some or all unsynced writes.
 func (p *Process) CutPower() (undo func()) {
 	return p.KillWithDisk(p.disk.CopyAfterPowerLoss(p.random.Uint64()))

@@ -51,10 +51,13 @@ type Process struct {
 	log                *processLog
 	exitErr            error
 	killCount          int
+	terminateCount     int
 	pauseCount         int
 	fullDiskCount      int
 	syncLatency        clock.Millis
 	syncCountBeforeRun int
+	// isStopping is set from SIGTERM until the exit, and hasHandedOver in the last run before it.
+	isStopping, hasHandedOver bool
 	// diskAfterPowerLoss is set at the instant of a scheduled power loss.
 	diskAfterPowerLoss *disk.Disk
 }
@@ -144,7 +147,8 @@ func (p *Process) computeSyncTime() clock.Millis {
 }
 
 func (p *Process) isRunnable(now clock.Millis) bool {
-	return p.killCount == 0 && p.pauseCount == 0 && now >= p.busyUntil && (p.node == nil || len(p.inbox) > 0 || now >= p.tickAt)
+	return p.killCount == 0 && p.pauseCount == 0 && now >= p.busyUntil &&
+		(p.node == nil && p.terminateCount == 0 || p.node != nil && (len(p.inbox) > 0 || now >= p.tickAt))
 }
 
 // run executes one quantum, and terminates the process after an error, a panic or a scheduled power loss.
@@ -159,6 +163,9 @@ func (p *Process) run() {
 		p.log.write(slog.LevelError, "process exited", slog.Any("error", err))
 		p.terminate(p.disk.Copy())
 		p.exitErr = err
+		p.busyUntil += RestartDelay
+	} else if p.hasHandedOver {
+		p.terminate(p.disk.Copy())
 		p.busyUntil += RestartDelay
 	}
 }
@@ -198,11 +205,13 @@ func (p *Process) runNode() error {
 func (p *Process) tick() {
 	p.tickAt = p.cluster.now + node.TickInterval
 	p.node.Tick()
+	p.hasHandedOver = p.isStopping && p.node.HandOver()
 }
 
 // terminate ends the node abruptly, and leaves survivingDisk for the next start.
 func (p *Process) terminate(survivingDisk *disk.Disk) {
 	p.node, p.disk, p.diskAfterPowerLoss = nil, survivingDisk, nil
+	p.isStopping, p.hasHandedOver = false, false
 	for _, pending := range p.inbox {
 		if pending.call != nil {
 			pending.call.Refuse()

@@ -4,38 +4,23 @@ import (
 	"testing"
 	"time"
 
-	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/edge"
-	"kiwara.example/steer/internal/role"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/plant"
 	"kiwara.example/steer/internal/topology"
 )
 
-// restartEdge does what the host does on SIGTERM, and returns once the next incarnation takes sessions.
-func (s *system) restartEdge(p *cluster.Process) {
-	waitForRedirection := func(expected bool, prepare func(*edge.Edge, clock.Millis)) {
-		deadline, isRedirecting := s.Cluster.Now()+10*second, !expected
-		for isRedirecting != expected {
-			if s.Cluster.Now() > deadline {
-				s.t.Fatalf("NeedsSibling of %s is not %t after 10 s", p, expected)
-			}
-			p.Submit(cluster.CallFunc(func(now clock.Millis, n *role.Node) {
-				core := n.Core().(*edge.Edge)
-				prepare(core, now)
-				isRedirecting = core.NeedsSibling(now)
-			}))
-			s.RunUntil(s.Cluster.Now() + plant.StepMs)
+// restartGracefully sends p SIGTERM, and returns once its next incarnation is ready.
+func (s *system) restartGracefully(p *cluster.Process) {
+	previous, deadline := p.GetNode(), s.Cluster.Now()+30*second
+	p.Terminate()()
+	for n := previous; n == previous || n == nil || n.GetStatus() == nil || n.GetStatus().UnreadyReason != ""; n = p.GetNode() {
+		if s.Cluster.Now() > deadline {
+			s.t.Fatalf("%s is not ready 30 s after SIGTERM", p)
 		}
+		s.RunUntil(s.Cluster.Now() + plant.StepMs)
 	}
-	waitForRedirection(true, (*edge.Edge).Drain)
-	s.RunUntil(s.Cluster.Now() + 5*second/2)
-	start := p.Kill()
-	s.RunUntil(s.Cluster.Now() + cluster.RestartDelay)
-	start()
-	waitForRedirection(false, func(*edge.Edge, clock.Millis) {})
 }
 
 func TestRollingRestartOfEdgesMakesNoJoinerWait(t *testing.T) {
@@ -59,7 +44,7 @@ func TestRollingRestartOfEdgesMakesNoJoinerWait(t *testing.T) {
 		}
 	})
 	for _, p := range s.Cluster.ListProcesses(config.RoleEdge) {
-		s.restartEdge(p)
+		s.restartGracefully(p)
 		s.RunUntil(s.Cluster.Now() + 3*second)
 	}
 	// One joiner that waits a report interval adds about 4e-7.
