@@ -108,6 +108,53 @@ func (x *LinkHeader) GetReplyRequested() bool {
 	return false
 }
 
+// ClockCorrection says that a pop-agent is about to restart, because its PoPs agree with its system clock and not with its
+// steady clock.
+type ClockCorrection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// step_ms is the system clock minus the steady clock.
+	StepMs        int64 `protobuf:"varint,1,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockCorrection) Reset() {
+	*x = ClockCorrection{}
+	mi := &file_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockCorrection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockCorrection) ProtoMessage() {}
+
+func (x *ClockCorrection) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockCorrection.ProtoReflect.Descriptor instead.
+func (*ClockCorrection) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockCorrection) GetStepMs() int64 {
+	if x != nil {
+		return x.StepMs
+	}
+	return 0
+}
+
 var File_link_proto protoreflect.FileDescriptor
 
 const file_link_proto_rawDesc = "" +
@@ -122,7 +169,9 @@ const file_link_proto_rawDesc = "" +
 	"\x10echo_incarnation\x18\x03 \x01(\x06R\x0fechoIncarnation\x12%\n" +
 	"\x0fecho_sent_at_ms\x18\x04 \x01(\x03R\fechoSentAtMs\x12-\n" +
 	"\x13echo_received_at_ms\x18\x05 \x01(\x03R\x10echoReceivedAtMs\x12'\n" +
-	"\x0freply_requested\x18\x06 \x01(\bR\x0ereplyRequestedB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\x0freply_requested\x18\x06 \x01(\bR\x0ereplyRequested\"*\n" +
+	"\x0fClockCorrection\x12\x17\n" +
+	"\astep_ms\x18\x01 \x01(\x03R\x06stepMsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
@@ -136,9 +185,10 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_link_proto_goTypes = []any{
-	(*LinkHeader)(nil), // 0: steer.LinkHeader
+	(*LinkHeader)(nil),      // 0: steer.LinkHeader
+	(*ClockCorrection)(nil), // 1: steer.ClockCorrection
 }
 var file_link_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -159,7 +209,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

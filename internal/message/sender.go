@@ -15,7 +15,7 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RoleAggregator
 	case *Batch, *SummaryRequest, *CapacityBids, *SpendBid:
 		return sender == config.RoleController
-	case *TokenGrants, *CapacityShares, *MeterReadings:
+	case *TokenGrants, *CapacityShares, *MeterReadings, *ClockCorrection:
 		return sender == config.RolePopAgent
 	case *Allowance, *SpendPrice, *Settings:
 		return sender == config.RoleLedger

@@ -4,6 +4,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/popagent"
 	"kiwara.example/steer/internal/topology"
 )
@@ -29,31 +30,74 @@ const (
 	maxAgentError = clock.Second
 	// probedAgentCount is the number of pop-agents with which a node compares its two clocks.
 	probedAgentCount = 3
+	// announcementTime is how long a pop-agent keeps running after it has sent a ClockCorrection. It covers a handshake.
+	announcementTime = clock.MaxSkew
 )
+
+// clockCheck is the state of the comparison of the node's two clocks.
+type clockCheck struct {
+	// firstAgentIndex selects the pop-agents to probe, modulo their number.
+	firstAgentIndex uint64
+	// probedError is the system clock's error at probedAt, when the node last probed them.
+	probedAt, probedError clock.Millis
+	// correctionSentAt is when a pop-agent sent its ClockCorrection, or 0.
+	correctionSentAt clock.Millis
+}
+
+// checkClock makes the node restart if that would anchor a better clock. A pop-agent whose PoPs have proven its clock
+// wrong first tells all nodes, so that those with the same error restart with it instead of after it.
+func (n *Node) checkClock() {
+	n.probePopAgents()
+	agent, isAgent := n.core.(*popagent.Agent)
+	switch systemError := n.clock.SystemError(); {
+	case n.correctionSentAt != 0:
+		if n.now-n.correctionSentAt >= announcementTime {
+			n.restartErr = ErrClockReset
+		}
+	case isAgent && max(systemError, -systemError) >= minResetError && agent.WouldBeInStep(n.now, systemError):
+		n.correctionSentAt = n.now
+		correction := &message.ClockCorrection{StepMs: int64(systemError)}
+		for _, peer := range n.settings.Topology.Deployment.Nodes {
+			if id := topology.NodeID(peer.Name); id != n.self {
+				n.Send(id, correction)
+			}
+		}
+	case n.needsClockReset():
+		n.restartErr = ErrClockReset
+	}
+}
+
+// followClockCorrection makes the node restart if only its system clock agrees with the sender's next steady clock. The
+// link has proven that their current steady clocks agree.
+func (n *Node) followClockCorrection(correction *message.ClockCorrection) {
+	step := clock.Millis(correction.StepMs)
+	if difference := n.clock.SystemError() - step; n.correctionSentAt == 0 && max(step, -step) > 2*clock.MaxSkew && max(difference, -difference) <= clock.MaxSkew {
+		n.restartErr = ErrClockReset
+	}
+}
 
 // probePopAgents measures the clocks of some pop-agents while the node's two clocks disagree. Aggregators and
 // followers exchange no other messages with them.
 func (n *Node) probePopAgents() {
-	if systemError := n.clock.SystemError(); n.role == config.RolePopAgent || max(systemError, -systemError) <= clock.MaxSkew/2 {
+	systemError := n.clock.SystemError()
+	hasStepped := max(systemError-n.probedError, n.probedError-systemError) > clock.MaxSkew/2
+	if n.role == config.RolePopAgent || max(systemError, -systemError) <= clock.MaxSkew/2 || !hasStepped && n.now-n.probedAt < pollInterval {
 		return
 	}
+	n.probedAt, n.probedError = n.now, systemError
 	agents := n.settings.Topology.ListNodes(config.RolePopAgent)
 	for index := range uint64(min(probedAgentCount, len(agents))) {
 		n.links.SendProbe(n.now, agents[(n.firstAgentIndex+index)%uint64(len(agents))])
 	}
 }
 
-// needsClockReset reports whether a restart would anchor a better clock. The PoPs' clocks decide the bill, so they
-// outrank a pop-agent's peers, and pop-agents outrank other peers. They prevent a restart only beyond maxAgentError.
+// needsClockReset reports whether a restart would anchor a better clock. The PoPs' clocks decide the bill, so
+// pop-agents outrank other peers. They prevent a restart only beyond maxAgentError.
 func (n *Node) needsClockReset() bool {
 	systemError := n.clock.SystemError()
 	magnitude := max(systemError, -systemError)
 	if magnitude < minResetError {
 		return false
-	}
-	agent, isAgent := n.core.(*popagent.Agent)
-	if isAgent && agent.WouldBeInStep(n.now, systemError) {
-		return true
 	}
 	isAnyPeer := func(topology.NodeID) bool { return true }
 	for rank, filter := range []func(topology.NodeID) bool{n.buildRoleFilter(config.RolePopAgent), isAnyPeer} {
@@ -69,7 +113,7 @@ func (n *Node) needsClockReset() bool {
 	// Two nodes that are each over half the limit from the others would find their link unusable only when they need it.
 	// Below that, the result varies with latency, which does not justify the 15 s that a pop-agent's restart costs.
 	minMagnitude := clock.MaxSkew / 4
-	if isAgent {
+	if n.role == config.RolePopAgent {
 		minMagnitude = clock.MaxSkew / 2
 	}
 	return magnitude >= minMagnitude && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAnyPeer) > 0

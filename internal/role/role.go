@@ -63,8 +63,7 @@ type Node struct {
 	polledAt clock.Millis
 	// pollCount selects the ledger to ask.
 	pollCount uint64
-	// firstAgentIndex selects the pop-agents to probe, modulo their number.
-	firstAgentIndex uint64
+	clockCheck
 	// resignedAt is when a controller or ledger began to hand over, or 0.
 	resignedAt clock.Millis
 	// restartErr makes Flush terminate the process.
@@ -103,7 +102,7 @@ func Start(options Options) (*Node, error) {
 		self: options.Self, logger: options.Logger, settings: settings.NewInitial(options.Deployment),
 		clock: clock.NewSteady(options.Monotonic, options.SystemTime),
 		links: link.NewEndpoint(options.Incarnation, options.Send), pollCount: options.Incarnation >> 1,
-		firstAgentIndex: options.Incarnation >> 1,
+		clockCheck: clockCheck{firstAgentIndex: options.Incarnation >> 1},
 	}
 	if err := n.loadOperatorState(options); err != nil {
 		return nil, err
@@ -158,6 +157,8 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 		n.installSettings(payload)
 	case *message.Freeze:
 		n.mergeFreeze(payload)
+	case *message.ClockCorrection:
+		n.followClockCorrection(payload)
 	case *message.NodeStatus:
 		n.recordStatus(from, payload)
 	default:
@@ -173,12 +174,9 @@ func (n *Node) Tick() {
 	if n.now-n.polledAt >= pollInterval {
 		n.polledAt = n.now
 		n.pollSettings()
-		n.probePopAgents()
 		n.updateEdgeClockStatus()
 	}
-	if n.needsClockReset() {
-		n.restartErr = ErrClockReset
-	}
+	n.checkClock()
 	n.core.Tick(n.now)
 	n.publishStatus()
 }

@@ -23,6 +23,8 @@ var failedSeeds = []uint64{
 	508, 867, 1946, 1950, 14462, 17301,
 	// A node learned late that its clock was wrong, or kept it because of the pop-agents' offset.
 	56362, 95904,
+	// After a wrong clock on all nodes, the others restarted only once the pop-agents were back.
+	224, 840, 1205, 4795, 5541, 6270, 6615, 6774, 8909, 10374,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.

@@ -27,8 +27,6 @@ type Plan struct {
 	Faults          []Fault
 	// HealedAt is when the last fault and the last event have ended.
 	HealedAt clock.Millis
-	// ResetTime is how much later fresh decisions are due.
-	ResetTime clock.Millis
 }
 
 // generator draws the values of a plan or a fault.
@@ -76,13 +74,11 @@ func NewPlan(seed uint64) *Plan {
 		p.moveToEndOfLongWindow(g)
 	}
 	for index := range p.Faults {
-		// A wrong time server hits every node. Only the PoPs can then tell which clock is right, so the pop-agents
-		// restart first and the others follow.
+		// A wrong time server hits every node. Only the PoPs can then tell which clock is right.
 		if fault := &p.Faults[index]; fault.name == "clock jump" && g.drawChance(0.2) {
-			fault.Scope, p.ResetTime = ScopeCluster, 5*clock.Second
+			fault.Scope = ScopeCluster
 		}
 	}
-	p.Scenario.Duration += p.ResetTime.Duration()
 	return p
 }
 

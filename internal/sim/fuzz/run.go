@@ -66,7 +66,7 @@ func (p *Plan) Run(log io.Writer, sink history.Sink) (*Outcome, error) {
 		hasLostDisk: map[*cluster.Process]bool{}, diskCopies: map[*cluster.Process][]*disk.Disk{},
 	}
 	watcher := oracle.Attach(simulation)
-	watcher.ExpectDelayedRecovery(p.HealedAt, p.ResetTime)
+	watcher.ExpectRecovery(p.HealedAt)
 	simulation.OnPopReport = append(simulation.OnPopReport, r.applyMeterResets)
 	c.SetLatency(p.Latency, p.Jitter)
 	c.Schedule(c.Now(), r.observeDisks)

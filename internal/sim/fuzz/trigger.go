@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/oracle"
 )
 
 // Trigger is a moment at which a fault is most likely to do harm.
@@ -71,18 +72,12 @@ func (t Trigger) matchesGroupMessage(m *message.GroupMessage) bool {
 	case TriggerRecovery:
 		return m.GetAnswer() != nil
 	case TriggerSnapshot:
-		return m.GetSegmentChunk() != nil || decodeRaftMessage(m).GetType() == raftpb.MsgSnap
+		return m.GetSegmentChunk() != nil || oracle.DecodeRaftMessage(m).GetType() == raftpb.MsgSnap
 	case TriggerLeaderChange:
-		return decodeRaftMessage(m).GetType() == raftpb.MsgVoteResp
+		return oracle.DecodeRaftMessage(m).GetType() == raftpb.MsgVoteResp
 	case TriggerAppend:
-		return len(decodeRaftMessage(m).GetEntries()) > 0
+		return len(oracle.DecodeRaftMessage(m).GetEntries()) > 0
 	default:
 		return false
 	}
-}
-
-func decodeRaftMessage(m *message.GroupMessage) *raftpb.Message {
-	decoded := &raftpb.Message{}
-	_ = proto.Unmarshal(m.GetRaft(), decoded) // An undecodable message matches no trigger.
-	return decoded
 }

@@ -85,7 +85,7 @@ var removedGuards = []removedGuard{
 
 	{mutation{name: "deadlines follow the time of day", edits: []edit{
 		{"role/role.go", "n.now = n.clock.Advance(monotonic, systemTime)", "n.clock.Advance(monotonic, systemTime)\nn.now = clock.FromTime(systemTime)"},
-		{"role/role.go", "if n.needsClockReset() {", "if false {"},
+		{"role/role.go", "n.checkClock()", ""},
 		{"link/link.go", "return inStep && envelope.Payload != nil", "return envelope.Payload != nil"}}},
 		"TestHazard03Leader", "no fresh batch"},
 	{mutation{name: "ledger trusts its own clock", edits: []edit{{"ledger/ledger.go", "!l.isTimeWitnessed(now)", "false"}}},

@@ -1,8 +1,15 @@
 package oracle
 
 import (
+	"cmp"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/replica"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/topology"
@@ -14,17 +21,14 @@ const (
 	// RecoveryTimeout is the time from the last fault's end until replicas, tokens and money are all back in use. A
 	// restarted pop-agent takes 15 s of it.
 	RecoveryTimeout = 22 * clock.Second
+	// maxTransferTime covers a leadership transfer's order, vote request, vote and first append, at 60 ms each.
+	maxTransferTime clock.Millis = 250
 )
 
 // ExpectRecovery checks liveness after healedAt, when the last fault and the last event end. The scenario must last
 // at least RecoveryTimeout longer.
 func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
-	o.ExpectDelayedRecovery(healedAt, 0)
-}
-
-// ExpectDelayedRecovery is ExpectRecovery, with the check of fresh decisions postponed by decisionDelay.
-func (o *Oracle) ExpectDelayedRecovery(healedAt, decisionDelay clock.Millis) {
-	o.expectFreshDecisions(healedAt + decisionDelay)
+	o.expectFreshDecisions(healedAt)
 	deadline := healedAt + RecoveryTimeout - clock.Second
 	o.expectTokens(deadline)
 	o.simulation.Cluster.Schedule(deadline, o.budget.checkMoneyIsInUse)
@@ -79,31 +83,47 @@ func (o *Oracle) checkFreshLeases(id topology.CohortID, isSatisfied func(topolog
 	}
 }
 
-// expectReadyProcesses checks that every process runs at deadline, and that every replica has caught up. A replica
-// may instead have been ready half a second earlier, because a planned transfer leaves its group briefly without a leader.
+// expectReadyProcesses checks that every process runs at deadline, and that every replica has caught up and has a
+// leader. Only a group in the middle of a planned leadership transfer may lack one.
 func (o *Oracle) expectReadyProcesses(deadline clock.Millis) {
-	c, wasReady := o.simulation.Cluster, map[*cluster.Process]bool{}
-	c.Schedule(deadline-clock.Second/2, func() {
-		for _, p := range c.ListProcesses() {
-			wasReady[p] = findUnreadyReason(p) == ""
+	type roleGroup struct {
+		role  config.Role
+		group replica.GroupID
+	}
+	c, isTransferring := o.simulation.Cluster, map[roleGroup]bool{}
+	c.AddInterceptor(func(m *cluster.Message) {
+		if batch, isBatch := m.Payload.(*message.ReplicaBatch); isBatch && m.SentAt >= deadline-maxTransferTime {
+			for _, sent := range batch.Messages {
+				if DecodeRaftMessage(sent).GetType() == raftpb.MsgTimeoutNow {
+					isTransferring[roleGroup{m.From.Role, replica.GroupID(sent.Group)}] = true
+				}
+			}
 		}
 	})
 	c.Schedule(deadline, func() {
 		for _, p := range c.ListProcesses() {
-			if reason := findUnreadyReason(p); reason != "" && (p.GetNode() == nil || !wasReady[p]) {
+			if p.GetNode() == nil {
+				o.result.AddViolation(Liveness, "at %d ms, on %s, no process runs", deadline, p)
+			}
+			if p.GetHost() == nil {
+				continue
+			}
+			statuses := p.GetHost().ListStatus()
+			for index := range statuses {
+				if status := &statuses[index]; isTransferring[roleGroup{p.Role, status.Group}] {
+					status.Leader = cmp.Or(status.Leader, "the transferee")
+				}
+			}
+			if reason := replica.FindUnreadyReason(statuses); reason != "" {
 				o.result.AddViolation(Liveness, "at %d ms, on %s, %s", deadline, p, reason)
 			}
 		}
 	})
 }
 
-func findUnreadyReason(p *cluster.Process) string {
-	switch {
-	case p.GetNode() == nil:
-		return "no process runs"
-	case p.GetHost() == nil:
-		return ""
-	default:
-		return replica.FindUnreadyReason(p.GetHost().ListStatus())
-	}
+// DecodeRaftMessage returns the Raft message in m, which is empty if m has none.
+func DecodeRaftMessage(m *message.GroupMessage) *raftpb.Message {
+	decoded := &raftpb.Message{}
+	_ = proto.Unmarshal(m.GetRaft(), decoded) // The simulated network does not corrupt messages.
+	return decoded
 }

@@ -34,11 +34,24 @@ func (s *system) requireCorrectClocks(processes []*cluster.Process) {
 	}
 }
 
-func TestAllRolesRestartRightAfterThePopAgentsOnceACommonClockErrorIsCorrected(t *testing.T) {
+func TestAllRolesRestartTogetherWithThePopAgentsOnceACommonClockErrorIsCorrected(t *testing.T) {
 	s := startSmallSystem(t)
 	s.scheduleFault(5*second, 5*second, buildRestartWithOffset(clock.Minute), config.Roles...)
-	s.RunUntil(13 * second)
+	s.RunUntil(10*second + cluster.RestartDelay + second/2)
 	s.requireCorrectClocks(s.Cluster.ListProcesses())
+}
+
+func TestCorrectionOfThePopAgentsClocksRestartsNoOtherNode(t *testing.T) {
+	s := startSmallSystem(t)
+	s.scheduleFault(5*second, 0, buildRestartWithOffset(clock.Minute), config.Roles...)
+	s.scheduleFault(10*second, 0, func(p *cluster.Process) func() { return p.StepClock(-clock.Minute) }, config.RolePopAgent)
+	s.RunUntil(20 * second)
+	s.requireCorrectClocks(s.Cluster.ListProcesses(config.RolePopAgent))
+	for _, exit := range s.Cluster.ListExits() {
+		if exit.Process.Role != config.RolePopAgent {
+			t.Errorf("at %d ms, %s exited, although its system clock is still wrong", exit.At, exit.Process)
+		}
+	}
 }
 
 func TestPopAgentsWithASmallOffsetDoNotPreventTheCorrectionOfAnEdge(t *testing.T) {
