@@ -22,6 +22,7 @@ type Edge struct {
 	leases     *leaseTable
 	tokens     *tokenTable
 	siblings   *siblingTracker
+	clocks     clockTable
 	sessions   sessionTable
 	wallet     *escrow.Wallet
 	dispatcher *dispatch.Dispatcher
@@ -34,8 +35,6 @@ type Edge struct {
 	reportAfterMs uint16
 	census        census
 	isFrozen      bool
-	// isClockConfirmed is set by the first message, since a link delivers only those of a peer whose clock agrees.
-	isClockConfirmed bool
 }
 
 // Counters are totals since the edge started.
@@ -58,6 +57,7 @@ func New(env node.Environment, observer Observer) *Edge {
 		leases:    newLeaseTable(env, observer),
 		tokens:    newTokenTable(env),
 		siblings:  newSiblingTracker(env),
+		clocks:    newClockTable(env.Incarnation),
 		sessions:  newSessionTable(env.Incarnation),
 		wallet:    escrow.NewWallet(env),
 		forwarder: telemetry.NewForwarder(env),
@@ -81,7 +81,6 @@ func (e *Edge) Reconfigure(now clock.Millis, updated *settings.Settings) {
 
 // Receive implements node.Core.
 func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
-	e.isClockConfirmed = true
 	switch m := payload.(type) {
 	case *message.Batch:
 		if e.leases.apply(now, m) {
@@ -96,6 +95,10 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 		e.wallet.Accept(now, m)
 	case *message.EdgeHealth:
 		e.siblings.record(now, from, m)
+		if e.clocks.record(now, m) {
+			// The new incarnation needs its predecessor's clock before the first session returns.
+			e.siblings.sentAt = 0
+		}
 	}
 }
 
@@ -107,11 +110,12 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.forwarder.Tick(now)
 	e.leases.sendHeartbeats(now)
 	e.tokens.sendRequests(now, e.dispatcher.BuildObservation)
+	e.clocks.removeExpired(now)
 	e.siblings.update(now, health{
 		hasTokens:    now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches:   now-e.leases.appliedAt <= cutOffTimeout,
 		hasAllowance: e.wallet.IsConfirmed(now),
-	}, e.wallet)
+	}, e.wallet, &e.clocks)
 }
 
 // RequestReportInterval makes later directives ask for a longer report interval. 0 restores the usual one.

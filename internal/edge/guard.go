@@ -5,7 +5,6 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/dispatch"
-	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/lease"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
@@ -96,16 +95,15 @@ func (e *Edge) limitMoveCost(now clock.Millis, request *dispatch.Request, target
 	return min(rung, t.Ladder.FindRung(uint32(affordableKbps))), affordableKbps >= int64(t.Ladder[0])
 }
 
-// findHeldRung returns the rung that the player may use without a new directive. For a player that has never had
-// one, that is the rung that it plays.
+// findHeldRung returns the lowest rung that the player's ceiling can have reached when it takes the reply. For a player
+// that has never had a ceiling, that is the rung that it plays.
 func (e *Edge) findHeldRung(now clock.Millis, report *player.Report) int {
 	ladder := e.env.Settings.Topology.Ladder
 	switch {
-	case report.Held.Kbps != 0 && (!e.isClockConfirmed || report.HeldIssuedAt > now+escrow.Guard):
-		// This edge's clock or the issuer's may be wrong, so the ceiling may have expired at any time.
-		return 0
 	case report.Held.Kbps != 0:
-		return report.Held.RungAt(ladder, now)
+		// The player counts the hold from its request, up to ReplyTimeout before the issue, and takes this reply up to
+		// ReplyTimeout from now.
+		return report.Held.RungAt(ladder, now+2*player.ReplyTimeout)
 	case report.Path != topology.NoPop && report.Flags&player.HasBitrate != 0:
 		return ladder.FindRung(report.BitrateKbps)
 	default:

@@ -8,7 +8,8 @@ import (
 )
 
 // HandleMeasurements forwards reports whose sender cannot receive a directive, such as the CDN log records of a session
-// that does not poll this edge. The caller limits each session to one per report interval.
+// that does not poll this edge. The caller dates them on this edge's clock, and limits each session to one per
+// report interval.
 func (e *Edge) HandleMeasurements(now clock.Millis, reports []player.Report) {
 	e.counters.ReportCount += uint64(len(reports))
 	for index := range reports {

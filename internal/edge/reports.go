@@ -37,7 +37,7 @@ func (e *Edge) HandleReports(now clock.Millis, reports []player.Report, directiv
 }
 
 func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Directive {
-	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop, ReportAfterMs: e.reportAfterMs}
+	directive := player.Directive{IssuedAt: now, Clock: e.clocks.Own, MoveTo: topology.NoPop, ReportAfterMs: e.reportAfterMs}
 	s, current := e.openSession(now, report)
 	if s == nil {
 		e.counters.RejectedReportCount++
@@ -49,7 +49,8 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 		e.deleteSession(s)
 		return directive
 	}
-	isFresh := s.checkEcho(now, report) && hasFreshMeasurement(now, report)
+	e.clocks.convertReport(report)
+	isFresh := hasFreshMeasurement(now, report)
 	s.reportedAt = now
 	measured := isFresh && report.Path != topology.NoPop
 	annotation := e.dispatcher.Observe(now, &s.dispatch, report, measured)
@@ -68,6 +69,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 	proposal := e.dispatcher.Decide(now, &s.dispatch, &e.request)
 	if isGuarded {
 		directive.MoveTo, directive.Ceiling = e.enforce(now, s, &e.request, e.overrule(now, s, &e.request, proposal))
+		directive.Ceiling.Clock = e.clocks.Own
 	}
 	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
 	if isWaiting {

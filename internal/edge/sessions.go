@@ -28,12 +28,9 @@ type session struct {
 	reportedAt clock.Millis
 	cohort     topology.CohortID
 	playback   playback
-	// futureEcho is the low 32 bits of the last HeldIssuedAt that was ahead of this edge's clock, if hasFutureEcho.
-	hasFutureEcho bool
-	futureEcho    uint32
-	holding       escrow.Holding
-	dispatch      dispatch.Session
-	createdAt     clock.Millis
+	holding    escrow.Holding
+	dispatch   dispatch.Session
+	createdAt  clock.Millis
 }
 
 // sessionTable maps session identifiers to slots. The index is an open-addressing table with linear probing, whose

@@ -86,7 +86,7 @@ func (s *siblingTracker) record(now clock.Millis, from topology.NodeID, reported
 	}
 }
 
-func (s *siblingTracker) update(now clock.Millis, own health, wallet *escrow.Wallet) {
+func (s *siblingTracker) update(now clock.Millis, own health, wallet *escrow.Wallet, clocks *clockTable) {
 	wallet.ExpectDemand(s.updateHandover(now, own, wallet.GetStatus()))
 	if s.handover.isRedirecting && s.handover.isDraining {
 		own = health{}
@@ -101,9 +101,11 @@ func (s *siblingTracker) update(now clock.Millis, own health, wallet *escrow.Wal
 	trackSince(&s.isolatedSince, now, isIsolated)
 	if now-s.sentAt >= healthInterval {
 		s.sentAt = now
+		heardClocks := clocks.listHeard()
 		for _, other := range s.siblings {
 			report := &message.EdgeHealth{
 				HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance, HasExcessSeats: wallet.HasExcessSeats(),
+				Clock: uint32(clocks.Own), HeardClocks: heardClocks,
 			}
 			s.encodeHandoverReport(report, other.id, wallet.GetStatus())
 			s.env.Send(other.id, report)

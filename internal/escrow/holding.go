@@ -73,6 +73,9 @@ func (w *Wallet) Observe(now clock.Millis, h *Holding, report *player.Report, me
 	switch {
 	case report.Held.Kbps != 0:
 		h.heldRung = uint8(report.Held.RungAt(ladder, now))
+		if report.GatedKbps != 0 {
+			h.heldRung = max(h.heldRung, uint8(ladder.FindRung(report.GatedKbps)))
+		}
 	case report.Flags&player.HasBitrate != 0:
 		h.heldRung, h.flags = uint8(ladder.FindRung(report.BitrateKbps)), h.flags|isUnmanaged
 	default:
@@ -98,7 +101,7 @@ func (w *Wallet) computeDeficit(report *player.Report) clock.Millis {
 func (w *Wallet) chargeHeldDirective(now clock.Millis, h *Holding, report *player.Report) {
 	price := w.terms.Topology.Pops[report.Path].Price
 	heldRate := w.computeRate(price, w.terms.Topology.Ladder[h.heldRung])
-	if h.kbps != 0 && report.Held == h.getCeiling(now) && report.HeldIssuedAt >= h.issuedAt.expand(now) {
+	if h.kbps != 0 && report.GatedKbps == 0 && report.Held == h.getCeiling(now) && report.HeldIssuedAt >= h.issuedAt.expand(now) {
 		if heldRate < h.rate && report.Flags&player.HasRequest != 0 {
 			// The request in flight may predate the lower ceiling.
 			heldRate = max(heldRate, min(h.rate, price.RateAt(int64(report.BitrateKbps))))

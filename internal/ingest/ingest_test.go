@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -23,8 +24,13 @@ import (
 
 // The generators fill every field, so a field that the packed format lacks fails the test.
 func TestPackedRecordsKeepEveryField(t *testing.T) {
+	ranges := rapid.MakeConfig{Types: map[reflect.Type]*rapid.Generator[any]{
+		reflect.TypeFor[clock.Millis]():   rapid.Map(rapid.Int64Range(0, 1<<timeBits-1), func(value int64) any { return clock.Millis(value) }),
+		reflect.TypeFor[player.ClockID](): rapid.Map(rapid.Uint64(), func(value uint64) any { return player.NewClockID(value) }),
+	}}
 	rapid.Check(t, func(t *rapid.T) {
-		report, directive := rapid.Make[player.Report]().Draw(t, "report"), rapid.Make[player.Directive]().Draw(t, "directive")
+		report, directive := rapid.MakeCustom[player.Report](ranges).Draw(t, "report"), rapid.MakeCustom[player.Directive](ranges).Draw(t, "directive")
+		report.GatedKbps = 0 // Only the edge's own gate sets it.
 		var reportRecord [reportSize]byte
 		var directiveRecord [directiveSize]byte
 		var actualReport player.Report

@@ -19,14 +19,26 @@ const (
 	packedContentType = "application/vnd.steer.packed.v1"
 	reportSize        = 58
 	directiveSize     = 25
+	// timeBits lasts until the year 2109.
+	timeBits = 63 - player.ClockIDBits
 )
 
 var littleEndian = binary.LittleEndian
 
+// packTime puts the clock above the time, so that a client echoes both as one value, and can subtract the two times of
+// a directive.
+func packTime(instant clock.Millis, id player.ClockID) uint64 {
+	return uint64(id)<<timeBits | uint64(instant)
+}
+
+func unpackTime(value uint64) (clock.Millis, player.ClockID) {
+	return clock.Millis(value & (1<<timeBits - 1)), player.ClockID(value >> timeBits)
+}
+
 func packReport(record *[reportSize]byte, report *player.Report) {
 	littleEndian.PutUint64(record[0:], report.Session)
-	littleEndian.PutUint64(record[8:], uint64(report.HeldIssuedAt))
-	littleEndian.PutUint64(record[16:], uint64(report.Held.HoldUntil))
+	littleEndian.PutUint64(record[8:], packTime(report.HeldIssuedAt, report.HeldIssuedClock))
+	littleEndian.PutUint64(record[16:], packTime(report.Held.HoldUntil, report.Held.Clock))
 	littleEndian.PutUint32(record[24:], report.Held.Kbps)
 	littleEndian.PutUint32(record[28:], uint32(report.ElapsedMs))
 	littleEndian.PutUint32(record[32:], uint32(report.Cohort))
@@ -42,9 +54,10 @@ func packReport(record *[reportSize]byte, report *player.Report) {
 
 func unpackReport(record *[reportSize]byte, report *player.Report) {
 	report.Session = littleEndian.Uint64(record[0:])
-	report.HeldIssuedAt = clock.Millis(littleEndian.Uint64(record[8:]))
-	report.Held.HoldUntil = clock.Millis(littleEndian.Uint64(record[16:]))
+	report.HeldIssuedAt, report.HeldIssuedClock = unpackTime(littleEndian.Uint64(record[8:]))
+	report.Held.HoldUntil, report.Held.Clock = unpackTime(littleEndian.Uint64(record[16:]))
 	report.Held.Kbps = littleEndian.Uint32(record[24:])
+	report.GatedKbps = 0
 	report.ElapsedMs = int32(littleEndian.Uint32(record[28:]))
 	report.Cohort = topology.CohortID(littleEndian.Uint32(record[32:]))
 	report.BitrateKbps = littleEndian.Uint32(record[36:])
@@ -58,8 +71,8 @@ func unpackReport(record *[reportSize]byte, report *player.Report) {
 }
 
 func packDirective(record *[directiveSize]byte, directive *player.Directive) {
-	littleEndian.PutUint64(record[0:], uint64(directive.IssuedAt))
-	littleEndian.PutUint64(record[8:], uint64(directive.Ceiling.HoldUntil))
+	littleEndian.PutUint64(record[0:], packTime(directive.IssuedAt, directive.Clock))
+	littleEndian.PutUint64(record[8:], packTime(directive.Ceiling.HoldUntil, directive.Ceiling.Clock))
 	littleEndian.PutUint32(record[16:], directive.Ceiling.Kbps)
 	littleEndian.PutUint16(record[20:], uint16(directive.MoveTo))
 	littleEndian.PutUint16(record[22:], directive.ReportAfterMs)
@@ -70,8 +83,8 @@ func packDirective(record *[directiveSize]byte, directive *player.Directive) {
 }
 
 func unpackDirective(record *[directiveSize]byte, directive *player.Directive) {
-	directive.IssuedAt = clock.Millis(littleEndian.Uint64(record[0:]))
-	directive.Ceiling.HoldUntil = clock.Millis(littleEndian.Uint64(record[8:]))
+	directive.IssuedAt, directive.Clock = unpackTime(littleEndian.Uint64(record[0:]))
+	directive.Ceiling.HoldUntil, directive.Ceiling.Clock = unpackTime(littleEndian.Uint64(record[8:]))
 	directive.Ceiling.Kbps = littleEndian.Uint32(record[16:])
 	directive.MoveTo = topology.PopID(littleEndian.Uint16(record[20:]))
 	directive.ReportAfterMs = littleEndian.Uint16(record[22:])

@@ -330,6 +330,9 @@ type EdgeHealth struct {
 	// The parts of the allowance's floor and limit that no session takes.
 	SpareSeatRate int64 `protobuf:"varint,9,opt,name=spare_seat_rate,json=spareSeatRate,proto3" json:"spare_seat_rate,omitempty"`
 	SpareRate     int64 `protobuf:"varint,10,opt,name=spare_rate,json=spareRate,proto3" json:"spare_rate,omitempty"`
+	// clock identifies the sender's clock, and heard_clocks those of the edges that it has heard recently.
+	Clock         uint32   `protobuf:"varint,20,opt,name=clock,proto3" json:"clock,omitempty"`
+	HeardClocks   []uint32 `protobuf:"varint,21,rep,packed,name=heard_clocks,json=heardClocks,proto3" json:"heard_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +437,20 @@ func (x *EdgeHealth) GetSpareRate() int64 {
 	return 0
 }
 
+func (x *EdgeHealth) GetClock() uint32 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *EdgeHealth) GetHeardClocks() []uint32 {
+	if x != nil {
+		return x.HeardClocks
+	}
+	return nil
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -465,7 +482,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x02 \x01(\x03R\trequestMs\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\"\xeb\x02\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\"\xa4\x03\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -484,7 +501,9 @@ const file_admission_proto_rawDesc = "" +
 	"\x0fspare_seat_rate\x18\t \x01(\x03R\rspareSeatRate\x12\x1d\n" +
 	"\n" +
 	"spare_rate\x18\n" +
-	" \x01(\x03R\tspareRateB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	" \x01(\x03R\tspareRate\x12\x14\n" +
+	"\x05clock\x18\x14 \x01(\rR\x05clock\x12!\n" +
+	"\fheard_clocks\x18\x15 \x03(\rR\vheardClocksB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once

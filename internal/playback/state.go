@@ -4,6 +4,7 @@ package playback
 
 import (
 	"encoding/binary"
+	"math"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/player"
@@ -20,6 +21,7 @@ type State struct {
 	PollDueAt clock.Millis
 	// MovedAt is the time at which an edge spent an admission token on Path, or 0 if the player chose Path itself.
 	MovedAt clock.Millis
+	// Ceiling.Clock is the clock of all times in the state.
 	Ceiling player.Ceiling
 	Cohort  topology.CohortID
 	// Path is the first pathway of the last reply, or topology.NoPop for a joiner.
@@ -38,12 +40,22 @@ func NewState(session uint64, cohort topology.CohortID, expiresAt clock.Millis) 
 	}
 }
 
-// stateSize is the length of an encoded State: the session, five 48-bit times, the cohort and four 16-bit fields.
+// ConvertTimes rewrites the times of the directive as times on the clock clocks.Own, which shows now. A directive from an
+// unknown clock has then expired, and dates nothing.
+func (s *State) ConvertTimes(now clock.Millis, clocks *player.Clocks) {
+	id := s.Ceiling.Clock
+	s.IssuedAt, s.PollDueAt, s.MovedAt = clocks.Convert(s.IssuedAt, id), clocks.Convert(s.PollDueAt, id), min(s.MovedAt, now)
+	s.Ceiling.HoldUntil, s.Ceiling.Clock = clocks.Convert(s.Ceiling.HoldUntil, id), clocks.Own
+}
+
+// stateSize is the length of an encoded State: the session, five 48-bit fields, the cohort and four 16-bit fields.
 const stateSize = 8 + 5*6 + 4 + 4*2
 
 func (s *State) appendBinary(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, s.Session)
-	for _, instant := range [...]clock.Millis{s.ExpiresAt, s.IssuedAt, s.PollDueAt, s.MovedAt, s.Ceiling.HoldUntil} {
+	// PollDueAt is a lower bound, so its distance from IssuedAt may saturate.
+	clockAndPollDelay := clock.Millis(s.Ceiling.Clock)<<16 | min(max(s.PollDueAt-s.IssuedAt, 0), math.MaxUint16)
+	for _, instant := range [...]clock.Millis{s.ExpiresAt, s.IssuedAt, clockAndPollDelay, s.MovedAt, s.Ceiling.HoldUntil} {
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(instant>>32))
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(instant))
 	}
@@ -61,9 +73,12 @@ func decodeState(data *[stateSize]byte) State {
 	readPop := func(offset int) topology.PopID { return topology.PopID(binary.BigEndian.Uint16(data[offset:])) }
 	return State{
 		Session:   binary.BigEndian.Uint64(data[0:]),
-		ExpiresAt: readTime(8), IssuedAt: readTime(14), PollDueAt: readTime(20), MovedAt: readTime(26),
-		Ceiling: player.Ceiling{HoldUntil: readTime(32), Kbps: uint32(binary.BigEndian.Uint16(data[42:]))},
-		Cohort:  topology.CohortID(binary.BigEndian.Uint32(data[38:])),
-		Path:    readPop(44), PreviousPath: readPop(46), PricedPath: readPop(48),
+		ExpiresAt: readTime(8), IssuedAt: readTime(14), PollDueAt: readTime(14) + clock.Millis(binary.BigEndian.Uint16(data[24:])), MovedAt: readTime(26),
+		Ceiling: player.Ceiling{
+			HoldUntil: readTime(32), Kbps: uint32(binary.BigEndian.Uint16(data[42:])),
+			Clock: player.ClockID(binary.BigEndian.Uint32(data[20:])),
+		},
+		Cohort: topology.CohortID(binary.BigEndian.Uint32(data[38:])),
+		Path:   readPop(44), PreviousPath: readPop(46), PricedPath: readPop(48),
 	}
 }

@@ -41,8 +41,11 @@ type Report struct {
 	Session uint64
 	// Held echoes the last directive that the player took. It is the zero value before the first one.
 	Held Ceiling
-	// HeldIssuedAt echoes Directive.IssuedAt of the last reply that the player took, or is 0.
-	HeldIssuedAt clock.Millis
+	// HeldIssuedAt and HeldIssuedClock echo IssuedAt and Clock of the last reply that the player took, or are 0.
+	HeldIssuedAt    clock.Millis
+	HeldIssuedClock ClockID
+	// GatedKbps is 0, or the ceiling of an earlier, costlier directive under which the gate still passes requests.
+	GatedKbps uint32
 	// ElapsedMs is the time from taking that reply to the measurement. It is negative for an older measurement.
 	ElapsedMs int32
 	Cohort    topology.CohortID
@@ -69,6 +72,8 @@ func (r *Report) MeasuredAt() clock.Millis { return r.HeldIssuedAt + clock.Milli
 type Ceiling struct {
 	HoldUntil clock.Millis
 	Kbps      uint32
+	// Clock is the clock of HoldUntil. A player that keeps its ceiling can echo a later reply of another edge.
+	Clock ClockID
 }
 
 // RungAt returns the rung that c permits at instant.
@@ -86,6 +91,8 @@ type Directive struct {
 	IssuedAt clock.Millis
 	// Ceiling replaces the player's ceiling unless its Kbps is 0.
 	Ceiling Ceiling
+	// Clock is the clock of IssuedAt.
+	Clock ClockID
 	// MoveTo is the PoP to change to, or topology.NoPop to stay (or, for a joiner, to wait).
 	MoveTo topology.PopID
 	// ReportAfterMs is 0, or a longer report interval that an overloaded edge requests.

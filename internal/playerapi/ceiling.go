@@ -40,13 +40,15 @@ func (s *Server) handleCeilingCheck(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	ticket, valid := s.tickets.Verify([]byte(strings.Trim(request.Header.Get("If-None-Match"), `"`)))
-	if valid && ticket.Session == state.Session && c.hasIdentifiers(&ticket) && ticket.IssuedAt > state.IssuedAt {
-		state = ticket
-	}
+	hasTicket := valid && ticket.Session == state.Session && c.hasIdentifiers(&ticket)
 	pop := c.findPathway(state.Cohort, []byte(parameters.Get("pop")))
 	var remaining clock.Millis
 	var isCurrent bool
-	if !s.enterCore(writer, request, func(now clock.Millis, _ Edge) {
+	if !s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
+		state.ConvertTimes(now, edge.GetClocks())
+		if ticket.ConvertTimes(now, edge.GetClocks()); hasTicket && ticket.IssuedAt >= state.IssuedAt {
+			state = ticket
+		}
 		current := cmp.Or(s.sessions.findOrCreate(now, state.Session), &session{})
 		remaining = s.checkCeiling(now, c, current, &state, pop, rung) - now
 		isCurrent = now-current.polledAt <= c.interval+player.ReplyTimeout || now >= state.ExpiresAt
@@ -79,7 +81,7 @@ func (s *Server) refuseCheck(writer http.ResponseWriter, status int, problem str
 // known one. Players take a few seconds to obey a lower ceiling, so an earlier directive counts too, until it expires
 // or the wallet has freed its cost.
 func (s *Server) checkCeiling(now clock.Millis, c *catalog, current *session, state *playback.State, pop topology.PopID, rung int) clock.Millis {
-	if state.IssuedAt > current.issued.IssuedAt {
+	if state.IssuedAt > current.issued.IssuedAt || current.issued.ExpiresAt == 0 {
 		current.issued, current.echoed = *state, playback.State{}
 	}
 	*state = current.issued

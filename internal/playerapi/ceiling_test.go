@@ -81,11 +81,11 @@ func TestPlayerThatIgnoresALowerCeilingStaysChargedWhileTheGateServesIt(t *testi
 			servedUntil = *v.now + checkLifetime
 		}
 		if *v.now < servedUntil {
-			expectEqual(t, "held ceiling while the gate serves", v.getLastReport().Held.Kbps, 1500)
+			expectEqual(t, "charged ceiling while the gate serves", max(v.getLastReport().Held.Kbps, v.getLastReport().GatedKbps), 1500)
 		}
 	}
 	expectEqual(t, "last passed check after the lowering", servedUntil-checkLifetime-loweredAt, hold-2*interval)
-	expectEqual(t, "held ceiling afterwards", v.getLastReport().Held.Kbps, 200)
+	expectEqual(t, "charged ceiling afterwards", max(v.getLastReport().Held.Kbps, v.getLastReport().GatedKbps), 200)
 }
 
 func TestCeilingCheckRejectsBadInput(t *testing.T) {

@@ -62,17 +62,18 @@ type scriptedEdge struct {
 	ceilingKbps                  uint32
 	reportAfterMs                uint16
 	refusesJoiners, needsSibling bool
+	clocks                       player.Clocks
 }
 
 func (e *scriptedEdge) HandleReports(now clock.Millis, reports []player.Report, directives []player.Directive) {
 	for index, report := range reports {
 		e.reports = append(e.reports, report)
-		directive := player.Directive{IssuedAt: now, MoveTo: e.moveTo, ReportAfterMs: e.reportAfterMs, UseSibling: e.needsSibling}
+		directive := player.Directive{IssuedAt: now, Clock: e.clocks.Own, MoveTo: e.moveTo, ReportAfterMs: e.reportAfterMs, UseSibling: e.needsSibling}
 		if e.moveTo = topology.NoPop; report.Path == topology.NoPop && !e.refusesJoiners && directive.MoveTo == topology.NoPop {
 			directive.MoveTo = popA
 		}
 		if report.Path != topology.NoPop || directive.MoveTo != topology.NoPop {
-			directive.Ceiling = player.Ceiling{HoldUntil: now + hold, Kbps: e.ceilingKbps}
+			directive.Ceiling = player.Ceiling{HoldUntil: now + hold, Kbps: e.ceilingKbps, Clock: e.clocks.Own}
 		}
 		directives[index] = directive
 	}
@@ -81,6 +82,8 @@ func (e *scriptedEdge) HandleReports(now clock.Millis, reports []player.Report, 
 func (e *scriptedEdge) HandleMeasurements(_ clock.Millis, reports []player.Report) {
 	e.measurements = append(e.measurements, reports...)
 }
+
+func (e *scriptedEdge) GetClocks() *player.Clocks { return &e.clocks }
 
 func (e *scriptedEdge) NeedsSibling(clock.Millis) bool { return e.needsSibling }
 
@@ -125,7 +128,7 @@ func loadSettings(t testing.TB) *settings.Settings {
 func newFixture(t testing.TB) *fixture { return startFixture(t, new(startTime), false) }
 
 func startFixture(t testing.TB, now *clock.Millis, anonymous bool) *fixture {
-	f := &fixture{t: t, now: now, edge: &scriptedEdge{moveTo: topology.NoPop, ceilingKbps: 1500}, mux: http.NewServeMux()}
+	f := &fixture{t: t, now: now, edge: &scriptedEdge{moveTo: topology.NoPop, ceilingKbps: 1500, clocks: player.Clocks{Own: 1}}, mux: http.NewServeMux()}
 	var mutex sync.Mutex
 	current := loadSettings(t)
 	server, err := New(Options{
@@ -145,8 +148,12 @@ func startFixture(t testing.TB, now *clock.Millis, anonymous bool) *fixture {
 	return f
 }
 
-// startSibling returns an edge with the same clock and keys, and no state.
-func (f *fixture) startSibling() *fixture { return startFixture(f.t, f.now, false) }
+// startSibling returns an edge with the same time and keys, and no state. It has proven the clock of f.
+func (f *fixture) startSibling() *fixture {
+	sibling := startFixture(f.t, f.now, false)
+	sibling.edge.clocks = player.Clocks{Own: f.edge.clocks.Own + 1, Proven: []player.ClockID{f.edge.clocks.Own}}
+	return sibling
+}
 
 // send serves a request. headers are pairs of name and value.
 func (f *fixture) send(method, target, body string, headers ...string) *httptest.ResponseRecorder {

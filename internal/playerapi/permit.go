@@ -4,14 +4,12 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/money"
 	"kiwara.example/steer/internal/playback"
-	"kiwara.example/steer/internal/player"
 )
 
 // permit is the costliest use of a directive that the gate has passed recently.
 //
 // The wallet frees the cost of a higher ceiling when the player echoes a lower one. But a player that ignores its
-// ceiling echoes too, and a CDN caches the gate's answers. So while a permit lasts, the core is told that the player
-// still holds the permit's directive.
+// ceiling echoes too, and a CDN caches the gate's answers. So while a permit lasts, the core is told its ceiling.
 type permit struct {
 	directive playback.State
 	// rate is the spend rate of the request that was passed.
@@ -35,13 +33,14 @@ func (p *permit) getDirective(now clock.Millis) playback.State {
 	return p.directive
 }
 
-// deferConfirmation makes report echo the permit's directive if the echoed one does not pay for the permit's rate.
-func (p *permit) deferConfirmation(now clock.Millis, c *catalog, echoed *playback.State, report *player.Report) {
+// findUnpaidCeiling returns the permit's ceiling if the echoed directive does not pay for the permit's rate, or else 0.
+func (p *permit) findUnpaidCeiling(now clock.Millis, c *catalog, echoed *playback.State) (kbps uint32) {
 	switch {
 	case now >= p.until || echoed.Ceiling.Kbps == 0 || echoed.IssuedAt <= p.directive.IssuedAt:
 	case c.topology.Pops[echoed.PricedPath].Price.RateAt(int64(echoed.Ceiling.Kbps)) >= p.rate:
 		p.directive = *echoed
 	default:
-		report.Held, report.HeldIssuedAt = p.directive.Ceiling, p.directive.IssuedAt
+		return p.directive.Ceiling.Kbps
 	}
+	return 0
 }

@@ -42,6 +42,8 @@ type Edge interface {
 	NeedsSibling(now clock.Millis) bool
 	// GetFallbackPops returns the paths of cohort's lease in fallback order.
 	GetFallbackPops(cohort topology.CohortID) []uint32
+	// GetClocks returns the clocks whose times the edge can interpret.
+	GetClocks() *player.Clocks
 }
 
 // Secrets is the part of pki.Store that the server uses.
@@ -74,8 +76,10 @@ type Server struct {
 	catalogMutex sync.Mutex
 	// pendingPollCount is the number of steering requests that are waiting for the core.
 	pendingPollCount atomic.Int32
-	// clockOffset is the core's time minus the time since monotonicOrigin, for the requests that are answered without it.
+	// clockOffset, the core's time minus the time since monotonicOrigin, and clocks serve the requests that are answered
+	// without the core.
 	clockOffset atomic.Int64
+	clocks      atomic.Pointer[player.Clocks]
 
 	// The fields below are used only inside Options.Do.
 	sessions  sessionTable
@@ -94,11 +98,16 @@ func New(options Options) (*Server, error) {
 	if err := s.openCatalog(); err != nil {
 		return nil, err
 	}
-	options.Do(func(now clock.Millis, _ Edge) {
+	options.Do(func(now clock.Millis, edge Edge) {
 		s.startedAt = now
-		s.clockOffset.Store(int64(now - readMonotonicClock()))
+		s.publishClocks(now, edge)
 	})
 	return s, nil
+}
+
+func (s *Server) publishClocks(now clock.Millis, edge Edge) {
+	s.clockOffset.Store(int64(now - readMonotonicClock()))
+	s.clocks.Store(edge.GetClocks())
 }
 
 // Mount adds the server's routes to mux.

@@ -106,11 +106,13 @@ func (s *Server) answerPoll(writer http.ResponseWriter, request *http.Request, c
 		s.metrics.shedPolls.Inc()
 		p.now, p.ttl = readMonotonicClock()+clock.Millis(s.clockOffset.Load()), 2*c.interval
 		p.expired = !renewOrExpire(p.now, &p.state, p.kind)
+		p.state.ConvertTimes(p.now, s.clocks.Load())
 		p.pathways = c.listPathways(p.now, &p.state, p.findFirstPathway(), nil)
 		return true
 	}
 	return s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
-		s.clockOffset.Store(int64(now - readMonotonicClock()))
+		s.publishClocks(now, edge)
+		p.state.ConvertTimes(now, edge.GetClocks())
 		if p.now, p.expired = now, !renewOrExpire(now, &p.state, p.kind); !p.expired {
 			s.decide(c, p, edge)
 			p.pathways = c.listPathways(now, &p.state, p.findFirstPathway(), edge.GetFallbackPops(p.state.Cohort))
@@ -160,9 +162,10 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 	path := p.findCurrentPath()
 	p.collectMeasurements(current, path)
 	s.report[0] = player.Report{
-		Session: p.state.Session, Cohort: p.state.Cohort, Path: path, Held: p.state.Ceiling, HeldIssuedAt: p.state.IssuedAt,
+		Session: p.state.Session, Cohort: p.state.Cohort, Path: path,
+		Held: p.state.Ceiling, HeldIssuedAt: p.state.IssuedAt, HeldIssuedClock: p.state.Ceiling.Clock,
+		GatedKbps: current.permit.findUnpaidCeiling(p.now, c, &p.state),
 	}
-	current.permit.deferConfirmation(p.now, c, &p.state, &s.report[0])
 	current.takePending(&s.report[0])
 	edge.HandleReports(p.now, s.report[:], s.directive[:])
 
@@ -190,7 +193,7 @@ func (p *poll) collectMeasurements(current *session, path topology.PopID) {
 	current.addMeasurement(p.now, m)
 }
 
-// applyDirective updates the state of a session on path.
+// applyDirective updates the state of a session on path. Its times are on the directive's clock.
 func applyDirective(state *playback.State, path topology.PopID, directive *player.Directive) {
 	state.IssuedAt = directive.IssuedAt
 	if directive.MoveTo != topology.NoPop {

@@ -38,12 +38,13 @@ func TestAnyEdgeContinuesASession(t *testing.T) {
 	v := first.startPlaying(popA)
 	first.edge.moveTo, first.edge.ceilingKbps = popB, 600
 	v.poll("")
-	issuedAt := *v.now
+	issuedAt := *v.now - player.MaxProvenError
 	v.fixture = first.startSibling()
 	v.poll("")
 	expectEqual(t, "report", v.getLastReport(), player.Report{
 		Session: first.getLastReport().Session, Cohort: first.getLastReport().Cohort, Path: popB,
-		Held: player.Ceiling{HoldUntil: issuedAt + hold, Kbps: 600}, HeldIssuedAt: issuedAt, ElapsedMs: v.getLastReport().ElapsedMs,
+		Held:         player.Ceiling{HoldUntil: issuedAt + hold, Kbps: 600, Clock: v.edge.clocks.Own},
+		HeldIssuedAt: issuedAt, HeldIssuedClock: v.edge.clocks.Own, ElapsedMs: v.getLastReport().ElapsedMs,
 	})
 }
 

@@ -31,9 +31,10 @@ const (
 // packedPlayer is a viewer that reports in packed batches.
 type packedPlayer struct {
 	*viewer
-	held     player.Ceiling
-	issuedAt clock.Millis
-	takenMs  int64
+	issuedClock player.ClockID
+	held        player.Ceiling
+	issuedAt    clock.Millis
+	takenMs     int64
 }
 
 // packedBatch is the reports of one phase to one edge. players[i] is nil for a report that ends a session.
@@ -82,7 +83,7 @@ func (w *world) buildReport(p *packedPlayer, e exchange) player.Report {
 	region, isp, device := splitCohort(p.cohort)
 	report := player.Report{
 		Session: p.session, Cohort: topology.NewCohortID(topology.RegionID(region), isp, device), Path: topology.NoPop,
-		Held: p.held, HeldIssuedAt: p.issuedAt, Flags: player.Starting,
+		Held: p.held, HeldIssuedAt: p.issuedAt, HeldIssuedClock: p.issuedClock, Flags: player.Starting,
 	}
 	if p.path != noPop {
 		report.Path, report.Flags = topology.PopID(p.path), 0
@@ -136,7 +137,7 @@ func (w *world) takeDirective(p *packedPlayer, e *exchange, directive player.Dir
 		e.Ceiling = ceiling{findLadderRung(int(directive.Ceiling.Kbps)), e.SentMs + int64(directive.Ceiling.HoldUntil-directive.IssuedAt)}
 	}
 	if w.takeReply(p.viewer, e) {
-		p.issuedAt, p.takenMs = directive.IssuedAt, e.TakenMs
+		p.issuedAt, p.issuedClock, p.takenMs = directive.IssuedAt, directive.Clock, e.TakenMs
 		if directive.Ceiling.Kbps != 0 {
 			p.held = directive.Ceiling
 		}

@@ -12,9 +12,10 @@ import (
 
 // session is the protocol state of one player. Its own times are in scenario time.
 type session struct {
-	id           uint64
-	held         player.Ceiling
-	heldIssuedAt clock.Millis
+	id              uint64
+	held            player.Ceiling
+	heldIssuedAt    clock.Millis
+	heldIssuedClock player.ClockID
 	// sentAtMs and takenAtMs are the times of the report and of the reply that gave heldIssuedAt.
 	sentAtMs, takenAtMs int32
 	reportStep          int32
@@ -104,6 +105,7 @@ func (p *partition) sendReports(now clock.Millis) {
 		}
 		if s.heldIssuedAt != 0 {
 			report.Held, report.HeldIssuedAt, report.ElapsedMs = s.held, s.heldIssuedAt, int32(measuredAt)-s.takenAtMs
+			report.HeldIssuedClock = s.heldIssuedClock
 		}
 	}
 	for _, batch := range p.outgoing {
@@ -207,7 +209,7 @@ func (p *partition) takeDirective(index int32, batch *Batch, directive *player.D
 	if int32(batch.sentAt) < s.sentAtMs {
 		return
 	}
-	s.heldIssuedAt, s.sentAtMs, s.takenAtMs = directive.IssuedAt, int32(batch.sentAt), int32(now)
+	s.heldIssuedAt, s.heldIssuedClock, s.sentAtMs, s.takenAtMs = directive.IssuedAt, directive.Clock, int32(batch.sentAt), int32(now)
 	if ceiling := directive.Ceiling; ceiling.Kbps != 0 {
 		s.held, v.ceilingKbps = ceiling, ceiling.Kbps
 		v.holdUntilMs = int32(min(batch.sentAt+ceiling.HoldUntil-directive.IssuedAt, math.MaxInt32))

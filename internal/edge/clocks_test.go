@@ -1,0 +1,106 @@
+package edge
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	siblingClock, predecessorClock, unknownClock player.ClockID = 101, 102, 103
+
+	heldKbps, lowestKbps = 2000, 365
+)
+
+// newFixtureWithSibling returns an edge that has money, no lease, and a sibling that has heard its predecessor.
+func newFixtureWithSibling() *fixture {
+	f := newFixture(1)
+	f.grantMoney()
+	f.edge.Receive(f.now, "edge-2", &message.EdgeHealth{Clock: uint32(siblingClock), HeardClocks: []uint32{uint32(predecessorClock)}})
+	return f
+}
+
+// buildEchoOf returns a report whose times are on the clock id, and look recent on the edge's.
+func (f *fixture) buildEchoOf(id player.ClockID) player.Report {
+	report := f.buildPlayingReport(uint64(id))
+	report.HeldIssuedClock, report.Held.Clock = id, id
+	return report
+}
+
+// An unknown clock may be fast, so that the report has queued for any time, or the edge's own may be slow.
+func TestOnlyAnEchoOfAProvenClockDatesAMeasurementAndKeepsACeiling(t *testing.T) {
+	f := newFixtureWithSibling()
+	for id, isProven := range map[player.ClockID]bool{f.edge.clocks.Own: true, siblingClock: true, predecessorClock: true, unknownClock: false, 0: false} {
+		directive := f.exchange(f.buildEchoOf(id))
+		if isKept := directive.Ceiling.Kbps == heldKbps; isKept != isProven || f.edge.request.Measured != isProven || directive.Ceiling.Kbps > heldKbps {
+			t.Errorf("clock %d: ceiling %d kbit/s, measured %t; expected proven = %t", id, directive.Ceiling.Kbps, f.edge.request.Measured, isProven)
+		}
+		if directive.Clock != f.edge.clocks.Own || directive.Ceiling.Clock != directive.Clock {
+			t.Errorf("the directive %+v does not name the edge's clock %d", directive, f.edge.clocks.Own)
+		}
+	}
+}
+
+func TestCeilingOfAnUnknownClockStaysExpiredBesideAnEchoOfThisEdge(t *testing.T) {
+	f := newFixtureWithSibling()
+	report := f.buildPlayingReport(1)
+	report.Held.Clock = unknownClock
+	if directive := f.exchange(report); directive.Ceiling.Kbps != lowestKbps || !f.edge.request.Measured {
+		t.Errorf("ceiling %d kbit/s, measured %t; expected %d and true", directive.Ceiling.Kbps, f.edge.request.Measured, lowestKbps)
+	}
+}
+
+func TestProofOfAClockExpires(t *testing.T) {
+	f := newFixtureWithSibling()
+	f.advance(proofLifetime + node.TickInterval)
+	if f.exchange(f.buildEchoOf(siblingClock)); f.edge.request.Measured {
+		t.Error("dated a measurement by a clock that may have drifted beyond player.MaxProvenError")
+	}
+}
+
+// A third link would add to the error.
+func TestEdgePassesOnOnlyTheClocksThatItHasHeardItself(t *testing.T) {
+	f := newFixtureWithSibling()
+	*f.outbox = nodetest.Outbox{}
+	f.advance(node.TickInterval)
+	sent := nodetest.Take[*message.EdgeHealth](f.outbox)
+	if len(sent) != 1 || len(sent[0].Payload.HeardClocks) != 1 || sent[0].Payload.HeardClocks[0] != uint32(siblingClock) {
+		t.Errorf("sent %v to a new sibling, expected one report with the heard clock %d", sent, siblingClock)
+	}
+}
+
+// The player sent the earlier request 900 ms before the edge answered it, and takes this reply 900 ms from now.
+func TestCeilingThatExpiresWhileTheReplyIsInFlightIsNotRestored(t *testing.T) {
+	f := newFixtureWithSibling()
+	report := f.buildPlayingReport(1)
+	report.Held.HoldUntil = f.now + 1700
+	if directive := f.exchange(report); directive.Ceiling.Kbps >= heldKbps {
+		t.Errorf("the ceiling is %d kbit/s with no lease, and the player will have stepped down from it", directive.Ceiling.Kbps)
+	}
+}
+
+func TestGatedCeilingStaysChargedAndIsNotRestored(t *testing.T) {
+	for _, gatedKbps := range []uint32{0, heldKbps} {
+		f := newFixtureWithSibling()
+		report := f.buildPlayingReport(1)
+		f.exchange(report)
+		chargedRate := f.edge.wallet.GetStatus().Rate
+		report.Held.Kbps, report.GatedKbps = lowestKbps, gatedKbps
+		for range 2 {
+			f.advance(2 * clock.Second)
+			directive := f.exchange(report)
+			if directive.Ceiling.Kbps != lowestKbps || directive.MoveTo != topology.NoPop {
+				t.Errorf("GatedKbps %d: directive %+v with no lease, expected %d kbit/s", gatedKbps, directive, lowestKbps)
+			}
+			report.Held, report.HeldIssuedAt = directive.Ceiling, directive.IssuedAt
+		}
+		if isCharged := f.edge.wallet.GetStatus().Rate == chargedRate; isCharged != (gatedKbps != 0) {
+			t.Errorf("GatedKbps %d: the earlier ceiling is charged = %t", gatedKbps, isCharged)
+		}
+	}
+}

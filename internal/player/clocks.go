@@ -1,0 +1,43 @@
+package player
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+)
+
+const (
+	// ClockIDBits is the width of a ClockID: what a positive 64-bit integer has left beside a time.
+	ClockIDBits = 21
+	// MaxProvenError bounds the offset of a proven clock: two links, and drift since their last messages.
+	MaxProvenError = 3 * clock.MaxSkew
+)
+
+// ClockID names the clock of one edge incarnation. 0 names none.
+type ClockID uint32
+
+// NewClockID returns the identifier of incarnation's clock.
+func NewClockID(incarnation uint64) ClockID { return ClockID(incarnation%(1<<ClockIDBits-1)) + 1 }
+
+// Clocks is the set of clocks whose times an edge can interpret. It is immutable.
+type Clocks struct {
+	Own ClockID
+	// Proven lists, in ascending order, the other clocks that are within MaxProvenError of Own.
+	Proven []ClockID
+}
+
+// Convert returns the earliest time on the edge's own clock that instant, on the clock id, can stand for. That is 0 for
+// an unknown clock, which makes a measurement stale and a ceiling expired.
+func (c *Clocks) Convert(instant clock.Millis, id ClockID) clock.Millis {
+	if id == c.Own {
+		return instant
+	}
+	return c.convertForeign(instant, id)
+}
+
+func (c *Clocks) convertForeign(instant clock.Millis, id ClockID) clock.Millis {
+	if _, isProven := slices.BinarySearch(c.Proven, id); isProven {
+		return max(0, instant-MaxProvenError)
+	}
+	return 0
+}

@@ -1,0 +1,62 @@
+package playerapi
+
+import (
+	"net/http"
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/player"
+)
+
+// moveToUnprovenEdge continues the session on an edge whose clock is behind by offset.
+func (v *viewer) moveToUnprovenEdge(offset clock.Millis) {
+	*v.now -= offset
+	v.fixture = v.startSibling()
+	v.edge.clocks.Proven = nil
+}
+
+func TestReplyWithoutANewCeilingDoesNotRestoreThatOfAnUnknownClock(t *testing.T) {
+	for _, pendingPollCount := range []int32{0, maxPendingPolls} {
+		v := newFixture(t).startPlaying(popA)
+		*v.now += 2 * hold
+		v.moveToUnprovenEdge(2 * hold)
+		v.edge.ceilingKbps = 0
+		v.server.publishClocks(*v.now, v.edge)
+		v.server.pendingPollCount.Store(pendingPollCount)
+		for range 2 {
+			expectEqual(t, "ceiling", v.poll("").CeilingKbps, 400)
+		}
+	}
+}
+
+func TestStateOfAnUnknownClockDatesNoMeasurement(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	*v.now += 20 * clock.Second
+	v.moveToUnprovenEdge(20 * clock.Second)
+	v.poll("CMCD=bl%3D7000")
+	report := v.getLastReport()
+	expectEqual(t, "time of the measurement", report.MeasuredAt(), 0)
+	v.poll("CMCD=bl%3D7000")
+	report = v.getLastReport()
+	expectEqual(t, "time of the next measurement", report.MeasuredAt(), *v.now)
+}
+
+func TestTokenOfAFastClockDoesNotOutrankLaterDirectivesAtTheGate(t *testing.T) {
+	v := newFixture(t).join()
+	v.moveToUnprovenEdge(clock.Hour)
+	v.expectTopBitrate("cdn-a", 200)
+	v.edge.ceilingKbps = 600
+	v.poll("")
+	v.expectTopBitrate("cdn-a", 600)
+}
+
+func TestGatePermitDoesNotChangeTheEchoedCeiling(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	expectEqual(t, "status", v.checkCeiling("cdn-a", 1500).Code, http.StatusOK)
+	v.edge.ceilingKbps = 200
+	v.poll("")
+	expected := player.Ceiling{HoldUntil: *v.now + hold, Kbps: 200, Clock: v.edge.clocks.Own}
+	v.poll("")
+	expectEqual(t, "held ceiling", v.getLastReport().Held, expected)
+	expectEqual(t, "gated ceiling", v.getLastReport().GatedKbps, 1500)
+}
