@@ -64,6 +64,7 @@ func (r *Result) PrintSummary(output io.Writer) {
 	fmt.Fprint(output, r.Report.FormatSummary())
 	fmt.Fprintf(output, "%-18s%.0f events/s on %.2f cores and %d MiB\n", "control plane",
 		r.Report.EventsPerSecond, r.Report.ControlPlaneCores, r.Report.ControlPlaneRSSBytes>>20)
+	fmt.Fprintf(output, "%-18s%.0f reports/s answered\n", "edges", r.Usage[Job(config.RoleEdge)].ReportsPerSecond)
 	fmt.Fprintf(output, "%-18sat most %d ms behind real time\n", "load generator", r.Report.PlantMaxLagMs)
 	if len(r.MissingHosts) > 0 {
 		fmt.Fprintf(output, "%-18s%s\n", "no results from", strings.Join(r.MissingHosts, " "))

@@ -113,6 +113,8 @@ type partition struct {
 	usages     []Usage
 
 	telemetry telemetryFilter
+	// floodSteps holds the report interval of each flooding cohort, and 0 for the others. It is empty without a flood.
+	floodSteps []int32
 	// outgoing holds this step's batch for each edge of the region, or nil.
 	outgoing       []*Batch
 	pendingBatches []*Batch
@@ -159,6 +161,7 @@ func (p *partition) collectReports(now clock.Millis) {
 		p.usages[index].Bytes, p.usages[index].ArrivalCount = 0, 0
 	}
 	p.updateAudience()
+	p.updateFloods()
 	if p.isStatic {
 		p.applyStaticPolicy()
 	} else {

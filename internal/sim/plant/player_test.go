@@ -137,6 +137,16 @@ func TestEdgeCanStretchTheReportInterval(t *testing.T) {
 	requireEqual(t, "time since the previous reply", reports[7000].ElapsedMs, 3500)
 }
 
+func TestFloodingPlayerIgnoresTheStretchedIntervalUntilTheFloodEnds(t *testing.T) {
+	f, _ := newSingleViewer(t, `events: [{at: 0s, for: 4s, type: report_flood, cohorts: "*/*/*", factor: 10}]`)
+	f.answer = func(_ clock.Millis, _ player.Report, d *player.Directive) { d.ReportAfterMs = 3500 }
+	reports := f.recordReports()
+	f.runUntil(4 * time.Second)
+	requireEqual(t, "report count during the flood", len(reports), 20)
+	f.runUntil(10 * time.Second)
+	requireEqual(t, "report count", len(reports), 22)
+}
+
 func TestJoinerAsksAtOnceAndStallsAfterTwoSeconds(t *testing.T) {
 	f := newFixture(parseScenario(t, singleViewer+`events: [{at: 0s, for: 1s, type: surge, cohorts: "*/*/*", factor: 0}]`), 1)
 	f.answer = func(now clock.Millis, _ player.Report, d *player.Directive) {

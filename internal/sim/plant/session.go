@@ -26,6 +26,8 @@ type session struct {
 	edge uint16
 	// isResent marks a join request that has been passed on to a second edge.
 	isResent bool
+	// isFlooding marks a player that reports too often, and ignores Directive.ReportAfterMs.
+	isFlooding bool
 }
 
 // The states of a Batch.
@@ -79,7 +81,7 @@ func (p *partition) rescheduleReport(index int32) bool {
 	if p.sessions[index].reportStep != p.step {
 		return false
 	}
-	p.scheduleReport(index, p.step+p.reportSteps)
+	p.scheduleReport(index, p.step+p.selectReportDelay(index))
 	return true
 }
 
@@ -219,7 +221,7 @@ func (p *partition) takeDirective(index int32, batch *Batch, directive *player.D
 			p.arrive(index, path)
 		}
 	}
-	if directive.ReportAfterMs != 0 {
+	if directive.ReportAfterMs != 0 && !s.isFlooding {
 		if step := batch.sentStep + int32(directive.ReportAfterMs)/int32(StepMs); step > s.reportStep {
 			p.scheduleReport(index, step)
 		}

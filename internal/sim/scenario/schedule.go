@@ -21,6 +21,7 @@ const (
 	EventAccess        EventType = "access"
 	EventSurge         EventType = "surge"
 	EventTelemetryLoss EventType = "telemetry_loss"
+	EventReportFlood   EventType = "report_flood"
 )
 
 // UnmarshalText ignores letter case.

@@ -18,6 +18,7 @@ var eventFields = map[EventType]struct{ required, optional []string }{
 	EventAccess:        {[]string{"cohorts", "factor"}, nil},
 	EventSurge:         {[]string{"cohorts", "factor"}, nil},
 	EventTelemetryLoss: {[]string{"cohorts"}, []string{"fraction", "delay"}},
+	EventReportFlood:   {[]string{"cohorts", "factor"}, nil},
 }
 
 func (v *validator) validateEvents() {
@@ -36,6 +37,7 @@ func (v *validator) validateEvents() {
 		requireRange(v, prefix+"delay", event.Delay, 0, 5*time.Minute)
 		if event.Factor != nil {
 			requireRange(v, prefix+"factor", *event.Factor, 0, 100)
+			v.Require(event.Type != EventReportFlood || *event.Factor >= 1, prefix+"factor", "must be at least 1 for type %s", event.Type)
 		}
 		v.requireMatch(prefix+"pops", event.Pops, popNames)
 		v.requireMatch(prefix+"cohorts", event.Cohorts, cohortNames)
@@ -78,7 +80,7 @@ func (v *validator) validateSurges(cohortNames []string) {
 
 func (v *validator) validateEventFields(prefix string, event Event) {
 	fields, isKnown := eventFields[event.Type]
-	if !v.Require(isKnown, prefix+"type", "%q is not one of pop_capacity, pop_down, peering, access, surge, telemetry_loss", event.Type) {
+	if !v.Require(isKnown, prefix+"type", "%q is not one of pop_capacity, pop_down, peering, access, surge, telemetry_loss, report_flood", event.Type) {
 		return
 	}
 	for _, field := range []struct {
