@@ -87,7 +87,7 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	d.settings, d.ladder, d.model = updated, t.Ladder, newPlayerModel(&t.Deployment.Player, t.Ladder)
 	d.parameters = policy.ResolveOrDefault(t.Deployment.Policy)
 	d.isPredictive = d.parameters.Name == policy.MPC
-	d.maxViewerMs = min(4*d.model.intervalMs, math.MaxUint8*float32(telemetry.EventTimeUnit))
+	d.SetReportInterval(clock.FromDuration(t.Deployment.Player.ReportInterval))
 	d.joinRung = t.Ladder.FindRung(uint32(d.parameters.JoinKilobits / t.Deployment.Player.SegmentDuration.Seconds()))
 	d.topRungs, d.usedPops = nil, nil
 	for _, device := range t.Deployment.DeviceClasses {
@@ -105,6 +105,12 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	}
 	slices.Sort(d.usedPops)
 	d.usedPops = slices.Compact(d.usedPops)
+}
+
+// SetReportInterval sets the expected time between two reports of a session, which an overload stretches.
+func (d *Dispatcher) SetReportInterval(interval clock.Millis) {
+	d.model.intervalMs = float32(interval)
+	d.maxViewerMs = min(4*d.model.intervalMs, math.MaxUint8*float32(telemetry.EventTimeUnit))
 }
 
 // Tick advances the windows of the PoPs.

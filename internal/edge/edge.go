@@ -28,18 +28,20 @@ type Edge struct {
 	dispatcher *dispatch.Dispatcher
 	forwarder  *telemetry.Forwarder
 	// report and request are the scratch values of the report being handled.
-	report   player.Report
-	request  dispatch.Request
-	counters Counters
-	// reportAfterMs is the value of each directive's ReportAfterMs.
-	reportAfterMs uint16
-	census        census
-	isFrozen      bool
+	report     player.Report
+	request    dispatch.Request
+	counters   Counters
+	schedule   reportSchedule
+	dueReports dueReports
+	census     census
+	isFrozen   bool
 }
 
 // Counters are totals since the edge started.
 type Counters struct {
 	ReportCount uint64
+	// SkippedReportCount counts the early reports that got an empty directive during an overload.
+	SkippedReportCount uint64
 	// RejectedReportCount counts reports of a cohort that the edge does not serve, or beyond MaxSessionCount.
 	RejectedReportCount uint64
 	JoinCount           uint64
@@ -117,9 +119,6 @@ func (e *Edge) Tick(now clock.Millis) {
 		hasAllowance: e.wallet.IsConfirmed(now),
 	}, e.wallet, &e.clocks)
 }
-
-// RequestReportInterval makes later directives ask for a longer report interval. 0 restores the usual one.
-func (e *Edge) RequestReportInterval(interval clock.Millis) { e.reportAfterMs = uint16(interval) }
 
 // NeedsSibling reports whether a new session should use another edge.
 func (e *Edge) NeedsSibling(now clock.Millis) bool { return e.siblings.shouldRedirect(now, now, true) }

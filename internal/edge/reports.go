@@ -21,23 +21,36 @@ const (
 func (e *Edge) HandleReports(now clock.Millis, reports []player.Report, directives []player.Directive) {
 	e.tokens.now = now
 	e.counters.ReportCount += uint64(len(reports))
-	var ids [prefetchCount]uint64
+	if e.schedule.interval != 0 {
+		e.shedReports(now, reports, directives)
+		return
+	}
 	for chunk := range slices.Chunk(reports, prefetchCount) {
-		for index := range chunk {
-			ids[index] = chunk[index].Session
-		}
-		e.sessions.prefetch(ids[:len(chunk)])
-		e.sessions.prefetched += e.leases.prefetch(chunk)
-		for index := range chunk {
-			e.report = chunk[index]
-			directives[index] = e.handleReport(now, &e.report)
-		}
+		e.handleChunk(now, chunk, directives)
 		directives = directives[len(chunk):]
 	}
 }
 
+// handleChunk handles at most prefetchCount reports.
+func (e *Edge) handleChunk(now clock.Millis, chunk []player.Report, directives []player.Directive) {
+	var ids [prefetchCount]uint64
+	for index := range chunk {
+		ids[index] = chunk[index].Session
+	}
+	e.sessions.prefetch(ids[:len(chunk)])
+	e.sessions.prefetched += e.leases.prefetch(chunk)
+	for index := range chunk {
+		e.report = chunk[index]
+		directives[index] = e.handleReport(now, &e.report)
+	}
+}
+
+func (e *Edge) buildEmptyDirective(now clock.Millis) player.Directive {
+	return player.Directive{IssuedAt: now, Clock: e.clocks.Own, MoveTo: topology.NoPop}
+}
+
 func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Directive {
-	directive := player.Directive{IssuedAt: now, Clock: e.clocks.Own, MoveTo: topology.NoPop, ReportAfterMs: e.reportAfterMs}
+	directive := e.buildEmptyDirective(now)
 	s, current := e.openSession(now, report)
 	if s == nil {
 		e.counters.RejectedReportCount++

@@ -180,7 +180,7 @@ func (e *Edge) sweepSessions(now clock.Millis) {
 
 // getSilenceLimit returns the time before which a session's last report makes it silent.
 func (e *Edge) getSilenceLimit(now clock.Millis) clock.Millis {
-	return now - 2*clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
+	return now - 2*e.getReportInterval()
 }
 
 func (e *Edge) deleteSession(s *session) {

@@ -13,49 +13,80 @@ import (
 )
 
 const (
-	loadInterval = time.Second
+	// loadInterval is half the time after which a queued batch is refused, so that shedding starts before refusals do.
+	loadInterval = 250 * time.Millisecond
 	// maxCoreShare is the share of time for which an edge's core may be busy, and maxProcessorShare the share of its
-	// processors that the process may use, before players are asked to report less often.
+	// processors that the process may use, before the edge is overloaded.
 	maxCoreShare      = 0.7
 	maxProcessorShare = 0.85
 	// maxRelaxation limits the shortening of the interval per loadInterval, because its effect takes an interval to show.
-	maxRelaxation = 0.9
+	maxRelaxation = 0.975
+	// recoveryCount is the number of consecutive measurements in which all reports must fit for an overload to end.
+	recoveryCount = 8
 )
 
-// stretchInterval returns the report interval that brings load, which is 1 at the limit, to 1. It is at most half the
-// directive hold, so that one lost reply does not lower a player's ceiling.
-func stretchInterval(current time.Duration, load float64, player config.Player) time.Duration {
-	stretched := time.Duration(float64(current) * max(load, maxRelaxation))
-	return max(player.ReportInterval, min(stretched, player.DirectiveHold/2))
+// overloadRegulator finds the interval at which an edge can handle a report of each session.
+type overloadRegulator struct {
+	// interval is 0 while the edge is not overloaded.
+	interval time.Duration
+	// fittingCount is the number of consecutive measurements in which the skipped reports would have fitted too.
+	fittingCount int
 }
 
-// regulateReportRate stretches the report interval of an edge's players while it is overloaded.
+// update takes the load, which is 1 at the limit, and the share of the reports that the edge handled.
+//
+// An overload starts at the usual report interval, which sheds only the reports of players that exceed it. If that is not
+// enough, the interval grows to at most half the directive hold, so that one lost reply does not lower a ceiling.
+func (r *overloadRegulator) update(load, handledShare float64, player config.Player) {
+	if r.fittingCount++; load > handledShare {
+		r.fittingCount = 0
+	}
+	if r.interval == 0 && load <= 1 || r.interval == player.ReportInterval && r.fittingCount >= recoveryCount {
+		r.interval = 0
+		return
+	}
+	stretched := time.Duration(float64(r.interval) * max(load, maxRelaxation))
+	r.interval = max(player.ReportInterval, min(stretched, player.DirectiveHold/2))
+}
+
+// regulateReportRate limits the rate of the reports that an edge handles while it is overloaded.
 func (h *Host) regulateReportRate(ctx context.Context) {
 	ticker := time.NewTicker(loadInterval)
 	defer ticker.Stop()
-	player := h.Deployment.Player
-	interval, measuredAt, processorTime := player.ReportInterval, time.Now(), supervision.MeasureCPU()
+	var regulator overloadRegulator
+	var counters edge.Counters
+	measuredAt, processorTime := time.Now(), supervision.MeasureCPU()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		h.Do(func(_ clock.Millis, n *role.Node) {
+		h.Do(func(now clock.Millis, n *role.Node) {
 			elapsed, used := h.callTime.Sub(measuredAt), supervision.MeasureCPU()-processorTime
+			if elapsed < loadInterval/2 {
+				// The previous tick was late, and a few milliseconds are no measurement.
+				return
+			}
+			core, player := n.Core().(*edge.Edge), n.Settings().Topology.Deployment.Player
 			load := max(float64(h.busyTime)/maxCoreShare, float64(used)/float64(runtime.GOMAXPROCS(0))/maxProcessorShare) / float64(elapsed)
-			measuredAt, processorTime, h.busyTime = h.callTime, processorTime+used, 0
-			wasStretched := interval > player.ReportInterval
-			interval = stretchInterval(interval, load, player)
-			requested := clock.Millis(0)
-			if interval > player.ReportInterval {
-				requested = clock.FromDuration(interval)
+			wasOverloaded := regulator.interval != 0
+			regulator.update(load, computeHandledShare(counters, core.GetCounters()), player)
+			measuredAt, processorTime, h.busyTime, counters = h.callTime, processorTime+used, 0, core.GetCounters()
+			if isOverloaded := regulator.interval != 0; isOverloaded != wasOverloaded {
+				h.Logger.Warn("overload state changed", "overloaded", isOverloaded, "load", load)
 			}
-			if isStretched := requested != 0; isStretched != wasStretched {
-				h.Logger.Warn("overload state changed", "overloaded", isStretched, "load", load)
-			}
-			h.reportIntervalMs.Store(interval.Milliseconds())
-			n.Core().(*edge.Edge).RequestReportInterval(requested)
+			h.reportIntervalMs.Store(max(regulator.interval, player.ReportInterval).Milliseconds())
+			core.SetOverloadInterval(now, clock.FromDuration(regulator.interval))
 		})
 	}
+}
+
+// computeHandledShare returns the share of the reports between two readings that were not skipped. The counters start
+// again from 0 if the node restarts within its process.
+func computeHandledShare(previous, current edge.Counters) float64 {
+	if current.SkippedReportCount <= previous.SkippedReportCount || current.ReportCount <= previous.ReportCount {
+		return 1
+	}
+	return 1 - float64(current.SkippedReportCount-previous.SkippedReportCount)/float64(current.ReportCount-previous.ReportCount)
 }

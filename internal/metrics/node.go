@@ -39,6 +39,7 @@ func writeEdge(w writer, current *message.NodeStatus, counters edge.Counters) {
 	w.writeFlag("edge_budget_confirmed", "Whether the ledger has recently confirmed the edge's allowance.", current.Edge.BudgetConfirmed)
 	w.writeGauge("edge_stale_shards", "Shards that have sent this edge no batch for 15 s.", float64(current.Edge.StaleShardCount))
 	w.writeCounter("edge_reports", "Player reports handled.", counters.ReportCount)
+	w.writeCounter("edge_skipped_reports", "Early reports that an overloaded edge answered with an empty directive.", counters.SkippedReportCount)
 	w.writeCounter("edge_rejected_reports", "Reports of a cohort that the edge does not serve, or beyond its session limit.", counters.RejectedReportCount)
 	w.writeCounter("edge_joins", "Joiners given a path.", counters.JoinCount)
 	w.writeCounter("edge_waiting_joins", "Replies that left a joiner without a path.", counters.WaitingJoinCount)
