@@ -118,7 +118,7 @@ paths:
       operationId: postCDNLog
       tags: [edge]
       summary: CMCD and errors from a CDN's access log.
-      security: [{log-stream: []}]
+      security: [{provider: []}, {log-stream: []}]
       parameters:
         - name: replicated
           in: query
@@ -154,7 +154,7 @@ paths:
       operationId: checkCeiling
       tags: [edge]
       summary: The gate's first check, of whether the session's directive covers a request.
-      security: [{pop: []}]
+      security: [{provider: []}, {pop: []}]
       parameters:
         - $ref: "#/components/parameters/Token"
         - $ref: "#/components/parameters/Pop"
@@ -184,7 +184,7 @@ paths:
       operationId: checkAdmission
       tags: [pop-agent]
       summary: The gate's second check, on a session's first request to a PoP.
-      security: [{pop: []}]
+      security: [{provider: []}, {pop: []}]
       parameters:
         - $ref: "#/components/parameters/Token"
         - $ref: "#/components/parameters/Pop"
@@ -207,7 +207,7 @@ paths:
       description: >-
         Send each report to the PoP's pop-agent and to its standby, independently. Send reports in order, and retry a
         failed request. A repeated report is ignored.
-      security: [{pop: []}]
+      security: [{provider: []}, {pop: []}]
       requestBody:
         required: true
         description: At most 1 MiB.
@@ -243,7 +243,12 @@ components:
   securitySchemes:
     backend: {type: http, scheme: bearer}
     log-stream: {type: http, scheme: bearer}
-    pop: {type: http, scheme: bearer}
+    pop: {type: http, scheme: bearer, description: Valid for every PoP.}
+    provider:
+      type: http
+      scheme: bearer
+      description: >-
+        Valid for one provider's PoPs. For any other PoP, a report is rejected, a log line is invalid, and a gate check gets 403.
   parameters:
     Token: {name: token, in: query, required: true, description: The playback token., schema: {type: string}}
     OptionalToken:

@@ -100,7 +100,7 @@ func (c *contract) expectSuccess(expected int, request call) []byte {
 	c.t.Helper()
 	security := c.findRoute(request).Operation.Security
 	if security != nil {
-		if _, isDocumented := (*security)[0][string(request.credential)]; !isDocumented {
+		if _, isDocumented := (*security)[len(*security)-1][string(request.credential)]; !isDocumented {
 			c.t.Errorf("the document does not name the credential %s for %s", request.credential, request.target)
 		}
 		for credential, status := range map[pki.Credential]int{"": http.StatusUnauthorized, pki.ReadOnly: http.StatusForbidden} {
@@ -120,6 +120,20 @@ func replaceBody(request call, body string) call {
 func replaceInTarget(request call, old, replacement string) call {
 	request.target = strings.Replace(request.target, old, replacement, 1)
 	return request
+}
+
+// checkProviderScope sends request, which concerns popName, with the tokens of its own provider and of another.
+func (c *contract) checkProviderScope(request call, ownStatus, otherStatus int) {
+	c.t.Helper()
+	if _, isDocumented := (*c.findRoute(request).Operation.Security)[0]["provider"]; !isDocumented {
+		c.t.Errorf("the document does not name the provider credential for %s", request.target)
+	}
+	for provider, status := range map[string]int{"alpha": ownStatus, "bravo": otherStatus} {
+		request.credential = pki.NewProviderCredential(provider)
+		if body := c.expectStatus(status, request); bytes.Contains(body, []byte("is not valid for PoP")) != (provider == "bravo") {
+			c.t.Errorf("%.40s with the token of %s returned %s, expected a refusal only for bravo", request.target, provider, body)
+		}
+	}
 }
 
 // TestServerMatchesTheDocument fails if a response is undocumented, and if a documented response cannot be produced.
@@ -159,6 +173,7 @@ func (c *contract) checkPopReports() {
 		"meter_epoch": 1, "metered_at_ms": %[1]d}, {"pop": "nowhere", "at_ms": 1, "capacity_kbps": 1, "load_kbps": 0, "headroom": 0}]}`,
 		time.Now().UnixMilli())}
 	c.expectSuccess(http.StatusOK, report)
+	c.checkProviderScope(replaceBody(report, strings.Replace(report.body, "cobalt-1", popName, 1)), http.StatusOK, http.StatusOK)
 	c.expectStatus(http.StatusBadRequest, replaceBody(report, "{"))
 	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(report, `{"reports": [`+strings.Repeat("{},", 1024)+"{}]}"))
 }
@@ -198,9 +213,11 @@ func (c *contract) checkPlayerEndpoints(token string) (declinable []call) {
 func (c *contract) checkCDNEndpoints(token string) (declinable []call) {
 	ceiling := call{method: http.MethodGet, target: "/v1/gate/ceiling?kbps=365&pop=" + popName + "&token=" + token, credential: pki.Pop}
 	c.expectSuccess(http.StatusOK, ceiling)
+	c.checkProviderScope(ceiling, http.StatusOK, http.StatusForbidden)
 	c.expectStatus(http.StatusBadRequest, replaceInTarget(ceiling, "kbps=365", "kbps=x"))
 	admission := call{method: http.MethodGet, target: "/v1/gate/admission?pop=" + popName + "&token=" + token, credential: pki.Pop}
 	c.expectSuccess(http.StatusNoContent, admission)
+	c.checkProviderScope(admission, http.StatusNoContent, http.StatusForbidden)
 	c.expectStatus(http.StatusBadRequest, replaceInTarget(admission, popName, "nowhere"))
 	c.expectStatus(http.StatusUnauthorized, replaceInTarget(admission, popName, "cobalt-1"))
 
@@ -213,6 +230,7 @@ func (c *contract) checkCDNEndpoints(token string) (declinable []call) {
 	if result := c.expectSuccess(http.StatusOK, replaceBody(log, string(encoded)+"\nx")); !bytes.Contains(result, []byte(`"accepted":1`)) {
 		c.t.Errorf("the result is %s, expected one accepted line", result)
 	}
+	c.checkProviderScope(replaceBody(log, string(encoded)), http.StatusOK, http.StatusOK)
 	c.expectStatus(http.StatusBadRequest, replaceInTarget(log, "true", "yes"))
 	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(log, strings.Repeat("x", 70_000)))
 	c.expectSuccess(http.StatusOK, call{

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"kiwara.example/steer/deploy"
@@ -28,14 +29,25 @@ func (c *initCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if err := c.issueCertificates(deployment.Nodes); err != nil {
+		return err
+	}
+	createdCount, err := pki.CreateProviderTokens(c.Secrets, deployment.Providers)
+	if createdCount > 0 {
+		fmt.Printf("Created %d provider tokens. Give each provider only its own %s.\n", createdCount, filepath.Join(c.Secrets, "tokens", "provider-NAME"))
+	}
+	return err
+}
+
+func (c *initCommand) issueCertificates(nodes []config.Node) error {
 	if !pki.Exists(c.Secrets) {
-		if err := pki.Create(c.Secrets, deployment.Nodes); err != nil {
+		if err := pki.Create(c.Secrets, nodes); err != nil {
 			return err
 		}
-		fmt.Printf("Created an authority, %d node certificates, tokens and keys in %s.\n", len(deployment.Nodes), c.Secrets)
+		fmt.Printf("Created an authority, %d node certificates, tokens and keys in %s.\n", len(nodes), c.Secrets)
 		return nil
 	}
-	nodes := slices.DeleteFunc(deployment.Nodes, func(node config.Node) bool { return !c.Renew && pki.HasCertificate(c.Secrets, node.Name) })
+	nodes = slices.DeleteFunc(nodes, func(node config.Node) bool { return !c.Renew && pki.HasCertificate(c.Secrets, node.Name) })
 	if err := pki.IssueCertificates(c.Secrets, nodes); err != nil {
 		return err
 	}
@@ -45,7 +57,7 @@ func (c *initCommand) Run() error {
 
 type rotateCommand struct {
 	deploymentFlags
-	Secret string           `arg:"" help:"authority, admin, read-only, node-api, pop, log-stream, backend, playback or directive."`
+	Secret string           `arg:"" help:"authority, admin, read-only, node-api, pop, log-stream, backend, provider-NAME, playback or directive."`
 	Step   pki.RotationStep `arg:"" enum:"add,activate,retire" help:"add, then activate, then retire. Copy the changed files to every machine after each step."`
 }
 

@@ -46,7 +46,7 @@ func mountGate(h *host.Host) error {
 			h.Do(func(now clock.Millis, n *role.Node) { action(now, n.Core().(*popagent.Agent)) })
 		},
 	})
-	h.Public.Handle("GET "+gate.AdmissionPath, h.Secrets.RequireToken(handler, pki.Pop))
+	h.Public.Handle("GET "+gate.AdmissionPath, h.Secrets.RequireProviderToken(handler, pki.Pop))
 	return nil
 }
 

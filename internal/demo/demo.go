@@ -5,7 +5,6 @@ package demo
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -136,9 +135,8 @@ func (s *Service) startCluster(ctx context.Context) (err error) {
 func (s *Service) startServers(context.Context) error {
 	edges := s.ListNodes(config.RoleEdge)
 	balancer := nginxServer{directory: filepath.Join(s.options.Directory, "nginx", "balancer"), address: strings.TrimPrefix(s.EdgeURL, "http://")}
-	credential, err := pki.ReadToken(s.Cluster.SecretsDirectory, pki.Pop)
-	if err = errors.Join(err, balancer.writeConfiguration(nginx.BalancerConfiguration,
-		"edge-1.internal:7331", edges[0].PublicAddress, "edge-2.internal:7331", edges[1].PublicAddress)); err != nil {
+	if err := balancer.writeConfiguration(nginx.BalancerConfiguration,
+		"edge-1.internal:7331", edges[0].PublicAddress, "edge-2.internal:7331", edges[1].PublicAddress); err != nil {
 		return err
 	}
 	process, err := balancer.start()
@@ -148,6 +146,10 @@ func (s *Service) startServers(context.Context) error {
 	s.stops = append(s.stops, process.Stop)
 	for _, origin := range s.Origins {
 		s.stops = append(s.stops, func() { _ = origin.SetCondition(Stopped) })
+		credential, err := pki.ReadToken(s.Cluster.SecretsDirectory, s.findCredential(origin))
+		if err != nil {
+			return err
+		}
 		if err := origin.writeConfiguration(s.stream.mediaRoot, balancer.address, s.findAgent(origin).PublicAddress, credential); err != nil {
 			return err
 		}
@@ -167,15 +169,19 @@ func (s *Service) findAgent(origin *Origin) config.Node {
 	return s.Deployment.Nodes[slices.IndexFunc(s.Deployment.Nodes, func(node config.Node) bool { return slices.Contains(node.Pops, origin.Name) })]
 }
 
+func (s *Service) findCredential(origin *Origin) pki.Credential {
+	pops := s.Deployment.Pops
+	return pki.NewProviderCredential(pops[slices.IndexFunc(pops, func(pop config.Pop) bool { return pop.Name == origin.Name })].Provider)
+}
+
 // startReporting does what a CDN does once a second: it reports to the pop-agent, and ships its log to every edge.
 func (s *Service) startReporting(context.Context) error {
-	popClient, popErr := pki.NewHTTPClient(s.Cluster.SecretsDirectory, pki.Pop)
-	logClient, logErr := pki.NewHTTPClient(s.Cluster.SecretsDirectory, pki.LogStream)
-	if err := errors.Join(popErr, logErr); err != nil {
-		return err
-	}
-	logClient.Timeout = 300 * time.Millisecond
 	for _, origin := range s.Origins {
+		popClient, err := pki.NewHTTPClient(s.Cluster.SecretsDirectory, s.findCredential(origin))
+		if err != nil {
+			return err
+		}
+		logClient := &http.Client{Transport: popClient.Transport, Timeout: 300 * time.Millisecond}
 		reporter := ingest.NewPopReporter(popClient, pki.BuildBaseURL(s.findAgent(origin).PublicAddress), s.options.Logger)
 		s.runInBackground(reporter.Run)
 		s.runPeriodically(time.Second, func() error {

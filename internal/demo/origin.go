@@ -69,7 +69,7 @@ func (o *Origin) getThrottlePath() string { return filepath.Join(o.server.direct
 func (o *Origin) writeConfiguration(mediaRoot, balancerAddress, agentAddress, credential string) error {
 	return o.server.writeConfiguration(nginx.PopConfiguration,
 		"steer.example.com:443", balancerAddress, "agent-1.internal:7341", agentAddress, "agent-2.internal:7341", agentAddress,
-		"alpha-north", o.Name, "POP_TOKEN", credential,
+		"alpha-north", o.Name, "PROVIDER_TOKEN", credential,
 		"root /srv/media;", fmt.Sprintf("root %q;\n    if (-f %q) { set $limit_rate %s; }", mediaRoot, o.getThrottlePath(), throttledRate))
 }
 

@@ -37,15 +37,19 @@ type Options struct {
 	GetKeys     func(pki.KeyPurpose) []pki.Key
 }
 
-// NewHandler returns the handler of GET AdmissionPath. It does not check the CDN's credential.
-func NewHandler(options Options) http.Handler {
+// NewHandler returns the handler of GET AdmissionPath.
+func NewHandler(options Options) pki.ScopedHandler {
 	tokens, tickets := playback.NewSigner(playback.Token, options.GetKeys), playback.NewSigner(playback.Ticket, options.GetKeys)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return func(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
 		writer.Header().Set("Cache-Control", "no-store")
-		parameters := request.URL.Query()
-		pop, found := options.GetSettings().Topology.FindPop(parameters.Get("pop"))
+		parameters, t := request.URL.Query(), options.GetSettings().Topology
+		pop, found := t.FindPop(parameters.Get("pop"))
 		if !found {
 			http.Error(writer, fmt.Sprintf("pop %.100q is not in the deployment", parameters.Get("pop")), http.StatusBadRequest)
+			return
+		}
+		if err := scope.Check(&t.Deployment.Pops[pop]); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}
 		token, valid := tokens.Verify([]byte(parameters.Get("token")))
@@ -70,5 +74,5 @@ func NewHandler(options Options) http.Handler {
 			// nginx's auth_request passes on only 401 and 403, so 401 is how a CDN tells "not yet" from "never".
 			http.Error(writer, "the PoP has no headroom for a new session now", http.StatusUnauthorized)
 		}
-	})
+	}
 }

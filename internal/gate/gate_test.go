@@ -51,7 +51,7 @@ func TestAdmission(t *testing.T) {
 	} {
 		request, response := httptest.NewRequest(http.MethodGet, AdmissionPath+"?pop="+test.pop+"&token="+test.token, nil), httptest.NewRecorder()
 		request.Header.Set(TicketHeader, `"`+test.ticket+`"`)
-		handler.ServeHTTP(response, request)
+		handler(response, request, pki.Scope{})
 		isCacheable := response.Header().Get("Cache-Control") == "max-age=3600"
 		if response.Code != test.expectedStatus || isCacheable != (test.expectedStatus == http.StatusNoContent) {
 			t.Errorf("%s: status %d with headers %v, expected %d", test.name, response.Code, response.Header(), test.expectedStatus)

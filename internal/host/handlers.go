@@ -23,7 +23,7 @@ func (h *Host) mountHandlers() {
 	case config.RoleEdge:
 		h.Public.Handle("POST "+ingest.ReportsPath, h.Secrets.RequireToken(ingest.NewReportHandler(h.HandleReports), pki.LogStream))
 	case config.RolePopAgent:
-		h.Public.Handle("POST "+ingest.PopReportsPath, h.Secrets.RequireToken(ingest.NewPopReportHandler(h.handlePopReport), pki.Pop))
+		h.Public.Handle("POST "+ingest.PopReportsPath, h.Secrets.RequireProviderToken(h.servePopReports, pki.Pop))
 	}
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		h.Admin.Handle("GET /debug/pprof/"+path, h.Secrets.RequireToken(handler, pki.Admin))
@@ -35,10 +35,16 @@ func (h *Host) HandleReports(reports []player.Report, directives []player.Direct
 	h.Do(func(now clock.Millis, n *role.Node) { n.Core().(*edge.Edge).HandleReports(now, reports, directives) })
 }
 
+func (h *Host) servePopReports(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
+	ingest.NewPopReportHandler(func(popName string, report telemetry.PopReport) error {
+		return h.handlePopReport(scope, popName, report)
+	}).ServeHTTP(writer, request)
+}
+
 // minReportTime, in 1973, is above any Unix time in seconds. The pop-agent would ignore such a report with no error.
 const minReportTime clock.Millis = 100_000_000_000
 
-func (h *Host) handlePopReport(popName string, report telemetry.PopReport) (err error) {
+func (h *Host) handlePopReport(scope pki.Scope, popName string, report telemetry.PopReport) (err error) {
 	if earliest := min(report.At, cmp.Or(report.MeteredAt, report.At)); earliest < minReportTime {
 		return fmt.Errorf("at_ms and metered_at_ms must be Unix times in milliseconds; found %d", earliest)
 	}
@@ -49,8 +55,10 @@ func (h *Host) handlePopReport(popName string, report telemetry.PopReport) (err 
 			err = fmt.Errorf("no PoP named %.64q reports to %s", popName, h.Self.Name)
 			return
 		}
-		report.Pop = pop
-		err = n.Core().(*popagent.Agent).HandlePopReport(now, report)
+		if err = scope.Check(&t.Deployment.Pops[pop]); err == nil {
+			report.Pop = pop
+			err = n.Core().(*popagent.Agent).HandlePopReport(now, report)
+		}
 	})
 	return err
 }

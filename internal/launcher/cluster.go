@@ -78,7 +78,8 @@ func StartLocal(ctx context.Context, options Options, deployment *config.Deploym
 			return nil, err
 		}
 	}
-	if err := errors.Join(pki.Create(c.SecretsDirectory, deployment.Nodes), c.SetDeployment(deployment)); err != nil {
+	_, providerErr := pki.CreateProviderTokens(c.SecretsDirectory, deployment.Providers)
+	if err := errors.Join(pki.Create(c.SecretsDirectory, deployment.Nodes), providerErr, c.SetDeployment(deployment)); err != nil {
 		return nil, err
 	}
 	for _, node := range deployment.Nodes {

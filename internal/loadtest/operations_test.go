@@ -118,8 +118,10 @@ func restartEveryNode(o operation) {
 }
 
 func rotateEverySecret(o operation) {
+	secrets, err := pki.ListSecrets(o.Local.Run.GetSecretsDirectory())
+	require.NoError(o, err)
 	for _, step := range pki.RotationSteps {
-		for _, secret := range pki.ListSecrets() {
+		for _, secret := range secrets {
 			require.NoError(o, pki.Rotate(o.Local.Run.GetSecretsDirectory(), secret, step, o.Deployment.Nodes))
 		}
 		time.Sleep(5 * pki.ReloadInterval)

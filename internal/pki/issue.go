@@ -45,9 +45,7 @@ func Create(directory string, nodes []config.Node) error {
 		writeSecret(filepath.Join(directory, authorityFile), slices.Concat(certificate, key)),
 		writeSecret(filepath.Join(directory, trustedFile), certificate))
 	for _, credential := range Credentials {
-		token, digest := generateToken()
-		err = errors.Join(err, writeSecret(buildTokenPath(directory, credential), token),
-			writeValues(buildAcceptedPath(directory, credential), []value{digest}))
+		err = errors.Join(err, createToken(directory, credential))
 	}
 	for _, purpose := range KeyPurposes {
 		err = errors.Join(err, writeValues(buildKeyPath(directory, purpose), []value{generateValue()}))
@@ -56,6 +54,14 @@ func Create(directory string, nodes []config.Node) error {
 		return err
 	}
 	return IssueCertificates(directory, nodes)
+}
+
+func createToken(directory string, credential Credential) error {
+	token, digest := generateToken()
+	if err := writeSecret(buildTokenPath(directory, credential), token); err != nil {
+		return err
+	}
+	return writeValues(buildAcceptedPath(directory, credential), []value{digest})
 }
 
 // IssueCertificates writes a new key and certificate for each of nodes. A certificate binds the node's name (common

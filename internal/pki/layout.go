@@ -29,15 +29,15 @@ const (
 	ReadOnly Credential = "read-only"
 	// NodeAPI may use the /v1/node/ operations, such as the freeze. It exists so that no edge ever sees an Admin token.
 	NodeAPI Credential = "node-api"
-	// Pop may send PoP reports and call the admission gate.
+	// Pop may send PoP reports and call the gate for any PoP. A provider gets NewProviderCredential instead.
 	Pop Credential = "pop"
-	// LogStream may send batches of player reports on behalf of any session.
+	// LogStream may send batches of player reports and CDN logs on behalf of any session and PoP.
 	LogStream Credential = "log-stream"
 	// Backend may create playback sessions.
 	Backend Credential = "backend"
 )
 
-// Credentials lists every Credential.
+// Credentials lists every Credential but the providers'.
 var Credentials = []Credential{Admin, ReadOnly, NodeAPI, Pop, LogStream, Backend}
 
 // KeyPurpose says what a key signs.
@@ -55,8 +55,9 @@ const (
 var KeyPurposes = []KeyPurpose{PlaybackKey, DirectiveKey}
 
 const (
-	trustedFile   = "trusted.pem"
-	authorityFile = "authority.pem"
+	trustedFile       = "trusted.pem"
+	authorityFile     = "authority.pem"
+	acceptedDirectory = "accepted"
 )
 
 func buildNodePath(directory, name string) string {
@@ -64,7 +65,7 @@ func buildNodePath(directory, name string) string {
 }
 
 func buildAcceptedPath(directory string, credential Credential) string {
-	return filepath.Join(directory, "accepted", string(credential))
+	return filepath.Join(directory, acceptedDirectory, string(credential))
 }
 
 func buildTokenPath(directory string, credential Credential) string {

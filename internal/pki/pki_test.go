@@ -19,12 +19,16 @@ import (
 var (
 	edgeNode   = config.Node{Name: "edge-1", Role: config.RoleEdge, Address: "127.0.0.1:1"}
 	ledgerNode = config.Node{Name: "ledger-1", Role: config.RoleLedger, Address: "127.0.0.1:2"}
-	testNodes  = []config.Node{edgeNode, ledgerNode}
+	// The second name would collide with a file of the first one's rotation.
+	testProviders = []config.Provider{{Name: "alpha"}, {Name: "alpha.next"}}
+	testNodes     = []config.Node{edgeNode, ledgerNode}
 )
 
 func createDirectory(t *testing.T) string {
 	directory := t.TempDir()
 	require.NoError(t, Create(directory, testNodes))
+	_, err := CreateProviderTokens(directory, testProviders)
+	require.NoError(t, err)
 	return directory
 }
 
@@ -117,11 +121,12 @@ func TestRequireTokenAcceptsOnlyTheListedKinds(t *testing.T) {
 	for header, expected := range map[string]int{
 		"":       http.StatusUnauthorized,
 		"Bearer": http.StatusUnauthorized,
-		"Bearer " + readToken(t, createDirectory(t), Admin): http.StatusUnauthorized,
-		"Basic " + readToken(t, directory, Admin):           http.StatusUnauthorized,
-		"Bearer " + readToken(t, directory, ReadOnly):       http.StatusForbidden,
-		"Bearer " + readToken(t, directory, Admin):          http.StatusOK,
-		"bearer " + readToken(t, directory, Pop):            http.StatusOK,
+		"Bearer " + readToken(t, createDirectory(t), Admin):                 http.StatusUnauthorized,
+		"Basic " + readToken(t, directory, Admin):                           http.StatusUnauthorized,
+		"Bearer " + readToken(t, directory, ReadOnly):                       http.StatusForbidden,
+		"Bearer " + readToken(t, directory, NewProviderCredential("alpha")): http.StatusForbidden,
+		"Bearer " + readToken(t, directory, Admin):                          http.StatusOK,
+		"bearer " + readToken(t, directory, Pop):                            http.StatusOK,
 	} {
 		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", header)
@@ -131,25 +136,57 @@ func TestRequireTokenAcceptsOnlyTheListedKinds(t *testing.T) {
 	}
 }
 
+// isAcceptedAtScopedEndpoint reports whether token may act for a PoP of provider.
+func isAcceptedAtScopedEndpoint(store *Store, token, provider string) (isAccepted bool) {
+	request := httptest.NewRequest(http.MethodGet, "/", nil)
+	request.Header.Set("Authorization", "Bearer "+token)
+	store.RequireProviderToken(func(_ http.ResponseWriter, _ *http.Request, scope Scope) {
+		isAccepted = scope.Check(&config.Pop{Provider: provider}) == nil
+	}, Pop).ServeHTTP(httptest.NewRecorder(), request)
+	return isAccepted
+}
+
+func TestProviderTokenIsValidOnlyForItsOwnPops(t *testing.T) {
+	directory := createDirectory(t)
+	require.NoError(t, Rotate(directory, "provider-alpha", StepAdd, nil))
+	if createdCount, err := CreateProviderTokens(directory, append(testProviders[:2:2], config.Provider{Name: "bravo"})); createdCount != 1 || err != nil {
+		t.Fatalf("created %d tokens with error %v, expected only that of bravo", createdCount, err)
+	}
+	store, providers := openStore(t, directory, edgeNode), []string{"alpha", "alpha.next", "bravo"}
+	for _, owner := range providers {
+		for _, holder := range providers {
+			if isAcceptedAtScopedEndpoint(store, readToken(t, directory, NewProviderCredential(holder)), owner) != (holder == owner) {
+				t.Errorf("token of %s for a PoP of %s: expected acceptance to be %t", holder, owner, holder == owner)
+			}
+		}
+		if isAcceptedAtScopedEndpoint(store, readToken(t, directory, Admin), owner) || isAcceptedAtScopedEndpoint(store, "", owner) {
+			t.Errorf("a PoP of %s accepts the admin token or none", owner)
+		}
+	}
+}
+
 func TestFailedReloadKeepsThePreviousSecrets(t *testing.T) {
 	directory := createDirectory(t)
 	store := openStore(t, directory, edgeNode)
 	require.NoError(t, os.WriteFile(buildAcceptedPath(directory, Admin), []byte("truncated"), 0o600))
-	if err := store.Reload(); err == nil || !store.AcceptsToken(readToken(t, directory, Admin), Admin) {
+	if err := store.Reload(); err == nil || !isAcceptedAtScopedEndpoint(store, readToken(t, directory, Pop), "alpha") {
 		t.Errorf("Reload returned %v, or the admin token is no longer accepted", err)
 	}
 }
 
 // secretsView is what a machine uses after one step of a rotation.
 type secretsView struct {
-	store *Store
-	token string
+	store                *Store
+	token, providerToken string
 }
 
 func TestAdjacentRotationStepsInteroperateAndRetireRevokes(t *testing.T) {
 	for secret, isAccepted := range map[string]func(from, to secretsView) bool{
 		AuthoritySecret: func(from, to secretsView) bool { return connectStores(from.store, to.store) == nil },
-		string(Pop):     func(from, to secretsView) bool { return to.store.AcceptsToken(from.token, Pop) },
+		string(Pop):     func(from, to secretsView) bool { return isAcceptedAtScopedEndpoint(to.store, from.token, "alpha") },
+		"provider-alpha": func(from, to secretsView) bool {
+			return isAcceptedAtScopedEndpoint(to.store, from.providerToken, "alpha")
+		},
 		string(DirectiveKey): func(from, to secretsView) bool {
 			signing := from.store.GetKeys(DirectiveKey)[0]
 			return slices.ContainsFunc(to.store.GetKeys(DirectiveKey), func(key Key) bool { return slices.Equal(key.Secret, signing.Secret) })
@@ -158,7 +195,7 @@ func TestAdjacentRotationStepsInteroperateAndRetireRevokes(t *testing.T) {
 		t.Run(secret, func(t *testing.T) {
 			directory := createDirectory(t)
 			loadView := func() secretsView {
-				return secretsView{openStore(t, directory, edgeNode), readToken(t, directory, Pop)}
+				return secretsView{openStore(t, directory, edgeNode), readToken(t, directory, Pop), readToken(t, directory, NewProviderCredential("alpha"))}
 			}
 			for range 2 {
 				first := loadView()

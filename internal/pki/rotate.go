@@ -34,16 +34,20 @@ const AuthoritySecret = "authority"
 // nextSuffix marks the file of a secret that has been added but not activated.
 const nextSuffix = ".next"
 
-// ListSecrets returns the names that Rotate accepts.
-func ListSecrets() []string {
+// ListSecrets returns the names that Rotate accepts for directory.
+func ListSecrets(directory string) ([]string, error) {
+	providers, err := listProviderCredentials(directory)
+	if err != nil {
+		return nil, fmt.Errorf("%w; expected the secrets directory that steer init creates", err)
+	}
 	names := []string{AuthoritySecret}
-	for _, credential := range Credentials {
+	for _, credential := range slices.Concat(Credentials, providers) {
 		names = append(names, string(credential))
 	}
 	for _, purpose := range KeyPurposes {
 		names = append(names, string(purpose))
 	}
-	return names
+	return names, nil
 }
 
 // rotation is the part of a rotation that depends on the kind of secret.
@@ -63,16 +67,20 @@ type rotation struct {
 // Rotate performs step for the named secret, and refuses a step that is out of order. nodes get new certificates
 // when a new authority is activated.
 func Rotate(directory, secret string, step RotationStep, nodes []config.Node) error {
+	names, err := ListSecrets(directory)
+	if err != nil {
+		return err
+	}
 	var r rotation
 	switch {
+	case !slices.Contains(names, secret):
+		return fmt.Errorf("unknown secret %q, expected one of %v", secret, names)
 	case secret == AuthoritySecret:
 		r = newAuthorityRotation(directory, nodes)
-	case slices.Contains(Credentials, Credential(secret)):
-		r = newTokenRotation(directory, Credential(secret))
 	case slices.Contains(KeyPurposes, KeyPurpose(secret)):
 		r = newKeyRotation(directory, KeyPurpose(secret))
 	default:
-		return fmt.Errorf("unknown secret %q, expected one of %v", secret, ListSecrets())
+		r = newTokenRotation(directory, Credential(secret))
 	}
 	expected, err := r.findNextStep()
 	if err != nil {

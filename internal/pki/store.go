@@ -30,11 +30,12 @@ type Store struct {
 
 type secrets struct {
 	// tlsVersion increases when certificate or trusted changes.
-	tlsVersion  uint64
-	certificate *tls.Certificate
-	trusted     *x509.CertPool
-	accepted    map[Credential][]value
-	keys        map[KeyPurpose][]Key
+	tlsVersion     uint64
+	certificate    *tls.Certificate
+	trusted        *x509.CertPool
+	accepted       map[Credential][]value
+	providerScopes map[value]Scope
+	keys           map[KeyPurpose][]Key
 }
 
 // OpenStore loads the files that node needs from directory.
@@ -63,6 +64,9 @@ func (s *Store) Reload() (err error) {
 		if loaded.accepted[credential], err = readValues(buildAcceptedPath(s.directory, credential)); err != nil {
 			return err
 		}
+	}
+	if loaded.providerScopes, err = loadProviderScopes(s.directory); err != nil {
+		return err
 	}
 	if s.node.Role == config.RoleEdge || s.node.Role == config.RolePopAgent {
 		for _, purpose := range KeyPurposes {
@@ -116,30 +120,39 @@ func (s *Store) ReadToken(credential Credential) (string, error) {
 	return ReadToken(s.directory, credential)
 }
 
-// AcceptsToken reports whether token is valid for one of credentials.
-func (s *Store) AcceptsToken(token string, credentials ...Credential) bool {
-	// The timing of a comparison between digests reveals nothing about a token.
-	digest, accepted := sha256.Sum256([]byte(token)), s.current.Load().accepted
-	return slices.ContainsFunc(credentials, func(c Credential) bool { return slices.Contains(accepted[c], digest) })
-}
-
 // RequireToken returns a handler that calls next if the request's bearer token is valid for one of credentials. It
 // answers 403 to a valid token of another kind, and 401 to any other request.
 func (s *Store) RequireToken(next http.Handler, credentials ...Credential) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		isBearer := strings.EqualFold(scheme, "Bearer")
-		if isBearer && s.AcceptsToken(token, credentials...) {
+		if current, digest := s.current.Load(), hashBearerToken(request); current.accepts(digest, credentials...) {
 			next.ServeHTTP(writer, request)
-			return
+		} else {
+			current.refuse(writer, digest, credentials...)
 		}
-		status := http.StatusForbidden
-		if !isBearer || !s.AcceptsToken(token, Credentials...) {
-			status = http.StatusUnauthorized
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-		}
-		http.Error(writer, fmt.Sprintf("the request needs a bearer token of one of the kinds %v", credentials), status)
 	})
+}
+
+// hashBearerToken returns the digest of the request's bearer token, or of the empty string if it has none. The timing
+// of a comparison between digests reveals nothing about a token.
+func hashBearerToken(request *http.Request) value {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		token = ""
+	}
+	return sha256.Sum256([]byte(token))
+}
+
+func (s *secrets) accepts(digest value, credentials ...Credential) bool {
+	return slices.ContainsFunc(credentials, func(c Credential) bool { return slices.Contains(s.accepted[c], digest) })
+}
+
+func (s *secrets) refuse(writer http.ResponseWriter, digest value, expected ...Credential) {
+	status := http.StatusForbidden
+	if _, isProvider := s.providerScopes[digest]; !isProvider && !s.accepts(digest, Credentials...) {
+		status = http.StatusUnauthorized
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	http.Error(writer, fmt.Sprintf("the request needs a bearer token of one of the kinds %v", expected), status)
 }
 
 func loadTrusted(directory string) (*x509.CertPool, error) {

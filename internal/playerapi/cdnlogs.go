@@ -15,6 +15,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/cmcd"
+	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
@@ -53,6 +54,7 @@ type logRecord struct {
 type logBatch struct {
 	server  *Server
 	catalog *catalog
+	scope   pki.Scope
 	// replicated means that every edge of the region receives this batch, so each uses only the sessions that poll it.
 	replicated  bool
 	parser      fastjson.Parser
@@ -63,13 +65,13 @@ type logBatch struct {
 }
 
 // handleCDNLogs takes a CDN's access log as JSON Lines. The CDN is authenticated, so its timestamps date the records.
-func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
 	replicated, err := strconv.ParseBool(cmp.Or(request.URL.Query().Get("replicated"), "false"))
 	if err != nil {
 		refuse(writer, http.StatusBadRequest, "replicated must be true or false")
 		return
 	}
-	batch := &logBatch{server: s, catalog: s.getCatalog(), replicated: replicated}
+	batch := &logBatch{server: s, catalog: s.getCatalog(), scope: scope, replicated: replicated}
 	body, err := decompressBody(request)
 	if err == nil {
 		err = batch.readLines(http.MaxBytesReader(writer, body, maxLogBodyBytes))
@@ -135,6 +137,9 @@ func (b *logBatch) addLine(line []byte) error {
 	path := b.catalog.findPathway(state.Cohort, fields.pop)
 	if path == topology.NoPop {
 		return fmt.Errorf("pop %q is not a PoP of the session's region", fields.pop)
+	}
+	if err := b.scope.Check(&b.catalog.topology.Deployment.Pops[path]); err != nil {
+		return err
 	}
 	seconds := readNumber(fields.time)
 	if !(seconds > 0 && seconds < 1e11) {

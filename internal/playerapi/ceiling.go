@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/playback"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
@@ -23,7 +24,7 @@ const (
 // handleCeilingCheck is the first half of the gate: it tells a CDN whether the session's directive covers a request at
 // its PoP and bitrate. The ETag is the session's state. The CDN sends it back when it revalidates, so an edge that has
 // not yet heard from the player can answer too.
-func (s *Server) handleCeilingCheck(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) handleCeilingCheck(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
 	c, parameters := s.getCatalog(), request.URL.Query()
 	kbps, err := strconv.ParseUint(parameters.Get("kbps"), 10, 32)
 	if err != nil {
@@ -42,6 +43,12 @@ func (s *Server) handleCeilingCheck(writer http.ResponseWriter, request *http.Re
 	ticket, valid := s.tickets.Verify([]byte(strings.Trim(request.Header.Get("If-None-Match"), `"`)))
 	hasTicket := valid && ticket.Session == state.Session && c.hasIdentifiers(&ticket)
 	pop := c.findPathway(state.Cohort, []byte(parameters.Get("pop")))
+	if pop != topology.NoPop {
+		if err := scope.Check(&c.topology.Deployment.Pops[pop]); err != nil {
+			s.refuseCheck(writer, http.StatusForbidden, err.Error())
+			return
+		}
+	}
 	var remaining clock.Millis
 	var isCurrent bool
 	if !s.enterCore(writer, request, func(now clock.Millis, edge Edge) {

@@ -108,6 +108,10 @@ func (fixedSecrets) RequireToken(next http.Handler, credentials ...pki.Credentia
 	})
 }
 
+func (s fixedSecrets) RequireProviderToken(next pki.ScopedHandler, unlimited pki.Credential) http.Handler {
+	return s.RequireToken(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { next(writer, request, pki.Scope{}) }), unlimited)
+}
+
 // fixture is one edge's server on a manual clock.
 type fixture struct {
 	t      testing.TB

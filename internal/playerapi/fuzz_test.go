@@ -10,6 +10,7 @@ import (
 
 	"github.com/valyala/fastjson"
 
+	"kiwara.example/steer/internal/pki"
 	"kiwara.example/steer/internal/player"
 )
 
@@ -59,7 +60,7 @@ func FuzzCDNLog(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body string) {
 		v := newFixture(t).startPlaying(popA)
 		response := httptest.NewRecorder()
-		v.server.handleCDNLogs(response, httptest.NewRequest(http.MethodPost, CDNLogsPath, strings.NewReader(strings.ReplaceAll(body, "TOKEN", v.token))))
+		v.server.handleCDNLogs(response, httptest.NewRequest(http.MethodPost, CDNLogsPath, strings.NewReader(strings.ReplaceAll(body, "TOKEN", v.token))), pki.Scope{})
 		if response.Code != http.StatusOK && response.Code != http.StatusRequestEntityTooLarge {
 			t.Errorf("status is %d, expected 200 or 413", response.Code)
 		}

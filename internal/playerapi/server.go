@@ -50,6 +50,7 @@ type Edge interface {
 type Secrets interface {
 	GetKeys(purpose pki.KeyPurpose) []pki.Key
 	RequireToken(next http.Handler, credentials ...pki.Credential) http.Handler
+	RequireProviderToken(next pki.ScopedHandler, unlimited pki.Credential) http.Handler
 }
 
 // Options are the inputs of New.
@@ -112,18 +113,16 @@ func (s *Server) publishClocks(now clock.Millis, edge Edge) {
 
 // Mount adds the server's routes to mux.
 func (s *Server) Mount(mux *http.ServeMux) {
-	requireToken := func(handler http.HandlerFunc, credential pki.Credential) http.HandlerFunc {
-		return s.options.Secrets.RequireToken(handler, credential).ServeHTTP
-	}
+	secrets := s.options.Secrets
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET " + SteerPath:     s.handleSteer,
 		"OPTIONS " + SteerPath: handlePreflight,
 		"POST " + CMCDPath:     s.handleCMCD,
 		"OPTIONS " + CMCDPath:  handlePreflight,
 		"GET " + ModulePath:    handleModule,
-		"POST " + SessionsPath: requireToken(s.handleCreateSession, pki.Backend),
-		"POST " + CDNLogsPath:  requireToken(s.handleCDNLogs, pki.LogStream),
-		"GET " + CeilingPath:   requireToken(s.handleCeilingCheck, pki.Pop),
+		"POST " + SessionsPath: secrets.RequireToken(http.HandlerFunc(s.handleCreateSession), pki.Backend).ServeHTTP,
+		"POST " + CDNLogsPath:  secrets.RequireProviderToken(s.handleCDNLogs, pki.LogStream).ServeHTTP,
+		"GET " + CeilingPath:   secrets.RequireProviderToken(s.handleCeilingCheck, pki.Pop).ServeHTTP,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if len(request.URL.RawQuery) > maxQueryBytes {
