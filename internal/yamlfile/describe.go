@@ -2,6 +2,7 @@ package yamlfile
 
 import (
 	"encoding"
+	"errors"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -33,7 +34,11 @@ func (d *Document) describeError(loadError *yaml.LoadError, rootType reflect.Typ
 			return fmt.Sprintf("%s: unknown field; expected one of %s", path, strings.Join(listFieldNames(parent), ", "))
 		}
 	}
-	if expected := findType(wrongTypePattern); expected != nil {
+	expected := findType(wrongTypePattern)
+	if _, isTime := errors.AsType[*time.ParseError](loadError); isTime {
+		expected = reflect.TypeFor[time.Time]()
+	}
+	if expected != nil {
 		if path, value := findPath(d.root, "", loadError.Mark, false); value != nil {
 			return strings.TrimPrefix(fmt.Sprintf("%s: expected %s, found %s", path, describeType(expected), describeNode(value)), ": ")
 		}

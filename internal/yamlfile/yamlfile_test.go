@@ -46,6 +46,18 @@ func TestDecodeErrorsNameTheLine(t *testing.T) {
 	}
 }
 
+func TestMalformedTimeNamesTheExpectedForm(t *testing.T) {
+	for _, text := range []string{"20:00", "2030-13-01T20:00:00Z", "2030-06-01T20:00", "01/06/2030", "1906574400"} {
+		var decoded struct {
+			At time.Time `yaml:"at"`
+		}
+		expected := `f.yaml:1: at: expected a time such as 2030-06-01T20:00:00Z, found "` + text + `"`
+		if _, err := Decode("f.yaml", []byte("at: "+text), &decoded); err == nil || err.Error() != expected {
+			t.Errorf("Decode(%q) = %v; expected %q", text, err, expected)
+		}
+	}
+}
+
 func TestLocateNamesTheLineOfTheFieldOrItsAncestor(t *testing.T) {
 	document, err := Decode("f.yaml", []byte("items:\n  - name: a\n  - name: b\n    share: 2\n"), &sample{})
 	require.NoError(t, err)
