@@ -19,6 +19,10 @@ components:
         stalled_count:
           format: int64
           type: integer
+        unmeasured_share:
+          description: The share of viewers whose recent reports had no measurement, or only ones that were 4 s late.
+          format: double
+          type: number
         viewer_count:
           format: int64
           type: integer
@@ -27,6 +31,7 @@ components:
         - stalled_count
         - stall_ratio
         - mean_bitrate_kbps
+        - unmeasured_share
         - premium_share
         - dollars_per_hour
       type: object
@@ -581,6 +586,10 @@ components:
         stalled_count:
           format: int64
           type: integer
+        unmeasured_share:
+          description: The share of viewers whose recent reports had no measurement, or only ones that were 4 s late.
+          format: double
+          type: number
         viewer_count:
           format: int64
           type: integer
@@ -590,6 +599,7 @@ components:
         - stalled_count
         - stall_ratio
         - mean_bitrate_kbps
+        - unmeasured_share
         - premium_share
         - dollars_per_hour
       type: object
@@ -610,6 +620,9 @@ components:
           format: int64
           type: integer
         stalled_count:
+          format: int64
+          type: integer
+        unmeasured_count:
           format: int64
           type: integer
         viewer_count:
@@ -962,6 +975,10 @@ components:
         stalled_count:
           format: int64
           type: integer
+        unmeasured_share:
+          description: The share of viewers whose recent reports had no measurement, or only ones that were 4 s late.
+          format: double
+          type: number
         viewer_count:
           format: int64
           type: integer
@@ -982,6 +999,7 @@ components:
         - stalled_count
         - stall_ratio
         - mean_bitrate_kbps
+        - unmeasured_share
         - premium_share
         - dollars_per_hour
       type: object

@@ -191,6 +191,7 @@ func (c *settingsCheckCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	printWarnings(deployment)
 	fmt.Printf("%s is valid: %d cohorts, %d PoPs, %d nodes, and a cap of $%v per %v\n", c.Deployment,
 		len(deployment.Regions)*len(deployment.ISPs)*len(deployment.DeviceClasses), len(deployment.Pops), len(deployment.Nodes),
 		deployment.Budget.CapDollars, deployment.Budget.Window)

@@ -29,6 +29,7 @@ func (c *initCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	printWarnings(deployment)
 	if err := c.issueCertificates(deployment.Nodes); err != nil {
 		return err
 	}

@@ -37,6 +37,12 @@ func (f *deploymentFlags) loadDeployment(checks ...config.Check) (*config.Deploy
 	return deployment, err
 }
 
+func printWarnings(deployment *config.Deployment) {
+	for _, warning := range deployment.ListWarnings() {
+		fmt.Fprintln(os.Stderr, "warning:", warning)
+	}
+}
+
 // nodeFlags select one node of a deployment.
 type nodeFlags struct {
 	deploymentFlags

@@ -52,6 +52,16 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Cohorts hold their last decision, for lack of fresh telemetry or batches."}
+      - alert: SteerTelemetryLost
+        expr: max(steer_findings{kind="telemetry_lost"}) > 0
+        for: 15s
+        labels: {severity: ticket}
+        annotations: {summary: "Over 5% of a region's viewers send no measurements, or late ones."}
+      - alert: SteerStandbyMissing
+        expr: max(steer_findings{kind="standby_missing"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "PoPs have no standby pop-agent that could take over."}
       - alert: SteerBudgetUnconfirmed
         expr: max(steer_findings{kind="budget_unconfirmed"}) > 0 or min(steer_edge_budget_confirmed) == 0
         for: 30s

@@ -71,6 +71,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 		e.forwarder.Add(now, report, annotation)
 	}
 	s.playback.update(report, e.env.Settings.IsSteered(s.id))
+	s.recordMeasurement(now, report, measured || report.Path == topology.NoPop)
 	isGuarded := needsGuard(s, report)
 	if isGuarded {
 		e.wallet.Observe(now, &s.holding, report, measured)

@@ -28,9 +28,11 @@ type session struct {
 	reportedAt clock.Millis
 	cohort     topology.CohortID
 	playback   playback
-	holding    escrow.Holding
-	dispatch   dispatch.Session
-	createdAt  clock.Millis
+	// unmeasuredCount is the number of reports since the last timely measurement.
+	unmeasuredCount uint8
+	holding         escrow.Holding
+	dispatch        dispatch.Session
+	createdAt       clock.Millis
 }
 
 // sessionTable maps session identifiers to slots. The index is an open-addressing table with linear probing, whose

@@ -18,6 +18,8 @@ const (
 	worstCohortCount = 32
 	// maxSampledCount bounds the time for which SampleSessions holds the core.
 	maxSampledCount = 1 << 17
+	// lateMeasurementAge is the age from which the status counts a measurement as missing.
+	lateMeasurementAge = telemetry.MaxWindow / 2
 )
 
 // playback is a session's state at its last report.
@@ -37,9 +39,21 @@ func (p *playback) update(report *player.Report, isSteered bool) {
 	}
 }
 
-func (s *session) describe() status.Session {
+// recordMeasurement notes whether report had a timely measurement.
+func (s *session) recordMeasurement(now clock.Millis, report *player.Report, isMeasured bool) {
+	if isMeasured && now-report.MeasuredAt() < lateMeasurementAge {
+		s.unmeasuredCount = 0
+	} else if s.unmeasuredCount < math.MaxUint8 {
+		s.unmeasuredCount++
+	}
+}
+
+func (c *census) describe(s *session) status.Session {
 	p := s.playback
-	return status.Session{Cohort: s.cohort, Pop: p.path, BitrateKbps: p.bitrateKbps, IsStalled: p.isStalled, IsSteered: p.isSteered}
+	return status.Session{
+		Cohort: s.cohort, Pop: p.path, BitrateKbps: p.bitrateKbps, IsStalled: p.isStalled, IsSteered: p.isSteered,
+		IsUnmeasured: s.unmeasuredCount > c.maxUnmeasuredCount,
+	}
 }
 
 // census counts the sessions during each pass of the sweep, so that it adds no work to a report.
@@ -54,6 +68,9 @@ type census struct {
 	lastPass   *message.EdgeStatus
 	moveCounts map[[2]topology.PopID]int64
 	movesSince clock.Millis
+	// maxUnmeasuredCount is the number of reports in a row without a measurement that a healthy session can have. A
+	// player may measure only once per segment, and a joiner has nothing to measure until it has a path.
+	maxUnmeasuredCount uint8
 }
 
 // reconfigure keeps the counts of the current pass, since identifiers keep their meaning.
@@ -62,6 +79,8 @@ func (c *census) reconfigure(t *topology.Topology, now clock.Millis) {
 		c.moveCounts, c.movesSince = map[[2]topology.PopID]int64{}, now
 	}
 	c.topology = t
+	configured := &t.Deployment.Player
+	c.maxUnmeasuredCount = uint8(min(math.Ceil(configured.SegmentDuration.Seconds()/configured.ReportInterval.Seconds()), math.MaxUint8-1))
 	c.cohorts = sliceutil.Extend(c.cohorts, len(t.Regions))
 	c.steered, c.unsteered = sliceutil.Extend(c.steered, len(t.Pops)), sliceutil.Extend(c.unsteered, len(t.Pops))
 }
@@ -71,7 +90,7 @@ func (c *census) count(s *session) {
 		c.waitingCount++
 		return
 	}
-	viewer := s.describe()
+	viewer := c.describe(s)
 	if viewer.IsSteered {
 		viewer.AddTo(&c.steered[viewer.Pop], c.topology, 1)
 	} else {
@@ -173,7 +192,7 @@ func (e *Edge) SampleSessions(now clock.Millis) (sessions []status.Session, weig
 	sessions = make([]status.Session, 0, e.sessions.slotCount/stride+1)
 	for slot := uint32(0); slot < e.sessions.slotCount; slot += stride {
 		if s := e.sessions.getSlot(slot); s.reportedAt >= silentBefore && s.playback.path != topology.NoPop {
-			sessions = append(sessions, s.describe())
+			sessions = append(sessions, e.census.describe(s))
 		}
 	}
 	return sessions, int64(stride)

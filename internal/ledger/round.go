@@ -28,6 +28,7 @@ type leadership struct {
 	// requests is the newest request of each edge.
 	requests                  map[topology.NodeID]*message.AllowanceRequest
 	startedAt, haltProposedAt clock.Millis
+	freezeProposedAt          clock.Millis
 	// round is the last proposed round until it is applied.
 	round *message.Round
 	// settlement belongs to the last round.

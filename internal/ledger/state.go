@@ -36,6 +36,8 @@ type State struct {
 	meter     *message.MeterState
 	halt      *message.Halt
 	resumedAt clock.Millis
+	// auditedFreezesMs are the times of the newest freeze orders in the log, in ascending order.
+	auditedFreezesMs []int64
 }
 
 // NewState returns the state of an empty log.
@@ -52,6 +54,8 @@ func (s *State) Apply(entry replica.Entry) {
 		s.applySettings(change.Settings)
 	case *message.LedgerRecord_Round:
 		s.applyRound(change.Round)
+	case *message.LedgerRecord_Freeze:
+		s.applyFreeze(change.Freeze)
 	case *message.LedgerRecord_Halt:
 		if s.halt == nil && change.Halt.Term == entry.Term {
 			s.halt = change.Halt
@@ -163,7 +167,7 @@ func (*State) GetKind() string { return "ledger" }
 func (s *State) Snapshot() []byte {
 	snapshot := &message.LedgerSnapshot{
 		Settings: s.history.Snapshot(), RoundAtMs: int64(s.roundAt), SpentBoundMicros: int64(s.spentBound),
-		LevelKbps: s.levelKbps, Meter: s.meter, Halt: s.halt, ResumedAtMs: int64(s.resumedAt),
+		LevelKbps: s.levelKbps, Meter: s.meter, Halt: s.halt, ResumedAtMs: int64(s.resumedAt), AuditedFreezesMs: s.auditedFreezesMs,
 	}
 	for _, a := range s.accounts {
 		snapshot.Accounts = append(snapshot.Accounts, a.encode())
@@ -184,6 +188,7 @@ func (s *State) Restore(data []byte) error {
 	restored := State{
 		roundAt: clock.Millis(snapshot.RoundAtMs), spentBound: money.Micros(snapshot.SpentBoundMicros), levelKbps: snapshot.LevelKbps,
 		meter: cmp.Or(snapshot.Meter, &message.MeterState{}), halt: snapshot.Halt, resumedAt: clock.Millis(snapshot.ResumedAtMs),
+		auditedFreezesMs: snapshot.AuditedFreezesMs,
 	}
 	if err := restored.history.Restore(snapshot.Settings); err != nil {
 		return fmt.Errorf("decode settings of ledger snapshot: %w", err)

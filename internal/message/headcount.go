@@ -6,5 +6,6 @@ func (h *Headcount) Add(other *Headcount) {
 	h.StalledCount += other.GetStalledCount()
 	h.BitrateSumKbps += other.GetBitrateSumKbps()
 	h.PremiumCount += other.GetPremiumCount()
+	h.UnmeasuredCount += other.GetUnmeasuredCount()
 	h.SpendRate += other.GetSpendRate()
 }

@@ -31,6 +31,7 @@ type LedgerRecord struct {
 	//	*LedgerRecord_Halt
 	//	*LedgerRecord_Resume
 	//	*LedgerRecord_ReadBarrier
+	//	*LedgerRecord_Freeze
 	Change        isLedgerRecord_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +119,15 @@ func (x *LedgerRecord) GetReadBarrier() *ReadBarrier {
 	return nil
 }
 
+func (x *LedgerRecord) GetFreeze() *Freeze {
+	if x != nil {
+		if x, ok := x.Change.(*LedgerRecord_Freeze); ok {
+			return x.Freeze
+		}
+	}
+	return nil
+}
+
 type isLedgerRecord_Change interface {
 	isLedgerRecord_Change()
 }
@@ -142,6 +152,11 @@ type LedgerRecord_ReadBarrier struct {
 	ReadBarrier *ReadBarrier `protobuf:"bytes,5,opt,name=read_barrier,json=readBarrier,proto3,oneof"`
 }
 
+type LedgerRecord_Freeze struct {
+	// freeze records an order that has already taken effect.
+	Freeze *Freeze `protobuf:"bytes,6,opt,name=freeze,proto3,oneof"`
+}
+
 func (*LedgerRecord_Settings) isLedgerRecord_Change() {}
 
 func (*LedgerRecord_Round) isLedgerRecord_Change() {}
@@ -151,6 +166,8 @@ func (*LedgerRecord_Halt) isLedgerRecord_Change() {}
 func (*LedgerRecord_Resume) isLedgerRecord_Change() {}
 
 func (*LedgerRecord_ReadBarrier) isLedgerRecord_Change() {}
+
+func (*LedgerRecord_Freeze) isLedgerRecord_Change() {}
 
 // ReadBarrier changes nothing. Its commit proves that its proposer still led, and so had every acknowledged change.
 type ReadBarrier struct {
@@ -846,6 +863,8 @@ type LedgerSnapshot struct {
 	Halt             *Halt                  `protobuf:"bytes,6,opt,name=halt,proto3" json:"halt,omitempty"`
 	ResumedAtMs      int64                  `protobuf:"varint,7,opt,name=resumed_at_ms,json=resumedAtMs,proto3" json:"resumed_at_ms,omitempty"`
 	LevelKbps        float64                `protobuf:"fixed64,8,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	// audited_freezes_ms are the times of the newest recorded freeze orders, in ascending order.
+	AuditedFreezesMs []int64 `protobuf:"varint,20,rep,packed,name=audited_freezes_ms,json=auditedFreezesMs,proto3" json:"audited_freezes_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -936,17 +955,25 @@ func (x *LedgerSnapshot) GetLevelKbps() float64 {
 	return 0
 }
 
+func (x *LedgerSnapshot) GetAuditedFreezesMs() []int64 {
+	if x != nil {
+		return x.AuditedFreezesMs
+	}
+	return nil
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\"\xf2\x01\n" +
+	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\x9b\x02\n" +
 	"\fLedgerRecord\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x0f.steer.SettingsH\x00R\bsettings\x12$\n" +
 	"\x05round\x18\x02 \x01(\v2\f.steer.RoundH\x00R\x05round\x12!\n" +
 	"\x04halt\x18\x03 \x01(\v2\v.steer.HaltH\x00R\x04halt\x12'\n" +
 	"\x06resume\x18\x04 \x01(\v2\r.steer.ResumeH\x00R\x06resume\x127\n" +
-	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrierB\b\n" +
+	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrier\x12'\n" +
+	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freezeB\b\n" +
 	"\x06change\"\r\n" +
 	"\vReadBarrier\"\xfc\x01\n" +
 	"\x05Round\x12\x17\n" +
@@ -999,7 +1026,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x12acknowledged_at_ms\x18\x04 \x01(\x03R\x10acknowledgedAtMs\x12)\n" +
 	"\agranted\x18\x05 \x01(\v2\x0f.steer.ScheduleR\agranted\x12-\n" +
 	"\tliability\x18\x06 \x01(\v2\x0f.steer.ScheduleR\tliability\x12-\n" +
-	"\tinherited\x18\a \x01(\v2\x0f.steer.ScheduleR\tinherited\"\xcb\x02\n" +
+	"\tinherited\x18\a \x01(\v2\x0f.steer.ScheduleR\tinherited\"\xf9\x02\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
@@ -1009,7 +1036,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04halt\x18\x06 \x01(\v2\v.steer.HaltR\x04halt\x12\"\n" +
 	"\rresumed_at_ms\x18\a \x01(\x03R\vresumedAtMs\x12\x1d\n" +
 	"\n" +
-	"level_kbps\x18\b \x01(\x01R\tlevelKbpsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"level_kbps\x18\b \x01(\x01R\tlevelKbps\x12,\n" +
+	"\x12audited_freezes_ms\x18\x14 \x03(\x03R\x10auditedFreezesMsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -1038,10 +1066,11 @@ var file_ledger_proto_goTypes = []any{
 	(*Account)(nil),         // 10: steer.Account
 	(*LedgerSnapshot)(nil),  // 11: steer.LedgerSnapshot
 	(*Settings)(nil),        // 12: steer.Settings
-	(*Commitment)(nil),      // 13: steer.Commitment
-	(*Schedule)(nil),        // 14: steer.Schedule
-	(*MeterReading)(nil),    // 15: steer.MeterReading
-	(*SettingsHistory)(nil), // 16: steer.SettingsHistory
+	(*Freeze)(nil),          // 13: steer.Freeze
+	(*Commitment)(nil),      // 14: steer.Commitment
+	(*Schedule)(nil),        // 15: steer.Schedule
+	(*MeterReading)(nil),    // 16: steer.MeterReading
+	(*SettingsHistory)(nil), // 17: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
 	12, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
@@ -1049,26 +1078,27 @@ var file_ledger_proto_depIdxs = []int32{
 	4,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
 	5,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
 	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	3,  // 5: steer.Round.grants:type_name -> steer.Grant
-	6,  // 6: steer.Round.meter:type_name -> steer.MeterState
-	13, // 7: steer.Grant.commitment:type_name -> steer.Commitment
-	14, // 8: steer.Grant.schedule:type_name -> steer.Schedule
-	7,  // 9: steer.MeterState.pops:type_name -> steer.PopMeter
-	8,  // 10: steer.MeterState.edges:type_name -> steer.EdgeEstimate
-	9,  // 11: steer.MeterState.windows:type_name -> steer.WindowSpend
-	15, // 12: steer.PopMeter.reading:type_name -> steer.MeterReading
-	14, // 13: steer.Account.granted:type_name -> steer.Schedule
-	14, // 14: steer.Account.liability:type_name -> steer.Schedule
-	14, // 15: steer.Account.inherited:type_name -> steer.Schedule
-	16, // 16: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	10, // 17: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	6,  // 18: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	4,  // 19: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	3,  // 6: steer.Round.grants:type_name -> steer.Grant
+	6,  // 7: steer.Round.meter:type_name -> steer.MeterState
+	14, // 8: steer.Grant.commitment:type_name -> steer.Commitment
+	15, // 9: steer.Grant.schedule:type_name -> steer.Schedule
+	7,  // 10: steer.MeterState.pops:type_name -> steer.PopMeter
+	8,  // 11: steer.MeterState.edges:type_name -> steer.EdgeEstimate
+	9,  // 12: steer.MeterState.windows:type_name -> steer.WindowSpend
+	16, // 13: steer.PopMeter.reading:type_name -> steer.MeterReading
+	15, // 14: steer.Account.granted:type_name -> steer.Schedule
+	15, // 15: steer.Account.liability:type_name -> steer.Schedule
+	15, // 16: steer.Account.inherited:type_name -> steer.Schedule
+	17, // 17: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	10, // 18: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	6,  // 19: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	4,  // 20: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1078,12 +1108,14 @@ func file_ledger_proto_init() {
 	}
 	file_budget_proto_init()
 	file_operator_proto_init()
+	file_status_proto_init()
 	file_ledger_proto_msgTypes[0].OneofWrappers = []any{
 		(*LedgerRecord_Settings)(nil),
 		(*LedgerRecord_Round)(nil),
 		(*LedgerRecord_Halt)(nil),
 		(*LedgerRecord_Resume)(nil),
 		(*LedgerRecord_ReadBarrier)(nil),
+		(*LedgerRecord_Freeze)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -35,9 +35,11 @@ type NodeStatus struct {
 	Pops          []*PopStatus   `protobuf:"bytes,8,rep,name=pops,proto3" json:"pops,omitempty"`
 	Ledger        *LedgerStatus  `protobuf:"bytes,9,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// event_count is the number of events that an aggregator has received since it started.
-	EventCount    uint64 `protobuf:"varint,10,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EventCount uint64 `protobuf:"varint,10,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	// unreported_standby_pops are a pop-agent's standby PoPs from which it has no recent report.
+	UnreportedStandbyPops []uint32 `protobuf:"varint,11,rep,packed,name=unreported_standby_pops,json=unreportedStandbyPops,proto3" json:"unreported_standby_pops,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -140,6 +142,13 @@ func (x *NodeStatus) GetEventCount() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetUnreportedStandbyPops() []uint32 {
+	if x != nil {
+		return x.UnreportedStandbyPops
+	}
+	return nil
+}
+
 // Headcount counts the sessions of some group by their latest reports.
 type Headcount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -151,9 +160,11 @@ type Headcount struct {
 	BitrateSumKbps int64 `protobuf:"varint,4,opt,name=bitrate_sum_kbps,json=bitrateSumKbps,proto3" json:"bitrate_sum_kbps,omitempty"`
 	PremiumCount   int64 `protobuf:"varint,5,opt,name=premium_count,json=premiumCount,proto3" json:"premium_count,omitempty"`
 	// spend_rate is the sum of bitrate x price, as a money.Rate.
-	SpendRate     int64 `protobuf:"varint,6,opt,name=spend_rate,json=spendRate,proto3" json:"spend_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpendRate int64 `protobuf:"varint,6,opt,name=spend_rate,json=spendRate,proto3" json:"spend_rate,omitempty"`
+	// unmeasured_count is the number of viewers whose recent reports had no measurement, or only late ones.
+	UnmeasuredCount int64 `protobuf:"varint,7,opt,name=unmeasured_count,json=unmeasuredCount,proto3" json:"unmeasured_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Headcount) Reset() {
@@ -224,6 +235,13 @@ func (x *Headcount) GetPremiumCount() int64 {
 func (x *Headcount) GetSpendRate() int64 {
 	if x != nil {
 		return x.SpendRate
+	}
+	return 0
+}
+
+func (x *Headcount) GetUnmeasuredCount() int64 {
+	if x != nil {
+		return x.UnmeasuredCount
 	}
 	return 0
 }
@@ -809,11 +827,13 @@ func (x *LedgerStatus) GetEstimatedMicros() int64 {
 
 // Freeze is the emergency freeze. Nodes gossip it, and the one with the highest changed_at_ms wins.
 type Freeze struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ChangedAtMs   int64                  `protobuf:"varint,1,opt,name=changed_at_ms,json=changedAtMs,proto3" json:"changed_at_ms,omitempty"`
-	Frozen        bool                   `protobuf:"varint,2,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	Author        string                 `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ChangedAtMs int64                  `protobuf:"varint,1,opt,name=changed_at_ms,json=changedAtMs,proto3" json:"changed_at_ms,omitempty"`
+	Frozen      bool                   `protobuf:"varint,2,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Author      string                 `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// superseded holds the last few earlier orders, oldest first, so that the ledger can audit those that it missed.
+	Superseded    []*Freeze `protobuf:"bytes,5,rep,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,11 +896,18 @@ func (x *Freeze) GetReason() string {
 	return ""
 }
 
+func (x *Freeze) GetSuperseded() []*Freeze {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
+}
+
 var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\"\x94\x03\n" +
+	"\fstatus.proto\x12\x05steer\"\xcc\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -894,7 +921,8 @@ const file_status_proto_rawDesc = "" +
 	"\x06ledger\x18\t \x01(\v2\x13.steer.LedgerStatusR\x06ledger\x12\x1f\n" +
 	"\vevent_count\x18\n" +
 	" \x01(\x04R\n" +
-	"eventCount\"\xd3\x01\n" +
+	"eventCount\x126\n" +
+	"\x17unreported_standby_pops\x18\v \x03(\rR\x15unreportedStandbyPops\"\xfe\x01\n" +
 	"\tHeadcount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12#\n" +
@@ -902,7 +930,8 @@ const file_status_proto_rawDesc = "" +
 	"\x10bitrate_sum_kbps\x18\x04 \x01(\x03R\x0ebitrateSumKbps\x12#\n" +
 	"\rpremium_count\x18\x05 \x01(\x03R\fpremiumCount\x12\x1d\n" +
 	"\n" +
-	"spend_rate\x18\x06 \x01(\x03R\tspendRate\"S\n" +
+	"spend_rate\x18\x06 \x01(\x03R\tspendRate\x12)\n" +
+	"\x10unmeasured_count\x18\a \x01(\x03R\x0funmeasuredCount\"S\n" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
@@ -960,12 +989,15 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"level_kbps\x18\t \x01(\x01R\tlevelKbps\x12)\n" +
 	"\x10estimated_micros\x18\n" +
-	" \x01(\x03R\x0festimatedMicros\"t\n" +
+	" \x01(\x03R\x0festimatedMicros\"\xa3\x01\n" +
 	"\x06Freeze\x12\"\n" +
 	"\rchanged_at_ms\x18\x01 \x01(\x03R\vchangedAtMs\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\tR\x06author\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reasonB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12-\n" +
+	"\n" +
+	"superseded\x18\x05 \x03(\v2\r.steer.FreezeR\n" +
+	"supersededB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_status_proto_rawDescOnce sync.Once
@@ -1004,11 +1036,12 @@ var file_status_proto_depIdxs = []int32{
 	1,  // 9: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
 	2,  // 10: steer.EdgeStatus.moves:type_name -> steer.MoveCount
 	5,  // 11: steer.ShardStatus.impairments:type_name -> steer.Impairment
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 12: steer.Freeze.superseded:type_name -> steer.Freeze
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }

@@ -57,6 +57,7 @@ func writeFindings(w writer, findings []status.Finding) {
 func writeAudience(w writer, prefix string, audience status.Audience) {
 	w.writeGauge(prefix+"_viewers", "Viewers that have a path.", float64(audience.ViewerCount))
 	w.writeGauge(prefix+"_stalled_viewers", "Viewers whose last report was a stall.", float64(audience.StalledCount))
+	w.writeGauge(prefix+"_unmeasured_ratio", "The share of viewers whose measurements are missing or late.", audience.UnmeasuredShare)
 	w.writeGauge(prefix+"_mean_bitrate_bytes_per_second", "The mean bitrate of the playing viewers.", convertKbps(audience.MeanBitrateKbps))
 }
 

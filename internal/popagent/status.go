@@ -3,6 +3,7 @@ package popagent
 import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/status"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -13,6 +14,9 @@ const warmUpDuration = advertNotice + 2*advertPeriod + admissionWindow
 func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	for id, p := range a.pops {
 		if a.findActivePop(topology.PopID(id)) == nil {
+			if p != nil && now-max(p.lastReport.At, a.env.StartedAt) > status.MaxAge && a.env.Settings.Topology.Pops[id].StandbyAgent == a.env.Self {
+				result.UnreportedStandbyPops = append(result.UnreportedStandbyPops, uint32(id))
+			}
 			continue
 		}
 		pop := &message.PopStatus{

@@ -106,39 +106,6 @@ func (n *Node) installSettings(encoded *message.Settings) {
 	n.logger.Info("settings installed", "version", updated.Version)
 }
 
-// SetFreeze starts or ends the emergency freeze on this node, which passes it on. It needs no quorum. After an
-// error the change is in force, but will not survive a restart. orderedAt is on the sender's clock, so that a node
-// with a wrong clock does not rank the order above later ones.
-func (n *Node) SetFreeze(orderedAt clock.Millis, isFrozen bool, author, reason string) error {
-	changedAt := max(int64(orderedAt), n.freeze.GetChangedAtMs()+1)
-	return n.replaceFreeze(&message.Freeze{ChangedAtMs: changedAt, Frozen: isFrozen, Author: author, Reason: reason})
-}
-
-// GetFreeze returns the newest freeze order that the node knows of, or nil.
-func (n *Node) GetFreeze() *message.Freeze { return n.freeze }
-
-// mergeFreeze takes a newer order from a peer. One from the far future is ignored, since no later order could win.
-func (n *Node) mergeFreeze(received *message.Freeze) {
-	if received.ChangedAtMs > n.freeze.GetChangedAtMs() && clock.Millis(received.ChangedAtMs) < n.now+clock.Hour {
-		_ = n.replaceFreeze(received) // writeFile has logged the error
-	}
-}
-
-func (n *Node) replaceFreeze(next *message.Freeze) error {
-	if next.Frozen != n.freeze.GetFrozen() {
-		n.logger.Warn("freeze changed", "frozen", next.Frozen, "author", next.Author, "reason", next.Reason)
-	}
-	n.freeze = next
-	n.applyFreeze()
-	return n.writeFile(freezeFile, next)
-}
-
-func (n *Node) applyFreeze() {
-	if core, isEdge := n.core.(*edge.Edge); isEdge {
-		core.SetFrozen(n.freeze.GetFrozen())
-	}
-}
-
 // publishStatus sends the node's status to the ledgers, and an edge's freeze to its siblings, once per interval.
 func (n *Node) publishStatus() {
 	if n.now-clock.Millis(n.status.GetCreatedAtMs()) < status.Interval {
@@ -157,6 +124,7 @@ func (n *Node) publishStatus() {
 			n.Send(ledger, n.status)
 		}
 	}
+	n.auditFreezes()
 	if core, isEdge := n.core.(*edge.Edge); isEdge && n.freeze != nil {
 		core.SendToSiblings(n.freeze)
 	}

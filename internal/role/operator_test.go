@@ -1,17 +1,22 @@
 package role_test
 
 import (
+	"fmt"
 	"math"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"kiwara.example/steer/internal/archive"
+	"kiwara.example/steer/internal/audit"
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/history"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/role"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/sim/cluster"
@@ -121,6 +126,63 @@ func TestFreezeNeedsNoQuorumAndSurvivesRestarts(t *testing.T) {
 	tr.call(tr.Cluster.ListProcesses(config.RoleLedger)[0], func(now clock.Millis, n *role.Node) error { return n.SetFreeze(now, false, "ana", "test") })
 	tr.requireShare("moves after the freeze", 20*clock.Second, 0.002, 1, isMove)
 	tr.finish()
+}
+
+func TestFreezeOrdersWithoutALedgerAreAuditedOnce(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld, engine.Options{})
+	edges, ledgers := tr.Cluster.ListProcesses(config.RoleEdge), tr.Cluster.ListProcesses(config.RoleLedger)
+	restartLedgers := cluster.InjectEach(ledgers, (*cluster.Process).Kill)
+	for _, isFrozen := range []bool{true, false} {
+		// The second edge hears of each order from the first, before the operator's request arrives.
+		orderedAt := tr.topology.Windows.Origin + tr.Cluster.Now()
+		for _, edge := range edges {
+			tr.call(edge, func(_ clock.Millis, n *role.Node) error {
+				return n.SetFreeze(orderedAt, isFrozen, "ana", fmt.Sprint("frozen ", isFrozen))
+			})
+			tr.runFor(2 * clock.Second)
+		}
+	}
+	restartLedgers()
+	tr.runFor(10 * clock.Second)
+	tr.Cluster.FindLeader(config.RoleLedger, 0).Kill()()
+	tr.runFor(10 * clock.Second)
+	require.NoError(t, tr.Cluster.Close())
+	var replayed strings.Builder
+	directory := archive.Directory{FileSystem: ledgers[0].GetDisk(), Path: cluster.DataDirectory}
+	require.NoError(t, directory.Replay(&replayed, archive.Selection{From: audit.Beginning, Until: audit.End}))
+	expected := []string{`"frozen":true,"author":"ana","reason":"frozen true"`, `"author":"ana","reason":"frozen false"`}
+	if actual := regexp.MustCompile(`("frozen":true,)?"author":"ana","reason":"[^"]*"`).FindAllString(replayed.String(), -1); !slices.Equal(actual, expected) {
+		t.Errorf("the audit log has the orders %q, expected %q", actual, expected)
+	}
+}
+
+// listOpenFindings returns the texts of the open findings of kind in the next status.
+func (tr *trial) listOpenFindings(kind status.FindingKind) (texts []string) {
+	for _, finding := range tr.getStatus().Findings {
+		if finding.Kind == kind && finding.ResolvedAt.IsZero() {
+			texts = append(texts, finding.Text)
+		}
+	}
+	return texts
+}
+
+func TestPartialTelemetryLossRaisesAFindingForItsRegion(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"fraction: 0.3", "fraction: 0, delay: 3s"} {
+		tr := startTrial(t, smallWorld+"events: [{at: 25s, for: 15s, type: telemetry_loss, cohorts: r01/*/*, "+loss+"}]", engine.Options{})
+		for _, step := range []struct {
+			at            clock.Millis
+			expectedCount int
+		}{{23 * clock.Second, 0}, {32 * clock.Second, 1}, {45 * clock.Second, 0}} {
+			tr.RunUntil(step.at)
+			texts := tr.listOpenFindings("telemetry_lost")
+			if len(texts) != step.expectedCount || len(texts) > 0 && (!strings.Contains(texts[0], "of r01") || strings.Contains(texts[0], "r02")) {
+				t.Errorf("%s: findings at %v are %q, expected %d about r01 alone", loss, step.at.Duration(), texts, step.expectedCount)
+			}
+		}
+		require.NoError(t, tr.Cluster.Close())
+	}
 }
 
 func TestShadowModeDecidesAndDirectsNoViewerWithItsOwnPath(t *testing.T) {

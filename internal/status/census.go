@@ -13,10 +13,10 @@ import (
 
 // Session is one viewer at its last report.
 type Session struct {
-	Cohort               topology.CohortID
-	Pop                  topology.PopID
-	BitrateKbps          uint16
-	IsStalled, IsSteered bool
+	Cohort                             topology.CohortID
+	Pop                                topology.PopID
+	BitrateKbps                        uint16
+	IsStalled, IsSteered, IsUnmeasured bool
 }
 
 // AddTo counts the session, which must have a path, as weight viewers of group.
@@ -25,6 +25,9 @@ func (s Session) AddTo(group *message.Headcount, t *topology.Topology, weight in
 	group.ViewerCount += weight
 	if pop.Premium {
 		group.PremiumCount += weight
+	}
+	if s.IsUnmeasured {
+		group.UnmeasuredCount += weight
 	}
 	if s.IsStalled {
 		group.StalledCount += weight

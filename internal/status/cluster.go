@@ -65,6 +65,7 @@ type Audience struct {
 	StalledCount    int64   `json:"stalled_count"`
 	StallRatio      float64 `json:"stall_ratio"`
 	MeanBitrateKbps float64 `json:"mean_bitrate_kbps"`
+	UnmeasuredShare float64 `json:"unmeasured_share" doc:"The share of viewers whose recent reports had no measurement, or only ones that were 4 s late."`
 	PremiumShare    float64 `json:"premium_share"`
 	DollarsPerHour  float64 `json:"dollars_per_hour" doc:"Bitrate x price; the bill also includes abandoned downloads."`
 }
@@ -75,6 +76,7 @@ func NewAudience(counts *message.Headcount) Audience {
 	return Audience{
 		ViewerCount: viewerCount, StalledCount: stalledCount, StallRatio: numeric.DivideOrZero(stalledCount, viewerCount),
 		MeanBitrateKbps: numeric.DivideOrZero(counts.GetBitrateSumKbps(), viewerCount-stalledCount),
+		UnmeasuredShare: numeric.DivideOrZero(counts.GetUnmeasuredCount(), viewerCount),
 		PremiumShare:    numeric.DivideOrZero(counts.GetPremiumCount(), viewerCount),
 		DollarsPerHour:  money.Rate(counts.GetSpendRate()).CostOver(clock.Hour).Dollars(),
 	}

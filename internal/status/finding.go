@@ -1,9 +1,9 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"kiwara.example/steer/internal/clock"
@@ -21,7 +21,8 @@ const (
 	// minImpairedShare and minImpairedCount leave out ISPs too small to matter, whose measurements are also noisy.
 	minImpairedShare = 0.01
 	minImpairedCount = 50
-	maxNamedCount    = 4
+	// highUnmeasuredShare of a region's viewers miss two measurements in a row if 22% of all are lost.
+	highUnmeasuredShare = 0.05
 )
 
 // Severity orders findings.
@@ -53,6 +54,8 @@ const (
 	kindFrozen               FindingKind = "frozen"
 	kindShardLeaderless      FindingKind = "shard_leaderless"
 	kindTelemetryStale       FindingKind = "telemetry_stale"
+	kindTelemetryLost        FindingKind = "telemetry_lost"
+	kindStandbyMissing       FindingKind = "standby_missing"
 	kindBudgetUnconfirmed    FindingKind = "budget_unconfirmed"
 	kindShardUnderReplicated FindingKind = "shard_under_replicated"
 	kindNodeUnready          FindingKind = "node_unready"
@@ -68,7 +71,7 @@ var FindingKinds = []FindingKind{
 	kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, kindLedgerLeaderless, kindHalted,
 	kindCapPending, kindFrozen, kindShardLeaderless, kindTelemetryStale, kindBudgetUnconfirmed,
 	kindShardUnderReplicated, kindNodeUnready, kindNodeSilent, kindSettingsOutdated, kindStalls,
-	kindJoinersWaiting,
+	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing,
 }
 
 // Finding is something that an operator should know.
@@ -98,7 +101,9 @@ func diagnose(snapshot *Snapshot, cluster *Cluster, peaks map[string]capacityPea
 	d.checkISPs()
 	d.checkLedger()
 	d.checkShards()
+	d.checkTelemetry()
 	d.checkNodes()
+	d.checkStandbys()
 	d.checkAudience()
 	return d.findings
 }
@@ -115,16 +120,8 @@ func (d *diagnosis) addWithMagnitude(magnitude float64, severity Severity, kind 
 // addForAll adds one finding about all names, if there are any.
 func (d *diagnosis) addForAll(severity Severity, kind FindingKind, subject, text string, names []string) {
 	if len(names) > 0 {
-		d.addWithMagnitude(float64(len(names)), severity, kind, subject, "%s: %s", text, formatNames(names))
+		d.addWithMagnitude(float64(len(names)), severity, kind, subject, "%s: %s", text, config.FormatNames(names))
 	}
-}
-
-func formatNames(names []string) string {
-	list := strings.Join(names[:min(len(names), maxNamedCount)], ", ")
-	if len(names) > maxNamedCount {
-		list += fmt.Sprintf(" and %d more", len(names)-maxNamedCount)
-	}
-	return list
 }
 
 // FormatDollars shows cents, and two more digits for an amount below a dollar.
@@ -261,6 +258,38 @@ func (d *diagnosis) checkShards() {
 	d.addForAll(Notice, kindShardUnderReplicated, "", "Shards have a replica that is down or catching up", underReplicated)
 }
 
+func (d *diagnosis) checkTelemetry() {
+	regions := slices.DeleteFunc(slices.Clone(d.cluster.Regions), func(region Group) bool {
+		return region.UnmeasuredShare < highUnmeasuredShare || region.UnmeasuredShare*float64(region.ViewerCount) < minImpairedCount
+	})
+	slices.SortStableFunc(regions, func(a, b Group) int { return cmp.Compare(b.UnmeasuredShare, a.UnmeasuredShare) })
+	var names []string
+	for _, region := range regions {
+		names = append(names, fmt.Sprintf("%.0f%% of %s", 100*region.UnmeasuredShare, region.Name))
+	}
+	if len(names) > 0 {
+		d.addWithMagnitude(d.cluster.Audience.UnmeasuredShare, Warning, kindTelemetryLost, "",
+			"Viewers' measurements are missing or late, so their stalls may go unseen: %s", config.FormatNames(names))
+	}
+}
+
+func (d *diagnosis) checkStandbys() {
+	t := d.Settings.Topology
+	var unassigned, unreported []string
+	for id, pop := range t.Pops {
+		switch view := &d.cluster.Pops[id]; {
+		case view.IsDrained:
+		case pop.StandbyAgent == "":
+			unassigned = append(unassigned, pop.Name)
+		case view.Health != PopSilent && d.getLiveStatus(pop.Agent) != nil &&
+			slices.Contains(d.getLiveStatus(pop.StandbyAgent).GetUnreportedStandbyPops(), uint32(id)):
+			unreported = append(unreported, pop.Name)
+		}
+	}
+	d.addForAll(Notice, kindStandbyMissing, "standby_pops", config.NoStandbyWarning, unassigned)
+	d.addForAll(Warning, kindStandbyMissing, "reports", "PoPs report to their pop-agent but not to its standby, which therefore cannot take over", unreported)
+}
+
 func (d *diagnosis) checkNodes() {
 	var silent, outdated, ahead []string
 	for _, node := range d.cluster.Nodes {
@@ -295,7 +324,7 @@ func (d *diagnosis) checkAudience() {
 		names = append(names, fmt.Sprintf("%.1f%% of %s", 100*region.StallRatio, region.Name))
 	}
 	if len(names) > 0 {
-		d.addWithMagnitude(float64(d.cluster.Audience.StalledCount), Critical, kindStalls, "", "Viewers are stalled: %s", formatNames(names))
+		d.addWithMagnitude(float64(d.cluster.Audience.StalledCount), Critical, kindStalls, "", "Viewers are stalled: %s", config.FormatNames(names))
 	}
 	if waitingCount := d.cluster.WaitingCount; waitingCount >= minStalledCount &&
 		numeric.DivideOrZero(waitingCount, d.cluster.Audience.ViewerCount+waitingCount) >= highStallRatio {

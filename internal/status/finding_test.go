@@ -44,6 +44,24 @@ func TestProviderOutageIsNotReportedAsPeering(t *testing.T) {
 	}
 }
 
+func TestPopsWithoutAWorkingStandbyAreReported(t *testing.T) {
+	deployment, err := config.Load("../../deploy/example.yaml")
+	require.NoError(t, err)
+	if warnings := deployment.ListWarnings(); len(warnings) > 0 {
+		t.Errorf("the example has the warnings %q", warnings)
+	}
+	deployment.Nodes[slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == "pop-agent-1" })].StandbyPops = nil
+	snapshot := &Snapshot{Settings: &settings.Settings{Topology: topology.New(deployment)}}
+	snapshot.Statuses = map[topology.NodeID]*message.NodeStatus{"pop-agent-1": {}, "pop-agent-2": {UnreportedStandbyPops: []uint32{0}}}
+	d := diagnosis{Snapshot: snapshot, cluster: snapshot.buildCluster(snapshot.sumEdges())}
+	d.checkStandbys()
+	expected := config.NoStandbyWarning + ": bravo-east, alpha-west"
+	if len(d.findings) != 2 || d.findings[0].Text != expected || !strings.HasSuffix(d.findings[1].Text, ": alpha-east") ||
+		!slices.Equal(deployment.ListWarnings(), []string{expected}) {
+		t.Errorf("findings %+v and warnings %q, expected %q and a finding about alpha-east", d.findings, deployment.ListWarnings(), expected)
+	}
+}
+
 func TestEstimatedSpendIncludesFinalEstimates(t *testing.T) {
 	snapshot := newSnapshot(t)
 	snapshot.Statuses = map[topology.NodeID]*message.NodeStatus{

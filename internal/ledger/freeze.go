@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+)
+
+// retainedFreezeCount bounds the freeze orders that the state remembers as recorded. It exceeds what a node passes on.
+const retainedFreezeCount = 64
+
+// AuditFreezes proposes a record for each of orders that the log lacks, if this replica leads. The caller repeats it,
+// since a proposal may be lost.
+func (l *Ledger) AuditFreezes(now clock.Millis, orders []*message.Freeze) {
+	if l.leadership == nil || now-l.leadership.freezeProposedAt < proposalTimeout {
+		return
+	}
+	for _, order := range orders {
+		if l.state.isFreezeUnaudited(order) {
+			l.leadership.freezeProposedAt = now
+			l.proposeOrLog(now, &message.LedgerRecord{Change: &message.LedgerRecord_Freeze{Freeze: order}})
+		}
+	}
+}
+
+func (s *State) isFreezeUnaudited(order *message.Freeze) bool {
+	index, found := slices.BinarySearch(s.auditedFreezesMs, order.ChangedAtMs)
+	return !found && (index > 0 || len(s.auditedFreezesMs) < retainedFreezeCount)
+}
+
+func (s *State) applyFreeze(order *message.Freeze) {
+	if s.isFreezeUnaudited(order) {
+		times := append(s.auditedFreezesMs, order.ChangedAtMs)
+		slices.Sort(times)
+		s.auditedFreezesMs = times[max(0, len(times)-retainedFreezeCount):]
+	}
+}
