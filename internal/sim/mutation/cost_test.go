@@ -4,8 +4,12 @@ package mutation
 
 import (
 	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,18 +20,18 @@ import (
 // maxGuardCost is the QoE that the removal of one guard may gain in a shipped scenario.
 const maxGuardCost = 0.05
 
-var guardRemovals = []mutation{
-	{name: "fencing", edits: []edit{acceptAnyNonce, {"controller/leader.go", "issueFrom: now + lease.LeaderWait", "issueFrom: now + 0*lease.LeaderWait"}}},
-	{name: "budget", edits: []edit{ignoreAllowance, neverUnconfirm,
-		{"edge/reports.go", "current.budgetConfirmed && e.wallet.IsConfirmed(now)", "true"}}},
-	{name: "freshness", edits: []edit{acceptAnyAge, {"edge/reports.go", "Fresh: now <= current.freshUntil", "Fresh: true"}}},
-	{name: "headroom", edits: []edit{{"edge/tokens.go", "tokens.usedCount < tokens.usedLimit && t.now <= tokens.validUntil", "t.now <= tokens.validUntil"}}},
+var seeds = flag.String("seeds", "1,2,3", "the seeds of each scenario")
+
+// figures are the means of one build on one scenario over all seeds.
+type figures struct {
+	qoe, stallPpm, kbps, spendPercent, latencyMs, violationCount float64
 }
 
-// runStudy returns the reports of mpc by scenario, from a build with m.
-func runStudy(t *testing.T, m mutation) map[string]report.Report {
+// runStudy returns the figures of mpc by scenario, from a build with removal.
+func runStudy(t *testing.T, removal mutation) map[string]figures {
 	t.Helper()
-	arguments := []string{"run", "-overlay", writeOverlay(t, m), "./tools/study", "run", "--variants", "mpc", "--seeds", "1",
+	// Generated scenario 1020 is the outage of a provider where there is no premium tier.
+	arguments := []string{"run", "-overlay", writeStudyOverlay(t, removal), "./tools/study", "run", "--variants", "mpc", "--seeds", *seeds,
 		"--viewers", "25000", "--regions", "6", "--isps", "25", "--generated", "1020"}
 	for _, name := range []string{"herd", "provider-outage", "kickoff", "stale-controller", "budget-partition"} {
 		arguments = append(arguments, filepath.Join("scenarios", name+".yaml"))
@@ -36,25 +40,48 @@ func runStudy(t *testing.T, m mutation) map[string]report.Report {
 	command.Dir, command.Stderr = moduleRoot, t.Output()
 	output, err := command.Output()
 	require.NoError(t, err)
-	reports := map[string]report.Report{}
+	means, weight := map[string]figures{}, 1/float64(1+strings.Count(*seeds, ","))
 	for line := range strings.Lines(string(output)) {
 		var result report.Report
 		require.NoError(t, json.Unmarshal([]byte(line), &result))
-		reports[result.Scenario] = result
+		mean := means[result.Scenario]
+		mean.qoe += weight * result.QoE
+		mean.stallPpm += weight * 1e6 * result.StallRatio
+		mean.kbps += weight * result.MeanBitrateKbps
+		mean.spendPercent += weight * 100 * result.SpendRatio
+		mean.latencyMs += weight * float64(result.DecisionLatency.P99)
+		mean.violationCount += weight * float64(result.Violations.Sum())
+		means[result.Scenario] = mean
 	}
-	return reports
+	return means
 }
 
+// TestEachGuardCostsLittle prints a Markdown table: the figures of the product, and their change without each guard.
 func TestEachGuardCostsLittle(t *testing.T) {
+	fmt.Println("| Without | Scenario | QoE | Stalls, ppm | kbit/s | Spend, % | Decision latency p99, ms | Violations |")
+	fmt.Println(strings.Repeat("|---", 8) + "|")
 	guarded := runStudy(t, mutation{})
-	for _, removal := range guardRemovals {
-		for name, unguarded := range runStudy(t, removal) {
-			with := guarded[name]
-			t.Logf("without %s, %s: qoe %+.4f, stall_ratio %.6f -> %.6f, spend_ratio %.3f -> %.3f, %d violations", removal.name, name,
-				unguarded.QoE-with.QoE, with.StallRatio, unguarded.StallRatio, with.SpendRatio, unguarded.SpendRatio, unguarded.Violations.Sum())
-			if !strings.HasPrefix(name, "generated") && unguarded.QoE-with.QoE > maxGuardCost {
-				t.Errorf("the guard %s costs more than %g in %s", removal.name, maxGuardCost, name)
-			}
+	names := slices.Sorted(maps.Keys(guarded))
+	for _, name := range names {
+		with := guarded[name]
+		fmt.Printf("| (nothing) | %s | %.4f | %.1f | %.0f | %.2f | %.0f | %.0f |\n", name,
+			with.qoe, with.stallPpm, with.kbps, with.spendPercent, with.latencyMs, with.violationCount)
+		if with.violationCount > 0 {
+			t.Errorf("the guarded build breaks a promise in %s", name)
 		}
+	}
+	for _, removal := range guardRemovals {
+		t.Run(removal.name, func(t *testing.T) {
+			unguarded := runStudy(t, removal)
+			for _, name := range names {
+				with, without := guarded[name], unguarded[name]
+				fmt.Printf("| %s | %s | %+.4f | %+.1f | %+.0f | %+.2f | %+.0f | %.0f |\n", removal.name, name, without.qoe-with.qoe,
+					without.stallPpm-with.stallPpm, without.kbps-with.kbps, without.spendPercent-with.spendPercent,
+					without.latencyMs-with.latencyMs, without.violationCount)
+				if !strings.HasPrefix(name, "generated") && without.qoe-with.qoe > maxGuardCost {
+					t.Errorf("the guard costs %.4f QoE in %s, expected at most %g", without.qoe-with.qoe, name, maxGuardCost)
+				}
+			}
+		})
 	}
 }
