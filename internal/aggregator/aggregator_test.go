@@ -125,6 +125,20 @@ func TestRestartedAggregatorLeavesTheAnswerToItsStandby(t *testing.T) {
 	}
 }
 
+func TestFirstSummariesOfAnAudienceDoNotOvercountIt(t *testing.T) {
+	p := newPipeline()
+	// The idle time ends with a flush, so that the first batch covers two ticks.
+	p.play(10*clock.Second+node.TickInterval, 0, 0, 0)
+	var total telemetry.Totals
+	for range 70 {
+		p.play(node.TickInterval, 5, 0, 2000)
+		if _, total = p.requestSummary(); total.Viewers > 1.06*200 {
+			t.Fatalf("%g viewers at %d ms, expected at most 6%% over 200", total.Viewers, p.now-nodetest.Start)
+		}
+	}
+	requireNear(t, "viewers", total.Viewers, 200)
+}
+
 func TestMalformedBatchesAreIgnored(t *testing.T) {
 	p, random := newPipeline(), rand.New(rand.NewPCG(1, 1))
 	for range 200 {

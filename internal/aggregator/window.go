@@ -46,7 +46,8 @@ type cell struct {
 }
 
 func newRegionWindow(now clock.Millis, l *layout) *regionWindow {
-	w := &regionWindow{layout: l, createdAt: now, slots: make([]slot, l.windowLength/slotLength+1)}
+	// The first batch holds the reports since the edge's previous flush.
+	w := &regionWindow{layout: l, createdAt: now - telemetry.ForwardInterval, slots: make([]slot, l.windowLength/slotLength+1)}
 	for index := range w.slots {
 		for _, cohortCount := range l.cohortCounts {
 			w.slots[index].shards = append(w.slots[index].shards, newShardSlot(l, cohortCount))

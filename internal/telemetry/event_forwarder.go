@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// forwardInterval is the longest time that an event waits in the edge.
-	forwardInterval clock.Millis = 100
+	// ForwardInterval is the longest time that an event waits in the edge.
+	ForwardInterval clock.Millis = 100
 	// maxBatchEvents bounds a batch, and so the forwarder's memory.
 	maxBatchEvents = 16384
-	// maxEventsPerInterval is the number of reports per region and forwardInterval above which they are sampled.
+	// maxEventsPerInterval is the number of reports per region and ForwardInterval above which they are sampled.
 	maxEventsPerInterval = 200_000
 )
 
@@ -90,7 +90,7 @@ func (f *Forwarder) Add(now clock.Millis, report *player.Report, annotation Anno
 // Tick sends the queued events, and adapts the sampling to the report rate.
 func (f *Forwarder) Tick(now clock.Millis) {
 	elapsed := now - f.sentAt
-	if elapsed < forwardInterval-node.TickInterval/2 {
+	if elapsed < ForwardInterval-node.TickInterval/2 {
 		return
 	}
 	f.sentAt = now
@@ -99,7 +99,7 @@ func (f *Forwarder) Tick(now clock.Millis) {
 		if len(queue.events) > 0 {
 			f.sendBatch(topology.RegionID(region))
 		}
-		queue.skipRatio = uint64(clock.Millis(queue.offeredCount) * forwardInterval / elapsed / maxEventsPerInterval)
+		queue.skipRatio = uint64(clock.Millis(queue.offeredCount) * ForwardInterval / elapsed / maxEventsPerInterval)
 		queue.offeredCount = 0
 	}
 }
