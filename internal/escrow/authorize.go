@@ -74,6 +74,9 @@ func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.Pop
 	}
 	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus()-abandonCost)
 	rate := w.computeRate(price, w.terms.Topology.Ladder[rung])
+	if h.flags&hasPath == 0 && fillCost > w.bucket.getSurplus() {
+		w.joinCost.current += fillCost
+	}
 	if abandonCost+fillCost > w.bucket.level || rate > h.rate && w.totals.rate+rate-h.rate > max(w.limit, w.committedRate) {
 		return player.Ceiling{}, false
 	}

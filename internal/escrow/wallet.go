@@ -57,8 +57,10 @@ type Wallet struct {
 
 	backlog, bucketLevel          periodPeak[money.Fractional]
 	refusedRate, refusedFloorRate periodPeak[money.Rate]
-	growth                        growthMeter
-	expected                      Demand
+	// joinCost is the cost of the joiners' buffers at the lowest rung, as far as the bucket's surplus did not cover it.
+	joinCost periodPeak[money.Fractional]
+	growth   growthMeter
+	expected Demand
 }
 
 // Demand is the cost of a set of sessions' seats, and of their ceilings.
@@ -161,7 +163,7 @@ func (w *Wallet) refresh(now clock.Millis) {
 	if w.totals.rate <= w.limit {
 		w.committedRate = min(w.limit, w.totals.rate.Scale(1/raiseShare))
 	}
-	w.throttle.solve(max(0, w.limit.Scale(ThrottleShare)-w.totals.orphanRate))
+	w.throttle.solve(max(0, w.limit.Scale(ThrottleShare)-w.totals.orphanRate-w.computeJoinRate()))
 
 	w.backlog.rotate(now, BacklogPeriod)
 	w.backlog.current = max(w.backlog.current, w.totals.computeBacklog(now))
@@ -169,6 +171,12 @@ func (w *Wallet) refresh(now clock.Millis) {
 	w.bucketLevel.current = max(w.bucketLevel.current, w.bucket.level)
 	w.refusedRate.rotate(now, w.terms.ReportInterval)
 	w.refusedFloorRate.rotate(now, w.terms.ReportInterval)
+	w.joinCost.rotate(now, w.terms.ReportInterval)
+}
+
+// computeJoinRate returns the allowance that must stay unused, so that the bucket refills as fast as joiners empty it.
+func (w *Wallet) computeJoinRate() money.Rate {
+	return w.joinCost.getPeak().RateOver(w.terms.ReportInterval)
 }
 
 // selectHold sets the limit and the hold of new directives. Where the allowance drops soon, as at the end of a budget
@@ -203,7 +211,7 @@ func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
 		Commitment: &message.Commitment{
 			Rate: int64(max(w.totals.rate, w.committedRate)), FloorRate: int64(seatRate), HoldUntilMs: int64(w.holdUntil),
 		},
-		DemandRate:        int64(w.throttle.demand + w.totals.orphanRate + w.refusedRate.getPeak()),
+		DemandRate:        int64(w.throttle.demand + w.totals.orphanRate + w.refusedRate.getPeak() + w.computeJoinRate()),
 		DemandFloorRate:   int64(seatRate + w.refusedFloorRate.getPeak()),
 		ExpectedRate:      int64(w.expected.Rate),
 		ExpectedFloorRate: int64(w.expected.SeatRate),
