@@ -40,6 +40,9 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 		}
 	}
 	input.IsThrottled = demand > held.Scale(throttledDemandFactor)
+	if input.IsMeterFilling = input.MeasuredFrom < l.startedAt; input.IsMeterFilling {
+		input.MeasuredRate = held
+	}
 	_, target := current.GetCap(budget.window)
 	input.Remaining = min(money.Fractional(target), budget.limit-l.computeUnspendable(state, now, input.MeasuredRate)) -
 		s.spent - l.forecastUnrefunded(state, now)
@@ -68,7 +71,7 @@ func (l *leadership) forecastUnrefunded(state *State, now clock.Millis) (total m
 // last directives are paid for at their ceilings, and their refund comes too late to be spent.
 func (l *leadership) computeUnspendable(state *State, now clock.Millis, measuredRate money.Rate) money.Fractional {
 	terms, end := state.terms, l.settlement.budgets[0].until
-	unspendable := l.settlement.backlog
+	var unspendable money.Fractional
 	var demand, floorDemand, silentRate money.Rate
 	for _, a := range state.accounts {
 		var rate money.Rate
@@ -81,6 +84,7 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis, measured
 		}
 		unspendable += terms.ComputeBucketDepth(end-terms.Lifetime, rate)
 	}
+	unspendable += l.backlogs.forecastBacklog(terms, now, end, l.settlement.backlog, demand+silentRate)
 	// The times are relative to the checkpoint of the last round that must afford a whole directive.
 	holdUntil := checkpointDelay + minRenewalMargin + terms.MinHold + escrow.Guard
 	envelope := terms.BuildEnvelope(demand, min(demand, spareSeats.computeRate(floorDemand, 0, 0)), holdUntil)

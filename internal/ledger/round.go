@@ -25,6 +25,8 @@ type leadership struct {
 	term  uint64
 	meter *meter
 	pacer *pacing.Pacer
+	// backlogs tells a transient backlog from one that will last until the window's end.
+	backlogs backlogHistory
 	// requests is the newest request of each edge.
 	requests                  map[topology.NodeID]*message.AllowanceRequest
 	startedAt, haltProposedAt clock.Millis

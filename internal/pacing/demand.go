@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
@@ -30,6 +31,14 @@ type demand struct {
 	// bids is indexed by shard.
 	bids  []shardBid
 	fresh []*message.SpendBid
+	// audiences has one element for each selectFresh whose bids are still fresh, oldest first.
+	audiences []audience
+}
+
+// audience is the viewers of the bids that were fresh at selectedAt, and the time of their oldest measurement.
+type audience struct {
+	selectedAt, oldestAt clock.Millis
+	viewerCount          float64
 }
 
 func (d *demand) record(now clock.Millis, from topology.NodeID, bid *message.SpendBid) {
@@ -46,12 +55,24 @@ func isUsable(bid *message.SpendBid) bool {
 // selectFresh selects the bids that the other methods use, and returns the time of their oldest measurement.
 func (d *demand) selectFresh(now clock.Millis) (oldestAt clock.Millis) {
 	d.fresh, oldestAt = d.fresh[:0], now
+	var viewerCount float64
 	for _, bid := range d.bids {
 		if measuredAt := clock.Millis(bid.GetOldestMs()); now-measuredAt <= maxTelemetryAge && isUsable(bid.SpendBid) {
 			d.fresh, oldestAt = append(d.fresh, bid.SpendBid), min(oldestAt, measuredAt)
+			viewerCount += bid.ViewerCount
 		}
 	}
+	d.audiences = slices.DeleteFunc(d.audiences, func(a audience) bool { return now-a.oldestAt > maxTelemetryAge })
+	d.audiences = append(d.audiences, audience{now, oldestAt, viewerCount})
 	return oldestAt
+}
+
+func (d *demand) getViewerCount() float64 { return d.audiences[len(d.audiences)-1].viewerCount }
+
+// measureTrend returns the change of getViewerCount per second, and the time of the oldest measurement behind it.
+func (d *demand) measureTrend() (viewersPerSecond float64, oldestAt clock.Millis) {
+	first, last := d.audiences[0], d.audiences[len(d.audiences)-1]
+	return numeric.DivideOrZero(last.viewerCount-first.viewerCount, (last.selectedAt - first.selectedAt).Seconds()), first.oldestAt
 }
 
 // predictSpend returns the spend at levelKbps, in kbit/s at the lowest price.

@@ -11,7 +11,8 @@ const (
 	ForecastErrorHorizon = 30 * clock.Second
 	// trendLength is the time constant with which the current growth is assumed to fade.
 	trendLength = 30 * clock.Second
-	// maxGrowthPerSecond limits the trend. Faster growth is a burst, such as the reconnections after an interruption.
+	// maxGrowthPerSecond limits the trend in both directions. A faster change is a burst, such as the reconnections
+	// after an interruption.
 	maxGrowthPerSecond = 0.015
 	// curveTolerance is the logarithm of the ratio of actual to expected audience at which the operator's curve has
 	// 1/e of its weight.
@@ -39,10 +40,10 @@ func newForecast(input Input) forecast {
 	if input.ViewerCount < 1 {
 		return f
 	}
-	// A decline is not extrapolated, because a wrong one would spend money that the audience still needs. Neither are
-	// the few joins that chance explains.
+	// The few joins and departures that chance explains are not extrapolated.
 	const chanceViewersPerSecond = 0.5
-	f.growthPerSecond = min(max(0, input.ViewersPerSecond-chanceViewersPerSecond)/input.ViewerCount, maxGrowthPerSecond)
+	speed := min(max(0, math.Abs(input.ViewersPerSecond)-chanceViewersPerSecond)/input.ViewerCount, maxGrowthPerSecond)
+	f.growthPerSecond = math.Copysign(speed, input.ViewersPerSecond)
 	for _, point := range input.Topology.Deployment.Budget.ExpectedAudience {
 		f.curveTimes = append(f.curveTimes, float64(clock.FromTime(point.At)))
 		f.curveViewers = append(f.curveViewers, max(1, float64(point.Viewers)))

@@ -42,6 +42,9 @@ type Input struct {
 	ViewerCount, ViewersPerSecond float64
 	// IsThrottled means that the edges grant less than the shards request.
 	IsThrottled bool
+	// IsMeterFilling means that the meter has not yet covered [MeasuredFrom, MeasuredUntil), so that MeasuredRate and
+	// Remaining are too low.
+	IsMeterFilling bool
 }
 
 // Status is the result of the last update.
@@ -93,18 +96,21 @@ func (p *Pacer) GetStatus() Status { return p.status }
 
 // Update computes the level. Call it about once a second.
 func (p *Pacer) Update(input Input) {
+	p.oldestAt = min(input.MeasuredFrom, input.Now-escrow.GrowthPeriod-escrow.RequestInterval, p.demand.selectFresh(input.Now))
+	if input.ViewersPerSecond < 0 {
+		// An edge also loses the sessions that move to a sibling, and the shards those whose telemetry is lost. Only a
+		// decline that both see is one of the audience.
+		trend, measuredAt := p.demand.measureTrend()
+		input.ViewersPerSecond, p.oldestAt = min(0, max(input.ViewersPerSecond, trend)), min(p.oldestAt, measuredAt)
+	}
 	forecast := newForecast(input)
 	meanFactor := forecast.computeMeanFactor(input.Until)
 	p.status = Status{
 		TargetRate: computeTargetRate(input, meanFactor, p.status.TargetRate), MeasuredRate: input.MeasuredRate, Correction: 1,
-		ViewerCount: input.ViewerCount, MeanViewerCount: input.ViewerCount * meanFactor,
+		ViewerCount: input.ViewerCount, MeanViewerCount: input.ViewerCount * meanFactor, BidViewerCount: p.demand.getViewerCount(),
 		ForecastError: p.errors.update(input.Now, forecast),
 	}
 	expectedRate := input.MeasuredRate
-	p.oldestAt = min(input.MeasuredFrom, input.Now-escrow.GrowthPeriod-escrow.RequestInterval, p.demand.selectFresh(input.Now))
-	for _, bid := range p.demand.fresh {
-		p.status.BidViewerCount += bid.ViewerCount
-	}
 	if len(p.demand.fresh) > 0 {
 		unitRate := input.Topology.LowestPrice.RateAt(1)
 		p.status.Correction = p.computeCorrection(input)
@@ -123,8 +129,10 @@ func (p *Pacer) approachLevel(input Input, spendKbps float64) float64 {
 	}
 	last, clearing := p.GetLastLevel(), p.demand.findLevel(spendKbps)
 	if last == 0 {
-		// The first bids rest on few reports, so start from an equal bitrate for all viewers, unless money is ample.
-		last = min(p.demand.findLevel(math.Inf(1)), max(clearing, spendKbps/max(1, input.ViewerCount)))
+		return clearing
+	}
+	if input.IsMeterFilling {
+		return last
 	}
 	next := last * math.Pow(clearing/last, levelGain)
 	if p.throttledAt >= input.MeasuredFrom {
@@ -158,8 +166,9 @@ func (p *Pacer) computeCorrection(input Input) float64 {
 			predictedKbps, count = predictedKbps+p.demand.predictSpend(level.kbps), count+1
 		}
 	}
-	if predictedKbps <= 0 {
-		return 1
+	if predictedKbps <= 0 || input.IsMeterFilling {
+		// The viewers of the shards that have not bid yet are assumed to spend as much as the others.
+		return max(1, input.ViewerCount/max(1, p.status.BidViewerCount))
 	}
 	ratio := float64(input.MeasuredRate) / float64(input.Topology.LowestPrice) / (predictedKbps / count)
 	return math.Pow(min(max(ratio, 1.0/maxCorrection), maxCorrection), input.ViewerCount/(input.ViewerCount+noisyViewerCount))

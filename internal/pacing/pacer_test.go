@@ -49,6 +49,8 @@ type loop struct {
 	// bidFactor is the ratio of the bids to the true spend.
 	bidFactor    float64
 	delaySeconds int
+	// edgeErrorPerSecond is added to the growth that the edges report.
+	edgeErrorPerSecond float64
 }
 
 type outcome struct {
@@ -99,7 +101,7 @@ func (l loop) run() (result outcome) {
 			Now: now, Topology: t, Remaining: toRate(capKbit - spentKbit).FractionalCostOver(clock.Second), From: now,
 			Until: nodetest.Start + clock.Millis(l.windowSeconds)*clock.Second, FinalLength: 14 * clock.Second,
 			MeasuredRate: toRate(measuredKbps), MeasuredFrom: now - 5*clock.Second, MeasuredUntil: now - clock.Second,
-			ViewerCount: viewers, ViewersPerSecond: (viewers - l.audience.evaluate(float64(second-6))) / 6,
+			ViewerCount: viewers, ViewersPerSecond: (viewers-l.audience.evaluate(float64(second-6)))/6 + l.edgeErrorPerSecond,
 		})
 		result.statuses = append(result.statuses, pacer.GetStatus())
 		kbps := l.evenKbps
@@ -144,6 +146,7 @@ func TestForecastLimitsTheLossOfQuality(t *testing.T) {
 		{"ramp", ramp, nil, 600, 0.01},
 		{"match", match, nil, 600, 0.11},
 		{"match with its curve", match, match, 600, 0.01},
+		{"decline", curve{{360, 1}, {600, 0.5}}, nil, 600, 0.025},
 		{"one-hour ramp", curve{{0, 0.1}, {3000, 1}}, nil, 3600, 0.05},
 		{"curve with twice the audience", ramp, curve{{60, 0.5}, {240, 2}, {600, 2}}, 600, 0.01},
 		{"curve with a crowd that never comes", steady, curve{{60, 1}, {240, 4}, {600, 4}}, 600, 0.1},
@@ -157,6 +160,16 @@ func TestForecastLimitsTheLossOfQuality(t *testing.T) {
 		t.Logf("%-40s loss %.4f, spend ratio %.4f", c.name, result.loss, result.spendRatio)
 		if result.loss > c.maxLoss || result.spendRatio > 1.002 {
 			t.Errorf("%s: loss is %.4f at spend ratio %.4f, expected at most %v within the cap", c.name, result.loss, result.spendRatio, c.maxLoss)
+		}
+	}
+}
+
+func TestSessionsThatChangeEdgeAreNoDecline(t *testing.T) {
+	l := newLoop(steady)
+	l.edgeErrorPerSecond = -0.01 * peakViewers
+	for second, kbps := range l.run().kbps {
+		if math.Abs(kbps/l.evenKbps-1) > 0.001 {
+			t.Fatalf("the bitrate at %d s is %.0f kbit/s, expected %.0f", second, kbps, l.evenKbps)
 		}
 	}
 }
