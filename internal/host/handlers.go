@@ -21,7 +21,8 @@ import (
 func (h *Host) mountHandlers() {
 	switch h.Self.Role {
 	case config.RoleEdge:
-		h.Public.Handle("POST "+ingest.ReportsPath, h.Secrets.RequireToken(ingest.NewReportHandler(h.HandleReports), pki.LogStream))
+		h.reportHandler = ingest.NewReportHandler(h.HandleReports)
+		h.Public.Handle("POST "+ingest.ReportsPath, h.Secrets.RequireToken(h.reportHandler, pki.LogStream))
 	case config.RolePopAgent:
 		h.Public.Handle("POST "+ingest.PopReportsPath, h.Secrets.RequireProviderToken(h.servePopReports, pki.Pop))
 	}

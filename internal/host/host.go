@@ -20,6 +20,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/ingest"
 	"kiwara.example/steer/internal/link"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/pki"
@@ -63,6 +64,8 @@ type Host struct {
 	faults    atomic.Pointer[supervision.Faults]
 	failure   chan error
 	startedAt time.Time
+	// reportHandler is nil unless the node is an edge.
+	reportHandler *ingest.ReportHandler
 	// reportIntervalMs is the interval at which an edge asks its players to report.
 	reportIntervalMs atomic.Int64
 	// history and observer are nil unless a launcher has asked an edge for its history.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -68,6 +70,24 @@ func TestSendReportsSplitsLargeSlicesInOrder(t *testing.T) {
 	}
 }
 
+func TestReportBodyIsTheSameInReadsOfAnySizeAndEndsWhenRevoked(t *testing.T) {
+	reports, expected := make([]player.Report, 5), make([]byte, 5*reportSize)
+	for index := range reports {
+		reports[index] = player.Report{Session: uint64(index + 1), Flags: player.Stalled}
+		packReport((*[reportSize]byte)(expected[index*reportSize:]), &reports[index])
+	}
+	source := &reportSource{parts: []Part{{Reports: reports[:2]}, {}, {Reports: reports[2:]}}}
+	body, _ := source.openBody()
+	if err := iotest.TestReader(body, expected); err != nil {
+		t.Error(err)
+	}
+	body, _ = source.openBody()
+	source.revoke()
+	if data, err := io.ReadAll(body); len(data) > 0 || err == nil {
+		t.Errorf("a revoked body gave %d bytes and the error %v", len(data), err)
+	}
+}
+
 func TestMalformedBatchesAreRefused(t *testing.T) {
 	handler := NewReportHandler(func([]player.Report, []player.Directive) { t.Error("the edge received a malformed batch") })
 	for _, test := range []struct {
@@ -93,7 +113,8 @@ func TestMalformedBatchesAreRefused(t *testing.T) {
 func TestBlockedEdgeRefusesBatchesAndRecovers(t *testing.T) {
 	const requestCount = 2 * maxBufferedBatches
 	unblock := make(chan struct{})
-	server := httptest.NewServer(NewReportHandler(func([]player.Report, []player.Directive) { <-unblock }))
+	handler := NewReportHandler(func([]player.Report, []player.Directive) { <-unblock })
+	server := httptest.NewServer(handler)
 	defer server.Close()
 	results := make(chan error)
 	sendReport := func() {
@@ -107,6 +128,9 @@ func TestBlockedEdgeRefusesBatchesAndRecovers(t *testing.T) {
 		if err := <-results; err == nil || !strings.Contains(err.Error(), "503") {
 			t.Errorf("error is %v, expected status 503", err)
 		}
+	}
+	if first, second := handler.TakeQueueLoad(), handler.TakeQueueLoad(); first <= 1 || second != 0 {
+		t.Errorf("the queue load is %v and then %v, expected more than 1 and then 0", first, second)
 	}
 	close(unblock)
 	go sendReport()

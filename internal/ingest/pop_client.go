@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -120,7 +121,11 @@ func (r *PopReporter) sendReports(ctx context.Context, reports []popReport) erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, popRequestTimeout)
 	defer cancel()
-	response, err := post(ctx, r.client, r.url, "application/json", body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := send(r.client, request, "application/json")
 	if err != nil {
 		return err
 	}

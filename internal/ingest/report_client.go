@@ -39,39 +39,30 @@ func SendParts(ctx context.Context, client *http.Client, baseURL string, parts [
 	for _, part := range parts {
 		reportCount += len(part.Reports)
 	}
-	// The HTTP transport may read the body after Do has returned, so the buffer is not reused.
-	body := make([]byte, reportCount*reportSize)
-	remaining := body
-	for _, part := range parts {
-		for index := range part.Reports {
-			packReport((*[reportSize]byte)(remaining), &part.Reports[index])
-			remaining = remaining[reportSize:]
-		}
+	if reportCount == 0 {
+		return nil
 	}
-	response, err := post(ctx, client, baseURL+ReportsPath, packedContentType, body)
+	source := &reportSource{parts: parts}
+	defer source.revoke()
+	body, _ := source.openBody()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+ReportsPath, body)
+	if err != nil {
+		return err
+	}
+	request.ContentLength, request.GetBody = int64(reportCount*reportSize), source.openBody
+	response, err := send(client, request, packedContentType)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	packed := make([]byte, reportCount*directiveSize)
-	if _, err := io.ReadFull(response.Body, packed); err != nil {
+	if err := readDirectives(response.Body, parts); err != nil {
 		return fmt.Errorf("read %d directives from %s: %w", reportCount, baseURL, err)
-	}
-	for _, part := range parts {
-		for index := range part.Reports {
-			unpackDirective((*[directiveSize]byte)(packed), &part.Directives[index])
-			packed = packed[directiveSize:]
-		}
 	}
 	return nil
 }
 
-// post returns the response if its status is 200, and otherwise an error that quotes it.
-func post(ctx context.Context, client *http.Client, url, contentType string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
+// send returns the response if its status is 200, and otherwise an error that quotes it.
+func send(client *http.Client, request *http.Request, contentType string) (*http.Response, error) {
 	request.Header.Set("Content-Type", contentType)
 	response, err := client.Do(request)
 	if err != nil {
@@ -80,7 +71,7 @@ func post(ctx context.Context, client *http.Client, url, contentType string, bod
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
-		return nil, fmt.Errorf("POST %s: %s: %s", url, response.Status, bytes.TrimSpace(text))
+		return nil, fmt.Errorf("POST %s: %s: %s", request.URL, response.Status, bytes.TrimSpace(text))
 	}
 	return response, nil
 }

@@ -1,13 +1,13 @@
 package ingest
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/player"
@@ -31,18 +31,21 @@ type batchBuffer struct {
 	directives []player.Directive
 }
 
-type reportHandler struct {
+// ReportHandler serves POST ReportsPath. It does not check credentials.
+type ReportHandler struct {
 	handleReports ReportFunc
 	buffers       sync.Pool
 	bufferSlots   chan struct{}
 	// coreSlot lets one batch at a time compete for the edge's core, so that ticks and control messages wait for
 	// one batch at most.
 	coreSlot chan struct{}
+	// longestWait is a time.Duration.
+	longestWait atomic.Int64
 }
 
-// NewReportHandler returns the handler of POST ReportsPath. It does not check credentials.
-func NewReportHandler(handleReports ReportFunc) http.Handler {
-	return &reportHandler{
+// NewReportHandler returns a handler that passes one batch at a time to handleReports.
+func NewReportHandler(handleReports ReportFunc) *ReportHandler {
+	return &ReportHandler{
 		handleReports: handleReports,
 		buffers:       sync.Pool{New: func() any { return &batchBuffer{} }},
 		bufferSlots:   make(chan struct{}, maxBufferedBatches),
@@ -50,32 +53,40 @@ func NewReportHandler(handleReports ReportFunc) http.Handler {
 	}
 }
 
-func (h *reportHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (h *ReportHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if status, problem := checkBatchHeader(request); status != http.StatusOK {
 		http.Error(writer, problem, status)
 		return
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), maxQueueDelay)
-	defer cancel()
-	if !acquireSlot(ctx, writer, h.bufferSlots) {
+	controller, deadline := http.NewResponseController(writer), time.Now().Add(maxQueueDelay+transferTimeout)
+	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
+	refuseAt := time.Now().Add(maxQueueDelay)
+	if !h.acquireSlot(h.bufferSlots, refuseAt) {
+		// An unread body would close the connection, and the next handshake costs more than reading it.
+		_, _ = io.Copy(io.Discard, request.Body)
+		refuseBatch(writer)
 		return
 	}
 	defer func() { <-h.bufferSlots }()
 	buffer := h.buffers.Get().(*batchBuffer)
 	defer h.buffers.Put(buffer)
-
-	controller, deadline := http.NewResponseController(writer), time.Now().Add(transferTimeout)
-	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline)
 	if err := buffer.readReports(request.Body, int(request.ContentLength/reportSize)); err != nil {
 		http.Error(writer, "read the body: "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	if !acquireSlot(ctx, writer, h.coreSlot) {
+	if !h.acquireSlot(h.coreSlot, refuseAt) {
+		refuseBatch(writer)
 		return
 	}
 	h.handleReports(buffer.reports, buffer.directives)
 	<-h.coreSlot
 	buffer.writeDirectives(writer)
+}
+
+// TakeQueueLoad returns the longest wait of a batch since the last call, divided by half of the wait at which a batch
+// is refused. The result is at most 2.
+func (h *ReportHandler) TakeQueueLoad() float64 {
+	return 2 * min(float64(h.longestWait.Swap(0))/float64(maxQueueDelay), 1)
 }
 
 func checkBatchHeader(request *http.Request) (status int, problem string) {
@@ -93,16 +104,31 @@ func checkBatchHeader(request *http.Request) (status int, problem string) {
 	}
 }
 
-// acquireSlot takes one of slots, or answers 503 when ctx is done first.
-func acquireSlot(ctx context.Context, writer http.ResponseWriter, slots chan<- struct{}) bool {
+// acquireSlot takes one of slots, unless it would have to wait beyond refuseAt.
+func (h *ReportHandler) acquireSlot(slots chan<- struct{}, refuseAt time.Time) (isAcquired bool) {
 	select {
 	case slots <- struct{}{}:
 		return true
-	case <-ctx.Done():
-		writer.Header().Set("Retry-After", "1")
-		http.Error(writer, "the edge is overloaded", http.StatusServiceUnavailable)
-		return false
+	default:
 	}
+	queuedAt := time.Now()
+	timer := time.NewTimer(refuseAt.Sub(queuedAt))
+	defer timer.Stop()
+	select {
+	case slots <- struct{}{}:
+		isAcquired = true
+	case <-timer.C:
+	}
+	// A concurrent store may replace a longer wait by one that ended at the same time, which is as good a measurement.
+	if wait := int64(time.Since(queuedAt)); wait > h.longestWait.Load() {
+		h.longestWait.Store(wait)
+	}
+	return isAcquired
+}
+
+func refuseBatch(writer http.ResponseWriter) {
+	writer.Header().Set("Retry-After", "1")
+	http.Error(writer, "the edge is overloaded", http.StatusServiceUnavailable)
 }
 
 func (b *batchBuffer) readReports(body io.Reader, count int) error {
