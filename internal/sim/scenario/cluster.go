@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"kiwara.example/steer/internal/config"
@@ -18,6 +19,9 @@ const (
 	replicasPerController = 60
 	// prepaidSeatShare is the share of an edge's peak sessions that it may admit before it hears from the ledger.
 	prepaidSeatShare = 0.05
+	// largeSiteNodeCount is the number of a role's nodes per site from which its layout prepares for many failures at
+	// once. With fewer, one node more or less in a site would unbalance a layout that uses every site for everything.
+	largeSiteNodeCount = 3
 )
 
 // Cluster is the size of the control plane. A zero field is derived from the audience and the topology.
@@ -65,23 +69,44 @@ func (s *Scenario) buildNodes(cluster Cluster) []config.Node {
 		for index := range nodes {
 			nodes[index] = config.Node{Name: fmt.Sprintf("%s-%d", role, index+1), Role: role, Site: cluster.Sites[index%len(cluster.Sites)]}
 		}
-		if role == config.RoleEdge {
-			s.assignRegions(nodes)
+		siteCount := len(cluster.Sites)
+		isLarge := len(nodes) >= largeSiteNodeCount*siteCount
+		switch role {
+		case config.RoleEdge:
+			s.assignRegions(nodes, siteCount, isLarge)
+		case config.RolePopAgent:
+			s.assignPops(nodes, siteCount)
 		}
-		if role == config.RolePopAgent {
-			s.assignPops(nodes, len(cluster.Sites))
+		if isLarge {
+			shuffleWithinSites(nodes, siteCount)
 		}
 		all = append(all, nodes...)
 	}
 	return all
 }
 
+// shuffleWithinSites permutes the duties of each site's nodes. The sites are assigned alike, so a fault that hits the
+// same positions in all of them, such as every tenth machine, would otherwise hit the nodes that back each other up.
+func shuffleWithinSites(nodes []config.Node, siteCount int) {
+	random := rand.New(rand.NewPCG(uint64(len(nodes)), uint64(siteCount)))
+	for index := siteCount; index < len(nodes); index++ {
+		a, b := &nodes[index], &nodes[index-siteCount*random.IntN(index/siteCount+1)]
+		*a, *b = *b, *a
+		a.Name, b.Name = b.Name, a.Name
+	}
+}
+
 // assignRegions gives each region enough edges that none carries over 2/3 of the mean load for that region, and at
-// least two. It prefers a site that the region does not use yet, then the lowest load.
-func (s *Scenario) assignRegions(edges []config.Node) {
+// least two. It prefers a site that the region does not use yet, then the lowest load. With usesAllSites, a region has
+// equally many edges in each site.
+func (s *Scenario) assignRegions(edges []config.Node, siteCount int, usesAllSites bool) {
 	loads := make([]float64, len(edges))
 	for region, weight := range s.Topology.ComputeRegionWeights() {
-		edgeCount := min(len(edges), max(2, int(math.Ceil(1.5*weight*float64(len(edges))))))
+		edgeCount := max(2, int(math.Ceil(1.5*weight*float64(len(edges)))))
+		if usesAllSites {
+			edgeCount = siteCount * numeric.DivideRoundingUp(edgeCount, siteCount)
+		}
+		edgeCount = min(edgeCount, len(edges))
 		candidates, usedSites := make([]int, len(edges)), map[string]int{}
 		for index := range candidates {
 			candidates[index] = index
@@ -91,7 +116,9 @@ func (s *Scenario) assignRegions(edges []config.Node) {
 				return cmp.Or(usedSites[edges[a].Site]-usedSites[edges[b].Site], cmp.Compare(loads[a], loads[b]))
 			})
 			candidates = slices.DeleteFunc(candidates, func(index int) bool { return index == selected })
-			usedSites[edges[selected].Site] = 1
+			if site := edges[selected].Site; usesAllSites || usedSites[site] == 0 {
+				usedSites[site]++
+			}
 			loads[selected] += weight / float64(edgeCount)
 			edges[selected].Regions = append(edges[selected].Regions, FormatRegion(region))
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/numeric"
 )
 
 // BuildDeployment returns what an operator would know about the valid scenario s, without node addresses. origin is
@@ -44,6 +45,10 @@ func (s *Scenario) BuildDeployment(origin time.Time) *config.Deployment {
 	return d
 }
 
+// usefulShardCount is the most shards that a region gets while another has fewer. Each shard's leader exchanges
+// messages with every edge of the region, and the largest ISP bounds how far more shards divide the events.
+const usefulShardCount = 16
+
 // buildRegions gives each region one shard, and each further shard to the region with the most viewers per shard.
 func (s *Scenario) buildRegions(shardCount int) []config.Region {
 	weights := s.Topology.ComputeRegionWeights()
@@ -58,10 +63,11 @@ func (s *Scenario) buildRegions(shardCount int) []config.Region {
 			}
 		}
 	}
+	limit := min(s.Topology.countMaxShardsPerRegion(), max(usefulShardCount, numeric.DivideRoundingUp(shardCount, len(regions))))
 	for range shardCount - len(regions) {
 		selected, highestLoad := 0, 0.0
 		for index, region := range regions {
-			if load := weights[index] / float64(region.ShardCount); load > highestLoad && region.ShardCount < s.Topology.countMaxShardsPerRegion() {
+			if load := weights[index] / float64(region.ShardCount); load > highestLoad && region.ShardCount < limit {
 				selected, highestLoad = index, load
 			}
 		}

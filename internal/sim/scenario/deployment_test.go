@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -76,4 +77,37 @@ func TestEveryClusterIsValidAndSurvivesTheLossOfASiteOrAnAgent(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFailuresAtEqualPositionsInAllSitesActAsIndependentOnes(t *testing.T) {
+	const stride, siteCount = 10, 3
+	s := Default()
+	s.Audience.PeakViewers, s.Topology.Regions, s.Cluster.Edges, s.Cluster.PopAgents = 60e6, 300, 330, 90
+	topo := topology.New(s.BuildDeployment(origin))
+	// Nodes fail together if their positions in their sites are equal modulo stride.
+	failureGroups := map[topology.NodeID]int{}
+	for _, role := range config.Roles {
+		for index, name := range topo.ListNodes(role) {
+			failureGroups[name] = index / siteCount % stride
+		}
+	}
+	failTogether := func(nodes []topology.NodeID) bool {
+		return !slices.ContainsFunc(nodes, func(name topology.NodeID) bool { return failureGroups[name] != failureGroups[nodes[0]] })
+	}
+	for _, region := range topo.Regions {
+		sites := map[string]bool{}
+		for _, edge := range region.Edges {
+			sites[topo.FindNode(edge).Site] = true
+		}
+		if len(sites) != siteCount || len(region.Shards) > usefulShardCount {
+			t.Errorf("%s has edges in %d sites, and %d shards", region.Name, len(sites), len(region.Shards))
+		}
+	}
+	regionCount := sliceutil.CountMatches(topo.Regions, func(region topology.Region) bool { return failTogether(region.Edges) })
+	popCount := sliceutil.CountMatches(topo.Pops, func(pop topology.Pop) bool { return failTogether(pop.ListAgents()) })
+	t.Logf("over all %d offsets, %d regions lose their edges and %d PoPs their pop-agents", stride, regionCount, popCount)
+	// Independent failures would take 1% of the regions and 10% of the PoPs, summed over the offsets.
+	if 100*regionCount > 3*len(topo.Regions) || 100*popCount > 20*len(topo.Pops) {
+		t.Error("expected at most 3% of the regions and 20% of the PoPs")
+	}
 }
