@@ -14,9 +14,9 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// Aggregator is a node.Core. All of its state is soft, and expires within telemetry.MaxWindow.
+// Aggregator is a node.Core. All of its state is soft, and expires within telemetry.MaxWindow. It serves whichever
+// shards the edges send it; each shard's leader selects its aggregators.
 type Aggregator struct {
-	self     topology.NodeID
 	send     node.SendFunc
 	topology *topology.Topology
 	// windows is indexed by RegionID. An element is nil until the region's first event arrives.
@@ -28,12 +28,12 @@ type Aggregator struct {
 
 // New returns an aggregator with empty windows.
 func New(env node.Environment) *Aggregator {
-	a := &Aggregator{self: env.Self, send: env.Send}
+	a := &Aggregator{send: env.Send}
 	a.Reconfigure(env.StartedAt, env.Settings)
 	return a
 }
 
-// EventCount returns the number of events received for the regions of which this node is the primary.
+// EventCount returns the number of events received for the shards of which this node is the primary.
 func (a *Aggregator) EventCount() uint64 { return a.eventCount }
 
 // Receive implements node.Core.
@@ -52,11 +52,7 @@ func (a *Aggregator) recordBatch(now clock.Millis, batch *message.EventBatch) {
 	if int(batch.Region) >= len(a.windows) {
 		return
 	}
-	rank := slices.Index(a.topology.Regions[batch.Region].Aggregators, a.self)
-	if rank < 0 {
-		return
-	}
-	if rank == 0 {
+	if !batch.IsCopy {
 		a.eventCount += uint64(len(batch.Events) / telemetry.EventSize)
 	}
 	if a.windows[batch.Region] == nil {
@@ -65,16 +61,13 @@ func (a *Aggregator) recordBatch(now clock.Millis, batch *message.EventBatch) {
 	a.windows[batch.Region].recordBatch(now, batch)
 }
 
-// buildSummary returns nil if another aggregator has better data for shard: this one does not serve the region, or
-// has received events for less than a report interval and so lacks some cohorts.
+// buildSummary returns nil if another aggregator has better data for shard: this one has received events for less
+// than a report interval, and so lacks some cohorts.
 func (a *Aggregator) buildSummary(now clock.Millis, shard topology.ShardID) *message.Summary {
 	if int(shard) >= len(a.topology.Shards) {
 		return nil
 	}
 	region := a.topology.Shards[shard].Region
-	if !slices.Contains(a.topology.Regions[region].Aggregators, a.self) {
-		return nil
-	}
 	summary := &message.Summary{
 		Shard: uint32(shard), CreatedAtMs: int64(now), CohortReportCounts: make([]uint32, len(a.topology.Shards[shard].Cohorts)),
 	}
@@ -87,8 +80,14 @@ func (a *Aggregator) buildSummary(now clock.Millis, shard topology.ShardID) *mes
 	return summary
 }
 
-// Tick implements node.Core.
-func (a *Aggregator) Tick(clock.Millis) {}
+// Tick implements node.Core. It releases the memory of the shards that have moved to other aggregators.
+func (a *Aggregator) Tick(now clock.Millis) {
+	for _, window := range a.windows {
+		if window != nil {
+			window.releaseIdleShards(now)
+		}
+	}
+}
 
 // Flush implements node.Core.
 func (a *Aggregator) Flush(clock.Millis) error { return nil }
@@ -99,8 +98,7 @@ func (a *Aggregator) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	previous := a.windows
 	a.windows = make([]*regionWindow, len(a.topology.Regions))
 	for region, window := range previous[:min(len(previous), len(a.windows))] {
-		if window != nil && slices.Contains(a.topology.Regions[region].Aggregators, a.self) &&
-			window.layout.isEqual(newLayout(a.topology, topology.RegionID(region))) {
+		if window != nil && window.layout.isEqual(newLayout(a.topology, topology.RegionID(region))) {
 			a.windows[region] = window
 		}
 	}

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/node/nodetest"
@@ -28,7 +30,7 @@ type pipeline struct {
 
 func newPipeline() *pipeline {
 	env, outbox := nodetest.NewEnvironment("", 1)
-	env.Self = env.Settings.Topology.Regions[0].Aggregators[0]
+	env.Self = env.Settings.Topology.Shards[0].Aggregators[0]
 	p := &pipeline{now: nodetest.Start, aggregator: New(env), outbox: outbox}
 	primary := env.Self
 	env.Send = func(to topology.NodeID, payload proto.Message) {
@@ -153,6 +155,41 @@ func TestMalformedBatchesAreIgnored(t *testing.T) {
 	if summary, total := p.requestSummary(); summary.Shard != 0 || total.Viewers != 0 {
 		t.Errorf("summary = %v, expected an empty one of shard 0", summary)
 	}
+}
+
+func TestEachShardsEventsGoOnlyToItsSubscription(t *testing.T) {
+	deployment := nodetest.NewDeployment()
+	deployment.Regions[0].ShardCount = 2
+	deployment.Nodes = append(deployment.Nodes, config.Node{Name: "aggregator-3", Role: config.RoleAggregator})
+	env, outbox := nodetest.NewEnvironment("edge-1", 1)
+	env.Settings = settings.NewInitial(deployment)
+	forwarder := telemetry.NewForwarder(env)
+	forwarder.SetSubscription(0, &message.Subscription{Aggregators: []string{"aggregator-3", "removed"}})
+	forwarder.SetSubscription(1, &message.Subscription{Aggregators: []string{"aggregator-2", "aggregator-1"}, Incoming: "aggregator-3"})
+	for _, isp := range []int{0, 1, 1} {
+		forwarder.Add(nodetest.Start, &player.Report{Cohort: topology.NewCohortID(0, isp, 0)}, telemetry.Annotation{})
+	}
+	forwarder.Tick(nodetest.Start)
+	var actual []string
+	for _, sent := range nodetest.Take[*message.EventBatch](outbox) {
+		actual = append(actual, fmt.Sprint(sent.To, " ", len(sent.Payload.Events)/telemetry.EventSize, sent.Payload.IsCopy))
+	}
+	if expected := []string{"aggregator-3 1 false", "aggregator-2 2 false", "aggregator-1 2 true", "aggregator-3 2 true"}; !slices.Equal(actual, expected) {
+		t.Errorf("receivers, event counts and copy flags are %q, expected %q", actual, expected)
+	}
+}
+
+func TestShardThatMovedAwayIsReleasedAndCanReturn(t *testing.T) {
+	p := newPipeline()
+	p.play(5*clock.Second, 5, 0, 2000)
+	p.play(idleTimeout+clock.Second, 0, 0, 0)
+	if p.aggregator.Tick(p.now); p.aggregator.windows[0].shards[0].slots != nil {
+		t.Error("the shard's slots are kept after idleTimeout")
+	}
+	p.play(5*clock.Second, 5, 0, 2000)
+	summary, total := p.requestSummary()
+	requireNear(t, "viewers", total.Viewers, 200)
+	requireNear(t, "events per second", summary.EventsPerSecond, 100)
 }
 
 // BenchmarkIngest decodes and aggregates Zipf-distributed events of 8,000 cohorts on 21 PoPs each, at 2 million events

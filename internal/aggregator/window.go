@@ -9,27 +9,36 @@ import (
 	"kiwara.example/steer/internal/telemetry"
 )
 
-// slotLength is the granularity at which a window forgets.
-const slotLength clock.Millis = 500
+const (
+	// slotLength is the granularity at which a window forgets.
+	slotLength clock.Millis = 500
+	// idleTimeout is the time without an event after which a shard's ring is released.
+	idleTimeout = 30 * clock.Second
+)
 
-// regionWindow is a ring of slots by arrival time. An event is accepted only if it is still within
+// regionWindow has a ring of slots by arrival time for each shard. An event is accepted only if it is still within
 // telemetry.MaxWindow of its measurement when its slot expires.
 type regionWindow struct {
 	layout    *layout
 	createdAt clock.Millis
-	slots     []slot
+	slotCount int64
+	// shards is parallel to Region.Shards.
+	shards []shardRing
 	// merged is scratch space for summarize.
 	merged shardSlot
 }
 
-type slot struct {
-	// number is the slot's start time divided by slotLength.
-	number int64
-	shards []shardSlot
+// shardRing is the zero value while its shard has no events.
+type shardRing struct {
+	slots []shardSlot
+	// current is the slot of the latest event.
+	current *shardSlot
 }
 
 // shardSlot holds sums weighted by viewer time, in units of telemetry.EventTimeUnit.
 type shardSlot struct {
+	// number is the slot's start time divided by slotLength.
+	number int64
 	// cells has a row for each cohort and a column for each path.
 	cells []cell
 	// usedCells has a bit for each nonzero cell, so that clearing and merging skip the others.
@@ -46,16 +55,13 @@ type cell struct {
 }
 
 func newRegionWindow(now clock.Millis, l *layout) *regionWindow {
-	// The first batch holds the reports since the edge's previous flush.
-	w := &regionWindow{layout: l, createdAt: now - telemetry.ForwardInterval, slots: make([]slot, l.windowLength/slotLength+1)}
-	for index := range w.slots {
-		for _, cohortCount := range l.cohortCounts {
-			w.slots[index].shards = append(w.slots[index].shards, newShardSlot(l, cohortCount))
-		}
+	return &regionWindow{
+		// The first batch holds the reports since the edge's previous flush.
+		createdAt: now - telemetry.ForwardInterval,
+		layout:    l, slotCount: int64(l.windowLength/slotLength) + 1, shards: make([]shardRing, len(l.cohortCounts)),
+		// ISPs are dealt to shards in turn, so the first shard is the largest.
+		merged: newShardSlot(l, l.cohortCounts[0]),
 	}
-	// ISPs are dealt to shards in turn, so the first shard is the largest.
-	w.merged = newShardSlot(l, l.cohortCounts[0])
-	return w
 }
 
 func newShardSlot(l *layout, cohortCount int) shardSlot {
@@ -96,21 +102,29 @@ func (s *shardSlot) merge(other *shardSlot) {
 	s.oldestAt, s.newestAt = min(s.oldestAt, other.oldestAt), max(s.newestAt, other.newestAt)
 }
 
-func (w *regionWindow) getCurrentSlot(now clock.Millis) *slot {
-	number := int64(now / slotLength)
-	current := &w.slots[uint64(number)%uint64(len(w.slots))]
-	if current.number != number {
-		current.number = number
-		for index := range current.shards {
-			current.shards[index].reset()
+// startSlot makes the slot with the given number the current one of the shard at shardOffset, and returns it.
+func (w *regionWindow) startSlot(shardOffset uint16, number int64) *shardSlot {
+	ring := &w.shards[shardOffset]
+	for int64(len(ring.slots)) < w.slotCount {
+		ring.slots = append(ring.slots, newShardSlot(w.layout, w.layout.cohortCounts[shardOffset]))
+	}
+	ring.current = &ring.slots[uint64(number)%uint64(w.slotCount)]
+	ring.current.reset()
+	ring.current.number = number
+	return ring.current
+}
+
+func (w *regionWindow) releaseIdleShards(now clock.Millis) {
+	for index, ring := range w.shards {
+		if ring.current != nil && now-clock.Millis(ring.current.number)*slotLength > idleTimeout {
+			w.shards[index] = shardRing{}
 		}
 	}
-	return current
 }
 
 func (w *regionWindow) recordBatch(now clock.Millis, batch *message.EventBatch) {
-	l, current := w.layout, w.getCurrentSlot(now)
-	minMeasuredAt := clock.Millis(current.number+int64(len(w.slots)))*slotLength - telemetry.MaxWindow
+	l, number := w.layout, int64(now/slotLength)
+	minMeasuredAt := clock.Millis(number+w.slotCount)*slotLength - telemetry.MaxWindow
 	baseAt, scale := min(clock.Millis(batch.BaseMs), now), float32(batch.SampleInterval)
 	var event telemetry.Event
 	for data := batch.Events; len(data) >= telemetry.EventSize; data = data[telemetry.EventSize:] {
@@ -123,7 +137,10 @@ func (w *regionWindow) recordBatch(now clock.Millis, batch *message.EventBatch) 
 		if path < 0 {
 			continue
 		}
-		shard, weight, rate := &current.shards[address.shardOffset], scale*float32(event.Weight), l.rates[event.Rate]
+		shard, weight, rate := w.shards[address.shardOffset].current, scale*float32(event.Weight), l.rates[event.Rate]
+		if shard == nil || shard.number != number {
+			shard = w.startSlot(address.shardOffset, number)
+		}
 		shard.oldestAt, shard.newestAt = min(shard.oldestAt, measuredAt), max(shard.newestAt, measuredAt)
 		shard.reach[path*len(l.ladder)+int(min(rate.rung, address.topRung))] += weight
 		if event.Flags&telemetry.EventJoined != 0 {
@@ -161,11 +178,11 @@ func (w *regionWindow) isFilling(now, configuredAt clock.Millis) bool {
 
 // summarize completes summary with the window of the shard at shardOffset in Region.Shards.
 func (w *regionWindow) summarize(now clock.Millis, shardOffset int, summary *message.Summary) {
-	firstNumber, merged := int64(now/slotLength)-int64(len(w.slots))+1, &w.merged
+	firstNumber, merged := int64(now/slotLength)-w.slotCount+1, &w.merged
 	merged.reset()
-	for index := range w.slots {
-		if w.slots[index].number >= firstNumber {
-			merged.merge(&w.slots[index].shards[shardOffset])
+	for index := range w.shards[shardOffset].slots {
+		if slot := &w.shards[shardOffset].slots[index]; slot.number >= firstNumber {
+			merged.merge(slot)
 		}
 	}
 	if merged.oldestAt > merged.newestAt {
@@ -183,6 +200,7 @@ func (w *regionWindow) summarize(now clock.Millis, shardOffset int, summary *mes
 	merged.forEachUsedCell(func(index int) {
 		cohortIndex := index / len(pops)
 		summary.CohortReportCounts[cohortIndex] += merged.cells[index].reportCount
+		summary.EventsPerSecond += float32(merged.cells[index].reportCount) / float32(span.Seconds())
 		telemetry.AppendCell(summary, &telemetry.Cell{CohortIndex: cohortIndex, Pop: pops[index%len(pops)], Totals: merged.cells[index].Totals}, scale)
 	})
 	summary.ReachViewers = make([]float32, (len(pops)-1)*len(w.layout.ladder))

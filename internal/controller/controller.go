@@ -86,6 +86,10 @@ func (c *Controller) Receive(now clock.Millis, from topology.NodeID, payload pro
 		if l := c.findLeader(m.Shard); l != nil && m.IssuedAtMs > l.price.GetIssuedAtMs() {
 			l.price = m
 		}
+	case *message.AggregatorMove:
+		if l := c.findLeader(m.Shard); l != nil {
+			l.move = m
+		}
 	default:
 		c.host.Receive(now, from, payload)
 	}

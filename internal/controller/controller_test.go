@@ -152,7 +152,7 @@ func TestShardWithoutTheLedgerRefusesUpgrades(t *testing.T) {
 func TestStandbyAggregatorTakesOverAndSilenceEndsInHolds(t *testing.T) {
 	f := newFixture(t)
 	f.run(6 * clock.Second)
-	aggregators := f.controller.env.Settings.Topology.Regions[0].Aggregators
+	aggregators := f.controller.env.Settings.Topology.Shards[0].Aggregators
 	f.isSilent[aggregators[0]] = true
 	if batch := f.runToBatch(20 * clock.Second); batch.Leases[0].Hold {
 		t.Error("leases are held although the standby answers")

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/planner"
 	"kiwara.example/steer/internal/replica"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -28,6 +29,10 @@ type leader struct {
 	shares   []receivedShare
 	price    *message.SpendPrice
 	proposal *proposal
+	// move is the ledger's latest order, or nil.
+	move *message.AggregatorMove
+	// eventsPerSecond is from the latest summary.
+	eventsPerSecond float32
 	// rollbackDetectedAt is when the leader last proposed a halt, or 0.
 	rollbackDetectedAt clock.Millis
 }
@@ -74,7 +79,15 @@ func (l *leader) tick(now clock.Millis) {
 	} else if l.nextRoundAt <= now {
 		l.nextRoundAt = now + period
 	}
+	l.reportLoad()
 	l.startRound(now)
+}
+
+// reportLoad tells the Raft host the work of a round, by which the controllers even out their leaderships.
+func (l *leader) reportLoad() {
+	leases := l.getMachine().state.Leases()
+	plannedCount := sliceutil.CountMatches(leases, func(committed *message.Lease) bool { return !committed.Hold })
+	l.controller.host.SetLeaderLoad(replica.GroupID(l.shard), topology.ComputeLeaderLoad(plannedCount, len(leases), len(l.getRegion().Edges)))
 }
 
 // mayIssue reports whether the leader may propose a batch. A record is planned from the applied state, so it must not
@@ -122,7 +135,7 @@ func (l *leader) publishCommitted() {
 	for _, target := range l.proposal.nonces {
 		l.controller.env.Send(target.edge, &message.Batch{
 			Position: position, Nonce: target.nonce, Leases: machine.state.Leases(), BudgetConfirmed: record.BudgetConfirmed,
-			TelemetryOldestMs: record.TelemetryOldestMs, TelemetryNewestMs: record.TelemetryNewestMs,
+			TelemetryOldestMs: record.TelemetryOldestMs, TelemetryNewestMs: record.TelemetryNewestMs, Subscription: machine.subscription,
 		})
 	}
 	l.proposal = nil

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,8 @@ type stateMachine struct {
 	lastRecord *message.ShardRecord
 	// lastRejected is the last record that did not count as a batch.
 	lastRejected *message.ShardRecord
+	// subscription is nil before the first batch.
+	subscription *message.Subscription
 	// observe may be nil.
 	observe RecordObserver
 }
@@ -39,7 +42,7 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 	}
 	issued, accepted := m.state.Apply(entry.Term, record)
 	if accepted {
-		m.lastRecord = record
+		m.lastRecord, m.subscription = record, cmp.Or(record.Subscription, m.subscription)
 	} else {
 		m.lastRejected = record
 	}
@@ -50,13 +53,17 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 
 func (*stateMachine) GetKind() string { return "shard" }
 
-func (m *stateMachine) Snapshot() []byte { return message.Encode(m.state.Snapshot()) }
+func (m *stateMachine) Snapshot() []byte {
+	snapshot := m.state.Snapshot()
+	snapshot.Subscription = m.subscription
+	return message.Encode(snapshot)
+}
 
 func (m *stateMachine) Restore(data []byte) error {
 	snapshot := &message.ShardSnapshot{}
 	if err := proto.Unmarshal(data, snapshot); err != nil {
 		return fmt.Errorf("decode shard snapshot: %w", err)
 	}
-	m.state, m.lastRecord = lease.RestoreState(snapshot), nil
+	m.state, m.lastRecord, m.subscription = lease.RestoreState(snapshot), nil, snapshot.Subscription
 	return nil
 }

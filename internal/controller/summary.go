@@ -23,7 +23,7 @@ type summaryRound struct {
 	startedAt               clock.Millis
 	askedCount, answerCount int
 	best                    *message.Summary
-	// preferred indexes the region's aggregators; bestIndex becomes the next round's preferred.
+	// preferred indexes the shard's aggregators; bestIndex becomes the next round's preferred.
 	preferred, bestIndex int
 }
 
@@ -33,7 +33,7 @@ func (l *leader) startRound(now clock.Millis) {
 }
 
 func (l *leader) askNextAggregator() {
-	if aggregators := l.getRegion().Aggregators; l.round.askedCount < len(aggregators) {
+	if aggregators := l.listAggregators(); l.round.askedCount < len(aggregators) {
 		aggregator := aggregators[(l.round.preferred+l.round.askedCount)%len(aggregators)]
 		l.round.askedCount++
 		l.controller.env.Send(aggregator, &message.SummaryRequest{Shard: uint32(l.shard)})
@@ -49,7 +49,7 @@ func (l *leader) advanceRound(now clock.Millis) {
 }
 
 func (l *leader) recordSummary(now clock.Millis, from topology.NodeID, summary *message.Summary) {
-	round, aggregators := &l.round, l.getRegion().Aggregators
+	round, aggregators := &l.round, l.listAggregators()
 	index := slices.Index(aggregators, from)
 	if round.startedAt == 0 || index < 0 || clock.Millis(summary.CreatedAtMs) < round.startedAt-roundTimeout-clock.Second {
 		return
@@ -68,8 +68,12 @@ func (l *leader) recordSummary(now clock.Millis, from topology.NodeID, summary *
 func (l *leader) finishRound(now clock.Millis) {
 	summary := l.round.best
 	l.round.startedAt, l.round.best = 0, nil
+	if summary != nil {
+		l.eventsPerSecond = summary.EventsPerSecond
+	}
 	record := l.buildRecord(now, summary)
 	if l.mayIssue(now) {
+		record.Subscription = l.planSubscription(now)
 		l.issue(now, record)
 	}
 }

@@ -159,6 +159,8 @@ type ShardRecord struct {
 	HaltReason string `protobuf:"bytes,7,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// figures are the shard-wide inputs of the plan, such as prices.
 	Figures *PlanFigures `protobuf:"bytes,8,opt,name=figures,proto3" json:"figures,omitempty"`
+	// subscription is present if it differs from the shard's last one.
+	Subscription *Subscription `protobuf:"bytes,14,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// resume is the operator's order to end a halt.
 	Resume        *Resume `protobuf:"bytes,15,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -251,6 +253,13 @@ func (x *ShardRecord) GetFigures() *PlanFigures {
 	return nil
 }
 
+func (x *ShardRecord) GetSubscription() *Subscription {
+	if x != nil {
+		return x.Subscription
+	}
+	return nil
+}
+
 func (x *ShardRecord) GetResume() *Resume {
 	if x != nil {
 		return x.Resume
@@ -265,6 +274,7 @@ type ShardSnapshot struct {
 	Leases        []*Lease               `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	HaltReason    string                 `protobuf:"bytes,3,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	SequenceFloor uint64                 `protobuf:"varint,4,opt,name=sequence_floor,json=sequenceFloor,proto3" json:"sequence_floor,omitempty"`
+	Subscription  *Subscription          `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +335,13 @@ func (x *ShardSnapshot) GetSequenceFloor() uint64 {
 		return x.SequenceFloor
 	}
 	return 0
+}
+
+func (x *ShardSnapshot) GetSubscription() *Subscription {
+	if x != nil {
+		return x.Subscription
+	}
+	return nil
 }
 
 // Nonce identifies a moment on one edge's clock.
@@ -501,10 +518,11 @@ type Batch struct {
 	// nonce is the edge's newest nonce that the leader had received before it proposed the batch.
 	Nonce *Nonce `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// A lease that is not a hold is fresh until telemetry_oldest_ms plus the maximum telemetry age.
-	TelemetryOldestMs int64    `protobuf:"varint,3,opt,name=telemetry_oldest_ms,json=telemetryOldestMs,proto3" json:"telemetry_oldest_ms,omitempty"`
-	TelemetryNewestMs int64    `protobuf:"varint,4,opt,name=telemetry_newest_ms,json=telemetryNewestMs,proto3" json:"telemetry_newest_ms,omitempty"`
-	BudgetConfirmed   bool     `protobuf:"varint,5,opt,name=budget_confirmed,json=budgetConfirmed,proto3" json:"budget_confirmed,omitempty"`
-	Leases            []*Lease `protobuf:"bytes,6,rep,name=leases,proto3" json:"leases,omitempty"`
+	TelemetryOldestMs int64         `protobuf:"varint,3,opt,name=telemetry_oldest_ms,json=telemetryOldestMs,proto3" json:"telemetry_oldest_ms,omitempty"`
+	TelemetryNewestMs int64         `protobuf:"varint,4,opt,name=telemetry_newest_ms,json=telemetryNewestMs,proto3" json:"telemetry_newest_ms,omitempty"`
+	BudgetConfirmed   bool          `protobuf:"varint,5,opt,name=budget_confirmed,json=budgetConfirmed,proto3" json:"budget_confirmed,omitempty"`
+	Leases            []*Lease      `protobuf:"bytes,6,rep,name=leases,proto3" json:"leases,omitempty"`
+	Subscription      *Subscription `protobuf:"bytes,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -581,6 +599,13 @@ func (x *Batch) GetLeases() []*Lease {
 	return nil
 }
 
+func (x *Batch) GetSubscription() *Subscription {
+	if x != nil {
+		return x.Subscription
+	}
+	return nil
+}
+
 var File_lease_proto protoreflect.FileDescriptor
 
 const file_lease_proto_rawDesc = "" +
@@ -597,7 +622,7 @@ const file_lease_proto_rawDesc = "" +
 	"\atactics\x18\b \x01(\v2\x0e.steer.TacticsR\atactics\x124\n" +
 	"\vexplanation\x18\t \x01(\v2\x12.steer.ExplanationR\vexplanation\x12\x12\n" +
 	"\x04hold\x18\n" +
-	" \x01(\bR\x04hold\"\xee\x02\n" +
+	" \x01(\bR\x04hold\"\xa7\x03\n" +
 	"\vShardRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
@@ -608,14 +633,16 @@ const file_lease_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x03(\v2\f.steer.LeaseR\achanges\x12\x1f\n" +
 	"\vhalt_reason\x18\a \x01(\tR\n" +
 	"haltReason\x12,\n" +
-	"\afigures\x18\b \x01(\v2\x12.steer.PlanFiguresR\afigures\x12%\n" +
-	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\"\xa0\x01\n" +
+	"\afigures\x18\b \x01(\v2\x12.steer.PlanFiguresR\afigures\x127\n" +
+	"\fsubscription\x18\x0e \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12%\n" +
+	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\"\xd9\x01\n" +
 	"\rShardSnapshot\x12!\n" +
 	"\fbatch_number\x18\x01 \x01(\x04R\vbatchNumber\x12$\n" +
 	"\x06leases\x18\x02 \x03(\v2\f.steer.LeaseR\x06leases\x12\x1f\n" +
 	"\vhalt_reason\x18\x03 \x01(\tR\n" +
 	"haltReason\x12%\n" +
-	"\x0esequence_floor\x18\x04 \x01(\x04R\rsequenceFloor\"M\n" +
+	"\x0esequence_floor\x18\x04 \x01(\x04R\rsequenceFloor\x127\n" +
+	"\fsubscription\x18\x05 \x01(\v2\x13.steer.SubscriptionR\fsubscription\"M\n" +
 	"\x05Nonce\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\"^\n" +
@@ -625,14 +652,15 @@ const file_lease_proto_rawDesc = "" +
 	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"g\n" +
 	"\rEdgeHeartbeat\x12\"\n" +
 	"\x05nonce\x18\x01 \x01(\v2\f.steer.NonceR\x05nonce\x122\n" +
-	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\"\x8e\x02\n" +
+	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\"\xc7\x02\n" +
 	"\x05Batch\x120\n" +
 	"\bposition\x18\x01 \x01(\v2\x14.steer.ShardPositionR\bposition\x12\"\n" +
 	"\x05nonce\x18\x02 \x01(\v2\f.steer.NonceR\x05nonce\x12.\n" +
 	"\x13telemetry_oldest_ms\x18\x03 \x01(\x03R\x11telemetryOldestMs\x12.\n" +
 	"\x13telemetry_newest_ms\x18\x04 \x01(\x03R\x11telemetryNewestMs\x12)\n" +
 	"\x10budget_confirmed\x18\x05 \x01(\bR\x0fbudgetConfirmed\x12$\n" +
-	"\x06leases\x18\x06 \x03(\v2\f.steer.LeaseR\x06leasesB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\x06leases\x18\x06 \x03(\v2\f.steer.LeaseR\x06leases\x127\n" +
+	"\fsubscription\x18\a \x01(\v2\x13.steer.SubscriptionR\fsubscriptionB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_lease_proto_rawDescOnce sync.Once
@@ -658,25 +686,29 @@ var file_lease_proto_goTypes = []any{
 	(*Tactics)(nil),       // 7: steer.Tactics
 	(*Explanation)(nil),   // 8: steer.Explanation
 	(*PlanFigures)(nil),   // 9: steer.PlanFigures
-	(*Resume)(nil),        // 10: steer.Resume
+	(*Subscription)(nil),  // 10: steer.Subscription
+	(*Resume)(nil),        // 11: steer.Resume
 }
 var file_lease_proto_depIdxs = []int32{
 	7,  // 0: steer.Lease.tactics:type_name -> steer.Tactics
 	8,  // 1: steer.Lease.explanation:type_name -> steer.Explanation
 	0,  // 2: steer.ShardRecord.changes:type_name -> steer.Lease
 	9,  // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
-	10, // 4: steer.ShardRecord.resume:type_name -> steer.Resume
-	0,  // 5: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	3,  // 6: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
-	4,  // 7: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
-	4,  // 8: steer.Batch.position:type_name -> steer.ShardPosition
-	3,  // 9: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 10: steer.Batch.leases:type_name -> steer.Lease
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
+	11, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
+	0,  // 6: steer.ShardSnapshot.leases:type_name -> steer.Lease
+	10, // 7: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
+	3,  // 8: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
+	4,  // 9: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
+	4,  // 10: steer.Batch.position:type_name -> steer.ShardPosition
+	3,  // 11: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 12: steer.Batch.leases:type_name -> steer.Lease
+	10, // 13: steer.Batch.subscription:type_name -> steer.Subscription
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }

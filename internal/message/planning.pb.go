@@ -526,7 +526,7 @@ func (x *PlanFigures) GetForecastError() float32 {
 	return 0
 }
 
-// EventBatch carries one region's packed events from an edge to an aggregator.
+// EventBatch carries packed events of one region from an edge to an aggregator.
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -535,8 +535,10 @@ type EventBatch struct {
 	// sample_interval is the number of reports that each event stands for.
 	SampleInterval uint32 `protobuf:"varint,3,opt,name=sample_interval,json=sampleInterval,proto3" json:"sample_interval,omitempty"`
 	Events         []byte `protobuf:"bytes,4,opt,name=events,proto3" json:"events,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_copy is set for all receivers but the shard's primary aggregator, so that each event is counted once.
+	IsCopy        bool `protobuf:"varint,5,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EventBatch) Reset() {
@@ -597,6 +599,155 @@ func (x *EventBatch) GetEvents() []byte {
 	return nil
 }
 
+func (x *EventBatch) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
+// Subscription names the aggregators that get a shard's events. The shard commits it and sends it with each batch.
+type Subscription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// aggregators are the primary and the hot standby.
+	Aggregators []string `protobuf:"bytes,1,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
+	// incoming, if set, also gets the events. Once its window is full it replaces outgoing, or fills a vacancy.
+	Incoming string `protobuf:"bytes,2,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Outgoing string `protobuf:"bytes,3,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	// moved_at_ms is the start of the latest move, or 0.
+	MovedAtMs     int64 `protobuf:"varint,4,opt,name=moved_at_ms,json=movedAtMs,proto3" json:"moved_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscription) Reset() {
+	*x = Subscription{}
+	mi := &file_planning_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscription) ProtoMessage() {}
+
+func (x *Subscription) ProtoReflect() protoreflect.Message {
+	mi := &file_planning_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
+	return file_planning_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Subscription) GetAggregators() []string {
+	if x != nil {
+		return x.Aggregators
+	}
+	return nil
+}
+
+func (x *Subscription) GetIncoming() string {
+	if x != nil {
+		return x.Incoming
+	}
+	return ""
+}
+
+func (x *Subscription) GetOutgoing() string {
+	if x != nil {
+		return x.Outgoing
+	}
+	return ""
+}
+
+func (x *Subscription) GetMovedAtMs() int64 {
+	if x != nil {
+		return x.MovedAtMs
+	}
+	return 0
+}
+
+// AggregatorMove goes from the ledger's leader to a shard's leader, which ignores it unless it fits the Subscription.
+type AggregatorMove struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Outgoing string                 `protobuf:"bytes,2,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	Incoming string                 `protobuf:"bytes,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// base_ms is moved_at_ms of the Subscription for which the move was planned.
+	BaseMs        int64 `protobuf:"varint,4,opt,name=base_ms,json=baseMs,proto3" json:"base_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AggregatorMove) Reset() {
+	*x = AggregatorMove{}
+	mi := &file_planning_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AggregatorMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AggregatorMove) ProtoMessage() {}
+
+func (x *AggregatorMove) ProtoReflect() protoreflect.Message {
+	mi := &file_planning_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AggregatorMove.ProtoReflect.Descriptor instead.
+func (*AggregatorMove) Descriptor() ([]byte, []int) {
+	return file_planning_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AggregatorMove) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *AggregatorMove) GetOutgoing() string {
+	if x != nil {
+		return x.Outgoing
+	}
+	return ""
+}
+
+func (x *AggregatorMove) GetIncoming() string {
+	if x != nil {
+		return x.Incoming
+	}
+	return ""
+}
+
+func (x *AggregatorMove) GetBaseMs() int64 {
+	if x != nil {
+		return x.BaseMs
+	}
+	return 0
+}
+
 // SummaryRequest asks an aggregator for the current telemetry window of a shard.
 type SummaryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +758,7 @@ type SummaryRequest struct {
 
 func (x *SummaryRequest) Reset() {
 	*x = SummaryRequest{}
-	mi := &file_planning_proto_msgTypes[5]
+	mi := &file_planning_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +770,7 @@ func (x *SummaryRequest) String() string {
 func (*SummaryRequest) ProtoMessage() {}
 
 func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[5]
+	mi := &file_planning_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +783,7 @@ func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryRequest.ProtoReflect.Descriptor instead.
 func (*SummaryRequest) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{5}
+	return file_planning_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SummaryRequest) GetShard() uint32 {
@@ -659,13 +810,15 @@ type Summary struct {
 	// device and throughput allow that rung and no higher one.
 	ReachViewers   []float32 `protobuf:"fixed32,8,rep,packed,name=reach_viewers,json=reachViewers,proto3" json:"reach_viewers,omitempty"`
 	JoinsPerSecond float32   `protobuf:"fixed32,9,opt,name=joins_per_second,json=joinsPerSecond,proto3" json:"joins_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// events_per_second is the load that the shard puts on each of its aggregators.
+	EventsPerSecond float32 `protobuf:"fixed32,12,opt,name=events_per_second,json=eventsPerSecond,proto3" json:"events_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_planning_proto_msgTypes[6]
+	mi := &file_planning_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +830,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[6]
+	mi := &file_planning_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +843,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{6}
+	return file_planning_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Summary) GetShard() uint32 {
@@ -756,6 +909,13 @@ func (x *Summary) GetJoinsPerSecond() float32 {
 	return 0
 }
 
+func (x *Summary) GetEventsPerSecond() float32 {
+	if x != nil {
+		return x.EventsPerSecond
+	}
+	return 0
+}
+
 // CapacityBid is a shard's demand curve for one PoP.
 type CapacityBid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -782,7 +942,7 @@ type CapacityBid struct {
 
 func (x *CapacityBid) Reset() {
 	*x = CapacityBid{}
-	mi := &file_planning_proto_msgTypes[7]
+	mi := &file_planning_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +954,7 @@ func (x *CapacityBid) String() string {
 func (*CapacityBid) ProtoMessage() {}
 
 func (x *CapacityBid) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[7]
+	mi := &file_planning_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +967,7 @@ func (x *CapacityBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityBid.ProtoReflect.Descriptor instead.
 func (*CapacityBid) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{7}
+	return file_planning_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CapacityBid) GetPop() uint32 {
@@ -884,7 +1044,7 @@ type CapacityBids struct {
 
 func (x *CapacityBids) Reset() {
 	*x = CapacityBids{}
-	mi := &file_planning_proto_msgTypes[8]
+	mi := &file_planning_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1056,7 @@ func (x *CapacityBids) String() string {
 func (*CapacityBids) ProtoMessage() {}
 
 func (x *CapacityBids) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[8]
+	mi := &file_planning_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1069,7 @@ func (x *CapacityBids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityBids.ProtoReflect.Descriptor instead.
 func (*CapacityBids) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{8}
+	return file_planning_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CapacityBids) GetShard() uint32 {
@@ -957,7 +1117,7 @@ type CapacityShare struct {
 
 func (x *CapacityShare) Reset() {
 	*x = CapacityShare{}
-	mi := &file_planning_proto_msgTypes[9]
+	mi := &file_planning_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1129,7 @@ func (x *CapacityShare) String() string {
 func (*CapacityShare) ProtoMessage() {}
 
 func (x *CapacityShare) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[9]
+	mi := &file_planning_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1142,7 @@ func (x *CapacityShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityShare.ProtoReflect.Descriptor instead.
 func (*CapacityShare) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{9}
+	return file_planning_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CapacityShare) GetPop() uint32 {
@@ -1080,7 +1240,7 @@ type CapacityShares struct {
 
 func (x *CapacityShares) Reset() {
 	*x = CapacityShares{}
-	mi := &file_planning_proto_msgTypes[10]
+	mi := &file_planning_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1252,7 @@ func (x *CapacityShares) String() string {
 func (*CapacityShares) ProtoMessage() {}
 
 func (x *CapacityShares) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[10]
+	mi := &file_planning_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1265,7 @@ func (x *CapacityShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityShares.ProtoReflect.Descriptor instead.
 func (*CapacityShares) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{10}
+	return file_planning_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CapacityShares) GetShard() uint32 {
@@ -1142,7 +1302,7 @@ type PopObservation struct {
 
 func (x *PopObservation) Reset() {
 	*x = PopObservation{}
-	mi := &file_planning_proto_msgTypes[11]
+	mi := &file_planning_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1314,7 @@ func (x *PopObservation) String() string {
 func (*PopObservation) ProtoMessage() {}
 
 func (x *PopObservation) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[11]
+	mi := &file_planning_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1327,7 @@ func (x *PopObservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopObservation.ProtoReflect.Descriptor instead.
 func (*PopObservation) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{11}
+	return file_planning_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PopObservation) GetOldestMs() int64 {
@@ -1227,7 +1387,7 @@ type PopSignal struct {
 
 func (x *PopSignal) Reset() {
 	*x = PopSignal{}
-	mi := &file_planning_proto_msgTypes[12]
+	mi := &file_planning_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1399,7 @@ func (x *PopSignal) String() string {
 func (*PopSignal) ProtoMessage() {}
 
 func (x *PopSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[12]
+	mi := &file_planning_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1412,7 @@ func (x *PopSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopSignal.ProtoReflect.Descriptor instead.
 func (*PopSignal) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{12}
+	return file_planning_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PopSignal) GetOldestMs() int64 {
@@ -1314,15 +1474,26 @@ const file_planning_proto_rawDesc = "" +
 	"\n" +
 	"level_kbps\x18\x01 \x01(\rR\tlevelKbps\x12%\n" +
 	"\x04pops\x18\x02 \x03(\v2\x11.steer.PopFiguresR\x04pops\x12%\n" +
-	"\x0eforecast_error\x18\x03 \x01(\x02R\rforecastError\"~\n" +
+	"\x0eforecast_error\x18\x03 \x01(\x02R\rforecastError\"\x97\x01\n" +
 	"\n" +
 	"EventBatch\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x17\n" +
 	"\abase_ms\x18\x02 \x01(\x03R\x06baseMs\x12'\n" +
 	"\x0fsample_interval\x18\x03 \x01(\rR\x0esampleInterval\x12\x16\n" +
-	"\x06events\x18\x04 \x01(\fR\x06events\"&\n" +
+	"\x06events\x18\x04 \x01(\fR\x06events\x12\x17\n" +
+	"\ais_copy\x18\x05 \x01(\bR\x06isCopy\"\x88\x01\n" +
+	"\fSubscription\x12 \n" +
+	"\vaggregators\x18\x01 \x03(\tR\vaggregators\x12\x1a\n" +
+	"\bincoming\x18\x02 \x01(\tR\bincoming\x12\x1a\n" +
+	"\boutgoing\x18\x03 \x01(\tR\boutgoing\x12\x1e\n" +
+	"\vmoved_at_ms\x18\x04 \x01(\x03R\tmovedAtMs\"w\n" +
+	"\x0eAggregatorMove\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\boutgoing\x18\x02 \x01(\tR\boutgoing\x12\x1a\n" +
+	"\bincoming\x18\x03 \x01(\tR\bincoming\x12\x17\n" +
+	"\abase_ms\x18\x04 \x01(\x03R\x06baseMs\"&\n" +
 	"\x0eSummaryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xbc\x02\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xe8\x02\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\x12\x1b\n" +
@@ -1333,7 +1504,8 @@ const file_planning_proto_rawDesc = "" +
 	"\vcell_values\x18\a \x03(\x02R\n" +
 	"cellValues\x12#\n" +
 	"\rreach_viewers\x18\b \x03(\x02R\freachViewers\x12(\n" +
-	"\x10joins_per_second\x18\t \x01(\x02R\x0ejoinsPerSecond\"\xcf\x02\n" +
+	"\x10joins_per_second\x18\t \x01(\x02R\x0ejoinsPerSecond\x12*\n" +
+	"\x11events_per_second\x18\f \x01(\x02R\x0feventsPerSecond\"\xcf\x02\n" +
 	"\vCapacityBid\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +
@@ -1415,7 +1587,7 @@ func file_planning_proto_rawDescGZIP() []byte {
 }
 
 var file_planning_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_planning_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_planning_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_planning_proto_goTypes = []any{
 	(Reason)(0),            // 0: steer.Reason
 	(Limit)(0),             // 1: steer.Limit
@@ -1425,23 +1597,25 @@ var file_planning_proto_goTypes = []any{
 	(*PopFigures)(nil),     // 5: steer.PopFigures
 	(*PlanFigures)(nil),    // 6: steer.PlanFigures
 	(*EventBatch)(nil),     // 7: steer.EventBatch
-	(*SummaryRequest)(nil), // 8: steer.SummaryRequest
-	(*Summary)(nil),        // 9: steer.Summary
-	(*CapacityBid)(nil),    // 10: steer.CapacityBid
-	(*CapacityBids)(nil),   // 11: steer.CapacityBids
-	(*CapacityShare)(nil),  // 12: steer.CapacityShare
-	(*CapacityShares)(nil), // 13: steer.CapacityShares
-	(*PopObservation)(nil), // 14: steer.PopObservation
-	(*PopSignal)(nil),      // 15: steer.PopSignal
+	(*Subscription)(nil),   // 8: steer.Subscription
+	(*AggregatorMove)(nil), // 9: steer.AggregatorMove
+	(*SummaryRequest)(nil), // 10: steer.SummaryRequest
+	(*Summary)(nil),        // 11: steer.Summary
+	(*CapacityBid)(nil),    // 12: steer.CapacityBid
+	(*CapacityBids)(nil),   // 13: steer.CapacityBids
+	(*CapacityShare)(nil),  // 14: steer.CapacityShare
+	(*CapacityShares)(nil), // 15: steer.CapacityShares
+	(*PopObservation)(nil), // 16: steer.PopObservation
+	(*PopSignal)(nil),      // 17: steer.PopSignal
 }
 var file_planning_proto_depIdxs = []int32{
 	0,  // 0: steer.Explanation.reason:type_name -> steer.Reason
 	1,  // 1: steer.Explanation.limit:type_name -> steer.Limit
 	2,  // 2: steer.PopFigures.state:type_name -> steer.PopState
 	5,  // 3: steer.PlanFigures.pops:type_name -> steer.PopFigures
-	10, // 4: steer.CapacityBids.bids:type_name -> steer.CapacityBid
+	12, // 4: steer.CapacityBids.bids:type_name -> steer.CapacityBid
 	2,  // 5: steer.CapacityShare.state:type_name -> steer.PopState
-	12, // 6: steer.CapacityShares.shares:type_name -> steer.CapacityShare
+	14, // 6: steer.CapacityShares.shares:type_name -> steer.CapacityShare
 	2,  // 7: steer.PopSignal.state:type_name -> steer.PopState
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
@@ -1461,7 +1635,7 @@ func file_planning_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_planning_proto_rawDesc), len(file_planning_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -245,8 +245,8 @@ func (x *ReplicaState) GetRestoredAtMs() int64 {
 type ReplicaBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Messages []*GroupMessage        `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	// led_group_count is the number of groups that the sender leads.
-	LedGroupCount uint32 `protobuf:"varint,2,opt,name=led_group_count,json=ledGroupCount,proto3" json:"led_group_count,omitempty"`
+	// leader_load is the sum of the loads of the groups that the sender leads.
+	LeaderLoad uint64 `protobuf:"varint,2,opt,name=leader_load,json=leaderLoad,proto3" json:"leader_load,omitempty"`
 	// resigning is set by a host that is about to stop, and accepts no leadership.
 	Resigning bool `protobuf:"varint,3,opt,name=resigning,proto3" json:"resigning,omitempty"`
 	// sent_at_ms lets the receiver recognize a batch that a later one has overtaken.
@@ -292,9 +292,9 @@ func (x *ReplicaBatch) GetMessages() []*GroupMessage {
 	return nil
 }
 
-func (x *ReplicaBatch) GetLedGroupCount() uint32 {
+func (x *ReplicaBatch) GetLeaderLoad() uint64 {
 	if x != nil {
-		return x.LedGroupCount
+		return x.LeaderLoad
 	}
 	return 0
 }
@@ -1036,10 +1036,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x04vote\x18\x03 \x01(\x06R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1a\n" +
 	"\bfounding\x18\x05 \x01(\bR\bfounding\x12$\n" +
-	"\x0erestored_at_ms\x18\x06 \x01(\x03R\frestoredAtMs\"\xa3\x01\n" +
+	"\x0erestored_at_ms\x18\x06 \x01(\x03R\frestoredAtMs\"\x9c\x01\n" +
 	"\fReplicaBatch\x12/\n" +
-	"\bmessages\x18\x01 \x03(\v2\x13.steer.GroupMessageR\bmessages\x12&\n" +
-	"\x0fled_group_count\x18\x02 \x01(\rR\rledGroupCount\x12\x1c\n" +
+	"\bmessages\x18\x01 \x03(\v2\x13.steer.GroupMessageR\bmessages\x12\x1f\n" +
+	"\vleader_load\x18\x02 \x01(\x04R\n" +
+	"leaderLoad\x12\x1c\n" +
 	"\tresigning\x18\x03 \x01(\bR\tresigning\x12\x1c\n" +
 	"\n" +
 	"sent_at_ms\x18\x04 \x01(\x03R\bsentAtMs\"\xf8\x02\n" +

@@ -17,7 +17,7 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RoleController
 	case *TokenGrants, *CapacityShares, *MeterReadings, *ClockCorrection:
 		return sender == config.RolePopAgent
-	case *Allowance, *SpendPrice, *Settings:
+	case *Allowance, *SpendPrice, *AggregatorMove, *Settings:
 		return sender == config.RoleLedger
 	case *Freeze:
 		return sender == config.RoleLedger || sender == config.RoleEdge && receiver == config.RoleEdge

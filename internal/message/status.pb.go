@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// NodeStatus goes from every node to every ledger once a second. It is for operators only: no decision uses it.
+// NodeStatus goes from every node to every ledger once a second. It serves operators and the balancing of aggregators.
 type NodeStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CreatedAtMs     int64                  `protobuf:"varint,1,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
@@ -440,8 +440,11 @@ type ShardStatus struct {
 	TelemetryNewestMs int64         `protobuf:"varint,6,opt,name=telemetry_newest_ms,json=telemetryNewestMs,proto3" json:"telemetry_newest_ms,omitempty"`
 	BudgetConfirmed   bool          `protobuf:"varint,7,opt,name=budget_confirmed,json=budgetConfirmed,proto3" json:"budget_confirmed,omitempty"`
 	Impairments       []*Impairment `protobuf:"bytes,8,rep,name=impairments,proto3" json:"impairments,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Subscription      *Subscription `protobuf:"bytes,11,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// events_per_second is from the newest summary.
+	EventsPerSecond float32 `protobuf:"fixed32,12,opt,name=events_per_second,json=eventsPerSecond,proto3" json:"events_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -528,6 +531,20 @@ func (x *ShardStatus) GetImpairments() []*Impairment {
 		return x.Impairments
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetSubscription() *Subscription {
+	if x != nil {
+		return x.Subscription
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetEventsPerSecond() float32 {
+	if x != nil {
+		return x.EventsPerSecond
+	}
+	return 0
 }
 
 // Impairment is a planner's diagnosis of one ISP in the shard's region.
@@ -907,7 +924,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\"\xcc\x03\n" +
+	"\fstatus.proto\x12\x05steer\x1a\x0eplanning.proto\"\xcc\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -949,7 +966,7 @@ const file_status_proto_rawDesc = "" +
 	"intervalMs\x12)\n" +
 	"\x10budget_confirmed\x18\t \x01(\bR\x0fbudgetConfirmed\x12*\n" +
 	"\x11stale_shard_count\x18\n" +
-	" \x01(\rR\x0fstaleShardCount\"\xa7\x02\n" +
+	" \x01(\rR\x0fstaleShardCount\"\x8c\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -959,7 +976,9 @@ const file_status_proto_rawDesc = "" +
 	"haltReason\x12.\n" +
 	"\x13telemetry_newest_ms\x18\x06 \x01(\x03R\x11telemetryNewestMs\x12)\n" +
 	"\x10budget_confirmed\x18\a \x01(\bR\x0fbudgetConfirmed\x123\n" +
-	"\vimpairments\x18\b \x03(\v2\x11.steer.ImpairmentR\vimpairments\"z\n" +
+	"\vimpairments\x18\b \x03(\v2\x11.steer.ImpairmentR\vimpairments\x127\n" +
+	"\fsubscription\x18\v \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12*\n" +
+	"\x11events_per_second\x18\f \x01(\x02R\x0feventsPerSecond\"z\n" +
 	"\n" +
 	"Impairment\x12\x10\n" +
 	"\x03isp\x18\x01 \x01(\rR\x03isp\x12\x1b\n" +
@@ -1022,6 +1041,7 @@ var file_status_proto_goTypes = []any{
 	(*PopStatus)(nil),    // 6: steer.PopStatus
 	(*LedgerStatus)(nil), // 7: steer.LedgerStatus
 	(*Freeze)(nil),       // 8: steer.Freeze
+	(*Subscription)(nil), // 9: steer.Subscription
 }
 var file_status_proto_depIdxs = []int32{
 	8,  // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
@@ -1036,12 +1056,13 @@ var file_status_proto_depIdxs = []int32{
 	1,  // 9: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
 	2,  // 10: steer.EdgeStatus.moves:type_name -> steer.MoveCount
 	5,  // 11: steer.ShardStatus.impairments:type_name -> steer.Impairment
-	8,  // 12: steer.Freeze.superseded:type_name -> steer.Freeze
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 12: steer.ShardStatus.subscription:type_name -> steer.Subscription
+	8,  // 13: steer.Freeze.superseded:type_name -> steer.Freeze
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1049,6 +1070,7 @@ func file_status_proto_init() {
 	if File_status_proto != nil {
 		return
 	}
+	file_planning_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

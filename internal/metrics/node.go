@@ -26,7 +26,7 @@ func NewNodeCollector(access func(func(clock.Millis, *role.Node))) prometheus.Co
 		w.writeGauge("clock_error_seconds", "The system clock minus the clock that the node uses.", clocks.SystemError.Seconds())
 		w.writeGauge("peers_out_of_step", "Peers whose messages are dropped because of their clock offset.", float64(clocks.OutOfStepCount))
 		if current.GetEventCount() > 0 {
-			w.writeCounter("aggregator_events", "Events received as a region's primary aggregator.", current.EventCount)
+			w.writeCounter("aggregator_events", "Events received as a shard's primary aggregator.", current.EventCount)
 		}
 		if current.GetEdge() != nil {
 			writeEdge(w, current, counters)

@@ -26,9 +26,6 @@ const (
 	// quorumCheckBeatCount is the number of heartbeats in which a leader must hear from a quorum.
 	quorumCheckBeatCount = 8
 
-	// balanceDelay is how long a preferred member must be responsive before it gets a leadership back.
-	balanceDelay    = 30 * clock.Second
-	balanceInterval = clock.Second
 	// maxCaughtUpLag is the number of committed entries that a caught-up member may lack.
 	maxCaughtUpLag = 4
 )
@@ -41,6 +38,8 @@ type election struct {
 	leaderExpiresAt, campaignAt, leadingSince clock.Millis
 	// candidacyCount is the number of terms in which this replica asked for votes since it last knew a leader.
 	candidacyCount int
+	// isReconfiguring is set while the leader changes the group's members.
+	isReconfiguring bool
 }
 
 func (g *group) isLeader() bool { return g.election.role == raft.StateLeader }
@@ -134,8 +133,8 @@ func (g *group) tickLeader() {
 	case !g.isLeader():
 	case g.host.resigning:
 		g.transferToBestMember()
-	case !g.reconcileMembership():
-		g.balanceLeadership()
+	default:
+		g.election.isReconfiguring = g.reconcileMembership()
 	}
 }
 
@@ -168,20 +167,5 @@ func (g *group) transferLeadership(to topology.NodeID) {
 		g.logger.Info("transferring leadership", "to", to)
 		g.raft.TransferLeader(computeRaftID(to))
 		g.processReady("", 0)
-	}
-}
-
-// balanceLeadership returns the group to its preferred member. A transfer interrupts the group's decisions, so it
-// happens only if it makes the two hosts' loads more even.
-func (g *group) balanceLeadership() {
-	h, desired := g.host, g.getDesiredMembers()
-	if len(desired) == 0 || desired[0] == h.env.Self || h.uptime < h.nextBalanceAt {
-		return
-	}
-	preferred := desired[0]
-	isSettled := h.uptime >= max(g.election.leadingSince, g.getPeer(preferred).responsiveSince)+balanceDelay
-	if isSettled && h.CountLedGroups() > h.peers[preferred].ledGroupCount+1 && g.canLead(preferred) {
-		h.nextBalanceAt = h.uptime + balanceInterval
-		g.transferLeadership(preferred)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/topology"
 )
 
 func TestFailoverAt80MillisecondsRoundTrip(t *testing.T) {
@@ -90,8 +91,34 @@ func TestLeadershipReturnsOnlyWhileThatEvensTheLoad(t *testing.T) {
 	if c.run(balanceDelay - clock.Second); c.getNode("A").host.CountLedGroups() != 0 {
 		t.Error("A leads before it was stable for balanceDelay")
 	}
-	if c.run(20 * clock.Second); c.getNode("A").host.CountLedGroups() != 2 || c.eventCounts["transferring leadership"] != 2 {
-		t.Errorf("expected two transfers to A\n%s", c.describe())
+	c.run(clock.Minute)
+	counts := []int{c.getNode("A").host.CountLedGroups(), c.getNode("B").host.CountLedGroups(), c.getNode("C").host.CountLedGroups()}
+	if slices.Sort(counts); !slices.Equal(counts, []int{1, 1, 2}) || c.eventCounts["transferring leadership"] > 3 {
+		t.Errorf("expected each host to lead one or two groups after at most three transfers\n%s", c.describe())
+	}
+}
+
+func TestLeadershipsFollowTheLoadWithoutFlapping(t *testing.T) {
+	c := newRunningCluster(t, slices.Repeat([]string{"ABC", "BCA", "CAB"}, 3)...)
+	// The three groups that A leads become 10 times as costly, and all loads then vary by 4% either way.
+	for period := range 40 {
+		for _, name := range []topology.NodeID{"A", "B", "C"} {
+			for id := range 9 {
+				c.getNode(name).host.SetLeaderLoad(GroupID(id), []int64{10, 1, 1}[id%3]*int64(96+8*((period+id/3)%2)))
+			}
+		}
+		c.run(5 * clock.Second)
+		if period == 19 {
+			clear(c.eventCounts)
+		}
+	}
+	for _, name := range []topology.NodeID{"A", "B", "C"} {
+		if load := c.getNode(name).host.sumLeaderLoad(); load > 1400 {
+			t.Errorf("%s has the load %d, expected about 1200", name, load)
+		}
+	}
+	if count := c.eventCounts["transferring leadership"]; count != 0 {
+		t.Errorf("%d transfers in the last 100 s, expected none", count)
 	}
 }
 

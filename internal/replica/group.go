@@ -31,6 +31,8 @@ type group struct {
 	generation, round uint64
 	// addressedUntil is when a replica that does not know that it is a member retires.
 	addressedUntil clock.Millis
+	// leaderLoad is the value of SetLeaderLoad, or 0.
+	leaderLoad int64
 
 	recovery *recovery
 	raft     *raft.RawNode

@@ -45,15 +45,15 @@ type Host struct {
 	now, lastTickAt, uptime clock.Millis
 	// The times of the next periodic tasks. nextBeatAt is a clock time, and the others are uptimes.
 	nextBeatAt, nextCompactionAt, nextScrubAt, nextBalanceAt clock.Millis
-	scrubCount                                               int
+	scrubCount, balanceCount                                 int
 	resigning                                                bool
 	failure                                                  error
 }
 
 // hostPeer is what another host last said about itself.
 type hostPeer struct {
-	ledGroupCount int
-	resigning     bool
+	leaderLoad int64
+	resigning  bool
 	// sentAt is the peer's time of that batch, or the receiver's if that is earlier.
 	sentAt clock.Millis
 }
@@ -162,7 +162,7 @@ func (h *Host) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 	h.run(now, func() {
 		isOvertaken := clock.Millis(batch.SentAtMs) < h.peers[from].sentAt
 		if !isOvertaken {
-			h.peers[from] = hostPeer{int(batch.LedGroupCount), batch.Resigning, min(clock.Millis(batch.SentAtMs), now)}
+			h.peers[from] = hostPeer{int64(batch.LeaderLoad), batch.Resigning, min(clock.Millis(batch.SentAtMs), now)}
 		}
 		for _, received := range batch.Messages {
 			// A node outside the placement may still be a member, whose answer a recovering replica needs.
@@ -191,6 +191,10 @@ func (h *Host) Tick(now clock.Millis) {
 			g.tick(isBeat)
 		}
 		h.activateDownloads()
+		if h.uptime >= h.nextBalanceAt {
+			h.nextBalanceAt = h.uptime + balanceInterval
+			h.balanceLeaderships()
+		}
 		if h.uptime >= h.nextCompactionAt {
 			h.nextCompactionAt = h.uptime + hostCompactionInterval
 			h.compactLongestLog()

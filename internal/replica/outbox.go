@@ -39,10 +39,10 @@ func (h *Host) sendBatches() {
 	if len(h.outbox.batches) == 0 {
 		return
 	}
-	ledGroupCount := uint32(h.CountLedGroups())
+	leaderLoad := uint64(h.sumLeaderLoad())
 	for _, batch := range h.outbox.batches {
 		h.env.Send(batch.to, &message.ReplicaBatch{
-			Messages: batch.messages, LedGroupCount: ledGroupCount, Resigning: h.resigning, SentAtMs: int64(h.now),
+			Messages: batch.messages, LeaderLoad: leaderLoad, Resigning: h.resigning, SentAtMs: int64(h.now),
 		})
 	}
 	clear(h.outbox.batches)

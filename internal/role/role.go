@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/aggregator"
+	"kiwara.example/steer/internal/balance"
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/controller"
@@ -68,6 +69,8 @@ type Node struct {
 	resignedAt clock.Millis
 	// restartErr makes Flush terminate the process.
 	restartErr error
+	// balancer is used on a ledger.
+	balancer balance.Balancer
 	operatorState
 }
 
@@ -179,6 +182,14 @@ func (n *Node) Tick() {
 	n.checkClock()
 	n.core.Tick(n.now)
 	n.publishStatus()
+	n.balanceAggregators()
+}
+
+// balanceAggregators sends the moves of the ledger's leader to the shards' leaders.
+func (n *Node) balanceAggregators() {
+	if n.status.GetLedger().GetLeading() {
+		n.balancer.Tick(n.now, n.settings.Topology, n.statuses, n.Send)
+	}
 }
 
 func (n *Node) pollSettings() {

@@ -108,7 +108,7 @@ type NodeStatus struct {
 	SettingsVersion uint64             `json:"settings_version"`
 	// ReportCount is the number of reports that an edge has answered.
 	ReportCount int64 `json:"report_count"`
-	// EventCount is the number of reports that have reached an aggregator as their region's primary.
+	// EventCount is the number of reports that have reached an aggregator as their shard's primary.
 	EventCount      int64 `json:"event_count"`
 	SentBytes       int64 `json:"sent_bytes"`
 	DroppedMessages int64 `json:"dropped_messages"`

@@ -19,7 +19,7 @@ const (
 	ForwardInterval clock.Millis = 100
 	// maxBatchEvents bounds a batch, and so the forwarder's memory.
 	maxBatchEvents = 16384
-	// maxEventsPerInterval is the number of reports per region and ForwardInterval above which they are sampled.
+	// maxEventsPerInterval is the number of reports per shard and ForwardInterval above which they are sampled.
 	maxEventsPerInterval = 200_000
 )
 
@@ -33,18 +33,24 @@ type Annotation struct {
 	Flags EventFlags
 }
 
-// Forwarder packs an edge's reports into events and sends them to both aggregators of their region.
+// Forwarder packs an edge's reports into events and sends them to the aggregators of their shard.
 type Forwarder struct {
 	topology *topology.Topology
 	send     node.SendFunc
 	random   *rand.PCG
-	queues   []eventQueue
-	sentAt   clock.Millis
+	// queues is indexed by ShardID, and is nil for a shard of which the edge has had no report and no batch.
+	queues []*eventQueue
+	// queuesByISP is indexed by RegionID and then by ISP, and saves each report a division. It is filled on demand.
+	queuesByISP [][]*eventQueue
+	sentAt      clock.Millis
 }
 
 type eventQueue struct {
-	events []byte
-	baseAt clock.Millis
+	shard topology.ShardID
+	// subscription is nil until the shard's first batch.
+	subscription *message.Subscription
+	events       []byte
+	baseAt       clock.Millis
 	// offeredCount is the number of reports since the last timed flush.
 	offeredCount int
 	// skipRatio is the mean number of reports that are dropped for each one that is kept.
@@ -58,10 +64,32 @@ func NewForwarder(env node.Environment) *Forwarder {
 	return f
 }
 
+// SetSubscription sends the later events of shard to the aggregators of subscription.
+func (f *Forwarder) SetSubscription(shard topology.ShardID, subscription *message.Subscription) {
+	f.ensureQueue(shard).subscription = subscription
+}
+
+func (f *Forwarder) ensureQueue(shard topology.ShardID) *eventQueue {
+	if f.queues[shard] == nil {
+		f.queues[shard] = &eventQueue{shard: shard}
+	}
+	return f.queues[shard]
+}
+
+func (f *Forwarder) indexQueues(region topology.RegionID) {
+	for isp := range f.topology.Deployment.ISPs {
+		shard, _ := f.topology.ShardOf(topology.NewCohortID(region, isp, 0))
+		f.queuesByISP[region] = append(f.queuesByISP[region], f.ensureQueue(shard))
+	}
+}
+
 // Add queues a report whose measurements are usable.
 func (f *Forwarder) Add(now clock.Millis, report *player.Report, annotation Annotation) {
 	region := report.Cohort.Region()
-	queue := &f.queues[region]
+	if f.queuesByISP[region] == nil {
+		f.indexQueues(region)
+	}
+	queue := f.queuesByISP[region][report.Cohort.ISP()]
 	queue.offeredCount++
 	if queue.skipRatio > 0 && f.random.Uint64()%(queue.skipRatio+1) != 0 {
 		return
@@ -83,7 +111,7 @@ func (f *Forwarder) Add(now clock.Millis, report *player.Report, annotation Anno
 	}
 	queue.events = AppendEvent(queue.events, event)
 	if len(queue.events) >= maxBatchEvents*EventSize {
-		f.sendBatch(region)
+		f.sendBatch(queue)
 	}
 }
 
@@ -94,23 +122,24 @@ func (f *Forwarder) Tick(now clock.Millis) {
 		return
 	}
 	f.sentAt = now
-	for region := range f.queues {
-		queue := &f.queues[region]
+	for _, queue := range f.queues {
+		if queue == nil {
+			continue
+		}
 		if len(queue.events) > 0 {
-			f.sendBatch(topology.RegionID(region))
+			f.sendBatch(queue)
 		}
 		queue.skipRatio = uint64(clock.Millis(queue.offeredCount) * ForwardInterval / elapsed / maxEventsPerInterval)
 		queue.offeredCount = 0
 	}
 }
 
-func (f *Forwarder) sendBatch(region topology.RegionID) {
-	queue := &f.queues[region]
-	batch := &message.EventBatch{
-		Region: uint32(region), BaseMs: int64(queue.baseAt), SampleInterval: uint32(queue.skipRatio + 1), Events: queue.events,
-	}
-	for _, aggregator := range f.topology.Regions[region].Aggregators {
-		f.send(aggregator, batch)
+func (f *Forwarder) sendBatch(queue *eventQueue) {
+	for index, aggregator := range ListReceivers(f.topology, queue.shard, queue.subscription) {
+		f.send(aggregator, &message.EventBatch{
+			Region: uint32(f.topology.Shards[queue.shard].Region), BaseMs: int64(queue.baseAt),
+			SampleInterval: uint32(queue.skipRatio + 1), Events: queue.events, IsCopy: index > 0,
+		})
 	}
 	queue.events = make([]byte, 0, min(len(queue.events)*5/4, maxBatchEvents*EventSize))
 }
@@ -118,5 +147,5 @@ func (f *Forwarder) sendBatch(region topology.RegionID) {
 // Reconfigure installs updated settings.
 func (f *Forwarder) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 	f.topology = updated.Topology
-	f.queues = sliceutil.Extend(f.queues, len(f.topology.Regions))
+	f.queues, f.queuesByISP = sliceutil.Extend(f.queues, len(f.topology.Shards)), make([][]*eventQueue, len(f.topology.Regions))
 }

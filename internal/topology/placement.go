@@ -6,27 +6,34 @@ import (
 	"kiwara.example/steer/internal/config"
 )
 
-// aggregatorsPerRegion is a primary and a hot standby.
-const aggregatorsPerRegion = 2
+// aggregatorsPerShard is a primary and a hot standby.
+const aggregatorsPerShard = 2
 
-// placeShards balances replicas by count, so that a new audience estimate copies no log, and leaders by audience.
+// ComputeLeaderLoad returns the work of one round of a shard's leader, in units of encoding one lease. It does not
+// grow with the audience: the leader plans plannedCount cohorts, and sends leaseCount leases to each of edgeCount edges.
+func ComputeLeaderLoad(plannedCount, leaseCount, edgeCount int) int64 {
+	const planCost, messageCost = 16, 64
+	return int64(planCost*plannedCount + (messageCost+leaseCount)*max(1, edgeCount))
+}
+
+// placeShards balances replicas by count, so that a change of load copies no log, and leaders by their work.
 func (t *Topology) placeShards() {
-	var viewerCounts []int64
-	for regionIndex, viewerCount := range t.listExpectedViewers() {
-		region, shardCount := RegionID(regionIndex), t.Deployment.Regions[regionIndex].ShardCount
-		for offset := range shardCount {
-			shard := Shard{Region: region}
-			for isp := offset; isp < len(t.Deployment.ISPs); isp += shardCount {
+	var leaderLoads []int64
+	for regionIndex, configured := range t.Deployment.Regions {
+		region := &t.Regions[regionIndex]
+		for offset := range configured.ShardCount {
+			shard := Shard{Region: RegionID(regionIndex)}
+			for isp := offset; isp < len(t.Deployment.ISPs); isp += configured.ShardCount {
 				for device := range t.Deployment.DeviceClasses {
-					shard.Cohorts = append(shard.Cohorts, NewCohortID(region, isp, device))
+					shard.Cohorts = append(shard.Cohorts, NewCohortID(shard.Region, isp, device))
 				}
 			}
-			t.Regions[region].Shards = append(t.Regions[region].Shards, ShardID(len(t.Shards)))
-			t.Shards, viewerCounts = append(t.Shards, shard), append(viewerCounts, max(1, viewerCount/int64(shardCount)))
+			region.Shards, t.Shards = append(region.Shards, ShardID(len(t.Shards))), append(t.Shards, shard)
+			leaderLoads = append(leaderLoads, ComputeLeaderLoad(len(shard.Cohorts), len(shard.Cohorts), len(region.Edges)))
 		}
 	}
 	replicas := t.newPlacer(config.RoleController).selectNodes(slices.Repeat([]int64{1}, len(t.Shards)), t.Deployment.ReplicaCount)
-	for id, nodes := range orderPrimaryFirst(viewerCounts, replicas) {
+	for id, nodes := range orderPrimaryFirst(leaderLoads, replicas) {
 		t.Shards[id].Replicas = nodes
 		for _, replica := range nodes {
 			t.nodes[replica].ShardIDs = append(t.nodes[replica].ShardIDs, ShardID(id))
@@ -34,14 +41,15 @@ func (t *Topology) placeShards() {
 	}
 }
 
-// placeAggregators balances by audience, because the primary and the standby both get every event.
+// placeAggregators balances by audience, because the primary and the standby both get every event of their shard.
 func (t *Topology) placeAggregators() {
-	placer, viewerCounts := t.newPlacer(config.RoleAggregator), t.listExpectedViewers()
-	for region, nodes := range orderPrimaryFirst(viewerCounts, placer.selectNodes(viewerCounts, aggregatorsPerRegion)) {
-		t.Regions[region].Aggregators = nodes
-		for _, aggregator := range nodes {
-			t.nodes[aggregator].RegionIDs = append(t.nodes[aggregator].RegionIDs, RegionID(region))
-		}
+	viewerCounts, viewerCountByRegion := make([]int64, len(t.Shards)), t.listExpectedViewers()
+	for id, shard := range t.Shards {
+		viewerCounts[id] = max(1, viewerCountByRegion[shard.Region]/int64(len(t.Regions[shard.Region].Shards)))
+	}
+	selected := t.newPlacer(config.RoleAggregator).selectNodes(viewerCounts, aggregatorsPerShard)
+	for id, nodes := range orderPrimaryFirst(viewerCounts, selected) {
+		t.Shards[id].Aggregators = nodes
 	}
 }
 

@@ -93,7 +93,7 @@ func TestReplicasAndLeadersAreBalancedOverNodesAndSites(t *testing.T) {
 	}
 }
 
-func TestLeadersAndAggregatorsAreBalancedByExpectedViewers(t *testing.T) {
+func TestAggregatorsAreBalancedByExpectedViewers(t *testing.T) {
 	deployment := layout{6, 40, 3}.build("")
 	withoutEstimates, totalViewerCount := topology.New(layout{6, 40, 3}.build("")), 0
 	for index := range deployment.Regions {
@@ -101,11 +101,10 @@ func TestLeadersAndAggregatorsAreBalancedByExpectedViewers(t *testing.T) {
 		totalViewerCount += deployment.Regions[index].ExpectedViewers
 	}
 	indexed, loads := topology.New(deployment), map[topology.NodeID]int{}
-	for index, region := range indexed.Regions {
+	for index, shard := range indexed.Shards {
 		viewerCount := deployment.Regions[index].ExpectedViewers
-		loads[indexed.Shards[index].Replicas[0]] += viewerCount
-		for _, aggregator := range region.Aggregators {
-			loads[aggregator] += viewerCount / len(region.Aggregators)
+		for _, aggregator := range shard.Aggregators {
+			loads[aggregator] += viewerCount / len(shard.Aggregators)
 		}
 	}
 	for node, load := range loads {
@@ -115,5 +114,38 @@ func TestLeadersAndAggregatorsAreBalancedByExpectedViewers(t *testing.T) {
 	}
 	if moveCount := countMoves(withoutEstimates, indexed); moveCount > 0 {
 		t.Errorf("expected_viewers moved %d replicas", moveCount)
+	}
+}
+
+func TestLargeRegionIsSplitOverAggregatorsInTwoSites(t *testing.T) {
+	deployment := layout{12, 1, 3}.build("")
+	deployment.Regions[0].ShardCount, deployment.ISPs = 12, make([]string, 12)
+	indexed, shardCounts := topology.New(deployment), map[topology.NodeID]int{}
+	for id, shard := range indexed.Shards {
+		if len(shard.Aggregators) != 2 || indexed.FindNode(shard.Aggregators[0]).Site == indexed.FindNode(shard.Aggregators[1]).Site {
+			t.Fatalf("shard %d has the aggregators %v, expected two in different sites", id, shard.Aggregators)
+		}
+		shardCounts[shard.Aggregators[0]]++
+		shardCounts[shard.Aggregators[1]]++
+	}
+	if most := slices.Max(slices.Collect(maps.Values(shardCounts))); most > 3 {
+		t.Errorf("an aggregator has %d of the region's 12 shards, expected at most 3", most)
+	}
+}
+
+func TestLeadersAreBalancedByTheirWork(t *testing.T) {
+	deployment := layout{6, 40, 3}.build("")
+	for index := range 30 {
+		deployment.Nodes = append(deployment.Nodes, config.Node{
+			Name: fmt.Sprint("edge-", index), Role: config.RoleEdge, Regions: []string{fmt.Sprint("region-", index/5), fmt.Sprint("region-", 6+index)},
+		})
+	}
+	indexed, loads, totalLoad := topology.New(deployment), map[topology.NodeID]int64{}, int64(0)
+	for _, shard := range indexed.Shards {
+		load := topology.ComputeLeaderLoad(len(shard.Cohorts), len(shard.Cohorts), len(indexed.Regions[shard.Region].Edges))
+		loads[shard.Replicas[0]], totalLoad = loads[shard.Replicas[0]]+load, totalLoad+load
+	}
+	if ratio := float64(6*slices.Max(slices.Collect(maps.Values(loads)))) / float64(totalLoad); ratio > 1.15 {
+		t.Errorf("a controller has %.2f times the mean load", ratio)
 	}
 }

@@ -48,8 +48,6 @@ type Region struct {
 	Pops   []PopID
 	Shards []ShardID
 	Edges  []NodeID
-	// Aggregators are the primary and, if the deployment has one, the hot standby.
-	Aggregators []NodeID
 }
 
 // Pop is a delivery path.
@@ -82,12 +80,15 @@ type Shard struct {
 	Cohorts []CohortID
 	// Replicas are controllers, with the preferred leader first.
 	Replicas []NodeID
+	// Aggregators are the primary and, if the deployment has one, the hot standby. They are only the first placement:
+	// the shard's leader commits a message.Subscription, which then follows the measured load.
+	Aggregators []NodeID
 }
 
 // Node is one process.
 type Node struct {
 	config.Node
-	// RegionIDs are the regions of an edge or aggregator.
+	// RegionIDs are the regions of an edge.
 	RegionIDs []RegionID
 	// PopIDs are the PoPs of a pop-agent.
 	PopIDs []PopID

@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+// switchDelay is the time in which a committed subscription reaches the edges, even if one batch is lost.
+const switchDelay = 2 * clock.Second
+
+// listAggregators returns the aggregators that the leader may ask for a summary.
+func (l *leader) listAggregators() []topology.NodeID {
+	return telemetry.ListAggregators(l.getTopology(), l.shard, l.getMachine().subscription)
+}
+
+// planSubscription returns the shard's next subscription, or nil if the committed one stays. An incoming aggregator
+// gets the events beside the other two until its window is full, so a move costs no telemetry and no standby.
+func (l *leader) planSubscription(now clock.Millis) *message.Subscription {
+	t, committed, aggregators := l.getTopology(), l.getMachine().subscription, l.listAggregators()
+	next := &message.Subscription{MovedAtMs: committed.GetMovedAtMs()}
+	for _, aggregator := range aggregators {
+		next.Aggregators = append(next.Aggregators, string(aggregator))
+	}
+	isCandidate := func(name string) bool {
+		return telemetry.IsAggregator(t, name) && !slices.Contains(next.Aggregators, name)
+	}
+	hasVacancy := len(aggregators) < len(t.Shards[l.shard].Aggregators)
+	switch outgoingIndex := slices.Index(next.Aggregators, committed.GetOutgoing()); {
+	case isCandidate(committed.GetIncoming()):
+		// A start in the future comes from a predecessor whose clock was wrong.
+		age := now - clock.Millis(committed.MovedAtMs)
+		if age >= -clock.MaxSkew && age < switchDelay+telemetry.GetWindowLength(&t.Deployment.Player) {
+			next.Incoming, next.Outgoing = committed.Incoming, committed.Outgoing
+		} else if hasVacancy {
+			next.Aggregators = append(next.Aggregators, committed.Incoming)
+		} else if outgoingIndex >= 0 {
+			next.Aggregators[outgoingIndex] = committed.Incoming
+		}
+	case hasVacancy:
+		next.Incoming, next.MovedAtMs = string(l.selectStandby(aggregators[0])), int64(now)
+	case l.move != nil && l.move.BaseMs == next.MovedAtMs && isCandidate(l.move.Incoming) && slices.Contains(next.Aggregators, l.move.Outgoing):
+		next.Incoming, next.Outgoing, next.MovedAtMs = l.move.Incoming, l.move.Outgoing, int64(now)
+		l.controller.env.Logger.Info("moving to another aggregator", "shard", l.shard, "from", next.Outgoing, "to", next.Incoming)
+	}
+	l.move = nil
+	if proto.Equal(next, committed) {
+		return nil
+	}
+	return next
+}
+
+// selectStandby returns a partner for primary from the shard's first placement, in another site if possible.
+func (l *leader) selectStandby(primary topology.NodeID) topology.NodeID {
+	t := l.getTopology()
+	placed := t.Shards[l.shard].Aggregators
+	if placed[0] == primary || placed[1] != primary && t.FindNode(placed[0]).Site == t.FindNode(primary).Site {
+		return placed[1]
+	}
+	return placed[0]
+}
