@@ -18,6 +18,9 @@ import (
 // firstFaultAt leaves the edges one report interval to adopt the starting audience, whose ceiling no edge issued.
 const firstFaultAt = 3 * clock.Second
 
+// aggregatorStream is the random stream of a plan's number of aggregators.
+const aggregatorStream = 102
+
 // Plan is everything that a seed determines.
 type Plan struct {
 	Seed     uint64
@@ -60,6 +63,8 @@ func NewPlan(seed uint64) *Plan {
 	p.Latency, p.Jitter = selectOne[clock.Millis](g, 0, 0, 10, 35), selectOne[clock.Millis](g, 0, 5, 20)
 	p.Scenario = g.drawScenario(p.HealedAt + oracle.RecoveryTimeout)
 	p.Scenario.Name, p.Scenario.Seed = fmt.Sprint("fuzz-", seed), seed
+	// With more than two aggregators, a region's shards have different ones, and the ledger moves them.
+	p.Scenario.Cluster.Aggregators = selectOne(newGenerator(seed, aggregatorStream), 2, 2, 3, 5)
 	for range g.IntN(4) {
 		p.Scenario.Events = append(p.Scenario.Events, g.drawEvent(&p.Scenario.Topology, p.HealedAt))
 	}
@@ -118,7 +123,7 @@ func (g generator) drawScenario(duration clock.Millis) *scenario.Scenario {
 	}
 	replicaCount := selectOne(g, 3, 3, 3, 5)
 	s.Cluster = scenario.Cluster{
-		Edges: selectOne(g, 2, 2, 3), Aggregators: 2, PopAgents: selectOne(g, 2, 3), Shards: t.Regions + g.IntN(t.ISPsPerRegion),
+		Edges: selectOne(g, 2, 2, 3), PopAgents: selectOne(g, 2, 3), Shards: t.Regions + g.IntN(t.ISPsPerRegion),
 		Replicas: replicaCount, Controllers: replicaCount, Ledgers: selectOne(g, 3, 3, replicaCount),
 	}
 	return s
