@@ -31,6 +31,9 @@ type Envelope struct {
 
 // Endpoint is one node's end of all its links.
 type Endpoint struct {
+	// SettingsVersion is copied into each header.
+	SettingsVersion uint64
+
 	incarnation uint64
 	transmit    func(to topology.NodeID, envelope Envelope)
 	peers       map[topology.NodeID]*peer
@@ -89,7 +92,7 @@ func (e *Endpoint) SendProbe(now clock.Millis, to topology.NodeID) {
 func (e *Endpoint) buildHeader(now clock.Millis, p *peer, replyRequested bool) *message.LinkHeader {
 	p.sentAt = now
 	return &message.LinkHeader{
-		Incarnation: e.incarnation, SentAtMs: int64(now), ReplyRequested: replyRequested,
+		Incarnation: e.incarnation, SentAtMs: int64(now), ReplyRequested: replyRequested, SettingsVersion: e.SettingsVersion,
 		EchoIncarnation: p.lastHeader.GetIncarnation(), EchoSentAtMs: p.lastHeader.GetSentAtMs(),
 		EchoReceivedAtMs: int64(p.headerReceivedAt),
 	}

@@ -32,8 +32,10 @@ type LinkHeader struct {
 	EchoReceivedAtMs int64  `protobuf:"varint,5,opt,name=echo_received_at_ms,json=echoReceivedAtMs,proto3" json:"echo_received_at_ms,omitempty"`
 	// reply_requested asks for a probe in return.
 	ReplyRequested bool `protobuf:"varint,6,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// settings_version is the version of the operator's settings that the sender has installed.
+	SettingsVersion uint64 `protobuf:"varint,7,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LinkHeader) Reset() {
@@ -108,6 +110,13 @@ func (x *LinkHeader) GetReplyRequested() bool {
 	return false
 }
 
+func (x *LinkHeader) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
 // ClockCorrection says that a pop-agent is about to restart, because its PoPs agree with its system clock and not with its
 // steady clock.
 type ClockCorrection struct {
@@ -160,7 +169,7 @@ var File_link_proto protoreflect.FileDescriptor
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\x05steer\"\xf6\x01\n" +
+	"link.proto\x12\x05steer\"\xa1\x02\n" +
 	"\n" +
 	"LinkHeader\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
@@ -169,7 +178,8 @@ const file_link_proto_rawDesc = "" +
 	"\x10echo_incarnation\x18\x03 \x01(\x06R\x0fechoIncarnation\x12%\n" +
 	"\x0fecho_sent_at_ms\x18\x04 \x01(\x03R\fechoSentAtMs\x12-\n" +
 	"\x13echo_received_at_ms\x18\x05 \x01(\x03R\x10echoReceivedAtMs\x12'\n" +
-	"\x0freply_requested\x18\x06 \x01(\bR\x0ereplyRequested\"*\n" +
+	"\x0freply_requested\x18\x06 \x01(\bR\x0ereplyRequested\x12)\n" +
+	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\"*\n" +
 	"\x0fClockCorrection\x12\x17\n" +
 	"\astep_ms\x18\x01 \x01(\x03R\x06stepMsB'Z%kiwara.example/steer/internal/messageb\x06proto3"
 

@@ -17,11 +17,15 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RoleController
 	case *TokenGrants, *CapacityShares, *MeterReadings, *ClockCorrection:
 		return sender == config.RolePopAgent
-	case *Allowance, *SpendPrice, *AggregatorMove, *Settings:
+	case *Allowance, *SpendPrice, *AggregatorMove:
 		return sender == config.RoleLedger
+	case *Settings:
+		return sender == config.RoleLedger || receiver == config.RoleEdge
+	case *SettingsRequest:
+		return receiver == config.RoleLedger || sender == config.RoleEdge
 	case *Freeze:
 		return sender == config.RoleLedger || sender == config.RoleEdge && receiver == config.RoleEdge
-	case *SettingsRequest, *NodeStatus:
+	case *NodeStatus:
 		return receiver == config.RoleLedger
 	case *ReplicaBatch:
 		return sender == receiver && (sender == config.RoleController || sender == config.RoleLedger)

@@ -60,7 +60,7 @@ func (n *Node) loadOperatorState(options Options) error {
 		if decoded, err := settings.Decode(stored); err != nil {
 			n.logger.Error("stored settings rejected", "version", stored.Version, "error", err)
 		} else {
-			n.settings = decoded
+			n.setSettings(decoded)
 		}
 	}
 	return nil
@@ -85,10 +85,15 @@ func (n *Node) writeFile(name string, content proto.Message) error {
 	return err
 }
 
+func (n *Node) setSettings(current *settings.Settings) {
+	n.settings, n.links.SettingsVersion, n.receivedVersion = current, current.Version, max(n.receivedVersion, current.Version)
+}
+
 func (n *Node) installSettings(encoded *message.Settings) {
 	if encoded.GetVersion() <= n.settings.Version || n.restartErr != nil {
 		return
 	}
+	n.receivedVersion = max(n.receivedVersion, encoded.Version)
 	updated, err := settings.Decode(encoded)
 	if err != nil {
 		n.logger.Error("settings rejected", "version", encoded.Version, "error", err)
@@ -100,7 +105,7 @@ func (n *Node) installSettings(encoded *message.Settings) {
 		n.restartErr = errors.Join(ErrSettingsReset, err, storeErr)
 		return
 	}
-	n.settings = updated
+	n.setSettings(updated)
 	maps.DeleteFunc(n.statuses, func(id topology.NodeID, _ *message.NodeStatus) bool { return updated.Topology.FindNode(id) == nil })
 	n.core.Reconfigure(n.now, updated)
 	n.logger.Info("settings installed", "version", updated.Version)

@@ -62,8 +62,7 @@ type Node struct {
 	settings *settings.Settings
 	core     node.Core
 	polledAt clock.Millis
-	// pollCount selects the ledger to ask.
-	pollCount uint64
+	settingsPoll
 	clockCheck
 	// resignedAt is when a controller or ledger began to hand over, or 0.
 	resignedAt clock.Millis
@@ -104,7 +103,7 @@ func Start(options Options) (*Node, error) {
 	n := &Node{
 		self: options.Self, logger: options.Logger, settings: settings.NewInitial(options.Deployment),
 		clock: clock.NewSteady(options.Monotonic, options.SystemTime),
-		links: link.NewEndpoint(options.Incarnation, options.Send), pollCount: options.Incarnation >> 1,
+		links: link.NewEndpoint(options.Incarnation, options.Send), settingsPoll: settingsPoll{pollCount: options.Incarnation >> 1},
 		clockCheck: clockCheck{firstAgentIndex: options.Incarnation >> 1},
 	}
 	if err := n.loadOperatorState(options); err != nil {
@@ -152,12 +151,20 @@ func (n *Node) Send(to topology.NodeID, payload proto.Message) { n.links.Send(n.
 // Receive handles an envelope from an authenticated peer.
 func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 	sender := n.settings.Topology.FindNode(from)
-	if sender == nil || !n.links.Accept(n.now, from, envelope) || !message.IsAuthorized(envelope.Payload, sender.Role, n.role) {
+	if sender == nil {
+		return
+	}
+	isUsable := n.compareSettings(sender, envelope)
+	if !n.links.Accept(n.now, from, envelope) || !isUsable || !message.IsAuthorized(envelope.Payload, sender.Role, n.role) {
 		return
 	}
 	switch payload := envelope.Payload.(type) {
 	case *message.Settings:
-		n.installSettings(payload)
+		if n.isSettingsSource(sender.Role) {
+			n.installSettings(payload)
+		}
+	case *message.SettingsRequest:
+		n.answerSettingsRequest(from, payload)
 	case *message.Freeze:
 		n.mergeFreeze(payload)
 	case *message.ClockCorrection:
@@ -189,14 +196,6 @@ func (n *Node) Tick() {
 func (n *Node) balanceAggregators() {
 	if n.status.GetLedger().GetLeading() {
 		n.balancer.Tick(n.now, n.settings.Topology, n.statuses, n.Send)
-	}
-}
-
-func (n *Node) pollSettings() {
-	ledgers := n.settings.Topology.ListNodes(config.RoleLedger)
-	n.pollCount++
-	if target := ledgers[n.pollCount%uint64(len(ledgers))]; target != n.self {
-		n.Send(target, &message.SettingsRequest{Version: n.settings.Version})
 	}
 }
 

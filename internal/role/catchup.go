@@ -1,0 +1,67 @@
+package role
+
+import (
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/link"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/topology"
+)
+
+// ledgerTimeout is how long after its start an edge that has heard no ledger waits before it takes a sibling's settings.
+const ledgerTimeout = 2 * clock.Second
+
+// settingsPoll is how a node finds newer settings. It asks the ledgers in turn. An edge also asks a peer whose link
+// headers show a newer version, so that it obeys the overrides after the loss of its disk while no ledger answers.
+type settingsPoll struct {
+	// pollCount selects the ledger to ask.
+	pollCount uint64
+	// newerPeer is the peer to ask next, or empty.
+	newerPeer topology.NodeID
+	// receivedVersion is the newest version that the node has stored, installed or rejected.
+	receivedVersion uint64
+	hasHeardLedger  bool
+}
+
+// isSettingsSource reports whether the node takes settings from a peer of role. Edges do not pass a version among
+// themselves while a ledger answers, so restarting them in turn removes one that a restored ledger has lost.
+func (n *Node) isSettingsSource(role config.Role) bool {
+	if role == config.RoleEdge && (n.hasHeardLedger || n.now-n.startedAt < ledgerTimeout) {
+		return false
+	}
+	return message.IsAuthorized((*message.Settings)(nil), role, n.role)
+}
+
+// compareSettings notes the settings version of sender, and reports whether the core may receive the payload. An edge
+// takes no admission tokens from a pop-agent that may know of an override that the edge lacks.
+func (n *Node) compareSettings(sender *topology.Node, envelope link.Envelope) (isUsable bool) {
+	n.hasHeardLedger = n.hasHeardLedger || sender.Role == config.RoleLedger
+	if envelope.Header.GetSettingsVersion() <= n.receivedVersion || !n.isSettingsSource(sender.Role) {
+		return true
+	}
+	n.newerPeer = topology.NodeID(sender.Name)
+	_, isGrant := envelope.Payload.(*message.TokenGrants)
+	return !isGrant
+}
+
+func (n *Node) pollSettings() {
+	ledgers := n.settings.Topology.ListNodes(config.RoleLedger)
+	n.pollCount++
+	request, target := &message.SettingsRequest{Version: n.settings.Version}, ledgers[n.pollCount%uint64(len(ledgers))]
+	if target != n.self {
+		n.Send(target, request)
+	}
+	if n.newerPeer != "" && n.newerPeer != target {
+		n.Send(n.newerPeer, request)
+	}
+	n.newerPeer = ""
+}
+
+// answerSettingsRequest lets a ledger answer from its log, which a restore may have put behind the stored settings.
+func (n *Node) answerSettingsRequest(from topology.NodeID, request *message.SettingsRequest) {
+	if n.role == config.RoleLedger {
+		n.core.Receive(n.now, from, request)
+	} else if n.settings.Version > request.Version {
+		n.Send(from, n.settings.GetMessage())
+	}
+}
