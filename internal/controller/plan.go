@@ -102,8 +102,8 @@ func (l *leader) extendByPeriod(timeout clock.Millis) clock.Millis {
 // renewOrHold completes record without new telemetry: it renews the leases while the telemetry behind them is usable.
 func (l *leader) renewOrHold(now clock.Millis, record *message.ShardRecord, current []*message.Lease) *message.ShardRecord {
 	previous := l.getMachine().lastRecord
-	// A negative age comes from a predecessor whose clock was ahead.
-	if age := now - clock.Millis(previous.GetTelemetryOldestMs()); age >= -clock.MaxSkew && age <= maxInputAge {
+	// A predecessor's times are on a clock that may have been ahead by any amount.
+	if previous.GetEpoch() == l.term && now-clock.Millis(previous.TelemetryOldestMs) <= maxInputAge {
 		record.TelemetryOldestMs, record.TelemetryNewestMs = previous.TelemetryOldestMs, previous.TelemetryNewestMs
 	} else {
 		record.Changes = buildHolds(current)

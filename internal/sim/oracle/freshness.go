@@ -1,21 +1,28 @@
 package oracle
 
 import (
+	"maps"
 	"math"
 	"path"
+	"slices"
 
 	"kiwara.example/steer/internal/checker"
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/history"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
 )
 
 const (
 	maxTelemetryAge = 15 * clock.Second
-	never           = clock.Millis(math.MinInt32)
+	// maxDatingError covers the drift of an edge's clock since the echoed directive.
+	maxDatingError = clock.MaxSkew
+	never          = clock.Millis(math.MinInt32)
 )
 
 type cohortState struct {
@@ -24,10 +31,18 @@ type cohortState struct {
 	delayEvents []*scenario.Event
 	// measuredAt is the true time of the newest measurement that reached an edge.
 	measuredAt clock.Millis
+	// measuredAtByEdge is the same for each edge.
+	measuredAtByEdge map[*cluster.Process]clock.Millis
+}
+
+// playerCeiling is the ceiling that a player took last. Its times are true times.
+type playerCeiling struct {
+	player.Ceiling
+	requestedAt clock.Millis
 }
 
 func newCohortState(name string, events []scenario.Event) *cohortState {
-	state := &cohortState{name: name, measuredAt: never}
+	state := &cohortState{name: name, measuredAt: never, measuredAtByEdge: map[*cluster.Process]clock.Millis{}}
 	for index := range events {
 		if isMatch, _ := path.Match(events[index].Cohorts, name); isMatch && events[index].Delay > 0 {
 			state.delayEvents = append(state.delayEvents, &events[index])
@@ -49,6 +64,7 @@ func (o *Oracle) recordMeasurements(exchange *engine.Exchange) {
 			measuredAt = min(measuredAt, exchange.SentAt-delay)
 		}
 		cohort.measuredAt = max(cohort.measuredAt, measuredAt)
+		cohort.measuredAtByEdge[exchange.Process] = max(cohort.measuredAtByEdge[exchange.Process], measuredAt)
 	}
 }
 
@@ -57,10 +73,51 @@ func (o *Oracle) isSilent(cohort *cohortState, at clock.Millis) bool {
 	if at-cohort.measuredAt <= maxTelemetryAge {
 		return false
 	}
+	o.recordPendingMeasurements()
+	return at-cohort.measuredAt > maxTelemetryAge
+}
+
+func (o *Oracle) recordPendingMeasurements() {
 	for _, exchange := range o.simulation.ListHandledExchanges() {
 		o.recordMeasurements(exchange)
 	}
-	return at-cohort.measuredAt > maxTelemetryAge
+}
+
+// checkEventTimes checks that edge dates no event later than the newest measurement that it has had of the cohort.
+func (o *Oracle) checkEventTimes(edge *cluster.Process, batch *message.EventBatch) {
+	baseAt, cohorts := clock.Millis(batch.BaseMs)-o.topology.Windows.Origin-edge.GetClockError(), o.cohortsByRegion[batch.Region]
+	var event telemetry.Event
+	for data := range slices.Chunk(batch.Events, telemetry.EventSize) {
+		event.Decode(data)
+		cohort, datedAt := cohorts[event.CohortIndex], baseAt-clock.Millis(event.Age)*telemetry.EventTimeUnit
+		if datedAt > cohort.measuredAtByEdge[edge]+maxDatingError {
+			o.recordPendingMeasurements()
+		}
+		if measuredAt := cohort.measuredAtByEdge[edge]; datedAt > measuredAt+maxDatingError {
+			o.result.AddViolation(checker.Freshness, "%s dated a measurement of %s at %d ms; its newest was from %d ms", edge, cohort.name, datedAt, measuredAt)
+			return
+		}
+	}
+}
+
+// takeCeiling applies directive as a player does. It returns the bitrates that the player may use before and after.
+func (o *Oracle) takeCeiling(exchange *engine.Exchange, report *player.Report, directive *player.Directive) (beforeKbps, afterKbps uint32) {
+	now, ladder, previous := o.simulation.Cluster.Now(), o.topology.Ladder, o.ceilings[report.Session]
+	if directive.Ceiling.Kbps == 0 || now-exchange.SentAt > player.ReplyTimeout || exchange.SentAt < previous.requestedAt {
+		return report.Held.Kbps, directive.Ceiling.Kbps
+	}
+	taken := playerCeiling{directive.Ceiling, exchange.SentAt}
+	taken.HoldUntil += exchange.SentAt - directive.IssuedAt
+	o.ceilings[report.Session] = taken
+	return ladder[previous.RungAt(ladder, now)], ladder[taken.RungAt(ladder, now)]
+}
+
+// deleteExpiredCeilings bounds the memory of a long run. An absent ceiling counts as the lowest rung.
+func (o *Oracle) deleteExpiredCeilings(now clock.Millis) {
+	if now-o.ceilingsPrunedAt >= clock.Minute {
+		o.ceilingsPrunedAt = now
+		maps.DeleteFunc(o.ceilings, func(_ uint64, c playerCeiling) bool { return now-c.HoldUntil > clock.Minute })
+	}
 }
 
 func (o *Oracle) checkDecisionFreshness(applied history.Record) {
@@ -73,15 +130,17 @@ func (o *Oracle) checkDecisionFreshness(applied history.Record) {
 // checkDirectives checks that an edge escalates the cost of no session of a silent cohort.
 func (o *Oracle) checkDirectives(exchange *engine.Exchange) {
 	o.recordMeasurements(exchange)
+	o.deleteExpiredCeilings(exchange.HandledAt)
 	isPremium := func(pop topology.PopID) bool { return pop != topology.NoPop && o.topology.Pops[pop].Premium }
 	for index := range exchange.Reports {
 		report, directive := &exchange.Reports[index], &exchange.Directives[index]
-		raisesCeiling := report.Held.Kbps != 0 && directive.Ceiling.Kbps > report.Held.Kbps
+		beforeKbps, afterKbps := o.takeCeiling(exchange, report, directive)
+		raisesCeiling := report.Held.Kbps != 0 && (afterKbps > beforeKbps || directive.Ceiling.Kbps > report.Held.Kbps)
 		entersPremium := isPremium(directive.MoveTo) && !isPremium(report.Path)
 		if cohort := o.cohorts[report.Cohort]; (raisesCeiling || entersPremium) && o.isSilent(cohort, exchange.HandledAt) {
 			o.result.AddViolation(checker.Freshness,
 				"at %d ms, %s took a session of %s from %d kbit/s on PoP %d to %d kbit/s on PoP %d; its newest measurement was from %d ms",
-				exchange.HandledAt, exchange.Edge, cohort.name, report.Held.Kbps, report.Path, directive.Ceiling.Kbps, directive.MoveTo, cohort.measuredAt)
+				exchange.HandledAt, exchange.Edge, cohort.name, beforeKbps, report.Path, directive.Ceiling.Kbps, directive.MoveTo, cohort.measuredAt)
 		}
 	}
 }

@@ -28,10 +28,14 @@ type Oracle struct {
 	topology   *topology.Topology
 	result     checker.Result
 	cohorts    map[topology.CohortID]*cohortState
-	// cohortByName has the same values as cohorts.
-	cohortByName map[string]*cohortState
-	shards       []shardState
-	budget       *budgetWatcher
+	// cohortByName and cohortsByRegion, whose inner index is Topology.IndexInRegion, have the same values as cohorts.
+	cohortByName    map[string]*cohortState
+	cohortsByRegion [][]*cohortState
+	// ceilings is by session.
+	ceilings         map[uint64]playerCeiling
+	ceilingsPrunedAt clock.Millis
+	shards           []shardState
+	budget           *budgetWatcher
 }
 
 type shardState struct {
@@ -52,11 +56,16 @@ func Attach(simulation *engine.Simulation) *Oracle {
 	o := &Oracle{
 		simulation: simulation, topology: t, result: checker.Result{Violations: checker.Violations{}},
 		cohorts: map[topology.CohortID]*cohortState{}, cohortByName: map[string]*cohortState{}, shards: make([]shardState, len(t.Shards)),
+		ceilings: map[uint64]playerCeiling{},
+	}
+	for range t.Regions {
+		o.cohortsByRegion = append(o.cohortsByRegion, make([]*cohortState, t.CohortsPerRegion()))
 	}
 	for _, shard := range t.Shards {
 		for _, cohort := range shard.Cohorts {
 			state := newCohortState(t.FormatCohort(cohort), simulation.Scenario.Events)
 			o.cohorts[cohort], o.cohortByName[state.name] = state, state
+			o.cohortsByRegion[cohort.Region()][t.IndexInRegion(cohort)] = state
 		}
 	}
 	o.budget = watchBudget(o)
@@ -85,6 +94,8 @@ func (o *Oracle) observeMessage(m *cluster.Message) {
 		if shard := &o.shards[payload.Position.Shard]; payload.Position.Epoch > shard.newestEpoch {
 			shard.newestEpoch, shard.publishedAt = payload.Position.Epoch, m.SentAt
 		}
+	case *message.EventBatch:
+		o.checkEventTimes(m.From, payload)
 	case *message.SpendPrice:
 		if shard := &o.shards[payload.Shard]; !m.IsLost {
 			shard.confirmations = append(shard.confirmations, confirmation{m.SentAt, m.DeliverAt})

@@ -1,0 +1,61 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/sim/scenario"
+)
+
+// startSilentSystem returns a system whose players stop measuring at silentFrom.
+func startSilentSystem(t *testing.T, silentFrom time.Duration) *system {
+	t.Helper()
+	t.Parallel()
+	world := newScenario(time.Minute)
+	world.Audience.PeakViewers = 500
+	world.Events = []scenario.Event{{At: silentFrom, Type: scenario.EventTelemetryLoss, Cohorts: "*/*/*", Fraction: 1}}
+	return startSystem(t, world, engine.Options{})
+}
+
+// The ceilings run out while the cluster is down, and look valid on its new clock.
+func TestClusterThatRestartsWithASlowClockRestoresNoCeiling(t *testing.T) {
+	s := startSilentSystem(t, 5*time.Second)
+	s.scheduleFault(22*second, 0, func(p *cluster.Process) func() { return p.StepClock(-14 * second) }, config.Roles...)
+	s.scheduleFault(22*second, 14*second, (*cluster.Process).Kill, config.Roles...)
+	s.requirePromises()
+}
+
+func TestDelayedEchoOfAFastClockDatesNoMeasurement(t *testing.T) {
+	s := startSmallSystem(t)
+	edges := s.Cluster.ListProcesses(config.RoleEdge)
+	s.Cluster.ScheduleFault(5*second, 0, func() func() { return buildRestartWithOffset(12 * second)(edges[0]) })
+	s.OnRequest = append(s.OnRequest, func(exchange *engine.Exchange) {
+		if exchange.Process == edges[1] && exchange.SentAt >= 5*second {
+			exchange.RequestDelay = 12 * second
+		}
+	})
+	s.requirePromises()
+}
+
+// The last record names its telemetry's time on a clock that was 12 s ahead, and no aggregator offers a newer summary.
+func TestLeaderDoesNotRenewTheLeasesOfAPredecessorWithAFastClock(t *testing.T) {
+	s := startSilentSystem(t, 20*time.Second)
+	s.scheduleFault(4*second, 16*second, buildRestartWithOffset(12*second), config.Roles...)
+	s.scheduleFault(20*second, 9*second, (*cluster.Process).Kill, config.Roles...)
+	s.scheduleFault(20*second, 0, (*cluster.Process).Kill, config.RoleAggregator)
+	s.requirePromises()
+}
+
+// A sibling proves the clock of the edge's predecessor, so the sessions that return keep their ceilings.
+func TestEdgeRestartWithoutTelemetryKeepsTheCeilings(t *testing.T) {
+	s := startSilentSystem(t, 20*time.Second)
+	s.Cluster.ScheduleFault(40*second, clock.Millis(100), s.Cluster.ListProcesses(config.RoleEdge)[0].Kill)
+	result := s.requirePromises()
+	if before, after := computeMean(result, 35, 40, getBitrate), computeMean(result, 55, 60, getBitrate); after < 0.9*before {
+		t.Errorf("the mean bitrate fell from %.0f to %.0f kbit/s", before, after)
+	}
+}
