@@ -1,69 +1,52 @@
 package edge
 
 import (
-	"maps"
-	"slices"
-
 	"kiwara.example/steer/internal/clock"
-	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/player"
 )
 
-// proofLifetime is how long a message proves a clock. In twice that time, two clocks drift by less than clock.MaxSkew.
-const proofLifetime = 100 * clock.Second
-
 // clockTable records which edges' clocks agree with this one's. A link delivers a message only if the sender's clock
-// is within clock.MaxSkew, so an EdgeHealth proves that clock, and with a second link's error those that the sender
-// has heard itself. That is how a restarted edge learns of its predecessor.
+// is within clock.MaxSkew, so a message proves that clock, and with a second link's error those that the sender has
+// heard itself. That is how a restarted edge learns of its predecessor, from a sibling or a pop-agent.
 type clockTable struct {
 	*player.Clocks
-	// heardAt is the time of each clock's last message, and provenAt that of the last message that named it.
-	heardAt, provenAt map[player.ClockID]clock.Millis
+	// heard are the clocks of the siblings' own messages. proven also has those that a peer has heard.
+	heard, proven player.ClockProofs
 }
 
 func newClockTable(incarnation uint64) clockTable {
-	return clockTable{
-		Clocks:  &player.Clocks{Own: player.NewClockID(incarnation)},
-		heardAt: map[player.ClockID]clock.Millis{}, provenAt: map[player.ClockID]clock.Millis{},
-	}
+	return clockTable{Clocks: &player.Clocks{Own: player.NewClockID(incarnation)}, heard: player.ClockProofs{}, proven: player.ClockProofs{}}
 }
 
-// record takes the clocks of a sibling's report, and returns true if the sibling is a new incarnation.
-func (t *clockTable) record(now clock.Millis, reported *message.EdgeHealth) (isNew bool) {
-	sender := player.ClockID(reported.Clock)
-	if sender == 0 {
+// recordSibling takes the clock of a sibling's message, and returns true if the sibling is a new incarnation.
+func (t *clockTable) recordSibling(now clock.Millis, id uint32) (isNew bool) {
+	if id == 0 {
 		return false
 	}
-	_, wasHeard := t.heardAt[sender]
-	t.heardAt[sender], t.provenAt[sender] = now, now
-	for _, id := range reported.HeardClocks {
-		t.provenAt[player.ClockID(id)] = now
-	}
-	t.publishProven()
+	_, wasHeard := t.heard[player.ClockID(id)]
+	t.heard[player.ClockID(id)] = now
+	t.recordProven(now, id)
 	return !wasHeard
 }
 
-func (t *clockTable) removeExpired(now clock.Millis) {
-	isExpired := func(_ player.ClockID, at clock.Millis) bool { return now-at > proofLifetime }
-	maps.DeleteFunc(t.heardAt, isExpired)
-	maps.DeleteFunc(t.provenAt, isExpired)
+func (t *clockTable) recordProven(now clock.Millis, ids ...uint32) {
+	for _, id := range ids {
+		t.proven[player.ClockID(id)] = now
+	}
+	t.publishProven()
+}
+
+func (t *clockTable) deleteExpired(now clock.Millis) {
+	t.heard.DeleteExpired(now)
+	t.proven.DeleteExpired(now)
 	t.publishProven()
 }
 
 // publishProven follows insertions only, or deletions only, so equal lengths mean equal sets.
 func (t *clockTable) publishProven() {
-	if len(t.provenAt) != len(t.Proven) {
-		t.Clocks = &player.Clocks{Own: t.Own, Proven: slices.Sorted(maps.Keys(t.provenAt))}
+	if len(t.proven) != len(t.Proven) {
+		t.Clocks = &player.Clocks{Own: t.Own, Proven: t.proven.ListClocks()}
 	}
-}
-
-func (t *clockTable) listHeard() (ids []uint32) {
-	for _, id := range t.Proven {
-		if _, isHeard := t.heardAt[id]; isHeard {
-			ids = append(ids, uint32(id))
-		}
-	}
-	return ids
 }
 
 // convertReport rewrites the echoed times of report as times on this edge's clock, which name no clock.

@@ -57,7 +57,7 @@ func TestCeilingOfAnUnknownClockStaysExpiredBesideAnEchoOfThisEdge(t *testing.T)
 
 func TestProofOfAClockExpires(t *testing.T) {
 	f := newFixtureWithSibling()
-	f.advance(proofLifetime + node.TickInterval)
+	f.advance(player.ProofLifetime + node.TickInterval)
 	if f.exchange(f.buildEchoOf(siblingClock)); f.edge.request.Measured {
 		t.Error("dated a measurement by a clock that may have drifted beyond player.MaxProvenError")
 	}

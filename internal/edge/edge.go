@@ -93,12 +93,14 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 			e.counters.RejectedBatchCount++
 		}
 	case *message.TokenGrants:
+		e.clocks.recordProven(now, m.HeardClocks...)
 		e.tokens.accept(now, from, m, e.dispatcher.RecordSignal)
 	case *message.Allowance:
 		e.wallet.Accept(now, m)
 	case *message.EdgeHealth:
 		e.siblings.record(now, from, m)
-		if e.clocks.record(now, m) {
+		e.clocks.recordProven(now, m.HeardClocks...)
+		if e.clocks.recordSibling(now, m.Clock) {
 			// The new incarnation needs its predecessor's clock before the first session returns.
 			e.siblings.sentAt = 0
 		}
@@ -113,7 +115,7 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.forwarder.Tick(now)
 	e.leases.sendHeartbeats(now)
 	e.tokens.sendRequests(now, e.dispatcher.BuildObservation)
-	e.clocks.removeExpired(now)
+	e.clocks.deleteExpired(now)
 	e.siblings.update(now, health{
 		hasTokens:    now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches:   now-e.leases.appliedAt <= cutOffTimeout,

@@ -101,7 +101,7 @@ func (s *siblingTracker) update(now clock.Millis, own health, wallet *escrow.Wal
 	trackSince(&s.isolatedSince, now, isIsolated)
 	if now-s.sentAt >= healthInterval {
 		s.sentAt = now
-		heardClocks := clocks.listHeard()
+		heardClocks := clocks.heard.ListClocks()
 		for _, other := range s.siblings {
 			report := &message.EdgeHealth{
 				HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance, HasExcessSeats: wallet.HasExcessSeats(),

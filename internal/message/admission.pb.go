@@ -255,8 +255,11 @@ type TokenGrants struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	EdgeIncarnation uint64                 `protobuf:"fixed64,1,opt,name=edge_incarnation,json=edgeIncarnation,proto3" json:"edge_incarnation,omitempty"`
 	// request_ms echoes sent_at_ms.
-	RequestMs     int64         `protobuf:"varint,2,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
-	Grants        []*TokenGrant `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	RequestMs int64         `protobuf:"varint,2,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
+	Grants    []*TokenGrant `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	// heard_clocks identifies the clocks of the edges that the agent has heard recently. It is set until the edge has
+	// accepted a grant.
+	HeardClocks   []uint32 `protobuf:"varint,20,rep,packed,name=heard_clocks,json=heardClocks,proto3" json:"heard_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +311,13 @@ func (x *TokenGrants) GetRequestMs() int64 {
 func (x *TokenGrants) GetGrants() []*TokenGrant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *TokenGrants) GetHeardClocks() []uint32 {
+	if x != nil {
+		return x.HeardClocks
 	}
 	return nil
 }
@@ -477,12 +487,13 @@ const file_admission_proto_rawDesc = "" +
 	"\vspare_count\x18\x04 \x01(\x03R\n" +
 	"spareCount\x12(\n" +
 	"\x06signal\x18\x05 \x01(\v2\x10.steer.PopSignalR\x06signal\x12$\n" +
-	"\x0ereported_at_ms\x18\x06 \x01(\x03R\freportedAtMs\"\x82\x01\n" +
+	"\x0ereported_at_ms\x18\x06 \x01(\x03R\freportedAtMs\"\xa5\x01\n" +
 	"\vTokenGrants\x12)\n" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x02 \x01(\x03R\trequestMs\x12)\n" +
-	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\"\xa4\x03\n" +
+	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\x12!\n" +
+	"\fheard_clocks\x18\x14 \x03(\rR\vheardClocks\"\xa4\x03\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +

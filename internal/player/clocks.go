@@ -1,6 +1,7 @@
 package player
 
 import (
+	"maps"
 	"slices"
 
 	"kiwara.example/steer/internal/clock"
@@ -11,6 +12,8 @@ const (
 	ClockIDBits = 21
 	// MaxProvenError bounds the offset of a proven clock: two links, and drift since their last messages.
 	MaxProvenError = 3 * clock.MaxSkew
+	// ProofLifetime is how long a message proves a clock. In twice that time, two clocks drift by less than clock.MaxSkew.
+	ProofLifetime = 100 * clock.Second
 )
 
 // ClockID names the clock of one edge incarnation. 0 names none.
@@ -19,11 +22,28 @@ type ClockID uint32
 // NewClockID returns the identifier of incarnation's clock.
 func NewClockID(incarnation uint64) ClockID { return ClockID(incarnation%(1<<ClockIDBits-1)) + 1 }
 
+// ClockProofs holds the time of the last message that proved each clock.
+type ClockProofs map[ClockID]clock.Millis
+
+// DeleteExpired deletes the proofs that are older than ProofLifetime.
+func (p ClockProofs) DeleteExpired(now clock.Millis) {
+	maps.DeleteFunc(p, func(_ ClockID, provenAt clock.Millis) bool { return now-provenAt > ProofLifetime })
+}
+
+// ListClocks returns the identifiers in ascending order.
+func (p ClockProofs) ListClocks() (ids []uint32) {
+	for id := range p {
+		ids = append(ids, uint32(id))
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // Clocks is the set of clocks whose times an edge can interpret. It is immutable.
 type Clocks struct {
 	Own ClockID
 	// Proven lists, in ascending order, the other clocks that are within MaxProvenError of Own.
-	Proven []ClockID
+	Proven []uint32
 }
 
 // Convert returns the earliest time on the edge's own clock that instant, on the clock id, can stand for. That is 0 for
@@ -36,7 +56,7 @@ func (c *Clocks) Convert(instant clock.Millis, id ClockID) clock.Millis {
 }
 
 func (c *Clocks) convertForeign(instant clock.Millis, id ClockID) clock.Millis {
-	if _, isProven := slices.BinarySearch(c.Proven, id); isProven {
+	if _, isProven := slices.BinarySearch(c.Proven, uint32(id)); isProven {
 		return max(0, instant-MaxProvenError)
 	}
 	return 0

@@ -155,7 +155,7 @@ func startFixture(t testing.TB, now *clock.Millis, anonymous bool) *fixture {
 // startSibling returns an edge with the same time and keys, and no state. It has proven the clock of f.
 func (f *fixture) startSibling() *fixture {
 	sibling := startFixture(f.t, f.now, false)
-	sibling.edge.clocks = player.Clocks{Own: f.edge.clocks.Own + 1, Proven: []player.ClockID{f.edge.clocks.Own}}
+	sibling.edge.clocks = player.Clocks{Own: f.edge.clocks.Own + 1, Proven: []uint32{uint32(f.edge.clocks.Own)}}
 	return sibling
 }
 

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
@@ -39,6 +40,8 @@ type Agent struct {
 	pendingReadings []*message.MeterReading
 	meterSentAt     clock.Millis
 	cleanedAt       clock.Millis
+	// edgeClocks lets an edge date the directives of its predecessor, and of siblings that restarted with it.
+	edgeClocks player.ClockProofs
 	// inStepAt and outOfStepAt are the times of the last report whose timestamp was, and was not, plausible.
 	inStepAt, outOfStepAt clock.Millis
 	// outOfStepLag is the agent's time minus the timestamp of the report at outOfStepAt.
@@ -56,7 +59,7 @@ type popState struct {
 
 // New returns an agent that assumes that a predecessor granted all headroom.
 func New(env node.Environment) *Agent {
-	a := &Agent{env: env}
+	a := &Agent{edgeClocks: player.ClockProofs{}, env: env}
 	a.Reconfigure(env.StartedAt, env.Settings)
 	return a
 }
@@ -165,6 +168,10 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 	t := a.env.Settings.Topology
 	regions := t.FindNode(edge).RegionIDs
 	reply := &message.TokenGrants{EdgeIncarnation: requests.EdgeIncarnation, RequestMs: requests.SentAtMs}
+	a.edgeClocks[player.NewClockID(requests.EdgeIncarnation)] = now
+	if requests.AcceptedRequestMs == 0 {
+		reply.HeardClocks = a.edgeClocks.ListClocks()
+	}
 	for _, request := range requests.Requests {
 		pop := topology.PopID(request.Pop)
 		p := a.findActivePop(pop)
@@ -214,6 +221,7 @@ func (a *Agent) Tick(now clock.Millis) {
 	}
 	if now-a.cleanedAt >= cleanupInterval {
 		a.cleanedAt = now
+		a.edgeClocks.DeleteExpired(now)
 		for _, p := range a.pops {
 			if p != nil {
 				p.tokens.deleteExpiredAccounts(now)

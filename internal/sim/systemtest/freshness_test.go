@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
@@ -16,7 +15,7 @@ func startSilentSystem(t *testing.T, silentFrom time.Duration) *system {
 	t.Helper()
 	t.Parallel()
 	world := newScenario(time.Minute)
-	world.Audience.PeakViewers = 500
+	world.Audience.PeakViewers, world.Budget.Window = 500, time.Hour
 	world.Events = []scenario.Event{{At: silentFrom, Type: scenario.EventTelemetryLoss, Cohorts: "*/*/*", Fraction: 1}}
 	return startSystem(t, world, engine.Options{})
 }
@@ -50,12 +49,21 @@ func TestLeaderDoesNotRenewTheLeasesOfAPredecessorWithAFastClock(t *testing.T) {
 	s.requirePromises()
 }
 
-// A sibling proves the clock of the edge's predecessor, so the sessions that return keep their ceilings.
+// A peer proves the clock of an edge's predecessor, so the sessions that return keep their ceilings.
 func TestEdgeRestartWithoutTelemetryKeepsTheCeilings(t *testing.T) {
-	s := startSilentSystem(t, 20*time.Second)
-	s.Cluster.ScheduleFault(40*second, clock.Millis(100), s.Cluster.ListProcesses(config.RoleEdge)[0].Kill)
-	result := s.requirePromises()
-	if before, after := computeMean(result, 35, 40, getBitrate), computeMean(result, 55, 60, getBitrate); after < 0.9*before {
-		t.Errorf("the mean bitrate fell from %.0f to %.0f kbit/s", before, after)
+	for witness, edgeCount := range map[config.Role]int{config.RoleEdge: 1, config.RolePopAgent: 2} {
+		t.Run(string(witness), func(t *testing.T) {
+			s := startSilentSystem(t, 20*time.Second)
+			if witness != config.RolePopAgent {
+				s.scheduleFault(40*second, 0, (*cluster.Process).Kill, config.RolePopAgent)
+			}
+			s.Cluster.ScheduleFault(40*second, 100, func() func() {
+				return cluster.InjectEach(s.Cluster.ListProcesses(config.RoleEdge)[:edgeCount], (*cluster.Process).Kill)
+			})
+			result := s.requirePromises()
+			if before, after := computeMean(result, 35, 40, getBitrate), computeMean(result, 55, 60, getBitrate); after < 0.8*before {
+				t.Errorf("the mean bitrate fell from %.0f to %.0f kbit/s", before, after)
+			}
+		})
 	}
 }
