@@ -61,7 +61,9 @@ func NewHandler(options Options) pki.ScopedHandler {
 		var admitted bool
 		options.Do(func(now clock.Millis, agent Agent) {
 			if lifetime = token.ExpiresAt - now; valid && lifetime > 0 {
-				admitted = agent.AdmitAtGate(now, pop, token.Session, directive.Path == pop && now-directive.MovedAt <= directedTimeout)
+				// A move in the future is from a clock that has since been corrected.
+				age := now - directive.MovedAt
+				admitted = agent.AdmitAtGate(now, pop, token.Session, directive.Path == pop && age >= -clock.MaxSkew && age <= directedTimeout)
 			}
 		})
 		switch {

@@ -42,6 +42,7 @@ func TestAdmission(t *testing.T) {
 	}{
 		{"join", first, token, "", http.StatusNoContent},
 		{"late join", first, sign(playback.Token, 1, 0, now-directedTimeout-1, now+clock.Hour), "", http.StatusUnauthorized},
+		{"join on a fast clock", first, sign(playback.Token, 1, 0, now+clock.Minute, now+clock.Hour), "", http.StatusUnauthorized},
 		{"directed move", second, token, sign(playback.Ticket, 1, 1, now, 0), http.StatusNoContent},
 		{"failover by the player", second, token, sign(playback.Ticket, 1, 1, 0, 0), http.StatusUnauthorized},
 		{"another session's ticket", second, token, sign(playback.Ticket, 2, 1, now, 0), http.StatusUnauthorized},

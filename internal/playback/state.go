@@ -40,11 +40,11 @@ func NewState(session uint64, cohort topology.CohortID, expiresAt clock.Millis) 
 	}
 }
 
-// ConvertTimes rewrites the times of the directive as times on the clock clocks.Own, which shows now. A directive from an
-// unknown clock has then expired, and dates nothing.
-func (s *State) ConvertTimes(now clock.Millis, clocks *player.Clocks) {
+// ConvertTimes rewrites the times of the directive as times on the clock clocks.Own. A directive from an unknown clock
+// has then expired, and dates nothing.
+func (s *State) ConvertTimes(clocks *player.Clocks) {
 	id := s.Ceiling.Clock
-	s.IssuedAt, s.PollDueAt, s.MovedAt = clocks.Convert(s.IssuedAt, id), clocks.Convert(s.PollDueAt, id), min(s.MovedAt, now)
+	s.IssuedAt, s.PollDueAt, s.MovedAt = clocks.Convert(s.IssuedAt, id), clocks.Convert(s.PollDueAt, id), clocks.Convert(s.MovedAt, id)
 	s.Ceiling.HoldUntil, s.Ceiling.Clock = clocks.Convert(s.Ceiling.HoldUntil, id), clocks.Own
 }
 

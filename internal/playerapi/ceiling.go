@@ -52,8 +52,8 @@ func (s *Server) handleCeilingCheck(writer http.ResponseWriter, request *http.Re
 	var remaining clock.Millis
 	var isCurrent bool
 	if !s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
-		state.ConvertTimes(now, edge.GetClocks())
-		if ticket.ConvertTimes(now, edge.GetClocks()); hasTicket && ticket.IssuedAt >= state.IssuedAt {
+		state.ConvertTimes(edge.GetClocks())
+		if ticket.ConvertTimes(edge.GetClocks()); hasTicket && ticket.IssuedAt >= state.IssuedAt {
 			state = ticket
 		}
 		current := cmp.Or(s.sessions.findOrCreate(now, state.Session), &session{})

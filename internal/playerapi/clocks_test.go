@@ -60,3 +60,24 @@ func TestGatePermitDoesNotChangeTheEchoedCeiling(t *testing.T) {
 	expectEqual(t, "held ceiling", v.getLastReport().Held, expected)
 	expectEqual(t, "gated ceiling", v.getLastReport().GatedKbps, 1500)
 }
+
+func TestRequestWithAnEarlierStateHoldsTheLatestCeiling(t *testing.T) {
+	v := newFixture(t).join()
+	v.edge.ceilingKbps = 200
+	v.poll("")
+	v.poll("")
+	v.reloadURI = SteerPath + "?token=" + v.token
+	v.poll("")
+	expectEqual(t, "held ceiling", v.getLastReport().Held.Kbps, 200)
+}
+
+func TestRepeatedAnonymousRequestHoldsTheLatestCeiling(t *testing.T) {
+	f := startFixture(t, new(startTime), true)
+	f.edge.ceilingKbps = 200
+	for range 2 {
+		*f.now += interval
+		f.getManifest(SteerPath + "?session=ana&_HLS_pathway=cdn-a")
+	}
+	expectEqual(t, "held ceiling", f.getLastReport().Held.Kbps, 200)
+	expectEqual(t, "echoed time", f.getLastReport().HeldIssuedAt, 0)
+}

@@ -106,13 +106,13 @@ func (s *Server) answerPoll(writer http.ResponseWriter, request *http.Request, c
 		s.metrics.shedPolls.Inc()
 		p.now, p.ttl = readMonotonicClock()+clock.Millis(s.clockOffset.Load()), 2*c.interval
 		p.expired = !renewOrExpire(p.now, &p.state, p.kind)
-		p.state.ConvertTimes(p.now, s.clocks.Load())
+		p.state.ConvertTimes(s.clocks.Load())
 		p.pathways = c.listPathways(p.now, &p.state, p.findFirstPathway(), nil)
 		return true
 	}
 	return s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
 		s.publishClocks(now, edge)
-		p.state.ConvertTimes(now, edge.GetClocks())
+		p.state.ConvertTimes(edge.GetClocks())
 		if p.now, p.expired = now, !renewOrExpire(now, &p.state, p.kind); !p.expired {
 			s.decide(c, p, edge)
 			p.pathways = c.listPathways(now, &p.state, p.findFirstPathway(), edge.GetFallbackPops(p.state.Cohort))
@@ -147,12 +147,16 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 		return
 	}
 	if p.kind == credentialAnonymous && current.issued.IssuedAt != 0 {
-		// A repeated first request is not a new viewer. The player may have missed the last reply, so it holds no
-		// ceiling, and is admitted only if it is already on its path.
+		// A repeated first request is not a new viewer. The player may have missed the last reply, so it is admitted only
+		// if it is already on its path.
 		p.state.Cohort = current.issued.Cohort
 		if p.reportedPath == current.issued.Path {
 			p.state.Path = p.reportedPath
 		}
+	}
+	if current.issued.IssuedAt != 0 && (p.kind == credentialAnonymous || p.state.IssuedAt < current.echoed.IssuedAt) {
+		// The request does not show what the player holds, which may be lower than the ceiling in its state.
+		p.state.Ceiling, p.state.PricedPath = current.issued.Ceiling, current.issued.PricedPath
 	}
 	if !current.takeReportSlot(p.now, c.interval, burstLength) {
 		s.metrics.rateLimitedPolls.Inc()
