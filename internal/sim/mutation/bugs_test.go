@@ -38,7 +38,6 @@ var plantedBugs = []mutation{
 	{"silent cohort borrows its neighbors' reports", checker.Freshness, []edit{
 		{"controller/guard.go", "input.Summary.CohortReportCounts[index] == 0", "slices.Max(input.Summary.CohortReportCounts) == 0"}}},
 	{"edge believes the echo of any clock", checker.Freshness, []edit{believeAnyClock}},
-	{"ceiling that expires in flight is restored", checker.Freshness, []edit{{"edge/guard.go", "now+2*player.ReplyTimeout", "now"}}},
 	{"edge follows a lease past its freshness", checker.Freshness, []edit{{"edge/reports.go", "Fresh: now <= current.freshUntil", "Fresh: true"}}},
 
 	{"fixed instead of sliding windows", checker.Headroom, []edit{
@@ -104,6 +103,8 @@ var removedGuards = []removedGuard{
 		{"edge/reports.go", "directive.UseSibling = e.siblings.shouldRedirect(", "_ = e.siblings.shouldRedirect("}}},
 		"TestHazard19", "of the viewers are stalled"},
 	{mutation{name: "slow edge believes a ceiling", edits: []edit{believeAnyClock}}, "TestClusterThatRestartsWithASlowClock", "freshness: "},
+	{mutation{name: "held ceiling ignores the time in flight", edits: []edit{{"edge/guard.go", "now+2*player.ReplyTimeout", "now+player.ReplyTimeout/2"}}},
+		"TestCeilingThatExpiresInFlight", "freshness: "},
 	{mutation{name: "leader renews a predecessor's leases", edits: []edit{{"controller/plan.go", "previous.GetEpoch() == l.term &&", "previous != nil &&"}}},
 		"TestLeaderDoesNotRenew", "freshness: "},
 	{mutation{name: "old generations count", edits: []edit{{"replica/host.go", "!isOvertaken || received.Generation", "true || received.Generation"}}},

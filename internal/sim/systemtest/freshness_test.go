@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
@@ -25,6 +26,22 @@ func TestClusterThatRestartsWithASlowClockRestoresNoCeiling(t *testing.T) {
 	s := startSilentSystem(t, 5*time.Second)
 	s.scheduleFault(22*second, 0, func(p *cluster.Process) func() { return p.StepClock(-14 * second) }, config.Roles...)
 	s.scheduleFault(22*second, 14*second, (*cluster.Process).Kill, config.Roles...)
+	s.requirePromises()
+}
+
+// A ceiling's request is slow, no reply arrives for 8 s, and the next one is slow too.
+func TestCeilingThatExpiresInFlightIsNotRestored(t *testing.T) {
+	s := startSilentSystem(t, 5*time.Second)
+	s.OnRequest = append(s.OnRequest, func(exchange *engine.Exchange) {
+		switch {
+		case exchange.SentAt < 22*second:
+			exchange.RequestDelay = 800
+		case exchange.SentAt < 30*second:
+			exchange.RequestDelay = clock.Minute
+		default:
+			exchange.ReplyDelay = 800
+		}
+	})
 	s.requirePromises()
 }
 
