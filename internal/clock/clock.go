@@ -34,3 +34,6 @@ func (m Millis) Time() time.Time { return time.UnixMilli(int64(m)).UTC() }
 
 // Seconds interprets m as a duration, in seconds.
 func (m Millis) Seconds() float64 { return float64(m) / 1000 }
+
+// Abs returns the magnitude of m.
+func (m Millis) Abs() Millis { return max(m, -m) }

@@ -44,8 +44,7 @@ type Agent struct {
 	edgeClocks player.ClockProofs
 	// inStepAt and outOfStepAt are the times of the last report whose timestamp was, and was not, plausible.
 	inStepAt, outOfStepAt clock.Millis
-	// outOfStepLag is the agent's time minus the timestamp of the report at outOfStepAt.
-	outOfStepLag clock.Millis
+	lags                  lagWindow
 }
 
 type popState struct {
@@ -110,16 +109,17 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 	case report.UseStandby && a.env.Settings.Topology.Pops[report.Pop].StandbyAgent == "":
 		return fmt.Errorf("use_standby is set, but no pop-agent lists PoP %q in its standby_pops", a.env.Settings.Topology.Pops[report.Pop].Name)
 	case max(report.At, report.MeteredAt) > now+clock.MaxSkew:
-		a.outOfStepAt, a.outOfStepLag = now, now-report.At
+		a.outOfStepAt = now
+		a.lags.record(now, now-report.At)
 		return fmt.Errorf("report time is %d ms ahead of the pop-agent's clock; the limit is %d ms",
 			max(report.At, report.MeteredAt)-now, clock.MaxSkew)
 	case report.At <= p.lastReport.At:
 		return nil
 	}
-	if now-report.At <= advertPeriod {
+	if a.lags.record(now, now-report.At); now-report.At <= advertPeriod {
 		a.inStepAt = now
 	} else {
-		a.outOfStepAt, a.outOfStepLag = now, now-report.At
+		a.outOfStepAt = now
 	}
 	report.Headroom = min(report.Headroom, maxHeadroom)
 	p.lastReport = report
@@ -142,13 +142,6 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 // IsOutOfStep reports whether PoPs are reporting, and none has had a plausible timestamp for an admission window.
 func (a *Agent) IsOutOfStep(now clock.Millis) bool {
 	return now-a.outOfStepAt <= 2*advertPeriod && now-max(a.inStepAt, a.env.StartedAt) > admissionWindow
-}
-
-// WouldBeInStep reports whether the PoPs' current timestamps are implausible, and would be plausible if the agent's
-// clock were ahead by step.
-func (a *Agent) WouldBeInStep(now, step clock.Millis) bool {
-	lag := a.outOfStepLag + step
-	return now-a.outOfStepAt <= advertPeriod && now-a.inStepAt > 2*advertPeriod && lag >= -clock.MaxSkew && lag <= advertPeriod
 }
 
 // Receive implements node.Core.

@@ -44,8 +44,8 @@ type clockCheck struct {
 	correctionSentAt clock.Millis
 }
 
-// checkClock makes the node restart if that would anchor a better clock. A pop-agent whose PoPs have proven its clock
-// wrong first tells all nodes, so that those with the same error restart with it instead of after it.
+// checkClock makes the node restart if that would anchor a better clock. A pop-agent whose PoPs prefer its system
+// clock first tells all nodes, so that those with the same error restart with it instead of after it.
 func (n *Node) checkClock() {
 	n.probePopAgents()
 	agent, isAgent := n.core.(*popagent.Agent)
@@ -54,7 +54,7 @@ func (n *Node) checkClock() {
 		if n.now-n.correctionSentAt >= announcementTime {
 			n.restartErr = ErrClockReset
 		}
-	case isAgent && max(systemError, -systemError) >= minResetError && agent.WouldBeInStep(n.now, systemError):
+	case isAgent && systemError.Abs() >= minResetError && agent.PrefersStep(n.now, systemError):
 		n.correctionSentAt = n.now
 		correction := &message.ClockCorrection{StepMs: int64(systemError)}
 		for _, peer := range n.settings.Topology.Deployment.Nodes {
@@ -71,7 +71,7 @@ func (n *Node) checkClock() {
 // link has proven that their current steady clocks agree.
 func (n *Node) followClockCorrection(correction *message.ClockCorrection) {
 	step := clock.Millis(correction.StepMs)
-	if difference := n.clock.SystemError() - step; n.correctionSentAt == 0 && max(step, -step) > 2*clock.MaxSkew && max(difference, -difference) <= clock.MaxSkew {
+	if n.correctionSentAt == 0 && step.Abs() >= clock.MaxSkew/2 && (n.clock.SystemError()-step).Abs() <= min(clock.MaxSkew, step.Abs()/2) {
 		n.restartErr = ErrClockReset
 	}
 }
@@ -80,8 +80,8 @@ func (n *Node) followClockCorrection(correction *message.ClockCorrection) {
 // followers exchange no other messages with them.
 func (n *Node) probePopAgents() {
 	systemError := n.clock.SystemError()
-	hasStepped := max(systemError-n.probedError, n.probedError-systemError) > clock.MaxSkew/2
-	if n.role == config.RolePopAgent || max(systemError, -systemError) <= clock.MaxSkew/2 || !hasStepped && n.now-n.probedAt < pollInterval {
+	hasStepped := (systemError - n.probedError).Abs() > clock.MaxSkew/2
+	if n.role == config.RolePopAgent || systemError.Abs() <= clock.MaxSkew/2 || !hasStepped && n.now-n.probedAt < pollInterval {
 		return
 	}
 	n.probedAt, n.probedError = n.now, systemError
@@ -95,7 +95,7 @@ func (n *Node) probePopAgents() {
 // pop-agents outrank other peers. They prevent a restart only beyond maxAgentError.
 func (n *Node) needsClockReset() bool {
 	systemError := n.clock.SystemError()
-	magnitude := max(systemError, -systemError)
+	magnitude := systemError.Abs()
 	if magnitude < minResetError {
 		return false
 	}

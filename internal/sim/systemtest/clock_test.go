@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -74,5 +75,21 @@ func TestEdgeWithAWrongClockSendsItsSessionsToASibling(t *testing.T) {
 	s.requirePromises()
 	if 10*reportCounts[edges[0]] >= reportCounts[edges[1]] {
 		t.Errorf("the edge with the wrong clock got %d reports, and its sibling %d", reportCounts[edges[0]], reportCounts[edges[1]])
+	}
+}
+
+func TestMajorityWithACommonClockErrorUnderOneSecondRecovers(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []clock.Millis{240, 400, 800} {
+		world := newScenario(32 * time.Second)
+		world.Audience.PeakViewers = 500
+		s := startSystem(t, world, engine.Options{})
+		s.Cluster.SetLatency(35, 0)
+		// The other two ledgers need this one's answer to recover, and its clock is right.
+		spared := s.Cluster.ListProcesses(config.RoleLedger)[0]
+		majority := slices.DeleteFunc(s.Cluster.ListProcesses(), func(p *cluster.Process) bool { return p == spared })
+		s.Cluster.ScheduleFault(5*second, 5*second, func() func() { return cluster.InjectEach(majority, buildRestartWithOffset(offset)) })
+		s.oracle.ExpectRecovery(10 * second)
+		s.requirePromises()
 	}
 }
