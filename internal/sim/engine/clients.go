@@ -19,7 +19,7 @@ const maxReportBacklog = 30 * clock.Second
 
 // Hooks let scripts observe and disturb a simulation. A script appends to them.
 type Hooks struct {
-	// OnRequest sees each exchange before it is sent, and may add to its delays.
+	// OnRequest sees each exchange before it is sent, and may add to its delays or refuse it.
 	OnRequest []func(*Exchange)
 	// OnReply sees each exchange that its edge answered, before the players take the directives. It must not retain it.
 	OnReply []func(*Exchange)
@@ -72,7 +72,9 @@ func (s *Simulation) sendReports() {
 			hook(exchange)
 		}
 		s.exchanges = append(s.exchanges, exchange)
-		s.Cluster.Schedule(s.now+exchange.RequestDelay, func() { exchange.Process.Submit(exchange) })
+		if !exchange.isRefused {
+			s.Cluster.Schedule(s.now+exchange.RequestDelay, func() { exchange.Process.Submit(exchange) })
+		}
 	}
 }
 

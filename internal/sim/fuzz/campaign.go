@@ -39,6 +39,9 @@ func RunCampaign(ctx context.Context, campaign Campaign) (*Summary, error) {
 	for _, each := range faultTypes {
 		summary.Coverage["fault: "+each.name] = 0
 	}
+	for _, each := range optionalFaultTypes {
+		summary.Coverage["fault: "+each.name] = 0
+	}
 	for _, trigger := range triggers {
 		summary.Coverage["trigger: "+string(trigger)] = 0
 	}

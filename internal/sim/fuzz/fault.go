@@ -42,9 +42,10 @@ type faultType struct {
 }
 
 var (
-	storageRoles = []config.Role{config.RoleController, config.RoleLedger}
-	edgeRole     = []config.Role{config.RoleEdge}
-	agentRole    = []config.Role{config.RolePopAgent}
+	storageRoles   = []config.Role{config.RoleController, config.RoleLedger}
+	controllerRole = []config.Role{config.RoleController}
+	edgeRole       = []config.Role{config.RoleEdge}
+	agentRole      = []config.Role{config.RolePopAgent}
 )
 
 var faultTypes = []faultType{

@@ -13,16 +13,16 @@ import (
 
 // injectPlayerDelay delays reports and replies to either side of the time at which a player discards a reply.
 func injectPlayerDelay(r *run, g generator, targets []*cluster.Process) (string, func()) {
-	requestLimit, replyLimit, isActive := g.drawLogTime(50, 3*clock.Second), g.drawLogTime(50, 1500), true
+	requestLimit, replyLimit := g.drawLogTime(50, 3*clock.Second), g.drawLogTime(50, 1500)
 	// A delay beyond a directive's lifetime makes the edges forget sessions that are still playing.
 	minDelay := selectOne(g, 0, 0, 0, 20*clock.Second)
-	r.simulation.OnRequest = append(r.simulation.OnRequest, func(exchange *engine.Exchange) {
-		if isActive && slices.Contains(targets, exchange.Process) {
+	undo := r.changeRequests(func(exchange *engine.Exchange) {
+		if slices.Contains(targets, exchange.Process) {
 			exchange.RequestDelay += min(minDelay, r.plan.HealedAt-exchange.SentAt) + g.drawTime(0, requestLimit)
 			exchange.ReplyDelay += g.drawTime(0, replyLimit)
 		}
 	})
-	return fmt.Sprintf("requests by %d ms plus up to %d ms, replies by up to %d ms", minDelay, requestLimit, replyLimit), func() { isActive = false }
+	return fmt.Sprintf("requests by %d ms plus up to %d ms, replies by up to %d ms", minDelay, requestLimit, replyLimit), undo
 }
 
 // filterPopReports applies filter to the reports that go to agents.

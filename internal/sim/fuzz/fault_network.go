@@ -72,20 +72,15 @@ func injectSlowFailover(r *run, g generator, targets []*cluster.Process) (string
 	c, replicas, edges := r.cluster, r.cluster.ListProcesses(targets[0].Role), r.cluster.ListProcesses(config.RoleEdge)
 	edges = edges[g.IntN(len(edges)):]
 	delay := selectOne(g, g.drawTime(400, clock.Second), g.drawTime(clock.Second, 5*clock.Second))
-	undos, hasEnded := []func(){c.AddLinkFault(cluster.LinkFault{From: replicas, To: edges, Delay: delay})}, false
+	s := &faultSequence{cluster: c, undos: []func(){c.AddLinkFault(cluster.LinkFault{From: replicas, To: edges, Delay: delay})}}
 	depose := selectOne(g, (*cluster.Process).Kill, (*cluster.Process).Pause, func(p *cluster.Process) func() {
 		return c.Partition([]*cluster.Process{p}, replicas)
 	})
 	c.AddInterceptor(func(m *cluster.Message) {
 		isDecision := TriggerBatch.matches(m.Payload) || TriggerAllowance.matches(m.Payload)
-		if !hasEnded && len(undos) == 1 && isDecision && slices.Contains(replicas, m.From) {
-			undos = append(undos, depose(m.From))
+		if !s.hasEnded && len(s.undos) == 1 && isDecision && slices.Contains(replicas, m.From) {
+			s.undos = append(s.undos, depose(m.From))
 		}
 	})
-	return fmt.Sprintf("to %v, by %d ms", edges, delay), func() {
-		hasEnded = true
-		for _, undo := range undos {
-			undo()
-		}
-	}
+	return fmt.Sprintf("to %v, by %d ms", edges, delay), s.end
 }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"testing"
 
 	"kiwara.example/steer/internal/require"
@@ -25,6 +26,8 @@ var failedSeeds = []uint64{
 	56362, 95904,
 	// After a wrong clock on all nodes, the others restarted only once the pop-agents were back.
 	224, 840, 1205, 4795, 5541, 6270, 6615, 6774, 8909, 10374,
+	// A majority with the pop-agents kept a common clock error of under 1 s.
+	312, 403,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.
@@ -80,8 +83,15 @@ func TestSeedsThatOnceFailedPass(t *testing.T) {
 	for _, seed := range failedSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if outcome := runPlan(t, NewPlan(seed)); outcome.HasFailed() {
-				t.Error(outcome.Describe())
+			// Without the optional faults that it has gained since, a seed has the schedule with which it failed.
+			plan := NewPlan(seed)
+			for indexes := plan.listFaultIndexes(); ; indexes = indexes[:len(indexes)-1] {
+				if outcome := runPlan(t, plan.KeepFaults(indexes)); outcome.HasFailed() {
+					t.Fatal(outcome.Describe())
+				}
+				if slices.Max(indexes) < firstOptionalIndex {
+					break
+				}
 			}
 		})
 	}

@@ -68,7 +68,7 @@ func NewPlan(seed uint64) *Plan {
 	for range g.IntN(4) {
 		p.Scenario.Events = append(p.Scenario.Events, g.drawEvent(&p.Scenario.Topology, p.HealedAt))
 	}
-	p.Faults = g.drawFaults(p.HealedAt)
+	p.Faults = append(g.drawFaults(p.HealedAt), drawOptionalFaults(seed, p.HealedAt)...)
 	switch g.IntN(16) {
 	case 0:
 		p.Scenario.Player.SegmentDuration, p.Scenario.Player.MaxBuffer, p.Scenario.Player.RequestTimeout = time.Second, 3*time.Second, 2*time.Second
@@ -170,14 +170,22 @@ func (g generator) drawFaults(healedAt clock.Millis) []Fault {
 		if fault.Role = selectOne(g, fault.roles...); slices.Contains(fault.roles, favoredRole) && g.drawChance(0.5) {
 			fault.Role = favoredRole
 		}
-		fault.Scope = selectOne(g, ScopeOne, ScopeOne, ScopeLeader, ScopeLeader, ScopeSome, ScopeRole)
+		fault.Scope = g.drawScope()
 		if fault.At = g.drawTime(firstFaultAt, healedAt-clock.Second); g.drawChance(0.3) {
 			fault.At = min(burstAt+g.drawTime(0, 3*clock.Second), healedAt-clock.Second)
 		}
-		fault.For = selectOne(g, g.drawLogTime(20, 5*clock.Second), g.drawTime(clock.Second, 8*clock.Second), g.drawTime(10*clock.Second, 40*clock.Second))
+		fault.For = g.drawDuration()
 		if g.drawChance(0.4) {
 			fault.Trigger = selectOne(g, triggers...)
 		}
 	}
 	return faults
+}
+
+func (g generator) drawScope() Scope {
+	return selectOne(g, ScopeOne, ScopeOne, ScopeLeader, ScopeLeader, ScopeSome, ScopeRole)
+}
+
+func (g generator) drawDuration() clock.Millis {
+	return selectOne(g, g.drawLogTime(20, 5*clock.Second), g.drawTime(clock.Second, 8*clock.Second), g.drawTime(10*clock.Second, 40*clock.Second))
 }

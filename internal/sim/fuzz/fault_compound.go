@@ -1,0 +1,216 @@
+package fuzz
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/player"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/engine"
+)
+
+// optionalFaultType is a type that a plan has at most once, with probability. minDuration is the time that its steps need.
+type optionalFaultType struct {
+	faultType
+	probability float64
+	minDuration clock.Millis
+}
+
+// optionalFaultTypes are drawn each from a random stream of its own, so appending one changes no other fault of any seed.
+var optionalFaultTypes = []optionalFaultType{
+	{faultType{"graceful stop", config.Roles, injectIntoEach((*cluster.Process).Terminate)}, 0.15, 0},
+	{faultType{"graceful stop and a crash of the successor", config.Roles, injectCrashAfterHandover}, 0.08, 8 * clock.Second},
+	{faultType{"failover with a batch in flight", controllerRole, injectLateBatch}, 0.08, 6 * clock.Second},
+	{faultType{"wrong clock shared by several roles", edgeRole, injectSharedClockError}, 0.06, 0},
+	{faultType{"expired ceilings under a slow clock", edgeRole, injectSlowClockAfterOutage}, 0.04, 26 * clock.Second},
+	{faultType{"late reports from an edge with a fast clock", edgeRole, injectLateReportsAfterFastClock}, 0.04, 26 * clock.Second},
+	{faultType{"restarts of an isolated edge", edgeRole, injectIsolatedRestarts}, 0.05, 26 * clock.Second},
+	{faultType{"edge that players cannot reach", edgeRole, injectUnreachableEdge}, 0.08, 0},
+}
+
+// firstOptionalIndex is the Index, and the random stream, of the first optional type.
+const firstOptionalIndex = 100
+
+func drawOptionalFaults(seed uint64, healedAt clock.Millis) (faults []Fault) {
+	for offset := range optionalFaultTypes {
+		optional, index := &optionalFaultTypes[offset], firstOptionalIndex+offset
+		g, latestStart := newGenerator(seed, uint64(index)), healedAt-max(clock.Second, optional.minDuration)
+		if g.drawChance(optional.probability) && latestStart >= firstFaultAt {
+			faults = append(faults, Fault{
+				Index: index, faultType: &optional.faultType, seed: g.Uint64(), Role: selectOne(g, optional.roles...), Scope: g.drawScope(),
+				At: g.drawTime(firstFaultAt, latestStart), For: optional.minDuration + g.drawDuration(),
+			})
+		}
+	}
+	return faults
+}
+
+// faultSequence is a fault of several steps. Its end undoes those in progress, and cancels the others.
+type faultSequence struct {
+	cluster  *cluster.Cluster
+	undos    []func()
+	hasEnded bool
+}
+
+// addStep calls inject after delay, and its result after duration or, if that is 0, at the end of the sequence.
+func (s *faultSequence) addStep(delay, duration clock.Millis, inject func() (undo func())) {
+	s.cluster.ScheduleFault(s.cluster.Now()+delay, duration, func() func() {
+		if s.hasEnded {
+			return func() {}
+		}
+		undo := sync.OnceFunc(inject())
+		s.undos = append(s.undos, undo)
+		return undo
+	})
+}
+
+func (s *faultSequence) addStepForEach(delay, duration clock.Millis, targets []*cluster.Process, inject func(*cluster.Process) func()) {
+	s.addStep(delay, duration, func() func() { return cluster.InjectEach(targets, inject) })
+}
+
+func (s *faultSequence) end() {
+	s.hasEnded = true
+	for _, undo := range s.undos {
+		undo()
+	}
+}
+
+// injectCrashAfterHandover restarts the targets twice. The second successor may find what the first was handed.
+func injectCrashAfterHandover(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	s, crashDelay := &faultSequence{cluster: r.cluster}, g.drawTime(clock.Second, 7*clock.Second)
+	s.addStepForEach(0, cluster.Quantum, targets, (*cluster.Process).Terminate)
+	s.addStepForEach(crashDelay, g.drawLogTime(20, 2*clock.Second), targets, selectOne(g, (*cluster.Process).Kill, (*cluster.Process).CutPower))
+	return fmt.Sprintf("after %d ms", crashDelay), s.end
+}
+
+// injectLateBatch deposes the next leader that sends a batch, and delivers the batch just before its nonce expires, or later.
+func injectLateBatch(r *run, g generator, _ []*cluster.Process) (string, func()) {
+	c, s := r.cluster, &faultSequence{cluster: r.cluster}
+	nonceAge := lease.NonceLifetime + selectOne(g, -2*cluster.Quantum, -2*cluster.Quantum, g.drawTime(0, 3*clock.Second))
+	depose := selectOne(g, (*cluster.Process).Kill, (*cluster.Process).Pause, (*cluster.Process).Terminate)
+	var deposed *cluster.Process
+	var deposedAt clock.Millis
+	c.AddInterceptor(func(m *cluster.Message) {
+		batch, isBatch := m.Payload.(*message.Batch)
+		if !isBatch || s.hasEnded {
+			return
+		}
+		if deposed == nil {
+			deposed, deposedAt = m.From, m.SentAt
+			s.addStep(0, 0, func() func() { return depose(deposed) })
+		}
+		if m.From == deposed && m.SentAt == deposedAt {
+			createdAt := clock.Millis(batch.Nonce.CreatedAtMs) - c.GetTopology().Windows.Origin - m.To.GetClockError()
+			m.DeliverAt = max(m.DeliverAt, min(createdAt+nonceAge, r.plan.HealedAt))
+		}
+	})
+	return fmt.Sprintf("or another leader, at a nonce age of %d ms", nonceAge), s.end
+}
+
+// addRandomPeers returns targets and some of the other processes.
+func (r *run) addRandomPeers(g generator, targets []*cluster.Process) []*cluster.Process {
+	share := selectOne(g, 0.15, 0.5, 0.8)
+	return slices.DeleteFunc(r.cluster.ListProcesses(), func(p *cluster.Process) bool { return !g.drawChance(share) && !slices.Contains(targets, p) })
+}
+
+func buildRestartWithOffset(offset clock.Millis) func(*cluster.Process) func() {
+	return func(p *cluster.Process) func() {
+		p.Kill()()
+		return p.StepClock(offset)
+	}
+}
+
+func injectSharedClockError(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	sharing, offset := r.addRandomPeers(g, targets), selectOne[clock.Millis](g, 1, -1)*g.drawLogTime(100, 30*clock.Second)
+	return fmt.Sprintf("among %v, by %d ms", sharing, offset), cluster.InjectEach(sharing, buildRestartWithOffset(offset))
+}
+
+// changeRequests applies change to each batch of player reports that is sent.
+func (r *run) changeRequests(change func(*engine.Exchange)) (undo func()) {
+	isActive := true
+	r.simulation.OnRequest = append(r.simulation.OnRequest, func(exchange *engine.Exchange) {
+		if isActive {
+			change(exchange)
+		}
+	})
+	return func() { isActive = false }
+}
+
+// withholdMeasurements makes the players report nothing but their state.
+func (r *run) withholdMeasurements() (undo func()) {
+	return r.changeRequests(func(exchange *engine.Exchange) {
+		for index := range exchange.Reports {
+			exchange.Reports[index].Flags &= player.Starting | player.Leaving
+			exchange.Reports[index].ErrorCount = 0
+		}
+	})
+}
+
+// injectSlowClockAfterOutage lets the ceilings of cohorts without telemetry expire. The edges and some peers then start
+// with a clock on which they have not.
+func injectSlowClockAfterOutage(r *run, g generator, _ []*cluster.Process) (string, func()) {
+	s, edges := &faultSequence{cluster: r.cluster}, r.cluster.ListProcesses(config.RoleEdge)
+	outageStart, outageDuration := g.drawTime(6*clock.Second, 12*clock.Second), g.drawTime(9*clock.Second, 13*clock.Second)
+	sharing, offset := r.addRandomPeers(g, edges), -g.drawTime(2*clock.Second, outageDuration)
+	s.addStep(0, 0, r.withholdMeasurements)
+	s.addStepForEach(outageStart, outageDuration, edges, (*cluster.Process).Kill)
+	s.addStepForEach(outageStart+outageDuration, 0, sharing, buildRestartWithOffset(offset))
+	return fmt.Sprintf("among %v, by %d ms after %d ms", sharing, offset, outageStart+outageDuration), s.end
+}
+
+// injectLateReportsAfterFastClock makes players echo a fast clock to another edge. Their last reports with measurements
+// are delayed by about that clock's error, so that they look fresh.
+func injectLateReportsAfterFastClock(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	const interval = 2500
+	s, offset := &faultSequence{cluster: r.cluster}, g.drawTime(3*clock.Second, 18*clock.Second)
+	delay, fast := offset+g.drawTime(0, 3*clock.Second), targets[:1]
+	others := slices.DeleteFunc(r.cluster.ListProcesses(config.RoleEdge), func(p *cluster.Process) bool { return p == fast[0] })
+	s.addStepForEach(0, interval, fast, buildRestartWithOffset(offset))
+	s.addStep(0, interval, func() func() { return r.refuseRequests(g, others, 1) })
+	s.addStepForEach(interval, 0, fast, (*cluster.Process).Kill)
+	s.addStep(interval, interval, func() func() {
+		return r.changeRequests(func(exchange *engine.Exchange) {
+			if exchange.Process != fast[0] {
+				exchange.RequestDelay += min(delay, r.plan.HealedAt-exchange.SentAt)
+			}
+		})
+	})
+	s.addStep(2*interval, delay-interval, func() func() { return r.refuseRequests(g, others, 1) })
+	s.addStep(2*interval, 0, r.withholdMeasurements)
+	return fmt.Sprintf("of which %s is ahead by %d ms, with a delay of %d ms", fast[0], offset, delay), s.end
+}
+
+// injectIsolatedRestarts restarts an edge again and again while it hears neither the ledger nor its siblings, which adopt
+// the sessions that it has admitted on its prepaid seats.
+func injectIsolatedRestarts(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	c, s, period := r.cluster, &faultSequence{cluster: r.cluster}, g.drawTime(5*clock.Second, 9*clock.Second)
+	isolated := selectOne(g, targets[:1], c.ListProcesses(config.RoleEdge))
+	for _, edge := range isolated {
+		s.addStep(0, 0, func() func() {
+			return c.Partition([]*cluster.Process{edge}, c.ListProcesses(config.RoleEdge, config.RoleLedger))
+		})
+	}
+	for delay := clock.Millis(0); c.Now()+delay < r.plan.HealedAt; delay += period {
+		s.addStepForEach(delay, g.drawTime(20, 2500), targets[:1], (*cluster.Process).Kill)
+	}
+	return fmt.Sprintf("of which %s restarts every %d ms, with %v cut off", targets[0], period, isolated), s.end
+}
+
+// refuseRequests makes the players' requests to edges fail with probability, although the edges keep running.
+func (r *run) refuseRequests(g generator, edges []*cluster.Process, probability float64) (undo func()) {
+	return r.changeRequests(func(exchange *engine.Exchange) {
+		if slices.Contains(edges, exchange.Process) && g.drawChance(probability) {
+			exchange.Refuse()
+		}
+	})
+}
+
+func injectUnreachableEdge(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	probability := selectOne(g, 1, 1, 0.7)
+	return fmt.Sprintf("at rate %g", probability), r.refuseRequests(g, targets, probability)
+}
