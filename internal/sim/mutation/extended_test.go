@@ -4,6 +4,7 @@ package mutation
 
 import (
 	"bufio"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,8 @@ import (
 
 const maxSeedCount = "1000"
 
+var findingCount = flag.Int("findings", 1, "number of seeds that must find each planted bug; more than 1 shows the margin")
+
 func runGo(t *testing.T, arguments ...string) (output string, err error) {
 	command := exec.CommandContext(t.Context(), "go", arguments...)
 	command.Dir = moduleRoot
@@ -24,13 +27,17 @@ func runGo(t *testing.T, arguments ...string) (output string, err error) {
 }
 
 func TestFaultSimulationFindsEachPlantedBug(t *testing.T) {
+	t.Parallel()
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
 			binary := filepath.Join(t.TempDir(), "steer")
 			if output, err := runGo(t, "build", "-overlay", writeOverlay(t, bug), "-o", binary, "./cmd/steer"); err != nil {
 				t.Fatalf("build: %v\n%s", err, output)
 			}
 			command := exec.CommandContext(t.Context(), binary, "fuzz", "--count", maxSeedCount, "--max-failures", maxSeedCount, "--no-shrink")
+			// The bugs run in parallel, so each needs few workers.
+			command.Env = append(os.Environ(), "GOMAXPROCS=2")
 			output, err := command.StdoutPipe()
 			require.NoError(t, err)
 			require.NoError(t, command.Start())
@@ -39,21 +46,25 @@ func TestFaultSimulationFindsEachPlantedBug(t *testing.T) {
 				_ = command.Process.Signal(os.Kill)
 				_ = command.Wait()
 			}()
-			failure := regexp.MustCompile(`^seed \d+: .*\b` + string(bug.kind) + ` \d`)
-			for lines := bufio.NewScanner(output); lines.Scan(); {
-				if failure.MatchString(lines.Text()) {
-					t.Log(lines.Text())
-					return
+			failure := regexp.MustCompile(`^seed (\d+): .*\b` + string(bug.kind) + ` \d`)
+			var seeds []string
+			for lines := bufio.NewScanner(output); len(seeds) < *findingCount && lines.Scan(); {
+				if match := failure.FindStringSubmatch(lines.Text()); match != nil {
+					seeds = append(seeds, match[1])
 				}
 			}
-			t.Errorf("%s seeds found no violation of kind %s", maxSeedCount, bug.kind)
+			if t.Logf("%s: found by seeds %v", bug.name, seeds); len(seeds) < *findingCount {
+				t.Errorf("%d of %s seeds found a violation of kind %s, expected %d", len(seeds), maxSeedCount, bug.kind, *findingCount)
+			}
 		})
 	}
 }
 
 func TestWholeClusterTestFailsWithoutItsGuard(t *testing.T) {
+	t.Parallel()
 	for _, removed := range removedGuards {
 		t.Run(removed.name, func(t *testing.T) {
+			t.Parallel()
 			output, err := runGo(t, "test", "-tags", "extended", "-vet", "off", "-overlay", writeOverlay(t, removed.mutation),
 				"-run", "^"+removed.testName, "./internal/sim/systemtest")
 			if err == nil || !strings.Contains(output, "--- FAIL: "+removed.testName) || !strings.Contains(output, removed.expectedOutput) {
