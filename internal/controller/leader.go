@@ -64,7 +64,8 @@ func (l *leader) getRegion() *topology.Region {
 
 func (l *leader) getMachine() *stateMachine { return l.controller.machines[l.shard] }
 
-// tick starts a round each period. The round before issueFrom only collects prices for the first batch.
+// tick starts a round each period. A new leader's first round only collects prices. Its second starts just before
+// issueFrom, so that the first batch does not wait for a summary as well.
 func (l *leader) tick(now clock.Millis) {
 	if l.round.startedAt != 0 {
 		l.advanceRound(now)
@@ -74,8 +75,8 @@ func (l *leader) tick(now clock.Millis) {
 		return
 	}
 	period := clock.FromDuration(l.getTopology().Deployment.Policy.Period)
-	if l.nextRoundAt += period; now < l.issueFrom {
-		l.nextRoundAt = l.issueFrom
+	if l.nextRoundAt += period; now < l.issueFrom-standbyDelay {
+		l.nextRoundAt = l.issueFrom - standbyDelay
 	} else if l.nextRoundAt <= now {
 		l.nextRoundAt = now + period
 	}

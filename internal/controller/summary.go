@@ -23,6 +23,8 @@ type summaryRound struct {
 	startedAt               clock.Millis
 	askedCount, answerCount int
 	best                    *message.Summary
+	// isComplete marks a round that only waits for the leader's issueFrom.
+	isComplete bool
 	// preferred indexes the shard's aggregators; bestIndex becomes the next round's preferred.
 	preferred, bestIndex int
 }
@@ -41,7 +43,7 @@ func (l *leader) askNextAggregator() {
 }
 
 func (l *leader) advanceRound(now clock.Millis) {
-	if elapsed := now - l.round.startedAt; elapsed >= roundTimeout {
+	if elapsed := now - l.round.startedAt; elapsed >= roundTimeout || l.round.isComplete {
 		l.finishRound(now)
 	} else if elapsed >= standbyDelay {
 		l.askNextAggregator()
@@ -66,6 +68,10 @@ func (l *leader) recordSummary(now clock.Millis, from topology.NodeID, summary *
 }
 
 func (l *leader) finishRound(now clock.Millis) {
+	if now < l.issueFrom && l.round.startedAt >= l.issueFrom-standbyDelay {
+		l.round.isComplete = true
+		return
+	}
 	summary := l.round.best
 	l.round.startedAt, l.round.best = 0, nil
 	if summary != nil {
