@@ -54,6 +54,14 @@ func injectLateMeter(r *run, g generator, targets []*cluster.Process) (string, f
 	})
 }
 
+// injectMeterOutage removes the reading from the reports of all PoPs, whose adverts still arrive.
+func injectMeterOutage(r *run, _ generator, _ []*cluster.Process) (string, func()) {
+	return "and all others", r.filterPopReports(r.cluster.ListProcesses(agentRole...), func(report *telemetry.PopReport) bool {
+		report.MeteredAt, report.MeterEpoch, report.CumulativeBytes = 0, 0, 0
+		return true
+	})
+}
+
 // injectMeterReset restarts the meters at 0 just before the next report, so the bytes since the last one are unreported.
 func injectMeterReset(r *run, _ generator, targets []*cluster.Process) (string, func()) {
 	for _, agent := range targets {

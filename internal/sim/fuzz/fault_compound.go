@@ -31,6 +31,7 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{"late reports from an edge with a fast clock", edgeRole, injectLateReportsAfterFastClock}, 0.04, 26 * clock.Second},
 	{faultType{"restarts of an isolated edge", edgeRole, injectIsolatedRestarts}, 0.05, 26 * clock.Second},
 	{faultType{"edge that players cannot reach", edgeRole, injectUnreachableEdge}, 0.08, 0},
+	{faultType{"no meter readings", agentRole, injectMeterOutage}, 0.08, 26 * clock.Second},
 }
 
 // firstOptionalIndex is the Index, and the random stream, of the first optional type.
@@ -88,13 +89,14 @@ func injectCrashAfterHandover(r *run, g generator, targets []*cluster.Process) (
 	return fmt.Sprintf("after %d ms", crashDelay), s.end
 }
 
-// injectLateBatch deposes the next leader that sends a batch, and delivers the batch just before its nonce expires, or later.
+// injectLateBatch deposes the next leader that sends a batch, and delivers the batch just before its nonce expires, or
+// later. No batch of the successor overtakes it.
 func injectLateBatch(r *run, g generator, _ []*cluster.Process) (string, func()) {
 	c, s := r.cluster, &faultSequence{cluster: r.cluster}
-	nonceAge := lease.NonceLifetime + selectOne(g, -2*cluster.Quantum, -2*cluster.Quantum, g.drawTime(0, 3*clock.Second))
+	nonceAge := lease.NonceLifetime + selectOne(g, -2*cluster.Quantum, g.drawTime(clock.Second, 4*clock.Second))
 	depose := selectOne(g, (*cluster.Process).Kill, (*cluster.Process).Pause, (*cluster.Process).Terminate)
 	var deposed *cluster.Process
-	var deposedAt clock.Millis
+	var deposedAt, deliverAt clock.Millis
 	c.AddInterceptor(func(m *cluster.Message) {
 		batch, isBatch := m.Payload.(*message.Batch)
 		if !isBatch || s.hasEnded {
@@ -107,6 +109,9 @@ func injectLateBatch(r *run, g generator, _ []*cluster.Process) (string, func())
 		if m.From == deposed && m.SentAt == deposedAt {
 			createdAt := clock.Millis(batch.Nonce.CreatedAtMs) - c.GetTopology().Windows.Origin - m.To.GetClockError()
 			m.DeliverAt = max(m.DeliverAt, min(createdAt+nonceAge, r.plan.HealedAt))
+			deliverAt = m.DeliverAt
+		} else if m.DeliverAt <= deliverAt {
+			m.DeliverAt = deliverAt + cluster.Quantum
 		}
 	})
 	return fmt.Sprintf("or another leader, at a nonce age of %d ms", nonceAge), s.end
