@@ -30,7 +30,7 @@ const (
 	maxAgentError = clock.Second
 	// probedAgentCount is the number of pop-agents with which a node compares its two clocks.
 	probedAgentCount = 3
-	// announcementTime is how long a pop-agent keeps running after it has sent a ClockCorrection. It covers a handshake.
+	// announcementTime is how long a pop-agent sends a ClockCorrection before it exits. It covers a handshake.
 	announcementTime = clock.MaxSkew
 )
 
@@ -40,8 +40,8 @@ type clockCheck struct {
 	firstAgentIndex uint64
 	// probedError is the system clock's error at probedAt, when the node last probed them.
 	probedAt, probedError clock.Millis
-	// correctionSentAt is when a pop-agent sent its ClockCorrection, or 0.
-	correctionSentAt clock.Millis
+	// announcedAt is when a pop-agent sent its first ClockCorrection, or 0.
+	announcedAt clock.Millis
 }
 
 // checkClock makes the node restart if that would anchor a better clock. A pop-agent whose PoPs prefer its system
@@ -49,20 +49,19 @@ type clockCheck struct {
 func (n *Node) checkClock() {
 	n.probePopAgents()
 	agent, isAgent := n.core.(*popagent.Agent)
-	switch systemError := n.clock.SystemError(); {
-	case n.correctionSentAt != 0:
-		if n.now-n.correctionSentAt >= announcementTime {
-			n.restartErr = ErrClockReset
-		}
-	case isAgent && systemError.Abs() >= minResetError && agent.PrefersStep(n.now, systemError):
-		n.correctionSentAt = n.now
+	systemError := n.clock.SystemError()
+	if n.announcedAt == 0 && isAgent && systemError.Abs() >= minResetError && agent.PrefersStep(n.now, systemError) {
+		n.announcedAt = n.now
+	}
+	if n.announcedAt != 0 && n.now-n.announcedAt < announcementTime {
+		// It is repeated at each tick, because a link that has just healed drops messages until it has proven its offset.
 		correction := &message.ClockCorrection{StepMs: int64(systemError)}
 		for _, peer := range n.settings.Topology.Deployment.Nodes {
 			if id := topology.NodeID(peer.Name); id != n.self {
 				n.Send(id, correction)
 			}
 		}
-	case n.needsClockReset():
+	} else if n.announcedAt != 0 || n.needsClockReset() {
 		n.restartErr = ErrClockReset
 	}
 }
@@ -71,7 +70,7 @@ func (n *Node) checkClock() {
 // link has proven that their current steady clocks agree.
 func (n *Node) followClockCorrection(correction *message.ClockCorrection) {
 	step := clock.Millis(correction.StepMs)
-	if n.correctionSentAt == 0 && step.Abs() >= clock.MaxSkew/2 && (n.clock.SystemError()-step).Abs() <= min(clock.MaxSkew, step.Abs()/2) {
+	if n.announcedAt == 0 && step.Abs() >= clock.MaxSkew/2 && (n.clock.SystemError()-step).Abs() <= min(clock.MaxSkew, step.Abs()/2) {
 		n.restartErr = ErrClockReset
 	}
 }
