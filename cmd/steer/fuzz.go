@@ -73,7 +73,7 @@ func (c *fuzzCommand) runOneSeed() error {
 
 func writeFuzzOutput(directory string, outcome *fuzz.Outcome, records history.Buffer) error {
 	historyDirectory := filepath.Join(directory, "history")
-	scenarioText, err := outcome.Plan.Scenario.Marshal()
+	scenarioText, err := outcome.Plan.BuildScenario().Marshal()
 	if err := errors.Join(err, outcome.Report.Write(directory), history.Clear(historyDirectory)); err != nil {
 		return err
 	}

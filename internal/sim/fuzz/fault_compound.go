@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/sim/scenario"
 )
 
 // optionalFaultType is a type that a plan has at most once, with probability. minDuration is the time that its steps need.
@@ -32,7 +33,11 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{"restarts of an isolated edge", edgeRole, injectIsolatedRestarts}, 0.05, 26 * clock.Second},
 	{faultType{"edge that players cannot reach", edgeRole, injectUnreachableEdge}, 0.08, 0},
 	{faultType{"no meter readings", agentRole, injectMeterOutage}, 0.08, 26 * clock.Second},
+	{faultType{lostTokenRequests, edgeRole, injectTokenRequestLoss}, 0.06, 10 * clock.Second},
 }
+
+// lostTokenRequests is the fault type that comes with a surge of joiners, who use up the tokens.
+const lostTokenRequests = "lost token requests in a surge"
 
 // firstOptionalIndex is the Index, and the random stream, of the first optional type.
 const firstOptionalIndex = 100
@@ -218,4 +223,29 @@ func (r *run) refuseRequests(g generator, edges []*cluster.Process, probability 
 func injectUnreachableEdge(r *run, g generator, targets []*cluster.Process) (string, func()) {
 	probability := selectOne(g, 1, 1, 0.7)
 	return fmt.Sprintf("at rate %g", probability), r.refuseRequests(g, targets, probability)
+}
+
+// injectTokenRequestLoss delivers so few of the targets' token requests that each grant expires before its use is reported.
+func injectTokenRequestLoss(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	period, isActive := g.drawTime(3*clock.Second, 4*clock.Second), true
+	r.cluster.AddInterceptor(func(m *cluster.Message) {
+		if _, isRequest := m.Payload.(*message.TokenRequests); isRequest && isActive && slices.Contains(targets, m.From) {
+			m.IsLost = m.IsLost || m.SentAt%period >= clock.Second/2
+		}
+	})
+	return fmt.Sprintf("but for 500 ms in every %d", period), func() { isActive = false }
+}
+
+// BuildScenario returns the plan's scenario, with the events that its faults need.
+func (p *Plan) BuildScenario() *scenario.Scenario {
+	built := *p.Scenario
+	for _, fault := range p.Faults {
+		if fault.name == lostTokenRequests {
+			at := fault.At / 100 * 100
+			built.Events = append(slices.Clip(built.Events), scenario.Event{
+				Type: scenario.EventSurge, At: at.Duration(), For: (min(fault.For/100*100, p.HealedAt-at)).Duration(), Cohorts: "*/*/*", Factor: new(3.0),
+			})
+		}
+	}
+	return &built
 }

@@ -19,7 +19,7 @@ import (
 const firstFaultAt = 3 * clock.Second
 
 // aggregatorStream is the random stream of a plan's number of aggregators.
-const aggregatorStream = 102
+const aggregatorStream = 99
 
 // Plan is everything that a seed determines.
 type Plan struct {

@@ -53,10 +53,11 @@ type run struct {
 
 // Run simulates the plan. log and sink, which may be nil, receive the nodes' logs and the history.
 func (p *Plan) Run(log io.Writer, sink history.Sink) (*Outcome, error) {
-	if err := p.Scenario.Validate(); err != nil {
+	world := p.BuildScenario()
+	if err := world.Validate(); err != nil {
 		return nil, fmt.Errorf("seed %d: %w", p.Seed, err)
 	}
-	simulation, err := engine.New(p.Scenario, engine.Options{Log: log, Sink: sink})
+	simulation, err := engine.New(world, engine.Options{Log: log, Sink: sink})
 	if err != nil {
 		return nil, fmt.Errorf("seed %d: %w", p.Seed, err)
 	}
@@ -128,7 +129,7 @@ func (o *Outcome) Shrink() (*Outcome, error) {
 // Describe returns the world, the faults, the violations and the command that reproduces them.
 func (o *Outcome) Describe() string {
 	var text strings.Builder
-	p, s := o.Plan, o.Plan.Scenario
+	p, s := o.Plan, o.Plan.BuildScenario()
 	fmt.Fprintf(&text, "seed %d: %s\n", p.Seed, cmp.Or(o.Violations.String(), "passed"))
 	fmt.Fprintf(&text, "  %d viewers, %d regions, %d shards, %d replicas, %d edges, %d aggregators, %s every %v, window %v, cap ratio %g, latency %d+%d ms, healed at %d ms\n",
 		s.Audience.PeakViewers, s.Topology.Regions, s.Cluster.Shards, s.Cluster.Replicas, s.Cluster.Edges, s.Cluster.Aggregators,
