@@ -29,6 +29,7 @@ type cluster struct {
 func startCluster(t testing.TB, environment ...string) *cluster {
 	deployment := nodetest.NewDeployment()
 	deployment.Budget.CapDollars = 1e6
+	deployment.Nodes[len(deployment.Nodes)-1].StandbyPops = []string{popName}
 	return &cluster{launchertest.StartCluster(t, launcher.Options{Environment: environment}, deployment), deployment}
 }
 

@@ -239,6 +239,9 @@ paths:
         "401": {$ref: "#/components/responses/InvalidCredential"}
         "403": {$ref: "#/components/responses/WrongCredential"}
         "413": {$ref: "#/components/responses/Problem"}
+        "503":
+          description: The pop-agent is stopping. Send the request again; its successor needs the reports.
+          content: {text/plain: {schema: {type: string}}}
 components:
   securitySchemes:
     backend: {type: http, scheme: bearer}

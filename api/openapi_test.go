@@ -144,7 +144,7 @@ func TestServerMatchesTheDocument(t *testing.T) {
 	}
 	require.NoError(t, err)
 	c := &contract{t: t, cluster: startCluster(t), document: document, seen: map[string]bool{}}
-	c.checkPopReports()
+	report := c.checkPopReports()
 	join, token := c.checkSessions()
 	declinable := slices.Concat([]call{join}, c.checkPlayerEndpoints(token), c.checkCDNEndpoints(token))
 
@@ -156,6 +156,13 @@ func TestServerMatchesTheDocument(t *testing.T) {
 			return status == http.StatusServiceUnavailable
 		})
 	}
+	// Without its standby, the stopping agent waits a second for a receipt.
+	c.cluster.GetProcess("agent-2").Signal(syscall.SIGKILL)
+	c.cluster.GetProcess(agentName).Signal(syscall.SIGTERM)
+	launchertest.WaitUntil(t, "the stopping pop-agent declines", func() bool {
+		status, _ := c.send(report)
+		return status == http.StatusServiceUnavailable
+	})
 	for _, item := range document.Paths.Map() {
 		for _, operation := range item.Operations() {
 			for status := range operation.Responses.Map() {
@@ -167,8 +174,8 @@ func TestServerMatchesTheDocument(t *testing.T) {
 	}
 }
 
-func (c *contract) checkPopReports() {
-	report := call{method: http.MethodPost, target: "/v1/pop-reports", contentType: "application/json", credential: pki.Pop, body: fmt.Sprintf(
+func (c *contract) checkPopReports() (report call) {
+	report = call{method: http.MethodPost, target: "/v1/pop-reports", contentType: "application/json", credential: pki.Pop, body: fmt.Sprintf(
 		`{"reports": [{"pop": "cobalt-1", "at_ms": %[1]d, "capacity_kbps": 1, "load_kbps": 0, "headroom": 0, "cumulative_bytes": 1,
 		"meter_epoch": 1, "metered_at_ms": %[1]d}, {"pop": "nowhere", "at_ms": 1, "capacity_kbps": 1, "load_kbps": 0, "headroom": 0}]}`,
 		time.Now().UnixMilli())}
@@ -176,6 +183,7 @@ func (c *contract) checkPopReports() {
 	c.checkProviderScope(replaceBody(report, strings.Replace(report.body, "cobalt-1", popName, 1)), http.StatusOK, http.StatusOK)
 	c.expectStatus(http.StatusBadRequest, replaceBody(report, "{"))
 	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(report, `{"reports": [`+strings.Repeat("{},", 1024)+"{}]}"))
+	return report
 }
 
 func (c *contract) checkSessions() (join call, token string) {

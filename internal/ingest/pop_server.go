@@ -71,7 +71,10 @@ func NewPopReportHandler(handleReport PopReportFunc) http.Handler {
 			if err == nil {
 				err = handleReport(received.Pop, report)
 			}
-			if err != nil {
+			if errors.Is(err, telemetry.ErrAgentStopping) {
+				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+				return
+			} else if err != nil {
 				response.Rejected = append(response.Rejected, rejection{Index: index, Error: err.Error()})
 			}
 		}

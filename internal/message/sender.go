@@ -17,6 +17,8 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RoleController
 	case *TokenGrants, *CapacityShares, *MeterReadings, *ClockCorrection:
 		return sender == config.RolePopAgent
+	case *AgentDeposit, *AgentReceipt, *AgentClaim, *AgentInheritance:
+		return sender == config.RolePopAgent && receiver == config.RolePopAgent
 	case *Allowance, *SpendPrice, *AggregatorMove:
 		return sender == config.RoleLedger
 	case *Settings:

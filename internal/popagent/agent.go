@@ -45,6 +45,9 @@ type Agent struct {
 	// inStepAt and outOfStepAt are the times of the last report whose timestamp was, and was not, plausible.
 	inStepAt, outOfStepAt clock.Millis
 	lags                  lagWindow
+	partners              []*partner
+	// stoppedAt is the time of the first call of HandOver, or 0.
+	stoppedAt clock.Millis
 }
 
 type popState struct {
@@ -54,9 +57,12 @@ type popState struct {
 	boundary escrow.BoundaryReadings
 	// lastReport is the newest accepted report.
 	lastReport telemetry.PopReport
+	// earlyReports are those accepted while the agent may still inherit.
+	earlyReports []receivedReport
+	hasInherited bool
 }
 
-// New returns an agent that assumes that a predecessor granted all headroom.
+// New returns an agent that assumes that a predecessor granted all headroom, unless it inherits that one's state.
 func New(env node.Environment) *Agent {
 	a := &Agent{edgeClocks: player.ClockProofs{}, env: env}
 	a.Reconfigure(env.StartedAt, env.Settings)
@@ -72,6 +78,9 @@ func (a *Agent) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 			continue
 		}
 		id := topology.PopID(index)
+		if other := a.findPartnerID(id); other != "" {
+			a.openPartner(other)
+		}
 		if pops[id] = a.findPop(id); pops[id] != nil {
 			pops[id].market.Reconfigure(updated)
 		} else {
@@ -90,10 +99,15 @@ func (a *Agent) findPop(pop topology.PopID) *popState {
 
 // findActivePop returns the state of pop, or nil unless its last report lets this agent admit viewers.
 func (a *Agent) findActivePop(pop topology.PopID) *popState {
-	if p := a.findPop(pop); p != nil && p.lastReport.UseStandby == (a.env.Settings.Topology.Pops[pop].StandbyAgent == a.env.Self) {
+	if p := a.findPop(pop); p != nil && a.isAddressed(pop, p.lastReport.UseStandby) {
 		return p
 	}
 	return nil
+}
+
+// isAddressed reports whether a report of pop with useStandby gives its headroom to this agent.
+func (a *Agent) isAddressed(pop topology.PopID, useStandby bool) bool {
+	return useStandby == (a.env.Settings.Topology.Pops[pop].StandbyAgent == a.env.Self)
 }
 
 // HandlePopReport takes a PoP's next report. A repeated report is ignored. A missing one stops admission to the PoP
@@ -101,6 +115,8 @@ func (a *Agent) findActivePop(pop topology.PopID) *popState {
 func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) error {
 	p := a.findPop(report.Pop)
 	switch {
+	case a.stoppedAt != 0:
+		return telemetry.ErrAgentStopping
 	case p == nil:
 		return fmt.Errorf("PoP index %d does not report to pop-agent %q", report.Pop, a.env.Self)
 	case min(report.CapacityKbps, report.LoadKbps, report.Headroom, report.CumulativeBytes) < 0:
@@ -124,11 +140,9 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 	report.Headroom = min(report.Headroom, maxHeadroom)
 	p.lastReport = report
 	p.market.RecordReport(now, report)
-	if a.findActivePop(report.Pop) != nil {
-		p.tokens.adverts.record(now, report)
-	} else {
-		// The other agent may grant this headroom, so the next report for this agent follows a gap.
-		p.tokens.adverts = adverts{}
+	a.recordAdvert(now, p, report)
+	if a.mayClaim(now) {
+		p.earlyReports = append(p.earlyReports, receivedReport{now, report})
 	}
 	if report.MeteredAt != 0 && len(a.pendingReadings) < maxPendingReadingCount {
 		a.pendingReadings = p.boundary.AppendReading(a.pendingReadings, a.env.Settings.Topology.Windows, &message.MeterReading{
@@ -137,6 +151,18 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 		})
 	}
 	return nil
+}
+
+// recordAdvert ignores a report that a predecessor has recorded.
+func (a *Agent) recordAdvert(now clock.Millis, p *popState, report telemetry.PopReport) {
+	switch {
+	case report.At <= p.tokens.adverts.lastReportAt:
+	case a.isAddressed(report.Pop, report.UseStandby):
+		p.tokens.adverts.record(now, report)
+	default:
+		// The other agent may grant this headroom, so the next report for this agent follows a gap.
+		p.tokens.adverts = adverts{}
+	}
 }
 
 // IsOutOfStep reports whether PoPs are reporting, and none has had a plausible timestamp for an admission window.
@@ -151,11 +177,19 @@ func (a *Agent) Receive(now clock.Millis, from topology.NodeID, payload proto.Me
 		a.grantTokens(now, from, m)
 	case *message.CapacityBids:
 		a.clearBids(now, from, m)
+	case *message.AgentDeposit:
+		a.keepDeposit(a.openPartner(from), m)
+	case *message.AgentReceipt:
+		a.recordReceipt(a.openPartner(from), m)
+	case *message.AgentClaim:
+		a.answerClaim(now, a.openPartner(from), m)
+	case *message.AgentInheritance:
+		a.inherit(now, a.openPartner(from), m)
 	}
 }
 
 func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *message.TokenRequests) {
-	if now-clock.Millis(requests.SentAtMs) > maxRequestAge {
+	if now-clock.Millis(requests.SentAtMs) > maxRequestAge || a.stoppedAt != 0 {
 		return
 	}
 	t := a.env.Settings.Topology
@@ -201,6 +235,7 @@ func (a *Agent) clearBids(now clock.Millis, controller topology.NodeID, bids *me
 
 // Tick implements node.Core.
 func (a *Agent) Tick(now clock.Millis) {
+	a.sendClaims(now)
 	// A message without readings still tells the ledger that its clock agrees with the PoPs'.
 	if (len(a.pendingReadings) > 0 || a.inStepAt > a.meterSentAt) && now-a.meterSentAt >= meterInterval {
 		readings := &message.MeterReadings{Readings: a.pendingReadings}

@@ -19,6 +19,8 @@ type fixture struct {
 	outbox *nodetest.Outbox
 	// useStandby is set in each report.
 	useStandby bool
+	// afterTick, which may be nil, runs in each step of runGreedyEdges.
+	afterTick func()
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -161,11 +163,15 @@ func TestSilentEdgeKeepsItsTokensUntilTheyLeaveEveryWindow(t *testing.T) {
 	}
 }
 
-func newStandbyFixture(t *testing.T) *fixture {
+func newStandbySettings() *settings.Settings {
 	deployment := nodetest.NewDeployment()
 	deployment.Nodes[len(deployment.Nodes)-1].StandbyPops = []string{"alpha-1"}
+	return settings.NewInitial(deployment)
+}
+
+func newStandbyFixture(t *testing.T) *fixture {
 	env, outbox := nodetest.NewEnvironment("agent-2", 1)
-	env.Settings = settings.NewInitial(deployment)
+	env.Settings = newStandbySettings()
 	return &fixture{t: t, now: nodetest.Start, agent: New(env), outbox: outbox}
 }
 
@@ -240,7 +246,9 @@ func runGreedyEdges(f *fixture, random *rand.Rand, duration clock.Millis) (headr
 			f.report(headroom)
 			headrooms = append(headrooms, headroom)
 		}
-		f.agent.Tick(f.now)
+		if f.agent.Tick(f.now); f.afterTick != nil {
+			f.afterTick()
+		}
 		for _, deliver := range deliveries[f.now] {
 			deliver()
 		}
@@ -268,10 +276,15 @@ func runGreedyEdges(f *fixture, random *rand.Rand, duration clock.Millis) (headr
 }
 
 func TestGreedyEdgesStayWithinEveryWindowAndUseMostHeadroom(t *testing.T) {
+	requireGreedyEdgesWithinHeadroom(t, 0.5, func(*rand.Rand) *fixture { return newFixture(t) })
+}
+
+func requireGreedyEdgesWithinHeadroom(t *testing.T, minUsedShare float64, createFixture func(*rand.Rand) *fixture) {
 	const duration = 2 * clock.Minute
 	var totalArrivals, totalHeadroom int64
 	for seed := range uint64(100) {
-		headrooms, arrivals := runGreedyEdges(newFixture(t), rand.New(rand.NewPCG(seed, 0)), duration)
+		random := rand.New(rand.NewPCG(seed, 0))
+		headrooms, arrivals := runGreedyEdges(createFixture(random), random, duration)
 		for start := advertNotice; start < duration; start += 50 {
 			var count int64
 			for at, arrivalCount := range arrivals {
@@ -286,8 +299,8 @@ func TestGreedyEdgesStayWithinEveryWindowAndUseMostHeadroom(t *testing.T) {
 			totalArrivals, totalHeadroom = totalArrivals+count, totalHeadroom+headroom
 		}
 	}
-	if 2*totalArrivals < totalHeadroom {
-		t.Errorf("edges used %d of %d advertised admissions, expected at least half", totalArrivals, totalHeadroom)
+	if float64(totalArrivals) < minUsedShare*float64(totalHeadroom) {
+		t.Errorf("edges used %d of %d advertised admissions, expected a share of at least %v", totalArrivals, totalHeadroom, minUsedShare)
 	}
 	t.Logf("edges used %.2f of the advertised headroom", float64(totalArrivals)/float64(totalHeadroom))
 }

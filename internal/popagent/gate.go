@@ -21,7 +21,7 @@ type gate struct {
 // the session there; any other new session takes a token that no edge holds.
 func (a *Agent) AdmitAtGate(now clock.Millis, pop topology.PopID, session uint64, directed bool) bool {
 	p := a.findActivePop(pop)
-	if p == nil {
+	if p == nil || a.stoppedAt != 0 {
 		return false
 	}
 	if _, present := p.gate.lastRequestAt[session]; !present && !p.admitArrival(now, directed) {

@@ -7,11 +7,12 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// warmUpDuration is the time after its start during which an agent counts all headroom as granted by its predecessor.
+// warmUpDuration is the time after its start during which an agent that has inherited nothing counts all headroom as granted.
 const warmUpDuration = advertNotice + 2*advertPeriod + admissionWindow
 
 // FillStatus adds the agent's part to the node's status.
 func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
+	isAdmitting := true
 	for id, p := range a.pops {
 		if a.findActivePop(topology.PopID(id)) == nil {
 			if p != nil && now-max(p.lastReport.At, a.env.StartedAt) > status.MaxAge && a.env.Settings.Topology.Pops[id].StandbyAgent == a.env.Self {
@@ -19,6 +20,7 @@ func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
 			}
 			continue
 		}
+		isAdmitting = isAdmitting && p.tokens.adverts.isContinuous(now)
 		pop := &message.PopStatus{
 			Pop: uint32(id), ReportedAtMs: int64(p.lastReport.At), CapacityKbps: p.lastReport.CapacityKbps,
 			LoadKbps: p.lastReport.LoadKbps, Headroom: p.lastReport.Headroom,
@@ -27,8 +29,10 @@ func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		result.Pops = append(result.Pops, pop)
 	}
 	switch {
-	case now-a.env.StartedAt < warmUpDuration:
-		result.UnreadyReason = "it has just started, and admits no viewer until its predecessor's tokens have left the admission window"
+	case a.stoppedAt != 0:
+		result.UnreadyReason = "it is stopping"
+	case now-a.env.StartedAt < warmUpDuration && !isAdmitting:
+		result.UnreadyReason = "it has just started, and needs 15 s of a PoP's reports before it admits viewers there"
 	case a.IsOutOfStep(now):
 		result.UnreadyReason = "its clock disagrees with the timestamps of its PoPs"
 	}

@@ -66,6 +66,12 @@ func (a *adverts) getHorizon() clock.Millis {
 	return a.lastReportAt + advertNotice + advertPeriod - advertJitter - clock.MaxSkew
 }
 
+// isContinuous reports whether every window that an arrival at now could land in has a known headroom.
+func (a *adverts) isContinuous(now clock.Millis) bool {
+	isRecentGap := func(s advertSpan) bool { return s.firstStart == 0 && s.lastStart >= now-admissionWindow-clock.MaxSkew }
+	return a.getHorizon() > now+landingDelay && !slices.ContainsFunc(a.spans, isRecentGap)
+}
+
 // windowCounts counts arrivals in each sliding window that they could land in.
 type windowCounts struct {
 	buckets [bucketCount]struct {
@@ -77,14 +83,22 @@ type windowCounts struct {
 // add counts arrivalCount arrivals that land at unknown times in [earliest, latest].
 func (w *windowCounts) add(earliest, latest clock.Millis, arrivalCount int64) {
 	for index := (earliest - admissionWindow) / bucketDuration; index <= latest/bucketDuration; index++ {
-		bucket := &w.buckets[index%bucketCount]
-		if bucket.index < index {
-			bucket.index, bucket.count = index, 0
-		}
-		if bucket.index == index {
-			bucket.count += arrivalCount
+		if count := w.openBucket(index); count != nil {
+			*count += arrivalCount
 		}
 	}
+}
+
+// openBucket returns the count of the bucket at index, or nil if a later bucket has replaced it.
+func (w *windowCounts) openBucket(index clock.Millis) *int64 {
+	bucket := &w.buckets[index%bucketCount]
+	if bucket.index < index {
+		bucket.index, bucket.count = index, 0
+	}
+	if bucket.index > index {
+		return nil
+	}
+	return &bucket.count
 }
 
 // countFree returns how many more arrivals in [earliest, latest] every window can take. latest must not be beyond

@@ -1,9 +1,14 @@
 package telemetry
 
 import (
+	"errors"
+
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/topology"
 )
+
+// ErrAgentStopping means that a pop-agent has handed over its state. Its successor needs the report.
+var ErrAgentStopping = errors.New("the pop-agent is stopping; send the reports again")
 
 // PopReport is what a PoP reports once a second.
 type PopReport struct {

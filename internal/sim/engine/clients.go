@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 
 	"kiwara.example/steer/internal/clock"
@@ -105,7 +106,10 @@ type popReporter struct {
 // Handle implements cluster.Call. A PoP does not repeat a report that the agent rejects.
 func (r *popReporter) Handle(now clock.Millis, n *role.Node) {
 	for _, report := range r.inFlight {
-		_ = n.Core().(*popagent.Agent).HandlePopReport(now, report)
+		if errors.Is(n.Core().(*popagent.Agent).HandlePopReport(now, report), telemetry.ErrAgentStopping) {
+			r.Refuse()
+			return
+		}
 	}
 	r.inFlight = nil
 	r.backlog.RecordAnswer()

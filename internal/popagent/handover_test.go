@@ -1,0 +1,147 @@
+package popagent
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
+)
+
+// handoverFixture is the primary of a PoP, and the standby that keeps its deposits.
+type handoverFixture struct {
+	*fixture
+	keeper       *Agent
+	keeperOutbox *nodetest.Outbox
+	startCount   uint64
+}
+
+func newHandoverFixture(t *testing.T) *handoverFixture {
+	f := &handoverFixture{fixture: newFixture(t)}
+	f.keeper, f.keeperOutbox = f.startAgent("agent-2")
+	f.agent, f.outbox = f.startAgent("agent-1")
+	return f
+}
+
+func (f *handoverFixture) startAgent(self topology.NodeID) (*Agent, *nodetest.Outbox) {
+	f.startCount++
+	env, outbox := nodetest.NewEnvironment(self, f.startCount)
+	env.Settings, env.StartedAt = newStandbySettings(), f.now
+	return New(env), outbox
+}
+
+// exchange delivers messages between the two agents until none is left, and returns those that the keeper got.
+func (f *handoverFixture) exchange() (delivered []proto.Message) {
+	for sent := nodetest.Take[proto.Message](f.outbox); len(sent) > 0; sent = nodetest.Take[proto.Message](f.outbox) {
+		for _, next := range sent {
+			f.keeper.Receive(f.now, "agent-1", next.Payload)
+			delivered = append(delivered, next.Payload)
+		}
+		for _, reply := range nodetest.Take[proto.Message](f.keeperOutbox) {
+			f.agent.Receive(f.now, "agent-2", reply.Payload)
+		}
+	}
+	return delivered
+}
+
+func (f *handoverFixture) stop() (deposits []proto.Message) {
+	f.agent.HandOver(f.now)
+	if deposits = f.exchange(); !f.agent.HandOver(f.now) {
+		f.t.Fatal("the agent still waits after its deposit was stored")
+	}
+	return deposits
+}
+
+func (f *handoverFixture) startSuccessor() {
+	f.agent, f.outbox = f.startAgent("agent-1")
+	f.agent.Tick(f.now)
+	f.exchange()
+}
+
+func TestSuccessorGrantsAtOnceWhatItsPredecessorLeft(t *testing.T) {
+	for _, reportsBeforeClaim := range []bool{false, true} {
+		f := newHandoverFixture(t)
+		f.reportFor(20, 100)
+		heldCount := f.deliver(buildRequests(1, f.now, 0, 0, 10)).Grants[0].UsedLimit
+		f.stop()
+		if f.agent, f.outbox = f.startAgent("agent-1"); reportsBeforeClaim {
+			f.reportFor(1, 100)
+		}
+		f.agent.Tick(f.now)
+		f.exchange()
+		f.reportFor(1, 100)
+		if granted := f.requestAll(2); granted != 100-heldCount || !f.agent.pops[nodetest.AlphaPop].tokens.adverts.isContinuous(f.now) {
+			t.Errorf("report before the claim: %t; %d tokens granted beside %d held, expected a total of 100", reportsBeforeClaim, granted, heldCount)
+		}
+	}
+}
+
+func TestStoppedAgentAdmitsNobodyAndTakesNoReport(t *testing.T) {
+	f := newHandoverFixture(t)
+	f.reportFor(20, 100)
+	f.stop()
+	f.now += clock.Second
+	err := f.agent.HandlePopReport(f.now, telemetry.PopReport{At: f.now})
+	if f.deliver(buildRequests(1, f.now, 0, 0, 10)) != nil || f.agent.AdmitAtGate(f.now, nodetest.AlphaPop, 1, false) || !errors.Is(err, telemetry.ErrAgentStopping) {
+		t.Errorf("the stopped agent admitted a viewer, or answered a report with %v", err)
+	}
+}
+
+func TestDepositIsInheritedOnlyOnce(t *testing.T) {
+	for name, disturb := range map[string]func(f *handoverFixture){
+		"same keeper":      func(*handoverFixture) {},
+		"restarted keeper": func(f *handoverFixture) { f.keeper, f.keeperOutbox = f.startAgent("agent-2") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newHandoverFixture(t)
+			f.reportFor(20, 100)
+			deposits := f.stop()
+			f.startSuccessor()
+			if granted := f.requestAll(1); granted != 100 {
+				t.Fatalf("the first successor granted %d tokens, expected 100", granted)
+			}
+			disturb(f)
+			for _, duplicate := range deposits {
+				f.keeper.Receive(f.now, "agent-1", duplicate)
+			}
+			f.startSuccessor()
+			f.reportFor(1, 100)
+			f.requireAdmissionBlock()
+		})
+	}
+}
+
+func TestMissedReportIsAGapForASuccessor(t *testing.T) {
+	f := newHandoverFixture(t)
+	f.reportFor(20, 100)
+	f.stop()
+	f.now += clock.Second
+	f.startSuccessor()
+	f.reportFor(1, 100)
+	f.requireAdmissionBlock()
+}
+
+func TestAgentStopsWithoutItsKeeper(t *testing.T) {
+	f := newHandoverFixture(t)
+	if f.agent.HandOver(f.now) || !f.agent.HandOver(f.now+depositTimeout) {
+		t.Error("expected the agent to wait for a receipt until depositTimeout")
+	}
+}
+
+func TestGreedyEdgesStayWithinEveryWindowAcrossHandovers(t *testing.T) {
+	requireGreedyEdgesWithinHeadroom(t, 0.4, func(random *rand.Rand) *fixture {
+		f := newHandoverFixture(t)
+		f.afterTick = func() {
+			if random.IntN(100) == 0 {
+				f.stop()
+				f.startSuccessor()
+			}
+		}
+		return f.fixture
+	})
+}
