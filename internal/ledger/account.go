@@ -32,7 +32,8 @@ func (a account) acknowledge(terms *escrow.Terms, from clock.Millis, grant *mess
 	a.acknowledgedAt = clock.Millis(grant.AcknowledgedAtMs)
 	// The times in a message are on the edge's clock.
 	switchAt := max(from, a.acknowledgedAt+escrow.Guard)
-	previousFloor := a.liability.FinalRate()
+	// Seats last indefinitely, so they fit the lowest rate. A higher one in a later budget window is not paid for in this one.
+	previousFloor, _ := a.liability.FindRange(switchAt+terms.Lifetime, escrow.Forever)
 	if grant.Incarnation != a.incarnation {
 		a.incarnation, a.granted = grant.Incarnation, escrow.NewConstant(terms.ComputePrepaidRate(a.edge))
 		a.inherited = a.inherited.Add(noSpend.SwitchAt(switchAt, a.liability))
