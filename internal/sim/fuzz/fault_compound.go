@@ -34,6 +34,7 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{"edge that players cannot reach", edgeRole, injectUnreachableEdge}, 0.08, 0},
 	{faultType{"no meter readings", agentRole, injectMeterOutage}, 0.08, 26 * clock.Second},
 	{faultType{lostTokenRequests, edgeRole, injectTokenRequestLoss}, 0.06, 10 * clock.Second},
+	{faultType{"overtaken batches", edgeRole, injectOvertakenBatches}, 0.1, 10 * clock.Second},
 }
 
 // lostTokenRequests is the fault type that comes with a surge of joiners, who use up the tokens.
@@ -94,11 +95,31 @@ func injectCrashAfterHandover(r *run, g generator, targets []*cluster.Process) (
 	return fmt.Sprintf("after %d ms", crashDelay), s.end
 }
 
+// lastValidNonceAge is the age of a nonce with which a batch still arrives in time.
+const lastValidNonceAge = lease.NonceLifetime - 2*cluster.Quantum
+
+// delayBatch delivers m, whose payload is batch, when its nonce has nonceAge.
+func (r *run) delayBatch(m *cluster.Message, batch *message.Batch, nonceAge clock.Millis) {
+	createdAt := clock.Millis(batch.Nonce.CreatedAtMs) - r.cluster.GetTopology().Windows.Origin - m.To.GetClockError()
+	m.DeliverAt = max(m.DeliverAt, min(createdAt+nonceAge, r.plan.HealedAt))
+}
+
+// injectOvertakenBatches delays every second batch for as long as it stays valid.
+func injectOvertakenBatches(r *run, _ generator, targets []*cluster.Process) (string, func()) {
+	isActive := true
+	r.cluster.AddInterceptor(func(m *cluster.Message) {
+		if batch, isBatch := m.Payload.(*message.Batch); isBatch && isActive && batch.Position.BatchNumber%2 == 1 && slices.Contains(targets, m.To) {
+			r.delayBatch(m, batch, lastValidNonceAge)
+		}
+	})
+	return "", func() { isActive = false }
+}
+
 // injectLateBatch deposes the next leader that sends a batch, and delivers the batch just before its nonce expires, or
 // later. No batch of the successor overtakes it.
 func injectLateBatch(r *run, g generator, _ []*cluster.Process) (string, func()) {
 	c, s := r.cluster, &faultSequence{cluster: r.cluster}
-	nonceAge := lease.NonceLifetime + selectOne(g, -2*cluster.Quantum, g.drawTime(clock.Second, 4*clock.Second))
+	nonceAge := selectOne(g, lastValidNonceAge, g.drawTime(2*clock.Second, 5*clock.Second))
 	depose := selectOne(g, (*cluster.Process).Kill, (*cluster.Process).Pause, (*cluster.Process).Terminate)
 	var deposed *cluster.Process
 	var deposedAt, deliverAt clock.Millis
@@ -112,8 +133,7 @@ func injectLateBatch(r *run, g generator, _ []*cluster.Process) (string, func())
 			s.addStep(0, 0, func() func() { return depose(deposed) })
 		}
 		if m.From == deposed && m.SentAt == deposedAt {
-			createdAt := clock.Millis(batch.Nonce.CreatedAtMs) - c.GetTopology().Windows.Origin - m.To.GetClockError()
-			m.DeliverAt = max(m.DeliverAt, min(createdAt+nonceAge, r.plan.HealedAt))
+			r.delayBatch(m, batch, nonceAge)
 			deliverAt = m.DeliverAt
 		} else if m.DeliverAt <= deliverAt {
 			m.DeliverAt = deliverAt + cluster.Quantum
