@@ -1,0 +1,97 @@
+//go:build extended
+
+package systemtest
+
+import (
+	"math"
+	"runtime"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/sim/parallel"
+)
+
+const herdIncidentAt = 25 * second
+
+// startShortHerd returns the largest region of the herd scenario, for the 35 s in which a leader's death can matter.
+func startShortHerd(t *testing.T, seed int) *system {
+	world := loadScenario(t, "herd", 200_000)
+	world.Seed, world.Topology.Regions, world.Duration = uint64(seed), 1, time.Minute
+	world.Warmup, world.Events[0].At = (herdIncidentAt - 2*second).Duration(), herdIncidentAt.Duration()
+	return startSystem(t, world, engine.Options{})
+}
+
+// scheduleLeaderKill spreads the kills of consecutive seeds evenly from 2 s before the PoP collapses to 3 s after it.
+func (s *system) scheduleLeaderKill(seed int) {
+	at := herdIncidentAt - 2*second + clock.Millis(seed*1950)%(5*second)
+	s.Cluster.ScheduleFault(at, 0, func() func() { return s.Cluster.FindLeader(config.RoleController, 0).Kill() })
+}
+
+func TestDeathOfALeaderAtPeakInterruptsDecisionsForAtMostThreeSeconds(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 5; seed++ {
+		s := startShortHerd(t, seed)
+		s.scheduleLeaderKill(seed)
+		getLongestGap := s.watchFreshBatches()
+		s.requirePromises()
+		if gap := getLongestGap(); gap > 3*second {
+			t.Errorf("seed %d: a shard had no fresh batch for %d ms", seed, gap)
+		}
+	}
+}
+
+// stallPair holds the stall ratios of one seed.
+type stallPair struct{ undisturbed, disturbed float64 }
+
+// estimateRatio returns the ratio of the pairs' means, and its standard error by the delta method.
+func estimateRatio(pairs []stallPair) (ratio, standardError float64) {
+	var undisturbed, disturbed, squareSum float64
+	for _, pair := range pairs {
+		undisturbed, disturbed = undisturbed+pair.undisturbed, disturbed+pair.disturbed
+	}
+	ratio = disturbed / undisturbed
+	for _, pair := range pairs {
+		squareSum += math.Pow(pair.disturbed-ratio*pair.undisturbed, 2)
+	}
+	return ratio, math.Sqrt(squareSum) / undisturbed
+}
+
+// Any difference between two runs changes their stalls by about 40%, at any audience size, so this test needs hundreds of
+// seeds and is not part of CI. It adds seeds until the limit is outside the confidence interval, and fails if it never is.
+func TestDeathOfALeaderAtPeakAddsUnderTenPercentToStallsOverManySeeds(t *testing.T) {
+	// With up to 10 looks, 2.3 standard errors keep the probability of each wrong verdict under 5%.
+	const maxRatio, seedsPerLook, maxSeedCount, errorMultiple = 1.1, 200, 2000, 2.3
+	var pairs []stallPair
+	for len(pairs) < maxSeedCount {
+		firstIndex := len(pairs)
+		pairs = append(pairs, make([]stallPair, seedsPerLook)...)
+		parallel.Run(runtime.GOMAXPROCS(0), seedsPerLook, func(offset int) {
+			seed := firstIndex + offset + 1
+			undisturbed, disturbed := startShortHerd(t, seed), startShortHerd(t, seed)
+			disturbed.scheduleLeaderKill(seed)
+			pairs[seed-1] = stallPair{undisturbed.measureStallRatio(), disturbed.measureStallRatio()}
+		})
+		ratio, standardError := estimateRatio(pairs)
+		t.Logf("%d seeds: the leader's death multiplies the stall ratio by %.3f, with a standard error of %.3f", len(pairs), ratio, standardError)
+		if ratio+errorMultiple*standardError < maxRatio {
+			return
+		}
+		if ratio-errorMultiple*standardError >= maxRatio {
+			break
+		}
+	}
+	t.Errorf("%d seeds do not show a factor under %g", len(pairs), maxRatio)
+}
+
+// measureStallRatio is requirePromises for a goroutine other than the test's.
+func (s *system) measureStallRatio() float64 {
+	result, err := s.oracle.Finish()
+	if err != nil || result.Violations.Sum() > 0 {
+		s.t.Errorf("seed %d: error %v, report %+v", s.Scenario.Seed, err, result)
+		return math.NaN()
+	}
+	return result.StallRatio
+}
