@@ -331,6 +331,7 @@ components:
       properties:
         pop: {type: string}
         at_ms: {type: integer, description: "Unix time, within 250 ms of the pop-agent's clock."}
+        previous_at_ms: {type: integer, minimum: 0, description: "The at_ms of the PoP's previous report, delivered or not. With it, admission resumes at once after the PoP was down."}
         capacity_kbps: {type: integer, minimum: 0}
         load_kbps: {type: integer, minimum: 0, description: The mean over the last second.}
         headroom: {type: integer, minimum: 0, description: New viewers accepted in each 10 s window that starts 4 to 5 s after at_ms.}

@@ -59,6 +59,7 @@ type Origin struct {
 	logOffset       int64
 	cumulativeBytes int64
 	loadKbps        int64
+	reportedAt      clock.Millis
 }
 
 func (o *Origin) getLogPath() string { return filepath.Join(o.server.directory, "steer.jsonl") }
@@ -134,8 +135,9 @@ func (o *Origin) meter(now time.Time) (report *telemetry.PopReport, lines []byte
 	if o.condition != Stopped {
 		report = &telemetry.PopReport{
 			At: clock.FromTime(now), MeteredAt: clock.FromTime(now), CapacityKbps: originCapacityKbps, LoadKbps: o.loadKbps,
-			Headroom: o.headroom, CumulativeBytes: o.cumulativeBytes,
+			Headroom: o.headroom, CumulativeBytes: o.cumulativeBytes, PreviousAt: o.reportedAt,
 		}
+		o.reportedAt = report.At
 	}
 	return report, lines, err
 }

@@ -155,7 +155,8 @@ func TestPopReportsAreValidatedOneByOne(t *testing.T) {
 		{"pop": "a", "at_ms": 7, "capacity_kbps": 9, "load_kbps": 1, "headroom": -1},
 		{"pop": "b", "at_ms": 8, "capacity_kbps": 9, "load_kbps": 1, "headroom": 2},
 		{"pop": "a", "at_ms": 8, "capacity_kbps": 9, "load_kbps": 1, "headroom": 2, "cumulative_bytes": 0, "metered_at_ms": 9},
-		{"pop": "a", "at_ms": 9, "capacity_kbps": 9, "load_kbps": 1, "headroom": 2, "cumulative_bytes": 0, "meter_epoch": 3}]}`)))
+		{"pop": "a", "at_ms": 8, "previous_at_ms": 8, "capacity_kbps": 9, "load_kbps": 1, "headroom": 2},
+		{"pop": "a", "at_ms": 9, "previous_at_ms": 5, "capacity_kbps": 9, "load_kbps": 1, "headroom": 2, "cumulative_bytes": 0, "meter_epoch": 3}]}`)))
 	var decoded popResponse
 	if err := json.Unmarshal(response.Body.Bytes(), &decoded); err != nil {
 		t.Fatal(err)
@@ -164,8 +165,8 @@ func TestPopReportsAreValidatedOneByOne(t *testing.T) {
 	for _, rejected := range decoded.Rejected {
 		rejectedIndexes = append(rejectedIndexes, rejected.Index)
 	}
-	expected := []telemetry.PopReport{{At: 5, CapacityKbps: 9}, {At: 9, CapacityKbps: 9, LoadKbps: 1, Headroom: 2, MeterEpoch: 3, MeteredAt: 9}}
-	if !slices.Equal(accepted, expected) || !slices.Equal(rejectedIndexes, []int{1, 2, 3, 4}) {
+	expected := []telemetry.PopReport{{At: 5, CapacityKbps: 9}, {At: 9, PreviousAt: 5, CapacityKbps: 9, LoadKbps: 1, Headroom: 2, MeterEpoch: 3, MeteredAt: 9}}
+	if !slices.Equal(accepted, expected) || !slices.Equal(rejectedIndexes, []int{1, 2, 3, 4, 5}) {
 		t.Errorf("accepted %+v and rejected %+v", accepted, decoded.Rejected)
 	}
 }

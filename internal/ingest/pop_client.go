@@ -53,7 +53,7 @@ func (r *PopReporter) Enqueue(reports ...NamedPopReport) {
 		r.backlog.RecordQueued(report.At)
 		encoded[index] = popReport{
 			Pop: named.Name, AtMs: report.At, CapacityKbps: &report.CapacityKbps, LoadKbps: &report.LoadKbps, Headroom: &report.Headroom,
-			UseStandby: report.UseStandby,
+			PreviousAtMs: report.PreviousAt, UseStandby: report.UseStandby,
 		}
 		if report.MeteredAt != 0 {
 			encoded[index].CumulativeBytes = &report.CumulativeBytes

@@ -23,6 +23,7 @@ const (
 type popReport struct {
 	Pop             string       `json:"pop"`
 	AtMs            clock.Millis `json:"at_ms"`
+	PreviousAtMs    clock.Millis `json:"previous_at_ms,omitempty"`
 	CapacityKbps    *int64       `json:"capacity_kbps"`
 	LoadKbps        *int64       `json:"load_kbps"`
 	Headroom        *int64       `json:"headroom"`
@@ -87,15 +88,20 @@ func (r *popReport) convert() (telemetry.PopReport, error) {
 	if r.AtMs <= 0 || r.CapacityKbps == nil || r.LoadKbps == nil || r.Headroom == nil {
 		return telemetry.PopReport{}, errors.New("at_ms, capacity_kbps, load_kbps and headroom are required")
 	}
-	report := telemetry.PopReport{At: r.AtMs, CapacityKbps: *r.CapacityKbps, LoadKbps: *r.LoadKbps, Headroom: *r.Headroom, UseStandby: r.UseStandby}
+	report := telemetry.PopReport{
+		At: r.AtMs, PreviousAt: r.PreviousAtMs, CapacityKbps: *r.CapacityKbps, LoadKbps: *r.LoadKbps, Headroom: *r.Headroom, UseStandby: r.UseStandby,
+	}
 	if r.CumulativeBytes != nil {
 		report.CumulativeBytes, report.MeterEpoch, report.MeteredAt = *r.CumulativeBytes, r.MeterEpoch, r.MeteredAtMs
 		if report.MeteredAt == 0 {
 			report.MeteredAt = report.At
 		}
 	}
-	if min(report.CapacityKbps, report.LoadKbps, report.Headroom, report.CumulativeBytes, int64(report.MeteredAt)) < 0 {
+	if min(report.CapacityKbps, report.LoadKbps, report.Headroom, report.CumulativeBytes, int64(report.MeteredAt), int64(report.PreviousAt)) < 0 {
 		return telemetry.PopReport{}, errors.New("no number may be negative")
+	}
+	if report.PreviousAt >= report.At {
+		return telemetry.PopReport{}, fmt.Errorf("previous_at_ms %d is not before at_ms %d", report.PreviousAt, report.At)
 	}
 	if report.MeteredAt > report.At {
 		return telemetry.PopReport{}, fmt.Errorf("metered_at_ms %d is after at_ms %d", report.MeteredAt, report.At)

@@ -136,6 +136,38 @@ func TestUnbrokenBacklogThatAReplacementCouldHaveUsedIsAGap(t *testing.T) {
 	f.requireAdmissionBlock()
 }
 
+// resumeAfterPause advances time by a minute, and delivers a report that follows the one at previousAt.
+func (f *fixture) resumeAfterPause(previousAt clock.Millis) {
+	f.t.Helper()
+	f.now += clock.Minute
+	if err := f.agent.HandlePopReport(f.now, telemetry.PopReport{Pop: nodetest.AlphaPop, At: f.now, PreviousAt: previousAt, Headroom: 100}); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func TestLastHeadroomStandsWhileAPopMakesNoReports(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(30, 40)
+	f.resumeAfterPause(f.now)
+	if granted := f.requestAll(1); granted != 40 {
+		t.Errorf("%d tokens granted after the pause, expected the 40 of the last report before it", granted)
+	}
+}
+
+func TestPauseAfterALostReportIsAGap(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(30, 100)
+	f.resumeAfterPause(f.now + clock.Second)
+	f.requireAdmissionBlock()
+}
+
+func TestPauseDoesNotEndTheBlockAfterAStart(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(2, 100)
+	f.resumeAfterPause(f.now)
+	f.requireAdmissionBlock()
+}
+
 func TestHazard18ZeroAdvertCoversItsWholeWindow(t *testing.T) {
 	f := newFixture(t)
 	f.reportFor(20, 100)

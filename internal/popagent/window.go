@@ -48,7 +48,7 @@ func (a *adverts) record(now clock.Millis, report telemetry.PopReport) {
 		lastStart:  report.At + advertNotice + advertPeriod + min(max(now-report.At, 0), maxReportLag),
 		headroom:   report.Headroom,
 	}
-	if report.At-a.lastReportAt > advertPeriod+advertJitter || now-report.At > maxBacklogAge {
+	if report.At-a.lastReportAt > advertPeriod+advertJitter && !a.endsPause(report) || now-report.At > maxBacklogAge {
 		// Another agent may have had any report up to now, even one that the client sends again because it got no
 		// answer. Their headroom counts as granted.
 		span.firstStart, span.headroom = 0, 0
@@ -59,6 +59,13 @@ func (a *adverts) record(now clock.Millis, report telemetry.PopReport) {
 	}
 	a.spans = slices.DeleteFunc(a.spans, func(s advertSpan) bool { return s.lastStart < now-2*admissionWindow })
 	a.spans, a.lastReportAt = append(a.spans, span), report.At
+}
+
+// endsPause reports whether the PoP made no report between the last one and report, so that the last headroom stood.
+// An agent that was blocked before the pause may not be the only one that gets both reports.
+func (a *adverts) endsPause(report telemetry.PopReport) bool {
+	return len(a.spans) > 0 && report.PreviousAt == a.lastReportAt &&
+		!slices.ContainsFunc(a.spans, func(s advertSpan) bool { return s.firstStart == 0 })
 }
 
 // getHorizon returns the latest window start whose headroom is known.

@@ -14,7 +14,9 @@ var ErrAgentStopping = errors.New("the pop-agent is stopping; send the reports a
 type PopReport struct {
 	Pop topology.PopID
 	// At is the time of the report on the PoP's clock.
-	At           clock.Millis
+	At clock.Millis
+	// PreviousAt is the At of the PoP's previous report, or 0 if unknown. It tells a pause from lost reports.
+	PreviousAt   clock.Millis
 	CapacityKbps int64
 	// LoadKbps is the mean over the last second.
 	LoadKbps int64

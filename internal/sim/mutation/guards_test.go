@@ -28,7 +28,8 @@ var guardRemovals = []mutation{
 	})},
 	{name: "freshness", edits: append(listEdits("age is taken from arrival", "edge follows a lease past its freshness"), acceptAnyAge)},
 	{name: "headroom", edits: []edit{{"edge/tokens.go", "tokens.usedCount < tokens.usedLimit && t.now <= tokens.validUntil", "t.now <= tokens.validUntil"}}},
-	{name: "durability", edits: listEdits("batch is published before its commit")},
+	// An edge is then ahead of the log, which must not count as a rollback.
+	{name: "durability", edits: slices.Concat(listEdits("batch is published before its commit"), findRemovedGuard("rollback goes unnoticed").edits)},
 }
 
 // listEdits returns the edits of the planted bugs with the given names.

@@ -22,6 +22,8 @@ type Pop struct {
 	// secondBytes is the open second's, lastSecondBytes the last closed second's, and meteredBytes their sum so far.
 	secondBytes, lastSecondBytes, meteredBytes int64
 	billed                                     money.Micros
+	// reportedAt is the Unix time of the last report.
+	reportedAt clock.Millis
 }
 
 // NewPop returns the PoP id of world, which appends its records to sink.
@@ -73,8 +75,10 @@ func (p *Pop) BuildReport(at clock.Millis) (telemetry.PopReport, bool) {
 	spareKbps := min(t.RampLimit*state.ReportedKbps, max(0, targetUtilization*state.ReportedKbps-float64(loadKbps)))
 	headroom, unixTime := int64(spareKbps/meanKbps), p.world.Topology.Windows.Origin+at
 	p.sink.Append(history.Record{Type: history.TypeAdvert, Pop: p.world.Pops[p.id].Name, TimeMs: int64(at), Headroom: headroom})
+	previousAt := p.reportedAt
+	p.reportedAt = unixTime
 	return telemetry.PopReport{
-		Pop: p.id, At: unixTime, CapacityKbps: int64(state.ReportedKbps), LoadKbps: loadKbps, Headroom: headroom,
+		Pop: p.id, At: unixTime, PreviousAt: previousAt, CapacityKbps: int64(state.ReportedKbps), LoadKbps: loadKbps, Headroom: headroom,
 		CumulativeBytes: p.meteredBytes, MeterEpoch: 1, MeteredAt: unixTime,
 	}, true
 }
