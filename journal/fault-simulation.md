@@ -81,6 +81,7 @@ One more was found by reading, while fixing the ledger's clock: a shard renewed 
 The fix for 75201 leaves a gap: a fast clock's echo that is already in the past when an edge first sees it, in a report
 that then also was delayed. Ignoring every echo of another edge would close it, but costs one report interval of telemetry
 after each restart and failover, out of the 5 s that recovery may take. That option was not measured.
+[report-dating.md](report-dating.md) has the mechanism that later closed the gap.
 
 ## Mistakes in the checks
 
