@@ -12,8 +12,13 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// heartbeatInterval is the period of nonces.
-const heartbeatInterval clock.Millis = 200
+const (
+	// heartbeatInterval is the period of nonces.
+	heartbeatInterval clock.Millis = 200
+	// followerHeartbeatStride is the number of nonces of which a follower gets one while its shards' batches are on
+	// time. Its newest is then still valid for the first batch after a planned transfer.
+	followerHeartbeatStride = 3
+)
 
 // Observer records what an edge applies.
 type Observer interface {
@@ -37,10 +42,12 @@ type leaseTable struct {
 	topology *topology.Topology
 	// regions is indexed by RegionID, and is nil for regions that the edge does not serve.
 	regions []*regionLeases
-	// batches and their senders, leaders, are indexed by ShardID.
+	// batches, their senders, leaders, and the times at which their successors are due are indexed by ShardID.
 	leaders                    []topology.NodeID
 	batches                    []*message.Batch
+	dueTimes                   []clock.Millis
 	controllers                []heartbeatTarget
+	heartbeatCount             int
 	appliedAt, heartbeatSentAt clock.Millis
 }
 
@@ -72,7 +79,7 @@ func newLeaseTable(env node.Environment, observer Observer) *leaseTable {
 func (l *leaseTable) reconfigure(t *topology.Topology) {
 	l.topology, l.regions = t, make([]*regionLeases, len(t.Regions))
 	l.batches = sliceutil.Extend(l.batches, len(t.Shards))
-	l.leaders = sliceutil.Extend(l.leaders, len(l.batches))
+	l.leaders, l.dueTimes = sliceutil.Extend(l.leaders, len(l.batches)), sliceutil.Extend(l.dueTimes, len(l.batches))
 	for _, id := range listRegions(t, l.env.Self) {
 		region := &regionLeases{cohorts: make([]cohortLease, t.CohortsPerRegion()), isCandidate: make([]bool, len(t.Pops))}
 		l.regions[id] = region
@@ -148,9 +155,15 @@ func (l *leaseTable) sendHeartbeats(now clock.Millis) {
 	if now-l.heartbeatSentAt < heartbeatInterval {
 		return
 	}
-	l.heartbeatSentAt = now
+	l.heartbeatSentAt, l.heartbeatCount = now, l.heartbeatCount+1
 	nonce := &message.Nonce{Incarnation: l.env.Incarnation, CreatedAtMs: int64(now)}
 	for _, target := range l.controllers {
+		mayLead := func(shard topology.ShardID) bool {
+			return l.leaders[shard] == target.controller || now >= l.dueTimes[shard]+heartbeatInterval
+		}
+		if l.heartbeatCount%followerHeartbeatStride != 0 && !slices.ContainsFunc(target.shards, mayLead) {
+			continue
+		}
 		heartbeat := &message.EdgeHeartbeat{Nonce: nonce, Positions: make([]*message.ShardPosition, 0, len(target.shards))}
 		for _, shard := range target.shards {
 			if batch := l.batches[shard]; batch != nil {
@@ -180,6 +193,7 @@ func (l *leaseTable) apply(now clock.Millis, batch *message.Batch) bool {
 	}
 	l.install(batch)
 	l.batches[position.Shard], l.appliedAt = batch, now
+	l.dueTimes[position.Shard] = now + clock.FromDuration(l.topology.Deployment.Policy.Period)
 	if l.observer != nil {
 		l.observer.RecordBatch(AppliedBatch{Now: now, Batch: batch, Changed: changed, Replaced: replaced})
 	}
