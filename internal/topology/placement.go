@@ -32,7 +32,8 @@ func (t *Topology) placeShards() {
 			leaderLoads = append(leaderLoads, ComputeLeaderLoad(len(shard.Cohorts), len(shard.Cohorts), len(region.Edges)))
 		}
 	}
-	replicas := t.newPlacer(config.RoleController).selectNodes(slices.Repeat([]int64{1}, len(t.Shards)), t.Deployment.ReplicaCount)
+	replicas := t.newPlacer(config.RoleController).selectNodes(slices.Repeat([]int64{1}, len(t.Shards)),
+		func(id int) int { return id }, t.Deployment.ReplicaCount)
 	for id, nodes := range orderPrimaryFirst(leaderLoads, replicas) {
 		t.Shards[id].Replicas = nodes
 		for _, replica := range nodes {
@@ -42,12 +43,19 @@ func (t *Topology) placeShards() {
 }
 
 // placeAggregators balances by audience, because the primary and the standby both get every event of their shard.
+// A region's shards are dealt in turn to as few pairs as its audience needs, so that an edge sends to few aggregators.
 func (t *Topology) placeAggregators() {
-	viewerCounts, viewerCountByRegion := make([]int64, len(t.Shards)), t.listExpectedViewers()
-	for id, shard := range t.Shards {
-		viewerCounts[id] = max(1, viewerCountByRegion[shard.Region]/int64(len(t.Regions[shard.Region].Shards)))
+	placer, viewerCountByRegion := t.newPlacer(config.RoleAggregator), t.listExpectedViewers()
+	_, totalCount := orderByWeight(viewerCountByRegion)
+	limit := computeLimit(aggregatorsPerShard*totalCount, len(placer.candidates))
+	viewerCounts, keys := make([]int64, len(t.Shards)), make([]int, len(t.Shards))
+	for region, viewerCount := range viewerCountByRegion {
+		shards, pairCount := t.Regions[region].Shards, int(viewerCount/max(1, limit))+1
+		for offset, id := range shards {
+			viewerCounts[id], keys[id] = max(1, viewerCount/int64(len(shards))), region+offset%pairCount*len(t.Regions)
+		}
 	}
-	selected := t.newPlacer(config.RoleAggregator).selectNodes(viewerCounts, aggregatorsPerShard)
+	selected := placer.selectNodes(viewerCounts, func(id int) int { return keys[id] }, aggregatorsPerShard)
 	for id, nodes := range orderPrimaryFirst(viewerCounts, selected) {
 		t.Shards[id].Aggregators = nodes
 	}

@@ -149,3 +149,15 @@ func TestLeadersAreBalancedByTheirWork(t *testing.T) {
 		t.Errorf("a controller has %.2f times the mean load", ratio)
 	}
 }
+
+func TestShardsOfASmallRegionShareTheirAggregators(t *testing.T) {
+	deployment := layout{12, 60, 3}.build("")
+	deployment.Regions[0].ShardCount, deployment.ISPs = 4, make([]string, 4)
+	indexed, aggregators := topology.New(deployment), map[topology.NodeID]bool{}
+	for _, id := range indexed.Regions[0].Shards {
+		aggregators[indexed.Shards[id].Aggregators[0]], aggregators[indexed.Shards[id].Aggregators[1]] = true, true
+	}
+	if len(aggregators) != 2 {
+		t.Errorf("the region's shards have the aggregators %v, expected two in all", aggregators)
+	}
+}

@@ -30,11 +30,11 @@ func (t *Topology) newPlacer(role config.Role) *placer {
 	return p
 }
 
-// rankNodes returns the candidates in partition's order of preference.
-func (p *placer) rankNodes(partition int) []*Node {
+// rankNodes returns the candidates in the order of preference of key.
+func (p *placer) rankNodes(key int) []*Node {
 	ranks := make(map[*Node]uint64, len(p.candidates))
 	for _, candidate := range p.candidates {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", candidate.Name, partition))
+		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", candidate.Name, key))
 		ranks[candidate] = binary.BigEndian.Uint64(digest[:])
 	}
 	return slices.SortedFunc(slices.Values(p.candidates), func(a, b *Node) int { return cmp.Compare(ranks[a], ranks[b]) })
@@ -56,7 +56,8 @@ func computeLimit(total int64, nodeCount int) int64 {
 }
 
 // selectNodes returns up to count nodes for each partition, spread over the sites as evenly as their sizes allow.
-func (p *placer) selectNodes(weights []int64, count int) [][]*Node {
+// Partitions for which getKey is equal prefer the same nodes.
+func (p *placer) selectNodes(weights []int64, getKey func(partition int) int, count int) [][]*Node {
 	partitions, total := orderByWeight(weights)
 	count = min(count, len(p.candidates))
 	// Each site holds at least leastPerSite copies of every partition, so the nodes of a small one carry more.
@@ -66,7 +67,7 @@ func (p *placer) selectNodes(weights []int64, count int) [][]*Node {
 	}
 	selected, loads := make([][]*Node, len(weights)), map[*Node]int64{}
 	for _, partition := range partitions {
-		remaining, countBySite := p.rankNodes(partition), map[string]int{}
+		remaining, countBySite := p.rankNodes(getKey(partition)), map[string]int{}
 		computeExcess := func(n *Node) int64 { return max(0, loads[n]+weights[partition]-limitBySite[n.Site]) }
 		for range count {
 			best := slices.MinFunc(remaining, func(a, b *Node) int {
