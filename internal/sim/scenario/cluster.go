@@ -15,6 +15,7 @@ const (
 	viewersPerEdge       = 500_000
 	viewersPerAggregator = 2_000_000
 	popsPerAgent         = 50
+	minAgentsPerRegion   = 3
 	// replicasPerController is the number of shard replicas that one controller hosts by default.
 	replicasPerController = 60
 	// prepaidSeatShare is the share of an edge's peak sessions that it may admit before it hears from the ledger.
@@ -75,7 +76,7 @@ func (s *Scenario) buildNodes(cluster Cluster) []config.Node {
 		case config.RoleEdge:
 			s.assignRegions(nodes, siteCount, isLarge)
 		case config.RolePopAgent:
-			s.assignPops(nodes, siteCount)
+			s.assignPops(nodes, siteCount, s.listFirstAgents(len(nodes), all, isLarge))
 		}
 		if isLarge {
 			shuffleWithinSites(nodes, siteCount)
@@ -98,13 +99,13 @@ func shuffleWithinSites(nodes []config.Node, siteCount int) {
 
 // assignRegions gives each region enough edges that none carries over 2/3 of the mean load for that region, and at
 // least two. It prefers a site that the region does not use yet, then the lowest load. With usesAllSites, a region has
-// equally many edges in each site.
+// equally many edges in each site, and each may carry the whole mean load, which keeps a large region's edges few.
 func (s *Scenario) assignRegions(edges []config.Node, siteCount int, usesAllSites bool) {
 	loads := make([]float64, len(edges))
 	for region, weight := range s.Topology.ComputeRegionWeights() {
 		edgeCount := max(2, int(math.Ceil(1.5*weight*float64(len(edges)))))
 		if usesAllSites {
-			edgeCount = siteCount * numeric.DivideRoundingUp(edgeCount, siteCount)
+			edgeCount = siteCount * int(math.Ceil(weight*float64(len(edges))/float64(siteCount)))
 		}
 		edgeCount = min(edgeCount, len(edges))
 		candidates, usedSites := make([]int, len(edges)), map[string]int{}
@@ -128,14 +129,35 @@ func (s *Scenario) assignRegions(edges []config.Node, siteCount int, usesAllSite
 	}
 }
 
+// listFirstAgents returns the index of each region's first pop-agent. An agent's load follows the edges that ask it for
+// tokens, so where many regions share many agents, a region with more edges has its agents more to itself.
+func (s *Scenario) listFirstAgents(agentCount int, nodes []config.Node, isLarge bool) []int {
+	edgeCounts, totalCount := map[string]int{}, 0
+	for _, node := range nodes {
+		for _, region := range node.Regions {
+			edgeCounts[region], totalCount = edgeCounts[region]+1, totalCount+1
+		}
+	}
+	firstAgents, earlierCount := make([]int, s.Topology.Regions), 0
+	for region := 1; region < len(firstAgents); region++ {
+		firstAgents[region] = region * agentCount / len(firstAgents)
+		if earlierCount += edgeCounts[FormatRegion(region-1)]; isLarge && agentCount <= len(firstAgents) {
+			// A longer step would leave an agent without PoPs.
+			maxStep := min(minAgentsPerRegion, s.Topology.CountPopsPerRegion())
+			firstAgents[region] = min(earlierCount*agentCount/totalCount, firstAgents[region-1]+maxStep)
+		}
+	}
+	return firstAgents
+}
+
 // assignPops spreads each region's PoPs over a few consecutive agents, so that no agent holds a whole region and
 // each has few regions. A PoP's standby is the next of its region's agents that is in another site.
-func (s *Scenario) assignPops(agents []config.Node, siteCount int) {
+func (s *Scenario) assignPops(agents []config.Node, siteCount int, firstAgents []int) {
 	regionCount, popsPerRegion := s.Topology.Regions, s.Topology.CountPopsPerRegion()
-	agentsPerRegion := max(3, numeric.DivideRoundingUp(len(agents), regionCount))
+	agentsPerRegion := max(minAgentsPerRegion, numeric.DivideRoundingUp(len(agents), regionCount))
 	for index, pop := range s.ListPops() {
 		findAgent := func(position int) *config.Node {
-			return &agents[(pop.Region*len(agents)/regionCount+position%agentsPerRegion)%len(agents)]
+			return &agents[(firstAgents[pop.Region]+position%agentsPerRegion)%len(agents)]
 		}
 		agent := findAgent(index % popsPerRegion)
 		agent.Pops = append(agent.Pops, pop.Name)
