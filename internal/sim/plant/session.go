@@ -66,9 +66,21 @@ func (b *Batch) Fail() { b.state.Store(batchFailed) }
 func (p *partition) newSession(cohort uint16) session {
 	deviceCount := len(p.world.Scenario.Topology.DeviceClasses)
 	return session{
-		id: max(1, p.audienceRandom.Uint64()), previousPath: noPath, edge: uint16(p.reportRandom.IntN(len(p.outgoing))),
+		id: max(1, p.audienceRandom.Uint64()), previousPath: noPath, edge: p.selectFirstEdge(),
 		cohort: topology.NewCohortID(p.region.ID, int(cohort)/deviceCount, int(cohort)%deviceCount),
 	}
+}
+
+// selectFirstEdge returns the edge of a new session. All edges are equally likely over the region, but a partition, like
+// a relay, uses only about relayEdgeCount consecutive ones: its batches would otherwise shrink as the region grows.
+func (p *partition) selectFirstEdge() uint16 {
+	const relayEdgeCount = 8
+	edgeCount := len(p.outgoing)
+	if edgeCount <= relayEdgeCount {
+		return uint16(p.reportRandom.IntN(edgeCount))
+	}
+	first := (p.rank*edgeCount + p.reportRandom.IntN(edgeCount)) / p.partitionCount
+	return uint16((first + p.reportRandom.IntN(relayEdgeCount)) % edgeCount)
 }
 
 func (p *partition) scheduleReport(index, step int32) {
