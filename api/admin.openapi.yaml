@@ -1111,6 +1111,13 @@ components:
     Shard:
       additionalProperties: false
       properties:
+        aggregators:
+          description: The primary and the standby. Empty if the shard has no leader.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         batch_number:
           format: int64
           minimum: 0
@@ -1125,6 +1132,10 @@ components:
         epoch:
           format: int64
           minimum: 0
+          type: integer
+        events_per_second:
+          description: The load on each of the aggregators.
+          format: int64
           type: integer
         halt_reason:
           type: string
@@ -1155,6 +1166,8 @@ components:
         - batch_number
         - replicas
         - current_replicas
+        - aggregators
+        - events_per_second
         - is_budget_confirmed
       type: object
     SpendRow:

@@ -30,19 +30,18 @@ func (l *leader) planSubscription(now clock.Millis) *message.Subscription {
 	isCandidate := func(name string) bool {
 		return telemetry.IsAggregator(t, name) && !slices.Contains(next.Aggregators, name)
 	}
-	hasVacancy := len(aggregators) < len(t.Shards[l.shard].Aggregators)
-	switch outgoingIndex := slices.Index(next.Aggregators, committed.GetOutgoing()); {
+	switch expectedCount := len(t.Shards[l.shard].Aggregators); {
 	case isCandidate(committed.GetIncoming()):
 		// A start in the future comes from a predecessor whose clock was wrong.
 		age := now - clock.Millis(committed.MovedAtMs)
 		if age >= -clock.MaxSkew && age < switchDelay+telemetry.GetWindowLength(&t.Deployment.Player) {
 			next.Incoming, next.Outgoing = committed.Incoming, committed.Outgoing
-		} else if hasVacancy {
-			next.Aggregators = append(next.Aggregators, committed.Incoming)
-		} else if outgoingIndex >= 0 {
-			next.Aggregators[outgoingIndex] = committed.Incoming
+			break
 		}
-	case hasVacancy:
+		if next.Aggregators = slices.Insert(next.Aggregators, 0, committed.Incoming); len(next.Aggregators) > expectedCount {
+			next.Aggregators = slices.DeleteFunc(next.Aggregators, func(name string) bool { return name == committed.Outgoing })[:expectedCount]
+		}
+	case len(aggregators) < expectedCount:
 		next.Incoming, next.MovedAtMs = string(l.selectStandby(aggregators[0])), int64(now)
 	case l.move != nil && l.move.BaseMs == next.MovedAtMs && isCandidate(l.move.Incoming) && slices.Contains(next.Aggregators, l.move.Outgoing):
 		next.Incoming, next.Outgoing, next.MovedAtMs = l.move.Incoming, l.move.Outgoing, int64(now)

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/ingest"
 	"kiwara.example/steer/internal/launcher"
@@ -22,6 +23,7 @@ import (
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/sim/scenario"
+	"kiwara.example/steer/internal/status"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -200,6 +202,16 @@ func replaceNodes(o operation) {
 	launchertest.WaitUntil(o, "the added edge has the newest settings and players", func() bool {
 		report := o.Cluster.GetProcess(edge).GetReport()
 		return report != nil && report.Status.SettingsVersion == 4 && report.Status.ReportCount > 0
+	})
+	client, err := admin.NewClient(&grown, o.Local.Run.GetSecretsDirectory(), pki.ReadOnly)
+	require.NoError(o, err)
+	launchertest.WaitUntil(o, "every shard has current replicas and two aggregators without the removed nodes", func() bool {
+		current, err := client.GetStatus(o.Context())
+		return err == nil && !slices.ContainsFunc(current.Shards, func(shard status.Shard) bool {
+			slices.Sort(shard.Aggregators)
+			return !slices.Equal(shard.Aggregators, []string{"aggregator-2", "aggregator-9"}) ||
+				len(shard.CurrentReplicas) != grown.ReplicaCount || !slices.Contains(shard.CurrentReplicas, "controller-9")
+		})
 	})
 }
 

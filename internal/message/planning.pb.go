@@ -611,7 +611,7 @@ type Subscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// aggregators are the primary and the hot standby.
 	Aggregators []string `protobuf:"bytes,1,rep,name=aggregators,proto3" json:"aggregators,omitempty"`
-	// incoming, if set, also gets the events. Once its window is full it replaces outgoing, or fills a vacancy.
+	// incoming, if set, also gets the events. Once its window is full it becomes the primary, and outgoing leaves.
 	Incoming string `protobuf:"bytes,2,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	Outgoing string `protobuf:"bytes,3,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	// moved_at_ms is the start of the latest move, or 0.

@@ -191,6 +191,8 @@ type Shard struct {
 	BatchNumber       uint64    `json:"batch_number"`
 	Replicas          []string  `json:"replicas"`
 	CurrentReplicas   []string  `json:"current_replicas" doc:"The replicas that are live and within a few batches of the newest."`
+	Aggregators       []string  `json:"aggregators" doc:"The primary and the standby. Empty if the shard has no leader."`
+	EventsPerSecond   int64     `json:"events_per_second" doc:"The load on each of the aggregators."`
 	TelemetryNewestAt time.Time `json:"telemetry_newest_at,omitzero"`
 	IsBudgetConfirmed bool      `json:"is_budget_confirmed"`
 	HaltReason        string    `json:"halt_reason,omitempty"`

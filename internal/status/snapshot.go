@@ -295,6 +295,7 @@ func (s *Snapshot) buildShards() []Shard {
 		if replica.Leading && replica.Epoch >= shard.Epoch {
 			shard.Leader, shard.Epoch = controller, replica.Epoch
 			shard.TelemetryNewestAt, shard.IsBudgetConfirmed = toTime(replica.TelemetryNewestMs), replica.BudgetConfirmed
+			shard.Aggregators, shard.EventsPerSecond = replica.Subscription.GetAggregators(), int64(replica.EventsPerSecond)
 			shard.impairments = replica.Impairments
 		}
 	})

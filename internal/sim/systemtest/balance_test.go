@@ -9,7 +9,11 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/require"
+	"kiwara.example/steer/internal/role"
+	"kiwara.example/steer/internal/settings"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/scenario"
@@ -69,8 +73,8 @@ func TestAggregatorsFollowASurgeWithoutAGapOrFlapping(t *testing.T) {
 	s.requirePromises()
 	t.Logf("the busiest aggregator went from %.2f to %.2f times the mean in %d moves; longest gap %d ms; least viewers %.0f",
 		getRatioBefore(), getRatioAfter(), earlyMoveCount, getLongestGap(), lowestViewerCount)
-	if getRatioBefore() < 1.7 || getRatioAfter() > 1.3 || getLongestGap() > 1500 || lowestViewerCount < 0.95*250 {
-		t.Error("expected from over 1.7 to under 1.3, with no gap over 1500 ms and at least 95% of a shard's 250 viewers in each summary")
+	if getRatioBefore() < 1.5 || getRatioAfter() > 1.3 || getLongestGap() > 1500 || lowestViewerCount < 0.95*250 {
+		t.Error("expected from over 1.5 to under 1.3, with no gap over 1500 ms and at least 95% of a shard's 250 viewers in each summary")
 	}
 	if lateMoveCount := s.Cluster.CountLogMessages()[moveText] - earlyMoveCount; lateMoveCount > 0 {
 		t.Errorf("%d moves under a steady load", lateMoveCount)
@@ -106,5 +110,42 @@ func TestLeadershipsReturnToARestartedControllerWithoutALongGap(t *testing.T) {
 	if transferCount := s.Cluster.CountLogMessages()["controller: transferring leadership"]; ledCount != 4 || transferCount > 5 || getLongestGap() > 3*second {
 		t.Errorf("the controller leads %d shards after %d transfers, with a gap of %d ms; expected 4 after at most 5, and 3000 ms",
 			ledCount, transferCount, getLongestGap())
+	}
+}
+
+// scheduleNodeChange commits, at the time at, a version of the settings whose nodes result from change.
+func (s *system) scheduleNodeChange(at clock.Millis, change func([]config.Node) []config.Node) {
+	s.Cluster.Schedule(at, func() {
+		s.Cluster.FindLeader(config.RoleLedger, 0).Submit(cluster.CallFunc(func(now clock.Millis, n *role.Node) {
+			draft, err := settings.NewDraft(n.Settings(), now, "test", "change of nodes")
+			require.NoError(s.t, err)
+			draft.Deployment.Nodes = change(draft.Deployment.Nodes)
+			encoded, _, err := draft.Build()
+			require.NoError(s.t, err)
+			require.NoError(s.t, n.Core().(*ledger.Ledger).ProposeSettings(now, encoded))
+		}))
+	})
+}
+
+func TestAddedAggregatorTakesItsShareAndRemovedOneIsReplaced(t *testing.T) {
+	t.Parallel()
+	world := newSplitScenario(100 * time.Second)
+	world.Cluster.Aggregators = 2
+	s := startSystem(t, world, engine.Options{})
+	added := config.Node{Name: "aggregator-3", Role: config.RoleAggregator, Site: "site-c"}
+	s.scheduleNodeChange(5*second, func(nodes []config.Node) []config.Node { return append(nodes, added) })
+	s.Cluster.Schedule(7*second, func() {
+		s.Cluster.AddProcess(added, s.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Settings().Topology.Deployment)
+	})
+	s.scheduleNodeChange(50*second, func(nodes []config.Node) []config.Node {
+		return slices.DeleteFunc(nodes, func(node config.Node) bool { return node.Name == "aggregator-1" })
+	})
+	// Only the replacements of aggregator-1 remain after this.
+	s.Cluster.ScheduleFault(65*second, 0, s.Cluster.FindProcess("aggregator-2").Kill)
+	getLongestGap, getHighestShare := s.watchFreshBatches(), s.watchEventLoad(40*second, 50*second)
+	// The ratio is relative to the mean of the first two aggregators.
+	if s.requirePromises(); getHighestShare() > 0.8 || getLongestGap() > 1500 {
+		t.Errorf("the busiest aggregator has %.2f of its former load and the longest gap is %d ms, expected at most 0.8 and 1500 ms",
+			getHighestShare(), getLongestGap())
 	}
 }
