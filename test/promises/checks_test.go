@@ -114,7 +114,7 @@ func findCap(r *record, startMs int64) float64 {
 	confirmed, highest := r.InitialCapDollars, 0.0
 	for _, w := range r.Writes {
 		switch {
-		case w.CapDollars == 0 || w.SentMs >= startMs+budgetWindowMs:
+		case w.CapDollars == 0 || w.SentMs >= startMs+r.WindowMs:
 		case w.Version != 0 && w.ReplyMs < startMs:
 			confirmed = w.CapDollars
 		default:
@@ -124,10 +124,11 @@ func findCap(r *record, startMs int64) float64 {
 	return max(confirmed, highest)
 }
 
-func checkBudget(r *record) (v verdict) {
-	dollars := make([]float64, r.EndMs/budgetWindowMs+1)
+// computeBills returns the dollars that the players spent in each window.
+func computeBills(r *record) []float64 {
+	dollars := make([]float64, r.EndMs/r.WindowMs+1)
 	replaySessions(r, func(before playerState, e exchange) {
-		window := e.TakenMs / budgetWindowMs
+		window := e.TakenMs / r.WindowMs
 		if before.path == noPop {
 			if e.MoveTo != noPop {
 				dollars[window] += computeDollars(e.MoveTo, maxBufferMs*int64(ladderKbps[e.Ceiling.Rung]))
@@ -137,14 +138,19 @@ func checkBudget(r *record) (v verdict) {
 		if e.MoveTo != noPop {
 			dollars[window] += computeDollars(before.path, segmentMs*int64(ladderKbps[before.ceiling.findRung(e.TakenMs)]))
 		}
-		for index := before.sinceMs / budgetWindowMs; index <= window; index++ {
-			startMs, endMs := max(before.sinceMs, index*budgetWindowMs), min(e.TakenMs, (index+1)*budgetWindowMs)
+		for index := before.sinceMs / r.WindowMs; index <= window; index++ {
+			startMs, endMs := max(before.sinceMs, index*r.WindowMs), min(e.TakenMs, (index+1)*r.WindowMs)
 			dollars[index] += computeDollars(before.path, before.ceiling.integrateBits(startMs, endMs))
 		}
 	})
+	return dollars
+}
+
+func checkBudget(r *record) (v verdict) {
+	dollars := computeBills(r)
 	v.summary = fmt.Sprintf("%d windows, spend / cap:", len(dollars))
 	for window, spent := range dollars {
-		capDollars := findCap(r, int64(window)*budgetWindowMs)
+		capDollars := findCap(r, int64(window)*r.WindowMs)
 		if v.summary += fmt.Sprintf(" %.3f", spent/capDollars); spent > capDollars {
 			v.addViolation("window %d cost $%.6f, with a cap of $%.6f", window, spent, capDollars)
 		}

@@ -33,10 +33,11 @@ var (
 	seed            = flag.Uint64("seed", 1, "seed of the workload and the faults; the processes' timing still varies")
 	faultDuration   = flag.Duration("faults", 90*time.Second, "duration of the random faults")
 	viewerCount     = flag.Int("viewers", 4000, "number of players that send packed reports")
-	outputDirectory = flag.String("output", "", "new directory that keeps the nodes' files and record.json (default: a temporary one)")
+	outputDirectory = flag.String("output", "", "new directory that keeps each test's node files and record.json (default: a temporary one)")
 )
 
 const (
+	shortWindowMs   = 30_000
 	httpPlayerCount = 60
 	phaseCount      = 20
 	// earlyPhaseCount of the phases play from the start. The others join while the ledgers are down.
@@ -49,25 +50,28 @@ const (
 type run struct {
 	*injector
 	deployment *config.Deployment
+	capDollars float64
 	streamID   uint64
+	// clients are the workers that run until the workload returns.
+	clients sync.WaitGroup
 }
 
 func TestPromisesHoldOnRealProcessesUnderFaults(t *testing.T) {
-	r := recordRun(t)
-	if *outputDirectory != "" {
-		encoded, err := json.Marshal(r)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(*outputDirectory, "record.json"), encoded, 0o644))
-	}
+	t.Parallel()
+	r := recordRun(t, shortWindowMs, runAllFaults)
+	runChecks(t, r, slices.Sorted(maps.Keys(checks))...)
+	t.Run("EachCheckFailsOnAnAlteredRecord", func(t *testing.T) { checkAlteredRecords(t, r) })
+}
+
+func runChecks(t *testing.T, r *record, names ...string) {
 	t.Logf("%d requests of players in %d s", len(r.Exchanges), r.EndMs/1000)
-	for _, name := range slices.Sorted(maps.Keys(checks)) {
+	for _, name := range names {
 		result := checks[name](r)
 		t.Logf("%s: %s", name, result.summary)
 		for _, violation := range result.violations[:min(5, len(result.violations))] {
 			t.Errorf("%s (%d violations): %s", name, len(result.violations), violation)
 		}
 	}
-	t.Run("EachCheckFailsOnAnAlteredRecord", func(t *testing.T) { checkAlteredRecords(t, r) })
 }
 
 func (r *run) newRandom() *rand.Rand {
@@ -99,25 +103,26 @@ func (r *run) waitForWorld(description string, condition func() bool) {
 	})
 }
 
-func recordRun(t *testing.T) *record {
-	binary, directory := launchertest.BuildBinary(t), cmp.Or(*outputDirectory, t.TempDir())
+// recordRun starts a cluster and its first viewers, and calls runWorkload, whose workers end with ctx.
+func recordRun(t *testing.T, windowMs int64, runWorkload func(context.Context, *run)) *record {
+	binary, directory := launchertest.BuildBinary(t), filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())
 	now := time.Now()
 	w := &world{
 		origin: now.Add(-time.Duration(now.Nanosecond()) % time.Millisecond), publicURLs: map[string]string{},
 		meterBits: make([]int64, len(pops)), degradedPops: make([]bool, len(pops)), audienceCount: *viewerCount + httpPlayerCount,
 	}
 	// The file's cap is twice the real one, so the loss of the first change would show in the spend.
-	capDollars := computeDollars(0, int64(w.audienceCount)*capKbps*budgetWindowMs)
-	w.record.InitialCapDollars = 2 * capDollars
-	deployment := buildDeployment(w.origin, w.record.InitialCapDollars)
+	capDollars := computeDollars(0, int64(w.audienceCount)*capKbps*windowMs)
+	w.record.WindowMs, w.record.InitialCapDollars = windowMs, 2*capDollars
+	deployment := buildDeployment(w.origin, windowMs, w.record.InitialCapDollars)
 	cluster := launchertest.StartCluster(t, launcher.Options{Binary: binary, Directory: directory, Instructions: supervision.Instructions{
 		Origin: supervision.NewInstant(w.origin), HistoryDirectory: filepath.Join(directory, "history"),
 	}}, deployment)
 	for _, node := range deployment.Nodes {
 		w.publicURLs[node.Name] = "http://" + node.PublicAddress
 	}
-	r := &run{injector: newInjector(t, w, cluster, deployment.Nodes), deployment: deployment}
-	r.runWorkload(capDollars)
+	r := &run{injector: newInjector(t, w, cluster, deployment.Nodes), deployment: deployment, capDollars: capDollars}
+	r.runClients(runWorkload)
 	w.record.EndMs = w.getTimeMs()
 	require.NoError(t, cluster.Terminate(config.RoleEdge))
 	w.record.Applied = readApplied(t, cluster.Instructions.HistoryDirectory)
@@ -128,35 +133,48 @@ func recordRun(t *testing.T) *record {
 	require.NoError(t, cluster.Terminate(config.RoleController, config.RoleLedger))
 	w.record.Replays = r.replayLogs()
 	t.Logf("faults: %v", r.faultCounts)
+	if *outputDirectory != "" {
+		encoded, err := json.Marshal(&w.record)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "record.json"), encoded, 0o644))
+	}
 	return &w.record
 }
 
-func (r *run) runWorkload(capDollars float64) {
-	w, operators := r.world, r.newOperators()
+func (r *run) runClients(runWorkload func(context.Context, *run)) {
+	operator := r.newOperators()[0]
 	r.waitUntil("the cap is lowered", func() bool {
-		return w.setCap(r.t.Context(), operators[0], admin.Change{Author: "test", Reason: "lower the cap"}, capDollars)
+		return r.world.setCap(r.t.Context(), operator, admin.Change{Author: "test", Reason: "lower the cap"}, r.capDollars)
 	})
 	ctx, cancel := context.WithCancel(r.t.Context())
-	var workers sync.WaitGroup
-	defer workers.Wait()
+	defer r.clients.Wait()
 	defer cancel()
-	r.startPopsAndHTTPPlayers(ctx, &workers)
-	r.startPackedPlayers(ctx, &workers, 0, earlyPhaseCount)
-	workers.Go(func() { r.superviseNodes(ctx) })
+	r.startPopsAndHTTPPlayers(ctx, &r.clients)
+	r.startPackedPlayers(ctx, &r.clients, 0, earlyPhaseCount)
+	r.clients.Go(func() { r.superviseNodes(ctx) })
+	runWorkload(ctx, r)
+}
+
+func runAllFaults(ctx context.Context, r *run) {
+	w, operators := r.world, r.newOperators()
 	r.waitForPlayback(3)
-	r.stopControllersAndLedgers(func() { r.startPackedPlayers(ctx, &workers, earlyPhaseCount, phaseCount) })
-	r.startWorker(&workers, func(random *rand.Rand) { w.runOperator(ctx, operators, capDollars, random) })
+	r.stopControllersAndLedgers(func() { r.startPackedPlayers(ctx, &r.clients, earlyPhaseCount, phaseCount) })
+	r.startWorker(&r.clients, func(random *rand.Rand) { w.runOperator(ctx, operators, r.capDollars, random) })
 	r.injectRandomFaults(ctx)
 	healedMs := w.getTimeMs()
 	w.update(func() { w.record.HealedMs = healedMs })
-	r.waitUntil("all nodes are ready", func() bool {
-		return !slices.ContainsFunc(r.listNames(), func(name string) bool { return !r.isReady(ctx, name) })
-	})
+	r.waitUntilReady(ctx)
 	r.waitForPlayback(1)
 	readyMs := w.getTimeMs()
 	r.waitForWorld("a join, a raise and a settings change have followed", func() bool {
 		return min(w.joinedMs, w.raisedMs) > readyMs && w.getTimeMs() > readyMs+5000 &&
 			slices.ContainsFunc(w.record.Writes, func(change write) bool { return change.IsCommitted && change.SentMs > readyMs })
+	})
+}
+
+func (r *run) waitUntilReady(ctx context.Context) {
+	r.waitUntil("all nodes are ready", func() bool {
+		return !slices.ContainsFunc(r.listNames(), func(name string) bool { return !r.isReady(ctx, name) })
 	})
 }
 
@@ -220,7 +238,7 @@ func (r *run) stopControllersAndLedgers(growAudience func()) {
 		}
 		growAudience()
 		r.waitForWorld("viewers have joined, and a window has passed, without controllers and ledgers", func() bool {
-			return w.joinedMs > startMs+8000 && w.getTimeMs()/budgetWindowMs > startMs/budgetWindowMs+1
+			return w.joinedMs > startMs+8000 && w.getTimeMs()/shortWindowMs > startMs/shortWindowMs+1
 		})
 		w.update(func() { w.record.OutageStartMs, w.record.OutageEndMs = startMs, w.getTimeMs() })
 	})

@@ -11,7 +11,6 @@ import (
 
 // All times in this package are milliseconds from the start of budget window 0, on the test's monotonic clock.
 const (
-	budgetWindowMs   = 30_000
 	reportIntervalMs = 2000
 	replyTimeoutMs   = 1000
 	segmentMs        = 1000
@@ -52,6 +51,7 @@ type record struct {
 	// Crashes describes each exit of a node that no fault explains.
 	Crashes []string
 
+	WindowMs          int64
 	InitialCapDollars float64
 	// All controllers and ledgers were down from OutageStartMs to OutageEndMs. No fault was active after HealedMs.
 	OutageStartMs, OutageEndMs, HealedMs, EndMs int64
@@ -165,10 +165,10 @@ func findLadderRung(kbps int) (rung int) {
 	return rung
 }
 
-func buildDeployment(origin time.Time, capDollars float64) *config.Deployment {
+func buildDeployment(origin time.Time, windowMs int64, capDollars float64) *config.Deployment {
 	deployment := &config.Deployment{
 		LadderKbps: ladderKbps, Pops: pops, ISPs: []string{"i0", "i1", "i2"},
-		Budget: config.Budget{Window: budgetWindowMs * time.Millisecond, Origin: origin.UTC(), CapDollars: capDollars},
+		Budget: config.Budget{Window: time.Duration(windowMs) * time.Millisecond, Origin: origin.UTC(), CapDollars: capDollars},
 		// A short buffer and a long retry interval keep the reserves small, so that they cannot hide an overrun.
 		Player: config.Player{SegmentDuration: segmentMs * time.Millisecond, MaxBuffer: maxBufferMs * time.Millisecond, RetryInterval: 4 * time.Second},
 		Providers: []config.Provider{

@@ -1,0 +1,63 @@
+//go:build extended
+
+package promises
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+)
+
+const (
+	// longWindowMs makes the reserves at a window's end, about 7 s of spend, 3% of the cap.
+	longWindowMs = 240_000
+	// minSpendRatio is the spend that the test needs in order to detect an error of a few percent.
+	minSpendRatio = 0.95
+)
+
+func TestBillStaysJustWithinTheCapUnderFaults(t *testing.T) {
+	t.Parallel()
+	r := recordRun(t, longWindowMs, spendOneWindow)
+	runChecks(t, r, "budget", "headroom", "freshness", "fencing", "durability", "settings")
+	for _, crash := range r.Crashes {
+		t.Error(crash)
+	}
+	// The cap is lowered within the window, so checkBudget allows the initial one. No viewer plays before that.
+	switch ratio := computeBills(r)[0] / r.Writes[0].CapDollars; {
+	case ratio > 1:
+		t.Errorf("the bill is %.4f of the cap", ratio)
+	case ratio < minSpendRatio:
+		t.Errorf("the bill is only %.4f of the cap, expected at least %g", ratio, minSpendRatio)
+	default:
+		t.Logf("the bill is %.4f of the cap", ratio)
+	}
+}
+
+// spendOneWindow injects faults into each role for as long as the money that they strand can still be spent in the
+// window, which is until marginMs before its end.
+func spendOneWindow(ctx context.Context, r *run) {
+	w := r.world
+	r.startPackedPlayers(ctx, &r.clients, earlyPhaseCount, phaseCount)
+	r.waitForPlayback(1)
+	var injectors sync.WaitGroup
+	for _, stream := range []struct {
+		role                config.Role
+		meanGapMs, marginMs int64
+	}{
+		{config.RoleController, 9000, 0}, {config.RoleAggregator, 15_000, 0}, {config.RoleLedger, 9000, 20_000},
+		{config.RoleEdge, 12_000, 50_000}, {config.RolePopAgent, 20_000, 50_000},
+	} {
+		r.startWorker(&injectors, func(random *rand.Rand) {
+			ctx, cancel := context.WithDeadline(ctx, w.origin.Add(time.Duration(longWindowMs-stream.marginMs)*time.Millisecond))
+			defer cancel()
+			r.runFaults(ctx, stream.role, []faultKind{killKeepingDisk, pause, killEmptyingDisk, partition}, stream.meanGapMs, random)
+		})
+	}
+	injectors.Wait()
+	sleepFor(ctx, longWindowMs-w.getTimeMs())
+	r.waitUntilReady(ctx)
+}
