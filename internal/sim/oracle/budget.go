@@ -15,7 +15,7 @@ import (
 
 // minCommittedShare is the share of the next window's cap, or of the edges' demand if that is lower, that they must
 // hold once stranded money has returned.
-const minCommittedShare = 0.5
+const minCommittedShare = 0.56
 
 // budgetWatcher checks committed spend: the bill so far plus everything that the edges are still allowed to spend.
 // Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
