@@ -11,6 +11,8 @@ const (
 	irreversibleArrivalDivisor = 3
 	// safeBufferSegments is the buffer from which a longer one allows no higher rung.
 	safeBufferSegments = 3
+	// moveRateShare is the share of its download rate that a session is assumed to keep at worst on another path.
+	moveRateShare = 0.3
 )
 
 // selectPathRung returns the session's ceiling on pop before its own buffer is considered.
@@ -75,6 +77,10 @@ func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind)
 		return 0
 	case kind == moveJoin && c.isReversible:
 		return min(rung, d.joinRung)
+	case c.isReversible && c.forecast.rateKbps > 0 && c.Report.Flags&player.HasBuffer != 0:
+		// The move abandons the request in flight, so the first segment must arrive within the present buffer.
+		affordableKbps := moveRateShare * c.forecast.rateKbps * (float32(c.Report.BufferMs) - moveDelayMs) / d.model.segmentMs
+		return min(rung, d.ladder.FindRung(uint32(max(affordableKbps, 0))))
 	default:
 		return rung
 	}

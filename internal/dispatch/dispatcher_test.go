@@ -161,6 +161,16 @@ func TestRescuesThatDoNotHelpBackOff(t *testing.T) {
 	}
 }
 
+func TestPlannedMoveStartsAtARungThatTheBufferCovers(t *testing.T) {
+	for ageMs, expectedRung := range map[uint16]int{100: topRung, 1600: 4, 3000: 3} {
+		f := newFixture(policy.MPC)
+		f.request.Lease.Tactics.DeparturePpm = []uint32{1e6, 0, 0}
+		if actual := f.handle(&Session{}, buildDownloading(alpha, ageMs, 5500)); actual.MoveTo != bravo || actual.MoveRung != expectedRung {
+			t.Errorf("with a request of %d ms: proposal = %+v, expected a move to bravo at rung %d", ageMs, actual, expectedRung)
+		}
+	}
+}
+
 func TestPlannedMovesFollowTheRateAndNeverReverse(t *testing.T) {
 	f, sessions, movedCount := newFixture(policy.MPC), make([]Session, 2000), 0
 	f.request.Lease.Tactics.DeparturePpm = []uint32{50_000, 1e6, 0}
