@@ -48,6 +48,7 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 	h := &e.siblings.handover
 	if !h.isDraining {
 		h.isDraining, h.drainingSince, e.siblings.sentAt = true, now, 0
+		e.wallet.GiveUpReserves()
 	}
 	trackSince(&h.redirectingSince, now, e.NeedsSibling(now))
 	interval := clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)

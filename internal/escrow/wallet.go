@@ -58,9 +58,10 @@ type Wallet struct {
 	backlog, bucketLevel          periodPeak[money.Fractional]
 	refusedRate, refusedFloorRate periodPeak[money.Rate]
 	// joinCost is the cost of the joiners' buffers at the lowest rung, as far as the bucket's surplus did not cover it.
-	joinCost periodPeak[money.Fractional]
-	growth   growthMeter
-	expected Demand
+	joinCost   periodPeak[money.Fractional]
+	growth     growthMeter
+	expected   Demand
+	isStopping bool
 }
 
 // Demand is the cost of a set of sessions' seats, and of their ceilings.
@@ -129,6 +130,9 @@ func (w *Wallet) HasExcessSeats() bool { return w.computeSeatRate() > w.floor }
 
 // ExpectDemand makes later requests ask for spare money up to expected. It authorizes nothing.
 func (w *Wallet) ExpectDemand(expected Demand) { w.expected = expected }
+
+// GiveUpReserves makes later requests ask only for what the present sessions need, ahead of a shutdown.
+func (w *Wallet) GiveUpReserves() { w.isStopping = true }
 
 // isSettled reports whether the budget has been confirmed for so long that each session that left this edge in an
 // outage has returned to it, or has a seat at another.
@@ -215,6 +219,7 @@ func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
 		DemandFloorRate:   int64(seatRate + w.refusedFloorRate.getPeak()),
 		ExpectedRate:      int64(w.expected.Rate),
 		ExpectedFloorRate: int64(w.expected.SeatRate),
+		IsStopping:        w.isStopping,
 		BacklogMicros:     int64(w.backlog.getPeak().RoundUp()),
 		BucketMicros:      int64(w.bucketLevel.getPeak().RoundUp()),
 		ViewerCount:       w.totals.sessionCount,

@@ -45,10 +45,12 @@ type tier struct {
 	expectedFactor float64
 	// freeShare is the most of a window's free money that the tier takes.
 	freeShare float64
+	// isReserve marks a tier for growth or an outage, which a stopping edge does not get.
+	isReserve bool
 }
 
 // spareSeats is the most seats that an edge gets: for a surge, a sibling's sessions, or an escape to premium paths.
-var spareSeats = tier{span: spanFloor, demandFactor: 3, evenFactor: 0.05, expectedFactor: 1.1, freeShare: 0.5}
+var spareSeats = tier{span: spanFloor, demandFactor: 3, evenFactor: 0.05, expectedFactor: 1.1, freeShare: 0.5, isReserve: true}
 
 // tiers is in descending order of priority. An unused allowance is refunded as the meter passes, so the generous tiers
 // cost nothing unless the edge or the ledger is unreachable.
@@ -66,9 +68,9 @@ var tiers = []tier{
 	// Room for raises, moves and adoptions without a round trip.
 	{span: spanHold, demandFactor: 2, evenFactor: 0.25, freeShare: 0.04},
 	// The requested ceilings while the ledger is unreachable. What stays free lets the next round renew the hold.
-	{span: spanOutage, demandFactor: 1.05, freeShare: 0.98},
+	{span: spanOutage, demandFactor: 1.05, freeShare: 0.98, isReserve: true},
 	// More room, where money is left. An idle edge can then adopt a whole audience.
-	{span: spanHold, demandFactor: 2, evenFactor: 2, freeShare: 0.5},
+	{span: spanHold, demandFactor: 2, evenFactor: 2, freeShare: 0.5, isReserve: true},
 }
 
 func (t tier) computeRate(demand, expected, evenRate money.Rate) money.Rate {
@@ -108,6 +110,9 @@ func computeDemand(request *message.AllowanceRequest) money.Rate {
 
 // buildTarget returns what a would get of t if money were unlimited.
 func (a *applicant) buildTarget(terms *escrow.Terms, now clock.Millis, t tier, evenRate money.Rate) escrow.Schedule {
+	if t.isReserve && a.request.IsStopping {
+		return noSpend
+	}
 	floor, expectedFloor := money.Rate(a.request.DemandFloorRate), money.Rate(a.request.ExpectedFloorRate)
 	holdUntil := now + escrow.Guard
 	switch t.span {

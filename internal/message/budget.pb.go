@@ -164,8 +164,10 @@ type AllowanceRequest struct {
 	// The demand that the edge expects once a sibling's sessions have moved to it, or 0. Only spare money is granted for it.
 	ExpectedRate      int64 `protobuf:"varint,14,opt,name=expected_rate,json=expectedRate,proto3" json:"expected_rate,omitempty"`
 	ExpectedFloorRate int64 `protobuf:"varint,15,opt,name=expected_floor_rate,json=expectedFloorRate,proto3" json:"expected_floor_rate,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// is_stopping gives up the reserves, which would stay tied up until the successor's sessions have settled.
+	IsStopping    bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AllowanceRequest) Reset() {
@@ -301,6 +303,13 @@ func (x *AllowanceRequest) GetExpectedFloorRate() int64 {
 		return x.ExpectedFloorRate
 	}
 	return 0
+}
+
+func (x *AllowanceRequest) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
 }
 
 // Allowance is the ledger's committed reply to an AllowanceRequest.
@@ -651,7 +660,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\"\n" +
-	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xc4\x04\n" +
+	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xe5\x04\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -672,7 +681,9 @@ const file_budget_proto_rawDesc = "" +
 	"\x04pops\x18\v \x03(\rR\x04pops\x12%\n" +
 	"\x0echarged_micros\x18\f \x03(\x03R\rchargedMicros\x12#\n" +
 	"\rexpected_rate\x18\x0e \x01(\x03R\fexpectedRate\x12.\n" +
-	"\x13expected_floor_rate\x18\x0f \x01(\x03R\x11expectedFloorRate\"\x93\x01\n" +
+	"\x13expected_floor_rate\x18\x0f \x01(\x03R\x11expectedFloorRate\x12\x1f\n" +
+	"\vis_stopping\x18\x1e \x01(\bR\n" +
+	"isStopping\"\x93\x01\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +

@@ -1,13 +1,18 @@
 package systemtest
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/plant"
+	"kiwara.example/steer/internal/sim/report"
+	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -51,5 +56,70 @@ func TestRollingRestartOfEdgesMakesNoJoinerWait(t *testing.T) {
 	if result := s.requirePromises(); waitCount > 0 || joinCount < 1000 || result.StallRatio > 2e-6 {
 		t.Errorf("%d joiners waited and %d joined, at a stall ratio of %.2g; expected 0, at least 1000 and at most 2e-6",
 			waitCount, joinCount, result.StallRatio)
+	}
+}
+
+// restartOutcome is what viewers see of a run.
+type restartOutcome struct {
+	*report.Report
+	// waitCount counts the replies that left a joiner without a path or a sibling.
+	waitCount int
+	// longestBlock is the longest time for which a PoP with headroom granted no token.
+	longestBlock clock.Millis
+}
+
+// runWithRestarts restarts the processes of roles in turn, from the 20th second on.
+func runWithRestarts(t *testing.T, world *scenario.Scenario, roles ...config.Role) (outcome restartOutcome) {
+	s := startSystem(t, world, engine.Options{})
+	s.RunUntil(20 * second)
+	s.OnReply = append(s.OnReply, func(exchange *engine.Exchange) {
+		for index, sent := range exchange.Reports {
+			if directive := exchange.Directives[index]; sent.Path == topology.NoPop && directive.MoveTo == topology.NoPop && !directive.UseSibling {
+				outcome.waitCount++
+			}
+		}
+	})
+	// The premium PoPs are nearly idle, so they always have headroom.
+	grantedAt := map[uint32]clock.Millis{}
+	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		grants, _ := m.Payload.(*message.TokenGrants)
+		for _, grant := range grants.GetGrants() {
+			if s.Cluster.GetTopology().Pops[grant.Pop].Premium && grant.SpareCount > 0 {
+				outcome.longestBlock = max(outcome.longestBlock, m.SentAt-cmp.Or(grantedAt[grant.Pop], m.SentAt))
+				grantedAt[grant.Pop] = m.SentAt
+			}
+		}
+	})
+	for _, restarted := range roles {
+		for _, p := range s.Cluster.ListProcesses(restarted) {
+			s.restartGracefully(p)
+			s.RunUntil(s.Cluster.Now() + second)
+		}
+	}
+	if s.Cluster.Now() > clock.FromDuration(world.Duration)-5*second {
+		t.Fatalf("the restarts lasted until %v of %v", s.Cluster.Now().Duration(), world.Duration)
+	}
+	outcome.Report = s.requirePromises()
+	return outcome
+}
+
+// A healthy audience stalls too rarely for a ratio to be decided, so the test also bounds each cause of extra stalls.
+func TestRollingRestartOfEveryNodeGoesUnnoticed(t *testing.T) {
+	t.Parallel()
+	world := newScenario(100 * time.Second)
+	world.Warmup, world.Budget.Window, world.Budget.CapRatio, world.Player.LoadBalancer = 20*time.Second, 5*time.Minute, 0.7, true
+	world.Audience.PeakViewers = 20_000
+	baseline, restarted := runWithRestarts(t, world), runWithRestarts(t, world, config.Roles...)
+	// One joiner that waits a report interval adds about 3e-7.
+	if restarted.waitCount > 0 || restarted.StallRatio > 1.1*baseline.StallRatio+2e-7 {
+		t.Errorf("%d joiners waited, at a stall ratio of %.2g; expected 0 and at most 1.1 x %.2g", restarted.waitCount, restarted.StallRatio, baseline.StallRatio)
+	}
+	if restarted.longestBlock == 0 || restarted.longestBlock > 2*cluster.RestartDelay {
+		t.Errorf("a PoP granted no token for %d ms, expected at most %d", restarted.longestBlock, 2*cluster.RestartDelay)
+	}
+	for at := 20; at < len(baseline.Series); at++ {
+		if ratio := restarted.Series[at].MeanBitrateKbps / baseline.Series[at].MeanBitrateKbps; ratio < 0.98 || ratio > 1.02 {
+			t.Fatalf("the bitrate in second %d is %.3f x that without restarts, expected 0.98 to 1.02", at, ratio)
+		}
 	}
 }
