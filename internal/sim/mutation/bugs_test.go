@@ -112,3 +112,7 @@ var removedGuards = []removedGuard{
 	{mutation{name: "rollback goes unnoticed", edits: []edit{{"controller/controller.go", "l.detectRollback(now, edge, position)", "_, _ = now, l"}}},
 		"TestHazard25", "--- FAIL"},
 }
+
+// meterUndercount is an error of a few percent, which the check from outside must find.
+var meterUndercount = mutation{name: "ledger counts 95% of the metered cost", edits: []edit{
+	{"ledger/reading.go", "m.openWindow(window).BoundMicros += int64(cost)", "m.openWindow(window).BoundMicros += int64(cost) * 95 / 100"}}}

@@ -74,3 +74,15 @@ func TestWholeClusterTestFailsWithoutItsGuard(t *testing.T) {
 		})
 	}
 }
+
+// This test takes over 4 minutes of real time, and is not part of CI.
+func TestSmallOverrunIsFoundOnRealProcesses(t *testing.T) {
+	// The nodes' binary is built by the test, so the overlay has to be in the environment.
+	t.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -overlay="+writeOverlay(t, meterUndercount))
+	output, err := runGo(t, "test", "-tags", "extended", "-vet", "off", "-count", "1", "-run", "^TestBillStaysJustWithinTheCap", "./test/promises")
+	overrun := regexp.MustCompile(`the bill is 1\.0\d+ of the cap`).FindString(output)
+	if err == nil || overrun == "" {
+		t.Fatalf("the test did not fail with an overrun under 10%%:\n%s", output)
+	}
+	t.Log(overrun)
+}

@@ -51,7 +51,7 @@ func writeOverlay(t *testing.T, m mutation) string {
 }
 
 func TestEveryMutationStillApplies(t *testing.T) {
-	mutations := slices.Clone(plantedBugs)
+	mutations := append(slices.Clone(plantedBugs), meterUndercount)
 	for _, removed := range removedGuards {
 		mutations = append(mutations, removed.mutation)
 	}
