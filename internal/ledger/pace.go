@@ -102,15 +102,18 @@ func (l *leadership) limitUnpacedDemand() {
 	if 2*status.BidViewerCount >= status.ViewerCount || status.MeasuredRate == 0 {
 		return
 	}
+	// The silent sessions are left out. Those that have changed edge would count twice, and no limit can lower them.
 	var demand, held float64
 	for _, a := range l.settlement.applicants {
-		demand, held = demand+float64(a.demand), held+float64(a.request.Commitment.GetRate())
+		demand += demandMargin * float64(a.request.DemandRate)
+		held += float64(min(a.request.DemandRate, a.request.Commitment.GetRate()))
 	}
 	permitted := tolerance * float64(status.TargetRate) * max(1, held/float64(status.MeasuredRate))
 	if demand > 0 && permitted < 2*demand {
 		for index := range l.settlement.applicants {
 			a := &l.settlement.applicants[index]
-			a.maxRate = a.demand.Scale(permitted / demand)
+			requested := money.Rate(a.request.DemandRate).Scale(demandMargin)
+			a.maxRate = requested.Scale(permitted/demand) + a.demand - requested
 		}
 	}
 }
