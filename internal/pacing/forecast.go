@@ -40,10 +40,7 @@ func newForecast(input Input) forecast {
 	if input.ViewerCount < 1 {
 		return f
 	}
-	// The few joins and departures that chance explains are not extrapolated.
-	const chanceViewersPerSecond = 0.5
-	speed := min(max(0, math.Abs(input.ViewersPerSecond)-chanceViewersPerSecond)/input.ViewerCount, maxGrowthPerSecond)
-	f.growthPerSecond = math.Copysign(speed, input.ViewersPerSecond)
+	f.growthPerSecond = min(max(input.ViewersPerSecond/input.ViewerCount, -maxGrowthPerSecond), maxGrowthPerSecond)
 	for _, point := range input.Topology.Deployment.Budget.ExpectedAudience {
 		f.curveTimes = append(f.curveTimes, float64(clock.FromTime(point.At)))
 		f.curveViewers = append(f.curveViewers, max(1, float64(point.Viewers)))
@@ -53,6 +50,13 @@ func newForecast(input Input) forecast {
 		f.curveWeight = math.Exp(-mismatch * mismatch)
 	}
 	return f
+}
+
+// subtractChance returns the part of viewersPerSecond that the random joins and departures of viewerCount viewers do
+// not explain. With sessions of 40 min, that is the part beyond about two standard deviations.
+func subtractChance(viewersPerSecond, viewerCount float64) float64 {
+	chance := max(0.5, 0.025*math.Sqrt(viewerCount))
+	return math.Copysign(max(0, math.Abs(viewersPerSecond)-chance), viewersPerSecond)
 }
 
 func (f *forecast) evaluateCurve(instant clock.Millis) float64 {
