@@ -28,6 +28,8 @@ var failedSeeds = []uint64{
 	224, 840, 1205, 4795, 5541, 6270, 6615, 6774, 8909, 10374,
 	// A majority with the pop-agents kept a common clock error of under 1 s.
 	312, 403,
+	// The oracle discarded a reply that its player took after exactly 1 s.
+	2546,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.
