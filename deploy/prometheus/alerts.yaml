@@ -33,6 +33,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The cap is below what the window has committed."}
+      - alert: SteerUncontrolledSpend
+        expr: max(steer_findings{kind="uncontrolled_spend"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Sessions that take no directive are close to the cap, or above it."}
       - alert: SteerLedgerLeaderless
         expr: min(steer_findings{kind="ledger_leaderless"}) > 0 or absent(steer_findings)
         for: 30s

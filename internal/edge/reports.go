@@ -75,6 +75,9 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 	isGuarded := needsGuard(s, report)
 	if isGuarded {
 		e.wallet.Observe(now, &s.holding, report, measured)
+	} else {
+		device := &e.env.Settings.Topology.Deployment.DeviceClasses[s.cohort.Device()]
+		e.wallet.ObserveUnsteered(now, &s.holding, report, measured, uint32(device.MaxKbps))
 	}
 	e.request = dispatch.Request{
 		Report: report, Measured: measured, Lease: current.lease, Dither: computeDither(s.id),

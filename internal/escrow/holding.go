@@ -1,8 +1,11 @@
 package escrow
 
 import (
+	"math"
+
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
 )
@@ -27,6 +30,8 @@ const (
 	isMoving
 	// hasUnpaidWaste means that the bucket could not pay for the failed requests of the last report.
 	hasUnpaidWaste
+	// isUnsteered means that the rate is part of totals.unsteeredRate.
+	isUnsteered
 )
 
 // Holding is what one session holds of a Wallet. The zero value holds nothing.
@@ -59,6 +64,7 @@ func (w *Wallet) computeRate(price money.Price, kbps uint32) money.Rate {
 // Observe is the first call for every report. measured says that the report's measurements are usable.
 func (w *Wallet) Observe(now clock.Millis, h *Holding, report *player.Report, measured bool) {
 	w.refreshIfDue(now)
+	w.totals.clearUnsteered(h)
 	fullAt := now - w.terms.MaxBuffer
 	if measured && report.Flags&player.HasBuffer != 0 {
 		fullAt = max(fullAt, min(now, report.MeasuredAt())-w.computeDeficit(report))
@@ -85,6 +91,22 @@ func (w *Wallet) Observe(now clock.Millis, h *Holding, report *player.Report, me
 	if report.ErrorCount > 0 && h.heldRung > 0 {
 		w.chargeWaste(now, h, report, measured)
 	}
+}
+
+// ObserveUnsteered replaces Observe and Authorize for a session that has a path and gets no directive. Nothing steps
+// it down, so its whole bitrate is charged as a seat. If it reports none, that is maxKbps.
+func (w *Wallet) ObserveUnsteered(now clock.Millis, h *Holding, report *player.Report, measured bool, maxKbps uint32) {
+	w.Observe(now, h, report, measured)
+	kbps := int64(maxKbps)
+	if report.Flags&player.HasBitrate != 0 {
+		kbps = min(kbps, int64(report.BitrateKbps))
+	}
+	price := w.terms.Topology.Pops[report.Path].Price
+	seatPrice := money.Price(min(math.MaxUint32, numeric.DivideRoundingUp(int64(price)*max(kbps, w.terms.SeatKbps), w.terms.SeatKbps)))
+	w.totals.setCharge(now, h, report.Path, w.computeRate(seatPrice, 0), seatPrice)
+	w.throttle.setClass(h, 0)
+	w.totals.unsteeredRate += h.rate
+	h.flags |= isUnsteered
 }
 
 // computeDeficit returns the media that the player of report had room for and had not been sent.
@@ -124,7 +146,7 @@ func (w *Wallet) chargeWaste(now clock.Millis, h *Holding, report *player.Report
 	if measured {
 		failureCount = min(failureCount, 1+max(clock.Millis(report.ElapsedMs), w.terms.ReportInterval)/w.terms.RetryInterval)
 	}
-	cost := h.rate.FractionalCostOver(failureCount * w.terms.Segment)
+	cost := w.findPaidRate(h).FractionalCostOver(failureCount * w.terms.Segment)
 	w.totals.pops[h.pop].accrue(now)
 	w.totals.pops[h.pop].charged += cost
 	if !w.bucket.drawWaste(cost) {
@@ -133,7 +155,7 @@ func (w *Wallet) chargeWaste(now clock.Millis, h *Holding, report *player.Report
 }
 
 // Sweep is called about once a second for each silent session. It frees h and returns true once the last directive
-// has stepped down to the lowest rung.
+// has stepped down to the lowest rung. Its seat stays taken until the ledger releases it.
 func (w *Wallet) Sweep(now clock.Millis, h *Holding) (released bool) {
 	w.throttle.setClass(h, 0)
 	if h.kbps != 0 && now < h.holdUntil.expand(now)+w.terms.Lifetime-w.terms.Hold {
@@ -142,14 +164,13 @@ func (w *Wallet) Sweep(now clock.Millis, h *Holding) (released bool) {
 	}
 	seatRate := w.computeRate(money.Price(h.seatPrice), 0)
 	w.Release(now, h)
-	if !w.isSettled(now) {
-		w.totals.addOrphan(seatRate)
-	}
+	w.totals.addOrphan(seatRate)
 	return true
 }
 
 // Release frees h, whose player has left.
 func (w *Wallet) Release(now clock.Millis, h *Holding) {
+	w.totals.clearUnsteered(h)
 	if h.rate != 0 {
 		w.growth.netJoinCount--
 		w.totals.setCharge(now, h, h.pop, 0, 0)

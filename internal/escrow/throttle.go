@@ -24,8 +24,9 @@ type throttle struct {
 type classIndex uint16
 
 type demandClass struct {
-	sessionCount   int64
-	rate, seatRate money.Rate
+	sessionCount int64
+	// rate is at least seatRate. ceilingRate and lowestRate are the same two without retries.
+	rate, seatRate, ceilingRate, lowestRate money.Rate
 }
 
 func findClass(provider, rung int) classIndex {
@@ -40,7 +41,8 @@ func (t *throttle) reconfigure(terms *Terms) {
 		for rung := range config.MaxRungCount {
 			class := &t.classes[findClass(pop.Provider, rung)]
 			class.seatRate = pop.Price.RateAt(terms.SeatKbps)
-			class.rate = max(class.seatRate, pop.Price.RateAt(int64(ladder[min(rung, len(ladder)-1)])))
+			class.ceilingRate, class.lowestRate = pop.Price.RateAt(int64(ladder[min(rung, len(ladder)-1)])), pop.Price.RateAt(int64(ladder[0]))
+			class.rate = max(class.seatRate, class.ceilingRate)
 		}
 	}
 }
@@ -55,6 +57,14 @@ func (t *throttle) setClass(h *Holding, class classIndex) {
 func (t *throttle) computeRate(sessionLimit money.Rate) (total money.Rate) {
 	for _, class := range t.classes {
 		total += money.Rate(class.sessionCount) * max(class.seatRate, min(class.rate, sessionLimit))
+	}
+	return total
+}
+
+// computeCeilingRate returns what the sessions spend under sessionLimit if no request fails.
+func (t *throttle) computeCeilingRate() (total money.Rate) {
+	for _, class := range t.classes {
+		total += money.Rate(class.sessionCount) * max(class.lowestRate, min(class.ceilingRate, t.sessionLimit))
 	}
 	return total
 }

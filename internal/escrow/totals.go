@@ -16,11 +16,13 @@ const backlogUnit clock.Millis = 32
 type totals struct {
 	// peakRate is the highest rate since the bucket was last refilled.
 	rate, peakRate money.Rate
-	// orphanRate is the part of rate that pays for the seats of sessions that went silent during an outage. They may be
-	// playing through another edge, which cannot get seats for them.
-	orphanRate   money.Rate
-	seatPrice    money.Price
-	sessionCount int64
+	// orphanRate is the part of rate that pays for the seats of silent sessions, until the ledger releases them. Their
+	// players may still play, and reach no edge that has a seat for them. sweptRate is all that was ever added to it.
+	orphanRate, sweptRate money.Rate
+	// unsteeredRate is the part of rate that no directive can lower.
+	unsteeredRate money.Rate
+	seatPrice     money.Price
+	sessionCount  int64
 	// weightedFullAt is the sum of rate x fullAt in units of backlogUnit. It overflows by design: computeBacklog
 	// subtracts it from a product that overflows equally.
 	weightedFullAt int64
@@ -70,10 +72,22 @@ func (t *totals) setCharge(now clock.Millis, h *Holding, pop topology.PopID, rat
 
 // addOrphan follows the release of a holding that cost at least seatRate.
 func (t *totals) addOrphan(seatRate money.Rate) {
-	t.rate, t.orphanRate = t.rate+seatRate, t.orphanRate+seatRate
+	t.sweptRate += seatRate
+	t.setOrphanRate(t.orphanRate + seatRate)
 }
 
-func (t *totals) releaseOrphans() { t.rate, t.orphanRate = t.rate-t.orphanRate, 0 }
+func (t *totals) setOrphanRate(rate money.Rate) {
+	t.rate, t.orphanRate = t.rate-t.orphanRate+rate, rate
+	t.peakRate = max(t.peakRate, t.rate)
+}
+
+// clearUnsteered precedes each change of the charge of h.
+func (t *totals) clearUnsteered(h *Holding) {
+	if h.flags&isUnsteered != 0 {
+		t.unsteeredRate -= h.rate
+		h.flags &^= isUnsteered
+	}
+}
 
 func (t *totals) setFullAt(now clock.Millis, h *Holding, fullAt clock.Millis) {
 	t.weightedFullAt += int64(h.rate) * int64(fullAt/backlogUnit-h.fullAt.expand(now)/backlogUnit)

@@ -108,9 +108,11 @@ func (w *Wallet) Accept(now clock.Millis, allowance *message.Allowance) {
 	if !w.IsConfirmed(now) {
 		w.confirmedSince = now
 	}
-	w.answeredAt = max(w.answeredAt, clock.Millis(allowance.RequestMs))
-	if w.isSettled(now) {
-		w.totals.releaseOrphans()
+	if requestAt := clock.Millis(allowance.RequestMs); requestAt > w.answeredAt {
+		w.answeredAt = requestAt
+		if orphanRate := w.totals.sweptRate - money.Rate(allowance.ReleasedSeatRate); w.isSettled(now) || orphanRate > w.totals.orphanRate {
+			w.totals.setOrphanRate(orphanRate)
+		}
 	}
 	if allowance.Version > w.version {
 		w.refillBucket(now)
@@ -167,7 +169,7 @@ func (w *Wallet) refresh(now clock.Millis) {
 	if w.totals.rate <= w.limit {
 		w.committedRate = min(w.limit, w.totals.rate.Scale(1/raiseShare))
 	}
-	w.throttle.solve(max(0, w.limit.Scale(ThrottleShare)-w.totals.orphanRate-w.computeJoinRate()))
+	w.throttle.solve(max(0, w.limit.Scale(ThrottleShare)-w.totals.orphanRate-w.totals.unsteeredRate-w.computeJoinRate()))
 
 	w.backlog.rotate(now, BacklogPeriod)
 	w.backlog.current = max(w.backlog.current, w.totals.computeBacklog(now))
@@ -215,13 +217,17 @@ func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
 		Commitment: &message.Commitment{
 			Rate: int64(max(w.totals.rate, w.committedRate)), FloorRate: int64(seatRate), HoldUntilMs: int64(w.holdUntil),
 		},
-		DemandRate:        int64(w.throttle.demand + w.totals.orphanRate + w.refusedRate.getPeak() + w.computeJoinRate()),
+		DemandRate:        int64(w.throttle.demand + w.totals.orphanRate + w.totals.unsteeredRate + w.refusedRate.getPeak() + w.computeJoinRate()),
 		DemandFloorRate:   int64(seatRate + w.refusedFloorRate.getPeak()),
 		ExpectedRate:      int64(w.expected.Rate),
 		ExpectedFloorRate: int64(w.expected.SeatRate),
 		IsStopping:        w.isStopping,
 		BacklogMicros:     int64(w.backlog.getPeak().RoundUp()),
 		BucketMicros:      int64(w.bucketLevel.getPeak().RoundUp()),
+		SweptSeatRate:     int64(w.totals.sweptRate),
+		OrphanRate:        int64(w.totals.orphanRate),
+		ReportingRate:     int64(w.throttle.computeCeilingRate() + w.totals.unsteeredRate),
+		UnsteeredRate:     int64(w.totals.unsteeredRate),
 		ViewerCount:       w.totals.sessionCount,
 		ViewersPerSecond:  w.growth.sample(now),
 	}
@@ -239,5 +245,5 @@ type Status struct {
 
 // GetStatus returns the state at the last call.
 func (w *Wallet) GetStatus() Status {
-	return Status{Rate: w.totals.rate, Demand: w.throttle.demand, Limit: w.limit, SeatRate: w.computeSeatRate(), Floor: w.floor}
+	return Status{Rate: w.totals.rate, Demand: w.throttle.demand + w.totals.unsteeredRate, Limit: w.limit, SeatRate: w.computeSeatRate(), Floor: w.floor}
 }

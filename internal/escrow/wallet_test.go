@@ -51,6 +51,10 @@ func (f *fixture) advance(duration clock.Millis) {
 func (f *fixture) grant(schedule escrow.Schedule) *message.Allowance {
 	f.version++
 	allowance := &message.Allowance{Incarnation: incarnation, Version: f.version, RequestMs: int64(f.now), Schedule: schedule.Encode()}
+	// The meters show no spend of silent sessions.
+	for _, request := range nodetest.Take[*message.AllowanceRequest](f.outbox) {
+		allowance.ReleasedSeatRate = request.Payload.SweptSeatRate
+	}
 	f.Accept(f.now, allowance)
 	return allowance
 }

@@ -55,9 +55,9 @@ var spareSeats = tier{span: spanFloor, demandFactor: 3, evenFactor: 0.05, expect
 // tiers is in descending order of priority. An unused allowance is refunded as the meter passes, so the generous tiers
 // cost nothing unless the edge or the ledger is unreachable.
 var tiers = []tier{
-	// The seats of all sessions, and some for joins.
+	// The seats of all sessions, and some for joins and for an escape to premium paths.
 	{span: spanFloor, demandFactor: 1, freeShare: 1},
-	{span: spanFloor, demandFactor: 1.1, freeShare: 0.5},
+	{span: spanFloor, demandFactor: 1.35, freeShare: 0.5},
 	// The requested ceilings.
 	{span: spanShortHold, demandFactor: 1, freeShare: 1},
 	{span: spanHold, demandFactor: 1, freeShare: 0.5},

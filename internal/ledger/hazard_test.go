@@ -82,7 +82,7 @@ func TestHazard06PremiumMovesNeedPremiumSeats(t *testing.T) {
 		}
 	}
 	// At four times the price, the lowest rung of all viewers would cost 1,460 kbit/s each.
-	requireWithin(t, "share of viewers on the premium path", float64(premiumCount)/float64(len(w.viewers)), 0.02, 0.5)
+	requireWithin(t, "share of viewers on the premium path", float64(premiumCount)/float64(len(w.viewers)), 0.1, 0.5)
 }
 
 func TestHazard08RetriesStayWithinCap(t *testing.T) {
@@ -145,7 +145,7 @@ func TestHazard09MeterGapsLoseNoBytes(t *testing.T) {
 			// The last round's checkpoint is 2 s old.
 			requireWithin(t, "spent / billed", float64(w.getStatus(1).Spent)/w.sumBills(300, 398), 0.999, 1.35)
 			w.runUntil(600)
-			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.75, 1)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.85, 1)
 		})
 	}
 }

@@ -235,6 +235,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 		if request := l.leadership.findFreshRequest(a.edge, now); request != nil && request.Incarnation == a.incarnation {
 			l.env.Send(a.edge, &message.Allowance{
 				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
+				ReleasedSeatRate: request.SweptSeatRate - int64(l.leadership.unreported.computeOrphanRate(request)),
 			})
 		}
 	}

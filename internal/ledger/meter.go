@@ -244,19 +244,3 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 	}
 	return estimated, estimated
 }
-
-// measureRate returns the mean spend rate of the ratePeriod before the checkpoint, from charges where readings are
-// missing.
-func (m *meter) measureRate() (rate money.Rate) {
-	for id := range m.pops {
-		pop := &m.pops[id]
-		if count := len(pop.readings); count > 1 && pop.getMeteredAt() >= m.checkpoint-clock.Second {
-			first, last := pop.readings[0], pop.readings[count-1]
-			kbps := 8 * float64(last.CumulativeBytes-first.CumulativeBytes) / float64(last.MeteredAtMs-first.MeteredAtMs)
-			rate += m.terms.Topology.Pops[id].Price.RateAt(1).Scale(kbps)
-		} else {
-			rate += pop.charges.interpolate(m.checkpoint-ratePeriod, m.checkpoint).RateOver(ratePeriod)
-		}
-	}
-	return rate
-}

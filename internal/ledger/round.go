@@ -35,6 +35,7 @@ type leadership struct {
 	round *message.Round
 	// settlement belongs to the last round.
 	settlement settlement
+	unreported unreportedSpend
 }
 
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
@@ -69,6 +70,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) *mes
 	l.meter.advance(checkpoint, state.accounts)
 	spentBound := l.settle(state, now)
 	l.collectApplicants(state, now)
+	l.measureUnreported(state, now)
 	l.pace(state, now)
 	l.limitUnpacedDemand()
 	allocate(state.terms, now, l.settlement.budgets, l.settlement.applicants, l.settlement.fixed)

@@ -36,6 +36,9 @@ type viewer struct {
 	remainingBytes int64
 	errorCount     uint8
 	isUnanswered   bool
+	reachesNoEdge  bool
+	// unsteeredKbps is the constant bitrate of a session that chose its own path and takes no directive, or 0.
+	unsteeredKbps uint32
 }
 
 func (v *viewer) getDither() float32 { return float32(v.id*2654435761%1024) / 1024 }
@@ -96,11 +99,55 @@ func (v *viewer) startRequest(w *world) bool {
 		return false
 	}
 	ladder := w.terms.Topology.Ladder
-	v.kbps = ladder[v.ceiling.RungAt(ladder, w.now)]
+	v.kbps = max(v.unsteeredKbps, ladder[v.ceiling.RungAt(ladder, w.now)])
 	if v.isUnanswered && w.network == networkFailing {
 		// The promise assumes that a player whose failures reach no edge retries at the lowest rung.
 		v.kbps = ladder[0]
 	}
 	v.remainingBytes = int64(v.kbps) * int64(w.terms.Segment) / 8
 	return true
+}
+
+// exchange sends the report of v to its edge. After no reply from a dead or paused edge, v uses the next one.
+func (w *world) exchange(v *viewer) {
+	e, report := w.edges[v.edgeIndex], v.buildReport(w.now, w.terms.Segment)
+	if v.isUnanswered = true; v.reachesNoEdge {
+		return
+	}
+	if e.wallet == nil || e.isPaused {
+		v.edgeIndex = (v.edgeIndex + 1) % len(w.edges)
+		return
+	}
+	if e.sessions[v.id] == nil {
+		e.sessions[v.id] = &testSession{}
+	}
+	s, now := e.sessions[v.id], w.now+e.skew
+	s.reportedAt = w.now
+	if v.unsteeredKbps != 0 {
+		e.wallet.ObserveUnsteered(now, &s.holding, &report, false, topKbps)
+		return
+	}
+	e.wallet.Observe(now, &s.holding, &report, v.heldIssuedAt != 0)
+	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop}
+	target, rung := w.propose(v)
+	if target != v.path {
+		var ok bool
+		if directive.Ceiling, ok = e.wallet.Authorize(now, &s.holding, target, rung, v.getDither()); ok {
+			directive.MoveTo = target
+		}
+	}
+	if directive.MoveTo == topology.NoPop && v.path != topology.NoPop {
+		directive.Ceiling, _ = e.wallet.Authorize(now, &s.holding, v.path, rung, v.getDither())
+	}
+	if !w.areRepliesLost && w.random.Float64() >= w.lossRatio {
+		if w.abandonsWholeSegments && directive.MoveTo != topology.NoPop && v.path != topology.NoPop {
+			w.bill(v.path, int64(v.kbps)*int64(w.terms.Segment)/8)
+		}
+		v.takeDirective(w.now, directive)
+	}
+	// As a real edge does, one that has lost the ledger sends its players to a sibling that has not.
+	siblingIndex := (v.edgeIndex + 1) % len(w.edges)
+	if sibling := w.edges[siblingIndex]; w.redirectsPlayers && !e.wallet.IsConfirmed(now) && sibling.wallet != nil && sibling.wallet.IsConfirmed(w.now) {
+		v.edgeIndex = siblingIndex
+	}
 }

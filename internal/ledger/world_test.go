@@ -18,7 +18,6 @@ import (
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
 	"kiwara.example/steer/internal/node/nodetest"
-	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/replica"
 	"kiwara.example/steer/internal/require"
 	"kiwara.example/steer/internal/settings"
@@ -352,43 +351,5 @@ func (w *world) tickNodes() {
 				delete(e.sessions, id)
 			}
 		}
-	}
-}
-
-// exchange sends the report of v to its edge. After no reply from a dead or paused edge, v uses the next one.
-func (w *world) exchange(v *viewer) {
-	e, report := w.edges[v.edgeIndex], v.buildReport(w.now, w.terms.Segment)
-	v.isUnanswered = true
-	if e.wallet == nil || e.isPaused {
-		v.edgeIndex = (v.edgeIndex + 1) % len(w.edges)
-		return
-	}
-	if e.sessions[v.id] == nil {
-		e.sessions[v.id] = &testSession{}
-	}
-	s, now := e.sessions[v.id], w.now+e.skew
-	s.reportedAt = w.now
-	e.wallet.Observe(now, &s.holding, &report, v.heldIssuedAt != 0)
-	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop}
-	target, rung := w.propose(v)
-	if target != v.path {
-		var ok bool
-		if directive.Ceiling, ok = e.wallet.Authorize(now, &s.holding, target, rung, v.getDither()); ok {
-			directive.MoveTo = target
-		}
-	}
-	if directive.MoveTo == topology.NoPop && v.path != topology.NoPop {
-		directive.Ceiling, _ = e.wallet.Authorize(now, &s.holding, v.path, rung, v.getDither())
-	}
-	if !w.areRepliesLost && w.random.Float64() >= w.lossRatio {
-		if w.abandonsWholeSegments && directive.MoveTo != topology.NoPop && v.path != topology.NoPop {
-			w.bill(v.path, int64(v.kbps)*int64(w.terms.Segment)/8)
-		}
-		v.takeDirective(w.now, directive)
-	}
-	// As a real edge does, one that has lost the ledger sends its players to a sibling that has not.
-	siblingIndex := (v.edgeIndex + 1) % len(w.edges)
-	if sibling := w.edges[siblingIndex]; w.redirectsPlayers && !e.wallet.IsConfirmed(now) && sibling.wallet != nil && sibling.wallet.IsConfirmed(w.now) {
-		v.edgeIndex = siblingIndex
 	}
 }

@@ -165,7 +165,14 @@ type AllowanceRequest struct {
 	ExpectedRate      int64 `protobuf:"varint,14,opt,name=expected_rate,json=expectedRate,proto3" json:"expected_rate,omitempty"`
 	ExpectedFloorRate int64 `protobuf:"varint,15,opt,name=expected_floor_rate,json=expectedFloorRate,proto3" json:"expected_floor_rate,omitempty"`
 	// is_stopping gives up the reserves, which would stay tied up until the successor's sessions have settled.
-	IsStopping    bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// swept_seat_rate is the cumulative rate of the seats of sessions that went silent. orphan_rate is its unreleased part.
+	SweptSeatRate int64 `protobuf:"varint,16,opt,name=swept_seat_rate,json=sweptSeatRate,proto3" json:"swept_seat_rate,omitempty"`
+	OrphanRate    int64 `protobuf:"varint,17,opt,name=orphan_rate,json=orphanRate,proto3" json:"orphan_rate,omitempty"`
+	// reporting_rate is the most that the sessions that report can spend if no request fails.
+	ReportingRate int64 `protobuf:"varint,18,opt,name=reporting_rate,json=reportingRate,proto3" json:"reporting_rate,omitempty"`
+	// unsteered_rate is the reported spend rate of the sessions that take no directive.
+	UnsteeredRate int64 `protobuf:"varint,19,opt,name=unsteered_rate,json=unsteeredRate,proto3" json:"unsteered_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +319,34 @@ func (x *AllowanceRequest) GetIsStopping() bool {
 	return false
 }
 
+func (x *AllowanceRequest) GetSweptSeatRate() int64 {
+	if x != nil {
+		return x.SweptSeatRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetOrphanRate() int64 {
+	if x != nil {
+		return x.OrphanRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetReportingRate() int64 {
+	if x != nil {
+		return x.ReportingRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetUnsteeredRate() int64 {
+	if x != nil {
+		return x.UnsteeredRate
+	}
+	return 0
+}
+
 // Allowance is the ledger's committed reply to an AllowanceRequest.
 type Allowance struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -319,10 +354,13 @@ type Allowance struct {
 	// version is the time of the Round that granted the schedule.
 	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// request_ms echoes sent_at_ms of the newest request.
-	RequestMs     int64     `protobuf:"varint,3,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
-	Schedule      *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestMs int64     `protobuf:"varint,3,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
+	Schedule  *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// released_seat_rate is the part of swept_seat_rate that the meters show to be unused. It is negative if they show
+	// more players than the edge has swept.
+	ReleasedSeatRate int64 `protobuf:"varint,5,opt,name=released_seat_rate,json=releasedSeatRate,proto3" json:"released_seat_rate,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Allowance) Reset() {
@@ -381,6 +419,13 @@ func (x *Allowance) GetSchedule() *Schedule {
 		return x.Schedule
 	}
 	return nil
+}
+
+func (x *Allowance) GetReleasedSeatRate() int64 {
+	if x != nil {
+		return x.ReleasedSeatRate
+	}
+	return 0
 }
 
 // MeterReading is a PoP's cumulative byte counter.
@@ -660,7 +705,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\"\n" +
-	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xe5\x04\n" +
+	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xfc\x05\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -683,13 +728,19 @@ const file_budget_proto_rawDesc = "" +
 	"\rexpected_rate\x18\x0e \x01(\x03R\fexpectedRate\x12.\n" +
 	"\x13expected_floor_rate\x18\x0f \x01(\x03R\x11expectedFloorRate\x12\x1f\n" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
-	"isStopping\"\x93\x01\n" +
+	"isStopping\x12&\n" +
+	"\x0fswept_seat_rate\x18\x10 \x01(\x03R\rsweptSeatRate\x12\x1f\n" +
+	"\vorphan_rate\x18\x11 \x01(\x03R\n" +
+	"orphanRate\x12%\n" +
+	"\x0ereporting_rate\x18\x12 \x01(\x03R\rreportingRate\x12%\n" +
+	"\x0eunsteered_rate\x18\x13 \x01(\x03R\runsteeredRate\"\xc1\x01\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x03 \x01(\x03R\trequestMs\x12+\n" +
-	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\"\x90\x01\n" +
+	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12,\n" +
+	"\x12released_seat_rate\x18\x05 \x01(\x03R\x10releasedSeatRate\"\x90\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +

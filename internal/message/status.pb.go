@@ -738,8 +738,10 @@ type LedgerStatus struct {
 	LevelKbps       float64 `protobuf:"fixed64,9,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
 	// estimated_micros is the part of spent_micros that no meter confirms.
 	EstimatedMicros int64 `protobuf:"varint,10,opt,name=estimated_micros,json=estimatedMicros,proto3" json:"estimated_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// uncontrolled_micros is what the sessions that take no directive cost in a whole window at their current rate.
+	UncontrolledMicros int64 `protobuf:"varint,11,opt,name=uncontrolled_micros,json=uncontrolledMicros,proto3" json:"uncontrolled_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -838,6 +840,13 @@ func (x *LedgerStatus) GetLevelKbps() float64 {
 func (x *LedgerStatus) GetEstimatedMicros() int64 {
 	if x != nil {
 		return x.EstimatedMicros
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetUncontrolledMicros() int64 {
+	if x != nil {
+		return x.UncontrolledMicros
 	}
 	return 0
 }
@@ -994,7 +1003,7 @@ const file_status_proto_rawDesc = "" +
 	"\x17estimated_capacity_kbps\x18\x06 \x01(\x03R\x15estimatedCapacityKbps\x12\x1d\n" +
 	"\n" +
 	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12\x18\n" +
-	"\afailing\x18\b \x01(\bR\afailing\"\xe2\x02\n" +
+	"\afailing\x18\b \x01(\bR\afailing\"\x93\x03\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -1008,7 +1017,8 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"level_kbps\x18\t \x01(\x01R\tlevelKbps\x12)\n" +
 	"\x10estimated_micros\x18\n" +
-	" \x01(\x03R\x0festimatedMicros\"\xa3\x01\n" +
+	" \x01(\x03R\x0festimatedMicros\x12/\n" +
+	"\x13uncontrolled_micros\x18\v \x01(\x03R\x12uncontrolledMicros\"\xa3\x01\n" +
 	"\x06Freeze\x12\"\n" +
 	"\rchanged_at_ms\x18\x01 \x01(\x03R\vchangedAtMs\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x16\n" +

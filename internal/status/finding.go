@@ -8,8 +8,10 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/money"
 	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/telemetry"
+	"kiwara.example/steer/internal/topology"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	minImpairedCount = 50
 	// highUnmeasuredShare of a region's viewers miss two measurements in a row if 22% of all are lost.
 	highUnmeasuredShare = 0.05
+	// highUncontrolledShare is the share of the cap from which spend that no directive limits is a risk to it.
+	highUncontrolledShare = 0.8
 )
 
 // Severity orders findings.
@@ -51,6 +55,7 @@ const (
 	kindLedgerLeaderless     FindingKind = "ledger_leaderless"
 	kindHalted               FindingKind = "halted"
 	kindCapPending           FindingKind = "cap_pending"
+	kindUncontrolledSpend    FindingKind = "uncontrolled_spend"
 	kindFrozen               FindingKind = "frozen"
 	kindShardLeaderless      FindingKind = "shard_leaderless"
 	kindTelemetryStale       FindingKind = "telemetry_stale"
@@ -69,7 +74,7 @@ const (
 var FindingKinds = []FindingKind{
 	kindPopFailing, kindPeering, kindLastMile, kindSettingsAhead,
 	kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, kindLedgerLeaderless, kindHalted,
-	kindCapPending, kindFrozen, kindShardLeaderless, kindTelemetryStale, kindBudgetUnconfirmed,
+	kindCapPending, kindUncontrolledSpend, kindFrozen, kindShardLeaderless, kindTelemetryStale, kindBudgetUnconfirmed,
 	kindShardUnderReplicated, kindNodeUnready, kindNodeSilent, kindSettingsOutdated, kindStalls,
 	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing,
 }
@@ -229,8 +234,18 @@ func (d *diagnosis) checkLedger() {
 		d.add(Warning, kindCapPending, "", "The cap of %s is pending: %s is spent or committed; the lowest possible cap is %s",
 			FormatDollars(budget.CapDollars), FormatDollars(budget.CommittedDollars), FormatDollars(budget.LowestCapDollars))
 	}
+	d.checkUncontrolledSpend()
 	if freeze := d.cluster.Freeze; freeze.IsFrozen {
 		d.add(Warning, kindFrozen, "", "Steering is frozen by %s: %s", freeze.Author, freeze.Reason)
+	}
+}
+
+func (d *diagnosis) checkUncontrolledSpend() {
+	budget := d.cluster.Budget
+	dollars := money.Micros(d.getLiveStatus(topology.NodeID(budget.Leader)).GetLedger().GetUncontrolledMicros()).Dollars()
+	if share := numeric.DivideOrZero(dollars, budget.CapDollars); share >= highUncontrolledShare {
+		d.addWithMagnitude(share, Critical, kindUncontrolledSpend, "",
+			"Sessions that take no directive spend at %.0f%% of the cap's rate, and steer cannot lower that", 100*share)
 	}
 }
 

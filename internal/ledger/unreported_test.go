@@ -1,0 +1,102 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node/nodetest"
+)
+
+// newSeatLimitedWorld has a cap that pays for about 1.4 seats per viewer.
+func newSeatLimitedWorld(t *testing.T) *world {
+	options := defaultOptions
+	options.window, options.capKbps = 2*time.Minute, 800
+	w := newWorld(t, options)
+	w.runUntil(20)
+	return w
+}
+
+func TestPlayersThatReachNoEdgeKeepTheirSeats(t *testing.T) {
+	for name, restartsEdges := range map[string]bool{"running edges": false, "restarted edges": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newSeatLimitedWorld(t)
+			for elapsed := 60.0; elapsed <= 300; elapsed += 40 {
+				for _, v := range w.viewers {
+					v.reachesNoEdge = v.held.Kbps != 0
+				}
+				w.addViewers(defaultOptions.viewerCount)
+				if restartsEdges {
+					w.killEdges()
+					w.healFaults()
+				}
+				w.runUntil(elapsed)
+			}
+			w.runUntil(480)
+			w.requireWithinCap()
+		})
+	}
+}
+
+func TestPlayersOfAnEdgeWithoutTheLedgerKeepTheirSeats(t *testing.T) {
+	w := newSeatLimitedWorld(t)
+	w.isCut[w.edges[1].name] = true
+	for elapsed := 60.0; elapsed <= 420; elapsed += 40 {
+		for _, v := range w.viewers {
+			v.edgeIndex = 1
+		}
+		w.addViewers(defaultOptions.viewerCount)
+		for _, v := range w.viewers {
+			if v.held.Kbps == 0 {
+				v.edgeIndex = 0
+			}
+		}
+		w.runUntil(elapsed)
+	}
+	w.runUntil(600)
+	w.requireWithinCap()
+}
+
+func TestSeatsOfPlayersThatLeftSilentlyAreReused(t *testing.T) {
+	w := newSeatLimitedWorld(t)
+	w.edges[1].wallet = nil
+	w.runUntil(60)
+	playingCount := w.countPlaying()
+	for elapsed := 100.0; elapsed <= 300; elapsed += 40 {
+		w.viewers = nil
+		w.addViewers(playingCount / 2)
+		w.runUntil(elapsed)
+		if count := w.countPlaying(); count != playingCount/2 {
+			t.Fatalf("%d of %d joiners play at %v s", count, playingCount/2, elapsed)
+		}
+	}
+}
+
+func TestUnsteeredSessionsAreChargedWithoutTheLedger(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.propose = w.demandTopRung
+	for _, v := range w.viewers[:len(w.viewers)/2] {
+		v.path, v.unsteeredKbps = nodetest.AlphaPop, 4500
+	}
+	w.runUntil(20)
+	w.isCut[w.ledgers[0].name] = true
+	w.runUntil(600)
+	w.requireWithinCap()
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
+}
+
+func TestUnsteeredSessionsAreChargedWhileTheirMeterIsSilent(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	for _, v := range w.viewers[:len(w.viewers)/2] {
+		v.path, v.unsteeredKbps = nodetest.AlphaPop, 3000
+	}
+	w.runUntil(20)
+	var status message.NodeStatus
+	w.findLeader().core.FillStatus(w.now, &status)
+	requireWithin(t, "uncontrolled / cap", float64(status.Ledger.UncontrolledMicros)/float64(w.getStatus(0).Cap), 0.42, 0.45)
+	w.pops[nodetest.AlphaPop].isSilent = true
+	w.runUntil(600)
+	w.requireWithinCap()
+	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.9, 1)
+}
