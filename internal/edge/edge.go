@@ -61,11 +61,10 @@ func New(env node.Environment, observer Observer) *Edge {
 		siblings:  newSiblingTracker(env),
 		clocks:    newClockTable(env.Incarnation),
 		sessions:  newSessionTable(env.Incarnation),
-		wallet:    escrow.NewWallet(env),
 		forwarder: telemetry.NewForwarder(env),
 	}
 	e.census.reconfigure(env.Settings.Topology, env.StartedAt)
-	e.dispatcher = dispatch.New(env, e.tokens)
+	e.wallet, e.dispatcher = escrow.NewWallet(env, e.tokens), dispatch.New(env, e.tokens)
 	return e
 }
 

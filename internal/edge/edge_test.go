@@ -252,7 +252,7 @@ func TestWaitingJoinerIsForwardedOnlyWithAMeasurement(t *testing.T) {
 
 // The ledger reserves an edge's prepaid seats once, however often the edge restarts while the ledger is unreachable.
 func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidSeats(t *testing.T) {
-	for _, doSessionsReturn := range []bool{false, true} {
+	for _, c := range []struct{ doSessionsReturn, isSiblingLost bool }{{false, false}, {true, false}, {false, true}} {
 		env, outbox := nodetest.NewEnvironment("edge-2", 99)
 		sibling := &fixture{now: nodetest.Start, edge: New(env, nil), outbox: outbox}
 		seatCount := env.Settings.Topology.FindNode("edge-1").PrepaidSeats
@@ -262,14 +262,16 @@ func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidSeats(t *testing.T) {
 			env.StartedAt = sibling.now
 			f := &fixture{now: sibling.now, edge: New(env, nil), outbox: outbox}
 			adopter, adopted := sibling, playing
-			if doSessionsReturn {
+			if c.doSessionsReturn {
 				adopter = f
 			}
 			for second := range uint64(10) {
 				f.advance(clock.Second)
 				sibling.advance(clock.Second)
 				for _, sent := range nodetest.Take[*message.EdgeHealth](sibling.outbox) {
-					f.edge.Receive(f.now, "edge-2", sent.Payload)
+					if !c.isSiblingLost || incarnation == 0 {
+						f.edge.Receive(f.now, "edge-2", sent.Payload)
+					}
 				}
 				f.grantTokens(nodetest.AlphaPop, 1e9)
 				for index := range uint64(seatCount) {
@@ -284,7 +286,7 @@ func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidSeats(t *testing.T) {
 			}
 		}
 		if limit := 2 * seatCount; len(playing) == 0 || len(playing) > limit {
-			t.Errorf("sessions return %t: %d joins, expected 1 to the %d prepaid seats of both edges", doSessionsReturn, len(playing), limit)
+			t.Errorf("%+v: %d joins, expected 1 to the %d prepaid seats of both edges", c, len(playing), limit)
 		}
 	}
 }

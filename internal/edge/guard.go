@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"slices"
-
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/dispatch"
 	"kiwara.example/steer/internal/lease"
@@ -32,7 +30,7 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, tar
 	if !listed || !e.leases.isCandidate(s.cohort, target) {
 		return player.Ceiling{}, false
 	}
-	if request.Report.Path == topology.NoPop && e.wallet.IsPrepaid() && e.mayPredecessorHoldSeats(now) {
+	if request.Report.Path == topology.NoPop && e.mayPredecessorHoldSeats() {
 		return player.Ceiling{}, false
 	}
 	if !e.tokens.HasToken(target) {
@@ -56,14 +54,6 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, tar
 		e.census.moveCounts[[2]topology.PopID{request.Report.Path, target}]++
 	}
 	return ceiling, true
-}
-
-// mayPredecessorHoldSeats reports whether sessions of an earlier incarnation may occupy the prepaid seats, which the
-// ledger reserves only once. They may until each has had time to report here or to a sibling, and for as long as a
-// sibling has no seats of its own for them.
-func (e *Edge) mayPredecessorHoldSeats(now clock.Millis) bool {
-	return e.getSilenceLimit(now)-healthInterval < e.env.StartedAt ||
-		slices.ContainsFunc(e.siblings.siblings, func(other sibling) bool { return other.hasExcessSeats })
 }
 
 // limitRung clamps rung to the lease's ceiling and, without fresh telemetry, to the ceiling that the session holds.

@@ -92,7 +92,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 	if isWaiting {
 		e.counters.WaitingJoinCount++
 	}
-	directive.UseSibling = e.siblings.shouldRedirect(now, s.createdAt, isWaiting)
+	directive.UseSibling = e.siblings.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldPassOnJoiners(now)
 	return directive
 }
 

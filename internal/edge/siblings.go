@@ -45,14 +45,16 @@ type siblingTracker struct {
 	// hasWrongClock is the last argument of SetWrongClock.
 	hasWrongClock bool
 	handover      handover
+	// arePrepaidSeatsFree is set once the sessions of all earlier incarnations are known to have other seats.
+	arePrepaidSeatsFree bool
 }
 
 type sibling struct {
-	id             topology.NodeID
-	health         health
-	heardAt        clock.Millis
-	hasExcessSeats bool
-	handover       handoverReport
+	id       topology.NodeID
+	health   health
+	heardAt  clock.Millis
+	seatedAt clock.Millis
+	handover handoverReport
 }
 
 func newSiblingTracker(env node.Environment) *siblingTracker {
@@ -80,7 +82,7 @@ func (s *siblingTracker) reconfigure(t *topology.Topology) {
 func (s *siblingTracker) record(now clock.Millis, from topology.NodeID, reported *message.EdgeHealth) {
 	if index := slices.IndexFunc(s.siblings, func(other sibling) bool { return other.id == from }); index >= 0 {
 		s.siblings[index] = sibling{
-			from, health{reported.HasTokens, reported.HasBatches, reported.HasAllowance}, now, reported.HasExcessSeats,
+			from, health{reported.HasTokens, reported.HasBatches, reported.HasAllowance}, now, clock.Millis(reported.SeatedAtMs),
 			decodeHandoverReport(reported),
 		}
 	}
@@ -97,6 +99,7 @@ func (s *siblingTracker) update(now clock.Millis, own health, wallet *escrow.Wal
 			isWorse, isIsolated = isWorse || own.isWorseThan(other.health), false
 		}
 	}
+	s.arePrepaidSeatsFree = s.arePrepaidSeatsFree || s.areAllSessionsSeated(now)
 	trackSince(&s.worseSince, now, isWorse)
 	trackSince(&s.isolatedSince, now, isIsolated)
 	if now-s.sentAt >= healthInterval {
@@ -104,7 +107,7 @@ func (s *siblingTracker) update(now clock.Millis, own health, wallet *escrow.Wal
 		heardClocks := clocks.heard.ListClocks()
 		for _, other := range s.siblings {
 			report := &message.EdgeHealth{
-				HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance, HasExcessSeats: wallet.HasExcessSeats(),
+				HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance, SeatedAtMs: int64(s.findSeatedAt(now, wallet)),
 				Clock: uint32(clocks.Own), HeardClocks: heardClocks,
 			}
 			s.encodeHandoverReport(report, other.id, wallet.GetStatus())

@@ -34,7 +34,10 @@ type tokenTable struct {
 
 type popTokens struct {
 	usedCount, usedLimit, spareCount int64
-	validUntil                       clock.Millis
+	// maxHeadroom is from the grant that answered the request of grantRequestAt.
+	maxHeadroom    int64
+	grantRequestAt clock.Millis
+	validUntil     clock.Millis
 	// recentDemand counts uses and shortages since the last request.
 	recentDemand int64
 	shortageAt   clock.Millis
@@ -100,6 +103,19 @@ func (t *tokenTable) GetSpareCount(pop topology.PopID) int64 {
 		return 0
 	}
 	return t.pops[pop].spareCount
+}
+
+// GetAnsweredAt implements escrow.Admission.
+func (t *tokenTable) GetAnsweredAt(agent topology.NodeID) clock.Millis {
+	if link := t.findAgent(agent); link != nil {
+		return link.acceptedRequestAt
+	}
+	return 0
+}
+
+// GetMaxHeadroom implements escrow.Admission.
+func (t *tokenTable) GetMaxHeadroom(pop topology.PopID) (headroom int64, requestedAt clock.Millis) {
+	return t.pops[pop].maxHeadroom, t.pops[pop].grantRequestAt
 }
 
 // RecordShortage notes that a session needed a token for pop and found none.
@@ -178,6 +194,7 @@ func (t *tokenTable) accept(now clock.Millis, agent topology.NodeID, grants *mes
 			tokens := &t.pops[pop]
 			tokens.usedLimit, tokens.spareCount = grant.UsedLimit, grant.SpareCount
 			tokens.validUntil = clock.Millis(grant.ValidUntilMs)
+			tokens.maxHeadroom, tokens.grantRequestAt = grant.MaxHeadroom, link.acceptedRequestAt
 			recordSignal(now, pop, grant.Signal)
 		}
 	}

@@ -52,14 +52,14 @@ func (w *Wallet) throttleRung(h *Holding, price money.Price, rung int, dither fl
 
 // authorizeStay leaves an adopted session with its issuer's directive while that is the better one.
 func (w *Wallet) authorizeStay(now clock.Millis, h *Holding, price money.Price, rung, requestedRung int) player.Ceiling {
-	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus())
+	rung, fillCost := w.findAffordableRung(now, h, h.pop, rung, w.bucket.getSurplus())
 	isForeign := h.kbps == 0 && h.flags&(isUnmanaged|hasUnpaidWaste) == 0
 	if isForeign && rung < int(h.heldRung) && int(h.heldRung) <= requestedRung {
 		return player.Ceiling{}
 	}
 	h.flags &^= isMoving
 	w.bucket.level -= fillCost
-	w.totals.pops[h.pop].charged += fillCost
+	w.chargeOnce(h.pop, fillCost)
 	return w.issue(now, h, h.pop, price, rung)
 }
 
@@ -68,11 +68,14 @@ func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.Pop
 	if added := (price - money.Price(h.seatPrice)).RateAt(w.terms.SeatKbps); added > 0 && w.computeSeatRate()+added > w.floor {
 		return player.Ceiling{}, false
 	}
+	if !w.fitsSeatOnPop(pop) {
+		return player.Ceiling{}, false
+	}
 	var abandonCost money.Fractional
 	if h.flags&hasPath != 0 {
 		abandonCost = w.findPaidRate(h).FractionalCostOver(w.terms.Segment)
 	}
-	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus()-abandonCost)
+	rung, fillCost := w.findAffordableRung(now, h, pop, rung, w.bucket.getSurplus()-abandonCost)
 	rate := w.computeRate(price, w.terms.Topology.Ladder[rung])
 	if h.flags&hasPath == 0 && fillCost > w.bucket.getSurplus() {
 		w.joinCost.current += fillCost
@@ -86,7 +89,8 @@ func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.Pop
 		w.growth.netJoinCount++
 	}
 	if h.flags&hasPath != 0 {
-		w.totals.pops[h.pop].charged += abandonCost
+		w.chargeOnce(h.pop, abandonCost)
+		w.isolation.pops[pop].movedRate.current += rate
 		pop = h.pop
 	}
 	h.flags |= isMoving
@@ -103,16 +107,25 @@ func (w *Wallet) findPaidRate(h *Holding) money.Rate {
 	return max(h.rate, t.Pops[h.pop].Price.RateAt(int64(t.Ladder[h.heldRung])))
 }
 
+// computeFillCost returns the extra cost of filling the session's buffer at rate.
+func (w *Wallet) computeFillCost(now clock.Millis, h *Holding, rate money.Rate) money.Fractional {
+	return max(0, rate-w.findPaidRate(h)).FractionalCostOver(now - h.fullAt.expand(now))
+}
+
 // findAffordableRung returns the highest rung up to maxRung whose rate fits the limit and whose fillCost, the extra
 // cost of filling the buffer, is at most maxFillCost. If there is none, it returns rung 0.
-func (w *Wallet) findAffordableRung(now clock.Millis, h *Holding, price money.Price, maxRung int, maxFillCost money.Fractional) (rung int, fillCost money.Fractional) {
+func (w *Wallet) findAffordableRung(now clock.Millis, h *Holding, pop topology.PopID, maxRung int, maxFillCost money.Fractional) (rung int, fillCost money.Fractional) {
+	price := w.terms.Topology.Pops[pop].Price
+	if w.isolation.isActive {
+		maxRung = w.limitRungOnPop(now, h, pop, maxRung)
+	}
 	for rung = maxRung; ; rung-- {
 		kbps := w.terms.Topology.Ladder[rung]
 		rate := w.computeRate(price, kbps)
 		if rate <= h.rate {
 			return rung, 0
 		}
-		fillCost = max(0, price.RateAt(int64(kbps))-w.findPaidRate(h)).FractionalCostOver(now - h.fullAt.expand(now))
+		fillCost = w.computeFillCost(now, h, price.RateAt(int64(kbps)))
 		if rung == 0 || w.totals.rate+rate-h.rate <= w.raiseLimit && fillCost <= max(0, maxFillCost) {
 			return rung, fillCost
 		}
@@ -124,7 +137,7 @@ func (w *Wallet) issue(now clock.Millis, h *Holding, chargedPop topology.PopID, 
 	kbps := w.terms.Topology.Ladder[rung]
 	w.totals.setCharge(now, h, chargedPop, max(h.rate, w.computeRate(price, kbps)), max(price, money.Price(h.seatPrice)))
 	switch {
-	case w.totals.rate <= w.limit:
+	case w.totals.rate <= w.limit && w.fitsCeilingsOnPop(chargedPop):
 		w.holdUntil = w.extendUntil
 		h.holdUntil = shortTime(w.holdUntil)
 	case h.rate == w.computeRate(money.Price(h.seatPrice), 0):

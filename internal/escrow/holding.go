@@ -146,10 +146,15 @@ func (w *Wallet) chargeWaste(now clock.Millis, h *Holding, report *player.Report
 	if measured {
 		failureCount = min(failureCount, 1+max(clock.Millis(report.ElapsedMs), w.terms.ReportInterval)/w.terms.RetryInterval)
 	}
-	cost := w.findPaidRate(h).FractionalCostOver(failureCount * w.terms.Segment)
+	rate := h.rate
+	if h.kbps == 0 {
+		// An adopted session is charged only its seat, and fails at its issuer's ceiling.
+		rate = w.findPaidRate(h)
+	}
+	cost := rate.FractionalCostOver(failureCount * w.terms.Segment)
 	w.totals.pops[h.pop].accrue(now)
-	w.totals.pops[h.pop].charged += cost
-	if !w.bucket.drawWaste(cost) {
+	w.chargeOnce(h.pop, cost)
+	if !w.bucket.drawWaste(cost) || w.isolation.isActive {
 		h.flags |= hasUnpaidWaste
 	}
 }

@@ -28,6 +28,7 @@ const (
 //   - A join or move is authorized only if all seats are within the allowance's floor.
 //   - Costs that are not proportional to time (buffer fills, abandoned and failed requests) are drawn from a bucket
 //     that only unused allowance refills.
+//   - Without the ledger and most pop-agents, the spend on each PoP stays within the limit that was last declared.
 //
 // Observe, Authorize, Sweep and Release take constant time and do not allocate.
 type Wallet struct {
@@ -51,9 +52,10 @@ type Wallet struct {
 	// extendUntil is the Ceiling.HoldUntil that limit permits, and holdUntil the latest that was issued.
 	extendUntil, holdUntil clock.Millis
 
-	totals   totals
-	bucket   bucket
-	throttle throttle
+	totals    totals
+	bucket    bucket
+	throttle  throttle
+	isolation isolation
 
 	backlog, bucketLevel          periodPeak[money.Fractional]
 	refusedRate, refusedFloorRate periodPeak[money.Rate]
@@ -83,8 +85,8 @@ func (d Demand) Covers(other Demand) bool {
 }
 
 // NewWallet returns a Wallet with the prepaid seats of env.Self. It sends its requests through env.Send.
-func NewWallet(env node.Environment) *Wallet {
-	w := &Wallet{env: env, refreshedAt: env.StartedAt, answeredAt: env.StartedAt - ConfirmationTimeout - 1}
+func NewWallet(env node.Environment, admission Admission) *Wallet {
+	w := &Wallet{env: env, isolation: isolation{admission: admission}, refreshedAt: env.StartedAt, answeredAt: env.StartedAt - ConfirmationTimeout - 1}
 	w.Reconfigure(env.StartedAt, env.Settings)
 	return w
 }
@@ -94,6 +96,7 @@ func (w *Wallet) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	w.env.Settings, w.terms = updated, NewTerms(updated.Topology)
 	w.totals.resize(len(updated.Topology.Pops))
 	w.throttle.reconfigure(w.terms)
+	w.isolation.reconfigure(updated.Topology, w.env.Self)
 	if w.version == 0 {
 		w.allowance = NewConstant(w.terms.ComputePrepaidRate(w.env.Self))
 	}
@@ -114,6 +117,7 @@ func (w *Wallet) Accept(now clock.Millis, allowance *message.Allowance) {
 			w.totals.setOrphanRate(orphanRate)
 		}
 	}
+	w.isolation.acknowledge(clock.Millis(allowance.AcknowledgedAtMs))
 	if allowance.Version > w.version {
 		w.refillBucket(now)
 		w.version, w.allowance = allowance.Version, DecodeSchedule(allowance.Schedule)
@@ -162,6 +166,7 @@ func (w *Wallet) refreshIfDue(now clock.Millis) {
 }
 
 func (w *Wallet) refresh(now clock.Millis) {
+	w.refreshIsolation(now)
 	w.refillBucket(now)
 	w.throttle.measureDemand()
 	w.selectHold(now)
@@ -231,6 +236,7 @@ func (w *Wallet) buildRequest(now clock.Millis) *message.AllowanceRequest {
 		ViewerCount:       w.totals.sessionCount,
 		ViewersPerSecond:  w.growth.sample(now),
 	}
+	request.Limits = w.declareLimits(now)
 	request.Pops, request.ChargedMicros = w.totals.listCharges(now)
 	return request
 }

@@ -1,6 +1,7 @@
 package escrow_test
 
 import (
+	"cmp"
 	"math"
 	"testing"
 
@@ -17,6 +18,7 @@ import (
 const (
 	incarnation               = 7
 	standardPrice money.Price = 2000
+	headroomCount             = 10
 	topRung                   = 5
 	// seatKbps is the lowest rung, retried every 500 ms.
 	seatKbps = 5 * 365
@@ -33,11 +35,20 @@ type fixture struct {
 	outbox  *nodetest.Outbox
 	now     clock.Millis
 	version int64
+	// agentsLostAt is the time since which no pop-agent answers, or 0.
+	agentsLostAt clock.Millis
+}
+
+func (f *fixture) GetAnsweredAt(topology.NodeID) clock.Millis { return cmp.Or(f.agentsLostAt, f.now) }
+
+func (f *fixture) GetMaxHeadroom(topology.PopID) (headroom int64, requestedAt clock.Millis) {
+	return headroomCount, f.GetAnsweredAt("")
 }
 
 func newFixture() *fixture {
 	env, outbox := nodetest.NewEnvironment("edge-1", incarnation)
-	f := &fixture{Wallet: escrow.NewWallet(env), outbox: outbox, now: env.StartedAt}
+	f := &fixture{outbox: outbox, now: env.StartedAt}
+	f.Wallet = escrow.NewWallet(env, f)
 	f.advance(clock.Second)
 	return f
 }

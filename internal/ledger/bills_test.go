@@ -29,9 +29,11 @@ func (w *world) readMeters() {
 		pop := &w.pops[id]
 		pop.delayed = append(pop.delayed, &message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(w.now), CumulativeBytes: pop.byteCount, MeterEpoch: pop.epoch})
 		for ; len(pop.delayed) > 0 && clock.Millis(pop.delayed[0].MeteredAtMs) <= w.now-w.meterDelay; pop.delayed = pop.delayed[1:] {
+			readings := &message.MeterReadings{Silences: w.listSilences(t.Pops[id].Agent)}
 			if !pop.isSilent {
-				w.sendToLedgers(t.Pops[id].Agent, &message.MeterReadings{Readings: pop.boundary.AppendReading(nil, t.Windows, pop.delayed[0])})
+				readings.Readings = pop.boundary.AppendReading(nil, t.Windows, pop.delayed[0])
 			}
+			w.sendToLedgers(t.Pops[id].Agent, readings)
 		}
 	}
 }

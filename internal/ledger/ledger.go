@@ -38,6 +38,8 @@ type Ledger struct {
 	settingsProposedAt clock.Millis
 	// readingsReceivedAt is when a pop-agent last sent readings. It does so only while its PoPs' clocks agree with its own.
 	readingsReceivedAt clock.Millis
+	// limits has the newest promise of each edge. A follower keeps it too, since the leader may die with the edge.
+	limits limitTable
 	// isHaltLogged keeps the alarm from repeating.
 	isHaltLogged bool
 }
@@ -49,7 +51,7 @@ func ListGroups(t *topology.Topology) []replica.Group {
 
 // New opens the replica's store.
 func New(env node.Environment) (*Ledger, error) {
-	l := &Ledger{env: env, state: NewState()}
+	l := &Ledger{env: env, state: NewState(), limits: limitTable{}}
 	var err error
 	l.host, err = replica.Open(env, ListGroups(env.Settings.Topology), func(replica.GroupID) replica.StateMachine {
 		l.state = NewState()
@@ -89,6 +91,9 @@ func (l *Ledger) Receive(now clock.Millis, from topology.NodeID, payload proto.M
 
 func (l *Ledger) receiveRequest(now clock.Millis, from topology.NodeID, request *message.AllowanceRequest) {
 	a := l.state.findAccount(from)
+	if a != nil && clock.Millis(request.SentAtMs) <= now+escrow.Guard {
+		l.limits.recordRequest(from, request, l.state.history.GetCurrent())
+	}
 	if l.leadership == nil || a == nil || request.SentAtMs <= l.leadership.requests[from].GetSentAtMs() ||
 		clock.Millis(request.SentAtMs) > now+escrow.Guard || len(request.Pops) != len(request.ChargedMicros) {
 		return
@@ -114,6 +119,7 @@ func (l *Ledger) proposeHalt(now clock.Millis, reason string) {
 }
 
 func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, readings *message.MeterReadings) {
+	l.limits.recordSilences(from, readings.Silences)
 	if l.readingsReceivedAt = now; l.leadership == nil {
 		return
 	}
@@ -164,6 +170,7 @@ func (l *Ledger) proposeRoundIfDue(now clock.Millis) {
 		leader.round != nil && now-clock.Millis(leader.round.AtMs) < proposalTimeout {
 		return
 	}
+	leader.meter.recordIsolations(l.limits, l.state.accounts)
 	leader.round = leader.buildRound(l.state, now, checkpoint)
 	l.proposeOrLog(now, &message.LedgerRecord{Change: &message.LedgerRecord_Round{Round: leader.round}})
 }
@@ -235,6 +242,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 		if request := l.leadership.findFreshRequest(a.edge, now); request != nil && request.Incarnation == a.incarnation {
 			l.env.Send(a.edge, &message.Allowance{
 				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
+				AcknowledgedAtMs: int64(a.acknowledgedAt),
 				ReleasedSeatRate: request.SweptSeatRate - int64(l.leadership.unreported.computeOrphanRate(request)),
 			})
 		}

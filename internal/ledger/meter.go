@@ -61,6 +61,8 @@ type edgeMeter struct {
 	attributedFrom clock.Millis
 	// unattributed is the edge's liability during the times that its charges do not cover.
 	unattributed estimates
+	// isolations bound the unattributed spend by PoP. They are in ascending order.
+	isolations []isolation
 }
 
 func newMeter(terms *escrow.Terms, committed *message.MeterState) *meter {
@@ -102,7 +104,7 @@ func (m *meter) encode() *message.MeterState {
 		if count := len(edge.unattributed); count > 0 {
 			encoded.Edges = append(encoded.Edges, &message.EdgeEstimate{
 				Edge: string(edge.name), UntilMs: int64(edge.unattributed[count-1].until),
-				Micros: int64(edge.unattributed.sumOverlapping(0, escrow.Forever).RoundUp()),
+				Micros: int64(m.sumUnattributed(edge, 0, escrow.Forever).RoundUp()),
 			})
 		}
 	}
@@ -181,6 +183,7 @@ func (m *meter) advance(checkpoint clock.Millis, accounts []*account) {
 		pop.charges = pop.charges.prune(max(keepFrom, min(pop.getMeteredAt(), checkpoint-ratePeriod)-m.getLookback()), coarseUntil)
 	}
 	for _, edge := range m.edges {
+		edge.isolations = slices.DeleteFunc(edge.isolations, func(i isolation) bool { return i.until < keepFrom })
 		if len(edge.unattributed) > 0 {
 			edge.unattributed = edge.unattributed.prune(max(keepFrom, m.findMeteredAt(edge.name)-m.getLookback()), coarseUntil)
 		}
@@ -235,7 +238,7 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 				continue
 			}
 			if meteredAt := m.findMeteredAt(edge.name); meteredAt < m.checkpoint {
-				estimated += edge.unattributed.sumOverlapping(max(start, meteredAt)-m.getLookback(), escrow.Forever)
+				estimated += m.sumUnattributed(edge, max(start, meteredAt)-m.getLookback(), m.checkpoint)
 			}
 		}
 	}

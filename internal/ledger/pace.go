@@ -61,7 +61,8 @@ func (l *leadership) forecastUnrefunded(state *State, now clock.Millis) (total m
 	}
 	for _, a := range state.accounts {
 		if l.findFreshRequest(a.edge, now) == nil {
-			total += a.getTotal().Integrate(from, min(end, from+silenceFactor*l.meter.measureSilence(a.edge)))
+			unrefunded := a.getTotal().Min(escrow.NewConstant(l.meter.findUnmeteredLimit(a.edge)))
+			total += unrefunded.Integrate(from, min(end, from+silenceFactor*l.meter.measureSilence(a.edge)))
 		}
 	}
 	return total

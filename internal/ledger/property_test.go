@@ -26,6 +26,7 @@ func TestWorstCasePlayersStayWithinCap(t *testing.T) {
 			w := newRandomWorld(t, seed)
 			w.checkBoundsAtEachStep()
 			w.redirectsPlayers = true
+			w.headroom, w.enforcesHeadroom = []int{w.headroom, 100 * w.headroom}[seed/3%2], true
 			end := 4 * w.settings.Topology.Windows.Length.Seconds()
 			for elapsed := 0.0; elapsed < end; w.runUntil(elapsed) {
 				elapsed += 6 * w.random.Float64()

@@ -77,20 +77,16 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 		return
 	}
 	from, until = max(from, windows.StartOf(window))-m.getLookback(), until+escrow.Guard
-	sources := []*estimates{&m.pops[id].charges}
-	for _, edge := range m.edges {
-		if len(edge.unattributed) > 0 && m.mayUse(edge.name, id) {
-			sources = append(sources, &edge.unattributed)
-		}
-	}
-	var estimated money.Fractional
-	for _, source := range sources {
-		estimated += source.sumOverlapping(from, until)
+	estimated := m.pops[id].charges.sumOverlapping(from, until)
+	edges := slices.DeleteFunc(slices.Clone(m.edges), func(edge *edgeMeter) bool { return len(edge.unattributed) == 0 || !m.mayUse(edge.name, id) })
+	for _, edge := range edges {
+		estimated += edge.sumOnPops(from, until, func(pop topology.PopID, _ estimate) bool { return pop == id })
 	}
 	m.openWindow(window).BoundMicros += int64(min(estimated.RoundUp(), maxCost))
 	if estimated.RoundUp() < maxCost {
-		for _, source := range sources {
-			*source = source.dropOverlapping(from, until)
+		m.pops[id].charges = m.pops[id].charges.dropOverlapping(from, until)
+		for _, edge := range edges {
+			edge.dropFinal(from, until, id)
 		}
 	}
 }

@@ -130,10 +130,10 @@ func (w *world) exchange(v *viewer) {
 	e.wallet.Observe(now, &s.holding, &report, v.heldIssuedAt != 0)
 	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop}
 	target, rung := w.propose(v)
-	if target != v.path {
+	if target != v.path && w.hasHeadroom(target) {
 		var ok bool
 		if directive.Ceiling, ok = e.wallet.Authorize(now, &s.holding, target, rung, v.getDither()); ok {
-			directive.MoveTo = target
+			directive.MoveTo, w.pops[target].arrivalTimes = target, append(w.pops[target].arrivalTimes, w.now)
 		}
 	}
 	if directive.MoveTo == topology.NoPop && v.path != topology.NoPop {

@@ -52,6 +52,7 @@ type testEdge struct {
 	sessions map[uint64]*testSession
 	skew     clock.Millis
 	isPaused bool
+	contacts *agentContacts
 }
 
 type testSession struct {
@@ -67,10 +68,11 @@ type testLedger struct {
 }
 
 type testPop struct {
-	byteCount int64
-	epoch     uint64
-	boundary  escrow.BoundaryReadings
-	isSilent  bool
+	byteCount    int64
+	epoch        uint64
+	boundary     escrow.BoundaryReadings
+	isSilent     bool
+	arrivalTimes []clock.Millis
 	// delayed holds the readings of the last meterDelay.
 	delayed []*message.MeterReading
 }
@@ -108,6 +110,9 @@ type world struct {
 	areRepliesLost, redirectsPlayers bool
 	// abandonsWholeSegments bills each move for a segment that had all but arrived.
 	abandonsWholeSegments bool
+	// headroom is what each PoP advertises. Only if enforcesHeadroom is set does it limit joins and moves.
+	headroom         int
+	enforcesHeadroom bool
 	// hasShard is false while no controller bids.
 	hasShard bool
 	// afterStep may be nil.
@@ -135,6 +140,7 @@ func newWorld(t testing.TB, options worldOptions) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(options.seed, 1)), now: origin - preRoll, isCut: map[topology.NodeID]bool{},
 		pops: make([]testPop, len(deployment.Pops)), hasShard: true, levelKbps: options.capKbps,
+		headroom: max(1, options.viewerCount/4),
 	}
 	w.propose = w.followLevel
 	w.installSettings(settings.NewInitial(deployment))
@@ -147,7 +153,7 @@ func newWorld(t testing.TB, options worldOptions) *world {
 func (w *world) startNodes() {
 	t := w.settings.Topology
 	for _, name := range t.ListNodes(config.RoleEdge) {
-		w.edges = append(w.edges, &testEdge{name: name})
+		w.edges = append(w.edges, &testEdge{name: name, contacts: &agentContacts{w, map[topology.NodeID]clock.Millis{}}})
 		w.startEdge(w.edges[len(w.edges)-1])
 	}
 	for _, name := range t.ListNodes(config.RoleLedger) {
@@ -171,7 +177,7 @@ func (w *world) newEnvironment(self topology.NodeID, now clock.Millis) node.Envi
 }
 
 func (w *world) startEdge(e *testEdge) {
-	e.wallet, e.sessions = escrow.NewWallet(w.newEnvironment(e.name, w.now+e.skew)), map[uint64]*testSession{}
+	e.wallet, e.sessions = escrow.NewWallet(w.newEnvironment(e.name, w.now+e.skew), e.contacts), map[uint64]*testSession{}
 }
 
 func (w *world) startLedger(l *testLedger) {
@@ -342,6 +348,7 @@ func (w *world) tickNodes() {
 		if e.wallet == nil || e.isPaused {
 			continue
 		}
+		w.contactAgents(e)
 		e.wallet.Tick(w.now + e.skew)
 		if w.now%clock.Second != 0 {
 			continue

@@ -173,7 +173,9 @@ type TokenGrant struct {
 	SpareCount int64      `protobuf:"varint,4,opt,name=spare_count,json=spareCount,proto3" json:"spare_count,omitempty"`
 	Signal     *PopSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
 	// reported_at_ms is the time of the PoP's newest report. Of a PoP's two agents, the one with the newer report counts.
-	ReportedAtMs  int64 `protobuf:"varint,6,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	ReportedAtMs int64 `protobuf:"varint,6,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	// max_headroom bounds the PoP's arrivals in any admission window that starts within the next 4 s, or that started within the last 10 s.
+	MaxHeadroom   int64 `protobuf:"varint,30,opt,name=max_headroom,json=maxHeadroom,proto3" json:"max_headroom,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *TokenGrant) GetSignal() *PopSignal {
 func (x *TokenGrant) GetReportedAtMs() int64 {
 	if x != nil {
 		return x.ReportedAtMs
+	}
+	return 0
+}
+
+func (x *TokenGrant) GetMaxHeadroom() int64 {
+	if x != nil {
+		return x.MaxHeadroom
 	}
 	return 0
 }
@@ -328,8 +337,8 @@ type EdgeHealth struct {
 	HasTokens    bool                   `protobuf:"varint,1,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"`
 	HasBatches   bool                   `protobuf:"varint,2,opt,name=has_batches,json=hasBatches,proto3" json:"has_batches,omitempty"`
 	HasAllowance bool                   `protobuf:"varint,3,opt,name=has_allowance,json=hasAllowance,proto3" json:"has_allowance,omitempty"`
-	// has_excess_seats means that the edge has adopted more sessions than its allowance has seats.
-	HasExcessSeats bool `protobuf:"varint,4,opt,name=has_excess_seats,json=hasExcessSeats,proto3" json:"has_excess_seats,omitempty"`
+	// seated_at_ms is the time of the report if the edge has a seat for each session that can reach it, and otherwise 0.
+	SeatedAtMs int64 `protobuf:"varint,30,opt,name=seated_at_ms,json=seatedAtMs,proto3" json:"seated_at_ms,omitempty"`
 	// is_starting and is_draining mean that the edge is no target for the sessions of another.
 	IsStarting bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	IsDraining bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
@@ -398,11 +407,11 @@ func (x *EdgeHealth) GetHasAllowance() bool {
 	return false
 }
 
-func (x *EdgeHealth) GetHasExcessSeats() bool {
+func (x *EdgeHealth) GetSeatedAtMs() int64 {
 	if x != nil {
-		return x.HasExcessSeats
+		return x.SeatedAtMs
 	}
-	return false
+	return 0
 }
 
 func (x *EdgeHealth) GetIsStarting() bool {
@@ -477,7 +486,7 @@ const file_admission_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ms\x18\x02 \x01(\x03R\bsentAtMs\x12.\n" +
 	"\x13accepted_request_ms\x18\x03 \x01(\x03R\x11acceptedRequestMs\x12/\n" +
-	"\brequests\x18\x04 \x03(\v2\x13.steer.TokenRequestR\brequests\"\xd4\x01\n" +
+	"\brequests\x18\x04 \x03(\v2\x13.steer.TokenRequestR\brequests\"\xf7\x01\n" +
 	"\n" +
 	"TokenGrant\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
@@ -487,21 +496,23 @@ const file_admission_proto_rawDesc = "" +
 	"\vspare_count\x18\x04 \x01(\x03R\n" +
 	"spareCount\x12(\n" +
 	"\x06signal\x18\x05 \x01(\v2\x10.steer.PopSignalR\x06signal\x12$\n" +
-	"\x0ereported_at_ms\x18\x06 \x01(\x03R\freportedAtMs\"\xa5\x01\n" +
+	"\x0ereported_at_ms\x18\x06 \x01(\x03R\freportedAtMs\x12!\n" +
+	"\fmax_headroom\x18\x1e \x01(\x03R\vmaxHeadroom\"\xa5\x01\n" +
 	"\vTokenGrants\x12)\n" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x02 \x01(\x03R\trequestMs\x12)\n" +
 	"\x06grants\x18\x03 \x03(\v2\x11.steer.TokenGrantR\x06grants\x12!\n" +
-	"\fheard_clocks\x18\x14 \x03(\rR\vheardClocks\"\xa4\x03\n" +
+	"\fheard_clocks\x18\x14 \x03(\rR\vheardClocks\"\xa2\x03\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
 	"has_tokens\x18\x01 \x01(\bR\thasTokens\x12\x1f\n" +
 	"\vhas_batches\x18\x02 \x01(\bR\n" +
 	"hasBatches\x12#\n" +
-	"\rhas_allowance\x18\x03 \x01(\bR\fhasAllowance\x12(\n" +
-	"\x10has_excess_seats\x18\x04 \x01(\bR\x0ehasExcessSeats\x12\x1f\n" +
+	"\rhas_allowance\x18\x03 \x01(\bR\fhasAllowance\x12 \n" +
+	"\fseated_at_ms\x18\x1e \x01(\x03R\n" +
+	"seatedAtMs\x12\x1f\n" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
 	"isStarting\x12\x1f\n" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
@@ -514,7 +525,7 @@ const file_admission_proto_rawDesc = "" +
 	"spare_rate\x18\n" +
 	" \x01(\x03R\tspareRate\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\rR\x05clock\x12!\n" +
-	"\fheard_clocks\x18\x15 \x03(\rR\vheardClocksB'Z%kiwara.example/steer/internal/messageb\x06proto3"
+	"\fheard_clocks\x18\x15 \x03(\rR\vheardClocksJ\x04\b\x04\x10\x05B'Z%kiwara.example/steer/internal/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once

@@ -173,6 +173,8 @@ type AllowanceRequest struct {
 	ReportingRate int64 `protobuf:"varint,18,opt,name=reporting_rate,json=reportingRate,proto3" json:"reporting_rate,omitempty"`
 	// unsteered_rate is the reported spend rate of the sessions that take no directive.
 	UnsteeredRate int64 `protobuf:"varint,19,opt,name=unsteered_rate,json=unsteeredRate,proto3" json:"unsteered_rate,omitempty"`
+	// limits is absent unless the ledger has recently recorded one of the edge's requests.
+	Limits        *PopLimits `protobuf:"bytes,20,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,76 @@ func (x *AllowanceRequest) GetUnsteeredRate() int64 {
 	return 0
 }
 
+func (x *AllowanceRequest) GetLimits() *PopLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// PopLimits is an edge's promise to keep its spend on each PoP within a rate, unless the ledger records a later request
+// or half of the edge's pop-agents answer a request that is sent after contact_deadline_ms.
+type PopLimits struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ContactDeadlineMs int64                  `protobuf:"varint,1,opt,name=contact_deadline_ms,json=contactDeadlineMs,proto3" json:"contact_deadline_ms,omitempty"`
+	// rates is parallel to pops, which is ascending and has each PoP of the edge's regions.
+	Pops          []uint32 `protobuf:"varint,2,rep,packed,name=pops,proto3" json:"pops,omitempty"`
+	Rates         []int64  `protobuf:"varint,3,rep,packed,name=rates,proto3" json:"rates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PopLimits) Reset() {
+	*x = PopLimits{}
+	mi := &file_budget_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PopLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PopLimits) ProtoMessage() {}
+
+func (x *PopLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PopLimits.ProtoReflect.Descriptor instead.
+func (*PopLimits) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PopLimits) GetContactDeadlineMs() int64 {
+	if x != nil {
+		return x.ContactDeadlineMs
+	}
+	return 0
+}
+
+func (x *PopLimits) GetPops() []uint32 {
+	if x != nil {
+		return x.Pops
+	}
+	return nil
+}
+
+func (x *PopLimits) GetRates() []int64 {
+	if x != nil {
+		return x.Rates
+	}
+	return nil
+}
+
 // Allowance is the ledger's committed reply to an AllowanceRequest.
 type Allowance struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -359,13 +431,15 @@ type Allowance struct {
 	// released_seat_rate is the part of swept_seat_rate that the meters show to be unused. It is negative if they show
 	// more players than the edge has swept.
 	ReleasedSeatRate int64 `protobuf:"varint,5,opt,name=released_seat_rate,json=releasedSeatRate,proto3" json:"released_seat_rate,omitempty"`
+	// acknowledged_at_ms is sent_at_ms of the newest request that the log records.
+	AcknowledgedAtMs int64 `protobuf:"varint,6,opt,name=acknowledged_at_ms,json=acknowledgedAtMs,proto3" json:"acknowledged_at_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_budget_proto_msgTypes[3]
+	mi := &file_budget_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +451,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[3]
+	mi := &file_budget_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +464,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{3}
+	return file_budget_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Allowance) GetIncarnation() uint64 {
@@ -428,6 +502,13 @@ func (x *Allowance) GetReleasedSeatRate() int64 {
 	return 0
 }
 
+func (x *Allowance) GetAcknowledgedAtMs() int64 {
+	if x != nil {
+		return x.AcknowledgedAtMs
+	}
+	return 0
+}
+
 // MeterReading is a PoP's cumulative byte counter.
 type MeterReading struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -441,7 +522,7 @@ type MeterReading struct {
 
 func (x *MeterReading) Reset() {
 	*x = MeterReading{}
-	mi := &file_budget_proto_msgTypes[4]
+	mi := &file_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +534,7 @@ func (x *MeterReading) String() string {
 func (*MeterReading) ProtoMessage() {}
 
 func (x *MeterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[4]
+	mi := &file_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +547,7 @@ func (x *MeterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReading.ProtoReflect.Descriptor instead.
 func (*MeterReading) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{4}
+	return file_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MeterReading) GetPop() uint32 {
@@ -501,13 +582,14 @@ func (x *MeterReading) GetMeterEpoch() uint64 {
 type MeterReadings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Readings      []*MeterReading        `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty"`
+	Silences      []*EdgeSilence         `protobuf:"bytes,2,rep,name=silences,proto3" json:"silences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeterReadings) Reset() {
 	*x = MeterReadings{}
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +601,7 @@ func (x *MeterReadings) String() string {
 func (*MeterReadings) ProtoMessage() {}
 
 func (x *MeterReadings) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +614,7 @@ func (x *MeterReadings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReadings.ProtoReflect.Descriptor instead.
 func (*MeterReadings) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{5}
+	return file_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MeterReadings) GetReadings() []*MeterReading {
@@ -540,6 +622,74 @@ func (x *MeterReadings) GetReadings() []*MeterReading {
 		return x.Readings
 	}
 	return nil
+}
+
+func (x *MeterReadings) GetSilences() []*EdgeSilence {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
+}
+
+// EdgeSilence says that, up to until_ms, a pop-agent has answered no request that edge sent after last_request_ms.
+type EdgeSilence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	LastRequestMs int64                  `protobuf:"varint,2,opt,name=last_request_ms,json=lastRequestMs,proto3" json:"last_request_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EdgeSilence) Reset() {
+	*x = EdgeSilence{}
+	mi := &file_budget_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeSilence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeSilence) ProtoMessage() {}
+
+func (x *EdgeSilence) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeSilence.ProtoReflect.Descriptor instead.
+func (*EdgeSilence) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EdgeSilence) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *EdgeSilence) GetLastRequestMs() int64 {
+	if x != nil {
+		return x.LastRequestMs
+	}
+	return 0
+}
+
+func (x *EdgeSilence) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
 }
 
 // SpendBid is a shard's demand curve for money. The bitrate level is the reciprocal of the spend price: the bitrate
@@ -559,7 +709,7 @@ type SpendBid struct {
 
 func (x *SpendBid) Reset() {
 	*x = SpendBid{}
-	mi := &file_budget_proto_msgTypes[6]
+	mi := &file_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +721,7 @@ func (x *SpendBid) String() string {
 func (*SpendBid) ProtoMessage() {}
 
 func (x *SpendBid) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[6]
+	mi := &file_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +734,7 @@ func (x *SpendBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendBid.ProtoReflect.Descriptor instead.
 func (*SpendBid) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{6}
+	return file_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpendBid) GetShard() uint32 {
@@ -636,7 +786,7 @@ type SpendPrice struct {
 
 func (x *SpendPrice) Reset() {
 	*x = SpendPrice{}
-	mi := &file_budget_proto_msgTypes[7]
+	mi := &file_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +798,7 @@ func (x *SpendPrice) String() string {
 func (*SpendPrice) ProtoMessage() {}
 
 func (x *SpendPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[7]
+	mi := &file_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +811,7 @@ func (x *SpendPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPrice.ProtoReflect.Descriptor instead.
 func (*SpendPrice) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{7}
+	return file_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpendPrice) GetShard() uint32 {
@@ -705,7 +855,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\"\n" +
-	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xfc\x05\n" +
+	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"\xa6\x06\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -733,22 +883,33 @@ const file_budget_proto_rawDesc = "" +
 	"\vorphan_rate\x18\x11 \x01(\x03R\n" +
 	"orphanRate\x12%\n" +
 	"\x0ereporting_rate\x18\x12 \x01(\x03R\rreportingRate\x12%\n" +
-	"\x0eunsteered_rate\x18\x13 \x01(\x03R\runsteeredRate\"\xc1\x01\n" +
+	"\x0eunsteered_rate\x18\x13 \x01(\x03R\runsteeredRate\x12(\n" +
+	"\x06limits\x18\x14 \x01(\v2\x10.steer.PopLimitsR\x06limits\"e\n" +
+	"\tPopLimits\x12.\n" +
+	"\x13contact_deadline_ms\x18\x01 \x01(\x03R\x11contactDeadlineMs\x12\x12\n" +
+	"\x04pops\x18\x02 \x03(\rR\x04pops\x12\x14\n" +
+	"\x05rates\x18\x03 \x03(\x03R\x05rates\"\xef\x01\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x03 \x01(\x03R\trequestMs\x12+\n" +
 	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12,\n" +
-	"\x12released_seat_rate\x18\x05 \x01(\x03R\x10releasedSeatRate\"\x90\x01\n" +
+	"\x12released_seat_rate\x18\x05 \x01(\x03R\x10releasedSeatRate\x12,\n" +
+	"\x12acknowledged_at_ms\x18\x06 \x01(\x03R\x10acknowledgedAtMs\"\x90\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
 	"\x10cumulative_bytes\x18\x03 \x01(\x03R\x0fcumulativeBytes\x12\x1f\n" +
 	"\vmeter_epoch\x18\x04 \x01(\x04R\n" +
-	"meterEpoch\"@\n" +
+	"meterEpoch\"p\n" +
 	"\rMeterReadings\x12/\n" +
-	"\breadings\x18\x01 \x03(\v2\x13.steer.MeterReadingR\breadings\"\xa0\x01\n" +
+	"\breadings\x18\x01 \x03(\v2\x13.steer.MeterReadingR\breadings\x12.\n" +
+	"\bsilences\x18\x02 \x03(\v2\x12.steer.EdgeSilenceR\bsilences\"d\n" +
+	"\vEdgeSilence\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12&\n" +
+	"\x0flast_request_ms\x18\x02 \x01(\x03R\rlastRequestMs\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xa0\x01\n" +
 	"\bSpendBid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +
@@ -778,26 +939,30 @@ func file_budget_proto_rawDescGZIP() []byte {
 	return file_budget_proto_rawDescData
 }
 
-var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_budget_proto_goTypes = []any{
 	(*Schedule)(nil),         // 0: steer.Schedule
 	(*Commitment)(nil),       // 1: steer.Commitment
 	(*AllowanceRequest)(nil), // 2: steer.AllowanceRequest
-	(*Allowance)(nil),        // 3: steer.Allowance
-	(*MeterReading)(nil),     // 4: steer.MeterReading
-	(*MeterReadings)(nil),    // 5: steer.MeterReadings
-	(*SpendBid)(nil),         // 6: steer.SpendBid
-	(*SpendPrice)(nil),       // 7: steer.SpendPrice
+	(*PopLimits)(nil),        // 3: steer.PopLimits
+	(*Allowance)(nil),        // 4: steer.Allowance
+	(*MeterReading)(nil),     // 5: steer.MeterReading
+	(*MeterReadings)(nil),    // 6: steer.MeterReadings
+	(*EdgeSilence)(nil),      // 7: steer.EdgeSilence
+	(*SpendBid)(nil),         // 8: steer.SpendBid
+	(*SpendPrice)(nil),       // 9: steer.SpendPrice
 }
 var file_budget_proto_depIdxs = []int32{
 	1, // 0: steer.AllowanceRequest.commitment:type_name -> steer.Commitment
-	0, // 1: steer.Allowance.schedule:type_name -> steer.Schedule
-	4, // 2: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: steer.AllowanceRequest.limits:type_name -> steer.PopLimits
+	0, // 2: steer.Allowance.schedule:type_name -> steer.Schedule
+	5, // 3: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	7, // 4: steer.MeterReadings.silences:type_name -> steer.EdgeSilence
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }
@@ -811,7 +976,7 @@ func file_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_budget_proto_rawDesc), len(file_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

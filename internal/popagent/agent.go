@@ -42,6 +42,7 @@ type Agent struct {
 	cleanedAt       clock.Millis
 	// edgeClocks lets an edge date the directives of its predecessor, and of siblings that restarted with it.
 	edgeClocks player.ClockProofs
+	contacts   contactLog
 	// inStepAt and outOfStepAt are the times of the last report whose timestamp was, and was not, plausible.
 	inStepAt, outOfStepAt clock.Millis
 	lags                  lagWindow
@@ -192,6 +193,7 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 	if now-clock.Millis(requests.SentAtMs) > maxRequestAge || a.stoppedAt != 0 {
 		return
 	}
+	a.contacts.record(edge, clock.Millis(requests.SentAtMs))
 	t := a.env.Settings.Topology
 	regions := t.FindNode(edge).RegionIDs
 	reply := &message.TokenGrants{EdgeIncarnation: requests.EdgeIncarnation, RequestMs: requests.SentAtMs}
@@ -212,6 +214,7 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 		p.market.RecordObservation(now, edge, request.Observation)
 		grant := p.tokens.grant(now, account)
 		grant.Pop, grant.Signal, grant.ReportedAtMs = request.Pop, p.market.GetSignal(now), int64(p.lastReport.At)
+		grant.MaxHeadroom = p.tokens.adverts.findMaxHeadroom(now)
 		reply.Grants = append(reply.Grants, grant)
 	}
 	a.env.Send(edge, reply)
@@ -238,7 +241,7 @@ func (a *Agent) Tick(now clock.Millis) {
 	a.sendClaims(now)
 	// A message without readings still tells the ledger that its clock agrees with the PoPs'.
 	if (len(a.pendingReadings) > 0 || a.inStepAt > a.meterSentAt) && now-a.meterSentAt >= meterInterval {
-		readings := &message.MeterReadings{Readings: a.pendingReadings}
+		readings := &message.MeterReadings{Readings: a.pendingReadings, Silences: a.contacts.listSilences(now, a.env)}
 		a.pendingReadings, a.meterSentAt = nil, now
 		// Readings from a clock that is out of step would be settled in the wrong budget window.
 		if now-a.inStepAt <= admissionWindow {

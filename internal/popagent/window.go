@@ -79,6 +79,16 @@ func (a *adverts) isContinuous(now clock.Millis) bool {
 	return a.getHorizon() > now+landingDelay && !slices.ContainsFunc(a.spans, isRecentGap)
 }
 
+// findMaxHeadroom returns the highest known headroom of the windows that have not ended.
+func (a *adverts) findMaxHeadroom(now clock.Millis) (headroom int64) {
+	for _, span := range a.spans {
+		if span.lastStart >= now-admissionWindow {
+			headroom = max(headroom, span.headroom)
+		}
+	}
+	return headroom
+}
+
 // windowCounts counts arrivals in each sliding window that they could land in.
 type windowCounts struct {
 	buckets [bucketCount]struct {

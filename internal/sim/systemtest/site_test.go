@@ -72,3 +72,23 @@ func TestStandbyAdmitsViewersWhileASiteIsLost(t *testing.T) {
 		t.Errorf("the site's PoPs took %d viewers within 30 s of its loss and %d within 25 s of its return", duringCount, afterCount)
 	}
 }
+
+func TestDeadEdgeBesideADeadPopIsNotPaidForTwice(t *testing.T) {
+	for name, event := range map[string]scenario.Event{
+		"small PoP first":   {At: 30 * time.Second, Pops: "alpha-r01-3"},
+		"largest PoP later": {At: 90 * time.Second, Pops: "alpha-r01-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			world := newSiteScenario(4*time.Minute, time.Minute, scenario.FaultKill)
+			event.Type = scenario.EventPopDown
+			world.Events = []scenario.Event{event}
+			result := startSystem(t, world, engine.Options{}).requirePromises()
+			before, last := computeMean(result, 10, 30, getBitrate), computeMean(result, 200, 240, getBitrate)
+			if last < 0.85*before || result.SpendRatio < 0.89 {
+				t.Errorf("the bitrate went from %.0f to %.0f kbit/s and %.3f of the cap was spent, expected a fall below 15%% and at least 0.89",
+					before, last, result.SpendRatio)
+			}
+		})
+	}
+}

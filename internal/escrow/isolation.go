@@ -1,0 +1,193 @@
+package escrow
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/sliceutil"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// contactTimeout is the time from the last request that the ledger recorded to PopLimits.ContactDeadlineMs. It
+	// exceeds the time between two such requests.
+	contactTimeout = 3 * clock.Second
+	// IsolationDelay is the time from that deadline until the limits apply. Pop-agents can answer within it.
+	IsolationDelay = clock.Second
+	// limitMargin leaves room for the fluctuation of a PoP's rate.
+	limitMargin = 1.05
+	// maxHeadroomAge is the age of a PoP's headroom up to which it covers all arrivals before the limits apply.
+	maxHeadroomAge = 2 * clock.Second
+)
+
+// Admission is what an edge has heard from its pop-agents. The times are those of its answered requests.
+type Admission interface {
+	GetAnsweredAt(agent topology.NodeID) clock.Millis
+	// GetMaxHeadroom returns message.TokenGrant.MaxHeadroom.
+	GetMaxHeadroom(pop topology.PopID) (headroom int64, requestedAt clock.Millis)
+}
+
+// isolation keeps an edge's message.PopLimits. The ledger cannot tell a dead edge from an isolated one, so without
+// them it would have to assume that a dead edge spends its whole allowance on any PoP whose meter is missing.
+type isolation struct {
+	admission Admission
+	witnesses []topology.NodeID
+	quorum    int
+	usedPops  []topology.PopID
+	// pops is indexed by PopID.
+	pops []popIsolation
+	// acknowledgedAt is the time of the newest request that the ledger has recorded, or 0.
+	acknowledgedAt clock.Millis
+	// declarations are those since acknowledgedAt. The ledger may rely on any of them.
+	declarations []declaration
+	// isActive means that the limits apply. A failed request then lowers a ceiling to the lowest rung.
+	isActive bool
+}
+
+type popIsolation struct {
+	// movedRate is the cost of recent moves to the PoP, which are charged to the previous path until they are echoed.
+	movedRate periodPeak[money.Rate]
+	// limit and credit are valid while isActive. credit is the unused limit that pays for the PoP's part of the costs
+	// that the bucket pays for.
+	limit  popLimit
+	credit money.Fractional
+}
+
+// popLimit is the rate of a PoP up to which directives are extended, and up to which sessions may arrive.
+type popLimit struct{ ceilings, arrivals money.Rate }
+
+type declaration struct {
+	sentAt clock.Millis
+	// limits is indexed by PopID.
+	limits []popLimit
+}
+
+// ListWitnesses returns the primary pop-agents of the PoPs of edge in ascending order, and how many of them must answer
+// the edge to lift its limits.
+func ListWitnesses(t *topology.Topology, edge topology.NodeID) (witnesses []topology.NodeID, quorum int) {
+	for _, pop := range listPops(t, edge) {
+		witnesses = append(witnesses, t.Pops[pop].Agent)
+	}
+	slices.Sort(witnesses)
+	witnesses = slices.Compact(witnesses)
+	return witnesses, (len(witnesses) + 1) / 2
+}
+
+func listPops(t *topology.Topology, edge topology.NodeID) (pops []topology.PopID) {
+	if node := t.FindNode(edge); node != nil {
+		for _, region := range node.RegionIDs {
+			pops = append(pops, t.Regions[region].Pops...)
+		}
+	}
+	slices.Sort(pops)
+	return slices.Compact(pops)
+}
+
+func (i *isolation) reconfigure(t *topology.Topology, self topology.NodeID) {
+	i.witnesses, i.quorum = ListWitnesses(t, self)
+	i.usedPops, i.pops = listPops(t, self), sliceutil.Extend(i.pops, len(t.Pops))
+}
+
+func (i *isolation) acknowledge(acknowledgedAt clock.Millis) {
+	i.acknowledgedAt = max(i.acknowledgedAt, acknowledgedAt)
+	i.declarations = slices.DeleteFunc(i.declarations, func(d declaration) bool { return d.sentAt < i.acknowledgedAt })
+}
+
+// refreshIsolation decides whether the limits apply. It precedes the update of refreshedAt.
+func (w *Wallet) refreshIsolation(now clock.Millis) {
+	i := &w.isolation
+	deadline := i.acknowledgedAt + contactTimeout
+	i.isActive = len(i.declarations) > 0 && now+refreshInterval >= deadline+IsolationDelay && i.countAnswersAfter(deadline) < i.quorum
+	for _, id := range i.usedPops {
+		pop := &i.pops[id]
+		if pop.movedRate.rotate(now, 2*w.terms.ReportInterval); !i.isActive {
+			pop.credit = 0
+			continue
+		}
+		pop.limit = i.findLowestLimit(id)
+		unused := max(0, pop.limit.ceilings-w.getPopRate(id)).FractionalCostOver(now - w.refreshedAt)
+		pop.credit = min(pop.credit+unused, w.bucket.level/money.Fractional(len(i.usedPops)))
+	}
+}
+
+// chargeOnce charges pop a cost that is not proportional to time.
+func (w *Wallet) chargeOnce(pop topology.PopID, cost money.Fractional) {
+	w.totals.pops[pop].charged += cost
+	w.isolation.pops[pop].credit -= cost
+}
+
+// limitRungOnPop returns the highest rung up to maxRung that the limit of pop permits. A session arrives at the lowest.
+func (w *Wallet) limitRungOnPop(now clock.Millis, h *Holding, pop topology.PopID, maxRung int) int {
+	if h.flags&hasPath == 0 || pop != h.pop {
+		return 0
+	}
+	state, price, rung := &w.isolation.pops[pop], w.terms.Topology.Pops[pop].Price, maxRung
+	for ; rung > int(h.heldRung); rung-- {
+		rate := w.computeRate(price, w.terms.Topology.Ladder[rung])
+		if w.getPopRate(pop)+rate-h.rate <= state.limit.ceilings && w.computeFillCost(now, h, rate) <= state.credit {
+			break
+		}
+	}
+	return rung
+}
+
+func (i *isolation) countAnswersAfter(instant clock.Millis) (count int) {
+	for _, agent := range i.witnesses {
+		if i.admission.GetAnsweredAt(agent) > instant {
+			count++
+		}
+	}
+	return count
+}
+
+// findLowestLimit returns 0 for a PoP that was added after a declaration.
+func (i *isolation) findLowestLimit(pop topology.PopID) popLimit {
+	lowest := popLimit{math.MaxInt64, math.MaxInt64}
+	for _, d := range i.declarations {
+		if int(pop) >= len(d.limits) {
+			return popLimit{}
+		}
+		lowest = popLimit{min(lowest.ceilings, d.limits[pop].ceilings), min(lowest.arrivals, d.limits[pop].arrivals)}
+	}
+	return lowest
+}
+
+// getPopRate returns the rate of the sessions that are on pop, or are moving to it.
+func (w *Wallet) getPopRate(pop topology.PopID) money.Rate {
+	moved := &w.isolation.pops[pop].movedRate
+	return w.totals.pops[pop].rate + moved.current + moved.previous
+}
+
+func (w *Wallet) fitsCeilingsOnPop(pop topology.PopID) bool {
+	return !w.isolation.isActive || w.getPopRate(pop) <= w.isolation.pops[pop].limit.ceilings
+}
+
+func (w *Wallet) fitsSeatOnPop(pop topology.PopID) bool {
+	return !w.isolation.isActive || w.getPopRate(pop)+w.computeRate(w.terms.Topology.Pops[pop].Price, 0) <= w.isolation.pops[pop].limit.arrivals
+}
+
+// declareLimits returns the limits for a request at now, or nil after the contact deadline. Each is the PoP's current
+// rate, plus seats for all that can arrive before the limits apply.
+func (w *Wallet) declareLimits(now clock.Millis) *message.PopLimits {
+	i := &w.isolation
+	declared := &message.PopLimits{ContactDeadlineMs: int64(i.acknowledgedAt + contactTimeout)}
+	if int64(now) > declared.ContactDeadlineMs {
+		return nil
+	}
+	limits := make([]popLimit, len(i.pops))
+	for _, pop := range i.usedPops {
+		// The rate is unlimited without a recent headroom, and the sum over all PoPs must not overflow.
+		arrivalRate := money.Rate(math.MaxInt64 / (2 * len(i.pops)))
+		if headroom, requestedAt := i.admission.GetMaxHeadroom(pop); now-requestedAt <= maxHeadroomAge {
+			arrivalRate = w.computeRate(w.terms.Topology.Pops[pop].Price, 0).Scale(float64(headroom))
+		}
+		ceilings := w.getPopRate(pop).Scale(limitMargin)
+		limits[pop] = popLimit{ceilings, ceilings + arrivalRate}
+		declared.Pops, declared.Rates = append(declared.Pops, uint32(pop)), append(declared.Rates, int64(limits[pop].arrivals))
+	}
+	i.declarations = append(i.declarations, declaration{now, limits})
+	return declared
+}
