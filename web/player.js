@@ -35,6 +35,10 @@ class SteeringClient {
   #origin = '';
   #bitrateKbps = 0;
   #errorCount = 0;
+  /** Bytes of failed segments: since the last steering request, counted by that request, and not charged by any edge. */
+  #waste = {unreportedBytes: 0, countedBytes: 0, owedBytes: 0};
+  #scheduledKbps = Infinity;
+  #lowestKbps = Infinity;
   #hasPlayed = false;
   #polledAt = 0;
   #stepTimer = 0;
@@ -76,6 +80,7 @@ class SteeringClient {
     if (this.#request && bytes > 0) {
       const completedAt = performance.now();
       this.#throughput = {kbps: (8 * bytes) / Math.max(completedAt - this.#request.startedAt, 1), completedAt};
+      this.#forgiveWaste(bytes * (this.#scheduledKbps / this.#request.bitrateKbps - 1));
     }
     this.#request = undefined;
   }
@@ -89,6 +94,7 @@ class SteeringClient {
       this.#errorCount++;
     }
     if (url === this.#request?.url) {
+      this.#waste.unreportedBytes += this.#request.bitrateKbps > this.#lowestKbps ? this.#request.getLoadedBytes() : 0;
       this.#request = undefined;
     }
   }
@@ -103,6 +109,11 @@ class SteeringClient {
     }
     this.#polledAt = performance.now();
     const members = this.#buildMembers(this.#polledAt);
+    const {unreportedBytes, owedBytes} = this.#waste;
+    this.#waste = {unreportedBytes: 0, countedBytes: this.#errorCount > 0 ? unreportedBytes : 0, owedBytes: owedBytes + unreportedBytes};
+    if (unreportedBytes > 0) {
+      this.#setCeiling(this.#scheduledKbps);
+    }
     this.#errorCount = 0;
     // After a failed request, Shaka Player bans each pathway whose host name occurs anywhere in the URL.
     return `${url}&CMCD=${encodeURIComponent(members.join(',')).replaceAll('.', '%2E')}`;
@@ -118,6 +129,9 @@ class SteeringClient {
       this.#status.pathway = manifest['PATHWAY-PRIORITY'][0];
       /** @type {number[]} */
       const stepsKbps = manifest['X-CEILING-STEPS-KBPS'];
+      this.#lowestKbps = stepsKbps[0];
+      this.#forgiveWaste(this.#waste.countedBytes);
+      this.#waste.countedBytes = 0;
       this.#followSchedule(stepsKbps.filter((kbps) => kbps <= ceilingKbps), this.#polledAt + manifest['X-CEILING-HOLD-MS']);
       // With no edge, a CDN's gate falls back to the lowest rung before the schedule does, from an older directive.
       clearTimeout(this.#outageTimer);
@@ -144,8 +158,21 @@ class SteeringClient {
     }
   }
 
-  /** @param {number} kbps */
-  #setCeiling(kbps) {
+  /** @param {number} bytes Charged by an edge, or saved by a segment below the ceiling. */
+  #forgiveWaste(bytes) {
+    if (this.#waste.owedBytes > 0 && bytes > 0) {
+      this.#waste.owedBytes = Math.max(this.#waste.owedBytes - bytes, 0);
+      this.#setCeiling(this.#scheduledKbps);
+    }
+  }
+
+  /**
+   * Applies scheduledKbps, or the lowest rung while the bytes of failed segments are neither charged nor repaid.
+   * @param {number} scheduledKbps
+   */
+  #setCeiling(scheduledKbps) {
+    this.#scheduledKbps = scheduledKbps;
+    const kbps = this.#waste.owedBytes > 0 ? this.#lowestKbps : scheduledKbps;
     if (kbps !== this.#status.ceilingKbps) {
       this.#status.ceilingKbps = kbps;
       this.#applyCeiling(kbps);

@@ -19,6 +19,9 @@ func (w *Wallet) Authorize(now clock.Millis, h *Holding, pop topology.PopID, run
 		return player.Ceiling{}, !isArrival
 	}
 	permittedRung := w.throttleRung(h, target.Price, rung, dither)
+	if w.isolation.isActive {
+		permittedRung = w.limitRungOnPop(now, h, pop, permittedRung, dither)
+	}
 	if isArrival {
 		ceiling, ok = w.authorizeArrival(now, h, pop, permittedRung)
 	} else {
@@ -52,7 +55,7 @@ func (w *Wallet) throttleRung(h *Holding, price money.Price, rung int, dither fl
 
 // authorizeStay leaves an adopted session with its issuer's directive while that is the better one.
 func (w *Wallet) authorizeStay(now clock.Millis, h *Holding, price money.Price, rung, requestedRung int) player.Ceiling {
-	rung, fillCost := w.findAffordableRung(now, h, h.pop, rung, w.bucket.getSurplus())
+	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus())
 	isForeign := h.kbps == 0 && h.flags&(isUnmanaged|hasUnpaidWaste) == 0
 	if isForeign && rung < int(h.heldRung) && int(h.heldRung) <= requestedRung {
 		return player.Ceiling{}
@@ -75,7 +78,7 @@ func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.Pop
 	if h.flags&hasPath != 0 {
 		abandonCost = w.findPaidRate(h).FractionalCostOver(w.terms.Segment)
 	}
-	rung, fillCost := w.findAffordableRung(now, h, pop, rung, w.bucket.getSurplus()-abandonCost)
+	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus()-abandonCost)
 	rate := w.computeRate(price, w.terms.Topology.Ladder[rung])
 	if h.flags&hasPath == 0 && fillCost > w.bucket.getSurplus() {
 		w.joinCost.current += fillCost
@@ -85,6 +88,7 @@ func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.Pop
 	}
 	w.bucket.level -= abandonCost + fillCost
 	w.totals.pops[pop].charged += rate.FractionalCostOver(now - h.fullAt.expand(now) + w.terms.ReportInterval)
+	w.isolation.pops[pop].credit -= fillCost
 	if h.rate == 0 {
 		w.growth.netJoinCount++
 	}
@@ -114,11 +118,7 @@ func (w *Wallet) computeFillCost(now clock.Millis, h *Holding, rate money.Rate) 
 
 // findAffordableRung returns the highest rung up to maxRung whose rate fits the limit and whose fillCost, the extra
 // cost of filling the buffer, is at most maxFillCost. If there is none, it returns rung 0.
-func (w *Wallet) findAffordableRung(now clock.Millis, h *Holding, pop topology.PopID, maxRung int, maxFillCost money.Fractional) (rung int, fillCost money.Fractional) {
-	price := w.terms.Topology.Pops[pop].Price
-	if w.isolation.isActive {
-		maxRung = w.limitRungOnPop(now, h, pop, maxRung)
-	}
+func (w *Wallet) findAffordableRung(now clock.Millis, h *Holding, price money.Price, maxRung int, maxFillCost money.Fractional) (rung int, fillCost money.Fractional) {
 	for rung = maxRung; ; rung-- {
 		kbps := w.terms.Topology.Ladder[rung]
 		rate := w.computeRate(price, kbps)

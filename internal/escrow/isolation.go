@@ -19,6 +19,8 @@ const (
 	IsolationDelay = clock.Second
 	// limitMargin leaves room for the fluctuation of a PoP's rate.
 	limitMargin = 1.05
+	// rungSaving is the typical share of its rate that a session saves by giving up one rung.
+	rungSaving = 0.3
 	// maxHeadroomAge is the age of a PoP's headroom up to which it covers all arrivals before the limits apply.
 	maxHeadroomAge = 2 * clock.Second
 )
@@ -56,8 +58,9 @@ type popIsolation struct {
 	credit money.Fractional
 }
 
-// popLimit is the rate of a PoP up to which directives are extended, and up to which sessions may arrive.
-type popLimit struct{ ceilings, arrivals money.Rate }
+// popLimit is the rate of a PoP up to which ceilings may rise, and the declared one, up to which sessions may arrive and
+// directives are extended.
+type popLimit struct{ raises, declared money.Rate }
 
 type declaration struct {
 	sentAt clock.Millis
@@ -108,7 +111,7 @@ func (w *Wallet) refreshIsolation(now clock.Millis) {
 			continue
 		}
 		pop.limit = i.findLowestLimit(id)
-		unused := max(0, pop.limit.ceilings-w.getPopRate(id)).FractionalCostOver(now - w.refreshedAt)
+		unused := max(0, pop.limit.raises-w.getPopRate(id)).FractionalCostOver(now - w.refreshedAt)
 		pop.credit = min(pop.credit+unused, w.bucket.level/money.Fractional(len(i.usedPops)))
 	}
 }
@@ -119,15 +122,21 @@ func (w *Wallet) chargeOnce(pop topology.PopID, cost money.Fractional) {
 	w.isolation.pops[pop].credit -= cost
 }
 
-// limitRungOnPop returns the highest rung up to maxRung that the limit of pop permits. A session arrives at the lowest.
-func (w *Wallet) limitRungOnPop(now clock.Millis, h *Holding, pop topology.PopID, maxRung int) int {
-	if h.flags&hasPath == 0 || pop != h.pop {
-		return 0
+// limitRungOnPop returns the highest rung up to maxRung that the limit of pop permits. Near the limit, some sessions give
+// up one rung, so that others can arrive and all directives can be extended.
+func (w *Wallet) limitRungOnPop(now clock.Millis, h *Holding, pop topology.PopID, maxRung int, dither float32) int {
+	state, price, popRate := &w.isolation.pops[pop], w.terms.Topology.Pops[pop].Price, w.getPopRate(pop)
+	heldRung, heldRate := 0, money.Rate(0)
+	if h.flags&hasPath != 0 && pop == h.pop {
+		heldRung, heldRate = int(h.heldRung), h.rate
+		if excess := popRate - (state.limit.raises+state.limit.declared)/2; float32(popRate)*dither*rungSaving < float32(excess) {
+			return min(maxRung, max(0, heldRung-1))
+		}
 	}
-	state, price, rung := &w.isolation.pops[pop], w.terms.Topology.Pops[pop].Price, maxRung
-	for ; rung > int(h.heldRung); rung-- {
+	rung := maxRung
+	for ; rung > heldRung; rung-- {
 		rate := w.computeRate(price, w.terms.Topology.Ladder[rung])
-		if w.getPopRate(pop)+rate-h.rate <= state.limit.ceilings && w.computeFillCost(now, h, rate) <= state.credit {
+		if popRate+rate-heldRate <= state.limit.raises && w.computeFillCost(now, h, rate) <= state.credit {
 			break
 		}
 	}
@@ -150,7 +159,7 @@ func (i *isolation) findLowestLimit(pop topology.PopID) popLimit {
 		if int(pop) >= len(d.limits) {
 			return popLimit{}
 		}
-		lowest = popLimit{min(lowest.ceilings, d.limits[pop].ceilings), min(lowest.arrivals, d.limits[pop].arrivals)}
+		lowest = popLimit{min(lowest.raises, d.limits[pop].raises), min(lowest.declared, d.limits[pop].declared)}
 	}
 	return lowest
 }
@@ -162,11 +171,11 @@ func (w *Wallet) getPopRate(pop topology.PopID) money.Rate {
 }
 
 func (w *Wallet) fitsCeilingsOnPop(pop topology.PopID) bool {
-	return !w.isolation.isActive || w.getPopRate(pop) <= w.isolation.pops[pop].limit.ceilings
+	return !w.isolation.isActive || w.getPopRate(pop) <= w.isolation.pops[pop].limit.declared
 }
 
 func (w *Wallet) fitsSeatOnPop(pop topology.PopID) bool {
-	return !w.isolation.isActive || w.getPopRate(pop)+w.computeRate(w.terms.Topology.Pops[pop].Price, 0) <= w.isolation.pops[pop].limit.arrivals
+	return !w.isolation.isActive || w.getPopRate(pop)+w.computeRate(w.terms.Topology.Pops[pop].Price, 0) <= w.isolation.pops[pop].limit.declared
 }
 
 // declareLimits returns the limits for a request at now, or nil after the contact deadline. Each is the PoP's current
@@ -184,9 +193,9 @@ func (w *Wallet) declareLimits(now clock.Millis) *message.PopLimits {
 		if headroom, requestedAt := i.admission.GetMaxHeadroom(pop); now-requestedAt <= maxHeadroomAge {
 			arrivalRate = w.computeRate(w.terms.Topology.Pops[pop].Price, 0).Scale(float64(headroom))
 		}
-		ceilings := w.getPopRate(pop).Scale(limitMargin)
-		limits[pop] = popLimit{ceilings, ceilings + arrivalRate}
-		declared.Pops, declared.Rates = append(declared.Pops, uint32(pop)), append(declared.Rates, int64(limits[pop].arrivals))
+		raises := w.getPopRate(pop).Scale(limitMargin)
+		limits[pop] = popLimit{raises, raises + arrivalRate}
+		declared.Pops, declared.Rates = append(declared.Pops, uint32(pop)), append(declared.Rates, int64(limits[pop].declared))
 	}
 	i.declarations = append(i.declarations, declaration{now, limits})
 	return declared

@@ -105,6 +105,26 @@ func TestFailuresAfterDrainedBuffersStayWithinCap(t *testing.T) {
 	w.requireWithinCap()
 }
 
+// TestUnheardFailuresStayWithinCap fails every request of a window's last 8 s, while no edge runs. It also shows that
+// the players' rule is needed.
+func TestUnheardFailuresStayWithinCap(t *testing.T) {
+	for _, ignoresWaste := range []bool{false, true} {
+		options := defaultOptions
+		options.edit = func(d *config.Deployment) { d.Player.RetryInterval = 500 * time.Millisecond }
+		w := newWorld(t, options)
+		w.runUntil(292)
+		w.killEdges()
+		w.network, w.ignoresWaste = networkFailing, ignoresWaste
+		w.runUntil(299.4)
+		w.network = networkInstant
+		w.runUntil(300)
+		ratio := w.computeSpendRatio(0)
+		if t.Logf("ignoresWaste %t: spend ratio %.4f", ignoresWaste, ratio); ratio > 1 != ignoresWaste {
+			t.Fail()
+		}
+	}
+}
+
 // boundChecker compares the newest committed state with what the players hold and have downloaded.
 type boundChecker struct {
 	*world

@@ -35,7 +35,7 @@ type viewer struct {
 	// remainingBytes is 0 unless a request is in flight.
 	remainingBytes int64
 	errorCount     uint8
-	isUnanswered   bool
+	waste          player.Waste
 	reachesNoEdge  bool
 	// unsteeredKbps is the constant bitrate of a session that chose its own path and takes no directive, or 0.
 	unsteeredKbps uint32
@@ -53,12 +53,14 @@ func (v *viewer) buildReport(now, segment clock.Millis) player.Report {
 		report.RequestBytes = uint32(int64(v.kbps)*int64(segment)/8 - v.remainingBytes)
 	}
 	v.errorCount = 0
+	v.waste.RecordReport(true)
 	return report
 }
 
 func (v *viewer) takeDirective(now clock.Millis, directive player.Directive) {
-	v.heldIssuedAt, v.repliedAt, v.isUnanswered = directive.IssuedAt, now, false
+	v.heldIssuedAt, v.repliedAt = directive.IssuedAt, now
 	if directive.Ceiling.Kbps != 0 {
+		v.waste.RecordReply()
 		v.held, v.ceiling = directive.Ceiling, directive.Ceiling
 		v.ceiling.HoldUntil += now - directive.IssuedAt
 	}
@@ -72,6 +74,7 @@ func (v *viewer) advance(w *world) (byteCount int64) {
 	if v.path == topology.NoPop {
 		return 0
 	}
+	ladder := w.terms.Topology.Ladder
 	v.buffer = max(0, v.buffer-step)
 	for v.remainingBytes > 0 || v.startRequest(w) {
 		sent := v.remainingBytes
@@ -80,7 +83,9 @@ func (v *viewer) advance(w *world) (byteCount int64) {
 			return byteCount
 		case networkFailing:
 			v.remainingBytes, v.retryAt = 0, w.now+w.terms.RetryInterval
-			v.errorCount++
+			if v.errorCount++; v.kbps > ladder[0] && v.unsteeredKbps == 0 {
+				v.waste.RecordFailure(int32(int64(v.kbps) * int64(w.terms.Segment) / 8))
+			}
 			return byteCount + sent
 		case networkNormal:
 			sent = min(sent, 5*int64(v.kbps)*int64(step)/8)
@@ -90,6 +95,7 @@ func (v *viewer) advance(w *world) (byteCount int64) {
 			break
 		}
 		v.buffer += w.terms.Segment
+		v.waste.RecordSaving((int32(ladder[v.ceiling.RungAt(ladder, w.now)]) - int32(v.kbps)) * int32(w.terms.Segment) / 1000)
 	}
 	return byteCount
 }
@@ -100,8 +106,7 @@ func (v *viewer) startRequest(w *world) bool {
 	}
 	ladder := w.terms.Topology.Ladder
 	v.kbps = max(v.unsteeredKbps, ladder[v.ceiling.RungAt(ladder, w.now)])
-	if v.isUnanswered && w.network == networkFailing {
-		// The promise assumes that a player whose failures reach no edge retries at the lowest rung.
+	if v.waste.IsOwed() && !w.ignoresWaste {
 		v.kbps = ladder[0]
 	}
 	v.remainingBytes = int64(v.kbps) * int64(w.terms.Segment) / 8
@@ -111,7 +116,7 @@ func (v *viewer) startRequest(w *world) bool {
 // exchange sends the report of v to its edge. After no reply from a dead or paused edge, v uses the next one.
 func (w *world) exchange(v *viewer) {
 	e, report := w.edges[v.edgeIndex], v.buildReport(w.now, w.terms.Segment)
-	if v.isUnanswered = true; v.reachesNoEdge {
+	if v.reachesNoEdge {
 		return
 	}
 	if e.wallet == nil || e.isPaused {

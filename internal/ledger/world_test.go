@@ -113,6 +113,8 @@ type world struct {
 	// headroom is what each PoP advertises. Only if enforcesHeadroom is set does it limit joins and moves.
 	headroom         int
 	enforcesHeadroom bool
+	// ignoresWaste makes the players break the rule of player.Waste.
+	ignoresWaste bool
 	// hasShard is false while no controller bids.
 	hasShard bool
 	// afterStep may be nil.
