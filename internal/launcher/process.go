@@ -129,8 +129,13 @@ func (p *Process[Status]) Wait() error {
 	if p.exitErr == nil {
 		return nil
 	}
+	return fmt.Errorf("%w; %s", p.exitErr, p.DescribeLog())
+}
+
+// DescribeLog returns the path and the end of the process's log.
+func (p *Process[Status]) DescribeLog() string {
 	log, _ := os.ReadFile(p.logPath)
-	return fmt.Errorf("%w; %s ends with:\n%s", p.exitErr, p.logPath, bytes.TrimSpace(log[max(0, len(log)-logTailBytes):]))
+	return fmt.Sprintf("%s ends with:\n%s", p.logPath, bytes.TrimSpace(log[max(0, len(log)-logTailBytes):]))
 }
 
 // Kill sends SIGKILL and waits for the exit.

@@ -25,8 +25,8 @@ func BuildBinary(t testing.TB) string {
 	return path
 }
 
-// StartCluster calls launcher.StartLocal, and closes the cluster at the end of the test. It sets the Binary and
-// Directory of options if they are empty.
+// StartCluster calls launcher.StartLocal, and closes the cluster at the end of the test. A failed test prints the
+// nodes' logs. It sets the Binary and Directory of options if they are empty.
 func StartCluster(t testing.TB, options launcher.Options, deployment *config.Deployment) *launcher.Cluster {
 	t.Helper()
 	if options.Binary == "" {
@@ -41,7 +41,14 @@ func StartCluster(t testing.TB, options launcher.Options, deployment *config.Dep
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(cluster.Close)
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, process := range cluster.ListProcesses() {
+				t.Log(process.DescribeLog())
+			}
+		}
+		cluster.Close()
+	})
 	return cluster
 }
 
