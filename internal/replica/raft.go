@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/topology"
@@ -15,6 +16,8 @@ const (
 	maxInflightMessages = 64
 	maxInflightSize     = 2 << 20
 	maxUncommittedSize  = 2 * MaxProposalSize
+	// maxProbeEntries lets a new leader's first entry commit in one round trip, also at a follower that lacks one more.
+	maxProbeEntries = 2
 )
 
 // startRaft lets the replica vote and acknowledge.
@@ -136,6 +139,12 @@ func (g *group) sendRaft(outgoing *raftpb.Message, requester topology.NodeID, re
 		return
 	}
 	switch outgoing.GetType() {
+	case raftpb.MsgApp:
+		// Raft repeats a probe for each heartbeat response, of which a resumed follower sends hundreds at once. An empty
+		// probe finds the matching index too, and the backlog then follows once, within the in-flight limits.
+		if len(outgoing.Entries) > maxProbeEntries && g.isProbing(outgoing.GetTo()) {
+			outgoing.Entries = nil
+		}
 	case raftpb.MsgSnap:
 		// Raft then repeats the snapshot after the next heartbeat response, unless the follower has accepted it.
 		g.raft.ReportSnapshot(outgoing.GetTo(), raft.SnapshotFailure)
@@ -149,6 +158,14 @@ func (g *group) sendRaft(outgoing *raftpb.Message, requester topology.NodeID, re
 		wrapped.EchoedRound = requestRound
 	}
 	g.send(to, wrapped)
+}
+
+// isProbing reports whether the leader does not know yet where the log of the follower with id matches its own.
+func (g *group) isProbing(id uint64) (isProbing bool) {
+	g.raft.WithProgress(func(follower uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbing = isProbing || follower == id && progress.State == tracker.StateProbe
+	})
+	return isProbing
 }
 
 // raftLogger drops the library's diagnostics, which name nodes by number, and turns its assertions into
