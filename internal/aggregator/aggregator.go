@@ -22,13 +22,14 @@ type Aggregator struct {
 	// windows is indexed by RegionID. An element is nil until the region's first event arrives.
 	windows    []*regionWindow
 	eventCount uint64
+	startedAt  clock.Millis
 	// configuredAt is the time of the start or of the last change of settings, either of which may have emptied a window.
 	configuredAt clock.Millis
 }
 
 // New returns an aggregator with empty windows.
 func New(env node.Environment) *Aggregator {
-	a := &Aggregator{send: env.Send}
+	a := &Aggregator{send: env.Send, startedAt: env.StartedAt}
 	a.Reconfigure(env.StartedAt, env.Settings)
 	return a
 }

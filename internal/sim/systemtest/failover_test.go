@@ -59,23 +59,26 @@ func estimateRatio(pairs []stallPair) (ratio, standardError float64) {
 	return ratio, math.Sqrt(squareSum) / undisturbed
 }
 
-// Any difference between two runs changes their stalls by about 40%, at any audience size, so this test needs hundreds of
-// seeds and is not part of CI. It adds seeds until the limit is outside the confidence interval, and fails if it never is.
 func TestDeathOfALeaderAtPeakAddsUnderTenPercentToStallsOverManySeeds(t *testing.T) {
+	requireUnderTenPercentMoreStalls(t, func(seed int) stallPair {
+		undisturbed, disturbed := startShortHerd(t, seed), startShortHerd(t, seed)
+		disturbed.scheduleLeaderKill(seed)
+		return stallPair{undisturbed.measureStallRatio(), disturbed.measureStallRatio()}
+	})
+}
+
+// Any difference between two runs changes their stalls by about 40%, at any audience size, so this check needs hundreds of
+// seeds and is not part of CI. It adds seeds until the limit is outside the confidence interval, and fails if it never is.
+func requireUnderTenPercentMoreStalls(t *testing.T, measurePair func(seed int) stallPair) {
 	// With up to 10 looks, 2.3 standard errors keep the probability of each wrong verdict under 5%.
 	const maxRatio, seedsPerLook, maxSeedCount, errorMultiple = 1.1, 200, 2000, 2.3
 	var pairs []stallPair
 	for len(pairs) < maxSeedCount {
 		firstIndex := len(pairs)
 		pairs = append(pairs, make([]stallPair, seedsPerLook)...)
-		parallel.Run(runtime.GOMAXPROCS(0), seedsPerLook, func(offset int) {
-			seed := firstIndex + offset + 1
-			undisturbed, disturbed := startShortHerd(t, seed), startShortHerd(t, seed)
-			disturbed.scheduleLeaderKill(seed)
-			pairs[seed-1] = stallPair{undisturbed.measureStallRatio(), disturbed.measureStallRatio()}
-		})
+		parallel.Run(runtime.GOMAXPROCS(0), seedsPerLook, func(offset int) { pairs[firstIndex+offset] = measurePair(firstIndex + offset + 1) })
 		ratio, standardError := estimateRatio(pairs)
-		t.Logf("%d seeds: the leader's death multiplies the stall ratio by %.3f, with a standard error of %.3f", len(pairs), ratio, standardError)
+		t.Logf("%d seeds: the disturbance multiplies the stall ratio by %.3f, with a standard error of %.3f", len(pairs), ratio, standardError)
 		if ratio+errorMultiple*standardError < maxRatio {
 			return
 		}

@@ -28,6 +28,19 @@ func (s *system) restartGracefully(p *cluster.Process) {
 	}
 }
 
+// restartInTurn restarts the processes of roles, with pause between one's readiness and the next one's SIGTERM.
+func (s *system) restartInTurn(pause clock.Millis, roles ...config.Role) {
+	for _, restarted := range roles {
+		for _, p := range s.Cluster.ListProcesses(restarted) {
+			s.restartGracefully(p)
+			s.RunUntil(s.Cluster.Now() + pause)
+		}
+	}
+	if s.Cluster.Now() > clock.FromDuration(s.Scenario.Duration)-5*second {
+		s.t.Errorf("the restarts lasted until %v of %v", s.Cluster.Now().Duration(), s.Scenario.Duration)
+	}
+}
+
 func TestRollingRestartOfEdgesMakesNoJoinerWait(t *testing.T) {
 	t.Parallel()
 	world := newScenario(time.Minute)
@@ -48,10 +61,7 @@ func TestRollingRestartOfEdgesMakesNoJoinerWait(t *testing.T) {
 			}
 		}
 	})
-	for _, p := range s.Cluster.ListProcesses(config.RoleEdge) {
-		s.restartGracefully(p)
-		s.RunUntil(s.Cluster.Now() + 3*second)
-	}
+	s.restartInTurn(3*second, config.RoleEdge)
 	// One joiner that waits a report interval adds about 4e-7.
 	if result := s.requirePromises(); waitCount > 0 || joinCount < 1000 || result.StallRatio > 2e-6 {
 		t.Errorf("%d joiners waited and %d joined, at a stall ratio of %.2g; expected 0, at least 1000 and at most 2e-6",
@@ -90,15 +100,7 @@ func runWithRestarts(t *testing.T, world *scenario.Scenario, roles ...config.Rol
 			}
 		}
 	})
-	for _, restarted := range roles {
-		for _, p := range s.Cluster.ListProcesses(restarted) {
-			s.restartGracefully(p)
-			s.RunUntil(s.Cluster.Now() + second)
-		}
-	}
-	if s.Cluster.Now() > clock.FromDuration(world.Duration)-5*second {
-		t.Fatalf("the restarts lasted until %v of %v", s.Cluster.Now().Duration(), world.Duration)
-	}
+	s.restartInTurn(second, roles...)
 	outcome.Report = s.requirePromises()
 	return outcome
 }
