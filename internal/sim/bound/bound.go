@@ -36,6 +36,8 @@ type Result struct {
 	// PacedQoE is the scored QoE of the best plan that values the warm-up like any other time. It is the target for
 	// a policy that does not know of the warm-up, but no strict bound.
 	PacedQoE float64 `json:"paced_qoe"`
+	// CapPrices holds, for each budget window, the QoE of the whole run that 1% more of its cap gains in the paced program.
+	CapPrices []float64 `json:"cap_prices"`
 	// Gap is the larger difference between the dual and the primal value of the two programs.
 	Gap float64 `json:"gap"`
 }
@@ -59,7 +61,12 @@ func Compute(ctx context.Context, s *scenario.Scenario) (*Result, error) {
 			return nil, err
 		}
 	}
+	var capPrices []float64
+	for _, row := range paced.windowRows {
+		capPrices = append(capPrices, paced.bestPrices[row]/paced.viewerSeconds/100)
+	}
 	return &Result{
+		CapPrices: capPrices,
 		QoE: strict.dualQoE, PacedQoE: paced.scoredQoESeconds / strict.viewerSeconds,
 		Gap: max(strict.dualQoE-strict.primalQoE, paced.dualQoE-paced.primalQoE),
 	}, nil
