@@ -10,7 +10,7 @@ import (
 const (
 	// pacingMargin absorbs the errors of a window's last seconds, as a duration at the current spend rate. Without it an
 	// error of 0.1 s lets all directives expire just before the window's end.
-	pacingMargin = 2 * clock.Second / 5
+	pacingMargin = clock.Second / 5
 	// throttledDemandFactor is the ratio of requested to granted ceilings above which the wallets set the spend.
 	throttledDemandFactor = 1.05
 	// silenceFactor is how much longer a PoP is expected to stay silent, as a multiple of its silence so far.
@@ -77,7 +77,7 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis, measured
 	for _, a := range state.accounts {
 		var rate money.Rate
 		if request := l.findFreshRequest(a.edge, now); request != nil {
-			rate = min(computeDemand(request), money.Rate(request.Commitment.GetRate()).Scale(demandMargin))
+			rate = min(computeDemand(request), money.Rate(request.Commitment.GetRate()).Scale(heldMargin))
 			demand, floorDemand = demand+rate, floorDemand+money.Rate(request.DemandFloorRate)
 		} else {
 			rate = a.getTotal().RateAt(end - 1)
