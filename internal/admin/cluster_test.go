@@ -220,7 +220,9 @@ func checkReplacement(o *operator) {
 	o.run("init")
 	require.NoError(o.t, o.cluster.Start("controller-4"))
 	o.waitForStatus("all controllers ready", func(c *status.Cluster) bool {
-		return !slices.ContainsFunc(c.Shards, isLagging) && !slices.ContainsFunc(c.Nodes, func(n status.Node) bool {
+		// The status may predate the change, and show the old controllers as ready.
+		isCurrent := slices.ContainsFunc(c.Nodes, func(n status.Node) bool { return n.Name == "controller-4" })
+		return isCurrent && !slices.ContainsFunc(c.Shards, isLagging) && !slices.ContainsFunc(c.Nodes, func(n status.Node) bool {
 			return n.Role == config.RoleController && (n.IsSilent || n.UnreadyReason != "")
 		})
 	})
