@@ -31,6 +31,8 @@ var plantedBugs = []mutation{
 		{"escrow/wallet.go", "w.raiseLimit = w.limit.Scale(raiseShare)", "w.limit = max(w.limit, w.raiseLimit)\nw.raiseLimit = w.limit"}}},
 	{"missing meter reading counts as zero", checker.Budget, []edit{
 		{"ledger/round.go", "s.spent, s.estimated = l.meter.computeSpend(window)", "s.spent, s.estimated = l.meter.computeSpend(window)\ns.spent -= s.estimated"}}},
+	{"prepaid seats are used unless a sibling objects", checker.Budget, []edit{
+		{"edge/prepaid.go", "return other.seatedAt < since", "return other.heardAt != 0 && other.seatedAt < since"}}},
 	{"budget confirmation never expires", checker.Budget, []edit{neverUnconfirm}},
 
 	{"age is taken from arrival", checker.Freshness, []edit{
@@ -99,6 +101,8 @@ var removedGuards = []removedGuard{
 	{mutation{name: "dead edge keeps its money", edits: []edit{
 		{"ledger/round.go", forgetSilentEdges.old, "s.fixed = append(s.fixed, escrow.NewConstant(a.granted.RateAt(a.acknowledgedAt)))"}}},
 		"TestHazard12", "the lowest mean bitrate"},
+	{mutation{name: "silence of a player frees its seat", edits: []edit{{"escrow/holding.go", "w.totals.addOrphan(seatRate)", "_ = seatRate"}}},
+		"TestPlayersThatReachNoEdge", "budget: the PoPs billed"},
 	{mutation{name: "edge keeps its joiners", edits: []edit{
 		{"edge/reports.go", "directive.UseSibling = e.siblings.shouldRedirect(", "_ = e.siblings.shouldRedirect("}}},
 		"TestHazard19", "of the viewers are stalled"},

@@ -21,6 +21,7 @@ const minCommittedShare = 0.56
 // Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
 type budgetWatcher struct {
 	*Oracle
+	terms         *escrow.Terms
 	limit, billed money.Micros
 	edges         map[*cluster.Process]*edgeAccount
 	// meterEpochs has each PoP's last epoch. meterResetAt is when one last changed.
@@ -30,6 +31,8 @@ type budgetWatcher struct {
 
 type edgeAccount struct {
 	incarnation uint64
+	// startedAt is the time of the incarnation's first message, and seatedAt that of the last request with no lack of seats.
+	startedAt, seatedAt clock.Millis
 	// request and held are the edge's newest request and allowance, which may be an earlier incarnation's.
 	request  *message.AllowanceRequest
 	held     *message.Allowance
@@ -40,7 +43,7 @@ type edgeAccount struct {
 
 func watchBudget(o *Oracle) *budgetWatcher {
 	w := &budgetWatcher{
-		Oracle: o, limit: money.FromDollars(o.topology.Deployment.Budget.CapDollars),
+		Oracle: o, terms: escrow.NewTerms(o.topology), limit: money.FromDollars(o.topology.Deployment.Budget.CapDollars),
 		edges: map[*cluster.Process]*edgeAccount{}, meterEpochs: map[uint32]uint64{}, meterResetAt: never,
 	}
 	c := o.simulation.Cluster
@@ -49,18 +52,19 @@ func watchBudget(o *Oracle) *budgetWatcher {
 	}
 	c.AddInterceptor(w.observeMessage)
 	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) { w.billed += money.Micros(record.Micros) })
-	o.simulation.OnReply = append(o.simulation.OnReply, w.recordDirectives)
+	o.simulation.OnReply = append(o.simulation.OnReply, w.recordDirectives, w.checkPrepaidJoins)
 	c.Schedule(0, w.checkCommitments)
 	return w
 }
 
 func (w *budgetWatcher) observeMessage(m *cluster.Message) {
-	if m.From.Role == config.RoleEdge {
-		w.edges[m.From].incarnation = m.Header.Incarnation
+	if account := w.edges[m.From]; account != nil && account.incarnation != m.Header.Incarnation {
+		account.incarnation, account.startedAt = m.Header.Incarnation, m.SentAt
 	}
 	switch payload := m.Payload.(type) {
 	case *message.AllowanceRequest:
 		w.edges[m.From].request = payload
+		w.recordSeats(m.From, m.SentAt)
 	case *message.Allowance:
 		if account := w.edges[m.To]; !m.IsLost {
 			account.inFlight = append(account.inFlight, *m)

@@ -59,7 +59,7 @@ func (w *budgetWatcher) checkDirectiveCosts(now clock.Millis) {
 		for _, directive := range account.issued {
 			rate += directive.rate
 		}
-		limit := escrow.NewTerms(w.topology).ComputePrepaidRate(edge.ID)
+		limit := w.terms.ComputePrepaidRate(edge.ID)
 		account.recent = slices.DeleteFunc(account.recent, func(r replacedAllowance) bool { return now-r.replacedAt > allowanceMemory })
 		for _, recent := range append(slices.Clip(account.recent), replacedAllowance{allowance: account.held}) {
 			_, highest := escrow.DecodeSchedule(recent.allowance.GetSchedule()).FindRange(edgeTime-allowanceMemory, edgeTime)

@@ -1,0 +1,53 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/node/nodetest"
+	"kiwara.example/steer/internal/topology"
+)
+
+// TestSilentEdgeCannotOutspendItsBoundOnASilentPop sends all viewers of a silent edge to the silent PoP.
+func TestSilentEdgeCannotOutspendItsBoundOnASilentPop(t *testing.T) {
+	for name, hearsAgent := range map[string]bool{"isolated": false, "with half of the pop-agents": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, defaultOptions)
+			w.checkBoundsAtEachStep()
+			w.runUntil(40)
+			w.pops[nodetest.AlphaPop].isSilent, w.isCut[w.edges[0].name], w.isCut["agent-2"] = true, true, hearsAgent
+			w.runUntil(50)
+			w.propose = func(v *viewer) (topology.PopID, int) {
+				if v.edgeIndex != 0 {
+					return w.followLevel(v)
+				}
+				_, rung := w.demandTopRung(v)
+				return nodetest.AlphaPop, rung
+			}
+			w.runUntil(300)
+			w.requireWithinCap()
+		})
+	}
+}
+
+func TestDeadEdgeIsRefundedWhileAnUnusedPopIsSilent(t *testing.T) {
+	for name, recovery := range map[string]func(w *world){
+		"until the end":         func(*world) {},
+		"until a counter reset": func(w *world) { w.pops[nodetest.PremiumPop].isSilent, w.pops[nodetest.PremiumPop].epoch = false, 1 },
+		"across a new leader":   func(w *world) { w.stopLedger(w.findLeader()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := defaultOptions
+			options.ledgerCount = 3
+			w := newWorld(t, options)
+			w.headroom = 5
+			w.runUntil(200)
+			w.pops[nodetest.PremiumPop].isSilent, w.edges[0].wallet = true, nil
+			w.runUntil(450)
+			recovery(w)
+			w.runUntil(600)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.9, 1)
+		})
+	}
+}

@@ -1,0 +1,27 @@
+package popagent
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/node/nodetest"
+)
+
+func TestLedgerHearsOfASilentEdgesLastRequest(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 100)
+	requestedAt := f.now
+	if headroom := f.deliver(buildRequests(1, requestedAt, 0, 0, 0)).Grants[0].MaxHeadroom; headroom != 100 {
+		t.Errorf("the grant has a highest headroom of %d, expected 100", headroom)
+	}
+	for seconds := 1; seconds <= 5; seconds++ {
+		f.reportFor(1, 100)
+		sent := nodetest.Take[*message.MeterReadings](f.outbox)
+		silences := sent[len(sent)-1].Payload.Silences
+		if isSilent := f.now-requestedAt >= minSilence; isSilent != (len(silences) == 1) ||
+			isSilent && (clock.Millis(silences[0].LastRequestMs) != requestedAt || clock.Millis(silences[0].UntilMs) != f.now) {
+			t.Errorf("%d s after the request at %d ms, the silences are %v", seconds, requestedAt, silences)
+		}
+	}
+}

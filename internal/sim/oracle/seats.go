@@ -1,0 +1,49 @@
+package oracle
+
+import (
+	"kiwara.example/steer/internal/checker"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/escrow"
+	"kiwara.example/steer/internal/money"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// adoptionTime is the time from an edge's start until its siblings have adopted its predecessor's sessions.
+	adoptionTime = 4 * clock.Second
+	// seatTolerance covers the change of an edge's seats between two of its requests.
+	seatTolerance = 1.1
+)
+
+// recordSeats follows each request of edge.
+func (w *budgetWatcher) recordSeats(edge *cluster.Process, now clock.Millis) {
+	account := w.edges[edge]
+	floor, _ := account.getSchedule(now).FindRange(clock.Millis(account.request.SentAtMs), escrow.Forever)
+	floor = max(floor, w.terms.ComputePrepaidRate(edge.ID))
+	if money.Rate(account.request.Commitment.FloorRate) <= floor.Scale(seatTolerance) {
+		account.seatedAt = now
+	}
+}
+
+// checkPrepaidJoins checks that an edge admits nobody on its prepaid seats while a sibling may hold the sessions that an
+// earlier incarnation admitted on them.
+func (w *budgetWatcher) checkPrepaidJoins(exchange *engine.Exchange) {
+	c, account := w.simulation.Cluster, w.edges[exchange.Process]
+	if account.getSchedule(c.Now()); account.held.GetIncarnation() == account.incarnation || exchange.HandledAt < account.startedAt {
+		return
+	}
+	for index, report := range exchange.Reports {
+		if report.Path != topology.NoPop || exchange.Directives[index].MoveTo == topology.NoPop {
+			continue
+		}
+		for _, id := range w.topology.Regions[report.Cohort.Region()].Edges {
+			if sibling := c.FindProcess(id); sibling != exchange.Process && w.edges[sibling].seatedAt < account.startedAt+adoptionTime-clock.Second {
+				w.result.AddViolation(checker.Budget, "at %d ms, %s uses its prepaid seats, and %s has lacked seats since %d ms",
+					exchange.HandledAt, exchange.Process, sibling, w.edges[sibling].seatedAt)
+				return
+			}
+		}
+	}
+}
