@@ -35,5 +35,5 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
   who wait would make them, and the bitrate sagged from 4,500 to 2,700 kbit/s, as dead edges beside unmetered PoPs do in simulation.
   Neither cause was confirmed from the logs.
 - **The last two runs resent refused joins to a sibling**, which is now `player.load_balancer` and off by default.
-- **The 60-million scenario has a region skew of 0.7, not 1.** With 1, the largest region's aggregator would take 4.8 million events a
-  second, which extrapolates to 0.55 cores. A region cannot yet be split over aggregators.
+- **The 60-million run had a region skew of 0.7, not 1.** With 1, the largest region's aggregator would take 4.8 million events a
+  second, which extrapolates to 0.55 cores. A region could not yet be split over aggregators; see [placement.md](placement.md).
