@@ -109,8 +109,67 @@ Each of these failed seeds without a bug in the product.
   after 44 and 65 s. After a meter reset, the check now looks at the next window, with the same threshold, as it does for all
   windows of up to a minute. Runs without a reset are checked as before.
 - When every node has started with the same wrong clock, the pop-agents restart first and the rest follow, which cannot
-  fit in 5 s. A plan with that fault gets 5 s more. Ending only that fault 5 s early was not enough, because the pop-agents may be
-  down meanwhile.
+  fit in 5 s. A plan with that fault got 5 s more. That was a wrong guess: the check was right, and the
+  [product could be faster](#removing-the-exceptions-from-the-liveness-checks).
+- The oracle discarded a reply that was exactly 1 s late, because the cluster is one quantum ahead of the players, who took it. The
+  next renewal then looked like a raise (2546).
+
+## Removing the exceptions from the liveness checks
+
+| Check | Was | Is | What failed |
+|---|---|---|---|
+| Fresh decisions after a wrong clock on all nodes | 10 s | 5 s | 10 of 400 such seeds |
+| Readiness | Any unready state was excused if the replica had been ready 0.5 s earlier | Only a missing leader, within 250 ms of a transfer order in that group | Nothing |
+| Money in use | 50% with the buffer reserve, which is 36% without it in a 20 s window, for an original 40% | 56%, so at least 40% in every window | Nothing; the lowest share in 2,000 seeds was 67% |
+
+After a common clock error, the pop-agents restarted at once, and the other nodes learned of it from the new pop-agents: two restarts
+in series, and then two reports per player. These options were considered:
+
+| Option | Result |
+|---|---|
+| Re-anchor the clock without exiting | Not built. Every deadline in every core would have to be discarded, which is what a restart does. |
+| Restart whenever no pop-agent vouches for the steady clock | Not built. A wrong time server during an outage of the pop-agents would restart the whole cluster into the wrong time. |
+| The pop-agent announces its step and exits 250 ms later; a node probes at once when its system clock steps | 0 of 800 such seeds fail. Kept. The two parts were not measured separately. |
+
+One announcement was not enough: a link that had just healed dropped it before it had proven its offset (26369). It is now repeated at each
+tick.
+
+The new fault with one wrong clock on several roles found a lasting outage within 500 seeds (312, 403). A majority that included the
+pop-agents had started 659 or 824 ms ahead. After the correction, the PoPs' timestamps were plausible on both clocks, most peers agreed with the
+wrong one, and slewing stops at 250 ms. So nobody restarted, and the one ledger with the right clock stayed cut off; the other two needed it to
+recover. A pop-agent now prefers the clock that is closer to its PoPs, by the smallest lag of the last 2 to 4 s, if the two differ by 125 ms or more.
+0 of 500 such seeds fail, with offsets from 100 ms. The cost: if the PoPs' reports always lag, a wrong backward step of less than twice that lag
+restarts the pop-agent.
+
+## The margin of the planted bugs
+
+Any change of timing reshuffles the seeds, so a bug that 3 of 1,000 seeds find is missed after one change in 20. The rates were measured
+by running each until its tenth finding. Five were near or under 1%:
+
+| Planted bug | Before, per 1,000 seeds | Aimed fault | After |
+|---|---|---|---|
+| A new leader does not wait | 3 (2 of 600) | Deliver the deposed leader's batch as its nonce expires | 6 |
+| | 6 | Also keep the successor's batches behind it; the edge had rejected it by its epoch | 27 |
+| No nonce check | 13 | The same, 1 to 4 s after the expiry | 42 |
+| Batches in arrival order | 9 | Delay every second batch until its nonce almost expires | 50 |
+| A missing meter reading is zero | 3 | No readings from any PoP for 26 s or more | 17 |
+| Expired tokens are a refund | 3 | In a surge, lose an edge's token requests for 3 s at a time | 29 |
+
+The next lowest are a vote from a wiped disk (18) and silence as a refund (22).
+
+## A bill near the cap on real processes
+
+`test/promises` billed at most 0.75 of the cap, because the reserves at a window's end are about 7 s of spend and its windows last 30 s.
+
+| Workload | Bill |
+|---|---|
+| 170 s window, faults in every role, and no controllers and ledgers for the last 12 s | 0.933, 0.934, 0.941, 0.954 |
+| Without that outage, in which the allowances halve the spend rate | 0.958 |
+| 240 s window; controller and aggregator faults until its end | 0.973, 0.974 |
+| The same, with a ledger that counts 95% of the metered cost | 1.008 |
+
+Pacing keeps the bill under the cap by itself, so this finds errors in metering and prices, and not a small one in the wallet alone. The oracle's
+sum of allowances covers that.
 
 ## Campaigns
 
@@ -124,5 +183,5 @@ About a tenth of the seeds have two or more clock steps, and most failures were 
 
 ## Limits
 
-A seed keeps its number but not its schedule when the generator or the product's timing changes. The list of failed
-seeds is therefore weak protection. So all but four of the bugs above (seeds 19, 3491, 14462 and 50293) also have a scripted test.
+New fault types have their own random streams, so a seed keeps its faults. It still loses its exact schedule when the product's timing
+changes, so the list of failed seeds is weak protection. So all but four of the bugs above (seeds 19, 3491, 14462 and 50293) also have a scripted test.

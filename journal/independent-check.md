@@ -66,7 +66,7 @@ Seeds 7, 8 and 9, each with 10,000 viewers and 7 minutes of faults, before the f
 | From the last fault to fresh batches at all edges | | 0.9 to 1.5 s |
 
 Short windows and constant faults leave much of the cap unspent, so this check finds a broken escrow but not an error of a few
-percent. The ledger's property tests cover that.
+percent. A [second workload](fault-simulation.md#a-bill-near-the-cap-on-real-processes) was added for that later.
 
 ## Findings
 
@@ -103,9 +103,9 @@ commit `b286e90`. No check of a safety promise in the checker was loosened. Thes
 | `6b2ac90` | The failures at a window's end no longer follow drained buffers | Within the cap, but at 0.968 for a lower limit of 0.97 | Restored as a second test, with the cap as its limit |
 | `2406663` | Hazard 6 needs 2% of viewers on premium paths, not 10% | Fails at 3% | Left; the cap's check is unchanged |
 | `862a2a5` | Hazard 9 needs a spend of 0.75, not 0.85 | Fails at 0.79, with edge and PoP both silent | Left; the cap's check is unchanged |
-| `242e23f` | A leader's death may add 1e-6 to the stall ratio beyond 10% | Fails: 1.17e-6 to 1.31e-6, or 12% | Left and renamed; the limit is now about 95% |
-| `4270855` | Money in use counts the buffer reserve, with a share of 0.5 for 0.4 | Not rerun | Left; looser for short windows, stricter for long ones |
-| `5f21c50` | A replica may have been ready 0.5 s before the deadline instead of at it | Not rerun | Left |
+| `242e23f` | A leader's death may add 1e-6 to the stall ratio beyond 10% | Fails: 1.17e-6 to 1.31e-6, or 12% | The limit was about 95%. Since [replaced](leader-failover.md) by a strict test |
+| `4270855` | Money in use counts the buffer reserve, with a share of 0.5 for 0.4 | Not rerun | Was looser for short windows; the share is now 0.56 |
+| `5f21c50` | A replica may have been ready 0.5 s before the deadline instead of at it | Not rerun | Since [tightened](fault-simulation.md#removing-the-exceptions-from-the-liveness-checks) |
 | `e2934bd` | The oracle counts a waiting joiner's report as a measurement | Not rerun | Left; it is the cohort's own report |
 | `3d53075` | Decision latency leaves out the shutdown | Not rerun | Left; no player is affected |
 
@@ -138,7 +138,7 @@ checks, were rerun and found.
 |---|---|---|
 | Tokens spent on late reports | The injector was: two delays outlast the last fault. With their sum limited, the old check passes 74541 and 78099. | Yes. A planted token leak fails the same 2 of 58 other seeds with two such faults. |
 | Money after a meter reset | Yes, unmetered spend cannot be refunded. | It also applied after a reset in an earlier window. **Tightened** to the current window, which passes all 1,300 seeds up to 175,335 that have a reset and a 3-minute window. A planted leak fails the same 5 of 40 seeds as with the original check. |
-| 5 s more after a wrong clock on all nodes | Yes, without it 10 of 500 such seeds fail. | It also moved the 21 s limit for tokens, money and replicas. **Tightened** to fresh decisions only, which passes all 3,700 such seeds up to 101,203. It still applies if the fault ends early or restarts no node. |
+| 5 s more after a wrong clock on all nodes | Yes, without it 10 of 500 such seeds fail. | It also moved the 21 s limit for tokens, money and replicas. **Tightened** to fresh decisions only, which passes all 3,700 such seeds up to 101,203. It still applied if the fault ended early or restarted no node, and has since been [removed](fault-simulation.md#removing-the-exceptions-from-the-liveness-checks). |
 | A leader's clock is sampled at each tick | Yes, 28333 fails again with the old sampling, at negative times. | Yes. A leader that does not wait fails the same 2 of 600 seeds, which is a thin margin for a test of 1,000. |
 | A waiting joiner's report is a measurement | Yes. | Yes. Forwarding every waiting joiner again fails 5 of 10 of that bug's seeds. |
 | Readiness 0.5 s before the deadline | Yes, 3227 fails again in a leadership transfer. | Weaker than needed: it excuses any unready state, not only a missing leader. Left: the stricter form passes 3,000 seeds, too few to show that it would pass 100,000. |
