@@ -54,7 +54,8 @@ func estimateRatio(pairs []stallPair) (ratio, standardError float64) {
 	}
 	ratio = disturbed / undisturbed
 	for _, pair := range pairs {
-		squareSum += math.Pow(pair.disturbed-ratio*pair.undisturbed, 2)
+		residual := pair.disturbed - ratio*pair.undisturbed
+		squareSum += residual * residual
 	}
 	return ratio, math.Sqrt(squareSum) / undisturbed
 }
