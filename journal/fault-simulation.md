@@ -137,9 +137,13 @@ tick.
 The new fault with one wrong clock on several roles found a lasting outage within 500 seeds (312, 403). A majority that included the
 pop-agents had started 659 or 824 ms ahead. After the correction, the PoPs' timestamps were plausible on both clocks, most peers agreed with the
 wrong one, and slewing stops at 250 ms. So nobody restarted, and the one ledger with the right clock stayed cut off; the other two needed it to
-recover. A pop-agent now prefers the clock that is closer to its PoPs, by the smallest lag of the last 2 to 4 s, if the two differ by 125 ms or more.
+recover. A pop-agent now prefers the clock that is closer to its PoPs, by each one's lowest lag of the last 2 to 4 s, if the two differ by 125 ms or more.
 0 of 500 such seeds fail, with offsets from 100 ms. The cost: if the PoPs' reports always lag, a wrong backward step of less than twice that lag
-restarts the pop-agent.
+restarts the pop-agent. The first version used the lag closest to 0 among all PoPs, so that one PoP's wrong clock could not decide. On a slow
+clock that is the lag of the oldest report of a backlog, which delayed the restart by 3 s (4609). The PoPs now vote.
+
+Aggregators that were 173 ms ahead kept that clock while controllers that were 380 ms ahead needed it, and restarted after them (5349).
+Pop-agents now outrank other peers for the rule of 125 ms too.
 
 ## The margin of the planted bugs
 

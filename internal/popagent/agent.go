@@ -45,7 +45,6 @@ type Agent struct {
 	contacts   contactLog
 	// inStepAt and outOfStepAt are the times of the last report whose timestamp was, and was not, plausible.
 	inStepAt, outOfStepAt clock.Millis
-	lags                  lagWindow
 	partners              []*partner
 	// stoppedAt is the time of the first call of HandOver, or 0.
 	stoppedAt clock.Millis
@@ -56,6 +55,7 @@ type popState struct {
 	gate     gate
 	market   *capacity.Market
 	boundary escrow.BoundaryReadings
+	lags     lagWindow
 	// lastReport is the newest accepted report.
 	lastReport telemetry.PopReport
 	// earlyReports are those accepted while the agent may still inherit.
@@ -127,13 +127,13 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) er
 		return fmt.Errorf("use_standby is set, but no pop-agent lists PoP %q in its standby_pops", a.env.Settings.Topology.Pops[report.Pop].Name)
 	case max(report.At, report.MeteredAt) > now+clock.MaxSkew:
 		a.outOfStepAt = now
-		a.lags.record(now, now-report.At)
+		p.lags.record(now, now-report.At)
 		return fmt.Errorf("report time is %d ms ahead of the pop-agent's clock; the limit is %d ms",
 			max(report.At, report.MeteredAt)-now, clock.MaxSkew)
 	case report.At <= p.lastReport.At:
 		return nil
 	}
-	if a.lags.record(now, now-report.At); now-report.At <= advertPeriod {
+	if p.lags.record(now, now-report.At); now-report.At <= advertPeriod {
 		a.inStepAt = now
 	} else {
 		a.outOfStepAt = now

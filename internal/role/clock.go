@@ -98,8 +98,12 @@ func (n *Node) needsClockReset() bool {
 	if magnitude < minResetError {
 		return false
 	}
-	isAnyPeer := func(topology.NodeID) bool { return true }
-	for rank, filter := range []func(topology.NodeID) bool{n.buildRoleFilter(config.RolePopAgent), isAnyPeer} {
+	isAgent, isAnyPeer := n.buildRoleFilter(config.RolePopAgent), func(topology.NodeID) bool { return true }
+	// Peers that share the error must not postpone the restart until after their own.
+	if magnitude > clock.MaxSkew/2 && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAgent) > 0 {
+		return true
+	}
+	for rank, filter := range []func(topology.NodeID) bool{isAgent, isAnyPeer} {
 		// Latency leaves an offset near MaxSkew unproven either way, so a link can be unusable with no peer out of step.
 		gainedCount, mayPrevent := n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew, filter), rank > 0 || magnitude > maxAgentError
 		if gainedCount > 0 || gainedCount < 0 && mayPrevent {

@@ -30,6 +30,8 @@ var failedSeeds = []uint64{
 	312, 403,
 	// The oracle discarded a reply that its player took after exactly 1 s.
 	2546,
+	// A backlog of PoP reports hid that a clock was slow, and controllers with a larger offset kept aggregators from restarting.
+	4609, 5349,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.
