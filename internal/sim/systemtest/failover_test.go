@@ -68,7 +68,7 @@ func TestDeathOfALeaderAtPeakAddsUnderTenPercentToStallsOverManySeeds(t *testing
 	})
 }
 
-// Any difference between two runs changes their stalls by about 40%, at any audience size, so this check needs hundreds of
+// Any difference between two runs changes their stalls by about 35%, at any audience size, so this check needs hundreds of
 // seeds and is not part of CI. It adds seeds until the limit is outside the confidence interval, and fails if it never is.
 func requireUnderTenPercentMoreStalls(t *testing.T, measurePair func(seed int) stallPair) {
 	// With up to 10 looks, 2.3 standard errors keep the probability of each wrong verdict under 5%.
