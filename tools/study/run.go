@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kiwara.example/steer/internal/policy"
+	"kiwara.example/steer/internal/sim/bound"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/generator"
 	"kiwara.example/steer/internal/sim/report"
@@ -27,6 +29,7 @@ type workload struct {
 	Viewers        int      `default:"100000"`
 	Regions        int      `help:"Replaces the number of regions of the files, for cheaper runs."`
 	ISPs           int      `name:"isps" help:"Replaces the number of ISPs of the files."`
+	Traces         string   `type:"existingdir" help:"Replaces the trace directory of the files that have one."`
 	Workers        int      `help:"The number of concurrent simulations. Default: one per core."`
 }
 
@@ -37,6 +40,12 @@ func (w *workload) loadScenarios(seed uint64) ([]*scenario.Scenario, error) {
 		s, err := scenario.Load(path)
 		if err != nil {
 			return nil, err
+		}
+		if w.Traces != "" && s.Player.TraceDirectory != "" {
+			s.Player.TraceDirectory = w.Traces
+			if err := s.LoadTraces("."); err != nil {
+				return nil, err
+			}
 		}
 		s.Topology.Regions, s.Topology.ISPsPerRegion = cmp.Or(w.Regions, s.Topology.Regions), cmp.Or(w.ISPs, s.Topology.ISPsPerRegion)
 		scenarios = append(scenarios, s)
@@ -58,12 +67,35 @@ func (w *workload) loadScenarios(seed uint64) ([]*scenario.Scenario, error) {
 type job struct {
 	scenario scenario.Scenario
 	variant  variant
+	// computeBound is nil unless the result includes the bound.
+	computeBound func() (*bound.Result, error)
 }
 
 // result is one line of the output of run.
 type result struct {
 	Variant string `json:"variant"`
 	*report.Report
+	Bound *bound.Result `json:"bound,omitempty"`
+	// Losses is present with Bound.
+	Losses *bound.Losses `json:"losses,omitempty"`
+}
+
+func (j *job) run(ctx context.Context, options engine.Options) (result, error) {
+	j.scenario.Policy = j.variant.buildPolicy()
+	finished := result{Variant: j.variant.String()}
+	var meter *bound.GapMeter
+	var err error
+	if j.computeBound != nil {
+		if finished.Bound, err = j.computeBound(); err != nil {
+			return finished, err
+		}
+		meter = finished.Bound.NewGapMeter()
+		options.InspectPlant = meter.RecordSecond
+	}
+	if finished.Report, err = engine.Run(ctx, &j.scenario, options); meter != nil {
+		finished.Losses = new(meter.SumLosses())
+	}
+	return finished, err
 }
 
 // runJobs simulates jobs concurrently, longest first, and calls collect with the index and result of each, serially.
@@ -81,14 +113,13 @@ func (w *workload) runJobs(ctx context.Context, jobs []job, collect func(int, re
 	for _, index := range order {
 		group.Go(func() error {
 			current := &jobs[index]
-			current.scenario.Policy = current.variant.buildPolicy()
-			figures, err := engine.Run(ctx, &current.scenario, options)
+			finished, err := current.run(ctx, options)
 			if err != nil {
 				return fmt.Errorf("%s, %s, seed %d: %w", current.scenario.Name, current.variant, current.scenario.Seed, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			return collect(index, result{Variant: current.variant.String(), Report: figures})
+			return collect(index, finished)
 		})
 	}
 	return group.Wait()
@@ -99,6 +130,7 @@ type runCommand struct {
 	Variants  []variant `default:"mpc,static,reactive,bandit" help:"Policies, each as NAME or NAME:KEY=VALUE:KEY=VALUE."`
 	Seeds     []uint64  `default:"1,2,3"`
 	CapRatio  float64   `help:"Replaces cap_ratio."`
+	Bound     bool      `help:"Add the upper bound and the losses by cause to each run of mpc. It needs clp."`
 	Part      int       `help:"Run only the jobs whose index modulo --part-count is this."`
 	PartCount int       `default:"1"`
 	Out       string    `placeholder:"DIR" help:"Also write each run's report and series below DIR."`
@@ -106,7 +138,7 @@ type runCommand struct {
 
 // Run prints the results in the order of completion.
 func (c *runCommand) Run(ctx context.Context) error {
-	jobs, err := c.listJobs()
+	jobs, err := c.listJobs(ctx)
 	if err != nil {
 		return err
 	}
@@ -121,7 +153,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *runCommand) listJobs() ([]job, error) {
+func (c *runCommand) listJobs(ctx context.Context) ([]job, error) {
 	if c.Part < 0 || c.Part >= c.PartCount {
 		return nil, fmt.Errorf("--part %d is outside the range 0 to %d", c.Part, c.PartCount-1)
 	}
@@ -133,8 +165,12 @@ func (c *runCommand) listJobs() ([]job, error) {
 		}
 		for _, s := range scenarios {
 			s.Budget.CapRatio = cmp.Or(c.CapRatio, s.Budget.CapRatio)
+			computeBound := sync.OnceValues(func() (*bound.Result, error) { return bound.Compute(ctx, s) })
 			for _, v := range c.Variants {
-				all = append(all, job{*s, v})
+				all = append(all, job{scenario: *s, variant: v})
+				if c.Bound && v.name == policy.MPC {
+					all[len(all)-1].computeBound = computeBound
+				}
 			}
 		}
 	}

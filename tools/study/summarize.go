@@ -94,6 +94,7 @@ func (c *summarizeCommand) Run() error {
 		}
 	}
 	s.printTotals()
+	s.printBounds()
 	return nil
 }
 
@@ -104,7 +105,7 @@ func printRuns(r runs) {
 			violationCount++
 		}
 	}
-	fmt.Printf("| %s | %s | %.6f | %.6f | %.5f | %.0f | %.0f | %.3f | %.3f | %.2f | %.4f | %.3f | %.3f | %d |\n", r[0].Scenario, r[0].Variant,
+	fmt.Printf("| %s | %s | %.7f | %.7f | %.5f | %.0f | %.0f | %.3f | %.3f | %.2f | %.4f | %.3f | %.3f | %d |\n", r[0].Scenario, r[0].Variant,
 		r.computeMean(getStallRatio), r.findMax(getStallRatio), r.computeMean(getWorstMinute), r.computeMean(getRecovery), r.computeMean(getBitrate),
 		r.computeMean(getQoE), -r.findMax(func(r result) float64 { return -r.QoE }), r.computeMean(func(r result) float64 { return r.MovesPerViewerHour }),
 		r.findMax(getReversals), r.computeMean(getSpend), r.computeMean(func(r result) float64 { return r.PremiumByteRatio }), violationCount)
@@ -124,7 +125,7 @@ func findBestRival(variants []runs) runs {
 // printTotals prints one row for each variant, and one for the best rival of each scenario.
 func (s study) printTotals() {
 	const bestRival = "best rival"
-	var names, losses []string
+	var names, losses, lowerBitrates []string
 	byName := map[string][]runs{}
 	add := func(name string, r runs) {
 		if byName[name] = append(byName[name], r); len(byName[name]) == 1 {
@@ -135,33 +136,51 @@ func (s study) printTotals() {
 		rival := findBestRival(variants)
 		for _, r := range variants {
 			add(r[0].Variant, r)
-			if r[0].Variant == mainVariant && rival != nil && r.computeMean(getQoE) < rival.computeMean(getQoE) {
+			if r[0].Variant != mainVariant || rival == nil {
+				continue
+			}
+			if r.computeMean(getQoE) < rival.computeMean(getQoE) {
 				losses = append(losses, r[0].Scenario)
+			}
+			if ratio := r.computeMean(getBitrate) / rival.computeMean(getBitrate); ratio < 1 {
+				lowerBitrates = append(lowerBitrates, fmt.Sprintf("%s:%.1f%%", r[0].Scenario, 100*(1-ratio)))
 			}
 		}
 		if rival != nil {
 			add(bestRival, rival)
 		}
 	}
-	fmt.Println("\n| variant | scenarios | stall (geometric mean) | worst minute (geometric mean) | recovery s (sum) | kbit/s | qoe | highest reversal |")
-	fmt.Println(strings.Repeat("|---", 8) + "|")
+	fmt.Println("\n| variant | scenarios | stall (geometric mean) | worst seed | worst minute (geometric mean) | recovery s (sum) | kbit/s | qoe | highest reversal |")
+	fmt.Println(strings.Repeat("|---", 9) + "|")
 	for _, name := range names {
 		printTotal(name, byName[name])
 	}
 	if len(byName[bestRival]) > 0 {
 		fmt.Printf("\nScenarios in which the best rival has a higher qoe than %s: %d %v\n", mainVariant, len(losses), losses)
+		fmt.Printf("Scenarios in which it has a higher bitrate: %d %v\n", len(lowerBitrates), lowerBitrates)
 	}
 }
 
 func printTotal(name string, scenarios []runs) {
 	var logStall, logWorstMinute, recovery, bitrate, qoe, reversals float64
+	logStallsBySeed := map[uint64][]float64{}
 	for _, r := range scenarios {
+		for _, run := range r {
+			logStallsBySeed[run.Seed] = append(logStallsBySeed[run.Seed], math.Log(max(run.StallRatio, minStallRatio)))
+		}
 		logStall += math.Log(max(r.computeMean(getStallRatio), minStallRatio))
 		logWorstMinute += math.Log(max(r.computeMean(getWorstMinute), minStallRatio))
 		recovery, bitrate, qoe = recovery+r.computeMean(getRecovery), bitrate+r.computeMean(getBitrate), qoe+r.computeMean(getQoE)
 		reversals = max(reversals, r.findMax(getReversals))
 	}
-	count := float64(len(scenarios))
-	fmt.Printf("| %s | %d | %.7f | %.5f | %.0f | %.0f | %.4f | %.4f |\n", name, len(scenarios), math.Exp(logStall/count),
+	count, worstLogStall := float64(len(scenarios)), math.Inf(-1)
+	for _, logStalls := range logStallsBySeed {
+		var sum float64
+		for _, value := range logStalls {
+			sum += value
+		}
+		worstLogStall = max(worstLogStall, sum/float64(len(logStalls)))
+	}
+	fmt.Printf("| %s | %d | %.7f | %.7f | %.5f | %.0f | %.0f | %.4f | %.4f |\n", name, len(scenarios), math.Exp(logStall/count), math.Exp(worstLogStall),
 		math.Exp(logWorstMinute/count), recovery, bitrate/count, qoe/count, reversals)
 }

@@ -95,7 +95,7 @@ func (c *tuneCommand) evaluate(ctx context.Context, definitions []policy.Definit
 	var jobs []job
 	for _, current := range candidates {
 		for _, s := range scenarios {
-			jobs = append(jobs, job{*s, decodeVariant(c.Start[0].name, definitions, current.position)})
+			jobs = append(jobs, job{scenario: *s, variant: decodeVariant(c.Start[0].name, definitions, current.position)})
 		}
 	}
 	return c.runJobs(ctx, jobs, func(index int, r result) error {

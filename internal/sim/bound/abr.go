@@ -97,10 +97,14 @@ func (m *playerModel) computeOutcomes(key curveKey, linkKbps float64) []outcome 
 		for rung, count := range countByRung {
 			share, kbps := count/float64(len(m.noiseRuns)*sampleLength), float64(m.ladder[min(rung, ceiling)])
 			outcomes[ceiling].kbps += share * kbps
-			outcomes[ceiling].utility += share * math.Log(kbps/float64(m.ladder[0]))
+			outcomes[ceiling].utility += share * m.computeUtility(kbps)
 		}
 	}
 	return outcomes
+}
+
+func (m *playerModel) computeUtility(kbps float64) float64 {
+	return math.Log(kbps / float64(m.ladder[0]))
 }
 
 // computeViewerFactors divides the log-normal viewer factor into count equally likely classes, and returns their means.

@@ -40,6 +40,8 @@ type Result struct {
 	CapPrices []float64 `json:"cap_prices"`
 	// Gap is the larger difference between the dual and the primal value of the two programs.
 	Gap float64 `json:"gap"`
+
+	paced *solver
 }
 
 // Compute returns the bound of the valid scenario s, for its seed.
@@ -67,8 +69,8 @@ func Compute(ctx context.Context, s *scenario.Scenario) (*Result, error) {
 	}
 	return &Result{
 		CapPrices: capPrices,
-		QoE: strict.dualQoE, PacedQoE: paced.scoredQoESeconds / strict.viewerSeconds,
-		Gap: max(strict.dualQoE-strict.primalQoE, paced.dualQoE-paced.primalQoE),
+		QoE:       strict.dualQoE, PacedQoE: paced.scoredQoESeconds / strict.viewerSeconds,
+		Gap: max(strict.dualQoE-strict.primalQoE, paced.dualQoE-paced.primalQoE), paced: paced,
 	}, nil
 }
 

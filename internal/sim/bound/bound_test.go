@@ -84,3 +84,21 @@ topology: {regions: 1, isps_per_region: 5, providers: [{name: alpha, pops_per_re
 		}
 	}
 }
+
+// The static policy keeps the 2000 kbit/s that the cap pays for in full, although it pays for a mean of 3000 kbit/s.
+func TestGapMeterFindsUnspentMoney(t *testing.T) {
+	s, result := computeBound(t, unlimitedAccess+`
+warmup: 0s
+policy: {name: static}
+budget: {window: 100s, cap_ratio: 0.75}
+audience: {peak_viewers: 2000, mean_session: 1000h}`)
+	meter := result.NewGapMeter()
+	run, err := engine.Run(t.Context(), s, engine.Options{InspectPlant: meter.RecordSecond})
+	require.NoError(t, err)
+	expected := Losses{CauseUnspentMoney: result.PacedQoE - run.QoE}
+	for cause, loss := range meter.SumLosses() {
+		if math.Abs(loss-expected[cause]) > 0.01 || expected[CauseUnspentMoney] < 0.3 {
+			t.Errorf("the loss to %s is %.4f, expected %.4f", CauseNames[cause], loss, expected[cause])
+		}
+	}
+}

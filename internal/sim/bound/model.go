@@ -27,16 +27,20 @@ type model struct {
 	rowCount int
 	// windowRows are the rows of the caps.
 	windowRows []int
-	blocks     []*block
+	// blocks is ordered by interval and then by region.
+	blocks []*block
+	// poolByPop is indexed by topology.PopID.
+	poolByPop []topology.PopID
 	// accessPositions holds the grid positions of the access classes, by region and cohort.
 	accessPositions [][][accessClassCount]float64
 }
 
 // block is the viewers of one region in one interval.
 type block struct {
-	region    *plant.Region
-	isWarmup  bool
-	windowRow int
+	region     *plant.Region
+	start, end time.Duration
+	isWarmup   bool
+	windowRow  int
 	// viewerSeconds is indexed by cohort.
 	viewerSeconds []float64
 	routes        []route
@@ -44,6 +48,7 @@ type block struct {
 
 // route is a pool of interchangeable PoPs as one block sees it.
 type route struct {
+	pool        topology.PopID
 	capacityRow int
 	// capacityUse and capUse are the parts of the two rows that one kilobit takes.
 	capacityUse, capUse float64
@@ -66,16 +71,13 @@ func newModel(world *plant.World) *model {
 		}
 		m.accessPositions = append(m.accessPositions, positions)
 	}
-	poolByPop, boundaries := groupPops(s), listBoundaries(s)
+	m.poolByPop = groupPops(s)
+	boundaries := listBoundaries(s)
 	for index, start := range boundaries[:len(boundaries)-1] {
 		if start%s.Budget.Window == 0 {
 			m.windowRows, m.rowCount = append(m.windowRows, m.rowCount), m.rowCount+1
 		}
-		var instants []time.Duration
-		for at := start; at < boundaries[index+1]; at += samplePeriod {
-			instants = append(instants, at+samplePeriod/2)
-		}
-		m.addInterval(instants, poolByPop)
+		m.addInterval(start, boundaries[index+1])
 	}
 	return m
 }
@@ -131,8 +133,12 @@ func listBoundaries(s *scenario.Scenario) []time.Duration {
 	return slices.Compact(boundaries)
 }
 
-func (m *model) addInterval(instants []time.Duration, poolByPop []topology.PopID) {
-	s := m.world.Scenario
+func (m *model) addInterval(start, end time.Duration) {
+	s, poolByPop := m.world.Scenario, m.poolByPop
+	var instants []time.Duration
+	for at := start; at < end; at += samplePeriod {
+		instants = append(instants, at+samplePeriod/2)
+	}
 	poolKilobits := make([]float64, len(poolByPop))
 	for pop, pool := range poolByPop {
 		for _, at := range instants {
@@ -148,7 +154,7 @@ func (m *model) addInterval(instants []time.Duration, poolByPop []topology.PopID
 	for index := range m.world.Regions {
 		region := &m.world.Regions[index]
 		b := &block{
-			region: region, isWarmup: instants[0] < s.Warmup, windowRow: m.windowRows[len(m.windowRows)-1],
+			region: region, start: start, end: end, isWarmup: instants[0] < s.Warmup, windowRow: m.windowRows[len(m.windowRows)-1],
 			viewerSeconds: region.ComputeMeanViewers(s.Audience.Curve, instants),
 		}
 		for cohort := range b.viewerSeconds {
@@ -157,7 +163,7 @@ func (m *model) addInterval(instants []time.Duration, poolByPop []topology.PopID
 		for pathIndex, path := range region.Paths {
 			if kilobits := poolKilobits[path.Pop]; kilobits > 0 {
 				r := m.buildRoute(region, pathIndex, instants)
-				r.capacityRow, r.capacityUse = rowByPool[path.Pop], 1/kilobits
+				r.pool, r.capacityRow, r.capacityUse = path.Pop, rowByPool[path.Pop], 1/kilobits
 				b.routes = append(b.routes, r)
 			}
 		}

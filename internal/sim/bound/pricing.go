@@ -40,7 +40,7 @@ func (m *model) findBestColumn(b *block, prices []float64) (*column, float64) {
 	options := make([][]option, len(b.routes))
 	for device := range deviceCount {
 		for index, r := range b.routes {
-			options[index] = listOptions(options[index][:0], r.curves[device], prices[r.capacityRow]*r.capacityUse+prices[b.windowRow]*r.capUse)
+			options[index] = listOptions(options[index][:0], r.curves[device], b.computePrice(&r, prices))
 		}
 		for cohort := device; cohort < len(b.viewerSeconds); cohort += deviceCount {
 			seconds := b.viewerSeconds[cohort] / accessClassCount
@@ -67,15 +67,29 @@ var stallOption = option{outcome{utility: -report.StallPenalty}, -report.StallPe
 
 func listOptions(options []option, curve responseCurve, pricePerKilobit float64) []option {
 	for _, outcomes := range curve {
-		best := option{outcomes[0], outcomes[0].utility - pricePerKilobit*outcomes[0].kbps}
-		for _, candidate := range outcomes[1:] {
-			if surplus := candidate.utility - pricePerKilobit*candidate.kbps; surplus > best.surplus {
-				best = option{candidate, surplus}
-			}
-		}
-		options = append(options, best)
+		options = append(options, selectOption(outcomes, pricePerKilobit))
 	}
 	return options
+}
+
+// selectOption returns the element of outcomes with the highest surplus.
+func selectOption(outcomes []outcome, pricePerKilobit float64) option {
+	best := option{outcomes[0], outcomes[0].computeSurplus(pricePerKilobit)}
+	for _, candidate := range outcomes[1:] {
+		if surplus := candidate.computeSurplus(pricePerKilobit); surplus > best.surplus {
+			best = option{candidate, surplus}
+		}
+	}
+	return best
+}
+
+func (o outcome) computeSurplus(pricePerKilobit float64) float64 {
+	return o.utility - pricePerKilobit*o.kbps
+}
+
+// computePrice returns the QoE-seconds that one kilobit costs on r.
+func (b *block) computePrice(r *route, prices []float64) float64 {
+	return prices[r.capacityRow]*r.capacityUse + prices[b.windowRow]*r.capUse
 }
 
 func (b *block) sumViewerSeconds() float64 {

@@ -36,6 +36,8 @@ type Options struct {
 	Log io.Writer
 	// EditDeployment, which may be nil, changes the deployment that the scenario implies.
 	EditDeployment func(*config.Deployment)
+	// InspectPlant, which may be nil, is called by Run after each second from time 0.
+	InspectPlant func(*plant.Plant)
 }
 
 // Simulation is a run in progress. A script may use its exported fields between calls of RunUntil, and in actions
@@ -66,6 +68,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 			return nil, errors.Join(err, simulation.Cluster.Close())
 		}
 		simulation.RunUntil(min(end, simulation.now+clock.Second))
+		if options.InspectPlant != nil && simulation.now > 0 {
+			options.InspectPlant(simulation.Plant)
+		}
 	}
 	return simulation.Finish()
 }

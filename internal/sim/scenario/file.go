@@ -50,7 +50,7 @@ func Parse(path string, data []byte) (*Scenario, error) {
 	for index, fault := range s.Faults {
 		rejectZeroDuration("faults", index, fault.For == 0)
 	}
-	err = s.loadTraces(filepath.Dir(path))
+	err = s.LoadTraces(filepath.Dir(path))
 	validator.Require(err == nil, "player.trace_directory", "%v", err)
 	if err := validator.Err(); err != nil {
 		return nil, document.Locate(err)
@@ -58,7 +58,8 @@ func Parse(path string, data []byte) (*Scenario, error) {
 	return s, nil
 }
 
-func (s *Scenario) loadTraces(baseDirectory string) (err error) {
+// LoadTraces reads Player.TraceDirectory, if it is set, relative to baseDirectory.
+func (s *Scenario) LoadTraces(baseDirectory string) (err error) {
 	directory := s.Player.TraceDirectory
 	if directory == "" {
 		return nil
