@@ -109,7 +109,7 @@ func (m *Market) Clear(now clock.Millis, shard topology.ShardID, bid *message.Ca
 	m.update(now)
 	result := &m.outcome
 	share := &message.CapacityShare{
-		Pop: uint32(m.pop), OldestMs: m.signal.OldestMs, State: result.state, IsDistrusted: m.limit.isActive(),
+		Pop: uint32(m.pop), OldestMs: m.signal.OldestMs, State: result.state, IsDistrusted: m.limit.isActive(), IsStandby: m.demand.standbyCount > 0,
 		LevelKbps: float32(result.levelKbps), Pressure: float32(result.pressure), ArrivalLimit: float32(result.arrivalLimit),
 		ArrivalShare: float32(m.computeArrivalShare(float64(bid.ArrivalsPerSecond))),
 	}

@@ -69,8 +69,6 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind) int {
 	rung := d.selectPathRung(c, topology.PopID(c.Lease.Pops[targetIndex]), c.Lease.CeilingsKbps[targetIndex])
 	switch {
-	case !d.isPredictive:
-		return rung
 	case kind == moveRescue && !c.isReversible:
 		return min(rung, d.ladder.FindRung(max(c.Report.BitrateKbps, c.Report.Held.Kbps)/irreversibleArrivalDivisor))
 	case kind == moveRescue || kind == moveProbe:

@@ -21,18 +21,12 @@ const (
 	maxRescueCount = suspectRescueCount + 5
 	// reversalDwell is how long a session does not return to its previous path.
 	reversalDwell = 65 * clock.Second
-	// upgradeDwell is how long a slow session stays on a path that it took for its speed.
-	upgradeDwell = 5 * clock.Minute
-	// localAdvantage is the assumed gain in download rate from leaving a PoP of another region.
-	localAdvantage = 0.35
 	// probeDuration is how long a session serves as a probe.
 	probeDuration = 3 * clock.Minute
 	// drainPeriod is the time over which sessions leave a path that the operator has excluded.
 	drainPeriod = 10 * clock.Second
 	// drainTurnIntervals is the length of a session's turn in report intervals, which allows for late reports.
 	drainTurnIntervals = 1.25
-	// slowReportCount is the number of consecutive slow reports after which a session tries a faster path.
-	slowReportCount = 3
 )
 
 // decision is the context of one call of Decide.
@@ -43,6 +37,8 @@ type decision struct {
 	// pathIndex is the position of the current path in the lease, or -1.
 	pathIndex int
 	forecast  forecast
+	// upgradeProvider is the target of a moveUpgrade.
+	upgradeProvider int
 	// isReversible is false while the region has no fresh lease, since a lowered ceiling can then not rise again.
 	isReversible bool
 }
@@ -113,7 +109,7 @@ func (d *Dispatcher) selectMoveKind(c *decision) moveKind {
 	if !c.Fresh || dwell < plannedDwell || s.flags&isProbe != 0 && dwell < probeDuration {
 		return moveNone
 	}
-	if rates := tactics.GetDeparturePpm(); c.pathIndex < len(rates) && rates[c.pathIndex] > 0 &&
+	if rates := tactics.GetDeparturePpm(); c.pathIndex < len(rates) && rates[c.pathIndex] > 0 && !d.isOnFastestProvider(c) &&
 		d.drawUniform() < float32(rates[c.pathIndex])*d.model.intervalMs/1e9 {
 		return movePlanned
 	}
@@ -152,46 +148,7 @@ func (d *Dispatcher) needsRescue(c *decision) bool {
 	if readyMs+float32(d.parameters.RescueMargin)*d.model.segmentMs <= bufferMs || readyMs <= d.model.predictReadyAfterMove(c.forecast.rateKbps) {
 		return false
 	}
-	return !view.isHealthy() || bufferMs <= d.model.intervalMs+float32(d.parameters.RescueLead)*d.model.segmentMs
-}
-
-// selectMoveOfSlowSession handles a session whose bitrate is limited by its download rate. It tries a local PoP of the
-// provider that is fastest for its ISP or, if the PoP has too few sessions for pooled evidence, any other path.
-func (d *Dispatcher) selectMoveOfSlowSession(c *decision, dwell clock.Millis) moveKind {
-	s, view := c.session, &d.pops[c.Report.Path]
-	ceilingKbps := float32(min(c.Lease.CeilingsKbps[c.pathIndex], d.ladder[d.topRungs[c.Report.Cohort.Device()]]))
-	reachKbps := player.SafetyFactor * c.forecast.rateKbps
-	if reachKbps >= ceilingKbps {
-		s.slowCount = 0
-		return moveNone
-	}
-	s.slowCount = min(s.slowCount+1, slowReportCount)
-	if s.slowCount < slowReportCount {
-		return moveNone
-	}
-	if !view.isDiagnosed && c.Lease.Explanation.GetViewerCount() < diagnosisSampleCount && len(c.Lease.Tactics.GetStandbyPops()) == 0 {
-		if 2*reachKbps < ceilingKbps && (s.flags&isUpgraded == 0 || dwell > reversalDwell) {
-			return moveExplore
-		}
-		return moveNone
-	}
-	if s.flags&isUpgraded != 0 && dwell < upgradeDwell || !view.isHealthy() {
-		return moveNone
-	}
-	tactics, pop := c.Lease.Tactics, &d.settings.Topology.Pops[c.Report.Path]
-	var advantage float32
-	if int(tactics.GetPreferredProvider()) != pop.Provider && !pop.Premium {
-		advantage = float32(tactics.GetAdvantagePercent()) / 100
-	}
-	if pop.Region != c.Report.Cohort.Region() {
-		advantage += localAdvantage
-	}
-	// The bitrate rises by the advantage up to the ceiling, and costs reachKbps / level per unit of QoE.
-	increase := min(advantage, ceilingKbps/reachKbps-1)
-	if increase*(1-reachKbps/float32(c.Lease.CeilingsKbps[c.pathIndex])) < float32(d.parameters.UpgradeGain) {
-		return moveNone
-	}
-	return moveUpgrade
+	return !view.isHealthy() || d.isImpaired(c, report.Path) || bufferMs <= d.model.intervalMs+float32(d.parameters.RescueLead)*d.model.segmentMs
 }
 
 // findProbeTarget returns the lease index of a standby PoP that lacks a session and would take this one, or -1. A

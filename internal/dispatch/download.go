@@ -63,6 +63,10 @@ type forecast struct {
 
 func (m *playerModel) predictDownload(report *player.Report) forecast {
 	f := forecast{rateKbps: estimateRate(report), nextBufferMs: m.requestBufferMs}
+	if report.ErrorCount > 0 && !isRequestSampled(report) {
+		// The throughput may be that of a segment from before the failure.
+		f.rateKbps = 0
+	}
 	if report.Flags&player.HasBuffer == 0 {
 		return f
 	}

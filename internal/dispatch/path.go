@@ -1,6 +1,11 @@
 package dispatch
 
-import "kiwara.example/steer/internal/topology"
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/lease"
+	"kiwara.example/steer/internal/topology"
+)
 
 // moveKind is why a session changes path.
 type moveKind uint8
@@ -25,7 +30,9 @@ const (
 // The penalties rank the paths of a lease for one move. Each outweighs the sum of all lower ones.
 const (
 	penaltyFallback = 1 << iota
+	penaltyStandby
 	penaltySameProvider
+	penaltyPoorRescue
 	penaltyCongested
 	penaltyReversal
 	penaltyFailing
@@ -103,10 +110,16 @@ func (d *Dispatcher) isStranded(c *decision) bool {
 	return d.isPredictive && (d.pops[c.Report.Path].isFailing() || c.forecast.rateKbps == minRateKbps) || c.session.errorCount >= 2 && c.Report.BufferMs == 0
 }
 
-func isUpgradeTarget(c *decision, pop *topology.Pop) bool {
-	tactics := c.Lease.Tactics
-	return pop.Region == c.Report.Cohort.Region() && !pop.Premium &&
-		(tactics.GetAdvantagePercent() == 0 || pop.Provider == int(tactics.PreferredProvider))
+// isImpaired reports whether the lease marks the cohort's peering with the provider of pop as impaired.
+func (d *Dispatcher) isImpaired(c *decision, pop topology.PopID) bool {
+	return lease.GetProviderRate(c.Lease, d.settings.Topology.Pops[pop].Provider) <= lease.ImpairedRate
+}
+
+// isPoorRescueTarget reports whether the cohort's peering with target is impaired, or target is a premium PoP while
+// nothing blames the current path. Any move abandons the request, and full PoPs are slow to take a session back.
+func (d *Dispatcher) isPoorRescueTarget(c *decision, target topology.PopID) bool {
+	return d.isImpaired(c, target) ||
+		d.settings.Topology.Pops[target].Premium && d.pops[c.Report.Path].isHealthy() && c.session.errorCount == 0 && !d.isImpaired(c, c.Report.Path)
 }
 
 // ratePath returns the sum of the penalties of the lease's path at index.
@@ -118,15 +131,21 @@ func (d *Dispatcher) ratePath(c *decision, kind moveKind, index int) int {
 	}
 	isJoiner := report.Path == topology.NoPop
 	if pops[pop].Premium && !c.Fresh && (isJoiner || !pops[report.Path].Premium) ||
-		kind == moveUpgrade && !isUpgradeTarget(c, &pops[pop]) {
+		kind == moveUpgrade && (!isUpgradeTarget(c, &pops[pop]) || pops[pop].Provider != c.upgradeProvider) {
 		return penaltyUnusable
 	}
 	penalty := 0
 	if c.Lease.Weights[index] == 0 {
 		penalty += penaltyFallback
+		if !pops[pop].Premium && slices.Contains(c.Lease.Tactics.GetStandbyPops(), uint32(pop)) {
+			penalty += penaltyStandby
+		}
 	}
 	if (kind == moveRescue || kind == moveExplore) && pops[pop].Provider == pops[report.Path].Provider {
 		penalty += penaltySameProvider
+	}
+	if kind == moveRescue && d.isPredictive && d.isPoorRescueTarget(c, pop) {
+		penalty += penaltyPoorRescue
 	}
 	// An override may leave the previous path as the only allowed one.
 	if kind != moveDrain && s.flags&hasPreviousPop != 0 && pop == s.previousPop && s.movedAt.getAge(c.now) < reversalDwell {

@@ -100,3 +100,14 @@ func RankFallback(t *topology.Topology, region topology.RegionID, pop topology.P
 	}
 	return rank
 }
+
+// ImpairedRate is the lowest result of GetProviderRate, and marks a provider whose peering is impaired.
+const ImpairedRate = 0.35
+
+// GetProviderRate returns the cohort's download rate on provider relative to its fastest one, or 1 if l has none.
+func GetProviderRate(l *message.Lease, provider int) float32 {
+	if percents := l.GetTactics().GetRatePercents(); provider < len(percents) && percents[provider] > 0 {
+		return float32(percents[provider]) / 100
+	}
+	return 1
+}

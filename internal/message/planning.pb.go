@@ -220,12 +220,11 @@ type Tactics struct {
 	DeparturePpm []uint32 `protobuf:"varint,1,rep,packed,name=departure_ppm,json=departurePpm,proto3" json:"departure_ppm,omitempty"`
 	// standby_pops are fallbacks on which the edge keeps one probe session.
 	StandbyPops []uint32 `protobuf:"varint,2,rep,packed,name=standby_pops,json=standbyPops,proto3" json:"standby_pops,omitempty"`
-	// preferred_provider indexes the deployment's providers. It is meaningful if advantage_percent is not 0.
-	PreferredProvider uint32 `protobuf:"varint,3,opt,name=preferred_provider,json=preferredProvider,proto3" json:"preferred_provider,omitempty"`
-	// advantage_percent is how much faster than the other providers the preferred one is for the cohort's ISP.
-	AdvantagePercent uint32 `protobuf:"varint,4,opt,name=advantage_percent,json=advantagePercent,proto3" json:"advantage_percent,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// rate_percents is empty or indexed by provider. It is the download rate of the cohort's ISP on the provider's local
+	// PoPs, in percent of that on its fastest standard provider.
+	RatePercents  []uint32 `protobuf:"varint,5,rep,packed,name=rate_percents,json=ratePercents,proto3" json:"rate_percents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tactics) Reset() {
@@ -272,18 +271,11 @@ func (x *Tactics) GetStandbyPops() []uint32 {
 	return nil
 }
 
-func (x *Tactics) GetPreferredProvider() uint32 {
+func (x *Tactics) GetRatePercents() []uint32 {
 	if x != nil {
-		return x.PreferredProvider
+		return x.RatePercents
 	}
-	return 0
-}
-
-func (x *Tactics) GetAdvantagePercent() uint32 {
-	if x != nil {
-		return x.AdvantagePercent
-	}
-	return 0
+	return nil
 }
 
 // Explanation is the reason for a lease, with the figures behind it.
@@ -935,7 +927,9 @@ type CapacityBid struct {
 	// standby_count is the number of viewers that would fall back to the PoP if a provider failed.
 	StandbyCount float32 `protobuf:"fixed32,8,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
 	// reserve_count is the headroom that the PoP should advertise in every report, so that no joiner has to wait.
-	ReserveCount  float32 `protobuf:"fixed32,9,opt,name=reserve_count,json=reserveCount,proto3" json:"reserve_count,omitempty"`
+	ReserveCount float32 `protobuf:"fixed32,9,opt,name=reserve_count,json=reserveCount,proto3" json:"reserve_count,omitempty"`
+	// fill_share is from 0 to 1. At 1 the shard needs no headroom on the PoP, because another path is as good for arrivals.
+	FillShare     float32 `protobuf:"fixed32,10,opt,name=fill_share,json=fillShare,proto3" json:"fill_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1027,13 @@ func (x *CapacityBid) GetReserveCount() float32 {
 	return 0
 }
 
+func (x *CapacityBid) GetFillShare() float32 {
+	if x != nil {
+		return x.FillShare
+	}
+	return 0
+}
+
 // CapacityBids goes from a shard's leader to a pop-agent.
 type CapacityBids struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1110,7 +1111,9 @@ type CapacityShare struct {
 	// headroom is the lowest of the recent adverts, since each of them bounds the admissions.
 	Headroom float32 `protobuf:"fixed32,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// reported_at_ms is as in TokenGrant.
-	ReportedAtMs  int64 `protobuf:"varint,12,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	ReportedAtMs int64 `protobuf:"varint,12,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	// is_standby is true while a shard bids to keep the PoP in standby.
+	IsStandby     bool `protobuf:"varint,13,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1230,13 @@ func (x *CapacityShare) GetReportedAtMs() int64 {
 		return x.ReportedAtMs
 	}
 	return 0
+}
+
+func (x *CapacityShare) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
 }
 
 // CapacityShares is a pop-agent's reply to CapacityBids.
@@ -1447,12 +1457,11 @@ var File_planning_proto protoreflect.FileDescriptor
 
 const file_planning_proto_rawDesc = "" +
 	"\n" +
-	"\x0eplanning.proto\x12\x05steer\"\xad\x01\n" +
+	"\x0eplanning.proto\x12\x05steer\"\x82\x01\n" +
 	"\aTactics\x12#\n" +
 	"\rdeparture_ppm\x18\x01 \x03(\rR\fdeparturePpm\x12!\n" +
-	"\fstandby_pops\x18\x02 \x03(\rR\vstandbyPops\x12-\n" +
-	"\x12preferred_provider\x18\x03 \x01(\rR\x11preferredProvider\x12+\n" +
-	"\x11advantage_percent\x18\x04 \x01(\rR\x10advantagePercent\"\xff\x01\n" +
+	"\fstandby_pops\x18\x02 \x03(\rR\vstandbyPops\x12#\n" +
+	"\rrate_percents\x18\x05 \x03(\rR\fratePercentsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xff\x01\n" +
 	"\vExplanation\x12%\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\r.steer.ReasonR\x06reason\x12\"\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\f.steer.LimitR\x05limit\x12\x1f\n" +
@@ -1505,7 +1514,7 @@ const file_planning_proto_rawDesc = "" +
 	"cellValues\x12#\n" +
 	"\rreach_viewers\x18\b \x03(\x02R\freachViewers\x12(\n" +
 	"\x10joins_per_second\x18\t \x01(\x02R\x0ejoinsPerSecond\x12*\n" +
-	"\x11events_per_second\x18\f \x01(\x02R\x0feventsPerSecond\"\xcf\x02\n" +
+	"\x11events_per_second\x18\f \x01(\x02R\x0feventsPerSecond\"\xee\x02\n" +
 	"\vCapacityBid\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +
@@ -1515,10 +1524,13 @@ const file_planning_proto_rawDesc = "" +
 	"\x13arrivals_per_second\x18\x06 \x01(\x02R\x11arrivalsPerSecond\x12'\n" +
 	"\x0fadmission_count\x18\a \x01(\x02R\x0eadmissionCount\x12#\n" +
 	"\rstandby_count\x18\b \x01(\x02R\fstandbyCount\x12#\n" +
-	"\rreserve_count\x18\t \x01(\x02R\freserveCount\"L\n" +
+	"\rreserve_count\x18\t \x01(\x02R\freserveCount\x12\x1d\n" +
+	"\n" +
+	"fill_share\x18\n" +
+	" \x01(\x02R\tfillShare\"L\n" +
 	"\fCapacityBids\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04bids\x18\x02 \x03(\v2\x12.steer.CapacityBidR\x04bids\"\x93\x03\n" +
+	"\x04bids\x18\x02 \x03(\v2\x12.steer.CapacityBidR\x04bids\"\xb2\x03\n" +
 	"\rCapacityShare\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12%\n" +
@@ -1533,7 +1545,9 @@ const file_planning_proto_rawDesc = "" +
 	"\tload_kbps\x18\n" +
 	" \x01(\x02R\bloadKbps\x12\x1a\n" +
 	"\bheadroom\x18\v \x01(\x02R\bheadroom\x12$\n" +
-	"\x0ereported_at_ms\x18\f \x01(\x03R\freportedAtMs\"T\n" +
+	"\x0ereported_at_ms\x18\f \x01(\x03R\freportedAtMs\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\r \x01(\bR\tisStandby\"T\n" +
 	"\x0eCapacityShares\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x06shares\x18\x02 \x03(\v2\x14.steer.CapacityShareR\x06shares\"\xd4\x01\n" +

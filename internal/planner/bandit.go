@@ -136,7 +136,7 @@ func (b *bandit) decide(s *shardState, cohortIndex int, d *draft) {
 	arrivalScore := d.computeMeanScore()
 	for index := range d.options {
 		if o := &d.options[index]; o.isAllowed && arms[index].viewers > 0 && arrivalScore-o.score > parameters.SwitchGap {
-			o.departureRate = min(parameters.DepartureRate*(arrivalScore-o.score-parameters.SwitchGap), 1)
+			o.departureRate = min(parameters.DepartureRate*computeDepartureFactor(s, &s.paths[index])*(arrivalScore-o.score-parameters.SwitchGap), 1)
 			d.explain(message.Reason_REASON_REBALANCE, index)
 		}
 	}

@@ -33,10 +33,10 @@ type draft struct {
 	options []option
 	reason  message.Reason
 	// subject is the index of the path that reason refers to.
-	subject           int
-	standbyPops       []uint32
-	preferredProvider int
-	advantage         float64
+	subject     int
+	standbyPops []uint32
+	// providerRates is nil or indexed by provider.
+	providerRates []float64
 }
 
 func newDrafts(cohortCount, pathCount int) []draft {

@@ -12,47 +12,22 @@ const (
 	// headroomDelaySeconds is the time until more headroom is fully usable: the PoP's notice plus one window. A
 	// planner with a shorter horizon sees no gain in making any.
 	headroomDelaySeconds = 14
-	// minStandbyRegionViewers is the audience below which no session is spent on a probe.
-	minStandbyRegionViewers = 300
-	// standbyPriceRatio is the relative price from which a PoP is expected to be idle.
-	standbyPriceRatio = 1.5
 	// remoteHeadroomShare is the part of another region's headroom that a region counts on.
 	remoteHeadroomShare = 0.25
 	// reserveWindows is the number of admission windows whose joiners the standing headroom covers.
 	reserveWindows = 3
 	// minExposedPressure is the demand, as a share of usable capacity, from which more load takes headroom away.
 	minExposedPressure = 0.7
+	// minFillRatio is the ceiling of the overflow path, relative to that of a PoP, from which the PoP starts to fill.
+	minFillRatio = 0.8
 	// minBlockedShare is the share of blocked viewers from which the advertised headroom is evidently spent.
 	minBlockedShare = 0.002
 )
 
-// selectStandbyPops returns the local PoPs that are too expensive for normal use. previous is its last result.
-// A PoP advertises its spare capacity divided by the mean bitrate of its viewers, so one probe at the lowest rung makes
-// it advertise the number of evacuees that it can really take, since they arrive at that rung.
-func selectStandbyPops(s *shardState, previous []uint32) []uint32 {
-	minViewers := float64(minStandbyRegionViewers)
-	if len(previous) > 0 {
-		minViewers /= 2
-	}
-	if s.parameters.StandbyShare == 0 || s.parameters.HorizonSeconds < headroomDelaySeconds || s.viewerCount*s.countRegionShards() < minViewers {
-		return nil
-	}
-	if len(previous) > 0 {
-		return previous
-	}
-	var pops []uint32
-	for index := range s.paths {
-		if p := &s.paths[index]; p.isLocal && p.priceRatio >= standbyPriceRatio {
-			pops = append(pops, uint32(p.pop))
-		}
-	}
-	return pops
-}
-
-// computeExposureFactor returns the factor on the price of p that keeps standing headroom in a region without a standby
-// PoP. A PoP's headroom is also limited by its ramp, so load that is spread evenly leaves the most.
+// computeExposureFactor returns the factor on the price of p that keeps standing headroom in a region without an expensive
+// standby PoP. A PoP's headroom is also limited by its ramp, so load that is spread evenly leaves the most.
 func (m *predictive) computeExposureFactor(s *shardState, p *path) float64 {
-	if len(m.standbyPops) > 0 || s.parameters.HorizonSeconds < headroomDelaySeconds {
+	if m.standby.hasExpensivePop || s.parameters.HorizonSeconds < headroomDelaySeconds {
 		return 1
 	}
 	return 1 + s.parameters.ExposurePrice*min(max(float64(p.share.GetPressure())-minExposedPressure, 0)/(1-minExposedPressure), 1)
@@ -118,8 +93,19 @@ func (m *predictive) bidForHeadroom(s *shardState, bids []*message.CapacityBid) 
 		if weight > 0 {
 			bids[index].AdmissionCount = float32(neededCount * weight / balance.totalWeight)
 		}
-		if slices.Contains(m.standbyPops, uint32(s.paths[index].pop)) {
+		bids[index].FillShare = float32(m.computeFillShare(s, &s.paths[index]))
+		if slices.Contains(m.standby.pops, uint32(s.paths[index].pop)) {
 			bids[index].StandbyCount = float32(slices.Max(providerViewers))
 		}
 	}
+}
+
+// computeFillShare returns how far p may use the capacity that it otherwise advertises as headroom. That headroom is
+// worth nothing once the overflow path gives arrivals the same ceiling.
+func (m *predictive) computeFillShare(s *shardState, p *path) float64 {
+	if s.overflow == nil || p.isPremium || !s.BudgetConfirmed {
+		return 0
+	}
+	ceilingRatio := min(s.overflow.budgetKbps, s.overflow.capacityKbps, s.getTopKbps()) / min(p.budgetKbps, p.capacityKbps, s.getTopKbps())
+	return min(max((ceilingRatio-minFillRatio)/(1-minFillRatio), 0), 1)
 }

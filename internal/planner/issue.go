@@ -15,7 +15,7 @@ const (
 	ceilingDeadband   = 0.015
 	weightDeadband    = 0.2
 	departureDeadband = 0.004
-	advantageDeadband = 0.08
+	rateDeadband      = 0.08
 )
 
 const (
@@ -106,12 +106,12 @@ func (i *issuer) measureDistance(s *shardState, cohortIndex int, d *draft) float
 			departureChange += math.Sqrt(viewerShare) * math.Abs(o.departureRate-heldRate) / (1 + 20*min(heldRate, o.departureRate))
 		}
 	}
-	advantageChange := math.Abs(d.advantage - float64(tactics.GetAdvantagePercent())/100)
-	if int(tactics.GetPreferredProvider()) != d.preferredProvider {
-		advantageChange = d.advantage + float64(tactics.GetAdvantagePercent())/100
+	var rateChange float64
+	for provider, rate := range d.providerRates {
+		rateChange = max(rateChange, math.Abs(rate-float64(lease.GetProviderRate(current, provider))))
 	}
 	// A change that affects no current viewer waits for the cohort's turn.
-	deferrable := min(max(fallbackChange/(10*ceilingDeadband), advantageChange/advantageDeadband), 1)
+	deferrable := min(max(fallbackChange/(10*ceilingDeadband), rateChange/rateDeadband), 1)
 	if d.reason != current.Explanation.GetReason() && max(d.reason, current.Explanation.GetReason()) > message.Reason_REASON_REBALANCE {
 		deferrable = 1
 	}
@@ -124,9 +124,10 @@ func (i *issuer) buildLease(s *shardState, cohortIndex int, d *draft) *message.L
 	next := &message.Lease{
 		Cohort: uint32(s.cohorts[cohortIndex]), Pops: values[:count:count], Weights: values[count : 2*count : 2*count],
 		CeilingsKbps: values[2*count : 3*count : 3*count], Explanation: buildExplanation(s, cohortIndex, d),
-		Tactics: &message.Tactics{
-			StandbyPops: d.standbyPops, PreferredProvider: uint32(d.preferredProvider), AdvantagePercent: uint32(100 * d.advantage),
-		},
+		Tactics: &message.Tactics{StandbyPops: d.standbyPops},
+	}
+	for _, rate := range d.providerRates {
+		next.Tactics.RatePercents = append(next.Tactics.RatePercents, uint32(math.Round(100*rate)))
 	}
 	departures, cumulativeWeight, assignedWeight := values[3*count:], 0.0, uint32(0)
 	for position, index := range i.listed {

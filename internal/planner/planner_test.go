@@ -63,6 +63,9 @@ func TestPeeringIsToldFromTheLastMile(t *testing.T) {
 		h.getWeight(cableTV, bravo) != 1 || h.getDepartureRate(fiberTV, alpha) != 0 {
 		t.Errorf("impaired peering: leases %v, expected only the first ISP to move from alpha to bravo", h.input.Leases)
 	}
+	if rates := h.input.Leases[cableTV].Tactics.RatePercents; rates[0] != 100*lease.ImpairedRate || rates[1] != 100 {
+		t.Errorf("impaired peering: rates %v, expected alpha to be impaired and bravo to be the fastest", rates)
+	}
 
 	h = newSteadyHarness(t, policy.MPC)
 	h.editAudiences(func(a *audience) {

@@ -22,6 +22,8 @@ const (
 	leaseCeilingSlack = 1.25
 	// maxDepartureRate is the highest share of a path's viewers that leave per second by plan.
 	maxDepartureRate = 0.25
+	// maxDepartureFactor bounds the result of computeDepartureFactor.
+	maxDepartureFactor = 4
 )
 
 // viewerSpread approximates the log-normal spread of download rates within a cohort, whose sigma is about 0.65.
@@ -49,9 +51,9 @@ type pathPrice struct {
 type predictive struct {
 	quality *qualityModel
 	// prices is parallel to the paths.
-	prices      []pathPrice
-	forecaster  forecaster
-	standbyPops []uint32
+	prices     []pathPrice
+	forecaster forecaster
+	standby    standbySelector
 }
 
 func newPredictive(s *shardState) *predictive {
@@ -60,7 +62,7 @@ func newPredictive(s *shardState) *predictive {
 
 func (m *predictive) prepare(s *shardState) clock.Millis {
 	m.quality.update(s)
-	m.standbyPops = selectStandbyPops(s, m.standbyPops)
+	m.standby.update(s)
 	for index := range s.paths {
 		p, price := &s.paths[index], &m.prices[index]
 		if levelKbps := float64(p.share.GetLevelKbps()); levelKbps > 0 {
@@ -77,6 +79,9 @@ func (m *predictive) prepare(s *shardState) clock.Millis {
 		}
 		if p.isPremium {
 			price.fixedCost += s.parameters.PremiumCost
+		}
+		if p.share.GetIsStandby() && p.priceRatio < standbyPriceRatio {
+			price.fixedCost += standbyCost
 		}
 		price.logCeiling = math.Log(price.ceilingKbps)
 		if p.share.GetState() == message.PopState_POP_STATE_FAILING {
@@ -141,8 +146,8 @@ func (m *predictive) decide(s *shardState, cohortIndex int, d *draft) {
 	}
 	d.weighByScore(s.parameters.Temperature)
 	m.planDepartures(s, cohortIndex, d)
-	d.standbyPops = m.standbyPops
-	d.preferredProvider, d.advantage = m.quality.preferences[isp].provider, m.quality.preferences[isp].advantage
+	d.standbyPops = m.standby.pops
+	d.providerRates = m.quality.providerRates[isp]
 	// A large ISP dominates its shard's mean, so its rate is also compared with what the device can play.
 	ispLogRate := m.quality.ispLogRates[isp]
 	if min(ispLogRate, deviceLogKbps+ispLogRate-logTop-slowDeviceLogMargin) < slowISPLogRate &&
@@ -158,7 +163,7 @@ func (m *predictive) planDepartures(s *shardState, cohortIndex int, d *draft) {
 	for index := range d.options {
 		o, p := &d.options[index], &s.paths[index]
 		if gain := arrivalScore - o.score - parameters.MoveCost/parameters.HorizonSeconds; o.isAllowed && gain > 0 && cells[index].Viewers > 0 {
-			o.departureRate = min(parameters.MoveGain*gain*(1+gain), maxDepartureRate)
+			o.departureRate = min(parameters.MoveGain*computeDepartureFactor(s, p)*gain*(1+gain), maxDepartureRate)
 			d.explain(message.Reason_REASON_REBALANCE, index)
 		}
 		if cells[index].Viewers == 0 && !p.isLocal {
@@ -182,4 +187,14 @@ func (m *predictive) finish(s *shardState, drafts []draft, bids []*message.Capac
 	m.forecaster.limitArrivals(s, drafts, bids)
 	m.forecaster.forecastViewers(s, drafts, bids)
 	m.bidForHeadroom(s, bids)
+}
+
+// computeDepartureFactor returns the factor on the departure rate of p. Departures from a PoP that is priced by its
+// capacity shrink their own gain. Those from an expensive one do so only through the destinations, so the fewer
+// viewers it has, the more of them must leave.
+func computeDepartureFactor(s *shardState, p *path) float64 {
+	if p.priceRatio < standbyPriceRatio || p.capacityKbps < p.budgetKbps {
+		return 1
+	}
+	return max(min(s.viewerCount/max(float64(p.totals.Viewers), 1)-1, maxDepartureFactor), 1)
 }

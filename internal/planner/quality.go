@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/lease"
 	"kiwara.example/steer/internal/telemetry"
 )
 
@@ -66,13 +67,6 @@ func (e *evidence) computeErrorShare() float64 {
 	return max((e.errorViewers-toleratedErrorViewers)/max(e.viewers, 1)-toleratedErrorShare, 0)
 }
 
-// providerPreference is the provider that is fastest for one ISP.
-type providerPreference struct {
-	provider int
-	// advantage is its rate divided by that of the next standard provider, less 1.
-	advantage float64
-}
-
 // qualityModel separates the download rate into a device class, an ISP (the last mile), the peering of that ISP with a
 // provider or PoP, and distance. It reads only healthy PoPs, since a congested one is slow for every ISP.
 type qualityModel struct {
@@ -80,20 +74,25 @@ type qualityModel struct {
 	// links and evidence have a row for each ISP and a column for each path.
 	links    []link
 	evidence []evidence
-	// ispLogRates and preferences are indexed like the rows.
+	// ispLogRates is indexed like the rows.
 	ispLogRates []float64
-	preferences []providerPreference
+	// providerRates is indexed by ISP and then by provider, and is relative to the ISP's fastest standard provider.
+	providerRates [][]float64
 	// distanceLogRates is parallel to the paths.
 	distanceLogRates []float64
 	providers        []evidence
 }
 
 func newQualityModel(s *shardState) *qualityModel {
-	return &qualityModel{
+	q := &qualityModel{
 		deviceLogKbps: make([]float64, s.deviceCount), links: make([]link, len(s.ispCells)), evidence: make([]evidence, len(s.ispCells)),
-		ispLogRates: make([]float64, s.ispCount), preferences: make([]providerPreference, s.ispCount),
+		ispLogRates:      make([]float64, s.ispCount),
 		distanceLogRates: make([]float64, len(s.paths)), providers: make([]evidence, len(s.topology.Deployment.Providers)),
 	}
+	for range s.ispCount {
+		q.providerRates = append(q.providerRates, make([]float64, len(q.providers)))
+	}
+	return q
 }
 
 func (q *qualityModel) update(s *shardState) {
@@ -163,7 +162,7 @@ func (q *qualityModel) estimateLinks(s *shardState, isp int) {
 		pooled := &q.providers[provider]
 		return (pooled.residual + providerPriorViewers*ispLogRate) / (pooled.rateViewers + providerPriorViewers)
 	}
-	bestLogRate := q.findPreference(s, isp, getProviderLogRate)
+	bestLogRate := q.compareProviders(s, isp, getProviderLogRate)
 	q.ispLogRates[isp] = bestLogRate
 	links := getRow(s, q.links, isp)
 	for index, cell := range row {
@@ -176,31 +175,24 @@ func (q *qualityModel) estimateLinks(s *shardState, isp int) {
 		if wasImpaired && l.isImpaired {
 			l.suspendedUntil = s.Now + clock.Millis(2000*s.parameters.SuspensionSeconds)
 		}
+		if s.Now < l.suspendedUntil && s.paths[index].isLocal {
+			q.providerRates[isp][provider] = lease.ImpairedRate
+		}
 		l.logRate = logRate + q.distanceLogRates[index]
 		l.rate = math.Exp(l.logRate)
 	}
 }
 
-// findPreference sets the ISP's preference among the standard providers that it uses, and returns the highest log rate.
-func (q *qualityModel) findPreference(s *shardState, isp int, getLogRate func(provider int) float64) float64 {
-	best, bestLogRate, nextLogRate := -1, math.Inf(-1), math.Inf(-1)
+// compareProviders sets the ISP's providerRates, and returns the highest log rate of a standard provider.
+func (q *qualityModel) compareProviders(s *shardState, isp int, getLogRate func(provider int) float64) float64 {
+	bestLogRate := getLogRate(s.paths[0].provider)
 	for index := range s.paths {
-		p := &s.paths[index]
-		if p.isPremium || p.provider == best || best >= 0 && q.providers[p.provider].rateViewers == 0 {
-			continue
-		}
-		if logRate := getLogRate(p.provider); logRate > bestLogRate {
-			best, bestLogRate, nextLogRate = p.provider, logRate, bestLogRate
-		} else {
-			nextLogRate = max(nextLogRate, logRate)
+		if p := &s.paths[index]; !p.isPremium && q.providers[p.provider].rateViewers > 0 {
+			bestLogRate = max(bestLogRate, getLogRate(p.provider))
 		}
 	}
-	q.preferences[isp] = providerPreference{}
-	if best < 0 {
-		return getLogRate(s.paths[0].provider)
-	}
-	if !math.IsInf(nextLogRate, -1) && bestLogRate-nextLogRate > 0.1 {
-		q.preferences[isp] = providerPreference{best, math.Expm1(min(bestLogRate-nextLogRate, 1))}
+	for provider := range q.providerRates[isp] {
+		q.providerRates[isp][provider] = min(max(math.Exp(getLogRate(provider)-bestLogRate), lease.ImpairedRate), 1)
 	}
 	return bestLogRate
 }

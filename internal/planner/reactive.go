@@ -120,7 +120,7 @@ func (r *reactive) decide(s *shardState, cohortIndex int, d *draft) {
 			continue
 		}
 		if hasRoom || s.paths[index].isPremium {
-			o.weight, o.departureRate = 0, parameters.ReturnRate
+			o.weight, o.departureRate = 0, parameters.ReturnRate*computeDepartureFactor(s, &s.paths[index])
 		}
 	}
 }

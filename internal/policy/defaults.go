@@ -17,6 +17,8 @@ func (p *Parameters) define() []Definition {
 			{"admission_margin", 1.5, 0, 5, &p.AdmissionMargin},
 			{"exposure_price", 0.5, 0, 2, &p.ExposurePrice},
 			{"standby_share", 0.013, 0, 0.05, &p.StandbyShare},
+			{"standby_pressure", 0.95, 0, 1.5, &p.StandbyPressure},
+			{"fill_utilization", 0.06, 0, 0.1, &p.FillUtilization},
 			{"max_utilization", 0.945, 0.7, 1, &p.MaxUtilization},
 			{"burst_margin", 0.04, 0, 0.2, &p.BurstMargin},
 			{"drain_utilization", 0.7, 0.3, 1, &p.DrainUtilization},
@@ -24,7 +26,7 @@ func (p *Parameters) define() []Definition {
 			{"probe_seconds", 18, 5, 90, &p.ProbeSeconds},
 			{"arrival_gain", 0.035, 0.002, 0.1, &p.ArrivalGain},
 			{"rescue_margin", 0.3, 0, 1.5, &p.RescueMargin},
-			{"rescue_lead", 0.75, -1, 3, &p.RescueLead},
+			{"rescue_lead", 1.25, -1, 3, &p.RescueLead},
 			{"buffer_spend", 1.6, 0.4, 30, &p.BufferSpend},
 			{"join_kilobits", 800, 400, 30000, &p.JoinKilobits},
 			{"fast_ratio", 1.8, 0, 3, &p.FastRatio},
@@ -33,6 +35,7 @@ func (p *Parameters) define() []Definition {
 	case Reactive:
 		return []Definition{
 			{"failover_errors", 1, 1, 3, &p.FailoverErrors},
+			{"join_kilobits", 800, 400, 30000, &p.JoinKilobits},
 			{"premium_exponent", 0.859, 0, 2, &p.PremiumExponent},
 			{"departure_rate", 0.165, 0.01, 0.6, &p.DepartureRate},
 			{"high_utilization", 0.908, 0.7, 1, &p.HighUtilization},
@@ -46,6 +49,7 @@ func (p *Parameters) define() []Definition {
 	case Bandit:
 		return []Definition{
 			{"failover_errors", 1, 1, 3, &p.FailoverErrors},
+			{"join_kilobits", 800, 400, 30000, &p.JoinKilobits},
 			{"premium_exponent", 1.13, 0, 2, &p.PremiumExponent},
 			{"departure_rate", 0.0769, 0.002, 0.6, &p.DepartureRate},
 			{"temperature", 0.106, 0.01, 1, &p.Temperature},

@@ -52,12 +52,17 @@ type Planning struct {
 	ExposurePrice float64
 	// StandbyShare is the share of the exposed viewers up to which a fallback PoP stays in standby. 0 disables it.
 	StandbyShare float64
+	// StandbyPressure is the demand, as a share of the usable capacity of a region's other PoPs, up to which standard
+	// PoPs stay in standby in a region without an expensive PoP. 0 disables it.
+	StandbyPressure float64
 }
 
 // Market are the constants of a PoP's capacity market.
 type Market struct {
 	// MaxUtilization is the planned load of a large PoP as a share of its capacity.
 	MaxUtilization float64
+	// FillUtilization is added to MaxUtilization while no shard needs headroom on the PoP.
+	FillUtilization float64
 	// BurstMargin is the margin below MaxUtilization at 1 Gbit/s. It falls with the square root of the capacity.
 	BurstMargin float64
 	// DrainUtilization is the planned load of a congested PoP.

@@ -43,6 +43,18 @@ func TestPredictivePolicyHalvesTheStallsOfBothRivals(t *testing.T) {
 	}
 }
 
+func TestSurplusCapacityAbsorbsAnOutageWithoutAPremiumTier(t *testing.T) {
+	t.Parallel()
+	s := newScenario(130 * time.Second)
+	s.Topology.Providers, s.Budget.Window, s.Budget.CapRatio = s.Topology.Providers[:2], 10*time.Minute, 0.75
+	s.Events = []scenario.Event{{At: 100 * time.Second, Type: scenario.EventPopDown, Pops: "alpha-*"}}
+	withStandby := runPolicy(t, s, "mpc")
+	s.Policy.Parameters = map[string]float64{"standby_pressure": 0}
+	if without := runPolicy(t, s, "mpc"); withStandby.StallRatio > without.StallRatio/2 || withStandby.QoE < without.QoE {
+		t.Errorf("with standby:\n%swithout:\n%s", withStandby.FormatSummary(), without.FormatSummary())
+	}
+}
+
 func TestFlappingPopCausesNoReversals(t *testing.T) {
 	t.Parallel()
 	s := newScenario(200 * time.Second)
