@@ -35,6 +35,7 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{"no meter readings", agentRole, injectMeterOutage}, 0.08, 26 * clock.Second},
 	{faultType{lostTokenRequests, edgeRole, injectTokenRequestLoss}, 0.06, 10 * clock.Second},
 	{faultType{"overtaken batches", edgeRole, injectOvertakenBatches}, 0.1, 10 * clock.Second},
+	{faultType{"drain that misses an edge", edgeRole, injectMissedDrain}, 0.06, 16 * clock.Second},
 }
 
 // lostTokenRequests is the fault type that comes with a surge of joiners, who use up the tokens.

@@ -64,6 +64,9 @@ var plantedBugs = []mutation{
 	{"audit entries carry the replica's own time", checker.Replay, []edit{
 		{"replica/group.go", "g.appliedTerm, hasApplied = entry.Term, true", "g.appliedTerm, hasApplied, entry.At = entry.Term, true, g.host.now"}}},
 
+	{"edge takes settings only from a ledger", oracle.Override, []edit{
+		{"message/sender.go", "sender == config.RoleLedger || receiver == config.RoleEdge", "sender == config.RoleLedger"}}},
+
 	{"money of a restarted edge never returns", oracle.Liveness, []edit{
 		{"ledger/account.go", "a.inherited = a.inherited.SwitchAt(switchAt+terms.Lifetime, noSpend)", "a.inherited = escrow.NewConstant(a.inherited.RateAt(switchAt))"}}},
 	{"tokens of a dead edge never return", oracle.Liveness, []edit{{"popagent/agent.go", "p.tokens.deleteExpiredAccounts(now)", ""}}},

@@ -34,6 +34,7 @@ type Oracle struct {
 	// ceilings is by session.
 	ceilings         map[uint64]playerCeiling
 	ceilingsPrunedAt clock.Millis
+	grantors         map[edgePop]grantorSettings
 	shards           []shardState
 	budget           *budgetWatcher
 }
@@ -56,7 +57,7 @@ func Attach(simulation *engine.Simulation) *Oracle {
 	o := &Oracle{
 		simulation: simulation, topology: t, result: checker.Result{Violations: checker.Violations{}},
 		cohorts: map[topology.CohortID]*cohortState{}, cohortByName: map[string]*cohortState{}, shards: make([]shardState, len(t.Shards)),
-		ceilings: map[uint64]playerCeiling{},
+		ceilings: map[uint64]playerCeiling{}, grantors: map[edgePop]grantorSettings{},
 	}
 	for range t.Regions {
 		o.cohortsByRegion = append(o.cohortsByRegion, make([]*cohortState, t.CohortsPerRegion()))
@@ -71,7 +72,7 @@ func Attach(simulation *engine.Simulation) *Oracle {
 	o.budget = watchBudget(o)
 	simulation.Cluster.AddInterceptor(o.observeMessage)
 	simulation.OnRecord = append(simulation.OnRecord, o.observeRecord)
-	simulation.OnReply = append(simulation.OnReply, o.checkDirectives)
+	simulation.OnReply = append(simulation.OnReply, o.checkDirectives, o.checkOverrides)
 	return o
 }
 
@@ -96,6 +97,8 @@ func (o *Oracle) observeMessage(m *cluster.Message) {
 		}
 	case *message.EventBatch:
 		o.checkEventTimes(m.From, payload)
+	case *message.TokenGrants:
+		o.recordGrants(m, payload)
 	case *message.SpendPrice:
 		if shard := &o.shards[payload.Shard]; !m.IsLost {
 			shard.confirmations = append(shard.confirmations, confirmation{m.SentAt, m.DeliverAt})

@@ -1,0 +1,58 @@
+package oracle
+
+import (
+	"kiwara.example/steer/internal/checker"
+	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/settings"
+	"kiwara.example/steer/internal/sim/cluster"
+	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/topology"
+)
+
+const (
+	// Override is the kind of a join or move against an operator's override.
+	Override checker.Kind = "override"
+	// grantLifetime bounds the time for which an edge uses the tokens of a grant.
+	grantLifetime = 2 * clock.Second
+)
+
+type edgePop struct {
+	edge *cluster.Process
+	pop  topology.PopID
+}
+
+// grantorSettings is what every pop-agent that has granted a PoP's tokens to an edge since some time has had installed.
+type grantorSettings struct {
+	*settings.Settings
+	since clock.Millis
+}
+
+func (o *Oracle) recordGrants(m *cluster.Message, grants *message.TokenGrants) {
+	for _, grant := range grants.Grants {
+		key, current := edgePop{m.To, topology.PopID(grant.Pop)}, grantorSettings{since: m.SentAt}
+		// An agent that has exited since it sent m has no settings to show.
+		if agent := m.From.GetNode(); agent != nil {
+			current.Settings = agent.Settings()
+		}
+		if previous := o.grantors[key]; previous.Settings == current.Settings {
+			current.since = previous.since
+		}
+		o.grantors[key] = current
+	}
+}
+
+// checkOverrides checks that no edge spends a token against an override that the token's pop-agent knew of.
+func (o *Oracle) checkOverrides(exchange *engine.Exchange) {
+	for index, directive := range exchange.Directives {
+		grantor := o.grantors[edgePop{exchange.Process, directive.MoveTo}]
+		if grantor.Settings == nil || exchange.HandledAt-grantor.since < grantLifetime {
+			continue
+		}
+		// An override ends on the edge's clock.
+		if cohort := exchange.Reports[index].Cohort; !grantor.IsPopAllowed(directive.IssuedAt, cohort, directive.MoveTo) {
+			o.result.AddViolation(Override, "at %d ms, %s sent a session of %s to PoP %d against settings version %d, which its pop-agent had at %d ms",
+				exchange.HandledAt, exchange.Process, o.cohorts[cohort].name, directive.MoveTo, grantor.Version, grantor.since)
+		}
+	}
+}
