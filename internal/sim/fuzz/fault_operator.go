@@ -14,7 +14,7 @@ import (
 // injectOverride commits a version of the settings with an override, which every node installs amid the other faults.
 func injectOverride(r *run, g generator, _ []*cluster.Process) (string, func()) {
 	override := selectOne(g,
-		&message.Override{Kind: settings.KindDrain, Pops: []string{selectOne(g, "alpha-*", "bravo-r01-*")}},
+		&message.Override{Kind: settings.KindDrain, Cohorts: settings.AllCohorts, Pops: []string{selectOne(g, "alpha-*", "bravo-r01-*")}},
 		&message.Override{Kind: settings.KindPin, Pops: []string{"cobalt-*"}, Cohorts: "*/*/tv"},
 		&message.Override{Kind: settings.KindLimit, CeilingKbps: 1100, Cohorts: "r01/*/*"})
 	return r.submitOverride(override, g.drawTime(clock.Second, r.plan.HealedAt-r.cluster.Now())), func() {}
@@ -23,7 +23,7 @@ func injectOverride(r *run, g generator, _ []*cluster.Process) (string, func()) 
 // injectMissedDrain drains a provider while the targets hear no ledger and no controller. They may lose their disks too.
 func injectMissedDrain(r *run, g generator, targets []*cluster.Process) (string, func()) {
 	c, s := r.cluster, &faultSequence{cluster: r.cluster}
-	detail := r.submitOverride(&message.Override{Kind: settings.KindDrain, Pops: []string{"alpha-*"}}, r.plan.HealedAt-c.Now())
+	detail := r.submitOverride(&message.Override{Kind: settings.KindDrain, Cohorts: settings.AllCohorts, Pops: []string{"alpha-*"}}, r.plan.HealedAt-c.Now())
 	s.addStep(0, 0, func() func() { return c.Partition(targets, c.ListProcesses(storageRoles...)) })
 	if g.drawChance(0.5) {
 		restartOnEmptyDisk := func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) }
