@@ -56,6 +56,26 @@ player's own schedule, and compares each event's date with the reports that its 
 CMCD events and CDN logs still rest on their own assumptions. An event stream that is delayed by the same time from its start looks like a
 slow player clock, and a log line is dated by the CDN.
 
+## The cost of the 2 s margin
+
+With one site of three cut off but still reached by its players (20,000 viewers, cap ratio 0.8), the margin lowered QoE from 1.98 to 1.85.
+The first guess was that it defeats the rule that leaves an adopted session with its issuer's directive. It did, and that is fixed, but
+QoE did not move. A trace of single sessions showed an older fault that the margin had only deepened. Without renewals a wallet's limit
+falls. Its rate stayed 3% above the limit, so it extended no hold, all directives ran out, and stale ceilings cannot rise again: the edge
+ended at 18% of its limit.
+
+| Change, seeds 1 and 2 | QoE | Without the margin |
+|---|---|---|
+| None (after other work on the wallet) | 1.93, 1.93 | 2.13 (seed 1) |
+| The throttle leads the limit by the 6 s until a lower ceiling counts | 2.08, 2.12 | 2.16, 2.16 |
+| It aims at 94% of the limit, not 98.5% | 2.16, 2.17 | |
+| Both. Shares from 89% to 96% give the same. At 94%, a test without a ledger spent only 88% of its cap. | 2.18, 2.18 | |
+| The same, with 94% only while the rate is above the limit. Chosen. | 2.18, 2.18 | |
+
+The throttle erred because its dither is fixed per session. Those that it rounds down leave their class when they cannot rise, and it
+expects the same share of the others to follow. With all controllers and ledgers dead for 30 s under that cap, the mean bitrate now falls
+from 3,568 to 3,165 kbit/s, where it fell to 506.
+
 ## Overrides on an empty disk
 
 An edge that lost its disk while no ledger answered sent 57% of its prepaid joins to drained PoPs.

@@ -104,3 +104,15 @@ func TestGatedCeilingStaysChargedAndIsNotRestored(t *testing.T) {
 		}
 	}
 }
+
+func TestEdgeWithoutMoneyLeavesAnAdoptedCeilingThatIsAboutToStepDown(t *testing.T) {
+	f := newFixture(1)
+	report := f.buildPlayingReport(1)
+	report.Held.Kbps, report.Held.HoldUntil = 4500, f.now+1700
+	for session := range uint64(f.edge.env.Settings.Topology.FindNode("edge-1").PrepaidSeats) {
+		f.exchange(f.buildPlayingReport(session + 2))
+	}
+	if directive := f.exchange(report); directive.Ceiling.Kbps != 0 {
+		t.Errorf("the ceiling of %d kbit/s was replaced by %d", report.Held.Kbps, directive.Ceiling.Kbps)
+	}
+}

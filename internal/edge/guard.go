@@ -91,9 +91,7 @@ func (e *Edge) findHeldRung(now clock.Millis, report *player.Report) int {
 	ladder := e.env.Settings.Topology.Ladder
 	switch {
 	case report.Held.Kbps != 0:
-		// The player counts the hold from its request, up to ReplyTimeout before the issue, and takes this reply up to
-		// ReplyTimeout from now.
-		return report.Held.RungAt(ladder, now+2*player.ReplyTimeout)
+		return report.Held.RungAfterReply(ladder, now)
 	case report.Path != topology.NoPop && report.Flags&player.HasBitrate != 0:
 		return ladder.FindRung(report.BitrateKbps)
 	default:

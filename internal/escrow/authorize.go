@@ -57,7 +57,7 @@ func (w *Wallet) throttleRung(h *Holding, price money.Price, rung int, dither fl
 func (w *Wallet) authorizeStay(now clock.Millis, h *Holding, price money.Price, rung, requestedRung int) player.Ceiling {
 	rung, fillCost := w.findAffordableRung(now, h, price, rung, w.bucket.getSurplus())
 	isForeign := h.kbps == 0 && h.flags&(isUnmanaged|hasUnpaidWaste) == 0
-	if isForeign && rung < int(h.heldRung) && int(h.heldRung) <= requestedRung {
+	if isForeign && rung < int(h.nextRung) && int(h.nextRung) <= requestedRung {
 		return player.Ceiling{}
 	}
 	h.flags &^= isMoving

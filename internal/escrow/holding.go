@@ -47,9 +47,9 @@ type Holding struct {
 	// pop is the reported path, or the target of a join.
 	pop   topology.PopID
 	class classIndex
-	// heldRung is the rung that the player may use without another directive.
-	heldRung uint8
-	flags    holdingFlags
+	// heldRung is the rung that the player may use without another directive, and nextRung that after the reply.
+	heldRung, nextRung uint8
+	flags              holdingFlags
 }
 
 func (h *Holding) getCeiling(now clock.Millis) player.Ceiling {
@@ -78,7 +78,7 @@ func (w *Wallet) Observe(now clock.Millis, h *Holding, report *player.Report, me
 	ladder := w.terms.Topology.Ladder
 	switch {
 	case report.Held.Kbps != 0:
-		h.heldRung = uint8(report.Held.RungAt(ladder, now))
+		h.heldRung, h.nextRung = uint8(report.Held.RungAt(ladder, now)), uint8(report.Held.RungAfterReply(ladder, now))
 		if report.GatedKbps != 0 {
 			h.heldRung = max(h.heldRung, uint8(ladder.FindRung(report.GatedKbps)))
 		}

@@ -20,6 +20,9 @@ const (
 	raiseShare = 0.995
 	// ThrottleShare is the part of the limit to which the throttle reduces demand.
 	ThrottleShare = 0.985
+	// overrunThrottleShare applies while the rate is above the limit. It covers the throttle's error if ceilings cannot
+	// rise: the sessions that it has rounded down leave their class, and it expects the same share of the others to follow.
+	overrunThrottleShare = 0.94
 )
 
 // Wallet is one edge incarnation's account. Its invariants, for any clock offset up to Guard:
@@ -174,7 +177,7 @@ func (w *Wallet) refresh(now clock.Millis) {
 	if w.totals.rate <= w.limit {
 		w.committedRate = min(w.limit, w.totals.rate.Scale(1/raiseShare))
 	}
-	w.throttle.solve(max(0, w.limit.Scale(ThrottleShare)-w.totals.orphanRate-w.totals.unsteeredRate-w.computeJoinRate()))
+	w.throttle.solve(max(0, w.findThrottleLimit(now)-w.totals.orphanRate-w.totals.unsteeredRate-w.computeJoinRate()))
 
 	w.backlog.rotate(now, BacklogPeriod)
 	w.backlog.current = max(w.backlog.current, w.totals.computeBacklog(now))
@@ -183,6 +186,20 @@ func (w *Wallet) refresh(now clock.Millis) {
 	w.refusedRate.rotate(now, w.terms.ReportInterval)
 	w.refusedFloorRate.rotate(now, w.terms.ReportInterval)
 	w.joinCost.rotate(now, w.terms.ReportInterval)
+}
+
+// findThrottleLimit returns the rate to which the throttle lowers ceilings. Without renewals, a rate above the limit
+// makes all directives expire, and they cannot rise again. So the throttle then leads the falling limit by the time
+// until a lower ceiling is echoed and its last request has ended.
+func (w *Wallet) findThrottleLimit(now clock.Millis) money.Rate {
+	if now-w.answeredAt <= renewalTimeout {
+		return w.limit.Scale(ThrottleShare)
+	}
+	limit, _ := w.terms.findLimit(w.allowance, now-Guard, w.extendUntil+Guard+2*w.terms.ReportInterval+w.terms.Segment)
+	if w.totals.rate > limit {
+		return limit.Scale(overrunThrottleShare)
+	}
+	return limit.Scale(ThrottleShare)
 }
 
 // computeJoinRate returns the allowance that must stay unused, so that the bucket refills as fast as joiners empty it.

@@ -85,6 +85,12 @@ func (c Ceiling) RungAt(ladder topology.Ladder, instant clock.Millis) int {
 	return int(max(0, clock.Millis(rung)-1-(instant-c.HoldUntil)/StepInterval))
 }
 
+// RungAfterReply returns the lowest rung that c can have reached when its player takes a reply that is issued now. The
+// player counts the hold from its request, up to ReplyTimeout before the issue, and the reply may take as long.
+func (c Ceiling) RungAfterReply(ladder topology.Ladder, now clock.Millis) int {
+	return c.RungAt(ladder, now+2*ReplyTimeout)
+}
+
 // Directive is an edge's reply to a report. Its times are on the edge's clock; a player converts them by equating
 // IssuedAt with the time at which it sent the report, so that a delayed reply expires no later.
 type Directive struct {

@@ -84,3 +84,16 @@ func TestEdgeRestartWithoutTelemetryKeepsTheCeilings(t *testing.T) {
 		})
 	}
 }
+
+// The edges' limits fall a little below the cost of their ceilings, which cannot rise again without a controller.
+func TestFallingAllowanceLowersStaleCeilingsOnlyAsFarAsNeeded(t *testing.T) {
+	t.Parallel()
+	world := newScenario(70 * time.Second)
+	world.Budget.Window, world.Budget.CapRatio = 6*time.Minute, 0.8
+	s := startSystem(t, world, engine.Options{})
+	s.scheduleFault(40*second, 0, (*cluster.Process).Kill, config.RoleLedger, config.RoleController)
+	result := s.requirePromises()
+	if before, after := computeMean(result, 35, 40, getBitrate), computeMean(result, 65, 70, getBitrate); after < 0.8*before {
+		t.Errorf("the mean bitrate fell from %.0f to %.0f kbit/s", before, after)
+	}
+}
