@@ -108,14 +108,14 @@ func lowerLevel(a, b float64) float64 {
 
 // estimateBackground returns the load in kbit/s that the observed sessions do not explain, such as other tenants'.
 func (m *Market) estimateBackground(observed *message.PopObservation) float64 {
-	if observed.ViewerCount > 0 && observed.MeanKbps == 0 {
+	viewerCount := max(float64(observed.ViewerCount), m.demand.viewerCount)
+	if viewerCount > 0 && observed.MeanKbps == 0 {
 		return 0
 	}
 	lowestLoadKbps := m.reports[0].LoadKbps
 	for _, report := range m.reports {
 		lowestLoadKbps = min(lowestLoadKbps, report.LoadKbps)
 	}
-	viewerCount := max(float64(observed.ViewerCount), m.demand.viewerCount)
 	explainedKbps := viewerCount * float64(observed.MeanKbps)
 	// The tolerance fades out as the excess grows, so that a large background counts in full.
 	return max(min(float64(lowestLoadKbps)-explainedKbps, 2*(float64(lowestLoadKbps)-loadTolerance*explainedKbps)), 0)

@@ -52,7 +52,10 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 	}
 	trackSince(&h.redirectingSince, now, e.NeedsSibling(now))
 	interval := clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
-	return h.redirectingSince != 0 && (e.sessions.count == 0 || now-h.redirectingSince >= interval+drainMargin)
+	if isDone = h.redirectingSince != 0 && (e.sessions.count == 0 || now-h.redirectingSince >= interval+drainMargin); isDone {
+		e.tokens.close(now)
+	}
+	return isDone
 }
 
 // isAvailable reports whether the sibling takes sessions.

@@ -91,6 +91,8 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
 	if isWaiting {
 		e.counters.WaitingJoinCount++
+	} else if report.Path == topology.NoPop {
+		s.playback.path = directive.MoveTo
 	}
 	directive.UseSibling = e.siblings.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldPassOnJoiners(now)
 	return directive

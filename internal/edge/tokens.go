@@ -28,6 +28,7 @@ type tokenTable struct {
 	pops       []popTokens
 	agents     []*agentLink
 	acceptedAt clock.Millis
+	isClosed   bool
 	// shortageMemory keeps one token in demand until the session that lacked it has reported again.
 	shortageMemory clock.Millis
 }
@@ -132,7 +133,7 @@ func (t *tokenTable) spend(pop topology.PopID) {
 func (t *tokenTable) sendRequests(now clock.Millis, observe func(clock.Millis, topology.PopID) *message.PopObservation) {
 	t.now = now
 	for _, link := range t.agents {
-		if len(link.pops) == 0 || !t.isRequestDue(link) {
+		if len(link.pops) == 0 || t.isClosed || !t.isRequestDue(link) {
 			continue
 		}
 		link.sentAt = now
@@ -150,6 +151,26 @@ func (t *tokenTable) sendRequests(now clock.Millis, observe func(clock.Millis, t
 		if len(requests.Requests) > 0 {
 			t.env.Send(link.agent, requests)
 		}
+	}
+}
+
+// close returns all tokens, and withdraws the edge's observations, whose sessions its siblings now count. Otherwise the
+// tokens would be unusable for a whole admission window, and the pop-agents would count those sessions twice.
+func (t *tokenTable) close(now clock.Millis) {
+	if t.isClosed {
+		return
+	}
+	t.isClosed = true
+	for _, link := range t.agents {
+		link.acceptedRequestAt = max(now, link.sentAt+1)
+		final := &message.TokenRequests{
+			EdgeIncarnation: t.env.Incarnation, SentAtMs: int64(link.acceptedRequestAt), AcceptedRequestMs: int64(link.acceptedRequestAt), IsFinal: true,
+		}
+		for _, pop := range link.pops {
+			t.pops[pop].validUntil = 0
+			final.Requests = append(final.Requests, &message.TokenRequest{Pop: uint32(pop), UsedCount: t.pops[pop].usedCount})
+		}
+		t.env.Send(link.agent, final)
 	}
 }
 

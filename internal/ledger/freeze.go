@@ -31,8 +31,7 @@ func (s *State) isFreezeUnaudited(order *message.Freeze) bool {
 
 func (s *State) applyFreeze(order *message.Freeze) {
 	if s.isFreezeUnaudited(order) {
-		times := append(s.auditedFreezesMs, order.ChangedAtMs)
-		slices.Sort(times)
+		times := slices.Sorted(slices.Values(append(s.auditedFreezesMs, order.ChangedAtMs)))
 		s.auditedFreezesMs = times[max(0, len(times)-retainedFreezeCount):]
 	}
 }

@@ -101,8 +101,10 @@ type TokenRequests struct {
 	// accepted_request_ms echoes request_ms of the newest accepted TokenGrants. The edge uses no older grant again.
 	AcceptedRequestMs int64           `protobuf:"varint,3,opt,name=accepted_request_ms,json=acceptedRequestMs,proto3" json:"accepted_request_ms,omitempty"`
 	Requests          []*TokenRequest `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// is_final means that the edge is about to exit, has given up all its tokens, and takes no more.
+	IsFinal       bool `protobuf:"varint,15,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRequests) Reset() {
@@ -161,6 +163,13 @@ func (x *TokenRequests) GetRequests() []*TokenRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *TokenRequests) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
 }
 
 // TokenGrant lets an edge spend tokens of one PoP until used_count reaches used_limit or valid_until_ms passes.
@@ -480,13 +489,14 @@ const file_admission_proto_rawDesc = "" +
 	"\n" +
 	"used_count\x18\x02 \x01(\x03R\tusedCount\x12!\n" +
 	"\fdemand_count\x18\x03 \x01(\x03R\vdemandCount\x127\n" +
-	"\vobservation\x18\x04 \x01(\v2\x15.steer.PopObservationR\vobservation\"\xb9\x01\n" +
+	"\vobservation\x18\x04 \x01(\v2\x15.steer.PopObservationR\vobservation\"\xd4\x01\n" +
 	"\rTokenRequests\x12)\n" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1c\n" +
 	"\n" +
 	"sent_at_ms\x18\x02 \x01(\x03R\bsentAtMs\x12.\n" +
 	"\x13accepted_request_ms\x18\x03 \x01(\x03R\x11acceptedRequestMs\x12/\n" +
-	"\brequests\x18\x04 \x03(\v2\x13.steer.TokenRequestR\brequests\"\xf7\x01\n" +
+	"\brequests\x18\x04 \x03(\v2\x13.steer.TokenRequestR\brequests\x12\x19\n" +
+	"\bis_final\x18\x0f \x01(\bR\aisFinal\"\xf7\x01\n" +
 	"\n" +
 	"TokenGrant\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +

@@ -212,6 +212,9 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 			return
 		}
 		p.market.RecordObservation(now, edge, request.Observation)
+		if requests.IsFinal {
+			continue
+		}
 		grant := p.tokens.grant(now, account)
 		grant.Pop, grant.Signal, grant.ReportedAtMs = request.Pop, p.market.GetSignal(now), int64(p.lastReport.At)
 		grant.MaxHeadroom = p.tokens.adverts.findMaxHeadroom(now)

@@ -126,6 +126,19 @@ func TestMissedReportIsAGapForASuccessor(t *testing.T) {
 	f.requireAdmissionBlock()
 }
 
+func TestFinalRequestOfAnEdgeReturnsItsUnusedTokens(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 100)
+	f.requestAll(1)
+	f.now += 100
+	final := buildRequests(1, f.now, f.now, 30, 0)
+	final.IsFinal = true
+	f.deliver(final)
+	if granted := f.requestAll(2); granted != 70 {
+		t.Errorf("%d tokens granted after an edge left with 30 of 100 used, expected 70", granted)
+	}
+}
+
 func TestAgentStopsWithoutItsKeeper(t *testing.T) {
 	f := newHandoverFixture(t)
 	if f.agent.HandOver(f.now) || !f.agent.HandOver(f.now+depositTimeout) {

@@ -156,18 +156,19 @@ func (p *Process) run() {
 	p.syncCountBeforeRun = p.disk.GetSyncCount()
 	err := capturePanic(p.runNode)
 	p.busyUntil = p.cluster.now + p.computeSyncTime()
-	if p.diskAfterPowerLoss != nil {
+	switch {
+	case p.diskAfterPowerLoss != nil:
 		p.terminate(p.diskAfterPowerLoss)
-		p.busyUntil += RestartDelay
-	} else if err != nil {
+	case err != nil:
 		p.log.write(slog.LevelError, "process exited", slog.Any("error", err))
 		p.terminate(p.disk.Copy())
 		p.exitErr = err
-		p.busyUntil += RestartDelay
-	} else if p.hasHandedOver {
+	case p.hasHandedOver:
 		p.terminate(p.disk.Copy())
-		p.busyUntil += RestartDelay
+	default:
+		return
 	}
+	p.busyUntil += RestartDelay
 }
 
 func (p *Process) runNode() error {

@@ -76,6 +76,8 @@ type restartOutcome struct {
 	waitCount int
 	// longestBlock is the longest time for which a PoP with headroom granted no token.
 	longestBlock clock.Millis
+	// maxPressure is the highest demand that a pop-agent saw on a PoP, as a share of its usable capacity.
+	maxPressure float32
 }
 
 // runWithRestarts restarts the processes of roles in turn, from the 20th second on.
@@ -92,6 +94,10 @@ func runWithRestarts(t *testing.T, world *scenario.Scenario, roles ...config.Rol
 	// The premium PoPs are nearly idle, so they always have headroom.
 	grantedAt := map[uint32]clock.Millis{}
 	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		shares, _ := m.Payload.(*message.CapacityShares)
+		for _, share := range shares.GetShares() {
+			outcome.maxPressure = max(outcome.maxPressure, share.Pressure)
+		}
 		grants, _ := m.Payload.(*message.TokenGrants)
 		for _, grant := range grants.GetGrants() {
 			if s.Cluster.GetTopology().Pops[grant.Pop].Premium && grant.SpareCount > 0 {
@@ -118,6 +124,9 @@ func TestRollingRestartOfEveryNodeGoesUnnoticed(t *testing.T) {
 	}
 	if restarted.longestBlock == 0 || restarted.longestBlock > 2*cluster.RestartDelay {
 		t.Errorf("a PoP granted no token for %d ms, expected at most %d", restarted.longestBlock, 2*cluster.RestartDelay)
+	}
+	if restarted.maxPressure > 1.1*baseline.maxPressure {
+		t.Errorf("a PoP's pressure reached %.2f, expected at most 1.1 x %.2f", restarted.maxPressure, baseline.maxPressure)
 	}
 	for at := 20; at < len(baseline.Series); at++ {
 		if ratio := restarted.Series[at].MeanBitrateKbps / baseline.Series[at].MeanBitrateKbps; ratio < 0.98 || ratio > 1.02 {
