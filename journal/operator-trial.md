@@ -47,11 +47,23 @@ load average near 60. They leave out the time that a person needs to read and ty
 | A missing deployment file, secrets directory or reason, and a provider given as a PoP, did not name the remedy. Nor did `steer rotate` name its next step. | They do. |
 | The container steps had no bootstrap, and the systemd steps never created `/etc/steer`. Nothing showed how to poll as a player. A removed controller was said to appear in the status. | The pages are corrected. |
 
-## Not changed
+## Later changes
 
-- A partial loss of telemetry raises no finding while decisions stay fresh.
-- A new pop-agent gives "its predecessor's tokens" as the reason for its wait, even at the first start.
-- A malformed time in the deployment file gets Go's parser message, with the right line.
-- `steer sim` took 38 s for only 3,000 viewers on 2 cores.
+| Observation | Options | Change |
+|---|---|---|
+| A partial loss of telemetry raised no finding. | The share of reports without a measurement would be 67% in health for a player that measures once per 6 s segment. A drop from the recent peak is noisy in small regions, and blind after a ledger's restart. Both rejected on paper. | A session counts once it has missed more reports in a row than one segment explains; 5% of a region raise `telemetry_lost`. On real processes, a loss of 69% was found within 5 s, and showed as 48%. |
+| One `pop` token could report for any PoP. | A token per PoP multiplies files and rotations, and separates no further parties. Removing the unscoped tokens would break collectors that the service runs itself. | A token per provider, for reports, the gate and CDN logs. |
+| A deployment without `standby_pops` got no warning. | A default standby would get no reports, since each PoP must be told to send them, and would only hide the gap. | `steer init` and `steer settings check` warn. The status also names PoPs whose standby hears nothing. |
+| A freeze was not audited. | Recording only the newest order loses a freeze that is lifted before the quorum returns. | Nodes keep the last eight orders, and the ledger's leader records any that a status shows. An order that arrived by gossip and then directly got two timestamps; it now keeps one. |
+| A first start spoke of a "predecessor", and a malformed time got Go's layout string. | | Both messages are rewritten. |
+| Every joiner counted as waiting until its second report. | | It counts on the path that it was given. |
+| A key in `secrets/` of the checkout would have entered the image's build cache. | | `.dockerignore` and `.gitignore` list it. |
 
-The container and systemd steps were read, not run. `systemd-analyze verify` reported only that the binary was not installed.
+`steer sim` took 38 s for only 3,000 viewers on 2 cores in the trial.
+
+## Containers and systemd
+
+No Docker engine or running systemd was available. The Dockerfile's `go mod download`, `go build` and `install` commands were run by hand.
+The static binary then ran all 12 nodes of a new deployment as user 65532, with an environment of only the unit's four variables, and with the
+unit's directories under a prefix. With no viewers, each node exited with status 0 within 0.13 s of SIGTERM, and was ready 1.1 to 3.2 s later,
+including the 1 s of `RestartSec`. `systemd-analyze verify` accepts the unit. Its sandbox options, and the base image, were not exercised.

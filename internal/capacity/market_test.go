@@ -64,6 +64,16 @@ func TestLevelFitsTheDemandOfAllShards(t *testing.T) {
 	}
 }
 
+func TestSuccessorKeepsTheLevelBeforeItsFirstObservation(t *testing.T) {
+	predecessor, successor := newWorld(40_000), newWorld(40_000)
+	_, expected := predecessor.run(2)
+	successor.market.Restore(predecessor.market.Encode())
+	successor.market.RecordReport(predecessor.now, telemetry.PopReport{At: predecessor.now, CapacityKbps: reportedKbps, LoadKbps: successor.loadKbps, Headroom: 100})
+	if actual := successor.market.GetSignal(predecessor.now); actual.CeilingKbps != expected.CeilingKbps {
+		t.Errorf("the successor's ceiling is %d kbit/s, expected %d", actual.CeilingKbps, expected.CeilingKbps)
+	}
+}
+
 func TestPopThatNeedsNoHeadroomFillsBeyondItsAdverts(t *testing.T) {
 	w := newWorld(40_000)
 	w.bid.FillShare = 1
