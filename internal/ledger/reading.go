@@ -24,13 +24,13 @@ func (m *meter) applyReadings(id topology.PopID) {
 		if from != 0 {
 			previous = pop.readings[len(pop.readings)-1]
 		}
-		isReset := previous == nil || next.MeterEpoch != previous.MeterEpoch || next.CumulativeBytes < previous.CumulativeBytes
+		isNewCounter := previous == nil || isReset(previous, next)
 		isLongStraddle := until-from > maxStraddle && windows.WindowAt(from) != windows.WindowAt(until-1)
-		if (isReset || isLongStraddle) && until > m.checkpoint-escrow.Guard {
+		if (isNewCounter || isLongStraddle) && until > m.checkpoint-escrow.Guard {
 			// The estimates do not cover the whole increment yet.
 			break
 		}
-		if isReset {
+		if isNewCounter {
 			pop.readings = nil
 			m.applyReset(id, from, next)
 		} else {
@@ -41,6 +41,10 @@ func (m *meter) applyReadings(id topology.PopID) {
 	for len(pop.readings) > 1 && clock.Millis(pop.readings[0].MeteredAtMs) < m.checkpoint-ratePeriod {
 		pop.readings = pop.readings[1:]
 	}
+}
+
+func isReset(previous, next *message.MeterReading) bool {
+	return next.MeterEpoch != previous.MeterEpoch || next.CumulativeBytes < previous.CumulativeBytes
 }
 
 // applyReset handles a PoP's first reading, and the first of a new counter. The bytes between from and the reset are

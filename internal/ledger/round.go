@@ -42,6 +42,7 @@ func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
 	return &leadership{
 		term: term, meter: newMeter(state.terms, state.meter), pacer: pacing.NewPacer(state.levelKbps),
 		requests: map[topology.NodeID]*message.AllowanceRequest{}, startedAt: now,
+		unreported: unreportedSpend{sweptRequests: map[topology.NodeID]*message.AllowanceRequest{}},
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node/nodetest"
 )
@@ -18,16 +19,20 @@ func newSeatLimitedWorld(t *testing.T) *world {
 }
 
 func TestPlayersThatReachNoEdgeKeepTheirSeats(t *testing.T) {
-	for name, restartsEdges := range map[string]bool{"running edges": false, "restarted edges": true} {
+	for name, c := range map[string]struct {
+		restartsEdges bool
+		meterDelay    clock.Millis
+	}{"running edges": {}, "restarted edges": {restartsEdges: true}, "late meters": {meterDelay: 90 * clock.Second}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newSeatLimitedWorld(t)
+			w.meterDelay = c.meterDelay
 			for elapsed := 60.0; elapsed <= 300; elapsed += 40 {
 				for _, v := range w.viewers {
 					v.reachesNoEdge = v.held.Kbps != 0
 				}
 				w.addViewers(defaultOptions.viewerCount)
-				if restartsEdges {
+				if c.restartsEdges {
 					w.killEdges()
 					w.healFaults()
 				}
@@ -69,6 +74,19 @@ func TestSeatsOfPlayersThatLeftSilentlyAreReused(t *testing.T) {
 		w.runUntil(elapsed)
 		if count := w.countPlaying(); count != playingCount/2 {
 			t.Fatalf("%d of %d joiners play at %v s", count, playingCount/2, elapsed)
+		}
+	}
+}
+
+func TestSeatsAreReusedOnceLateMetersShowThemUnused(t *testing.T) {
+	w := newSeatLimitedWorld(t)
+	w.meterDelay = 40 * clock.Second
+	for elapsed := 120.0; elapsed <= 600; elapsed += 120 {
+		w.viewers = nil
+		w.addViewers(defaultOptions.viewerCount / 2)
+		w.runUntil(elapsed)
+		if count := w.countPlaying(); count != len(w.viewers) {
+			t.Fatalf("%d of %d joiners play at %v s", count, len(w.viewers), elapsed)
 		}
 	}
 }
