@@ -85,8 +85,8 @@ Those are the costs of the peers. The full audience adds an estimated 0.08 to an
 Two loads do grow:
 
 - **The ledger** hears every node and shard, by design: a quarter of a core at 509 nodes, and linear beyond.
-- **A relay that sends to every edge** makes requests grow with the square of the region. With 71 player processes and 54 edges, the edges
-  spent about 130 µs on each of 38,000 requests a second. Player processes now start their sessions on about eight edges, which is the
+- **A relay that sends to every edge** makes requests grow with the square of the region. With 71 player processes and 54 edges, that is
+  38,000 requests a second, which at 100 µs each cost about as much as their reports. Player processes now start their sessions on about eight edges, which is the
   only part of a cell that was needed. Players who fail over still pick any sibling.
 
 A controller's peers are bounded by its 60 replicas, but approach that bound slowly: with equal regions, doubling a cluster from 347 to 689
