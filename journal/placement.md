@@ -72,6 +72,7 @@ live in its shard's log, and the aggregators absorb the difference.
 
 Each site was assigned alike, so equal positions backed each other up. With three or more nodes of a role per site, duties are now shuffled within
 each site, and every region has edges in all sites. Smaller layouts are unchanged, since with 4 edges in 3 sites two would carry a third of the load each.
+Killing every tenth of 510 machines now takes all edges of 0 to 2 regions and both pop-agents of 0 to 38 PoPs, depending on the offset. It was 11 and 132.
 
 Pop-agents took consecutive regions in equal numbers, so at skew 1 three of them had the six largest regions, with 367 peers and 2,900
 messages a second. Ranges of equally many edges give at most 158 and 1,050.
@@ -81,6 +82,8 @@ messages a second. Ranges of equally many edges give at most 158 and 1,050.
 A region of 54 edges and 16 shards is the largest of the 60-million scenario. On real processes with one thread each, 63 edges and 700,000
 viewers, the busiest edge took 0.06 cores, aggregator 0.08, pop-agent 0.08 and controller 0.10, with a decision latency of 1,304 ms at p99.
 Those are the costs of the peers. The full audience adds an estimated 0.08 to an edge and 0.1 to an aggregator, so no role needs cells.
+With the full 9.5 million viewers in that region, 70 s in the simulator broke no promise, and stalled under 0.00005% of the time through the loss of
+85% of its largest PoP.
 
 Two loads do grow:
 

@@ -12,7 +12,7 @@ import (
 const spreadNodeCount = 8
 
 // spreadRoles returns a copy of s with more controllers, aggregators and pop-agents, because a node runs on one core
-// at a time. Without faults, their number does not change what they decide. A role that the scenario sizes, or hits
+// at a time. Without faults, their number hardly changes what they decide. A role that the scenario sizes, or hits
 // with a fault, keeps its nodes; so do the edges, whose number affects how tokens and money are divided.
 func spreadRoles(s *scenario.Scenario) *scenario.Scenario {
 	spread, derived := *s, s.ResolveCluster()
