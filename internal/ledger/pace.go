@@ -100,7 +100,8 @@ func (l *leadership) limitUnpacedDemand() {
 	// tolerance leaves steady viewers alone, since an edge without a shard cannot raise a ceiling again.
 	const tolerance = 1.1
 	status := l.pacer.GetStatus()
-	if 2*status.BidViewerCount >= status.ViewerCount || status.MeasuredRate == 0 {
+	// A new leader has not heard the shards' bids yet, and cannot measure the spend rate.
+	if 2*status.BidViewerCount >= status.ViewerCount || status.MeasuredRate == 0 || l.meter.checkpoint-ratePeriod < l.startedAt {
 		return
 	}
 	// The silent sessions are left out. Those that have changed edge would count twice, and no limit can lower them.

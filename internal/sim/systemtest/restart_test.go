@@ -2,12 +2,15 @@ package systemtest
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/money"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
 	"kiwara.example/steer/internal/sim/plant"
@@ -66,6 +69,29 @@ func TestRollingRestartOfEdgesMakesNoJoinerWait(t *testing.T) {
 	if result := s.requirePromises(); waitCount > 0 || joinCount < 1000 || result.StallRatio > 2e-6 {
 		t.Errorf("%d joiners waited and %d joined, at a stall ratio of %.2g; expected 0, at least 1000 and at most 2e-6",
 			waitCount, joinCount, result.StallRatio)
+	}
+}
+
+// Without room in its allowance, an edge that is moving viewers has no money for joiners.
+func TestNewLedgerLeaderKeepsTheRoomInAllowances(t *testing.T) {
+	t.Parallel()
+	world := newScenario(time.Minute)
+	world.Budget.Window = 10 * time.Minute
+	s := startSystem(t, world, engine.Options{})
+	s.RunUntil(30 * second)
+	var rates []money.Rate
+	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		if allowance, isAllowance := m.Payload.(*message.Allowance); isAllowance && m.To.ID == "edge-1" {
+			rates = append(rates, escrow.DecodeSchedule(allowance.Schedule).RateAt(clock.Millis(allowance.Version)+10*second))
+		}
+	})
+	for range 3 {
+		s.RunUntil(s.Cluster.Now() + 3300)
+		s.restartGracefully(s.Cluster.FindLeader(config.RoleLedger, 0))
+	}
+	s.requirePromises()
+	if lowest := slices.Min(rates); lowest < rates[0].Scale(0.8) {
+		t.Errorf("the allowance fell from %d to %d, expected at least 80%%", rates[0], lowest)
 	}
 }
 
