@@ -15,8 +15,8 @@ const (
 	// contactTimeout is the time from the last request that the ledger recorded to PopLimits.ContactDeadlineMs. It
 	// exceeds the time between two such requests.
 	contactTimeout = 3 * clock.Second
-	// IsolationDelay is the time from that deadline until the limits apply. Pop-agents can answer within it.
-	IsolationDelay = clock.Second
+	// IsolationDelay is the time from that request until the limits apply. Pop-agents can answer after the deadline.
+	IsolationDelay = contactTimeout + clock.Second
 	// limitMargin leaves room for the fluctuation of a PoP's rate.
 	limitMargin = 1.05
 	// rungSaving is the typical share of its rate that a session saves by giving up one rung.
@@ -103,7 +103,7 @@ func (i *isolation) acknowledge(acknowledgedAt clock.Millis) {
 func (w *Wallet) refreshIsolation(now clock.Millis) {
 	i := &w.isolation
 	deadline := i.acknowledgedAt + contactTimeout
-	i.isActive = len(i.declarations) > 0 && now+refreshInterval >= deadline+IsolationDelay && i.countAnswersAfter(deadline) < i.quorum
+	i.isActive = len(i.declarations) > 0 && now+refreshInterval >= i.acknowledgedAt+IsolationDelay && i.countAnswersAfter(deadline) < i.quorum
 	for _, id := range i.usedPops {
 		pop := &i.pops[id]
 		if pop.movedRate.rotate(now, 2*w.terms.ReportInterval); !i.isActive {

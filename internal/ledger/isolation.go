@@ -80,7 +80,7 @@ func (m *meter) recordIsolations(table limitTable, accounts []*account) {
 		}
 		edge, limits := m.openEdge(a.edge), e.request.Limits
 		next := isolation{
-			from:  clock.Millis(limits.ContactDeadlineMs) + escrow.IsolationDelay + m.terms.Lifetime + escrow.Guard,
+			from:  clock.Millis(e.request.SentAtMs) + escrow.IsolationDelay + m.terms.Lifetime + escrow.Guard,
 			until: e.findIsolatedUntil(a.edge, m.terms.Topology) - escrow.Guard, limits: limits, prepaidRate: m.terms.ComputePrepaidRate(a.edge),
 		}
 		if next.until > next.from {
