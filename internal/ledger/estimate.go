@@ -36,13 +36,15 @@ func (e estimate) merge(other estimate) estimate {
 	return estimate{min(e.from, other.from), max(e.until, other.until), e.cost + other.cost, e.inheritedCost + other.inheritedCost}
 }
 
-// prune drops the estimates that end at or before dropUntil, and merges those that end before coarseUntil.
-func (e estimates) prune(dropUntil, coarseUntil clock.Millis) estimates {
+// prune drops the estimates that end at or before dropUntil, and merges those that end before coarseUntil. It merges
+// none across splitAt.
+func (e estimates) prune(dropUntil, coarseUntil, splitAt clock.Millis) estimates {
 	kept := e[:0]
 	for _, next := range e {
 		switch last := len(kept) - 1; {
 		case next.until <= dropUntil:
-		case last >= 0 && next.until < coarseUntil && next.until/coarseEstimateLength == kept[last].until/coarseEstimateLength:
+		case last >= 0 && next.until < coarseUntil && next.until/coarseEstimateLength == kept[last].until/coarseEstimateLength &&
+			(next.from < splitAt || kept[last].from >= splitAt):
 			kept[last] = kept[last].merge(next)
 		default:
 			kept = append(kept, next)

@@ -100,6 +100,14 @@ func (i *isolation) sumRates(isSelected func(topology.PopID) bool) money.Rate {
 	return total
 }
 
+// getLastIsolation returns the zero value if there is none.
+func (e *edgeMeter) getLastIsolation() isolation {
+	if len(e.isolations) == 0 {
+		return isolation{}
+	}
+	return e.isolations[len(e.isolations)-1]
+}
+
 // boundCost returns the most of the cost of next that the edge can have spent on the selected PoPs.
 func (e *edgeMeter) boundCost(next estimate, isSelected func(topology.PopID) bool) money.Fractional {
 	for _, i := range e.isolations {
@@ -141,9 +149,8 @@ func (m *meter) isUnmetered(pop topology.PopID, instant clock.Millis) bool {
 
 // findUnmeteredLimit returns the highest rate at which edge can now spend on the PoPs whose meters are behind.
 func (m *meter) findUnmeteredLimit(edge topology.NodeID) money.Rate {
-	isolations := m.openEdge(edge).isolations
-	if last := len(isolations) - 1; last >= 0 && isolations[last].until >= m.checkpoint-maxRequestAge {
-		return isolations[last].sumRates(func(pop topology.PopID) bool { return m.isUnmetered(pop, m.checkpoint) })
+	if last := m.openEdge(edge).getLastIsolation(); last.until >= m.checkpoint-maxRequestAge {
+		return last.sumRates(func(pop topology.PopID) bool { return m.isUnmetered(pop, m.checkpoint) })
 	}
 	return math.MaxInt64
 }

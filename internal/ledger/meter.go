@@ -180,12 +180,12 @@ func (m *meter) advance(checkpoint clock.Millis, accounts []*account) {
 	for id := range m.pops {
 		m.applyReadings(topology.PopID(id))
 		pop := &m.pops[id]
-		pop.charges = pop.charges.prune(max(keepFrom, min(pop.getMeteredAt(), checkpoint-ratePeriod)-m.getLookback()), coarseUntil)
+		pop.charges = pop.charges.prune(max(keepFrom, min(pop.getMeteredAt(), checkpoint-ratePeriod)-m.getLookback()), coarseUntil, 0)
 	}
 	for _, edge := range m.edges {
 		edge.isolations = slices.DeleteFunc(edge.isolations, func(i isolation) bool { return i.until < keepFrom })
 		if len(edge.unattributed) > 0 {
-			edge.unattributed = edge.unattributed.prune(max(keepFrom, m.findMeteredAt(edge.name)-m.getLookback()), coarseUntil)
+			edge.unattributed = edge.unattributed.prune(max(keepFrom, m.findMeteredAt(edge.name)-m.getLookback()), coarseUntil, edge.getLastIsolation().from)
 		}
 	}
 }
