@@ -47,7 +47,7 @@ below may have caused that.
 
 The strict case is an audience whose every request fails after its last byte while all edges are dead: 5.3 s of spend
 with a 4.5 s retry interval, and 48 s with 500 ms. That alone misses 98% in 5 min. The reserve covers one report interval;
-after that the edge has floored the session, and the seat covers retries for ever. The first version reserved the
+after that the edge has floored the session or [the player has](budget-gaps.md), and the seat covers retries for ever. The first version reserved the
 *mean* number of failures per interval (0.9 s). An audience that fails in step wastes a whole segment, so it is rounded up (2 s).
 
 ## Stand-ins for a silent meter
@@ -85,7 +85,3 @@ worst cases cover what random ones still missed. Each of 24 single-line removals
 A deficit of 0.3 s at a window's end costs about 1 s of spend. Issued directives are irrevocable, so the deficit becomes a deep,
 narrow notch in the allowance, and the edge can extend nothing across it. Tracking old and new directives as two
 generations would spread it; avoiding deficits in pacing was simpler.
-
-If players can reach only an edge that has lost the ledger, while their previous edge is healthy and releases them, their
-seats are covered only by the spare ones. Holding released seats until every sibling has reported would close this, but one
-dead sibling would then exhaust the seats, because real players leave silently.

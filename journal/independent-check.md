@@ -86,8 +86,8 @@ lowest rung. The fix of 1 has one too: `steer settings` and `steer overrides` fa
 
 Still open, from reading only:
 
-- Finding 3 remains if the restarted edge cannot hear the siblings that adopted its sessions. The budget promise now states
-  that assumption. `prepaid_seats` is 0 by default.
+- Finding 3 remained if the restarted edge could not hear the siblings that adopted its sessions. It has since been
+  [reproduced and fixed](budget-gaps.md).
 - Findings 4 and 6 remain for an offset of a few seconds if another node shares the wrong clock.
 - An edge that starts on an empty disk with no ledger knows no override, so its prepaid joins can go to a drained PoP.
 - While the gate's permit makes a session echo an older ceiling, an edge with a stale lease may go back up to that ceiling.
@@ -101,8 +101,8 @@ commit `b286e90`. No check of a safety promise in the checker was loosened. Thes
 |---|---|---|---|
 | `58e633a` | Replica fault seeds 120 to 48, determinism seeds 6 to 4 | Passes | Restored |
 | `6b2ac90` | The failures at a window's end no longer follow drained buffers | Within the cap, but at 0.968 for a lower limit of 0.97 | Restored as a second test, with the cap as its limit |
-| `2406663` | Hazard 6 needs 2% of viewers on premium paths, not 10% | Fails at 3% | Left; the cap's check is unchanged |
-| `862a2a5` | Hazard 9 needs a spend of 0.75, not 0.85 | Fails at 0.79, with edge and PoP both silent | Left; the cap's check is unchanged |
+| `2406663` | Hazard 6 needs 2% of viewers on premium paths, not 10% | Fails at 3% | Restored; see [budget-gaps.md](budget-gaps.md) |
+| `862a2a5` | Hazard 9 needs a spend of 0.75, not 0.85 | Fails at 0.79, with edge and PoP both silent | Restored; see [site-loss.md](site-loss.md) |
 | `242e23f` | A leader's death may add 1e-6 to the stall ratio beyond 10% | Fails: 1.17e-6 to 1.31e-6, or 12% | The limit was about 95%. Since [replaced](leader-failover.md) by a strict test |
 | `4270855` | Money in use counts the buffer reserve, with a share of 0.5 for 0.4 | Not rerun | Was looser for short windows; the share is now 0.56 |
 | `5f21c50` | A replica may have been ready 0.5 s before the deadline instead of at it | Not rerun | Since [tightened](fault-simulation.md#removing-the-exceptions-from-the-liveness-checks) |

@@ -35,8 +35,8 @@ change with the list of nodes, and PoPs are configured by hand.
 
 ## A PoP that is really silent
 
-The standby does not remove the cause: with the site dead, one small PoP that is down has the same effect. No sound bound
-was found. The PoP's last capacity is an assumption about the PoP, and a cut-off edge may adopt any session on it. So the
+The standby does not remove the cause: with the site dead, one small PoP that is down has the same effect. At first no sound
+bound was found; the next section has one. The PoP's last capacity is an assumption about the PoP, and a cut-off edge may adopt any session on it. So the
 money stays locked, and the pacer plans for it: it expects the silence to last 4 times as long again.
 
 | Pacing (QoE, and the lowest sampled bitrate) | PoP down from 100 s | From 100 to 260 s | From 200 to 230 s |
@@ -50,6 +50,38 @@ the silent edge is alive and follows its shards, so a lower level only wastes an
 Subtracting the measured spend that live edges do not explain gave 0.70. The forecast now applies only if the shards count
 no more viewers than the live edges. With the site partitioned instead of dead it still costs QoE (2.034 to 2.012), and
 raises the lowest bitrate from 1,029 to 1,983.
+
+## Limits per PoP
+
+A dead edge and an isolated one look the same, so the bound must be one that an isolated edge keeps by itself.
+
+| Option | Result |
+|---|---|
+| An edge without the ledger and most pop-agents extends no directive | Rejected on paper. Its viewers lose the 5.5 min of quality, and its spare seats, 45% of its rate in the simulator, would still count. |
+| A fixed share of the allowance per PoP, with no witnesses | Rejected on paper. It also binds in a plain ledger outage, when viewers must be able to escape to an empty PoP. |
+| Siblings report the sessions that they adopted | Rejected on paper. A report does not name its last edge, and an isolated edge may adopt others, which grows with every silent departure. |
+| The PoP's own agent is the witness | Rejected on paper. In a site's loss, two PoPs of three have their primary or standby in that site. |
+| Declared limits, lifted by half of the edge's pop-agents | Chosen. Any majority of the agents can then prove that they apply. |
+
+The first version let no ceiling rise under the limits. Each dip of the level was then permanent, and the model's hazard 9
+spent 0.67. Raises now draw on the unused part of the PoP's limit. Followers keep the edges' last declarations, because
+the leader may die in the same site. Hazard 9 has its original limit of 0.85 again, and its "edge and PoP both silent" case passes it.
+
+With `scenarios/bench/site-loss.yaml`, on one commit without and with the limits (spend, QoE, bitrate of the last minute):
+
+| PoP that is down | Without | With |
+|---|---|---|
+| None | 0.967, 2.208, 3,434 | 0.967, 2.208, 3,436 |
+| `alpha-r01-3` from 100 s | 0.802, 1.934, 1,712 | 0.935, 2.170, 3,190 |
+| `alpha-r01-1` from 200 s | 0.821, 1.976, 1,862 | 0.930, 2.163, 3,074 |
+| All of `alpha` from 172 s | 0.783, 1.809, 1,681 | 0.808, 1.877, 1,968 |
+
+A later reading found that the ledger counted the limits from up to 3 s too early. Its fix cost 0.4% of the spend in a 4 min
+window, which came back by not merging the estimates on both sides of that instant.
+
+Two losses remain. Until the directives from before the deadline have run out, about 20 s, the whole allowance counts, and
+its room is up to 4 x the demand. And an edge that dies together with a whole provider had half of its viewers there, so
+its limits there are most of its allowance.
 
 ## Admission
 
