@@ -75,6 +75,9 @@ func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind)
 		return 0
 	case kind == moveJoin && c.isReversible:
 		return min(rung, d.joinRung)
+	case c.isReversible && c.Measured && c.Report.ErrorCount > 0:
+		// The session's rate predates the failed request, which has drained its buffer.
+		return 0
 	case c.isReversible && c.forecast.rateKbps > 0 && c.Report.Flags&player.HasBuffer != 0:
 		// The move abandons the request in flight, so the first segment must arrive within the present buffer.
 		affordableKbps := moveRateShare * c.forecast.rateKbps * (float32(c.Report.BufferMs) - moveDelayMs) / d.model.segmentMs

@@ -171,6 +171,16 @@ func TestPlannedMoveStartsAtARungThatTheBufferCovers(t *testing.T) {
 	}
 }
 
+func TestPlannedMoveAfterAFailedRequestStartsAtTheLowestRung(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.request.Lease.Tactics.DeparturePpm = []uint32{1e6, 0, 0}
+	report := buildPlaying(alpha, 15_000)
+	report.BufferMs, report.ErrorCount = 3500, 1
+	if actual := f.handle(&Session{}, report); actual.MoveTo != bravo || actual.MoveRung != 0 {
+		t.Errorf("proposal = %+v, expected a move to bravo at rung 0", actual)
+	}
+}
+
 func TestPlannedMovesFollowTheRateAndNeverReverse(t *testing.T) {
 	f, sessions, movedCount := newFixture(policy.MPC), make([]Session, 2000), 0
 	f.request.Lease.Tactics.DeparturePpm = []uint32{50_000, 1e6, 0}
