@@ -120,7 +120,7 @@ Each of these failed seeds without a bug in the product.
 |---|---|---|---|
 | Fresh decisions after a wrong clock on all nodes | 10 s | 5 s | 10 of 400 such seeds |
 | Readiness | Any unready state was excused if the replica had been ready 0.5 s earlier | Only a missing leader, within 250 ms of a transfer order in that group | Nothing |
-| Money in use | 50% with the buffer reserve, which is 36% without it in a 20 s window, for an original 40% | 56%, so at least 40% in every window | Nothing; the lowest share in 2,000 seeds was 67% |
+| Money in use | 50% with the buffer reserve, which is 36% without it in a 20 s window, for an original 40% | Both limits | Nothing. A single limit of 56% with the reserve was tried first, but it asks more of longer windows than either had, and seed 13820 met it only just. |
 
 After a common clock error, the pop-agents restarted at once, and the other nodes learned of it from the new pop-agents: two restarts
 in series, and then two reports per player. These options were considered:
