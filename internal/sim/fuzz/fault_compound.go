@@ -30,7 +30,7 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{"wrong clock shared by several roles", edgeRole, injectSharedClockError}, 0.06, 0},
 	{faultType{"expired ceilings under a slow clock", edgeRole, injectSlowClockAfterOutage}, 0.04, 26 * clock.Second},
 	{faultType{"late reports from an edge with a fast clock", edgeRole, injectLateReportsAfterFastClock}, 0.04, 26 * clock.Second},
-	{faultType{"restarts of an isolated edge", edgeRole, injectIsolatedRestarts}, 0.05, 26 * clock.Second},
+	{faultType{"restarts of an isolated edge", edgeRole, injectIsolatedRestarts}, 0.08, 26 * clock.Second},
 	{faultType{"edge that players cannot reach", edgeRole, injectUnreachableEdge}, 0.08, 0},
 	{faultType{"no meter readings", agentRole, injectMeterOutage}, 0.08, 26 * clock.Second},
 	{faultType{lostTokenRequests, edgeRole, injectTokenRequestLoss}, 0.06, 10 * clock.Second},
@@ -220,11 +220,18 @@ func injectLateReportsAfterFastClock(r *run, g generator, targets []*cluster.Pro
 // the sessions that it has admitted on its prepaid seats.
 func injectIsolatedRestarts(r *run, g generator, targets []*cluster.Process) (string, func()) {
 	c, s, period := r.cluster, &faultSequence{cluster: r.cluster}, g.drawTime(5*clock.Second, 9*clock.Second)
-	isolated := selectOne(g, targets[:1], c.ListProcesses(config.RoleEdge))
+	isolated := c.ListProcesses(config.RoleEdge)
+	if g.drawChance(0.25) {
+		isolated = targets[:1]
+	}
 	for _, edge := range isolated {
 		s.addStep(0, 0, func() func() {
 			return c.Partition([]*cluster.Process{edge}, c.ListProcesses(config.RoleEdge, config.RoleLedger))
 		})
+	}
+	if g.drawChance(0.7) {
+		// An isolated sibling that restarts has only its prepaid seats for the sessions that it adopts.
+		s.addStepForEach(0, cluster.Quantum, isolated, (*cluster.Process).Kill)
 	}
 	for delay := clock.Millis(0); c.Now()+delay < r.plan.HealedAt; delay += period {
 		s.addStepForEach(delay, g.drawTime(20, 2500), targets[:1], (*cluster.Process).Kill)
