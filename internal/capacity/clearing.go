@@ -79,11 +79,7 @@ func (m *Market) clearCapacity(now clock.Millis, observed *message.PopObservatio
 	p, d, result := m.parameters, &m.demand, &m.outcome
 	latest := m.reports[len(m.reports)-1]
 	capacityKbps, backgroundKbps := m.limit.apply(float64(latest.CapacityKbps)), m.estimateBackground(observed)
-	burstMargin := p.BurstMargin * math.Sqrt(1e6/max(capacityKbps, 1))
-	utilization := max(p.MaxUtilization-burstMargin, p.DrainUtilization)
-	if !m.limit.isActive() {
-		utilization += d.fillShare * max(p.FillUtilization-burstMargin, 0)
-	}
+	utilization := max(p.MaxUtilization-p.BurstMargin*math.Sqrt(1e6/max(capacityKbps, 1)), p.DrainUtilization)
 	usableKbps := max((utilization-m.headroom.reserveShare)*capacityKbps-backgroundKbps, 1)
 	viewerCount := max(d.viewerCount, float64(observed.ViewerCount), 1)
 	if d.hasBids() {

@@ -11,9 +11,7 @@ type demand struct {
 	// meanKbps is the mean bitrate with the ceiling at each rung. It is empty if there is no bid.
 	meanKbps                                  []float64
 	viewerCount, admissionCount, standbyCount float64
-	reserveCount                              float64
-	// budgetCeilingKbps and fillShare are means over the viewers.
-	budgetCeilingKbps, fillShare float64
+	reserveCount, budgetCeilingKbps           float64
 }
 
 func (d *demand) merge(ladder topology.Ladder, bids []shardBid) {
@@ -30,14 +28,12 @@ func (d *demand) merge(ladder topology.Ladder, bids []shardBid) {
 			d.meanKbps[rung] += weight * float64(kbps)
 		}
 		d.budgetCeilingKbps += weight * float64(bid.BudgetCeilingKbps)
-		d.fillShare += weight * float64(bid.FillShare)
 		d.viewerCount += float64(bid.ViewerCount)
 		d.admissionCount += float64(bid.AdmissionCount)
 		d.reserveCount += float64(bid.ReserveCount)
 		d.standbyCount += float64(bid.StandbyCount)
 	}
 	d.budgetCeilingKbps /= totalWeight
-	d.fillShare /= totalWeight
 	for rung := range d.meanKbps {
 		d.meanKbps[rung] /= totalWeight
 	}

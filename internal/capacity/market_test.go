@@ -74,14 +74,6 @@ func TestSuccessorKeepsTheLevelBeforeItsFirstObservation(t *testing.T) {
 	}
 }
 
-func TestPopThatNeedsNoHeadroomFillsBeyondItsAdverts(t *testing.T) {
-	w := newWorld(40_000)
-	w.bid.FillShare = 1
-	if share, _ := w.run(2); share.LevelKbps*40_000 < 0.97*reportedKbps || share.LevelKbps*40_000 > reportedKbps {
-		t.Errorf("level %g, expected it to use 97%% to 100%% of the capacity", share.LevelKbps)
-	}
-}
-
 func TestArrivalSharesSumToTheLimit(t *testing.T) {
 	w := newWorld(10_000)
 	w.bid.ArrivalsPerSecond = 1000

@@ -927,9 +927,7 @@ type CapacityBid struct {
 	// standby_count is the number of viewers that would fall back to the PoP if a provider failed.
 	StandbyCount float32 `protobuf:"fixed32,8,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
 	// reserve_count is the headroom that the PoP should advertise in every report, so that no joiner has to wait.
-	ReserveCount float32 `protobuf:"fixed32,9,opt,name=reserve_count,json=reserveCount,proto3" json:"reserve_count,omitempty"`
-	// fill_share is from 0 to 1. At 1 the shard needs no headroom on the PoP, because another path is as good for arrivals.
-	FillShare     float32 `protobuf:"fixed32,10,opt,name=fill_share,json=fillShare,proto3" json:"fill_share,omitempty"`
+	ReserveCount  float32 `protobuf:"fixed32,9,opt,name=reserve_count,json=reserveCount,proto3" json:"reserve_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1023,13 +1021,6 @@ func (x *CapacityBid) GetStandbyCount() float32 {
 func (x *CapacityBid) GetReserveCount() float32 {
 	if x != nil {
 		return x.ReserveCount
-	}
-	return 0
-}
-
-func (x *CapacityBid) GetFillShare() float32 {
-	if x != nil {
-		return x.FillShare
 	}
 	return 0
 }
@@ -1514,7 +1505,7 @@ const file_planning_proto_rawDesc = "" +
 	"cellValues\x12#\n" +
 	"\rreach_viewers\x18\b \x03(\x02R\freachViewers\x12(\n" +
 	"\x10joins_per_second\x18\t \x01(\x02R\x0ejoinsPerSecond\x12*\n" +
-	"\x11events_per_second\x18\f \x01(\x02R\x0feventsPerSecond\"\xee\x02\n" +
+	"\x11events_per_second\x18\f \x01(\x02R\x0feventsPerSecond\"\xcf\x02\n" +
 	"\vCapacityBid\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +
@@ -1524,10 +1515,7 @@ const file_planning_proto_rawDesc = "" +
 	"\x13arrivals_per_second\x18\x06 \x01(\x02R\x11arrivalsPerSecond\x12'\n" +
 	"\x0fadmission_count\x18\a \x01(\x02R\x0eadmissionCount\x12#\n" +
 	"\rstandby_count\x18\b \x01(\x02R\fstandbyCount\x12#\n" +
-	"\rreserve_count\x18\t \x01(\x02R\freserveCount\x12\x1d\n" +
-	"\n" +
-	"fill_share\x18\n" +
-	" \x01(\x02R\tfillShare\"L\n" +
+	"\rreserve_count\x18\t \x01(\x02R\freserveCount\"L\n" +
 	"\fCapacityBids\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x04bids\x18\x02 \x03(\v2\x12.steer.CapacityBidR\x04bids\"\xb2\x03\n" +

@@ -18,8 +18,6 @@ const (
 	reserveWindows = 3
 	// minExposedPressure is the demand, as a share of usable capacity, from which more load takes headroom away.
 	minExposedPressure = 0.7
-	// minFillRatio is the ceiling of the overflow path, relative to that of a PoP, from which the PoP starts to fill.
-	minFillRatio = 0.8
 	// minBlockedShare is the share of blocked viewers from which the advertised headroom is evidently spent.
 	minBlockedShare = 0.002
 )
@@ -93,19 +91,8 @@ func (m *predictive) bidForHeadroom(s *shardState, bids []*message.CapacityBid) 
 		if weight > 0 {
 			bids[index].AdmissionCount = float32(neededCount * weight / balance.totalWeight)
 		}
-		bids[index].FillShare = float32(m.computeFillShare(s, &s.paths[index]))
 		if slices.Contains(m.standby.pops, uint32(s.paths[index].pop)) {
 			bids[index].StandbyCount = float32(slices.Max(providerViewers))
 		}
 	}
-}
-
-// computeFillShare returns how far p may use the capacity that it otherwise advertises as headroom. That headroom is
-// worth nothing once the overflow path gives arrivals the same ceiling.
-func (m *predictive) computeFillShare(s *shardState, p *path) float64 {
-	if s.overflow == nil || p.isPremium || !s.BudgetConfirmed {
-		return 0
-	}
-	ceilingRatio := min(s.overflow.budgetKbps, s.overflow.capacityKbps, s.getTopKbps()) / min(p.budgetKbps, p.capacityKbps, s.getTopKbps())
-	return min(max((ceilingRatio-minFillRatio)/(1-minFillRatio), 0), 1)
 }

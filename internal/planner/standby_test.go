@@ -6,7 +6,6 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/node/nodetest"
-	"kiwara.example/steer/internal/policy"
 )
 
 // smallPop replaces the premium PoP in newSurplusHarness.
@@ -54,15 +53,5 @@ func TestSurplusPopIsInStandbyWhileTheOthersSuffice(t *testing.T) {
 func TestCheapPopIsNotPutInStandby(t *testing.T) {
 	if newSurplusHarness(t, 0.0025).planAtPressure(0.5, 30) {
 		t.Error("a PoP is in standby although its viewers would cost 25% more elsewhere")
-	}
-}
-
-func TestPopFillsOnlyWhileThePremiumPathIsAsGood(t *testing.T) {
-	for levelKbps, expected := range map[float64]float32{4000: 0, 8000: 1} {
-		h := newSteadyHarness(t, policy.MPC)
-		h.input.LevelKbps, h.input.Shares[alpha].LevelKbps = levelKbps, 2000
-		if output, _ := h.plan(1); output.CapacityBids[0].FillShare != expected || output.CapacityBids[1].FillShare != 0 {
-			t.Errorf("level %g: bids %v, expected the fill shares %g and 0", levelKbps, output.CapacityBids, expected)
-		}
 	}
 }

@@ -61,8 +61,6 @@ type Planning struct {
 type Market struct {
 	// MaxUtilization is the planned load of a large PoP as a share of its capacity.
 	MaxUtilization float64
-	// FillUtilization is added to MaxUtilization while no shard needs headroom on the PoP.
-	FillUtilization float64
 	// BurstMargin is the margin below MaxUtilization at 1 Gbit/s. It falls with the square root of the capacity.
 	BurstMargin float64
 	// DrainUtilization is the planned load of a congested PoP.
