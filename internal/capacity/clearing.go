@@ -17,6 +17,10 @@ const (
 	minCongestedUtilization = 0.02
 	// fillSeconds is the time in which planned moves may fill a PoP's spare capacity.
 	fillSeconds = 10
+	// A level rises by at most arrivalRisePerSecond while the shards ask to add minSmoothedArrivalShare of the PoP's
+	// viewers per second.
+	arrivalRisePerSecond    = 0.008
+	minSmoothedArrivalShare = 0.002
 	// loadTolerance is the ratio of load to the players' bitrates that refills and abandoned requests explain.
 	loadTolerance = 1.15
 )
@@ -42,7 +46,7 @@ func (m *Market) update(now clock.Millis) {
 	var ceilingKbps float64
 	if len(m.reports) > 0 && m.parameters.MaxUtilization > 0 {
 		m.adjustReserve(elapsed)
-		ceilingKbps = m.clearCapacity(now, observed)
+		ceilingKbps = m.clearCapacity(now, elapsed, observed)
 	} else {
 		m.outcome = outcome{state: m.outcome.state}
 	}
@@ -75,7 +79,7 @@ func (m *Market) diagnose(now, elapsed clock.Millis, observed *message.PopObserv
 }
 
 // clearCapacity sets the level, the pressure and the arrival limit, and returns the signal's ceiling or 0.
-func (m *Market) clearCapacity(now clock.Millis, observed *message.PopObservation) float64 {
+func (m *Market) clearCapacity(now, elapsed clock.Millis, observed *message.PopObservation) float64 {
 	p, d, result := m.parameters, &m.demand, &m.outcome
 	latest := m.reports[len(m.reports)-1]
 	capacityKbps, backgroundKbps := m.limit.apply(float64(latest.CapacityKbps)), m.estimateBackground(observed)
@@ -84,7 +88,12 @@ func (m *Market) clearCapacity(now clock.Millis, observed *message.PopObservatio
 	viewerCount := max(d.viewerCount, float64(observed.ViewerCount), 1)
 	if d.hasBids() {
 		meanKbps := m.ladder.Interpolate(d.meanKbps, d.budgetCeilingKbps)
-		result.levelKbps, result.pressure = d.findLevel(usableKbps/viewerCount), viewerCount*meanKbps/usableKbps
+		levelKbps := d.findLevel(usableKbps / viewerCount)
+		if result.levelKbps > 0 && d.arrivalsPerSecond > minSmoothedArrivalShare*viewerCount {
+			// The lowest advert of a window bounds its arrivals, so a short rise of the load would block them.
+			levelKbps = min(levelKbps, result.levelKbps*(1+arrivalRisePerSecond*elapsed.Seconds()))
+		}
+		result.levelKbps, result.pressure = levelKbps, viewerCount*meanKbps/usableKbps
 		result.arrivalLimit = p.ArrivalGain*min(viewerCount, usableKbps/float64(m.ladder[0])) + max(usableKbps/meanKbps-viewerCount, 0)/fillSeconds
 	}
 	ceilingKbps := result.levelKbps

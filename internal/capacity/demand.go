@@ -11,6 +11,7 @@ type demand struct {
 	// meanKbps is the mean bitrate with the ceiling at each rung. It is empty if there is no bid.
 	meanKbps                                  []float64
 	viewerCount, admissionCount, standbyCount float64
+	arrivalsPerSecond                         float64
 	reserveCount, budgetCeilingKbps           float64
 }
 
@@ -29,6 +30,7 @@ func (d *demand) merge(ladder topology.Ladder, bids []shardBid) {
 		}
 		d.budgetCeilingKbps += weight * float64(bid.BudgetCeilingKbps)
 		d.viewerCount += float64(bid.ViewerCount)
+		d.arrivalsPerSecond += float64(bid.ArrivalsPerSecond)
 		d.admissionCount += float64(bid.AdmissionCount)
 		d.reserveCount += float64(bid.ReserveCount)
 		d.standbyCount += float64(bid.StandbyCount)

@@ -74,6 +74,20 @@ func TestSuccessorKeepsTheLevelBeforeItsFirstObservation(t *testing.T) {
 	}
 }
 
+func TestLevelRisesSlowlyWhileViewersWaitToArrive(t *testing.T) {
+	w := newWorld(40_000)
+	w.bid.ViewerCount, w.bid.ArrivalsPerSecond = 50_000/shardCount, 10
+	low, _ := w.run(2)
+	w.bid.ViewerCount = 40_000 / shardCount
+	if share, _ := w.run(5); share.LevelKbps <= low.LevelKbps || share.LevelKbps > 1.05*low.LevelKbps {
+		t.Errorf("the level went from %g to %g in 5 s, expected a rise of at most 5%%", low.LevelKbps, share.LevelKbps)
+	}
+	w.bid.ArrivalsPerSecond = 0
+	if share, _ := w.run(2); share.LevelKbps < 1.2*low.LevelKbps {
+		t.Errorf("level %g after the last arrival, expected 25%% above %g", share.LevelKbps, low.LevelKbps)
+	}
+}
+
 func TestArrivalSharesSumToTheLimit(t *testing.T) {
 	w := newWorld(10_000)
 	w.bid.ArrivalsPerSecond = 1000
