@@ -40,6 +40,9 @@ if the report counted the failures. The model's bill falls from 1.05 to 0.97. Re
 failure was charged at its seat's rate; it is now charged at its ceiling. Doing so for all sessions let 5% of liars, who
 reported failures on the premium PoP, cost the others 2.2% of their QoE.
 
+The simulated player had this rule briefly. That changed the physics of every scenario with lost reports, in steer's favor, so it was
+removed. The ledger's test model and the browser module keep it.
+
 An overloaded edge may ask for a longer report interval. The retry reserve still covers one usual interval.
 
 ## Silent players

@@ -35,7 +35,7 @@ type viewer struct {
 	// remainingBytes is 0 unless a request is in flight.
 	remainingBytes int64
 	errorCount     uint8
-	waste          player.Waste
+	waste          wasteAccount
 	reachesNoEdge  bool
 	// unsteeredKbps is the constant bitrate of a session that chose its own path and takes no directive, or 0.
 	unsteeredKbps uint32

@@ -113,7 +113,7 @@ type world struct {
 	// headroom is what each PoP advertises. Only if enforcesHeadroom is set does it limit joins and moves.
 	headroom         int
 	enforcesHeadroom bool
-	// ignoresWaste makes the players break the rule of player.Waste.
+	// ignoresWaste makes the players break the rule of wasteAccount.
 	ignoresWaste bool
 	// hasShard is false while no controller bids.
 	hasShard bool

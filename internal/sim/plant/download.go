@@ -103,9 +103,6 @@ func (p *partition) scheduleRequest(index, earliestStep int32) {
 }
 
 func (p *partition) selectRung(v *viewer, now clock.Millis) int {
-	if v.waste.IsOwed() {
-		return 0
-	}
 	rung := p.ladder.FindRung(min(v.ceilingKbps, v.deviceMaxKbps, uint32(EstimateSafety*v.estimateKbps)))
 	if holdUntil := clock.Millis(v.holdUntilMs); now >= holdUntil {
 		return min(rung, player.Ceiling{HoldUntil: holdUntil, Kbps: v.ceilingKbps}.RungAt(p.ladder, now))
@@ -241,16 +238,8 @@ func (p *partition) finishRequest(index int32) {
 	d := p.downloads[v.download]
 	p.releaseDownload(v)
 	if d.remainingBytes > 0 {
-		if v.rung > 0 {
-			v.waste.RecordFailure(p.computeSegmentBytes(v) - d.remainingBytes)
-		}
 		p.failRequest(index, p.step)
 		return
-	}
-	if v.waste.IsOwed() {
-		ceiling := player.Ceiling{HoldUntil: clock.Millis(v.holdUntilMs), Kbps: v.ceilingKbps}
-		savedKbps := int32(p.ladder[ceiling.RungAt(p.ladder, clock.Millis(p.step)*StepMs)]) - int32(v.bitrateKbps)
-		v.waste.RecordSaving(savedKbps * p.segmentSteps * int32(StepMs) / int32(clock.Second))
 	}
 	throughputKbps := float32(v.bitrateKbps) * float32(p.segmentSteps*int32(StepMs)) / p.computeDownloadMs(&d, v.requestStep)
 	v.estimateKbps += EstimateGain * (throughputKbps - v.estimateKbps)

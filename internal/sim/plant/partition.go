@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/clock"
-	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/sim/scenario"
 	"kiwara.example/steer/internal/topology"
 )
@@ -62,7 +61,6 @@ type viewer struct {
 	isPathNew   bool
 	// errorCount is since the last report, and errorRunLength since the last success or move.
 	errorCount, errorRunLength uint8
-	waste                      player.Waste
 }
 
 // Usage is what players did on one PoP in one step.

@@ -221,31 +221,3 @@ func TestRefusedOrDeclinedJoinIsResentOncePerReport(t *testing.T) {
 		})
 	}
 }
-
-// The player's estimate alone would let it retry at the ceiling after each failure.
-func TestFailedBytesThatNoEdgeAcknowledgesAreRepaidAtTheLowestRung(t *testing.T) {
-	const slowAccess = "events: [{at: 0s, for: 4s, type: access, cohorts: '*/*/*', factor: 0.25}"
-	for name, c := range map[string]struct {
-		events                  string
-		losesReports, isCharged bool
-	}{
-		"acknowledged":       {events: "]", isCharged: true},
-		"report lost":        {events: "]", losesReports: true},
-		"measurement absent": {events: ", {at: 0s, type: telemetry_loss, cohorts: '*/*/*', fraction: 1}]"},
-	} {
-		f, v := newSingleViewer(t, slowAccess+c.events)
-		v.estimateKbps = 100_000
-		f.runUntil(3 * time.Second)
-		if c.losesReports {
-			f.resolve = (*Batch).Fail
-		}
-		f.runUntil(4600 * time.Millisecond)
-		if isAtCeiling := v.bitrateKbps == 4500; isAtCeiling != c.isCharged {
-			t.Errorf("%s: the retry is at %d kbit/s", name, v.bitrateKbps)
-		}
-		f.runUntil(11 * time.Second)
-		if v.bitrateKbps != 4500 {
-			t.Errorf("%s: the bitrate is %d kbit/s after the repayment, expected 4500", name, v.bitrateKbps)
-		}
-	}
-}

@@ -117,7 +117,6 @@ func (p *partition) sendReports(now clock.Millis) {
 		if isFiltered {
 			measuredAt = p.telemetry.filter(index, v.cohort, report, now, p.reportRandom)
 		}
-		v.waste.RecordReport(report.ErrorCount > 0 && measuredAt == now)
 		if s.heldIssuedAt != 0 {
 			report.Held, report.HeldIssuedAt, report.ElapsedMs = s.held, s.heldIssuedAt, int32(measuredAt)-s.takenAtMs
 			report.HeldIssuedClock = s.heldIssuedClock
@@ -226,7 +225,6 @@ func (p *partition) takeDirective(index int32, batch *Batch, directive *player.D
 	}
 	s.heldIssuedAt, s.heldIssuedClock, s.sentAtMs, s.takenAtMs = directive.IssuedAt, directive.Clock, int32(batch.sentAt), int32(now)
 	if ceiling := directive.Ceiling; ceiling.Kbps != 0 {
-		v.waste.RecordReply()
 		s.held, v.ceilingKbps = ceiling, ceiling.Kbps
 		v.holdUntilMs = int32(min(batch.sentAt+ceiling.HoldUntil-directive.IssuedAt, math.MaxInt32))
 	}

@@ -1,18 +1,18 @@
-package player
+package ledger_test
 
-// Waste is a player's account of the bytes of failed requests. Each is either charged by an edge, which has answered
+// wasteAccount is a player's account of the bytes of failed requests. Each is either charged by an edge, which has answered
 // the report that counted the failure, or repaid by the player, which requests only the lowest rung until it has saved
 // as much of its ceiling. Failures thus cost at most one report interval's bytes beyond what the edges know of.
-type Waste struct {
+type wasteAccount struct {
 	// unreportedKbit failed since the last report. countedKbit is the part of owedKbit that the last report counted.
 	unreportedKbit, countedKbit, owedKbit int32
 }
 
 // RecordFailure adds a failed request above the lowest rung that received byteCount. Seats pay for the lowest rung.
-func (w *Waste) RecordFailure(byteCount int32) { w.unreportedKbit += (byteCount + 124) / 125 }
+func (w *wasteAccount) RecordFailure(byteCount int32) { w.unreportedKbit += (byteCount + 124) / 125 }
 
 // RecordReport follows the sending of a report. countsFailures says that it has the failures since the previous one.
-func (w *Waste) RecordReport(countsFailures bool) {
+func (w *wasteAccount) RecordReport(countsFailures bool) {
 	w.owedKbit, w.countedKbit = w.owedKbit+w.unreportedKbit, 0
 	if countsFailures {
 		w.countedKbit = w.unreportedKbit
@@ -21,10 +21,12 @@ func (w *Waste) RecordReport(countsFailures bool) {
 }
 
 // RecordReply follows a reply to the last report that has a ceiling.
-func (w *Waste) RecordReply() { w.owedKbit, w.countedKbit = max(0, w.owedKbit-w.countedKbit), 0 }
+func (w *wasteAccount) RecordReply() { w.owedKbit, w.countedKbit = max(0, w.owedKbit-w.countedKbit), 0 }
 
 // RecordSaving follows a completed segment that was savedKbit smaller than the ceiling permitted.
-func (w *Waste) RecordSaving(savedKbit int32) { w.owedKbit = max(0, w.owedKbit-max(0, savedKbit)) }
+func (w *wasteAccount) RecordSaving(savedKbit int32) {
+	w.owedKbit = max(0, w.owedKbit-max(0, savedKbit))
+}
 
 // IsOwed reports whether the player must request the lowest rung.
-func (w *Waste) IsOwed() bool { return w.owedKbit > 0 }
+func (w *wasteAccount) IsOwed() bool { return w.owedKbit > 0 }
