@@ -30,3 +30,7 @@ A PoP is judged by what it advertised, not by what its agent received. So a gap 
 last value: the lost report may have said 0. A gap is also what an agent sees when it wakes beside its replacement. Both
 cases share one rule, that everything up to the next report's windows counts as granted, and clients retry reports in
 order so that a short outage leaves no gap.
+
+A PoP that was down made no reports, and its last one stood. Only the PoP knows that, so a report may name its predecessor. The agent then bridges
+the pause, unless it was itself blocked just before: a replacement that got a copy of the last report would otherwise grant beside it.
+[guard-costs.md](guard-costs.md) has the gain.
