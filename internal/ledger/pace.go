@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/money"
@@ -11,6 +13,8 @@ const (
 	// pacingMargin absorbs the errors of a window's last seconds, as a duration at the current spend rate. Without it an
 	// error of 0.1 s lets all directives expire just before the window's end.
 	pacingMargin = clock.Second / 5
+	// singleViewerMargin is added for the noise of a small audience, divided by the square root of the viewer count.
+	singleViewerMargin = 2 * clock.Second
 	// throttledDemandFactor is the ratio of requested to granted ceilings above which the wallets set the spend.
 	throttledDemandFactor = 1.05
 	// silenceFactor is how much longer a PoP is expected to stay silent, as a multiple of its silence so far.
@@ -44,7 +48,7 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 		input.MeasuredRate = held
 	}
 	_, target := current.GetCap(budget.window)
-	input.Remaining = min(money.Fractional(target), budget.limit-l.computeUnspendable(state, now, input.MeasuredRate)) -
+	input.Remaining = min(money.Fractional(target), budget.limit-l.computeUnspendable(state, now, input.MeasuredRate, input.ViewerCount)) -
 		s.spent - l.forecastUnrefunded(state, now)
 	l.pacer.Update(input)
 }
@@ -70,7 +74,7 @@ func (l *leadership) forecastUnrefunded(state *State, now clock.Millis) (total m
 
 // computeUnspendable returns the money that must be left at the window's end if the spend goes on at measuredRate. The
 // last directives are paid for at their ceilings, and their refund comes too late to be spent.
-func (l *leadership) computeUnspendable(state *State, now clock.Millis, measuredRate money.Rate) money.Fractional {
+func (l *leadership) computeUnspendable(state *State, now clock.Millis, measuredRate money.Rate, viewerCount float64) money.Fractional {
 	terms, end := state.terms, l.settlement.budgets[0].until
 	var unspendable money.Fractional
 	var demand, floorDemand, silentRate money.Rate
@@ -90,8 +94,9 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis, measured
 	holdUntil := checkpointDelay + minRenewalMargin + terms.MinHold + escrow.Guard
 	envelope := terms.BuildEnvelope(demand, min(demand, spareSeats.computeRate(floorDemand, 0, 0)), holdUntil)
 	excess := envelope.Combine(noSpend, func(rate, _ money.Rate) money.Rate { return max(0, rate+silentRate-measuredRate) })
+	margin := pacingMargin + clock.Millis(float64(singleViewerMargin)/math.Sqrt(max(1, viewerCount)))
 	return unspendable + excess.Integrate(0, holdUntil+terms.Lifetime-terms.Hold) +
-		(demand + silentRate).FractionalCostOver(terms.RetryReserve+pacingMargin)
+		(demand + silentRate).FractionalCostOver(terms.RetryReserve+margin)
 }
 
 // limitUnpacedDemand makes the allowances pace the spend while most viewers have no shard that follows the price.
