@@ -112,7 +112,8 @@ With 2 s segments it was 5.9 s of spend: backlog 2.65, retry reserve 2.1, unused
 | 0.2 s, and no 1.5% above the held ceilings (chosen) | 5.26 s | 0.0%, 2.8% | 0.7%, 3.6% |
 | 0 | 5.09 s | 0.1%, 2.4% | 1.3%, 23.6% |
 
-These are 2 min windows and two seeds. The ramp's 2% to 4% is its steady decline of bitrate. Larger savings were worked out on paper, and not built:
+These are 2 min windows and two seeds. The ramp's 2% to 4% is its steady decline of bitrate. With 30 and 100 viewers, 0.2 s let 3 of 16 runs sag by
+11% to 14%, against at most 6% before, so the margin has another 2 s divided by the square root of the audience. Larger savings were worked out on paper, and not built:
 
 | Option | Would save | Why not |
 |---|---|---|
