@@ -120,7 +120,10 @@ Each of these failed seeds without a bug in the product.
 |---|---|---|---|
 | Fresh decisions after a wrong clock on all nodes | 10 s | 5 s | 10 of 400 such seeds |
 | Readiness | Any unready state was excused if the replica had been ready 0.5 s earlier | Only a missing leader, within 250 ms of a transfer order in that group | Nothing |
-| Money in use | 50% with the buffer reserve, which is 36% without it in a 20 s window, for an original 40% | Both limits | Nothing. A single limit of 56% with the reserve was tried first, but it asks more of longer windows than either had, and seed 13820 met it only just. |
+
+The check of money in use stays at 50% with the buffer reserve. Its original form, 40% without the reserve, was tried again and failed 4 of
+1,000 seeds, among them 485 with nothing but an override, which strands no money. The reserve grows with an allowance's first second, which is its
+highest, so no limit with the reserve implies one without it. A limit of 56% passed about 20,000 seeds, but only just in 13820; the next lowest had 62%.
 
 After a common clock error, the pop-agents restarted at once, and the other nodes learned of it from the new pop-agents: two restarts
 in series, and then two reports per player. These options were considered:

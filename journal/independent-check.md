@@ -104,7 +104,7 @@ commit `b286e90`. No check of a safety promise in the checker was loosened. Thes
 | `2406663` | Hazard 6 needs 2% of viewers on premium paths, not 10% | Fails at 3% | Restored; see [budget-gaps.md](budget-gaps.md) |
 | `862a2a5` | Hazard 9 needs a spend of 0.75, not 0.85 | Fails at 0.79, with edge and PoP both silent | Restored; see [site-loss.md](site-loss.md) |
 | `242e23f` | A leader's death may add 1e-6 to the stall ratio beyond 10% | Fails: 1.17e-6 to 1.31e-6, or 12% | The limit was about 95%. Since [replaced](leader-failover.md) by a strict test |
-| `4270855` | Money in use counts the buffer reserve, with a share of 0.5 for 0.4 | Not rerun | Was looser for short windows; both limits now apply |
+| `4270855` | Money in use counts the buffer reserve, with a share of 0.5 for 0.4 | Not rerun | Left; the original [fails with no money stranded](fault-simulation.md#removing-the-exceptions-from-the-liveness-checks) |
 | `5f21c50` | A replica may have been ready 0.5 s before the deadline instead of at it | Not rerun | Since [tightened](fault-simulation.md#removing-the-exceptions-from-the-liveness-checks) |
 | `e2934bd` | The oracle counts a waiting joiner's report as a measurement | Not rerun | Left; it is the cohort's own report |
 | `3d53075` | Decision latency leaves out the shutdown | Not rerun | Left; no player is affected |

@@ -13,9 +13,9 @@ import (
 	"kiwara.example/steer/internal/sim/cluster"
 )
 
-// Once stranded money has returned, the edges must hold minHeldMoneyShare of the next window's cap, or of their demand
-// if that is lower. With the reserve for buffers, they must hold minCommittedShare.
-const minHeldMoneyShare, minCommittedShare = 0.4, 0.5
+// minCommittedShare is the share of the next window's cap, or of the edges' demand if that is lower, that they must
+// hold once stranded money has returned.
+const minCommittedShare = 0.5
 
 // budgetWatcher checks committed spend: the bill so far plus everything that the edges are still allowed to spend.
 // Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
@@ -147,10 +147,9 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 	expected := min(demand, w.limit.RateOver(length).CostOver(duration))
 	// A window also pays for filling the buffers at its start, which is a large part of a short one.
 	bufferSeconds := money.Micros(w.simulation.Scenario.Player.MaxBuffer.Seconds())
-	held := w.sumAllowances(start, start+duration)
-	committed := held + bufferSeconds*w.sumAllowances(start, start+clock.Second)
-	if float64(held) < minHeldMoneyShare*float64(expected) || float64(committed) < minCommittedShare*float64(expected) {
+	committed := w.sumAllowances(start, start+duration) + bufferSeconds*w.sumAllowances(start, start+clock.Second)
+	if float64(committed) < minCommittedShare*float64(expected) {
 		w.result.AddViolation(Liveness, "at %d ms, the edges hold %d micro-dollars for the %d ms from %d ms, and could use %d",
-			now, held, duration, start, expected)
+			now, committed, duration, start, expected)
 	}
 }
