@@ -106,6 +106,13 @@ func TestNodesRecoverFromAClockOffsetNearTheLimit(t *testing.T) {
 
 func TestDelayedMessagesOfAnOldGenerationDoNotStopCommits(t *testing.T) {
 	t.Parallel()
+	// The offsets cover the planning period, since the effect depends on what is in flight at the restart.
+	for offset := clock.Millis(0); offset < second; offset += 130 {
+		checkDelayedOldGeneration(t, offset)
+	}
+}
+
+func checkDelayedOldGeneration(t *testing.T, offset clock.Millis) {
 	world := newScenario(42 * time.Second)
 	world.Audience.PeakViewers, world.Cluster.Shards, world.Topology.Regions = 500, 1, 1
 	s := startSystem(t, world, engine.Options{})
@@ -118,7 +125,7 @@ func TestDelayedMessagesOfAnOldGenerationDoNotStopCommits(t *testing.T) {
 	s.Cluster.ScheduleFault(5*second, 14*second, func() func() {
 		return s.Cluster.AddLinkFault(cluster.LinkFault{From: followers[:1], To: []*cluster.Process{leader}, Delay: 14 * second})
 	})
-	s.Cluster.ScheduleFault(18*second, second, followers[1].Kill)
+	s.Cluster.ScheduleFault(18*second-offset, second+offset, followers[1].Kill)
 	s.oracle.ExpectRecovery(19 * second)
 	s.RunUntil(21 * second)
 	getLongestGap := s.watchFreshBatches()
