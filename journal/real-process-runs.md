@@ -74,6 +74,8 @@ restarted has too few sessions for pooled evidence, and moves slow ones to explo
 The simulated players do not return to a restarted edge, whereas the load balancer's hash returns them all at once. The edge requests
 money for that, but no run has measured it.
 
+[rolling-restart.md](rolling-restart.md) continues from here.
+
 ## Checking a large history
 
 A synthetic history of the size expected from 60 million viewers in 6 minutes (48 million records, 6 GB) took 189 s, 340 CPU-seconds
