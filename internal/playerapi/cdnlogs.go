@@ -116,10 +116,10 @@ func (b *logBatch) readLines(body io.Reader) error {
 			}
 		}
 		if len(b.records) == logChunkLength {
-			b.server.options.Do(b.flushRecords)
+			b.server.runInCore(b.flushRecords)
 		}
 	}
-	b.server.options.Do(b.flushRecords)
+	b.server.runInCore(b.flushRecords)
 	return scanner.Err()
 }
 

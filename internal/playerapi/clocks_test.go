@@ -81,3 +81,28 @@ func TestRepeatedAnonymousRequestHoldsTheLatestCeiling(t *testing.T) {
 	expectEqual(t, "held ceiling", f.getLastReport().Held.Kbps, 200)
 	expectEqual(t, "echoed time", f.getLastReport().HeldIssuedAt, 0)
 }
+
+func TestSessionThatReturnsFromAnUnknownClockDoesNotRegainItsCeiling(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	first := v.fixture
+	v.fixture = v.startSibling()
+	v.edge.ceilingKbps = 200
+	v.poll("")
+	v.fixture = first
+	// A stale lease limits the ceiling to the held one.
+	v.edge.ceilingKbps = 0
+	expectEqual(t, "ceiling", v.poll("").CeilingKbps, 400)
+	expectEqual(t, "held ceiling", v.getLastReport().Held.Kbps, 200)
+}
+
+func TestRestartedCoreForgetsTheTimesOfItsFastClock(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	*v.now -= clock.Hour
+	v.edge.clocks = player.Clocks{Own: v.edge.clocks.Own + 1}
+	v.edge.ceilingKbps = 600
+	reportCount := len(v.edge.reports)
+	if reply := v.poll(""); reply.HoldMs != int(hold) || len(v.edge.reports) != reportCount+1 {
+		t.Errorf("the core got %d reports, and the ceiling holds for %d ms; expected 1 and %d", len(v.edge.reports)-reportCount, reply.HoldMs, hold)
+	}
+	v.expectTopBitrate("cdn-a", 600)
+}

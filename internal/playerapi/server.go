@@ -71,7 +71,6 @@ type Server struct {
 	options                  Options
 	tokens, reloads, tickets *playback.Signer
 	metrics                  metrics
-	startedAt                clock.Millis
 
 	catalog      atomic.Pointer[catalog]
 	catalogMutex sync.Mutex
@@ -82,7 +81,9 @@ type Server struct {
 	clockOffset atomic.Int64
 	clocks      atomic.Pointer[player.Clocks]
 
-	// The fields below are used only inside Options.Do.
+	// The fields below are used only inside runInCore. startedAt and the times in sessions are on the clock ownClock.
+	ownClock  player.ClockID
+	startedAt clock.Millis
 	sessions  sessionTable
 	report    [1]player.Report
 	directive [1]player.Directive
@@ -99,11 +100,20 @@ func New(options Options) (*Server, error) {
 	if err := s.openCatalog(); err != nil {
 		return nil, err
 	}
-	options.Do(func(now clock.Millis, edge Edge) {
-		s.startedAt = now
-		s.publishClocks(now, edge)
-	})
+	s.runInCore(s.publishClocks)
 	return s, nil
+}
+
+// runInCore calls action inside Options.Do. The server outlives a core that restarts to correct its clock, and then
+// deletes its sessions, whose times may be in the future.
+func (s *Server) runInCore(action func(now clock.Millis, edge Edge)) {
+	s.options.Do(func(now clock.Millis, edge Edge) {
+		if own := edge.GetClocks().Own; own != s.ownClock {
+			s.ownClock, s.startedAt, s.sessions = own, now, sessionTable{}
+			s.publishClocks(now, edge)
+		}
+		action(now, edge)
+	})
 }
 
 func (s *Server) publishClocks(now clock.Millis, edge Edge) {
@@ -134,11 +144,11 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	}
 }
 
-// enterCore calls handle inside Options.Do. If the load balancer permits it and a sibling is healthier, it instead
+// enterCore calls handle inside runInCore. If the load balancer permits it and a sibling is healthier, it instead
 // answers 503 and returns false.
 func (s *Server) enterCore(writer http.ResponseWriter, request *http.Request, handle func(now clock.Millis, edge Edge)) bool {
 	mayDecline, declined := len(request.Header[MayDeclineHeader]) > 0, false
-	s.options.Do(func(now clock.Millis, edge Edge) {
+	s.runInCore(func(now clock.Millis, edge Edge) {
 		if declined = mayDecline && edge.NeedsSibling(now); !declined {
 			handle(now, edge)
 		}

@@ -155,8 +155,11 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 		}
 	}
 	if current.issued.IssuedAt != 0 && (p.kind == credentialAnonymous || p.state.IssuedAt < current.echoed.IssuedAt) {
-		// The request does not show what the player holds, which may be lower than the ceiling in its state.
-		p.state.Ceiling, p.state.PricedPath = current.issued.Ceiling, current.issued.PricedPath
+		// The player may hold a lower ceiling than that in its state. But a state of an unknown clock may also be newer.
+		held, issued, ladder := p.state.Ceiling, current.issued.Ceiling, c.topology.Ladder
+		if held.Kbps == 0 || issued.RungAfterReply(ladder, p.now) < held.RungAfterReply(ladder, p.now) {
+			p.state.Ceiling, p.state.PricedPath = issued, current.issued.PricedPath
+		}
 	}
 	if !current.takeReportSlot(p.now, c.interval, burstLength) {
 		s.metrics.rateLimitedPolls.Inc()
