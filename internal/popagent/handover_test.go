@@ -158,3 +158,27 @@ func TestGreedyEdgesStayWithinEveryWindowAcrossHandovers(t *testing.T) {
 		return f.fixture
 	})
 }
+
+// The first successor misses the deposit. It gets the reports, but its answers are lost, so the PoP sends them again to
+// a second successor, which inherits. Both keep running.
+func TestTwoSuccessorsWithTheSameBacklogStayWithinTheHeadroom(t *testing.T) {
+	for backlogSeconds := range 16 {
+		f := newHandoverFixture(t)
+		f.reportFor(20, 100)
+		f.stop()
+		f.agent, f.outbox = f.startAgent("agent-1")
+		first, firstOutbox := f.agent, f.outbox
+		f.reportFor(backlogSeconds+1, 100)
+		f.startSuccessor()
+		f.resendBacklog(backlogSeconds, 100)
+		grantedCount := f.requestAll(1)
+		f.agent, f.outbox = first, firstOutbox
+		for range 50 {
+			f.now += 100
+			grantedCount += f.requestAll(uint64(f.now))
+		}
+		if grantedCount > 100 {
+			t.Errorf("%d tokens granted after a backlog of %d s, expected at most 100", grantedCount, backlogSeconds)
+		}
+	}
+}

@@ -18,8 +18,9 @@ const (
 	advertJitter clock.Millis = 500
 	// maxReportLag bounds how far a PoP's clock can be behind while its agent still grants.
 	maxReportLag = advertNotice
-	// maxBacklogAge is the delay of a report within which no other agent that got it first can have started to grant.
-	maxBacklogAge = advertNotice + admissionWindow
+	// maxBacklogAge is the delay of a report within which another agent that got it first has too few later reports to
+	// ever grant. That agent needs 12 s of them to reach a horizon beyond its block, and may still be running.
+	maxBacklogAge = admissionWindow + advertPeriod
 	// bucketDuration is the resolution of window starts.
 	bucketDuration clock.Millis = 100
 )
