@@ -17,7 +17,7 @@ const (
 	TypeAudit Type = "audit"
 	// TypeAdvert is the headroom in a PoP's report.
 	TypeAdvert Type = "advert"
-	// TypeArrivals is the number of viewers that a PoP gained in the step that begins at TimeMs.
+	// TypeArrivals is the number of viewers that a PoP gained at TimeMs.
 	TypeArrivals Type = "arrivals"
 	// TypeBill is what a PoP billed for the step or second that begins at TimeMs.
 	TypeBill Type = "bill"

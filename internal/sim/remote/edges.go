@@ -22,6 +22,10 @@ type edgeClient struct {
 	edges     map[topology.NodeID]*edgeTarget
 	unbatched bool
 	logger    *slog.Logger
+
+	mutex sync.Mutex
+	// completed and failed are the batches whose outcome the players cannot see yet.
+	completed, failed []*plant.Batch
 }
 
 type edgeTarget struct {
@@ -49,7 +53,7 @@ func newEdgeClient(options *Options, topo *topology.Topology) (*edgeClient, erro
 
 func (c *edgeClient) close() { c.client.CloseIdleConnections() }
 
-// sendBatches sends batches in the background. The result is closed once each has an outcome.
+// sendBatches sends batches in the background. The result is closed once each has an outcome to publish.
 func (c *edgeClient) sendBatches(ctx context.Context, batches []*plant.Batch) <-chan struct{} {
 	var requests []*edgeRequest
 	openRequests := map[topology.NodeID]*edgeRequest{}
@@ -82,12 +86,27 @@ func (c *edgeClient) exchange(ctx context.Context, batches []*plant.Batch) {
 	if wasFailing := edge.isFailing.Swap(err != nil); err != nil && !wasFailing {
 		c.logger.Warn("edge does not answer", "edge", name, "error", err)
 	}
-	for _, batch := range batches {
-		if err != nil {
-			batch.Fail()
-		} else {
-			batch.Complete()
-		}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil {
+		c.failed = append(c.failed, batches...)
+	} else {
+		c.completed = append(c.completed, batches...)
+	}
+}
+
+// publishOutcomes gives the players the outcomes so far. A later reading of the clock is thus after each reply that
+// they take, however long the process is descheduled.
+func (c *edgeClient) publishOutcomes() {
+	c.mutex.Lock()
+	completed, failed := c.completed, c.failed
+	c.completed, c.failed = nil, nil
+	c.mutex.Unlock()
+	for _, batch := range completed {
+		batch.Complete()
+	}
+	for _, batch := range failed {
+		batch.Fail()
 	}
 }
 

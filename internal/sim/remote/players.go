@@ -92,6 +92,7 @@ func (p *playerProcess) run(ctx context.Context) {
 func (p *playerProcess) runStep(ctx context.Context, stepTime clock.Millis) {
 	answered := p.edges.sendBatches(ctx, p.audience.CollectReports(p.readClock()))
 	p.waitUntil(ctx, stepTime+directiveDeadline, answered)
+	p.edges.publishOutcomes()
 	now := p.readClock()
 	p.audience.MeasureDemand(now)
 	for _, link := range p.links {
@@ -112,7 +113,7 @@ func (p *playerProcess) runStep(ctx context.Context, stepTime clock.Millis) {
 	}
 	p.audience.Deliver(p.shares)
 	// Arrivals are dated by the true clock, which is ahead of stepTime in a lagging process.
-	p.sendUsage(now - now%plant.StepMs)
+	p.sendUsage(now)
 }
 
 func (p *playerProcess) sendUsage(arrivalTime clock.Millis) {

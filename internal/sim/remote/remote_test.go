@@ -211,3 +211,36 @@ func TestPopProcessesShareTheLargestRegionsAndNoneIsIdle(t *testing.T) {
 		}
 	}
 }
+
+// A player process can be descheduled between reading its clock and taking its replies. A reply that arrives meanwhile
+// would then date an arrival before the edge spent its token.
+func TestReplyAfterTheClockReadingIsTakenInALaterStep(t *testing.T) {
+	t.Parallel()
+	resumed := make(chan struct{})
+	edge := ingest.NewReportHandler(func(reports []player.Report, directives []player.Directive) {
+		<-resumed
+		for index := range reports {
+			directives[index] = player.Directive{MoveTo: 0}
+		}
+	})
+	options, listeners := newOptions(t, testScenario, []http.Handler{edge, edge, edge}, http.NotFoundHandler())
+	for _, listener := range listeners {
+		listener.Close()
+	}
+	world := options.buildWorld()
+	audience := plant.NewAudience(world, 0, 1, 1, &report.Tally{})
+	edges, err := newEdgeClient(&options, world.Topology)
+	require.NoError(t, err)
+	defer edges.close()
+	answered := edges.sendBatches(t.Context(), audience.CollectReports(0))
+	edges.publishOutcomes()
+	close(resumed)
+	<-answered
+	if audience.MeasureDemand(0); audience.SumUsage(0).ArrivalCount != 0 {
+		t.Fatalf("%d arrivals precede their reply", audience.SumUsage(0).ArrivalCount)
+	}
+	edges.publishOutcomes()
+	if audience.MeasureDemand(plant.StepMs); audience.SumUsage(0).ArrivalCount == 0 {
+		t.Error("no player took its reply after publishOutcomes")
+	}
+}
