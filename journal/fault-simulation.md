@@ -148,6 +148,13 @@ clock that is the lag of the oldest report of a backlog, which delayed the resta
 Aggregators that were 173 ms ahead kept that clock while controllers that were 380 ms ahead needed it, and restarted after them (5349).
 Pop-agents now outrank other peers for the rule of 125 ms too.
 
+With the restart 1.1 s after the correction, the players' second reports start at 3.1 s, and a small cohort that missed the round at 3.9 s got its
+decision at 5.02 s (23368). A leader that starts without telemetry now plans twice per period for its first 3 s of issuing.
+
+**Open:** in seed 29728, most nodes keep an offset of 115 ms. Slewing brings it into the range in which the rule of 125 ms gains one peer and loses
+none, so they restart one after another 12 to 15 s after the correction. The dead edges' tokens are then still reserved at 21 s. No promise is broken.
+Raising that rule's minimum from 62 to 125 ms would avoid it, but may bring back 14462, and was not tried.
+
 ## The margin of the planted bugs
 
 Any change of timing reshuffles the seeds, so a bug that 3 of 1,000 seeds find is missed after one change in 20. The rates were measured

@@ -15,6 +15,9 @@ import (
 // haltTimeout is how long a leader waits for the commit of a halt before it proposes another.
 const haltTimeout = 2 * clock.Second
 
+// telemetryReturnTime is how long after issueFrom the players may need to send restarted edges their second reports.
+const telemetryReturnTime = 3 * clock.Second
+
 // leader is the soft state of one shard during one term of this node's leadership.
 type leader struct {
 	controller *Controller
@@ -33,6 +36,9 @@ type leader struct {
 	move *message.AggregatorMove
 	// eventsPerSecond is from the latest summary.
 	eventsPerSecond float32
+	// startedWithoutTelemetry is set if the round before issueFrom found none, as after a restart of all nodes. The
+	// leader then plans twice per period, so that a cohort's first measurement waits less for a decision.
+	startedWithoutTelemetry bool
 	// rollbackDetectedAt is when the leader last proposed a halt, or 0.
 	rollbackDetectedAt clock.Millis
 }
@@ -75,6 +81,9 @@ func (l *leader) tick(now clock.Millis) {
 		return
 	}
 	period := clock.FromDuration(l.getTopology().Deployment.Policy.Period)
+	if l.startedWithoutTelemetry && now < l.issueFrom+telemetryReturnTime {
+		period /= 2
+	}
 	if l.nextRoundAt += period; now < l.issueFrom-standbyDelay {
 		l.nextRoundAt = l.issueFrom - standbyDelay
 	} else if l.nextRoundAt <= now {

@@ -77,6 +77,9 @@ func (l *leader) finishRound(now clock.Millis) {
 	if summary != nil {
 		l.eventsPerSecond = summary.EventsPerSecond
 	}
+	if now < l.issueFrom {
+		l.startedWithoutTelemetry = summary.GetOldestMs() == 0
+	}
 	record := l.buildRecord(now, summary)
 	if l.mayIssue(now) {
 		record.Subscription = l.planSubscription(now)

@@ -32,6 +32,8 @@ var failedSeeds = []uint64{
 	2546,
 	// A backlog of PoP reports hid that a clock was slow, and controllers with a larger offset kept aggregators from restarting.
 	4609, 5349,
+	// After a restart of all nodes, a small cohort just missed a round.
+	23368,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.
