@@ -93,18 +93,7 @@ These were settled by argument; only the chosen option was built.
 
 ## What each guard costs
 
-`go test -tags study ./internal/sim/mutation -run CostsLittle -v` builds the product without one guard at a time. The table is the change in qoe.
-
-| Without | `herd` | `provider-outage` | `kickoff` | `stale-controller` | `budget-partition` | 1020 |
-|---|---|---|---|---|---|---|
-| Headroom | +0.005 | +0.033 | +0.002 | -0.004 | +0.017 | +0.050 |
-| Freshness | +0.003 | 0 | 0 | -0.001 | +0.002 | 0 |
-| Fencing | 0 | -0.001 | 0 | +0.002 | 0 | -0.003 |
-| Budget | -0.002 | -0.005 | -0.013 | -0.010 | -0.004 | -0.008 |
-
-Headroom costs most. Standby is what shrinks it: without that, `provider-outage` loses another 0.26. The budget row is not a clean measurement: that build ignores allowances
-but keeps the ledger, and spends 1-2% less. The guard's visible cost is the 1% of the cap that stays unspent, about 0.007. Durability costs
-only a disk sync, which takes no virtual time, so it was not measured.
+[guard-costs.md](guard-costs.md) has the study. Headroom costs most, and standby is what shrinks it: without that, `provider-outage` loses another 0.26.
 
 ## Not done
 
