@@ -113,6 +113,8 @@ Each of these failed seeds without a bug in the product.
   [product could be faster](#removing-the-exceptions-from-the-liveness-checks).
 - The oracle discarded a reply that was exactly 1 s late, because the cluster is one quantum ahead of the players, who took it. The
   next renewal then looked like a raise (2546).
+- The check of prepaid seats compared a sibling's sessions with its allowance only at its requests, so it missed an allowance that had seated them
+  200 ms before (1061).
 
 ## Removing the exceptions from the liveness checks
 

@@ -34,6 +34,8 @@ var failedSeeds = []uint64{
 	4609, 5349,
 	// After a restart of all nodes, a small cohort just missed a round.
 	23368,
+	// The oracle learned of a sibling's new seats only at its next request.
+	1061,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.

@@ -39,7 +39,12 @@ func (w *budgetWatcher) checkPrepaidJoins(exchange *engine.Exchange) {
 			continue
 		}
 		for _, id := range w.topology.Regions[report.Cohort.Region()].Edges {
-			if sibling := c.FindProcess(id); sibling != exchange.Process && w.edges[sibling].seatedAt < account.startedAt+adoptionTime-clock.Second {
+			sibling := c.FindProcess(id)
+			// An allowance can seat the sibling's sessions before its next request.
+			if other := w.edges[sibling]; sibling.GetNode() != nil && other.request != nil && other.request.Incarnation == other.incarnation {
+				w.recordSeats(sibling, c.Now())
+			}
+			if sibling != exchange.Process && w.edges[sibling].seatedAt < account.startedAt+adoptionTime-clock.Second {
 				w.result.AddViolation(checker.Budget, "at %d ms, %s uses its prepaid seats, and %s has lacked seats since %d ms",
 					exchange.HandledAt, exchange.Process, sibling, w.edges[sibling].seatedAt)
 				return
