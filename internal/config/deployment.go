@@ -62,6 +62,12 @@ type Player struct {
 	DirectiveHold time.Duration `yaml:"directive_hold"`
 }
 
+// GetMaxReportInterval returns the longest report interval that an overloaded edge requests. It is half the directive
+// hold, so that one lost reply does not lower a ceiling.
+func (p *Player) GetMaxReportInterval() time.Duration {
+	return max(p.ReportInterval, p.DirectiveHold/2)
+}
+
 // Policy selects the planner.
 type Policy struct {
 	Name string `yaml:"name"`

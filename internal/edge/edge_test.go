@@ -252,7 +252,11 @@ func TestWaitingJoinerIsForwardedOnlyWithAMeasurement(t *testing.T) {
 
 // The ledger reserves an edge's prepaid seats once, however often the edge restarts while the ledger is unreachable.
 func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidSeats(t *testing.T) {
-	for _, c := range []struct{ doSessionsReturn, isSiblingLost bool }{{false, false}, {true, false}, {false, true}} {
+	for _, c := range []struct {
+		doSessionsReturn, isSiblingLost bool
+		// silentSeconds is how long the sessions keep to the longer report interval of an overloaded predecessor.
+		silentSeconds uint64
+	}{{}, {doSessionsReturn: true}, {isSiblingLost: true}, {silentSeconds: 5}} {
 		env, outbox := nodetest.NewEnvironment("edge-2", 99)
 		sibling := &fixture{now: nodetest.Start, edge: New(env, nil), outbox: outbox}
 		seatCount := env.Settings.Topology.FindNode("edge-1").PrepaidSeats
@@ -281,7 +285,9 @@ func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidSeats(t *testing.T) {
 					}
 				}
 				for _, session := range adopted {
-					adopter.exchange(adopter.buildPlayingReport(session))
+					if second >= c.silentSeconds {
+						adopter.exchange(adopter.buildPlayingReport(session))
+					}
 				}
 			}
 		}

@@ -19,9 +19,11 @@ func (e *Edge) shouldPassOnJoiners(now clock.Millis) bool {
 		slices.ContainsFunc(e.siblings.siblings, func(other sibling) bool { return other.isAvailable(now) && other.handover.spare.SeatRate > 0 })
 }
 
-// getCountedAt returns the time by which each session of an earlier incarnation has reported here or to a sibling.
+// getCountedAt returns the time by which each session of an earlier incarnation has reported here or to a sibling. That
+// incarnation may have been overloaded, and the session's first report may fail.
 func (s *siblingTracker) getCountedAt() clock.Millis {
-	return s.env.StartedAt + 2*clock.FromDuration(s.topology.Deployment.Player.ReportInterval) + clock.MaxSkew
+	configured := &s.topology.Deployment.Player
+	return s.env.StartedAt + clock.FromDuration(configured.GetMaxReportInterval()+configured.ReportInterval) + clock.MaxSkew
 }
 
 // findSeatedAt returns now if the edge has a seat for each session that can reach it, and otherwise 0.

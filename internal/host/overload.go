@@ -36,7 +36,7 @@ type overloadRegulator struct {
 // update takes the load, which is 1 at the limit, and the share of the reports that the edge handled.
 //
 // An overload starts at the usual report interval, which sheds only the reports of players that exceed it. If that is not
-// enough, the interval grows to at most half the directive hold, so that one lost reply does not lower a ceiling.
+// enough, the interval grows to at most GetMaxReportInterval.
 func (r *overloadRegulator) update(load, handledShare float64, player config.Player) {
 	if r.fittingCount++; load > handledShare {
 		r.fittingCount = 0
@@ -46,7 +46,7 @@ func (r *overloadRegulator) update(load, handledShare float64, player config.Pla
 		return
 	}
 	stretched := time.Duration(float64(r.interval) * max(load, maxRelaxation))
-	r.interval = max(player.ReportInterval, min(stretched, player.DirectiveHold/2))
+	r.interval = max(player.ReportInterval, min(stretched, player.GetMaxReportInterval()))
 }
 
 // regulateReportRate limits the rate of the reports that an edge handles while it is overloaded.
