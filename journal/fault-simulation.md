@@ -170,7 +170,7 @@ by running each until its tenth finding. Six were near or under 1%:
 | Batches in arrival order | 9 | Delay every second batch until its nonce almost expires | 50 |
 | A missing meter reading is zero | 3 | No readings from any PoP for 26 s or more | 17 |
 | Expired tokens are a refund | 3 | In a surge, lose an edge's token requests for 3 s at a time | 29 |
-| Prepaid seats are used unless a sibling objects | 4 | Also restart the isolated siblings, which then have only prepaid seats | 15 |
+| Prepaid seats are used unless a sibling objects | 4 | Also restart the isolated siblings, which then have only prepaid seats | 13 |
 
 The next lowest are a vote from a wiped disk (18) and silence as a refund (22).
 
