@@ -35,8 +35,11 @@ class SteeringClient {
   #origin = '';
   #bitrateKbps = 0;
   #errorCount = 0;
-  /** Bytes of failed segments: since the last steering request, counted by that request, and not charged by any edge. */
-  #waste = {unreportedBytes: 0, countedBytes: 0, owedBytes: 0};
+  /**
+   * Bytes of failed segments: since the last steering request, the part of those on the current path, counted by the
+   * last steering request, and not charged by any edge.
+   */
+  #waste = {unreportedBytes: 0, pathBytes: 0, countedBytes: 0, owedBytes: 0};
   #scheduledKbps = Infinity;
   #lowestKbps = Infinity;
   #hasPlayed = false;
@@ -94,7 +97,9 @@ class SteeringClient {
       this.#errorCount++;
     }
     if (url === this.#request?.url) {
-      this.#waste.unreportedBytes += this.#request.bitrateKbps > this.#lowestKbps ? this.#request.getLoadedBytes() : 0;
+      const bytes = this.#request.bitrateKbps > this.#lowestKbps ? this.#request.getLoadedBytes() : 0;
+      this.#waste.unreportedBytes += bytes;
+      this.#waste.pathBytes += bytes;
       this.#request = undefined;
     }
   }
@@ -109,8 +114,8 @@ class SteeringClient {
     }
     this.#polledAt = performance.now();
     const members = this.#buildMembers(this.#polledAt);
-    const {unreportedBytes, owedBytes} = this.#waste;
-    this.#waste = {unreportedBytes: 0, countedBytes: this.#errorCount > 0 ? unreportedBytes : 0, owedBytes: owedBytes + unreportedBytes};
+    const {unreportedBytes, pathBytes, owedBytes} = this.#waste;
+    this.#waste = {unreportedBytes: 0, pathBytes: 0, countedBytes: pathBytes, owedBytes: owedBytes + unreportedBytes};
     if (unreportedBytes > 0) {
       this.#setCeiling(this.#scheduledKbps);
     }
@@ -188,6 +193,7 @@ class SteeringClient {
     if (this.#origin && getOrigin(url) !== this.#origin) {
       this.#throughput = undefined;
       this.#errorCount = 0;
+      this.#waste.pathBytes = 0;
     }
     this.#origin = getOrigin(url);
   }
