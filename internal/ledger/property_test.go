@@ -20,13 +20,15 @@ var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestWorstCasePlayer
 // ignores the price and moves them at random, and random faults. It checks the ledger's bounds at every step, because
 // a bill reaches the cap only if all worst cases coincide.
 func TestWorstCasePlayersStayWithinCap(t *testing.T) {
-	for seed := range *seedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for index := range 2 * *seedCount {
+		// Each seed runs with a headroom that limits the moves, and with one that does not.
+		seed, headroomFactor := index/2, []int{1, 100}[index%2]
+		t.Run(fmt.Sprintf("%d/headroom x%d", seed, headroomFactor), func(t *testing.T) {
 			t.Parallel()
 			w := newRandomWorld(t, seed)
 			w.checkBoundsAtEachStep()
 			w.redirectsPlayers = true
-			w.headroom, w.enforcesHeadroom = []int{w.headroom, 100 * w.headroom}[seed/3%2], true
+			w.headroom, w.enforcesHeadroom = headroomFactor*w.headroom, true
 			end := 4 * w.settings.Topology.Windows.Length.Seconds()
 			for elapsed := 0.0; elapsed < end; w.runUntil(elapsed) {
 				elapsed += 6 * w.random.Float64()

@@ -169,8 +169,16 @@ func TestFailedReloadKeepsThePreviousSecrets(t *testing.T) {
 	directory := createDirectory(t)
 	store := openStore(t, directory, edgeNode)
 	require.NoError(t, os.WriteFile(buildAcceptedPath(directory, Admin), []byte("truncated"), 0o600))
-	if err := store.Reload(); err == nil || !isAcceptedAtScopedEndpoint(store, readToken(t, directory, Pop), "alpha") {
-		t.Errorf("Reload returned %v, or the admin token is no longer accepted", err)
+	if store.Reload() == nil {
+		t.Error("Reload accepted a truncated file")
+	}
+	for _, credential := range []Credential{Admin, Pop} {
+		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+readToken(t, directory, credential))
+		store.RequireToken(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), credential).ServeHTTP(response, request)
+		if response.Code != http.StatusOK {
+			t.Errorf("the %s token gets status %d after the failed reload, expected 200", credential, response.Code)
+		}
 	}
 }
 

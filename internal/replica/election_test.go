@@ -91,10 +91,12 @@ func TestLeadershipReturnsOnlyWhileThatEvensTheLoad(t *testing.T) {
 	if c.run(balanceDelay - clock.Second); c.getNode("A").host.CountLedGroups() != 0 {
 		t.Error("A leads before it was stable for balanceDelay")
 	}
-	c.run(clock.Minute)
-	counts := []int{c.getNode("A").host.CountLedGroups(), c.getNode("B").host.CountLedGroups(), c.getNode("C").host.CountLedGroups()}
-	if slices.Sort(counts); !slices.Equal(counts, []int{1, 1, 2}) || c.eventCounts["transferring leadership"] > 3 {
-		t.Errorf("expected each host to lead one or two groups after at most three transfers\n%s", c.describe())
+	for _, duration := range []clock.Millis{20 * clock.Second, clock.Minute} {
+		c.run(duration)
+		counts := []int{c.getNode("A").host.CountLedGroups(), c.getNode("B").host.CountLedGroups(), c.getNode("C").host.CountLedGroups()}
+		if slices.Sort(counts); !slices.Equal(counts, []int{1, 1, 2}) || c.eventCounts["transferring leadership"] > 3 {
+			t.Errorf("after another %d ms, expected each host to lead one or two groups after at most three transfers\n%s", duration, c.describe())
+		}
 	}
 }
 

@@ -78,7 +78,7 @@ func TestEdgeRestartWithoutTelemetryKeepsTheCeilings(t *testing.T) {
 				return cluster.InjectEach(s.Cluster.ListProcesses(config.RoleEdge)[:edgeCount], (*cluster.Process).Kill)
 			})
 			result := s.requirePromises()
-			if before, after := computeMean(result, 35, 40, getBitrate), computeMean(result, 55, 60, getBitrate); after < 0.8*before {
+			if before, after := computeMean(result, 35, 40, getBitrate), computeMean(result, 55, 60, getBitrate); after < 0.9*before {
 				t.Errorf("the mean bitrate fell from %.0f to %.0f kbit/s", before, after)
 			}
 		})
