@@ -40,8 +40,25 @@ The stopping agent must refuse later reports with 503, or its successor would se
 clocks. With a handover every 5 s on average, greedy edges used 55% of the headroom against 66%, and exceeded no window in 100 seeds. Two fuzz
 campaigns of 3,000 seeds passed; in the first, with extra graceful stops, 2,236 seeds had an inheritance.
 
+## Results
+
+The scratch build ran the world of `TestRollingRestartAddsUnderTenPercentToStallsOverManySeeds`: 200,000 viewers, measured for 100 s. Errors are
+standard errors. The baseline fell too, partly through the last change in the table and partly through other work on the planner.
+
+| Run | Pairs | No restart | Every node restarted | Ratio |
+|---|---|---|---|---|
+| Virtual time, incident | 67 | 2.0 | 1.4 | 0.68 ± 0.14 |
+| Virtual time, steady | 65 | 0.5 | 1.0 | 1.95 ± 0.57 |
+| Real processes, 400,000 viewers, incident, `stall_ratio` | 3 | 1.0e-7, 1.1e-7, 4.4e-8 | 3.4e-8, 4.9e-8, 9.3e-8 | 0.68 |
+| Real processes, 400,000 viewers, steady, `stall_ratio` | 2 | 2.7e-8, 0 | 4.4e-8, 2.8e-8 | 2.7 |
+
+Why a restart lowers the stalls of an incident was not traced; the slightly lower bitrate is a candidate.
+
 ## What remains
 
+- **In a steady run the aim is not shown, and probably missed**, by half a viewer-second in 20 million. In the six worst seeds, every stalled viewer had a last
+  mile of 1.2 to 2.0 Mbit/s and was at the lowest rungs, and several stalled after an upgrade move. An adopted session forgets its earlier upgrade and
+  its rescue backoff, which may contribute. That was not tested.
 - **Without a load balancer the aim is missed.** A joiner that picks an edge while its port is closed waits a report interval: about 130 joiners and 36
   viewer-seconds at 200,000 viewers, in 3 seeds. No node can answer them. An overlap of two processes would, but the budget promise assumes one per name.
 - Departures are counted 16 s late, so those of a stopped edge are lost, and the forecast sees growth. The mean bitrate over the restart is 0.4% lower.
