@@ -4,7 +4,6 @@ package dispatch
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
@@ -89,7 +88,7 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	d.isPredictive = d.parameters.Name == policy.MPC
 	d.SetReportInterval(clock.FromDuration(t.Deployment.Player.ReportInterval))
 	d.joinRung = t.Ladder.FindRung(uint32(d.parameters.JoinKilobits / t.Deployment.Player.SegmentDuration.Seconds()))
-	d.topRungs, d.usedPops = nil, nil
+	d.topRungs, d.usedPops = nil, t.ListEdgePops(d.self)
 	for _, device := range t.Deployment.DeviceClasses {
 		d.topRungs = append(d.topRungs, t.Ladder.FindRung(uint32(device.MaxKbps)))
 	}
@@ -98,13 +97,6 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	}
 	d.freshAt = sliceutil.Extend(d.freshAt, len(t.Regions))
 	d.strandedAt = sliceutil.Extend(d.strandedAt, len(d.freshAt))
-	if self := t.FindNode(d.self); self != nil {
-		for _, region := range self.RegionIDs {
-			d.usedPops = append(d.usedPops, t.Regions[region].Pops...)
-		}
-	}
-	slices.Sort(d.usedPops)
-	d.usedPops = slices.Compact(d.usedPops)
 }
 
 // SetReportInterval sets the expected time between two reports of a session, which an overload stretches.

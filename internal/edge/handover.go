@@ -103,7 +103,7 @@ func (s *siblingTracker) sumIncoming(now clock.Millis) (incoming escrow.Demand) 
 // edges, not counting this one if it is draining.
 func (s *siblingTracker) computeShare(target topology.NodeID, wallet escrow.Status) escrow.Demand {
 	var movedCount, totalCount float64
-	for _, region := range listRegions(s.topology, s.env.Self) {
+	for _, region := range s.topology.ListEdgeRegions(s.env.Self) {
 		edges, count := s.topology.Regions[region].Edges, float64(s.handover.sessionCounts[region])
 		totalCount += count
 		if edgeCount := len(edges); slices.Contains(edges, target) {

@@ -80,7 +80,7 @@ func (l *leaseTable) reconfigure(t *topology.Topology) {
 	l.topology, l.regions = t, make([]*regionLeases, len(t.Regions))
 	l.batches = sliceutil.Extend(l.batches, len(t.Shards))
 	l.leaders, l.dueTimes = sliceutil.Extend(l.leaders, len(l.batches)), sliceutil.Extend(l.dueTimes, len(l.batches))
-	for _, id := range listRegions(t, l.env.Self) {
+	for _, id := range t.ListEdgeRegions(l.env.Self) {
 		region := &regionLeases{cohorts: make([]cohortLease, t.CohortsPerRegion()), isCandidate: make([]bool, len(t.Pops))}
 		l.regions[id] = region
 		for _, pop := range t.Regions[id].Pops {
@@ -106,19 +106,11 @@ func (l *leaseTable) recordLeader(shard topology.ShardID, leader topology.NodeID
 
 func (l *leaseTable) selectHeartbeatTargets() {
 	l.controllers = nil
-	for _, id := range listRegions(l.topology, l.env.Self) {
+	for _, id := range l.topology.ListEdgeRegions(l.env.Self) {
 		for _, shard := range l.topology.Regions[id].Shards {
 			l.addHeartbeatTargets(shard)
 		}
 	}
-}
-
-// listRegions returns the regions of edge, which may have been removed from the deployment.
-func listRegions(t *topology.Topology, edge topology.NodeID) []topology.RegionID {
-	if self := t.FindNode(edge); self != nil {
-		return self.RegionIDs
-	}
-	return nil
 }
 
 // addHeartbeatTargets includes the last leader, which keeps leading a shard that moves until its successors are ready.

@@ -67,7 +67,7 @@ func (s *siblingTracker) reconfigure(t *topology.Topology) {
 	s.topology = t
 	s.handover.sessionCounts = append(s.handover.sessionCounts, make([]int, max(0, len(t.Regions)-len(s.handover.sessionCounts)))...)
 	var ids []topology.NodeID
-	for _, region := range listRegions(t, s.env.Self) {
+	for _, region := range t.ListEdgeRegions(s.env.Self) {
 		ids = append(ids, t.Regions[region].Edges...)
 	}
 	slices.Sort(ids)

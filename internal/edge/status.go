@@ -170,7 +170,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.wallet.IsConfirmed(now),
 	}
 	t := e.env.Settings.Topology
-	for _, region := range listRegions(t, e.env.Self) {
+	for _, region := range t.ListEdgeRegions(e.env.Self) {
 		for _, shard := range t.Regions[region].Shards {
 			if now-clock.Millis(e.leases.batches[shard].GetNonce().GetCreatedAtMs()) > telemetry.MaxAge {
 				result.Edge.StaleShardCount++

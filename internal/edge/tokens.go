@@ -65,7 +65,7 @@ func (t *tokenTable) reconfigure(updated *topology.Topology) {
 	for _, link := range t.agents {
 		link.pops = nil
 	}
-	for _, region := range listRegions(updated, t.env.Self) {
+	for _, region := range updated.ListEdgeRegions(t.env.Self) {
 		for _, pop := range updated.Regions[region].Pops {
 			for _, agent := range updated.Pops[pop].ListAgents() {
 				t.addPop(agent, pop)

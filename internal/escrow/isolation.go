@@ -71,7 +71,7 @@ type declaration struct {
 // ListWitnesses returns the primary pop-agents of the PoPs of edge in ascending order, and how many of them must answer
 // the edge to lift its limits.
 func ListWitnesses(t *topology.Topology, edge topology.NodeID) (witnesses []topology.NodeID, quorum int) {
-	for _, pop := range listPops(t, edge) {
+	for _, pop := range t.ListEdgePops(edge) {
 		witnesses = append(witnesses, t.Pops[pop].Agent)
 	}
 	slices.Sort(witnesses)
@@ -79,19 +79,9 @@ func ListWitnesses(t *topology.Topology, edge topology.NodeID) (witnesses []topo
 	return witnesses, (len(witnesses) + 1) / 2
 }
 
-func listPops(t *topology.Topology, edge topology.NodeID) (pops []topology.PopID) {
-	if node := t.FindNode(edge); node != nil {
-		for _, region := range node.RegionIDs {
-			pops = append(pops, t.Regions[region].Pops...)
-		}
-	}
-	slices.Sort(pops)
-	return slices.Compact(pops)
-}
-
 func (i *isolation) reconfigure(t *topology.Topology, self topology.NodeID) {
 	i.witnesses, i.quorum = ListWitnesses(t, self)
-	i.usedPops, i.pops = listPops(t, self), sliceutil.Extend(i.pops, len(t.Pops))
+	i.usedPops, i.pops = t.ListEdgePops(self), sliceutil.Extend(i.pops, len(t.Pops))
 }
 
 func (i *isolation) acknowledge(acknowledgedAt clock.Millis) {

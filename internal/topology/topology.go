@@ -177,6 +177,23 @@ func (t *Topology) FindNode(id NodeID) *Node { return t.nodes[id] }
 // ListNodes returns the nodes that have role, in the order of the deployment file.
 func (t *Topology) ListNodes(role config.Role) []NodeID { return t.nodesByRole[role] }
 
+// ListEdgeRegions returns the regions that edge serves. It is empty for a removed edge.
+func (t *Topology) ListEdgeRegions(edge NodeID) []RegionID {
+	if node := t.FindNode(edge); node != nil {
+		return node.RegionIDs
+	}
+	return nil
+}
+
+// ListEdgePops returns the PoPs that the regions of edge may use, in ascending order.
+func (t *Topology) ListEdgePops(edge NodeID) (pops []PopID) {
+	for _, region := range t.ListEdgeRegions(edge) {
+		pops = append(pops, t.Regions[region].Pops...)
+	}
+	slices.Sort(pops)
+	return slices.Compact(pops)
+}
+
 // FindRegion returns the region with the given name.
 func (t *Topology) FindRegion(name string) (RegionID, bool) {
 	id, found := t.regionByName[name]
