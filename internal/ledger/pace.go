@@ -26,6 +26,9 @@ const (
 	viewerCountTolerance = 1.1
 )
 
+// isMeterFilling reports whether the period of the measured spend rate starts before this leadership.
+func (l *leadership) isMeterFilling() bool { return l.meter.checkpoint-ratePeriod < l.startedAt }
+
 // pace updates the spend price from the settlement.
 func (l *leadership) pace(state *State, now clock.Millis) {
 	terms, s, current := state.terms, &l.settlement, state.history.GetCurrent()
@@ -44,7 +47,7 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 		}
 	}
 	input.IsThrottled = demand > held.Scale(throttledDemandFactor)
-	if input.IsMeterFilling = input.MeasuredFrom < l.startedAt; input.IsMeterFilling {
+	if input.IsMeterFilling = l.isMeterFilling(); input.IsMeterFilling {
 		input.MeasuredRate = held
 	}
 	_, target := current.GetCap(budget.window)
@@ -106,7 +109,7 @@ func (l *leadership) limitUnpacedDemand() {
 	const tolerance = 1.1
 	status := l.pacer.GetStatus()
 	// A new leader has not heard the shards' bids yet, and cannot measure the spend rate.
-	if 2*status.BidViewerCount >= status.ViewerCount || status.MeasuredRate == 0 || l.meter.checkpoint-ratePeriod < l.startedAt {
+	if 2*status.BidViewerCount >= status.ViewerCount || status.MeasuredRate == 0 || l.isMeterFilling() {
 		return
 	}
 	// The silent sessions are left out. Those that have changed edge would count twice, and no limit can lower them.
