@@ -51,8 +51,7 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 		e.wallet.GiveUpReserves()
 	}
 	trackSince(&h.redirectingSince, now, e.NeedsSibling(now))
-	interval := clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
-	if isDone = h.redirectingSince != 0 && (e.sessions.count == 0 || now-h.redirectingSince >= interval+drainMargin); isDone {
+	if isDone = h.redirectingSince != 0 && (e.sessions.count == 0 || now-h.redirectingSince >= e.getUsualInterval()+drainMargin); isDone {
 		e.tokens.close(now)
 	}
 	return isDone

@@ -55,16 +55,21 @@ func (e *Edge) SetOverloadInterval(now, interval clock.Millis) {
 	e.dispatcher.SetReportInterval(e.getReportInterval())
 }
 
+// getUsualInterval returns the report interval without an overload.
+func (e *Edge) getUsualInterval() clock.Millis {
+	return clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
+}
+
 // getReportInterval returns the expected time between two handled reports of a session.
 func (e *Edge) getReportInterval() clock.Millis {
-	return max(e.schedule.interval, clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval))
+	return max(e.schedule.interval, e.getUsualInterval())
 }
 
 // shedReports answers the early reports with an empty directive, and handles the others. A single report is always
 // handled, because its HTTP request has already cost far more than that.
 func (e *Edge) shedReports(now clock.Millis, reports []player.Report, directives []player.Directive) {
 	schedule, due := &e.schedule, &e.dueReports
-	position, usualInterval := schedule.getPosition(now), clock.FromDuration(e.env.Settings.Topology.Deployment.Player.ReportInterval)
+	position, usualInterval := schedule.getPosition(now), e.getUsualInterval()
 	for index := range reports {
 		report := &reports[index]
 		dueAge := schedule.computeDueAge(position, report.Session)
