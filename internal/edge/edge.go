@@ -136,9 +136,6 @@ func (e *Edge) GetFallbackPops(cohort topology.CohortID) []uint32 {
 // GetCounters returns the totals since start.
 func (e *Edge) GetCounters() Counters { return e.counters }
 
-// CountSessions returns the number of sessions that the edge tracks.
-func (e *Edge) CountSessions() int { return e.sessions.count }
-
 // Flush implements node.Core.
 func (*Edge) Flush(clock.Millis) error { return nil }
 

@@ -232,7 +232,7 @@ func TestSilentSessionsAreDeleted(t *testing.T) {
 		f.exchange(f.buildPlayingReport(session))
 	}
 	f.advance(2 * clock.Minute)
-	if count := f.edge.CountSessions(); count != 0 {
+	if count := f.edge.sessions.count; count != 0 {
 		t.Errorf("%d sessions remain after 2 minutes of silence", count)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -281,15 +282,7 @@ func (h *Host) Resign(now clock.Millis) {
 }
 
 // CountLedGroups returns the number of groups that this host leads.
-func (h *Host) CountLedGroups() int {
-	count := 0
-	for _, g := range h.groups {
-		if g.isLeader() {
-			count++
-		}
-	}
-	return count
-}
+func (h *Host) CountLedGroups() int { return sliceutil.CountMatches(h.groups, (*group).isLeader) }
 
 // ListStatus describes each replica on this host, by group ID.
 func (h *Host) ListStatus() []Status {
