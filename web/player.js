@@ -83,7 +83,7 @@ class SteeringClient {
     if (this.#request && bytes > 0) {
       const completedAt = performance.now();
       this.#throughput = {kbps: (8 * bytes) / Math.max(completedAt - this.#request.startedAt, 1), completedAt};
-      this.#forgiveWaste(bytes * (this.#scheduledKbps / this.#request.bitrateKbps - 1));
+      this.#creditWaste(bytes * (this.#scheduledKbps / this.#request.bitrateKbps - 1));
     }
     this.#request = undefined;
   }
@@ -135,7 +135,7 @@ class SteeringClient {
       /** @type {number[]} */
       const stepsKbps = manifest['X-CEILING-STEPS-KBPS'];
       this.#lowestKbps = stepsKbps[0];
-      this.#forgiveWaste(this.#waste.countedBytes);
+      this.#creditWaste(this.#waste.countedBytes);
       this.#waste.countedBytes = 0;
       this.#followSchedule(stepsKbps.filter((kbps) => kbps <= ceilingKbps), this.#polledAt + manifest['X-CEILING-HOLD-MS']);
       // With no edge, a CDN's gate falls back to the lowest rung before the schedule does, from an older directive.
@@ -164,7 +164,7 @@ class SteeringClient {
   }
 
   /** @param {number} bytes Charged by an edge, or saved by a segment below the ceiling. */
-  #forgiveWaste(bytes) {
+  #creditWaste(bytes) {
     if (this.#waste.owedBytes > 0 && bytes > 0) {
       this.#waste.owedBytes = Math.max(this.#waste.owedBytes - bytes, 0);
       this.#setCeiling(this.#scheduledKbps);

@@ -146,7 +146,7 @@ func (c census) planMoves() (moves []move) {
 
 // findMove returns the move that best relieves the first aggregator that has one: a silent one, or else the busiest.
 func (c census) findMove(margin float64) (best move, found bool) {
-	slices.SortStableFunc(c, func(a, b *aggregator) int { return cmp.Compare(b.getUrgency(), a.getUrgency()) })
+	slices.SortStableFunc(c, func(a, b *aggregator) int { return cmp.Compare(b.getPriority(), a.getPriority()) })
 	for _, source := range c {
 		lowestPeak := math.Inf(1)
 		for _, s := range source.shards {
@@ -165,7 +165,7 @@ func (c census) findMove(margin float64) (best move, found bool) {
 	return best, found
 }
 
-func (a *aggregator) getUrgency() float64 {
+func (a *aggregator) getPriority() float64 {
 	if a.isSilent {
 		return math.Inf(1)
 	}

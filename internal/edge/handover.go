@@ -48,7 +48,7 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 	h := &e.siblings.handover
 	if !h.isDraining {
 		h.isDraining, h.drainingSince, e.siblings.sentAt = true, now, 0
-		e.wallet.GiveUpReserves()
+		e.wallet.ReleaseReserves()
 	}
 	trackSince(&h.redirectingSince, now, e.NeedsSibling(now))
 	if isDone = h.redirectingSince != 0 && (e.sessions.count == 0 || now-h.redirectingSince >= e.getUsualInterval()+drainMargin); isDone {

@@ -13,8 +13,8 @@ func (e *Edge) mayPredecessorHoldSeats() bool {
 	return e.wallet.IsPrepaid() && !e.siblings.arePrepaidSeatsFree
 }
 
-// shouldPassOnJoiners reports whether the edge may not use its prepaid seats, while a sibling has spare ones.
-func (e *Edge) shouldPassOnJoiners(now clock.Millis) bool {
+// shouldRedirectJoiners reports whether the edge may not use its prepaid seats, while a sibling has spare ones.
+func (e *Edge) shouldRedirectJoiners(now clock.Millis) bool {
 	return e.mayPredecessorHoldSeats() &&
 		slices.ContainsFunc(e.siblings.siblings, func(other sibling) bool { return other.isAvailable(now) && other.handover.spare.SeatRate > 0 })
 }

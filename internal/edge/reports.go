@@ -94,7 +94,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 	} else if report.Path == topology.NoPop {
 		s.playback.path = directive.MoveTo
 	}
-	directive.UseSibling = e.siblings.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldPassOnJoiners(now)
+	directive.UseSibling = e.siblings.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldRedirectJoiners(now)
 	return directive
 }
 

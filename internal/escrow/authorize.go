@@ -62,7 +62,7 @@ func (w *Wallet) authorizeStay(now clock.Millis, h *Holding, price money.Price, 
 	}
 	h.flags &^= isMoving
 	w.bucket.level -= fillCost
-	w.chargeOnce(h.pop, fillCost)
+	w.chargeFixedCost(h.pop, fillCost)
 	return w.issue(now, h, h.pop, price, rung)
 }
 
@@ -93,7 +93,7 @@ func (w *Wallet) authorizeArrival(now clock.Millis, h *Holding, pop topology.Pop
 		w.growth.netJoinCount++
 	}
 	if h.flags&hasPath != 0 {
-		w.chargeOnce(h.pop, abandonCost)
+		w.chargeFixedCost(h.pop, abandonCost)
 		w.isolation.pops[pop].movedRate.current += rate
 		pop = h.pop
 	}

@@ -153,7 +153,7 @@ func (w *Wallet) chargeWaste(now clock.Millis, h *Holding, report *player.Report
 	}
 	cost := rate.FractionalCostOver(failureCount * w.terms.Segment)
 	w.totals.pops[h.pop].accrue(now)
-	w.chargeOnce(h.pop, cost)
+	w.chargeFixedCost(h.pop, cost)
 	if !w.bucket.drawWaste(cost) || w.isolation.isActive {
 		h.flags |= hasUnpaidWaste
 	}

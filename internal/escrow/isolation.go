@@ -106,8 +106,8 @@ func (w *Wallet) refreshIsolation(now clock.Millis) {
 	}
 }
 
-// chargeOnce charges pop a cost that is not proportional to time.
-func (w *Wallet) chargeOnce(pop topology.PopID, cost money.Fractional) {
+// chargeFixedCost charges pop a cost that is not proportional to time.
+func (w *Wallet) chargeFixedCost(pop topology.PopID, cost money.Fractional) {
 	w.totals.pops[pop].charged += cost
 	w.isolation.pops[pop].credit -= cost
 }

@@ -140,8 +140,8 @@ func (w *Wallet) HasExcessSeats() bool { return w.computeSeatRate() > w.floor }
 // ExpectDemand makes later requests ask for spare money up to expected. It authorizes nothing.
 func (w *Wallet) ExpectDemand(expected Demand) { w.expected = expected }
 
-// GiveUpReserves makes later requests ask only for what the present sessions need, ahead of a shutdown.
-func (w *Wallet) GiveUpReserves() { w.isStopping = true }
+// ReleaseReserves makes later requests ask only for what the present sessions need, ahead of a shutdown.
+func (w *Wallet) ReleaseReserves() { w.isStopping = true }
 
 // isSettled reports whether the budget has been confirmed for so long that each session that left this edge in an
 // outage has returned to it, or has a seat at another.

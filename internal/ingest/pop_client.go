@@ -125,7 +125,7 @@ func (r *PopReporter) sendReports(ctx context.Context, reports []popReport) erro
 	if err != nil {
 		return err
 	}
-	response, err := send(r.client, request, "application/json")
+	response, err := sendRequest(r.client, request, "application/json")
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func SendParts(ctx context.Context, client *http.Client, baseURL string, parts [
 		return err
 	}
 	request.ContentLength, request.GetBody = int64(reportCount*reportSize), source.openBody
-	response, err := send(client, request, packedContentType)
+	response, err := sendRequest(client, request, packedContentType)
 	if err != nil {
 		return err
 	}
@@ -61,8 +61,8 @@ func SendParts(ctx context.Context, client *http.Client, baseURL string, parts [
 	return nil
 }
 
-// send returns the response if its status is 200, and otherwise an error that quotes it.
-func send(client *http.Client, request *http.Request, contentType string) (*http.Response, error) {
+// sendRequest returns the response if its status is 200, and otherwise an error that quotes it.
+func sendRequest(client *http.Client, request *http.Request, contentType string) (*http.Response, error) {
 	request.Header.Set("Content-Type", contentType)
 	response, err := client.Do(request)
 	if err != nil {

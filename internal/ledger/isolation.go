@@ -128,8 +128,8 @@ func (e *edgeMeter) sumOnPops(from, until clock.Millis, isSelected func(topology
 	return total
 }
 
-// dropFinal drops the estimates of [from, until) that sumOnPops counts in full for pop.
-func (e *edgeMeter) dropFinal(from, until clock.Millis, pop topology.PopID) {
+// dropFinalEstimates drops the estimates of [from, until) that sumOnPops counts in full for pop.
+func (e *edgeMeter) dropFinalEstimates(from, until clock.Millis, pop topology.PopID) {
 	e.unattributed = slices.DeleteFunc(e.unattributed, func(next estimate) bool {
 		return next.until > from && next.from < until && e.boundCost(next, func(other topology.PopID) bool { return other == pop }) == next.cost
 	})

@@ -90,7 +90,7 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 	if estimated.RoundUp() < maxCost {
 		m.pops[id].charges = m.pops[id].charges.dropOverlapping(from, until)
 		for _, edge := range edges {
-			edge.dropFinal(from, until, id)
+			edge.dropFinalEstimates(from, until, id)
 		}
 	}
 }

@@ -52,11 +52,11 @@ func newForecast(input Input) forecast {
 	return f
 }
 
-// subtractChance returns the part of viewersPerSecond that the random joins and departures of viewerCount viewers do
+// subtractNoise returns the part of viewersPerSecond that the random joins and departures of viewerCount viewers do
 // not explain. With sessions of 40 min, that is the part beyond about two standard deviations.
-func subtractChance(viewersPerSecond, viewerCount float64) float64 {
-	chance := max(0.5, 0.025*math.Sqrt(viewerCount))
-	return math.Copysign(max(0, math.Abs(viewersPerSecond)-chance), viewersPerSecond)
+func subtractNoise(viewersPerSecond, viewerCount float64) float64 {
+	noise := max(0.5, 0.025*math.Sqrt(viewerCount))
+	return math.Copysign(max(0, math.Abs(viewersPerSecond)-noise), viewersPerSecond)
 }
 
 func (f *forecast) evaluateCurve(instant clock.Millis) float64 {

@@ -97,7 +97,7 @@ func (p *Pacer) GetStatus() Status { return p.status }
 // Update computes the level. Call it about once a second.
 func (p *Pacer) Update(input Input) {
 	p.oldestAt = min(input.MeasuredFrom, input.Now-escrow.GrowthPeriod-escrow.RequestInterval, p.demand.selectFresh(input.Now))
-	if input.ViewersPerSecond = subtractChance(input.ViewersPerSecond, input.ViewerCount); input.ViewersPerSecond < 0 {
+	if input.ViewersPerSecond = subtractNoise(input.ViewersPerSecond, input.ViewerCount); input.ViewersPerSecond < 0 {
 		// An edge also loses the sessions that move to a sibling, and the shards those whose telemetry is lost. Only a
 		// decline that both see is one of the audience.
 		trend, measuredAt := p.demand.measureTrend()

@@ -92,10 +92,10 @@ type ScopedHandler func(writer http.ResponseWriter, request *http.Request, scope
 func (s *Store) RequireProviderToken(next ScopedHandler, unlimited Credential) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		current, digest := s.current.Load(), hashBearerToken(request)
-		if scope, isProvider := current.providerScopes[digest]; isProvider || current.accepts(digest, unlimited) {
+		if scope, isProvider := current.providerScopes[digest]; isProvider || current.isAccepted(digest, unlimited) {
 			next(writer, request, scope)
 		} else {
-			current.refuse(writer, digest, providerPrefix+"NAME", unlimited)
+			current.refuseRequest(writer, digest, providerPrefix+"NAME", unlimited)
 		}
 	})
 }

@@ -124,10 +124,10 @@ func (s *Store) ReadToken(credential Credential) (string, error) {
 // answers 403 to a valid token of another kind, and 401 to any other request.
 func (s *Store) RequireToken(next http.Handler, credentials ...Credential) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if current, digest := s.current.Load(), hashBearerToken(request); current.accepts(digest, credentials...) {
+		if current, digest := s.current.Load(), hashBearerToken(request); current.isAccepted(digest, credentials...) {
 			next.ServeHTTP(writer, request)
 		} else {
-			current.refuse(writer, digest, credentials...)
+			current.refuseRequest(writer, digest, credentials...)
 		}
 	})
 }
@@ -142,13 +142,13 @@ func hashBearerToken(request *http.Request) value {
 	return sha256.Sum256([]byte(token))
 }
 
-func (s *secrets) accepts(digest value, credentials ...Credential) bool {
+func (s *secrets) isAccepted(digest value, credentials ...Credential) bool {
 	return slices.ContainsFunc(credentials, func(c Credential) bool { return slices.Contains(s.accepted[c], digest) })
 }
 
-func (s *secrets) refuse(writer http.ResponseWriter, digest value, expected ...Credential) {
+func (s *secrets) refuseRequest(writer http.ResponseWriter, digest value, expected ...Credential) {
 	status := http.StatusForbidden
-	if _, isProvider := s.providerScopes[digest]; !isProvider && !s.accepts(digest, Credentials...) {
+	if _, isProvider := s.providerScopes[digest]; !isProvider && !s.isAccepted(digest, Credentials...) {
 		status = http.StatusUnauthorized
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}

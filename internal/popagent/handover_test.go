@@ -35,8 +35,8 @@ func (f *handoverFixture) startAgent(self topology.NodeID) (*Agent, *nodetest.Ou
 	return New(env), outbox
 }
 
-// exchange delivers messages between the two agents until none is left, and returns those that the keeper got.
-func (f *handoverFixture) exchange() (delivered []proto.Message) {
+// exchangeMessages delivers messages between the two agents until none is left, and returns those that the keeper got.
+func (f *handoverFixture) exchangeMessages() (delivered []proto.Message) {
 	for sent := nodetest.Take[proto.Message](f.outbox); len(sent) > 0; sent = nodetest.Take[proto.Message](f.outbox) {
 		for _, next := range sent {
 			f.keeper.Receive(f.now, "agent-1", next.Payload)
@@ -49,9 +49,9 @@ func (f *handoverFixture) exchange() (delivered []proto.Message) {
 	return delivered
 }
 
-func (f *handoverFixture) stop() (deposits []proto.Message) {
+func (f *handoverFixture) stopAgent() (deposits []proto.Message) {
 	f.agent.HandOver(f.now)
-	if deposits = f.exchange(); !f.agent.HandOver(f.now) {
+	if deposits = f.exchangeMessages(); !f.agent.HandOver(f.now) {
 		f.t.Fatal("the agent still waits after its deposit was stored")
 	}
 	return deposits
@@ -60,7 +60,7 @@ func (f *handoverFixture) stop() (deposits []proto.Message) {
 func (f *handoverFixture) startSuccessor() {
 	f.agent, f.outbox = f.startAgent("agent-1")
 	f.agent.Tick(f.now)
-	f.exchange()
+	f.exchangeMessages()
 }
 
 func TestSuccessorGrantsAtOnceWhatItsPredecessorLeft(t *testing.T) {
@@ -68,12 +68,12 @@ func TestSuccessorGrantsAtOnceWhatItsPredecessorLeft(t *testing.T) {
 		f := newHandoverFixture(t)
 		f.reportFor(20, 100)
 		heldCount := f.deliver(buildRequests(1, f.now, 0, 0, 10)).Grants[0].UsedLimit
-		f.stop()
+		f.stopAgent()
 		if f.agent, f.outbox = f.startAgent("agent-1"); reportsBeforeClaim {
 			f.reportFor(1, 100)
 		}
 		f.agent.Tick(f.now)
-		f.exchange()
+		f.exchangeMessages()
 		f.reportFor(1, 100)
 		if granted := f.requestAll(2); granted != 100-heldCount || !f.agent.pops[nodetest.AlphaPop].tokens.adverts.isContinuous(f.now) {
 			t.Errorf("report before the claim: %t; %d tokens granted beside %d held, expected a total of 100", reportsBeforeClaim, granted, heldCount)
@@ -84,7 +84,7 @@ func TestSuccessorGrantsAtOnceWhatItsPredecessorLeft(t *testing.T) {
 func TestStoppedAgentAdmitsNobodyAndTakesNoReport(t *testing.T) {
 	f := newHandoverFixture(t)
 	f.reportFor(20, 100)
-	f.stop()
+	f.stopAgent()
 	f.now += clock.Second
 	err := f.agent.HandlePopReport(f.now, telemetry.PopReport{At: f.now})
 	if f.deliver(buildRequests(1, f.now, 0, 0, 10)) != nil || f.agent.AdmitAtGate(f.now, nodetest.AlphaPop, 1, false) || !errors.Is(err, telemetry.ErrAgentStopping) {
@@ -100,7 +100,7 @@ func TestDepositIsInheritedOnlyOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newHandoverFixture(t)
 			f.reportFor(20, 100)
-			deposits := f.stop()
+			deposits := f.stopAgent()
 			f.startSuccessor()
 			if granted := f.requestAll(1); granted != 100 {
 				t.Fatalf("the first successor granted %d tokens, expected 100", granted)
@@ -119,7 +119,7 @@ func TestDepositIsInheritedOnlyOnce(t *testing.T) {
 func TestMissedReportIsAGapForASuccessor(t *testing.T) {
 	f := newHandoverFixture(t)
 	f.reportFor(20, 100)
-	f.stop()
+	f.stopAgent()
 	f.now += clock.Second
 	f.startSuccessor()
 	f.reportFor(1, 100)
@@ -151,7 +151,7 @@ func TestGreedyEdgesStayWithinEveryWindowAcrossHandovers(t *testing.T) {
 		f := newHandoverFixture(t)
 		f.afterTick = func() {
 			if random.IntN(100) == 0 {
-				f.stop()
+				f.stopAgent()
 				f.startSuccessor()
 			}
 		}
@@ -165,7 +165,7 @@ func TestTwoSuccessorsWithTheSameBacklogStayWithinTheHeadroom(t *testing.T) {
 	for backlogSeconds := range 16 {
 		f := newHandoverFixture(t)
 		f.reportFor(20, 100)
-		f.stop()
+		f.stopAgent()
 		f.agent, f.outbox = f.startAgent("agent-1")
 		first, firstOutbox := f.agent, f.outbox
 		f.reportFor(backlogSeconds+1, 100)

@@ -57,7 +57,7 @@ func (c *spendCommand) Run(ctx context.Context) error {
 			}
 			w := measureWindow(series, limit.CapPrices[number]*s.Duration.Seconds()/s.Budget.Window.Seconds())
 			fmt.Printf("| %s | %d of %v | %v | %.4f | %.4f | %.1f | %+.1f%% to %+.1f%% | %s |\n", s.Name, number+1, s.Budget.Window,
-				s.Player.SegmentDuration, w.capPrice, w.spendRatio, w.unspentSeconds, 100*w.lowestChange, 100*w.highestChange, w.classify(s.Player))
+				s.Player.SegmentDuration, w.capPrice, w.spendRatio, w.unspentSeconds, 100*w.lowestChange, 100*w.highestChange, w.classifyCause(s.Player))
 		}
 	}
 	return nil
@@ -95,7 +95,7 @@ func measureWindow(series []report.Sample, capPrice float64) windowFigures {
 }
 
 // classify returns why the window spends less than minSpendRatio, or "met".
-func (w windowFigures) classify(player scenario.Player) string {
+func (w windowFigures) classifyCause(player scenario.Player) string {
 	// The ledger keeps the room in the buffers, and one failed segment for each viewer.
 	reserveSeconds := (2*player.SegmentDuration + player.ReportInterval).Seconds()
 	switch {

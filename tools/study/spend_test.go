@@ -23,7 +23,7 @@ func TestWindowIsClassifiedByItsCause(t *testing.T) {
 			series[index] = report.Sample{Viewers: 100, MeanBitrateKbps: 3000, SpendRate: c.spendRate, SpendRatio: c.spendRate * float64(index+1) / 300}
 		}
 		series[299].Viewers = c.finalViewers
-		if actual := measureWindow(series, c.capPrice).classify(scenario.Default().Player); actual != c.expected {
+		if actual := measureWindow(series, c.capPrice).classifyCause(scenario.Default().Player); actual != c.expected {
 			t.Errorf("%+v: the verdict is %q", c, actual)
 		}
 	}

@@ -16,7 +16,7 @@ var (
 	ignoreAllowance   = edit{"escrow/wallet.go", "DecodeSchedule(allowance.Schedule)", "NewConstant(1 << 50)"}
 	neverUnconfirm    = edit{"controller/plan.go",
 		"now-clock.Millis(l.price.GetIssuedAtMs()) <= l.extendByPeriod(confirmationTimeout)", "l.price != nil"}
-	believeAnyClock   = edit{"player/clocks.go", "if id == c.Own {", "if true {"}
+	acceptAnyClock    = edit{"player/clocks.go", "if id == c.Own {", "if true {"}
 	forgetSilentEdges = edit{"ledger/round.go", "s.fixed = append(s.fixed, a.getTotal().DropBefore(from))", ""}
 )
 
@@ -39,7 +39,7 @@ var plantedBugs = []mutation{
 		{"edge/reports.go", "e.report = chunk[index]", "e.report = chunk[index]\ne.report.ElapsedMs = int32(now - e.report.HeldIssuedAt)"}}},
 	{"silent cohort borrows its neighbors' reports", checker.Freshness, []edit{
 		{"controller/guard.go", "input.Summary.CohortReportCounts[index] == 0", "slices.Max(input.Summary.CohortReportCounts) == 0"}}},
-	{"edge believes the echo of any clock", checker.Freshness, []edit{believeAnyClock}},
+	{"edge believes the echo of any clock", checker.Freshness, []edit{acceptAnyClock}},
 	{"edge follows a lease past its freshness", checker.Freshness, []edit{{"edge/reports.go", "Fresh: now <= current.freshUntil", "Fresh: true"}}},
 
 	{"fixed instead of sliding windows", checker.Headroom, []edit{
@@ -109,7 +109,7 @@ var removedGuards = []removedGuard{
 	{mutation{name: "edge keeps its joiners", edits: []edit{
 		{"edge/reports.go", "directive.UseSibling = e.siblings.shouldRedirect(", "_ = e.siblings.shouldRedirect("}}},
 		"TestHazard19", "of the viewers are stalled"},
-	{mutation{name: "slow edge believes a ceiling", edits: []edit{believeAnyClock}}, "TestClusterThatRestartsWithASlowClock", "freshness: "},
+	{mutation{name: "slow edge believes a ceiling", edits: []edit{acceptAnyClock}}, "TestClusterThatRestartsWithASlowClock", "freshness: "},
 	{mutation{name: "held ceiling ignores the time in flight", edits: []edit{{"player/player.go", "now+2*ReplyTimeout", "now+ReplyTimeout/2"}}},
 		"TestCeilingThatExpiresInFlight", "freshness: "},
 	{mutation{name: "leader renews a predecessor's leases", edits: []edit{{"controller/plan.go", "previous.GetEpoch() == l.term &&", "previous != nil &&"}}},
