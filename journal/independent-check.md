@@ -112,7 +112,7 @@ commit `b286e90`. No check of a safety promise in the checker was loosened. Thes
 `de32ddf` replaced a test of buffer fills that could not fail; the removed test still passes. For finding 3, this check gave
 the edges of `TestHazard16…` and `TestExpiredTokensAreNotSpent` an allowance, with the same assertions.
 
-The plant's downloads, fair share, adverts, arrivals and player rules match the scenario format. Its one change of behavior,
+The plant's downloads, fair share, adverts, arrivals and player rules match `docs/scenarios.md`. Its one change of behavior,
 `62f1b0c`, times a segment to its last byte. That is the stated rule, and it raised the static policy's stalls.
 
 ## Second check, after the last fixes
@@ -131,7 +131,7 @@ Another model that had written none of the product repeated the recording at `25
 | Acknowledged changes, and reads | 178, and 207 | None lost or stale |
 | From the last fault to fresh batches at all edges | | 0.9 s |
 
-It also reviewed the changes that authors had made to a check after it failed. Nine of the planted bugs, those nearest to these
+It also reviewed each change made to a check after that check had failed. Nine of the planted bugs, those nearest to these
 checks, were rerun and found.
 
 | Change | Was the old check wrong? | Is the new one as strict? |
@@ -152,4 +152,4 @@ report. It models the shipped load balancer, `docs/scenarios.md` states it, and 
 without. The figures for edge failures and rolling restarts therefore assume a balancer. The nine reference scenarios have no edge fault, and gave the same stall ratio and bitrate either way, with 10,000 viewers (`herd`: 30,000).
 
 `docs/guarantees.md` stated only the first of the four open cases above, and now states all. Two of them are exceptions to
-the freshness promise under default settings. They are still neither reproduced nor fixed.
+the freshness promise under default settings. They have since been [reproduced and fixed](report-dating.md).
