@@ -84,13 +84,13 @@ Each was reproduced before its fix.
 The fix of 6 has a cost: a session that reports in the moment between an edge's start and its first message falls to the
 lowest rung. The fix of 1 has one too: `steer settings` and `steer overrides` fail without a quorum.
 
-Still open, from reading only:
+Reading left four cases open. The first has since been reproduced and fixed in [budget-gaps.md](budget-gaps.md), and the others in
+[report-dating.md](report-dating.md).
 
-- Finding 3 remained if the restarted edge could not hear the siblings that adopted its sessions. It has since been
-  [reproduced and fixed](budget-gaps.md).
-- Findings 4 and 6 remain for an offset of a few seconds if another node shares the wrong clock.
-- An edge that starts on an empty disk with no ledger knows no override, so its prepaid joins can go to a drained PoP.
-- While the gate's permit makes a session echo an older ceiling, an edge with a stale lease may go back up to that ceiling.
+- Finding 3 remained if the restarted edge could not hear the siblings that adopted its sessions.
+- Findings 4 and 6 remained for an offset of a few seconds if another node shared the wrong clock.
+- An edge that started on an empty disk with no ledger knew no override, so its prepaid joins could go to a drained PoP.
+- While the gate's permit made a session echo an older ceiling, an edge with a stale lease could go back up to that ceiling.
 
 ## Changes to the fault tests
 
@@ -151,5 +151,5 @@ report. It models the shipped load balancer, `docs/scenarios.md` states it, and 
 `bench/failover` with 30,000 viewers, seeds 1 to 3 have stall ratios of 3.0e-6, 9.0e-7 and 8.5e-7 with it, and 8.5e-6, 5.6e-6 and 4.1e-6
 without. The figures for edge failures and rolling restarts therefore assume a balancer. The nine reference scenarios have no edge fault, and gave the same stall ratio and bitrate either way, with 10,000 viewers (`herd`: 30,000).
 
-`docs/guarantees.md` stated only the first of the four open cases above, and now states all. Two of them are exceptions to
-the freshness promise under default settings. They have since been [reproduced and fixed](report-dating.md).
+`docs/guarantees.md` stated only the first of the four open cases above. Two of them were exceptions to
+the freshness promise under default settings.

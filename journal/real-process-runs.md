@@ -66,7 +66,7 @@ exceeded 3.8. A steady run's mean bitrate is 2% lower over the minute with the r
 | After | Incident | 2.2e-7, 2.0e-7, 1.3e-7 | 2.4e-7, 3.2e-7, 3.4e-7 |
 | After | Steady | 3.1e-8, 1.3e-8 | 1.6e-7, 7.5e-8 |
 
-The extra stalls fell from 121 viewer-seconds to 7 or 8, of 68 million. **The aim of a rise under 10% is still missed**: it is 63%
+The extra stalls fell from 121 viewer-seconds to 7 or 8, of 68 million. **The aim of a rise under 10% was still missed**: it was 63%
 with the incident, and 5 times in a steady run. In the one simulated seed that was traced, the remaining stalls were single viewers
 who were already playing at about 730 kbit/s, with no completed segment on their path. A guess, not tested: an edge that has just
 restarted has too few sessions for pooled evidence, and moves slow ones to explore.
