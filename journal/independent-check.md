@@ -153,3 +153,53 @@ without. The figures for edge failures and rolling restarts therefore assume a b
 
 `docs/guarantees.md` stated only the first of the four open cases above. Two of them were exceptions to
 the freshness promise under default settings.
+
+## Third check, of the changes since `64c461b`
+
+A third model that had written none of the product read the changes to the promises' guards, and tried a schedule of faults
+for each suspicion. The check is model-run. Each finding failed its test before the fix.
+
+| | Promise | Schedule | Result | Fix |
+|---|---|---|---|---|
+| 7 | Freshness | An HTTP session leaves edge 1 with a high ceiling, and edge 2 lowers it. It returns within the first hold. Edge 1 has no proof of edge 2's clock, as after a restart of edge 2 during a partition. | Edge 1 dated the state at 0, took it for a replay, and counted its own earlier ceiling as held: 1,500 kbit/s for 200. A stale lease permits that raise. | The lower of the two ceilings counts. |
+| 8 | Budget, liveness | An edge's core restarts within its process, to correct a clock that was an hour fast. | The HTTP server kept its session table. Polls were rate-limited before they reached the core, and the reply held the old ceiling for 3,608 s. | A new clock identifier empties the table. |
+| 9 | Headroom | A pop-agent stops gracefully. Its successor misses the deposit, and its answers to the PoP are lost for 13 s. A second successor inherits and gets the backlog, while the first keeps running. | 200 tokens for a headroom of 100. The first has not started to grant after 14 s, but 12 s of reports let it grant later. | A backlog of over 11 s is a gap. |
+| 10 | Budget | An overloaded edge with `prepaid_seats` asks for a report interval of 5 s, and restarts without a ledger, four times. | It waited only 4.25 s for its predecessor's sessions: 2,553 joins on 2,000 seats. | It waits for the longest interval and one more report. |
+
+### Headroom violations under a starved load generator
+
+A run whose load generator was 64 s behind had reported 2 headroom violations. Its history was not kept, so the cause was sought in
+`steer up` with 300,000 viewers, a surge of joiners, and PoPs whose headroom fell to 0 for a second at a time. The player processes were
+stopped for 0.3 to 0.9 s after each 3 to 12 ms of running, which put them 40 s behind.
+
+The record was wrong. A player process read its clock, and then looked for replies. If it was descheduled in between, it took
+replies that had arrived later, and dated their arrivals before the edge had spent the token. A temporary probe compared each
+arrival's time with its directive's:
+
+| | Runs | Batches dated over 250 ms before their issue | Headroom violations |
+|---|---|---|---|
+| Before | 3 | At least 201 | 1: 210 arrivals dated 0.1 s before the end of a window with no headroom |
+| After | 9 | None, even by 5 ms | 0 |
+
+Replies now become visible only before the clock is read, and an arrival's time is no longer rounded down to the step. The
+checker is unchanged. Pauses of 3 to 21 s of the player or PoP processes produced no violation. A player process that catches up
+does download faster than real time, but the highest bill of those runs was 0.94 of the cap.
+
+### Suspicions that held no fault
+
+| Mechanism | Tried, by reading unless stated |
+|---|---|
+| Pop-agent handover | Duplicated and delayed deposits and claims, a restarted keeper, a paused predecessor that deposits late, a changed standby |
+| `previous_at_ms` | A pause across a restart, a handover, a change to the standby, and dropped reports |
+| Clock identifiers | Delayed messages of a dead incarnation, states and packed times of the previous version |
+| Shedding | A session that is always skipped, skipped failures, an empty directive that acknowledges a lost one |
+| Limits per PoP | Lost and reordered acknowledgements, restarts of the edge and of its pop-agents, changed settings |
+| Transfers, aggregator moves, empty Raft probes | The new leader's wait, a predecessor's telemetry times, a probe's match index |
+| Stored data | Run: logs written by `64c461b` verify and replay byte for byte as with that binary. With one node of each role on the old binary and the others on the new one, all 15 start from those disks and become ready. |
+
+Still open, from reading only:
+
+- Two processes under one pop-agent's name can defeat the limits per PoP: one answers an edge that has no ledger, while the other
+  tells the ledger that the edge is silent. It matters only while a meter is missing. The budget promise now states the assumption.
+- An edge that answers a steering request without its core, under overload or the rate limit, repeats the ceiling. The browser module
+  takes that as a charge of its failed bytes. The ceiling is not extended, so this lasts at most one directive's lifetime.
