@@ -48,12 +48,11 @@ func (s *session) recordMeasurement(now clock.Millis, report *player.Report, isM
 	}
 }
 
-func (c *census) describe(s *session) status.Session {
-	p := s.playback
-	return status.Session{
-		Cohort: s.cohort, Pop: p.path, BitrateKbps: p.bitrateKbps, IsStalled: p.isStalled, IsSteered: p.isSteered,
-		IsUnmeasured: s.unmeasuredCount > c.maxUnmeasuredCount,
-	}
+// describe fills viewer in place. A copy of a struct whose small fields were just written waits for all pending stores.
+func (c *census) describe(s *session, viewer *status.Session) {
+	p := &s.playback
+	viewer.Cohort, viewer.Pop, viewer.BitrateKbps = s.cohort, p.path, p.bitrateKbps
+	viewer.IsStalled, viewer.IsSteered, viewer.IsUnmeasured = p.isStalled, p.isSteered, s.unmeasuredCount > c.maxUnmeasuredCount
 }
 
 // census counts the sessions during each pass of the sweep, so that it adds no work to a report.
@@ -90,7 +89,8 @@ func (c *census) count(s *session) {
 		c.waitingCount++
 		return
 	}
-	viewer := c.describe(s)
+	var viewer status.Session
+	c.describe(s, &viewer)
 	if viewer.IsSteered {
 		viewer.AddTo(&c.steered[viewer.Pop], c.topology, 1)
 	} else {
@@ -192,7 +192,8 @@ func (e *Edge) SampleSessions(now clock.Millis) (sessions []status.Session, weig
 	sessions = make([]status.Session, 0, e.sessions.slotCount/stride+1)
 	for slot := uint32(0); slot < e.sessions.slotCount; slot += stride {
 		if s := e.sessions.getSlot(slot); s.reportedAt >= silentBefore && s.playback.path != topology.NoPop {
-			sessions = append(sessions, e.census.describe(s))
+			sessions = append(sessions, status.Session{})
+			e.census.describe(s, &sessions[len(sessions)-1])
 		}
 	}
 	return sessions, int64(stride)

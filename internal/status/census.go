@@ -20,7 +20,7 @@ type Session struct {
 }
 
 // AddTo counts the session, which must have a path, as weight viewers of group.
-func (s Session) AddTo(group *message.Headcount, t *topology.Topology, weight int64) {
+func (s *Session) AddTo(group *message.Headcount, t *topology.Topology, weight int64) {
 	pop := &t.Pops[s.Pop]
 	group.ViewerCount += weight
 	if pop.Premium {
