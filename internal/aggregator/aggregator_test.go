@@ -205,7 +205,7 @@ func BenchmarkIngest(b *testing.B) {
 		batch := &message.EventBatch{Region: uint32(regions.Uint64()), BaseMs: math.MaxInt64, SampleInterval: 1}
 		pops := t.Regions[batch.Region].Pops
 		for range eventsPerBatch {
-			batch.Events = telemetry.AppendEvent(batch.Events, telemetry.Event{
+			batch.Events = telemetry.AppendEvent(batch.Events, &telemetry.Event{
 				CohortIndex: uint16(isps.Uint64()*4) + uint16(random.IntN(4)), Pop: pops[random.IntN(len(pops))], Bitrate: 900, Weight: 40,
 				Rate: telemetry.RateCode(130 + random.IntN(50)),
 			})

@@ -78,7 +78,7 @@ func (e *Edge) shedReports(now clock.Millis, reports []player.Report, directives
 			// The report is for the coming due time.
 			delay = schedule.interval
 		}
-		directives[index] = e.buildEmptyDirective(now)
+		e.resetDirective(now, &directives[index])
 		if schedule.interval > usualInterval {
 			directives[index].ReportAfterMs = uint16(max(delay, usualInterval))
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/clock"
-	"kiwara.example/steer/internal/dispatch"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/telemetry"
 	"kiwara.example/steer/internal/topology"
@@ -41,26 +40,27 @@ func (e *Edge) handleChunk(now clock.Millis, chunk []player.Report, directives [
 	e.sessions.prefetched += e.leases.prefetch(chunk)
 	for index := range chunk {
 		e.report = chunk[index]
-		directives[index] = e.handleReport(now, &e.report)
+		e.handleReport(now, &e.report, &directives[index])
 	}
 }
 
-func (e *Edge) buildEmptyDirective(now clock.Millis) player.Directive {
-	return player.Directive{IssuedAt: now, Clock: e.clocks.Own, MoveTo: topology.NoPop}
+func (e *Edge) resetDirective(now clock.Millis, directive *player.Directive) {
+	*directive = player.Directive{IssuedAt: now, Clock: e.clocks.Own, MoveTo: topology.NoPop}
 }
 
-func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Directive {
-	directive := e.buildEmptyDirective(now)
+// handleReport fills directive and e.request in place, because a copy of fields that were just written stalls.
+func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *player.Directive) {
+	e.resetDirective(now, directive)
 	s, current := e.openSession(now, report)
 	if s == nil {
 		e.counters.RejectedReportCount++
 		directive.UseSibling = true
-		return directive
+		return
 	}
 	if report.Flags&player.Leaving != 0 {
 		e.wallet.Release(now, &s.holding)
 		e.deleteSession(s)
-		return directive
+		return
 	}
 	e.clocks.convertReport(report)
 	isFresh := hasFreshMeasurement(now, report)
@@ -79,13 +79,13 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 		device := &e.env.Settings.Topology.Deployment.DeviceClasses[s.cohort.Device()]
 		e.wallet.ObserveUnsteered(now, &s.holding, report, measured, uint32(device.MaxKbps))
 	}
-	e.request = dispatch.Request{
-		Report: report, Measured: measured, Lease: current.lease, Dither: computeDither(s.id),
-		Fresh: now <= current.freshUntil, BudgetConfirmed: current.budgetConfirmed && e.wallet.IsConfirmed(now),
-	}
-	proposal := e.dispatcher.Decide(now, &s.dispatch, &e.request)
+	request := &e.request
+	request.Report, request.Measured, request.Lease, request.Dither = report, measured, current.lease, computeDither(s.id)
+	request.Fresh = now <= current.freshUntil
+	request.BudgetConfirmed = current.budgetConfirmed && e.wallet.IsConfirmed(now)
+	proposal := e.dispatcher.Decide(now, &s.dispatch, request)
 	if isGuarded {
-		directive.MoveTo, directive.Ceiling = e.enforce(now, s, &e.request, e.overrule(now, s, &e.request, proposal))
+		directive.MoveTo, directive.Ceiling = e.enforce(now, s, request, e.overrule(now, s, request, proposal))
 		directive.Ceiling.Clock = e.clocks.Own
 	}
 	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
@@ -95,7 +95,6 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report) player.Dire
 		s.playback.path = directive.MoveTo
 	}
 	directive.UseSibling = e.siblings.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldRedirectJoiners(now)
-	return directive
 }
 
 // openSession returns the session and lease of report, or nil if the edge cannot serve it. It normalizes report:

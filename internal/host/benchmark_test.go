@@ -36,7 +36,7 @@ func generateBatches(t *topology.Topology) (batches []*message.EventBatch) {
 		batch := &message.EventBatch{Region: uint32(regions.Uint64())}
 		pops := t.Regions[batch.Region].Pops
 		for range eventsPerBatch {
-			batch.Events = telemetry.AppendEvent(batch.Events, telemetry.Event{
+			batch.Events = telemetry.AppendEvent(batch.Events, &telemetry.Event{
 				CohortIndex: uint16(int(isps.Uint64())*deviceCount + random.IntN(deviceCount)), Pop: pops[random.IntN(len(pops))],
 				Bitrate: 900, Weight: 40, Rate: telemetry.RateCode(130 + random.IntN(50)),
 			})

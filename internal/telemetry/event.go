@@ -66,7 +66,7 @@ type Event struct {
 }
 
 // AppendEvent appends the packed form of event to data.
-func AppendEvent(data []byte, event Event) []byte {
+func AppendEvent(data []byte, event *Event) []byte {
 	data = binary.LittleEndian.AppendUint64(data, uint64(event.CohortIndex)|uint64(event.Pop)<<16|uint64(event.Bitrate)<<32|
 		uint64(event.Age)<<48|uint64(event.Weight)<<56)
 	return append(data, byte(event.Rate), byte(event.Flags))

@@ -109,7 +109,7 @@ func (f *Forwarder) Add(now clock.Millis, report *player.Report, annotation Anno
 	if report.Flags&player.HasBitrate != 0 {
 		event.Bitrate = uint16(min(report.BitrateKbps/EventBitrateUnit, math.MaxUint16))
 	}
-	queue.events = AppendEvent(queue.events, event)
+	queue.events = AppendEvent(queue.events, &event)
 	if len(queue.events) >= maxBatchEvents*EventSize {
 		f.sendBatch(queue)
 	}

@@ -40,7 +40,7 @@ var plantedBugs = []mutation{
 	{"silent cohort borrows its neighbors' reports", checker.Freshness, []edit{
 		{"controller/guard.go", "input.Summary.CohortReportCounts[index] == 0", "slices.Max(input.Summary.CohortReportCounts) == 0"}}},
 	{"edge believes the echo of any clock", checker.Freshness, []edit{acceptAnyClock}},
-	{"edge follows a lease past its freshness", checker.Freshness, []edit{{"edge/reports.go", "Fresh: now <= current.freshUntil", "Fresh: true"}}},
+	{"edge follows a lease past its freshness", checker.Freshness, []edit{{"edge/reports.go", "request.Fresh = now <= current.freshUntil", "request.Fresh = true"}}},
 
 	{"fixed instead of sliding windows", checker.Headroom, []edit{
 		{"popagent/window.go", "index := (earliest - admissionWindow) / bucketDuration;", "index := earliest / admissionWindow * admissionWindow / bucketDuration;"},
