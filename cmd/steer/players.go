@@ -34,7 +34,7 @@ func (f playerFlags) mountPlayerAPI(h *host.Host) error {
 	})
 	if err == nil {
 		server.Mount(h.Public)
-		h.PublicFastPaths = []string{playerapi.SteerPath, playerapi.CeilingPath}
+		h.PublicFastPaths = append(h.PublicFastPaths, playerapi.SteerPath, playerapi.CeilingPath)
 	}
 	return err
 }

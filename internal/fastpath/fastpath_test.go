@@ -20,6 +20,8 @@ import (
 
 const plainRequest = "GET /fast?a=%22b HTTP/1.1\r\nHost: example.com\r\ncmcd-request: bl=1 \r\nConnection: keep-alive\r\n\r\n"
 
+const postRequest = "POST /fast HTTP/1.1\r\nHost: example.com\r\nContent-Length: 6\r\nConnection: keep-alive\r\n\r\na\r\n\r\nb"
+
 var testPaths = []string{"/fast"}
 
 // describeRequest answers with the server that took the request, and the request's content.
@@ -29,7 +31,7 @@ func describeRequest(writer http.ResponseWriter, request *http.Request) {
 	}
 	_, isFast := writer.(*response)
 	body, _ := io.ReadAll(request.Body)
-	writer.Header().Set("X-Query", request.URL.RawQuery)
+	writer.Header().Set("X-Query", "?"+request.URL.RawQuery)
 	writer.WriteHeader(http.StatusAccepted)
 	fmt.Fprintf(writer, "fast=%v tls=%v %s %s", isFast, request.TLS != nil, request.Proto, body)
 }
@@ -92,6 +94,7 @@ func TestConnectionLeavesTheFastPathWithNoByteLost(t *testing.T) {
 	withBody := strings.Replace(plainRequest, "\r\n\r\n", fmt.Sprintf("\r\nContent-Length: %d\r\n\r\n", len(plainRequest)), 1)
 	for request, expectedBodies := range map[string][]string{
 		plainRequest + plainRequest:                                                 {slow, slow},
+		postRequest + plainRequest:                                                  {slow + "a\r\n\r\nb", slow},
 		withBody + plainRequest:                                                     {slow + plainRequest},
 		strings.Replace(plainRequest, "/fast", "/other", 1):                         {slow},
 		strings.ReplaceAll(plainRequest, "\r\n", "\n"):                              {slow},
@@ -99,6 +102,7 @@ func TestConnectionLeavesTheFastPathWithNoByteLost(t *testing.T) {
 	} {
 		c := connect(t, address)
 		c.expectBodies(plainRequest, fast)
+		c.expectBodies(postRequest, fast+"a\r\n\r\nb")
 		c.expectBodies(plainRequest, fast)
 		c.expectBodies(request, expectedBodies...)
 		c.expectBodies(plainRequest, slow)
@@ -144,10 +148,13 @@ func TestConnectionEndsAtATimeoutAPanicAndShutdown(t *testing.T) {
 // FuzzParseRequest checks that net/http reads each request that the fast path takes in the same way, to the last byte.
 func FuzzParseRequest(f *testing.F) {
 	f.Add(plainRequest)
+	f.Add(postRequest)
 	for _, field := range []string{
 		"Content-Length: 0", "Transfer-Encoding: chunked", "Host: other", "Connection: close", "Pragma: no-cache", "CMCD-Request: bs", " folded", "a b: c", "a: b\nc: d", "",
 	} {
-		f.Add(strings.Replace(plainRequest, "\r\nConnection", "\r\n"+field+"\r\nConnection", 1))
+		for _, request := range []string{plainRequest, postRequest} {
+			f.Add(strings.Replace(request, "\r\nConnection", "\r\n"+field+"\r\nConnection", 1))
+		}
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		e := exchanges.Get().(*exchange)
@@ -160,6 +167,11 @@ func FuzzParseRequest(f *testing.F) {
 		if err != nil {
 			t.Fatalf("net/http refuses %q: %v", text, err)
 		}
+		body, _ := io.ReadAll(e.request.Body)
+		if expectedBody, err := io.ReadAll(expected.Body); err != nil || string(body) != string(expectedBody) {
+			t.Errorf("%q has the body %q, expected %q and the error %v", text, body, expectedBody, err)
+		}
+		expected.Body = e.request.Body
 		if rest, _ := io.ReadAll(reader); len(rest) > 0 || !reflect.DeepEqual(&e.request, expected) {
 			t.Errorf("%q is parsed as %+v, expected %+v with %q left", text, e.request, *expected, rest)
 		}

@@ -32,6 +32,10 @@ func (r *response) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// SetReadDeadline and SetWriteDeadline serve http.ResponseController. The handler does no network I/O.
+func (*response) SetReadDeadline(time.Time) error  { return nil }
+func (*response) SetWriteDeadline(time.Time) error { return nil }
+
 // encode returns the response's bytes, which are valid until the next call.
 func (r *response) encode(now time.Time) []byte {
 	if seconds := now.Unix(); seconds != r.dateSeconds {
@@ -41,6 +45,7 @@ func (r *response) encode(now time.Time) []byte {
 	encoded := strconv.AppendInt(append(r.encoded[:0], "HTTP/1.1 "...), int64(r.status), 10)
 	encoded = append(append(encoded, ' '), http.StatusText(r.status)...)
 	encoded = append(append(encoded, "\r\nDate: "...), r.date...)
+	delete(r.header, "Content-Length")
 	for name, values := range r.header {
 		for _, value := range values {
 			encoded = append(append(append(append(encoded, "\r\n"...), name...), ": "...), value...)

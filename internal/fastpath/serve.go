@@ -1,9 +1,9 @@
 // Package fastpath answers the plainest HTTP/1.1 requests without net/http's per-request goroutine, context, timers and
-// allocations, which cost more than an edge's own work on a steering request.
+// allocations, which cost more than an edge's own work on a steering request or a single report.
 //
-// It is not a second HTTP server. It takes only a complete GET with no body, for one of a few paths, that arrives in
-// one read and uses no optional syntax. At the first read that is anything else, the connection goes to net/http for
-// good, with those bytes unread. So every error, limit and protocol feature is net/http's.
+// It is not a second HTTP server. It takes only a GET with no body or a POST with a short one, for one of a few paths,
+// that arrives in one read and uses no optional syntax. At the first read that is anything else, the connection goes to
+// net/http for good, with those bytes unread. So every error, limit and protocol feature is net/http's.
 package fastpath
 
 import (
@@ -24,8 +24,8 @@ const (
 	deadlineSlack = 10 * time.Second
 )
 
-// Serve is server.Serve, or server.ServeTLS if server has a TLSConfig, with the fast path for requests with a query to
-// one of paths. server must have a Handler, an ErrorLog, a ReadHeaderTimeout and an IdleTimeout.
+// Serve is server.Serve, or server.ServeTLS if server has a TLSConfig, with the fast path for requests to one of
+// paths. server must have a Handler, an ErrorLog, a ReadHeaderTimeout and an IdleTimeout.
 //
 // On the fast path, the handler must not retain the request or use its context, and must write only header values that
 // need no escaping. Its response is buffered.

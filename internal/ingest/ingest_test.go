@@ -71,12 +71,12 @@ func TestSendReportsSplitsLargeSlicesInOrder(t *testing.T) {
 }
 
 func TestReportBodyIsTheSameInReadsOfAnySizeAndEndsWhenRevoked(t *testing.T) {
-	reports, expected := make([]player.Report, 5), make([]byte, 5*reportSize)
+	reports, expected := make([]player.Report, 50), make([]byte, 50*reportSize)
 	for index := range reports {
 		reports[index] = player.Report{Session: uint64(index + 1), Flags: player.Stalled}
 		packReport((*[reportSize]byte)(expected[index*reportSize:]), &reports[index])
 	}
-	source := &reportSource{parts: []Part{{Reports: reports[:2]}, {}, {Reports: reports[2:]}}}
+	source := &reportSource{parts: []Part{{Reports: reports[:2]}, {}, {Reports: reports[2:]}}, length: len(expected)}
 	body, _ := source.openBody()
 	if err := iotest.TestReader(body, expected); err != nil {
 		t.Error(err)

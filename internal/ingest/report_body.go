@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"net/http"
 	"sync"
@@ -9,12 +10,17 @@ import (
 	"kiwara.example/steer/internal/player"
 )
 
+// maxBufferedLength is about the longest body that shares a packet with its header.
+const maxBufferedLength = 1 << 10
+
 // reportSource lends the reports of one request to the HTTP transport, which packs them as it writes. So a client that
 // has a second of requests in flight to an overloaded edge holds no second copy of them.
 type reportSource struct {
 	// mutex lets revoke wait for a Read, since the transport may read a body after the response has arrived.
-	mutex     sync.Mutex
-	parts     []Part
+	mutex sync.Mutex
+	parts []Part
+	// length is the size of the packed parts.
+	length    int
 	isRevoked bool
 }
 
@@ -27,7 +33,14 @@ func (s *reportSource) revoke() {
 
 // openBody has the signature of http.Request.GetBody.
 func (s *reportSource) openBody() (io.ReadCloser, error) {
-	return io.NopCloser(&reportReader{source: s, parts: s.parts}), nil
+	reader := &reportReader{source: s, parts: s.parts}
+	if s.length > maxBufferedLength {
+		return io.NopCloser(reader), nil
+	}
+	// The transport sends the header in a write of its own unless the body is a bytes.Reader.
+	packed := make([]byte, s.length)
+	_, err := io.ReadFull(reader, packed)
+	return io.NopCloser(bytes.NewReader(packed)), err
 }
 
 type reportReader struct {

@@ -42,14 +42,17 @@ func SendParts(ctx context.Context, client *http.Client, baseURL string, parts [
 	if reportCount == 0 {
 		return nil
 	}
-	source := &reportSource{parts: parts}
+	source := &reportSource{parts: parts, length: reportCount * reportSize}
 	defer source.revoke()
-	body, _ := source.openBody()
+	body, err := source.openBody()
+	if err != nil {
+		return err
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+ReportsPath, body)
 	if err != nil {
 		return err
 	}
-	request.ContentLength, request.GetBody = int64(reportCount*reportSize), source.openBody
+	request.ContentLength, request.GetBody = int64(source.length), source.openBody
 	response, err := sendRequest(client, request, packedContentType)
 	if err != nil {
 		return err
