@@ -17,7 +17,7 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
 | 200 | `site-loss` | 32f9afd | No violation and few stalls, but the bitrate fell from 4,136 to 730 kbit/s in the window's last two minutes. |
 | 23 | `random-faults`, again | de32ddf | No violation. |
 | 1,000 | `sixty-million` | 10f5414 | No violation at the first attempt. 95.6 cores; `merge` took 63 s. |
-| 16 | `report-flood` with 4 million viewers | 25576c1 | Invalid: the generator fell 3.8 s behind. p99 latency 4,364 ms, and 0.7% stalled. Not diagnosed. |
+| 16 | `report-flood` with 4 million viewers | 25576c1 | Invalid: the generator fell 3.8 s behind. p99 latency 4,364 ms, and 0.7% stalled. See [overload.md](overload.md). |
 
 ## What they found
 
@@ -28,7 +28,7 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
   mean bitrate of 4,246 kbit/s hid it; only the time series showed it. See [site-loss.md](site-loss.md). The fix was measured in
   simulation, and this run was not repeated.
 - **Catch-up is the controllers' peak.** In the fault run the five controllers' peaks summed to 2,682 MiB against a usual 500.
-  Two of them refilled empty disks, which is the likely cause; it was not profiled.
+  Two of them refilled empty disks, which was the wrong guess; see [overload.md](overload.md).
 - **Two edges per region are too few for a mass failure.** The 1,000-machine run killed every tenth control-plane machine. Each site had
   170, so the kills hit the same positions in all three, and placement gives a region the edges at equal positions: 11 regions lost
   all their edges, against about 3 for independent kills. 132 PoPs lost both pop-agents. Stalls grew steadily to 0.2%, as joiners

@@ -32,3 +32,29 @@ time was the dispatcher's first read of a lease's paths, ceilings and tactics. T
 | A pointer receiver for the census's `AddTo`, against a suspected store-forwarding stall | `sweepSessions` | 0.96, 0.65, 0.46 | 0.38, 0.75, 0.53 | no: within the noise |
 
 With the prefetch, the edges' total fell from 0.47, 0.46 and 0.53 cores to 0.44, 0.44 and 0.49.
+
+## Copies, the sweep and huge pages
+
+A profile by line of `steer sim` with 1 million viewers showed the sweep's count for the status at 16% of the edge's logic, and copies of
+just-written structs at 7%. Each change below left the simulator's report byte-identical. The table has the edges' whole CPU time per report under
+`steer bench`, with 1 million viewers on 2 edges for 40 s. The variants ran side by side on an idle machine, on 4 cores each, in rotation. A sixth
+round is left out, because the host withheld the processors and a third of the reports failed.
+
+| Variant, each on top of the previous | ns per report, five rounds | Mean | Simulator, relative to the plant | Kept |
+|---|---|---|---|---|
+| Before | 1,075, 1,017, 983, 947, 1,032 | 1,011 | 1.02 | |
+| The census fills its struct in place | 1,051, 1,019, 999, 918, 1,017 | 1,001 | 1.00 | yes, though within the noise |
+| The directive, request and event are filled in place | 1,028, 980, 877, 929, 974 | 958 | 0.93 | yes |
+| Sessions and index in huge pages, by `madvise` | 990, 977, 939, 908, 982 | 959 | 0.92 | no |
+| The sweep prefetches the cohorts' counters | 1,030, 970, 961, 932, 957 | 970 | 0.88 | no |
+
+I blamed the sweep's time on a stalled copy and then on the sessions' cache misses; prefetching those gained nothing. The annotated code put 69% on the
+cohort's counter, but prefetching that gained only in the simulator. What remains is flat: the three largest functions, the count and the two
+prefetches, have 7% to 8% of a real edge's time each, and the kernel has a fifth. **The gap to the roofline is still over ten times.** Closing it would need
+leases in one flat array and a dispatcher that works on columns, which was not tried.
+
+## One request per report
+
+Packed reports did not use the fast path, which took only GET. With a short POST on it, `steer bench --viewers 40000 --duration 40s --unbatched` cost the
+edges 106, 99 and 109 µs per report, against 178, 169 and 178, in alternating runs on 12 idle cores. These include the edges' fixed costs. Go's client
+writes the header separately unless the body is a `bytes.Reader`, which would send the connection to net/http, so short bodies are packed in advance.

@@ -52,13 +52,9 @@ peers. `MaxRetryRPCBufferSize(0)` ends it. At 100,000 viewers the pop-agents fel
 ## Overload
 
 An edge's core is single-threaded. Batches queue for it one at a time, so a tick or a lease waits for one batch at most, and a
-batch that has waited 500 ms gets a 503. Once a second the edge multiplies the report interval by its load, the larger of
+batch that has waited 500 ms gets a 503. The edge multiplies the report interval by its load, the larger of
 (core busy / 0.7) and (process CPU / 0.85). The core's busy time alone would miss players that send one HTTP request per
-report, where net/http is the cost. Events are weighted by the time that they stand for, so the planner needs no notice.
-
-Ten times the report rate at 4 million viewers was tried once, on 32 cores at a load average of 56 to 73. Decision latency was
-1,820 ms at p99 and the control plane took 4.6 GiB, with no violation, but the load generator fell 4.8 s behind, so the run
-does not count. The documented run keeps the load per edge and has a quarter of the edges.
+report, where net/http is the cost. That was not enough at 4 million viewers; see [overload.md](overload.md).
 
 ## Bugs
 
