@@ -2,6 +2,9 @@ package plant
 
 import "math/bits"
 
+// minSpareCapacity is the capacity up to which an array is reused however little of it was filled.
+const minSpareCapacity = 256
+
 // timerWheel holds viewer indices by the step at which they are due. Timers are never cancelled: the owner of the
 // wheel ignores an index whose state no longer names that step.
 type timerWheel struct {
@@ -26,7 +29,8 @@ func (w *timerWheel) schedule(step, index int32) {
 
 // takeDue removes and returns the indices due at step. The result is valid until the next call.
 func (w *timerWheel) takeDue(step int32) []int32 {
-	if w.due != nil {
+	// An incident puts most timers in a few buckets, one after the other, which would leave every array at that size.
+	if w.due != nil && cap(w.due) <= 4*len(w.due)+minSpareCapacity {
 		w.spare = append(w.spare, w.due[:0])
 	}
 	bucket := &w.buckets[int(step)&(len(w.buckets)-1)]
