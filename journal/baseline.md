@@ -45,3 +45,15 @@ Alternating runs on an idle 32-core machine, three of each.
 
 Steering is lower in all three pairs, by 4% to 11%, while its ratio to net/http is unchanged; the cause was not traced. The lease
 prefetch cannot show in the last row, which has a single lease.
+
+`steer bench --duration 1m` on 8 idle cores, alternating, after the work in [overload.md](overload.md) and [session-table.md](session-table.md):
+
+| | Baseline | Later |
+|---|---|---|
+| Control plane, cores | 2.71, 2.38, 2.43 | 2.44, 2.60, 2.29 |
+| Edges, cores | 1.75, 1.54, 1.58 | 1.58, 1.72, 1.50 |
+| Control plane, MiB | 2,472, 2,513, 2,504 | 2,562, 2,584, 2,556 |
+| Latency p99, ms | 1,320, 1,210, 1,237 | 1,259, 1,293, 1,258 |
+| Player processes, cores | 1.42, 1.26, 1.30 | 1.60, 1.79, 1.52 |
+
+The control plane's CPU time is unchanged within the noise, and its memory is 3% higher. The player processes cost a fifth more; the cause was not traced.

@@ -54,6 +54,9 @@ The first flood now causes no refusal. The second still causes about 400 logged 
 edge's two better runs. A guess, not traced: it starts at time 0, when no report echoes a reply and none can be skipped, and the sessions that
 change edge then are paid for twice. The run on real machines was not repeated.
 
+The committed scenarios then ran three times; `docs/performance.md` has the figures. Three of the six runs were invalid. Two fell in a round
+in which the machine waited 685 CPU-seconds for its host. The third was `report-flood` with a lag of 1.8 s, whose cause was not traced.
+
 ## The controllers' peak
 
 Five controllers peaked at 2,682 MiB in all, against 500, and the refill of empty disks was blamed. That was wrong. With 1 million viewers and
@@ -76,4 +79,4 @@ what has waited 2 s. A probe of more than two entries is now sent empty, which c
 
 The soak's generator grew from 4.2 to 10.4 GiB. That was not reproduced. In 70 simulated minutes with 300,000 viewers, the plant's live heap grew from
 55 to 79 MiB, mostly in the timer wheels, whose arrays all grow to the largest bucket of an incident. On real processes, with the soak's incidents and
-turnover compressed to 5 minutes, a process's live heap went from 87 to 102 MB.
+turnover compressed to 5 minutes, a process's live heap went from 87 to 102 MB. The wheels now release oversized arrays, after which the first run grew from 58 to 71 MiB.
