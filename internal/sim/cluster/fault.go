@@ -79,6 +79,14 @@ func (p *Process) StepClock(offset clock.Millis) (undo func()) {
 	return func() { p.clock.systemOffset -= offset.Duration() }
 }
 
+// BuildRestartWithOffset returns a fault that restarts its process with the time of day stepped by offset.
+func BuildRestartWithOffset(offset clock.Millis) func(*Process) (undo func()) {
+	return func(p *Process) func() {
+		p.Kill()()
+		return p.StepClock(offset)
+	}
+}
+
 // DriftClock makes both of the machine's clocks gain partsPerMillion. Its undo function steps the time of day back,
 // as a time daemon would.
 func (p *Process) DriftClock(partsPerMillion int) (undo func()) {

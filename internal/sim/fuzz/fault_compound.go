@@ -149,16 +149,9 @@ func (r *run) addRandomPeers(g generator, targets []*cluster.Process) []*cluster
 	return slices.DeleteFunc(r.cluster.ListProcesses(), func(p *cluster.Process) bool { return !g.drawChance(share) && !slices.Contains(targets, p) })
 }
 
-func buildRestartWithOffset(offset clock.Millis) func(*cluster.Process) func() {
-	return func(p *cluster.Process) func() {
-		p.Kill()()
-		return p.StepClock(offset)
-	}
-}
-
 func injectSharedClockError(r *run, g generator, targets []*cluster.Process) (string, func()) {
 	sharing, offset := r.addRandomPeers(g, targets), selectOne[clock.Millis](g, 1, -1)*g.drawLogTime(100, 30*clock.Second)
-	return fmt.Sprintf("among %v, by %d ms", sharing, offset), cluster.InjectEach(sharing, buildRestartWithOffset(offset))
+	return fmt.Sprintf("among %v, by %d ms", sharing, offset), cluster.InjectEach(sharing, cluster.BuildRestartWithOffset(offset))
 }
 
 // changeRequests applies change to each batch of player reports that is sent.
@@ -190,7 +183,7 @@ func injectSlowClockAfterOutage(r *run, g generator, _ []*cluster.Process) (stri
 	sharing, offset := r.addRandomPeers(g, edges), -g.drawTime(2*clock.Second, outageDuration)
 	s.addStep(0, 0, r.withholdMeasurements)
 	s.addStepForEach(outageStart, outageDuration, edges, (*cluster.Process).Kill)
-	s.addStepForEach(outageStart+outageDuration, 0, sharing, buildRestartWithOffset(offset))
+	s.addStepForEach(outageStart+outageDuration, 0, sharing, cluster.BuildRestartWithOffset(offset))
 	return fmt.Sprintf("among %v, by %d ms after %d ms", sharing, offset, outageStart+outageDuration), s.end
 }
 
@@ -201,7 +194,7 @@ func injectLateReportsAfterFastClock(r *run, g generator, targets []*cluster.Pro
 	s, offset := &faultSequence{cluster: r.cluster}, g.drawTime(3*clock.Second, 18*clock.Second)
 	delay, fast := offset+g.drawTime(0, 3*clock.Second), targets[:1]
 	others := slices.DeleteFunc(r.cluster.ListProcesses(config.RoleEdge), func(p *cluster.Process) bool { return p == fast[0] })
-	s.addStepForEach(0, interval, fast, buildRestartWithOffset(offset))
+	s.addStepForEach(0, interval, fast, cluster.BuildRestartWithOffset(offset))
 	s.addStep(0, interval, func() func() { return r.refuseRequests(g, others, 1) })
 	s.addStepForEach(interval, 0, fast, (*cluster.Process).Kill)
 	s.addStep(interval, interval, func() func() {

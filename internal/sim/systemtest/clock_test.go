@@ -19,13 +19,6 @@ func startSmallSystem(t *testing.T) *system {
 	return startSystem(t, world, engine.Options{})
 }
 
-func buildRestartWithOffset(offset clock.Millis) func(*cluster.Process) func() {
-	return func(p *cluster.Process) func() {
-		p.Kill()()
-		return p.StepClock(offset)
-	}
-}
-
 func (s *system) requireCorrectClocks(processes []*cluster.Process) {
 	s.t.Helper()
 	for _, p := range processes {
@@ -37,14 +30,14 @@ func (s *system) requireCorrectClocks(processes []*cluster.Process) {
 
 func TestAllRolesRestartTogetherWithThePopAgentsOnceACommonClockErrorIsCorrected(t *testing.T) {
 	s := startSmallSystem(t)
-	s.scheduleFault(5*second, 5*second, buildRestartWithOffset(clock.Minute), config.Roles...)
+	s.scheduleFault(5*second, 5*second, cluster.BuildRestartWithOffset(clock.Minute), config.Roles...)
 	s.RunUntil(10*second + cluster.RestartDelay + second/2)
 	s.requireCorrectClocks(s.Cluster.ListProcesses())
 }
 
 func TestCorrectionOfThePopAgentsClocksRestartsNoOtherNode(t *testing.T) {
 	s := startSmallSystem(t)
-	s.scheduleFault(5*second, 0, buildRestartWithOffset(clock.Minute), config.Roles...)
+	s.scheduleFault(5*second, 0, cluster.BuildRestartWithOffset(clock.Minute), config.Roles...)
 	s.scheduleFault(10*second, 0, func(p *cluster.Process) func() { return p.StepClock(-clock.Minute) }, config.RolePopAgent)
 	s.RunUntil(20 * second)
 	s.requireCorrectClocks(s.Cluster.ListProcesses(config.RolePopAgent))
@@ -58,8 +51,8 @@ func TestCorrectionOfThePopAgentsClocksRestartsNoOtherNode(t *testing.T) {
 func TestPopAgentsWithASmallOffsetDoNotPreventTheCorrectionOfAnEdge(t *testing.T) {
 	s := startSmallSystem(t)
 	edges := s.Cluster.ListProcesses(config.RoleEdge)
-	s.scheduleFault(5*second, 0, buildRestartWithOffset(350), config.RolePopAgent)
-	s.Cluster.ScheduleFault(6*second, 4*second, func() func() { return buildRestartWithOffset(350)(edges[0]) })
+	s.scheduleFault(5*second, 0, cluster.BuildRestartWithOffset(350), config.RolePopAgent)
+	s.Cluster.ScheduleFault(6*second, 4*second, func() func() { return cluster.BuildRestartWithOffset(350)(edges[0]) })
 	s.RunUntil(12 * second)
 	s.requireCorrectClocks(edges)
 }
@@ -67,7 +60,7 @@ func TestPopAgentsWithASmallOffsetDoNotPreventTheCorrectionOfAnEdge(t *testing.T
 func TestEdgeWithAWrongClockSendsItsSessionsToASibling(t *testing.T) {
 	s := startSmallSystem(t)
 	edges := s.Cluster.ListProcesses(config.RoleEdge)
-	s.Cluster.ScheduleFault(5*second, 0, func() func() { return buildRestartWithOffset(clock.Minute)(edges[0]) })
+	s.Cluster.ScheduleFault(5*second, 0, func() func() { return cluster.BuildRestartWithOffset(clock.Minute)(edges[0]) })
 	s.Cluster.ScheduleFault(8*second, 3*second, edges[1].Kill)
 	s.RunUntil(20 * second)
 	reportCounts := map[*cluster.Process]int{}
@@ -88,7 +81,7 @@ func TestMajorityWithACommonClockErrorUnderOneSecondRecovers(t *testing.T) {
 		// The other two ledgers need this one's answer to recover, and its clock is right.
 		spared := s.Cluster.ListProcesses(config.RoleLedger)[0]
 		majority := slices.DeleteFunc(s.Cluster.ListProcesses(), func(p *cluster.Process) bool { return p == spared })
-		s.Cluster.ScheduleFault(5*second, 5*second, func() func() { return cluster.InjectEach(majority, buildRestartWithOffset(offset)) })
+		s.Cluster.ScheduleFault(5*second, 5*second, func() func() { return cluster.InjectEach(majority, cluster.BuildRestartWithOffset(offset)) })
 		s.oracle.ExpectRecovery(10 * second)
 		s.requirePromises()
 	}

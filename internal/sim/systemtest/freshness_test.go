@@ -48,7 +48,7 @@ func TestCeilingThatExpiresInFlightIsNotRestored(t *testing.T) {
 func TestDelayedEchoOfAFastClockDatesNoMeasurement(t *testing.T) {
 	s := startSmallSystem(t)
 	edges := s.Cluster.ListProcesses(config.RoleEdge)
-	s.Cluster.ScheduleFault(5*second, 0, func() func() { return buildRestartWithOffset(12 * second)(edges[0]) })
+	s.Cluster.ScheduleFault(5*second, 0, func() func() { return cluster.BuildRestartWithOffset(12 * second)(edges[0]) })
 	s.OnRequest = append(s.OnRequest, func(exchange *engine.Exchange) {
 		if exchange.Process == edges[1] && exchange.SentAt >= 5*second {
 			exchange.RequestDelay = 12 * second
@@ -60,7 +60,7 @@ func TestDelayedEchoOfAFastClockDatesNoMeasurement(t *testing.T) {
 // The last record names its telemetry's time on a clock that was 12 s ahead, and no aggregator offers a newer summary.
 func TestLeaderDoesNotRenewTheLeasesOfAPredecessorWithAFastClock(t *testing.T) {
 	s := startSilentSystem(t, 20*time.Second)
-	s.scheduleFault(4*second, 16*second, buildRestartWithOffset(12*second), config.Roles...)
+	s.scheduleFault(4*second, 16*second, cluster.BuildRestartWithOffset(12*second), config.Roles...)
 	s.scheduleFault(20*second, 9*second, (*cluster.Process).Kill, config.Roles...)
 	s.scheduleFault(20*second, 0, (*cluster.Process).Kill, config.RoleAggregator)
 	s.requirePromises()

@@ -98,7 +98,7 @@ func TestNodesRecoverFromAClockOffsetNearTheLimit(t *testing.T) {
 		s := startSystem(t, world, engine.Options{})
 		// With this latency, the offset can be proven neither within nor beyond the limit.
 		s.Cluster.SetLatency(35, 0)
-		s.scheduleFault(5*second, 5*second, buildRestartWithOffset(clock.MaxSkew-10), role)
+		s.scheduleFault(5*second, 5*second, cluster.BuildRestartWithOffset(clock.MaxSkew-10), role)
 		s.oracle.ExpectRecovery(10 * second)
 		s.requirePromises()
 	}
