@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/escrow"
 	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/node"
+	"kiwara.example/steer/internal/sliceutil"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -65,7 +66,7 @@ func newSiblingTracker(env node.Environment) *siblingTracker {
 
 func (s *siblingTracker) reconfigure(t *topology.Topology) {
 	s.topology = t
-	s.handover.sessionCounts = append(s.handover.sessionCounts, make([]int, max(0, len(t.Regions)-len(s.handover.sessionCounts)))...)
+	s.handover.sessionCounts = sliceutil.Extend(s.handover.sessionCounts, len(t.Regions))
 	var ids []topology.NodeID
 	for _, region := range t.ListEdgeRegions(s.env.Self) {
 		ids = append(ids, t.Regions[region].Edges...)

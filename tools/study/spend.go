@@ -94,7 +94,7 @@ func measureWindow(series []report.Sample, capPrice float64) windowFigures {
 	}
 }
 
-// classify returns why the window spends less than minSpendRatio, or "met".
+// classifyCause returns why the window spends less than minSpendRatio, or "met".
 func (w windowFigures) classifyCause(player scenario.Player) string {
 	// The ledger keeps the room in the buffers, and one failed segment for each viewer.
 	reserveSeconds := (2*player.SegmentDuration + player.ReportInterval).Seconds()
