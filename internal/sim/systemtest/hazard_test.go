@@ -45,10 +45,7 @@ func TestHazard03LeaderWhoseClockJumpsDoesNotBlockItsSuccessors(t *testing.T) {
 func TestHazard03LedgersWhoseClocksAllJumpDoNotBlockLaterRounds(t *testing.T) {
 	t.Parallel()
 	s := startSystem(t, newScenario(45*time.Second), engine.Options{})
-	s.scheduleFault(10*second, 10*second, func(p *cluster.Process) func() {
-		p.Kill()()
-		return p.StepClock(clock.Hour)
-	}, config.RoleLedger)
+	s.scheduleFault(10*second, 10*second, cluster.BuildRestartWithOffset(clock.Hour), config.RoleLedger)
 	s.oracle.ExpectRecovery(20 * second)
 	s.requirePromises()
 }
