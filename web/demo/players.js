@@ -86,7 +86,8 @@ async function startShaka(video, playback, settings, steer) {
   if (steer) {
     steer.steerShaka(player, video, buildOptions(playback, settings));
   } else {
-    player.configure({cmcd: {enabled: true, version: 1, includeKeys: ['bl', 'br', 'bs', 'mtp', 'ot', 'su']}});
+    // Shaka Player applies a CMSD ceiling only once per switchInterval, and the default of 8 s can outlast the earlier directive.
+    player.configure({abr: {switchInterval: 2}, cmcd: {enabled: true, version: 1, includeKeys: ['bl', 'br', 'bs', 'mtp', 'ot', 'su']}});
   }
   /** @param {any} error */
   const handleError = (error) => error.severity === shaka.util.Error.Severity.CRITICAL && settings.onFatalError(`Shaka error ${error.code}`);
