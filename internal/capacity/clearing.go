@@ -21,6 +21,9 @@ const (
 	// viewers per second.
 	arrivalRisePerSecond    = 0.008
 	minSmoothedArrivalShare = 0.002
+	// While the bids cover less than minCoveredShare of the observed sessions, up to uncoveredMargin more are planned for.
+	minCoveredShare = 0.95
+	uncoveredMargin = 0.02
 	// loadTolerance is the ratio of load to the players' bitrates that refills and abandoned requests explain.
 	loadTolerance = 1.15
 )
@@ -86,6 +89,8 @@ func (m *Market) clearCapacity(now, elapsed clock.Millis, observed *message.PopO
 	utilization := max(p.MaxUtilization-p.BurstMargin*math.Sqrt(1e6/max(capacityKbps, 1)), p.DrainUtilization)
 	usableKbps := max((utilization-m.headroom.reserveShare)*capacityKbps-backgroundKbps, 1)
 	viewerCount := max(d.viewerCount, float64(observed.ViewerCount), 1)
+	// Sessions that no bid covers mean that telemetry is fading. Their ceilings will freeze, and must leave room for joiners.
+	viewerCount += min(max(minCoveredShare*viewerCount-d.viewerCount, 0), uncoveredMargin*viewerCount)
 	if d.hasBids() {
 		meanKbps := m.ladder.Interpolate(d.meanKbps, d.budgetCeilingKbps)
 		levelKbps := d.findLevel(usableKbps / viewerCount)

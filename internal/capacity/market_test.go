@@ -88,6 +88,15 @@ func TestLevelRisesSlowlyWhileViewersWaitToArrive(t *testing.T) {
 	}
 }
 
+func TestFadingBidsLeaveHeadroomForJoiners(t *testing.T) {
+	w := newWorld(40_000)
+	covered, _ := w.run(2)
+	w.bid.ViewerCount /= 2
+	if share, _ := w.run(2); share.LevelKbps > 0.99*covered.LevelKbps {
+		t.Errorf("level %g with bids for half of the sessions, expected at least 1%% below %g", share.LevelKbps, covered.LevelKbps)
+	}
+}
+
 func TestArrivalSharesSumToTheLimit(t *testing.T) {
 	w := newWorld(10_000)
 	w.bid.ArrivalsPerSecond = 1000
