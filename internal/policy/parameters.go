@@ -82,7 +82,7 @@ type Contingency struct {
 	RescueLead float64
 	// BufferSpend is the time that a session's next download may take, in segments, if its buffer is full.
 	BufferSpend float64
-	// JoinKilobits is the largest size of a session's first segments.
+	// JoinKilobits is the largest size of a session's first segments. The rivals have it too.
 	JoinKilobits float64
 	// FastRatio is the download rate, as a multiple of a PoP's mean bitrate, that shows an uncongested PoP.
 	FastRatio float64
@@ -99,7 +99,7 @@ type Rival struct {
 	// DepartureRate is the share of viewers per second that leave a path that the policy rejects.
 	DepartureRate float64
 
-	// HighUtilization starts a detour, and LowUtilization ends it.
+	// HighUtilization stops arrivals until the load is below both, and the load above LowUtilization is then detoured.
 	HighUtilization, LowUtilization float64
 	// DetourGain is the share of a PoP's excess load that is moved per second.
 	DetourGain float64
