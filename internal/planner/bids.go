@@ -6,13 +6,8 @@ import (
 	"kiwara.example/steer/internal/message"
 )
 
-const (
-	// spendLevelStep is the ratio of successive levels of a spend bid above the top rung.
-	spendLevelStep = 1.3
-	// surplusLevelFactor extends a spend bid beyond the level at which every path allows the top rung. A higher level
-	// still lowers the price of money, so that viewers of full PoPs move to expensive ones while money is left.
-	surplusLevelFactor = 4
-)
+// spendLevelStep is the ratio of successive levels of a spend bid above the top rung.
+const spendLevelStep = 1.3
 
 // buildCapacityBids returns a bid for each path, in the order of s.paths, without the forecast counts.
 func (s *shardState) buildCapacityBids() []*message.CapacityBid {
@@ -42,7 +37,7 @@ func (s *shardState) buildSpendBid() *message.SpendBid {
 	for index := range s.paths {
 		maxPriceRatio = max(maxPriceRatio, s.paths[index].priceRatio)
 	}
-	for level := s.getTopKbps(); level < surplusLevelFactor*maxPriceRatio*s.getTopKbps(); {
+	for level := s.getTopKbps(); level < maxPriceRatio*s.getTopKbps(); {
 		level *= spendLevelStep
 		bid.LevelsKbps = append(bid.LevelsKbps, level)
 	}

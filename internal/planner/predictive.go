@@ -190,10 +190,10 @@ func (m *predictive) finish(s *shardState, drafts []draft, bids []*message.Capac
 }
 
 // computeDepartureFactor returns the factor on the departure rate of p. Departures from a PoP that is priced by its
-// capacity shrink their own gain. Those from an expensive one do so only through the destinations, so the fewer
+// capacity shrink their own gain. Those from one whose price limits its ceiling do so only through the destinations, so the fewer
 // viewers it has, the more of them must leave.
 func computeDepartureFactor(s *shardState, p *path) float64 {
-	if p.priceRatio < standbyPriceRatio || p.capacityKbps < p.budgetKbps {
+	if p.priceRatio < standbyPriceRatio || min(p.capacityKbps, s.getTopKbps()) <= p.budgetKbps {
 		return 1
 	}
 	return max(min(s.viewerCount/max(float64(p.totals.Viewers), 1)-1, maxDepartureFactor), 1)
