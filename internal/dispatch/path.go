@@ -110,6 +110,10 @@ func (d *Dispatcher) isStranded(c *decision) bool {
 	return d.isPredictive && (d.pops[c.Report.Path].isFailing() || c.forecast.rateKbps == minRateKbps) || c.session.errorCount >= 2 && c.Report.BufferMs == 0
 }
 
+func (c *decision) isStandby(pop topology.PopID) bool {
+	return slices.Contains(c.Lease.Tactics.GetStandbyPops(), uint32(pop))
+}
+
 // isImpaired reports whether the lease marks the cohort's peering with the provider of pop as impaired.
 func (d *Dispatcher) isImpaired(c *decision, pop topology.PopID) bool {
 	return lease.GetProviderRate(c.Lease, d.settings.Topology.Pops[pop].Provider) <= lease.ImpairedRate
@@ -137,7 +141,7 @@ func (d *Dispatcher) ratePath(c *decision, kind moveKind, index int) int {
 	penalty := 0
 	if c.Lease.Weights[index] == 0 {
 		penalty += penaltyFallback
-		if !pops[pop].Premium && slices.Contains(c.Lease.Tactics.GetStandbyPops(), uint32(pop)) {
+		if !pops[pop].Premium && c.isStandby(pop) {
 			penalty += penaltyStandby
 		}
 	}

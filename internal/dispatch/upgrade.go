@@ -93,7 +93,8 @@ func (d *Dispatcher) computeSurplus(c *decision, index int, reachKbps float32) f
 }
 
 // isOnFastestProvider reports whether the session has been moved to a path for its speed, and still needs it. A planned
-// move would free little capacity and cost it more than the cohort's mean.
+// move would free little capacity and cost it more than the cohort's mean. A standby PoP must be emptied regardless.
 func (d *Dispatcher) isOnFastestProvider(c *decision) bool {
-	return c.session.flags&isUpgraded != 0 && c.session.slowCount > 0 && d.getPathRate(c, c.Report.Path) >= minFastestRate
+	return c.session.flags&isUpgraded != 0 && c.session.slowCount > 0 && d.getPathRate(c, c.Report.Path) >= minFastestRate &&
+		!c.isStandby(c.Report.Path)
 }

@@ -50,6 +50,11 @@ func TestUpgradedSessionIgnoresDeparturesWhileItIsSlow(t *testing.T) {
 	if to := f.reportUntilMove(s, bravo, 3000); to != topology.NoPop {
 		t.Errorf("the slow session moved to %d, expected no move", to)
 	}
+	f.request.Lease.Tactics.StandbyPops = []uint32{uint32(bravo)}
+	if to := f.reportUntilMove(new(*s), bravo, 3000); to != alpha {
+		t.Errorf("the slow session on a standby PoP moved to %d, expected alpha", to)
+	}
+	f.request.Lease.Tactics.StandbyPops = nil
 	if to := f.reportUntilMove(s, bravo, 20_000); to != alpha {
 		t.Errorf("the session moved to %d once it was fast, expected alpha", to)
 	}
