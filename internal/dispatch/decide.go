@@ -111,6 +111,11 @@ func (d *Dispatcher) selectMoveKind(c *decision) moveKind {
 	}
 	if rates := tactics.GetDeparturePpm(); c.pathIndex < len(rates) && rates[c.pathIndex] > 0 && !d.isOnFastestProvider(c) &&
 		d.drawUniform() < float32(rates[c.pathIndex])*d.model.intervalMs/1e9 {
+		if d.isLastOnSurplusStandby(c) && s.flags&isProbe == 0 {
+			// An empty PoP advertises little headroom, and one such advert binds for a whole window.
+			s.flags, s.movedAt = s.flags|isProbe, newStamp(c.now)
+			return moveNone
+		}
 		return movePlanned
 	}
 	if !d.isPredictive || !c.Measured || c.forecast.rateKbps == 0 {
@@ -149,6 +154,12 @@ func (d *Dispatcher) needsRescue(c *decision) bool {
 		return false
 	}
 	return !view.isHealthy() || d.isImpaired(c, report.Path) || bufferMs <= d.model.intervalMs+float32(d.parameters.RescueLead)*d.model.segmentMs
+}
+
+// isLastOnSurplusStandby reports whether the session is this edge's only one on a standard PoP that is being emptied.
+func (d *Dispatcher) isLastOnSurplusStandby(c *decision) bool {
+	pop := c.Report.Path
+	return c.isStandby(pop) && !d.settings.Topology.Pops[pop].Premium && d.pops[pop].observation.GetViewerCount() < 1.5
 }
 
 // findProbeTarget returns the lease index of a standby PoP that lacks a session and would take this one, or -1. A

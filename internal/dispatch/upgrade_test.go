@@ -51,6 +51,10 @@ func TestUpgradedSessionIgnoresDeparturesWhileItIsSlow(t *testing.T) {
 		t.Errorf("the slow session moved to %d, expected no move", to)
 	}
 	f.request.Lease.Tactics.StandbyPops = []uint32{uint32(bravo)}
+	for range 20 {
+		f.handle(&Session{movedAt: newStamp(f.now)}, buildPlaying(bravo, 20_000))
+	}
+	f.advance(slotLength)
 	if to := f.reportUntilMove(new(*s), bravo, 3000); to != alpha {
 		t.Errorf("the slow session on a standby PoP moved to %d, expected alpha", to)
 	}
