@@ -153,9 +153,24 @@ Pop-agents now outrank other peers for the rule of 125 ms too.
 With the restart 1.1 s after the correction, the players' second reports start at 3.1 s, and a small cohort that missed the round at 3.9 s got its
 decision at 5.02 s (23368). A leader that starts without telemetry now plans twice per period for its first 3 s of issuing.
 
-**Open:** in seed 29728, most nodes keep an offset of 115 ms. Slewing brings it into the range in which the rule of 125 ms gains one peer and loses
-none, so they restart one after another 12 to 15 s after the correction. The dead edges' tokens are then still reserved at 21 s. No promise is broken.
-Raising that rule's minimum from 62 to 125 ms would avoid it, but may bring back 14462, and was not tried.
+## Late restarts after a small clock error
+
+In seed 29728, most nodes kept an offset of 115 ms. Slewing brought it into the range in which the rule of 125 ms gained one peer and lost
+none, so they restarted one after another 12 to 15 s after the correction, and the dead edges' tokens were still reserved at 21 s. The rule
+compared bounds that include latency with a fixed limit, so jitter or slewing could change its result at any time.
+
+A temporary generator restarted random subsets of the nodes with offsets of 60 to 300 ms, and corrected all at once. Each row is 1,500 plans.
+
+| Offsets per plan | Rule | Plans with an exit over 3 s after the correction | Failed |
+|---|---|---|---|
+| 1 or 2 | As it was, from 62 ms | 104 | 4 |
+| | Only within 1 s of a step of the system clock | 4 | 2 |
+| | From 125 ms. Kept, since it needs no state. | 8 | 1 |
+| 2 or 3 | Also: a node over 125 ms off restarts if the pop-agents are within 125 ms of its system clock, by the midpoint of their bounds | 4 | 2 |
+| | Also: a node follows an announcement by the sender's measured offset, instead of assuming the same error | 4 | 0 |
+
+The second change covers a majority that is 210 ms off while the pop-agents are 100 ms off, which had cut off the other nodes for 12 s. The remaining late exits
+are of two nodes with opposite errors under 125 ms, whose link becomes unusable with 40 ms of latency.
 
 ## The margin of the planted bugs
 

@@ -150,7 +150,7 @@ func (e *Endpoint) getEchoedTime(header *message.LinkHeader) clock.Millis {
 func (e *Endpoint) CountPeers(now clock.Millis, filter func(topology.NodeID) bool) (inStepCount, outOfStepCount int) {
 	for id, p := range e.peers {
 		switch {
-		case p.lastHeader == nil || now-p.receivedAt > peerTimeout || !filter(id):
+		case !p.isRecentlyHeard(now) || !filter(id):
 		case p.offset.isInStep():
 			inStepCount++
 		case p.offset.isOutOfStep():
@@ -164,7 +164,7 @@ func (e *Endpoint) CountPeers(now clock.Millis, filter func(topology.NodeID) boo
 // tolerance if the local clock were ahead by step. The result is negative if fewer would be.
 func (e *Endpoint) CountGainedPeers(now, step, tolerance clock.Millis, filter func(topology.NodeID) bool) (gainedCount int) {
 	for id, p := range e.peers {
-		if p.lastHeader == nil || now-p.receivedAt > peerTimeout || !filter(id) {
+		if !p.isRecentlyHeard(now) || !filter(id) {
 			continue
 		}
 		if p.offset.isWithin(step, tolerance) {
@@ -175,4 +175,24 @@ func (e *Endpoint) CountGainedPeers(now, step, tolerance clock.Millis, filter fu
 		}
 	}
 	return gainedCount
+}
+
+// PrefersStep reports whether, among the recently heard peers that match filter, more would be near the local clock
+// if it were ahead by step than are near it only without the step.
+func (e *Endpoint) PrefersStep(now, step clock.Millis, filter func(topology.NodeID) bool) bool {
+	voteCount := 0
+	for id, p := range e.peers {
+		switch {
+		case !p.isRecentlyHeard(now) || !filter(id):
+		case p.offset.isNear(step):
+			voteCount++
+		case p.offset.isNear(0):
+			voteCount--
+		}
+	}
+	return voteCount > 0
+}
+
+func (p *peer) isRecentlyHeard(now clock.Millis) bool {
+	return p.lastHeader != nil && now-p.receivedAt <= peerTimeout
 }

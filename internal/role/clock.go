@@ -66,11 +66,10 @@ func (n *Node) checkClock() {
 	}
 }
 
-// followClockCorrection makes the node restart if only its system clock agrees with the sender's next steady clock. The
-// link has proven that their current steady clocks agree.
-func (n *Node) followClockCorrection(correction *message.ClockCorrection) {
-	step := clock.Millis(correction.StepMs)
-	if n.announcedAt == 0 && step.Abs() >= clock.MaxSkew/2 && (n.clock.SystemError()-step).Abs() <= min(clock.MaxSkew, step.Abs()/2) {
+// followClockCorrection makes the node restart if its system clock agrees with the sender's next steady clock.
+func (n *Node) followClockCorrection(from topology.NodeID, correction *message.ClockCorrection) {
+	systemError, isSender := n.clock.SystemError(), func(id topology.NodeID) bool { return id == from }
+	if n.announcedAt == 0 && systemError.Abs() >= clock.MaxSkew/2 && n.links.PrefersStep(n.now, systemError-clock.Millis(correction.StepMs), isSender) {
 		n.restartErr = ErrClockReset
 	}
 }
@@ -100,7 +99,7 @@ func (n *Node) needsClockReset() bool {
 	}
 	isAgent, isAnyPeer := n.buildRoleFilter(config.RolePopAgent), func(topology.NodeID) bool { return true }
 	// Peers that share the error must not postpone the restart until after their own.
-	if magnitude > clock.MaxSkew/2 && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAgent) > 0 {
+	if magnitude > clock.MaxSkew/2 && n.links.PrefersStep(n.now, systemError, isAgent) {
 		return true
 	}
 	for rank, filter := range []func(topology.NodeID) bool{isAgent, isAnyPeer} {
@@ -114,12 +113,8 @@ func (n *Node) needsClockReset() bool {
 		}
 	}
 	// Two nodes that are each over half the limit from the others would find their link unusable only when they need it.
-	// Below that, the result varies with latency, which does not justify the 15 s that a pop-agent's restart costs.
-	minMagnitude := clock.MaxSkew / 4
-	if n.role == config.RolePopAgent {
-		minMagnitude = clock.MaxSkew / 2
-	}
-	return magnitude >= minMagnitude && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAnyPeer) > 0
+	// Below that, jitter and slewing can change the result at any time, and a late restart costs more than the error.
+	return magnitude >= clock.MaxSkew/2 && n.links.CountGainedPeers(n.now, systemError, clock.MaxSkew/2, isAnyPeer) > 0
 }
 
 // updateEdgeClockStatus tells an edge whether a sibling may have a better clock. Nobody else can date the reports that

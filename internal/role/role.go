@@ -168,7 +168,7 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 	case *message.Freeze:
 		n.mergeFreeze(payload)
 	case *message.ClockCorrection:
-		n.followClockCorrection(payload)
+		n.followClockCorrection(from, payload)
 	case *message.NodeStatus:
 		n.recordStatus(from, payload)
 	default:

@@ -36,6 +36,8 @@ var failedSeeds = []uint64{
 	23368,
 	// The oracle learned of a sibling's new seats only at its next request.
 	1061,
+	// Slewing restarted a majority with a harmless offset, 12 s after its correction.
+	29728,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.

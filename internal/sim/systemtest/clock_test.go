@@ -86,3 +86,55 @@ func TestMajorityWithACommonClockErrorUnderOneSecondRecovers(t *testing.T) {
 		s.requirePromises()
 	}
 }
+
+// runClockCorrection restarts each process with the offset that getOffset returns, corrects the system clocks at 10 s,
+// and returns the time from then until the last exit.
+func runClockCorrection(t *testing.T, latency clock.Millis, getOffset func(*cluster.Process) clock.Millis) clock.Millis {
+	t.Helper()
+	const correctedAt = 10 * second
+	world := newScenario(32 * time.Second)
+	world.Audience.PeakViewers = 500
+	s := startSystem(t, world, engine.Options{})
+	s.Cluster.SetLatency(latency, 5)
+	for _, p := range s.Cluster.ListProcesses() {
+		s.Cluster.ScheduleFault(5*second, correctedAt-5*second, func() func() { return cluster.BuildRestartWithOffset(getOffset(p))(p) })
+	}
+	s.oracle.ExpectRecovery(correctedAt)
+	s.requirePromises()
+	lastExitAt := correctedAt
+	for _, exit := range s.Cluster.ListExits() {
+		lastExitAt = max(lastExitAt, exit.At)
+	}
+	return lastExitAt - correctedAt
+}
+
+func TestSlewingOfASmallCommonClockErrorRestartsNoNode(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []clock.Millis{112, 118} {
+		delay := runClockCorrection(t, 10, func(p *cluster.Process) clock.Millis {
+			if name := p.String(); name == "pop-agent-2" || name == "controller-3" {
+				return 0
+			}
+			return offset
+		})
+		if delay != 0 {
+			t.Errorf("offset %d ms: a node exited %d ms after the correction, expected no exit", offset, delay)
+		}
+	}
+}
+
+func TestNodesWithALargerClockErrorThanThePopAgentsRestartImmediately(t *testing.T) {
+	t.Parallel()
+	// The pop-agents slew the first error, and restart for the second.
+	for _, agentOffset := range []clock.Millis{100, 160} {
+		delay := runClockCorrection(t, 35, func(p *cluster.Process) clock.Millis {
+			if p.Role == config.RolePopAgent {
+				return agentOffset
+			}
+			return agentOffset + 110
+		})
+		if delay == 0 || delay > second/2 {
+			t.Errorf("pop-agent offset %d ms: the last exit was %d ms after the correction, expected 1 to 500 ms", agentOffset, delay)
+		}
+	}
+}
