@@ -76,6 +76,20 @@ The throttle erred because its dither is fixed per session. Those that it rounds
 expects the same share of the others to follow. With all controllers and ledgers dead for 30 s under that cap, the mean bitrate now falls
 from 3,568 to 3,165 kbit/s, where it fell to 506.
 
+The same happened with renewals, at a window's end: the allowance falls there, and a ceiling with the short hold now steps down after one
+missed extension. A [review](independent-check.md#third-review-of-the-changes-to-tests) found it behind a test whose window had been lengthened.
+QoE of seeds 1 and 2, with 5,000 viewers in 2 regions, a 5-minute window at a `cap_ratio` of 0.8, and 90 s without telemetry:
+
+| Version | All cohorts, across the end | One region, across the end | All cohorts, from 100 s |
+|---|---|---|---|
+| Before the clock identifiers | 2.14, 2.15 | 2.21, 2.21 | 2.23, 2.23 |
+| With them | 1.88, 1.90 | 2.13, 2.10 | 2.22, 2.22 |
+| The short hold is 2 s longer | 1.88, 1.91 | | 2.22, 2.22 |
+| The throttle always leads | 2.19, 2.19 | | 2.21, 2.20, with 2% of the cap unspent |
+| It leads in proportion to the stale reports. That includes a start, where the bitrate then dips by up to 59%. | 2.20, 2.20 | 2.21, 2.21 | 2.23, 2.22 |
+| The same, only in a window's last 23 s. The limit falls about 45 s before the end. | 1.88, 1.90 | 2.13, 2.09 | 2.22, 2.22 |
+| The same at any time, counting only cohorts that have been fresh. Chosen. | 2.20, 2.20 | 2.21, 2.21 | 2.22, 2.22 |
+
 ## Overrides on an empty disk
 
 An edge that lost its disk while no ledger answered sent 57% of its prepaid joins to drained PoPs.

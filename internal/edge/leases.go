@@ -63,6 +63,8 @@ type cohortLease struct {
 	lease           *message.Lease
 	freshUntil      clock.Millis
 	budgetConfirmed bool
+	// wasFresh tells a loss of telemetry from the wait for the first, during which allowances are still growing.
+	wasFresh bool
 }
 
 type heartbeatTarget struct {
@@ -217,10 +219,10 @@ func (l *leaseTable) listChanges(batch *message.Batch) (changed []*message.Lease
 
 func (l *leaseTable) install(batch *message.Batch) {
 	for _, next := range batch.GetLeases() {
-		installed := cohortLease{lease: next, budgetConfirmed: batch.BudgetConfirmed}
+		current := l.findCohort(topology.CohortID(next.Cohort))
+		*current = cohortLease{lease: next, budgetConfirmed: batch.BudgetConfirmed, wasFresh: current.wasFresh}
 		if !next.Hold && batch.TelemetryOldestMs != 0 {
-			installed.freshUntil = clock.Millis(batch.TelemetryOldestMs) + telemetry.MaxUsableAge
+			current.freshUntil, current.wasFresh = clock.Millis(batch.TelemetryOldestMs)+telemetry.MaxUsableAge, true
 		}
-		*l.findCohort(topology.CohortID(next.Cohort)) = installed
 	}
 }

@@ -87,6 +87,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	if isGuarded {
 		directive.MoveTo, directive.Ceiling = e.enforce(now, s, request, e.overrule(now, s, request, proposal))
 		directive.Ceiling.Clock = e.clocks.Own
+		e.wallet.CountReport(current.wasFresh && !e.request.Fresh)
 	}
 	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
 	if isWaiting {

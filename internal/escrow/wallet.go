@@ -23,6 +23,8 @@ const (
 	// overrunThrottleShare applies while the rate is above the limit. It covers the throttle's error if ceilings cannot
 	// rise: the sessions that it has rounded down leave their class, and it expects the same share of the others to follow.
 	overrunThrottleShare = 0.94
+	// reportCountDecay is applied at each refresh, so that the counts cover about one report interval.
+	reportCountDecay = 0.9
 )
 
 // Wallet is one edge incarnation's account. Its invariants, for any clock offset up to Guard:
@@ -67,6 +69,8 @@ type Wallet struct {
 	growth     growthMeter
 	expected   Demand
 	isStopping bool
+	// reportCount and staleReportCount decay exponentially.
+	reportCount, staleReportCount float64
 }
 
 // Demand is the cost of a set of sessions' seats, and of their ceilings.
@@ -186,20 +190,31 @@ func (w *Wallet) refresh(now clock.Millis) {
 	w.refusedRate.rotate(now, w.terms.ReportInterval)
 	w.refusedFloorRate.rotate(now, w.terms.ReportInterval)
 	w.joinCost.rotate(now, w.terms.ReportInterval)
+	w.reportCount, w.staleReportCount = reportCountDecay*w.reportCount, reportCountDecay*w.staleReportCount
 }
 
-// findThrottleLimit returns the rate to which the throttle lowers ceilings. Without renewals, a rate above the limit
-// makes all directives expire, and they cannot rise again. So the throttle then leads the falling limit by the time
-// until a lower ceiling is echoed and its last request has ended.
+// CountReport counts a report of a guarded session. hasGoneStale says that its ceiling can no longer rise.
+func (w *Wallet) CountReport(hasGoneStale bool) {
+	w.reportCount++
+	if hasGoneStale {
+		w.staleReportCount++
+	}
+}
+
+// findThrottleLimit returns the rate to which the throttle lowers ceilings. A rate above the limit makes all directives
+// expire, and without renewals or fresh telemetry they cannot rise again. For the share of the sessions to which that
+// applies, the throttle leads the falling limit by the time until a lower ceiling is echoed and its last request has ended.
 func (w *Wallet) findThrottleLimit(now clock.Millis) money.Rate {
+	leadingShare := 1.0
 	if now-w.answeredAt <= renewalTimeout {
-		return w.limit.Scale(ThrottleShare)
+		leadingShare = w.staleReportCount / max(1, w.reportCount)
 	}
 	limit, _ := w.terms.findLimit(w.allowance, now-Guard, w.extendUntil+Guard+2*w.terms.ReportInterval+w.terms.Segment)
+	leading, current := limit.Scale(ThrottleShare), w.limit.Scale(ThrottleShare)
 	if w.totals.rate > limit {
-		return limit.Scale(overrunThrottleShare)
+		leading = limit.Scale(overrunThrottleShare)
 	}
-	return limit.Scale(ThrottleShare)
+	return current - (current - leading).Scale(leadingShare)
 }
 
 // computeJoinRate returns the allowance that must stay unused, so that the bucket refills as fast as joiners empty it.

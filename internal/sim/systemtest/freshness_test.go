@@ -97,3 +97,15 @@ func TestFallingAllowanceLowersStaleCeilingsOnlyAsFarAsNeeded(t *testing.T) {
 		t.Errorf("the mean bitrate fell from %.0f to %.0f kbit/s", before, after)
 	}
 }
+
+// The allowance falls at a window's end although the ledger renews it, and stale ceilings cannot rise afterwards.
+func TestStaleCeilingsOutlastTheEndOfABudgetWindow(t *testing.T) {
+	t.Parallel()
+	world := newScenario(140 * time.Second)
+	world.Budget.Window, world.Budget.CapRatio = 2*time.Minute, 0.8
+	world.Events = []scenario.Event{{At: 70 * time.Second, Type: scenario.EventTelemetryLoss, Cohorts: "*/*/*", Fraction: 1}}
+	result := startSystem(t, world, engine.Options{}).requirePromises()
+	if before, after := computeMean(result, 65, 70, getBitrate), computeMean(result, 135, 140, getBitrate); after < 0.75*before {
+		t.Errorf("the mean bitrate fell from %.0f to %.0f kbit/s, expected at least 75%% to remain", before, after)
+	}
+}
