@@ -95,9 +95,12 @@ These were settled by argument; only the chosen option was built.
 
 [guard-costs.md](guard-costs.md) has the study. Headroom costs most, and standby is what shrinks it: without that, `provider-outage` loses another 0.26.
 
+## Second pass
+
+[qoe-gap.md](qoe-gap.md) has the split of the remaining gap by cause, and the changes that followed from it. The tables above predate them.
+
 ## Not done
 
-- With no premium tier, an outage still stalls viewers for 10 to 20 s. Keeping one small standard PoP per provider in standby should remove
-  that where the cap leaves capacity idle.
+- With neither a premium tier nor surplus capacity, an outage still stalls viewers for about 17 s. Of those, 14 s are the headroom promise.
 - A rescue from a healthy PoP is often useless when the last mile is at fault: `real-traces` makes 11 moves per viewer-hour, and 3 without it.
   Pooling evidence per ISP and provider at the edge would tell the cases apart.

@@ -26,7 +26,7 @@ breaks the freshness promise.
 same for all three policies: QoE - 0.02 ln(1 + stall_ratio / 1e-5). Each policy got 10 independent searches of 9 candidates and 3 to 5
 generations (a time limit ended some early: 43 generations in all for `mpc`, 47 for each rival). Each search used 3 shipped scenarios and
 2 generated ones, at 25,000 viewers, with generator seeds and plant seeds from 1000. The three took 76 core-hours together. The default
-is the mean of the 10 results. Results are reported on generator seeds 1 to 30 and plant seeds 1 to 5.
+is the mean of the 10 results. Results were first reported on generator seeds 1 to 30, and since the second search on 31 to 60, with plant seeds 1 to 5.
 
 | Policy | Before, 9 shipped scenarios: stall, qoe | After | What moved |
 |---|---|---|---|
@@ -40,10 +40,28 @@ All searches ended at a failover after one error, and at periods whose mean is 0
 The search helped `mpc` least: in most generations no candidate beat the mean. It did show that a joiner should start at the lowest rung, and
 that the buffer rule was too strict.
 
+## The second search
+
+`mpc` was developed further with about 24 core-hours of simulation ([qoe-gap.md](qoe-gap.md)). The rivals first got what is not specific to
+it: small first segments, a low rung after a move, and faster departures from expensive paths. Each then got 14 searches
+(`search.sh`, indices 31 to 71), of 65 generations and 25 core-hours for `reactive`, and 66 and 26 for `bandit`.
+
+The table is on 26 scenarios of the tuning set at 36,000 viewers, whose generated ones this search did not use.
+
+| Step | `bandit`: stalls in ppm, QoE | `reactive` |
+|---|---|---|
+| Before | 388, 2.196 | 371, 2.182 |
+| Ported changes | 232, 2.200 | 196, 2.174 |
+| Mean of the searches | 178, 2.194 | 198, 2.185 |
+| Twice that step, the new defaults | 176, 2.194 | 147, 2.199 |
+
+A mean of short searches falls short, so the step was doubled. Compared in pairs on 29 or 30 scenarios, that has the best objective: +0.005 for `bandit`
+and +0.027 for `reactive`. A third step in the four parameters of `reactive` that moved most loses 0.004. The last two rows ran at the searched
+periods, 0.88 to 1.06 s, and the default stays at 1 s. `reactive` now stops arrivals at 81% load, and detours above 87%.
+
 ## Limits of the comparison
 
-- The search ran once. `mpc` changed afterwards, by hand, on the tuning seeds, and the rivals did not. Its defaults are the searched means
-  adjusted by the single-parameter runs in [predictive-controller.md](predictive-controller.md).
+- `mpc` had no second search. Its defaults are the searched means, adjusted by single-parameter runs on the tuning seeds.
 - The shipped scenarios were tuned on, with other plant seeds and a smaller topology. Only the generated ones are held out.
 - Most of the gap is not in the planner at all. It comes from acting before the first error and from standby headroom, which the
   published rivals do not have. A rival that was given both would come much closer.
