@@ -56,9 +56,14 @@ func (p *popMeter) getMeteredAt() clock.Millis {
 
 type edgeMeter struct {
 	name topology.NodeID
-	// baseline is the request whose charges were last added to the PoPs. They are complete since attributedFrom.
+	// baseline is the request whose charges were last added to the PoPs. They replace the estimates since attributedFrom,
+	// which is escrow.Forever from an incarnation's first request until the next advance.
 	baseline       *message.AllowanceRequest
 	attributedFrom clock.Millis
+	// priorLiability is the liability before any grant that followed that first request. Until priorUntil it stands for
+	// the spend that the charges omit: that before the request, and that of the previous incarnation.
+	priorLiability escrow.Schedule
+	priorUntil     clock.Millis
 	// unattributed is the edge's liability during the times that its charges do not cover.
 	unattributed estimates
 	// isolations bound the unattributed spend by PoP. They are in ascending order.
@@ -134,7 +139,7 @@ func (m *meter) recordCharges(name topology.NodeID, request *message.AllowanceRe
 	edge := m.openEdge(name)
 	baseline, sentAt := edge.baseline, clock.Millis(request.SentAtMs)
 	if edge.baseline = request; baseline.GetIncarnation() != request.Incarnation {
-		edge.attributedFrom = sentAt
+		edge.attributedFrom, edge.priorUntil = escrow.Forever, max(edge.priorUntil, sentAt+escrow.Guard)
 		return
 	}
 	for index, pop := range request.Pops {
@@ -166,15 +171,7 @@ func (m *meter) advance(checkpoint clock.Millis, accounts []*account) {
 	from := max(m.checkpoint, keepFrom)
 	m.checkpoint = checkpoint
 	for _, a := range accounts {
-		edge := m.openEdge(a.edge)
-		edge.unattributed = edge.unattributed.add(estimate{from, checkpoint, a.getTotal().Integrate(from, checkpoint), a.inherited.Integrate(from, checkpoint)})
-		if a.incarnation != edge.baseline.GetIncarnation() {
-			// The liability includes the previous incarnation's directives until a round has moved them to inherited.
-			edge.attributedFrom = max(edge.attributedFrom, checkpoint+maxRequestAge)
-		}
-		if edge.baseline != nil {
-			edge.unattributed = edge.unattributed.dropAttributed(edge.attributedFrom+escrow.Guard, clock.Millis(edge.baseline.SentAtMs)-escrow.Guard)
-		}
+		m.openEdge(a.edge).addLiability(a, from, checkpoint)
 	}
 	coarseUntil := checkpoint - m.getLookback() - ratePeriod
 	for id := range m.pops {
@@ -187,6 +184,26 @@ func (m *meter) advance(checkpoint clock.Millis, accounts []*account) {
 		if len(edge.unattributed) > 0 {
 			edge.unattributed = edge.unattributed.prune(max(keepFrom, m.findMeteredAt(edge.name)-m.getLookback()), coarseUntil, edge.getLastIsolation().from)
 		}
+	}
+}
+
+// addLiability estimates [from, checkpoint) by the liability of a, and drops the estimates that charges have replaced.
+func (e *edgeMeter) addLiability(a *account, from, checkpoint clock.Millis) {
+	isReplacing := e.baseline != nil && e.baseline.Incarnation != a.incarnation
+	if isReplacing {
+		// The liability includes the previous incarnation's directives until a round has moved them to inherited.
+		e.priorUntil = max(e.priorUntil, checkpoint+maxRequestAge+escrow.Guard)
+	}
+	if isReplacing || e.attributedFrom == escrow.Forever {
+		e.priorLiability, e.attributedFrom = a.liability, min(e.attributedFrom, from)
+	}
+	cost, inheritedCost := a.getTotal().Integrate(from, checkpoint), a.inherited.Integrate(from, checkpoint)
+	if from < e.priorUntil {
+		inheritedCost = min(cost, inheritedCost+e.priorLiability.Integrate(from, min(checkpoint, e.priorUntil)))
+	}
+	e.unattributed = e.unattributed.add(estimate{from, checkpoint, cost, inheritedCost})
+	if e.baseline != nil {
+		e.unattributed = e.unattributed.dropAttributed(e.attributedFrom, clock.Millis(e.baseline.SentAtMs)-escrow.Guard)
 	}
 }
 

@@ -26,8 +26,9 @@ func (m *meter) applyReadings(id topology.PopID) {
 		}
 		isNewCounter := previous == nil || isReset(previous, next)
 		isLongStraddle := until-from > maxStraddle && windows.WindowAt(from) != windows.WindowAt(until-1)
-		if (isNewCounter || isLongStraddle) && until > m.checkpoint-escrow.Guard {
-			// The estimates do not cover the whole increment yet.
+		if (isNewCounter || isLongStraddle) && until > m.checkpoint-clock.Second-escrow.Guard {
+			// The estimates must cover the whole increment. That of the last second is an edge's whole liability if its
+			// request is late, and is not made final.
 			break
 		}
 		if isNewCounter {

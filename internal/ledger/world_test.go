@@ -43,6 +43,8 @@ type worldOptions struct {
 	capKbps     float64
 	ledgerCount int
 	edit        func(*config.Deployment)
+	// arePopsSilent is the initial isSilent of every PoP.
+	arePopsSilent bool
 }
 
 type testEdge struct {
@@ -143,6 +145,9 @@ func newWorld(t testing.TB, options worldOptions) *world {
 		t: t, random: rand.New(rand.NewPCG(options.seed, 1)), now: origin - preRoll, isCut: map[topology.NodeID]bool{},
 		pops: make([]testPop, len(deployment.Pops)), hasShard: true, levelKbps: options.capKbps,
 		headroom: max(1, options.viewerCount/4),
+	}
+	for index := range w.pops {
+		w.pops[index].isSilent = options.arePopsSilent
 	}
 	w.propose = w.followLevel
 	w.installSettings(settings.NewInitial(deployment))

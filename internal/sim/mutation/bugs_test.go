@@ -99,7 +99,7 @@ var removedGuards = []removedGuard{
 		"TestHazard03Ledgers", "the newest allowance"},
 	{mutation{name: "paused edge's allowance is granted again", edits: []edit{forgetSilentEdges}}, "TestHazard07", "budget: "},
 	{mutation{name: "silent PoP is bounded by the edges' allowances", edits: []edit{
-		{"ledger/meter.go", "if edge.baseline != nil {", "if false {"}}},
+		{"ledger/meter.go", "if e.baseline != nil {", "if false {"}}},
 		"TestHazard11", "estimates for the silent PoPs"},
 	{mutation{name: "dead edge keeps its money", edits: []edit{
 		{"ledger/round.go", forgetSilentEdges.old, "s.fixed = append(s.fixed, escrow.NewConstant(a.granted.RateAt(a.acknowledgedAt)))"}}},
