@@ -34,6 +34,15 @@ nginx allows one `auth_request` per location. `try_files` to a named location ru
 4. **A failed steering request made Shaka leave a healthy PoP.** It bans each pathway whose host name occurs anywhere in a failed
    URL, and the module's CMCD named its path. The module percent-encodes the dots.
 5. **A drained PoP kept one player for 49 s.** Sessions left by a random draw of 20% per report. Each now has a turn within 10 s.
+6. **Shaka Player without the module was still refused now and then.** The 2 to 3 s of bug 2 were chance: it applies a CMSD ceiling only when it
+   selects a variant, every 8 to 10 s by default, and the earlier directive can end 8 s after the new one. The dating of tokens, which had just
+   changed, was the wrong suspect. Serving it longer would spend money that no directive covers, so the documented configuration now has
+   `switchInterval: 2`. Eight players, six lowered ceilings each:
+
+   | `switchInterval` | Last request above the ceiling, after the order | Refused |
+   |---|---|---|
+   | 8 s | Up to 10.8 s | 8 of 48; each then stepped down |
+   | 2 s | Up to 5.5 s | 0 of 48 |
 
 ## Headroom
 
