@@ -33,7 +33,7 @@ The wrong guess was that more viewers would remove the noise. A pair of runs dif
 |---|---|
 | 5 seeds of 100,000 viewers | A standard error of about 16%: it cannot decide. |
 | A fixed number of seeds, and a limit on the mean | Passes by luck if a planner change raises the variance. |
-| Add 200 seeds at a time, until the limit is 2.3 standard errors from the ratio of the means; fail after 2,000 | Kept. |
+| Add 200 seeds at a time, until the limit is 2.3 standard errors from the ratio of the means; fail after 2,000 | Kept, with 2.6: on heavy-tailed synthetic pairs, 2.3 passed a true factor of 1.1 in 6.8% of the trials. |
 
 The test counts only the incident's region and its first 35 s, so the stalls of other regions and times do not dilute an effect. The design was fixed
 before its first run, which gave a factor of 0.945 with a standard error of 0.025, after 200 seeds and 76 CPU-minutes. That is too slow for CI, which

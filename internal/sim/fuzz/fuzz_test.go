@@ -93,14 +93,19 @@ func TestSeedsThatOnceFailedPass(t *testing.T) {
 	for _, seed := range failedSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			// Without the optional faults that it has gained since, a seed has the schedule with which it failed.
+			// A seed may have failed before it gained its optional faults, or while every plan had two aggregators.
 			plan := NewPlan(seed)
-			for indexes := plan.listFaultIndexes(); ; indexes = indexes[:len(indexes)-1] {
-				if outcome := runPlan(t, plan.KeepFaults(indexes)); outcome.HasFailed() {
+			for {
+				if outcome := runPlan(t, plan); outcome.HasFailed() {
 					t.Fatal(outcome.Describe())
 				}
-				if slices.Max(indexes) < firstOptionalIndex {
-					break
+				switch indexes := plan.listFaultIndexes(); {
+				case slices.Max(indexes) >= firstOptionalIndex:
+					plan = plan.KeepFaults(indexes[:len(indexes)-1])
+				case plan.Scenario.Cluster.Aggregators != 2:
+					plan.Scenario.Cluster.Aggregators = 2
+				default:
+					return
 				}
 			}
 		})

@@ -4,6 +4,7 @@ package systemtest
 
 import (
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
@@ -69,25 +70,54 @@ func TestDeathOfALeaderAtPeakAddsUnderTenPercentToStallsOverManySeeds(t *testing
 }
 
 // Any difference between two runs changes their stalls by about 35%, at any audience size, so this check needs hundreds of
-// seeds and is not part of CI. It adds seeds until the limit is outside the confidence interval, and fails if it never is.
+// seeds and is not part of CI.
 func requireUnderTenPercentMoreStalls(t *testing.T, measurePair func(seed int) stallPair) {
-	// With up to 10 looks, 2.3 standard errors keep the probability of each wrong verdict under 5%.
-	const maxRatio, seedsPerLook, maxSeedCount, errorMultiple = 1.1, 200, 2000, 2.3
+	if !isUnderTenPercentMoreStalls(t.Logf, measurePair) {
+		t.Error("the seeds do not show a factor under 1.1")
+	}
+}
+
+// isUnderTenPercentMoreStalls adds seeds until the limit is outside the confidence interval, and is false if it never is.
+func isUnderTenPercentMoreStalls(logf func(string, ...any), measurePair func(seed int) stallPair) bool {
+	// With up to 10 looks and heavy tails, 2.6 standard errors keep the probability of each wrong verdict under 5%.
+	const maxRatio, seedsPerLook, maxSeedCount, errorMultiple = 1.1, 200, 2000, 2.6
 	var pairs []stallPair
 	for len(pairs) < maxSeedCount {
 		firstIndex := len(pairs)
 		pairs = append(pairs, make([]stallPair, seedsPerLook)...)
 		parallel.Run(runtime.GOMAXPROCS(0), seedsPerLook, func(offset int) { pairs[firstIndex+offset] = measurePair(firstIndex + offset + 1) })
 		ratio, standardError := estimateRatio(pairs)
-		t.Logf("%d seeds: the disturbance multiplies the stall ratio by %.3f, with a standard error of %.3f", len(pairs), ratio, standardError)
+		logf("%d seeds: the disturbance multiplies the stall ratio by %.3f, with a standard error of %.3f", len(pairs), ratio, standardError)
 		if ratio+errorMultiple*standardError < maxRatio {
-			return
+			return true
 		}
 		if ratio-errorMultiple*standardError >= maxRatio {
 			break
 		}
 	}
-	t.Errorf("%d seeds do not show a factor under %g", len(pairs), maxRatio)
+	return false
+}
+
+func TestVerdictOnStallsIsRarelyWrongOnSyntheticPairs(t *testing.T) {
+	t.Parallel()
+	const trialCount = 2000
+	for _, c := range []struct{ factor, minPassShare, maxPassShare float64 }{{1, 0.99, 1}, {1.1, 0, 0.05}, {1.2, 0, 0.005}} {
+		passCount := 0
+		for trial := range uint64(trialCount) {
+			if isUnderTenPercentMoreStalls(func(string, ...any) {}, func(seed int) stallPair {
+				// Both runs share a heavy-tailed factor of the seed, and differ by about 35%.
+				random := rand.New(rand.NewPCG(trial, uint64(seed)))
+				shared := random.NormFloat64()
+				return stallPair{math.Exp(shared + 0.25*random.NormFloat64()), c.factor * math.Exp(shared+0.25*random.NormFloat64())}
+			}) {
+				passCount++
+			}
+		}
+		share := float64(passCount) / trialCount
+		if t.Logf("factor %g: pass share %.3f", c.factor, share); share < c.minPassShare || share > c.maxPassShare {
+			t.Errorf("factor %g: expected a pass share of %g to %g", c.factor, c.minPassShare, c.maxPassShare)
+		}
+	}
 }
 
 // measureStallRatio is requirePromises for a goroutine other than the test's.
