@@ -172,6 +172,9 @@ A temporary generator restarted random subsets of the nodes with offsets of 60 t
 The second change covers a majority that is 210 ms off while the pop-agents are 100 ms off, which had cut off the other nodes for 12 s. The remaining late exits
 are of two nodes with opposite errors under 125 ms, whose link becomes unusable with 40 ms of latency.
 
+In seed 42796, no PoP report arrived, so the pop-agents kept a wrong clock after its correction. The aggregators sent their probes and restarted before the answers, on the
+evidence of one controller, which cut them off until the others restarted 1 s after the last fault. A node now waits up to 250 ms for a pop-agent's answer.
+
 ## The margin of the planted bugs
 
 Any change of timing reshuffles the seeds, so a bug that 3 of 1,000 seeds find is missed after one change in 20. The rates were measured

@@ -40,6 +40,8 @@ type clockCheck struct {
 	firstAgentIndex uint64
 	// probedError is the system clock's error at probedAt, when the node last probed them.
 	probedAt, probedError clock.Millis
+	// steppedAt is when the node last probed them because its system clock had stepped.
+	steppedAt clock.Millis
 	// announcedAt is when a pop-agent sent its first ClockCorrection, or 0.
 	announcedAt clock.Millis
 }
@@ -82,7 +84,9 @@ func (n *Node) probePopAgents() {
 	if n.role == config.RolePopAgent || systemError.Abs() <= clock.MaxSkew/2 || !hasStepped && n.now-n.probedAt < pollInterval {
 		return
 	}
-	n.probedAt, n.probedError = n.now, systemError
+	if n.probedAt, n.probedError = n.now, systemError; hasStepped {
+		n.steppedAt = n.now
+	}
 	agents := n.settings.Topology.ListNodes(config.RolePopAgent)
 	for index := range uint64(min(probedAgentCount, len(agents))) {
 		n.links.SendProbe(n.now, agents[(n.firstAgentIndex+index)%uint64(len(agents))])
@@ -101,6 +105,10 @@ func (n *Node) needsClockReset() bool {
 	// Peers that share the error must not postpone the restart until after their own.
 	if magnitude > clock.MaxSkew/2 && n.links.PrefersStep(n.now, systemError, isAgent) {
 		return true
+	}
+	// The other peers must not decide before the pop-agents have had a round trip to answer the probes.
+	if inStepCount, outOfStepCount := n.links.CountPeers(n.now, isAgent); inStepCount+outOfStepCount == 0 && n.now-n.steppedAt < clock.MaxSkew {
+		return false
 	}
 	for rank, filter := range []func(topology.NodeID) bool{isAgent, isAnyPeer} {
 		// Latency leaves an offset near MaxSkew unproven either way, so a link can be unusable with no peer out of step.

@@ -37,7 +37,9 @@ var failedSeeds = []uint64{
 	// The oracle learned of a sibling's new seats only at its next request.
 	1061,
 	// Slewing restarted a majority with a harmless offset, 12 s after its correction.
-	29728,
+	29728, 48783,
+	// Aggregators followed one peer before the pop-agents had answered their probes.
+	42796,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.
