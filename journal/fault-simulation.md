@@ -206,6 +206,19 @@ The next lowest are a vote from a wiped disk (18) and silence as a refund (22).
 Pacing keeps the bill under the cap by itself, so this finds errors in metering and prices, and not a small one in the wallet alone. The oracle's
 sum of allowances covers that.
 
+On a busy machine the test then failed its lower limit of 0.95. The throttle, which had just changed, was the wrong suspect: the ledger's log
+showed that 1.8 to 5.4% of the cap was counted as spent before any viewer played. An edge's charges replaced its liability only from about 3 s after its
+first grant, an idle edge's allowance is several times the cap's mean rate, and a PoP's first reading made those estimates final. Every
+run lost some of that money. One whose first round preceded the test's lowering of the cap lost the most.
+
+| Ledger | Spend without viewers in the ledger's test, ten phases | Bill in ten concurrent runs, most on one shared core each |
+|---|---|---|
+| Before | 2.2% of the cap | 0.929, 0.930, 0.933, and 0.963 to 0.972 |
+| Only the liability from before the first grant stands for what the charges omit | 0.06%; up to 0.7% with late requests | |
+| The last second's estimates are not made final either | 0.06% | 0.975 to 0.983 |
+
+None of the twenty runs broke a promise.
+
 ## Campaigns
 
 | Commit | Seeds | Failed |

@@ -56,3 +56,10 @@ newest version. The price is that after a restore of the ledger those copies can
 - **The checker judged every window by the initial cap**, so it could not see a lowered one broken. It now reads the caps from the ledger's log.
 - **Applying the file would have undone `steer cap`**, for example while replacing a node. Found on paper. Each version now remembers the cap
   and mode of the last file, and only an edit of those changes them.
+
+## Consecutive statuses can go back in time
+
+The test of a controller's replacement once timed out. `steer status` asks whichever ledger answers first, and each refreshes its view once a second. So
+a view that showed the dead controller was followed by an older one with three ready controllers, and the test killed a second of the three.
+That happened in 2 of 72 repetitions on two shared cores. The test now waits for a view that lists the replacement. The documented procedure waits for the new
+node's own `/readyz`, and is not affected.
