@@ -36,6 +36,7 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{lostTokenRequests, edgeRole, injectTokenRequestLoss}, 0.06, 10 * clock.Second},
 	{faultType{"overtaken batches", edgeRole, injectOvertakenBatches}, 0.1, 10 * clock.Second},
 	{faultType{"drain that misses an edge", edgeRole, injectMissedDrain}, 0.06, 16 * clock.Second},
+	{faultType{"slow restarts of an isolated edge", edgeRole, injectSlowIsolatedRestarts}, 0.05, 26 * clock.Second},
 }
 
 // lostTokenRequests is the fault type that comes with a surge of joiners, who use up the tokens.
@@ -209,10 +210,19 @@ func injectLateReportsAfterFastClock(r *run, g generator, targets []*cluster.Pro
 	return fmt.Sprintf("of which %s is ahead by %d ms, with a delay of %d ms", fast[0], offset, delay), s.end
 }
 
-// injectIsolatedRestarts restarts an edge again and again while it hears neither the ledger nor its siblings, which adopt
-// the sessions that it has admitted on its prepaid seats.
 func injectIsolatedRestarts(r *run, g generator, targets []*cluster.Process) (string, func()) {
-	c, s, period := r.cluster, &faultSequence{cluster: r.cluster}, g.drawTime(5*clock.Second, 9*clock.Second)
+	return r.restartIsolatedEdge(g, targets, g.drawTime(5*clock.Second, 9*clock.Second))
+}
+
+// injectSlowIsolatedRestarts lets each incarnation outlast its wait for its predecessor's sessions.
+func injectSlowIsolatedRestarts(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	return r.restartIsolatedEdge(g, targets, g.drawTime(10*clock.Second, 14*clock.Second))
+}
+
+// restartIsolatedEdge restarts an edge once per period while it hears neither the ledger nor its siblings, which adopt
+// the sessions that it has admitted on its prepaid seats.
+func (r *run) restartIsolatedEdge(g generator, targets []*cluster.Process, period clock.Millis) (string, func()) {
+	c, s := r.cluster, &faultSequence{cluster: r.cluster}
 	isolated := c.ListProcesses(config.RoleEdge)
 	if g.drawChance(0.25) {
 		isolated = targets[:1]
