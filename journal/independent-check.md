@@ -141,13 +141,13 @@ checks, were rerun and found.
 | 5 s more after a wrong clock on all nodes | Yes, without it 10 of 500 such seeds fail. | It also moved the 21 s limit for tokens, money and replicas. **Tightened** to fresh decisions only, which passes all 3,700 such seeds up to 101,203. It still applied if the fault ended early or restarted no node, and has since been [removed](fault-simulation.md#removing-the-exceptions-from-the-liveness-checks). |
 | A leader's clock is sampled at each tick | Yes, 28333 fails again with the old sampling, at negative times. | Yes. A leader that does not wait fails the same 2 of 600 seeds, which is a thin margin for a test of 1,000. |
 | A waiting joiner's report is a measurement | Yes. | Yes. Forwarding every waiting joiner again fails 5 of 10 of that bug's seeds. |
-| Readiness 0.5 s before the deadline | Yes, 3227 fails again in a leadership transfer. | Weaker than needed: it excuses any unready state, not only a missing leader. Left: the stricter form passes 3,000 seeds, too few to show that it would pass 100,000. |
+| Readiness 0.5 s before the deadline | Yes, 3227 fails again in a leadership transfer. | Weaker than needed: it excuses any unready state, not only a missing leader. Since [tightened](fault-simulation.md#removing-the-exceptions-from-the-liveness-checks) to a missing leader during a transfer. |
 | The reserve for buffers counts as money in use | Yes. | Looser for short windows, as noted above. The planted leak is found at seed 17. |
 | Delays end with the last fault; a dead incarnation's allowance and directives do not count | Yes, by reading. | Yes. Two planted bugs in allowances are found, at seeds 1 and 22. |
 | An allowance in `TestHazard16…` and `TestExpiredTokensAreNotSpent` | Yes. Without it, the second passes even if tokens never expire. | Yes, each fails without its guard. |
 
-The plant's resending of a refused join (`9155ba5`) **departs from the original player rule**, under which a joiner asks again only at its next
-report. It models the shipped load balancer, `docs/scenarios.md` states it, and it favors steer when an edge is down. On
+The plant's resending of a refused join (`9155ba5`) **departed from the original player rule**, under which a joiner asks again only at its next
+report. It has since become the option `player.load_balancer`, which is off by default. It models the shipped load balancer, `docs/scenarios.md` states it, and it favors steer when an edge is down. On
 `bench/failover` with 30,000 viewers, seeds 1 to 3 have stall ratios of 3.0e-6, 9.0e-7 and 8.5e-7 with it, and 8.5e-6, 5.6e-6 and 4.1e-6
 without. The figures for edge failures and rolling restarts therefore assume a balancer. The nine reference scenarios have no edge fault, and gave the same stall ratio and bitrate either way, with 10,000 viewers (`herd`: 30,000).
 
@@ -203,3 +203,71 @@ Still open, from reading only:
   tells the ledger that the edge is silent. It matters only while a meter is missing. The budget promise now states the assumption.
 - An edge that answers a steering request without its core, under overload or the rate limit, repeats the ceiling. The browser module
   takes that as a charge of its failed bytes. The ceiling is not extended, so this lasts at most one directive's lifetime.
+
+## Review of the test changes since `64c461b`
+
+A fourth model, which had written none of the product, read every change from `64c461b` to `ddc62d4` to an existing test, the simulator,
+the oracle, the fuzzer and the scenarios. The review is model-run, and no other model has checked its own changes. The checker is unchanged.
+
+### Loosened, and now restored
+
+| Commit | Change | With the original | State |
+|---|---|---|---|
+| `dfa0cd6` | An edge restart without telemetry runs in a window of an hour, not a minute, and keeps 80% of the bitrate, not 90% | Fails at 21%, also with no restart: finding 11 | 90% restored. The window's end has a test of its own. |
+| `3d93e7e` | After a failed reload, the test tries the PoP token, not the one whose file is damaged | Passes | Tries both |
+| `8074ce9` | Leaderships are even after 60 s and three transfers, not 20 s and two | Fails: the new rule also balances the other two hosts | Even after 20 s, and still after 60 s more |
+| `599f8c6` | Half of the worst-case players' seeds have a headroom that limits their moves | Passes | Each seed runs both ways |
+| `98fabe7` | The fuzzer draws 2, 3 or 5 aggregators, which changed 54 of the 115 seeds that once failed | Passes | They also run with two |
+
+### Accepted
+
+| Commit | Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|---|
+| `64c461b` | The load balancer is an option | Yes, it departed from the player's rule. | Yes. Three tests and the fuzzer keep it on, as before; 400 seeds also pass without it. |
+| `b58c891`, `c8ad2a3` | The ledger tests' players repay failed bytes | Yes, they knew that the next request would fail. | Yes, and the bill exceeds the cap without the rule. The plant's player is as before. |
+| `6362897` | Hazards 6 and 9 have their first limits again | Yes | Stricter |
+| `756bc55` | Four tests of echoes are replaced; packed times are drawn from their field's range | They tested a removed heuristic. | Yes, an unknown clock now dates nothing at any offset. |
+| `6ebe8bd`, `280a2f4` | The oracle follows each player's ceiling and each event's date | It missed expired ceilings. | Stricter; the old condition remains. |
+| `97f6fa7` | A planted bug moves from the fuzzer to a scripted test | | Yes, the planted error is smaller. |
+| `64649fa`, `04a8815` | Overrides are checked, and drains have a cohort pattern | Yes, every drain was rejected. | Stricter |
+| `99cbdf9` | No extra time after a common clock error; readiness excuses only a transfer | Yes | Stricter |
+| `2699005`, `5b08ade`, `787026a` | The share of money in use is raised and lowered again | | Unchanged in the end |
+| `cf4079b` | The oracle sees a sibling's seats when its allowance arrives | Yes, seed 1061 | Yes, the planted bug fails the same seed with either. But only 1 of 1,000 seeds found it, not 13, once the wait of finding 10 outlasted most restart periods. With slower restarts as a further fault, 6 do. |
+| `e9015df` | The imbalance before the aggregators move must be 1.5, not 1.7 | It is 1.64 now. | Yes. That is the precondition; the limit of 1.3 is unchanged. |
+| `8074ce9` | Leaders are placed by work, not by expected viewers | It tested the removed rule. | Yes, by the new measure |
+| `350ff99`, `825c731` | Large generated layouts are shuffled and resized | | No check changed. The layout changed after a fault hurt it, so its figures hold only for deployments that are laid out alike. |
+| `500aab7` | In a region of over 8 edges, each player process starts its sessions on about 8 | | The physics are unchanged. It lowers the edges' load, so larger runs are not comparable with earlier ones. |
+| `2c32149` | Arrivals on real processes are dated after their reply, to the millisecond | Yes, it backdated them. | Yes. The time is closer to the true one, in either direction. |
+| `3adbcef` | A guard's cost is the mean of three seeds, not one seed | | Yes, with the same limit and a fifth guard |
+| `4867eda` | Two tests are removed with the feature that they tested | | |
+
+With the `static` policy and 10,000 viewers, the ten files in `scenarios/` give the same report, byte for byte, as at `64c461b`. The QoE
+bound was only refactored, and gives the same digits on two scenarios.
+
+### The limits of 10% on stalls
+
+Both tests fail under a gross fault: with all controllers and pop-agents killed in place of the leader, and with kills in place of graceful
+stops. On synthetic pairs with a heavy tail, the rule passed a true factor of 1.1 in 6.8% of 2,000 trials, not the stated 5%. Its margin is now 2.6
+standard errors, which gives 3.4%, and a test checks that. Two limits remain:
+
+- A harm that only 1% of the seeds show is absent from the first 200 with a probability of 13%, and the test then usually passes.
+- Neither runs in CI, which no longer has any limit on the stalls after a leader's death. The rolling restart assumes a load balancer.
+
+### The seeds that once failed
+
+Seven fixes were removed, one at a time, and the seeds of each were rerun.
+
+| Bug | Seeds that still find it |
+|---|---|
+| A waiting joiner keeps its cohort fresh | 10 of the first 10 |
+| A link echoes delayed headers | 3 of 4 |
+| Ledgers trust their own clocks | 2 of 5 |
+| An echo of any clock is accepted; allowances grow in an over-committed window; a small cohort misses a round | Each its one seed |
+| A proposal follows a pending one | 0 of 1; `TestNoBatchIsProposedBehindAPendingOne` finds it |
+
+### Findings
+
+| | Schedule | Result | Fix |
+|---|---|---|---|
+| 11 | Telemetry is lost in a budget window's last minute, with no fault. | Since `756bc55`, the stale sessions fell from 3,500 to 570 kbit/s until telemetry returned. No promise was broken. | [The throttle leads the limit](report-dating.md) for them. |
+| 12 | In the browser module, a segment fails, the player changes path, and a request fails there too. | The reply forgave the bytes of both paths, although the report counted only the second. | Only the current path's bytes count. The repayment now has unit tests, which found 8 of 8 planted bugs. |

@@ -77,7 +77,7 @@ expects the same share of the others to follow. With all controllers and ledgers
 from 3,568 to 3,165 kbit/s, where it fell to 506.
 
 The same happened with renewals, at a window's end: the allowance falls there, and a ceiling with the short hold now steps down after one
-missed extension. A [review](independent-check.md#third-review-of-the-changes-to-tests) found it behind a test whose window had been lengthened.
+missed extension. A [review](independent-check.md#review-of-the-test-changes-since-64c461b) found it behind a test whose window had been lengthened.
 QoE of seeds 1 and 2, with 5,000 viewers in 2 regions, a 5-minute window at a `cap_ratio` of 0.8, and 90 s without telemetry:
 
 | Version | All cohorts, across the end | One region, across the end | All cohorts, from 100 s |
