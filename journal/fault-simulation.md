@@ -175,6 +175,10 @@ are of two nodes with opposite errors under 125 ms, whose link becomes unusable 
 In seed 42796, no PoP report arrived, so the pop-agents kept a wrong clock after its correction. The aggregators sent their probes and restarted before the answers, on the
 evidence of one controller, which cut them off until the others restarted 1 s after the last fault. A node now waits up to 250 ms for a pop-agent's answer.
 
+Of 4,000 short plans with one shared clock error among random faults, 2 failed because a planned leadership transfer began 4.1 s after the correction, just as the
+restarted edges' telemetry returned. A shard now keeps its leader during a gap in its telemetry, up to a minute, and for 5 s after it. A pause of 5 s from each
+start and end of a gap fixed only one of the two: the other transfer began just before the leader saw the end.
+
 ## The margin of the planted bugs
 
 Any change of timing reshuffles the seeds, so a bug that 3 of 1,000 seeds find is missed after one change in 20. The rates were measured

@@ -39,6 +39,8 @@ type leader struct {
 	// startedWithoutTelemetry is set if the round before issueFrom found none, as after a restart of all nodes. The
 	// leader then plans twice per period, so that a cohort's first measurement waits less for a decision.
 	startedWithoutTelemetry bool
+	// newestMeasuredAt is the time of the newest measurement in any summary, or 0.
+	newestMeasuredAt clock.Millis
 	// rollbackDetectedAt is when the leader last proposed a halt, or 0.
 	rollbackDetectedAt clock.Millis
 }

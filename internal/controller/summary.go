@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/message"
+	"kiwara.example/steer/internal/replica"
 	"kiwara.example/steer/internal/topology"
 )
 
@@ -15,6 +16,10 @@ const (
 	roundTimeout clock.Millis = 400
 	// maxSummaryLag is the age of a summary's newest measurement beyond which the other aggregator may know more.
 	maxSummaryLag clock.Millis = 1500
+	// balancingPause is how long a shard keeps its leader after a gap in its telemetry.
+	balancingPause = 5 * clock.Second
+	// idleTimeout is the gap after which a shard counts as having no viewers.
+	idleTimeout = clock.Minute
 )
 
 // summaryRound fetches one period's summary, from the aggregator that last had the best one.
@@ -79,6 +84,11 @@ func (l *leader) finishRound(now clock.Millis) {
 	}
 	if now < l.issueFrom {
 		l.startedWithoutTelemetry = summary.GetOldestMs() == 0
+	}
+	// A transfer interrupts decisions for a second, which must not add to the recovery from a gap in telemetry.
+	l.newestMeasuredAt = max(l.newestMeasuredAt, clock.Millis(summary.GetNewestMs()))
+	if gap := now - l.newestMeasuredAt; gap > maxSummaryLag && gap < idleTimeout {
+		l.controller.host.PostponeBalancing(replica.GroupID(l.shard), balancingPause)
 	}
 	record := l.buildRecord(now, summary)
 	if l.mayIssue(now) {

@@ -23,6 +23,13 @@ func (h *Host) SetLeaderLoad(id GroupID, load int64) {
 	}
 }
 
+// PostponeBalancing keeps the leadership of a group on this host for duration, unless the host resigns or is removed.
+func (h *Host) PostponeBalancing(id GroupID, duration clock.Millis) {
+	if g := h.findGroup(id); g != nil {
+		g.balanceFrom = h.uptime + duration
+	}
+}
+
 func (g *group) getLeaderLoad() int64 { return max(1, g.leaderLoad) }
 
 func (h *Host) sumLeaderLoad() (load int64) {
@@ -50,7 +57,7 @@ func (h *Host) balanceLeaderships() {
 // selectSuccessor returns the member to which the leader should transfer the group, or "".
 func (g *group) selectSuccessor() (successor topology.NodeID) {
 	h := g.host
-	if g.election.isReconfiguring || h.resigning || h.uptime < g.election.leadingSince+balanceDelay {
+	if g.election.isReconfiguring || h.resigning || h.uptime < max(g.election.leadingSince+balanceDelay, g.balanceFrom) {
 		return ""
 	}
 	for _, name := range g.selectOthers(g.getDesiredMembers()) {

@@ -33,6 +33,8 @@ type group struct {
 	addressedUntil clock.Millis
 	// leaderLoad is the value of SetLeaderLoad, or 0.
 	leaderLoad int64
+	// balanceFrom is the uptime until which PostponeBalancing keeps the leadership on this host.
+	balanceFrom clock.Millis
 
 	recovery *recovery
 	raft     *raft.RawNode

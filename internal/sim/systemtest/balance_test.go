@@ -113,6 +113,22 @@ func TestLeadershipsReturnToARestartedControllerWithoutALongGap(t *testing.T) {
 	}
 }
 
+func TestNoLeadershipIsTransferredWhileTelemetryReturns(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, newSplitScenario(65*time.Second), engine.Options{})
+	// The controller is due to get its leaderships back at 45 s.
+	s.Cluster.ScheduleFault(10*second, 5*second, s.Cluster.ListProcesses(config.RoleController)[0].Kill)
+	s.scheduleFault(41*second, 3*second, (*cluster.Process).Kill, config.RoleEdge)
+	countTransfersUntil := func(at clock.Millis) int {
+		s.RunUntil(at)
+		return s.Cluster.CountLogMessages()["controller: transferring leadership"]
+	}
+	before, during, after := countTransfersUntil(43*second), countTransfersUntil(48*second), countTransfersUntil(60*second)
+	if during != before || after == during {
+		t.Errorf("%d transfers from 43 to 48 s and %d from 48 to 60 s, expected 0 and at least 1", during-before, after-during)
+	}
+}
+
 // scheduleNodeChange commits, at the time at, a version of the settings whose nodes result from change.
 func (s *system) scheduleNodeChange(at clock.Millis, change func([]config.Node) []config.Node) {
 	s.Cluster.Schedule(at, func() {
