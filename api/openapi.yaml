@@ -281,6 +281,7 @@ components:
         X-CEILING-KBPS: {type: integer, description: Play no variant above this bitrate. It lies between two rungs.}
         X-CEILING-HOLD-MS: {type: integer, description: "The time after the request at which to go down one step, and then one more each second."}
         X-CEILING-STEPS-KBPS: {type: array, items: {type: integer}, description: "All values of X-CEILING-KBPS, in ascending order."}
+        X-ERRORS-CHARGED: {type: boolean, enum: [true], description: Present if the edge has charged the budget for the errors that this request reported.}
     SessionRequest:
       type: object
       additionalProperties: false

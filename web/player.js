@@ -135,7 +135,7 @@ class SteeringClient {
       /** @type {number[]} */
       const stepsKbps = manifest['X-CEILING-STEPS-KBPS'];
       this.#lowestKbps = stepsKbps[0];
-      this.#creditWaste(this.#waste.countedBytes);
+      this.#creditWaste(manifest['X-ERRORS-CHARGED'] ? this.#waste.countedBytes : 0);
       this.#waste.countedBytes = 0;
       this.#followSchedule(stepsKbps.filter((kbps) => kbps <= ceilingKbps), this.#polledAt + manifest['X-CEILING-HOLD-MS']);
       // With no edge, a CDN's gate falls back to the lowest rung before the schedule does, from an older directive.

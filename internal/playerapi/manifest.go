@@ -30,6 +30,9 @@ func (s *Server) writeManifest(writer http.ResponseWriter, request *http.Request
 	}
 	body = strconv.AppendUint(append(body[:len(body)-1], `],"X-CEILING-KBPS":`...), uint64(c.limitsKbps[rung]), 10)
 	body = strconv.AppendInt(append(body, `,"X-CEILING-HOLD-MS":`...), int64(hold), 10)
+	if p.isCharged {
+		body = append(body, `,"X-ERRORS-CHARGED":true`...)
+	}
 	p.buffer = append(append(append(body, `,"X-CEILING-STEPS-KBPS":`...), c.limitsJSON...), '}')
 	_, _ = writer.Write(p.buffer)
 }

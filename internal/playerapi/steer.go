@@ -40,6 +40,8 @@ type poll struct {
 	ttl        clock.Millis
 	pathways   pathwayList
 	useSibling bool
+	// isCharged means that the core has charged the request's failed segments to the budget.
+	isCharged bool
 	// buffer holds the query, and then the response's body.
 	buffer []byte
 }
@@ -167,7 +169,7 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 	}
 	s.metrics.decidedPolls.Inc()
 	path := p.findCurrentPath()
-	p.collectMeasurements(current, path)
+	errorCount := p.collectMeasurements(current, path)
 	s.report[0] = player.Report{
 		Session: p.state.Session, Cohort: p.state.Cohort, Path: path,
 		Held: p.state.Ceiling, HeldIssuedAt: p.state.IssuedAt, HeldIssuedClock: p.state.Ceiling.Clock,
@@ -177,6 +179,9 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 	edge.HandleReports(p.now, s.report[:], s.directive[:])
 
 	directive := &s.directive[0]
+	// The core charges no failure of a joiner, or of a session that holds the lowest rung.
+	p.isCharged = errorCount > 0 && uint32(s.report[0].ErrorCount) >= errorCount && directive.Ceiling.Kbps != 0 &&
+		path != topology.NoPop && p.state.Ceiling.RungAt(c.topology.Ladder, p.now) > 0
 	current.echoed, current.polledAt = p.state, p.now
 	applyDirective(&p.state, path, directive)
 	current.issued = p.state
@@ -185,8 +190,9 @@ func (s *Server) decide(c *catalog, p *poll, edge Edge) {
 }
 
 // collectMeasurements adds the request's own values to the session's pending ones. A player sends a request no earlier
-// than the TTL allows, so PollDueAt dates them however long the request has queued.
-func (p *poll) collectMeasurements(current *session, path topology.PopID) {
+// than the TTL allows, so PollDueAt dates them however long the request has queued. It returns the request's number of
+// errors on path.
+func (p *poll) collectMeasurements(current *session, path topology.PopID) (errorCount uint32) {
 	m := &p.measurement
 	hasOwnSource := m.path != topology.NoPop
 	m.at = min(p.state.PollDueAt, p.now)
@@ -197,7 +203,9 @@ func (p *poll) collectMeasurements(current *session, path topology.PopID) {
 	if p.estimateKbps > 0 && describesPath && !hasOwnSource && (m.flags|current.pending.flags)&player.HasThroughput == 0 {
 		m.throughputKbps, m.flags = p.estimateKbps, m.flags|player.HasThroughput
 	}
+	errorCount = m.errorCount
 	current.addMeasurement(p.now, m)
+	return errorCount
 }
 
 // applyDirective updates the state of a session on path. Its times are on the directive's clock.

@@ -109,6 +109,30 @@ func TestOverloadRaisesTheTTL(t *testing.T) {
 	expectEqual(t, "report count", len(v.edge.reports), reportCount)
 }
 
+func TestManifestConfirmsOnlyChargedErrors(t *testing.T) {
+	for name, test := range map[string]struct {
+		setUp    func(*viewer)
+		expected bool
+	}{
+		"decided":    {func(*viewer) {}, true},
+		"shed":       {func(v *viewer) { v.server.pendingPollCount.Store(maxPendingPolls) }, false},
+		"no ceiling": {func(v *viewer) { v.edge.ceilingKbps = 0 }, false},
+		"rate-limited": {func(v *viewer) {
+			for range 2 * burstLength {
+				v.pollNow("")
+			}
+		}, false},
+		"previous path": {func(v *viewer) { v.edge.moveTo = popB; v.pollNow("") }, false},
+		"lowest rung":   {func(v *viewer) { *v.now += 2 * hold }, false},
+	} {
+		v := newFixture(t).startPlaying(popA)
+		expectEqual(t, "X-ERRORS-CHARGED without errors", v.poll("").IsCharged, false)
+		*v.now += interval
+		test.setUp(v)
+		expectEqual(t, name+": X-ERRORS-CHARGED", v.pollNow(encodeCMCD(`ec=("x"),url="https://a.example"`)).IsCharged, test.expected)
+	}
+}
+
 func TestCeilingStepsDownWhenTheCoreIssuesNone(t *testing.T) {
 	v := newFixture(t).startPlaying(popA)
 	v.edge.ceilingKbps = 0

@@ -56,13 +56,14 @@ class FakePlayer {
    * Answers the steering request. A ceilingKbps of 0 is a manifest with no ceiling.
    * @param {any} request
    */
-  answerReport(request, ceilingKbps = CEILING_KBPS) {
+  answerReport(request, ceilingKbps = CEILING_KBPS, isCharged = true) {
     const data = {
       'TTL': 2,
       'PATHWAY-PRIORITY': ['alpha'],
       'X-CEILING-KBPS': ceilingKbps || undefined,
       'X-CEILING-STEPS-KBPS': [LOWEST_KBPS, 1000, CEILING_KBPS],
       'X-CEILING-HOLD-MS': 10000,
+      'X-ERRORS-CHARGED': isCharged || undefined,
     };
     return this.#interceptResponse({request, status: 200, data});
   }
@@ -91,6 +92,14 @@ test('a reply with no ceiling charges no failure', async () => {
   const player = await startPlayerWithFailure();
   await player.answerReport(await player.sendReport(), 0);
   assert.equal(player.ceilingKbps, LOWEST_KBPS);
+});
+
+test('a shed or rate-limited reply repeats the ceiling and charges no failure', async () => {
+  const player = await startPlayerWithFailure();
+  await player.answerReport(await player.sendReport(), CEILING_KBPS, false);
+  assert.equal(player.ceilingKbps, LOWEST_KBPS);
+  await player.answerReport(await player.sendReport());
+  assert.equal(player.ceilingKbps, LOWEST_KBPS, 'ceiling after a later reply');
 });
 
 test('the failure of a lost report is repaid by segments below the ceiling, not by a later reply', async () => {
