@@ -29,6 +29,8 @@ type handover struct {
 	drainingSince          clock.Millis
 	// redirectingSince is the time since which a draining edge redirects, or 0.
 	redirectingSince clock.Millis
+	// reportsDueAt is the latest report time that an overloaded edge requested before redirectingSince.
+	reportsDueAt clock.Millis
 	// ownDemand is the edge's demand before the sessions that it expects.
 	ownDemand escrow.Demand
 	// sessionCounts is indexed by RegionID.
@@ -43,7 +45,7 @@ type handoverReport struct {
 
 // HandOver asks the siblings to request money for the edge's sessions, ahead of a shutdown. Once they have it, or after
 // drainTimeout, NeedsSibling is true and every directive sends its player to a sibling. It returns true once each
-// player has had a report interval in which to be redirected.
+// player has had its report interval, which an overload may have lengthened, in which to be redirected.
 func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 	h := &e.siblings.handover
 	if !h.isDraining {
@@ -51,7 +53,8 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 		e.wallet.ReleaseReserves()
 	}
 	trackSince(&h.redirectingSince, now, e.NeedsSibling(now))
-	if isDone = h.redirectingSince != 0 && (e.sessions.count == 0 || now-h.redirectingSince >= e.getUsualInterval()+drainMargin); isDone {
+	doneAt := max(h.redirectingSince+e.getUsualInterval(), h.reportsDueAt) + drainMargin
+	if isDone = h.redirectingSince != 0 && (e.sessions.count == 0 || now >= doneAt); isDone {
 		e.tokens.close(now)
 	}
 	return isDone

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"kiwara.example/steer/internal/clock"
+	"kiwara.example/steer/internal/numeric"
 	"kiwara.example/steer/internal/player"
 	"kiwara.example/steer/internal/topology"
 )
@@ -70,6 +71,12 @@ func (e *Edge) getReportInterval() clock.Millis {
 func (e *Edge) shedReports(now clock.Millis, reports []player.Report, directives []player.Directive) {
 	schedule, due := &e.schedule, &e.dueReports
 	position, usualInterval := schedule.getPosition(now), e.getUsualInterval()
+	h := &e.siblings.handover
+	isRedirecting := h.redirectingSince != 0
+	if !isRedirecting {
+		// A steering manifest rounds the delay up to whole seconds.
+		h.reportsDueAt = max(h.reportsDueAt, now+numeric.RoundUp(schedule.interval, clock.Second))
+	}
 	for index := range reports {
 		report := &reports[index]
 		dueAge := schedule.computeDueAge(position, report.Session)
@@ -84,6 +91,7 @@ func (e *Edge) shedReports(now clock.Millis, reports []player.Report, directives
 		}
 		if isSkipped {
 			e.counters.SkippedReportCount++
+			directives[index].UseSibling = isRedirecting
 			continue
 		}
 		due.reports[due.count], due.indices[due.count] = *report, index
