@@ -163,7 +163,7 @@ for each suspicion. The check is model-run. Each finding failed its test before 
 |---|---|---|---|---|
 | 7 | Freshness | An HTTP session leaves edge 1 with a high ceiling, and edge 2 lowers it. It returns within the first hold. Edge 1 has no proof of edge 2's clock, as after a restart of edge 2 during a partition. | Edge 1 dated the state at 0, took it for a replay, and counted its own earlier ceiling as held: 1,500 kbit/s for 200. A stale lease permits that raise. | The lower of the two ceilings counts. |
 | 8 | Budget, liveness | An edge's core restarts within its process, to correct a clock that was an hour fast. | The HTTP server kept its session table. Polls were rate-limited before they reached the core, and the reply held the old ceiling for 3,608 s. | A new clock identifier empties the table. |
-| 9 | Headroom | A pop-agent stops gracefully. Its successor misses the deposit, and its answers to the PoP are lost for 13 s. A second successor inherits and gets the backlog, while the first keeps running. | 200 tokens for a headroom of 100. The first has not started to grant after 14 s, but 12 s of reports let it grant later. | A backlog of over 11 s is a gap. |
+| 9 | Headroom | A pop-agent stops gracefully. Its successor misses the snapshot, and its answers to the PoP are lost for 13 s. A second successor restores it and gets the backlog, while the first keeps running. | 200 tokens for a headroom of 100. The first has not started to grant after 14 s, but 12 s of reports let it grant later. | A backlog of over 11 s is a gap. |
 | 10 | Budget | An overloaded edge with `prepaid_seats` asks for a report interval of 5 s, and restarts without a ledger, four times. | It waited only 4.25 s for its predecessor's sessions: 2,553 joins on 2,000 seats. | It waits for the longest interval and one more report. |
 
 ### Headroom violations under a starved load generator
@@ -189,7 +189,7 @@ does download faster than real time, but the highest bill of those runs was 0.94
 
 | Mechanism | Tried, by reading unless stated |
 |---|---|
-| Pop-agent handover | Duplicated and delayed deposits and claims, a restarted keeper, a paused predecessor that deposits late, a changed standby |
+| Pop-agent handover | Duplicated and delayed snapshots and claims, a restarted partner, a paused predecessor that sends its snapshot late, a changed standby |
 | `previous_at_ms` | A pause across a restart, a handover, a change to the standby, and dropped reports |
 | Clock identifiers | Delayed messages of a dead incarnation, states and packed times of the previous version |
 | Shedding | A session that is always skipped, skipped failures, an empty directive that acknowledges a lost one |

@@ -21,7 +21,7 @@ against 48.6 with an incident. So the steady case showed the causes, and the inc
 | edge | The stopped edge's outage allowance and spare seats stayed reserved for 16 s. | Its sibling throttled by 5% for 2 s, in the same world. | A stopping edge gives them up. | No throttling |
 | edge | Pop-agents counted the stopped edge's last observation beside its sibling's. | A PoP's pressure rose from 1.0 to 1.3; 2,040 planned moves in 30 s against 90. | A final request withdraws the observations, and returns the tokens. | 84 moves |
 | pop-agent | No admission for 15 s, and no memory of a PoP's true capacity. | Slow joiners were sent to distant PoPs. | Handover through the standby; see below. | Admission pauses only while the process is down |
-| pop-agent | With inherited bids and no observation yet, the whole load counted as other tenants'. | 1,300 planned moves in 10 s. The handover introduced this. | No background load without a mean bitrate. | 22 moves |
+| pop-agent | With restored bids and no observation yet, the whole load counted as other tenants'. | 1,300 planned moves in 10 s. The handover introduced this. | No background load without a mean bitrate. | 22 moves |
 | all | A planned move abandons the request in flight, and restarted it at full bitrate even with 2.5 s of buffer. So every extra move was a risk. | Most traced stalls. | The first rung fits the buffer, and is the lowest after a failed request. | By itself, over 5 steady seeds: 1.5 against 1.9 without restarts, and 3.0 against 11.5 with them |
 
 Wrong guesses: a restarted edge does not move slow sessions to explore; no such move was seen. A new shard leader's empty planner and a restarted
@@ -34,11 +34,11 @@ because the study selected roles by substring, and "ledger" contains "edge".
 |---|---|
 | A file, written at the stop and deleted at the start | A copy of the disk could be used by two successors within one admission window. Rejected on paper. |
 | The standby takes over admission | Each report names its agent, so the PoP would have to cooperate, twice per restart. Rejected on paper. |
-| The standby keeps the state in memory, and gives it to one successor | Chosen. The deposit names one incarnation of the standby, so a delayed copy cannot arm a second one. |
+| The standby keeps the state in memory, and gives it to one successor | Chosen. The snapshot names one incarnation of the standby, so a delayed copy cannot arm a second one. |
 
 The stopping agent must refuse later reports with 503, or its successor would see a gap. Counts and adverts are widened by 500 ms, for the two
 clocks. With a handover every 5 s on average, greedy edges used 55% of the headroom against 66%, and exceeded no window in 100 seeds. Two fuzz
-campaigns of 3,000 seeds passed; in the first, with extra graceful stops, 2,236 seeds had an inheritance.
+campaigns of 3,000 seeds passed; in the first, with extra graceful stops, 2,236 seeds restored a snapshot.
 
 ## Results
 

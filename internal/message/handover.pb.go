@@ -21,11 +21,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// AgentDeposit goes from a stopping pop-agent to the other agent of its PoPs, which keeps it for the successor.
-type AgentDeposit struct {
+// AgentSnapshot goes from a stopping pop-agent to the other agent of its PoPs, which stores it for the successor.
+type AgentSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// keeper_incarnation is the one process that may store the deposit. It is 0 until the sender has a receipt.
-	KeeperIncarnation uint64 `protobuf:"fixed64,1,opt,name=keeper_incarnation,json=keeperIncarnation,proto3" json:"keeper_incarnation,omitempty"`
+	// partner_incarnation is the one process that may store the snapshot. It is 0 until the sender has a receipt.
+	PartnerIncarnation uint64 `protobuf:"fixed64,1,opt,name=partner_incarnation,json=partnerIncarnation,proto3" json:"partner_incarnation,omitempty"`
 	// stopped_at_ms is when the sender stopped admitting viewers, for good.
 	StoppedAtMs   int64          `protobuf:"varint,2,opt,name=stopped_at_ms,json=stoppedAtMs,proto3" json:"stopped_at_ms,omitempty"`
 	Pops          []*PopHandover `protobuf:"bytes,3,rep,name=pops,proto3" json:"pops,omitempty"`
@@ -33,20 +33,20 @@ type AgentDeposit struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AgentDeposit) Reset() {
-	*x = AgentDeposit{}
+func (x *AgentSnapshot) Reset() {
+	*x = AgentSnapshot{}
 	mi := &file_handover_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AgentDeposit) String() string {
+func (x *AgentSnapshot) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AgentDeposit) ProtoMessage() {}
+func (*AgentSnapshot) ProtoMessage() {}
 
-func (x *AgentDeposit) ProtoReflect() protoreflect.Message {
+func (x *AgentSnapshot) ProtoReflect() protoreflect.Message {
 	mi := &file_handover_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -58,37 +58,37 @@ func (x *AgentDeposit) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AgentDeposit.ProtoReflect.Descriptor instead.
-func (*AgentDeposit) Descriptor() ([]byte, []int) {
+// Deprecated: Use AgentSnapshot.ProtoReflect.Descriptor instead.
+func (*AgentSnapshot) Descriptor() ([]byte, []int) {
 	return file_handover_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *AgentDeposit) GetKeeperIncarnation() uint64 {
+func (x *AgentSnapshot) GetPartnerIncarnation() uint64 {
 	if x != nil {
-		return x.KeeperIncarnation
+		return x.PartnerIncarnation
 	}
 	return 0
 }
 
-func (x *AgentDeposit) GetStoppedAtMs() int64 {
+func (x *AgentSnapshot) GetStoppedAtMs() int64 {
 	if x != nil {
 		return x.StoppedAtMs
 	}
 	return 0
 }
 
-func (x *AgentDeposit) GetPops() []*PopHandover {
+func (x *AgentSnapshot) GetPops() []*PopHandover {
 	if x != nil {
 		return x.Pops
 	}
 	return nil
 }
 
-// AgentReceipt is the reply to an AgentDeposit.
+// AgentReceipt is the reply to an AgentSnapshot.
 type AgentReceipt struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	KeeperIncarnation uint64                 `protobuf:"fixed64,1,opt,name=keeper_incarnation,json=keeperIncarnation,proto3" json:"keeper_incarnation,omitempty"`
-	// stopped_at_ms is that of the deposit that the keeper has.
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	PartnerIncarnation uint64                 `protobuf:"fixed64,1,opt,name=partner_incarnation,json=partnerIncarnation,proto3" json:"partner_incarnation,omitempty"`
+	// stopped_at_ms is that of the snapshot that the partner has.
 	StoppedAtMs   int64 `protobuf:"varint,2,opt,name=stopped_at_ms,json=stoppedAtMs,proto3" json:"stopped_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -124,9 +124,9 @@ func (*AgentReceipt) Descriptor() ([]byte, []int) {
 	return file_handover_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *AgentReceipt) GetKeeperIncarnation() uint64 {
+func (x *AgentReceipt) GetPartnerIncarnation() uint64 {
 	if x != nil {
-		return x.KeeperIncarnation
+		return x.PartnerIncarnation
 	}
 	return 0
 }
@@ -138,7 +138,7 @@ func (x *AgentReceipt) GetStoppedAtMs() int64 {
 	return 0
 }
 
-// AgentClaim asks for the deposit of a starting pop-agent's predecessor.
+// AgentClaim asks for the snapshot of a starting pop-agent's predecessor.
 type AgentClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -183,8 +183,8 @@ func (x *AgentClaim) GetIncarnation() uint64 {
 	return 0
 }
 
-// AgentInheritance is the reply to an AgentClaim. Only the first incarnation that claims a deposit gets its pops.
-type AgentInheritance struct {
+// AgentClaimReply is the reply to an AgentClaim. Only the first incarnation that claims a snapshot gets its pops.
+type AgentClaimReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Pops          []*PopHandover         `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
@@ -192,20 +192,20 @@ type AgentInheritance struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AgentInheritance) Reset() {
-	*x = AgentInheritance{}
+func (x *AgentClaimReply) Reset() {
+	*x = AgentClaimReply{}
 	mi := &file_handover_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AgentInheritance) String() string {
+func (x *AgentClaimReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AgentInheritance) ProtoMessage() {}
+func (*AgentClaimReply) ProtoMessage() {}
 
-func (x *AgentInheritance) ProtoReflect() protoreflect.Message {
+func (x *AgentClaimReply) ProtoReflect() protoreflect.Message {
 	mi := &file_handover_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -217,19 +217,19 @@ func (x *AgentInheritance) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AgentInheritance.ProtoReflect.Descriptor instead.
-func (*AgentInheritance) Descriptor() ([]byte, []int) {
+// Deprecated: Use AgentClaimReply.ProtoReflect.Descriptor instead.
+func (*AgentClaimReply) Descriptor() ([]byte, []int) {
 	return file_handover_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *AgentInheritance) GetIncarnation() uint64 {
+func (x *AgentClaimReply) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *AgentInheritance) GetPops() []*PopHandover {
+func (x *AgentClaimReply) GetPops() []*PopHandover {
 	if x != nil {
 		return x.Pops
 	}
@@ -756,18 +756,18 @@ var File_handover_proto protoreflect.FileDescriptor
 
 const file_handover_proto_rawDesc = "" +
 	"\n" +
-	"\x0ehandover.proto\x12\x05steer\x1a\x0eplanning.proto\"\x89\x01\n" +
-	"\fAgentDeposit\x12-\n" +
-	"\x12keeper_incarnation\x18\x01 \x01(\x06R\x11keeperIncarnation\x12\"\n" +
+	"\x0ehandover.proto\x12\x05steer\x1a\x0eplanning.proto\"\x8c\x01\n" +
+	"\rAgentSnapshot\x12/\n" +
+	"\x13partner_incarnation\x18\x01 \x01(\x06R\x12partnerIncarnation\x12\"\n" +
 	"\rstopped_at_ms\x18\x02 \x01(\x03R\vstoppedAtMs\x12&\n" +
-	"\x04pops\x18\x03 \x03(\v2\x12.steer.PopHandoverR\x04pops\"a\n" +
-	"\fAgentReceipt\x12-\n" +
-	"\x12keeper_incarnation\x18\x01 \x01(\x06R\x11keeperIncarnation\x12\"\n" +
+	"\x04pops\x18\x03 \x03(\v2\x12.steer.PopHandoverR\x04pops\"c\n" +
+	"\fAgentReceipt\x12/\n" +
+	"\x13partner_incarnation\x18\x01 \x01(\x06R\x12partnerIncarnation\x12\"\n" +
 	"\rstopped_at_ms\x18\x02 \x01(\x03R\vstoppedAtMs\".\n" +
 	"\n" +
 	"AgentClaim\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\\\n" +
-	"\x10AgentInheritance\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"[\n" +
+	"\x0fAgentClaimReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12&\n" +
 	"\x04pops\x18\x02 \x03(\v2\x12.steer.PopHandoverR\x04pops\"\xac\x02\n" +
 	"\vPopHandover\x12\x10\n" +
@@ -829,22 +829,22 @@ func file_handover_proto_rawDescGZIP() []byte {
 
 var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_handover_proto_goTypes = []any{
-	(*AgentDeposit)(nil),     // 0: steer.AgentDeposit
-	(*AgentReceipt)(nil),     // 1: steer.AgentReceipt
-	(*AgentClaim)(nil),       // 2: steer.AgentClaim
-	(*AgentInheritance)(nil), // 3: steer.AgentInheritance
-	(*PopHandover)(nil),      // 4: steer.PopHandover
-	(*AdvertSpan)(nil),       // 5: steer.AdvertSpan
-	(*WindowCount)(nil),      // 6: steer.WindowCount
-	(*TokenAccount)(nil),     // 7: steer.TokenAccount
-	(*IssuedGrant)(nil),      // 8: steer.IssuedGrant
-	(*MarketState)(nil),      // 9: steer.MarketState
-	(*ShardBid)(nil),         // 10: steer.ShardBid
-	(*CapacityBid)(nil),      // 11: steer.CapacityBid
+	(*AgentSnapshot)(nil),   // 0: steer.AgentSnapshot
+	(*AgentReceipt)(nil),    // 1: steer.AgentReceipt
+	(*AgentClaim)(nil),      // 2: steer.AgentClaim
+	(*AgentClaimReply)(nil), // 3: steer.AgentClaimReply
+	(*PopHandover)(nil),     // 4: steer.PopHandover
+	(*AdvertSpan)(nil),      // 5: steer.AdvertSpan
+	(*WindowCount)(nil),     // 6: steer.WindowCount
+	(*TokenAccount)(nil),    // 7: steer.TokenAccount
+	(*IssuedGrant)(nil),     // 8: steer.IssuedGrant
+	(*MarketState)(nil),     // 9: steer.MarketState
+	(*ShardBid)(nil),        // 10: steer.ShardBid
+	(*CapacityBid)(nil),     // 11: steer.CapacityBid
 }
 var file_handover_proto_depIdxs = []int32{
-	4,  // 0: steer.AgentDeposit.pops:type_name -> steer.PopHandover
-	4,  // 1: steer.AgentInheritance.pops:type_name -> steer.PopHandover
+	4,  // 0: steer.AgentSnapshot.pops:type_name -> steer.PopHandover
+	4,  // 1: steer.AgentClaimReply.pops:type_name -> steer.PopHandover
 	5,  // 2: steer.PopHandover.adverts:type_name -> steer.AdvertSpan
 	6,  // 3: steer.PopHandover.used:type_name -> steer.WindowCount
 	6,  // 4: steer.PopHandover.arrivals:type_name -> steer.WindowCount

@@ -58,12 +58,12 @@ type popState struct {
 	lags     lagWindow
 	// lastReport is the newest accepted report.
 	lastReport telemetry.PopReport
-	// earlyReports are those accepted while the agent may still inherit.
+	// earlyReports are those accepted while the agent may still restore a snapshot.
 	earlyReports []receivedReport
-	hasInherited bool
+	isRestored   bool
 }
 
-// New returns an agent that assumes that a predecessor granted all headroom, unless it inherits that one's state.
+// New returns an agent that assumes that a predecessor granted all headroom, unless it restores that one's state.
 func New(env node.Environment) *Agent {
 	a := &Agent{edgeClocks: player.ClockProofs{}, env: env}
 	a.Reconfigure(env.StartedAt, env.Settings)
@@ -178,14 +178,14 @@ func (a *Agent) Receive(now clock.Millis, from topology.NodeID, payload proto.Me
 		a.grantTokens(now, from, m)
 	case *message.CapacityBids:
 		a.clearBids(now, from, m)
-	case *message.AgentDeposit:
-		a.keepDeposit(a.openPartner(from), m)
+	case *message.AgentSnapshot:
+		a.storeSnapshot(a.openPartner(from), m)
 	case *message.AgentReceipt:
 		a.recordReceipt(a.openPartner(from), m)
 	case *message.AgentClaim:
 		a.answerClaim(now, a.openPartner(from), m)
-	case *message.AgentInheritance:
-		a.inherit(now, a.openPartner(from), m)
+	case *message.AgentClaimReply:
+		a.restoreSnapshot(now, a.openPartner(from), m)
 	}
 }
 

@@ -34,7 +34,7 @@ func (p *popState) encode(id topology.PopID) *message.PopHandover {
 // restore replaces the state of p, which has admitted nobody. Window starts were on the predecessor's clock, so each
 // limit and count also applies to those within maxClockDifference.
 func (p *popState) restore(encoded *message.PopHandover) {
-	p.hasInherited, p.tokens = true, tokenPool{adverts: adverts{lastReportAt: clock.Millis(encoded.LastReportAtMs)}}
+	p.isRestored, p.tokens = true, tokenPool{adverts: adverts{lastReportAt: clock.Millis(encoded.LastReportAtMs)}}
 	for _, span := range encoded.Adverts {
 		p.tokens.adverts.spans = append(p.tokens.adverts.spans, advertSpan{
 			max(0, clock.Millis(span.FirstStartMs)-maxClockDifference), clock.Millis(span.LastStartMs) + maxClockDifference, span.Headroom,

@@ -13,17 +13,17 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// handoverFixture is the primary of a PoP, and the standby that keeps its deposits.
+// handoverFixture is the primary of a PoP, and the standby that stores its snapshots.
 type handoverFixture struct {
 	*fixture
-	keeper       *Agent
-	keeperOutbox *nodetest.Outbox
-	startCount   uint64
+	partner       *Agent
+	partnerOutbox *nodetest.Outbox
+	startCount    uint64
 }
 
 func newHandoverFixture(t *testing.T) *handoverFixture {
 	f := &handoverFixture{fixture: newFixture(t)}
-	f.keeper, f.keeperOutbox = f.startAgent("agent-2")
+	f.partner, f.partnerOutbox = f.startAgent("agent-2")
 	f.agent, f.outbox = f.startAgent("agent-1")
 	return f
 }
@@ -35,26 +35,26 @@ func (f *handoverFixture) startAgent(self topology.NodeID) (*Agent, *nodetest.Ou
 	return New(env), outbox
 }
 
-// exchangeMessages delivers messages between the two agents until none is left, and returns those that the keeper got.
+// exchangeMessages delivers messages between the two agents until none is left, and returns those that the partner got.
 func (f *handoverFixture) exchangeMessages() (delivered []proto.Message) {
 	for sent := nodetest.Take[proto.Message](f.outbox); len(sent) > 0; sent = nodetest.Take[proto.Message](f.outbox) {
 		for _, next := range sent {
-			f.keeper.Receive(f.now, "agent-1", next.Payload)
+			f.partner.Receive(f.now, "agent-1", next.Payload)
 			delivered = append(delivered, next.Payload)
 		}
-		for _, reply := range nodetest.Take[proto.Message](f.keeperOutbox) {
+		for _, reply := range nodetest.Take[proto.Message](f.partnerOutbox) {
 			f.agent.Receive(f.now, "agent-2", reply.Payload)
 		}
 	}
 	return delivered
 }
 
-func (f *handoverFixture) stopAgent() (deposits []proto.Message) {
+func (f *handoverFixture) stopAgent() (snapshots []proto.Message) {
 	f.agent.HandOver(f.now)
-	if deposits = f.exchangeMessages(); !f.agent.HandOver(f.now) {
-		f.t.Fatal("the agent still waits after its deposit was stored")
+	if snapshots = f.exchangeMessages(); !f.agent.HandOver(f.now) {
+		f.t.Fatal("the agent still waits after its snapshot was stored")
 	}
-	return deposits
+	return snapshots
 }
 
 func (f *handoverFixture) startSuccessor() {
@@ -92,22 +92,22 @@ func TestStoppedAgentAdmitsNobodyAndTakesNoReport(t *testing.T) {
 	}
 }
 
-func TestDepositIsInheritedOnlyOnce(t *testing.T) {
+func TestSnapshotIsRestoredOnlyOnce(t *testing.T) {
 	for name, disturb := range map[string]func(f *handoverFixture){
-		"same keeper":      func(*handoverFixture) {},
-		"restarted keeper": func(f *handoverFixture) { f.keeper, f.keeperOutbox = f.startAgent("agent-2") },
+		"same partner":      func(*handoverFixture) {},
+		"restarted partner": func(f *handoverFixture) { f.partner, f.partnerOutbox = f.startAgent("agent-2") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newHandoverFixture(t)
 			f.reportFor(20, 100)
-			deposits := f.stopAgent()
+			snapshots := f.stopAgent()
 			f.startSuccessor()
 			if granted := f.requestAll(1); granted != 100 {
 				t.Fatalf("the first successor granted %d tokens, expected 100", granted)
 			}
 			disturb(f)
-			for _, duplicate := range deposits {
-				f.keeper.Receive(f.now, "agent-1", duplicate)
+			for _, duplicate := range snapshots {
+				f.partner.Receive(f.now, "agent-1", duplicate)
 			}
 			f.startSuccessor()
 			f.reportFor(1, 100)
@@ -139,10 +139,10 @@ func TestFinalRequestOfAnEdgeReturnsItsUnusedTokens(t *testing.T) {
 	}
 }
 
-func TestAgentStopsWithoutItsKeeper(t *testing.T) {
+func TestAgentStopsWithoutItsPartner(t *testing.T) {
 	f := newHandoverFixture(t)
-	if f.agent.HandOver(f.now) || !f.agent.HandOver(f.now+depositTimeout) {
-		t.Error("expected the agent to wait for a receipt until depositTimeout")
+	if f.agent.HandOver(f.now) || !f.agent.HandOver(f.now+snapshotTimeout) {
+		t.Error("expected the agent to wait for a receipt until snapshotTimeout")
 	}
 }
 
@@ -159,8 +159,8 @@ func TestGreedyEdgesStayWithinEveryWindowAcrossHandovers(t *testing.T) {
 	})
 }
 
-// The first successor misses the deposit. It gets the reports, but its answers are lost, so the PoP sends them again to
-// a second successor, which inherits. Both keep running.
+// The first successor misses the snapshot. It gets the reports, but its answers are lost, so the PoP sends them again to
+// a second successor, which restores it. Both keep running.
 func TestTwoSuccessorsWithTheSameBacklogStayWithinTheHeadroom(t *testing.T) {
 	for backlogSeconds := range 16 {
 		f := newHandoverFixture(t)

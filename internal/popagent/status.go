@@ -7,7 +7,7 @@ import (
 	"kiwara.example/steer/internal/topology"
 )
 
-// warmUpDuration is the time after its start during which an agent that has inherited nothing counts all headroom as granted.
+// warmUpDuration is the time after its start during which an agent that has restored no snapshot counts all headroom as granted.
 const warmUpDuration = advertNotice + 2*advertPeriod + admissionWindow
 
 // FillStatus adds the agent's part to the node's status.
