@@ -197,12 +197,23 @@ does download faster than real time, but the highest bill of those runs was 0.94
 | Transfers, aggregator moves, empty Raft probes | The new leader's wait, a predecessor's telemetry times, a probe's match index |
 | Stored data | Run: logs written by `64c461b` verify and replay byte for byte as with that binary. With one node of each role on the old binary and the others on the new one, all 15 start from those disks and become ready. |
 
-Still open, from reading only:
+### Findings from reading, reproduced later
 
-- Two processes under one pop-agent's name can defeat the limits per PoP: one answers an edge that has no ledger, while the other
-  tells the ledger that the edge is silent. It matters only while a meter is missing. The budget promise now states the assumption.
-- An edge that answers a steering request without its core, under overload or the rate limit, repeats the ceiling. The browser module
-  takes that as a charge of its failed bytes. The ceiling is not extended, so this lasts at most one directive's lifetime.
+| Promise | Schedule | Result | Fix |
+|---|---|---|---|
+| Budget | A steering request that reports a failed segment is shed or rate-limited. | The reply repeats the ceiling, which the browser module took as a charge of its failed bytes. | Only a reply with `X-ERRORS-CHARGED` clears them. |
+| None | An edge drains while an overload has raised the report interval to 5 s. | It stopped after 2.5 s: 72 of 200 sessions were not redirected. Replies to skipped reports lacked the redirect. | It waits for the latest report time that it requested, and those replies redirect too. |
+| Budget | A pop-agent resumes after a pause of 8 s, with a queued report. | It told the ledger that an edge had been silent throughout, although a replacement may have answered that edge. | It reports silences only within 1 s of a current PoP report. |
+
+Still open, from reading only: two processes under one pop-agent's name can defeat the limits per PoP if the PoPs report to one, while the
+other answers an edge that has no ledger. It matters only while a meter is missing, and the budget promise states the assumption.
+No small change closes it:
+
+| Option | Why not |
+|---|---|
+| The ledger distrusts a name under which it hears two incarnations | The process that answers the edge may be cut off from the ledger, as the edge is. |
+| An agent answers only while it gets reports | With several PoPs, or a PoP that alternates, both processes get reports. |
+| The edge declares one incarnation per pop-agent with its limits; only that one's answers and silences count | Sound, but it changes three messages. After any pop-agent restart during a ledger outage, that agent could no longer lift the limits. |
 
 ## Review of the test changes since `64c461b`
 

@@ -244,7 +244,11 @@ func (a *Agent) Tick(now clock.Millis) {
 	a.sendClaims(now)
 	// A message without readings still tells the ledger that its clock agrees with the PoPs'.
 	if (len(a.pendingReadings) > 0 || a.inStepAt > a.meterSentAt) && now-a.meterSentAt >= meterInterval {
-		readings := &message.MeterReadings{Readings: a.pendingReadings, Silences: a.contacts.listSilences(now, a.env)}
+		readings := &message.MeterReadings{Readings: a.pendingReadings}
+		// A process with no current report may have been paused, while a replacement answered the edges.
+		if now-a.inStepAt <= advertPeriod {
+			readings.Silences = a.contacts.listSilences(now, a.env)
+		}
 		a.pendingReadings, a.meterSentAt = nil, now
 		// Readings from a clock that is out of step would be settled in the wrong budget window.
 		if now-a.inStepAt <= admissionWindow {

@@ -25,3 +25,22 @@ func TestLedgerHearsOfASilentEdgesLastRequest(t *testing.T) {
 		}
 	}
 }
+
+// A replacement may have answered the edge during the pause, and the process resumes with a queued report.
+func TestResumedAgentReportsNoSilenceWithoutACurrentReport(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 100)
+	f.deliver(buildRequests(1, f.now, 0, 0, 0))
+	queued := f.agent.findPop(0).lastReport
+	queued.At += clock.Second
+	queued.MeteredAt = queued.At
+	f.now += 8 * clock.Second
+	if err := f.agent.HandlePopReport(f.now, queued); err != nil {
+		t.Fatal(err)
+	}
+	f.agent.Tick(f.now)
+	sent := nodetest.Take[*message.MeterReadings](f.outbox)
+	if last := sent[len(sent)-1].Payload; len(last.Silences) > 0 || len(last.Readings) != 1 || last.Readings[0].MeteredAtMs != int64(queued.At) {
+		t.Errorf("the message after the pause is %v, expected the queued reading and no silence", last)
+	}
+}
