@@ -24,7 +24,7 @@ type optionalFaultType struct {
 
 // optionalFaultTypes are drawn each from a random stream of its own, so appending one changes no other fault of any seed.
 var optionalFaultTypes = []optionalFaultType{
-	{faultType{"graceful stop", config.Roles, injectIntoEach((*cluster.Process).Terminate)}, 0.15, 0},
+	{faultType{gracefulStop, config.Roles, injectIntoEach((*cluster.Process).Terminate)}, 0.15, 0},
 	{faultType{"graceful stop and a crash of the successor", config.Roles, injectCrashAfterHandover}, 0.08, 8 * clock.Second},
 	{faultType{"failover with a batch in flight", controllerRole, injectLateBatch}, 0.08, 6 * clock.Second},
 	{faultType{"wrong clock shared by several roles", edgeRole, injectSharedClockError}, 0.06, 0},
@@ -41,6 +41,12 @@ var optionalFaultTypes = []optionalFaultType{
 
 // lostTokenRequests is the fault type that comes with a surge of joiners, who use up the tokens.
 const lostTokenRequests = "lost token requests in a surge"
+
+// gracefulStop is the fault type whose edges keep running for up to maxDrainTime after its start.
+const (
+	gracefulStop = "graceful stop"
+	maxDrainTime = 7 * clock.Second
+)
 
 // firstOptionalIndex is the Index, and the random stream, of the first optional type.
 const firstOptionalIndex = 100
@@ -267,10 +273,13 @@ func injectTokenRequestLoss(r *run, g generator, targets []*cluster.Process) (st
 	return fmt.Sprintf("but for 500 ms in every %d", period), func() { isActive = false }
 }
 
-// BuildScenario returns the plan's scenario, with the events that its faults need.
+// BuildScenario returns the plan's scenario, with the events and the duration that its faults need.
 func (p *Plan) BuildScenario() *scenario.Scenario {
 	built := *p.Scenario
 	for _, fault := range p.Faults {
+		if fault.name == gracefulStop && fault.Role == config.RoleEdge && fault.At+maxDrainTime > p.HealedAt {
+			built.Duration += maxDrainTime.Duration()
+		}
 		if fault.name == lostTokenRequests {
 			at := fault.At / 100 * 100
 			built.Events = append(slices.Clip(built.Events), scenario.Event{

@@ -40,6 +40,8 @@ var failedSeeds = []uint64{
 	29728, 48783,
 	// Aggregators followed one peer before the pop-agents had answered their probes.
 	42796,
+	// A graceful stop outlasted the last fault, and the check of money did not wait for its seats.
+	70434,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.

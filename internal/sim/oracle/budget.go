@@ -39,6 +39,10 @@ type edgeAccount struct {
 	recent   []replacedAllowance
 	issued   map[uint64]issuedDirective
 	inFlight []cluster.Message
+	// stoppingAt is the time of the last request that the edge sent during a graceful stop, and stoppingSeatRate the
+	// seats that it then held or was committed to.
+	stoppingAt       clock.Millis
+	stoppingSeatRate money.Rate
 }
 
 func watchBudget(o *Oracle) *budgetWatcher {
@@ -63,7 +67,11 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 	}
 	switch payload := m.Payload.(type) {
 	case *message.AllowanceRequest:
-		w.edges[m.From].request = payload
+		account := w.edges[m.From]
+		if account.request = payload; payload.IsStopping {
+			account.stoppingAt = m.SentAt
+			account.stoppingSeatRate = max(escrow.DecodeSchedule(account.held.GetSchedule()).FinalRate(), money.Rate(payload.Commitment.GetFloorRate()))
+		}
 		w.recordSeats(m.From, m.SentAt)
 	case *message.Allowance:
 		if account := w.edges[m.To]; !m.IsLost {
@@ -130,6 +138,9 @@ func (w *budgetWatcher) checkCommitments() {
 // checkMoneyIsInUse checks that the edges' allowances cover their demand, as far as the cap can. It looks at the next
 // window if that is near, because the current one may be spent. It also does after a meter reset in the current
 // window, which makes the ledger's upper bound of the unmetered spend final.
+//
+// A graceful stop can outlast the last fault. Until recoveryTime after its end, the seats of the stopped incarnation
+// count as in use, because its sessions may still occupy them. The check is then repeated without them.
 func (w *budgetWatcher) checkMoneyIsInUse() {
 	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
 	start, duration := min(now-now%length+length, now+clock.Minute), min(length, clock.Minute)
@@ -137,10 +148,15 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 		start = now - now%length + length
 	}
 	var demand money.Micros
+	var reservedRate money.Rate
 	for _, edge := range w.simulation.Cluster.ListProcesses(config.RoleEdge) {
 		account := w.edges[edge]
 		if grantedAt := clock.Millis(account.held.GetVersion()) - w.topology.Windows.Origin; now-grantedAt > maxConfirmationAge {
 			w.result.AddViolation(Liveness, "at %d ms, the newest allowance of %s is from %d ms", now, edge, grantedAt)
+		}
+		if dueAt := account.stoppingAt + recoveryTime; account.stoppingAt > 0 && dueAt > now && dueAt < clock.FromDuration(w.simulation.Scenario.Duration) {
+			reservedRate += account.stoppingSeatRate
+			w.simulation.Cluster.Schedule(dueAt, w.checkMoneyIsInUse)
 		}
 		demand += money.Rate(account.request.GetDemandRate()).CostOver(duration)
 	}
@@ -148,6 +164,7 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 	// A window also pays for filling the buffers at its start, which is a large part of a short one.
 	bufferSeconds := money.Micros(w.simulation.Scenario.Player.MaxBuffer.Seconds())
 	committed := w.sumAllowances(start, start+duration) + bufferSeconds*w.sumAllowances(start, start+clock.Second)
+	committed += reservedRate.CostOver(duration + clock.Millis(bufferSeconds)*clock.Second)
 	if float64(committed) < minCommittedShare*float64(expected) {
 		w.result.AddViolation(Liveness, "at %d ms, the edges hold %d micro-dollars for the %d ms from %d ms, and could use %d",
 			now, committed, duration, start, expected)

@@ -21,6 +21,8 @@ const (
 	// RecoveryTimeout is the time from the last fault's end until replicas, tokens and money are all back in use. A
 	// restarted pop-agent takes 15 s of it.
 	RecoveryTimeout = 22 * clock.Second
+	// recoveryTime is when they are checked, which leaves the run a second to end.
+	recoveryTime = RecoveryTimeout - clock.Second
 	// maxTransferTime covers a leadership transfer's order, vote request, vote and first append, at 60 ms each.
 	maxTransferTime clock.Millis = 250
 )
@@ -29,7 +31,7 @@ const (
 // at least RecoveryTimeout longer.
 func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
 	o.expectFreshDecisions(healedAt)
-	deadline := healedAt + RecoveryTimeout - clock.Second
+	deadline := healedAt + recoveryTime
 	o.expectTokens(deadline)
 	o.simulation.Cluster.Schedule(deadline, o.budget.checkMoneyIsInUse)
 	o.expectReadyProcesses(deadline)
