@@ -15,7 +15,7 @@ import (
 // haltTimeout is how long a leader waits for the commit of a halt before it proposes another.
 const haltTimeout = 2 * clock.Second
 
-// telemetryReturnTime is how long after issueFrom the players may need to send restarted edges their second reports.
+// telemetryReturnTime is how long the players may need to send restarted edges their second reports.
 const telemetryReturnTime = 3 * clock.Second
 
 // leader is the soft state of one shard during one term of this node's leadership.
@@ -36,9 +36,11 @@ type leader struct {
 	move *message.AggregatorMove
 	// eventsPerSecond is from the latest summary.
 	eventsPerSecond float32
-	// startedWithoutTelemetry is set if the round before issueFrom found none, as after a restart of all nodes. The
-	// leader then plans twice per period, so that a cohort's first measurement waits less for a decision.
-	startedWithoutTelemetry bool
+	// doubleRateUntil is the time until which the leader plans twice per period because telemetry is returning, so that a
+	// cohort's first measurement waits less for a decision.
+	doubleRateUntil clock.Millis
+	// hasTelemetryGap is set if the last round's newest measurement was older than maxSummaryLag.
+	hasTelemetryGap bool
 	// newestMeasuredAt is the time of the newest measurement in any summary, or 0.
 	newestMeasuredAt clock.Millis
 	// rollbackDetectedAt is when the leader last proposed a halt, or 0.
@@ -83,7 +85,7 @@ func (l *leader) tick(now clock.Millis) {
 		return
 	}
 	period := clock.FromDuration(l.getTopology().Deployment.Policy.Period)
-	if l.startedWithoutTelemetry && now < l.issueFrom+telemetryReturnTime {
+	if now < l.doubleRateUntil {
 		period /= 2
 	}
 	if l.nextRoundAt += period; now < l.issueFrom-standbyDelay {

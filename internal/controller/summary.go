@@ -77,22 +77,33 @@ func (l *leader) finishRound(now clock.Millis) {
 		l.round.isComplete = true
 		return
 	}
-	summary := l.round.best
+	summary, startedAt := l.round.best, l.round.startedAt
 	l.round.startedAt, l.round.best = 0, nil
 	if summary != nil {
 		l.eventsPerSecond = summary.EventsPerSecond
 	}
-	if now < l.issueFrom {
-		l.startedWithoutTelemetry = summary.GetOldestMs() == 0
-	}
-	// A transfer interrupts decisions for a second, which must not add to the recovery from a gap in telemetry.
-	l.newestMeasuredAt = max(l.newestMeasuredAt, clock.Millis(summary.GetNewestMs()))
-	if gap := now - l.newestMeasuredAt; gap > maxSummaryLag && gap < idleTimeout {
-		l.controller.host.PostponeBalancing(replica.GroupID(l.shard), balancingPause)
-	}
+	l.trackTelemetryGap(now, startedAt, summary)
 	record := l.buildRecord(now, summary)
 	if l.mayIssue(now) {
 		record.Subscription = l.planSubscription(now)
 		l.issue(now, record)
+	}
+}
+
+// trackTelemetryGap shortens the recovery from a gap in telemetry, as after a restart of all edges. summary is from
+// the round that began at startedAt.
+func (l *leader) trackTelemetryGap(now, startedAt clock.Millis, summary *message.Summary) {
+	if now < l.issueFrom && summary.GetOldestMs() == 0 {
+		l.doubleRateUntil = l.issueFrom + telemetryReturnTime
+	}
+	l.newestMeasuredAt = max(l.newestMeasuredAt, clock.Millis(summary.GetNewestMs()))
+	gap, hadGap := now-l.newestMeasuredAt, l.hasTelemetryGap
+	l.hasTelemetryGap = gap > maxSummaryLag
+	if l.hasTelemetryGap && gap < idleTimeout {
+		// A transfer would interrupt decisions for another second.
+		l.controller.host.PostponeBalancing(replica.GroupID(l.shard), balancingPause)
+	} else if hadGap && !l.hasTelemetryGap && now >= l.issueFrom {
+		l.doubleRateUntil = now + telemetryReturnTime
+		l.nextRoundAt = min(l.nextRoundAt, startedAt+clock.FromDuration(l.getTopology().Deployment.Policy.Period)/2)
 	}
 }
