@@ -23,8 +23,9 @@ const (
 	Group replica.GroupID = 0
 	// proposalTimeout is the time after which a proposal that was not applied is replaced.
 	proposalTimeout = 2 * clock.Second
-	// maxUnwitnessedGap is the longest time from one round to the next that no PoP's clock has to confirm.
-	maxUnwitnessedGap = 10 * clock.Second
+	// maxUnwitnessedGap is the longest time from one round to the next that no PoP's clock has to confirm. It covers
+	// a failover, and bounds how long the ledger waits after a round that a fast clock has dated.
+	maxUnwitnessedGap = 9 * clock.Second / 2
 )
 
 // Ledger is one replica of the ledger. Its leader commits a round each second, and replies only after the commit.
