@@ -174,10 +174,23 @@ are of two nodes with opposite errors under 125 ms, whose link becomes unusable 
 
 In seed 42796, no PoP report arrived, so the pop-agents kept a wrong clock after its correction. The aggregators sent their probes and restarted before the answers, on the
 evidence of one controller, which cut them off until the others restarted 1 s after the last fault. A node now waits up to 250 ms for a pop-agent's answer.
+The seed failed again after other changes, since the wrong clock had also halted a shard. A pop-agent that has heard no PoP since its start now follows its system clock. That is too late
+if the correction and the PoPs' return coincide: the edges then restart up to 1 s after both, and a small cohort can miss the 5 s.
 
 Of 4,000 short plans with one shared clock error among random faults, 2 failed because a planned leadership transfer began 4.1 s after the correction, just as the
 restarted edges' telemetry returned. A shard now keeps its leader during a gap in its telemetry, up to a minute, and for 5 s after it. A pause of 5 s from each
 start and end of a gap fixed only one of the two: the other transfer began just before the leader saw the end.
+
+## Other late recoveries
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 8286 | Both edges restarted, and a small cohort's first dated report just missed a round of a leader that had not changed. | A leader also plans twice per period for 3 s after a gap in its telemetry. |
+| 81400 | Ledgers whose clocks were 6.9 s ahead committed rounds without a pop-agent. After the correction they waited for that time, and only then began the 15 s for which restarted edges keep their predecessors' seats. | A round that no pop-agent confirms must follow the last within 4.5 s, not 10 s. The cost: without any pop-agent, a longer outage of the ledger stops renewals until one returns. Counting the 15 s from the edge's start would avoid that, but changes a bound on spend, and was not built. |
+| 70434 | An edge got SIGTERM 2.5 s before the last fault ended, and was down until 4 s after it. Its seats took 56% of the next window until 21.5 s. | The check was wrong to treat the fault as ended. At 21 s it counts those seats as in use, and it runs again without them 21 s after the edge's last request. |
+
+With such a stop added to each of 1,500 seeds, 12 failed the old check. Denying a stopping edge the 35% of extra seats left 7, and was dropped, since that edge
+still admits joiners. Releasing the seats sooner would weaken the cap. None of 2,500 fails the new check.
 
 ## The margin of the planted bugs
 

@@ -1,6 +1,10 @@
 package popagent
 
-import "kiwara.example/steer/internal/clock"
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/clock"
+)
 
 // lagPeriod is the length of each half of a lagWindow.
 const lagPeriod = 2 * advertPeriod
@@ -43,4 +47,10 @@ func (a *Agent) PrefersStep(now, step clock.Millis) bool {
 		}
 	}
 	return 2*preferringCount > reportingCount
+}
+
+// IsClockUnconfirmed reports whether no PoP has reported since the agent's start, although each has had time to.
+func (a *Agent) IsClockUnconfirmed(now clock.Millis) bool {
+	hasReported := func(p *popState) bool { return p != nil && p.lags.recordedAt != 0 }
+	return now-a.env.StartedAt > advertPeriod+advertJitter && !slices.ContainsFunc(a.pops, hasReported)
 }

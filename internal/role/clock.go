@@ -65,6 +65,10 @@ func (n *Node) checkClock() {
 		}
 	} else if n.announcedAt != 0 || n.needsClockReset() {
 		n.restartErr = ErrClockReset
+	} else if isAgent && systemError.Abs() > clock.MaxSkew && agent.IsClockUnconfirmed(n.now) {
+		// Its steady clock is only an older reading of the system clock, and must not keep other nodes from restarting.
+		// It announces nothing, so they follow only a majority of the pop-agents.
+		n.restartErr = ErrClockReset
 	}
 }
 

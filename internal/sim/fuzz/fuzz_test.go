@@ -33,7 +33,7 @@ var failedSeeds = []uint64{
 	// A backlog of PoP reports hid that a clock was slow, and controllers with a larger offset kept aggregators from restarting.
 	4609, 5349,
 	// After a restart of all nodes, a small cohort just missed a round.
-	23368,
+	23368, 8286,
 	// The oracle learned of a sibling's new seats only at its next request.
 	1061,
 	// Slewing restarted a majority with a harmless offset, 12 s after its correction.
@@ -61,7 +61,7 @@ var failedSeeds = []uint64{
 	// The ledger granted the seats of sessions that two edges both counted.
 	5401,
 	// Ledgers with wrong clocks committed a round in the future.
-	596, 655, 785, 9243, 12930,
+	596, 655, 785, 9243, 12930, 81400,
 	// A pop-agent took 10 s to notice that the PoPs agreed with its corrected system clock.
 	19, 632, 758, 987, 1026, 1112, 1219, 1306,
 	// Delayed player reports outlasted the last fault.

@@ -7,8 +7,10 @@ import (
 
 	"kiwara.example/steer/internal/clock"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/message"
 	"kiwara.example/steer/internal/sim/cluster"
 	"kiwara.example/steer/internal/sim/engine"
+	"kiwara.example/steer/internal/telemetry"
 )
 
 func startSmallSystem(t *testing.T) *system {
@@ -148,4 +150,47 @@ func TestNodeWaitsForItsProbesOfThePopAgentsBeforeItFollowsOtherPeers(t *testing
 	s.scheduleFault(6*second, 0, cluster.BuildRestartWithOffset(clock.Minute), config.RoleController)
 	s.RunUntil(12 * second)
 	s.requireCorrectClocks(s.Cluster.ListProcesses(config.RoleAggregator))
+}
+
+func TestAllowancesResumeSoonAfterAFastClockIsCorrected(t *testing.T) {
+	s := startSmallSystem(t)
+	s.scheduleFault(5*second, 4*second, cluster.BuildRestartWithOffset(7*second), config.Roles...)
+	s.RunUntil(10 * second)
+	allowanceCount := 0
+	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		if allowance, isAllowance := m.Payload.(*message.Allowance); isAllowance && clock.Millis(allowance.Version) >= s.Cluster.GetTopology().Windows.Origin+10*second {
+			allowanceCount++
+		}
+	})
+	if s.RunUntil(14 * second); allowanceCount == 0 {
+		t.Error("no new allowance was sent in the 5 s after the correction")
+	}
+}
+
+func TestLeaderPlansTwicePerPeriodAfterAGapInTelemetry(t *testing.T) {
+	s := startSmallSystem(t)
+	s.scheduleFault(5*second, 4*second, (*cluster.Process).Kill, config.RoleEdge)
+	target, batchCount := s.Cluster.ListProcesses(config.RoleEdge)[0], 0
+	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		if batch, isBatch := m.Payload.(*message.Batch); isBatch && m.To == target && batch.Position.Shard == 0 {
+			batchCount++
+		}
+	})
+	countBatches := func(from, until clock.Millis) int {
+		s.RunUntil(from)
+		batchCount = 0
+		s.RunUntil(until)
+		return batchCount
+	}
+	if returning, steady := countBatches(9*second, 15*second), countBatches(15*second, 21*second); returning < 8 || steady != 6 {
+		t.Errorf("%d batches in the 6 s after the edges' start and %d in the next 6 s, expected at least 8 and 6", returning, steady)
+	}
+}
+
+func TestClusterFollowsACorrectionIfNoPopHasConfirmedItsClock(t *testing.T) {
+	s := startSmallSystem(t)
+	s.OnPopReport = append(s.OnPopReport, func(*telemetry.PopReport) bool { return s.Cluster.Now() < 4*second })
+	s.scheduleFault(5*second, 5*second, cluster.BuildRestartWithOffset(clock.Minute), config.Roles...)
+	s.RunUntil(13 * second)
+	s.requireCorrectClocks(s.Cluster.ListProcesses())
 }
