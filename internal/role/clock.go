@@ -55,7 +55,8 @@ func (n *Node) checkClock() {
 	if n.announcedAt == 0 && isAgent && systemError.Abs() >= minResetError && agent.PrefersStep(n.now, systemError) {
 		n.announcedAt = n.now
 	}
-	if n.announcedAt != 0 && n.now-n.announcedAt < announcementTime {
+	switch {
+	case n.announcedAt != 0 && n.now-n.announcedAt < announcementTime:
 		// It is repeated at each tick, because a link that has just healed drops messages until it has proven its offset.
 		correction := &message.ClockCorrection{StepMs: int64(systemError)}
 		for _, peer := range n.settings.Topology.Deployment.Nodes {
@@ -63,9 +64,9 @@ func (n *Node) checkClock() {
 				n.Send(id, correction)
 			}
 		}
-	} else if n.announcedAt != 0 || n.needsClockReset() {
+	case n.announcedAt != 0 || n.needsClockReset():
 		n.restartErr = ErrClockReset
-	} else if isAgent && systemError.Abs() > clock.MaxSkew && agent.IsClockUnconfirmed(n.now) {
+	case isAgent && systemError.Abs() > clock.MaxSkew && agent.IsClockUnconfirmed(n.now):
 		// Its steady clock is only an older reading of the system clock, and must not keep other nodes from restarting.
 		// It announces nothing, so they follow only a majority of the pop-agents.
 		n.restartErr = ErrClockReset
