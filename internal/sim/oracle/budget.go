@@ -17,6 +17,10 @@ import (
 // hold once stranded money has returned.
 const minCommittedShare = 0.5
 
+// seatReleaseTime is the time from a stopping edge's last request until the ledger has released its seats: the restart,
+// the successor's first acknowledgement and a directive's lifetime.
+const seatReleaseTime = 19 * clock.Second
+
 // budgetWatcher checks committed spend: the bill so far plus everything that the edges are still allowed to spend.
 // Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
 type budgetWatcher struct {
@@ -139,8 +143,8 @@ func (w *budgetWatcher) checkCommitments() {
 // window if that is near, because the current one may be spent. It also does after a meter reset in the current
 // window, which makes the ledger's upper bound of the unmetered spend final.
 //
-// A graceful stop can outlast the last fault. Until recoveryTime after its end, the seats of the stopped incarnation
-// count as in use, because its sessions may still occupy them. The check is then repeated without them.
+// A graceful stop can outlast the last fault. Until seatReleaseTime after its end, the seats of the stopped incarnation
+// count as in use, because its sessions may still occupy them. The check is repeated recoveryTime after its end.
 func (w *budgetWatcher) checkMoneyIsInUse() {
 	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
 	start, duration := min(now-now%length+length, now+clock.Minute), min(length, clock.Minute)
@@ -155,7 +159,9 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 			w.result.AddViolation(Liveness, "at %d ms, the newest allowance of %s is from %d ms", now, edge, grantedAt)
 		}
 		if dueAt := account.stoppingAt + recoveryTime; account.stoppingAt > 0 && dueAt > now && dueAt < clock.FromDuration(w.simulation.Scenario.Duration) {
-			reservedRate += account.stoppingSeatRate
+			if now < account.stoppingAt+seatReleaseTime {
+				reservedRate += account.stoppingSeatRate
+			}
 			w.simulation.Cluster.Schedule(dueAt, w.checkMoneyIsInUse)
 		}
 		demand += money.Rate(account.request.GetDemandRate()).CostOver(duration)
