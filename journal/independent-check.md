@@ -4,7 +4,7 @@ A model that had written none of the product listed its promises, recorded clien
 the guards, and reviewed the history of the fault tests. The check is model-run. To repeat the recording:
 
 ```sh
-go test -tags extended -v ./test/promises
+go test -tags extended -v -timeout 30m ./test/promises
 ```
 
 ## The promises
@@ -15,18 +15,26 @@ the documents name do.
 | Promise | Checked |
 |---|---|
 | An edge applies no lower sequence, even across a restart, and nothing of a deposed controller | Recorded |
-| A window's bill is within the cap, during any partition, with worst-case players | Recorded |
+| A window's bill is within the cap, during any partition, with worst-case players | Recorded, also with a bill of over 0.95 of the cap |
 | No decision rests on telemetry over 15 s old; a stale cohort gets no higher ceiling and no premium path | Recorded |
-| No PoP gets more arrivals in any 10 s than it advertised | Recorded |
+| No PoP gets more arrivals in any 10 s than it advertised, also across a change to or from its standby pop-agent | Recorded |
 | An applied decision survives the loss of a minority of disks; all replicas replay alike, with no gap | Recorded |
 | An acknowledged settings change is in every ledger's log, and later queries see it | Recorded |
 | Viewers join with all controllers and ledgers down; a node with a wrong clock restarts once it is corrected | Recorded |
-| Fresh decisions within 5 s of the last fault, everything else within 21 s | Measured, with no limit |
-| No raise after 5 s without the ledger; quality holds for 5.5 min; late and reset meters | Elsewhere |
-| A leader's death costs at most 3 s; an edge's death under 10% of the bitrate; escape from a dead PoP in 20 s | Elsewhere |
-| A majority rollback halts with an alarm; restore, membership changes, power loss, damaged disks | Elsewhere |
-| A freeze needs no quorum and survives restarts; a lowered cap takes effect within seconds | Elsewhere |
+| Fresh decisions within 5 s of the last fault | Measured, with no limit |
+| Replicas, tokens and money are back in use within 21 s of the last fault, or of a draining edge's exit | Elsewhere; the recording requires only a join, a raise and readiness |
+| An edge sends no viewer against an override, even from an empty disk; overrides arrive in about a second, and expire | Elsewhere; the recording submits overrides, but does not check their effect |
+| No raise after 5 s without the ledger; quality holds for 5.5 min; late and reset meters; the limits per PoP | Elsewhere |
+| The cap covers failed requests, unsteered sessions and players that do not report; with no money, nobody is cut off | Elsewhere |
+| A leader's death costs at most 3 s and under 10% more stalls; an edge's death under 10% of the bitrate; escape from a dead PoP in 20 s | Elsewhere |
+| Viewers play on with every node down; a running node ignores a jump of its clock | Elsewhere |
+| After SIGTERM a node hands over and exits with status 0, an edge within 17 s; a pop-agent's snapshot is restored at most once | Elsewhere; the recording's faults include no graceful stop |
+| An overloaded edge sheds reports, but no join, departure or failed request | Elsewhere |
+| A majority rollback halts with an alarm; restore, membership changes, power loss, damaged disks; older data opens | Elsewhere |
+| A freeze needs no quorum, survives restarts and is logged; a lowered cap takes effect within seconds | Elsewhere |
+| Nodes authenticate each other, and accept only the message types of the sender's role; tokens are scoped | Elsewhere |
 | The gate's limits on real players | Elsewhere |
+| The figures for stalls, bitrate, CPU and memory | Elsewhere, by the commands in `docs/control.md` and `docs/performance.md` |
 
 ## Method
 
