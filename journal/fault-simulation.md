@@ -74,6 +74,7 @@ below were first found by such seeds.
 | 26369, 64838 | A restarted node's link stayed unusable while its predecessor's delayed messages arrived. | Each one replaced the successor's offset bounds and the header to echo. Asking for an immediate echo fixed 64838; the longer delays of 26369 were found next, and the fix below covers both. | Another incarnation replaces the known one only if its header echoes a later local time. Otherwise it gets a probe, which only a live one answers. |
 | 75201 | Freshness: a decision rested on measurements that were 18 s old. | Every node restarted with its clock 15.5 s ahead, and again once it was corrected. Players still echoed the fast clock's timestamps, which made measurements from 6.6 s look like 22.1 s. The edge checked only that the measurement was not in the future. | An echo that was ever in the future dates nothing. A measurement from before its echo counts only if this edge can have issued that echo. |
 | 50293 | A pop-agent with an offset of 69 ms restarted 11 s after the last fault, so no edge had tokens 10 s later. | With 35 to 55 ms of latency, the bounds of that offset only rarely reached 125 ms, the limit of the rule for 14462. | That rule restarts a pop-agent only for a difference of 125 ms or more, where jitter cannot change the result. |
+| 84408 | Budget: a restarted edge issued ceilings that cost 1.18 times its allowance. | Adoptions had taken it above the allowance, where only a ceiling that its seat pays for gets a new hold. A session that moved from a premium path got 2,000 kbit/s that way, for less than its premium seat. The echo then lowered the seat to the standard price, and the ceiling kept its hold. | Such a ceiling is at most the seat's bitrate. Withholding the hold is no option, because an adopted session has no earlier one from this edge. |
 | A scripted test | With no controller, 21% of a region stalled when a PoP died, and recovery took 51 s. | Premium paths are barred without fresh leases, the standard ones were full, and only the planner made room. | The region's sessions step down one rung while any is stranded: 16 s, of which 14 s are the adverts' notice. |
 
 One more was found by reading, while fixing the ledger's clock: a shard renewed leases whose telemetry was in the future.
@@ -243,6 +244,7 @@ None of the twenty runs broke a promise.
 | cc0f01a | 40,001 to 100,000 | 7 |
 | Between it and 25576c1 | 1 to 40,000, and about 21,000 runs of the seeds with two or more clock steps | 5 more |
 | 25576c1 | 1 to 100,000 | 0 |
+| 62cc79f | 1 to 100,100 | 1 (84408) |
 
 About a tenth of the seeds have two or more clock steps, and most failures were among them, so they are the ones to run first.
 

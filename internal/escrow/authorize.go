@@ -141,7 +141,9 @@ func (w *Wallet) issue(now clock.Millis, h *Holding, chargedPop topology.PopID, 
 		w.holdUntil = w.extendUntil
 		h.holdUntil = shortTime(w.holdUntil)
 	case h.rate == w.computeRate(money.Price(h.seatPrice), 0):
-		// The seat pays for this ceiling indefinitely.
+		// The seat pays indefinitely, but only for SeatKbps: the echo of a move lowers a higher seatPrice to price.
+		ladder := w.terms.Topology.Ladder
+		kbps = min(kbps, ladder[ladder.FindRung(uint32(w.terms.SeatKbps))])
 		h.holdUntil = shortTime(now + w.terms.Hold)
 	}
 	h.kbps, h.issuedAt = uint16(kbps), shortTime(now)

@@ -312,3 +312,23 @@ func BenchmarkObserveAndAuthorize(b *testing.B) {
 		f.exchange(sessions[index], nodetest.AlphaPop, topRung)
 	}
 }
+
+func TestPremiumSeatDoesNotPayForTheCeilingAfterAMove(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(seatKbps)
+	s := &session{report: player.Report{
+		Path: nodetest.PremiumPop, BufferMs: 8000, Flags: player.HasBuffer,
+		Held: player.Ceiling{HoldUntil: f.now, Kbps: 365}, HeldIssuedAt: f.now - clock.Second,
+	}}
+	// The adopted session's premium seat exceeds the allowance, and costs more than topRung at standardPrice.
+	if !f.exchange(s, nodetest.AlphaPop, topRung) {
+		t.Fatal("refused a move that lowers the cost")
+	}
+	if ceiling := s.report.Held; ceiling.Kbps > seatKbps || ceiling.HoldUntil <= f.now {
+		t.Errorf("issued %+v at %d, expected a hold and at most the allowance of %d kbit/s", ceiling, f.now, seatKbps)
+	}
+	f.play([]*session{s}, topRung, 1)
+	if status := f.GetStatus(); status.Rate > status.Limit {
+		t.Errorf("status after the echo is %+v, expected a Rate within Limit", status)
+	}
+}

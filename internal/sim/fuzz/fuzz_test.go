@@ -42,6 +42,8 @@ var failedSeeds = []uint64{
 	42796,
 	// A graceful stop outlasted the last fault, and the check of money did not wait for its seats.
 	70434,
+	// An edge above its allowance paid for a moved session's ceiling with the seat of its previous, premium path.
+	84408,
 	// Jitter restarted a pop-agent for a harmless offset.
 	50293,
 	// The liveness check of money expected a refund that a meter reset had made impossible.
