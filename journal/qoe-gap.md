@@ -74,4 +74,25 @@ ramp hardly binds. Charging the warm-up at the lowest rung would take off 0.25 p
 4. The faster departures churned viewers when money was ample since premium was then priced by its pressure.
    They no longer apply there, but `steady` at a `cap_ratio` of 3 still made 4.6 and 7.0 moves per viewer-hour in two runs, against 4.1 before this pass.
 
-A probe is replaced every 3 minutes, and the PoP may be empty for a few seconds in between. An outage in the next 14 s finds less headroom.
+## A standby PoP was empty while its probe rotated
+
+In `tools/study/match.yaml` (seed 1), the outage at 140 min stalled 4.8% of the viewers for 2 s, and 27% of one region for 8 s. The run had
+13.7 ppm of stalls, against 0.5 on an earlier build. I suspected the seats for premium paths in a long window. But in short runs with logged refusals, the
+stranded sessions lacked tokens and not seats, and a 10 min window stalled as much as one of 1 h.
+
+A probe left after 3 minutes, and its replacement was recruited only once the PoP was empty. For 5 to 10 s the PoP then divided its spare capacity
+by 4,500 kbit/s instead of 365, and that advert binds for 14 s. `provider-outage` fails at 150 s, before the first rotation.
+Now the probe requests a replacement and stays until that reports.
+
+The reproduction has `budget: {window: 1h, cap_ratio: 0.8}` and a `pop_down` of `alpha-*`, with 10,000 viewers and seed 1. The table has the
+stalled share in the worst second. About 4% is the baseline at this size, where the smallest regions have no standby.
+
+| Outage at | 100 s | 187 s | 190 s | 193 s | 197 s | 205 s | 400 s |
+|---|---|---|---|---|---|---|---|
+| Before | 4.3% | 9.6% | 16.3% | 29.0% | 26.9% | 4.5% | 3.9% |
+| After | 4.3% | 4.0% | 3.9% | 4.0% | 4.0% | 4.1% | 3.9% |
+
+At that size, `provider-outage` has identical QoE and stalls in seeds 1 to 3. Over seeds 1 to 5 of `steady`, QoE changes by -0.0003 (standard error 0.0002),
+and stalls from 0.34 to 0.45 ppm, higher in one seed and lower in three.
+
+The three-hour run was not repeated, so its cause is inferred from the same pattern of moves. A probe whose viewer stops watching still leaves the PoP empty.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -21,7 +22,7 @@ const (
 	maxRescueCount = suspectRescueCount + 5
 	// reversalDwell is how long a session does not return to its previous path.
 	reversalDwell = 65 * clock.Second
-	// probeDuration is how long a session serves as a probe.
+	// probeDuration is how long a session serves as a probe before a replacement is requested.
 	probeDuration = 3 * clock.Minute
 	// drainPeriod is the time over which sessions leave a path that the operator has excluded.
 	drainPeriod = 10 * clock.Second
@@ -109,6 +110,11 @@ func (d *Dispatcher) selectMoveKind(c *decision) moveKind {
 	if !c.Fresh || dwell < plannedDwell || s.flags&isProbe != 0 && dwell < probeDuration {
 		return moveNone
 	}
+	if view := &d.pops[report.Path]; s.flags&isProbe != 0 && c.isStandby(report.Path) && !view.hasSeveralSessions() {
+		// The probe stays until its replacement reports, so that the PoP never advertises the headroom of an empty one.
+		view.replacementRequestedAt = cmp.Or(view.replacementRequestedAt, c.now)
+		return moveNone
+	}
 	if rates := tactics.GetDeparturePpm(); c.pathIndex < len(rates) && rates[c.pathIndex] > 0 && !d.isOnFastestProvider(c) &&
 		d.drawUniform() < float32(rates[c.pathIndex])*d.model.intervalMs/1e9 {
 		if d.isLastOnSurplusStandby(c) && s.flags&isProbe == 0 {
@@ -159,17 +165,18 @@ func (d *Dispatcher) needsRescue(c *decision) bool {
 // isLastOnSurplusStandby reports whether the session is this edge's only one on a standard PoP that is being emptied.
 func (d *Dispatcher) isLastOnSurplusStandby(c *decision) bool {
 	pop := c.Report.Path
-	return c.isStandby(pop) && !d.settings.Topology.Pops[pop].Premium && d.pops[pop].observation.GetViewerCount() < 1.5
+	return c.isStandby(pop) && !d.settings.Topology.Pops[pop].Premium && !d.pops[pop].hasSeveralSessions()
 }
 
-// findProbeTarget returns the lease index of a standby PoP that lacks a session and would take this one, or -1. A
+// findProbeTarget returns the lease index of a standby PoP that needs a new probe and would take this session, or -1. A
 // probe plays the lowest rung, so the slowest sessions qualify first, and one more rung with each report interval.
 func (d *Dispatcher) findProbeTarget(c *decision) int {
 	for _, pop := range c.Lease.Tactics.GetStandbyPops() {
-		if int(pop) >= len(d.pops) {
+		if int(pop) >= len(d.pops) || topology.PopID(pop) == c.Report.Path {
 			continue
 		}
-		vacantIntervals := int(float32(c.now-d.pops[pop].probeAt)/d.model.intervalMs) - 2
+		vacantAt := cmp.Or(d.pops[pop].replacementRequestedAt, d.pops[pop].probeAt)
+		vacantIntervals := int(float32(c.now-vacantAt)/d.model.intervalMs) - 2
 		if vacantIntervals >= 0 && d.ladder.FindRung(uint32(player.SafetyFactor*c.forecast.rateKbps)) <= vacantIntervals {
 			return slices.Index(c.Lease.Pops, pop)
 		}

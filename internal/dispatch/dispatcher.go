@@ -121,6 +121,9 @@ func (d *Dispatcher) Tick(now clock.Millis) {
 		if view.observation = view.summarize(countingSlots, d.model.intervalMs); view.observation != nil {
 			view.probeAt = now
 		}
+		if view.hasSeveralSessions() {
+			view.replacementRequestedAt = 0
+		}
 		view.fastKbps = float32(d.parameters.FastRatio) * view.observation.GetMeanKbps()
 		view.diagnose(now)
 	}
@@ -155,7 +158,7 @@ func (d *Dispatcher) RecordMove(now clock.Millis, s *Session, r *Request, to top
 		}
 	default:
 	}
-	d.pops[to].probeAt = now
+	d.pops[to].probeAt, d.pops[to].replacementRequestedAt = now, 0
 	if r.Report.Path == topology.NoPop {
 		s.flags |= hasJustJoined
 	} else {

@@ -222,6 +222,33 @@ func TestSlowestSessionBecomesTheOnlyProbe(t *testing.T) {
 	}
 }
 
+func TestProbeLeavesOnlyAfterItsReplacementArrives(t *testing.T) {
+	f, sessions := newFixture(policy.MPC), make([]Session, 50)
+	f.request.Lease.Weights = []uint32{1000, 0, 0}
+	f.request.Lease.Tactics.StandbyPops, f.request.Lease.Tactics.DeparturePpm = []uint32{uint32(premium)}, []uint32{0, 0, 250_000}
+	paths := make([]topology.PopID, len(sessions))
+	var probeCount, departureCount int
+	for endAt := f.now + 4*probeDuration; f.now < endAt; {
+		for index := range sessions {
+			if to := f.handle(&sessions[index], buildPlaying(paths[index], uint32(50_000-1000*index))).MoveTo; to != topology.NoPop {
+				if paths[index] = to; to == premium {
+					probeCount++
+				} else {
+					probeCount--
+					departureCount++
+				}
+				if probeCount < 1 || probeCount > 2 {
+					t.Fatalf("%d probes after session %d moved to PoP %d, expected 1 or 2", probeCount, index, to)
+				}
+			}
+			f.advance(40)
+		}
+	}
+	if departureCount != 3 {
+		t.Errorf("%d probes left, expected 3", departureCount)
+	}
+}
+
 func TestLoneSessionLeavesAThrottledPath(t *testing.T) {
 	f, s := newFixture(policy.MPC), &Session{}
 	f.request.Lease.Explanation.ViewerCount = 1

@@ -43,6 +43,8 @@ type popView struct {
 	signalAt    clock.Millis
 	// probeAt is when the PoP was last known to have a session.
 	probeAt clock.Millis
+	// replacementRequestedAt is when this edge's probe outlasted probeDuration, or 0 if it needs no replacement.
+	replacementRequestedAt clock.Millis
 }
 
 // rotate completes the current slot, which is followed by elapsedSlotCount - 1 empty ones.
@@ -103,6 +105,9 @@ func (v *popView) diagnose(now clock.Millis) {
 	}
 	v.ceilingKbps = v.signal.GetCeilingKbps()
 }
+
+// hasSeveralSessions reports whether this edge has more than one session on the PoP.
+func (v *popView) hasSeveralSessions() bool { return v.observation.GetViewerCount() >= 1.5 }
 
 func (v *popView) isHealthy() bool { return v.state == message.PopState_POP_STATE_HEALTHY }
 
