@@ -92,7 +92,9 @@ stalled share in the worst second. About 4% is the baseline at this size, where 
 | Before | 4.3% | 9.6% | 16.3% | 29.0% | 26.9% | 4.5% | 3.9% |
 | After | 4.3% | 4.0% | 3.9% | 4.0% | 4.0% | 4.1% | 3.9% |
 
-At that size, `provider-outage` has identical QoE and stalls in seeds 1 to 3. Over seeds 1 to 5 of `steady`, QoE changes by -0.0003 (standard error 0.0002),
+With 4 million viewers and the outage at 193 s, the worst second falls from 9.5% to 0.007%.
+
+With 10,000 viewers, `provider-outage` has identical QoE and stalls in seeds 1 to 3. Over seeds 1 to 5 of `steady`, QoE changes by -0.0003 (standard error 0.0002),
 and stalls from 0.34 to 0.45 ppm, higher in one seed and lower in three.
 
 The three-hour run was not repeated, so its cause is inferred from the same pattern of moves. A probe whose viewer stops watching still leaves the PoP empty.
