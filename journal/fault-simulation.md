@@ -245,6 +245,10 @@ None of the twenty runs broke a promise.
 | Between it and 25576c1 | 1 to 40,000, and about 21,000 runs of the seeds with two or more clock steps | 5 more |
 | 25576c1 | 1 to 100,000 | 0 |
 | 62cc79f | 1 to 100,100 | 1 (84408) |
+| d9b360e | 1 to 100,080 | 0 |
+
+The review of the fix for 84408 found a second path that no seed had reached. A session kept a hold that only its seat had paid for, when it
+returned from a sibling with a higher ceiling, and so held that ceiling 3 s beyond the edge's commitment. Such a hold now ends with the commitment.
 
 About a tenth of the seeds have two or more clock steps, and most failures were among them, so they are the ones to run first.
 

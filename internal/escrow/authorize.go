@@ -145,6 +145,9 @@ func (w *Wallet) issue(now clock.Millis, h *Holding, chargedPop topology.PopID, 
 		ladder := w.terms.Topology.Ladder
 		kbps = min(kbps, ladder[ladder.FindRung(uint32(w.terms.SeatKbps))])
 		h.holdUntil = shortTime(now + w.terms.Hold)
+	default:
+		// A hold that the seat paid for does not cover a higher rate.
+		h.holdUntil = shortTime(min(h.holdUntil.expand(now), w.holdUntil))
 	}
 	h.kbps, h.issuedAt = uint16(kbps), shortTime(now)
 	return h.getCeiling(now)

@@ -332,3 +332,37 @@ func TestPremiumSeatDoesNotPayForTheCeilingAfterAMove(t *testing.T) {
 		t.Errorf("status after the echo is %+v, expected a Rate within Limit", status)
 	}
 }
+
+// An edge above its limit gives a session a hold that only its seat pays for. The session returns from a sibling with a
+// higher ceiling, which must not inherit that hold.
+func TestHoldThatASeatPaidForDoesNotCoverASiblingsCeiling(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100_000)
+	f.advance(5 * clock.Second)
+	others := f.join(10)
+	for range 6 {
+		f.grantKbps(100_000)
+		f.play(others, topRung, 1)
+	}
+	committedUntil := others[0].report.Held.HoldUntil
+	f.grantKbps(30_000)
+	f.advance(3 * clock.Second)
+	f.grantKbps(30_000)
+	s := &session{report: player.Report{
+		Path: nodetest.AlphaPop, BufferMs: 8000, Flags: player.HasBuffer,
+		Held: player.Ceiling{HoldUntil: f.now, Kbps: 365}, HeldIssuedAt: f.now - clock.Second,
+	}}
+	f.exchange(s, nodetest.AlphaPop, topRung)
+	if held := s.report.Held; held.HoldUntil <= committedUntil || held.Kbps > seatKbps {
+		t.Fatalf("the first ceiling is %+v, expected one within the seat that holds beyond %d", held, committedUntil)
+	}
+	for range 2 {
+		f.advance(2 * clock.Second)
+		f.grantKbps(30_000)
+	}
+	s.report.Path, s.report.Held, s.report.HeldIssuedAt = nodetest.BravoPop, player.Ceiling{HoldUntil: f.now + 2500, Kbps: 6000}, f.now-2000
+	f.exchange(s, nodetest.BravoPop, topRung)
+	if held := s.report.Held; held.Kbps > seatKbps && held.HoldUntil > committedUntil {
+		t.Errorf("the ceiling is %+v, expected a HoldUntil of at most %d", held, committedUntil)
+	}
+}
