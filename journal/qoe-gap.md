@@ -98,3 +98,18 @@ With 10,000 viewers, `provider-outage` has identical QoE and stalls in seeds 1 t
 and stalls from 0.34 to 0.45 ppm, higher in one seed and lower in three.
 
 The three-hour run was not repeated, so its cause is inferred from the same pattern of moves. A probe whose viewer stops watching still leaves the PoP empty.
+
+## Evaluation on unseen scenarios
+
+Generator seeds 1 to 30 had been looked at while closing this gap, so the evaluation at 5c31b98 used 31 to 60, after the rivals' second search.
+The two sets are not comparable.
+
+| | Stalls of `mpc`, best rival, ppm | At 95% of the strict bound |
+|---|---|---|
+| Shipped, before | 5.1, 399 | 4 of 9 |
+| Shipped, after | 2.4, 161 | 4 of 9 |
+| Generated 1 to 30, before | 11, 386 | 15 of 30 |
+| Generated 31 to 60, after | 7.9, 122 | 18 of 29 |
+
+The shipped row also changed from synthetic traces to Oboe's. Scenarios 44, 45 and 55 keep 1,200 to 4,600 ppm of stalls, and were not examined.
+Three parts ran out of memory on scenario 45, whose simulations alone take 9 to 17 GB. Their missing runs were repeated one per machine, without the bound.

@@ -18,6 +18,9 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
 | 23 | `random-faults`, again | de32ddf | No violation. |
 | 1,000 | `sixty-million` | 10f5414 | No violation at the first attempt. 95.6 cores; `merge` took 63 s. |
 | 16 | `report-flood` with 4 million viewers | 25576c1 | Invalid: the generator fell 3.8 s behind. p99 latency 4,364 ms, and 0.7% stalled. See [overload.md](overload.md). |
+| 999 | `sixty-million`, with `region_skew` 1 and aggregators by shard | e359043 | No violation, but the generator's lag reached 10.3 s, so `merge` exited with an error. 107.6 cores, p99 1,603 ms, stalls 0.0016% (before: 0.05%). Not repeated. |
+| 200 | `site-loss`, with standby pop-agents | 5c31b98 | No violation. The bitrate stayed between 4,040 and 4,080 kbit/s in the last three minutes (before: down to 730). |
+| 50 | `kiwara` | 5c31b98 | No violation. 4.92 cores. |
 
 ## What they found
 
@@ -26,7 +29,7 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
 - **A lost site starved the window's end.** Its pop-agents died with its edges, so the dead edges' allowances could not be checked
   against any meter, and the same viewers were paid for twice. Losing either role alone does not do this. The summary's
   mean bitrate of 4,246 kbit/s hid it; only the time series showed it. See [site-loss.md](site-loss.md). The fix was measured in
-  simulation, and this run was not repeated.
+  simulation, and later on 200 machines.
 - **Catch-up is the controllers' peak.** In the fault run the five controllers' peaks summed to 2,682 MiB against a usual 500.
   Two of them refilled empty disks, which was the wrong guess; see [overload.md](overload.md).
 - **Two edges per region are too few for a mass failure.** The 1,000-machine run killed every tenth control-plane machine. Each site had
@@ -34,6 +37,10 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
   all their edges, against about 3 for independent kills. 132 PoPs lost both pop-agents. Stalls grew steadily to 0.2%, as joiners
   who wait would make them, and the bitrate sagged from 4,500 to 2,700 kbit/s, as dead edges beside unmetered PoPs do in simulation.
   Neither cause was confirmed from the logs.
-- **The last two runs resent refused joins to a sibling**, which is now `player.load_balancer` and off by default.
-- **The 60-million run had a region skew of 0.7, not 1.** With 1, the largest region's aggregator would take 4.8 million events a
+- **The first 1,000-machine run and the flood resent refused joins to a sibling**, which is now `player.load_balancer` and off by default.
+- **The first 60-million run had a region skew of 0.7, not 1.** With 1, the largest region's aggregator would take 4.8 million events a
   second, which extrapolates to 0.55 cores. A region could not yet be split over aggregators; see [placement.md](placement.md).
+- **The second 60-million run costs more per viewer than the first**, 1.46 times the 4-million run against 1.35. It has a larger first region and
+  another layout; the shares were not separated. Its generator was also changed, to send fewer and larger batches in large regions.
+- **The report does not say which generator process lagged, or when.** The players' logs have a burst of timeouts in the 5 s after the kills, and
+  one controller's machine was unreachable at the end. Neither is shown to be the cause.
