@@ -290,3 +290,43 @@ Seven fixes were removed, one at a time, and the seeds of each were rerun.
 |---|---|---|---|
 | 11 | Telemetry is lost in a budget window's last minute, with no fault. | Since `756bc55`, the stale sessions fell from 3,500 to 570 kbit/s until telemetry returned. No promise was broken. | [The throttle leads the limit](report-dating.md) for them. |
 | 12 | In the browser module, a segment fails, the player changes path, and a request fails there too. | The reply forgave the bytes of both paths, although the report counted only the second. | Only the current path's bytes count. The repayment now has unit tests, which found 8 of 8 planted bugs. |
+
+## Final check, at `8383b1b`
+
+A fifth model, which had written none of the product, repeated the recording after each of the last product commits, with
+`-faults 7m -viewers 10000` and a new seed. The check is model-run. All four runs passed, none was repeated, and in each the checks
+failed on all 14 altered records. Each run also restarted every node 3 times.
+
+| Commit | Seed | Faults | Requests | Highest bill / cap | Fullest admission window | Near the cap: faults, requests, bill / cap |
+|---|---|---|---|---|---|---|
+| `a45a8c3` | 5273 | 211 | 2.46 million | 0.727 | 1.00 | 47, 1.22 million, 0.980 |
+| `d9b360e` | 6841 | 236 | 2.48 million | 0.723 | 1.00 | 54, 1.20 million, 0.981 |
+| `ca7e59b` | 7919 | 231 | 2.47 million | 0.729 | 1.00 | 54, 1.22 million, 0.980 |
+| `8383b1b` | 9157 | 226 | 2.45 million | 0.643 | 1.00 | 59, 1.21 million, 0.981 |
+
+At `8383b1b`, 130,857 raises and moves to premium rested on measurements of at most 9.8 s. All 5,707 batches and leases, in 90 epochs, were
+in order, and all leases were in all logs. None of 146 acknowledged changes was lost, and none of 186 reads was stale.
+Fresh batches reached all edges 0.5 s after the last fault.
+
+### The recovery of money after a graceful stop (`f2031a3`)
+
+The old check was wrong: it counted from a time at which the edge was still draining. Seed 70434 fails it at `91c1a64`, but has passed
+it since, so that seed no longer shows the difference. With a late stop added to 500 seeds, 2 fail the old check and none the present one.
+The new check is later for those runs, and finds planted leaks as often. These are the failures among 150 seeds with a late stop:
+
+| Planted bug | Old check | New check |
+|---|---|---|
+| A predecessor's money never returns | 92 | 92, of which 91 are the same |
+| The same, with the stop as the only fault | 82 | 81, of which 79 are the same |
+| It returns 10 s late | 3 | The same 3 |
+
+The seats counted as in use even when the ledger must already have released them. `52c2ff6` limits that to 19 s after the stop. The 1,075 seeds
+up to 100,000 with a late stop of an edge pass with it, and the second row is still 81. No other model has checked that change.
+The fourth model's own changes (`f84d683`, `8f0a2dc`, `b209132`) only add or tighten checks.
+
+### Findings
+
+| | Schedule | Result | State |
+|---|---|---|---|
+| 13 | An edge above its limit gives a session a hold that only its seat pays for. The session returns from a sibling with a higher ceiling and another path. | 4,500 kbit/s until 3 s after the edge's commitment. No bill over the cap was shown. Found by reading the fix of seed 84408. | Fixed in `8383b1b`, with this check's own proposal, so its review is not independent. Its test fails without it. |
+| 14 | The pop-agents restart while PoP reports are lost, and then every system clock jumps by 2 or 60 s. | Since `5c31b98`, all 13 nodes restart with the wrong time; before, none did. Four simulated runs broke no promise. | Left, and stated in `docs/guarantees.md`. A node cannot tell this from the correction in seed 42796. |
