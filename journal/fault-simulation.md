@@ -246,6 +246,7 @@ None of the twenty runs broke a promise.
 | 25576c1 | 1 to 100,000 | 0 |
 | 62cc79f | 1 to 100,100 | 1 (84408) |
 | d9b360e | 1 to 100,080 | 0 |
+| 8383b1b | 1 to 100,000 | 0 |
 
 The review of the fix for 84408 found a second path that no seed had reached. A session kept a hold that only its seat had paid for, when it
 returned from a sibling with a higher ceiling, and so held that ceiling 3 s beyond the edge's commitment. Such a hold now ends with the commitment.

@@ -21,6 +21,7 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
 | 999 | `sixty-million`, with `region_skew` 1 and aggregators by shard | e359043 | No violation, but the generator's lag reached 10.3 s, so `merge` exited with an error. 107.6 cores, p99 1,603 ms, stalls 0.0016% (before: 0.05%). Not repeated. |
 | 200 | `site-loss`, with standby pop-agents | 5c31b98 | No violation. The bitrate stayed between 4,040 and 4,080 kbit/s in the last three minutes (before: down to 730). |
 | 50 | `kiwara` | 5c31b98 | No violation. 4.92 cores. |
+| 23 | `random-faults`, with another schedule | 5c31b98 | No violation, at 98.1% of the cap. `merge` still exited with an error: the last pause of an edge's machine spanned the scenario's end, and its launcher killed the edge, which had not stopped in time. |
 
 ## What they found
 
