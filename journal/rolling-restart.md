@@ -49,14 +49,16 @@ standard errors. The baseline fell too, partly through the last change in the ta
 |---|---|---|---|---|
 | Virtual time, incident | 67 | 2.0 | 1.4 | 0.68 ± 0.14 |
 | Virtual time, steady | 65 | 0.5 | 1.0 | 1.95 ± 0.57 |
+| The committed test, incident, at 62cc79f | 200 | | | 0.92 ± 0.14 |
+| The committed test, steady, at 8383b1b | 200 | | | 1.26 ± 0.22 |
 | Real processes, 400,000 viewers, incident, `stall_ratio` | 3 | 1.0e-7, 1.1e-7, 4.4e-8 | 3.4e-8, 4.9e-8, 9.3e-8 | 0.68 |
 | Real processes, 400,000 viewers, steady, `stall_ratio` | 2 | 2.7e-8, 0 | 4.4e-8, 2.8e-8 | 2.7 |
 
-Why a restart lowers the stalls of an incident was not traced; the slightly lower bitrate is a candidate.
+The committed test was stopped after its first 200 pairs, with no verdict in either case. At these errors, a verdict needs thousands of pairs.
 
 ## What remains
 
-- **In a steady run the aim is not shown, and probably missed**, by half a viewer-second in 20 million. In the six worst seeds, every stalled viewer had a last
+- **The aim is not shown, and in a steady run probably missed**, by under half a viewer-second in 20 million. In the six worst seeds, every stalled viewer had a last
   mile of 1.2 to 2.0 Mbit/s and was at the lowest rungs, and several stalled after an upgrade move. An adopted session forgets its earlier upgrade and
   its rescue backoff, which may contribute. That was not tested.
 - **Without a load balancer the aim is missed.** A joiner that picks an edge while its port is closed waits a report interval: about 130 joiners and 36
