@@ -97,7 +97,7 @@ With 4 million viewers and the outage at 193 s, the worst second falls from 9.5%
 With 10,000 viewers, `provider-outage` has identical QoE and stalls in seeds 1 to 3. Over seeds 1 to 5 of `steady`, QoE changes by -0.0003 (standard error 0.0002),
 and stalls from 0.34 to 0.45 ppm, higher in one seed and lower in three.
 
-The three-hour run was not repeated, so its cause is inferred from the same pattern of moves. A probe whose viewer stops watching still leaves the PoP empty.
+With the fix, the three-hour run has 0.15 ppm of stalls, at the same bitrate and QoE. A probe whose viewer stops watching still leaves the PoP empty.
 
 ## Evaluation on unseen scenarios
 
@@ -111,5 +111,6 @@ The two sets are not comparable.
 | Generated 1 to 30, before | 11, 386 | 15 of 30 |
 | Generated 31 to 60, after | 7.9, 122 | 18 of 29 |
 
+With the probe fix and two later fixes of the wallet, 3 seeds of each shipped scenario give the same QoE within 0.001.
 The shipped row also changed from synthetic traces to Oboe's. Scenarios 44, 45 and 55 keep 1,200 to 4,600 ppm of stalls, and were not examined.
 Three parts ran out of memory on scenario 45, whose simulations alone take 9 to 17 GB. Their missing runs were repeated one per machine, without the bound.
