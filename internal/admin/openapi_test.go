@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"net/http"
 	"os"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
 )
 
@@ -19,9 +21,23 @@ var update = flag.Bool("update", false, "rewrite "+openAPIPath)
 
 // describeAPI returns the description of the operations of all roles, from the code that serves them.
 func describeAPI() *huma.OpenAPI {
-	api := humago.New(http.NewServeMux(), newAPIConfig())
-	(&server{}).registerOperations(api, "")
-	return api.OpenAPI()
+	merged := newAPIConfig().OpenAPI
+	rolesByID := map[string][]config.Role{}
+	operationByID := map[string]*huma.Operation{}
+	for _, nodeRole := range config.Roles {
+		configuration := newAPIConfig()
+		configuration.Components = merged.Components
+		configuration.OnAddOperation = append(configuration.OnAddOperation, func(_ *huma.OpenAPI, operation *huma.Operation) {
+			operationByID[operation.OperationID] = operation
+			rolesByID[operation.OperationID] = append(rolesByID[operation.OperationID], nodeRole)
+		})
+		(&server{}).registerOperations(humago.New(http.NewServeMux(), configuration), nodeRole)
+	}
+	for id, operation := range operationByID {
+		operation.Description = fmt.Sprintf("Served by the roles %v.", rolesByID[id])
+		merged.AddOperation(operation)
+	}
+	return merged
 }
 
 func TestOpenAPIFileDescribesTheServer(t *testing.T) {

@@ -18,14 +18,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kiwara.example/steer/internal/admin/metrics"
-	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/host"
 	"kiwara.example/steer/internal/runtime/node"
-	"kiwara.example/steer/internal/runtime/pki"
 )
 
 // server handles the requests to one node's admin address.
@@ -40,17 +38,26 @@ type server struct {
 	changeMutex sync.Mutex
 }
 
+// module is what one role adds to a node's admin address. start is optional.
+type module struct {
+	registerOperations func(router)
+	start              func(context.Context, *server)
+}
+
+var modules = map[config.Role]module{
+	config.RoleEdge:       {registerOperations: registerEdgeOperations},
+	config.RoleController: {registerOperations: registerControllerOperations},
+	config.RoleLedger:     {registerOperations: registerLedgerOperations, start: startLedger},
+}
+
 // Mount adds the operator's endpoints and metrics to h. On a ledger it monitors the deployment until ctx is done.
 func Mount(ctx context.Context, h *host.Host) {
 	s := &server{host: h}
 	s.registerOperations(humago.New(h.Admin, newAPIConfig()), h.Self.Role)
 	h.Registry.MustRegister(metrics.NewNodeCollector(h.Do), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	h.Admin.Handle("GET /metrics", h.Secrets.RequireToken(promhttp.HandlerFor(h.Registry, promhttp.HandlerOpts{}), readAccess...))
-	if h.Self.Role == config.RoleLedger {
-		s.startMonitoring(ctx)
-		h.Registry.MustRegister(metrics.NewClusterCollector(func() *status.Cluster { return s.view.Load().cluster }))
-		h.Admin.HandleFunc("GET /{$}", serveDashboard)
-		h.Admin.HandleFunc("GET /dashboard/{file}", serveDashboard)
+	if start := modules[h.Self.Role].start; start != nil {
+		start(ctx, s)
 	}
 }
 
@@ -73,109 +80,14 @@ func newAPIConfig() huma.Config {
 	return configuration
 }
 
-// The credentials that an operation accepts. None means that it is open.
-var (
-	readAccess  = []pki.Credential{pki.ReadOnly, pki.Admin}
-	nodeAccess  = []pki.Credential{pki.NodeAPI}
-	writeAccess = []pki.Credential{pki.Admin}
-)
-
-// route describes one operation.
-type route struct {
-	method, path, id, summary string
-	roles                     []config.Role
-	credentials               []pki.Credential
-	// needsLeader makes a ledger that does not lead forward the request.
-	needsLeader bool
-}
-
-// router registers the operations of one role, or of all roles if role is "".
-type router struct {
-	*server
-	api  huma.API
-	role config.Role
-}
-
-// response has a JSON body.
-type response[T any] struct{ Body T }
-
-func register[In, Out any](r router, operation route, handle func(context.Context, *In) (Out, error)) {
-	registerRaw(r, operation, func(ctx context.Context, input *In) (*response[Out], error) {
-		body, err := handle(ctx, input)
-		return &response[Out]{body}, err
-	})
-}
-
-func registerRaw[In, Out any](r router, operation route, handle func(context.Context, *In) (*Out, error)) {
-	if r.role != "" && !slices.Contains(operation.roles, r.role) {
-		return
-	}
-	described := huma.Operation{
-		Method: operation.method, Path: operation.path, OperationID: operation.id, Summary: operation.summary,
-		Description: fmt.Sprintf("Served by the roles %v.", operation.roles), MaxBodyBytes: maxBodyBytes,
-	}
-	for _, credential := range operation.credentials {
-		described.Security = append(described.Security, map[string][]string{string(credential): {}})
-	}
-	if len(operation.credentials) > 0 {
-		described.Middlewares = append(described.Middlewares, r.requireToken(operation.credentials))
-	}
-	if operation.needsLeader {
-		described.Middlewares = append(described.Middlewares, r.forwardToLeader)
-	}
-	huma.Register(r.api, described, handle)
-}
-
-func (s *server) requireToken(credentials []pki.Credential) func(huma.Context, func(huma.Context)) {
-	return func(ctx huma.Context, next func(huma.Context)) {
-		request, writer := humago.Unwrap(ctx)
-		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		serve := func(http.ResponseWriter, *http.Request) {
-			next(huma.WithValue(ctx, callerKey{}, s.identifyCaller(request)))
-		}
-		s.host.Secrets.RequireToken(http.HandlerFunc(serve), credentials...).ServeHTTP(writer, request)
-	}
-}
-
+// registerOperations adds the operations of every node, and those of nodeRole.
 func (s *server) registerOperations(api huma.API, nodeRole config.Role) {
-	r := router{s, api, nodeRole}
-	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
-	ledger := []config.Role{config.RoleLedger}
-	edge := []config.Role{config.RoleEdge}
-	controller := []config.Role{config.RoleController}
-
-	register(r, route{get, pathHealth, "getHealth", "Check that the node's core runs", config.Roles, nil, false}, s.getHealth)
-	register(r, route{get, pathReadiness, "getReadiness", "Check that the node can do its job", config.Roles, nil, false}, s.getReadiness)
-
-	register(r, route{get, pathStatus, "getStatus", "Get the state of the deployment", ledger, readAccess, false}, s.getStatus)
-	register(r, route{get, pathTimeline, "getTimeline", "Get the last 15 minutes, by second", ledger, readAccess, false}, s.getTimeline)
-	register(r, route{get, pathSeries, "getTimelineHistory", "Get the last 6 hours of a group of viewers", ledger, readAccess, false}, s.getSeries)
-	register(r, route{get, pathIncidents, "getIncidents", "List the incidents of the last 7 days", ledger, readAccess, false}, s.getIncidents)
-	register(r, route{get, pathAudience, "getAudience", "Break down the viewers of cohorts or a PoP", ledger, readAccess, false}, s.getAudience)
-	register(r, route{get, pathDecisions, "getDecisions", "Explain a cohort's decisions", ledger, readAccess, false}, s.getDecisions)
-	register(r, route{get, pathSpend, "getSpend", "Get the spend by window and provider", ledger, readAccess, false}, s.getSpend)
-	register(r, route{get, pathChannelSpend, "getChannelSpend", "Get the estimated spend by window and channel", ledger, readAccess, false}, s.getChannelSpend)
-	registerRaw(r, route{get, pathSpendCSV, "getSpendCSV", "Get the spend as CSV", ledger, readAccess, false}, s.getSpendCSV)
-	register(r, route{get, pathSettings, "getSettings", "Get one version of the deployment file", ledger, readAccess, true}, s.getSettings)
-	register(r, route{get, pathHistory, "getHistory", "List the retained settings versions", ledger, readAccess, true}, s.getHistory)
-	register(r, route{get, pathOverrides, "getOverrides", "List the active overrides", ledger, readAccess, true}, s.getOverrides)
-
-	register(r, route{post, pathOverrides, "addOverride", "Drain, forbid, pin or limit", ledger, writeAccess, true}, s.addOverride)
-	register(r, route{post, pathUndo, "undoOverride", "End an override", ledger, writeAccess, true}, s.undoOverride)
-	register(r, route{put, pathCap, "setCap", "Change the cap and the spend target", ledger, writeAccess, true}, s.setCap)
-	register(r, route{put, pathMode, "setMode", "Change the steering mode", ledger, writeAccess, true}, s.setMode)
-	register(r, route{put, pathSettings, "applySettings", "Apply a deployment file", ledger, writeAccess, true}, s.applySettings)
-	register(r, route{post, pathRollback, "rollBackSettings", "Restore an earlier version", ledger, writeAccess, true}, s.rollBackSettings)
-	register(r, route{post, pathResume, "resume", "End the halts after a restore", ledger, writeAccess, true}, s.resume)
-	register(r, route{put, pathFreeze, "setFreeze", "Freeze or unfreeze every edge, with no quorum", ledger, writeAccess, false}, s.setFreeze)
-
-	register(r, route{put, pathNodeFreeze, "setNodeFreeze", "Freeze or unfreeze one node", append(edge, ledger...), nodeAccess, false}, s.setNodeFreeze)
-	register(r, route{get, pathNodeHistory, "getNodeHistory", "Get one ledger's incidents and timeline", ledger, nodeAccess, false}, s.getNodeHistory)
-	register(r, route{get, pathNodeAudience, "getNodeAudience", "Break down one edge's viewers", edge, nodeAccess, false}, s.getNodeAudience)
-	register(r, route{post, pathNodeFiles, "checkNodeFiles", "Check that one edge can load files", edge, nodeAccess, false}, s.checkNodeFiles)
-	register(r, route{post, pathNodeEffects, "estimateNodeEffects", "Estimate a change on one edge", edge, nodeAccess, false}, s.estimateNodeEffects)
-	register(r, route{post, pathNodeResume, "resumeNode", "Resume the shards that one controller leads", controller, nodeAccess, false}, s.resumeNode)
-	register(r, route{get, pathNodeDecisions, "getNodeDecisions", "Read one controller's audit log", controller, nodeAccess, false}, s.getNodeDecisions)
+	r := router{server: s, api: api}
+	register(r, route{http.MethodGet, pathHealth, "getHealth", "Check that the node's core runs"}, s.getHealth)
+	register(r, route{http.MethodGet, pathReadiness, "getReadiness", "Check that the node can do its job"}, s.getReadiness)
+	if module, found := modules[nodeRole]; found {
+		module.registerOperations(r)
+	}
 }
 
 // Health names the node that answered.

@@ -1,0 +1,13 @@
+package admin
+
+import (
+	"net/http"
+)
+
+func registerEdgeOperations(r router) {
+	nodeCalls := r.withAccess(nodeAccess)
+	register(nodeCalls, route{http.MethodPut, pathNodeFreeze, "setNodeFreeze", "Freeze or unfreeze one node"}, r.setNodeFreeze)
+	register(nodeCalls, route{http.MethodGet, pathNodeAudience, "getNodeAudience", "Break down one edge's viewers"}, r.getNodeAudience)
+	register(nodeCalls, route{http.MethodPost, pathNodeFiles, "checkNodeFiles", "Check that one edge can load files"}, r.checkNodeFiles)
+	register(nodeCalls, route{http.MethodPost, pathNodeEffects, "estimateNodeEffects", "Estimate a change on one edge"}, r.estimateNodeEffects)
+}
