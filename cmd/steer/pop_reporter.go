@@ -11,17 +11,13 @@ import (
 )
 
 type popReporterCommand struct {
-	Pop          string   `required:"" help:"The name of this PoP." env:"STEER_POP"`
-	Provider     string   `required:"" help:"The name of this PoP's provider." env:"STEER_PROVIDER"`
-	Secrets      string   `default:"secrets" type:"path" help:"A directory with trusted.pem and tokens/provider-NAME." env:"STEER_SECRETS"`
-	Edges        []string `required:"" placeholder:"HOST:PORT" help:"The public address of every edge that sends viewers to this PoP." env:"STEER_EDGES"`
-	Agents       []string `required:"" placeholder:"HOST:PORT" help:"The public addresses of the PoP's pop-agent and then its standby." env:"STEER_AGENTS"`
-	CapacityKbps int64    `required:"" help:"The most that the PoP can send, in kbit/s." env:"STEER_CAPACITY_KBPS"`
-	RampLimit    float64  `default:"0.25" help:"The share of the capacity that new viewers may take in 10 s." env:"STEER_RAMP_LIMIT"`
-	LowestKbps   int64    `default:"300" help:"The least that a new viewer counts for, in kbit/s." env:"STEER_LOWEST_KBPS"`
-	AccessLog    string   `default:"/var/log/nginx/steer.jsonl" type:"path" help:"nginx's access log, in the format of pop.conf." env:"STEER_ACCESS_LOG"`
-	MeterState   string   `default:"pop-meter.json" type:"path" help:"The file that keeps the byte counter across a restart." env:"STEER_METER_STATE"`
-	MediaURL     string   `default:"http://127.0.0.1:7352" help:"A URL of nginx. While it gets no answer, the PoP advertises no capacity." env:"STEER_MEDIA_URL"`
+	popFlags
+	CapacityKbps int64   `required:"" help:"The most that the PoP can send, in kbit/s." env:"STEER_CAPACITY_KBPS"`
+	RampLimit    float64 `default:"0.25" help:"The share of the capacity that new viewers may take in 10 s." env:"STEER_RAMP_LIMIT"`
+	LowestKbps   int64   `default:"300" help:"The least that a new viewer counts for, in kbit/s." env:"STEER_LOWEST_KBPS"`
+	AccessLog    string  `default:"/var/log/nginx/steer.jsonl" type:"path" help:"nginx's access log, in the format of pop.conf." env:"STEER_ACCESS_LOG"`
+	MeterState   string  `default:"pop-meter.json" type:"path" help:"The file that keeps the byte counter across a restart." env:"STEER_METER_STATE"`
+	MediaURL     string  `default:"http://127.0.0.1:7352" help:"A URL of nginx. While it gets no answer, the PoP advertises no capacity." env:"STEER_MEDIA_URL"`
 }
 
 func (c *popReporterCommand) Run(ctx context.Context) error {

@@ -116,8 +116,8 @@ var removedGuards = []removedGuard{
 		"TestFiftyShardsCutOffFromTheLedgerStayWithinTheCap", "budget: the PoPs billed"},
 
 	{mutation{name: "deadlines follow the time of day", edits: []edit{
-		{"runtime/node/role.go", "n.now = n.clock.Advance(monotonic, systemTime)", "n.clock.Advance(monotonic, systemTime)\nn.now = clock.FromTime(systemTime)"},
-		{"runtime/node/role.go", "n.checkClock()", ""},
+		{"runtime/node/node.go", "n.now = n.clock.Advance(monotonic, systemTime)", "n.clock.Advance(monotonic, systemTime)\nn.now = clock.FromTime(systemTime)"},
+		{"runtime/node/node.go", "n.checkClock()", ""},
 		{"runtime/link/link.go", "return synchronized && envelope.Payload != nil", "return envelope.Payload != nil"}}},
 		"TestHazard03Leader", "no fresh batch"},
 	{mutation{name: "ledger trusts its own clock", edits: []edit{{"ledger/ledger.go", "!l.isTimeWitnessed(now)", "false"}}},
