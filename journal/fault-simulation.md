@@ -260,7 +260,7 @@ changes, so the list of failed seeds is weak protection. So all but four of the 
 
 ## 100,000 seeds with field players and PoPs
 
-The first campaign after the field conditions joined the fuzzer found these faults, among others. `failedFieldSeeds` has the seeds.
+The first campaign after the field conditions joined the fuzzer found these faults, among others. `failedPlans` has the seeds.
 
 | Fault | Fix |
 |---|---|

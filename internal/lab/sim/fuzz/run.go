@@ -96,6 +96,10 @@ func (r *run) buildOutcome(finished *report.Report, finishErr error) *Outcome {
 	if finishErr == nil && r.hasRestoredShards {
 		// The backup may be that of a replica which lagged by any time.
 		r.loss.SubtractFrom(verdict.Violations, -engine.PreRoll)
+		verdict.Examples = slices.DeleteFunc(slices.Clone(verdict.Examples), func(example string) bool {
+			kind, _, _ := strings.Cut(example, ":")
+			return verdict.Violations[checker.Kind(kind)] == 0
+		})
 	}
 	for _, exit := range slices.DeleteFunc(slices.Clone(r.cluster.ListExits()), r.isRefusalOfDisk) {
 		if !errors.Is(exit.Err, node.ErrClockReset) && !errors.Is(exit.Err, syscall.ENOSPC) && !errors.Is(exit.Err, cluster.ErrPanic) {

@@ -1,0 +1,147 @@
+package fuzz
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// failedPlans are the plans that have ever failed. journal/fault-simulation.md describes the bugs.
+var failedPlans = slices.Concat(
+	// A waiting joiner without measurements kept its cohort fresh.
+	listIdealPlans(7, 14, 34, 35, 46, 57, 64, 66, 69, 86, 113, 119, 155, 159, 160, 169, 171, 173, 196, 203, 234, 256, 280, 298, 308, 313, 314,
+		317, 348, 363, 369, 394, 395),
+	// The echo of a fast clock made an old measurement look fresh.
+	listIdealPlans(75201),
+	// Two overlapping delays of player reports outlasted the faults, and the late reports used tokens.
+	listIdealPlans(74541, 78099),
+	// A clock offset near the limit left links unusable.
+	listIdealPlans(508, 867, 1946, 1950, 14462, 17301),
+	// A node learned late that its clock was wrong, or kept it because of the pop-agents' offset.
+	listIdealPlans(56362, 95904),
+	// After a wrong clock on all nodes, the others restarted only once the pop-agents were back.
+	listIdealPlans(224, 840, 1205, 4795, 5541, 6270, 6615, 6774, 8909, 10374),
+	// A majority with the pop-agents kept a common clock error of under 1 s.
+	listIdealPlans(312, 403),
+	// The oracle discarded a reply that its player took after exactly 1 s.
+	listIdealPlans(2546),
+	// A backlog of PoP reports hid that a clock was slow, and controllers with a larger offset kept aggregators from restarting.
+	listIdealPlans(4609, 5349),
+	// After a restart of all nodes, a small cohort just missed a round.
+	listIdealPlans(23368, 8286),
+	// The oracle learned of a peer's new floor reservations only at its next request.
+	listIdealPlans(1061),
+	// Slewing restarted a majority with a harmless offset, 12 s after its correction.
+	listIdealPlans(29728, 48783),
+	// Aggregators followed one peer before the pop-agents had answered their probes.
+	listIdealPlans(42796),
+	// A graceful stop outlasted the last fault, and the check of money did not wait for its floor reservations.
+	listIdealPlans(70434),
+	// An edge above its allowance paid for a moved session's ceiling with the floor reservation of its previous, premium path.
+	listIdealPlans(84408),
+	// Jitter restarted a pop-agent for a harmless offset.
+	listIdealPlans(50293),
+	// The liveness check of money expected a refund that a meter reset had made impossible.
+	listIdealPlans(37576, 82459),
+	// An edge with a wrong clock kept its sessions.
+	listIdealPlans(81701),
+	// Delayed headers of a dead incarnation displaced its successor's.
+	listIdealPlans(26369, 64838),
+	// The simulator did not record the clock of a leader that reached no aggregator.
+	listIdealPlans(28333),
+	// An aggregator waited for its window to fill after each silence.
+	listIdealPlans(3491),
+	// A leader planned a hold from a state that its pending record then changed.
+	listIdealPlans(83),
+	// A link echoed delayed headers.
+	listIdealPlans(2649, 3201, 3478, 5857),
+	// The ledger granted the floor reservations of sessions that two edges both counted.
+	listIdealPlans(5401),
+	// Ledgers with wrong clocks committed a round in the future.
+	listIdealPlans(596, 655, 785, 9243, 12930, 81400),
+	// A pop-agent took 10 s to notice that the PoPs agreed with its corrected system clock.
+	listIdealPlans(19, 632, 758, 987, 1026, 1112, 1219, 1306),
+	// Delayed player reports outlasted the last fault.
+	listIdealPlans(973),
+	// The oracle sampled a planned leadership transfer, and counted the allowance of a dead incarnation.
+	listIdealPlans(3227, 3587),
+	// The oracle dated the directives of a dead incarnation by the clock of its successor.
+	listIdealPlans(822, 1604, 2411, 2900, 3058),
+	// The liveness check of money did not count the buffer reserve.
+	listIdealPlans(190, 485, 522, 739, 1001, 1019, 1236, 1284, 1343, 1409, 1420, 1516, 1538, 1636, 1675, 1679, 1715, 1847),
+	// A duplicated edge leased its share of a declared headroom twice.
+	listReducedPlan(86717, 123),
+	// A pop-agent's successor replayed an unacknowledged offer.
+	listReducedPlan(82258, 100),
+	// A paused pop-agent remembered an idle session.
+	listReducedPlan(62722, 2, 3),
+	// Restarted nodes forgot a bitrate limit.
+	listReducedPlan(6464, 3, 5, 103),
+	// A pop-agent with a fast clock used an offer before it was in force.
+	listPlans(4531),
+	// The oracle applied a push whose socket the player had closed.
+	listPlans(4906, 50468),
+	// A successor granted from an offer that it had not acknowledged.
+	listPlans(82258, 45601),
+	// A pop-agent that resumed from a pause still counted an idle session as present.
+	listPlans(62722),
+	// The oracle applied a directive that had missed its deadline, and judged a push that no player could get.
+	listPlans(84388, 97654, 55713),
+	// A lagging replica and one on a foreign directory together refuted the only complete log.
+	listPlans(32711, 33237),
+	// A poll was dated by the TTL of a gate's renewal.
+	listPlans(34244),
+	// An edge on a trial's directory had settings of the current version number, without its override.
+	listPlans(85969),
+	// The oracle judged a second process under an edge's name by the settings of the first.
+	listPlans(16586),
+	// The ledger granted released floors again.
+	listPlans(21909, 70295),
+	// The floor of a resumed session was not committed.
+	listPlans(5323, 42145),
+	// The oracle expected a fresh decision for a cohort whose few standard players had all just changed their path.
+	listPlans(24620, 45138),
+)
+
+// listPlans returns the plans that "steer fuzz" runs for seeds.
+func listPlans(seeds ...uint64) (plans []*Plan) {
+	for _, seed := range seeds {
+		plans = append(plans, NewPlan(seed))
+	}
+	return plans
+}
+
+// listReducedPlan returns the plan of seed with only the faults of faultIndexes.
+func listReducedPlan(seed uint64, faultIndexes ...int) []*Plan {
+	return []*Plan{NewPlan(seed).KeepFaults(faultIndexes)}
+}
+
+// listIdealPlans returns each plan with ideal players and PoPs that seeds have had: with and without each optional
+// fault, and with two aggregators.
+func listIdealPlans(seeds ...uint64) (plans []*Plan) {
+	for _, seed := range seeds {
+		indexes := newIdealPlan(seed).listFaultIndexes()
+		plans = append(plans, newIdealPlan(seed))
+		for slices.Max(indexes) >= firstOptionalIndex {
+			indexes = indexes[:len(indexes)-1]
+			plans = append(plans, newIdealPlan(seed).KeepFaults(indexes))
+		}
+		oldest := newIdealPlan(seed).KeepFaults(indexes)
+		if oldest.Scenario.Cluster.Aggregators != 2 {
+			oldest.Scenario.Cluster.Aggregators = 2
+			plans = append(plans, oldest)
+		}
+	}
+	return plans
+}
+
+func TestSeedsThatOnceFailedPass(t *testing.T) {
+	for _, plan := range failedPlans {
+		t.Run(fmt.Sprint(plan.Seed), func(t *testing.T) {
+			t.Parallel()
+			if outcome := runPlan(t, plan); outcome.HasFailed() {
+				t.Error(outcome.Describe())
+			}
+		})
+	}
+}
