@@ -26,6 +26,7 @@ async function runSession() {
       }
     },
     async onFatalError(description) {
+      console.log(`fatal error: ${description}`);
       playerStatus.fatalErrors.push(description);
       if (specification.restarts && !hasFailed) {
         hasFailed = true;
@@ -35,6 +36,19 @@ async function runSession() {
     },
   });
   playerStatus.token = (await session).playback.token;
+  console.log(`started session ${playerStatus.token.slice(0, 16)}`);
+}
+
+let loggedStalledMs = 0;
+
+/** Takes a sample, and logs each stall at its end. */
+function samplePlayback() {
+  const previousStalledMs = playerStatus.stalledMs;
+  meter.takeSample();
+  if (playerStatus.stalledMs === previousStalledMs && previousStalledMs > loggedStalledMs) {
+    console.log(`stalled for ${previousStalledMs - loggedStalledMs} ms`);
+    loggedStalledMs = previousStalledMs;
+  }
 }
 
 function listFetches() {
@@ -70,5 +84,5 @@ addEventListener('error', (event) => recordModuleException(event.error));
 addEventListener('unhandledrejection', (event) => recordModuleException(event.reason));
 performance.setResourceTimingBufferSize(100_000);
 Object.assign(window, {video, playerStatus, listFetches});
-setInterval(() => meter.takeSample(), SAMPLE_INTERVAL_MS);
+setInterval(samplePlayback, SAMPLE_INTERVAL_MS);
 runSession().catch((error) => playerStatus.fatalErrors.push(String(error)));

@@ -20,6 +20,8 @@ type Browser struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	logger *log.Logger
+	// playerCount numbers the players in the console log.
+	playerCount int
 }
 
 // Start starts Chromium, and writes the console messages and uncaught exceptions of its pages to console.

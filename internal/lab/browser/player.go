@@ -88,7 +88,9 @@ type Player struct{ page context.Context }
 // StartPlayer opens a player on the site at siteURL, which AddPlayerPage has extended.
 func (b *Browser) StartPlayer(siteURL string, specification Specification) (*Player, error) {
 	encoded, _ := json.Marshal(specification)
-	page, err := b.OpenPage(specification.String(), siteURL+"/test/players.html?specification="+url.QueryEscape(string(encoded)))
+	name := fmt.Sprintf("player %d, %v", b.playerCount, specification)
+	b.playerCount++
+	page, err := b.OpenPage(name, siteURL+"/test/players.html?specification="+url.QueryEscape(string(encoded)))
 	if err != nil {
 		return nil, fmt.Errorf("start %v: %w", specification, err)
 	}
