@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -64,18 +65,26 @@ func sortAttempts(nodes []*node, preferred *node) []*node {
 }
 
 // callNode returns the status 0 unless target answers with one of expectedStatuses.
+//
+// Canceling a request that was sent closes its connection, and the next request then costs the node a handshake. So the
+// wait for a pooled connection and the wait for the reply each have their own controlTimeout, and a player that gives up
+// cancels neither.
 func (s *server) callNode(ctx context.Context, target *node, uri string, expectedStatuses ...int) (status int, body string) {
-	callContext, cancel := context.WithTimeout(ctx, controlTimeout)
+	if ctx.Err() != nil {
+		return 0, ""
+	}
+	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	response, err := s.openReply(callContext, target, uri, expectedStatuses...)
+	timer := time.AfterFunc(controlTimeout, cancel)
+	defer timer.Stop()
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(controlTimeout) }}
+	response, err := s.openReply(httptrace.WithClientTrace(callContext, trace), target, uri, expectedStatuses...)
 	var content []byte
 	if err == nil {
 		defer response.Body.Close()
 		content, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
 	}
-	if ctx.Err() == nil {
-		target.recordResult(err)
-	}
+	target.recordResult(err)
 	if err != nil {
 		return 0, ""
 	}
