@@ -95,7 +95,9 @@ func (e *exchange) finishArrival(isAdmitted bool) {
 	state.LastRequestAt = now
 	state.LastDownloadAt = now
 	state.NeedsGrace = !e.route.stream.Substitute
-	state.refillMedia(now)
+	if state.BucketsStartedAt.IsZero() {
+		state.startBuckets(now, e.route.stream.ManifestKbps)
+	}
 }
 
 func (s *sessionState) addToken(token string) {

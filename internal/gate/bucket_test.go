@@ -61,7 +61,7 @@ func TestGreedyClientStaysWithinItsGrant(t *testing.T) {
 	}
 }
 
-// The budget is proven for player.TokenBucket, so the gate's bucket must never differ from it.
+// The budget is proven for player.TokenBucket, so the gate must derive the same schedule from a grant.
 func TestBucketEqualsTheBudgetsModel(t *testing.T) {
 	channel := &topology.Channel{Player: config.Player{MaxBuffer: fromMillis(depthMs), SegmentDuration: 2 * time.Second}}
 	for rung := range ladderKbps {
@@ -82,12 +82,15 @@ func TestBucketEqualsTheBudgetsModel(t *testing.T) {
 					steps[index] = player.GrantStep{Until: now + clock.Millis(step.UntilMs), BucketKbps: uint32(step.BucketKbps)}
 				}
 			}
+			if operation == 0 {
+				f.session.state.startBuckets(time.Now(), 0)
+			}
 			model.Refill(now, channel, steps)
 			f.session.state.refillMedia(time.Now())
 			if actual := f.session.state.MediaBucket.Bits / 8; actual != model.GetByteCount() {
 				f.t.Fatalf("operation %d: the bucket has %d bytes, expected %d", operation, actual, model.GetByteCount())
 			}
-			if size := random.Int64N(1_500_000); f.session.state.MediaBucket.take(8 * size) {
+			if size := random.Int64N(1_500_000); f.session.state.MediaBucket.Take(8 * size) {
 				model.TakeBytes(size)
 			}
 			time.Sleep(fromMillis(random.Int64N(6000)))

@@ -75,7 +75,7 @@ func (e *exchange) takeTokens(bits int64) bool {
 	state := e.lockState()
 	defer e.unlockState()
 	state.refillMedia(time.Now())
-	return state.MediaBucket.take(bits)
+	return state.MediaBucket.Take(bits)
 }
 
 // awaitTokens takes bits from the session's bucket, and reports whether it did so in time. A response that is larger
@@ -99,12 +99,12 @@ func (e *exchange) takeInstallment(bits int64) (takenBits int64, wait time.Durat
 	defer e.unlockState()
 	now := time.Now()
 	state.recordActivity(now, e.route)
-	limit := state.refillMedia(now)
-	bits = min(bits, max(1, limit.getCapacityBits()))
-	if state.MediaBucket.take(bits) {
+	bucketKbps := state.refillMedia(now)
+	bits = min(bits, max(1, bucketKbps*state.Grant.BucketMs))
+	if state.MediaBucket.Take(bits) {
 		return bits, 0
 	}
-	return 0, fromMillis((bits-state.MediaBucket.Bits)/max(1, limit.kbps) + 1)
+	return 0, fromMillis((bits-state.MediaBucket.Bits)/max(1, bucketKbps) + 1)
 }
 
 func refuseExcess() Response {

@@ -7,12 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"kiwara.example/steer/internal/base/tokenbucket"
 	"kiwara.example/steer/internal/gate/hls"
 )
 
 const (
-	// manifestBucketMs lets a starting player load the multivariant playlist and every media playlist.
-	manifestBucketMs  = 60_000
 	serverControlTag  = "#EXT-X-SERVER-CONTROL:"
 	targetDurationTag = "#EXT-X-TARGETDURATION:"
 )
@@ -62,10 +61,9 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 		}
 	}
 	bits := 8 * int64(max(minChargeBytes, len(response.Body)))
-	limit := bucketLimit{kbps: e.route.stream.ManifestKbps, depthMs: manifestBucketMs}
 	state := e.lockState()
-	state.ManifestBucket.refill(time.Now(), limit)
-	isPaid := state.ManifestBucket.take(bits)
+	state.ManifestBucket.Refill(state.getBucketTimeMs(time.Now()), manifestBucketMs, tokenbucket.Step{Kbps: e.route.stream.ManifestKbps})
+	isPaid := state.ManifestBucket.Take(bits)
 	e.unlockState()
 	if !isPaid && !e.awaitTokens(ctx, bits) {
 		return refuseExcess()

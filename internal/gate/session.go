@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"sync"
 	"time"
+
+	"kiwara.example/steer/internal/base/tokenbucket"
 )
 
 const (
@@ -52,8 +54,11 @@ type sessionState struct {
 	ArrivedAt      time.Time
 	LastRequestAt  time.Time
 	LastDownloadAt time.Time
-	MediaBucket    bucket
-	ManifestBucket bucket
+
+	// BucketsStartedAt is time 0 of both buckets. It is zero until the first arrival.
+	BucketsStartedAt time.Time
+	MediaBucket      tokenbucket.Bucket
+	ManifestBucket   tokenbucket.Bucket
 
 	// NeedsGrace means that the session plays a stream without substitution.
 	NeedsGrace   bool
@@ -129,7 +134,7 @@ func (s *sessionState) acceptGrant(grant Grant, text string, signedAt time.Time)
 	if grant.IssuedAtMs < s.Grant.IssuedAtMs && !replacesExpired {
 		return false
 	}
-	if !s.MediaBucket.RefilledAt.IsZero() {
+	if !s.BucketsStartedAt.IsZero() {
 		s.refillMedia(now)
 	}
 	stepIndex := s.findStepIndex(now)
@@ -172,10 +177,10 @@ func (s *sessionState) getCeilingKbps(now time.Time) int64 {
 // selectAdvisedTrack returns the rendition to which a playlist or CMSD should lead the player. While the bucket is low,
 // that is one which its rate delivers at twice real time: at the ceiling's own, a buffer would take a minute to fill.
 func (s *sessionState) selectAdvisedTrack(now time.Time, ladder []Track) *Track {
-	limit := s.refillMedia(now)
+	bucketKbps := s.refillMedia(now)
 	rung := findRung(ladder, s.getCeilingKbps(now))
 	isLow := now.Sub(s.ArrivedAt) < bufferFillTime || s.MediaBucket.Bits < 8*ladder[rung].SegmentBytes/2
-	for isLow && rung > 0 && 2*ladder[rung].BandwidthKbps > limit.kbps {
+	for isLow && rung > 0 && 2*ladder[rung].BandwidthKbps > bucketKbps {
 		rung--
 	}
 	return &ladder[rung]
