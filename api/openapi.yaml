@@ -353,6 +353,10 @@ components:
               until_ms: {type: integer, description: "The end of the step, counted from the sending of the request."}
         X-BUCKET-MS: {type: integer, description: The capacity of the token bucket as a duration of its refill rate.}
         X-ADMITTED: {type: boolean, description: False while a joining or resuming module player must wait.}
+        X-FALLBACKS:
+          type: array
+          items: {type: string}
+          description: The pathways that a module player may take, at the grant's last step, while it reaches no edge.
         X-SEQUENCE: {type: integer, description: On a WebSocket. Discard a directive whose sequence is not above the last one taken.}
         X-REPORT: {type: integer, description: On a WebSocket. The report from whose sending all durations count.}
         X-DEADLINE-MS: {type: integer, description: On a WebSocket. Discard a directive that arrives later.}

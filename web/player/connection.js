@@ -1,16 +1,17 @@
 // Schedules a session's reports. They go over a WebSocket, and as steering requests while there is none.
 
-import {DEFAULT_DEADLINE_MS, EdgeSocket} from './socket.js';
+import {DEFAULT_DEADLINE_MS, EdgeSocket, REPLY_TIMEOUT_MS} from './socket.js';
 
 // The interval until a reply states one, so a failed first request is retried after this time.
 const INITIAL_INTERVAL_MS = 1000;
 const MIN_URGENT_INTERVAL_MS = 500;
-const POLL_TIMEOUT_MS = 4000;
 const MIN_BACKOFF_MS = 1000;
 const MAX_BACKOFF_MS = 60000;
 const FORBIDDEN_STATUS = 403;
 
 export class EdgeConnection {
+  /** A poll has failed or the socket has timed out, and no edge has answered since. */
+  isUnreachable = false;
   #url;
   #reporter;
   #intervalMs = INITIAL_INTERVAL_MS;
@@ -79,6 +80,7 @@ export class EdgeConnection {
       return;
     }
     this.#poll = undefined;
+    this.isUnreachable = !directive && status !== FORBIDDEN_STATUS;
     if (status === FORBIDDEN_STATUS) {
       this.#reporter.handleRefusal();
     }
@@ -122,15 +124,25 @@ export class EdgeConnection {
         onOpen: () => (this.#reportAt = 0),
         onDirective: (directive, sentAt) => {
           this.#backoffMs = MIN_BACKOFF_MS;
+          this.isUnreachable = false;
           this.#takeDirective(directive, sentAt);
         },
         onLateDirective: () => this.requestUrgentReport(),
         onClose: () => this.#delayReconnect(),
+        onTimeout: () => this.#replaceSocket(),
       });
     } catch {
       // Some browsers throw if the page's content security policy forbids the socket.
       this.#delayReconnect();
     }
+  }
+
+  /** Gives a new socket one interval before the next poll, whose pooled connection may lead to the same edge. */
+  #replaceSocket() {
+    this.isUnreachable = true;
+    this.#reportAt = performance.now() + this.#intervalMs;
+    this.#urgentReportAt = this.#reportAt;
+    this.#openSocket();
   }
 
   #delayReconnect() {
@@ -157,7 +169,7 @@ async function fetchDirective(steeringUrl, elapsedMs, {pathway, cmcd}, controlle
   const separator = steeringUrl.includes('?') ? '&' : '?';
   const pathwayParameter = pathway && `&_HLS_pathway=${encodeURIComponent(pathway)}`;
   const url = `${steeringUrl}${separator}module=1&elapsed=${elapsedMs}${pathwayParameter}&CMCD=${encodeURIComponent(cmcd)}`;
-  const timer = setTimeout(() => controller.abort(), POLL_TIMEOUT_MS);
+  const timer = setTimeout(() => controller.abort(), REPLY_TIMEOUT_MS);
   try {
     const response = await fetch(url, {signal: controller.signal});
     const directive = response.ok ? await response.json() : undefined;

@@ -10,6 +10,7 @@ export class Download {
   attempt;
   /** The earliest time of the next attempt. */
   retryAt = 0;
+  requestedAt = performance.now();
   #clientErrorCount = 0;
 
   /**
@@ -28,6 +29,11 @@ export class Download {
   /** Whether the attempt's rate is that of the path, and not that of an encoder or of a small file's round trips. */
   get measuresPath() {
     return this.request.type === 'video' && (!this.request.isEncoderPaced || Boolean(this.attempt?.isLate));
+  }
+
+  /** Whether the attempt is late, or the last one on this pathway failed and this one has no bytes yet. */
+  get isFailing() {
+    return Boolean(this.attempt?.isLate) || (this.retryAt > 0 && !this.attempt?.loadedBytes);
   }
 
   cancelAttempt() {

@@ -65,6 +65,12 @@ export class Grant {
     this.advance(now);
   }
 
+  /** Ends all steps above the floor. */
+  fallToFloor() {
+    this.#steps = this.#steps.slice(-1);
+    this.#refill(this.#updatedAt);
+  }
+
   /**
    * Refills the bucket until now, and drops the steps that have ended.
    * @param {number} now

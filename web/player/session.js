@@ -138,6 +138,10 @@ export class Session {
   #update() {
     const now = performance.now();
     this.#steering?.advance(now, this.#video.paused);
+    const failing = [...this.#downloads].find((download) => download.resource && download.request.type !== 'other' && download.isFailing);
+    if (failing) {
+      this.#steering?.considerFailover(now, failing.requestedAt);
+    }
     this.#limiter.applyLimit();
     for (const download of [...this.#downloads]) {
       // A player can answer the abandonment of one request by aborting others.

@@ -2,8 +2,10 @@
 
 /** The deadline of a directive that states none. */
 export const DEFAULT_DEADLINE_MS = 1000;
-// An edge sends a directive at least every 10 s to a player that reports.
-const RECEIVE_TIMEOUT_MS = 12000;
+/** The time for which a player waits for the reply to a poll, or to a new socket's first report. */
+export const REPLY_TIMEOUT_MS = 4000;
+// An edge sends a directive at least every 10 s to a player that reports, even if it renews no ceiling.
+const KEEPALIVE_TIMEOUT_MS = 12000;
 // A directive can name one of this many latest reports.
 const REPORT_HISTORY_LENGTH = 32;
 
@@ -12,7 +14,8 @@ const REPORT_HISTORY_LENGTH = 32;
  * @property {() => void} onOpen
  * @property {(directive: import('./types.js').Directive, sentAt: number) => void} onDirective
  * @property {() => void} onLateDirective
- * @property {() => void} onClose Not called after close().
+ * @property {() => void} onClose The edge closed the socket, or never answered on it. Not called after close().
+ * @property {() => void} onTimeout The edge has stopped answering, so the socket was closed.
  */
 
 export class EdgeSocket {
@@ -34,8 +37,8 @@ export class EdgeSocket {
     this.#socket = new WebSocket(steeringUrl.replace(/^http/, 'ws').replace('/v1/steer?', '/v1/socket?'));
     this.#socket.onopen = listener.onOpen;
     this.#socket.onmessage = (event) => this.#handleDirective(JSON.parse(event.data));
-    this.#socket.onclose = () => this.#handleFailure();
-    this.#restartReceiveTimer();
+    this.#socket.onclose = () => this.#handleFailure(listener.onClose);
+    this.#restartReceiveTimer(REPLY_TIMEOUT_MS, listener.onClose);
   }
 
   get isOpen() {
@@ -71,17 +74,35 @@ export class EdgeSocket {
     }
     this.#sequence = directive['X-SEQUENCE'];
     this.#takenAt = now;
-    this.#restartReceiveTimer();
+    this.#restartReceiveTimer(computeReceiveTimeout(directive, now - sentAt), this.#listener.onTimeout);
     this.#listener.onDirective(directive, sentAt);
   }
 
-  #restartReceiveTimer() {
+  /**
+   * @param {number} timeoutMs
+   * @param {() => void} callback
+   */
+  #restartReceiveTimer(timeoutMs, callback) {
     clearTimeout(this.#receiveTimer);
-    this.#receiveTimer = window.setTimeout(() => this.#handleFailure(), RECEIVE_TIMEOUT_MS);
+    this.#receiveTimer = window.setTimeout(() => this.#handleFailure(callback), timeoutMs);
   }
 
-  #handleFailure() {
+  /** @param {() => void} callback */
+  #handleFailure(callback) {
     this.close();
-    this.#listener.onClose();
+    callback();
   }
+}
+
+/**
+ * Returns the time within which the directive after this one must arrive. An edge renews a ceiling at the first report
+ * that finds at most two intervals and a deadline left of it, so one interval remains for a renewal at another edge.
+ * @param {import('./types.js').Directive} directive
+ * @param {number} elapsedMs The time since the report from which the directive's times count.
+ */
+function computeReceiveTimeout(directive, elapsedMs) {
+  const intervalMs = 1000 * directive.TTL;
+  const remainingMs = (directive['X-GRANT']?.[0].until_ms ?? 0) - elapsedMs;
+  const isRenewalAhead = remainingMs > 2 * intervalMs + DEFAULT_DEADLINE_MS;
+  return Math.min(isRenewalAhead ? remainingMs - intervalMs : Infinity, KEEPALIVE_TIMEOUT_MS);
 }

@@ -8,6 +8,8 @@ import {Pathways} from './pathways.js';
 const IDLE_TIMEOUT_MS = 14000;
 // A request that was waiting uses its admission within this time.
 const ADMISSION_USE_MS = 200;
+// While no edge answers, the player leaves a pathway on which a request has been failing or late for this long.
+const FAILOVER_TIMEOUT_MS = 2000;
 
 /**
  * @typedef {object} SteeringListener
@@ -34,6 +36,11 @@ export class Steering {
   #hasToken;
   /** The time of a move or admission that no media request has followed yet. */
   #unusedAdmissionAt = Infinity;
+  /** @type {string[]} The pathways whose gates admit the player without an edge. */
+  #fallbacks = [];
+  #movedAt = -Infinity;
+  /** It doubles with each failover, because a gate that reaches no edge may hold an arrival for several seconds. */
+  #minDwellMs = FAILOVER_TIMEOUT_MS;
   #listener;
   #mediaActiveAt;
   #pathwayActiveAt;
@@ -103,6 +110,25 @@ export class Steering {
     return !isWaiting;
   }
 
+  /**
+   * Moves to the next fallback if no edge can be asked. Only the floor is paid for there.
+   * @param {number} now
+   * @param {number} requestedAt The time at which the player made a request that is now failing or late.
+   */
+  considerFailover(now, requestedAt) {
+    const next = this.#fallbacks[(this.#fallbacks.indexOf(this.pathway) + 1) % this.#fallbacks.length] ?? this.pathway;
+    const isDue = now >= Math.max(requestedAt + FAILOVER_TIMEOUT_MS, this.#movedAt + this.#minDwellMs);
+    if (this.#state === 'active' && this.connection.isUnreachable && isDue && next !== this.pathway) {
+      this.pathway = next;
+      this.#movedAt = now;
+      this.#minDwellMs = Math.min(2 * this.#minDwellMs, IDLE_TIMEOUT_MS);
+      this.grant.fallToFloor();
+      // The reply to an earlier report would name the previous pathway, and be taken for a move back.
+      this.connection.suspend();
+      this.#listener.onDirective(true);
+    }
+  }
+
   takeReport() {
     return {pathway: this.pathway, cmcd: this.#listener.takeCmcd(this.#state === 'resuming')};
   }
@@ -122,12 +148,15 @@ export class Steering {
   acceptDirective(directive, sentAt) {
     const isArrival = this.isArrival(directive);
     this.isRefused = false;
+    this.#fallbacks = (directive['X-FALLBACKS'] ?? []).filter((pathway) => this.pathways.has(pathway));
+    this.#minDwellMs = FAILOVER_TIMEOUT_MS;
     if (directive['X-GRANT']) {
       this.grant.renew(performance.now(), sentAt, directive['X-GRANT'], directive['X-BUCKET-MS']);
     }
     if (isArrival) {
       this.#state = 'active';
-      this.#unusedAdmissionAt = performance.now();
+      this.#movedAt = performance.now();
+      this.#unusedAdmissionAt = this.#movedAt;
       this.pathway = this.#selectPathway(directive);
     }
     this.#listener.onDirective(isArrival);

@@ -64,6 +64,7 @@ export interface Directive {
   'X-GRANT'?: GrantStep[];
   'X-BUCKET-MS': number;
   'X-ADMITTED'?: boolean;
+  'X-FALLBACKS'?: string[];
   'X-SEQUENCE': number;
   'X-REPORT': number;
   'X-DEADLINE-MS'?: number;

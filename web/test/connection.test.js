@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
 import {decodeCmcd} from '@svta/cml-cmcd';
-import {Environment, startSteeredSession} from './environment.js';
+import {buildDirective, Environment, startSteeredSession} from './environment.js';
 
 const MOVE = {'PATHWAY-PRIORITY': ['bravo']};
 
@@ -82,10 +82,50 @@ test('a socket that always fails is tried ever less often', async (context) => {
   assert.equal(page.sockets.length, 6);
 });
 
-test('a socket that carries no directive for 12 s is closed', async (context) => {
+test('a socket that carries no first directive for 4 s is replaced by polls', async (context) => {
   const {page, socket} = await openSocket(context);
-  await page.advance(11_800);
+  await page.advance(3800);
   assert.equal(socket.readyState, WebSocket.OPEN);
   await page.advance(400);
   assert.equal(page.polls.length, 2);
 });
+
+test('a socket without a renewal is replaced in time to keep the ceiling', async (context) => {
+  const {page, socket} = await openSocket(context);
+  await socket.push({'X-SEQUENCE': 1});
+  await page.advance(7900);
+  assert.equal(socket.readyState, WebSocket.OPEN);
+  await page.advance(1500);
+  await page.sockets[1].open();
+  await page.sockets[1].push({'X-SEQUENCE': 1});
+  await page.advance(2000);
+  assert.deepEqual([page.polls.length, page.limitKbps], [1, 2000]);
+});
+
+test('a socket that renews no ceiling is closed after 12 s without a directive', async (context) => {
+  const {page, socket} = await openSocket(context);
+  await socket.push({'X-SEQUENCE': 1, 'X-GRANT': [{kbps: 500, bucket_kbps: 500, until_ms: 0}]});
+  await page.advance(11_800);
+  assert.equal(socket.readyState, WebSocket.OPEN);
+  await page.advance(400);
+  assert.notEqual(socket.readyState, WebSocket.OPEN);
+});
+
+for (const {fallbacks, edgeStatus, expectedHost} of [
+  {fallbacks: ['alpha', 'bravo'], edgeStatus: 503, expectedHost: 'bravo.example'},
+  {fallbacks: ['alpha'], edgeStatus: 503, expectedHost: 'alpha.example'},
+  {fallbacks: ['alpha', 'bravo'], edgeStatus: 200, expectedHost: 'alpha.example'},
+]) {
+  test(`a hung request goes to ${expectedHost} with the fallbacks ${fallbacks} and edge status ${edgeStatus}`, async (context) => {
+    const page = await startSteeredSession(context);
+    const directive = buildDirective({'X-FALLBACKS': fallbacks});
+    await page.advance(2000);
+    await page.answerPoll(directive);
+    const request = await page.startRequest({type: 'manifest', bitrateKbps: 0, durationMs: 0});
+    await page.advance(1500);
+    await page.polls[page.polls.length - 1].reply(directive, edgeStatus);
+    await page.advance(700);
+    assert.equal(new URL(request.transfers[request.transfers.length - 1].url).host, expectedHost);
+    assert.equal(page.limitKbps, expectedHost === 'bravo.example' ? 500 : 2000);
+  });
+}

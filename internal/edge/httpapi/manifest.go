@@ -51,6 +51,7 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 	if p.State.Kind == player.Module {
 		body = appendGrant(body, channel, p.State.Ceiling, origin)
 		body = strconv.AppendBool(append(body, `,"X-ADMITTED":`...), p.IsAdmitted)
+		body = c.appendFallbacks(body, p)
 	}
 	return body
 }

@@ -1,6 +1,9 @@
 package httpapi
 
 import (
+	"bytes"
+
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
@@ -43,4 +46,17 @@ func (c *catalog) appendPriority(body []byte, p *polling.Poll, used pathway) []b
 		appendPathways(!used.isSpare, pops[:1])
 	}
 	return body
+}
+
+// appendFallbacks appends the listed pathways that a module player may take while it reaches no edge: their gates count
+// its arrival, and they cost no more than its present one.
+func (c *catalog) appendFallbacks(body []byte, p *polling.Poll) []byte {
+	body = append(body, `,"X-FALLBACKS":[`...)
+	pops := p.Pathways.List()
+	for _, id := range pops {
+		if pop := &c.topology.Pops[id]; pop.Gate == config.GateSelfRun && pop.Price <= c.topology.Pops[pops[0]].Price {
+			body = append(append(body, c.quotedPopNames[id]...), ',')
+		}
+	}
+	return append(bytes.TrimSuffix(body, []byte(",")), ']')
 }

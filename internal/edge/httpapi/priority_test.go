@@ -3,6 +3,9 @@ package httpapi
 import (
 	"strings"
 	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/edge/polling"
 )
 
 func TestSparePathwayReturnsAPlayerToABannedPop(t *testing.T) {
@@ -20,4 +23,23 @@ func TestSparePathwayReturnsAPlayerToABannedPop(t *testing.T) {
 	expectPriority("cdn-a.spare", "cdn-a.spare cdn-b cdn-a")
 	expectEqual(t, "reported path", v.getLastReport().Path, popA)
 	expectPriority("cdn-a", "cdn-a cdn-b cdn-a.spare")
+}
+
+func TestModuleFallbacksHaveAnAdmissionGateAndNoHigherPrice(t *testing.T) {
+	current := newFixture(t).server.getCatalog()
+	var poll polling.Poll
+	poll.Pathways.Add(popA)
+	poll.Pathways.Add(popB)
+	expectFallbacks := func(expected string) {
+		t.Helper()
+		expectEqual(t, "member", string(current.appendFallbacks(nil, &poll)), `,"X-FALLBACKS":`+expected)
+	}
+	pops := current.topology.Pops
+	pops[popB].Gate = config.GateEdgeCompute
+	expectFallbacks(`[]`)
+	pops[popA].Gate = config.GateSelfRun
+	pops[popB].Gate = config.GateSelfRun
+	expectFallbacks(`["cdn-a","cdn-b"]`)
+	pops[popB].Price++
+	expectFallbacks(`["cdn-a"]`)
 }

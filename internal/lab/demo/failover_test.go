@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/browser"
 	"kiwara.example/steer/internal/lab/require"
 )
@@ -90,6 +91,24 @@ func TestModulePlayersOutlastAnOutageLongerThanTheLiveWindow(t *testing.T) {
 	require.NoError(t, h.Origins[0].SetCondition(Healthy))
 	h.waitForPlayback(5 * segmentSeconds * time.Second)
 	t.Log(h.listStatuses())
+}
+
+func TestModuleLeavesADeadOriginWhileNoEdgeAnswers(t *testing.T) {
+	t.Parallel()
+	h := startIsolatedPlayers(t, Stream{}, listModulePlayers(browser.Specification{}))
+	top := slices.Max(LadderKbps)
+	h.waitForBitrate(top)
+	before := h.listStatuses()
+	edges := h.ListNodes(config.RoleEdge)
+	for _, edge := range edges {
+		h.Cluster.GetProcess(edge.Name).Kill()
+	}
+	h.measureFailovers(Hung)
+	for _, edge := range edges {
+		require.NoError(t, h.Cluster.Start(edge.Name))
+	}
+	h.waitForBitrate(top)
+	h.checkUninterrupted(before)
 }
 
 func TestLowLatencyStreamStaysOnAHealthyOriginAndLeavesAThrottledOne(t *testing.T) {
