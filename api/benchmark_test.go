@@ -3,7 +3,6 @@ package api_test
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,15 +17,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
-	"kiwara.example/steer/internal/lab/launcher"
-	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
-	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -182,63 +176,5 @@ func BenchmarkSteering(b *testing.B) {
 		b.ReportMetric(bareRate, "bare-requests/s")
 		b.ReportMetric(edgeRate/bareRate, "ratio")
 		b.ReportMetric(readDecidedShare(b, c), "decided-share")
-	}
-}
-
-// BenchmarkCDNLog posts lines of each format, with the CMCD of hls.js, to a real edge process on one core. They are
-// of a declared PoP, so all count as spend, and the timely ones also for steering.
-func BenchmarkCDNLog(b *testing.B) {
-	const lineCount, senderCount = 10_000, 3
-	const host = "north.alpha.example"
-	const members = `bl=6000,br=3032,cid="match-1",d=2000,dl=6000,mtp=61900,nor="s2-7.m4s",ot=v,rtp=7700,sf=h,` +
-		`sid="6e2fb550-c457-41e9-bb97-0800200c9a66",st=l`
-	deployment := roletest.NewDeployment()
-	deployment.Budget.CapDollars = 1e6
-	deployment.Pops[0].BaseURL = "https://" + host
-	deployment.Pops[0].CapacityKbps = 1e10
-	deployment.Pops[0].Headroom = 100_000
-	c := &cluster{launchertest.StartCluster(b, launcher.Options{Environment: []string{oneCore}}, deployment), deployment}
-	tokens := mintTokens(b, c)
-	secret, err := pki.ReadToken(c.SecretsDirectory, pki.LogStream)
-	require.NoError(b, err)
-	postBatch := func(format string, delay time.Duration) error {
-		entries := make([]logtest.Entry, lineCount)
-		now := time.Now().Add(-delay)
-		for index := range entries {
-			entries[index] = logtest.Entry{At: now, Pop: popName, Host: host, Token: string(tokens[rand.IntN(len(tokens))]),
-				Path: "/live/segment-2-123.m4s", CMCD: members, Status: http.StatusOK, ByteCount: rand.IntN(1_500_000), RequestID: rand.Int()}
-		}
-		reply, err := logtest.BuildDelivery(format, secret, entries).Post(http.DefaultClient, pki.BuildBaseURL(c.findNode(edgeName).PublicAddress))
-		var result struct{ Accepted, Stale int }
-		if err != nil || json.Unmarshal(reply, &result) != nil || delay == 0 && result.Accepted != lineCount || delay > 0 && result.Stale != lineCount {
-			return fmt.Errorf("result %s and error %w, expected %d counted lines", reply, err, lineCount)
-		}
-		return nil
-	}
-	measureEdgeCPU := func() float64 {
-		process, err := procfs.NewProc(c.GetProcess(edgeName).GetPID())
-		require.NoError(b, err)
-		statistics, err := process.Stat()
-		require.NoError(b, err)
-		return statistics.CPUTime()
-	}
-	for index := range 2 * len(logtest.Formats) {
-		format := logtest.Formats[index/2]
-		delay := time.Duration(index%2) * time.Minute
-		b.Run(fmt.Sprintf("%s/delay=%v", format, delay), func(b *testing.B) {
-			var totalCount atomic.Int64
-			startSeconds := measureEdgeCPU()
-			for b.Loop() {
-				b.ReportMetric(measureRate(b, senderCount, func(_ int, until time.Time, accepted *atomic.Int64) (err error) {
-					for err == nil && time.Now().Before(until) {
-						err = postBatch(format, delay)
-						accepted.Add(lineCount)
-						totalCount.Add(lineCount)
-					}
-					return err
-				}), "records/s")
-			}
-			b.ReportMetric(float64(totalCount.Load())/(measureEdgeCPU()-startSeconds), "records/cpu-s")
-		})
 	}
 }

@@ -175,7 +175,11 @@ func (b *logBatch) findPop(cohort topology.CohortID, request *cdnlog.Request) (t
 	path := b.catalog.findPathway(cohort, name)
 	if len(name) == 0 && len(request.Host) > 0 {
 		name = request.Host
-		for _, pop := range b.catalog.popsByHost[string(bytes.ToLower(name))] {
+		pops, found := b.catalog.popsByHost[string(name)]
+		if !found {
+			pops = b.catalog.popsByHost[string(bytes.ToLower(name))]
+		}
+		for _, pop := range pops {
 			if t.Pops[pop].Region == cohort.Region() || path == topology.NoPop && slices.Contains(t.Regions[cohort.Region()].Pops, pop) {
 				path = pop
 			}

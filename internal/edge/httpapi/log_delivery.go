@@ -3,12 +3,12 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/segmentio/asm/base64"
 )
 
 // firehoseRequestHeader marks a request of Amazon Data Firehose, which delivers CloudFront's logs.
@@ -86,11 +86,13 @@ func (r *firehoseReader) readRecord() error {
 		return err
 	}
 	r.record.Reset()
-	decoded, err := base64.StdEncoding.AppendDecode(r.record.AvailableBuffer(), encoded)
+	r.record.Grow(len(encoded))
+	decoded := r.record.AvailableBuffer()[:len(encoded)]
+	length, err := base64.StdEncoding.Decode(decoded, encoded)
 	if err != nil {
 		return err
 	}
-	r.record.Write(bytes.TrimSuffix(decoded, []byte("\n")))
+	r.record.Write(bytes.TrimSuffix(decoded[:length], []byte("\n")))
 	return r.record.WriteByte('\n')
 }
 

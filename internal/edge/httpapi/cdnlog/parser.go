@@ -10,6 +10,7 @@ import (
 
 	"github.com/valyala/fastjson"
 
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 )
 
@@ -36,20 +37,23 @@ const (
 // values holds the text of each field of one line, whether the log quotes it or not.
 type values [len(config.LogFieldNames) + 1][]byte
 
+// member is the start of a JSON member, up to its colon.
 type member struct {
-	key   []byte
-	field field
+	prefix []byte
+	field  field
 }
 
 // Parser reads one stream of lines.
 type Parser struct {
 	fieldByName map[string]field
 	columns     []field
-	members     []member
-	separator   byte
-	json        fastjson.Parser
-	values      values
-	times       timeCache
+	// usedColumnCount is the number of columns up to the last one that has a field.
+	usedColumnCount int
+	members         []member
+	separator       byte
+	json            fastjson.Parser
+	values          values
+	times           timeCache
 }
 
 // NewParser returns a parser of format, which must be valid.
@@ -66,8 +70,12 @@ func NewParser(format config.LogFormat) *Parser {
 
 func (p *Parser) setColumns(names []string) {
 	p.columns = nil
+	p.usedColumnCount = 0
 	for _, name := range names {
 		p.columns = append(p.columns, p.fieldByName[name])
+		if p.fieldByName[name] != unusedField {
+			p.usedColumnCount = len(p.columns)
+		}
 	}
 }
 
@@ -102,38 +110,46 @@ func (p *Parser) setValue(f field, value []byte) {
 	}
 }
 
-// splitColumns ignores the columns after the last named one.
+// splitColumns only counts the columns after the last used one, and ignores those after the last named one.
 func (p *Parser) splitColumns(line []byte) error {
 	if len(p.columns) == 0 {
 		return errors.New("expected a JSON object, because neither the format nor a #Fields line names any columns")
 	}
-	hasMore := true
-	for index, f := range p.columns {
-		if !hasMore {
-			return fmt.Errorf("found %d columns separated by %q, expected %d", index, p.separator, len(p.columns))
-		}
-		var value []byte
-		value, line, hasMore = cutColumn(line, p.separator)
-		p.setValue(f, value)
+	foundCount := 0
+	start := 0
+	for ; foundCount < p.usedColumnCount && start <= len(line); foundCount++ {
+		value, length := cutColumn(line[start:], p.separator)
+		p.setValue(p.columns[foundCount], value)
+		start += length + 1
+	}
+	if start <= len(line) {
+		foundCount += 1 + bytes.Count(line[start:], []byte{p.separator})
+	}
+	if foundCount < len(p.columns) {
+		return fmt.Errorf("found %d columns separated by %q, expected %d", foundCount, p.separator, len(p.columns))
 	}
 	return nil
 }
 
-// cutColumn splits off the first column of line. One in quotation marks or brackets may contain the separator.
-func cutColumn(line []byte, separator byte) (value, rest []byte, hasMore bool) {
-	for _, pair := range [...]string{`""`, "[]"} {
-		if len(line) < 2 || line[0] != pair[0] {
-			continue
+// closingByOpening maps the characters that can enclose a column.
+var closingByOpening = [256]byte{'"': '"', '[': ']'}
+
+// cutColumn returns the first column of line, and its length with any quotation marks or brackets. Inside those, it may
+// contain the separator.
+func cutColumn(line []byte, separator byte) (value []byte, length int) {
+	if len(line) >= 2 && closingByOpening[line[0]] != 0 {
+		closing := closingByOpening[line[0]]
+		if index := bytes.Index(line[1:], []byte{closing, separator}); index >= 0 {
+			return line[1 : index+1], index + 2
 		}
-		value, rest, hasMore = bytes.Cut(line[1:], []byte{pair[1], separator})
-		if hasMore {
-			return value, rest, true
-		}
-		if last := len(value) - 1; value[last] == pair[1] {
-			return value[:last], nil, false
+		if last := len(line) - 1; line[last] == closing {
+			return line[1:last], len(line)
 		}
 	}
-	return bytes.Cut(line, []byte{separator})
+	if index := bytes.IndexByte(line, separator); index >= 0 {
+		return line[:index], index
+	}
+	return line, len(line)
 }
 
 // parseObject reads any JSON object.
@@ -164,16 +180,13 @@ func (p *Parser) scanFlatObject(line []byte) bool {
 	memberCount := 0
 	// Each loop below stops at the closing brace.
 	for index := 1; line[index] == '"'; {
-		keyEnd := index + 1
-		for keyEnd < last && line[keyEnd] != '"' {
-			keyEnd++
-		}
-		if keyEnd == last || line[keyEnd+1] != ':' {
+		found := p.findMember(memberCount, line[index:])
+		if found == nil {
 			return false
 		}
-		f := p.findField(memberCount, line[index+1:keyEnd])
+		f := found.field
 		memberCount++
-		start := skipSpace(line, keyEnd+2)
+		start := skipSpace(line, index+len(found.prefix))
 		end := start
 		if line[start] == '"' {
 			length := bytes.IndexByte(line[start+1:], '"')
@@ -196,17 +209,20 @@ func (p *Parser) scanFlatObject(line []byte) bool {
 	return false
 }
 
-// findField returns the field of the member at position, which usually has the same key as in the previous line.
-func (p *Parser) findField(position int, key []byte) field {
-	if position == len(p.members) {
-		p.members = append(p.members, member{})
+// findMember returns the member that starts text, or nil. It is usually the one at the same position of the previous line.
+func (p *Parser) findMember(position int, text []byte) *member {
+	if position < len(p.members) && bytes.HasPrefix(text, p.members[position].prefix) {
+		return &p.members[position]
 	}
-	cached := &p.members[position]
-	if !bytes.Equal(cached.key, key) {
-		cached.key = append(cached.key[:0], key...)
-		cached.field = p.fieldByName[string(key)]
+	key, rest, _ := bytes.Cut(text[1:], []byte(`"`))
+	if !bytes.HasPrefix(rest, []byte(":")) {
+		return nil
 	}
-	return cached.field
+	p.members = sliceutil.Extend(p.members, position+1)
+	found := &p.members[position]
+	found.prefix = append(found.prefix[:0], text[:len(text)-len(rest)+1]...)
+	found.field = p.fieldByName[string(key)]
+	return found
 }
 
 func skipSpace(line []byte, index int) int {

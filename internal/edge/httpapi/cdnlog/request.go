@@ -44,36 +44,48 @@ func (v *values) convertTo(r *Request) {
 	}
 }
 
+// cutAt is bytes.Cut for one byte, at half its cost.
+func cutAt(text []byte, separator byte) (before, after []byte) {
+	if index := bytes.IndexByte(text, separator); index >= 0 {
+		return text[:index], text[index+1:]
+	}
+	return text, nil
+}
+
 // splitTarget splits a URL, which may be inside a request line such as "GET /a?b HTTP/1.1".
 func splitTarget(text []byte) (path, query []byte) {
-	if _, afterMethod, isRequestLine := bytes.Cut(text, []byte(" ")); isRequestLine {
-		text, _, _ = bytes.Cut(afterMethod, []byte(" "))
+	if _, afterMethod := cutAt(text, ' '); afterMethod != nil {
+		text, _ = cutAt(afterMethod, ' ')
 	}
-	path, query, _ = bytes.Cut(text, []byte("?"))
-	return path, query
+	return cutAt(text, '?')
 }
 
 // findToken returns TOKEN of a path that contains /s/TOKEN/. Akamai omits the leading slash.
 func findToken(path []byte) []byte {
-	rest, found := bytes.CutPrefix(path, []byte("s/"))
-	if !found {
-		_, rest, _ = bytes.Cut(path, []byte("/s/"))
+	for len(path) > 0 && !bytes.HasPrefix(path, []byte("s/")) {
+		_, path = cutAt(path, '/')
 	}
-	token, _, _ := bytes.Cut(rest, []byte("/"))
+	token, _ := cutAt(bytes.TrimPrefix(path, []byte("s/")), '/')
 	return token
 }
 
 func findCMCD(query []byte) []byte {
-	for parameter := range bytes.SplitSeq(bytes.TrimPrefix(query, []byte("?")), []byte("&")) {
-		if name, value, _ := bytes.Cut(parameter, []byte("=")); bytes.EqualFold(name, []byte("CMCD")) {
-			return value
+	const name = "CMCD="
+	for query = bytes.TrimPrefix(query, []byte("?")); len(query) >= len(name); {
+		parameter, rest := cutAt(query, '&')
+		if bytes.EqualFold(query[:len(name)], []byte(name)) {
+			return parameter[len(name):]
 		}
+		query = rest
 	}
 	return nil
 }
 
 // parseCount returns 0 for anything but a positive number. The sum of two results does not overflow.
 func parseCount(text []byte) uint32 {
+	if len(text) == 0 {
+		return 0
+	}
 	if number := fastfloat.ParseBestEffort(string(text)); number > 0 {
 		return uint32(min(number, math.MaxInt32))
 	}

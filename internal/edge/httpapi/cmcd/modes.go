@@ -26,18 +26,45 @@ func (r *Record) ParseHeaders(header http.Header) {
 // ParseQueryValue adds the members of encoded, the raw value of a CMCD query parameter, to r. It decodes in place, so
 // it overwrites encoded. A value that was percent-encoded twice is decoded twice.
 func (r *Record) ParseQueryValue(encoded []byte) {
-	decoded := trimLogPrefix(DecodePercent(encoded))
-	if bytes.IndexByte(decoded, '=') < 0 {
-		decoded = trimLogPrefix(DecodePercent(decoded))
+	text := trimLogPrefix(encoded)
+	encodingCount := countEncodings(text)
+	rest := r.parseSimpleMembers(text, encodingCount)
+	isAtStart := len(rest) == len(text)
+	for range encodingCount {
+		rest = DecodePercent(rest)
 	}
-	r.Parse(decoded)
+	if isAtStart {
+		rest = trimLogPrefix(rest)
+	}
+	r.Parse(rest)
+}
+
+// countEncodings returns how often text must be decoded, which its first equals sign shows.
+func countEncodings(text []byte) int {
+	for index, character := range text {
+		switch {
+		case character == '=', character == '%' && hasPrefixFold(text[index:], "%3D"):
+			return 1
+		case character == '%' && hasPrefixFold(text[index:], "%253D"):
+			return 2
+		}
+	}
+	// Only keys without values remain, which a second decoding leaves intact.
+	return 2
+}
+
+func hasPrefixFold(text []byte, prefix string) bool {
+	return len(text) >= len(prefix) && bytes.EqualFold(text[:len(prefix)], []byte(prefix))
 }
 
 // trimLogPrefix removes what logs put before the members: the parameter's name, and a version tag such as Akamai's //1.0@V/.
 func trimLogPrefix(text []byte) []byte {
-	const name = "CMCD="
-	if len(text) >= len(name) && bytes.EqualFold(text[:len(name)], []byte(name)) {
-		text = text[len(name):]
+	if hasPrefixFold(text, "CMCD") {
+		for _, name := range [...]string{"CMCD=", "CMCD%3D", "CMCD%253D"} {
+			if hasPrefixFold(text, name) {
+				text = text[len(name):]
+			}
+		}
 	}
 	if tagged, isTagged := bytes.CutPrefix(text, []byte("//")); isTagged {
 		_, text, _ = bytes.Cut(tagged, []byte("/"))

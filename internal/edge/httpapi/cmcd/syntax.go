@@ -8,7 +8,7 @@ var implicitTrue = []byte("?1")
 // Parse adds the comma-separated members of text to r. A repeated key replaces the earlier value.
 func (r *Record) Parse(text []byte) {
 	for {
-		text = trimLeadingSeparators(r.parseSimpleMembers(text))
+		text = trimLeadingSeparators(r.parseSimpleMembers(text, 0))
 		if len(text) == 0 {
 			return
 		}
@@ -19,37 +19,71 @@ func (r *Record) Parse(text []byte) {
 	}
 }
 
-// parseSimpleMembers adds the leading members of the form key=word or key="string" that have no space around them and
-// no escaped quotation mark, and returns the rest of text. Words consist of key characters, which include numbers.
-func (r *Record) parseSimpleMembers(text []byte) []byte {
-	start := 0
-	for start < len(text) {
-		if text[start] == ',' {
-			start++
-			continue
+// parseSimpleMembers adds the leading members of the form key, key=word or key="string" that have no space around them
+// and nothing to decode in the string, and returns the rest of text. Words consist of key characters, which include numbers.
+// text has been percent-encoded encodingCount times, which in such members affects only the delimiters.
+func (r *Record) parseSimpleMembers(text []byte, encodingCount int) []byte {
+	for {
+		keyEnd := skipKeyCharacters(text, 0)
+		if keyEnd == 0 {
+			return text
 		}
-		keyEnd := skipKeyCharacters(text, start)
-		if keyEnd == start || keyEnd+1 >= len(text) || text[keyEnd] != '=' {
-			break
+		value := implicitTrue
+		isString := false
+		delimiter, next := readDelimiter(text, keyEnd, encodingCount)
+		if delimiter == '=' {
+			end := skipKeyCharacters(text, next)
+			value = text[next:end]
+			delimiter, next = readDelimiter(text, end, encodingCount)
 		}
-		end := skipKeyCharacters(text, keyEnd+1)
-		if end == keyEnd+1 {
-			if text[end] != '"' {
-				break
+		if len(value) == 0 {
+			start := next
+			end := skipStringCharacters(text, start)
+			closing, afterString := readDelimiter(text, end, encodingCount)
+			if delimiter != '"' || closing != '"' {
+				return text
 			}
-			length := bytes.IndexByte(text[end+1:], '"')
-			if length < 0 || text[end+length] == '\\' {
-				break
-			}
-			end += length + 2
+			isString = true
+			value = text[start-1 : end+1]
+			delimiter, next = readDelimiter(text, afterString, encodingCount)
 		}
-		if end < len(text) && text[end] != ',' {
-			break
+		if delimiter != ',' {
+			return text
 		}
-		r.addMember(text[start:keyEnd], text[keyEnd+1:end], true)
-		start = min(end+1, len(text))
+		if isString && encodingCount > 0 {
+			value[0] = '"'
+			value[len(value)-1] = '"'
+		}
+		r.addMember(text[:keyEnd], value, true)
+		text = text[next:]
 	}
-	return text[start:]
+}
+
+// readDelimiter returns the decoded character at index, and the index after it. The end of text reads as a comma.
+func readDelimiter(text []byte, index, encodingCount int) (character byte, next int) {
+	if uint(index) >= uint(len(text)) {
+		return ',', index
+	}
+	// Each further encoding replaces the percent sign by %25.
+	next = index + 1 + 2*encodingCount
+	if text[index] == '%' && encodingCount > 0 && next <= len(text) && (encodingCount == 1 || string(text[index+1:index+3]) == "25") {
+		high := hexValues[text[next-2]]
+		low := hexValues[text[next-1]]
+		if high|low < 16 {
+			return high<<4 | low, next
+		}
+	}
+	return text[index], index + 1
+}
+
+// isStringDelimiter marks the characters that end a string, or need decoding.
+var isStringDelimiter = [256]bool{'"': true, '\\': true, '%': true, '+': true}
+
+func skipStringCharacters(text []byte, index int) int {
+	for uint(index) < uint(len(text)) && !isStringDelimiter[text[index]] {
+		index++
+	}
+	return index
 }
 
 func skipKeyCharacters(text []byte, index int) int {
