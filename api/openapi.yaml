@@ -239,14 +239,14 @@ paths:
         - {name: grant, in: query, description: "The session's signed grant for this PoP, if the gate has one.", schema: {type: string}}
       responses:
         "204":
-          description: The session is admitted.
+          description: The session is admitted. If its first segment is served over 1 s after this request, ask again with `grant`, which may be empty.
         "400":
           description: The PoP is unknown, or belongs to another provider.
           content: {text/plain: {}}
         "401": {$ref: "#/components/responses/InvalidCredential"}
         "403": {$ref: "#/components/responses/InvalidPlaybackToken"}
         "200":
-          description: The session is admitted under `headroom_kbps`, so its ceiling may not rise for 10 s.
+          description: The session is admitted under `headroom_kbps`, so its ceiling may not rise for 10 s from its first segment.
         "429":
           description: The PoP has no headroom now, or this pop-agent is its standby. Hold the player's request, and retry.
           content: {text/plain: {}}

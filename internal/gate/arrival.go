@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"errors"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
@@ -13,6 +14,8 @@ import (
 
 const (
 	admissionWindow = promise.AdmissionWindowMs * time.Millisecond
+	// admissionLifetime is the time from a request for admission in which the pop-agent expects the first segment to be served.
+	admissionLifetime = time.Second
 	// admissionTimeout covers a whole admission window, and exceeds the 8 s after which ExoPlayer retries by itself.
 	admissionTimeout       = 12 * time.Second
 	admissionRetryInterval = 500 * time.Millisecond
@@ -142,14 +145,61 @@ func (e *exchange) attemptArrival(ctx context.Context) error {
 		return nil
 	}
 	query := url.Values{"pop": {e.gate.Pop}, "token": {e.token}, "grant": {held.SignedGrant}}
-	if hasBitrateLimit, err := e.platform.RequestAdmission(ctx, query.Encode()); err != nil || !hasBitrateLimit {
+	return e.requestAdmission(ctx, admission{Query: query.Encode(), CeilingKbps: held.Grant.Steps[0].CeilingKbps})
+}
+
+// admission is the pop-agent's permission to serve a session's first segment.
+type admission struct {
+	Query       string
+	CeilingKbps int64
+	ExpiresAt   time.Time
+}
+
+func (e *exchange) requestAdmission(ctx context.Context, requested admission) error {
+	requested.ExpiresAt = time.Now().Add(admissionLifetime)
+	hasBitrateLimit, err := e.platform.RequestAdmission(ctx, requested.Query)
+	if err != nil {
 		return err
+	}
+	limitKbps := int64(math.MaxInt32)
+	if hasBitrateLimit {
+		limitKbps = requested.CeilingKbps
 	}
 	state := e.lockState()
 	defer e.unlockState()
-	state.ArrivalKbps = held.Grant.Steps[0].CeilingKbps
-	state.ArrivalUntil = time.Now().Add(admissionWindow)
+	if time.Now().Before(state.ArrivalUntil) {
+		limitKbps = min(limitKbps, state.ArrivalKbps)
+	}
+	state.ArrivalKbps = limitKbps
+	state.UnusedAdmission = &requested
 	return nil
+}
+
+// confirmArrival reports whether the session may be served a segment now. Its first one can come long after its
+// admission, because the player began with a manifest or the origin was slow. It then falls into windows in which the
+// pop-agent has not counted it, so it is admitted again.
+func (e *exchange) confirmArrival(ctx context.Context) bool {
+	expired := e.useAdmission()
+	if expired == nil || e.requestAdmission(ctx, *expired) == nil && e.useAdmission() == nil {
+		return true
+	}
+	// The player's retry waits for admission, as any arrival does.
+	e.lockState().LastDownloadAt = time.Time{}
+	e.unlockState()
+	return false
+}
+
+// useAdmission starts the session's first window if it has an unused admission. It returns that if it has expired.
+func (e *exchange) useAdmission() (expired *admission) {
+	state := e.lockState()
+	defer e.unlockState()
+	now := time.Now()
+	if state.UnusedAdmission != nil && !now.After(state.UnusedAdmission.ExpiresAt) {
+		// The PoP counts the window from a moment later, when it has sent the response.
+		state.ArrivalUntil = now.Add(admissionLifetime + admissionWindow)
+		state.UnusedAdmission = nil
+	}
+	return state.UnusedAdmission
 }
 
 func (e *exchange) copyState() sessionState {

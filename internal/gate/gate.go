@@ -140,7 +140,7 @@ func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, r
 	if err := e.awaitAdmission(ctx); errors.Is(err, ErrInvalidToken) {
 		return refuse(statusForbidden, ErrInvalidToken.Error())
 	} else if err != nil {
-		return refuse(statusGatewayTimeout, "the session has not been admitted to this PoP yet; retry")
+		return refuseArrival()
 	}
 	if !e.isOwnChannel() {
 		return refuse(statusForbidden, "the playback token is for another channel")
@@ -151,7 +151,15 @@ func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, r
 	if e.route.isMedia() && e.claimRenewal() {
 		go func() { _ = e.fetchGrant(context.WithoutCancel(ctx), renewPlaying) }()
 	}
-	return e.serveMedia(ctx)
+	response := e.serveMedia(ctx)
+	if response.MediaURI != "" && e.route.isMedia() && !e.confirmArrival(ctx) {
+		return refuseArrival()
+	}
+	return response
+}
+
+func refuseArrival() Response {
+	return refuse(statusGatewayTimeout, "the session has not been admitted to this PoP yet; retry")
 }
 
 func (e *exchange) acceptCookie() {

@@ -126,7 +126,7 @@ func TestArrivalWaitsForHeadroom(t *testing.T) {
 }
 
 func TestArrivalKeepsItsBitrateForOneWindowIfThePopLimitsIt(t *testing.T) {
-	for hasBitrateLimit, expectedKbps := range map[bool][]int{true: {700, 700, 700, 1500}, false: {1500, 1500, 1500, 1500}} {
+	for hasBitrateLimit, expectedKbps := range map[bool][]int{true: {700, 700, 700, 700}, false: {1500, 1500, 1500, 1500}} {
 		runGate(t, true, func(f *fixture) {
 			f.hasBitrateLimit = hasBitrateLimit
 			f.pushCeiling(1)
@@ -134,6 +134,9 @@ func TestArrivalKeepsItsBitrateForOneWindowIfThePopLimitsIt(t *testing.T) {
 			f.play(1)
 			f.pushCeiling(2)
 			f.expectEqual("bitrates", f.play(4), expectedKbps)
+			f.pushCeiling(2)
+			time.Sleep(admissionLifetime)
+			f.expectEqual("the bitrate after the window", f.get("/live/1500/9.m4s").Kbps, 1500)
 		})
 	}
 }

@@ -47,7 +47,9 @@ type sessionState struct {
 	GraceKbps  int64
 	GraceUntil time.Time
 
-	// ArrivalKbps is the ceiling at which the PoP's headroom counted the session. No raise applies before ArrivalUntil.
+	// UnusedAdmission is set from an admission until the next segment is served.
+	UnusedAdmission *admission
+	// ArrivalKbps is the ceiling at which the PoP's headroom counted the session. It applies from then until ArrivalUntil.
 	ArrivalKbps  int64
 	ArrivalUntil time.Time
 
@@ -168,7 +170,7 @@ func (s *sessionState) findStepIndex(now time.Time) (index int) {
 // getCeilingKbps returns 0, which selects the lowest rendition, for a session without a grant.
 func (s *sessionState) getCeilingKbps(now time.Time) int64 {
 	kbps := s.Grant.Steps[s.findStepIndex(now)].CeilingKbps
-	if now.Before(s.ArrivalUntil) {
+	if s.UnusedAdmission != nil || now.Before(s.ArrivalUntil) {
 		return min(kbps, s.ArrivalKbps)
 	}
 	return kbps

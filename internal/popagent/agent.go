@@ -87,7 +87,7 @@ func (a *Agent) Reconfigure(now clock.Millis, updated *settings.Settings) {
 		p := a.findPop(id)
 		if p == nil || p.isDeclared != pop.IsDeclared {
 			// A PoP that starts or stops reporting needs a takeover, like a new one.
-			p = &popState{market: capacity.NewMarket(updated, id), gate: gate{lastRequestAt: map[uint64]clock.Millis{}}, isDeclared: pop.IsDeclared}
+			p = &popState{market: capacity.NewMarket(updated, id), gate: gate{sessions: map[uint64]admittedSession{}}, isDeclared: pop.IsDeclared}
 		}
 		p.reconfigure(now, id, updated)
 		pops[id] = p

@@ -8,31 +8,57 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// gateMemory is how long a repeated check of a session, as from another server of the PoP, is not a new arrival. It is
-// below the 15 s after which a CDN forgets an idle session, so a session that returns is counted.
+// gateMemory is how long the agent remembers an admitted session. It is below the 15 s after which a CDN forgets an idle
+// session, so a session that returns is counted.
 const gateMemory = 10 * clock.Second
 
 // gate counts the arrivals that a PoP really sees, which include players that changed path without a token.
 type gate struct {
-	arrivals      windowCounts
-	lastRequestAt map[uint64]clock.Millis
+	arrivals windowCounts
+	sessions map[uint64]admittedSession
 	// refused sums the checks since the last cleanup that found no token.
 	refused amount
 }
 
-// AdmitArrival reports whether pop may serve a request of session, whose nominal ceiling is ceilingKbps. directed means
-// that an edge spent a token to send the session there; any other new session takes a token that no edge holds.
+// admittedSession counts at kbps in the windows that start up to countedUntil.
+type admittedSession struct {
+	checkedAt, countedUntil clock.Millis
+	kbps                    int64
+}
+
+func (s admittedSession) isExpired(now clock.Millis) bool { return now-s.checkedAt > gateMemory }
+
+// AdmitArrival reports whether session may arrive at pop within player.ReplyTimeout, with a nominal ceiling of
+// ceilingKbps. directed means that an edge spent a token to send it there; any other new session takes a token that no
+// edge holds. A repeated call counts the session only in the windows in which it does not count yet.
 func (a *Agent) AdmitArrival(now clock.Millis, pop topology.PopID, session uint64, ceilingKbps uint32, directed bool) bool {
 	p := a.findActivePop(now, pop)
 	if p == nil || !a.mayGrant(now) {
 		return false
 	}
-	lastRequestAt, isKnown := p.gate.lastRequestAt[session]
-	isPresent := isKnown && now-lastRequestAt <= gateMemory
-	if !isPresent && !p.takeHeadroom(now, amount{1, int64(ceilingKbps)}, directed) {
+	arrival := amount{1, int64(ceilingKbps)}
+	earliest := now
+	if previous := p.gate.sessions[session]; !previous.isExpired(now) && arrival.kbps <= previous.kbps {
+		earliest = max(now, previous.countedUntil+bucketDuration+admissionWindow)
+		arrival.kbps = previous.kbps
+		directed = true
+	}
+	if !p.takeHeadroom(now, earliest, arrival, directed) {
 		return false
 	}
-	p.gate.lastRequestAt[session] = now
+	p.gate.sessions[session] = admittedSession{checkedAt: now, countedUntil: now + landingDelay, kbps: arrival.kbps}
+	return true
+}
+
+// RenewPresence reports whether session still plays at pop. It serves a CDN that also checks requests which are no arrival.
+func (a *Agent) RenewPresence(now clock.Millis, pop topology.PopID, session uint64) bool {
+	p := a.findActivePop(now, pop)
+	if p == nil || !a.mayGrant(now) || p.gate.sessions[session].isExpired(now) {
+		return false
+	}
+	admitted := p.gate.sessions[session]
+	admitted.checkedAt = now
+	p.gate.sessions[session] = admitted
 	return true
 }
 
@@ -42,11 +68,12 @@ func (a *Agent) HasBitrateLimit(now clock.Millis, pop topology.PopID) bool {
 	return p != nil && slices.ContainsFunc(p.tokens.adverts.spans, func(span advertSpan) bool { return span.limit.hasKbpsLimit() })
 }
 
-func (p *popState) takeHeadroom(now clock.Millis, arrival amount, directed bool) bool {
+// takeHeadroom counts arrival in the windows that end after earliest and start before it must have landed.
+func (p *popState) takeHeadroom(now, earliest clock.Millis, arrival amount, directed bool) bool {
 	advertised := &p.tokens.adverts
 	held := p.getShare(now)
 	latest := now + landingDelay
-	if !p.gate.arrivals.countFree(advertised, held, now, latest).covers(arrival) {
+	if !p.gate.arrivals.countFree(advertised, held, earliest, latest).covers(arrival) {
 		return false
 	}
 	if !directed {
@@ -56,7 +83,7 @@ func (p *popState) takeHeadroom(now clock.Millis, arrival amount, directed bool)
 		}
 		p.tokens.used.add(now, latest, arrival)
 	}
-	p.gate.arrivals.add(now, latest, arrival)
+	p.gate.arrivals.add(earliest, latest, arrival)
 	return true
 }
 
@@ -68,5 +95,5 @@ func (g *gate) takeDemand() amount {
 }
 
 func (g *gate) deleteIdleSessions(now clock.Millis) {
-	maps.DeleteFunc(g.lastRequestAt, func(_ uint64, at clock.Millis) bool { return now-at > gateMemory })
+	maps.DeleteFunc(g.sessions, func(_ uint64, s admittedSession) bool { return s.isExpired(now) })
 }

@@ -86,3 +86,42 @@ func TestIdleSessionIsAnArrivalEvenBeforeTheNextTick(t *testing.T) {
 		t.Error("an idle session was admitted with a headroom of 0")
 	}
 }
+
+func TestRepeatedAdmissionCountsUntilTheLaterOneCanLand(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 1)
+	isAdmitted := f.admit(1, false)
+	f.reportFor(8, 1)
+	if !isAdmitted || !f.admit(1, false) {
+		t.Fatal("expected that session 1 does not compete with its own earlier admission")
+	}
+	f.reportFor(8, 1)
+	if f.admit(2, true) {
+		t.Error("session 2 was admitted 8 s after session 1, with a headroom of 1")
+	}
+}
+
+func TestRepeatedAdmissionAtAHigherBitrateCountsAgain(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 1)
+	if !f.admit(1, true) || f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 6000, true) {
+		t.Error("expected that only the admission at 365 kbit/s fits a headroom of 1")
+	}
+}
+
+func TestSessionWhoseEveryRequestIsCheckedArrivesOnce(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(20, 1)
+	if f.agent.RenewPresence(f.now, roletest.AlphaPop, 1) || !f.admit(1, false) {
+		t.Fatal("expected that the first request is an arrival")
+	}
+	for range 6 {
+		f.reportFor(2, 1)
+		if !f.agent.RenewPresence(f.now, roletest.AlphaPop, 1) {
+			t.Fatal("the session is absent 2 s after its last request")
+		}
+	}
+	if !f.admit(2, false) {
+		t.Error("session 2 was refused 12 s after the last arrival")
+	}
+}
