@@ -31,7 +31,7 @@ type lagDetector struct {
 
 // update adds the metered rate of a period whose stated end is until, and returns the lag that replaces lag. getUsedRate
 // returns the reported use of such a period that ends at an earlier time.
-func (d *lagDetector) update(lag, until clock.Millis, meteredRate money.Rate, getUsedRate func(clock.Millis) money.Rate) clock.Millis {
+func (d *lagDetector) update(lag, until clock.Millis, meteredRate money.Rate, peakFactor float64, getUsedRate func(clock.Millis) money.Rate) clock.Millis {
 	var usedRates [lagCount]money.Rate
 	for index := range usedRates {
 		usedRates[index] = getUsedRate(until - clock.Millis(index)*lagStep)
@@ -39,7 +39,9 @@ func (d *lagDetector) update(lag, until clock.Millis, meteredRate money.Rate, ge
 	scale := max(meteredRate, slices.Max(usedRates[:]))
 	best := 0
 	for index, usedRate := range usedRates {
-		difference := numeric.DivideOrZero(meteredRate-usedRate, scale)
+		// The reported use assumes segments of the mean size, so a difference that their sizes explain is no evidence.
+		explainedRate := min(max(meteredRate, usedRate.Scale(1/peakFactor)), usedRate.Scale(peakFactor))
+		difference := numeric.DivideOrZero(meteredRate-explainedRate, scale)
 		d.errors[index] = lagErrorDecay*d.errors[index] + difference*difference
 		if d.errors[index] < d.errors[best] {
 			best = index

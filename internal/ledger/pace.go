@@ -17,7 +17,7 @@ const (
 	// singleViewerMargin is added for the noise of a small audience, divided by the square root of the viewer count.
 	singleViewerMargin = 2 * clock.Second
 	// peakLength is the run of the largest segments that the margin also pays for.
-	peakLength = 6 * clock.Second
+	peakLength = 3 * clock.Second
 	// maxSmoothingLength outlasts the planners' reactions to a run of large segments.
 	maxSmoothingLength = 45 * clock.Second
 	// maxReducedShare is the most of the cap that is withheld so that a window's last grants have all their steps.
@@ -119,7 +119,7 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis) money.Fr
 			rate += a.liability.RateAt(budget.until - 1)
 		}
 	}
-	tokens := max(0, rate-l.usage.lateUsedRate).FractionalCostOver(model.BucketDepth)
+	tokens := max(0, rate-l.sumUnmeteredRates(l.meter.checkpoint)).FractionalCostOver(model.BucketDepth)
 	// A ceiling's lifetime counts from the checkpoint of the last round that must afford a whole one.
 	holdLength := checkpointDelay + minRenewalMargin + model.MinCeilingLifetime + spending.Guard
 	var laterSteps money.Fractional

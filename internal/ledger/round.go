@@ -152,7 +152,10 @@ func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
 	}
 	// Add what the token buckets can hold. Sessions on a PoP with a late meter are excluded, because the charges that
 	// replace that meter already include their buckets.
-	tokens := max(0, rate-min(l.usage.lateUsedRate, l.usage.lateChargedRate)).FractionalCostOver(state.model.BucketDepth)
+	if s.estimated > 0 {
+		rate = max(0, rate-l.sumUnmeteredRates(l.meter.checkpoint))
+	}
+	tokens := rate.FractionalCostOver(state.model.BucketDepth)
 	bound := max(metered, min(state.computeSpentBound(from), s.spent+tokens+sinceCheckpoint))
 	if logged, charged := l.meter.computeLoggedSpend(state.model.Topology.Windows.WindowAt(from)); logged > charged {
 		// Some players have exceeded their charges, so the liabilities do not bound the spend.

@@ -38,8 +38,6 @@ type usage struct {
 	spendRate money.Rate
 	// unchargedRate is the lasting part of the spend that no edge has charged or may have granted.
 	unchargedRate money.Rate
-	// lateUsedRate and lateChargedRate are those of the PoPs whose readings say that they end before the checkpoint.
-	lateUsedRate, lateChargedRate money.Rate
 	// isComplete means that each PoP that delivers readings has been compared.
 	isComplete bool
 }
@@ -72,8 +70,6 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 	u.unreachableRates = append(takeLastSeconds(u.unreachableRates, usageHistoryLength), l.recordUse(state, now))
 	u.comparedFrom = checkpoint
 	var usedRate, chargedRate, unexplainedRate, currentRate, excessRate money.Rate
-	u.lateUsedRate = 0
-	u.lateChargedRate = 0
 	u.isComplete = true
 	for id := range u.pops {
 		pop := &u.pops[id]
@@ -87,12 +83,8 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 		excessRate += popExcessRate
 		if meter.getMeteredAt() >= checkpoint-ratePeriod {
 			currentRate += popUnexplainedRate
-			continue
-		}
-		currentRate += max(0, popExcessRate)
-		if meter.lag == 0 {
-			u.lateUsedRate += pop.usedRate
-			u.lateChargedRate += pop.chargedRate
+		} else {
+			currentRate += max(0, popExcessRate)
 		}
 	}
 	// An excess that no segment size can cause counts at once. A shortfall may be a meter with a hidden lag.
@@ -111,6 +103,18 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 	}
 }
 
+// sumUnmeteredRates returns a lower bound of the charges on the PoPs whose readings say that they end before instant.
+func (l *leadership) sumUnmeteredRates(instant clock.Millis) money.Rate {
+	var usedRate, chargedRate money.Rate
+	for id, pop := range l.usage.pops {
+		if meter := &l.meter.pops[id]; meter.getMeteredAt()+meter.lag < instant {
+			usedRate += pop.usedRate
+			chargedRate += pop.chargedRate
+		}
+	}
+	return min(usedRate, chargedRate)
+}
+
 // compareReadings returns the PoP's part of unexplainedRates and of excessRates, or 0 if it has no usable readings.
 func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, excessRate money.Rate) {
 	pop := &u.pops[id]
@@ -124,7 +128,7 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 		return pop.sumUse(m.checkpoint-end+length, m.checkpoint-end).RateOver(length)
 	}
 	if from+meter.lag >= u.knownFrom {
-		meter.setLag(pop.lagDetector.update(meter.lag, until+meter.lag, meteredRate, getUsedRate))
+		meter.setLag(pop.lagDetector.update(meter.lag, until+meter.lag, meteredRate, m.model.PeakFactor, getUsedRate))
 	}
 	if from < u.knownFrom {
 		u.isComplete = false

@@ -1,0 +1,38 @@
+# The money that a window leaves unspent
+
+In the field world a 10 min window spent 93% of a binding cap, and a 5 min window 88%. Where money binds, each 1% costs 0.01 of QoE.
+
+## Where it was
+
+The ledger's terms at a window's end, in seconds of spend (`field/steady`, 6,000 viewers):
+
+| Term | Seconds |
+|---|---|
+| Charges above the use, on the half of the traffic whose meter is 60 s late | 11 |
+| The tokens of those sessions, and of PoPs whose last reading is a second late | 9 |
+| The tokens of all other sessions | 11 |
+| The last grants, whose refund comes too late | 4 |
+| Margins | 6 |
+
+The third row should have been 6. The lag detector found a hidden lag of 5 s in two thirds of the meters that stated their true time, and the tokens of such a
+PoP counted twice. The detector compared the meter with the use at the mean segment size, and took the difference for evidence.
+
+## Attempts
+
+`cap_ratio: 0.7`, a 5 min window, 3,000 viewers, seeds 1 to 3:
+
+| Change | Share of the cap spent | Mean QoE | Lowest bitrate near the window's end, kbit/s |
+|---|---|---|---|
+| Before | 0.860 to 0.887 | 1.933 | 2,126 |
+| A difference that segment sizes explain is no evidence, and no PoP's tokens count twice | 0.878 to 0.901 | 1.952 | 2,076 |
+| Also no margin for large segments, and none for the reduced steps | 0.887 to 0.910 | 1.961 | 1,836 |
+
+The second row is kept, with half of the margin for large segments. The third makes the bitrate dip as a window ends.
+
+## Estimated, and not built
+
+- A bucket rate of 1.1 in place of 1.2 frees about 5 s, and plays 3% of the segments one rung lower, which costs as much.
+- Lowering all ceilings in a window's last 8 s discards their tokens. It would gain 0.015 of QoE in a 10 min window, but every viewer would see the hour end.
+- Modules could report their byte counts, which would refund 5 s of the first row. That is 0.14% of an hour, for a second source of truth about spend.
+
+About 28 s follow from the promise itself, with a meter that is 60 s late.
