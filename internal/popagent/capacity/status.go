@@ -5,7 +5,10 @@ import "kiwara.example/steer/internal/protocol/message"
 // FillStatus adds the market's estimates, and the highest target bitrate that a shard has planned, to result.
 func (m *Market) FillStatus(result *message.PopStatus) {
 	result.EstimatedCapacityKbps = int64(m.getCapacityKbps())
+	result.AvailableKbps = int64(m.getAvailableKbps())
 	result.Failing = m.isFailing
+	result.FailingCount = m.totals.samples.FailingCount
+	result.ProgressCount = m.totals.samples.ProgressCount
 	for _, bid := range m.bids {
 		result.LevelKbps = max(result.LevelKbps, float64(bid.TargetKbps))
 	}

@@ -943,6 +943,11 @@ type PopStatus struct {
 	ValidForMs int64 `protobuf:"varint,20,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
 	// advert_problem says why the pop-agent cannot use the PoP's headroom, or is empty.
 	AdvertProblem string `protobuf:"bytes,21,opt,name=advert_problem,json=advertProblem,proto3" json:"advert_problem,omitempty"`
+	// available_kbps is the part of the reported capacity that other tenants' load leaves.
+	AvailableKbps int64 `protobuf:"varint,30,opt,name=available_kbps,json=availableKbps,proto3" json:"available_kbps,omitempty"`
+	// failing_count and progress_count weigh the viewers' recent requests that failed, and that received bytes.
+	FailingCount  float32 `protobuf:"fixed32,31,opt,name=failing_count,json=failingCount,proto3" json:"failing_count,omitempty"`
+	ProgressCount float32 `protobuf:"fixed32,32,opt,name=progress_count,json=progressCount,proto3" json:"progress_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1050,27 @@ func (x *PopStatus) GetAdvertProblem() string {
 		return x.AdvertProblem
 	}
 	return ""
+}
+
+func (x *PopStatus) GetAvailableKbps() int64 {
+	if x != nil {
+		return x.AvailableKbps
+	}
+	return 0
+}
+
+func (x *PopStatus) GetFailingCount() float32 {
+	if x != nil {
+		return x.FailingCount
+	}
+	return 0
+}
+
+func (x *PopStatus) GetProgressCount() float32 {
+	if x != nil {
+		return x.ProgressCount
+	}
+	return 0
 }
 
 // LedgerStatus is one ledger replica's view of the current budget window. Amounts are micro-dollars.
@@ -1401,7 +1427,7 @@ const file_status_proto_rawDesc = "" +
 	"\x03isp\x18\x01 \x01(\rR\x03isp\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\rR\vviewerCount\x12!\n" +
 	"\flink_viewers\x18\x03 \x03(\rR\vlinkViewers\x12)\n" +
-	"\x10troubled_viewers\x18\x04 \x03(\rR\x0ftroubledViewers\"\xdb\x02\n" +
+	"\x10troubled_viewers\x18\x04 \x03(\rR\x0ftroubledViewers\"\xce\x03\n" +
 	"\tPopStatus\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12#\n" +
@@ -1414,7 +1440,10 @@ const file_status_proto_rawDesc = "" +
 	"\afailing\x18\b \x01(\bR\afailing\x12 \n" +
 	"\fvalid_for_ms\x18\x14 \x01(\x03R\n" +
 	"validForMs\x12%\n" +
-	"\x0eadvert_problem\x18\x15 \x01(\tR\radvertProblem\"\xae\x04\n" +
+	"\x0eadvert_problem\x18\x15 \x01(\tR\radvertProblem\x12%\n" +
+	"\x0eavailable_kbps\x18\x1e \x01(\x03R\ravailableKbps\x12#\n" +
+	"\rfailing_count\x18\x1f \x01(\x02R\ffailingCount\x12%\n" +
+	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\xae\x04\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
