@@ -78,7 +78,8 @@ func (d *Dispatcher) selectTargetRung(c *decision, pop topology.PopID, leaseKbps
 	if lastRung > rung {
 		rung = min(lastRung, SelectRung(ladder, convertToKbps(targetKbps*margin), c.Dither))
 	} else if lastRung >= 0 && lastRung < rung {
-		rung = max(lastRung, SelectRung(ladder, convertToKbps(targetKbps/margin), c.Dither))
+		// A target never exceeds the top rung by the margin, so a rung that it reaches applies without hysteresis.
+		rung = max(lastRung, ladder.FindRung(convertToKbps(targetKbps+1)), SelectRung(ladder, convertToKbps(targetKbps/margin), c.Dither))
 	}
 	if pop == c.Report.Path {
 		c.session.targetRung = uint8(rung + 1)

@@ -116,3 +116,34 @@ func TestJoinerTakesOnlyAPartOfTheSpareBitrate(t *testing.T) {
 		t.Errorf("joined at rung %d, expected 2", rung)
 	}
 }
+
+func TestHysteresisHoldsNoSessionBelowARungThatTheTargetReaches(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.request.Dither = 0.95
+	s := &Session{}
+	f.installPlan(&message.PopFigures{TargetKbps: 3000})
+	f.handle(s, buildPlaying(alpha, 20_000))
+	f.installPlan(&message.PopFigures{TargetKbps: 4500})
+	if rung := f.handle(s, buildPlaying(alpha, 20_000)).StayRung; rung != topRung {
+		t.Errorf("rung = %d, expected %d", rung, topRung)
+	}
+}
+
+func TestSlowSampleExpiresWithoutAFurtherOne(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.addGates()
+	f.fakeTokens.isExhausted = [3]bool{true, true, true}
+	s := &Session{}
+	// Some players ignore a download that is too small or too fast, and repeat their last estimate.
+	rung := f.handle(s, buildPoll(alpha, 1000)).StayRung
+	if rung > 1 {
+		t.Fatalf("rung = %d after a slow sample, expected at most 1", rung)
+	}
+	for range 7 {
+		f.advance(2 * clock.Second)
+		rung = f.handle(s, buildPoll(alpha, 1000)).StayRung
+	}
+	if rung != topRung {
+		t.Errorf("rung = %d after 14 s without a new sample, expected %d", rung, topRung)
+	}
+}

@@ -23,6 +23,8 @@ const (
 	// A usual rate starts as the mean of seedSampleCount downloads, times seedRatio because it later rises faster than it falls.
 	seedSampleCount = 5
 	seedRatio       = 1.22
+	// rateLifetimeMs is how long a session's rates last while its reports have no new download.
+	rateLifetimeMs = 12_000
 	// rateGain is the weight of one download in a session's recent rate.
 	rateGain = 0.5
 	// maxRateExcess bounds the recent rate relative to the last download, so that it follows a collapse at once.
@@ -133,6 +135,19 @@ func (d *Dispatcher) updateRates(s *Session, sampleKbps float32, isPopSaturated 
 		s.usualKbps *= 1 + change*max(float32(d.parameters.UsualRateRise), change*change/2)
 	} else if !isPopSaturated {
 		s.usualKbps *= 1 + change*float32(d.parameters.UsualRateFall)
+	}
+}
+
+// expireRates follows a report without a download sample, which stands for viewerMs. Many players and logs measure only
+// slow downloads, so a low rate that never expired could never rise again.
+func (s *Session) expireRates(viewerMs float32) {
+	s.unsampledMs = uint16(min(float32(s.unsampledMs)+viewerMs, rateLifetimeMs))
+	if s.unsampledMs == rateLifetimeMs {
+		s.rateKbps = 0
+		s.usualKbps = 0
+		s.sampleCount = 0
+		s.slowCount = 0
+		s.deficitMs = 0
 	}
 }
 

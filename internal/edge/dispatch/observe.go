@@ -52,11 +52,6 @@ func (d *Dispatcher) Observe(now clock.Millis, s *Session, report *player.Report
 	if isOnPath {
 		d.recordMeasurements(now, s, report, peering, viewerMs)
 	}
-	if report.Kind == player.Module && isEncoderPaced(now, s, report) {
-		// Only its late downloads give samples, so the usual rate could never rise again.
-		s.usualKbps = 0
-		s.sampleCount = 0
-	}
 	annotation := telemetry.Annotation{IntervalMs: uint16(viewerMs), Flags: takeEventFlags(s, report)}
 	if peering.isImpaired(now) {
 		annotation.Flags |= telemetry.EventImpaired
@@ -215,8 +210,10 @@ func (d *Dispatcher) recordMeasurements(now clock.Millis, s *Session, report *pl
 		}
 	}
 	if sample.rateKbps == 0 {
+		s.expireRates(viewerMs)
 		return
 	}
+	s.unsampledMs = 0
 	s.slowCount = min(s.slowCount+1, maxSlowCount)
 	if !isSlow || s.flags&wasUnreachable != 0 {
 		s.slowCount = 0

@@ -42,6 +42,8 @@ type Session struct {
 	presence            presence
 	// deficitMs is the inferred buffer that a player which reports none lacks.
 	deficitMs uint16
+	// unsampledMs is the reported viewer time since the last download sample.
+	unsampledMs uint16
 	// gapMs is the time between the last two reports.
 	gapMs             uint16
 	path, previousPop topology.PopID

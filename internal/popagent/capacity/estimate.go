@@ -47,8 +47,9 @@ func (m *Market) update(now clock.Millis) {
 	m.sumObservations()
 	m.backgroundKbps = min(m.backgroundKbps, m.measureUnexplainedLoad())
 	if m.statedKbps > 0 && oldestMs != 0 {
-		m.filter.predict(m.parameters, seconds)
-		m.filter.correct(m.parameters, &m.totals.samples, m.estimateSampledLoad()/m.getAvailableKbps(), seconds)
+		loadRatio := m.estimateSampledLoad() / m.getAvailableKbps()
+		m.filter.predict(m.parameters, loadRatio, seconds)
+		m.filter.correct(m.parameters, &m.totals.samples, loadRatio, seconds)
 	}
 	m.signal = &message.PopSignal{
 		OldestMs: oldestMs, State: m.diagnose(now), CapacityKbps: float32(m.getCapacityKbps()), Audience: m.totals.audience,
@@ -101,7 +102,7 @@ func (m *Market) diagnose(now clock.Millis) message.PopState {
 		// The requests that a failure interrupts look like a collapse of the capacity.
 		m.filter.logRatio = max(m.filter.logRatio, math.Log(recoveryCapacityRatio))
 		return message.PopState_POP_STATE_FAILING
-	case samples.IsSaturated() && m.parameters.InferUtilization(m.measureDelay()) > 1:
+	case isCongested(m.parameters, samples):
 		return message.PopState_POP_STATE_CONGESTED
 	case !m.isDeclared && now > m.advertisedUntil:
 		return message.PopState_POP_STATE_UNREPORTED

@@ -15,9 +15,11 @@ const (
 	// measures it.
 	minQueueingDelay  = 0.1
 	fullQueueingDelay = 0.35
-	// minQueueingUtilization is the load, relative to the estimate, below which the delays of an unsaturated PoP are
-	// attributed to its viewers' own connections.
+	// minQueueingUtilization is the load, relative to the estimate, below which a PoP is lightly loaded. Its delays are
+	// then attributed to its viewers' own connections, unless it is congested.
 	minQueueingUtilization = 0.45
+	// untestedReversion is the share of the way to the stated capacity that a lightly loaded PoP's estimate goes per second.
+	untestedReversion = 0.05
 	// minCapacityRatio is the lowest load, relative to the stated capacity, that can saturate a PoP.
 	minCapacityRatio = 0.02
 	// maxRecoveringRatio is the ratio of usable to stated capacity below which a PoP is in a brownout.
@@ -33,9 +35,24 @@ type capacityFilter struct {
 	logRatio, variance float64
 }
 
+// isLightlyLoaded reports whether loadRatio times the stated capacity is too little load to test the estimate.
+func (f *capacityFilter) isLightlyLoaded(loadRatio float64) bool {
+	return loadRatio < max(minQueueingUtilization*math.Exp(f.logRatio), minCapacityRatio)
+}
+
+// isCongested reports whether samples show a shared bottleneck that delivers less than is requested.
+func isCongested(p *policy.Parameters, samples *telemetry.Samples) bool {
+	return samples.IsSaturated() && p.InferUtilization(samples.Delays.FindQuantile(p.DelayQuantile)) > 1
+}
+
 // predict advances the filter by seconds. The estimate returns toward the stated capacity, which probes for a recovery.
-func (f *capacityFilter) predict(p *policy.Parameters, seconds float64) {
-	f.logRatio += p.CapacityReversion * seconds * (math.Log(p.CapacityPrior) - f.logRatio)
+// A low estimate keeps away the load that could correct it, so it returns faster without load.
+func (f *capacityFilter) predict(p *policy.Parameters, loadRatio, seconds float64) {
+	reversion := p.CapacityReversion
+	if f.isLightlyLoaded(loadRatio) {
+		reversion = untestedReversion
+	}
+	f.logRatio += reversion * seconds * (math.Log(p.CapacityPrior) - f.logRatio)
 	f.variance += seconds * (p.CapacityDrift*p.CapacityDrift - varianceDecayPerSecond*f.variance)
 }
 
@@ -51,8 +68,7 @@ func (f *capacityFilter) correct(p *policy.Parameters, samples *telemetry.Sample
 	innovation := min(math.Log(ratio)-f.logRatio, p.CapacityRise)
 	noise := p.CapacityNoise * p.CapacityNoise * (1 + noisySampleCount/sampleCount)
 	if innovation < 0 {
-		isLightlyLoaded := loadRatio < minQueueingUtilization*math.Exp(f.logRatio)
-		if delay <= minQueueingDelay || isLightlyLoaded && !samples.IsSaturated() {
+		if delay <= minQueueingDelay || f.isLightlyLoaded(loadRatio) && !isCongested(p, samples) {
 			return
 		}
 		noise /= min((delay-minQueueingDelay)/(fullQueueingDelay-minQueueingDelay), 1)

@@ -150,3 +150,23 @@ func TestEveryShardGetsTheTotalsOfAllUntilTheyExpire(t *testing.T) {
 		t.Errorf("share = %v, expected no measurement", share)
 	}
 }
+
+func TestSlowViewersOfAnIdlePopDoNotCutItsCapacity(t *testing.T) {
+	w := newWorld(false)
+	w.viewerKbps = 0.04 * statedKbps / 1000
+	// Viewers whose own connection limits them have no fast download, and the noise of their rates looks like a delay.
+	w.editSamples = func(samples *telemetry.Samples) {
+		samples.FastCount = 0
+		samples.Delays.Add(0.5, 50)
+	}
+	requireCapacity(t, w.run(30), 0.85*statedKbps, 1.15*statedKbps)
+}
+
+func TestEstimateRecoversWhileNoLoadTestsIt(t *testing.T) {
+	w := newWorld(false)
+	w.viewerKbps = 0.1 * statedKbps / 1000
+	w.actualKbps = 0.05 * statedKbps
+	requireCapacity(t, w.run(5), 0.03*statedKbps, 0.08*statedKbps)
+	w.viewerKbps = 0.01 * statedKbps / 1000
+	requireCapacity(t, w.run(40), 0.6*statedKbps, statedKbps)
+}
