@@ -3,16 +3,11 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
-	"reflect"
 	"syscall"
-	"time"
 
 	"github.com/alecthomas/kong"
-
-	"kiwara.example/steer/internal/config/yamlfile"
 )
 
 // commandLine has one field per command. A command's Run method may take a context.Context, which SIGINT and
@@ -75,31 +70,6 @@ type commandLine struct {
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
-// decodeTime replaces kong's decoder, whose error shows Go's layout string.
-func decodeTime(ctx *kong.DecodeContext, target reflect.Value) error {
-	var text string
-	if err := ctx.Scan.PopValueInto("time", &text); err != nil {
-		return err
-	}
-	instant, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return fmt.Errorf("expected a time such as 2030-06-01T20:00:00Z, found %q", text)
-	}
-	target.Set(reflect.ValueOf(instant))
-	return nil
-}
-
-// decodeDuration replaces kong's decoder, which has no unit for days.
-func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
-	var text string
-	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
-		return err
-	}
-	duration, err := yamlfile.ParseDuration(text)
-	target.SetInt(int64(duration))
-	return err
-}
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal terminates the process at once.
@@ -108,8 +78,7 @@ func main() {
 		kong.Name("steer"),
 		kong.Description("A control plane that chooses the bitrate ceiling and delivery path of live video viewers."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.TypeMapper(reflect.TypeFor[time.Time](), kong.MapperFunc(decodeTime)),
-		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
+		kong.OptionFunc(registerDecoders),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command.FatalIfErrorf(command.Run())
 }
