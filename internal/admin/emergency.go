@@ -31,6 +31,8 @@ func (s *server) resume(ctx context.Context, request *struct{ Body ResumeRequest
 	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
 		return ResumeResult{}, err
 	}
+	caller := getCaller(ctx)
+	request.Body.Author += fmt.Sprintf(" (credential %s, from %s)", caller.Credential, caller.SourceAddress)
 	var startedAt clock.Millis
 	var isLeading bool
 	s.host.Do(func(now clock.Millis, n *node.Node) {
@@ -107,10 +109,8 @@ func (s *server) resumeLedger(ctx context.Context, request ResumeRequest) (isRes
 	return err == nil, err
 }
 
+// resumeNode takes a request that a ledger has validated.
 func (s *server) resumeNode(_ context.Context, request *struct{ Body ResumeRequest }) (resumed []topology.ShardID, err error) {
-	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
-		return nil, err
-	}
 	s.host.Do(func(now clock.Millis, n *node.Node) {
 		resumed, err = node.GetCore[*controller.Controller](n).ProposeResume(now, request.Body.Author, request.Body.Reason)
 	})
