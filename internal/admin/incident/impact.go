@@ -18,8 +18,6 @@ const (
 	detectionDelay = 5 * clock.Second
 	// maxBaselineAge is how long before the start the audience must have been known.
 	maxBaselineAge = 2 * clock.Minute
-	// minActiveViewers is the audience below which a PoP is idle.
-	minActiveViewers = 10
 )
 
 // ViewerImpact is what an incident did to viewers.
@@ -68,13 +66,6 @@ func findBaseline(frames timeline.Frames, series timeline.Series, start time.Tim
 		}
 	}
 	return nil
-}
-
-// wasPopIdle reports whether the PoP of entry had hardly any viewers before it. The first arrivals upset such a PoP's estimates.
-func wasPopIdle(entry *Entry, deployment *config.Deployment, frames timeline.Frames) bool {
-	series := timeline.FindSeries(deployment, timeline.ScopePop, entry.Name)
-	baseline := findBaseline(frames, series, entry.Since)
-	return baseline != nil && series(baseline).Viewers < minActiveViewers
 }
 
 func (i *Incident) countAffected(deployment *config.Deployment, baseline *message.TimelineFrame) *int64 {

@@ -30,6 +30,8 @@ type rule struct {
 	lag time.Duration
 	// isVolatile marks an estimate that a brief congestion also upsets.
 	isVolatile bool
+	// isImmediate marks a finding that has a timeout of its own.
+	isImmediate bool
 }
 
 // rules omits the kinds that describe a risk or a setting, since they form no incident.
@@ -45,7 +47,7 @@ var rules = map[status.FindingKind]rule{
 	"telemetry_lost":  {category: categoryTelemetry, scope: timeline.ScopeRegion, lag: measurementLag},
 	"telemetry_stale": {category: categoryTelemetry, isSymptom: true},
 
-	"node_silent":        {category: categoryControlPlane},
+	"node_silent":        {category: categoryControlPlane, isImmediate: true},
 	"node_restarting":    {category: categoryControlPlane},
 	"halted":             {category: categoryControlPlane},
 	"disk_slow":          {category: categoryControlPlane},

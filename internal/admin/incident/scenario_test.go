@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/admin/timeline"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
@@ -43,19 +44,22 @@ func listCauses(event scenario.Event) []status.FindingKind {
 	if event.Type == scenario.EventPopCapacity && event.Silent {
 		return []status.FindingKind{"pop_underdelivers"}
 	}
+	if event.Type == scenario.EventPeering && event.Cohorts == settings.AllCohorts {
+		return []status.FindingKind{"pop_failing"}
+	}
 	return map[scenario.EventType][]status.FindingKind{
 		scenario.EventPopCapacity: {"pop_capacity_lost"}, scenario.EventPopDown: {"pop_silent", "pop_failing"},
 		scenario.EventPeering: {"peering"}, scenario.EventAccess: {"last_mile"}, scenario.EventTelemetryLoss: {"telemetry_lost"},
 	}[event.Type]
 }
 
-// countSelectedViewers returns the viewers in the cohorts of event or, if it names none, on its PoPs.
+// countSelectedViewers returns the viewers in the cohorts of event or, if it names none or all, on its PoPs.
 func countSelectedViewers(simulation *engine.Simulation, event scenario.Event) (count int) {
 	t := simulation.Cluster.GetTopology()
 	deviceCount := len(t.Deployment.DeviceClasses)
 	simulation.Plant.VisitViewers(func(viewer plant.ViewerState) {
 		var isSelected bool
-		if event.Cohorts != "" {
+		if event.Cohorts != "" && event.Cohorts != settings.AllCohorts {
 			isSelected, _ = path.Match(event.Cohorts, t.FormatCohort(topology.NewCohortID(viewer.Region, viewer.Cohort/deviceCount, viewer.Cohort%deviceCount)))
 		} else if viewer.Pop != topology.NoPop {
 			isSelected, _ = path.Match(event.Pops, t.Pops[viewer.Pop].Name)
@@ -140,24 +144,26 @@ func getAffectedCount(incident Incident) int {
 }
 
 func TestIncidentsNameTheFaultsOfEveryScenario(t *testing.T) {
-	for _, directory := range []string{"", "field/"} {
-		for _, name := range scenarioNames {
-			t.Run(directory+name, func(t *testing.T) {
-				t.Parallel()
-				snapshots, expectations := simulate(t, directory+name)
-				incidents := trackIncidents(snapshots)
-				for _, incident := range incidents {
-					t.Logf("%s, %d viewers: %s", incident.StartedAt.Format(time.TimeOnly), getAffectedCount(incident), incident.Summary)
+	names := []string{"demo", "field/unseen/error-storm", "field/unseen/slow-requests"}
+	for _, name := range scenarioNames {
+		names = append(names, name, "field/"+name)
+	}
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			snapshots, expectations := simulate(t, name)
+			incidents := trackIncidents(snapshots)
+			for _, incident := range incidents {
+				t.Logf("%s, %d viewers: %s", incident.StartedAt.Format(time.TimeOnly), getAffectedCount(incident), incident.Summary)
+			}
+			for _, expected := range expectations {
+				if !slices.ContainsFunc(incidents, expected.isMetBy) {
+					t.Errorf("no incident matches %+v", expected)
 				}
-				for _, expected := range expectations {
-					if !slices.ContainsFunc(incidents, expected.isMetBy) {
-						t.Errorf("no incident matches %+v", expected)
-					}
-				}
-				if name == "steady" && len(incidents) > 0 {
-					t.Errorf("%d incidents, expected none", len(incidents))
-				}
-			})
-		}
+			}
+			if path.Base(name) == "steady" && len(incidents) > 0 {
+				t.Errorf("%d incidents, expected none", len(incidents))
+			}
+		})
 	}
 }

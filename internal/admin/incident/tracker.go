@@ -18,6 +18,8 @@ const (
 	minDuration = 6 * time.Second
 	// minVolatileDuration is how long a volatile finding must last to start an incident without stalls or another finding.
 	minVolatileDuration = 30 * time.Second
+	// minCorrelatedCount is the number of one provider's PoPs from which their volatile findings count as others do.
+	minCorrelatedCount = 3
 	// groupingWindow is the time within which findings are related, and within which a relapse continues an incident.
 	groupingWindow = time.Minute
 )
@@ -41,11 +43,17 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 	// A deployment that is still being set up has findings, but no incidents.
 	isInService := cluster.Audience.ViewerCount > 0 || slices.ContainsFunc(frames, func(frame *message.TimelineFrame) bool { return service(frame).Viewers > 0 })
 	observations := map[*Incident][]observation{}
-	for _, observed := range listObservations(cluster) {
+	current := listObservations(cluster)
+	countByCategory := map[string]int{}
+	for _, observed := range current {
+		countByCategory[findCategory(layout, &observed.entry)]++
+	}
+	for _, observed := range current {
 		incident := t.findOpenIncident(observed.entry.getKey())
 		// Only current data starts or reopens an incident.
 		if incident == nil && isInService && observed.finding.UnconfirmedSince.IsZero() {
-			incident = t.assignIncident(now, &observed.entry, layout, frames)
+			category := findCategory(layout, &observed.entry)
+			incident = t.assignIncident(now, &observed.entry, category, countByCategory[category])
 		}
 		if incident != nil {
 			incident.addEntry(observed.entry)
@@ -106,8 +114,8 @@ func (t *Tracker) findOpenIncident(key entryKey) *Incident {
 }
 
 // assignIncident returns the incident to which entry belongs, which may be new, or nil if entry does not count.
-func (t *Tracker) assignIncident(now time.Time, entry *Entry, layout *topology.Topology, frames timeline.Frames) *Incident {
-	category := findCategory(layout, entry)
+// relatedCount is the number of open entries of category.
+func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, relatedCount int) *Incident {
 	var related *Incident
 	for _, incident := range t.incidents {
 		if !incident.Overlaps(entry.Since.Add(-groupingWindow), time.Time{}) {
@@ -124,11 +132,11 @@ func (t *Tracker) assignIncident(now time.Time, entry *Entry, layout *topology.T
 		}
 	}
 	age := now.Sub(entry.Since)
-	if age < minDuration {
+	if age < minDuration && !rules[entry.Kind].isImmediate {
 		return nil
 	}
 	if related == nil {
-		if rules[entry.Kind].isVolatile && (age < minVolatileDuration || wasPopIdle(entry, layout.Deployment, frames)) {
+		if rules[entry.Kind].isVolatile && age < minVolatileDuration && relatedCount < minCorrelatedCount {
 			return nil
 		}
 		related = &Incident{StartedAt: entry.Since, Severity: status.Notice}
@@ -149,7 +157,7 @@ func (i *Incident) isRelated(category string, entry *Entry) bool {
 	case !i.Overlaps(entry.Since, time.Time{}):
 		return false
 	case category == "":
-		return i.coversRegion(entry.Region)
+		return i.coversRegion(entry.Region) || i.Category == "" && hasCloseStart
 	case i.Category == "":
 		return hasCloseStart && i.coversRegion(entry.Region)
 	default:

@@ -166,7 +166,9 @@ type Pop struct {
 	DeparturesPerSecond   float64   `json:"departures_per_second" required:"false" doc:"Viewers that move or fail over to another PoP."`
 	ArrivalsPerSecond     float64   `json:"arrivals_per_second" required:"false" doc:"Viewers that come from another PoP."`
 
-	advertProblem string
+	failingCount, progressCount float64
+	availableKbps               int64
+	advertProblem               string
 }
 
 // Move is a flow of viewers.

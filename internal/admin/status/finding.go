@@ -118,11 +118,14 @@ type diagnosis struct {
 	// earlierFindings are those of the previous view.
 	earlierFindings []Finding
 	links           linkTracker
+
+	popTrends, regionTrends trends
 }
 
 // diagnose returns the open findings, causes before symptoms, and marks the degraded PoPs of cluster.
 func (m *Monitor) diagnose(snapshot *Snapshot, cluster *Cluster) []Finding {
-	d := diagnosis{Snapshot: snapshot, cluster: cluster, earlierFindings: m.findings, links: m.links}
+	m.updateTrends(cluster)
+	d := diagnosis{Snapshot: snapshot, cluster: cluster, earlierFindings: m.findings, links: m.links, popTrends: m.popTrends, regionTrends: m.regionTrends}
 	d.checkCoverage()
 	d.checkPops(snapshot.indexCapacityPeaks())
 	d.checkISPs()
@@ -140,6 +143,11 @@ func (m *Monitor) diagnose(snapshot *Snapshot, cluster *Cluster) []Finding {
 	d.checkAudience()
 	d.checkJoiners()
 	return d.findings
+}
+
+// isOpen reports whether the previous view had an open finding of kind about subject.
+func (d *diagnosis) isOpen(kind FindingKind, subject string) bool {
+	return slices.ContainsFunc(d.earlierFindings, func(f Finding) bool { return f.Kind == kind && f.Subject == subject && f.ResolvedAt.IsZero() })
 }
 
 func (d *diagnosis) add(severity Severity, kind FindingKind, subject, format string, arguments ...any) {
@@ -240,7 +248,7 @@ func (d *diagnosis) checkShards() {
 		case !shard.Coverage.IsCurrent():
 		case shard.Leader == "":
 			leaderless = append(leaderless, name)
-		case shard.viewerCount > 0 && d.cluster.Time.Sub(shard.TelemetryNewestAt) > telemetry.MaxAge.Duration():
+		case shard.viewerCount > 0 && !d.regionTrends[shard.Region].isSurging && d.cluster.Time.Sub(shard.TelemetryNewestAt) > telemetry.MaxAge.Duration():
 			stale = append(stale, name)
 		case !shard.IsBudgetConfirmed:
 			unconfirmed = append(unconfirmed, name)

@@ -98,8 +98,9 @@ func TestResolvedFindingShowsItsWorstFigure(t *testing.T) {
 		expected      string
 	}{{60, "60%"}, {30, "30%"}, {70, "70%"}, {100, "30%"}, {100, "30%"}} {
 		cluster.Time = cluster.Time.Add(10 * time.Second)
-		var d diagnosis
-		d.checkReportingPop(&Pop{CapacityKbps: 100, EstimatedCapacityKbps: step.estimatedKbps}, &message.CapacityPeak{Kbps: 100})
+		d := diagnosis{popTrends: trends{"": {}}}
+		group := Group{Audience: Audience{ViewerCount: 100, MeanBitrateKbps: 1}}
+		d.checkReportingPop(&Pop{Group: group, CapacityKbps: 100, EstimatedCapacityKbps: step.estimatedKbps}, &message.CapacityPeak{Kbps: 100})
 		monitor.updateFindings(cluster, d.findings)
 		if len(cluster.Findings) != 1 || !strings.Contains(cluster.Findings[0].Text, step.expected) {
 			t.Fatalf("at %d kbit/s: findings %+v, expected one with %s", step.estimatedKbps, cluster.Findings, step.expected)

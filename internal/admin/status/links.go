@@ -184,13 +184,13 @@ func (d *diagnosis) findProvidersWithFailedPops(region string) map[string]bool {
 		end := cmp.Or(finding.ResolvedAt, d.cluster.Time)
 		duration := end.Sub(finding.Since)
 		// Viewers who return to a PoP are troubled for a while.
-		if finding.Severity == Critical && duration > popFailureLead && d.cluster.Time.Sub(end) < min(duration, relapseWindow) {
+		if finding.Severity != Notice && duration > popFailureLead && d.cluster.Time.Sub(end) < min(duration, relapseWindow) {
 			wasDegraded[finding.Subject] = true
 		}
 	}
 	hasFailedPop := map[string]bool{}
 	for _, pop := range d.cluster.Pops {
-		if pop.Region == region && !pop.IsDrained && (pop.Health == PopSilent || pop.IsFailing || wasDegraded[pop.Name]) {
+		if pop.Region == region && !pop.IsDrained && (pop.Health == PopSilent || pop.IsFailing || wasDegraded[pop.Name] || d.popTrends[pop.Name].isSurging) {
 			hasFailedPop[pop.Provider] = true
 		}
 	}

@@ -40,6 +40,8 @@ type Monitor struct {
 	findings []Finding
 	links    linkTracker
 	starts   startHistory
+
+	popTrends, regionTrends trends
 	// comparisons is sorted by start, newest first.
 	comparisons []Comparison
 }
@@ -51,6 +53,8 @@ func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
 	m.updateComparisons(totals, cluster)
 	if m.starts == nil {
 		m.starts = startHistory{}
+		m.popTrends = trends{}
+		m.regionTrends = trends{}
 	}
 	m.updateFindings(cluster, m.diagnose(snapshot, cluster))
 	m.timeline = append(m.timeline[max(0, len(m.timeline)+1-int(retention/nodestatus.Interval)):], newSample(cluster))

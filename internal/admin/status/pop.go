@@ -14,6 +14,15 @@ const (
 	criticalCapacityRatio = 0.5
 )
 
+const (
+	// A low estimate is evidence only once minActiveViewers have asked for minProbedShare of it.
+	minActiveViewers = 10
+	minProbedShare   = 0.5
+	// A PoP fails in part if highFailingShare of its requests fail, and at least minFailingPerSecond.
+	highFailingShare    = 0.1
+	minFailingPerSecond = 2.0
+)
+
 func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 	silentByProvider := map[string][]Member{}
 	countByProvider := map[string]int{}
@@ -40,14 +49,30 @@ func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isDegraded bool) {
 	member := Member{Name: pop.Name, Region: pop.Region}
 	ofPeak := computeRemainingRatio(pop.CapacityKbps, peak.GetKbps())
-	ofReported := computeRemainingRatio(cmp.Or(pop.EstimatedCapacityKbps, pop.CapacityKbps), pop.CapacityKbps)
+	ofReported := 1.0
+	recent := d.popTrends[pop.Name]
+	// A finding outlasts its evidence, since steering takes the viewers away.
+	isProbed := pop.ViewerCount >= minActiveViewers && float64(pop.ViewerCount)*pop.MeanBitrateKbps >= minProbedShare*float64(pop.EstimatedCapacityKbps)
+	if pop.EstimatedCapacityKbps > 0 && (isProbed && !recent.isSurging || d.isOpen(kindPopUnderdelivers, pop.Name)) {
+		ofReported = computeRemainingRatio(pop.EstimatedCapacityKbps, cmp.Or(pop.availableKbps, pop.CapacityKbps))
+	}
+	// A reported loss of capacity explains why requests fail.
+	mayFail := ofPeak >= criticalCapacityRatio && (!recent.isSurging || d.isOpen(kindPopFailing, pop.Name))
+	// The slow downloads of an impaired ISP lower the estimate, and some count as failing.
+	hasImpairedISP := d.links.hasImpairment(pop.Region, pop.Provider)
+	failingShare := recent.computeFailingShare()
+	failingHeadline := "Requests to PoPs of " + pop.Provider + " fail"
 	severity := Notice
 	switch {
-	// A reported loss of capacity explains why requests fail.
-	case pop.IsFailing && ofPeak >= criticalCapacityRatio:
+	case mayFail && pop.IsFailing:
 		severity = Critical
-		d.addWithMagnitude(0, severity, kindPopFailing, pop.Name, "%s reports to its pop-agent, but most requests to it fail", pop.Name).
-			setMembers("Most requests to PoPs of "+pop.Provider+" fail", member)
+		d.addWithMagnitude(1, severity, kindPopFailing, pop.Name, "%s reports to its pop-agent, but most requests to it fail", pop.Name).
+			setMembers(failingHeadline, member)
+	case mayFail && failingShare >= highFailingShare && recent.failingCount >= minFailingPerSecond && ofReported >= criticalCapacityRatio && !hasImpairedISP:
+		severity = Warning
+		member.Since = recent.elevatedSince
+		d.addWithMagnitude(failingShare, severity, kindPopFailing, pop.Name, "About %.0f%% of the requests to %s fail or hang", 100*failingShare, pop.Name).
+			setMembers(failingHeadline, member)
 	case ofPeak < criticalCapacityRatio || ofPeak < min(lowCapacityRatio, ofReported):
 		if ofPeak < criticalCapacityRatio {
 			severity = Critical
@@ -56,14 +81,16 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 		d.addWithMagnitude(1-ofPeak, severity, kindPopCapacityLost, pop.Name, "%s reports %.0f%% of its earlier capacity", pop.Name, 100*ofPeak).
 			setMembers("PoPs of "+pop.Provider+" report a loss of capacity", member)
 	case ofReported < lowCapacityRatio:
-		// The slow downloads of an impaired ISP also lower the estimate.
-		if ofReported < criticalCapacityRatio && !d.links.hasImpairment(pop.Region, pop.Provider) {
+		if !d.isOpen(kindPopUnderdelivers, pop.Name) {
+			member.Since = recent.fallingSince
+		}
+		if ofReported < criticalCapacityRatio && !hasImpairedISP {
 			severity = Critical
 		}
 		d.addWithMagnitude(1-ofReported, severity, kindPopUnderdelivers, pop.Name, "%s delivers about %.0f%% of the capacity that it reports",
 			pop.Name, 100*ofReported).setMembers("PoPs of "+pop.Provider+" deliver less than the capacity that they report", member)
 	}
-	return severity == Critical || isStalling(pop.Audience)
+	return severity != Notice || isStalling(pop.Audience)
 }
 
 // computeRemainingRatio returns 1 if wholeKbps is unknown.

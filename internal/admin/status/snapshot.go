@@ -242,6 +242,9 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 				pop.Health = PopSilent
 			}
 			pop.IsFailing = reported.Failing
+			pop.failingCount = float64(reported.FailingCount)
+			pop.progressCount = float64(reported.ProgressCount)
+			pop.availableKbps = reported.AvailableKbps
 			pop.advertProblem = reported.AdvertProblem
 		}
 	}

@@ -1,0 +1,57 @@
+package status
+
+import (
+	"slices"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/protocol/message"
+)
+
+func TestPopDiagnosis(t *testing.T) {
+	// The PoP reports 1 Gbit/s, and each viewer takes 1 Mbit/s.
+	type step struct {
+		seconds, viewerCount int
+		status               *message.PopStatus
+		expected             []string
+	}
+	healthy := step{30, 300, &message.PopStatus{ProgressCount: 100}, nil}
+	idle := step{30, 0, &message.PopStatus{}, nil}
+	brownout := &message.PopStatus{EstimatedCapacityKbps: 200_000}
+	for name, steps := range map[string][]step{
+		"load of other tenants":                {healthy, {30, 300, &message.PopStatus{AvailableKbps: 400_000, EstimatedCapacityKbps: 400_000}, nil}},
+		"low estimate that no load has tested": {{30, 50, &message.PopStatus{}, nil}, {30, 50, brownout, nil}},
+		"brownout outlasts its viewers": {
+			healthy, {2, 300, brownout, []string{"critical pop_underdelivers"}}, {60, 0, brownout, []string{"critical pop_underdelivers"}}, idle,
+		},
+		"first requests of a new audience": {idle, {10, 300, &message.PopStatus{Failing: true, FailingCount: 50, EstimatedCapacityKbps: 200_000}, nil}},
+		"failure that outlasts a surge":    {idle, {30, 300, &message.PopStatus{Failing: true}, []string{"critical pop_failing"}}},
+		"a quarter of the requests fail":   {healthy, {5, 300, &message.PopStatus{FailingCount: 25, ProgressCount: 75}, []string{"warning pop_failing"}}, healthy},
+		"one viewer's requests fail":       {{60, 3, &message.PopStatus{FailingCount: 1, ProgressCount: 2}, nil}},
+	} {
+		f := newFixture(t)
+		for index, s := range steps {
+			counts := []*message.Headcount{{ViewerCount: int64(s.viewerCount), BitrateSumKbps: int64(1000 * s.viewerCount)}}
+			for _, edge := range f.Settings.Topology.ListNodes(config.RoleEdge) {
+				f.Statuses[edge].Edge = &message.EdgeStatus{}
+			}
+			f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{Regions: counts, Pops: counts}
+			f.getFirstStatus(config.RolePopAgent).Pops = []*message.PopStatus{s.status}
+			s.status.CapacityKbps = 1_000_000
+			var cluster *Cluster
+			for range s.seconds {
+				s.status.ReportedAtMs = int64(f.Now)
+				cluster = f.advanceSeconds(1)
+			}
+			var actual []string
+			for _, finding := range cluster.Findings {
+				if finding.Subject == cluster.Pops[0].Name && finding.ResolvedAt.IsZero() {
+					actual = append(actual, string(finding.Severity)+" "+string(finding.Kind))
+				}
+			}
+			if !slices.Equal(actual, s.expected) {
+				t.Errorf("%s, step %d: findings %q, expected %q", name, index, actual, s.expected)
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package status
+
+import (
+	"cmp"
+	"time"
+
+	"kiwara.example/steer/internal/base/numeric"
+)
+
+const (
+	// The gains are the weights of one second in the moving averages.
+	audienceGain = 0.05
+	requestGain  = 0.15
+	// An audience surges while it exceeds surgeRatio times its average, by more than minActiveViewers.
+	surgeRatio = 1.5
+	// elevatedFailingShare is the share of failing requests from which a fault is dated.
+	elevatedFailingShare = 0.02
+	// An estimate falls while each is under fallingRatio of the previous one.
+	fallingRatio = 0.99
+)
+
+// trend holds the moving averages of one PoP or region.
+type trend struct {
+	viewerCount float64
+	hasAudience bool
+	// isSurging is set while many viewers are new. They all fill their buffers at once, on cold connections, so their
+	// measurements are no evidence of a fault.
+	isSurging bool
+	// failingCount and progressCount are per second.
+	failingCount, progressCount float64
+	elevatedSince               time.Time
+	estimatedKbps               int64
+	fallingSince                time.Time
+}
+
+// trends is keyed by name.
+type trends map[string]trend
+
+func (t *trend) recordAudience(audience Audience) {
+	t.isSurging = false
+	if audience.Coverage.State != CoverageLive {
+		return
+	}
+	viewerCount := float64(audience.ViewerCount)
+	if !t.hasAudience {
+		t.viewerCount = viewerCount
+		t.hasAudience = true
+	}
+	t.viewerCount += audienceGain * (viewerCount - t.viewerCount)
+	t.isSurging = viewerCount > surgeRatio*t.viewerCount+minActiveViewers
+}
+
+func (t *trend) recordRequests(now time.Time, pop *Pop) {
+	t.failingCount += requestGain * (pop.failingCount - t.failingCount)
+	t.progressCount += requestGain * (pop.progressCount - t.progressCount)
+	t.elevatedSince = cmp.Or(t.elevatedSince, now)
+	if t.computeFailingShare() < elevatedFailingShare || t.failingCount < minFailingPerSecond/4 {
+		t.elevatedSince = time.Time{}
+	}
+}
+
+func (t *trend) recordEstimate(now time.Time, kbps int64) {
+	if float64(kbps) >= fallingRatio*float64(t.estimatedKbps) {
+		t.fallingSince = now
+	}
+	t.estimatedKbps = kbps
+}
+
+func (t *trend) computeFailingShare() float64 {
+	return numeric.DivideOrZero(t.failingCount, t.failingCount+t.progressCount)
+}
+
+func (m *Monitor) updateTrends(cluster *Cluster) {
+	for _, region := range cluster.Regions {
+		current := m.regionTrends[region.Name]
+		current.recordAudience(region.Audience)
+		m.regionTrends[region.Name] = current
+	}
+	for index := range cluster.Pops {
+		pop := &cluster.Pops[index]
+		current := m.popTrends[pop.Name]
+		current.recordAudience(pop.Audience)
+		current.isSurging = current.isSurging || m.regionTrends[pop.Region].isSurging
+		current.recordRequests(cluster.Time, pop)
+		current.recordEstimate(cluster.Time, pop.EstimatedCapacityKbps)
+		m.popTrends[pop.Name] = current
+	}
+}
