@@ -69,10 +69,14 @@ func hasRestarted(previous, next *message.MeterReading) bool {
 
 // couldHaveSent reports whether the PoP can send byteCount in the time between two readings, plus extraTime.
 func couldHaveSent(previous, next *message.MeterReading, byteCount int64, extraTime clock.Millis) bool {
-	capacityKbps := float64(max(previous.CapacityKbps, next.CapacityKbps))
+	capacityKbps := max(previous.CapacityKbps, next.CapacityKbps)
 	elapsed := clock.Millis(next.MeteredAtMs-previous.MeteredAtMs) + extraTime
 	isCapacityUnknown := capacityKbps == 0
-	return byteCount >= 0 && (isCapacityUnknown || float64(byteCount) <= plausibilityMargin*capacityKbps*float64(elapsed)/8)
+	return byteCount >= 0 && (isCapacityUnknown || float64(byteCount) <= computeMaxBytes(capacityKbps, elapsed))
+}
+
+func computeMaxBytes(capacityKbps int64, duration clock.Millis) float64 {
+	return plausibilityMargin * float64(capacityKbps) * float64(duration) / 8
 }
 
 // listDoubtfulPops returns the PoPs with a recent reading that was dropped, or whose counter moved without a restart.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -12,49 +13,57 @@ import (
 )
 
 // rebuildBooks returns the accounts of recovered, and the spend up to now. The current window's is the lower of two upper
-// bounds: that of the receipts, if they are complete, and that of the meters, if they cover the window. With neither, it is
-// the cap, which the lost ledger did not exceed.
+// bounds, that of the receipts and that of the meters. For a time that neither a reading nor a known liability covers, both
+// count the most that the PoPs can have sent. They count at most the cap, which the lost ledger did not exceed.
 func (e *evidence) rebuildBooks(recovered *State, isComplete bool, now clock.Millis) *message.RebuiltBooks {
 	windows := recovered.model.Topology.Windows
 	window := windows.WindowAt(now - spending.Guard)
 	m := newMeter(recovered.model, recovered.meter)
-	limit, _ := recovered.GetSettings().GetCap(window)
-	bound := money.Fractional(limit)
+	windowStart := windows.StartOf(window)
 	// The liabilities bound the spend from coveredFrom on.
 	coveredFrom := now - maxRequestAge - checkpointDelay
 	if isComplete {
-		bound = recovered.computeSpentBound(now - spending.Guard)
 		coveredFrom = recovered.roundAt
+	}
+	// The newest receipt bounds the spend until receiptAt.
+	receiptAt := recovered.roundAt - spending.Guard
+	receiptBound := money.Fractional(recovered.spentBound)
+	if receiptAt < windowStart {
+		receiptAt = windowStart
+		receiptBound = 0
 	}
 
 	meteredUntil := now
-	metered := money.Fractional(m.openWindow(window).BoundMicros)
+	meterBound := money.Fractional(m.openWindow(window).BoundMicros)
 	readings := make([]*message.PopMeter, len(m.pops))
 	for id := range readings {
 		pop := topology.PopID(id)
 		chain := e.listReadings(recovered, pop)
-		cost, until := m.replayReadings(pop, chain, windows.StartOf(window))
-		metered += money.Fractional(cost)
-		if until > 0 || !m.model.Topology.Deployment.Pops[pop].Retired {
+		cost, until, gap := m.replayReadings(pop, chain, windowStart)
+		meterBound += money.Fractional(cost)
+		if until > windowStart || !m.model.Topology.Deployment.Pops[pop].Retired {
 			meteredUntil = min(meteredUntil, until)
+			meterBound += m.computeMaxCost(pop, chain, gap+max(0, coveredFrom-until))
+			receiptBound += m.computeMaxCost(pop, chain, now-receiptAt)
 		}
 		readings[id] = &message.PopMeter{}
 		if len(chain) > 0 {
 			readings[id].Reading = chain[len(chain)-1]
 		}
 	}
+	limit, _ := recovered.GetSettings().GetCap(window)
+	bound := min(receiptBound, money.Fractional(limit))
+	if isComplete {
+		bound = recovered.computeSpentBound(now - spending.Guard)
+	}
 	books := &message.RebuiltBooks{
 		SettingsVersion: recovered.GetSettings().Version, LevelKbps: recovered.targetKbps, SpentBoundMicros: int64(bound.RoundUp()),
 	}
-	var unmetered money.Fractional
 	for _, a := range recovered.accounts {
 		books.Accounts = append(books.Accounts, a.encode())
-		unmetered += a.liability.Integrate(max(meteredUntil, coveredFrom), now)
+		meterBound += a.liability.Integrate(max(meteredUntil, coveredFrom), now)
 	}
-	if meteredUntil >= coveredFrom {
-		bound = min(bound, metered+unmetered)
-	}
-	m.openWindow(window).BoundMicros = int64(bound.RoundUp())
+	m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())
 	m.checkpoint = findCheckpoint(windows, now)
 	books.Meter = m.encode()
 	// bound already covers the spend that the log had only estimated, so the edges' estimates are dropped.
@@ -81,29 +90,36 @@ func (e *evidence) listReadings(state *State, pop topology.PopID) (chain []*mess
 }
 
 // replayReadings adds the increments of chain to the providers' spend. It returns the cost of those that end after
-// windowStart, and the time up to which they and the log cover that window without a gap, or 0.
-func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading, windowStart clock.Millis) (windowCost money.Micros, until clock.Millis) {
-	if len(chain) == 0 {
-		return 0, 0
-	}
+// windowStart, the time up to which they and the log cover that window, and the total length of the gaps before that time.
+func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading, windowStart clock.Millis) (windowCost money.Micros, until, gap clock.Millis) {
 	price := m.model.Topology.Pops[pop].Price
-	hasGap := m.pops[pop].getMeteredAt() == 0 && clock.Millis(chain[0].MeteredAtMs) > windowStart
-	for index, next := range chain[1:] {
-		previous := chain[index]
-		isInWindow := clock.Millis(next.MeteredAtMs) > windowStart
+	until = max(windowStart, m.pops[pop].getMeteredAt())
+	for index := 1; index < len(chain); index++ {
+		previous := chain[index-1]
+		next := chain[index]
 		if isReset(previous, next) {
-			hasGap = hasGap || isInWindow
 			continue
 		}
 		cost := price.CostOf(next.CumulativeBytes) - price.CostOf(previous.CumulativeBytes)
 		m.recordProviderSpend(pop, clock.Millis(previous.MeteredAtMs), clock.Millis(next.MeteredAtMs), next.CumulativeBytes-previous.CumulativeBytes, cost)
-		if isInWindow {
+		if clock.Millis(next.MeteredAtMs) > windowStart {
 			windowCost += cost
+			gap += max(0, clock.Millis(previous.MeteredAtMs)-until)
 			until = clock.Millis(next.MeteredAtMs)
 		}
 	}
-	if hasGap {
-		return windowCost, 0
+	return windowCost, until, gap
+}
+
+// computeMaxCost returns the cost of the most bytes that a reading of pop could plausibly show for duration. That is
+// infinite if neither the deployment nor chain states a capacity.
+func (m *meter) computeMaxCost(pop topology.PopID, chain []*message.MeterReading, duration clock.Millis) money.Fractional {
+	capacityKbps := int64(m.model.Topology.Deployment.Pops[pop].CapacityKbps)
+	for _, reading := range chain {
+		capacityKbps = max(capacityKbps, reading.CapacityKbps)
 	}
-	return windowCost, until
+	if capacityKbps == 0 && duration > 0 {
+		return money.Fractional(math.Inf(1))
+	}
+	return money.Fractional(m.model.Topology.Pops[pop].Price) * money.Fractional(computeMaxBytes(capacityKbps, duration)/1e9)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
@@ -49,7 +50,7 @@ func TestHazard32RestoreSpendsNoMoneyTwice(t *testing.T) {
 		restored, restarted, erased    []config.Role
 		minSpendRatio, minBitrateRatio float64
 	}{
-		"backup from before the audience": {-5 * second, replicaRoles, nil, nil, 0.93, 0},
+		"backup from before the audience": {-5 * second, replicaRoles, nil, nil, 0.93, 0.9},
 		"backup from this window":         {700 * second, replicaRoles[:1], nil, nil, 0.93, 0.9},
 		"pop-agents lost":                 {-5 * second, replicaRoles[:1], nil, []config.Role{config.RolePopAgent}, 0.9, 0.9},
 		"every node restarted":            {-5 * second, replicaRoles, config.Roles, nil, 0.7, 0},
@@ -129,6 +130,44 @@ func TestRestoreWithinAnHourlyWindowKeepsTheBitrate(t *testing.T) {
 	t.Logf("lowest bitrate %.3f of the earlier one", bitrateRatio)
 	if bitrateRatio < 0.9 {
 		t.Error("expected at least 0.9")
+	}
+}
+
+func TestRestoreAfterAnEdgeRestartAndAMeterGapKeepsTheRestOfTheCap(t *testing.T) {
+	const lossSecond, endSecond = 120, 360
+	for name, addGap := range map[string]func(*scenario.Scenario){
+		"silent PoP": func(world *scenario.Scenario) {
+			world.Events = []scenario.Event{{Type: scenario.EventPopDown, At: time.Minute, For: time.Hour, Pops: "alpha-r02-2"}}
+		},
+		"commercial CDNs": func(world *scenario.Scenario) { setIntegration(world, scenario.IntegrationCommercial) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			world := newScenario(endSecond * time.Second)
+			world.Audience.PeakViewers = 400
+			world.Audience.MeanSession = 5 * time.Minute
+			world.Budget = scenario.Budget{Window: time.Hour, CapRatio: 0.5}
+			addGap(world)
+			s := startSystem(t, world, engine.Options{})
+			s.RunUntil(-5 * second)
+			backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
+			s.scheduleFault(lossSecond*second, 20*second, (*cluster.Process).Kill, config.RoleLedger)
+			s.RunUntil((lossSecond + 1) * second)
+			s.Cluster.ListProcesses(config.RoleEdge)[0].Kill()()
+			s.RunUntil((lossSecond + 20) * second)
+			s.restoreAndResume(backups, config.RoleLedger)
+			s.RunUntil(endSecond * second)
+			budget := new(status.Monitor).Observe(s.Cluster.FindLeader(config.RoleLedger, 0).GetNode().GetStatusSnapshot()).Budget
+			result, err := s.oracle.Finish()
+			require.NoError(t, err)
+			bitrateRatio := computeMean(result, endSecond-20, endSecond, getBitrate) / computeMean(result, lossSecond-60, lossSecond, getBitrate)
+			last := result.Series[endSecond-1]
+			bookedRatio := budget.SpentDollars / budget.CapDollars
+			t.Logf("%.0f viewers at %.3f of the earlier bitrate; %.3f of the cap is billed, and %.3f booked", last.Viewers, bitrateRatio, last.SpendRatio, bookedRatio)
+			if last.Viewers < 380 || bitrateRatio < 0.9 || bookedRatio < last.SpendRatio {
+				t.Error("expected at least 380 viewers, 0.9 of the bitrate, and books that cover the bill")
+			}
+		})
 	}
 }
 
