@@ -6,9 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/linesample"
-	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -29,32 +27,23 @@ type usageReporter struct {
 
 type logSample struct {
 	linesample.Key
-	linesample.Sample
-	// unsent has the lines that have entered the sample since the last message.
-	unsent []linesample.Line
+	linesample.Total
 }
 
-// HandleRecords counts the bytes of records as spend, whatever their age, and uses the timely ones for steering.
-func (e *Edge) HandleRecords(now clock.Millis, records []polling.Record) {
+// CountLogLines counts as spend the lines of one request that have key.
+func (e *Edge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line) {
 	t := e.env.Settings.Topology
-	for index := range records {
-		record := &records[index]
-		// Any other PoP reports these bytes with its meter.
-		if record.Line.ByteCount == 0 || !t.Pops[record.Measurement.Path].IsDeclared {
-			continue
-		}
-		key := linesample.Key{Window: t.Windows.WindowAt(record.Measurement.At), Pop: record.Measurement.Path}
-		sample := e.usage.sampleByKey[key]
-		if sample == nil && key.IsOpen(now, t.Windows) {
-			sample = &logSample{Key: key}
-			e.usage.sampleByKey[key] = sample
-			e.usage.samples = append(e.usage.samples, sample)
-		}
-		if sample != nil && sample.AddLine(record.Line) {
-			sample.unsent = append(sample.unsent, record.Line)
-		}
+	// Any other PoP reports these bytes with its meter.
+	if !t.Pops[key.Pop].IsDeclared || !key.IsOpen(now, t.Windows) {
+		return
 	}
-	e.Handler.HandleRecords(now, records)
+	sample := e.usage.sampleByKey[key]
+	if sample == nil {
+		sample = &logSample{Key: key}
+		e.usage.sampleByKey[key] = sample
+		e.usage.samples = append(e.usage.samples, sample)
+	}
+	sample.AddDelivery(lines)
 }
 
 func (e *Edge) sendUsage(now clock.Millis) {
@@ -76,17 +65,8 @@ func (e *Edge) sendUsage(now clock.Millis) {
 		e.sendToLedgers(e.channels.takeUsage())
 	}
 	for index, sample := range u.samples {
-		lines := sample.unsent
-		sample.unsent = nil
-		if len(lines) > linesample.ExactCount || u.sentCount%(repeatPeriod*len(u.samples)) == repeatPeriod*index {
-			lines = sample.ListLines()
-		}
-		encoded := &message.LogSample{Window: int64(sample.Window), Pop: uint32(sample.Pop)}
-		for _, line := range lines {
-			encoded.Hashes = append(encoded.Hashes, line.Hash)
-			encoded.ByteCounts = append(encoded.ByteCounts, line.ByteCount)
-		}
-		if len(lines) > 0 {
+		isWhole := u.sentCount%(repeatPeriod*len(u.samples)) == repeatPeriod*index
+		if encoded := sample.TakeMessage(sample.Key, isWhole); encoded != nil {
 			e.sendToLedgers(encoded)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 type logTotals map[linesample.Key]*logTotal
 
 type logTotal struct {
-	sample    linesample.Sample
+	lines     linesample.Total
 	byteCount int64
 	cost      money.Micros
 }
@@ -25,19 +25,17 @@ type logTotal struct {
 func (totals logTotals) mergeSample(now clock.Millis, t *topology.Topology, received *message.LogSample) {
 	maps.DeleteFunc(totals, func(key linesample.Key, _ *logTotal) bool { return !key.IsOpen(now, t.Windows) })
 	key := linesample.Key{Window: topology.BudgetWindow(received.Window), Pop: topology.PopID(received.Pop)}
-	if int(received.Pop) >= len(t.Pops) || len(received.Hashes) != len(received.ByteCounts) || !key.IsOpen(now, t.Windows) {
+	if int(received.Pop) >= len(t.Pops) || !key.IsOpen(now, t.Windows) {
 		return
 	}
 	if totals[key] == nil {
 		totals[key] = &logTotal{}
 	}
 	total := totals[key]
-	for index, hash := range received.Hashes {
-		total.sample.AddLine(linesample.Line{Hash: hash, ByteCount: received.ByteCounts[index]})
-	}
+	total.lines.MergeMessage(received)
 	// Bytes that were counted earlier keep their cost, so a change of price applies only to the new ones.
 	price := t.Pops[key.Pop].Price
-	byteCount := total.sample.EstimateBytes()
+	byteCount := total.lines.SumBytes()
 	total.cost += price.CostOf(byteCount) - price.CostOf(total.byteCount)
 	total.byteCount = byteCount
 }

@@ -3,19 +3,21 @@ package ledger_test
 import (
 	"testing"
 
-	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // sendLogs reports 100 lines of the first PoP that cost capShare of the cap together.
 func (w *world) sendLogs(firstHash uint64, capShare float64) {
-	sample := &message.LogSample{}
+	var lines []linesample.Line
 	byteCount := capShare * float64(w.getStatus(0).Cap) / float64(w.model.Topology.Pops[0].Price) * 1e9
 	for index := range uint64(100) {
-		sample.Hashes = append(sample.Hashes, firstHash+index)
-		sample.ByteCounts = append(sample.ByteCounts, uint32(byteCount/100))
+		lines = append(lines, linesample.Line{Hash: firstHash + index, ByteCount: int64(byteCount / 100)})
 	}
+	var total linesample.Total
+	total.AddDelivery(lines)
+	sample := total.TakeMessage(linesample.Key{}, false)
 	for _, e := range w.edges {
 		w.sendToLedgers(e.name, sample)
 	}

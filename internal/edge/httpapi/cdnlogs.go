@@ -52,9 +52,11 @@ type logBatch struct {
 	scope   pki.Scope
 	source  polling.RecordSource
 	// popName applies to the lines that name no PoP.
-	popName     []byte
-	parser      *cdnlog.Parser
-	records     []polling.Record
+	popName []byte
+	parser  *cdnlog.Parser
+	records []polling.Record
+	// linesByKey counts as spend only once the whole body is read, because the sender repeats a refused one.
+	linesByKey  map[linesample.Key][]linesample.Line
 	result      logResult
 	badKeyCount int
 	// staleBefore is the time before which a line counts only as spend. It is 0 until the first entry into the core.
@@ -100,6 +102,7 @@ func (s *Server) newLogBatch(parameters url.Values, scope pki.Scope) (*logBatch,
 	if !found {
 		return nil, fmt.Errorf("format %.100q is neither built in nor in the deployment's log_formats", formatName)
 	}
+	batch.linesByKey = map[linesample.Key][]linesample.Line{}
 	batch.parser = cdnlog.NewParser(format)
 	return batch, nil
 }
@@ -123,7 +126,13 @@ func (b *logBatch) readLines(body io.Reader) error {
 		}
 	}
 	b.server.options.Do(b.flushRecords)
-	return scanner.Err()
+	if err := scanner.Err(); err != nil {
+		return err
+	}
+	for key, lines := range b.linesByKey {
+		b.server.options.Do(func(now clock.Millis, edge Edge) { edge.CountLogLines(now, key, lines) })
+	}
+	return nil
 }
 
 func (b *logBatch) addLine(line []byte) error {
@@ -140,10 +149,15 @@ func (b *logBatch) addLine(line []byte) error {
 	if err != nil {
 		return err
 	}
-	converted := polling.Record{State: state, Source: b.source, Line: linesample.Line{Hash: hash, ByteCount: request.ByteCount}}
-	if request.At >= b.staleBefore {
-		converted.Measurement = b.readMeasurement(&state, &request)
+	if request.ByteCount > 0 {
+		key := linesample.Key{Window: b.catalog.topology.Windows.WindowAt(request.At), Pop: path}
+		b.linesByKey[key] = append(b.linesByKey[key], linesample.Line{Hash: hash, ByteCount: int64(request.ByteCount)})
 	}
+	if request.At < b.staleBefore {
+		b.result.Stale++
+		return nil
+	}
+	converted := polling.Record{State: state, Source: b.source, Measurement: b.readMeasurement(&state, &request)}
 	converted.Measurement.At = request.At
 	converted.Measurement.Path = path
 	b.records = append(b.records, converted)

@@ -42,7 +42,7 @@ func TestEachLogFormatGivesTheSameRecord(t *testing.T) {
 
 			*v.now += clock.Minute
 			expectEqual(t, "result of a late line", postEntry(entry), logResult{Stale: 1})
-			expectEqual(t, "bytes of a late line", v.edge.lastRecord.Line.ByteCount, 151_000)
+			expectEqual(t, "bytes of a late line", v.edge.lastLine.ByteCount, 151_000)
 		})
 	}
 }
@@ -70,7 +70,7 @@ log_formats:
 	body := fmt.Sprintf("%d,\"a, b\",\"https://a.example/s/%s/1.m4s?x=1&CMCD=bl=900,br=600\",77\r\n1,2\r\n", *v.now, v.token)
 	expectEqual(t, "result", v.postLog("format=CSV&pop=cdn-a", body),
 		logResult{Accepted: 1, Invalid: 1, FirstError: "line 2: found 2 columns separated by ',', expected 4"})
-	expectEqual(t, "bytes", v.edge.lastRecord.Line.ByteCount, 77)
+	expectEqual(t, "bytes", v.edge.lastLine.ByteCount, 77)
 	v.expectReport("", "path:cdn-a bitrate_kbps:600 buffer_ms:900")
 	expectEqual(t, "status of an unknown format", v.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath+"?format=tsv", body).Code, http.StatusBadRequest)
 	expectEqual(t, "status with a wrong access key", v.send(http.MethodPost, CDNLogsPath, "", "X-Amz-Firehose-Access-Key", "backend").Code, http.StatusUnauthorized)

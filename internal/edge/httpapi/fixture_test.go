@@ -18,6 +18,7 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -62,6 +63,7 @@ type scriptedEdge struct {
 	sessions              map[uint64]*polling.Session
 	reports, measurements []player.Report
 	lastRecord            polling.Record
+	lastLine              linesample.Line
 	// moveTo applies to the next report only.
 	moveTo                         topology.PopID
 	ceilingKbps                    uint32
@@ -94,6 +96,10 @@ func (e *scriptedEdge) HandleRecords(now clock.Millis, records []polling.Record)
 		e.lastRecord = records[len(records)-1]
 	}
 	e.Handler.HandleRecords(now, records)
+}
+
+func (e *scriptedEdge) CountLogLines(_ clock.Millis, _ linesample.Key, lines []linesample.Line) {
+	e.lastLine = lines[len(lines)-1]
 }
 
 func (e *scriptedEdge) GetClocks() *player.Clocks { return &e.clocks }

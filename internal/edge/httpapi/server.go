@@ -16,6 +16,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -41,6 +42,7 @@ type Edge interface {
 	Join(now clock.Millis, state *playback.State) (pathways player.Pathways, isAdmitted bool)
 	HandlePolls(now clock.Millis, polls []polling.Poll)
 	HandleRecords(now clock.Millis, records []polling.Record)
+	CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line)
 	UpdateState(state *playback.State) (isKnown bool)
 	// ShouldRedirect reports whether another edge of the region would serve sessions better.
 	ShouldRedirect(now clock.Millis) bool

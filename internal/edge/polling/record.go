@@ -3,7 +3,6 @@ package polling
 import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -46,8 +45,6 @@ type Record struct {
 	State       playback.State
 	Measurement Measurement
 	Source      RecordSource
-	// Line is the zero value unless a log line states its bytes.
-	Line linesample.Line
 	// Outcome is set by HandleRecords.
 	Outcome RecordOutcome
 	session *Session

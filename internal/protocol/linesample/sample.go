@@ -4,6 +4,9 @@
 // It uses priority sampling (Duffield, Lund and Thorup). A line's priority is its size divided by a uniform number, which
 // here is the hash of its text. A sample keeps the lines of the highest priorities, so it depends only on the set of lines
 // that were added: a repeat changes nothing, and the union of two samples is the sample of the union.
+//
+// A sample of many lines gives only an estimate. But a sender usually repeats a whole request, or delivery, and deliveries
+// are thousands of times fewer. So a Total samples those too, and uses their exact sum until a sampled line appears in two.
 package linesample
 
 import (
@@ -37,7 +40,9 @@ func (k Key) IsOpen(now clock.Millis, windows topology.BudgetWindows) bool {
 // Line is the hash of a log line's text, and the bytes that its request was sent.
 type Line struct {
 	Hash      uint64
-	ByteCount uint32
+	ByteCount int64
+	// Delivery identifies the set of lines with which this one arrived.
+	Delivery uint32
 }
 
 func (l Line) computePriority() float64 {
@@ -46,22 +51,29 @@ func (l Line) computePriority() float64 {
 
 // Sample holds the ExactCount + 1 lines of the highest priorities. The zero value is empty.
 type Sample struct {
-	lines  lineHeap
-	hashes map[uint64]bool
+	lines          lineHeap
+	deliveryByHash map[uint64]uint32
+	// hasOverlap is set once a line of the sample has arrived in two different deliveries.
+	hasOverlap bool
 }
 
 // AddLine reports whether line has changed the sample.
 func (s *Sample) AddLine(line Line) bool {
 	isFull := len(s.lines) > ExactCount
-	if isFull && line.computePriority() <= s.lines[0].computePriority() || s.hashes[line.Hash] {
+	if isFull && line.computePriority() <= s.lines[0].computePriority() {
 		return false
 	}
-	if isFull {
-		delete(s.hashes, heap.Pop(&s.lines).(Line).Hash)
-	} else if s.hashes == nil {
-		s.hashes = map[uint64]bool{}
+	if delivery, isRepeat := s.deliveryByHash[line.Hash]; isRepeat {
+		isFirstOverlap := delivery != line.Delivery && !s.hasOverlap
+		s.hasOverlap = s.hasOverlap || isFirstOverlap
+		return isFirstOverlap
 	}
-	s.hashes[line.Hash] = true
+	if isFull {
+		delete(s.deliveryByHash, heap.Pop(&s.lines).(Line).Hash)
+	} else if s.deliveryByHash == nil {
+		s.deliveryByHash = map[uint64]uint32{}
+	}
+	s.deliveryByHash[line.Hash] = line.Delivery
 	heap.Push(&s.lines, line)
 	return true
 }

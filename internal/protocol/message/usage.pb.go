@@ -7,11 +7,12 @@
 package message
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -21,14 +22,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// LogSample goes from an edge to the ledgers. It has lines of the linesample.Sample of one PoP and budget window.
+// LogSample goes from an edge to the ledgers. It has a part of the linesample.Total of one PoP and budget window.
 type LogSample struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Window int64                  `protobuf:"zigzag64,1,opt,name=window,proto3" json:"window,omitempty"`
-	Pop    uint32                 `protobuf:"varint,2,opt,name=pop,proto3" json:"pop,omitempty"`
-	// hashes and byte_counts are parallel.
-	Hashes        []uint64 `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	ByteCounts    []uint32 `protobuf:"varint,4,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Window        int64                  `protobuf:"zigzag64,1,opt,name=window,proto3" json:"window,omitempty"`
+	Pop           uint32                 `protobuf:"varint,2,opt,name=pop,proto3" json:"pop,omitempty"`
+	Lines         *LogLines              `protobuf:"bytes,3,opt,name=lines,proto3" json:"lines,omitempty"`
+	Deliveries    *LogLines              `protobuf:"bytes,4,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
+	HasOverlap    bool                   `protobuf:"varint,5,opt,name=has_overlap,json=hasOverlap,proto3" json:"has_overlap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,16 +78,84 @@ func (x *LogSample) GetPop() uint32 {
 	return 0
 }
 
-func (x *LogSample) GetHashes() []uint64 {
+func (x *LogSample) GetLines() *LogLines {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *LogSample) GetDeliveries() *LogLines {
+	if x != nil {
+		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *LogSample) GetHasOverlap() bool {
+	if x != nil {
+		return x.HasOverlap
+	}
+	return false
+}
+
+// LogLines has parallel lists.
+type LogLines struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	ByteCounts    []int64                `protobuf:"varint,2,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
+	Deliveries    []uint32               `protobuf:"varint,3,rep,packed,name=deliveries,proto3" json:"deliveries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogLines) Reset() {
+	*x = LogLines{}
+	mi := &file_usage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogLines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogLines) ProtoMessage() {}
+
+func (x *LogLines) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogLines.ProtoReflect.Descriptor instead.
+func (*LogLines) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogLines) GetHashes() []uint64 {
 	if x != nil {
 		return x.Hashes
 	}
 	return nil
 }
 
-func (x *LogSample) GetByteCounts() []uint32 {
+func (x *LogLines) GetByteCounts() []int64 {
 	if x != nil {
 		return x.ByteCounts
+	}
+	return nil
+}
+
+func (x *LogLines) GetDeliveries() []uint32 {
+	if x != nil {
+		return x.Deliveries
 	}
 	return nil
 }
@@ -102,7 +171,7 @@ type ChannelUsage struct {
 
 func (x *ChannelUsage) Reset() {
 	*x = ChannelUsage{}
-	mi := &file_usage_proto_msgTypes[1]
+	mi := &file_usage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +183,7 @@ func (x *ChannelUsage) String() string {
 func (*ChannelUsage) ProtoMessage() {}
 
 func (x *ChannelUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_usage_proto_msgTypes[1]
+	mi := &file_usage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +196,7 @@ func (x *ChannelUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelUsage.ProtoReflect.Descriptor instead.
 func (*ChannelUsage) Descriptor() ([]byte, []int) {
-	return file_usage_proto_rawDescGZIP(), []int{1}
+	return file_usage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChannelUsage) GetMicros() []int64 {
@@ -141,13 +210,23 @@ var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
 	"\n" +
-	"\vusage.proto\x12\x05steer\"n\n" +
+	"\vusage.proto\x12\x05steer\"\xae\x01\n" +
 	"\tLogSample\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12\x10\n" +
-	"\x03pop\x18\x02 \x01(\rR\x03pop\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12\x1f\n" +
-	"\vbyte_counts\x18\x04 \x03(\rR\n" +
-	"byteCounts\"&\n" +
+	"\x03pop\x18\x02 \x01(\rR\x03pop\x12%\n" +
+	"\x05lines\x18\x03 \x01(\v2\x0f.steer.LogLinesR\x05lines\x12/\n" +
+	"\n" +
+	"deliveries\x18\x04 \x01(\v2\x0f.steer.LogLinesR\n" +
+	"deliveries\x12\x1f\n" +
+	"\vhas_overlap\x18\x05 \x01(\bR\n" +
+	"hasOverlap\"c\n" +
+	"\bLogLines\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x1f\n" +
+	"\vbyte_counts\x18\x02 \x03(\x03R\n" +
+	"byteCounts\x12\x1e\n" +
+	"\n" +
+	"deliveries\x18\x03 \x03(\rR\n" +
+	"deliveries\"&\n" +
 	"\fChannelUsage\x12\x16\n" +
 	"\x06micros\x18\x01 \x03(\x03R\x06microsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
@@ -163,17 +242,20 @@ func file_usage_proto_rawDescGZIP() []byte {
 	return file_usage_proto_rawDescData
 }
 
-var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_usage_proto_goTypes = []any{
 	(*LogSample)(nil),    // 0: steer.LogSample
-	(*ChannelUsage)(nil), // 1: steer.ChannelUsage
+	(*LogLines)(nil),     // 1: steer.LogLines
+	(*ChannelUsage)(nil), // 2: steer.ChannelUsage
 }
 var file_usage_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: steer.LogSample.lines:type_name -> steer.LogLines
+	1, // 1: steer.LogSample.deliveries:type_name -> steer.LogLines
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_usage_proto_init() }
@@ -187,7 +269,7 @@ func file_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_usage_proto_rawDesc), len(file_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
