@@ -84,7 +84,7 @@ var plantedBugs = []mutation{
 	{"logs of two histories are compared by term", fuzz.Crash, []edit{
 		{"storage/replica/recovery.go", " || !g.screenAnswer(from, answer)", ""}}},
 	{"restored ledger believes its backup's spend", checker.Budget, []edit{
-		{"ledger/rebuild.go", "m.openWindow(window).BoundMicros = int64(bound.RoundUp())", "_ = bound"}}},
+		{"ledger/rebuild.go", "m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())", "_ = meterBound"}}},
 	{"resumed shard continues its backup's sequences", checker.Durability, []edit{
 		{"protocol/lease/state.go", "sequenceFloor: max(s.batchNumber, nowMs)", "sequenceFloor: s.batchNumber"}}},
 	{"ledger ignores settings that it has lost", oracle.Listing, []edit{{"runtime/node/catchup.go", "case reported.SettingsDigest != 0:", "case false:"}}},
