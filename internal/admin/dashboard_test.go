@@ -141,6 +141,18 @@ func TestDashboard(t *testing.T) {
 	p.saveScreenshot("unknown.png")
 	signalOtherRoles(syscall.SIGCONT)
 	p.waitForText("#stalls .value", "%")
+
+	p.waitForText("#spend .value", "$")
+	o.cluster.GetProcess("ledger-2").Signal(syscall.SIGSTOP)
+	o.cluster.GetProcess("ledger-3").Signal(syscall.SIGSTOP)
+	p.waitForText("#spend .value", "unknown")
+	p.waitForText("#findings", "The ledger has no leader")
+	p.waitForText("#stalls .value", "%")
+	p.waitFor(fmt.Sprintf("[...document.querySelectorAll('#incidents li:not(.resolved)')].some((item) => item.innerText.includes(%q))", lostCapacityText))
+	p.saveScreenshot("no-quorum.png")
+	o.cluster.GetProcess("ledger-2").Signal(syscall.SIGCONT)
+	o.cluster.GetProcess("ledger-3").Signal(syscall.SIGCONT)
+	p.waitForText("#spend .value", "$")
 	for problem := range p.problems.Range {
 		t.Error(problem)
 	}
