@@ -53,7 +53,10 @@ func addLink(class int, baseURL string, kbps int64) (link, error) {
 
 // setRate changes the link's rate. At 0 it drops every packet.
 func (l link) setRate(kbps int64) error {
-	return runCommands(
-		fmt.Sprintf("tc class replace dev lo parent 1: classid 1:%d htb rate %dkbit burst 32k cburst 32k quantum 16384", l.class, max(kbps, 1)),
-		fmt.Sprintf("tc qdisc replace dev lo parent 1:%d bfifo limit %d", l.class, kbps*queueMs/8))
+	setQueue := fmt.Sprintf("tc qdisc replace dev lo parent 1:%d bfifo limit %d", l.class, kbps*queueMs/8)
+	if kbps == 0 {
+		// One packet at a rate near 0 would put the class in debt for 60 s, and prolong the outage.
+		return runCommands(setQueue)
+	}
+	return runCommands(fmt.Sprintf("tc class replace dev lo parent 1: classid 1:%d htb rate %dkbit burst 32k cburst 32k quantum 16384", l.class, kbps), setQueue)
 }
