@@ -60,7 +60,7 @@ func (e *exchange) claimArrival() arrivalStatus {
 	now := time.Now()
 	// A paused player goes on reloading its playlist, which is no arrival, and does not excuse its next download.
 	activeAt := state.LastDownloadAt
-	if e.route.isManifest() {
+	if !e.route.isMedia() {
 		activeAt = state.LastRequestAt
 	}
 	switch {
@@ -77,7 +77,7 @@ func (e *exchange) claimArrival() arrivalStatus {
 
 func (s *sessionState) recordActivity(now time.Time, target *route) {
 	s.LastRequestAt = now
-	if !target.isManifest() {
+	if target.isMedia() {
 		s.LastDownloadAt = now
 	}
 }
@@ -96,7 +96,9 @@ func (e *exchange) finishArrival(isAdmitted bool) {
 	state.addToken(e.token)
 	state.ArrivedAt = now
 	state.LastRequestAt = now
-	state.LastDownloadAt = now
+	if !e.hasSkippedAdmission {
+		state.LastDownloadAt = now
+	}
 	state.NeedsGrace = !e.route.stream.Substitute
 	if state.BucketsStartedAt.IsZero() {
 		state.startBuckets(now, e.route.stream.ManifestKbps)
@@ -142,6 +144,11 @@ func (e *exchange) attemptArrival(ctx context.Context) error {
 		}
 	}
 	if !e.gate.IsSelfRun {
+		return nil
+	}
+	// Shaka Player gets HLS initialization segments from its first pathway, whichever one it plays from.
+	e.hasSkippedAdmission = e.route.kind == kindInit && slices.Contains(held.Tokens, e.token)
+	if e.hasSkippedAdmission {
 		return nil
 	}
 	query := url.Values{"pop": {e.gate.Pop}, "token": {e.token}, "grant": {held.SignedGrant}}

@@ -126,6 +126,8 @@ type exchange struct {
 	route    *route
 	// numbers are the values of the wildcards in the route's pattern.
 	numbers []string
+	// hasSkippedAdmission means that the request needed only a verified token, so the session has not arrived.
+	hasSkippedAdmission bool
 }
 
 // Serve decides request, and returns once the response may be sent.

@@ -208,3 +208,14 @@ func TestShortPartsAreNotRateLimited(t *testing.T) {
 		f.expectEqual("duration", time.Since(start), time.Minute)
 	})
 }
+
+func TestInitializationSegmentIsNoArrival(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		f.admissionErr = errNotAdmitted
+		for range 2 {
+			f.expectEqual("file", f.get("/live/300/init.mp4").MediaURI, "/live/300/init.mp4")
+		}
+		f.expectEqual("admission requests", f.admissionCount, 0)
+		f.expectEqual("status of a segment", f.get("/live/300/1.m4s").Status, statusGatewayTimeout)
+	})
+}
