@@ -6,10 +6,12 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +22,24 @@ const readBufferSize = 512
 type Dialer struct {
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
+}
+
+// NewCheapDialer returns a dialer for one server that halves the client's work of a handshake. It verifies each certificate
+// against roots only once, and prepares no post-quantum key, which an edge would not select.
+func NewCheapDialer(roots *x509.CertPool, serverName string) Dialer {
+	var verified atomic.Pointer[x509.Certificate]
+	verify := func(state tls.ConnectionState) error {
+		certificate := state.PeerCertificates[0]
+		if certificate.Equal(verified.Load()) {
+			return nil
+		}
+		_, err := certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: serverName})
+		if err == nil {
+			verified.Store(certificate)
+		}
+		return err
+	}
+	return Dialer{TLS: &tls.Config{ServerName: serverName, InsecureSkipVerify: true, VerifyConnection: verify, CurvePreferences: []tls.CurveID{tls.X25519}}}
 }
 
 // Conn is a connection to an edge. After an error, the caller must close it.
@@ -62,7 +82,7 @@ func (c *Conn) Poll(query string, deadline time.Time) (*Reply, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%w: status %d with the body %.200q", ErrInvalidReply, response.StatusCode, body)
 	}
-	reply, err := parseReply(body)
+	reply, err := ParseReply(body)
 	if err != nil {
 		return nil, err
 	}

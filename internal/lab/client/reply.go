@@ -1,11 +1,12 @@
 package client
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/valyala/fastjson"
 )
 
 // ErrInvalidReply marks a reply that breaks the protocol. Any other error is a failure of the connection.
@@ -13,43 +14,60 @@ var ErrInvalidReply = errors.New("invalid reply")
 
 // Reply is a steering manifest, or a directive on a WebSocket.
 type Reply struct {
-	Version       int         `json:"VERSION"`
-	TTLSeconds    int         `json:"TTL"`
-	ReloadURI     string      `json:"RELOAD-URI"`
-	Pathways      []string    `json:"PATHWAY-PRIORITY"`
-	CeilingKbps   int         `json:"X-CEILING-KBPS"`
-	CeilingHoldMs int64       `json:"X-CEILING-HOLD-MS"`
-	Grant         []GrantStep `json:"X-GRANT"`
-	IsAdmitted    bool        `json:"X-ADMITTED"`
-	Sequence      uint32      `json:"X-SEQUENCE"`
-	ReportNumber  uint32      `json:"X-REPORT"`
-	DeadlineMs    int64       `json:"X-DEADLINE-MS"`
-
-	// Origin and State are the parts of ReloadURI.
-	Origin string `json:"-"`
-	State  string `json:"-"`
+	Version       int
+	TTLSeconds    int
+	Pathways      []string
+	CeilingKbps   int
+	CeilingHoldMs int64
+	Grant         []GrantStep
+	IsAdmitted    bool
+	Sequence      uint32
+	ReportNumber  uint32
+	DeadlineMs    int64
+	// Origin and State are the parts of RELOAD-URI.
+	Origin, State string
 	// ClosesConnection means that the next poll needs a new connection.
-	ClosesConnection bool `json:"-"`
+	ClosesConnection bool
 }
 
 // GrantStep is an element of X-GRANT.
 type GrantStep struct {
-	Kbps       int   `json:"kbps"`
-	BucketKbps int   `json:"bucket_kbps"`
-	UntilMs    int64 `json:"until_ms"`
+	Kbps, BucketKbps int
+	UntilMs          int64
 }
 
-func parseReply(body []byte) (*Reply, error) {
-	reply := &Reply{}
-	err := json.Unmarshal(body, reply)
+var parsers fastjson.ParserPool
+
+// ParseReply decodes and checks body. A member of the wrong type counts as missing.
+func ParseReply(body []byte) (*Reply, error) {
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	object, err := parser.ParseBytes(body)
+	reply := decodeReply(object)
 	if err == nil {
-		reply.Origin, reply.State, _ = strings.Cut(reply.ReloadURI, "/v1/steer?state=")
-		err = reply.validate()
+		// The parser accepts some malformed strings and numbers.
+		err = errors.Join(fastjson.ValidateBytes(body), reply.validate())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w in %.1000q", ErrInvalidReply, err, body)
 	}
 	return reply, nil
+}
+
+func decodeReply(object *fastjson.Value) *Reply {
+	reply := &Reply{
+		Version: object.GetInt("VERSION"), TTLSeconds: object.GetInt("TTL"), IsAdmitted: object.GetBool("X-ADMITTED"),
+		CeilingKbps: object.GetInt("X-CEILING-KBPS"), CeilingHoldMs: object.GetInt64("X-CEILING-HOLD-MS"),
+		Sequence: uint32(object.GetUint("X-SEQUENCE")), ReportNumber: uint32(object.GetUint("X-REPORT")), DeadlineMs: object.GetInt64("X-DEADLINE-MS"),
+	}
+	reply.Origin, reply.State, _ = strings.Cut(string(object.GetStringBytes("RELOAD-URI")), "/v1/steer?state=")
+	for _, name := range object.GetArray("PATHWAY-PRIORITY") {
+		reply.Pathways = append(reply.Pathways, string(name.GetStringBytes()))
+	}
+	for _, step := range object.GetArray("X-GRANT") {
+		reply.Grant = append(reply.Grant, GrantStep{step.GetInt("kbps"), step.GetInt("bucket_kbps"), step.GetInt64("until_ms")})
+	}
+	return reply
 }
 
 func (r *Reply) validate() error {

@@ -13,13 +13,13 @@ const validReply = `{"VERSION":1,"TTL":2,"RELOAD-URI":"https://a/v1/steer?state=
 	`"X-GRANT":[{"kbps":900,"until_ms":10},{"kbps":500,"until_ms":20}]}`
 
 func TestEachBreachOfTheProtocolIsInvalid(t *testing.T) {
-	_, err := parseReply([]byte(validReply))
+	_, err := ParseReply([]byte(validReply))
 	require.NoError(t, err)
 	for valid, broken := range map[string]string{
 		`"VERSION":1`: `"VERSION":2`, `"TTL":2`: `"TTL":1.5`, "https://a": "", "state=s": "state=", `"a","b"`: `"a","a"`,
 		`["a","b"]`: "[]", `"kbps":500`: `"kbps":901`, `"until_ms":20`: `"until_ms":9`, "}]}": "}]",
 	} {
-		if _, err := parseReply([]byte(strings.Replace(validReply, valid, broken, 1))); !errors.Is(err, ErrInvalidReply) {
+		if _, err := ParseReply([]byte(strings.Replace(validReply, valid, broken, 1))); !errors.Is(err, ErrInvalidReply) {
 			t.Errorf("a reply with %q in place of %q has the error %v", broken, valid, err)
 		}
 	}

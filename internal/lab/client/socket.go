@@ -11,8 +11,19 @@ import (
 	"github.com/gobwas/ws"
 )
 
-// DirectiveTimeout is the time without a directive after which a module that reports gives up its WebSocket.
-const DirectiveTimeout = 12 * time.Second
+// keepAliveTimeout is the longest time for which a module that reports waits for a directive.
+const keepAliveTimeout = 12 * time.Second
+
+// ComputeNextDeadline returns the time at which the module replaces its WebSocket unless another directive follows r. r
+// arrived at receivedAt, and names the report of sentAt.
+func (r *Reply) ComputeNextDeadline(sentAt, receivedAt time.Time) time.Time {
+	interval := time.Duration(r.TTLSeconds) * time.Second
+	remaining := time.Duration(r.Grant[0].UntilMs)*time.Millisecond - receivedAt.Sub(sentAt)
+	if isRenewalAhead := remaining > 2*interval+time.Second; isRenewalAhead {
+		return receivedAt.Add(min(remaining-interval, keepAliveTimeout))
+	}
+	return receivedAt.Add(keepAliveTimeout)
+}
 
 // Socket is a module player's WebSocket. One goroutine may send while another reads.
 type Socket struct {
@@ -56,6 +67,9 @@ func (s *Socket) SendReport(report Report) error {
 	return err
 }
 
+// HasDelivered reports whether ReadDirective has returned a directive.
+func (s *Socket) HasDelivered() bool { return s.receivedSequence > 0 }
+
 // ReadFrame reads one frame of a server.
 func ReadFrame(reader io.Reader) (frame ws.Frame, err error) {
 	const maxBytes = 4096
@@ -84,7 +98,7 @@ func (s *Socket) ReadDirective() (*Reply, error) {
 		}
 		return nil, fmt.Errorf("%w: close status %d: %s", ErrInvalidReply, status, reason)
 	}
-	reply, err := parseReply(frame.Payload)
+	reply, err := ParseReply(frame.Payload)
 	if err != nil {
 		return nil, err
 	}

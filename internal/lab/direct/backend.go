@@ -11,15 +11,17 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/client"
 	"kiwara.example/steer/internal/lab/sim/plant"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 )
 
 // maxSharedRequests is the number of requests that a generator's backend, gates and log shipper have open at one edge.
-const maxSharedRequests = 16
+const maxSharedRequests = 64
 
 var errNoConnection = errors.New("all shared connections to the edge are busy")
 
@@ -87,15 +89,47 @@ func (c *Client) createSession(target *edgeTarget, join *polling.Poll) error {
 	return err
 }
 
-func (c *Client) sendJoin(target *edgeTarget, address plant.ReturnAddress, join *polling.Poll) {
-	if err := c.createSession(target, join); err != nil {
+// newJoinAction returns the action that sends join. A viewer of time 0 is already playing, and the session API would count it
+// as an arrival and move it. It therefore makes a steering request instead.
+func (c *Client) newJoinAction(target *edgeTarget, address plant.ReturnAddress, join *polling.Poll) func() {
+	state := &join.State
+	if state.Path == topology.NoPop {
+		return func() { go c.sendJoin(target, address, join, c.createSession) }
+	}
+	if c.Topology.Pops[state.Path].Gate == "" {
+		ladder := c.Topology.Channels[state.Channel].Ladder
+		state.MaxKbps = uint16(ladder[ladder.FindRung(c.StartingCeilingKbps)])
+	}
+	join.Pathway = state.Path
+	if state.Kind == player.Passive {
+		return func() { go c.sendJoin(target, address, join, c.pollForPassivePlayer) }
+	}
+	v := c.findViewer(state.Session, address)
+	return func() { go v.sendPoll(target, address, join, plant.ReturnAddress.SendJoinReply) }
+}
+
+// pollForPassivePlayer uses a shared connection, because the player has none.
+func (c *Client) pollForPassivePlayer(target *edgeTarget, poll *polling.Poll) error {
+	_, body, err := c.callEdge(target, c.backend, target.baseURL+httpapi.SteerPath+"?"+c.formatPollQuery(poll), nil, http.StatusOK)
+	if err != nil {
+		return err
+	}
+	reply, err := client.ParseReply(body)
+	if err != nil {
+		return err
+	}
+	return c.convertReply(target, poll.State.Session, reply, 0, poll)
+}
+
+func (c *Client) sendJoin(target *edgeTarget, address plant.ReturnAddress, join *polling.Poll, exchange func(*edgeTarget, *polling.Poll) error) {
+	if err := exchange(target, join); err != nil {
 		c.failMessage(address, err)
 		return
 	}
 	c.Enqueue(func() { address.SendJoinReply(join) })
 }
 
-// joinAsModule answers the report of a joiner from the session API. The next report opens the WebSocket.
+// joinAsModule answers the report of a joiner from the session API.
 func (v *viewer) joinAsModule(target *edgeTarget, address plant.ReturnAddress, report *player.Report) {
 	c := v.client
 	join := &polling.Poll{State: playback.NewState(v.session, report.Cohort, 0)}

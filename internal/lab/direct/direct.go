@@ -12,9 +12,12 @@ package direct
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"maps"
+	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -46,6 +49,8 @@ type Options struct {
 	AlwaysTLS bool
 	// SessionPrefix is that of the plant.World.
 	SessionPrefix uint16
+	// StartingCeilingKbps ends the manifest of a viewer of time 0 on a PoP without a gate.
+	StartingCeilingKbps uint32
 	// Enqueue has its argument called between CollectReports and MeasureDemand. Any goroutine may call it and OnGatePush.
 	Enqueue    func(func())
 	OnGatePush func(edge.GatePush)
@@ -56,7 +61,7 @@ type Client struct {
 	Options
 	statisticsRecorder
 	ctx                         context.Context
-	dialer                      client.Dialer
+	roots                       *x509.CertPool
 	backend, gates, logShipper  *http.Client
 	tokens, reloads, gateStates *playback.Signer
 	gateKeys                    gateKeys
@@ -70,6 +75,7 @@ type edgeTarget struct {
 	address, baseURL string
 	dialer           client.Dialer
 	requestSlots     chan struct{}
+	failedCheckCount atomic.Int64
 	// records holds the log lines that have not been shipped.
 	records []polling.Record
 }
@@ -85,7 +91,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	logShipper, logErr := pki.NewHTTPClient(directory, pki.LogStream)
 	providerKeys, providerErr := readGateKeys(directory, options.Topology)
 	return &Client{
-		Options: options, ctx: ctx, dialer: client.Dialer{TLS: configuration}, backend: backend, gates: gates, logShipper: logShipper,
+		Options: options, ctx: ctx, roots: configuration.RootCAs, backend: backend, gates: gates, logShipper: logShipper,
 		tokens: playback.NewSigner(playback.Token, getKeys), reloads: playback.NewSigner(playback.Reload, getKeys),
 		gateStates: playback.NewSigner(playback.GateState, getKeys), gateKeys: providerKeys,
 		edges: map[topology.NodeID]*edgeTarget{}, viewers: map[uint64]*viewer{},
@@ -100,7 +106,8 @@ func (c *Client) findEdge(name topology.NodeID) *edgeTarget {
 	target := &edgeTarget{address: address, baseURL: "http://" + address, requestSlots: make(chan struct{}, maxSharedRequests)}
 	if c.AlwaysTLS || !pki.IsPlaintext(address) {
 		target.baseURL = "https://" + address
-		target.dialer = c.dialer
+		hostName, _, _ := net.SplitHostPort(address)
+		target.dialer = client.NewCheapDialer(c.roots, hostName)
 	}
 	c.edges[name] = target
 	return target
@@ -164,7 +171,7 @@ func (c *Client) appendActions(actions []func(), batch *plant.Batch) []func() {
 		actions = append(actions, func() { v.sendReport(target, address, &report) })
 	}
 	for index, join := range batch.Joins {
-		actions = append(actions, func() { go c.sendJoin(target, addresses.Joins[index], &join) })
+		actions = append(actions, c.newJoinAction(target, addresses.Joins[index], &join))
 	}
 	for index, poll := range batch.Polls {
 		address := addresses.Polls[index]
@@ -172,7 +179,7 @@ func (c *Client) appendActions(actions []func(), batch *plant.Batch) []func() {
 			actions = append(actions, func() { go c.sendRenewal(target, address, &poll) })
 		} else {
 			v := c.findViewer(poll.State.Session, address)
-			actions = append(actions, func() { go v.sendPoll(target, address, &poll) })
+			actions = append(actions, func() { go v.sendPoll(target, address, &poll, plant.ReturnAddress.SendPollReply) })
 		}
 	}
 	return actions

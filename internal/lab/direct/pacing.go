@@ -6,7 +6,7 @@ import (
 )
 
 // pacingInterval is the least time for which runEvenly sleeps.
-const pacingInterval = 2 * time.Millisecond
+const pacingInterval = 5 * time.Millisecond
 
 // runEvenly calls actions in random order, at a constant rate over duration.
 func runEvenly(actions []func(), duration time.Duration) {

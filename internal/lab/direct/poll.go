@@ -12,8 +12,8 @@ import (
 	"kiwara.example/steer/internal/protocol/player"
 )
 
-// sendPoll returns once the poll has an outcome.
-func (v *viewer) sendPoll(target *edgeTarget, address plant.ReturnAddress, poll *polling.Poll) {
+// sendPoll returns once the poll has an outcome. It passes a reply to deliver.
+func (v *viewer) sendPoll(target *edgeTarget, address plant.ReturnAddress, poll *polling.Poll, deliver func(plant.ReturnAddress, *polling.Poll)) {
 	v.mutex.Lock()
 	l := v.selectLink(target)
 	if l != nil {
@@ -23,32 +23,59 @@ func (v *viewer) sendPoll(target *edgeTarget, address plant.ReturnAddress, poll 
 	if l == nil {
 		return
 	}
-	if err := v.exchangePoll(l, poll); err != nil {
+	if _, err := v.exchangePoll(l, v.client.formatPollQuery(poll), poll); err != nil {
 		v.failLink(l, address, err)
 		return
 	}
-	v.client.Enqueue(func() { address.SendPollReply(poll) })
+	v.client.Enqueue(func() { deliver(address, poll) })
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	l.isBusy = false
 	v.endOutage(time.Now())
 }
 
-func (v *viewer) exchangePoll(l *link, poll *polling.Poll) error {
+// pollAsModule sends the report of a module that has no WebSocket. After a reply, the module opens one, for which a browser
+// needs another connection.
+func (v *viewer) pollAsModule(l *link, address plant.ReturnAddress, report *player.Report, query string) {
+	message := v.client.convertReport(report)
+	var poll polling.Poll
+	reply, err := v.exchangePoll(l, query+"&_HLS_pathway="+message.Pathway+formatModuleParameters(message.ElapsedMs, message.CMCD), &poll)
+	if err != nil {
+		v.failLink(l, address, err)
+		return
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.link != l {
+		return
+	}
+	v.closeLink()
+	v.endOutage(time.Now())
+	v.query = "state=" + reply.State
+	v.opensSocket = true
+	v.client.Enqueue(func() { address.SendDirective(convertToDirective(&poll), 0) })
+}
+
+func formatModuleParameters(elapsedMs int64, cmcd []byte) string {
+	return fmt.Sprintf("&module=1&elapsed=%d&CMCD=%s", elapsedMs, url.PathEscape(string(cmcd)))
+}
+
+// exchangePoll also stores the reply in poll.
+func (v *viewer) exchangePoll(l *link, query string, poll *polling.Poll) (*client.Reply, error) {
 	deadline := time.Now().Add(requestTimeout)
 	if l.connection == nil {
 		if err := v.dial(l, deadline); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	query := v.client.formatPollQuery(poll)
 	sentAt := time.Now()
 	reply, err := l.connection.Poll(query, deadline)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	v.client.updateStatistics(func(s *Statistics) { s.Replies.Record(time.Since(sentAt)) })
-	return v.client.convertReply(l.edge, v.session, reply, 0, poll)
+	latency := time.Since(sentAt)
+	v.client.updateStatistics(func(s *Statistics) { s.Replies.Record(latency) })
+	return reply, v.client.convertReply(l.edge, v.session, reply, 0, poll)
 }
 
 func (c *Client) formatPollQuery(poll *polling.Poll) string {
@@ -65,7 +92,7 @@ func (c *Client) formatPollQuery(poll *polling.Poll) string {
 	}
 	if poll.State.Kind == player.Module {
 		measurement.Flags |= poll.Flags
-		query = fmt.Appendf(query, "&module=1&elapsed=%d&CMCD=%s", poll.ElapsedMs, url.PathEscape(string(client.FormatCMCD(&measurement))))
+		query = append(query, formatModuleParameters(int64(poll.ElapsedMs), client.FormatCMCD(&measurement))...)
 	}
 	return string(query)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/client"
 	"kiwara.example/steer/internal/protocol/playback"
@@ -39,9 +40,11 @@ func (c *Client) convertReply(from *edgeTarget, session uint64, reply *client.Re
 		return errUndatedReply
 	}
 	ttl := clock.Millis(reply.TTLSeconds) * clock.Second
+	// Only a module gets X-ADMITTED.
+	isAdmitted := reply.IsAdmitted || state.Kind != player.Module && state.Path != topology.NoPop
 	poll.State = state
 	poll.Reply = polling.Reply{
-		RepliedAt: max(state.IssuedAt, state.PollDueAt-ttl), TTL: ttl, IsAdmitted: reply.IsAdmitted,
+		RepliedAt: max(state.IssuedAt, state.PollDueAt-ttl), TTL: ttl, IsAdmitted: isAdmitted,
 		UsePeer: !strings.HasSuffix(reply.Origin, "//"+from.address),
 	}
 	poll.Pathways, err = c.convertPathways(&state, reply.Pathways)

@@ -2,6 +2,7 @@ package direct
 
 import (
 	"errors"
+	"os"
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -15,14 +16,14 @@ import (
 // historyLength exceeds the number of reports, and of directives, that are in flight on a working connection.
 const historyLength = 4
 
-var errUnresponsiveEdge = errors.New("the edge sends no directive")
-
 // socketState is what a module remembers of its WebSocket. Each array is indexed by a number modulo historyLength.
 type socketState struct {
 	*client.Socket
 	reportNumber uint32
-	reports      [historyLength]sentReport
-	directives   [historyLength]receivedDirective
+	// reportInterval is the TTL of the last directive.
+	reportInterval time.Duration
+	reports        [historyLength]sentReport
+	directives     [historyLength]receivedDirective
 }
 
 type sentReport struct {
@@ -48,13 +49,15 @@ func (v *viewer) sendReport(target *edgeTarget, address plant.ReturnAddress, rep
 	l := v.selectLink(target)
 	switch {
 	case l == nil:
-	case l.socket == nil:
+	case l.socket != nil:
+		v.writeReport(l, address, report, sequence)
+	case v.opensSocket:
+		v.opensSocket = false
 		l.isBusy = true
 		go v.reconnect(l, address, report, v.query)
-	case !v.hasFailed && v.sentAt.Sub(v.answeredAt) > client.DirectiveTimeout, v.hasFailed && l.socket.reportNumber > historyLength:
-		go v.failLink(l, address, errUnresponsiveEdge)
 	default:
-		v.writeReport(l, address, report, sequence)
+		l.isBusy = true
+		go v.pollAsModule(l, address, report, v.query)
 	}
 }
 
@@ -99,12 +102,44 @@ func (v *viewer) openSocket(l *link, address plant.ReturnAddress, query string) 
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	l.socket = &socketState{Socket: socket}
-	go func() { v.failLink(l, address, v.readDirectives(l)) }()
+	go func() { v.endSocket(l, address, v.readDirectives(l)) }()
 	return nil
+}
+
+// endSocket handles the error that has ended the WebSocket of l.
+func (v *viewer) endSocket(l *link, address plant.ReturnAddress, err error) {
+	v.mutex.Lock()
+	hasTimedOut := v.link == l && errors.Is(err, os.ErrDeadlineExceeded) && l.socket.HasDelivered()
+	isSuspended := hasTimedOut && time.Since(v.sentAt) > l.socket.reportInterval+player.ReplyTimeout.Duration()
+	if isSuspended {
+		// A module that stops reporting closes its socket itself.
+		v.closeLink()
+	}
+	isReplaced := hasTimedOut && !isSuspended
+	v.opensSocket = v.opensSocket || isReplaced
+	v.mutex.Unlock()
+	v.failLink(l, address, err)
+	if isReplaced {
+		v.client.Enqueue(address.ReportAtOnce)
+	}
 }
 
 // writeReport leaves an error to the goroutine that reads. v.mutex is held.
 func (v *viewer) writeReport(l *link, address plant.ReturnAddress, report *player.Report, sequence uint32) {
+	s := l.socket
+	now := time.Now()
+	if s.reportNumber == 0 {
+		_ = s.SetReadDeadline(now.Add(requestTimeout))
+	}
+	s.reportNumber++
+	s.reports[s.reportNumber%historyLength] = sentReport{address, now}
+	message := v.client.convertReport(report)
+	message.Number = s.reportNumber
+	message.Sequence = sequence
+	_ = s.SendReport(message)
+}
+
+func (c *Client) convertReport(report *player.Report) client.Report {
 	measurement := polling.Measurement{
 		Flags: report.Flags, HasState: report.Flags&player.HasBuffer != 0, BitrateKbps: report.BitrateKbps, ThroughputKbps: report.ThroughputKbps,
 		BufferMs: report.BufferMs, RequestAgeMs: uint32(report.RequestAgeMs), RequestBytes: report.RequestBytes,
@@ -114,13 +149,7 @@ func (v *viewer) writeReport(l *link, address plant.ReturnAddress, report *playe
 		// The protocol cannot date a measurement that a telemetry_loss event has delayed beyond the last directive.
 		measurement = polling.Measurement{Flags: report.Flags & player.Resuming}
 	}
-	s := l.socket
-	s.reportNumber++
-	s.reports[s.reportNumber%historyLength] = sentReport{address, time.Now()}
-	_ = s.SendReport(client.Report{
-		Number: s.reportNumber, Sequence: sequence, ElapsedMs: int64(report.ElapsedMs),
-		Pathway: v.client.Topology.Pops[report.Path].Name, CMCD: client.FormatCMCD(&measurement),
-	})
+	return client.Report{ElapsedMs: int64(max(0, report.ElapsedMs)), Pathway: c.Topology.Pops[report.Path].Name, CMCD: client.FormatCMCD(&measurement)}
 }
 
 func (v *viewer) readDirectives(l *link) error {
@@ -142,11 +171,13 @@ func (v *viewer) takeDirective(s *socketState, reply *client.Reply, directive pl
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.endOutage(time.Now())
+	s.reportInterval = time.Duration(reply.TTLSeconds) * time.Second
 	if s.reportNumber-reply.ReportNumber >= historyLength {
 		return
 	}
 	s.directives[reply.Sequence%historyLength] = receivedDirective{reply.Sequence, directive.IssuedAt, "state=" + reply.State}
 	answered := s.reports[reply.ReportNumber%historyLength]
+	_ = s.SetReadDeadline(reply.ComputeNextDeadline(answered.sentAt, v.answeredAt))
 	v.client.updateStatistics(func(statistics *Statistics) {
 		if latency := v.answeredAt.Sub(answered.sentAt); delay == 0 {
 			statistics.Replies.Record(latency)

@@ -24,6 +24,8 @@ type viewer struct {
 	link *link
 	// query authenticates a module's next WebSocket.
 	query string
+	// opensSocket means that a module's next connection is a WebSocket. Otherwise it is a poll.
+	opensSocket bool
 	// answeredAt is the time of the last reply, or of the first message after a pause.
 	sentAt, answeredAt time.Time
 	// hasFailed is set from the loss of a connection until the next reply.

@@ -3,15 +3,12 @@ package plant
 import (
 	"slices"
 
-	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
-
-const edgeFailureTimeout = 10 * clock.Second
 
 // ReturnAddress names one message of a player, for a runner that gives each player its own connection. It exists only
 // under conditions. Its methods are called between CollectReports and MeasureDemand.
@@ -57,26 +54,30 @@ func (a ReturnAddress) SendPollReply(reply *polling.Poll) {
 	scheduleReplies(a.partition, &a.partition.network.pollReplies, []sender{a.sender}, []polling.Poll{*reply})
 }
 
-// Fail makes the player change to another edge. A load balancer also avoids the edge for edgeFailureTimeout.
+// Fail makes the player change to another edge.
 func (a ReturnAddress) Fail() {
-	p := a.partition
-	if p.world.Scenario.Player.LoadBalancer {
-		p.edgesDownUntil = sliceutil.Extend(p.edgesDownUntil, len(p.outgoing))
-		p.edgesDownUntil[a.edge] = p.now + edgeFailureTimeout
-	}
-	if !a.HasLeft() {
+	if p := a.partition; !a.HasLeft() {
 		p.leaveEdge(&a.sender)
 		p.endJoinRequest(&a.sender, p.now-clock.Millis(a.sentAtMs) <= player.ReplyTimeout)
 	}
 }
 
+// ReportAtOnce makes a module report in the next step, as it does on a new WebSocket.
+func (a ReturnAddress) ReportAtOnce() {
+	if p := a.partition; !a.HasLeft() {
+		p.scheduleReport(a.viewer, p.step+1)
+	}
+}
+
 // avoidFailedEdge returns edge, or if that counts as down, a random one that does not.
 func (p *partition) avoidFailedEdge(edge uint16) uint16 {
-	if p.edgesDownUntil == nil || p.now >= p.edgesDownUntil[edge] {
+	isDown := p.world.IsEdgeDown
+	edges := p.world.Topology.Regions[p.region.ID].Edges
+	if isDown == nil || !isDown(edges[edge]) {
 		return edge
 	}
-	for _, other := range p.reportRandom.Perm(len(p.edgesDownUntil)) {
-		if p.now >= p.edgesDownUntil[other] {
+	for _, other := range p.reportRandom.Perm(len(edges)) {
+		if !isDown(edges[other]) {
 			return uint16(other)
 		}
 	}

@@ -124,8 +124,6 @@ type partition struct {
 	// outgoing holds this step's batch for each edge of the region, or nil.
 	outgoing       []*Batch
 	pendingBatches []*Batch
-	// edgesDownUntil is nil, or indexed like outgoing.
-	edgesDownUntil []clock.Millis
 
 	statistics viewerStatistics
 	// prefetchSum keeps the compiler from removing the loads of prefetchViewers.

@@ -35,7 +35,7 @@ type session struct {
 func (p *partition) newSession(cohort uint16) session {
 	deviceCount := len(p.world.Scenario.Topology.DeviceClasses)
 	return session{
-		id: p.drawSessionID(), previousPath: noPath, edge: p.selectFirstEdge(),
+		id: p.drawSessionID(), previousPath: noPath, edge: p.avoidFailedEdge(p.selectFirstEdge()),
 		cohort: topology.NewCohortID(p.region.ID, int(cohort)/deviceCount, int(cohort)%deviceCount),
 	}
 }

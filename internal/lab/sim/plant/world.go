@@ -72,6 +72,8 @@ type World struct {
 	PartitionSize int
 	// SessionPrefix, unless 0, is the first 16 bits of each session's identifier.
 	SessionPrefix uint16
+	// IsEdgeDown, unless nil, names the edges to which the load balancer sends no new connection.
+	IsEdgeDown func(topology.NodeID) bool
 
 	conditions *scenario.Conditions
 	// segmentFactors is indexed by segment number.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,8 @@ type gateClient struct {
 	client   *http.Client
 	topology *topology.Topology
 	tokens   *playback.Signer
+	// failingAgents is a set of topology.NodeID.
+	failingAgents sync.Map
 }
 
 func newGateClient(options *Options, topo *topology.Topology) (*gateClient, error) {
@@ -48,18 +51,41 @@ func (c *gateClient) close() { c.client.CloseIdleConnections() }
 // sendBatches checks batches in the background. The result is closed once each has added its outcome to outcomes.
 func (c *gateClient) sendBatches(ctx context.Context, batches []*plant.AdmissionBatch, outcomes *outcomeQueue) <-chan struct{} {
 	return runRequests(ctx, admissionTimeout, batches, func(ctx context.Context, batch *plant.AdmissionBatch) {
-		var isAnswered atomic.Bool
-		parallel.Run(checksInFlight, len(batch.Checks), func(index int) {
-			check := &batch.Checks[index]
-			// Only the granting agent admits.
-			for _, agent := range c.topology.Pops[batch.Pop].ListAgents() {
-				if !check.IsAdmitted && c.sendCheck(ctx, agent, batch.Pop, check) == nil {
-					isAnswered.Store(true)
-				}
+		// Only the granting agent admits. Like a real gate, this one asks a failing agent last.
+		var working, failing []topology.NodeID
+		for _, agent := range c.topology.Pops[batch.Pop].ListAgents() {
+			if _, isFailing := c.failingAgents.Load(agent); isFailing {
+				failing = append(failing, agent)
+			} else {
+				working = append(working, agent)
 			}
-		})
-		outcomes.add(batch, isAnswered.Load())
+		}
+		isAnswered := false
+		for _, agent := range append(working, failing...) {
+			isAnswered = ctx.Err() == nil && c.askAgent(ctx, agent, batch) || isAnswered
+		}
+		outcomes.add(batch, isAnswered)
 	})
+}
+
+// askAgent sends the checks of batch that are not admitted yet, and reports whether agent answered any.
+func (c *gateClient) askAgent(ctx context.Context, agent topology.NodeID, batch *plant.AdmissionBatch) bool {
+	var isAnswered, hasFailed atomic.Bool
+	parallel.Run(checksInFlight, len(batch.Checks), func(index int) {
+		switch check := &batch.Checks[index]; {
+		case check.IsAdmitted:
+		case c.sendCheck(ctx, agent, batch.Pop, check) == nil:
+			isAnswered.Store(true)
+		default:
+			hasFailed.Store(true)
+		}
+	})
+	if isAnswered.Load() {
+		c.failingAgents.Delete(agent)
+	} else if hasFailed.Load() {
+		c.failingAgents.Store(agent, true)
+	}
+	return isAnswered.Load()
 }
 
 func (c *gateClient) sendCheck(ctx context.Context, agent topology.NodeID, pop topology.PopID, check *plant.AdmissionCheck) error {

@@ -38,12 +38,16 @@ func (p *playerProcess) openEdgeLink(ctx context.Context, world *plant.World) (_
 	l := &directLink{}
 	l.client, err = direct.New(ctx, direct.Options{
 		Topology: world.Topology, SecretsDirectory: p.SecretsDirectory, AlwaysTLS: p.AlwaysTLS, SessionPrefix: world.SessionPrefix,
-		Enqueue: l.enqueue, OnGatePush: func(push edge.GatePush) { l.addPushes(relay.Pushes{ToGates: []edge.GatePush{push}}) },
+		StartingCeilingKbps: p.Scenario.ComputeStartingCeiling(),
+		Enqueue:             l.enqueue, OnGatePush: func(push edge.GatePush) { l.addPushes(relay.Pushes{ToGates: []edge.GatePush{push}}) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	p.waitUntil(ctx, connectFrom, nil)
+	if p.Scenario.Player.LoadBalancer {
+		world.IsEdgeDown = l.client.StartHealthChecks(p.audience)
+	}
 	l.client.Connect(p.audience, time.Until(p.Origin.Add(connectUntil.Duration())))
 	return l, nil
 }
