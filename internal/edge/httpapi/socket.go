@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"runtime"
+	"slices"
 	"strconv"
 
 	"github.com/gobwas/ws"
@@ -23,6 +25,8 @@ const (
 	socketNumberBits = 24
 	// keepAliveInterval is the time after which a report gets a directive even if nothing has changed.
 	keepAliveInterval = 7 * clock.Second
+	// pushChunkLength pushes take about 1 ms.
+	pushChunkLength = 64
 )
 
 // socket is the state of one module player's WebSocket.
@@ -178,8 +182,16 @@ func (s *Server) DeliverPushes(pushes []edge.Push) {
 	}
 	for index, h := range s.loopHandlers {
 		if batch := pushesByLoop[index]; len(batch) > 0 {
-			go h.loop.Do(func() { h.sendPushes(batch) })
+			go h.sendPushesInChunks(batch)
 		}
+	}
+}
+
+// sendPushesInChunks lets the loop answer reports between the chunks.
+func (h *loopHandler) sendPushesInChunks(pushes []edge.Push) {
+	for chunk := range slices.Chunk(pushes, pushChunkLength) {
+		h.loop.Do(func() { h.sendPushes(chunk) })
+		runtime.Gosched()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -64,6 +65,9 @@ func (s *Server) dropClient(waiting waitingClient) {
 func (s *Server) startHandshakes() {
 	for {
 		s.handshakeSlots <- struct{}{}
+		// The scheduler runs the goroutine that a released slot wakes before any that the network has woken. Without this
+		// call, one processor would start every waiting handshake before it finishes one.
+		runtime.Gosched()
 		waiting, exists := s.backlog.popNewest(s.ctx)
 		if !exists {
 			return
