@@ -29,6 +29,16 @@ PoP counted twice. The detector compared the meter with the use at the mean segm
 
 The second row is kept, with half of the margin for large segments. The third makes the bitrate dip as a window ends.
 
+Three more changes were measured with 1,500 viewers and one seed, and not kept. Three of the five scenarios have 6 s segments and 30 s buffers.
+
+| Change | QoE with 8 s buffers | With 30 s buffers | Why not |
+|---|---|---|---|
+| A bucket holds two of the largest segments, whatever the buffer | The same bucket | -0.017 to +0.008, for 1 to 5% more of the cap | Large segments are played lower as often as the money raises others. |
+| A new bucket starts full at the ceiling's rate, and not at the floor's (not even paid for) | +0.002 | +0.004 to +0.030 | A gate that restarts would hand out unpaid tokens. |
+| The tokens of late PoPs are credited at their charge, and not at their use | +0.003 to +0.009 | -0.010 to +0.006 | A session counts twice in the charges while it changes its edge. |
+
+Where those scenarios spend under 80% of the cap, the cause is mostly an audience that leaves, or capacity.
+
 ## Estimated, and not built
 
 - A bucket rate of 1.1 in place of 1.2 frees about 5 s, and plays 3% of the segments one rung lower, which costs as much.
