@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
@@ -56,13 +55,7 @@ func BenchmarkCDNLog(b *testing.B) {
 		}
 		return nil
 	}
-	measureEdgeCPU := func() float64 {
-		process, err := procfs.NewProc(c.GetProcess(edgeName).GetPID())
-		require.NoError(b, err)
-		statistics, err := process.Stat()
-		require.NoError(b, err)
-		return statistics.CPUTime()
-	}
+	measureEdgeCPU := func() float64 { return c.readProcessStatistics(b, edgeName).CPUTime() }
 	runRound := func(b *testing.B, format string, delay time.Duration) (elapsedSeconds, cpuSeconds float64) {
 		var builders sync.WaitGroup
 		batches := make([]logtest.Delivery, batchCount)
