@@ -1,6 +1,7 @@
 package popagent
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -20,7 +21,8 @@ import (
 type meterBaseline struct {
 	// previous and candidate are the last two readings.
 	previous, candidate *message.MeterReading
-	// newest is the last reading taken. windowStart is the last one up to the start of the budget window of newest.
+	// newest is the last reading taken. windowStart is the last one up to the start of the budget window of newest,
+	// or else the first.
 	newest, windowStart *message.MeterReading
 }
 
@@ -34,6 +36,7 @@ func (b *meterBaseline) recordReading(windows topology.BudgetWindows, reading *m
 			b.windowStart = b.newest
 		}
 		b.newest = b.candidate
+		b.windowStart = cmp.Or(b.windowStart, b.candidate)
 	}
 	b.previous = b.candidate
 	b.candidate = reading
