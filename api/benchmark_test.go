@@ -45,7 +45,7 @@ func TestMain(m *testing.M) {
 }
 
 // mintTokens returns the tokens of sessions that are playing on popName.
-func mintTokens(b *testing.B, c *cluster) (tokens [][]byte) {
+func mintTokens(b testing.TB, c *cluster) (tokens [][]byte) {
 	secrets, err := pki.OpenStore(c.SecretsDirectory, c.findNode(edgeName))
 	require.NoError(b, err)
 	signer := playback.NewSigner(playback.Token, secrets.GetKeys)

@@ -13,10 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
-	"kiwara.example/steer/internal/lab/launcher"
-	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
-	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -25,15 +22,9 @@ import (
 // so each round's batches are built before it is timed.
 func BenchmarkCDNLog(b *testing.B) {
 	const lineCount, batchCount, roundCount, senderCount = 10_000, 32, 8, 3
-	const host = "north.alpha.example"
 	const members = `bl=6000,br=3032,cid="match-1",d=2000,dl=6000,mtp=61900,nor="s2-7.m4s",ot=v,rtp=7700,sf=h,` +
 		`sid="6e2fb550-c457-41e9-bb97-0800200c9a66",st=l`
-	deployment := roletest.NewDeployment()
-	deployment.Budget.CapDollars = 1e6
-	deployment.Pops[0].BaseURL = "https://" + host
-	deployment.Pops[0].CapacityKbps = 1e10
-	deployment.Pops[0].Headroom = 100_000
-	c := &cluster{launchertest.StartCluster(b, launcher.Options{Environment: []string{oneCore}}, deployment), deployment}
+	c := startDeclaredCluster(b, oneCore)
 	tokens := mintTokens(b, c)
 	secret, err := pki.ReadToken(c.SecretsDirectory, pki.LogStream)
 	require.NoError(b, err)
@@ -41,7 +32,7 @@ func BenchmarkCDNLog(b *testing.B) {
 		entries := make([]logtest.Entry, lineCount)
 		now := time.Now().Add(-delay)
 		for index := range entries {
-			entries[index] = logtest.Entry{At: now.Add(-rand.N(time.Second)), Pop: popName, Host: host, Token: string(tokens[rand.IntN(len(tokens))]),
+			entries[index] = logtest.Entry{At: now.Add(-rand.N(time.Second)), Pop: popName, Host: popHost, Token: string(tokens[rand.IntN(len(tokens))]),
 				Path: "/live/segment-2-123.m4s", CMCD: members, Status: http.StatusOK, ByteCount: rand.IntN(1_500_000), RequestID: rand.Int()}
 		}
 		slices.SortFunc(entries, func(a, b logtest.Entry) int { return a.At.Compare(b.At) })

@@ -1,0 +1,56 @@
+package api_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
+	"kiwara.example/steer/internal/lab/launcher"
+	"kiwara.example/steer/internal/lab/launcher/launchertest"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/runtime/pki"
+)
+
+const popHost = "north.alpha.example"
+
+// startDeclaredCluster starts a cluster in which popName is a declared PoP on popHost.
+func startDeclaredCluster(t testing.TB, environment ...string) *cluster {
+	deployment := roletest.NewDeployment()
+	deployment.Budget.CapDollars = 1e6
+	deployment.Pops[0].BaseURL = "https://" + popHost
+	deployment.Pops[0].CapacityKbps = 1e10
+	deployment.Pops[0].Headroom = 100_000
+	return &cluster{launchertest.StartCluster(t, launcher.Options{Environment: environment}, deployment), deployment}
+}
+
+func TestLateLinesCountOnceAtWhicheverEdgesTheyArrive(t *testing.T) {
+	t.Parallel()
+	c := startDeclaredCluster(t)
+	token := string(mintTokens(t, c)[0])
+	secret, err := pki.ReadToken(c.SecretsDirectory, pki.LogStream)
+	require.NoError(t, err)
+	random := rand.New(rand.NewPCG(1, 0))
+	at := time.Now().Add(-time.Minute)
+	byteCount := 0
+	for _, edges := range []string{"edge-1", "edge-2", "edge-1 edge-2", "edge-2 edge-2"} {
+		entries := make([]logtest.Entry, 5000)
+		for index := range entries {
+			entries[index] = logtest.Entry{At: at, Host: popHost, Token: token, Path: "/1.m4s", Status: http.StatusOK, ByteCount: random.IntN(1_500_000), RequestID: random.Int()}
+			byteCount += entries[index].ByteCount
+		}
+		for edge := range strings.FieldsSeq(edges) {
+			_, err := logtest.BuildDelivery("akamai", secret, entries).Post(http.DefaultClient, pki.BuildBaseURL(c.findNode(edge).PublicAddress))
+			require.NoError(t, err)
+		}
+	}
+	expected := fmt.Sprintf(",alpha,standard,%d,", byteCount)
+	launchertest.WaitUntil(t, "steer spend prints "+expected, func() bool {
+		output, _ := launchertest.RunCommand(c.Cluster, "spend")
+		return strings.Contains(output, expected)
+	})
+}

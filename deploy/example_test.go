@@ -1,0 +1,18 @@
+package deploy
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+)
+
+func TestExampleHasAQuorumWithOneDeadAndOneRestartingReplica(t *testing.T) {
+	deployment, err := config.Load("example.yaml")
+	require.NoError(t, err)
+	example := topology.New(deployment)
+	if count := min(len(example.ListNodes(config.RoleLedger)), len(example.Shards[0].Replicas)); count < 5 {
+		t.Errorf("a group has %d replicas, expected 5", count)
+	}
+}
