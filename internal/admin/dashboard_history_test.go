@@ -42,6 +42,13 @@ func (p *page) submitSearch(text string) {
 	p.run(chromedp.SendKeys(chromedp.CSS("#search input"), text+"\r"))
 }
 
+func (o *operator) logIncidentsOnFailure() {
+	if o.t.Failed() {
+		output, _ := o.tryCommand("incidents")
+		o.t.Log(output)
+	}
+}
+
 func checkSignIn(o *operator, p *page, origin string) {
 	p.run(chromedp.EmulateViewport(390, 844), chromedp.Navigate("about:blank"), chromedp.Navigate(origin+"/#cohort=r01/isp001/mobile"))
 	p.waitFor("document.activeElement.id === 'token' && !document.getElementById('detail').checkVisibility()")
@@ -97,10 +104,7 @@ func TestDashboardHistory(t *testing.T) {
 	o, _ := startLoad(t, `{duration: 10m, warmup: 1s, audience: {peak_viewers: 20000}, events: [
   {at: 30s, for: 45s, type: pop_capacity, pops: alpha-r01-1, factor: 0.15}, {at: 30s, for: 45s, type: pop_down, pops: "bravo-r0[23]-*"}]}`)
 	origin := pki.BuildBaseURL(o.findNode("ledger-1").AdminAddress)
-	defer func() {
-		output, _ := o.tryCommand("incidents")
-		t.Log(output)
-	}()
+	defer o.logIncidentsOnFailure()
 	p := openPage(t, origin)
 	checkSignIn(o, p, origin)
 	p.run(chromedp.EmulateViewport(1440, 940))

@@ -82,6 +82,7 @@ func TestDashboard(t *testing.T) {
 	t.Parallel()
 	o, stop := startLoad(t, "duration: 10m\nwarmup: 1s\naudience: {peak_viewers: 20000}\n"+
 		"events: [{at: 8s, type: pop_capacity, pops: alpha-r01-1, factor: 0.15}]")
+	defer o.logIncidentsOnFailure()
 	p := openPage(t, pki.BuildBaseURL(o.findNode("ledger-1").AdminAddress))
 	p.waitForText("#login", "read-only")
 	p.run(chromedp.SendKeys(chromedp.CSS("#token"), o.readToken(pki.ReadOnly)+"\r"))
@@ -98,6 +99,12 @@ func TestDashboard(t *testing.T) {
 	p.saveScreenshot("pop.png")
 	p.run(chromedp.Click(chromedp.CSS(`#detail a[href^="#cohort"]`)))
 	p.waitForText("#detail article", "Runner-up")
+	p.waitFor(`[...document.querySelectorAll('#detail article')].every((article) => {
+		const rows = [...article.querySelectorAll('tr:has(td)')];
+		const readShare = (row) => parseFloat(row.cells[1].innerText);
+		const best = rows.find((row) => article.innerText.includes('Best path: ' + row.cells[0].innerText + '.'));
+		return readShare(best) === Math.max(...rows.map(readShare));
+	})`)
 	p.saveScreenshot("cohort.png")
 	p.run(chromedp.Click(chromedp.CSS("#detail .close")))
 

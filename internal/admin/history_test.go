@@ -36,6 +36,8 @@ type historyFixture struct {
 	isIdle bool
 	// isCutOff keeps all statuses from the ledger.
 	isCutOff bool
+	// reportAge is the age of the newest report of each PoP.
+	reportAge clock.Millis
 }
 
 func newHistoryFixture(t *testing.T) *historyFixture {
@@ -69,7 +71,7 @@ func (f *historyFixture) buildStatuses() map[topology.NodeID]*message.NodeStatus
 	getFirst(config.RoleLedger).Ledger = &message.LedgerStatus{Leading: true, RoundAtMs: int64(f.now), Window: int64(f.topology.Windows.WindowAt(f.now))}
 	agent := getFirst(config.RolePopAgent)
 	for id := range f.topology.Pops {
-		agent.Pops = append(agent.Pops, &message.PopStatus{Pop: uint32(id), ReportedAtMs: int64(f.now), Failing: id == 0 && f.isFailing})
+		agent.Pops = append(agent.Pops, &message.PopStatus{Pop: uint32(id), ReportedAtMs: int64(f.now - f.reportAge), Failing: id == 0 && f.isFailing})
 	}
 	if f.isUnderdelivering {
 		agent.Pops[0].CapacityKbps = 1000
@@ -150,6 +152,32 @@ func TestIncidentHasItsCauseTimesAndEffects(t *testing.T) {
 	if first := f.requireIncidents(2)[1]; !first.StartedAt.Equal(start) || first.EndedAt.Sub(start) != 99*time.Second {
 		t.Errorf("a later relapse changed the first incident to %+v", first)
 	}
+}
+
+func TestRestartOfALedgerIsNoIncident(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.advanceSeconds(60)
+	f.restartLedger(time.Second)
+	f.isCutOff = true
+	f.advanceSeconds(2)
+	f.isCutOff = false
+	f.advanceSeconds(20)
+	if incidents := f.history.listIncidents(func(*incident.Incident) bool { return true }); len(incidents) > 0 {
+		t.Errorf("incidents %+v, expected none", incidents)
+	}
+}
+
+func TestPauseOfAPopAgentIsNotBlamedOnItsPops(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.advanceSeconds(60)
+	f.isCutOff = true
+	f.advanceSeconds(10)
+	f.isCutOff = false
+	f.reportAge = 10 * clock.Second
+	f.advanceSeconds(2)
+	f.reportAge = 0
+	f.advanceSeconds(10)
+	f.requireIncidents(0)
 }
 
 func TestIncidentStaysOpenWhenItsPopGetsAnotherKindOfFinding(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/admin/timeline"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 )
 
 const (
@@ -30,8 +31,8 @@ type rule struct {
 	lag time.Duration
 	// isVolatile marks an estimate that a brief congestion also upsets.
 	isVolatile bool
-	// isImmediate marks a finding that has a timeout of its own.
-	isImmediate bool
+	// minDuration replaces defaultMinDuration.
+	minDuration time.Duration
 }
 
 // rules omits the kinds that describe a risk or a setting, since they form no incident.
@@ -47,7 +48,7 @@ var rules = map[status.FindingKind]rule{
 	"telemetry_lost":  {category: categoryTelemetry, scope: timeline.ScopeRegion, lag: measurementLag},
 	"telemetry_stale": {category: categoryTelemetry, isSymptom: true},
 
-	"node_silent":        {category: categoryControlPlane, isImmediate: true},
+	"node_silent":        {category: categoryControlPlane, minDuration: nodestatus.MaxAge.Duration()},
 	"node_restarting":    {category: categoryControlPlane},
 	"halted":             {category: categoryControlPlane},
 	"disk_slow":          {category: categoryControlPlane},

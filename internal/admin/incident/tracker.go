@@ -14,8 +14,8 @@ import (
 const (
 	// Retention is how long an incident is kept after its end.
 	Retention = 7 * 24 * time.Hour
-	// minDuration is how long a finding must last to count. Elections and restarts take less.
-	minDuration = 6 * time.Second
+	// defaultMinDuration is how long a finding must last to count. Elections and restarts take less.
+	defaultMinDuration = 6 * time.Second
 	// minVolatileDuration is how long a volatile finding must last to start an incident without stalls or another finding.
 	minVolatileDuration = 30 * time.Second
 	// minCorrelatedCount is the number of one provider's PoPs from which their volatile findings count as others do.
@@ -132,7 +132,7 @@ func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, r
 		}
 	}
 	age := now.Sub(entry.Since)
-	if age < minDuration && !rules[entry.Kind].isImmediate {
+	if age < cmp.Or(rules[entry.Kind].minDuration, defaultMinDuration) {
 		return nil
 	}
 	if related == nil {

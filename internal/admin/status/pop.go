@@ -66,7 +66,11 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 	switch {
 	case mayFail && pop.IsFailing:
 		severity = Critical
-		d.addWithMagnitude(1, severity, kindPopFailing, pop.Name, "%s reports to its pop-agent, but most requests to it fail", pop.Name).
+		evidence := "most requests to it fail"
+		if pop.failingCount == 0 {
+			evidence = "too few requests have succeeded since its failure"
+		}
+		d.addWithMagnitude(1+pop.failingCount, severity, kindPopFailing, pop.Name, "%s reports to its pop-agent, but %s", pop.Name, evidence).
 			setMembers(failingHeadline, member)
 	case mayFail && failingShare >= highFailingShare && recent.failingCount >= minFailingPerSecond && ofReported >= criticalCapacityRatio && !hasImpairedISP:
 		severity = Warning

@@ -208,7 +208,7 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate()).Dollars(),
 		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), LevelKbps: ledger.GetLevelKbps(),
 		// Without a leader's forecast, the current rate is extrapolated.
-		ForecastDollars: cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(end-s.Now)).Dollars(),
+		ForecastDollars: max(spent, cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(end-s.Now))).Dollars(),
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	elevatedFailingShare = 0.02
 	// An estimate falls while each is under fallingRatio of the previous one.
 	fallingRatio = 0.99
+	// firstReportDelay is the time in which a pop-agent that was paused gets a report of each PoP.
+	firstReportDelay = 3 * time.Second
 )
 
 // trend holds the moving averages of one PoP or region.
@@ -31,6 +33,8 @@ type trend struct {
 	elevatedSince               time.Time
 	estimatedKbps               int64
 	fallingSince                time.Time
+	// unknownAt is the last time at which no pop-agent reported on the PoP.
+	unknownAt time.Time
 }
 
 // trends is keyed by name.
@@ -48,6 +52,15 @@ func (t *trend) recordAudience(audience Audience) {
 	}
 	t.viewerCount += audienceGain * (viewerCount - t.viewerCount)
 	t.isSurging = viewerCount > surgeRatio*t.viewerCount+minActiveViewers
+}
+
+// recordHealth keeps the health of pop unknown until its pop-agent can have received a report.
+func (t *trend) recordHealth(now time.Time, pop *Pop) {
+	if pop.Health == PopUnknown {
+		t.unknownAt = now
+	} else if pop.Health == PopSilent && !pop.ReportedAt.IsZero() && now.Sub(t.unknownAt) < firstReportDelay {
+		pop.Health = PopUnknown
+	}
 }
 
 func (t *trend) recordRequests(now time.Time, pop *Pop) {
@@ -81,6 +94,7 @@ func (m *Monitor) updateTrends(cluster *Cluster) {
 		current := m.popTrends[pop.Name]
 		current.recordAudience(pop.Audience)
 		current.isSurging = current.isSurging || m.regionTrends[pop.Region].isSurging
+		current.recordHealth(cluster.Time, pop)
 		current.recordRequests(cluster.Time, pop)
 		current.recordEstimate(cluster.Time, pop.EstimatedCapacityKbps)
 		m.popTrends[pop.Name] = current
