@@ -51,9 +51,24 @@ func (v *viewer) pollAsModule(l *link, address plant.ReturnAddress, report *play
 	}
 	v.closeLink()
 	v.endOutage(time.Now())
-	v.query = "state=" + reply.State
-	v.opensSocket = true
+	v.polled = receivedDirective{issuedAt: poll.RepliedAt, state: "state=" + reply.State}
 	v.client.Enqueue(func() { address.SendDirective(convertToDirective(&poll), 0) })
+}
+
+// hasCrossedPoll reports whether the simulated module made report while the reply to its poll was on the way. A real one
+// waits for that reply. If report echoes the reply, its state becomes that of the next connection. v.mutex is held.
+func (v *viewer) hasCrossedPoll(report *player.Report) bool {
+	if v.polled.issuedAt == 0 {
+		return false
+	}
+	if report.HeldIssuedAt == v.polled.issuedAt {
+		v.query = v.polled.state
+		v.opensSocket = true
+	} else if time.Since(v.answeredAt) < player.ReplyTimeout.Duration() {
+		return true
+	}
+	v.polled = receivedDirective{}
+	return false
 }
 
 func formatModuleParameters(elapsedMs int64, cmcd []byte) string {

@@ -45,6 +45,9 @@ func (v *viewer) sendReport(target *edgeTarget, address plant.ReturnAddress, rep
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.hasCrossedPoll(report) {
+		return
+	}
 	sequence := v.findTakenDirective(report)
 	l := v.selectLink(target)
 	switch {

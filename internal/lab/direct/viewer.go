@@ -26,6 +26,8 @@ type viewer struct {
 	query string
 	// opensSocket means that a module's next connection is a WebSocket. Otherwise it is a poll.
 	opensSocket bool
+	// polled is the reply to a module's poll, until a report shows whether the module took it.
+	polled receivedDirective
 	// answeredAt is the time of the last reply, or of the first message after a pause.
 	sentAt, answeredAt time.Time
 	// hasFailed is set from the loss of a connection until the next reply.
