@@ -130,7 +130,7 @@ func (c *nodeCommand) Run(ctx context.Context, command *kong.Context) error {
 }
 
 // edgeGCPercent suits a heap that is mostly the TLS state of long-lived connections. See journal/connections.md.
-const edgeGCPercent = 20
+const edgeGCPercent = 40
 
 func (c *edgeCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"kiwara.example/steer/internal/config"
@@ -22,6 +23,8 @@ const (
 	maxRelaxation = 0.975
 	// recoveryCount is the number of consecutive measurements in which all reports must fit for an overload to end.
 	recoveryCount = 8
+	// overloadGCPercent spends memory to save a tenth of the processor time of a handshake.
+	overloadGCPercent = 200
 )
 
 // overloadRegulator finds the interval at which an edge can handle a report of each session.
@@ -52,6 +55,8 @@ func (r *overloadRegulator) update(load, handledShare float64, player config.Pla
 // regulateReportRate limits the rate of the reports that an edge handles while it is overloaded.
 func (s *service) regulateReportRate(ctx context.Context) {
 	var regulator overloadRegulator
+	// otherGCPercent and the collector's setting are swapped at the start and at the end of an overload.
+	otherGCPercent := overloadGCPercent
 	previous := loadSample{at: time.Now(), processorTime: clock.MeasureCPU()}
 	regulate := func(now clock.Millis, core *edge.Edge) {
 		current := loadSample{at: time.Now(), processorTime: clock.MeasureCPU(), counters: core.GetCounters()}
@@ -66,6 +71,7 @@ func (s *service) regulateReportRate(ctx context.Context) {
 		previous = current
 		if isOverloaded := regulator.interval != 0; isOverloaded != wasOverloaded {
 			s.host.Logger.Warn("overload state changed", "overloaded", isOverloaded, "load", load)
+			otherGCPercent = debug.SetGCPercent(otherGCPercent)
 		}
 		s.reportIntervalMs.Store(max(regulator.interval, profile.ReportInterval).Milliseconds())
 		core.SetOverloadInterval(now, clock.FromDuration(regulator.interval))

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http/httptest"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,5 +85,42 @@ func TestBacklogServesTheNewestAndEvictsTheOldest(t *testing.T) {
 	}
 	if newest, _ := b.popNewest(t.Context()); newest.descriptor != backlogPerProcessor+1 {
 		t.Errorf("popNewest returned %d, expected %d", newest.descriptor, backlogPerProcessor+1)
+	}
+}
+
+func TestOneProcessorFinishesHandshakesBeforeItStartsAll(t *testing.T) {
+	const clientCount = 200
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	source := httptest.NewTLSServer(nil)
+	source.Close()
+	var server *Server
+	var signatureCount, maxUnfinishedCount atomic.Int64
+	resume := make(chan struct{})
+	server, address := startServer(t, &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		<-resume
+		unfinishedCount := signatureCount.Add(1) - server.Handshakes.Load()
+		maxUnfinishedCount.Store(max(maxUnfinishedCount.Load(), unfinishedCount))
+		// The runtime polls the network at intervals of time, so each handshake takes a known time.
+		for start := time.Now(); time.Since(start) < 2*time.Millisecond; {
+		}
+		return &source.TLS.Certificates[0], nil
+	}}, time.Hour)
+	for range clientCount {
+		secure := tls.Client(connect(t, address), anyCertificate)
+		go func() { _ = secure.Handshake() }()
+	}
+	waitForCount(t, "connection count", &server.OpenConnections, clientCount)
+	close(resume)
+	waitForCount(t, "handshake count", &server.Handshakes, clientCount)
+	if count := maxUnfinishedCount.Load(); count > clientCount/3 {
+		t.Errorf("%d of %d handshakes were signed and unfinished at once, expected at most a third", count, clientCount)
+	}
+}
+
+func TestBacklogOfHandshakesCountsAsLoad(t *testing.T) {
+	server := &Server{backlog: newBacklog(1)}
+	server.backlog.push(waitingClient{acceptedAt: time.Now().Add(-2 * overloadBacklogAge)}, false)
+	if load := server.TakeLoad(); load < 2 {
+		t.Errorf("the load is %.2f, expected at least 2", load)
 	}
 }

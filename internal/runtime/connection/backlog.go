@@ -12,6 +12,8 @@ const (
 	backlogPerProcessor = 4096
 	// maxBacklogAge covers clients whose departure a balancer or the network does not pass on.
 	maxBacklogAge = 5 * time.Second
+	// overloadBacklogAge is the wait for a handshake that counts as full load.
+	overloadBacklogAge = time.Second
 )
 
 // waitingClient is an accepted connection of which nothing has been read.
@@ -49,6 +51,16 @@ func (b *backlog) push(client waitingClient, mustEvict bool) (oldest waitingClie
 	default:
 	}
 	return oldest, isEvicted
+}
+
+// getLoad returns the oldest client's wait, as a multiple of overloadBacklogAge.
+func (b *backlog) getLoad() float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.clients) == 0 {
+		return 0
+	}
+	return float64(time.Since(b.clients[0].acceptedAt)) / float64(overloadBacklogAge)
 }
 
 // popNewest waits for a client. It returns false if there is none and ctx is done.

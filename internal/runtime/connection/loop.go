@@ -2,7 +2,9 @@ package connection
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
+	"io"
 	"net/http"
 	"runtime/debug"
 	"sync"
@@ -75,6 +77,9 @@ func (l *Loop) Do(action func()) {
 
 // add serves c, starting with any bytes that TLS has already buffered.
 func (l *Loop) add(c *Conn) {
+	if secure, isSecure := c.stream.(*tls.Conn); isSecure {
+		releaseTLSBuffers(secure)
+	}
 	l.Do(func() {
 		c.loop = l
 		l.connections[c.socket.descriptor] = c
@@ -181,6 +186,10 @@ func (l *Loop) serveConnection(c *Conn) {
 		l.serveRequest(c, l.input[:length])
 	case errors.Is(err, errWouldBlock):
 		l.serveFrames(c, l.input[:length])
+	case errors.Is(err, io.EOF):
+		// A client that has closed its side needs no TLS alert.
+		_ = c.socket.Close()
+		c.Close()
 	default:
 		c.Close()
 	}

@@ -45,7 +45,7 @@ type Server struct {
 	tlsConfig *tls.Config
 	loops     []*Loop
 	backlog   backlog
-	// handshakeSlots has an element for each handshake that is using a processor.
+	// handshakeSlots has an element for each handshake that is using a processor. One of several stays free for the loops.
 	handshakeSlots     chan struct{}
 	handoff            handoffListener
 	maxConnectionCount int64
@@ -70,7 +70,7 @@ func NewServer(server *http.Server, listener *net.TCPListener, newHandler func(*
 	descriptorCount := int64(min(limit.Cur, 1<<30))
 	processorCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	s := &Server{
-		http: server, listener: file, backlog: newBacklog(processorCount), handshakeSlots: make(chan struct{}, processorCount),
+		http: server, listener: file, backlog: newBacklog(processorCount), handshakeSlots: make(chan struct{}, max(1, processorCount-1)),
 		maxConnectionCount: max(descriptorCount-reservedDescriptorCount, descriptorCount/2),
 	}
 	if server.TLSConfig != nil {
@@ -110,8 +110,10 @@ func (s *Server) Serve() error {
 }
 
 // TakeLoad returns the share of the time since the last call for which the busiest loop was working. It includes the
-// time in which the loop waited for a processor, so it also shows a limit that the process does not know of.
-func (s *Server) TakeLoad() (share float64) {
+// time in which the loop waited for a processor, so it also shows a limit that the process does not know of. A
+// backlog of handshakes can raise the result above 1.
+func (s *Server) TakeLoad() float64 {
+	share := s.backlog.getLoad()
 	for _, loop := range s.loops {
 		share = max(share, loop.takeBusyShare())
 	}

@@ -100,6 +100,9 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.releaseSlot()
 		return convertResult(s.file.Write(data))
 	}
+	if s.isClosed.Load() {
+		return 0, net.ErrClosed
+	}
 	length, err := sendBytes(s.descriptor, data)
 	if length < len(data) {
 		return max(length, 0), errors.Join(io.ErrShortWrite, err)
