@@ -53,6 +53,7 @@ type popState struct {
 	health   reportHealth
 	// isDeclared means that the PoP's limit is in the deployment file, and that leases divides it.
 	isDeclared       bool
+	hasStandby       bool
 	leases           edgeLeases
 	wasHeadroomKnown bool
 	// lastReport is the newest report with an advert, and meterReportedAt the time of the newest with a reading.
@@ -102,16 +103,21 @@ func (p *popState) reconfigure(now clock.Millis, id topology.PopID, updated *set
 	if p.isDeclared {
 		configured := &t.Deployment.Pops[id]
 		p.tokens.adverts.declare(now, newLimit(int64(configured.Headroom), int64(configured.HeadroomKbps)))
-		p.leases = p.leases.reconfigure(t, id)
+		p.leases = p.leases.reconfigure(now, t, id)
+		p.hasStandby = len(t.Pops[id].ListAgents()) > 1
 	}
 }
 
 // getShare returns the part of the PoP's headroom that this agent grants.
 func (p *popState) getShare(now clock.Millis) share {
-	if p.isDeclared {
+	switch {
+	case !p.isDeclared:
+		return wholeShare
+	case p.hasStandby:
+		return p.leases.getExclusiveShare(now)
+	default:
 		return p.leases.getShare(now)
 	}
-	return wholeShare
 }
 
 // getReportedAt returns the last time at which the agent was named as the PoP's grantor.

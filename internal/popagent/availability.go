@@ -9,8 +9,8 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// heartbeatInterval is the period of AgentHeartbeat messages.
-const heartbeatInterval clock.Millis = 500
+// heartbeatInterval is the period of AgentHeartbeat messages. Two of them and a renewal fit well within leaseDuration.
+const heartbeatInterval clock.Millis = 250
 
 // The reasons for which an agent answers no report. Each wraps telemetry.ErrAgentUnavailable.
 var (
@@ -59,21 +59,19 @@ func (a *Agent) sendHeartbeats(now clock.Millis) {
 	}
 	a.heartbeatSentAt = now
 	for _, other := range a.peers {
-		a.env.Send(other.id, &message.AgentHeartbeat{IsReachedByEdges: a.isReachedByEdges(now), Pops: a.listLeases(now, other.id)})
+		a.env.Send(other.id, &message.AgentHeartbeat{IsReachedByEdges: a.isReachedByEdges(now), Pops: a.listLeases(other.id)})
 	}
 }
 
-// listLeases returns the leases whose tokens can still be in a window, for the PoPs that the agent shares with peerID.
-func (a *Agent) listLeases(now clock.Millis, peerID topology.NodeID) (pops []*message.PopLeases) {
+// listLeases returns the leases of the PoPs that the agent shares with peerID.
+func (a *Agent) listLeases(peerID topology.NodeID) (pops []*message.PopLeases) {
 	for index, p := range a.pops {
 		if p == nil || !p.isDeclared || a.findPeerID(topology.PopID(index)) != peerID {
 			continue
 		}
 		listed := &message.PopLeases{Pop: uint32(index)}
 		for _, lease := range p.leases {
-			if now-lease.renewedAt <= leaseTakeoverDelay {
-				listed.Leases = append(listed.Leases, lease.encode())
-			}
+			listed.Leases = append(listed.Leases, lease.encode())
 		}
 		pops = append(pops, listed)
 	}
@@ -90,9 +88,7 @@ func (a *Agent) recordHeartbeat(now clock.Millis, from *peer, heartbeat *message
 			continue
 		}
 		for _, lease := range listed.Leases {
-			p.leases.recordPeerLease(edgeLease{
-				edge: topology.NodeID(lease.Edge), startedAt: clock.Millis(lease.StartedAtMs), renewedAt: clock.Millis(lease.RenewedAtMs),
-			})
+			p.leases.recordPeerLease(decodeLease(lease, 0))
 		}
 	}
 }

@@ -16,9 +16,7 @@ func (p *popState) encode(id topology.PopID) *message.PopHandover {
 		encoded.Accounts = append(encoded.Accounts, account.encode())
 	}
 	for _, lease := range p.leases {
-		if lease.isEstablished() {
-			encoded.Leases = append(encoded.Leases, lease.encode())
-		}
+		encoded.Leases = append(encoded.Leases, lease.encode())
 	}
 	return encoded
 }
@@ -36,15 +34,24 @@ func (p *popState) restore(encoded *message.PopHandover) {
 	}
 	for _, inherited := range encoded.Leases {
 		if lease := p.leases.find(topology.NodeID(inherited.Edge)); lease != nil {
-			lease.startedAt = clock.Millis(inherited.StartedAtMs)
-			lease.renewedAt = clock.Millis(inherited.RenewedAtMs)
+			*lease = decodeLease(inherited, lease.weight)
 		}
 	}
 	p.market.Restore(encoded.Market)
 }
 
 func (l *edgeLease) encode() *message.HeadroomLease {
-	return &message.HeadroomLease{Edge: string(l.edge), StartedAtMs: int64(l.startedAt), RenewedAtMs: int64(l.renewedAt)}
+	return &message.HeadroomLease{
+		Edge: string(l.edge), StartedAtMs: int64(l.startedAt), RenewedAtMs: int64(l.renewedAt),
+		ConflictAtMs: int64(l.conflictAt), HeldAtMs: int64(l.heldAt),
+	}
+}
+
+func decodeLease(encoded *message.HeadroomLease, weight int64) edgeLease {
+	return edgeLease{
+		edge: topology.NodeID(encoded.Edge), weight: weight, startedAt: clock.Millis(encoded.StartedAtMs), renewedAt: clock.Millis(encoded.RenewedAtMs),
+		conflictAt: clock.Millis(encoded.ConflictAtMs), heldAt: clock.Millis(encoded.HeldAtMs),
+	}
 }
 
 func (a amount) encode() *message.Arrivals { return &message.Arrivals{Count: a.count, Kbps: a.kbps} }

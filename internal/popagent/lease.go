@@ -23,7 +23,8 @@ const (
 // leases it to one process at a time. A process grants the sum of its shares to any of its edges.
 //
 // Invariant: the shares that all processes hold in one admission window sum to at most 1, however they are partitioned.
-// Two processes with one edge's name can each lease its share. The agents resolve that by heartbeats (recordPeerLease).
+// Two processes with one edge's name can each lease its share. Agents that reach each other resolve that by heartbeats
+// (recordPeerLease). An agent to which its peer has not yielded all its shares grants at most half of the headroom.
 type edgeLeases []edgeLease
 
 type edgeLease struct {
@@ -34,12 +35,19 @@ type edgeLease struct {
 	startedAt, renewedAt clock.Millis
 	// conflictAt is the newest renewal of a lease of the same share that has precedence. startedAt is never earlier.
 	conflictAt clock.Millis
+	// heldAt is the newest renewal from which this process or its predecessor may have granted.
+	heldAt clock.Millis
+	// yieldedAt is the newest renewal to which the PoP's other agent has given precedence, with no token of its own left.
+	yieldedAt clock.Millis
 }
 
 // share is a fraction of a PoP's headroom.
 type share struct{ weight, totalWeight int64 }
 
-var wholeShare = share{1, 1}
+var (
+	wholeShare = share{1, 1}
+	halfShare  = share{1, 2}
+)
 
 // scale returns the share of limit, rounded down.
 func (s share) scale(limit amount) amount {
@@ -51,7 +59,7 @@ func (s share) scale(limit amount) amount {
 }
 
 // reconfigure returns the leases of the edges that may use pop in t, with the state that they have in l.
-func (l edgeLeases) reconfigure(t *topology.Topology, pop topology.PopID) (updated edgeLeases) {
+func (l edgeLeases) reconfigure(now clock.Millis, t *topology.Topology, pop topology.PopID) (updated edgeLeases) {
 	for _, region := range t.Regions {
 		if !slices.Contains(region.Pops, pop) {
 			continue
@@ -60,7 +68,7 @@ func (l edgeLeases) reconfigure(t *topology.Topology, pop topology.PopID) (updat
 			if updated.find(edge) != nil {
 				continue
 			}
-			lease := edgeLease{edge: edge}
+			lease := edgeLease{edge: edge, heldAt: now}
 			if previous := l.find(edge); previous != nil {
 				lease = *previous
 			}
@@ -88,6 +96,9 @@ func (l edgeLeases) renew(edge topology.NodeID, startedAt, sentAt clock.Millis) 
 		lease.startedAt = max(startedAt, lease.conflictAt)
 	}
 	lease.renewedAt = sentAt
+	if lease.isEstablished() {
+		lease.heldAt = sentAt
+	}
 }
 
 // recordPeerLease considers a lease that the PoP's other agent has. If it has precedence, this process's takeover of the
@@ -96,6 +107,9 @@ func (l edgeLeases) recordPeerLease(other edgeLease) {
 	lease := l.find(other.edge)
 	if lease == nil {
 		return
+	}
+	if other.conflictAt-other.heldAt >= leaseTakeoverDelay {
+		lease.yieldedAt = max(lease.yieldedAt, other.conflictAt)
 	}
 	hasLapsed := other.renewedAt-lease.renewedAt > maxRenewalInterval
 	isOlder := other.startedAt <= lease.startedAt && !lease.isEstablished()
@@ -107,16 +121,30 @@ func (l edgeLeases) recordPeerLease(other edgeLease) {
 
 func (l *edgeLease) isEstablished() bool { return l.renewedAt-l.startedAt >= leaseTakeoverDelay }
 
-// getShare returns the share from which this process may grant at now.
+func (l *edgeLease) isHeld(now clock.Millis) bool {
+	return l.isEstablished() && now-l.renewedAt <= leaseDuration
+}
+
+// getShare returns the sum of the shares that edges lease to this process at now.
 func (l edgeLeases) getShare(now clock.Millis) share {
 	var held share
 	for _, lease := range l {
 		held.totalWeight += lease.weight
-		if lease.isEstablished() && now-lease.renewedAt <= leaseDuration {
+		if lease.isHeld(now) {
 			held.weight += lease.weight
 		}
 	}
 	held.totalWeight = max(held.totalWeight, 1)
+	return held
+}
+
+// getExclusiveShare returns the part of getShare that is safe whatever the PoP's other agent holds.
+func (l edgeLeases) getExclusiveShare(now clock.Millis) share {
+	held := l.getShare(now)
+	mayBeHeldTwice := func(lease edgeLease) bool { return lease.isHeld(now) && now-lease.yieldedAt > leaseDuration }
+	if 2*held.weight > held.totalWeight && slices.ContainsFunc(l, mayBeHeldTwice) {
+		return halfShare
+	}
 	return held
 }
 

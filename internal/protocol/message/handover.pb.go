@@ -651,12 +651,14 @@ func (x *AdvertSpan) GetLimit() *Arrivals {
 	return nil
 }
 
-// HeadroomLease is an edge's share of a declared headroom. A PopHandover has only those that need no takeover.
+// HeadroomLease is an edge's share of a declared headroom. Its fields are those of popagent.edgeLease.
 type HeadroomLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	StartedAtMs   int64                  `protobuf:"varint,2,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
 	RenewedAtMs   int64                  `protobuf:"varint,3,opt,name=renewed_at_ms,json=renewedAtMs,proto3" json:"renewed_at_ms,omitempty"`
+	ConflictAtMs  int64                  `protobuf:"varint,4,opt,name=conflict_at_ms,json=conflictAtMs,proto3" json:"conflict_at_ms,omitempty"`
+	HeldAtMs      int64                  `protobuf:"varint,5,opt,name=held_at_ms,json=heldAtMs,proto3" json:"held_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +710,20 @@ func (x *HeadroomLease) GetStartedAtMs() int64 {
 func (x *HeadroomLease) GetRenewedAtMs() int64 {
 	if x != nil {
 		return x.RenewedAtMs
+	}
+	return 0
+}
+
+func (x *HeadroomLease) GetConflictAtMs() int64 {
+	if x != nil {
+		return x.ConflictAtMs
+	}
+	return 0
+}
+
+func (x *HeadroomLease) GetHeldAtMs() int64 {
+	if x != nil {
+		return x.HeldAtMs
 	}
 	return 0
 }
@@ -1108,11 +1124,14 @@ const file_handover_proto_rawDesc = "" +
 	"AdvertSpan\x12$\n" +
 	"\x0efirst_start_ms\x18\x01 \x01(\x03R\ffirstStartMs\x12\"\n" +
 	"\rlast_start_ms\x18\x02 \x01(\x03R\vlastStartMs\x12%\n" +
-	"\x05limit\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05limit\"k\n" +
+	"\x05limit\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05limit\"\xaf\x01\n" +
 	"\rHeadroomLease\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12\"\n" +
-	"\rrenewed_at_ms\x18\x03 \x01(\x03R\vrenewedAtMs\"]\n" +
+	"\rrenewed_at_ms\x18\x03 \x01(\x03R\vrenewedAtMs\x12$\n" +
+	"\x0econflict_at_ms\x18\x04 \x01(\x03R\fconflictAtMs\x12\x1c\n" +
+	"\n" +
+	"held_at_ms\x18\x05 \x01(\x03R\bheldAtMs\"]\n" +
 	"\vWindowCount\x12!\n" +
 	"\fbucket_index\x18\x01 \x01(\x03R\vbucketIndex\x12%\n" +
 	"\x05total\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05totalJ\x04\b\x02\x10\x03\"\x82\x02\n" +

@@ -112,6 +112,26 @@ func TestDeclaredHeadroomHoldsAndStaysInUseThroughFaults(t *testing.T) {
 	}
 }
 
+func TestDeclaredHeadroomHoldsWhenAnEdgeIsDuplicatedAcrossAPartition(t *testing.T) {
+	t.Parallel()
+	world := newChurnScenario(80 * time.Second)
+	world.Topology.RampLimit = 0.02
+	setIntegration(world, scenario.IntegrationCommercial)
+	s := startSystem(t, world, engine.Options{})
+	agents := s.Cluster.ListProcesses(config.RolePopAgent)
+	edges := s.Cluster.ListProcesses(config.RoleEdge)
+	s.Cluster.ScheduleFault(5*second, 50*second, func() func() {
+		edges[0].StartDuplicate(slices.Concat(agents[1:], s.Cluster.ListProcesses(config.RoleLedger, config.RoleController)), true)
+		duplicate := edges[0].GetCallReceiver()
+		return s.Cluster.Partition([]*cluster.Process{edges[0], edges[1], agents[0]}, []*cluster.Process{duplicate, agents[1]})
+	})
+	arrivalCount := s.countArrivals(agents[0], 25*second, 55*second)
+	s.requirePromises()
+	if *arrivalCount == 0 {
+		t.Error("nobody arrived during the partition")
+	}
+}
+
 func TestNewerAgentFencesTheOlderOfItsName(t *testing.T) {
 	t.Parallel()
 	s := startSystem(t, newChurnScenario(45*time.Second), engine.Options{})
