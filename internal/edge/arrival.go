@@ -67,7 +67,11 @@ func (e *Edge) weighArrival(report *player.Report, pop topology.PopID, ceilingKb
 // RepeatMove implements polling.Core.
 func (e *Edge) RepeatMove(now clock.Millis, state *playback.State) bool {
 	_, s := e.sessions.locate(state.GetKey())
-	if s == nil || !e.leases.isCandidate(s.cohort, state.Path) {
+	if s == nil || !e.leases.isCandidate(s.cohort, state.Path) || !e.env.Settings.IsPopAllowed(now, s.cohort, state.Path) {
+		return false
+	}
+	pops := e.env.Settings.Topology.Pops
+	if pops[state.Path].Premium && !pops[state.PreviousPath].Premium && now > e.leases.findCohort(s.cohort).freshUntil {
 		return false
 	}
 	report := player.Report{Kind: state.Kind, Channel: state.Channel, MaxKbps: state.MaxKbps}

@@ -44,3 +44,24 @@ func TestReplyRepeatsAMoveOnlyWithAnotherToken(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedMoveObeysTheGuardsOfANewOne(t *testing.T) {
+	for name, test := range map[string]struct{ isFresh, isRetired, expected bool }{
+		"fresh":       {isFresh: true, expected: true},
+		"stale":       {},
+		"retired PoP": {isFresh: true, isRetired: true},
+	} {
+		f := newFixture(1)
+		f.buildRequest(1)
+		if test.isFresh {
+			f.applyBatch(f.buildBatch(1, 1))
+		}
+		f.grantTokens(roletest.PremiumPop, 1)
+		f.edge.env.Settings.Topology.Deployment.Pops[roletest.PremiumPop].Retired = test.isRetired
+		state := playback.NewState(1, 0, f.now+clock.Hour)
+		state.ApplyDirective(roletest.AlphaPop, &player.Directive{IssuedAt: f.now, MoveTo: roletest.PremiumPop, Ceiling: player.Grant{Kbps: 2000}})
+		if actual := f.edge.RepeatMove(f.now, &state); actual != test.expected {
+			t.Errorf("%s: RepeatMove is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
