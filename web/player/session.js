@@ -10,6 +10,7 @@ import {Measurements} from './report.js';
 import {Steering} from './steering.js';
 
 const UPDATE_INTERVAL_MS = 100;
+const PARTIAL_CONTENT_STATUS = 206;
 // The gate's refusals are no fault of the path.
 const REFUSAL_STATUSES = [401, 403];
 
@@ -19,6 +20,8 @@ export class Session {
   /** @type {Steering | undefined} Undefined unless the manifest names a steer edge. */
   #steering;
   #measurements = new Measurements();
+  /** @type {import('./pathways.js').Resource | undefined} The last segment that was downloaded from a pathway. */
+  #lastSegment;
   #notifiedCeilingKbps = Infinity;
   #isLowLatency = false;
   #wasStalled = false;
@@ -86,6 +89,9 @@ export class Session {
     const now = performance.now();
     this.#sampleProgress(now, download);
     this.#recordDownload(now, download, true);
+    if (download.isMedia && download.resource) {
+      this.#lastSegment = download.resource;
+    }
     if (download.request.type === 'video') {
       this.#limiter.raiseLimit(download, this.#playback.bufferMs);
       // The player must have the segment before the new limit. Shaka Player would switch at once, and discard it.
@@ -124,6 +130,7 @@ export class Session {
     this.#downloads.forEach((download) => this.cancelDownload(download));
     this.#steering?.connection.suspend();
     this.#steering = undefined;
+    this.#lastSegment = undefined;
     this.#playback.restoreRate();
     this.#playback = new Playback(this.#video);
     this.#measurements = new Measurements();
@@ -277,6 +284,7 @@ export class Session {
   /** @param {boolean} hasMoved */
   #handleDirective(hasMoved) {
     if (hasMoved) {
+      this.#arriveAtPathway();
       for (const download of [...this.#downloads].filter(({resource}) => resource)) {
         this.#restartDownload(performance.now(), download);
         download.retryAt = 0;
@@ -287,8 +295,31 @@ export class Session {
     this.#scheduleUpdate();
   }
 
+  /**
+   * Requests one byte from a new pathway, unless a media request is about to go there. The PoP's headroom has room for an
+   * arrival now, and the player's next request can be a whole segment later. This also opens the connection for it.
+   */
+  #arriveAtPathway() {
+    const needsMedia = [...this.#downloads].some(({isMedia, resource}) => isMedia && resource);
+    if (this.#steering && this.#lastSegment && !needsMedia && !this.#video.paused) {
+      requestFirstByte(this.#lastSegment.getUrl(this.#steering.pathway));
+    }
+  }
+
   #notifyChange() {
     this.#notifiedCeilingKbps = this.#limiter.ceilingKbps;
     this.#options.onChange?.({pathway: this.#steering?.pathway ?? '', ceilingKbps: this.#limiter.ceilingKbps || this.#limiter.appliedKbps});
+  }
+}
+
+/** @param {string} url */
+async function requestFirstByte(url) {
+  try {
+    const response = await fetch(url, {headers: {Range: 'bytes=0-0'}, cache: 'no-store'});
+    if (response.status !== PARTIAL_CONTENT_STATUS) {
+      await response.body?.cancel();
+    }
+  } catch {
+    // The player's own requests find and report a PoP that fails.
   }
 }

@@ -34,6 +34,8 @@ export class Environment {
   limitKbps = Infinity;
   /** @type {{url: URL, cmcd: string, reply: (body: object, status?: number) => Promise<void>}[]} */
   polls = [];
+  /** @type {string[]} The module's own requests to PoPs. */
+  rangeUrls = [];
   /** @type {any[]} */
   sockets = [];
   /** @type {any} */
@@ -48,7 +50,8 @@ export class Environment {
     this.#timers = context.mock.timers;
     this.#timers.enable({apis: ['setTimeout', 'setInterval']});
     context.mock.method(performance, 'now', () => this.now);
-    context.mock.method(globalThis, 'fetch', (/** @type {string} */ url, /** @type {any} */ options) => this.#recordPoll(url, options.signal));
+    context.mock.method(globalThis, 'fetch', (/** @type {string} */ url, /** @type {any} */ options) =>
+      options.headers?.Range ? this.rangeUrls.push(url) : this.#recordPoll(url, options.signal));
     Object.assign(globalThis, {window: globalThis, WebSocket: createSocketClass(this)});
     this.session = new Session(this.video, {ceilingKbps: 2000}, {listBitrates: () => BITRATES_KBPS, applyLimit: (kbps) => (this.limitKbps = kbps)});
     this.session.readManifest(buildPlaylist(steeringUrl), MANIFEST_URL);

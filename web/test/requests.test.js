@@ -23,6 +23,17 @@ test('a hung request is reported after 1 s, and restarts on the directed pathway
   assert.equal(request.outcome, '');
 });
 
+for (const isPaused of [false, true]) {
+  test(`a move between two segments arrives at once, unless paused (${isPaused})`, async (context) => {
+    const page = await startSteeredSession(context);
+    (await page.startRequest()).complete(1000);
+    page.video.paused = isPaused;
+    await page.advance(2000);
+    await page.answerPoll(MOVE);
+    assert.deepEqual(page.rangeUrls, isPaused ? [] : ['https://bravo.example/s/T/live/segment.m4s']);
+  });
+}
+
 test('a move abandons a request whose data the player has begun to use', async (context) => {
   const page = await startSteeredSession(context);
   const request = await page.startRequest();

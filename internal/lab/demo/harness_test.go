@@ -5,6 +5,7 @@ package demo
 import (
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -138,7 +139,10 @@ func (h *harness) listRequests(player int, since time.Time) (requests []servedRe
 
 // listSegments returns the video segments among listRequests that were served.
 func (h *harness) listSegments(player int, since time.Time) []servedRequest {
-	return slices.DeleteFunc(h.listRequests(player, since), func(r servedRequest) bool { return r.Kbps == 0 || !r.IsServed() })
+	return slices.DeleteFunc(h.listRequests(player, since), func(r servedRequest) bool {
+		isFirstByte := r.Status == http.StatusPartialContent && r.Bytes < 1000
+		return r.Kbps == 0 || !r.IsServed() || isFirstByte
+	})
 }
 
 // waitForPlayers polls condition until it has held once for each player.
