@@ -208,6 +208,10 @@ func (h *loopHandler) sendPushes(pushes []edge.Push) {
 		if state.GetKey() != push.Session || state.IssuedAt >= push.Directive.IssuedAt || state.Ceiling.Clock != push.Directive.Clock {
 			continue
 		}
+		if s.reportedAt >= push.Directive.IssuedAt+player.ReplyTimeout {
+			// The push has missed its deadline while it waited for this loop.
+			continue
+		}
 		state.ApplyDirective(push.Path, &push.Directive)
 		reply := polling.Reply{RepliedAt: push.Directive.IssuedAt, TTL: s.sentTTL, Pathways: push.Pathways, IsAdmitted: true}
 		h.sendDirective(s, &polling.Poll{State: state, Reply: reply})

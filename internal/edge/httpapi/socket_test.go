@@ -106,6 +106,28 @@ func TestMalformedSocketReportGetsAReason(t *testing.T) {
 	}
 }
 
+func TestPushThatHasMissedItsDeadlineIsNotSent(t *testing.T) {
+	c := newFixture(t).join().openSocket()
+	_, report := c.exchange(interval, "1 0 0 cdn-a bl=3000")
+	c.server.options.Do(func(clock.Millis, Edge) {
+		*c.now += interval
+		c.edge.ceilingKbps = 0
+	})
+	require.NoError(t, wsutil.WriteClientText(c.connection, []byte("2 1 2000 cdn-a bl=4000")))
+	for report.BufferMs != 4000 {
+		c.server.options.Do(func(clock.Millis, Edge) { report = c.getLastReport() })
+	}
+	buildCut := func(issuedAt clock.Millis) edge.Push {
+		return edge.Push{
+			Session: report.Session, Route: report.Route, Path: popA, Pathways: c.edge.ListPathways(0, nil, popA),
+			Directive: player.Directive{IssuedAt: issuedAt, Clock: 1, MoveTo: topology.NoPop, Ceiling: player.Grant{Kbps: 600, Clock: 1}},
+		}
+	}
+	expiredAt := startTime + 2*interval - player.ReplyTimeout
+	c.server.DeliverPushes([]edge.Push{buildCut(expiredAt), buildCut(expiredAt + 1)})
+	expectEqual(t, "deadline", c.readDirective().DeadlineMs, 1)
+}
+
 func TestPushOfTheSameMillisecondDoesNotUndoAReply(t *testing.T) {
 	c := newFixture(t).join().openSocket()
 	_, report := c.exchange(interval, "1 0 0 cdn-b bl=3000")
