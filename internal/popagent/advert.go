@@ -24,6 +24,8 @@ type adverts struct {
 	lastReportAt, lastValidFor clock.Millis
 	// effectiveAt is the first window start that the newest offer covers.
 	effectiveAt clock.Millis
+	// acknowledgements are those of the last acknowledgementMemory, oldest first.
+	acknowledgements []acknowledgement
 }
 
 // advertSpan limits the windows that start in [firstStart, lastStart].

@@ -1,6 +1,8 @@
 package popagent
 
 import (
+	"slices"
+
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -92,11 +94,26 @@ func (a *adverts) isSoleGrantorFrom(instant clock.Millis) bool {
 // getExpiry returns the time at which the newest offer expires.
 func (a *adverts) getExpiry() clock.Millis { return a.horizon + clock.MaxSkew }
 
-// acknowledge returns the answer to report.
+// acknowledgementMemory covers the time for which a PoP resends a report.
+const acknowledgementMemory = 30 * clock.Second
+
+type acknowledgement struct{ reportAt, effectiveAt clock.Millis }
+
+// acknowledge returns the answer to report. A resent report gets the same one: if the first answer was lost, the PoP does
+// not know yet that the agent has granted from its offer.
 func (a *adverts) acknowledge(report telemetry.PopReport) telemetry.AdvertAck {
+	for _, earlier := range a.acknowledgements {
+		if earlier.reportAt == report.At {
+			return telemetry.AdvertAck{EffectiveAt: earlier.effectiveAt}
+		}
+	}
 	isNewestOffer := report.At == a.lastReportAt && a.lastValidFor != 0
 	if !isNewestOffer || !a.isSoleGrantorFrom(a.effectiveAt) || a.effectiveAt >= report.At+report.ValidFor {
 		return telemetry.AdvertAck{}
 	}
+	a.acknowledgements = slices.DeleteFunc(a.acknowledgements, func(earlier acknowledgement) bool {
+		return report.At-earlier.reportAt > acknowledgementMemory
+	})
+	a.acknowledgements = append(a.acknowledgements, acknowledgement{report.At, a.effectiveAt})
 	return telemetry.AdvertAck{EffectiveAt: a.effectiveAt}
 }

@@ -191,3 +191,19 @@ func TestAgentAssumesABitrateLimitUntilAnAdvertWithHeadroomHasNone(t *testing.T)
 		t.Error("HasKbpsLimit is true after an offer with headroom and no headroom_kbps")
 	}
 }
+
+func TestResentOffersGetTheirFirstAcknowledgements(t *testing.T) {
+	f := newFixture(t)
+	f.offerFor(30, 0, 0)
+	effectiveTimes := map[clock.Millis]clock.Millis{}
+	for range 3 {
+		effectiveAt := f.offerFor(1, 100, 0)
+		effectiveTimes[f.now] = effectiveAt
+	}
+	for reportAt, expected := range effectiveTimes {
+		ack, err := f.agent.HandlePopReport(f.now, telemetry.PopReport{At: reportAt, ValidFor: testLifetime, Headroom: 100})
+		if err != nil || ack.EffectiveAt != expected {
+			t.Errorf("the offer of %d ms got %+v and the error %v, expected EffectiveAt %d", reportAt, ack, err, expected)
+		}
+	}
+}

@@ -9,9 +9,6 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// ackTimeout is the time after which no acknowledgement with an earlier effective time can still arrive.
-const ackTimeout = 3 * clock.Second
-
 // offer is an acknowledged advert with a lifetime. Its times are scenario times.
 type offer struct {
 	effectiveAt, expiresAt clock.Millis
@@ -37,6 +34,8 @@ func (p *Pop) Acknowledge(report telemetry.PopReport, ack telemetry.AdvertAck) {
 	slices.SortFunc(book.pending, func(a, b offer) int {
 		return cmp.Or(cmp.Compare(a.effectiveAt, b.effectiveAt), cmp.Compare(a.expiresAt, b.expiresAt))
 	})
+	// Answers can be late by any time, but they come in order, and no later offer takes effect before this one was made.
+	p.recordOffers(report.At - origin - 1)
 }
 
 // recordOffers writes each change of the headroom in force up to the time until.

@@ -76,7 +76,6 @@ func (p *Pop) AppendReports(reports []telemetry.PopReport, at clock.Millis) []te
 	r := &p.reporter
 	if (at-r.phase)%clock.Second == 0 {
 		p.issueReport(at)
-		p.recordOffers(at - ackTimeout)
 	}
 	for len(r.inTransit) > 0 && r.inTransit[0].dueAt <= at {
 		reports = append(reports, r.inTransit[0].PopReport)
