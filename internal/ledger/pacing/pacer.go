@@ -85,7 +85,7 @@ type Pacer struct {
 	targets               []issuedTarget
 	errors                errorMeter
 	status                Status
-	oldestAt, throttledAt clock.Millis
+	oldestAt, distortedAt clock.Millis
 	// meanRatio is the mean of the last ratioCount ratios of measured to predicted spend.
 	meanRatio, ratioCount float64
 }
@@ -139,8 +139,8 @@ func (p *Pacer) Update(input Input) {
 
 // approachTarget moves part of the way from the last target to the one whose predicted spend is spendKbps.
 func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
-	if input.IsThrottled {
-		p.throttledAt = input.Now
+	if input.IsThrottled || p.demand.hasSuddenDecline() {
+		p.distortedAt = input.Now
 	}
 	last := p.GetLastTarget()
 	clearing := p.demand.findTarget(spendKbps)
@@ -153,8 +153,8 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 	// The demand curves swing with the sizes of the segments. A target that followed them would buy premium bytes in every dip.
 	slowdown := 1 + min(input.SmoothingLength, (input.Until-input.From)/smoothingDivisor).Seconds()*targetGain
 	next := last * math.Pow(clearing/last, targetGain/math.Sqrt(slowdown))
-	if p.throttledAt >= input.MeasuredFrom {
-		// A spend that the edges have throttled says nothing about the demand.
+	if p.distortedAt >= input.MeasuredFrom {
+		// A spend that the edges have throttled, or that lacks the sessions of a dead edge, says nothing about the demand.
 		return min(next, last)
 	}
 	// Where the curves are flat, a small surplus would multiply the target. Shards would then move viewers to premium
