@@ -42,3 +42,26 @@ The goal is 300,000 lines a second on one core. These are thousands of timely li
 
 The steps differ by less than the noise in some columns. All lines of a benchmark batch have one time, which favours its reuse. Skipping a late line's CMCD and session gives 262 to 428.
 Release 977fe45, with its one fixed format and no spend, read 377 to 418 under the same load. The profile is now flat: CMCD 23%, the core 22%, splitting the line 20%, and the token's HMAC 18%.
+
+## Speed, second attempt
+
+| Change | Share of the profile before | After |
+|---|---|---|
+| Parse CMCD while it is still encoded, since only its delimiters are | 27% (CloudFront standard) | About 17% |
+| Only count the columns after the last used one | 14% (the same) | About 9% |
+| A SIMD base64 decoder for Firehose | 18% (CloudFront real-time) | Not among the first 60 functions |
+| Search a value's end in one word before calling `IndexByte` | | No gain; removed |
+
+A cache of verified tokens would save about 8%, but a fingerprint is weaker than the signature, and a full copy costs 25 MB. It was not built. Tokens keep the
+standard decoder too: each must have one spelling, and the SIMD decoder reads `_` by turning it into `/`.
+
+The benchmark's senders were slower than the edge, so the edge's periodic work counted against too few lines. It now builds its batches first, and their lines have
+different times. The machine's load matters more than any of this: with no network and no core, the same 250 lines took 1.4 to 1.6 µs each at best and 2.6 to 2.9 µs
+at the median. With every core busy, three runs gave 236,000 to 349,000 timely lines a second, and one gave 416,000 to 539,000 late ones.
+
+## An exact sum
+
+An operator compares `steer spend` with the log's own sum, and 1% off looks like lost or doubled lines. Exact removal of arbitrary repeats needs memory for every line.
+But senders repeat whole requests, so the second option above is exact in practice, and lacked only a way to notice when it is not. The sample of lines is that way:
+each remembers its request, and one that appears in two switches the PoP's window to the estimate. 500,000 lines in repeated requests, at three edges and with a tenth of the messages
+lost, now sum to the byte.

@@ -47,3 +47,17 @@ Processor time per report in one edge's core, with 4 million sessions, alternati
 On real processes, with 48 standard players on three channels, the outage of a declared CDN hit 13 viewers and delayed no segment by more than 4.1 s (two runs). The
 channels' estimated spend was 0.999 of the bill. The bill was only 0.27 of the cap: the manifests averaged 580 kbit/s where the cap paid for 1,600. The window
 was 80 s, the viewers joined in bursts, and a manifest is never raised. Which of these matters most was not measured.
+
+## The cost in all roles
+
+The first benchmark ran one edge's core, which says nothing of the other roles or of the messages between them. `BenchmarkChannels` in `api` replaces it: 15 real
+processes, 8,000 cohorts, 140 declared PoPs, and 2 million relayed reports a second. One run each, on a machine that other work kept busy:
+
+| Processor time per report, and resident memory | 1 channel | 200 channels |
+|---|---|---|
+| Edges | 1,705 ns, 1,685 MB | 1,925 ns, 1,684 MB |
+| Aggregators | 160 ns, 592 MB | 191 ns, 569 MB |
+| Controllers | 134 ns, 397 MB | 154 ns, 377 MB |
+| Ledgers and pop-agents | 98 ns, 322 MB | 106 ns, 327 MB |
+
+Aggregators know no channel and rose by as much as the edges, so most of the difference is the machine's load.

@@ -50,3 +50,20 @@ last rule, seed 3 named all its faults and had one false incident. Field `steady
 stalled time and bitrate were checked against a constructed incident only, not against the simulator.
 
 The dashboard showed 6 hours of history at 8,000 cohorts after 0.57, 0.30 and 0.40 s, on a heavily loaded machine.
+
+## False findings, and faults that are not total
+
+`steer up` opened with four false incidents, and a cluster with no viewers called every PoP that other tenants loaded critical. The findings had repeated the
+controller's verdicts, which must be quick and may be wrong. The monitor now weighs the evidence itself. We replayed seeds 11 and 12, and a run of `steer up`.
+
+| Rule | What it showed |
+|---|---|
+| Compare the estimate with the capacity that other load leaves, and only once viewers have asked for half of it. Measurements start nothing while an audience is 1.5 times its average. | Together: no critical finding in `steady` (before, 31 to 40 PoP-seconds), and no false incident in `steer up` or `real-traces`. |
+| A tenth of a PoP's requests failing is a warning; three PoPs of a provider confirm each other | `slow-requests` had no incident and now has one. `error-storm` counts all its viewers, not three quarters. |
+| Date a brownout from the start of its estimate's fall | Its start was 7 to 8 s late, and is now within 4 s. |
+| A silent node counts at once, for the edge that `demo` kills for 5 s | Wrong: a restarting ledger made an incident of all nodes. It now needs 4 s since the node's last status. |
+| A PoP stays unknown for 3 s after its agent's pause | Before, a pause gave an incident for each provider. |
+| Count a volatile finding's 30 s from when it became severe | Seed 21 named all its faults before this rule, but had two incidents that match none. |
+
+Of the held-out scenarios, `blackhole` is named for only one of its two regions, because viewers leave within seconds. In `steering-loss`, steer cannot see the players that
+reach no edge, so it names no loss and counts about half of a dead PoP's viewers. `origin-stall` gives one incident for each provider, and a false one about peering.

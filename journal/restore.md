@@ -47,3 +47,21 @@ answer. The restored version therefore takes the Unix time as its number, and th
 ten-digit version numbers and override identifiers.
 
 A rollback of all disks has no such step. There, each status names a digest of its settings, and the leader issues its own again above any version that it lacks.
+
+## An edge has restarted, and a meter has a gap
+
+That counted the whole cap as spent, and a commercial CDN's meter always has a gap.
+
+| Option | Result |
+|---|---|
+| Edges store their receipts | A sync each second, and an edge that returns with an old disk would present an old receipt as its last. Not built. |
+| A stopping edge leaves its receipt with a peer | It misses a crash, and a successor's allowances. Not built. |
+| Count a gap at twice the PoP's capacity | Built. The ledger never bills a reading above that either. |
+
+The same rate extends the newest surviving receipt to the present. With an hourly window, a loss at 120 s and one of two edges restarted, the books then showed 0.098 of the cap
+for a bill of 0.083 beside a silent PoP, and 0.075 for 0.042 on commercial CDNs. The bitrate after the resume was 0.99 of the earlier one.
+
+## Late in a window
+
+A loss of ledgers and controllers for 20 s, in a binding window of 600 s, lowered the worst 10 s of bitrate by 6% with 360 s left, 35% with 120 s and 49% with 40 s.
+A restart with intact disks gave the same lowest figures. So the cause is the allowance that the edges hold at the loss, and not the restore.

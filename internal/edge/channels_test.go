@@ -3,7 +3,6 @@ package edge
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
-	"kiwara.example/steer/internal/runtime/role"
 )
 
 // changeSettings installs an edit of the deployment in the running edge.
@@ -101,78 +99,4 @@ func TestArrivalsOfAllChannelsShareOneHeadroom(t *testing.T) {
 			t.Errorf("seed %d: the arrivals can reach %d kbit/s, expected just under %d", seed, arrivedKbps, headroomKbps)
 		}
 	}
-}
-
-// BenchmarkChannels gives one edge 4 million sessions, whose channels have a Zipf distribution. An iteration is one
-// report interval.
-func BenchmarkChannels(b *testing.B) {
-	const sessionCount = 4_000_000
-	const tickCount = int(2 * clock.Second / role.TickInterval)
-	for _, channelCount := range []int{1, 200} {
-		b.Run(fmt.Sprint(channelCount), func(b *testing.B) {
-			zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, uint64(channelCount-1))
-			reports := make([]player.Report, sessionCount)
-			directives := make([]player.Directive, sessionCount/tickCount)
-			heapBefore := measureHeap()
-			f := newFixture(1)
-			f.changeSettings(b, addChannels(channelCount-1))
-			for session := range reports {
-				reports[session] = f.buildPlayingReport(uint64(session))
-				reports[session].Channel = topology.ChannelID(zipf.Uint64())
-				reports[session].Flags |= player.HasSegment
-			}
-			runInterval := func() {
-				for batch := range slices.Chunk(reports, len(directives)) {
-					f.edge.Receive(f.now, "ledger-1", &message.Allowance{
-						Incarnation: 1, Version: int64(f.now), RequestMs: int64(f.now), Schedule: &message.Schedule{Rates: []int64{1e15}}, ValidUntilMs: int64(f.now + clock.Hour),
-					})
-					f.applyBatch(f.buildBatch(1, uint64(f.now)))
-					f.edge.HandleReports(f.now, batch, directives)
-					f.echoDirectives(batch, directives)
-					f.advance(role.TickInterval)
-					*f.outbox = roletest.Outbox{}
-				}
-			}
-			runInterval()
-			runInterval()
-			startCPU := clock.MeasureCPU()
-			for b.Loop() {
-				runInterval()
-			}
-			b.ReportMetric(float64(clock.MeasureCPU()-startCPU)/float64(b.N*sessionCount), "cpu-ns/report")
-			b.ReportMetric(float64(measureHeap()-heapBefore)/sessionCount, "B/session")
-			var sumKbps float64
-			for index := range reports {
-				sumKbps += float64(reports[index].Held.Kbps)
-				if !slices.Contains(f.edge.getLadder(&reports[index]), reports[index].Held.Kbps) {
-					b.Fatalf("the ceiling of %+v is no rung of its channel", reports[index])
-				}
-			}
-			b.ReportMetric(sumKbps/sessionCount, "ceiling-kbps")
-		})
-	}
-}
-
-// echoDirectives turns each report into the next one of a player that plays at its ceiling.
-func (f *fixture) echoDirectives(reports []player.Report, directives []player.Directive) {
-	channels := f.edge.GetTopology().Channels
-	for index := range reports {
-		report := &reports[index]
-		report.HeldIssuedAt = f.now
-		if ceiling := directives[index].Ceiling; ceiling.Kbps != 0 {
-			report.Held = ceiling
-			report.BitrateKbps = ceiling.Kbps
-		}
-		segmentMs := uint32(channels[report.Channel].Player.SegmentDuration.Milliseconds())
-		report.BufferMs = 7 * segmentMs / 2
-		report.SegmentBytes = report.BitrateKbps * segmentMs / 8
-		report.SegmentDownloadMs = uint16(report.SegmentBytes / 2500)
-	}
-}
-
-func measureHeap() uint64 {
-	runtime.GC()
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	return statistics.HeapAlloc
 }

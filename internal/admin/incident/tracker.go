@@ -28,6 +28,8 @@ const (
 type Tracker struct {
 	// incidents is sorted by start, newest first.
 	incidents []*Incident
+	// observedSince has the first of the consecutive views that have each open entry. Its own start may be earlier.
+	observedSince map[entryKey]time.Time
 }
 
 // observation is an open entry, with the finding that it is part of.
@@ -45,9 +47,12 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 	observations := map[*Incident][]observation{}
 	current := listObservations(cluster)
 	countByCategory := map[string]int{}
+	observedSince := map[entryKey]time.Time{}
 	for _, observed := range current {
 		countByCategory[findCategory(layout, &observed.entry)]++
+		observedSince[observed.entry.getKey()] = cmp.Or(t.observedSince[observed.entry.getKey()], now)
 	}
+	t.observedSince = observedSince
 	for _, observed := range current {
 		incident := t.findOpenIncident(observed.entry.getKey())
 		// Only current data starts or reopens an incident.
@@ -131,12 +136,15 @@ func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, r
 			related = incident
 		}
 	}
-	age := now.Sub(entry.Since)
-	if age < cmp.Or(rules[entry.Kind].minDuration, defaultMinDuration) {
+	if now.Sub(entry.Since) < cmp.Or(rules[entry.Kind].minDuration, defaultMinDuration) {
 		return nil
 	}
 	if related == nil {
-		if rules[entry.Kind].isVolatile && age < minVolatileDuration && relatedCount < minCorrelatedCount {
+		requiredDuration := minVolatileDuration
+		if relatedCount >= minCorrelatedCount {
+			requiredDuration = defaultMinDuration
+		}
+		if rules[entry.Kind].isVolatile && now.Sub(t.observedSince[entry.getKey()]) < requiredDuration {
 			return nil
 		}
 		related = &Incident{StartedAt: entry.Since, Severity: status.Notice}
