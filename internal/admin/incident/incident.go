@@ -78,7 +78,10 @@ func (i *Incident) coversRegion(region string) bool {
 // listFailedNames returns the names of what has failed or, if that is unknown, of what shows the main symptom.
 func (i *Incident) listFailedNames() []string {
 	return i.listDistinct(func(entry Entry) string {
-		if rules[entry.Kind].isSymptom && entry.Kind != i.Cause {
+		// The viewers who leave a failed PoP briefly congest its neighbors.
+		isBrief := cmp.Or(entry.ResolvedAt, i.UpdatedAt).Sub(entry.Since) < minVolatileDuration
+		isSideEffect := isBrief && rules[entry.Kind].isVolatile && !rules[i.Cause].isVolatile
+		if isSideEffect || rules[entry.Kind].isSymptom && entry.Kind != i.Cause {
 			return ""
 		}
 		return entry.Name

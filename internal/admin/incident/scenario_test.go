@@ -49,7 +49,8 @@ func listCauses(event scenario.Event) []status.FindingKind {
 	}
 	return map[scenario.EventType][]status.FindingKind{
 		scenario.EventPopCapacity: {"pop_capacity_lost"}, scenario.EventPopDown: {"pop_silent", "pop_failing"},
-		scenario.EventPeering: {"peering"}, scenario.EventAccess: {"last_mile"}, scenario.EventTelemetryLoss: {"telemetry_lost"},
+		scenario.EventBlackhole: {"pop_failing"},
+		scenario.EventPeering:   {"peering"}, scenario.EventAccess: {"last_mile"}, scenario.EventTelemetryLoss: {"telemetry_lost"},
 	}[event.Type]
 }
 
@@ -144,7 +145,7 @@ func getAffectedCount(incident Incident) int {
 }
 
 func TestIncidentsNameTheFaultsOfEveryScenario(t *testing.T) {
-	names := []string{"demo", "field/unseen/error-storm", "field/unseen/slow-requests"}
+	names := []string{"demo", "field/unseen/blackhole", "field/unseen/error-storm", "field/unseen/slow-requests"}
 	for _, name := range scenarioNames {
 		names = append(names, name, "field/"+name)
 	}

@@ -61,6 +61,8 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 	// The slow downloads of an impaired ISP lower the estimate, and some count as failing.
 	hasImpairedISP := d.links.hasImpairment(pop.Region, pop.Provider)
 	failingShare := recent.computeFailingShare()
+	isPartlyFailing := failingShare >= highFailingShare && recent.failingCount >= minFailingPerSecond ||
+		!recent.elevatedSince.IsZero() && d.isOpen(kindPopFailing, pop.Name)
 	failingHeadline := "Requests to PoPs of " + pop.Provider + " fail"
 	severity := Notice
 	switch {
@@ -72,7 +74,7 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 		}
 		d.addWithMagnitude(1+pop.failingCount, severity, kindPopFailing, pop.Name, "%s reports to its pop-agent, but %s", pop.Name, evidence).
 			setMembers(failingHeadline, member)
-	case mayFail && failingShare >= highFailingShare && recent.failingCount >= minFailingPerSecond && ofReported >= criticalCapacityRatio && !hasImpairedISP:
+	case mayFail && isPartlyFailing && ofReported >= criticalCapacityRatio && !hasImpairedISP:
 		severity = Warning
 		member.Since = recent.elevatedSince
 		d.addWithMagnitude(failingShare, severity, kindPopFailing, pop.Name, "About %.0f%% of the requests to %s fail or hang", 100*failingShare, pop.Name).

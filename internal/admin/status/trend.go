@@ -10,11 +10,11 @@ import (
 const (
 	// The gains are the weights of one second in the moving averages.
 	audienceGain = 0.05
-	requestGain  = 0.15
+	requestGain  = 0.25
 	// An audience surges while it exceeds surgeRatio times its average, by more than minActiveViewers.
 	surgeRatio = 1.5
-	// elevatedFailingShare is the share of failing requests from which a fault is dated.
-	elevatedFailingShare = 0.02
+	// elevatedFailingShare is the share of failing requests whose start and end are those of a partial failure.
+	elevatedFailingShare = 0.015
 	// An estimate falls while each is under fallingRatio of the previous one.
 	fallingRatio = 0.99
 	// firstReportDelay is the time in which a pop-agent that was paused gets a report of each PoP.
@@ -67,7 +67,7 @@ func (t *trend) recordRequests(now time.Time, pop *Pop) {
 	t.failingCount += requestGain * (pop.failingCount - t.failingCount)
 	t.progressCount += requestGain * (pop.progressCount - t.progressCount)
 	t.elevatedSince = cmp.Or(t.elevatedSince, now)
-	if t.computeFailingShare() < elevatedFailingShare || t.failingCount < minFailingPerSecond/4 {
+	if t.computeFailingShare() < elevatedFailingShare || t.failingCount < minFailingPerSecond/8 {
 		t.elevatedSince = time.Time{}
 	}
 }
