@@ -90,7 +90,7 @@ func (s *Sample) EstimateBytes() (byteCount int64) {
 		lines = lines[1:]
 	}
 	for _, line := range lines {
-		byteCount += max(int64(line.ByteCount), threshold)
+		byteCount += max(line.ByteCount, threshold)
 	}
 	return byteCount
 }

@@ -17,7 +17,7 @@ func TestSumIgnoresRepeatsOrderAndTheReceivingNode(t *testing.T) {
 			var byteCount int64
 			for range lineCount {
 				line := Line{Hash: random.Uint64(), ByteCount: int64(1 + random.Uint32N(2_000_000)>>random.IntN(12))}
-				byteCount += int64(line.ByteCount)
+				byteCount += line.ByteCount
 				single.AddLine(line)
 				nodes[random.IntN(3)].AddLine(line)
 				nodes[random.IntN(3)].AddLine(line)
