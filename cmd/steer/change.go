@@ -192,7 +192,7 @@ type settingsCheckCommand struct {
 
 func (c *settingsCheckCommand) Run() error {
 	c.Deployment = cmp.Or(c.File, c.Deployment)
-	deployment, err := c.loadDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats)
+	deployment, err := c.checkDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats)
 	if err != nil {
 		return err
 	}

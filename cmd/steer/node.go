@@ -18,6 +18,7 @@ import (
 	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/config/yamlfile"
 	"kiwara.example/steer/internal/edge/service"
 	"kiwara.example/steer/internal/lab/supervised"
 	"kiwara.example/steer/internal/ledger"
@@ -36,8 +37,17 @@ type deploymentFlags struct {
 	Secrets    string `help:"Directory of certificates, tokens and keys." default:"secrets" env:"STEER_SECRETS" placeholder:"DIR"`
 }
 
-// loadDeployment reads and validates the deployment file, also with checks.
+// loadDeployment is checkDeployment for a file that is already in force. A time without a zone was then taken as UTC.
 func (f *deploymentFlags) loadDeployment(checks ...config.Check) (*config.Deployment, error) {
+	deployment, err := f.checkDeployment(checks...)
+	if errors.Is(err, yamlfile.ErrNoTimeZone) {
+		return deployment, nil
+	}
+	return deployment, err
+}
+
+// checkDeployment reads and validates the deployment file, also with checks.
+func (f *deploymentFlags) checkDeployment(checks ...config.Check) (*config.Deployment, error) {
 	deployment, err := config.Load(f.Deployment, checks...)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w; name the deployment file with --deployment or STEER_DEPLOYMENT", err)
@@ -77,6 +87,9 @@ func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
 type bootstrapCommand struct{ nodeFlags }
 
 func (c *bootstrapCommand) Run() error {
+	if _, err := c.checkDeployment(); err != nil {
+		return err
+	}
 	deployment, self, err := c.loadNode()
 	if err != nil {
 		return err

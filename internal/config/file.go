@@ -13,11 +13,12 @@ import (
 type Check func(*Deployment) error
 
 // Parse decodes a deployment, applies its defaults and validates it. Errors have the form name:line: message.
+// With yamlfile.ErrNoTimeZone, it also returns the deployment.
 func Parse(name string, data []byte, checks ...Check) (*Deployment, error) {
 	deployment := &Deployment{}
-	document, err := yamlfile.Decode(name, data, deployment)
-	if err != nil {
-		return nil, err
+	document, decodeErr := yamlfile.Decode(name, data, deployment)
+	if document == nil {
+		return nil, decodeErr
 	}
 	if document.IsEmpty() {
 		return nil, fmt.Errorf("%s:1: the file is empty; steer init writes an example where there is no file", name)
@@ -28,7 +29,7 @@ func Parse(name string, data []byte, checks ...Check) (*Deployment, error) {
 			return nil, document.Locate(err)
 		}
 	}
-	return deployment, nil
+	return deployment, decodeErr
 }
 
 // Load parses the deployment file at path, whose nodes must have their addresses.

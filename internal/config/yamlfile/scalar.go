@@ -1,6 +1,7 @@
 package yamlfile
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -113,11 +114,11 @@ func (d *Document) normalizeScalar(node *yaml.Node, path string, target reflect.
 		if match == nil {
 			break
 		}
-		if match[3] == "" {
-			return d.locateError(node.Line, FieldError{path, fmt.Sprintf(
-				"%q has no time zone; expected a time such as 2030-06-01T20:00:00Z (UTC) or 2030-06-01T20:00:00+01:00", node.Value)})
+		if match[3] == "" && d.zoneErr == nil {
+			d.zoneErr = d.locateError(node.Line, fmt.Errorf(
+				"%s: %q %w; expected a time such as 2030-06-01T20:00:00Z (UTC) or 2030-06-01T20:00:00+01:00", path, node.Value, ErrNoTimeZone))
 		}
-		node.Value = match[1] + "T" + match[2] + strings.ToUpper(match[3])
+		node.Value = match[1] + "T" + cmp.Or(match[2], "00:00:00") + strings.ToUpper(cmp.Or(match[3], "Z"))
 	case zero.CanInt() || zero.CanUint() || zero.CanFloat():
 		// The library reads 0400 as octal.
 		node.Value = leadingZerosPattern.ReplaceAllString(node.Value, "$1$2")

@@ -25,7 +25,12 @@ type Document struct {
 	source []byte
 	// root is nil for a file without content.
 	root *yaml.Node
+	// zoneErr describes the first time without a zone.
+	zoneErr error
 }
+
+// ErrNoTimeZone marks the only error that comes with a complete result, in which such times are UTC.
+var ErrNoTimeZone = errors.New("has no time zone")
 
 // Read returns the content of the file at path, or an error if it exceeds MaxFileBytes.
 func Read(path string) ([]byte, error) {
@@ -76,7 +81,7 @@ func Decode(name string, data []byte, out any) (*Document, error) {
 			return nil, document.convertLoadError(err, out)
 		}
 	}
-	return document, nil
+	return document, document.zoneErr
 }
 
 // DecodeKeyword implements UnmarshalText for an enumeration whose values are in lower case.
