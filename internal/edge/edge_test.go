@@ -63,7 +63,7 @@ func (f *fixture) grantTokens(pop topology.PopID, usedLimit int64) {
 func (f *fixture) grantMoney() {
 	f.edge.Receive(f.now, "ledger-1", &message.Allowance{
 		Incarnation: f.edge.env.Incarnation, Version: int64(f.now), RequestMs: int64(f.now),
-		Schedule: &message.Schedule{Rates: []int64{1e14}}, ValidUntilMs: int64(f.now + clock.Hour), FreeFloorRate: 1e14, JoinerCount: 1, MeteredUntilMs: int64(f.now),
+		Schedule: &message.Schedule{Rates: []int64{1e14}}, ValidUntilMs: int64(f.now + clock.Hour), CapRate: 1e14, MeteredUntilMs: int64(f.now),
 	})
 	f.advance(clock.Second)
 }

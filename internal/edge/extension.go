@@ -92,7 +92,7 @@ func (e *Edge) ListPathways(now clock.Millis, state *playback.State, first topol
 	if cohort := e.leases.findCohort(state.Cohort); cohort != nil {
 		current = cohort.lease
 	}
-	return e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first)
+	return e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, state.Kind == player.Module || state.Ceiling.CoversManifest)
 }
 
 // GetTopology implements polling.Core.

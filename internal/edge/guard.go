@@ -1,9 +1,6 @@
 package edge
 
 import (
-	"cmp"
-	"math"
-
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/dispatch"
 	"kiwara.example/steer/internal/edge/spendlimit"
@@ -19,7 +16,7 @@ const adoptionTimeout = 10 * clock.Second
 func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, proposal dispatch.Proposal) (topology.PopID, player.Grant) {
 	path := request.Report.Path
 	if proposal.MoveTo != topology.NoPop && proposal.MoveTo != path {
-		if ceiling, moved := e.move(now, s, request, proposal.MoveTo, proposal.MoveRung); moved {
+		if ceiling, moved := e.move(now, s, request, &proposal); moved {
 			return proposal.MoveTo, ceiling
 		}
 	}
@@ -29,7 +26,7 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 	leaseKbps, _ := lease.FindCeiling(request.Lease, path)
 	ladder := e.getLadder(request.Report)
 	rung := min(proposal.StayRung, ladder.FindRung(s.arrival.getMaxKbps(now)))
-	stay := buildSpendProposal(s, request, path, e.limitRung(now, request, leaseKbps, rung))
+	stay := buildSpendProposal(s, request, &proposal, path, e.limitRung(now, request, leaseKbps, rung))
 	if now-s.createdAt < adoptionTimeout || e.lacksAllowance() {
 		stay.KeptRung = min(rung, dispatch.SelectRung(ladder, leaseKbps, request.Dither), findAdoptedRung(now, ladder, request.Report.Held))
 	}
@@ -37,8 +34,11 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 	return topology.NoPop, ceiling
 }
 
-func buildSpendProposal(s *session, request *dispatch.Request, pop topology.PopID, rung int) spendlimit.Proposal {
-	return spendlimit.Proposal{Report: request.Report, Pop: pop, Rung: rung, Dither: request.Dither, IsUnsteered: !s.playback.isSteered}
+func buildSpendProposal(s *session, request *dispatch.Request, proposal *dispatch.Proposal, pop topology.PopID, rung int) spendlimit.Proposal {
+	return spendlimit.Proposal{
+		Report: request.Report, Pop: pop, Rung: rung, Dither: request.Dither, IsUnsteered: !s.playback.isSteered,
+		RequestsUngatedFallback: proposal.NeedsUngatedFallback, IsUrgent: proposal.IsUrgent,
+	}
 }
 
 // findAdoptedRung returns the rung that held is likely to permit. The times of an unknown clock are 0.
@@ -50,7 +50,8 @@ func findAdoptedRung(now clock.Millis, ladder topology.Ladder, held player.Grant
 }
 
 // move spends a token and money to send the session to target, if the lease and the guards permit it.
-func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, target topology.PopID, rung int) (player.Grant, bool) {
+func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, proposal *dispatch.Proposal) (player.Grant, bool) {
+	target := proposal.MoveTo
 	leaseKbps, listed := lease.FindCeiling(request.Lease, target)
 	if !listed || !e.leases.isCandidate(s.cohort, target) {
 		return player.Grant{}, false
@@ -59,7 +60,7 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, tar
 		e.selectManifest(now, request, target)
 	}
 	ladder := e.getLadder(request.Report)
-	rung = e.limitRung(now, request, leaseKbps, rung)
+	rung := e.limitRung(now, request, leaseKbps, proposal.MoveRung)
 	arrivalKbps, hasToken := e.weighArrival(request.Report, target, ladder[rung])
 	if !hasToken {
 		return player.Grant{}, false
@@ -71,7 +72,7 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, tar
 	if request.Report.Path == topology.NoPop && e.lacksAllowance() {
 		return player.Grant{}, false
 	}
-	arrival := buildSpendProposal(s, request, target, rung)
+	arrival := buildSpendProposal(s, request, proposal, target, rung)
 	ceiling, authorized := e.limiter.Authorize(now, &s.charge, &arrival)
 	if !authorized {
 		return player.Grant{}, false
@@ -88,23 +89,6 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, tar
 		e.statistics.moveCounts[[2]topology.PopID{request.Report.Path, target}]++
 	}
 	return ceiling, true
-}
-
-// needsManifest reports whether the session of report is new, so that the edge can still choose the top of its manifest.
-func needsManifest(report *player.Report) bool {
-	// The session API may name the path of a viewer who is about to start.
-	isNew := report.Path == topology.NoPop || report.Flags == player.Starting && report.HeldIssuedAt == 0
-	return isNew && report.Held.Kbps == 0 && report.Kind != player.Module
-}
-
-// selectManifest lowers the MaxKbps of request's report to the top of the manifest for a start on pop.
-func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop topology.PopID) {
-	report := request.Report
-	if !e.limiter.IsUnbounded(report.Kind, pop) {
-		return
-	}
-	maxKbps := min(e.dispatcher.SelectManifestKbps(request, pop), uint32(cmp.Or(report.MaxKbps, math.MaxUint16)))
-	report.MaxKbps = uint16(e.limiter.SelectManifestKbps(now, report, maxKbps))
 }
 
 // limitRung clamps rung to the lease's ceiling and, without fresh telemetry, to the ceiling that the session holds.

@@ -98,7 +98,7 @@ func (e *Edge) reviewSession(now clock.Millis, extended *extension) {
 		path = push.Directive.MoveTo
 	}
 	if acceptsPush {
-		push.Pathways = e.dispatcher.ListFallbacks(now, s.id, s.cohort, current.lease, path)
+		push.Pathways = e.dispatcher.ListFallbacks(now, s.id, s.cohort, current.lease, path, true)
 		e.pushes = append(e.pushes, push)
 	}
 }

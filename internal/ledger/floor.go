@@ -21,9 +21,7 @@ const (
 	// unreportedFloorFactor is the floor rate that is kept for each unit of unexplained spend at the peak segment size. The
 	// rest pays for retries.
 	unreportedFloorFactor = 1.5
-	// A manifest may cost the free floor rate divided by a number of further joiners: manifestJoinShare of the audience, and
-	// the growth of manifestGrowthLength.
-	manifestJoinShare    = 0.25
+	// manifestGrowthLength is how long the present growth of the audience is expected to go on.
 	manifestGrowthLength = clock.Minute
 )
 
@@ -43,17 +41,22 @@ func (s *settlement) computeIdleLength() clock.Millis {
 	return clock.Millis(min(max(fraction, 0), 1) * float64(length))
 }
 
-// computeJoinerShare returns Allowance.FreeFloorRate and JoinerCount. meanViewerCount is the forecast for the rest of the window.
-func (s *settlement) computeJoinerShare(meanViewerCount float64) (freeRate money.Rate, joinerCount float64) {
-	d := &s.demand
-	freeRate = s.getSustainableRate() - d.floorRate
+// computeFloorShare returns Allowance.FloorShare.
+func (s *settlement) computeFloorShare() float64 {
+	floorRate := s.demand.floorRate
 	for _, liability := range s.fixed {
-		freeRate -= liability.FinalRate()
+		floorRate += liability.FinalRate()
 	}
-	growth := max(0, d.viewersPerSecond*manifestGrowthLength.Seconds(), meanViewerCount-d.viewerCount)
-	joinerCount = 1 + manifestJoinShare*d.viewerCount + (1+manifestJoinShare)*d.refusedJoinCount + growth
-	edgeShare := 1 / float64(max(1, len(s.grantRequests)))
-	return max(0, freeRate).Scale(edgeShare), joinerCount * edgeShare
+	current := &s.budgets[0]
+	currentShare := numeric.DivideOrZero(floorRate.FractionalCostOver(current.until-current.from), max(1, current.limit-current.spent))
+	return max(currentShare, numeric.DivideOrZero(floorRate, s.getSustainableRate()))
+}
+
+// forecastViewerCount returns Allowance.ViewerCount. meanViewerCount is the forecast for the rest of the window.
+func (s *settlement) forecastViewerCount(meanViewerCount float64) float64 {
+	d := &s.demand
+	growth := max(0, d.viewersPerSecond*manifestGrowthLength.Seconds())
+	return max(d.viewerCount+growth, meanViewerCount) + d.refusedJoinCount
 }
 
 // recordAdoptions notes the floors that the edge of request has adopted since its previous request. An incarnation that

@@ -253,13 +253,14 @@ func (l *Ledger) Flush(now clock.Millis) error {
 // sendReplies follows the commit of a round, which proves that this replica still led when it built the round.
 func (l *Ledger) sendReplies(now clock.Millis) {
 	s := &l.leadership.settlement
-	freeFloorRate, joinerCount := s.computeJoinerShare(l.GetPacing().MeanViewerCount)
+	floorShare := s.computeFloorShare()
+	viewerCount := s.forecastViewerCount(l.GetPacing().MeanViewerCount)
 	for _, a := range l.state.accounts {
 		if request := l.leadership.findFreshRequest(a.accountKey, now); request != nil {
 			l.env.Send(a.edge, &message.Allowance{
 				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
 				ValidUntilMs: int64(a.validUntil), IdleLengthMs: int64(s.computeIdleLength()),
-				FreeFloorRate: int64(freeFloorRate), JoinerCount: joinerCount,
+				CapRate: int64(s.getSustainableRate()), FloorShare: floorShare, ViewerCount: viewerCount,
 				MeteredUntilMs: int64(l.leadership.findMeteredUntil(a.edge)), Receipt: l.state.encodeReceipt(a.edge),
 				ReleasedRate: request.CumulativeExpiredRate - int64(float64(request.ExpiredRate)*s.keptShare),
 			})

@@ -217,8 +217,12 @@ func (w *world) exchange(v *viewer) {
 	target, rung := w.propose(v)
 	ladder := v.getChannel(w).Ladder
 	proposal := spendlimit.Proposal{Report: &report, Pop: target, Rung: rung, KeptRung: min(rung, v.held.RungAfterReply(ladder, now)), Dither: v.getDither()}
+	proposal.RequestsUngatedFallback = report.Kind != player.Module && w.model.UngatedFallbackPrice > 0
 	if v.path == topology.NoPop {
-		report.MaxKbps = uint16(e.limiter.SelectManifestKbps(now, &report, topKbps))
+		report.MaxKbps = topKbps
+	}
+	if v.path == topology.NoPop && proposal.RequestsUngatedFallback {
+		report.MaxKbps = uint16(e.limiter.LimitManifestKbps(now, report.Channel, target, topKbps))
 	}
 	directive.MaxKbps = report.MaxKbps
 	if target != report.Path && w.hasHeadroom(target) {

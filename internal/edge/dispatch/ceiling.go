@@ -1,9 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
-	"slices"
-
 	"kiwara.example/steer/internal/config/policy"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/lease"
@@ -173,21 +170,4 @@ func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind)
 		rung = min(rung, m.ladder.FindRung(convertToKbps(float32(spareKbps)/competitorCount)))
 	}
 	return rung
-}
-
-// SelectManifestKbps returns the top rung for the manifest of a session that starts on pop. The manifest is the only
-// limit of a standard or passive player on a PoP without a gate, which it may also reach by a failover.
-func (d *Dispatcher) SelectManifestKbps(r *Request, pop topology.PopID) uint32 {
-	topKbps := d.findTopKbps(r.Report)
-	isUngated := func(other topology.PopID) bool {
-		return d.pops[other].Gate == "" && (other == pop || !d.pops[other].Premium)
-	}
-	if r.Report.Kind == player.Module || pop == topology.NoPop || !slices.ContainsFunc(d.settings.Topology.Regions[r.Report.Cohort.Region()].Pops, isUngated) {
-		return topKbps
-	}
-	plan := &d.plans[d.getISP(r.Report.Cohort).shard].pops[pop]
-	steadyKbps := min(lease.FindMaxCeiling(r.Lease), cmp.Or(plan.figures.GetSteadyKbps(), unlimitedKbps))
-	kbps := min(topKbps, uint32(d.parameters.ManifestRatio*float64(steadyKbps)))
-	ladder := d.channels[r.Report.Channel].ladder
-	return ladder[SelectRung(ladder, kbps, r.Dither)]
 }

@@ -114,6 +114,10 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 		d.anticipateFailover(&c)
 		kind = d.selectMoveKind(&c)
 	}
+	if report.Kind != player.Module {
+		proposal.NeedsUngatedFallback = d.NeedsUngatedFallback(now, report.Cohort)
+		proposal.IsUrgent = report.Path != topology.NoPop && d.isLeavingUrgently(&c)
+	}
 	if kind == moveNone {
 		return proposal
 	}
@@ -137,7 +141,7 @@ func (d *Dispatcher) anticipateFailover(c *decision) {
 	if report.Kind == player.Module || !d.pops[report.Path].isFailing {
 		return
 	}
-	pathways := d.ListFallbacks(c.now, report.Session, report.Cohort, c.Lease, report.Path)
+	pathways := d.ListFallbacks(c.now, report.Session, report.Cohort, c.Lease, report.Path, report.Held.CoversManifest)
 	if len(pathways.List()) < 2 {
 		return
 	}

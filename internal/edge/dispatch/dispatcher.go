@@ -53,6 +53,10 @@ type Proposal struct {
 	MoveRung int
 	// ReviewAt is 0, or the time at which to decide again without a new report, if the edge can push to the session.
 	ReviewAt clock.Millis
+	// NeedsUngatedFallback means that the player could not leave a failed provider with only the gated PoPs as fallbacks.
+	NeedsUngatedFallback bool
+	// IsUrgent means that the session has to leave its path.
+	IsUrgent bool
 }
 
 // Dispatcher chooses each session's path and ceiling within its cohort's lease. It allocates nothing per report.

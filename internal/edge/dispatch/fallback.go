@@ -21,12 +21,12 @@ const (
 // ListFallbacks returns first and then the session's fallbacks. Players take a fallback without asking, so a premium PoP
 // is never one. Each is drawn in proportion to its capacity, with which its headroom scales, so that a failing PoP's
 // viewers spread over the others. The draws depend only on session, which keeps the list stable between polls. The
-// result is never empty. current may be nil.
-func (d *Dispatcher) ListFallbacks(now clock.Millis, session uint64, cohort topology.CohortID, current *message.Lease, first topology.PopID) player.Pathways {
+// result is never empty. current may be nil. Unless allowsUngated is set, all fallbacks have a gate.
+func (d *Dispatcher) ListFallbacks(now clock.Millis, session uint64, cohort topology.CohortID, current *message.Lease, first topology.PopID, allowsUngated bool) player.Pathways {
 	var pathways player.Pathways
 	pathways.Add(first)
 	candidates := d.settings.Topology.Regions[cohort.Region()].Pops
-	d.weighFallbacks(now, cohort, current)
+	d.weighFallbacks(now, cohort, current, allowsUngated)
 	previousProvider := -1
 	if first != topology.NoPop {
 		d.fallbackWeights[first] = 0
@@ -49,7 +49,7 @@ func (d *Dispatcher) ListFallbacks(now clock.Millis, session uint64, cohort topo
 }
 
 // weighFallbacks sets d.fallbackWeights for the PoPs of the cohort's region.
-func (d *Dispatcher) weighFallbacks(now clock.Millis, cohort topology.CohortID, current *message.Lease) {
+func (d *Dispatcher) weighFallbacks(now clock.Millis, cohort topology.CohortID, current *message.Lease, allowsUngated bool) {
 	// A cohort of another edge has no links here.
 	var links []link
 	if isps := d.regions[cohort.Region()].isps; cohort.ISP() < len(isps) {
@@ -59,7 +59,7 @@ func (d *Dispatcher) weighFallbacks(now clock.Millis, cohort topology.CohortID, 
 		view := &d.pops[pop]
 		weight := view.roundedCapacity
 		switch {
-		case view.Premium || !d.settings.IsPopAllowed(now, cohort, pop):
+		case view.Premium || view.Gate == "" && !allowsUngated || !d.settings.IsPopAllowed(now, cohort, pop):
 			weight = 0
 		case view.isFailing:
 			weight *= failingFallbackFactor

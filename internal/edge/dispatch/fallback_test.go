@@ -24,7 +24,7 @@ func TestFallbacksStartWithAnotherProviderAndAreNeverPremium(t *testing.T) {
 		roletest.AlphaPop: {roletest.AlphaPop, roletest.BravoPop, secondAlphaPop},
 		premiumPop:        {premiumPop, roletest.AlphaPop, roletest.BravoPop, secondAlphaPop},
 	} {
-		pathways := New(env, nil).ListFallbacks(roletest.Start, 0, 0, lease, first)
+		pathways := New(env, nil).ListFallbacks(roletest.Start, 0, 0, lease, first, true)
 		if !slices.Equal(pathways.List(), expected) {
 			t.Errorf("pathways are %v, expected %v", pathways.List(), expected)
 		}
@@ -38,7 +38,7 @@ func TestFirstFallbacksSpreadByCapacityAndAvoidAFailingPop(t *testing.T) {
 		f.RecordSignal(f.now, alpha, &message.PopSignal{State: state, CapacityKbps: 3e7})
 		var count float64
 		for session := range uint64(4000) {
-			if pathways := f.ListFallbacks(f.now, session, 0, nil, premium); pathways.List()[1] == alpha {
+			if pathways := f.ListFallbacks(f.now, session, 0, nil, premium, true); pathways.List()[1] == alpha {
 				count++
 			}
 		}

@@ -197,6 +197,9 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	report := h.startReport(&p.State, path)
 	s.takePending(report)
 	report.Flags |= p.Flags
+	if p.State.PreviousPath != topology.NoPop && p.Pathway != path {
+		report.Flags |= player.PathUnconfirmed
+	}
 	report.Route = p.Route
 	if p.State.Ceiling != s.issued.Ceiling {
 		report.Issuer = p.issuer

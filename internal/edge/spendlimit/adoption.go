@@ -89,6 +89,7 @@ func (l *SpendLimiter) isForeign(report *player.Report) bool {
 // have priced another path, so the credit is at the lowest price.
 func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.Report, pop topology.PopID) {
 	grant := report.Held
+	grant.CoversManifest = l.observePathways(c, report)
 	latest := now + l.model.PeriodLengths[spending.PeriodReduced]
 	grant.CeilingUntil = min(max(grant.CeilingUntil, now-spending.Guard), latest)
 	grant.ReducedUntil = min(max(grant.ReducedUntil, grant.CeilingUntil), latest)
@@ -97,7 +98,7 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 		grant.CeilingUntil = now - spending.Guard
 		grant.ReducedUntil = now - spending.Guard
 	}
-	floorRate := l.model.ComputeFloorRate(report, l.model.CheapestPop)
+	floorRate := l.model.ComputeFloorRate(report, l.model.CheapestPop, report.Held.CoversManifest)
 	if !c.isEmpty() {
 		// The issuer may have adopted this edge's grant, so that stays charged until it ends.
 		l.detachCeilings(now, c)
@@ -105,6 +106,9 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 	} else if grant.IdleUntil > now || l.isForeign(report) && report.HeldIssuedAt+player.IdleTimeout > now {
 		// A packed report of version 1 does not echo IdleUntil, which is at least IdleTimeout after the grant.
 		c.issuer = report.Issuer
+		if report.Held.CoversManifest {
+			c.flags |= wasAdoptedCovering
+		}
 		l.adoptions.recentRates.current += floorRate
 		for period := range l.periods {
 			l.periods[period].boundRate += floorRate

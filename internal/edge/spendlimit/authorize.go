@@ -11,17 +11,6 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-const (
-	// unboundedMoveShare is the part of the floor limit that moves to a PoP without a gate may fill. Each costs as much
-	// as dozens of floors, and would otherwise leave none for joins and for the moves of other players.
-	unboundedMoveShare = 0.75
-	// A burst of joiners is estimated as manifestBurstMargin times the joiners counted in manifestBurstLength.
-	manifestBurstLength = clock.Second / 4
-	manifestBurstMargin = 1.5
-	// unconfirmedManifestDivisor divides the spare floor rate, to give the most that one manifest costs without the ledger.
-	unconfirmedManifestDivisor = 16
-)
-
 // Proposal is the path and ceiling that the guards permit for the session of Report.
 type Proposal struct {
 	Report *player.Report
@@ -34,6 +23,15 @@ type Proposal struct {
 	Dither float32
 	// IsUnsteered makes the ceiling last as long as a reduced one, so that an outage of the edges has no effect.
 	IsUnsteered bool
+	// RequestsUngatedFallback asks for a grant that covers the manifest although Pop has a gate.
+	RequestsUngatedFallback bool
+	// IsUrgent means that the session's path is failing, so that it may take the last floors of the allowance.
+	IsUrgent bool
+
+	// coversManifest is that of the grant which Authorize is pricing.
+	coversManifest bool
+	// isFallbackOffer means that it does so only for the fallbacks.
+	isFallbackOffer bool
 }
 
 // offer is a grant with its cost.
@@ -60,53 +58,47 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 		l.adopt(now, c, p.Report, l.model.CheapestPop)
 		l.unrefusableRate += c.rates[spending.PeriodFloor]
 	}
-	floorRate := l.model.ComputeFloorRate(p.Report, p.Pop)
+	p.isFallbackOffer = l.canOfferUngatedFallback(p)
+	if p.isFallbackOffer {
+		p.coversManifest = true
+		grant = l.issueHighestGrant(now, c, p)
+		if grant.Kbps != 0 {
+			return grant, true
+		}
+	}
+	p.isFallbackOffer = false
+	p.coversManifest = l.mustCoverManifest(p)
+	grant = l.issueHighestGrant(now, c, p)
+	return grant, grant.Kbps != 0 || !isArrival
+}
+
+// issueHighestGrant returns the zero value if the allowance pays for no grant of p.
+func (l *SpendLimiter) issueHighestGrant(now clock.Millis, c *SessionCharge, p *Proposal) player.Grant {
+	isArrival := p.Pop != p.Report.Path
+	floorRate := l.model.ComputeFloorRate(p.Report, p.Pop, p.coversManifest)
 	demand := l.computeDemand(p, floorRate)
 	if !l.canReserveFloor(c, p, floorRate) {
 		l.recordRefusal(c, p, demand)
-		return player.Grant{}, !isArrival
+		return player.Grant{}
 	}
 	minRung := 0
 	if c.flags&(isIssued|hasUnpaidFailures) == 0 && !isArrival && !c.isEmpty() {
 		minRung = p.KeptRung
 	}
 	if p.Rung < minRung {
-		return player.Grant{}, true
+		return player.Grant{}
 	}
 	for rung := l.throttleRung(now, c, p, floorRate); rung >= minRung; rung-- {
 		if o, isAffordable := l.buildOffer(now, c, p, rung, floorRate); isAffordable {
 			l.throttle.setDemand(c, demand)
-			return l.issue(now, c, p, &o), true
+			return l.issue(now, c, p, &o)
 		}
 	}
-	if isArrival && !l.isUnboundedMove(p) {
+	if (isArrival || p.coversManifest && c.flags&coversManifest == 0) && !l.isDeferrable(p) {
 		l.refusals.current.burstCost += floorRate.FractionalCostOver(l.model.BucketDepth)
 	}
 	l.recordRefusal(c, p, demand)
-	return player.Grant{}, !isArrival
-}
-
-// SelectManifestKbps returns the top rung, up to maxKbps, for the manifest of the joiner of report. If no token bucket
-// will bound the player, that rung is charged at its peak for as long as the session lasts.
-func (l *SpendLimiter) SelectManifestKbps(now clock.Millis, report *player.Report, maxKbps uint32) uint32 {
-	if report.Kind == player.Module || !l.model.HasUngatedFallback {
-		return maxKbps
-	}
-	// The ledger has not learned of a burst of joiners yet, which may go on for a report interval.
-	l.manifestCounts.rotate(now, manifestBurstLength)
-	burstCount := max(l.manifestCounts.current, l.manifestCounts.previous-1) * manifestBurstMargin * float64(l.model.ReportInterval/manifestBurstLength)
-	l.manifestCounts.current++
-	limit := money.Rate(l.accepted.FreeFloorRate).Scale(1 / (l.accepted.JoinerCount + burstCount))
-	if !l.IsConfirmed(now) {
-		limit = min(limit, (l.periods[spending.PeriodFloor].rate-l.totals.rates[spending.PeriodFloor])/unconfirmedManifestDivisor)
-	}
-	channel := &l.model.Topology.Channels[report.Channel]
-	limitKbps := max(int64(limit)/int64(l.model.FallbackPrice), spending.ComputeRetryKbps(channel))
-	rung := channel.Ladder.FindRung(maxKbps)
-	for int64(channel.Renditions[rung].PeakBilledKbps) > limitKbps {
-		rung--
-	}
-	return channel.Ladder[rung]
+	return player.Grant{}
 }
 
 // selectPeriods returns the last periods of the ceiling and of the reduced step that the session of p should get. A
@@ -145,13 +137,12 @@ func (l *SpendLimiter) canReserveFloor(c *SessionCharge, p *Proposal, floorRate 
 	if floorRate <= c.rates[spending.PeriodFloor] {
 		return true
 	}
-	isUnboundedMove := l.isUnboundedMove(p)
-	if isUnboundedMove && l.totals.rates[spending.PeriodFloor] > l.periods[spending.PeriodFloor].rate.Scale(unboundedMoveShare) {
+	if l.isDeferrable(p) && l.totals.rates[spending.PeriodFloor] > l.periods[spending.PeriodFloor].rate.Scale(deferrableShare) {
 		return false
 	}
 	for period, rate := range c.rates {
 		limit := l.periods[period].boundRate
-		if isUnboundedMove {
+		if l.isDeferrable(p) {
 			// Half of the room above the ceilings stays free for other arrivals.
 			limit = min(limit, (limit+l.periods[period].rate)/2)
 		}
@@ -162,13 +153,9 @@ func (l *SpendLimiter) canReserveFloor(c *SessionCharge, p *Proposal, floorRate 
 	return true
 }
 
-func (l *SpendLimiter) isUnboundedMove(p *Proposal) bool {
-	return p.Report.Path != topology.NoPop && p.Report.Path != p.Pop && l.model.IsUnbounded(p.Report.Kind, p.Pop)
-}
-
 // recordRefusal tells the ledger of demand. The throttle does not lower other sessions for it.
 func (l *SpendLimiter) recordRefusal(c *SessionCharge, p *Proposal, demand periodRates) {
-	if l.isUnboundedMove(p) {
+	if l.isDeferrable(p) {
 		return
 	}
 	refused := &l.refusals.current
@@ -209,6 +196,7 @@ func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposa
 	ceilingPeriod, reducedPeriod := l.selectPeriods(p)
 	grant := &o.grant
 	grant.Kbps = l.model.Topology.Channels[p.Report.Channel].Ladder[rung]
+	grant.CoversManifest = p.coversManifest
 	period := spending.PeriodCeiling
 	for ; period <= ceilingPeriod && l.canExtend(c, period, ceilingRate); period++ {
 		grant.CeilingUntil = l.periods[period].until
@@ -231,7 +219,7 @@ func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposa
 	grant.ReducedUntil = max(grant.ReducedUntil, grant.CeilingUntil)
 	o.rates = l.assignRates(now, *grant, ceilingRate, reducedRate, floorRate)
 	o.burstCost = l.computeBurstCost(now, c, p, &o)
-	if ceilingRate <= max(floorRate, c.rates[spending.PeriodCeiling]) {
+	if ceilingRate <= max(floorRate, c.rates[spending.PeriodCeiling]) && !p.addsUngatedPathway() {
 		return o, o.burstCost <= l.bucket.level
 	}
 	return o, o.burstCost <= l.bucket.getSurplus()
@@ -287,7 +275,7 @@ func (l *SpendLimiter) computeBurstCost(now clock.Millis, c *SessionCharge, p *P
 	if report.Flags&player.NoBucket != 0 {
 		return l.computeBufferCost(now, c, p, o)
 	}
-	if p.Pop == report.Path && !c.isEmpty() {
+	if p.Pop == report.Path && !c.isEmpty() && (!p.coversManifest || c.flags&coversManifest != 0) {
 		return 0
 	}
 	if report.Kind != player.Module || c.isEmpty() {
@@ -351,6 +339,9 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 	l.unrefusableRate += min(max(0, o.rates[spending.PeriodFloor]-c.rates[spending.PeriodFloor]), l.adoptions.getRecentRate())
 	l.setCharge(now, c, chargedPop, c.rates.max(o.rates))
 	c.setGrant(now, p.Pop, o.grant)
+	if p.Report.Held.Kbps == 0 && c.flags&isIssued == 0 {
+		l.recordJoiner(now, p)
+	}
 	c.flags |= isIssued
 	o.grant.IdleUntil = max(o.grant.CeilingUntil, l.findIdleUntil(now, p))
 	if p.Report.Kind != player.Module {
@@ -359,7 +350,8 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 		o.grant.IdleUntil = max(o.grant.IdleUntil, o.grant.ReducedUntil)
 	}
 	expiresAt := o.grant.IdleUntil
-	if l.model.IsUnbounded(p.Report.Kind, p.Pop) {
+	if p.coversManifest {
+		c.flags |= coversManifest
 		expiresAt = max(expiresAt, now+l.model.MediaURLLifetime)
 	}
 	c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), expiresAt))

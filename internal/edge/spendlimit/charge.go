@@ -27,6 +27,10 @@ const (
 	isUnsteered
 	// hasUnpaidFailures means that the burst bucket could not pay for the failed requests of the last report.
 	hasUnpaidFailures
+	// coversManifest means that the player may have a pathway without a gate, so that its floor is its manifest's peak.
+	coversManifest
+	// wasAdoptedCovering means that the floor which the issuer has reserved covers the manifest.
+	wasAdoptedCovering
 )
 
 // SessionCharge is the most that one session can spend under the grants that it may hold. The zero value is no charge.
@@ -54,7 +58,10 @@ type SessionCharge struct {
 func (c *SessionCharge) isEmpty() bool { return c.rates[spending.PeriodFloor] == 0 }
 
 func (c *SessionCharge) getGrant(now clock.Millis) player.Grant {
-	return player.Grant{Kbps: uint32(c.kbps), CeilingUntil: c.ceilingUntil.Expand(now), ReducedUntil: c.reducedUntil.Expand(now)}
+	return player.Grant{
+		Kbps: uint32(c.kbps), CeilingUntil: c.ceilingUntil.Expand(now), ReducedUntil: c.reducedUntil.Expand(now),
+		CoversManifest: c.flags&coversManifest != 0,
+	}
 }
 
 func (c *SessionCharge) setGrant(issuedAt clock.Millis, pop topology.PopID, grant player.Grant) {
@@ -68,7 +75,7 @@ func (c *SessionCharge) setGrant(issuedAt clock.Millis, pop topology.PopID, gran
 
 // computeRates returns the cost of grant for the player of report on pop.
 func (l *SpendLimiter) computeRates(now clock.Millis, report *player.Report, pop topology.PopID, grant player.Grant) periodRates {
-	floorRate := l.model.ComputeFloorRate(report, pop)
+	floorRate := l.model.ComputeFloorRate(report, pop, grant.CoversManifest)
 	rung := l.model.Topology.Channels[report.Channel].Ladder.FindRung(grant.Kbps)
 	return l.assignRates(now, grant, l.model.ComputeRungRate(report, pop, rung, floorRate), l.model.ComputeRungRate(report, pop, rung-1, floorRate), floorRate)
 }

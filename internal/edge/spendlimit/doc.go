@@ -21,6 +21,13 @@
 //	active --no reports--> idle --meters pass IdleUntil--> expired --meters show no such player--> released
 //	   ^---------report------'
 //
+// # Manifests
+//
+// On a PoP without a gate, only its manifest limits a player without the module. A session is given such a pathway only
+// with a grant that covers the manifest, whose floor is the peak of the manifest's top rung. The charge falls again when
+// a standard player on a gated PoP echoes a grant without that cover. The tops are chosen at the join, so that the floors
+// of the whole audience fit the cap.
+//
 // # Adoption
 //
 // An edge that is shown a peer's grant adds the rest of that grant to its own allowance, so it pays only for the

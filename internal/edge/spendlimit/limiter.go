@@ -63,13 +63,13 @@ type SpendLimiter struct {
 	// expiring is the schedule of totals.expiring. available and availableBound are what it leaves of allowance and bound.
 	expiring, available, availableBound spending.Schedule
 
-	totals         totals
-	bucket         burstBucket
-	throttle       throttle
-	adoptions      adoptionLog
-	refusals       recentSums[refusals]
-	growth         growthMeter
-	manifestCounts recentSums[float64]
+	totals    totals
+	bucket    burstBucket
+	throttle  throttle
+	adoptions adoptionLog
+	refusals  recentSums[refusals]
+	growth    growthMeter
+	joiners   joinerBudget
 	// dueDropCount accumulates the share of shouldDropReducedStep.
 	dueDropCount float64
 	// stoppingSince is the time of the first call of ReleaseReserves, or 0.
@@ -90,7 +90,7 @@ type periodLimit struct {
 func NewSpendLimiter(env role.Environment) *SpendLimiter {
 	l := &SpendLimiter{
 		env: env, model: spending.NewCostModel(env.Settings.Topology), clockID: player.NewClockID(env.Incarnation),
-		accepted: &message.Allowance{ValidUntilMs: math.MaxInt64, FreeFloorRate: math.MaxInt64 / 2, JoinerCount: 1}, bound: spending.NewConstant(0),
+		accepted: &message.Allowance{ValidUntilMs: math.MaxInt64, CapRate: math.MaxInt64}, bound: spending.NewConstant(0),
 		throttle: newThrottle(), refreshedAt: env.StartedAt, answeredAt: env.StartedAt - spending.ConfirmationTimeout - 1,
 	}
 	l.Reconfigure(env.StartedAt, env.Settings, nil)

@@ -32,7 +32,7 @@ func (l *SpendLimiter) Observe(now clock.Millis, c *SessionCharge, report *playe
 		l.totals.setRates(now, c, report.Path, c.rates)
 	}
 	l.unrefusableRate += max(0, c.rates[spending.PeriodFloor]-previousFloorRate)
-	if l.model.IsUnbounded(report.Kind, report.Path) {
+	if c.flags&coversManifest != 0 {
 		c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), now+l.model.MediaURLLifetime))
 	}
 	// The issuer of an adopted session's grant counts it as a viewer until about its next report.
@@ -99,7 +99,7 @@ func (l *SpendLimiter) raiseCharge(now clock.Millis, c *SessionCharge, report *p
 	held := report.Held
 	if report.Kind != player.Module {
 		// A gate serves only the floor to a session whose grant names another PoP.
-		held = player.Grant{}
+		held = player.Grant{CoversManifest: l.observePathways(c, report)}
 	}
 	l.setCharge(now, c, report.Path, c.rates.max(l.computeRates(now, report, report.Path, held)))
 }
@@ -109,7 +109,7 @@ func (l *SpendLimiter) raiseCharge(now clock.Millis, c *SessionCharge, report *p
 func (l *SpendLimiter) lowerCharge(now clock.Millis, c *SessionCharge, report *player.Report) {
 	c.flags &^= isMoving
 	if c.issuer != 0 {
-		l.adoptions.addTransfer(now, c.issuer, l.model.ComputeFloorRate(report, l.model.CheapestPop))
+		l.adoptions.addTransfer(now, c.issuer, l.model.ComputeFloorRate(report, l.model.CheapestPop, c.flags&wasAdoptedCovering != 0))
 		c.issuer = 0
 	}
 	grant := c.getGrant(now)
@@ -120,6 +120,11 @@ func (l *SpendLimiter) lowerCharge(now clock.Millis, c *SessionCharge, report *p
 		}
 		grant.Kbps = uint32(c.lockedKbps)
 		c.lockedUntil = c.ceilingUntil
+		if report.Kind == player.Standard && report.Flags&player.PathUnconfirmed == 0 {
+			// The player itself has taken the pathways of the last grant.
+			c.flags &^= coversManifest
+			grant.CoversManifest = l.observePathways(c, report)
+		}
 	}
 	c.lockedKbps = c.kbps
 	c.expiresAt = clock.Stamp(min(c.expiresAt.Expand(now), max(report.Held.IdleUntil, now+player.IdleTimeout)))
@@ -170,9 +175,4 @@ func (l *SpendLimiter) chargeFailures(now clock.Millis, c *SessionCharge, report
 	if !l.bucket.drawFailures(cost) {
 		c.flags |= hasUnpaidFailures
 	}
-}
-
-// IsUnbounded is CostModel.IsUnbounded under the current settings.
-func (l *SpendLimiter) IsUnbounded(kind player.Kind, pop topology.PopID) bool {
-	return l.model.IsUnbounded(kind, pop)
 }

@@ -356,10 +356,11 @@ type Allowance struct {
 	IdleLengthMs int64 `protobuf:"varint,8,opt,name=idle_length_ms,json=idleLengthMs,proto3" json:"idle_length_ms,omitempty"`
 	// metered_until_ms is the time up to which the ledger has compared the meters of the edge's PoPs with the reports.
 	MeteredUntilMs int64 `protobuf:"varint,9,opt,name=metered_until_ms,json=meteredUntilMs,proto3" json:"metered_until_ms,omitempty"`
-	// The edge's share of the cap's rate that no floor takes, and of the joiners among whom to divide it. A manifest that is
-	// all that limits its player may cost their quotient.
-	FreeFloorRate int64   `protobuf:"varint,10,opt,name=free_floor_rate,json=freeFloorRate,proto3" json:"free_floor_rate,omitempty"`
-	JoinerCount   float64 `protobuf:"fixed64,11,opt,name=joiner_count,json=joinerCount,proto3" json:"joiner_count,omitempty"`
+	// cap_rate is the most that all edges' floors may cost for good, and floor_share the part of it that they take.
+	// viewer_count is the audience that the ledger expects. An edge chooses its joiners' manifests by these.
+	CapRate     int64   `protobuf:"varint,10,opt,name=cap_rate,json=capRate,proto3" json:"cap_rate,omitempty"`
+	ViewerCount float64 `protobuf:"fixed64,11,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	FloorShare  float64 `protobuf:"fixed64,30,opt,name=floor_share,json=floorShare,proto3" json:"floor_share,omitempty"`
 	// receipt is an encoded Receipt, which the edge keeps for a ledger that has lost its log.
 	Receipt       []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -452,16 +453,23 @@ func (x *Allowance) GetMeteredUntilMs() int64 {
 	return 0
 }
 
-func (x *Allowance) GetFreeFloorRate() int64 {
+func (x *Allowance) GetCapRate() int64 {
 	if x != nil {
-		return x.FreeFloorRate
+		return x.CapRate
 	}
 	return 0
 }
 
-func (x *Allowance) GetJoinerCount() float64 {
+func (x *Allowance) GetViewerCount() float64 {
 	if x != nil {
-		return x.JoinerCount
+		return x.ViewerCount
+	}
+	return 0
+}
+
+func (x *Allowance) GetFloorShare() float64 {
+	if x != nil {
+		return x.FloorShare
 	}
 	return 0
 }
@@ -792,7 +800,7 @@ const file_budget_proto_rawDesc = "" +
 	"\bAdoption\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12\x1d\n" +
 	"\n" +
-	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\"\x99\x03\n" +
+	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\"\xad\x03\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
@@ -802,10 +810,12 @@ const file_budget_proto_rawDesc = "" +
 	"\rreleased_rate\x18\x05 \x01(\x03R\freleasedRate\x12$\n" +
 	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\x12$\n" +
 	"\x0eidle_length_ms\x18\b \x01(\x03R\fidleLengthMs\x12(\n" +
-	"\x10metered_until_ms\x18\t \x01(\x03R\x0emeteredUntilMs\x12&\n" +
-	"\x0ffree_floor_rate\x18\n" +
-	" \x01(\x03R\rfreeFloorRate\x12!\n" +
-	"\fjoiner_count\x18\v \x01(\x01R\vjoinerCount\x12\x18\n" +
+	"\x10metered_until_ms\x18\t \x01(\x03R\x0emeteredUntilMs\x12\x19\n" +
+	"\bcap_rate\x18\n" +
+	" \x01(\x03R\acapRate\x12!\n" +
+	"\fviewer_count\x18\v \x01(\x01R\vviewerCount\x12\x1f\n" +
+	"\vfloor_share\x18\x1e \x01(\x01R\n" +
+	"floorShare\x12\x18\n" +
 	"\areceipt\x18( \x01(\fR\areceiptJ\x04\b\x06\x10\a\"\xb5\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +

@@ -17,6 +17,9 @@ const (
 	stateSize = version1Size + 2*6 + 2*2 + 2
 )
 
+// coversManifestBit shares a byte with the kind of player.
+const coversManifestBit = 0x80
+
 func appendTimes(buffer []byte, instants ...clock.Millis) []byte {
 	for _, instant := range instants {
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(instant>>32))
@@ -41,7 +44,11 @@ func (s *State) appendBinary(buffer []byte) []byte {
 	buffer = appendShorts(buffer, uint16(s.Ceiling.Kbps), uint16(s.Path), uint16(s.PreviousPath), uint16(s.PricedPath))
 	buffer = appendTimes(buffer, s.Ceiling.ReducedUntil, s.Ceiling.IdleUntil)
 	buffer = appendShorts(buffer, uint16(s.Channel), s.MaxKbps)
-	return append(buffer, byte(s.Kind), s.Tab)
+	kindAndFlags := byte(s.Kind)
+	if s.Ceiling.CoversManifest {
+		kindAndFlags |= coversManifestBit
+	}
+	return append(buffer, kindAndFlags, s.Tab)
 }
 
 // decodeState reads data of length version1Size or stateSize.
@@ -68,7 +75,8 @@ func decodeState(data []byte) State {
 		state.Ceiling.IdleUntil = readTime(56)
 		state.Channel = topology.ChannelID(readShort(62))
 		state.MaxKbps = readShort(64)
-		state.Kind = player.Kind(data[66])
+		state.Kind = player.Kind(data[66] &^ coversManifestBit)
+		state.Ceiling.CoversManifest = data[66]&coversManifestBit != 0
 		state.Tab = data[67]
 	}
 	return state

@@ -22,6 +22,9 @@ type Grant struct {
 	Kbps uint32
 	// Clock is the clock of the grant's times. A player that keeps its grant can echo a later reply of another edge.
 	Clock ClockID
+	// CoversManifest means that the grant's floor is the peak of the session's manifest. Only then may a player without
+	// the module be given a pathway that has no gate.
+	CoversManifest bool
 }
 
 // GrantStep is one part of a grant, in the form that the module and the gates enforce.

@@ -60,6 +60,8 @@ const (
 	NoBucket
 	// HasAudio means that the player has measured only its audio track, as one that plays no video does.
 	HasAudio
+	// PathUnconfirmed means that Path is the one that the player was directed to, and that it may still use another.
+	PathUnconfirmed
 )
 
 // Report is one player's state.

@@ -59,9 +59,11 @@ type CostModel struct {
 	PeakFactor                  float64
 	// MediaURLLifetime is how long after its last report a session can download from a PoP without a gate.
 	MediaURLLifetime clock.Millis
-	// FallbackPrice and HasUngatedFallback describe the standard PoPs, to which players can fail over unasked.
-	FallbackPrice      money.Price
-	HasUngatedFallback bool
+	// FallbackPrice is the highest price of the standard PoPs, to which players can fail over unasked.
+	// UngatedFallbackPrice is that of those without a gate, or 0 if there is none.
+	FallbackPrice, UngatedFallbackPrice money.Price
+	// ExpectedViewerCount is the sum of the regions' peak audiences, or 0 if none gives one.
+	ExpectedViewerCount int
 	// CheapestPop is where any grant costs least.
 	CheapestPop topology.PopID
 }
@@ -85,6 +87,9 @@ func NewCostModel(t *topology.Topology) *CostModel {
 	reducedLength := min(maxReducedLength, max(t.Windows.Length/2, lifetime+gateRenewalInterval))
 	m.PeriodLengths = [...]clock.Millis{lifetime, lifetime + gateRenewalInterval, reducedLength}
 	m.MinCeilingLifetime = min(lifetime, 2*m.ReportInterval+player.ReplyTimeout/2)
+	for _, region := range t.Deployment.Regions {
+		m.ExpectedViewerCount += region.ExpectedViewers
+	}
 	for id, pop := range t.Pops {
 		if pop.Price == t.LowestPrice && (t.Pops[m.CheapestPop].Price > pop.Price || pop.Gate != "") {
 			m.CheapestPop = topology.PopID(id)
@@ -94,15 +99,17 @@ func NewCostModel(t *topology.Topology) *CostModel {
 		}
 		if !pop.Premium && !t.Deployment.Pops[id].Retired {
 			m.FallbackPrice = max(m.FallbackPrice, pop.Price)
-			m.HasUngatedFallback = m.HasUngatedFallback || pop.Gate == ""
+			if pop.Gate == "" {
+				m.UngatedFallbackPrice = max(m.UngatedFallbackPrice, pop.Price)
+			}
 		}
 	}
 	return m
 }
 
-// IsUnbounded reports whether a player of kind on pop can reach a PoP where only its manifest limits it.
+// IsUnbounded reports whether only its manifest limits a player of kind on pop, which may be topology.NoPop.
 func (m *CostModel) IsUnbounded(kind player.Kind, pop topology.PopID) bool {
-	return kind != player.Module && (m.HasUngatedFallback || m.Topology.Pops[pop].Gate == "")
+	return kind != player.Module && pop != topology.NoPop && m.Topology.Pops[pop].Gate == ""
 }
 
 // IsGatePolling reports whether the gate of pop has to ask for grants.
@@ -110,27 +117,37 @@ func (m *CostModel) IsGatePolling(pop topology.PopID) bool {
 	return m.Topology.Pops[pop].Gate == config.GateEdgeCompute
 }
 
-// ComputeFloorRate returns the most that the player of report can spend on pop once its grant has run out.
-func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID) money.Rate {
+// ComputeFloorRate returns the most that the player of report can spend on pop and its fallbacks once its grant has run
+// out. coversManifest is that of the grant.
+func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID, coversManifest bool) money.Rate {
 	channel := &m.Topology.Channels[report.Channel]
 	price := m.Topology.Pops[pop].Price
 	if report.Kind != player.Module {
 		price = max(price, m.FallbackPrice)
 	}
-	switch {
-	case m.IsUnbounded(report.Kind, pop):
-		peakKbps := channel.Renditions[FindTopRung(channel, report)].PeakBilledKbps
-		return price.RateAt(max(int64(peakKbps), ComputeRetryKbps(channel)))
-	case report.Flags&player.NoBucket != 0:
-		return price.RateAt(ComputeRetryKbps(channel))
-	default:
-		return price.RateAt(int64(channel.Renditions[0].BucketBilledKbps))
+	rate := price.RateAt(int64(channel.Renditions[0].BucketBilledKbps))
+	if report.Flags&player.NoBucket != 0 {
+		rate = price.RateAt(ComputeRetryKbps(channel))
 	}
+	if coversManifest {
+		rate = max(rate, m.ComputeManifestRate(channel, pop, FindTopRung(channel, report)))
+	}
+	return rate
+}
+
+// ComputeManifestRate returns the most that a player whose manifest ends at rung can spend where pop or its fallbacks
+// have no gate.
+func (m *CostModel) ComputeManifestRate(channel *topology.Channel, pop topology.PopID, rung int) money.Rate {
+	price := m.UngatedFallbackPrice
+	if m.Topology.Pops[pop].Gate == "" {
+		price = max(price, m.Topology.Pops[pop].Price)
+	}
+	return price.RateAt(max(int64(channel.Renditions[rung].PeakBilledKbps), ComputeRetryKbps(channel)))
 }
 
 // ComputeRungRate returns the rate of a ceiling of rung on pop, for a player whose floor costs floorRate.
 func (m *CostModel) ComputeRungRate(report *player.Report, pop topology.PopID, rung int, floorRate money.Rate) money.Rate {
-	if rung <= 0 || m.IsUnbounded(report.Kind, pop) {
+	if rung <= 0 {
 		return floorRate
 	}
 	kbps := m.Topology.Channels[report.Channel].Renditions[rung].BucketBilledKbps

@@ -1,0 +1,94 @@
+package spendlimit
+
+import (
+	"cmp"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+const (
+	// targetFloorShare is the part of the cap's rate that joiners' floors may take. Manifests shrink from there, and have
+	// only the lowest rungs from maxFloorShare on. The rest admits an unforeseen surge.
+	targetFloorShare = 0.87
+	maxFloorShare    = 0.93
+	// maxGrowthFactor bounds the growth of the audience that manifests leave room for, since a region's expected_viewers
+	// may be that of a larger event with a higher cap.
+	maxGrowthFactor = 4
+	// A burst of joiners is estimated as burstMargin times the joiners counted in burstLength.
+	burstLength = clock.Second / 4
+	burstMargin = 1.5
+	// creditJoinerCount is the number of joiners over which the credit is spread.
+	creditJoinerCount = 16
+	// unconfirmedManifestDivisor divides the spare floor rate, to give the most that one manifest costs without the ledger.
+	unconfirmedManifestDivisor = 16
+)
+
+// joinerBudget divides the floors among the joiners. Each has an equal share, and what one leaves of it, as any with a
+// token bucket does, goes to the manifests of the next.
+type joinerBudget struct {
+	counts recentSums[float64]
+	// credit is the rate that earlier joiners have left. It is negative if they took more than their shares.
+	credit float64
+}
+
+// computeViewerRate returns the cap's rate for each viewer of the audience that a joiner is likely to be part of.
+func (l *SpendLimiter) computeViewerRate(now clock.Millis) float64 {
+	counts := &l.joiners.counts
+	counts.rotate(now, burstLength)
+	// The ledger has not learned of a burst of joiners yet, which may go on for a report interval at every edge.
+	edgeCount := len(l.model.Topology.ListNodes(config.RoleEdge))
+	burstCount := max(0, max(counts.current, counts.previous)-1) * float64(edgeCount) * float64(l.model.ReportInterval/burstLength)
+	viewerCount := l.accepted.ViewerCount + burstMargin*burstCount
+	viewerCount = min(cmp.Or(float64(l.model.ExpectedViewerCount), viewerCount), maxGrowthFactor*viewerCount)
+	return float64(l.accepted.CapRate) / max(1, viewerCount, l.accepted.ViewerCount)
+}
+
+// computeJoinerRate returns a joiner's share of the floors. minRate is the cost of the shortest manifest.
+func (l *SpendLimiter) computeJoinerRate(now clock.Millis, minRate money.Rate) float64 {
+	viewerRate := l.computeViewerRate(now)
+	if viewerRate == 0 {
+		return 0
+	}
+	// The viewers who have yet to join need minRate each.
+	reservedShare := float64(minRate) * (1/viewerRate - l.accepted.ViewerCount/float64(l.accepted.CapRate))
+	fraction := (maxFloorShare - l.accepted.FloorShare - reservedShare) / (maxFloorShare - targetFloorShare)
+	return targetFloorShare * min(max(fraction, 0), 1) * viewerRate
+}
+
+// recordJoiner follows the first grant of a session. A fallback without a gate counts even if that grant has none, since
+// the session will need one if its provider fails.
+func (l *SpendLimiter) recordJoiner(now clock.Millis, p *Proposal) {
+	pop := p.Pop
+	floorRate := l.model.ComputeFloorRate(p.Report, pop, p.coversManifest || p.RequestsUngatedFallback)
+	channel := &l.model.Topology.Channels[p.Report.Channel]
+	maxCredit := creditJoinerCount * float64(l.model.ComputeManifestRate(channel, pop, len(channel.Ladder)-1))
+	rate := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0))
+	credit := l.joiners.credit + rate - float64(floorRate)
+	l.joiners.credit = max(-creditJoinerCount*rate, min(credit, max(0, maxCredit-creditJoinerCount*rate)))
+	l.joiners.counts.current++
+}
+
+// ComputeViewerKbps returns the mean billed bitrate on pop that the cap pays each viewer.
+func (l *SpendLimiter) ComputeViewerKbps(now clock.Millis, pop topology.PopID) float64 {
+	return l.computeViewerRate(now) / float64(l.model.Topology.Pops[pop].Price)
+}
+
+// LimitManifestKbps returns the highest rung up to maxKbps whose peak the floor of a joiner on pop can pay for.
+func (l *SpendLimiter) LimitManifestKbps(now clock.Millis, id topology.ChannelID, pop topology.PopID, maxKbps uint32) uint32 {
+	channel := &l.model.Topology.Channels[id]
+	limit := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0)) + l.joiners.credit/creditJoinerCount
+	if !l.IsConfirmed(now) {
+		spareRate := l.periods[spending.PeriodFloor].rate - l.totals.rates[spending.PeriodFloor]
+		limit = min(limit, float64(spareRate/unconfirmedManifestDivisor))
+	}
+	limit = max(limit, float64(l.model.ComputeManifestRate(channel, pop, 0)))
+	rung := channel.Ladder.FindRung(maxKbps)
+	for float64(l.model.ComputeManifestRate(channel, pop, rung)) > limit {
+		rung--
+	}
+	return channel.Ladder[rung]
+}

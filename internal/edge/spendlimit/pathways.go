@@ -1,0 +1,53 @@
+package spendlimit
+
+import (
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/player"
+)
+
+const (
+	// deferrableShare is the part of the floor limit up to which deferrable proposals get floors.
+	deferrableShare = 0.75
+	// releaseRange is the range of Allowance.FloorShare, below targetFloorShare, over which the sessions on gated PoPs
+	// lose their fallbacks without a gate.
+	releaseRange = 0.15
+)
+
+// observePathways reports whether the player of report has a pathway without a gate, and then sets that flag of c.
+func (l *SpendLimiter) observePathways(c *SessionCharge, report *player.Report) (hasUngatedPathway bool) {
+	hasUngatedPathway = report.Held.CoversManifest || l.model.IsUnbounded(report.Kind, report.Path)
+	if hasUngatedPathway {
+		c.flags |= coversManifest
+	}
+	return hasUngatedPathway
+}
+
+// mustCoverManifest reports whether the session of p can use a PoP without a gate whatever its next grant is. A passive
+// player keeps its first pathways.
+func (l *SpendLimiter) mustCoverManifest(p *Proposal) bool {
+	return l.model.IsUnbounded(p.Report.Kind, p.Pop) || p.Report.Kind == player.Passive && p.Report.Held.CoversManifest
+}
+
+// canOfferUngatedFallback reports whether to try a grant that covers the manifest on a gated PoP.
+func (l *SpendLimiter) canOfferUngatedFallback(p *Proposal) bool {
+	if !p.RequestsUngatedFallback || l.mustCoverManifest(p) {
+		return false
+	}
+	if p.Report.Kind == player.Passive {
+		return p.Report.Held.Kbps == 0
+	}
+	// As the floors run out, one session after another gives its own up. Dither keeps them from all doing so at once.
+	return p.IsUrgent || l.accepted.FloorShare < targetFloorShare-releaseRange*float64(p.Dither)
+}
+
+// addsUngatedPathway reports whether p gives a pathway without a gate to a standard player that can play without it.
+func (p *Proposal) addsUngatedPathway() bool {
+	isMove := p.Report.Path != topology.NoPop && p.Report.Path != p.Pop
+	return p.coversManifest && p.Report.Kind == player.Standard && (p.isFallbackOffer || isMove)
+}
+
+// isDeferrable reports whether p gets only spare money. A manifest's peak costs as much as dozens of other floors, so even
+// an urgent session leaves the last ones to joiners.
+func (l *SpendLimiter) isDeferrable(p *Proposal) bool {
+	return p.addsUngatedPathway() && (!p.IsUrgent || l.accepted.FloorShare > maxFloorShare)
+}
