@@ -100,17 +100,35 @@ func shuffleWithinSites(nodes []config.Node, siteCount int) {
 	}
 }
 
-// assignRegions gives each region enough edges that none carries over 2/3 of the mean load for that region, and at
-// least two. It prefers a site that the region does not use yet, then the lowest load. With usesAllSites, a region has
-// equally many edges in each site, and each may carry the whole mean load, which keeps a large region's edges few.
+// countRegionEdges gives each region enough edges that none carries over 2/3 of the mean load for that region, and at
+// least two. With usesAllSites, a region has equally many edges in each site, and each may carry the whole mean load,
+// which keeps a large region's edges few. With many edges for each region, no edge serves two.
+func countRegionEdges(weights []float64, edgeCount, siteCount int, usesAllSites bool) []int {
+	counts := make([]int, len(weights))
+	if edgeCount%siteCount == 0 && edgeCount >= largeSiteNodeCount*siteCount*len(weights) {
+		loads := slices.Repeat([]float64{math.Inf(1)}, len(weights))
+		for range edgeCount / siteCount {
+			busiest := slices.Index(loads, slices.Max(loads))
+			counts[busiest] += siteCount
+			loads[busiest] = weights[busiest] / float64(counts[busiest])
+		}
+		return counts
+	}
+	for region, weight := range weights {
+		count := max(2, int(math.Ceil(1.5*weight*float64(edgeCount))))
+		if usesAllSites {
+			count = siteCount * int(math.Ceil(weight*float64(edgeCount)/float64(siteCount)))
+		}
+		counts[region] = min(count, edgeCount)
+	}
+	return counts
+}
+
+// assignRegions prefers a site that the region does not use yet, then the lowest load.
 func (s *Scenario) assignRegions(edges []config.Node, siteCount int, usesAllSites bool) {
 	loads := make([]float64, len(edges))
-	for region, weight := range s.Topology.ComputeRegionWeights() {
-		edgeCount := max(2, int(math.Ceil(1.5*weight*float64(len(edges)))))
-		if usesAllSites {
-			edgeCount = siteCount * int(math.Ceil(weight*float64(len(edges))/float64(siteCount)))
-		}
-		edgeCount = min(edgeCount, len(edges))
+	weights := s.Topology.ComputeRegionWeights()
+	for region, edgeCount := range countRegionEdges(weights, len(edges), siteCount, usesAllSites) {
 		candidates := make([]int, len(edges))
 		usedSites := map[string]int{}
 		for index := range candidates {
@@ -124,7 +142,7 @@ func (s *Scenario) assignRegions(edges []config.Node, siteCount int, usesAllSite
 			if site := edges[selected].Site; usesAllSites || usedSites[site] == 0 {
 				usedSites[site]++
 			}
-			loads[selected] += weight / float64(edgeCount)
+			loads[selected] += weights[region] / float64(edgeCount)
 			edges[selected].Regions = append(edges[selected].Regions, FormatRegion(region))
 		}
 	}
