@@ -7,8 +7,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const (
@@ -64,20 +66,35 @@ func DeriveKey(tokenDigest [sha256.Size]byte) Key {
 // NewKey returns the key of providerToken.
 func NewKey(providerToken string) Key { return DeriveKey(sha256.Sum256([]byte(providerToken))) }
 
+// keyedMAC is reused, because keying an HMAC costs more than using it.
+type keyedMAC struct {
+	key    Key
+	hash   hash.Hash
+	digest [sha256.Size]byte
+}
+
+var keyedMACs = sync.Pool{New: func() any { return &keyedMAC{} }}
+
 func (k Key) appendMAC(text, payload []byte) []byte {
-	mac := hmac.New(sha256.New, k[:])
-	mac.Write(payload)
-	return encoding.AppendEncode(text, mac.Sum(nil)[:macSize])
+	mac := keyedMACs.Get().(*keyedMAC)
+	defer keyedMACs.Put(mac)
+	if mac.hash == nil || mac.key != k {
+		mac.key = k
+		mac.hash = hmac.New(sha256.New, mac.key[:])
+	}
+	mac.hash.Reset()
+	mac.hash.Write(payload)
+	return encoding.AppendEncode(text, mac.hash.Sum(mac.digest[:0])[:macSize])
 }
 
 // listFields returns the fields in the order of their encoding.
-func (g *Grant) listFields() (numbers []*int64, texts []*string) {
-	numbers = []*int64{&g.SignedAtMs, &g.IssuedAtMs, &g.DirectedAtMs, &g.BucketMs, &g.Flags}
+func (g *Grant) listFields() (numbers [5 + 3*len(Grant{}.Steps)]*int64, texts [4]*string) {
+	count := copy(numbers[:], []*int64{&g.SignedAtMs, &g.IssuedAtMs, &g.DirectedAtMs, &g.BucketMs, &g.Flags})
 	for index := range g.Steps {
 		step := &g.Steps[index]
-		numbers = append(numbers, &step.CeilingKbps, &step.BucketKbps, &step.UntilMs)
+		count += copy(numbers[count:], []*int64{&step.CeilingKbps, &step.BucketKbps, &step.UntilMs})
 	}
-	return numbers, []*string{&g.Session, &g.Pop, &g.Channel, &g.State}
+	return numbers, [...]*string{&g.Session, &g.Pop, &g.Channel, &g.State}
 }
 
 // AppendSigned appends the text form of g: its payload, and a dot and a MAC for each of keys. A provider has several

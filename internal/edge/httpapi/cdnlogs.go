@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,6 +45,14 @@ type logResult struct {
 	// FirstError describes the first invalid line.
 	FirstError string `json:"first_error,omitempty"`
 }
+
+// logBuffers is reused, because most requests are far shorter than it.
+type logBuffers struct {
+	records [logChunkLength]polling.Record
+	line    [maxLogLineBytes]byte
+}
+
+var spareLogBuffers = sync.Pool{New: func() any { return &logBuffers{} }}
 
 // logBatch is one request's progress.
 type logBatch struct {
@@ -108,8 +117,11 @@ func (s *Server) newLogBatch(parameters url.Values, scope pki.Scope) (*logBatch,
 }
 
 func (b *logBatch) readLines(body io.Reader) error {
+	buffers := spareLogBuffers.Get().(*logBuffers)
+	defer spareLogBuffers.Put(buffers)
+	b.records = buffers.records[:0]
 	scanner := bufio.NewScanner(body)
-	scanner.Buffer(make([]byte, maxLogLineBytes), maxLogLineBytes)
+	scanner.Buffer(buffers.line[:], maxLogLineBytes)
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(cmcd.ByteOrderMark)))
 		if len(line) == 0 || b.parser.ReadDirective(line) {
