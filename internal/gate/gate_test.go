@@ -39,6 +39,8 @@ func TestSubstitutionFollowsACutAndARaiseAtOnce(t *testing.T) {
 func TestResumedDownloadGetsTheSameFile(t *testing.T) {
 	runGate(t, true, func(f *fixture) {
 		f.pushCeiling(1)
+		f.expectEqual("first file", f.get("/live/1500/6.m4s").MediaURI, "/live/300/6.m4s")
+		time.Sleep(firstBurstTime)
 		f.expectEqual("file", f.send(Request{Path: "/live/1500/7.m4s", Query: "CMCD=bl%3D1&m=2"}).MediaURI, "/live/700/7.m4s?m=2")
 		f.pushCeiling(2)
 		f.expectEqual("resumed file", f.send(Request{Path: "/live/1500/7.m4s", Range: "bytes=9000-"}).MediaURI, "/live/700/7.m4s")

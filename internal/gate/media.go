@@ -15,6 +15,10 @@ const (
 	publicationInterval = 100 * time.Millisecond
 )
 
+// firstBurstTime is the time after an arrival's first video segment in which it gets only the lowest rendition. A new
+// bucket pays for one buffer of that. A higher one would make the next requests wait, which looks like a slow path.
+const firstBurstTime = time.Second
+
 // serveMedia answers with the highest candidate that the bucket can pay for now, and waits only for the lowest.
 func (e *exchange) serveMedia(ctx context.Context) Response {
 	e.correctEstimates(ctx)
@@ -70,10 +74,16 @@ func (e *exchange) listCandidates() []*Track {
 	}
 	state := e.lockState()
 	defer e.unlockState()
+	now := time.Now()
+	if state.FirstSegmentAt.Before(state.ArrivedAt) {
+		state.FirstSegmentAt = now
+	}
 	var candidates []*Track
 	switch ladder := e.route.ladder; {
+	case e.isFromStart() && now.Sub(state.FirstSegmentAt) < firstBurstTime:
+		return []*Track{&ladder[0]}
 	case e.isFromStart():
-		for rung := range 1 + min(e.route.rung, findRung(ladder, state.getCeilingKbps(time.Now()))) {
+		for rung := range 1 + min(e.route.rung, findRung(ladder, state.getCeilingKbps(now))) {
 			candidates = append(candidates, &ladder[rung])
 		}
 		return candidates

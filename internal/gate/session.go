@@ -54,6 +54,7 @@ type sessionState struct {
 	ArrivalUntil time.Time
 
 	ArrivedAt      time.Time
+	FirstSegmentAt time.Time
 	LastRequestAt  time.Time
 	LastDownloadAt time.Time
 
