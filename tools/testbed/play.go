@@ -21,6 +21,8 @@ import (
 const (
 	webDirectory = "web"
 	region       = "r01"
+	// streamLead is the age of the stream at the scenario's time 0, so that every run has the same segment sizes in its events.
+	streamLead = 30 * time.Second
 )
 
 // testbed is a running service with its links and players.
@@ -53,6 +55,7 @@ func playScenario(ctx context.Context, s *scenario.Scenario, binary, directory s
 	for _, provider := range s.Topology.Providers {
 		t.options.Providers = append(t.options.Providers, provider.Name)
 	}
+	start := time.Now().Add(streamLead)
 	t.service, err = demo.Start(ctx, t.options)
 	if err != nil {
 		return nil, err
@@ -83,7 +86,7 @@ func playScenario(ctx context.Context, s *scenario.Scenario, binary, directory s
 		}
 		t.players = append(t.players, player)
 	}
-	return t.measure(ctx)
+	return t.measure(ctx, start)
 }
 
 // listPlayers returns the scenario's shares of players with and without the module, of each kind in turn.
@@ -122,8 +125,7 @@ func listRateChanges(events []scenario.Event) (changes []rateChange) {
 }
 
 // measure plays the scenario's events, and returns what the players did after the warm-up.
-func (t *testbed) measure(ctx context.Context) (*result, error) {
-	start := time.Now()
+func (t *testbed) measure(ctx context.Context, start time.Time) (*result, error) {
 	waitUntil := func(at time.Duration) {
 		select {
 		case <-ctx.Done():

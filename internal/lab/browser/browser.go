@@ -8,6 +8,8 @@ import (
 	"log"
 	"os/exec"
 
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 )
@@ -52,6 +54,10 @@ func (b *Browser) Close() { b.cancel() }
 func (b *Browser) OpenPage(name, url string) (context.Context, error) {
 	page, _ := chromedp.NewContext(b.ctx, chromedp.WithNewBrowserContext())
 	if err := chromedp.Listen(page, func(event any) { b.logEvent(name, event) }); err != nil {
+		return nil, err
+	}
+	// chromedp enables the network inspector, which copies every response.
+	if _, err := chromedp.Call(page, network.Disable, cdp.Empty{}); err != nil {
 		return nil, err
 	}
 	return page, chromedp.Do(page, chromedp.Navigate(url))
