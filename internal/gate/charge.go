@@ -104,6 +104,7 @@ func (e *exchange) takeInstallment(bits int64) (takenBits int64, wait time.Durat
 	if state.MediaBucket.Take(bits) {
 		return bits, 0
 	}
+	state.DelayedAt = now
 	return 0, fromMillis((bits-state.MediaBucket.Bits)/max(1, bucketKbps) + 1)
 }
 

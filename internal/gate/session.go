@@ -16,7 +16,7 @@ const (
 	// cutGrace is the longest time for which the bucket keeps its rate after a cut, if the gate cannot substitute: the
 	// player still fetches the segments that its playlist has listed, or has yet to act on CMSD.
 	cutGrace = 10 * time.Second
-	// bufferFillTime is the time after an arrival in which a player asks for its whole buffer.
+	// bufferFillTime is the time after an arrival, or a wait for tokens, in which a player counts as filling its buffer.
 	bufferFillTime = 2 * time.Second
 	// defaultBucketMs is the bucket's depth for a session that was admitted while no edge answered.
 	defaultBucketMs = 8000
@@ -60,8 +60,10 @@ type sessionState struct {
 
 	// BucketsStartedAt is time 0 of both buckets. It is zero until the first arrival.
 	BucketsStartedAt time.Time
-	MediaBucket      tokenbucket.Bucket
-	ManifestBucket   tokenbucket.Bucket
+	// DelayedAt is the last time at which a request waited for tokens.
+	DelayedAt      time.Time
+	MediaBucket    tokenbucket.Bucket
+	ManifestBucket tokenbucket.Bucket
 
 	// NeedsGrace means that the session plays a stream without substitution.
 	NeedsGrace   bool
@@ -177,13 +179,13 @@ func (s *sessionState) getCeilingKbps(now time.Time) int64 {
 	return kbps
 }
 
-// selectAdvisedTrack returns the rendition to which a playlist or CMSD should lead the player. While the bucket is low,
-// that is one which its rate delivers at twice real time: at the ceiling's own, a buffer would take a minute to fill.
+// selectAdvisedTrack returns the rendition to which a playlist or CMSD should lead the player. While it fills its
+// buffer, that is one which the bucket delivers at twice real time. At the ceiling's own, filling would take a minute.
 func (s *sessionState) selectAdvisedTrack(now time.Time, ladder []Track) *Track {
 	bucketKbps := s.refillMedia(now)
 	rung := findRung(ladder, s.getCeilingKbps(now))
-	isLow := now.Sub(s.ArrivedAt) < bufferFillTime || s.MediaBucket.Bits < 8*ladder[rung].SegmentBytes/2
-	for isLow && rung > 0 && 2*ladder[rung].BandwidthKbps > bucketKbps {
+	isFilling := now.Sub(getLater(s.ArrivedAt, s.DelayedAt)) < bufferFillTime
+	for isFilling && rung > 0 && 2*ladder[rung].BandwidthKbps > bucketKbps {
 		rung--
 	}
 	return &ladder[rung]

@@ -122,7 +122,7 @@ func (h *harness) waitForPictures(players []stockPlayer, rung int) {
 func TestStockPlayersObeyTheGate(t *testing.T) {
 	t.Parallel()
 	t.Run("substitution", func(t *testing.T) { checkStockPlayers(t, Stream{}, 2) })
-	t.Run("playlists and CMSD", func(t *testing.T) { checkStockPlayers(t, Stream{ForbidsSubstitution: true}, 5) })
+	t.Run("playlists and CMSD", func(t *testing.T) { checkStockPlayers(t, Stream{ForbidsSubstitution: true}, 3) })
 }
 
 // checkStockPlayers permits each player maxSegmentCount segments until it gets a new ceiling's rendition.
