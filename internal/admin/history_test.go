@@ -16,6 +16,7 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/durable"
 )
@@ -28,7 +29,7 @@ type historyFixture struct {
 	history  *statusHistory
 	store    *historyStore
 	// While isFailing is set, 10 viewers of the PoP are stalled and the others lose 1,000 kbit/s. Each second, 5 move
-	// and 2 joiners are refused.
+	// and 2 joiners are refused. The spend doubles, from $0.003 a second.
 	isFailing bool
 	// isUnderdelivering gives the PoP a tenth of its reported capacity.
 	isUnderdelivering bool
@@ -47,11 +48,13 @@ func newHistoryFixture(t *testing.T) *historyFixture {
 }
 
 func (f *historyFixture) buildEdgeStatus() *message.EdgeStatus {
-	counts := &message.Headcount{ViewerCount: 1000, BitrateSumKbps: 1000 * 3000}
+	const price = money.Price(8000)
+	counts := &message.Headcount{ViewerCount: 1000, BitrateSumKbps: 1000 * 3000, SpendRate: int64(price.RateAt(1000 * 3000))}
 	edge := &message.EdgeStatus{Steered: counts, Regions: []*message.Headcount{counts}, Pops: []*message.Headcount{counts}, IntervalMs: 1000}
 	if f.isFailing {
 		counts.StalledCount = 10
 		counts.RefusedCount = 2
+		counts.SpendRate *= 2
 		counts.BitrateSumKbps = 990 * 2000
 		edge.Moves = []*message.MoveCount{{FromPop: 0, ToPop: 1, Count: 5}}
 	}
@@ -142,7 +145,7 @@ func TestIncidentHasItsCauseTimesAndEffects(t *testing.T) {
 	// The effects also cover the frame before the start, in which the bitrate was normal.
 	for _, expected := range []string{
 		formatTime(start) + "  critical  pop_failing, ended after 1m39s", "alpha-north reports to its pop-agent", "stalls",
-		"1000 viewers affected; 500 moves, 200 joiners refused, 1000 s stalled, bitrate -908 kbit/s",
+		"1000 viewers affected; 500 moves, 200 joiners refused, 1000 s stalled, bitrate -908 kbit/s, spend +0.30 dollars",
 	} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("the output lacks %q:\n%s", expected, output.String())
