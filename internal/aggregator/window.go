@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// slotLength is the granularity at which a window forgets.
-	slotLength clock.Millis = 500
+	slotLength = telemetry.SlotLength
 	// idleTimeout is the time without an event after which a shard's ring is released.
 	idleTimeout = 30 * clock.Second
 )

@@ -28,6 +28,8 @@ type Measurement struct {
 	RequestAgeMs, RequestBytes      uint32
 	SegmentDownloadMs, SegmentBytes uint32
 	ErrorCount                      uint32
+	// spanMs is the time from At to the newest part that was merged in.
+	spanMs uint16
 	// Path is topology.NoPop if the source does not name one.
 	Path  topology.PopID
 	Flags player.ReportFlags
@@ -86,7 +88,9 @@ func (m *Measurement) merge(newer *Measurement) {
 	}
 	m.Flags |= newer.Flags
 	m.ErrorCount = min(m.ErrorCount+newer.ErrorCount, math.MaxUint8)
+	newestAt := max(m.At+clock.Millis(m.spanMs), newer.At+clock.Millis(newer.spanMs))
 	m.At = min(m.At, newer.At)
+	m.spanMs = uint16(min(newestAt-m.At, math.MaxUint16))
 }
 
 // addMeasurement keeps m for the session's next report.
@@ -118,10 +122,12 @@ func (s *Session) takePending(report *player.Report) {
 	if m.Flags == 0 && m.ErrorCount == 0 && s.audioMeasuredAt != 0 {
 		m.Flags = player.HasAudio
 		m.At = s.audioMeasuredAt
+		m.spanMs = 0
 	}
 	s.audioMeasuredAt = 0
 	// A measurement that is older than ElapsedMs can express is stale either way.
 	report.ElapsedMs = int32(min(max(m.At-report.HeldIssuedAt, math.MinInt32), math.MaxInt32))
+	report.SpanMs = m.spanMs
 	report.Flags = m.Flags
 	report.ErrorCount = uint8(min(m.ErrorCount, math.MaxUint8))
 	report.BitrateKbps = m.BitrateKbps

@@ -89,6 +89,8 @@ type Report struct {
 	SegmentBytes      uint32
 	SegmentDownloadMs uint16
 	RequestAgeMs      uint16
+	// SpanMs is the time from MeasuredAt to the newest part of a report that merges several measurements.
+	SpanMs uint16
 	// MaxKbps is the top rung of the session's manifest or subscription, or 0 for the channel's.
 	MaxKbps uint16
 	Channel topology.ChannelID

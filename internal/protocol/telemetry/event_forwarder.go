@@ -43,6 +43,8 @@ type Forwarder struct {
 	// queuesByISP is indexed by RegionID and then by ISP, and saves each report a division. It is filled on demand.
 	queuesByISP [][]*eventQueue
 	sentAt      clock.Millis
+	// maxEventAge is the age of a measurement up to which an aggregator is sure to accept its event.
+	maxEventAge clock.Millis
 }
 
 type eventQueue struct {
@@ -97,7 +99,15 @@ func (f *Forwarder) Add(now clock.Millis, report *player.Report, annotation Anno
 	if len(queue.events) == 0 {
 		queue.baseAt = now
 	}
-	age := numeric.DivideRoundingUp(max(queue.baseAt-report.MeasuredAt(), 0), EventTimeUnit)
+	measuredAt := report.MeasuredAt()
+	values := report.Flags
+	if now-measuredAt > f.maxEventAge && report.SpanMs != 0 {
+		// A late log line would hide the newer part. The event then has only the session's running estimates.
+		measuredAt += clock.Millis(report.SpanMs)
+		values = 0
+		annotation.Flags &^= EventStalled | EventError
+	}
+	age := numeric.DivideRoundingUp(max(queue.baseAt-measuredAt, 0), EventTimeUnit)
 	event := Event{
 		CohortIndex: uint16(f.topology.IndexInRegion(report.Cohort)),
 		Pop:         report.Path,
@@ -108,14 +118,14 @@ func (f *Forwarder) Add(now clock.Millis, report *player.Report, annotation Anno
 		Reach:       annotation.Reach,
 		Kind:        report.Kind,
 	}
-	if report.Flags&player.HasBuffer != 0 {
+	if values&player.HasBuffer != 0 {
 		event.Buffer = uint16(min(report.BufferMs/uint32(EventTimeUnit)+1, math.MaxUint16))
 	}
-	if report.Flags&player.HasSegment != 0 {
+	if values&player.HasSegment != 0 {
 		event.SegmentSize = EncodeRate(report.SegmentBytes / (1000 / 8))
 		event.DownloadTime = uint8(min(clock.Millis(report.SegmentDownloadMs)/EventTimeUnit+1, math.MaxUint8))
 	}
-	if report.Flags&player.HasBitrate != 0 {
+	if values&player.HasBitrate != 0 {
 		event.Bitrate = uint16(min(report.BitrateKbps/EventBitrateUnit, math.MaxUint16))
 	}
 	queue.events = AppendEvent(queue.events, &event)
@@ -163,6 +173,7 @@ func (f *Forwarder) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 		}
 	}
 	f.topology = updated.Topology
+	f.maxEventAge = MaxWindow - GetWindowLength(&f.topology.Deployment.Player) - SlotLength - 2*ForwardInterval
 	f.queues = sliceutil.Extend(f.queues, len(f.topology.Shards))
 	f.queuesByISP = make([][]*eventQueue, len(f.topology.Regions))
 }
