@@ -69,6 +69,16 @@ var failedPlans = slices.Concat(
 	listIdealPlans(822, 1604, 2411, 2900, 3058),
 	// The liveness check of money did not count the buffer reserve.
 	listIdealPlans(190, 485, 522, 739, 1001, 1019, 1236, 1284, 1343, 1409, 1420, 1516, 1538, 1636, 1675, 1679, 1715, 1847),
+	// A simulated module took a directive from a closed socket, or after a later one.
+	listPlans(5949, 41279, 76275),
+	// A late log line hid a fresh estimate from the aggregators.
+	listPlans(30102),
+	// The oracle expected a decision from measurements that no edge can date.
+	listPlans(19470, 200343),
+	// The oracle expected tokens that refused moves had used, or whose periodic advert was overdue.
+	listPlans(41326, 48544),
+	// A simulated PoP did not count an arrival that its gate had delayed by over a window.
+	listPlans(3634),
 	// A duplicated edge leased its share of a declared headroom twice.
 	listReducedPlan(86717, 123),
 	// A pop-agent's successor replayed an unacknowledged offer.

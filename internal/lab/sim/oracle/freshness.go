@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/lab/sim/plant"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
@@ -35,18 +36,6 @@ type cohortState struct {
 	measuredAt clock.Millis
 	// measuredAtByEdge is the same for each edge.
 	measuredAtByEdge map[topology.NodeID]clock.Millis
-}
-
-// playerCeiling is the ceiling that was last sent to a player. Its times are true times.
-type playerCeiling struct {
-	player.Grant
-	requestedAt clock.Millis
-	cohort      topology.CohortID
-	// deadline is the latest time at which the player can take the ceiling.
-	deadline clock.Millis
-	// issued is the grant on its edge's clock, and replaced the ceiling that stays if the player discards this one.
-	issued   player.Grant
-	replaced *playerCeiling
 }
 
 func newCohortState(name string, events []scenario.Event) *cohortState {
@@ -141,68 +130,27 @@ func (o *Oracle) checkEventTimes(edge *cluster.Process, batch *message.EventBatc
 	}
 }
 
-// findCeiling returns the newest ceiling that the player of session holds or can still take.
-func (o *Oracle) findCeiling(now clock.Millis, session uint64) (playerCeiling, bool) {
-	ceiling, isKnown := o.ceilings[session]
-	held, mayDiscard := o.simulation.Plant.FindHeldGrant(session)
-	for mayDiscard && ceiling.replaced != nil && ceiling.issued != held && now > ceiling.deadline {
-		cohort := ceiling.cohort
-		ceiling = *ceiling.replaced
-		ceiling.cohort = cohort
-	}
-	if !mayDiscard || ceiling.issued == held {
-		ceiling.replaced = nil
-	}
-	return ceiling, isKnown
+// issueTime identifies the instant at which an edge issued a directive.
+type issueTime struct {
+	clock    player.ClockID
+	issuedAt clock.Millis
 }
 
-// takeCeiling applies directive as a player does. It returns the bitrates that the player may use before and after.
-func (o *Oracle) takeCeiling(exchange *engine.Exchange, report *player.Report, directive *player.Directive) (beforeKbps, afterKbps uint32) {
-	// The cluster is one quantum ahead of the players when they take a reply.
-	now := o.simulation.Cluster.Now() - cluster.Quantum
-	ladder := o.topology.Channels[report.Channel].Ladder
-	previous, _ := o.findCeiling(now, report.Session)
-	if directive.Ceiling.Kbps == 0 || now-exchange.SentAt > player.ReplyTimeout || exchange.SentAt < previous.requestedAt {
-		return report.Held.Kbps, directive.Ceiling.Kbps
-	}
-	taken := playerCeiling{Grant: directive.Ceiling, requestedAt: exchange.SentAt, cohort: report.Cohort, issued: directive.Ceiling, replaced: &previous}
-	taken.deadline = exchange.SentAt + player.ReplyTimeout
-	taken.CeilingUntil += exchange.SentAt - directive.IssuedAt
-	taken.ReducedUntil += exchange.SentAt - directive.IssuedAt
-	o.ceilings[report.Session] = taken
-	return ladder[previous.RungAt(ladder, now)], ladder[taken.RungAt(ladder, now)]
-}
-
-// checkPushes applies the pushed ceilings as the players do, and checks that none is a raise for a stale cohort.
-func (o *Oracle) checkPushes(pushes *engine.Pushes) {
-	now := o.simulation.Cluster.Now() - cluster.Quantum
-	for index := range pushes.ToPlayers {
-		push := &pushes.ToPlayers[index]
-		previous, isKnown := o.findCeiling(now, push.Session)
-		if !isKnown || push.Directive.Ceiling.Kbps == 0 || !o.simulation.Plant.IsDeliverable(push) {
-			continue
+// checkRaises checks that no player's ceiling rose by a directive that was issued while its cohort was stale.
+func (o *Oracle) checkRaises() {
+	c := o.simulation.Cluster
+	for _, raise := range o.simulation.Plant.TakeRaises() {
+		issuedAt, isKnown := o.issueTimes[issueTime{raise.Directive.Clock, raise.Directive.IssuedAt}]
+		if !isKnown {
+			issuedAt = c.Now()
 		}
-		if cohort := o.cohorts[previous.cohort]; push.Directive.Ceiling.Kbps > previous.Kbps && o.isStale(cohort, now) {
-			o.result.AddViolation(checker.Freshness, "at %d ms, %s pushed a session of %s from %d to %d kbit/s; its newest measurement was from %d ms",
-				now, pushes.Process, cohort.name, previous.Kbps, push.Directive.Ceiling.Kbps, cohort.measuredAt)
+		if cohort := o.cohorts[raise.Cohort]; o.isStale(cohort, issuedAt) {
+			o.result.AddViolation(checker.Freshness, "at %d ms, an edge raised a session of %s from %d to %d kbit/s; its newest measurement was from %d ms",
+				issuedAt, cohort.name, raise.BeforeKbps, raise.AfterKbps, cohort.measuredAt)
 		}
-		taken := previous
-		taken.Grant = push.Directive.Ceiling
-		taken.issued = push.Directive.Ceiling
-		taken.replaced = &previous
-		taken.deadline = now + player.ReplyTimeout
-		taken.CeilingUntil -= o.topology.Windows.Origin + pushes.Process.GetClockError()
-		taken.ReducedUntil -= o.topology.Windows.Origin + pushes.Process.GetClockError()
-		o.ceilings[push.Session] = taken
 	}
-}
-
-// deleteExpiredCeilings bounds the memory of a long run. An absent ceiling counts as the lowest rung.
-func (o *Oracle) deleteExpiredCeilings(now clock.Millis) {
-	if now-o.ceilingsPrunedAt >= clock.Minute {
-		o.ceilingsPrunedAt = now
-		maps.DeleteFunc(o.ceilings, func(_ uint64, c playerCeiling) bool { return now-c.CeilingUntil > clock.Minute })
-	}
+	maps.DeleteFunc(o.issueTimes, func(_ issueTime, at clock.Millis) bool { return c.Now()-at > 2*player.ReplyTimeout })
+	c.Schedule(c.Now()+plant.StepMs, o.checkRaises)
 }
 
 func (o *Oracle) checkDecisionFreshness(applied history.Record) {
@@ -212,19 +160,53 @@ func (o *Oracle) checkDecisionFreshness(applied history.Record) {
 	}
 }
 
-// checkDirectives checks that an edge raises the ceiling of no session of a stale cohort.
+// checkDirectives checks that an edge gives no session of a stale cohort a higher ceiling than its report echoes, even
+// in a reply that the player misses.
 func (o *Oracle) checkDirectives(exchange *engine.Exchange) {
 	o.recordMeasurements(exchange)
-	o.deleteExpiredCeilings(exchange.HandledAt)
+	for index := range exchange.Polls {
+		poll := &exchange.Polls[index]
+		o.issueTimes[issueTime{poll.State.Ceiling.Clock, poll.RepliedAt}] = exchange.HandledAt
+	}
 	for index := range exchange.Reports {
 		report := &exchange.Reports[index]
-		directive := &exchange.Directives[index]
-		beforeKbps, afterKbps := o.takeCeiling(exchange, report, directive)
-		raisesCeiling := report.Held.Kbps != 0 && (afterKbps > beforeKbps || directive.Ceiling.Kbps > report.Held.Kbps)
-		if cohort := o.cohorts[report.Cohort]; raisesCeiling && o.isStale(cohort, exchange.HandledAt) {
-			o.result.AddViolation(checker.Freshness,
-				"at %d ms, %s took a session of %s from %d kbit/s on PoP %d to %d kbit/s on PoP %d; its newest measurement was from %d ms",
-				exchange.HandledAt, exchange.Edge, cohort.name, beforeKbps, report.Path, directive.Ceiling.Kbps, directive.MoveTo, cohort.measuredAt)
-		}
+		o.sessions[edgeSession{exchange.Process, report.Session}] = knownSession{report.Cohort, report.Held.Kbps}
+		o.checkCeiling(edgeSession{exchange.Process, report.Session}, exchange.HandledAt, &exchange.Directives[index])
+	}
+}
+
+// checkPushes does the same for pushes, against the last ceiling that their edge has issued.
+func (o *Oracle) checkPushes(pushes *engine.Pushes) {
+	for index := range pushes.ToPlayers {
+		push := &pushes.ToPlayers[index]
+		key := edgeSession{pushes.Process, push.Session}
+		handledAt := push.Directive.IssuedAt - o.topology.Windows.Origin - pushes.Process.GetClockError()
+		o.checkCeiling(key, handledAt, &push.Directive)
+		o.checkMove(move{pushes.Process, o.sessions[key].cohort, push.Path, push.Directive.MoveTo, handledAt, push.Directive.IssuedAt})
+	}
+}
+
+type edgeSession struct {
+	edge    *cluster.Process
+	session uint64
+}
+
+// knownSession is what one edge knows of a session.
+type knownSession struct {
+	cohort      topology.CohortID
+	ceilingKbps uint32
+}
+
+func (o *Oracle) checkCeiling(key edgeSession, handledAt clock.Millis, directive *player.Directive) {
+	kbps := directive.Ceiling.Kbps
+	if kbps == 0 {
+		return
+	}
+	known := o.sessions[key]
+	o.sessions[key] = knownSession{known.cohort, kbps}
+	o.issueTimes[issueTime{directive.Clock, directive.IssuedAt}] = handledAt
+	if cohort := o.cohorts[known.cohort]; known.ceilingKbps != 0 && kbps > known.ceilingKbps && o.isStale(cohort, handledAt) {
+		o.result.AddViolation(checker.Freshness, "at %d ms, %s took a session of %s from %d to %d kbit/s; its newest measurement was from %d ms",
+			handledAt, key.edge, cohort.name, known.ceilingKbps, kbps, cohort.measuredAt)
 	}
 }

@@ -50,18 +50,18 @@ func (o *Oracle) getDecisionTimeout() clock.Millis {
 	return FreshDecisionTimeout + 2*max(0, clock.FromDuration(o.topology.Deployment.Policy.Period)-clock.Second)
 }
 
-// expectFreshDecisions checks that each edge applies a fresh lease of each cohort that reports after healedAt.
+// expectFreshDecisions checks that each edge applies a fresh lease of each cohort that reports after healedAt. A
+// cohort whose first usable measurement takes over two report intervals gets as long for it as the earliest one does.
 func (o *Oracle) expectFreshDecisions(healedAt clock.Millis) {
 	type edgeCohort struct{ edge, cohort string }
 	isHold := map[edgeCohort]bool{}
 	hasFreshLease := map[edgeCohort]bool{}
-	isReporting := map[string]bool{}
 	c := o.simulation.Cluster
 	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) {
 		switch at := clock.Millis(record.TimeMs); {
 		case record.Type == history.TypeApply:
 			isHold[edgeCohort{record.Edge, record.Cohort}] = record.TelemetryOldestMs == nil
-		case record.Type == history.TypeBatch && record.TelemetryOldestMs != nil && at >= healedAt && at <= healedAt+o.getDecisionTimeout():
+		case record.Type == history.TypeBatch && record.TelemetryOldestMs != nil && at >= healedAt:
 			// The batch's apply records follow it.
 			c.Schedule(at, func() {
 				for _, cohort := range o.topology.Shards[record.Shard].Cohorts {
@@ -73,33 +73,23 @@ func (o *Oracle) expectFreshDecisions(healedAt clock.Millis) {
 			})
 		}
 	})
-	// A player's first report after an outage of the edges may only fetch the timestamp that dates its second.
 	reportInterval := clock.FromDuration(o.simulation.Scenario.Player.ReportInterval)
-	isMeasured := o.watchMeasuredCohorts(healedAt+reportInterval, healedAt+2*reportInterval)
-	c.Schedule(healedAt+reportInterval, func() {
-		for _, cohort := range o.cohorts {
-			isReporting[cohort.name] = cohort.measuredAt > healedAt
+	watcher := &measurementWatcher{Oracle: o, healedAt: healedAt, from: healedAt + reportInterval, sentAt: map[uint64]clock.Millis{}, isMeasured: map[topology.CohortID]bool{}}
+	watcher.onFirst = func(id topology.CohortID, sentAt clock.Millis) {
+		deadline := healedAt + o.getDecisionTimeout()
+		if sentAt > healedAt+2*reportInterval {
+			deadline += sentAt - watcher.from
 		}
-	})
-	c.Schedule(healedAt+o.getDecisionTimeout()+2*cluster.Quantum, func() {
-		for _, shard := range o.topology.Shards {
-			for _, id := range shard.Cohorts {
-				o.checkFreshLeases(id, func(edge topology.NodeID, cohort *cohortState) bool {
-					isDue := isReporting[cohort.name] && isMeasured[cohort] && cohort.measuredAt >= healedAt+reportInterval
-					return !isDue || hasFreshLease[edgeCohort{string(edge), cohort.name}]
-				})
+		c.Schedule(deadline+2*cluster.Quantum, func() {
+			for _, edge := range o.topology.Regions[id.Region()].Edges {
+				if name := o.cohorts[id].name; !hasFreshLease[edgeCohort{string(edge), name}] {
+					o.result.AddViolation(Liveness, "at %d ms, %s has applied no fresh decision of %s in the %d ms since the last fault",
+						c.Now(), edge, name, deadline-healedAt)
+				}
 			}
-		}
-	})
-}
-
-func (o *Oracle) checkFreshLeases(id topology.CohortID, isSatisfied func(topology.NodeID, *cohortState) bool) {
-	for _, edge := range o.topology.Regions[id.Region()].Edges {
-		if cohort := o.cohorts[id]; !isSatisfied(edge, cohort) {
-			o.result.AddViolation(Liveness, "at %d ms, %s has applied no fresh decision of %s in the %d ms since the last fault",
-				o.simulation.Cluster.Now(), edge, cohort.name, o.getDecisionTimeout())
-		}
+		})
 	}
+	o.simulation.OnRequest = append(o.simulation.OnRequest, watcher.observeRequest)
 }
 
 // expectReadyProcesses checks that every process runs at deadline, and that every replica has caught up and has a

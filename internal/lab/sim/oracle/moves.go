@@ -35,16 +35,6 @@ func (o *Oracle) checkRepliedMoves(exchange *engine.Exchange) {
 	}
 }
 
-func (o *Oracle) checkPushedMoves(pushes *engine.Pushes) {
-	for index := range pushes.ToPlayers {
-		push := &pushes.ToPlayers[index]
-		handledAt := push.Directive.IssuedAt - o.topology.Windows.Origin - pushes.Process.GetClockError()
-		if session, isKnown := o.ceilings[push.Session]; isKnown {
-			o.checkMove(move{pushes.Process, session.cohort, push.Path, push.Directive.MoveTo, handledAt, push.Directive.IssuedAt})
-		}
-	}
-}
-
 // checkMove checks m against the overrides, and that it takes no session of a stale cohort to a premium path.
 func (o *Oracle) checkMove(m move) {
 	if m.to == topology.NoPop {

@@ -34,12 +34,12 @@ type Oracle struct {
 	// cohortByName and cohortsByRegion, whose inner index is Topology.IndexInRegion, have the same values as cohorts.
 	cohortByName    map[string]*cohortState
 	cohortsByRegion [][]*cohortState
-	// ceilings is by session.
-	ceilings         map[uint64]playerCeiling
-	ceilingsPrunedAt clock.Millis
-	grantors         map[edgePop]grantorSettings
-	shards           []shardState
-	budget           *budgetWatcher
+	sessions        map[edgeSession]knownSession
+	// issueTimes has the true time of each directive that a player can still take.
+	issueTimes map[issueTime]clock.Millis
+	grantors   map[edgePop]grantorSettings
+	shards     []shardState
+	budget     *budgetWatcher
 }
 
 type shardState struct {
@@ -60,7 +60,7 @@ func Attach(simulation *engine.Simulation) *Oracle {
 	o := &Oracle{
 		simulation: simulation, topology: t, result: checker.Result{Violations: checker.Violations{}},
 		cohorts: map[topology.CohortID]*cohortState{}, cohortByName: map[string]*cohortState{}, shards: make([]shardState, len(t.Shards)),
-		ceilings: map[uint64]playerCeiling{}, grantors: map[edgePop]grantorSettings{},
+		sessions: map[edgeSession]knownSession{}, issueTimes: map[issueTime]clock.Millis{}, grantors: map[edgePop]grantorSettings{},
 	}
 	for range t.Regions {
 		o.cohortsByRegion = append(o.cohortsByRegion, make([]*cohortState, t.CohortsPerRegion()))
@@ -79,7 +79,8 @@ func Attach(simulation *engine.Simulation) *Oracle {
 	simulation.OnRecord = append(simulation.OnRecord, o.observeRecord)
 	simulation.OnReply = append(simulation.OnReply, o.checkDirectives, o.checkRepliedMoves)
 	simulation.OnRecord = append(simulation.OnRecord, o.sumBill)
-	simulation.OnPushes = append(simulation.OnPushes, o.checkPushes, o.checkPushedMoves)
+	simulation.OnPushes = append(simulation.OnPushes, o.checkPushes)
+	o.checkRaises()
 	return o
 }
 

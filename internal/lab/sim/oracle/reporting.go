@@ -1,38 +1,75 @@
 package oracle
 
 import (
+	"errors"
+
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/node"
 )
 
-// watchMeasuredCohorts returns a set that the run fills with the cohorts that measure a path from the time from on. A
-// module does so in every message. Estimates and log lines have gaps, so they count only if they are sent by until.
-func (o *Oracle) watchMeasuredCohorts(from, until clock.Millis) map[*cohortState]bool {
-	isMeasured := map[*cohortState]bool{}
-	origin := o.topology.Windows.Origin
-	o.simulation.OnRequest = append(o.simulation.OnRequest, func(exchange *engine.Exchange) {
-		if exchange.SentAt < from {
-			return
+// measurementWatcher finds each cohort's first usable measurement after the last fault.
+type measurementWatcher struct {
+	*Oracle
+	// healedAt is the end of the last fault, and from the earliest time of a measurement that counts.
+	healedAt, from clock.Millis
+	// sentAt has the last message of each session since healedAt.
+	sentAt     map[uint64]clock.Millis
+	isMeasured map[topology.CohortID]bool
+	onFirst    func(cohort topology.CohortID, sentAt clock.Millis)
+}
+
+func (w *measurementWatcher) observeRequest(exchange *engine.Exchange) {
+	if exchange.SentAt < w.healedAt {
+		return
+	}
+	origin := w.topology.Windows.Origin
+	for index := range exchange.Reports {
+		report := &exchange.Reports[index]
+		if w.simulation.Scenario.Conditions == nil || w.canDate(report.Session, exchange.SentAt) && report.Flags&player.HasBuffer != 0 {
+			w.recordMeasurement(report.Cohort, exchange.SentAt)
 		}
-		for index := range exchange.Reports {
-			isMeasured[o.cohorts[exchange.Reports[index].Cohort]] = true
+	}
+	for index := range exchange.Polls {
+		poll := &exchange.Polls[index]
+		isMeasured := poll.Measurement.Flags&player.HasBuffer != 0 || hasEstimateOfOnePath(origin+exchange.SentAt, poll)
+		if poll.Source != polling.FromGate && w.canDate(poll.State.Session, exchange.SentAt) && isMeasured {
+			w.recordMeasurement(poll.State.Cohort, exchange.SentAt)
 		}
-		isInTime := exchange.SentAt <= until
-		for index := range exchange.Polls {
-			if poll := &exchange.Polls[index]; poll.State.Kind == player.Module || isInTime && hasEstimateOfOnePath(origin+exchange.SentAt, poll) {
-				isMeasured[o.cohorts[poll.State.Cohort]] = true
-			}
+	}
+	for index := range exchange.Records {
+		record := &exchange.Records[index]
+		loggedAt := record.Measurement.At - origin
+		if loggedAt >= w.from && exchange.SentAt-loggedAt <= w.from-w.healedAt {
+			w.recordMeasurement(record.State.Cohort, exchange.SentAt)
 		}
-		for index := range exchange.Records {
-			if record := &exchange.Records[index]; isInTime && record.Measurement.At >= origin+from {
-				isMeasured[o.cohorts[record.State.Cohort]] = true
-			}
+	}
+}
+
+// canDate records a message of session, and reports whether it can echo a recent reply of a correct clock. Any other
+// cannot be told from one that has queued for long.
+func (w *measurementWatcher) canDate(session uint64, sentAt clock.Millis) bool {
+	answeredFrom := w.healedAt
+	for _, exit := range w.simulation.Cluster.ListExits() {
+		if exit.Process.Role == config.RoleEdge && errors.Is(exit.Err, node.ErrClockReset) {
+			answeredFrom = max(answeredFrom, min(exit.At+cluster.RestartDelay+cluster.Quantum, w.from))
 		}
-	})
-	return isMeasured
+	}
+	previousAt, hasSent := w.sentAt[session]
+	w.sentAt[session] = sentAt
+	return hasSent && previousAt >= answeredFrom
+}
+
+func (w *measurementWatcher) recordMeasurement(id topology.CohortID, sentAt clock.Millis) {
+	if sentAt >= w.from && !w.isMeasured[id] {
+		w.isMeasured[id] = true
+		w.onFirst(id, sentAt)
+	}
 }
 
 // hasEstimateOfOnePath is false just after a move or a failover, while the player's average still includes its old path.

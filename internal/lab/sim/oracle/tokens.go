@@ -7,6 +7,7 @@ import (
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -16,6 +17,12 @@ const (
 	// The edges must hold minHeldShare of a PoP's free headroom, if that is minFreeCount or more.
 	minHeldShare = 0.2
 	minFreeCount = 10
+	// tokenSampleTime is the time before the deadline in which the edges' tokens are counted.
+	tokenSampleTime = 2 * clock.Second
+	// tokenRoundTrip is the time from the delivery of an advert until every edge has had a grant from it.
+	tokenRoundTrip clock.Millis = 500
+	// periodicAdvertLifetime is the age of a periodic advert up to which a token lands before the next can take effect.
+	periodicAdvertLifetime clock.Millis = 2500
 )
 
 type tokenCounts struct {
@@ -26,12 +33,14 @@ type tokenCounts struct {
 type popTokens struct {
 	advertCount                  int
 	lowestHeadroom, arrivalCount int64
-	// discardedCount counts the tokens spent on reports that a fault delayed beyond the reply timeout. No arrival
-	// follows, but an edge cannot know that.
+	// discardedCount counts the tokens spent on reports that a fault delayed beyond the reply timeout, and on moves that
+	// a standard player refused. No arrival follows, but an edge cannot know that.
 	discardedCount int64
 	byEdge         map[*cluster.Process]*tokenCounts
-	// mostHeldCount is the highest number of tokens that the edges held at once in the last 2 s.
+	// mostHeldCount is the highest number of tokens that the edges held at once in the tokenSampleTime.
 	mostHeldCount int64
+	// advertKnownUntil is 0, or the time from which the next periodic advert is overdue. That one may have a headroom of 0.
+	advertKnownUntil clock.Millis
 }
 
 // expectTokens checks that the edges hold a part of each PoP's free headroom at deadline, so none is stranded.
@@ -56,8 +65,24 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 			}
 		}
 	})
+	o.simulation.OnRequest = append(o.simulation.OnRequest, func(exchange *engine.Exchange) {
+		for index := range exchange.Polls {
+			poll := &exchange.Polls[index]
+			isRefused := poll.State.Kind == player.Standard && poll.Pathway != topology.NoPop && poll.Pathway == poll.State.PreviousPath
+			if isRefused && exchange.SentAt >= deadline-tokenMemory {
+				pops[poll.State.Path].discardedCount++
+			}
+		}
+	})
+	o.simulation.OnPopReport = append(o.simulation.OnPopReport, func(report *telemetry.PopReport) bool {
+		knownUntil := report.At - o.topology.Windows.Origin + periodicAdvertLifetime
+		if report.ValidFor == 0 && !o.topology.Pops[report.Pop].IsDeclared && c.Now()+tokenRoundTrip <= min(knownUntil, deadline) {
+			pops[report.Pop].advertKnownUntil = knownUntil
+		}
+		return true
+	})
 	c.AddInterceptor(func(m *cluster.Message) {
-		if m.SentAt < deadline-2*clock.Second || m.SentAt > deadline {
+		if m.SentAt < deadline-tokenSampleTime || m.SentAt > deadline {
 			return
 		}
 		switch payload := m.Payload.(type) {
@@ -80,7 +105,8 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 	o.finalChecks = append(o.finalChecks, func() {
 		for id, pop := range pops {
 			freeCount := pop.lowestHeadroom - pop.arrivalCount - pop.discardedCount
-			if freeCount >= minFreeCount && float64(pop.mostHeldCount) < minHeldShare*float64(freeCount) {
+			isAdvertOverdue := pop.advertKnownUntil != 0 && pop.advertKnownUntil < deadline-tokenSampleTime+tokenRoundTrip
+			if !isAdvertOverdue && freeCount >= minFreeCount && float64(pop.mostHeldCount) < minHeldShare*float64(freeCount) {
 				o.result.AddViolation(Liveness, "at %d ms, %s has headroom for %d viewers, and the edges hold %d tokens",
 					deadline, o.topology.Pops[id].Name, freeCount, pop.mostHeldCount)
 			}

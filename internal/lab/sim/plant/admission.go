@@ -79,14 +79,14 @@ func (p *partition) resolveAdmissionChecks() {
 		}
 		for offset := range batch.senders {
 			if check := &batch.Checks[offset]; isAnswered && check.IsAdmitted {
-				p.admitViewer(&batch.senders[offset], check.Kbps)
+				p.admitViewer(&batch.senders[offset], check)
 			}
 		}
 		return true
 	})
 }
 
-func (p *partition) admitViewer(from *sender, kbps uint32) {
+func (p *partition) admitViewer(from *sender, check *AdmissionCheck) {
 	c := &p.clients[from.viewer]
 	if p.hasLeft(from) {
 		return
@@ -97,9 +97,10 @@ func (p *partition) admitViewer(from *sender, kbps uint32) {
 	}
 	c.needsAdmission = false
 	c.isAwaitingGate = false
-	c.admittedRung = uint8(p.ladder.FindRung(kbps))
+	c.admittedRung = uint8(p.ladder.FindRung(check.Kbps))
 	c.admittedUntilStep = p.step + arrivalSteps
-	if c.isUnannounced {
+	// A directed session that has waited for a whole window arrives in a later one.
+	if c.isUnannounced || !check.IsDirected {
 		p.countArrival(from.viewer, true)
 	}
 	p.updateDownloadRate(from.viewer)

@@ -65,8 +65,12 @@ func (p *partition) scheduleRequest(index, earliestStep int32) {
 // findPlayerLimit returns the highest rung that the player at index permits itself.
 func (p *partition) findPlayerLimit(index int32) int {
 	v := &p.viewers[index]
-	rung := p.ladder.FindRung(min(v.ceilingKbps, v.maxKbps))
-	if overdue := p.now - clock.Millis(v.holdUntilMs); overdue >= 0 {
+	return p.applyGrantExpiry(index, p.ladder.FindRung(min(v.ceilingKbps, v.maxKbps)))
+}
+
+// applyGrantExpiry lowers rung to the step that the grant of the player at index has reached.
+func (p *partition) applyGrantExpiry(index int32, rung int) int {
+	if overdue := p.now - clock.Millis(p.viewers[index].holdUntilMs); overdue >= 0 {
 		grant := &p.sessions[index].held
 		if grant.ReducedUntil == 0 {
 			// Version 1 of the packed format has no reduced ceiling. Its players step down by one rung a second.

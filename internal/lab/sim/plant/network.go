@@ -105,7 +105,7 @@ func scheduleReplies[T any](p *partition, wheel *timerWheel[transit[T]], senders
 
 // deliverReplies lets the players take the replies and pushes that arrive in this step.
 func (p *partition) deliverReplies() {
-	takeReplies(p, &p.network.directives, p.takeDirective)
+	takeReplies(p, &p.network.directives, p.takeSocketDirective)
 	takeReplies(p, &p.network.joinReplies, p.takeJoinReply)
 	takeReplies(p, &p.network.pollReplies, p.takePollReply)
 }
@@ -124,8 +124,12 @@ func takeReplies[T any](p *partition, wheel *timerWheel[transit[T]], take func(*
 	}
 }
 
-// isConnectedTo reports whether the socket of s leads to the edge with edgeClock. A change of edge closes the old socket.
-func (s *session) isConnectedTo(edgeClock player.ClockID) bool { return s.heldIssuedClock == edgeClock }
+// takeSocketDirective loses the directive of an edge that the player has left, since that closes the socket.
+func (p *partition) takeSocketDirective(from *sender, directive *player.Directive) {
+	if from.edge == p.sessions[from.viewer].edge {
+		p.takeDirective(from, directive)
+	}
+}
 
 // sendPush sends push to its player, and returns false if that is not in this partition.
 func (p *partition) sendPush(push *edge.Push) bool {
@@ -133,9 +137,10 @@ func (p *partition) sendPush(push *edge.Push) bool {
 	if !isFound {
 		return false
 	}
-	if s := &p.sessions[index]; s.isConnectedTo(push.Directive.Clock) {
+	if s := &p.sessions[index]; s.heldIssuedClock == push.Directive.Clock {
 		// The player dates the push, and so its deadline, from the report that it had answered last.
 		from := p.newSender(index)
+		from.edge = s.heldEdge
 		from.sentAtMs = s.sentAtMs + int32(push.Directive.IssuedAt-s.heldIssuedAt)
 		p.network.directives.schedule(p.drawArrivalStep(&p.clients[index].downlinkStep), transit[player.Directive]{from, push.Directive})
 	}

@@ -90,6 +90,9 @@ type partition struct {
 
 	audienceRandom, requestRandom, reportRandom, clientRandom *rand.Rand
 
+	// raises is nil unless someone takes them.
+	raises []Raise
+
 	step int32
 	// now is the scenario time on the players' clock.
 	now clock.Millis

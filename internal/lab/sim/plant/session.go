@@ -30,6 +30,8 @@ type session struct {
 	isResuming bool
 	// wasRefused marks a joiner that has asked for a path in vain.
 	wasRefused bool
+	// heldEdge is the edge of the last directive that the player took.
+	heldEdge uint16
 }
 
 func (p *partition) newSession(cohort uint16) session {
@@ -174,8 +176,8 @@ func (p *partition) endJoinRequest(from *sender, canResend bool) {
 // isSuperseded reports whether the player has taken a later directive. Pushes have no report whose time could order them.
 func (p *partition) isSuperseded(from *sender, directive *player.Directive) bool {
 	s := &p.sessions[from.viewer]
-	if p.hasConditions && p.clients[from.viewer].hasSocket && directive.Clock == s.heldIssuedClock && directive.IssuedAt >= s.heldIssuedAt {
-		return false
+	if p.hasConditions && p.clients[from.viewer].hasSocket && directive.Clock == s.heldIssuedClock {
+		return directive.IssuedAt < s.heldIssuedAt
 	}
 	return from.sentAtMs < s.sentAtMs
 }
@@ -189,11 +191,15 @@ func (p *partition) takeDirective(from *sender, directive *player.Directive) {
 	s := &p.sessions[index]
 	s.heldIssuedAt = directive.IssuedAt
 	s.heldIssuedClock = directive.Clock
+	s.heldEdge = from.edge
 	s.sentAtMs = from.sentAtMs
 	s.takenAtMs = int32(p.now)
 	if directive.Ceiling.Kbps != 0 {
 		if p.hasConditions {
 			p.refillBucket(index)
+		}
+		if p.raises != nil && s.held.Kbps != 0 {
+			defer p.recordRaise(index, p.findGrantedRung(index), directive)
 		}
 		s.held = directive.Ceiling
 		if !p.hasConditions || p.clients[index].keepsGrant {
