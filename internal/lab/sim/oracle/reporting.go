@@ -31,7 +31,7 @@ func (w *measurementWatcher) observeRequest(exchange *engine.Exchange) {
 	origin := w.topology.Windows.Origin
 	for index := range exchange.Reports {
 		report := &exchange.Reports[index]
-		if w.simulation.Scenario.Conditions == nil || w.canDate(report.Session, exchange.SentAt) && report.Flags&player.HasBuffer != 0 {
+		if w.canDate(report.Session, exchange.SentAt) && report.Flags&player.HasBuffer != 0 {
 			w.recordMeasurement(report.Cohort, exchange.SentAt)
 		}
 	}
