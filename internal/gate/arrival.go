@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -152,14 +153,15 @@ func (e *exchange) attemptArrival(ctx context.Context) error {
 		return nil
 	}
 	query := url.Values{"pop": {e.gate.Pop}, "token": {e.token}, "grant": {held.SignedGrant}}
-	return e.requestAdmission(ctx, admission{Query: query.Encode(), CeilingKbps: held.Grant.Steps[0].CeilingKbps})
+	return e.requestAdmission(ctx, admission{Query: query.Encode(), Limit: held.Grant.Steps[0]})
 }
 
 // admission is the pop-agent's permission to serve a session's first segment.
 type admission struct {
-	Query       string
-	CeilingKbps int64
-	ExpiresAt   time.Time
+	Query string
+	// Limit is the ceiling at which the pop-agent counts the session.
+	Limit     Step
+	ExpiresAt time.Time
 }
 
 func (e *exchange) requestAdmission(ctx context.Context, requested admission) error {
@@ -168,16 +170,19 @@ func (e *exchange) requestAdmission(ctx context.Context, requested admission) er
 	if err != nil {
 		return err
 	}
-	limitKbps := int64(math.MaxInt32)
+	limit := Step{CeilingKbps: math.MaxInt32, BucketKbps: math.MaxInt32}
 	if hasBitrateLimit {
-		limitKbps = requested.CeilingKbps
+		limit.CeilingKbps = requested.Limit.CeilingKbps
+	}
+	if hasBitrateLimit && !e.route.stream.Substitute {
+		// Only the bucket limits a player that ignores the advised rendition.
+		limit.BucketKbps = cmp.Or(requested.Limit.BucketKbps, e.route.stream.Ladders[0][0].BandwidthKbps)
 	}
 	state := e.lockState()
 	defer e.unlockState()
-	if time.Now().Before(state.ArrivalUntil) {
-		limitKbps = min(limitKbps, state.ArrivalKbps)
+	if !time.Now().Before(state.ArrivalUntil) || limit.CeilingKbps < state.ArrivalLimit.CeilingKbps {
+		state.ArrivalLimit = limit
 	}
-	state.ArrivalKbps = limitKbps
 	state.UnusedAdmission = &requested
 	return nil
 }

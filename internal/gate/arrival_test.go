@@ -54,3 +54,20 @@ func TestArrivalKeepsItsBitrateForAWindowFromItsFirstSegment(t *testing.T) {
 		f.expectEqual("the bitrates", servedKbps, []int64{300, 300, 300, 300, 300, 300, 1500})
 	})
 }
+
+func TestArrivalWithoutSubstitutionKeepsItsRateForAWindow(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.hasBitrateLimit = true
+		f.pushCeiling(0)
+		f.get("/live/64/0.m4s")
+		start := time.Now()
+		f.pushCeiling(2)
+		var kilobits int64
+		for f.get("/live/1500/1.m4s"); time.Since(start) < admissionWindow; f.get("/live/1500/1.m4s") {
+			kilobits += 3000
+		}
+		if limit := computeBucketKbps(0) * (depthMs + admissionWindow.Milliseconds()) / 1000; kilobits == 0 || kilobits > limit {
+			t.Errorf("the session got %d kbit in its first window, expected 1 to %d", kilobits, limit)
+		}
+	})
+}

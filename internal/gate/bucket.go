@@ -23,7 +23,7 @@ func (s *sessionState) getBucketTimeMs(instant time.Time) int64 {
 }
 
 // refillMedia brings the media bucket up to now, and returns its rate. That follows the grant's steps, and is at least
-// GraceKbps until GraceUntil.
+// GraceKbps until GraceUntil. An arrival has at most the rate of its ArrivalLimit.
 func (s *sessionState) refillMedia(now time.Time) (kbps int64) {
 	steps := make([]tokenbucket.Step, 0, 2*len(s.Grant.Steps))
 	for index, step := range s.Grant.Steps {
@@ -35,6 +35,11 @@ func (s *sessionState) refillMedia(now time.Time) (kbps int64) {
 			steps = append(steps, tokenbucket.Step{Kbps: s.GraceKbps, UntilMs: s.getBucketTimeMs(s.GraceUntil)})
 		}
 		steps = append(steps, tokenbucket.Step{Kbps: step.BucketKbps, UntilMs: untilMs})
+	}
+	if s.hasArrivalLimit(now) {
+		for index := range steps {
+			steps[index].Kbps = min(steps[index].Kbps, s.ArrivalLimit.BucketKbps)
+		}
 	}
 	return s.MediaBucket.Refill(s.getBucketTimeMs(now), s.Grant.BucketMs, steps...)
 }

@@ -49,8 +49,8 @@ type sessionState struct {
 
 	// UnusedAdmission is set from an admission until the next segment is served.
 	UnusedAdmission *admission
-	// ArrivalKbps is the ceiling at which the PoP's headroom counted the session. It applies from then until ArrivalUntil.
-	ArrivalKbps  int64
+	// ArrivalLimit has the ceiling at which the PoP's headroom counted the session. It applies from then until ArrivalUntil.
+	ArrivalLimit Step
 	ArrivalUntil time.Time
 
 	ArrivedAt      time.Time
@@ -170,11 +170,15 @@ func (s *sessionState) findStepIndex(now time.Time) (index int) {
 	return index
 }
 
+func (s *sessionState) hasArrivalLimit(now time.Time) bool {
+	return s.UnusedAdmission != nil || now.Before(s.ArrivalUntil)
+}
+
 // getCeilingKbps returns 0, which selects the lowest rendition, for a session without a grant.
 func (s *sessionState) getCeilingKbps(now time.Time) int64 {
 	kbps := s.Grant.Steps[s.findStepIndex(now)].CeilingKbps
-	if s.UnusedAdmission != nil || now.Before(s.ArrivalUntil) {
-		return min(kbps, s.ArrivalKbps)
+	if s.hasArrivalLimit(now) {
+		return min(kbps, s.ArrivalLimit.CeilingKbps)
 	}
 	return kbps
 }
