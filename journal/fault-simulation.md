@@ -274,3 +274,21 @@ The first campaign after the field conditions joined the fuzzer found these faul
 Three oracles were wrong. The freshness oracle assumed that players take pushes on closed sockets and directives past their deadline; it now asks the plant.
 The override oracle confused two processes under one name. The liveness oracle expected a decision for a cohort of a few standard players that had all just
 changed their path, and so had no usable estimate. Leaving out only directed moves explained almost none of those seeds.
+
+## The next 100,000
+
+Eighteen failures were not about money. One was a fault of the product.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 30102 | A report that merged a log line of 3.9 s with a fresh estimate had the older time, and aggregators dropped it. | Such an event has the newer time, and none of the values that may be old. Dropping the line would have taken it from the dispatcher too. |
+| 5949, 76275 | The simulator delayed a reply but not a later push on the same socket. The module discards that reply by its sequence. | The simulated module does too. |
+| 41279 | A simulated module took a push after it had left that edge. | Leaving closes the socket. |
+| 3634 | A gate held directed sessions for 30 s, and the simulated PoP had counted them when they were directed. | They count again when admitted, which makes the headroom check stricter. |
+| 21167, 41326, 57564 | Standard players refused moves to a PoP that they had banned, and each reply had needed a token. | The oracle counts those tokens as used. |
+| 12731, 48544, 67778, 76521 | The agent's newest periodic advert was too old throughout the oracle's 2 s sample. The next may say 0, so no agent may grant. | The oracle expects no tokens then. |
+| 13881, 19470, 48560, 51682, 53506, 81480 | After a pause or a clock correction, a small cohort's first polls echoed no usable time. Its next came after 4.5 s or more. | The 5 s apply to a cohort with a datable measurement within 4 s. Any other, which was often exempt, gets 3 s from its first. |
+
+The first guess for the three freshness seeds, a report to one edge that crosses a cut from another, cannot happen: the module uses one connection at a time.
+The oracle's own model of each player's ceiling had now been wrong three times, so it is gone. The plant reports each raise that a player takes.
+The `replay` lines of four seeds were examples of violations that a restore explains, and are no longer printed.

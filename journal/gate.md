@@ -117,3 +117,17 @@ the manual now turn it off there. video.js once needed 5: it had just moved, and
 
 Spare pathways were tried once: each player's origin was stopped and restored, and the other one forbidden 8 s later. All five browser players
 returned within 10 s, which is the spread of a drain. hls.js, with its default ban, and Shaka Player with DASH ended on the spare name.
+
+## One token at several gates
+
+Each gate has a bucket, so a token that is used at several PoPs at once got the floor's rate from each, with one floor reserved.
+
+| Option | Result |
+|---|---|
+| Reserve a floor for each gate of the region | Multiplies the money that admission needs. |
+| Serve nothing on a PoP that the edge has not paid for | A failover would wait for an edge, and stall while none answers. |
+| Refuse the second gate once it is detected | Cuts off viewers who share a link. |
+| Give the second gate a tab of its own, with its own grant and floor | Chosen. It takes one or two renewals of 30 s to tell this from a failover. |
+
+A message by which a module says that it leaves was considered and not built. Its grant stays valid at every gate and every other edge until it expires, and a page that
+is reloaded uses the same token again. Releasing the floor early would thus need a revocation that reaches all of them, also during a partition.

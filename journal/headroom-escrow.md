@@ -80,8 +80,34 @@ Nobody names the grantor of a declared headroom. These options were compared on 
 
 The lessor is a name, and two processes can have it. In 14 of 100,000 fuzz seeds they leased one share to both agents, with up to 1.5 times the
 headroom as a result. The agents now exchange their leases in heartbeats, and the later lease's takeover counts from the earlier one's last renewal.
-That fails if the agents are also partitioned. Each half then sees what it would see if the other had crashed, so only a quorum could
-choose between them, and the table rejects both quorums.
+That failed if the agents were also partitioned: a scripted run had 9 arrivals for a headroom of 6. Each side sees what it would see if the other had
+crashed, so at first only a quorum seemed able to choose between them. But nobody has to choose. An agent grants over half of the headroom only while its peer
+confirms that it has yielded each share, and has no token of it left. The price is half of a declared headroom while one agent is dead, and for 15 s after
+its crash. The ledger as a third voter would keep the whole, but would admit nobody while it and one agent are down.
+
+## Arrivals that land late
+
+One run in ten on real processes had 1.26 times a gated PoP's `headroom_kbps`. The first guess was a ceiling that rose within the first 10 s. The log
+refuted it: until the last millisecond before the violation, the window held 294,690 of 300,000 kbit/s, so the weights were right and the times were wrong.
+Two requests made 16 ms apart were answered within 1 ms of each other, 0.8 s later, as requests are that share one size request to the origin. The agent counts an
+arrival for 1.25 s from its admission, and nothing bounded the time from there to the first segment. The run's record was not kept, so this cause is inferred;
+a unit test with a slow origin shows the fault.
+
+The same kind had three more members, all found by reading:
+
+| Fault | Fix |
+|---|---|
+| A player is admitted with its manifest, and requests a segment up to 15 s later. | As for the slow origin: an admission expires after 1 s, and the gate asks again. The agent counts the session in the additional windows only. |
+| A check whose answer was lost is repeated, and was free for 10 s, even at a higher ceiling. | The same count. A higher ceiling counts anew. |
+| A module with a full buffer takes a move, and requests its next segment up to a segment later. The simulator counts a move at once, and so could not see this. | The module requests one byte at once. A longer landing time would cost every PoP headroom, and a periodic advert is known for only 4 s. Asking again would take two tokens a move. |
+
+Without substitution, the gate also kept only the advised rendition at the counted ceiling, and not the bucket's rate.
+
+## Acknowledgements that are lost
+
+`steer up` on an overloaded machine had 1 or 2 arrivals at each of three PoPs in windows for which they had recorded no offer. The history was not kept.
+Reading found two causes. The agent acknowledged only the newest report of a retry, so a PoP whose request had timed out never learned of the others. And
+the simulated PoP wrote an offer's expiry after waiting 3 s for the next acknowledgement. The agent now repeats its answers, and the PoP waits for them.
 
 ## Agents that are half cut off, or doubled
 

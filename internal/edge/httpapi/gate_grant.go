@@ -53,14 +53,16 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	isRenewal := parameters.Get("renew") != ""
+	isPlaying := parameters.Get("renew") == "playing"
 	polls := []polling.Poll{{State: state, Source: polling.FromGate, Pathway: pop, Measurement: polling.Measurement{Path: topology.NoPop}}}
 	poll := &polls[0]
 	isMisdirected := false
 	s.options.Do(func(now clock.Millis, core Edge) {
-		isNewest := core.UpdateState(&poll.State) || !isRenewal && now-poll.State.IssuedAt <= recentStateAge
+		isForked := isPlaying && core.ForkState(now, &poll.State, pop)
+		isNewest := isForked || core.UpdateState(&poll.State) || !isRenewal && now-poll.State.IssuedAt <= recentStateAge
 		isMisdirected = !isNewest && parameters.Get("if_known") == "true"
 		poll.RepliedAt = now
-		if parameters.Get("renew") == "playing" {
+		if isPlaying {
 			poll.State.ExpiresAt = max(poll.State.ExpiresAt, now+polling.RenewedLifetime)
 		}
 		if isRenewal && !isMisdirected {

@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/player"
@@ -66,6 +67,32 @@ func TestEveryFallbackGivesTheFloorUntilItIsPaidFor(t *testing.T) {
 	v.poll("_HLS_pathway=cdn-premium")
 	v.expectCeiling("cdn-premium", "", 600)
 	v.expectCeiling("cdn-a", "", 200)
+}
+
+func TestSessionAtSeveralGatesAtOncePaysForEach(t *testing.T) {
+	for name, test := range map[string]struct {
+		rounds        [][]string
+		expectedCount int
+	}{
+		"at once": {[][]string{{"cdn-a", "cdn-b", "cdn-premium"}, {"cdn-a", "cdn-b", "cdn-premium"}, {"cdn-a", "cdn-b", "cdn-premium"}}, 3},
+		"in turn": {[][]string{{"cdn-a"}, {"cdn-b"}, {"cdn-a"}}, 1},
+	} {
+		v := newFixture(t).join()
+		states := map[string]string{}
+		sessions := map[uint64]bool{}
+		for _, pops := range test.rounds {
+			*v.now += polling.GateRenewalInterval
+			for _, pop := range pops {
+				*v.now += interval
+				if states[pop] == "" {
+					states[pop] = v.getGrant(pop, "").State
+				}
+				states[pop] = v.getGrant(pop, "renew=playing&state="+states[pop]).State
+				sessions[v.getLastReport().Session] = true
+			}
+		}
+		expectEqual(t, name+": count of charged sessions", len(sessions), test.expectedCount)
+	}
 }
 
 func TestPeerContinuesFromTheGatesState(t *testing.T) {

@@ -43,6 +43,7 @@ type Edge interface {
 	HandlePolls(now clock.Millis, polls []polling.Poll)
 	HandleRecords(now clock.Millis, records []polling.Record)
 	CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line)
+	ForkState(now clock.Millis, state *playback.State, pop topology.PopID) (isForked bool)
 	UpdateState(state *playback.State) (isKnown bool)
 	// ShouldRedirect reports whether another edge of the region would serve sessions better.
 	ShouldRedirect(now clock.Millis) bool

@@ -40,13 +40,13 @@ func (s *Session) isFromAnotherTab(now, interval clock.Millis, p *Poll) bool {
 	return s.tabs.evidenceCount == 0
 }
 
-// moveToFreeTab gives state a key under which no player polls, and no grant, since one grant serves one tab. It
+// moveToFreeTab gives state a key that no player or gate renews, and no grant, since one grant serves one tab. It
 // returns nil if every key is in use.
 func (h *Handler) moveToFreeTab(now, interval clock.Millis, state *playback.State) *Session {
 	fork := *state
 	fork.Ceiling = player.Grant{Clock: state.Ceiling.Clock}
 	for fork.Tab = 1; fork.Tab < MaxTabCount; fork.Tab++ {
-		if other := h.core.FindSession(fork.GetKey()); other == nil || !other.isPolling(now, interval) {
+		if other := h.core.FindSession(fork.GetKey()); other == nil || !other.isPolling(now, interval) && !other.isRenewedByGate(now) {
 			*state = fork
 			return h.openSession(now, state)
 		}
