@@ -104,9 +104,6 @@ func (e *Event) Decode(data []byte) {
 	e.DownloadTime = data[15]
 }
 
-// SlotLength is the granularity at which an aggregator's window forgets.
-const SlotLength clock.Millis = 500
-
 // GetWindowLength returns how long an aggregator keeps an event after its arrival. Two report intervals let every
 // session appear in every window despite jitter.
 func GetWindowLength(player *config.Player) clock.Millis {

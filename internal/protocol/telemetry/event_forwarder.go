@@ -17,6 +17,8 @@ import (
 const (
 	// ForwardInterval is the longest time that an event waits in the edge.
 	ForwardInterval clock.Millis = 100
+	// SlotLength is the granularity at which an aggregator's window forgets.
+	SlotLength clock.Millis = 500
 	// maxBatchEvents bounds a batch, and so the forwarder's memory.
 	maxBatchEvents = 16384
 	// maxEventsPerInterval is the number of reports per shard and ForwardInterval above which they are sampled.
