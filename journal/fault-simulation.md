@@ -287,7 +287,7 @@ Eighteen failures were not about money. One was a fault of the product.
 | 3634 | A gate held directed sessions for 30 s, and the simulated PoP had counted them when they were directed. | They count again when admitted, which makes the headroom check stricter. |
 | 21167, 41326, 57564 | Standard players refused moves to a PoP that they had banned, and each reply had needed a token. | The oracle counts those tokens as used. |
 | 12731, 48544, 67778, 76521 | The agent's newest periodic advert was too old throughout the oracle's 2 s sample. The next may say 0, so no agent may grant. | The oracle expects no tokens then. |
-| 13881, 19470, 48560, 51682, 53506, 81480 | After a pause or a clock correction, a small cohort's first polls echoed no usable time. Its next came after 4.5 s or more. | The 5 s apply to a cohort with a datable measurement within 4 s. Any other, which was often exempt, gets 3 s from its first. |
+| 13881, 19470, 48560, 51682, 53506, 81480 | After a pause or a clock correction, a small cohort's first polls echoed no usable time. Its next came after 4.5 s or more. | A cohort gets the 5 s, or one period and 1 s from its first datable measurement. Late cohorts were often exempt before. Keeping the 5 s for a measurement at 3.9 s failed seed 303779: one period alone is 1 s. |
 
 The first guess for the three freshness seeds, a report to one edge that crosses a cut from another, cannot happen: the module uses one connection at a time.
 The oracle's own model of each player's ceiling had now been wrong three times, so it is gone. The plant reports each raise that a player takes.

@@ -18,6 +18,8 @@ import (
 const (
 	// FreshDecisionTimeout is the time from the last fault's end until every cohort has a fresh decision.
 	FreshDecisionTimeout = 5 * clock.Second
+	// maxPipelineDelay covers the way from a report to its controller, the commit, and the way back to the edge.
+	maxPipelineDelay = clock.Second
 	// RecoveryTimeout is the time from the last fault's end until replicas, tokens and money are all back in use. A
 	// restarted pop-agent takes 15 s of it.
 	RecoveryTimeout = 22 * clock.Second
@@ -51,7 +53,7 @@ func (o *Oracle) getDecisionTimeout() clock.Millis {
 }
 
 // expectFreshDecisions checks that each edge applies a fresh lease of each cohort that reports after healedAt. A
-// cohort whose first usable measurement takes over two report intervals gets as long for it as the earliest one does.
+// cohort whose first usable measurement is late gets one planning period and maxPipelineDelay from that.
 func (o *Oracle) expectFreshDecisions(healedAt clock.Millis) {
 	type edgeCohort struct{ edge, cohort string }
 	isHold := map[edgeCohort]bool{}
@@ -77,8 +79,8 @@ func (o *Oracle) expectFreshDecisions(healedAt clock.Millis) {
 	watcher := &measurementWatcher{Oracle: o, healedAt: healedAt, from: healedAt + reportInterval, sentAt: map[uint64]clock.Millis{}, isMeasured: map[topology.CohortID]bool{}}
 	watcher.onFirst = func(id topology.CohortID, sentAt clock.Millis) {
 		deadline := healedAt + o.getDecisionTimeout()
-		if sentAt > healedAt+2*reportInterval {
-			deadline += sentAt - watcher.from
+		if o.simulation.Scenario.Conditions != nil || sentAt > healedAt+2*reportInterval {
+			deadline = max(deadline, sentAt+clock.FromDuration(o.topology.Deployment.Policy.Period)+maxPipelineDelay)
 		}
 		c.Schedule(deadline+2*cluster.Quantum, func() {
 			for _, edge := range o.topology.Regions[id.Region()].Edges {
