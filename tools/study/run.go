@@ -140,6 +140,7 @@ func (w *workload) runJobs(ctx context.Context, jobs []job, collect func(int, re
 type runCommand struct {
 	workload  `embed:""`
 	Variants  []variant `default:"mpc,static,reactive,bandit" help:"Policies, each as NAME or NAME:KEY=VALUE:KEY=VALUE."`
+	Label     string    `help:"Replaces the name of the variant in the results."`
 	Seeds     []uint64  `default:"1,2,3"`
 	Worlds    []world   `default:"unchanged" help:"Changes of the scenarios, each as NAME or NAME=VALUE. world.go lists them."`
 	Bound     bool      `help:"Add the upper bound and the losses by cause to each run of mpc. It needs clp."`
@@ -156,6 +157,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	encoder := json.NewEncoder(os.Stdout)
 	return c.runJobs(ctx, jobs, func(_ int, r result) error {
+		r.Variant = cmp.Or(c.Label, r.Variant)
 		if c.Out != "" {
 			if err := r.Write(filepath.Join(c.Out, fmt.Sprintf("%s-%s-%d", r.Scenario, r.Variant, r.Seed))); err != nil {
 				return err

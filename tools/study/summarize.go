@@ -53,7 +53,13 @@ func (r runs) groupBy(getKey func(result) string) (groups []runs) {
 	return groups
 }
 
-func getQoE(r result) float64 { return r.QoE }
+func readRuns(paths []string) (runs, error) {
+	results, err := readLines[result](paths)
+	if slices.ContainsFunc(results, func(r result) bool { return r.Report == nil }) {
+		return nil, fmt.Errorf("a line of %v is no result of run", paths)
+	}
+	return results, err
+}
 
 // readLines decodes each line of the files at paths as JSON.
 func readLines[T any](paths []string) (values []T, err error) {
@@ -75,12 +81,9 @@ func readLines[T any](paths []string) (values []T, err error) {
 
 // Run prints one row for each world and variant.
 func (c *summarizeCommand) Run() error {
-	results, err := readLines[result](c.Files)
+	results, err := readRuns(c.Files)
 	if err != nil {
 		return err
-	}
-	if slices.ContainsFunc(results, func(r result) bool { return r.Report == nil }) {
-		return fmt.Errorf("a line of %v is no result of run", c.Files)
 	}
 	getLabel := func(r result) string {
 		if c.ByScenario {
@@ -90,7 +93,7 @@ func (c *summarizeCommand) Run() error {
 	}
 	fmt.Println("| world | variant | runs | stalls ppm | worst seed | kbit/s | qoe | worst seed | recovery s | switches/h | moves/h | start-up s | ungated | spend | violations |")
 	fmt.Println(strings.Repeat("|---", 15) + "|")
-	for _, row := range runs(results).groupBy(getLabel) {
+	for _, row := range results.groupBy(getLabel) {
 		row.printRow(getLabel(row[0]))
 	}
 	printBounds(results)
@@ -101,17 +104,17 @@ func (c *summarizeCommand) Run() error {
 func (r runs) printRow(label string) {
 	var worstStalls float64
 	worstQoE := math.Inf(1)
-	for _, seed := range r.groupBy(func(run result) string { return fmt.Sprint(run.Seed) }) {
+	for _, seed := range r.groupBy(getSeed) {
 		worstStalls = max(worstStalls, seed.computeStalls())
 		worstQoE = min(worstQoE, seed.computeMean(getQoE))
 	}
 	fmt.Printf("| %s | %d | %.0f | %.0f | %.0f | %.3f | %.3f | %.0f | %.0f | %.1f | %.1f | %.0f | %.3f | %.0f |\n", label, len(r), r.computeStalls(), worstStalls,
-		r.computeMean(func(run result) float64 { return run.MeanBitrateKbps }), r.computeMean(getQoE), worstQoE,
-		r.computeSum(func(run result) float64 { return float64(run.RecoverySeconds) }),
-		r.computeMean(func(run result) float64 { return run.RungSwitchesPerViewerHour }),
+		r.computeMean(getBitrate), r.computeMean(getQoE), worstQoE,
+		r.computeSum(getRecovery),
+		r.computeMean(getSwitches),
 		r.computeMean(func(run result) float64 { return run.MovesPerViewerHour }),
-		r.computeMean(func(run result) float64 { return run.StartupSecondsP99 }),
-		r.computeSum(func(run result) float64 { return float64(run.UngatedExcessArrivals) }),
+		r.computeMean(getStartup),
+		r.computeSum(getUngatedArrivals),
 		r.computeMean(func(run result) float64 { return run.SpendRatio }),
 		r.computeSum(func(run result) float64 { return float64(min(run.Violations.Sum(), 1)) }))
 }
