@@ -43,6 +43,10 @@ func newBandit(s *shardState) *bandit {
 // computeRewards returns each cell's QoE relative to the mean of its cohort's device class.
 func computeRewards(s *shardState, arms []arm) {
 	devices := make([]arm, s.deviceCount)
+	throughputs := make([]arm, s.deviceCount)
+	for index := range s.cells {
+		throughputs[index/len(s.paths)%s.deviceCount].add(measureLogThroughput(&s.cells[index]), 1)
+	}
 	for index, cell := range s.cells {
 		arms[index] = arm{}
 		if cell.BitrateViewers == 0 {
@@ -53,7 +57,9 @@ func computeRewards(s *shardState, arms []arm) {
 		if cell.BufferViewers > 0 {
 			reward += s.parameters.BufferReward * (min(float64(cell.BufferSeconds/cell.BufferViewers)/s.topology.GetMainChannel().Player.MaxBuffer.Seconds(), 1) - 1)
 		}
-		reward += s.parameters.ThroughputReward * computeLogThroughput(&cell)
+		if throughput := measureLogThroughput(&cell); throughput.viewers > 0 {
+			reward += s.parameters.ThroughputReward * (throughput.estimate(0, 0) - throughputs[index/len(s.paths)%s.deviceCount].estimate(0, 0))
+		}
 		arms[index] = arm{float64(cell.Viewers), float64(cell.Viewers) * reward}
 		devices[index/len(s.paths)%s.deviceCount].add(arms[index], 1)
 	}
@@ -64,16 +70,12 @@ func computeRewards(s *shardState, arms []arm) {
 	}
 }
 
-// computeLogThroughput returns the best available measure of the download rate in a cell that has a bitrate.
-func computeLogThroughput(cell *telemetry.Totals) float64 {
-	switch {
-	case cell.DownloadSeconds > 0:
-		return math.Log(float64(cell.SegmentKilobits / cell.DownloadSeconds))
-	case cell.RateViewers > 0:
-		return float64(cell.LogRate / cell.RateViewers)
-	default:
-		return math.Log(float64(cell.BitrateKbps / cell.BitrateViewers))
+// measureLogThroughput returns ln(download rate) as the reward of the cell's viewers, or no viewers if none reported one.
+func measureLogThroughput(cell *telemetry.Totals) arm {
+	if cell.DownloadSeconds == 0 || cell.SegmentKilobits == 0 {
+		return arm{}
 	}
+	return arm{float64(cell.Viewers), float64(cell.Viewers) * math.Log(float64(cell.SegmentKilobits/cell.DownloadSeconds))}
 }
 
 func (a *arm) add(other arm, weight float64) {

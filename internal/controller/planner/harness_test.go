@@ -38,6 +38,8 @@ type harness struct {
 	shard     topology.ShardID
 	input     Input
 	audiences []audience
+	// selectedShare is the share of the sessions whose rates are no sample of their path.
+	selectedShare float32
 }
 
 func newHarness(t testing.TB, deployment *config.Deployment, shard topology.ShardID) *harness {
@@ -104,7 +106,7 @@ func (h *harness) buildSummary() *message.Summary {
 		}
 		telemetry.AppendCell(summary, &telemetry.Cell{CohortIndex: a.cohort, Pop: a.pop, Totals: telemetry.Totals{
 			Viewers: 1, ErrorViewers: a.errorShare, BitrateViewers: 1, BitrateKbps: float32(ladder[rung]),
-			SlowViewers: slowShare, RateViewers: 1, LogRate: float32(math.Log(float64(a.rateKbps))),
+			SlowViewers: slowShare, RateViewers: 1 - h.selectedShare, LogRate: (1 - h.selectedShare) * float32(math.Log(float64(a.rateKbps))),
 		}}, a.viewers)
 	}
 	return summary

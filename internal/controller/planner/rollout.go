@@ -140,7 +140,7 @@ func (p *problem) computeSwitchCost() float64 {
 // listTargets returns the targets that lie within the horizon.
 func (p *problem) listTargets() []float64 { return p.targets[:findBlock(len(p.futures[0])-1)+1] }
 
-// solve improves p.targets by a line search on each run of consecutive blocks. Moving single blocks would not do,
+// solve improves p.targets by a line search on each prefix of the blocks. Moving single blocks would not do,
 // since the switch cost ties each to its neighbors.
 func (p *problem) solve() outcome {
 	targets := p.listTargets()
@@ -163,15 +163,12 @@ func (p *problem) solve() outcome {
 	// firstStep changes a target by about 2%.
 	const firstStep = 0.09
 	for length := len(targets); length > 0; length-- {
-		for start := 0; start+length <= len(targets); start++ {
-			run := targets[start : start+length]
-			step := -2 * firstStep
-			if !tryStep(run, -firstStep) {
-				step = firstStep
-			}
-			for tryStep(run, step) {
-				step *= 2
-			}
+		step := -2 * firstStep
+		if !tryStep(targets[:length], -firstStep) {
+			step = firstStep
+		}
+		for tryStep(targets[:length], step) {
+			step *= 2
 		}
 	}
 	return best

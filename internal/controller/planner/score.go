@@ -33,7 +33,7 @@ func (p *shardPlanner) scorePaths(cohortIndex int, d *draft) {
 	device := cohortIndex % s.deviceCount
 	topKbps := min(s.deviceTopKbps[device], float64(s.settings.GetCeilingLimit(s.Now, s.cohorts[cohortIndex])))
 	for provider := range links {
-		d.providerRates = append(d.providerRates, math.Exp(links[provider].logRate))
+		d.providerRates = append(d.providerRates, math.Exp(slowViewerSensitivity*links[provider].logRate))
 	}
 	// An impaired last mile affects the untried links too, so only sessions in trouble test them.
 	var minSuspension float64

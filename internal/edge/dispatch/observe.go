@@ -25,7 +25,8 @@ const (
 	// impairedRatio is the share below which it is evidence of an impaired link.
 	impairedRatio = 0.2
 	// errorWeight is the evidence of an impairment that a failed request gives, relative to a slow download.
-	errorWeight = 2
+	errorWeight     = 2
+	maxUnselectedMs = float32(telemetry.RateSampleLength)
 )
 
 // Observe adds report to the estimates of its session, link and PoP, and returns its annotation for the aggregators.
@@ -59,6 +60,7 @@ func (d *Dispatcher) Observe(now clock.Millis, s *Session, report *player.Report
 	ladder := d.channels[report.Channel].ladder
 	if s.usualKbps > 0 {
 		annotation.Rate = telemetry.EncodeRate(convertToKbps(s.usualKbps))
+		s.ratedMs = uint16(min(float32(s.ratedMs)+viewerMs, maxUnselectedMs))
 		topKbps = min(topKbps, convertToKbps(policy.ReachShare*s.usualKbps))
 	}
 	annotation.Reach = telemetry.EncodeRate(ladder[ladder.FindRung(topKbps)])
@@ -178,7 +180,7 @@ func takeEventFlags(s *Session, report *player.Report) telemetry.EventFlags {
 		flags |= telemetry.EventJoined
 		s.flags &^= hasJustJoined
 	}
-	if s.flags&hasPreviousPop != 0 {
+	if s.flags&hasPreviousPop != 0 || s.ratedMs == uint16(maxUnselectedMs) {
 		flags |= telemetry.EventSelected
 	}
 	return flags

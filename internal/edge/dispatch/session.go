@@ -44,6 +44,8 @@ type Session struct {
 	deficitMs uint16
 	// unsampledMs is the reported viewer time since the last download sample.
 	unsampledMs uint16
+	// ratedMs is the viewer time for which the session has reported a usual rate, up to maxUnselectedMs.
+	ratedMs uint16
 	// gapMs is the time between the last two reports.
 	gapMs             uint16
 	path, previousPop topology.PopID

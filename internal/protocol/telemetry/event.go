@@ -27,14 +27,17 @@ const (
 // EventFlags are the conditions that a report showed.
 type EventFlags uint8
 
+// RateSampleLength is how long the download rate of a new session counts as a sample of its path.
+const RateSampleLength = 14 * clock.Second
+
 // The event flags.
 const (
 	EventStalled EventFlags = 1 << iota
 	EventError
 	// EventJoined marks the first measured report of a session that the edge admitted.
 	EventJoined
-	// EventSelected marks a session that has changed path. Its own throughput may be the cause, which would bias an
-	// estimate of the path's throughput.
+	// EventSelected marks a session that has changed path, or has kept it for over RateSampleLength. Its own throughput
+	// may be the cause of either, which would bias an estimate of the path's throughput.
 	EventSelected
 	// EventImpaired means that the edge finds the link between the session's ISP and provider impaired.
 	EventImpaired
