@@ -10,6 +10,13 @@ import (
 	"kiwara.example/steer/internal/runtime/role"
 )
 
+// A push expires soon after its decision, so a tick decides only as many as the edge can send before the next. That is
+// minTickPushCount for one event loop. A larger edge has more loops, and reaches all its sessions in maxPushTickCount ticks.
+const (
+	minTickPushCount = 2048
+	maxPushTickCount = 8
+)
+
 // review says when to decide again for a session without a new report: at a time, or after an alert for its PoP.
 type review struct {
 	// dueTick counts role.TickInterval from the edge's start.
@@ -45,10 +52,13 @@ func (e *Edge) reviewSessions(now clock.Millis) {
 	}
 	e.tokens.now = now
 	tick := uint32((now - e.env.StartedAt) / role.TickInterval)
+	pushLimit := min(len(e.pushes)+max(minTickPushCount, len(e.extensions.reviews)/maxPushTickCount), maxPushCount)
 	for index, scheduled := range e.extensions.reviews {
 		isDue := scheduled.dueTick <= tick || int(scheduled.pop) < len(isAlerted) && isAlerted[scheduled.pop]
-		if isDue && len(e.pushes) < maxPushCount {
+		if isDue && len(e.pushes) < pushLimit {
 			e.reviewSession(now, e.extensions.get(uint32(index)))
+		} else if isDue {
+			e.extensions.reviews[index].dueTick = tick
 		}
 	}
 }
