@@ -149,10 +149,24 @@ async function startShaka(video, playback, settings, steer) {
 /** @param {{timeout?: number}} request */
 const limitTimeout = (request) => ({...request, timeout: Math.min(request.timeout || Infinity, REQUEST_TIMEOUT_MS)});
 
+/**
+ * Ends the temporary exclusions of video.js. At a change of pathway it skips each variant that ever had one, so it would
+ * go on playing that variant from the previous pathway, and lose its audio at the next change.
+ * @param {any} player
+ */
+function clearExclusions(player) {
+  for (const variant of player.tech(true).vhs.playlists.main.playlists) {
+    if (variant.excludeUntil < Infinity) {
+      delete variant.excludeUntil;
+    }
+  }
+}
+
 /** @type {Starter} */
 async function startVideoJs(video, playback, settings) {
   const player = libraries.videojs(video, {autoplay: true, html5: {vhs: {overrideNative: true, useNetworkInformationApi: false, limitRenditionByPlayerDimensions: false}}});
   libraries.videojs.Vhs.xhr.onRequest(limitTimeout);
+  player.on('contentsteeringloadcomplete', () => clearExclusions(player));
   player.one('error', () => settings.onFatalError(player.error().message));
   player.src({src: playback.hls_url, type: 'application/x-mpegURL'});
   // dispose() would remove the element, and the next source replaces this one anyway.
