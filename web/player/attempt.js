@@ -6,6 +6,7 @@ import {LOW_BUFFER_MS} from './playback.js';
 const LATE_AGE_MS = 1000;
 // This exceeds LATE_AGE_MS by a round trip to the edge, so that a move can keep the rendition.
 const NO_PROGRESS_TIMEOUT_MS = 1200;
+const HUNG_MS = 2000;
 // Before these times, a rate shows round trips and TCP slow start, not the path.
 const MIN_SAMPLE_AGE_MS = 500;
 const MIN_RECEIVING_MS = 350;
@@ -50,6 +51,10 @@ export class Attempt {
     this.#sentAt = now;
     this.#initialBufferEndMs = bufferEndMs;
     this.transfer = request.send(url);
+  }
+
+  get isHung() {
+    return this.isLate && this.ageMs - this.#lastByteAgeMs >= HUNG_MS;
   }
 
   get remainingBits() {

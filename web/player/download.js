@@ -31,9 +31,9 @@ export class Download {
     return this.request.type === 'video' && (!this.request.isEncoderPaced || Boolean(this.attempt?.isLate));
   }
 
-  /** Whether the attempt is late, or the last one on this pathway failed and this one has no bytes yet. */
+  /** Whether the attempt hangs, or the last one on this pathway failed and this one has no bytes yet. */
   get isFailing() {
-    return Boolean(this.attempt?.isLate) || (this.retryAt > 0 && !this.attempt?.loadedBytes);
+    return Boolean(this.attempt?.isHung) || (this.retryAt > 0 && !this.attempt?.loadedBytes);
   }
 
   cancelAttempt() {

@@ -30,6 +30,11 @@ export class Grant {
     return this.#steps[0].kbps;
   }
 
+  /** The time until which an idle session's floor is paid for. */
+  get idleUntil() {
+    return this.#steps[this.#steps.length - 1].until;
+  }
+
   get #refillKbps() {
     return Math.max(this.#steps[0].bucketKbps, this.#lowestKbps);
   }

@@ -8,7 +8,7 @@ import {Pathways} from './pathways.js';
 const IDLE_TIMEOUT_MS = 14000;
 // A request that was waiting uses its admission within this time.
 const ADMISSION_USE_MS = 200;
-// While no edge answers, the player leaves a pathway on which a request has been failing or late for this long.
+// While no edge answers, the player leaves a pathway on which a request has been failing for this long.
 const FAILOVER_TIMEOUT_MS = 2000;
 
 /**
@@ -25,6 +25,7 @@ const FAILOVER_TIMEOUT_MS = 2000;
  *   joining --admitted--> active --no media for 14 s--> idle --media request--> resuming --admitted--> active
  *
  * A player that is paused before it uses a move becomes idle at once.
+ * While no edge answers, a player resumes on a pathway whose gate admits it.
  * No request is sent while joining or resuming, and no report while idle.
  * @implements {Reporter}
  */
@@ -80,6 +81,9 @@ export class Steering {
       this.#state = 'idle';
       this.connection.suspend();
     }
+    if (this.#state === 'resuming' && this.connection.isUnreachable && this.#fallbacks.length > 0 && now < this.grant.idleUntil) {
+      this.#arriveUnasked(now, this.#fallbacks[0]);
+    }
   }
 
   /** @param {number} now */
@@ -111,21 +115,16 @@ export class Steering {
   }
 
   /**
-   * Moves to the next fallback if no edge can be asked. Only the floor is paid for there.
+   * Moves to the next fallback if no edge can be asked.
    * @param {number} now
-   * @param {number} requestedAt The time at which the player made a request that is now failing or late.
+   * @param {number} requestedAt The time at which the player made a request that is now failing.
    */
   considerFailover(now, requestedAt) {
     const next = this.#fallbacks[(this.#fallbacks.indexOf(this.pathway) + 1) % this.#fallbacks.length] ?? this.pathway;
     const isDue = now >= Math.max(requestedAt + FAILOVER_TIMEOUT_MS, this.#movedAt + this.#minDwellMs);
     if (this.#state === 'active' && this.connection.isUnreachable && isDue && next !== this.pathway) {
-      this.pathway = next;
-      this.#movedAt = now;
       this.#minDwellMs = Math.min(2 * this.#minDwellMs, IDLE_TIMEOUT_MS);
-      this.grant.fallToFloor();
-      // The reply to an earlier report would name the previous pathway, and be taken for a move back.
-      this.connection.suspend();
-      this.#listener.onDirective(true);
+      this.#arriveUnasked(now, next);
     }
   }
 
@@ -164,6 +163,21 @@ export class Steering {
 
   handleRefusal() {
     this.isRefused = true;
+  }
+
+  /**
+   * Leaves the admission to the gate of pathway, where only the floor is paid for.
+   * @param {number} now
+   * @param {string} pathway
+   */
+  #arriveUnasked(now, pathway) {
+    this.#state = 'active';
+    this.pathway = pathway;
+    this.#movedAt = now;
+    this.grant.fallToFloor();
+    // The reply to an earlier report would name the previous pathway, and be taken for a move back.
+    this.connection.suspend();
+    this.#listener.onDirective(true);
   }
 
   #isWaiting() {

@@ -129,3 +129,32 @@ for (const {fallbacks, edgeStatus, expectedHost} of [
     assert.equal(page.limitKbps, expectedHost === 'bravo.example' ? 500 : 2000);
   });
 }
+
+test('a slow request stays on its pathway while no edge answers', async (context) => {
+  const page = await startSteeredSession(context);
+  await page.advance(2000);
+  await page.answerPoll({'X-FALLBACKS': ['alpha', 'bravo']});
+  const request = await page.startRequest({bitrateKbps: 500});
+  for (let step = 0; step < 4; step++) {
+    request.transfers[0].progress.loaded += 10_000;
+    await page.advance(1000);
+    await page.polls[page.polls.length - 1].reply({}, 503);
+  }
+  assert.equal(request.transfers.length, 1);
+});
+
+for (const {fallbacks, pauseMs, expectedCount} of [
+  {fallbacks: ['alpha'], pauseMs: 20_000, expectedCount: 1},
+  {fallbacks: [], pauseMs: 20_000, expectedCount: 0},
+  {fallbacks: ['alpha'], pauseMs: 61_000, expectedCount: 0},
+]) {
+  test(`with no edge and ${fallbacks.length} fallbacks, ${expectedCount} requests follow a pause of ${pauseMs} ms`, async (context) => {
+    const page = await startSteeredSession(context);
+    await page.advance(2000);
+    await page.answerPoll({'X-FALLBACKS': fallbacks});
+    await page.advance(pauseMs);
+    const request = await page.startRequest({bitrateKbps: 500});
+    await page.advance(4200);
+    assert.equal(request.transfers.length, expectedCount);
+  });
+}
