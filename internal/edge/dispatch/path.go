@@ -31,7 +31,8 @@ const (
 	reversalCost = 10
 	// exhaustedCost makes a PoP without spare headroom the last whose tokens are requested.
 	exhaustedCost = 1000
-	// permanentPremiumCost keeps a passive player, which no directive can move again, off the premium tier.
+	// permanentPremiumCost keeps a joiner off the premium tier if no directive can move it again, or if its manifest would
+	// be chosen for that price.
 	permanentPremiumCost = 2
 	// unprotectedCostFactor scales the cost of a bad path for a player that cannot abandon a request. Module players are
 	// therefore the first to try such a path again.
@@ -174,7 +175,7 @@ func (d *Dispatcher) computeArrivalCost(c *decision, index int, kind moveKind) (
 	if c.Lease.Weights[index] == 0 {
 		cost += unweightedJoinCost
 	}
-	if view.Premium && c.Report.Kind == player.Passive {
+	if view.Premium && (c.Report.Kind == player.Passive || view.classes[c.Report.Kind] == telemetry.ClassFixed) {
 		cost += permanentPremiumCost
 	}
 	if pop == c.ResumedPop && c.Report.Flags&player.Resuming != 0 {
@@ -205,7 +206,7 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 		return false
 	case kind == moveJoin:
 		return !view.isFailing || !d.hasWorkingPath(c, c.Fresh)
-	case s.isBanned(c.now, pop) && kind != moveDrain:
+	case s.isBanned(c.now, pop) && kind != moveDrain && kind != moveFailover:
 		return false
 	case kind == moveFailover && report.Kind != player.Module && view.Provider == d.pops[report.Path].Provider && !view.isDelivering():
 		// A second timeout would stall the player, and its first fallback is of another provider.
