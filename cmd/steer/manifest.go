@@ -104,6 +104,18 @@ func (c *manifestCommand) listPathways(t *topology.Topology) ([]manifest.Pathway
 			return nil, fmt.Errorf("PoP %q has base_url %q, expected the URL before /s/TOKEN, such as https://north.alpha.example/", pop.Name, pop.BaseURL)
 		}
 	}
+	// A player tries the pathways in this order before its first steering reply, and dash.js does when all listed ones fail.
+	rankPop := func(pop config.Pop) int {
+		switch id, _ := t.FindPop(pop.Name); {
+		case t.Pops[id].Premium:
+			return 2
+		case t.Pops[id].Gate == "":
+			return 1
+		default:
+			return 0
+		}
+	}
+	pops = slices.SortedStableFunc(slices.Values(pops), func(a, b config.Pop) int { return rankPop(a) - rankPop(b) })
 	return manifest.ListPathways(pops), nil
 }
 

@@ -92,7 +92,9 @@ func (e *Edge) ListPathways(now clock.Millis, state *playback.State, first topol
 	if cohort := e.leases.findCohort(state.Cohort); cohort != nil {
 		current = cohort.lease
 	}
-	return e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, state.Kind == player.Module || state.Ceiling.CoversManifest)
+	// A session without a grant is unsteered or waiting to join, and is charged when it reports a path.
+	allowsUngated := state.Kind == player.Module || state.Ceiling.CoversManifest || state.Ceiling.Kbps == 0
+	return e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, allowsUngated)
 }
 
 // GetTopology implements polling.Core.

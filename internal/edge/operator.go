@@ -30,7 +30,7 @@ func (e *Edge) overrule(now clock.Millis, s *session, request *dispatch.Request,
 		topRung := len(e.getLadder(request.Report)) - 1
 		request.Lease = e.leases.regions[s.cohort.Region()].defaultLease
 		request.Fresh = request.Fresh && !e.isFrozen
-		proposal = dispatch.Proposal{StayRung: topRung, MoveTo: topology.NoPop, MoveRung: topRung}
+		proposal = dispatch.Proposal{StayRung: topRung, MoveTo: topology.NoPop, MoveRung: topRung, NeedsUngatedFallback: proposal.NeedsUngatedFallback}
 		if request.Report.Path == topology.NoPop {
 			proposal.MoveTo = e.selectDefaultPop(now, request)
 		}

@@ -51,10 +51,13 @@ type SessionResponse struct {
 	Pathway     string       `json:"pathway"`
 	BaseURL     string       `json:"base_url"`
 	CeilingKbps uint32       `json:"ceiling_kbps"`
-	// Pathways is the order in which the session's manifest should list its PoPs.
+	// Pathways is the first PATHWAY-PRIORITY. The manifest of a passive player may list no other PoP.
 	Pathways []string `json:"pathways"`
 	// ManifestKbps is the highest BANDWIDTH that the session's manifest may list.
 	ManifestKbps uint32 `json:"manifest_kbps"`
+	// MediaExpiresAtMs is the latest expiry of the session's signed URLs at a provider without a gate. It is absent without
+	// budget.media_url_lifetime.
+	MediaExpiresAtMs clock.Millis `json:"media_expires_at_ms,omitempty"`
 }
 
 // waitResponse names the session, so that the backend's retry is the same joiner.
@@ -105,12 +108,16 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	for _, pathway := range pathways.List() {
 		names = append(names, c.topology.Pops[pathway].Name)
 	}
-	writeJSON(writer, http.StatusCreated, SessionResponse{
+	response := SessionResponse{
 		Session: sessionName, Token: string(s.tokens.AppendSigned(nil, &state)), ExpiresAtMs: state.ExpiresAt,
 		Cohort: c.topology.FormatCohort(state.Cohort), Pathway: pop.Name, BaseURL: pop.BaseURL,
 		CeilingKbps: channel.limitsKbps[channel.Ladder.FindRung(state.Ceiling.Kbps)], Pathways: names,
 		ManifestKbps: channel.limitsKbps[channel.Ladder.FindRung(uint32(cmp.Or(state.MaxKbps, math.MaxUint16)))],
-	})
+	}
+	if lifetime := c.topology.Deployment.Budget.MediaURLLifetime; lifetime > 0 {
+		response.MediaExpiresAtMs = state.IssuedAt + clock.FromDuration(lifetime)
+	}
+	writeJSON(writer, http.StatusCreated, response)
 }
 
 // selectChannel sets the channel and the highest bitrate of state.

@@ -33,8 +33,10 @@ func (l *SpendLimiter) canOfferUngatedFallback(p *Proposal) bool {
 	if !p.RequestsUngatedFallback || l.mustCoverManifest(p) {
 		return false
 	}
-	if p.Report.Kind == player.Passive {
-		return p.Report.Held.Kbps == 0
+	// A passive player can get its pathways only at its start. A standard one gets them with a poll, so that a burst of
+	// joins leaves the floors to the passive ones.
+	if isFirstGrant := p.Report.Held.Kbps == 0; isFirstGrant || p.Report.Kind == player.Passive {
+		return isFirstGrant && p.Report.Kind == player.Passive
 	}
 	// As the floors run out, one session after another gives its own up. Dither keeps them from all doing so at once.
 	return p.IsUrgent || l.accepted.FloorShare < targetFloorShare-releaseRange*float64(p.Dither)
