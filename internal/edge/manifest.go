@@ -26,5 +26,8 @@ func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop t
 	}
 	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(now, pop))
 	kbps = min(kbps, uint32(cmp.Or(report.MaxKbps, math.MaxUint16)))
-	report.MaxKbps = uint16(e.limiter.LimitManifestKbps(now, report.Channel, pop, kbps))
+	kbps, isAffordable := e.limiter.LimitManifestKbps(now, report.Channel, pop, kbps)
+	report.MaxKbps = uint16(kbps)
+	// A passive player that already has a path cannot wait for an allowance, and never gets other pathways.
+	report.Held.CoversManifest = isAffordable && report.Kind == player.Passive && report.Path != topology.NoPop
 }

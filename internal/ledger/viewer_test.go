@@ -222,7 +222,8 @@ func (w *world) exchange(v *viewer) {
 		report.MaxKbps = topKbps
 	}
 	if v.path == topology.NoPop && proposal.RequestsUngatedFallback {
-		report.MaxKbps = uint16(e.limiter.LimitManifestKbps(now, report.Channel, target, topKbps))
+		kbps, _ := e.limiter.LimitManifestKbps(now, report.Channel, target, topKbps)
+		report.MaxKbps = uint16(kbps)
 	}
 	directive.MaxKbps = report.MaxKbps
 	if target != report.Path && w.hasHeadroom(target) {

@@ -77,18 +77,19 @@ func (l *SpendLimiter) ComputeViewerKbps(now clock.Millis, pop topology.PopID) f
 	return l.computeViewerRate(now) / float64(l.model.Topology.Pops[pop].Price)
 }
 
-// LimitManifestKbps returns the highest rung up to maxKbps whose peak the floor of a joiner on pop can pay for.
-func (l *SpendLimiter) LimitManifestKbps(now clock.Millis, id topology.ChannelID, pop topology.PopID, maxKbps uint32) uint32 {
+// LimitManifestKbps returns the highest rung up to maxKbps whose peak the floor of a joiner on pop can pay for. If it cannot
+// pay for any, isAffordable is false, and kbps is the highest rung that costs no more than the lowest.
+func (l *SpendLimiter) LimitManifestKbps(now clock.Millis, id topology.ChannelID, pop topology.PopID, maxKbps uint32) (kbps uint32, isAffordable bool) {
 	channel := &l.model.Topology.Channels[id]
 	limit := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0)) + l.joiners.credit/creditJoinerCount
 	if !l.IsConfirmed(now) {
 		spareRate := l.periods[spending.PeriodFloor].rate - l.totals.rates[spending.PeriodFloor]
 		limit = min(limit, float64(spareRate/unconfirmedManifestDivisor))
 	}
-	limit = max(limit, float64(l.model.ComputeManifestRate(channel, pop, 0)))
+	minRate := float64(l.model.ComputeManifestRate(channel, pop, 0))
 	rung := channel.Ladder.FindRung(maxKbps)
-	for float64(l.model.ComputeManifestRate(channel, pop, rung)) > limit {
+	for float64(l.model.ComputeManifestRate(channel, pop, rung)) > max(limit, minRate) {
 		rung--
 	}
-	return channel.Ladder[rung]
+	return channel.Ladder[rung], minRate <= limit
 }

@@ -50,3 +50,12 @@ func TestTextIsInvalidForAnotherPurposeOrAfterAnyChange(t *testing.T) {
 		}
 	}
 }
+
+func TestStateKeepsItsKindBesideCoversManifest(t *testing.T) {
+	state := exampleState
+	state.Kind = player.Passive
+	state.Ceiling.CoversManifest = true
+	if decoded := decodeState(state.appendBinary(nil)); decoded != state {
+		t.Errorf("decoded %+v, expected %+v", decoded, state)
+	}
+}

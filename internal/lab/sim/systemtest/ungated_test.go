@@ -1,0 +1,82 @@
+package systemtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/lab/sim/report"
+	"kiwara.example/steer/internal/lab/sim/scenario"
+	"kiwara.example/steer/internal/protocol/player"
+)
+
+// newUngatedScenario returns an audience that mostly lacks the module, with a standard provider for each of integrations.
+func newUngatedScenario(integrations ...scenario.Integration) *scenario.Scenario {
+	s := newScenario(150 * time.Second)
+	s.Warmup = 30 * time.Second
+	s.Budget.Window = time.Hour
+	s.Audience.PeakViewers = 1500
+	s.Conditions = scenario.NewFieldConditions()
+	s.Conditions.PlayerShares = scenario.PlayerShares{Module: 0.2, Standard: 0.6, Passive: 0.2}
+	s.Conditions.Integrations = integrations
+	s.Topology.Providers[2] = s.Topology.Providers[1]
+	s.Topology.Providers[2].Name = "cobalt"
+	s.Topology.Providers = s.Topology.Providers[:len(integrations)]
+	return s
+}
+
+// runCheckingPathways fails the test if a reply lists a PoP without a gate for a player whose grant does not pay for that.
+func runCheckingPathways(t *testing.T, s *scenario.Scenario) *report.Report {
+	t.Helper()
+	system := startSystem(t, s, engine.Options{})
+	pops := s.ListPops()
+	system.OnReply = append(system.OnReply, func(exchange *engine.Exchange) {
+		for _, poll := range slices.Concat(exchange.Joins, exchange.Polls) {
+			grant := poll.State.Ceiling
+			if poll.State.Kind == player.Module || grant.Kbps == 0 || grant.CoversManifest {
+				continue
+			}
+			for _, pop := range poll.Pathways.List() {
+				if pop != poll.Pathway && s.Conditions.GetGate(pops[pop].Provider) == "" {
+					t.Fatalf("a reply lists %s with the grant %+v, expected only gated PoPs", pops[pop].Name, grant)
+				}
+			}
+		}
+	})
+	return system.requirePromises()
+}
+
+func TestOneUngatedProviderDoesNotShortenEveryManifest(t *testing.T) {
+	t.Parallel()
+	result := runCheckingPathways(t, newUngatedScenario(scenario.IntegrationManaged, scenario.IntegrationManaged, scenario.IntegrationBasic))
+	moduleKbps := result.Players["module"].MeanBitrateKbps
+	for _, kind := range []string{"standard", "passive"} {
+		if kbps := result.Players[kind].MeanBitrateKbps; kbps < 0.7*moduleKbps {
+			t.Errorf("%s players have %.0f kbit/s, expected at least 70%% of the modules' %.0f", kind, kbps, moduleKbps)
+		}
+	}
+}
+
+func TestViewersLeaveTheOnlyGatedProviderWhenItFails(t *testing.T) {
+	t.Parallel()
+	s := newUngatedScenario(scenario.IntegrationManaged, scenario.IntegrationBasic)
+	s.Topology.Providers[1].CapacityRatio = 1
+	s.Events = []scenario.Event{{Type: scenario.EventPopDown, Pops: "alpha-*", At: time.Minute}}
+	result := runCheckingPathways(t, s)
+	if stallRatio := computeMean(result, 120, 150, getStallRatio); stallRatio > 0.01 {
+		t.Errorf("the stall ratio is %.4f a minute into the outage, expected at most 0.01", stallRatio)
+	}
+}
+
+// The cap pays for the shortest manifest of only some viewers, and for everyone's floor behind a gate.
+func TestNoJoinIsRefusedForTheCostOfAnUngatedFallback(t *testing.T) {
+	t.Parallel()
+	s := newUngatedScenario(scenario.IntegrationManaged, scenario.IntegrationBasic)
+	s.Topology.Providers[1].CapacityRatio = 0.1
+	s.Budget.CapRatio = 0.21
+	result := runCheckingPathways(t, s)
+	if result.RefusedJoinRatio > 0.01 {
+		t.Errorf("refused_join_ratio is %.3f, expected at most 0.01", result.RefusedJoinRatio)
+	}
+}
