@@ -19,7 +19,7 @@ const (
 	// peakLength is the run of the largest segments that the margin also pays for.
 	peakLength = 3 * clock.Second
 	// maxSmoothingLength outlasts the planners' reactions to a run of large segments.
-	maxSmoothingLength = 45 * clock.Second
+	maxSmoothingLength = 20 * clock.Second
 	// maxReducedShare is the most of the cap that is withheld so that a window's last grants have all their steps.
 	maxReducedShare = 0.005
 	// throttledDemandFactor is the ratio of requested to granted ceilings above which the spend limiters set the spend.
@@ -50,6 +50,8 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 		MinRate:         min(l.usage.spendRate, s.demand.floorRate+l.usage.unchargedRate),
 		IsThrottled:     s.demand.rates[spending.PeriodCeiling] > s.demand.chargedRate.Scale(throttledDemandFactor),
 	}
+	// The margin absorbs what the sizes of the last segments add.
+	input.FinalLength += input.SmoothingLength
 	_, target := state.history.GetCurrent().GetCap(budget.window)
 	// A session that changes its edge counts twice for a few rounds.
 	l.unspendables = appendRecent(l.unspendables, l.computeUnspendable(state, now))

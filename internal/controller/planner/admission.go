@@ -15,6 +15,10 @@ const (
 	admissionReleaseRate = 0.15
 	// admissionCutRate is the fall per second of ln(limit) for each unit of ln(need / headroom).
 	admissionCutRate = 0.5
+	// maxTargetExcess is the ratio of a PoP's target to the shard's mean from which many viewers would gain by moving there.
+	maxTargetExcess = 1.3
+	// admittingUtilization is a load at which a PoP still advertises headroom.
+	admittingUtilization = 0.76
 )
 
 // countDisplacedViewers returns the region's viewers that need an admission token now: joiners without a path, and the
@@ -67,6 +71,28 @@ func (s *shardState) makeHeadroom() {
 		if p := &s.paths[index]; s.admissionScale < 1 && p.isLocal && p.isAdmitting() && !p.share.IsDeclared {
 			limitKbps := p.demand.findTarget(s.admissionScale * p.demand.predictMeanKbps(p.steadyKbps))
 			p.plan.targetKbps = min(p.plan.targetKbps, max(limitKbps, s.lowestKbps))
+		}
+	}
+}
+
+// keepHeadroomForMoves limits the load of a PoP whose target is far above the others'. Its present viewers would
+// otherwise fill it, and it would advertise no headroom for the moves that equalize the bitrates.
+func (s *shardState) keepHeadroomForMoves() {
+	var viewers, logKbpsSum float64
+	for index := range s.paths {
+		if p := &s.paths[index]; !p.isFailing() && p.totals.Viewers > 0 {
+			viewers += float64(p.totals.Viewers)
+			logKbpsSum += float64(p.totals.Viewers) * math.Log(max(p.plan.targetKbps, s.lowestKbps))
+		}
+	}
+	if viewers == 0 {
+		return
+	}
+	limitKbps := maxTargetExcess * math.Exp(logKbpsSum/viewers)
+	for index := range s.paths {
+		if p := &s.paths[index]; p.isLocal && p.isAdmitting() && !p.share.IsDeclared {
+			meanKbps := admittingUtilization * p.getCapacityKbps() / s.sizeFactor / max(telemetry.CountViewers(p.share.Audience), 1)
+			p.plan.targetKbps = min(p.plan.targetKbps, max(p.demand.findTarget(meanKbps), limitKbps))
 		}
 	}
 }

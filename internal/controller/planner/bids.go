@@ -1,10 +1,18 @@
 package planner
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
+)
+
+// As the demand grows, the mean load of a PoP levels off at maxUtilization. saturationExponent is how abruptly.
+const (
+	maxUtilization     = 0.9
+	saturationExponent = 6
 )
 
 // buildCapacityBids returns a bid for each path, in the order of s.paths.
@@ -26,51 +34,81 @@ func (p *path) isLimitedByCapacity(topKbps float64) bool {
 }
 
 // buildSpendBid returns the shard's billed bitrate, at the lowest price, for each target on the bitrate grid at which
-// it can change.
+// it can change. The curve is the mean over the sizes of future segments, since one target should last a whole window.
 func (s *shardState) buildSpendBid() *message.SpendBid {
 	bid := &message.SpendBid{Shard: uint32(s.id), OldestMs: s.Summary.OldestMs, ViewerCount: s.viewerCount}
-	maxPriceRatio := 2.0
-	var overflow *path
-	for index := range s.paths {
-		p := &s.paths[index]
-		maxPriceRatio = max(maxPriceRatio, p.priceRatio)
-		if p.isPremium && p.isLocal && p.isAdmitting() && (overflow == nil || p.priceRatio < overflow.priceRatio) {
-			overflow = p
-		}
-	}
-	last := int(math.Ceil(topology.FindGridPosition(maxPriceRatio * s.topKbps)))
+	tiers := s.listPriceTiers()
+	sizeFactors := s.sizes.listQuantiles()
+	weight := s.viewerCount * (1 + s.topology.GetMainChannel().Encoding.OverheadRatio) / float64(len(sizeFactors))
+	last := int(math.Ceil(topology.FindGridPosition(max(tiers[len(tiers)-1].priceRatio, 2) * s.topKbps)))
 	var spendKbps float64
 	for point := int(topology.FindGridPosition(s.lowestKbps)); point <= last; point++ {
-		spendKbps = max(spendKbps, s.predictSpend(topology.GetGridKbps(point), overflow))
+		var meanKbps float64
+		for _, sizeFactor := range sizeFactors {
+			meanKbps += weight * s.predictSpend(tiers, topology.GetGridKbps(point), sizeFactor)
+		}
+		spendKbps = max(spendKbps, meanKbps)
 		bid.LevelsKbps = append(bid.LevelsKbps, topology.GetGridKbps(point))
 		bid.SpendKbps = append(bid.SpendKbps, spendKbps)
+	}
+	predictNominalSpend := func(sizeFactor float64) float64 { return s.predictSpend(tiers, s.targetKbps, sizeFactor) / sizeFactor }
+	for _, sizeFactor := range sizeFactors {
+		bid.TransientKbps += weight * (predictNominalSpend(s.sizeFactor) - predictNominalSpend(sizeFactor))
 	}
 	return bid
 }
 
-// predictSpend returns the shard's spend if the ledger's target is targetKbps. It includes the viewers that would move to
-// the premium path overflow, which may be nil. Without them, the pacer would raise its target far past the one at which
-// those moves start.
-func (s *shardState) predictSpend(targetKbps float64, overflow *path) (spendKbps float64) {
-	encoding := s.topology.GetMainChannel().Encoding
-	predictTarget := func(p *path) float64 {
-		congestionPrice := p.steadyCongestion / max(1-p.steadyCongestion, 1e-6) / s.topKbps
-		return max(1/(p.priceRatio/targetKbps+congestionPrice), s.lowestKbps)
-	}
+// priceTier is the working PoPs of one price. capacityKbps counts of the remote ones only what the region uses.
+type priceTier struct{ priceRatio, capacityKbps, viewerShare float64 }
+
+// listPriceTiers returns at least one tier, in ascending order of price.
+func (s *shardState) listPriceTiers() (tiers []priceTier) {
 	for index := range s.paths {
 		p := &s.paths[index]
-		if p.totals.Viewers == 0 {
+		if p.isFailing() {
 			continue
 		}
-		targetKbps := predictTarget(p)
-		meanKbps := p.demand.predictMeanKbps(targetKbps)
-		viewerKbps := p.priceRatio * (meanKbps + float64(encoding.AudioKbps))
-		if overflow != nil && !p.isPremium {
-			if overflowKbps := predictTarget(overflow) / (1 + s.parameters.PremiumCost + s.parameters.MinMoveGain); overflowKbps > targetKbps {
-				viewerKbps += overflow.priceRatio * (p.demand.predictMeanKbps(overflowKbps) - meanKbps)
-			}
+		position, isFound := slices.BinarySearchFunc(tiers, p.priceRatio, func(t priceTier, ratio float64) int { return cmp.Compare(t.priceRatio, ratio) })
+		if !isFound {
+			tiers = slices.Insert(tiers, position, priceTier{priceRatio: p.priceRatio})
 		}
-		spendKbps += float64(p.totals.Viewers) * viewerKbps
+		tiers[position].viewerShare += float64(p.totals.Viewers) / max(s.viewerCount, 1)
+		if p.isLocal {
+			tiers[position].capacityKbps += p.getCapacityKbps()
+		} else {
+			tiers[position].capacityKbps += float64(p.totals.BitrateKbps) * s.countRegionShards()
+		}
 	}
-	return spendKbps * (1 + encoding.OverheadRatio)
+	if len(tiers) == 0 {
+		return []priceTier{{1, math.Inf(1), 1}}
+	}
+	return tiers
+}
+
+// predictSpend returns the spend per viewer if the ledger's target is targetKbps. Viewers move until all get the same
+// bitrate, so a tier carries what they demand at its price beyond what the cheaper tiers deliver. Moves take time, so it
+// keeps at least its present viewers.
+func (s *shardState) predictSpend(tiers []priceTier, targetKbps, sizeFactor float64) (spendKbps float64) {
+	audioKbps := float64(s.topology.GetMainChannel().Encoding.AudioKbps)
+	var costlierShare, capacityKbps, deliveredKbps float64
+	for _, tier := range tiers {
+		costlierShare += tier.viewerShare
+	}
+	for _, tier := range tiers {
+		costlierShare -= tier.viewerShare
+		tierCapacityKbps := tier.capacityKbps / max(s.plausibleViewers, s.viewerCount, 1)
+		capacityKbps += tierCapacityKbps
+		demandKbps := sizeFactor*s.demand.predictMeanKbps(max(targetKbps/tier.priceRatio, s.lowestKbps)) + audioKbps
+		presentKbps := predictLoad(tier.viewerShare*demandKbps, tierCapacityKbps)
+		tierKbps := max(predictLoad((1-costlierShare)*demandKbps, capacityKbps)-deliveredKbps, presentKbps)
+		deliveredKbps += tierKbps
+		spendKbps += tier.priceRatio * tierKbps
+	}
+	return spendKbps
+}
+
+// predictLoad is a smooth minimum of its arguments, since queueing lowers the targets before a PoP is full.
+func predictLoad(demandKbps, capacityKbps float64) float64 {
+	utilization := demandKbps / max(maxUtilization*capacityKbps, 1)
+	return demandKbps / math.Pow(1+math.Pow(utilization, saturationExponent), 1.0/saturationExponent)
 }

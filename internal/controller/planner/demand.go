@@ -85,7 +85,7 @@ func (c *demandCurve) findTarget(meanKbps float64) float64 {
 	return topology.GetGridKbps(top) * max(surplus*surplus, 1)
 }
 
-// buildDemandCurves sets the demand of each path from the sum of all shards' bids or, without one, from the summary.
+// buildDemandCurves sets the shard's demand, and that of each path from the sum of all shards' bids or, without one, from the summary.
 func (s *shardState) buildDemandCurves() {
 	getReach := func(p *path) []float32 {
 		if reach := p.share.GetReachViewers(); len(reach) == topology.GridSize {
@@ -96,11 +96,16 @@ func (s *shardState) buildDemandCurves() {
 	// Without any measurement, every viewer is assumed to take the top rung.
 	var pooled topology.GridCurve
 	pooled[int(math.Ceil(topology.FindGridPosition(s.topKbps)))] = 1e-3
+	own := pooled
 	for index := range s.paths {
 		for point, viewers := range getReach(&s.paths[index]) {
 			pooled[point] += float64(viewers)
 		}
+		for point, viewers := range s.getOwnReach(&s.paths[index]) {
+			own[point] += float64(viewers)
+		}
 	}
+	s.demand.build(&own)
 	scale := priorCurveViewers / sumCurve(&pooled)
 	for point := range pooled {
 		pooled[point] *= scale

@@ -24,14 +24,14 @@ type pendingForecast struct {
 	pops []struct{ viewers, capacityKbps float64 }
 }
 
-// update adds the forecasts that have matured to s.forecastErrors, and stores those of m.
-func (e *errorMeter) update(s *shardState, m *predictive) {
+// update adds the forecasts that have matured to s.forecastErrors, and stores the present ones.
+func (e *errorMeter) update(s *shardState) {
 	for len(e.pending) > 0 && e.pending[0].dueAt <= s.Now {
 		e.pending[0].measureErrors(s)
 		e.pending = e.pending[1:]
 	}
 	next := pendingForecast{
-		dueAt: s.Now + errorHorizonSeconds*clock.Second, sizeFactor: m.sizes.predictFactor(errorHorizonSeconds / s.segmentSeconds),
+		dueAt: s.Now + errorHorizonSeconds*clock.Second, sizeFactor: s.sizes.predictFactor(errorHorizonSeconds / s.segmentSeconds),
 		pops: make([]struct{ viewers, capacityKbps float64 }, len(s.paths)),
 	}
 	for index := range s.paths {

@@ -87,6 +87,14 @@ func (m *sizeModel) predictFactor(segments float64) float64 {
 	return math.Exp(m.mean + (m.latest-m.mean)*math.Pow(m.getCorrelation(), segments))
 }
 
+// listQuantiles returns equally likely size factors of a segment in the distant future.
+func (m *sizeModel) listQuantiles() (factors [4]float64) {
+	for index, deviations := range [...]float64{-1.36, -0.38, 0.38, 1.36} {
+		factors[index] = math.Exp(m.mean + deviations*math.Sqrt(m.variance))
+	}
+	return factors
+}
+
 // sampleFutures fills the steps of each future.
 func (m *sizeModel) sampleFutures(parameters *policy.Parameters, futures *[futureCount][]futureStep) {
 	correlation := m.getCorrelation()

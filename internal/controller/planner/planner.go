@@ -89,6 +89,7 @@ func (p *shardPlanner) Plan(input Input) Output {
 	output := Output{Leases: make([]*message.Lease, len(p.drafts)), OldestMs: p.strategy.planPops(state)}
 	state.finishPops()
 	state.makeHeadroom()
+	state.keepHeadroomForMoves()
 	p.quality.update(state)
 	for index := range p.drafts {
 		d := &p.drafts[index]

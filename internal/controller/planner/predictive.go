@@ -25,7 +25,6 @@ const (
 // predictive is the receding-horizon strategy. Each PoP maximizes its viewers' QoE over sampled futures of segment sizes
 // and capacity. The PoPs are coupled by their prices, which move viewers.
 type predictive struct {
-	sizes   sizeModel
 	futures [futureCount][]futureStep
 	// problems, solutions and inferredDeficits are parallel to the paths.
 	problems  []problem
@@ -38,8 +37,8 @@ type predictive struct {
 func newPredictive(s *shardState) *predictive {
 	stepCount := min(max(int(s.parameters.HorizonSeconds/s.segmentSeconds), 1), maxStepCount)
 	m := &predictive{
-		sizes: newSizeModel(s.topology.GetMainChannel().Encoding.GetPeakRatio()), inferredDeficits: make([]float64, len(s.paths)),
-		solutions: make([]popPlan, len(s.paths)),
+		inferredDeficits: make([]float64, len(s.paths)),
+		solutions:        make([]popPlan, len(s.paths)),
 	}
 	for index := range m.futures {
 		m.futures[index] = make([]futureStep, stepCount)
@@ -57,8 +56,7 @@ func newPredictive(s *shardState) *predictive {
 }
 
 func (m *predictive) planPops(s *shardState) clock.Millis {
-	m.sizes.update(s)
-	m.sizes.sampleFutures(s.parameters, &m.futures)
+	s.sizes.sampleFutures(s.parameters, &m.futures)
 	for index := range s.paths {
 		m.updateProblem(s, index)
 		p := &s.paths[index]
@@ -68,7 +66,7 @@ func (m *predictive) planPops(s *shardState) clock.Millis {
 		p.plan = m.solutions[index]
 	}
 	priceLosses(s)
-	m.errors.update(s, m)
+	m.errors.update(s)
 	return 0
 }
 

@@ -127,3 +127,14 @@ func TestHeadroomIsMadeForDisplacedViewersButNotForUnknownPops(t *testing.T) {
 		t.Errorf("target of %d kbit/s while 1000 viewers wait for 100 tokens, expected at most 1000", kbps)
 	}
 }
+
+func TestFullPopKeepsHeadroomForViewersWithAFarLowerTarget(t *testing.T) {
+	h := newBusyHarness(t, config.Policy{Name: policy.Reactive})
+	h.input.LevelKbps = 4500
+	h.input.Shares[alpha].CapacityKbps = 6e6
+	balanced := h.planPop(30, alpha).MeanKbps
+	h.audiences[1].pop = premium
+	if unbalanced := h.planPop(1, alpha).MeanKbps; 2000*balanced < 0.85*6e6 || 2000*unbalanced > 0.8*6e6 {
+		t.Errorf("mean bitrates of %d and %d kbit/s, expected utilizations over 0.85 and under 0.8", balanced, unbalanced)
+	}
+}

@@ -38,7 +38,7 @@ type problem struct {
 	fullBuffer float64
 	// gatedOffset is the target of the gated class less that of the module class.
 	gatedOffset float64
-	// moneyPrice is in QoE per nominal kbit/s.
+	// moneyPrice is in QoE per kbit/s.
 	moneyPrice float64
 	// appliedTarget is the target in force, from which a change costs rung switches.
 	appliedTarget, minTarget, maxTarget float64
@@ -97,14 +97,14 @@ func (p *problem) rollOut(extraKbps float64) outcome {
 		deficits := p.deficits
 		var stallTotal float64
 		for step, future := range steps {
-			target := p.targets[findBlock(step)] + future.recourse
+			target := min(p.targets[findBlock(step)]+future.recourse, p.maxTarget)
 			moduleKbps, moduleQoE := p.demand.evaluate(target)
 			gatedKbps, gatedQoE := p.demand.evaluate(target + p.gatedOffset)
 			bitrates := [groupCount]float64{p.moduleCount * moduleKbps, p.gatedCount*gatedKbps + p.fixedKbps}
 			nominalKbps := bitrates[moduleGroup] + bitrates[otherGroup]
 			loadKbps := future.sizeFactor*(nominalKbps+extraKbps) + viewerCount*p.audioKbps
 			meanTime := policy.AccessTime + p.parameters.PredictDelay(loadKbps/p.capacities[index])
-			result.value += weight * (p.moduleCount*moduleQoE + p.gatedCount*gatedQoE - p.moneyPrice*nominalKbps)
+			result.value += weight * (p.moduleCount*moduleQoE + p.gatedCount*gatedQoE - p.moneyPrice*future.sizeFactor*nominalKbps)
 			for group := range groupCount {
 				// Downloads share a PoP equally, so larger segments take longer.
 				downloadTime := meanTime * (1 - sizeWeight + sizeGains[group]*bitrates[group]/nominalKbps)

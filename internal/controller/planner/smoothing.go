@@ -23,7 +23,7 @@ func (s *shardState) detectUndercount() bool {
 
 // finishPops completes the plan of each PoP with what all strategies share.
 func (s *shardState) finishPops() {
-	// The weights follow a price within smoothSeconds, and slow sessions and spend bids follow it within steadySeconds.
+	// The weights follow a price within smoothSeconds, and slow sessions follow it within steadySeconds.
 	const smoothSeconds, steadySeconds = 4, 15
 	isUndercounted := s.detectUndercount()
 	providerViewers := make([]float64, len(s.topology.Deployment.Providers))
@@ -45,8 +45,6 @@ func (s *shardState) finishPops() {
 		}
 		p.smoothPrice += smoothGain * (min(p.plan.congestionPrice, 1/s.lowestKbps) - p.smoothPrice)
 		p.steadyKbps += steadyGain * (p.plan.targetKbps - p.steadyKbps)
-		// Averaging the price itself would let one second of deep congestion dominate it.
-		p.steadyCongestion += steadyGain * (p.plan.congestionPrice/(p.plan.congestionPrice+1/s.topKbps) - p.steadyCongestion)
 		if failedAt := clock.Millis(p.share.GetFailedAtMs()); failedAt != 0 {
 			cost := recoveryCost * math.Exp(min((failedAt-s.Now).Seconds(), 0)/recoverySeconds)
 			p.plan.moduleCost += cost

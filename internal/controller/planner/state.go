@@ -33,9 +33,8 @@ type path struct {
 	// budgetKbps is the ceiling that the spend price sets.
 	budgetKbps float64
 	plan       popPlan
-	// smoothPrice and steadyKbps are moving averages of the plan's congestion price and target. steadyCongestion is that of
-	// the price x / (x + 1 / the top rung).
-	smoothPrice, steadyKbps, steadyCongestion float64
+	// smoothPrice and steadyKbps are moving averages of the plan's congestion price and target.
+	smoothPrice, steadyKbps float64
 	// previousKbps is the target of the previous plan.
 	previousKbps float64
 	// shareLimitCost applies while the provider has more than its share limit of the shard's viewers.
@@ -98,7 +97,10 @@ type shardState struct {
 	// admissionScale is the factor on the mean bitrate with which makeHeadroom frees capacity.
 	admissionScale float64
 	// sizeFactor is the size of the newest segments divided by their nominal size.
-	sizeFactor     float64
+	sizeFactor float64
+	sizes      sizeModel
+	// demand is that of the shard's own viewers.
+	demand         demandCurve
 	forecastErrors struct{ viewers, segmentSize, capacity float64 }
 }
 
@@ -109,6 +111,7 @@ func newShardState(s *settings.Settings, id topology.ShardID, parameters *policy
 		settings: s, topology: t, parameters: parameters, id: id, cohorts: shard.Cohorts,
 		deviceCount: len(t.Deployment.DeviceClasses), pathByPop: slices.Repeat([]int{-1}, len(t.Pops)),
 		admissionScale: 1, lowestKbps: float64(t.LowestKbps), topKbps: float64(t.TopKbps),
+		sizes:          newSizeModel(t.GetMainChannel().Encoding.GetPeakRatio()),
 		segmentSeconds: t.GetMainChannel().Player.SegmentDuration.Seconds(),
 	}
 	for index, pop := range t.Regions[shard.Region].Pops {
@@ -163,6 +166,7 @@ func (s *shardState) update(input Input) {
 		}
 	}
 	s.sizeFactor = sizeSum / sizeWeight
+	s.sizes.update(s)
 	s.poolCells()
 	s.buildDemandCurves()
 }

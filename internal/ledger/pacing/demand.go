@@ -48,7 +48,7 @@ func (d *demand) record(now clock.Millis, from topology.NodeID, bid *message.Spe
 
 func isUsable(bid *message.SpendBid) bool {
 	isInvalid := func(value float64) bool { return !(value >= 0) || math.IsInf(value, 1) }
-	return len(bid.LevelsKbps) > 0 && len(bid.LevelsKbps) == len(bid.SpendKbps) && slices.IsSorted(bid.LevelsKbps) &&
+	return !isInvalid(math.Abs(bid.TransientKbps)) && len(bid.LevelsKbps) > 0 && len(bid.LevelsKbps) == len(bid.SpendKbps) && slices.IsSorted(bid.LevelsKbps) &&
 		bid.LevelsKbps[0] > 0 && !slices.ContainsFunc(bid.LevelsKbps, isInvalid) && !slices.ContainsFunc(bid.SpendKbps, isInvalid)
 }
 
@@ -93,6 +93,14 @@ func (d *demand) measureTrend() (viewersPerSecond float64, oldestAt clock.Millis
 func (d *demand) predictSpend(targetKbps float64) (spendKbps float64) {
 	for _, bid := range d.fresh {
 		spendKbps += interpolate(bid.LevelsKbps, bid.SpendKbps, targetKbps)
+	}
+	return spendKbps
+}
+
+// sumTransients returns the present deviation of the nominal bitrates from predictSpend.
+func (d *demand) sumTransients() (spendKbps float64) {
+	for _, bid := range d.fresh {
+		spendKbps += bid.TransientKbps
 	}
 	return spendKbps
 }

@@ -76,6 +76,8 @@ type Status struct {
 type issuedTarget struct {
 	at   clock.Millis
 	kbps float64
+	// transientKbps is the sum of the bids' transients at that time.
+	transientKbps float64
 }
 
 // Pacer is the ledger leader's soft state for pricing money.
@@ -86,8 +88,8 @@ type Pacer struct {
 	errors                errorMeter
 	status                Status
 	oldestAt, distortedAt clock.Millis
-	// meanRatio is the mean of the last ratioCount ratios of measured to predicted spend.
-	meanRatio, ratioCount float64
+	// steadyRate is the last target rate before the final part of a window.
+	steadyRate money.Rate
 }
 
 // NewPacer returns a Pacer that continues from the previous leader's target, which is 0 if there is none.
@@ -118,7 +120,7 @@ func (p *Pacer) Update(input Input) {
 	forecast := newForecast(input)
 	meanFactor := forecast.computeMeanFactor(input.Until)
 	p.status = Status{
-		TargetRate: computeTargetRate(input, meanFactor, p.status.TargetRate), MeasuredRate: input.MeasuredRate, Correction: 1,
+		TargetRate: p.updateTargetRate(input, meanFactor), MeasuredRate: input.MeasuredRate, Correction: 1,
 		ViewerCount: input.ViewerCount, MeanViewerCount: input.ViewerCount * meanFactor, BidViewerCount: p.demand.getViewerCount(),
 		ForecastError: p.errors.update(input.Now, forecast),
 	}
@@ -132,7 +134,7 @@ func (p *Pacer) Update(input Input) {
 		spendKbps := float64(p.status.TargetRate) / float64(unitRate) / p.status.Correction / forecast.computeFactor(input.Now+bidLag)
 		expectedRate = min(p.status.TargetRate, unitRate.Scale(p.status.Correction*p.demand.predictSpend(math.Inf(1))))
 		p.status.LevelKbps = p.approachTarget(input, spendKbps)
-		p.targets = append(p.targets, issuedTarget{input.Now, p.status.LevelKbps})
+		p.targets = append(p.targets, issuedTarget{input.Now, p.status.LevelKbps, p.demand.sumTransients()})
 	}
 	p.status.ForecastSpend = max(expectedRate, input.MinRate).Scale(meanFactor).FractionalCostOver(input.Until - input.From)
 }
@@ -150,28 +152,32 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 	if input.IsMeterFilling || p.demand.hasSuddenDecline() {
 		return last
 	}
-	// The demand curves swing with the sizes of the segments. A target that followed them would buy premium bytes in every dip.
-	slowdown := 1 + min(input.SmoothingLength, (input.Until-input.From)/smoothingDivisor).Seconds()*targetGain
-	next := last * math.Pow(clearing/last, targetGain/math.Sqrt(slowdown))
+	// The measured spend swings with the sizes of the segments. A target that followed it would buy premium bytes in every dip.
+	// Near the boundary of two windows, the rate to spend changes too fast for that smoothing.
+	windows := input.Topology.Windows
+	boundaryDistance := min(input.Until-input.From, input.From-windows.StartOf(windows.WindowAt(input.From)))
+	slowdown := 1 + min(input.SmoothingLength, boundaryDistance/smoothingDivisor).Seconds()*targetGain
+	next := last * math.Pow(clearing/last, targetGain/slowdown)
 	if p.distortedAt >= input.MeasuredFrom {
 		// A spend that the edges have throttled, or that lacks the sessions of a dead edge, says nothing about the demand.
 		return min(next, last)
 	}
 	// Where the curves are flat, a small surplus would multiply the target. Shards would then move viewers to premium
 	// paths, whose cost appears only gradually and overshoots. So the target rises by at most the relative surplus.
-	return min(next, last*math.Pow(max(1, spendKbps/max(1, p.demand.predictSpend(last))), 1/slowdown))
+	return min(next, last*max(1, spendKbps/max(1, p.demand.predictSpend(last))))
 }
 
-// computeTargetRate returns the current spend rate that uses up the remaining money. In the window's final part it
-// fades to the previous target, so that a small error does not cause a large change of bitrate.
-func computeTargetRate(input Input, meanFactor float64, previous money.Rate) money.Rate {
+// updateTargetRate returns the current spend rate that uses up the remaining money. In the window's final part, the
+// deviation from steadyRate is spread over that part's whole length, so that a small error causes a small change of bitrate.
+func (p *Pacer) updateTargetRate(input Input, meanFactor float64) money.Rate {
 	remaining := input.Remaining / money.Fractional(meanFactor)
 	length := input.Until - input.From
-	if previous > 0 && length < input.FinalLength {
-		remaining += previous.FractionalCostOver(input.FinalLength - length)
-		length = input.FinalLength
+	if p.steadyRate > 0 && length < input.FinalLength {
+		remaining += p.steadyRate.FractionalCostOver(input.FinalLength - length)
+		return remaining.RateOver(input.FinalLength)
 	}
-	return remaining.RateOver(length)
+	p.steadyRate = remaining.RateOver(length)
+	return p.steadyRate
 }
 
 // computeCorrection compares the measured rate with the current demand curves at the targets that caused it. Matching
@@ -183,7 +189,7 @@ func (p *Pacer) computeCorrection(input Input) float64 {
 	var predictedKbps, count float64
 	for _, target := range p.targets {
 		if target.kbps > 0 && target.at < input.MeasuredUntil-responseDelay {
-			predictedKbps += p.demand.predictSpend(target.kbps)
+			predictedKbps += p.demand.predictSpend(target.kbps) + target.transientKbps
 			count++
 		}
 	}
@@ -192,13 +198,7 @@ func (p *Pacer) computeCorrection(input Input) float64 {
 		return max(1, input.ViewerCount/max(1, p.status.BidViewerCount))
 	}
 	ratio := float64(input.MeasuredRate) / float64(input.Topology.LowestPrice) / (predictedKbps / count)
-	if input.ViewersPerSecond > maxGrowthPerSecond*input.ViewerCount {
-		// The measurements of a burst of joins describe different audiences.
-		p.ratioCount = 0
-	}
-	p.ratioCount = min(p.ratioCount, input.SmoothingLength.Seconds()) + 1
-	p.meanRatio += (min(max(ratio, 1.0/maxCorrection), maxCorrection) - p.meanRatio) / p.ratioCount
-	return math.Pow(p.meanRatio, input.ViewerCount/(input.ViewerCount+noisyViewerCount))
+	return math.Pow(min(max(ratio, 1.0/maxCorrection), maxCorrection), input.ViewerCount/(input.ViewerCount+noisyViewerCount))
 }
 
 // SendPrices sends the target of the update at issuedAt to each shard leader that has bid recently.

@@ -622,8 +622,11 @@ type SpendBid struct {
 	OldestMs    int64   `protobuf:"varint,2,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
 	ViewerCount float64 `protobuf:"fixed64,3,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
 	// levels_kbps is ascending. spend_kbps[i] is the predicted spend at that target, in kbit/s at the lowest price.
-	LevelsKbps    []float64 `protobuf:"fixed64,4,rep,packed,name=levels_kbps,json=levelsKbps,proto3" json:"levels_kbps,omitempty"`
-	SpendKbps     []float64 `protobuf:"fixed64,5,rep,packed,name=spend_kbps,json=spendKbps,proto3" json:"spend_kbps,omitempty"`
+	LevelsKbps []float64 `protobuf:"fixed64,4,rep,packed,name=levels_kbps,json=levelsKbps,proto3" json:"levels_kbps,omitempty"`
+	SpendKbps  []float64 `protobuf:"fixed64,5,rep,packed,name=spend_kbps,json=spendKbps,proto3" json:"spend_kbps,omitempty"`
+	// transient_kbps is the present deviation of the nominal bitrates from their mean. It is positive while segments are
+	// small, since congested PoPs then carry higher rungs.
+	TransientKbps float64 `protobuf:"fixed64,6,opt,name=transient_kbps,json=transientKbps,proto3" json:"transient_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +694,13 @@ func (x *SpendBid) GetSpendKbps() []float64 {
 		return x.SpendKbps
 	}
 	return nil
+}
+
+func (x *SpendBid) GetTransientKbps() float64 {
+	if x != nil {
+		return x.TransientKbps
+	}
+	return 0
 }
 
 // SpendPrice is the ledger leader's reply to a SpendBid. It confirms the shard's budget.
@@ -826,7 +836,7 @@ const file_budget_proto_rawDesc = "" +
 	"\rcapacity_kbps\x18\x14 \x01(\x03R\fcapacityKbps\"\x86\x01\n" +
 	"\rMeterReadings\x12/\n" +
 	"\breadings\x18\x01 \x03(\v2\x13.steer.MeterReadingR\breadings\x12>\n" +
-	"\x10window_baselines\x18( \x03(\v2\x13.steer.MeterReadingR\x0fwindowBaselinesJ\x04\b\x02\x10\x03\"\xa0\x01\n" +
+	"\x10window_baselines\x18( \x03(\v2\x13.steer.MeterReadingR\x0fwindowBaselinesJ\x04\b\x02\x10\x03\"\xc7\x01\n" +
 	"\bSpendBid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +
@@ -834,7 +844,8 @@ const file_budget_proto_rawDesc = "" +
 	"\vlevels_kbps\x18\x04 \x03(\x01R\n" +
 	"levelsKbps\x12\x1d\n" +
 	"\n" +
-	"spend_kbps\x18\x05 \x03(\x01R\tspendKbps\"\x80\x01\n" +
+	"spend_kbps\x18\x05 \x03(\x01R\tspendKbps\x12%\n" +
+	"\x0etransient_kbps\x18\x06 \x01(\x01R\rtransientKbps\"\x80\x01\n" +
 	"\n" +
 	"SpendPrice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
