@@ -31,14 +31,23 @@ func (k accountKey) compare(other accountKey) int {
 // than liability, whatever messages are lost.
 type account struct {
 	accountKey
-	// version identifies granted. The edge holds it or its predecessor, because each grant needs an acknowledgement.
-	version                  int64
-	openedAt, acknowledgedAt clock.Millis
+	// version identifies granted. The edge holds it or acknowledgedVersion, because each grant needs an acknowledgement.
+	version, acknowledgedVersion int64
+	openedAt, acknowledgedAt     clock.Millis
 	// validUntil is the latest end of any allowance.
 	validUntil clock.Millis
 	granted    spending.Schedule
 	// liability covers each allowance that the incarnation may hold, and the grants that it has issued.
 	liability spending.Schedule
+	// lasting bounds the floors and the later steps of its grants.
+	lasting spending.Schedule
+	// credited is the part of liability that pays for the grants of sessions that peers have adopted, less what
+	// peers pay for the incarnation's own sessions. It may be negative.
+	credited spending.Schedule
+}
+
+func newAccount(key accountKey, now clock.Millis, liability spending.Schedule) *account {
+	return &account{accountKey: key, openedAt: now, granted: noSpend, liability: liability, lasting: liability, credited: noSpend}
 }
 
 // accounts is in ascending order of key.
@@ -59,7 +68,7 @@ func (list accounts) find(key accountKey) *account {
 func (list *accounts) open(key accountKey, now clock.Millis) *account {
 	index, found := list.search(key)
 	if !found {
-		*list = slices.Insert(*list, index, &account{accountKey: key, openedAt: now, granted: noSpend, liability: noSpend})
+		*list = slices.Insert(*list, index, newAccount(key, now, noSpend))
 	}
 	return (*list)[index]
 }
@@ -87,6 +96,8 @@ func (list *accounts) applyFindings(model *spending.CostModel, round *message.Ro
 	for _, grant := range round.Grants {
 		a := list.open(accountKey{topology.NodeID(grant.Edge), grant.Incarnation}, from)
 		a.acknowledgedAt = clock.Millis(grant.AcknowledgedAtMs)
+		a.acknowledgedVersion = a.version
+		a.credited = a.credited.SwitchAt(from, spending.DecodeSchedule(grant.Credits))
 		// The times in a message are on the edge's clock.
 		switchAt := max(from, a.acknowledgedAt+spending.Guard)
 		if a.acknowledgedAt >= a.validUntil {
@@ -95,15 +106,39 @@ func (list *accounts) applyFindings(model *spending.CostModel, round *message.Ro
 		a.liability = a.liability.SwitchAt(switchAt, a.granted.Max(spending.DecodeSchedule(grant.Committed)))
 	}
 	for _, release := range round.Releases {
-		a := list.open(accountKey{topology.NodeID(release.Edge), release.Incarnation}, from)
-		released := spending.NewConstant(money.Rate(release.Rate))
-		a.liability = a.liability.SwitchAt(from, a.liability.Subtract(released))
-		// Other edges get this money. If the incarnation returns, it must not keep it as an allowance that it already had.
-		a.granted = a.granted.Subtract(released)
+		list.open(accountKey{topology.NodeID(release.Edge), release.Incarnation}, from).applyRelease(from, release)
 	}
 	uncharged := list.open(unchargedKey, 0)
 	uncharged.liability = uncharged.liability.SwitchAt(from, spending.NewConstant(money.Rate(round.UnchargedRate)))
 	list.reservePrepaid(model, from)
+}
+
+// getOwnLiability returns the most that the sessions which no peer has adopted can spend.
+func (a *account) getOwnLiability() spending.Schedule { return a.liability.Subtract(a.credited) }
+
+// applyRelease takes the sessions of release out of the account. The others can cost what is left of the ceilings' money,
+// or of the lasting money if that is more.
+func (a *account) applyRelease(from clock.Millis, release *message.Release) {
+	floor := spending.NewConstant(money.Rate(release.Rate))
+	ceiling := floor.Max(spending.NewConstant(money.Rate(release.CeilingRate)))
+	a.lasting = a.lasting.Subtract(floor.Max(spending.NewConstant(money.Rate(release.LastingRate))))
+	computeRemainder := func(schedule spending.Schedule) spending.Schedule {
+		return schedule.Subtract(floor).Min(a.lasting).Max(schedule.Subtract(ceiling))
+	}
+	remainder := computeRemainder(a.getOwnLiability())
+	liability := remainder.Add(a.credited).Add(spending.DecodeSchedule(release.Credit)).Min(a.liability).Max(noSpend)
+	a.liability = a.liability.SwitchAt(from, liability)
+	a.credited = a.credited.SwitchAt(from, liability.Add(remainder.Scale(-1)))
+	// Other edges get this money. If the incarnation returns, it must not keep it as an allowance that it already had.
+	a.granted = computeRemainder(a.granted)
+}
+
+// setLasting takes nil from format version 1, which has no such bound.
+func (a *account) setLasting(encoded *message.Schedule) {
+	a.lasting = a.liability
+	if encoded != nil {
+		a.lasting = spending.DecodeSchedule(encoded)
+	}
 }
 
 // applyGrants follows applyFindings.
@@ -115,6 +150,7 @@ func (list accounts) applyGrants(model *spending.CostModel, round *message.Round
 		a.validUntil = max(a.validUntil, clock.Millis(grant.ValidUntilMs))
 		a.granted = spending.DecodeSchedule(grant.Schedule)
 		a.liability = a.liability.Max(noSpend.SwitchAt(from, a.granted))
+		a.setLasting(grant.Lasting)
 	}
 	list.reservePrepaid(model, from)
 }
@@ -141,14 +177,18 @@ func (a *account) encode() *message.Account {
 		Edge: string(a.edge), Incarnation: a.incarnation, Version: a.version, OpenedAtMs: int64(a.openedAt),
 		AcknowledgedAtMs: int64(a.acknowledgedAt), ValidUntilMs: int64(a.validUntil),
 		Granted: a.granted.Encode(), Liability: a.liability.Encode(),
+		AcknowledgedVersion: a.acknowledgedVersion, Lasting: a.lasting.Encode(), Credited: a.credited.Encode(),
 	}
 }
 
 func decodeAccount(encoded *message.Account) *account {
-	return &account{
+	a := &account{
 		accountKey: accountKey{topology.NodeID(encoded.Edge), encoded.Incarnation}, version: encoded.Version,
 		openedAt: clock.Millis(encoded.OpenedAtMs), acknowledgedAt: clock.Millis(encoded.AcknowledgedAtMs),
 		validUntil: clock.Millis(encoded.ValidUntilMs), granted: spending.DecodeSchedule(encoded.Granted),
-		liability: spending.DecodeSchedule(encoded.Liability).Add(spending.DecodeSchedule(encoded.Inherited)),
+		liability:           spending.DecodeSchedule(encoded.Liability).Add(spending.DecodeSchedule(encoded.Inherited)),
+		acknowledgedVersion: encoded.AcknowledgedVersion, credited: spending.DecodeSchedule(encoded.Credited),
 	}
+	a.setLasting(encoded.Lasting)
+	return a
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -13,7 +12,7 @@ import (
 // fractionUnit is the fixed-point 1 of a schedule whose rates are fractions.
 const fractionUnit = 1 << 30
 
-// allocate sets the schedule of each request's grant. fixed is the liabilities of all other accounts, and
+// allocate sets the schedules of each request's grant. fixed is the liabilities of all other accounts, and
 // strandedRate the floors of the unreachable edges among them.
 //
 // The ideal allocation divides the money as if the edges had already given up their allowances and cut their sessions, which is what makes an
@@ -24,10 +23,9 @@ func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudge
 		ideal.budgets[index].spent = budgets[index].computeCommitted(fixed)
 	}
 	actual := ideal
-	var floorRate, ceilingRate money.Rate
+	var floorRate money.Rate
 	for _, r := range requests {
 		floorRate += r.minLiability.FinalRate()
-		ceilingRate += money.Rate(r.request.DemandRates[spending.PeriodCeiling])
 		ideal.reserved = append(ideal.reserved, r.minLiability)
 		actual.reserved = append(actual.reserved, r.liability)
 		ideal.grants = append(ideal.grants, noSpend)
@@ -36,35 +34,38 @@ func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudge
 	// An edge cannot refuse an adopted session, so its liability can outgrow its allowance without any free money.
 	// Granting that excess would let the edge give it to new sessions.
 	growthLimit := actual.buildGrowthLimit()
-	capRate := budgets[0].limit.RateOver(model.Topology.Windows.Length)
-	evenRate := capRate / money.Rate(max(1, len(requests)))
-	strandedShare := numeric.DivideOrZero(strandedRate, capRate)
+	evenRate := budgets[0].limit.RateOver(model.Topology.Windows.Length) / money.Rate(max(1, len(requests)))
 	targets := make([]spending.Schedule, len(requests))
 	for _, t := range tiers {
-		shrinkFraction := t.computeShrinkFraction(strandedShare)
-		t.demandFactor -= t.strandedReduction * shrinkFraction
 		for index := range requests {
 			targets[index] = t.buildTarget(model, now, &requests[index], evenRate)
+			if t.isReserve {
+				targets[index] = targets[index].Min(growthLimit)
+			}
 		}
 		// If every edge dies with its allowance, the successors need floors. In the current window, refunds pay for those.
 		var keptRate money.Rate
 		if t.span == spanShortOutage || t.span == spanOutage {
-			keptRate = floorRate.Scale(floorGrowthFactor)
-		} else if t.span == spanFloor && t.isReserve {
+			keptRate = floorRate.Scale(1 + spareFloorShare)
+		} else if t.span == spanLasting {
 			// The stranded floors count as this reserve, so that successive deaths of edges do not use up all floors.
 			keptRate = strandedRate.Scale(1 / t.freeShare)
 		}
-		// Reserves and reduced steps outlive their edge. After one death, they leave the money for the ceilings after the next.
-		var keptCost money.Fractional
-		if t.isReserve || t.span == spanReduced {
-			keptCost = ceilingRate.Scale(shrinkFraction).FractionalCostOver(keptCeilingLength)
-		}
-		ideal.fill(targets, t.freeShare, keptCost, keptRate)
-		actual.fill(ideal.grants, 1, 0, 0)
+		ideal.fill(targets, t.freeShare, keptRate)
+		actual.fill(ideal.grants, 1, 0)
 	}
 	for index, r := range requests {
-		r.grant.Schedule = actual.grants[index].Min(r.held.Max(growthLimit)).DropBefore(budgets[0].from).Encode()
+		schedule := actual.grants[index].Min(r.held.Max(growthLimit)).DropBefore(budgets[0].from)
+		r.grant.Schedule = schedule.Encode()
+		r.grant.Lasting = r.computeLasting(schedule).Encode()
 	}
+}
+
+// computeLasting returns Grant.Lasting for a grant of schedule.
+func (r *grantRequest) computeLasting(schedule spending.Schedule) spending.Schedule {
+	limit := max(r.lastingLimit, schedule.FinalRate(), money.Rate(max(r.request.LastingLimit, r.request.LastingRate)))
+	_, peakRate := r.liability.Max(schedule).Subtract(spending.DecodeSchedule(r.request.Credits)).FindRange(clock.Millis(r.request.SentAtMs), spending.Forever)
+	return spending.NewConstant(limit).Add(spending.DecodeSchedule(r.request.Expiring).Max(noSpend)).Min(spending.NewConstant(peakRate))
 }
 
 // allocation raises the accounts' grants toward successive targets while every window stays within its cap.
@@ -75,8 +76,8 @@ type allocation struct {
 }
 
 // fill raises grants toward targets. Within each window, all get the same fraction of what they lack, and together
-// take at most share of the window's free money. The current window keeps keptCost free, and later windows keptRate.
-func (a *allocation) fill(targets []spending.Schedule, share float64, keptCost money.Fractional, keptRate money.Rate) {
+// take at most share of the window's free money. Later windows keep keptRate free.
+func (a *allocation) fill(targets []spending.Schedule, share float64, keptRate money.Rate) {
 	shortfalls := make([]spending.Schedule, len(targets))
 	for index, target := range targets {
 		shortfalls[index] = target.Subtract(a.reserved[index])
@@ -84,8 +85,6 @@ func (a *allocation) fill(targets []spending.Schedule, share float64, keptCost m
 	fractions := a.buildSchedule(func(budget *windowBudget, free money.Fractional) money.Rate {
 		if budget.window > a.budgets[0].window {
 			free -= budget.sumCosts(spending.NewConstant(keptRate))
-		} else {
-			free -= keptCost
 		}
 		cost := budget.sumCosts(shortfalls...)
 		if cost == 0 {

@@ -22,7 +22,7 @@ func TestRaisedCapTakesEffectAtOnce(t *testing.T) {
 	w.changeSettings(func(d *config.Deployment) { d.Budget.CapDollars *= 1.5 })
 	w.runUntil(300)
 	requireWithin(t, "bitrate 15 s after the raise", w.computeMeanKbps(165, 175), 3500, 4200)
-	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.95, 1)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.97, 1)
 }
 
 func TestCapAboveLowestFigureTakesEffect(t *testing.T) {
@@ -34,9 +34,10 @@ func TestCapAboveLowestFigureTakesEffect(t *testing.T) {
 	if status := w.getStatus(0); !status.IsPending() {
 		t.Errorf("status is %+v while the edges hold their old allowances, expected a pending cap", status)
 	}
-	w.runUntil(108)
+	// Each player must take a grant without a reduced step and echo it, which adds two report intervals to the rounds.
+	w.runUntil(107)
 	if status := w.getStatus(0); status.IsPending() {
-		t.Errorf("status is %+v after 8 s, expected an effective cap", status)
+		t.Errorf("status is %+v after 7 s, expected an effective cap", status)
 	}
 	w.runUntil(600)
 	w.requireWithinCap()
@@ -62,7 +63,7 @@ func TestScheduledCapHoldsWithoutTheLedger(t *testing.T) {
 	w.changeSettings(func(d *config.Deployment) {
 		d.Budget.Next = &config.ScheduledCap{From: (origin + 5*clock.Minute).Time(), CapDollars: d.Budget.CapDollars / 4}
 	})
-	w.runUntil(208)
+	w.runUntil(205)
 	if status := w.getStatus(1); status.IsPending() {
 		t.Fatalf("status is %+v, expected an effective cap", status)
 	}

@@ -7,7 +7,6 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
-	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -18,6 +17,8 @@ const (
 	// Idle sessions keep their floors for maxIdleLength while all floors take at most ampleFloorShare of the cap. The time
 	// falls to nothing at scarceFloorShare, beyond which a new audience would not fit beside the present one.
 	ampleFloorShare, scarceFloorShare = 0.35, 0.45
+	// The spare floors are spareFloorShare of those in use, plus spareSurplusShare of the cap's rate that no ceiling needs.
+	spareFloorShare, spareSurplusShare = 0.35, 0.3
 	// unreportedFloorFactor is the floor rate that is kept for each unit of unexplained spend at the peak segment size. The
 	// rest pays for retries.
 	unreportedFloorFactor = 1.5
@@ -29,6 +30,24 @@ const (
 func (s *settlement) getSustainableRate() money.Rate {
 	last := &s.budgets[len(s.budgets)-1]
 	return last.limit.RateOver(last.until - last.from + last.bucketDepth)
+}
+
+// computeSpareRate returns the spare floors of the edge of request. No adoption returns them after its death, so they are
+// few unless the cap has money that no ceiling needs, and those of unreachable edges count against them.
+func (s *settlement) computeSpareRate(request *message.AllowanceRequest) money.Rate {
+	if request.IsStopping {
+		return 0
+	}
+	floorRate := s.demand.rates[spending.PeriodFloor]
+	surplusRate := max(0, s.getSustainableRate()-s.demand.chargedRate-s.strandedRate)
+	totalRate := max(0, floorRate.Scale(spareFloorShare)-s.strandedRate/2) + surplusRate.Scale(spareSurplusShare)
+	ownShare := numeric.DivideOrZero(money.Rate(request.DemandRates[spending.PeriodFloor]), floorRate)
+	return totalRate.Scale(max(ownShare, 1/float64(max(1, s.demand.edgeCount))))
+}
+
+// computeLastingLimit returns Allowance.LastingLimit.
+func (s *settlement) computeLastingLimit(request *message.AllowanceRequest) money.Rate {
+	return money.Rate(request.DemandRates[spending.PeriodGateCeiling]) + s.computeSpareRate(request)
 }
 
 // computeIdleLength returns Allowance.IdleLengthMs.
@@ -59,29 +78,6 @@ func (s *settlement) forecastViewerCount(meanViewerCount float64) float64 {
 	return max(d.viewerCount+growth, meanViewerCount) + d.refusedJoinCount
 }
 
-// recordAdoptions notes the floors that the edge of request has adopted since its previous request. An incarnation that
-// goes on sending requests releases its floors itself.
-func (l *leadership) recordAdoptions(previous, request *message.AllowanceRequest) {
-	if !request.IsStopping {
-		delete(l.adoptedRates, player.NewClockID(request.Incarnation))
-	}
-	if previous == nil {
-		return
-	}
-	for _, adoption := range request.Adoptions {
-		rate := adoption.FloorRate
-		for _, earlier := range previous.Adoptions {
-			if earlier.Clock == adoption.Clock {
-				rate -= earlier.FloorRate
-			}
-		}
-		if rate > 0 {
-			l.adoptedRates[player.ClockID(adoption.Clock)] += money.Rate(rate)
-			l.adoptedAt = clock.Millis(request.SentAtMs)
-		}
-	}
-}
-
 // releaseFloors sets the share of the expired floors that stays reserved, and returns the releases of the unreachable
 // incarnations. To an edge, a player that has left looks like one that plays on and cannot reach it, so expired floors
 // stay reserved as far as any recent reading could be their spend.
@@ -108,11 +104,7 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 		s.keptShare = min(1, unreportedFloorFactor*state.model.PeakFactor*numeric.DivideOrZero(unexplainedRate, expiredRate))
 	}
 	for _, a := range unreachable {
-		clockID := player.NewClockID(a.incarnation)
-		rate := l.adoptedRates[clockID] + findExpiredRate(a) - findExpiredRate(a).Scale(s.keptShare)
-		delete(l.adoptedRates, clockID)
-		rate = min(rate, a.liability.FinalRate())
-		if rate > 0 {
+		if rate := findExpiredRate(a) - findExpiredRate(a).Scale(s.keptShare); rate > 0 {
 			releases = append(releases, &message.Release{Edge: string(a.edge), Incarnation: a.incarnation, Rate: int64(rate)})
 		}
 	}

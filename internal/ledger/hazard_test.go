@@ -14,11 +14,12 @@ import (
 // defaultOptions is an audience whose cap binds between two rungs.
 var defaultOptions = worldOptions{viewerCount: 400, window: 5 * time.Minute, capKbps: 3500}
 
-// minSpendRatio is what a 5 min window spends at least. The tokens in the buckets at its end are 8 s of its money.
-const minSpendRatio = 0.96
+// minSpendRatio is what a 5 min window spends at least.
+const minSpendRatio = 0.97
 
 func requireWithin(t *testing.T, name string, actual, lowest, highest float64) {
 	t.Helper()
+	t.Logf("%s is %.4f", name, actual)
 	if actual < lowest || actual > highest {
 		t.Errorf("%s is %.4f, expected %.4f to %.4f", name, actual, lowest, highest)
 	}
@@ -151,9 +152,7 @@ func TestHazard09MeterGapsLoseNoBytes(t *testing.T) {
 			// The last round's checkpoint is 2 s old.
 			requireWithin(t, "spent / billed", float64(w.getStatus(1).Spent)/w.sumBills(300, 398), 0.999, 1.35)
 			w.runUntil(600)
-			// The quarter of the audience that an unreachable edge has on a metered PoP is paid for twice.
-			lowest := 0.85 - 0.1*float64(len(w.isCut))
-			requireWithin(t, "spend ratio", w.computeSpendRatio(1), lowest, 1)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.85, 1)
 		})
 	}
 }

@@ -261,6 +261,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
 				ValidUntilMs: int64(a.validUntil), IdleLengthMs: int64(s.computeIdleLength()),
 				CapRate: int64(s.getSustainableRate()), FloorShare: floorShare, ViewerCount: viewerCount,
+				LastingLimit:   int64(min(a.lasting.FinalRate(), s.computeLastingLimit(request))),
 				MeteredUntilMs: int64(l.leadership.findMeteredUntil(a.edge)), Receipt: l.state.encodeReceipt(a.edge),
 				ReleasedRate: request.CumulativeExpiredRate - int64(float64(request.ExpiredRate)*s.keptShare),
 			})

@@ -81,6 +81,8 @@ type edgeMeter struct {
 	// baseline is the request whose charges were last added to the PoPs. They replace the estimates since attributedFrom.
 	baseline       *message.AllowanceRequest
 	attributedFrom clock.Millis
+	// recentRequests reach back to the checkpoint.
+	recentRequests []*message.AllowanceRequest
 	// unattributed is the liability during the times that the charges do not cover.
 	unattributed estimates
 }
@@ -162,6 +164,7 @@ func (m *meter) recordCharges(key accountKey, request *message.AllowanceRequest)
 	edge := m.openEdge(key)
 	baseline := edge.baseline
 	edge.baseline = request
+	edge.recentRequests = append(edge.recentRequests[max(0, len(edge.recentRequests)-int(maxRequestAge/spending.RequestInterval)):], request)
 	sentAt := clock.Millis(request.SentAtMs)
 	if baseline == nil {
 		// An incarnation without an allowance has had no liability of its own.
@@ -201,7 +204,7 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 	from := max(m.previousCheckpoint, keepFrom)
 	for _, a := range open {
 		edge := m.openEdge(a.accountKey)
-		edge.unattributed = edge.unattributed.add(estimate{from, checkpoint, a.liability.Integrate(from, checkpoint)})
+		edge.unattributed = edge.unattributed.add(estimate{from, checkpoint, a.getOwnLiability().Integrate(from, checkpoint)})
 		edge.unattributed = edge.unattributed.dropWithin(edge.attributedFrom, clock.Millis(edge.baseline.GetSentAtMs())-spending.Guard)
 	}
 	coarseUntil := checkpoint - m.getLookback() - ratePeriod
@@ -219,6 +222,25 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 		}
 		return len(edge.unattributed) == 0 && open.find(edge.accountKey) == nil && clock.Millis(edge.baseline.GetSentAtMs()) < coarseUntil
 	})
+}
+
+// findBuffered returns the tokens that the sessions of a cannot use at the checkpoint, on any PoP's clock.
+func (m *meter) findBuffered(a *account) money.Fractional {
+	lowest := money.Fractional(math.Inf(1))
+	until := m.checkpoint + spending.Guard
+	for _, request := range slices.Backward(m.openEdge(a.accountKey).recentRequests) {
+		chargedRate := money.Rate(request.ChargedRate)
+		if sentAt := clock.Millis(request.SentAtMs); sentAt < until {
+			lowest = min(lowest, money.Fractional(request.BufferedMicros)-chargedRate.FractionalCostOver(until-sentAt))
+			until = sentAt
+		}
+		if until <= m.checkpoint-spending.Guard {
+			// A charge outlasts its ceiling until the next report.
+			unpaidRate := max(0, chargedRate-a.getOwnLiability().RateAt(m.checkpoint))
+			return max(0, lowest-unpaidRate.FractionalCostOver(m.model.BucketDepth))
+		}
+	}
+	return 0
 }
 
 // findMeteredAt returns the time, at most the checkpoint, up to which all PoPs in service at edge are metered.

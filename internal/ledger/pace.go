@@ -13,13 +13,15 @@ import (
 const (
 	// pacingMargin absorbs the errors of a window's last seconds, as a duration at the current spend rate. Without it an
 	// error of 0.1 s lets all ceilings expire just before the window's end.
-	pacingMargin = clock.Second / 5
+	pacingMargin = clock.Second / 8
 	// singleViewerMargin is added for the noise of a small audience, divided by the square root of the viewer count.
 	singleViewerMargin = 2 * clock.Second
 	// peakLength is the run of the largest segments that the margin also pays for.
 	peakLength = 3 * clock.Second
 	// maxSmoothingLength outlasts the planners' reactions to a run of large segments.
 	maxSmoothingLength = 20 * clock.Second
+	// maxFinalGrowth bounds the growth of the audience that a window's last ceilings are planned for.
+	maxFinalGrowth = 0.05
 	// maxReducedShare is the most of the cap that is withheld so that a window's last grants have all their steps.
 	maxReducedShare = 0.005
 	// throttledDemandFactor is the ratio of requested to granted ceilings above which the spend limiters set the spend.
@@ -45,7 +47,7 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 		Now: now, Topology: model.Topology, From: max(l.meter.checkpoint, model.Topology.Windows.StartOf(budget.window)),
 		Until: budget.until, MeasuredRate: l.usage.spendRate, MeasuredFrom: l.meter.checkpoint - ratePeriod,
 		MeasuredUntil: l.meter.checkpoint, FinalLength: checkpointDelay + renewalMargin + model.PeriodLengths[spending.PeriodCeiling],
-		ViewerCount: s.demand.viewerCount, ViewersPerSecond: s.demand.viewersPerSecond, IsMeterFilling: l.isMeterFilling(),
+		ViewerCount: s.demand.viewerCount, ViewersPerSecond: s.demand.viewersPerSecond, IsMeterFilling: l.isMeterFilling() || s.hasLostEdge,
 		SmoothingLength: min(maxSmoothingLength, clock.Millis(2*(model.PeakFactor-1)*float64(maxSmoothingLength))),
 		MinRate:         min(l.usage.spendRate, s.demand.floorRate+l.usage.unchargedRate),
 		IsThrottled:     s.demand.rates[spending.PeriodCeiling] > s.demand.chargedRate.Scale(throttledDemandFactor),
@@ -101,7 +103,7 @@ func (l *leadership) forecastUnrefunded(state *State, now clock.Millis) (total m
 		if meteredAt < l.meter.checkpoint {
 			finalLag := l.forecastLag(meteredAt, l.meter.measureReadingGap(a.edge))
 			unmeteredFrom := max(start, budget.until-finalLag) - l.meter.getLookback()
-			total += a.liability.Integrate(max(unmeteredFrom, l.meter.checkpoint), budget.until)
+			total += a.getOwnLiability().Integrate(max(unmeteredFrom, l.meter.checkpoint), budget.until)
 			total -= l.meter.openEdge(a.accountKey).unattributed.interpolate(0, unmeteredFrom)
 		}
 	}
@@ -115,15 +117,16 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis) money.Fr
 	d := &l.settlement.demand
 	budget := &l.settlement.budgets[0]
 	spendRate := l.usage.spendRate
-	rate := min(d.rates[spending.PeriodCeiling], d.chargedRate.Scale(throttledDemandFactor)).Scale(burstFactor) + d.expiringRate
-	for _, a := range state.accounts {
-		if l.findFreshRequest(a.accountKey, now) == nil {
-			rate += a.liability.RateAt(budget.until - 1)
-		}
-	}
-	tokens := max(0, rate-l.sumUnmeteredRates(l.meter.checkpoint)).FractionalCostOver(model.BucketDepth)
+	rate := min(d.rates[spending.PeriodCeiling], d.chargedRate.Scale(throttledDemandFactor)) + d.expiringRate
 	// A ceiling's lifetime counts from the checkpoint of the last round that must afford a whole one.
 	holdLength := checkpointDelay + minRenewalMargin + model.MinCeilingLifetime + spending.Guard
+	rate = rate.Scale(1 + min(maxFinalGrowth, max(0, d.viewersPerSecond)*holdLength.Seconds()/max(1, d.viewerCount)))
+	for _, a := range state.accounts {
+		if l.findFreshRequest(a.accountKey, now) == nil {
+			rate += a.getOwnLiability().RateAt(budget.until - 1)
+		}
+	}
+	tokens := max(0, rate.Scale(burstFactor)-l.sumUnmeteredRates(l.meter.checkpoint)).FractionalCostOver(model.BucketDepth) - l.settlement.buffered
 	var laterSteps money.Fractional
 	for period := spending.PeriodGateCeiling; period < spending.PeriodFloor; period++ {
 		excessRate := min(d.rates[period], d.chargedRate).Scale(burstFactor) + d.expiringRate/2 - spendRate
@@ -137,15 +140,19 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis) money.Fr
 // limitUnpacedDemand makes the allowances pace the spend while most viewers have no shard that follows the price.
 // Otherwise they would spend the window's money early and then fall to the lowest rung.
 func (l *leadership) limitUnpacedDemand() {
-	// tolerance leaves steady viewers alone, since an edge without a shard cannot raise a ceiling again.
-	const tolerance = 1.1
+	// tolerance leaves steady viewers alone, since an edge without a shard cannot raise a ceiling again. It shrinks at the end of the window.
+	remaining := l.settlement.budgets[0].until - l.meter.checkpoint
+	tolerance := 1.04 + 0.06*min(1, remaining.Seconds()/clock.Minute.Seconds())
 	status := l.pacer.GetStatus()
 	// A new leader has not received the shards' bids yet, and cannot measure the spend rate.
-	if 2*status.BidViewerCount >= status.ViewerCount || status.MeasuredRate == 0 || l.isMeterFilling() {
+	isPaced := 2*status.BidViewerCount >= status.ViewerCount && status.LevelKbps > 0
+	if isPaced || status.MeasuredRate == 0 || l.isMeterFilling() {
 		return
 	}
 	d := &l.settlement.demand
 	permittedRate := tolerance * float64(status.TargetRate) * max(1, float64(d.chargedRate)/float64(status.MeasuredRate))
+	// A deeper cut would let the ceilings expire before it is echoed.
+	permittedRate = max(permittedRate, 0.85*float64(d.chargedRate))
 	if l.adoptedAt > l.meter.checkpoint-ratePeriod {
 		// Without meters, the measured rate counts a session twice while it changes its edge.
 		permittedRate = max(permittedRate, tolerance*float64(d.chargedRate))

@@ -20,7 +20,7 @@ func TestPacingSpendsTheCapEvenly(t *testing.T) {
 			w := newWorld(t, options)
 			length := int(window.Seconds())
 			w.runUntil(float64(2*length + 20))
-			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 1-10/window.Seconds(), 1)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), max(0.98, 1-10/window.Seconds()), 1)
 			lowest, highest := w.findKbpsRange(length-20, 2*length+20)
 			requireWithin(t, "highest / lowest bitrate", highest/lowest, 1, 1.06)
 			t.Logf("spend ratio %.4f, bitrate %.0f to %.0f kbit/s", w.computeSpendRatio(1), lowest, highest)

@@ -42,6 +42,13 @@ func (m *meter) judgeReading(id topology.PopID, previous *message.MeterReading) 
 		return awaitNextReading
 	case isReset(reading, queue[1]) || !isReset(previous, queue[1]):
 		return dropReading
+	case reading.MeterEpoch != previous.MeterEpoch:
+		return applyReading
+	case len(queue) == 2:
+		// Two outliers can continue from each other if the readings between them are lost.
+		return awaitNextReading
+	case !isReset(previous, queue[2]):
+		return dropReading
 	default:
 		return applyReading
 	}

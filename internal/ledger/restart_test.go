@@ -22,9 +22,8 @@ func TestRepeatedEdgeKillsDoNotStarveTheCeilings(t *testing.T) {
 			w.runUntil(240)
 			lowest, _ := w.findKbpsRange(20, 240)
 			t.Logf("spend ratio %.4f, lowest bitrate %.0f kbit/s", w.computeSpendRatio(0), lowest)
-			requireWithin(t, "lowest bitrate", lowest, 950, 2400)
-			// The tokens in the buckets at the window's end are 3.3% of its money.
-			requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.92, 1)
+			requireWithin(t, "lowest bitrate", lowest, 1200, 2400)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.95, 1)
 		})
 	}
 }

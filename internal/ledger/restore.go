@@ -146,7 +146,7 @@ func (s *State) addReceipt(receipt *message.Receipt) {
 // buildUnfundedAccount returns the account of an edge that holds no allowance, but may have adopted sessions.
 func (s *State) buildUnfundedAccount(edge topology.NodeID, request *message.AllowanceRequest) *account {
 	prepaid := spending.NewConstant(s.model.ComputePrepaidRate(edge))
-	return &account{accountKey: accountKey{edge: edge}, granted: noSpend, liability: prepaid.Max(spending.DecodeSchedule(request.Commitment))}
+	return newAccount(accountKey{edge: edge}, 0, prepaid.Max(spending.DecodeSchedule(request.Commitment)))
 }
 
 func (s *State) applyHalt(halt *message.Halt, term uint64) {

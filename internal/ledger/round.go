@@ -9,7 +9,6 @@ import (
 	"kiwara.example/steer/internal/ledger/pacing"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
-	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -21,6 +20,8 @@ const (
 	meterCommitInterval = 10 * clock.Second
 	// maxRequestAge is the age beyond which an edge counts as unreachable.
 	maxRequestAge = 3 * clock.Second
+	// adoptionLength is the time from an edge's death until the measured spend rate counts its sessions again.
+	adoptionLength = 12 * clock.Second
 	// An incarnation whose two predecessors each ran for less than crashLoopLength gets no reserves until it has run longer.
 	crashLoopLength = clock.Minute
 )
@@ -32,9 +33,7 @@ type leadership struct {
 	pacer *pacing.Pacer
 	// requests is the newest request of each edge incarnation.
 	requests map[accountKey]*message.AllowanceRequest
-	// adoptedRates has the floors that peers have adopted from each incarnation since its last request or release.
-	adoptedRates map[player.ClockID]money.Rate
-	// adoptedAt is the time of the last request that raised one of them.
+	// adoptedAt is the time of the last request with a new adoption.
 	adoptedAt                 clock.Millis
 	startedAt, haltProposedAt clock.Millis
 	freezeProposedAt          clock.Millis
@@ -52,7 +51,7 @@ type leadership struct {
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
 	return &leadership{
 		term: term, meter: newMeter(state.model, state.meter), pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
-		requests: map[accountKey]*message.AllowanceRequest{}, adoptedRates: map[player.ClockID]money.Rate{},
+		requests: map[accountKey]*message.AllowanceRequest{},
 	}
 }
 
@@ -61,12 +60,18 @@ type settlement struct {
 	budgets []windowBudget
 	// spent bounds the spend up to the meter's checkpoint. estimated is its part that no meter confirms.
 	spent, estimated money.Fractional
-	demand           demand
-	grantRequests    []grantRequest
+	// isRefunding is false while the meters bound the spend worse than the liabilities do. Unused allowance is then lost.
+	isRefunding bool
+	// buffered is the tokens that full buffers leave no use for.
+	buffered      money.Fractional
+	demand        demand
+	grantRequests []grantRequest
 	// fixed is the liabilities that this round's grants do not change.
 	fixed []spending.Schedule
 	// strandedRate is the floors of the unreachable edges.
 	strandedRate money.Rate
+	// hasLostEdge means that the sessions of an unreachable edge may not report to another yet.
+	hasLostEdge bool
 	// keptShare is the share of the expired floors that stays reserved.
 	keptShare float64
 }
@@ -80,6 +85,7 @@ type demand struct {
 	// expiringRate is the cost of the idle sessions' ceilings, without the sessions that peers have adopted.
 	expiringRate                                    money.Rate
 	viewerCount, viewersPerSecond, refusedJoinCount float64
+	edgeCount                                       int
 }
 
 // grantRequest belongs to an edge that has acknowledged its allowance and gets a new one in this round.
@@ -87,8 +93,10 @@ type grantRequest struct {
 	request *message.AllowanceRequest
 	grant   *message.Grant
 	// maxRate limits all tiers but the floor.
-	maxRate      money.Rate
-	getsReserves bool
+	maxRate                money.Rate
+	getsReserves, getsRoom bool
+	// spareRate is the floors for the joins and moves that the ledger has not heard of.
+	spareRate, lastingLimit money.Rate
 	// liability is the account's liability after the acknowledgement. minLiability is what it would be after also
 	// acknowledging an empty allowance and cutting every active session. held is the acknowledged allowance.
 	liability, minLiability, held spending.Schedule
@@ -103,7 +111,6 @@ func findCheckpoint(windows topology.BudgetWindows, now clock.Millis) clock.Mill
 
 // recordRequest takes a request that is newer than the last one of key.
 func (l *leadership) recordRequest(key accountKey, request *message.AllowanceRequest) {
-	l.recordAdoptions(l.requests[key], request)
 	l.requests[key] = request
 	l.meter.recordCharges(key, request)
 }
@@ -119,7 +126,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	round.Grants = l.collectRequests(state, now)
 	l.measureUsage(state, now)
 	round.UnchargedRate = int64(l.usage.unchargedRate)
-	round.Releases = l.releaseFloors(state, now)
+	round.Releases = append(l.releaseFloors(state, now), l.releaseAdopted(state.accounts, round.Grants)...)
 	l.pace(state, now)
 	round.LevelKbps = l.pacer.GetLastTarget()
 	if checkpoint-clock.Millis(state.meter.CheckpointMs) >= meterCommitInterval {
@@ -147,16 +154,20 @@ func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
 	var sinceCheckpoint money.Fractional
 	var rate money.Rate
 	for _, a := range state.accounts {
+		s.buffered += l.meter.findBuffered(a)
 		rate += a.liability.RateAt(l.meter.checkpoint)
 		sinceCheckpoint += a.liability.Integrate(l.meter.checkpoint, from)
 	}
 	// Add what the token buckets can hold. Sessions on a PoP with a late meter are excluded, because the charges that
 	// replace that meter already include their buckets.
 	if s.estimated > 0 {
-		rate = max(0, rate-l.sumUnmeteredRates(l.meter.checkpoint))
+		unmeteredRate := min(rate, l.sumUnmeteredRates(l.meter.checkpoint))
+		rate -= unmeteredRate
+		s.buffered = max(0, s.buffered-unmeteredRate.FractionalCostOver(state.model.BucketDepth))
 	}
-	tokens := rate.FractionalCostOver(state.model.BucketDepth)
+	tokens := rate.FractionalCostOver(state.model.BucketDepth) - s.buffered
 	bound := max(metered, min(state.computeSpentBound(from), s.spent+tokens+sinceCheckpoint))
+	s.isRefunding = s.estimated == 0 || bound >= s.spent+tokens
 	if logged, charged := l.meter.computeLoggedSpend(state.model.Topology.Windows.WindowAt(from)); logged > charged {
 		// Some players have exceeded their charges, so the liabilities do not bound the spend.
 		bound = max(bound, s.spent+tokens)
@@ -201,6 +212,7 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 		for period, rate := range request.DemandRates {
 			d.rates[period] += money.Rate(rate)
 		}
+		d.edgeCount++
 		d.chargedRate += money.Rate(request.ChargedRate)
 		d.expiredRate += money.Rate(request.ExpiredRate)
 		d.unsteeredRate += money.Rate(request.UnsteeredRate)
@@ -213,10 +225,18 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 		if isAcknowledgement && request.SettingsVersion >= state.history.GetCurrent().Version && state.model.Topology.FindNode(key.edge) != nil {
 			grants = append(grants, &message.Grant{
 				Edge: string(key.edge), Incarnation: key.incarnation, AcknowledgedAtMs: request.SentAtMs, Committed: request.Commitment,
+				Credits: request.Credits,
 			})
 		}
 	}
 	d.expiringRate = max(0, d.expiringRate)
+	s := &l.settlement
+	for _, a := range state.accounts {
+		if a.incarnation != 0 && now-a.acknowledgedAt > maxRequestAge && l.findFreshRequest(a.accountKey, now) == nil {
+			s.hasLostEdge = s.hasLostEdge || now-a.acknowledgedAt < adoptionLength
+			s.strandedRate += a.liability.FinalRate()
+		}
+	}
 	return grants
 }
 
@@ -231,9 +251,6 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		if a.acknowledgedAt-a.openedAt < crashLoopLength && now-a.acknowledgedAt < 2*crashLoopLength && l.findFreshRequest(a.accountKey, now) == nil {
 			crashCounts[a.edge]++
 		}
-		if a.incarnation != 0 && now-a.acknowledgedAt > maxRequestAge && l.findFreshRequest(a.accountKey, now) == nil {
-			s.strandedRate += a.liability.FinalRate()
-		}
 	}
 	for _, a := range acknowledged {
 		liability := a.liability.DropBefore(from)
@@ -247,6 +264,9 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		afterCuts := floor.Add(spending.DecodeSchedule(r.request.Expiring).Max(noSpend))
 		r.minLiability = liability.SwitchAt(max(from, a.acknowledgedAt+spending.Guard), afterCuts).Min(liability).DropBefore(from)
 		r.getsReserves = !r.request.IsStopping && (crashCounts[a.edge] < 2 || now-a.openedAt >= crashLoopLength)
+		r.getsRoom = s.isRefunding || s.strandedRate == 0
+		r.spareRate = money.Rate(r.request.ArrivalRate) + s.computeSpareRate(r.request)
+		r.lastingLimit = s.computeLastingLimit(r.request)
 		r.grant.ValidUntilMs = int64(now + crashLoopLength)
 		if r.getsReserves {
 			r.grant.ValidUntilMs = int64(now + max(findAllowanceLength(model), s.computeIdleLength()+renewalMargin))

@@ -82,6 +82,7 @@ func (s *State) applySettings(encoded *message.Settings) {
 	if factor := cmp.Or(previous, s.model).ComputeCostFactor(s.model); factor > 1 {
 		for _, a := range s.accounts {
 			a.liability = a.liability.SwitchAt(from, a.liability.Scale(factor))
+			a.lasting = a.lasting.Scale(factor)
 		}
 	}
 	for _, edge := range updated.Topology.ListNodes(config.RoleEdge) {
@@ -119,6 +120,7 @@ func (s *State) applyMeter(meter *message.MeterState) {
 	keepFrom := clock.Millis(meter.CheckpointMs) - maxRequestAge - spending.Guard
 	s.accounts = slices.DeleteFunc(s.accounts, func(a *account) bool {
 		a.liability = a.liability.DropBefore(keepFrom)
+		a.credited = a.credited.DropBefore(keepFrom)
 		isPrepaid := a.incarnation == 0 && s.model.Topology.FindNode(a.edge) != nil
 		return !isPrepaid && a.validUntil < keepFrom && slices.Equal(a.liability, noSpend)
 	})

@@ -15,15 +15,8 @@ const (
 	maxAllowanceLength = spending.MaxOutageLength + clock.Minute
 	// shortOutageLength covers the restart of all ledgers, and the ceiling of the last grant.
 	shortOutageLength = 45 * clock.Second
-	// floorGrowthFactor is the floor allowance, as a multiple of the demand, that comes before any ceiling.
-	floorGrowthFactor = 1.35
 	// burstFactor is the allowance, as a multiple of the demand, whose unused part pays for the arrivals of an incident.
-	burstFactor = 1.04
-	// The long reserves shrink as the floors of unreachable edges grow to lowStrandedShare of the cap. The others shrink
-	// from there to highStrandedShare.
-	lowStrandedShare, highStrandedShare = 0.15, 0.24
-	// keptCeilingLength is the money that a reserve at its smallest leaves free, as a duration of the requested ceilings.
-	keptCeilingLength = 30 * clock.Second
+	burstFactor = 1.02
 )
 
 // span is how long a tier's rate lasts.
@@ -39,8 +32,10 @@ const (
 	spanOutage
 	// spanCommitment adds the floors of the waiting joiners to the grants that the edge has issued.
 	spanCommitment
-	// spanFloor is indefinite.
+	// The remaining spans are indefinite.
 	spanFloor
+	spanSpareFloor
+	spanLasting
 )
 
 // tier is one priority of an allowance.
@@ -48,8 +43,6 @@ type tier struct {
 	span span
 	// The rate is demandFactor x the edge's demand for the span + evenFactor x the cap's mean rate per edge.
 	demandFactor, evenFactor float64
-	// strandedReduction is subtracted from demandFactor at highStrandedShare.
-	strandedReduction float64
 	// freeShare is the most of a window's free money that the tier takes.
 	freeShare float64
 	// isReserve marks a tier for growth or an outage, which only an edge that is likely to keep running gets.
@@ -61,21 +54,21 @@ type tier struct {
 var tiers = []tier{
 	// Admission: the floors of all sessions and waiting joiners, and some for joins and for moves to premium paths.
 	{span: spanFloor, demandFactor: 1, freeShare: 1},
-	{span: spanFloor, demandFactor: floorGrowthFactor, strandedReduction: 0.3, freeShare: 0.5},
+	{span: spanSpareFloor, demandFactor: 1, freeShare: 0.5},
 	{span: spanCommitment, demandFactor: 1, freeShare: 0.9},
 	// The requested grants.
 	{span: spanShortCeiling, demandFactor: 1, freeShare: 1},
 	{span: spanCeiling, demandFactor: burstFactor, freeShare: 0.5},
 	{span: spanGateCeiling, demandFactor: 1.02, freeShare: 0.8},
-	{span: spanReduced, demandFactor: 1.02, freeShare: 0.9},
+	{span: spanReduced, demandFactor: 1.02, freeShare: 0.8},
 	// Floors for a surge or an evacuation to premium paths, and room for raises without a round trip.
-	{span: spanFloor, demandFactor: 3, evenFactor: 0.25, freeShare: 0.33, isReserve: true},
+	{span: spanLasting, freeShare: 0.5, isReserve: true},
 	{span: spanCeiling, demandFactor: 2, evenFactor: 0.25, freeShare: 0.035},
 	// The requested ceilings while the ledger is unreachable. Most outages are short. If the money does not last for a long
 	// one, two tiers divide it more evenly over time than one. What stays free lets the next round renew the grants.
-	{span: spanShortOutage, demandFactor: 1, freeShare: 0.7, isReserve: true},
+	{span: spanShortOutage, demandFactor: 1, freeShare: 0.9, isReserve: true},
 	{span: spanOutage, demandFactor: 0.85, freeShare: 0.95, isReserve: true},
-	{span: spanOutage, demandFactor: 1.05, freeShare: 0.95, isReserve: true},
+	{span: spanOutage, demandFactor: 1, freeShare: 0.95, isReserve: true},
 	// More room, where money is left. It fills the buckets of a whole audience that joins at once.
 	{span: spanCeiling, demandFactor: 1, evenFactor: 2, freeShare: 0.2, isReserve: true},
 }
@@ -85,26 +78,18 @@ func findAllowanceLength(model *spending.CostModel) clock.Millis {
 	return model.OutageLength + model.PeriodLengths[spending.PeriodCeiling] + 2*spending.Guard
 }
 
-// computeShrinkFraction returns how far t has shrunk, from 0 to 1, when strandedShare of the cap is floors of unreachable edges.
-func (t tier) computeShrinkFraction(strandedShare float64) float64 {
-	if t.span == spanReduced || t.span == spanOutage {
-		return min(strandedShare/lowStrandedShare, 1)
-	}
-	return min(max(strandedShare-lowStrandedShare, 0)/(highStrandedShare-lowStrandedShare), 1)
-}
-
 // buildTarget returns what r would get of t if money were unlimited.
 func (t tier) buildTarget(model *spending.CostModel, now clock.Millis, r *grantRequest, evenRate money.Rate) spending.Schedule {
-	isFloorGrowth := t.span == spanFloor && t.demandFactor > 1
-	if t.isReserve && !r.getsReserves || isFloorGrowth && r.request.IsStopping {
+	if t.isReserve && !r.getsReserves || t.evenFactor > 0 && !r.getsRoom {
 		return noSpend
 	}
 	buildConstant := func(period int) spending.Schedule {
 		rate := money.Rate(r.request.DemandRates[period]).Scale(t.demandFactor) + evenRate.Scale(t.evenFactor)
-		if period != spending.PeriodFloor {
-			rate = min(rate, r.maxRate)
+		if period == spending.PeriodFloor {
+			return spending.NewConstant(rate)
 		}
-		return spending.NewConstant(rate)
+		windowEnd := model.Topology.Windows.StartOf(model.Topology.Windows.WindowAt(now) + 1)
+		return spending.NewConstant(min(rate, r.maxRate)).SwitchAt(windowEnd, spending.NewConstant(rate))
 	}
 	target := buildConstant(spending.PeriodCeiling)
 	expiring := spending.DecodeSchedule(r.request.Expiring)
@@ -122,7 +107,7 @@ func (t tier) buildTarget(model *spending.CostModel, now clock.Millis, r *grantR
 		}
 	case spanShortOutage, spanOutage:
 		// Other sessions become idle as fast as the present ones run out.
-		expiring = expiring.Min(noSpend).Add(spending.NewConstant(max(0, expiring.RateAt(now))))
+		expiring = expiring.Min(noSpend).Add(spending.NewConstant(max(0, expiring.RateAt(now)) + r.spareRate/2))
 		until = now + findAllowanceLength(model) - spending.Guard
 		if t.span == spanShortOutage {
 			until = now + shortOutageLength
@@ -133,7 +118,14 @@ func (t tier) buildTarget(model *spending.CostModel, now clock.Millis, r *grantR
 		if waitingRate <= 0 {
 			return noSpend
 		}
-		return commitment.Add(spending.NewConstant(waitingRate + commitment.FinalRate().Scale(burstFactor-1)))
+		// The joiners' tokens are drawn from allowance that is too short for any ceiling.
+		tokens := spending.NewConstant(waitingRate*money.Rate(model.BucketDepth/clock.Second)).SwitchAt(renewedAt, noSpend)
+		arrivals := spending.NewConstant(money.Rate(r.request.ArrivalRate)).Min(commitment.Subtract(spending.NewConstant(commitment.FinalRate())))
+		return commitment.Add(tokens).Add(arrivals)
+	case spanLasting:
+		return spending.NewConstant(money.Rate(min(r.request.LastingRate, 3*r.request.DemandRates[spending.PeriodFloor])) + r.spareRate)
+	case spanSpareFloor:
+		return buildConstant(spending.PeriodFloor).Add(expiring.Max(noSpend)).Add(spending.NewConstant(r.spareRate))
 	case spanFloor:
 		return buildConstant(spending.PeriodFloor).Add(expiring.Max(noSpend))
 	}

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/roletest"
 )
@@ -27,10 +26,13 @@ func TestSilentEdgeCannotOutspendItsBoundOnASilentPop(t *testing.T) {
 	w.requireWithinCap()
 }
 
-// TestDeadEdgeIsRefundedWhileARetiredPopIsSilent needs the retirement, since players can fail over to any other PoP.
-func TestDeadEdgeIsRefundedWhileARetiredPopIsSilent(t *testing.T) {
+func TestDeadEdgeIsRefundedWhileAnUnusedPopIsSilent(t *testing.T) {
 	for name, recovery := range map[string]func(w *world){
-		"until the end":       func(*world) {},
+		"until the end": func(*world) {},
+		"until a counter reset": func(w *world) {
+			w.pops[roletest.PremiumPop].isSilent = false
+			w.pops[roletest.PremiumPop].epoch = 1
+		},
 		"across a new leader": func(w *world) { w.stopLedger(w.findLeader()) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -41,8 +43,6 @@ func TestDeadEdgeIsRefundedWhileARetiredPopIsSilent(t *testing.T) {
 			w.runUntil(200)
 			w.pops[roletest.PremiumPop].isSilent = true
 			w.edges[0].limiter = nil
-			w.runUntil(400)
-			w.changeSettings(func(d *config.Deployment) { d.Pops[roletest.PremiumPop].Retired = true })
 			w.runUntil(450)
 			recovery(w)
 			w.runUntil(600)

@@ -33,7 +33,7 @@ func TestPackedRecordsKeepEveryFieldOfVersion1(t *testing.T) {
 			Session: report.Session, Held: keepVersion1Fields(report.Held), HeldIssuedAt: report.HeldIssuedAt, HeldIssuedClock: report.HeldIssuedClock,
 			ElapsedMs: report.ElapsedMs, Cohort: report.Cohort, BitrateKbps: report.BitrateKbps, ThroughputKbps: report.ThroughputKbps,
 			BufferMs: report.BufferMs, RequestBytes: report.RequestBytes, RequestAgeMs: report.RequestAgeMs, Path: report.Path,
-			ErrorCount: report.ErrorCount, Flags: report.Flags&(directFlags|player.Resuming) | player.NoBucket,
+			ErrorCount: report.ErrorCount, Flags: report.Flags&(directFlags|player.Resuming) | player.NoBucket | player.StepsDown,
 		}
 		directive.Ceiling = keepVersion1Fields(directive.Ceiling)
 		directive.MaxKbps = 0

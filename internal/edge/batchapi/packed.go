@@ -73,7 +73,7 @@ func unpackReport(record *[reportSize]byte, report *player.Report) {
 	report.RequestAgeMs = littleEndian.Uint16(record[52:])
 	report.Path = topology.PopID(littleEndian.Uint16(record[54:]))
 	report.ErrorCount = record[56]
-	report.Flags = player.ReportFlags(record[57])&directFlags | player.NoBucket
+	report.Flags = player.ReportFlags(record[57])&directFlags | player.NoBucket | player.StepsDown
 	if record[57]&resumingBit != 0 {
 		report.Flags |= player.Resuming
 	}

@@ -2,10 +2,8 @@ package spendlimit
 
 import (
 	"cmp"
-	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
@@ -16,12 +14,10 @@ import (
 // needs less to raise the edge's allowance, and the issuer keeps the reservation for longer.
 const adoptionCreditLength = 8 * clock.Second
 
-// adoptionLog sums the floors that an edge has taken over from its peers.
+// adoptionLog sums the grants that an edge has taken over from its peers.
 type adoptionLog struct {
-	recentRates recentSums[money.Rate]
-	// transfers has the floors of the sessions that have since taken a grant of this edge.
-	transfers  []transfer
-	unextended [spending.PeriodFloor]unextendedGrants
+	recentRates recentSums[periodRates]
+	unextended  [spending.PeriodFloor]unextendedGrants
 }
 
 // unextendedGrants are the grants that an edge has adopted since it could last extend any to the end of a period. Their
@@ -52,41 +48,23 @@ func (l *SpendLimiter) addUnextended(grant player.Grant, rates periodRates) {
 	}
 }
 
-type transfer struct {
-	issuer    player.ClockID
-	floorRate money.Rate
-	changedAt clock.Millis
+func (a *adoptionLog) getRecentRate(period int) money.Rate {
+	return a.recentRates.current[period] + a.recentRates.previous[period]
 }
 
-func (a *adoptionLog) getRecentRate() money.Rate {
-	return a.recentRates.current + a.recentRates.previous
-}
-
-func (a *adoptionLog) addTransfer(now clock.Millis, issuer player.ClockID, floorRate money.Rate) {
-	index := slices.IndexFunc(a.transfers, func(t transfer) bool { return t.issuer == issuer })
-	if index < 0 {
-		index = len(a.transfers)
-		a.transfers = append(a.transfers, transfer{issuer: issuer})
+// addRecentRates raises the limits by what the issuer has reserved for the session of c, and this edge has not.
+func (l *SpendLimiter) addRecentRates(c *SessionCharge, paidRates periodRates) {
+	for period, rate := range paidRates {
+		l.adoptions.recentRates.current[period] += max(0, rate-c.rates[period])
+		l.periods[period].boundRate += max(0, paidRates[spending.PeriodFloor]-c.rates[period])
 	}
-	a.transfers[index].floorRate += floorRate
-	a.transfers[index].changedAt = now
-}
-
-// encode returns the transfers of the issuers whose clocks may still be proven, and drops the others.
-func (a *adoptionLog) encode(now clock.Millis) (encoded []*message.Adoption) {
-	a.transfers = slices.DeleteFunc(a.transfers, func(t transfer) bool { return now-t.changedAt > player.ProofLifetime })
-	for _, t := range a.transfers {
-		encoded = append(encoded, &message.Adoption{Clock: uint32(t.issuer), FloorRate: int64(t.floorRate)})
-	}
-	return encoded
 }
 
 func (l *SpendLimiter) isForeign(report *player.Report) bool {
 	return report.Held.Kbps != 0 && report.Issuer != l.clockID
 }
 
-// adopt charges c the grant that report echoes, on pop, and credits what the issuer has paid for it. The issuer may
-// have priced another path, so the credit is at the lowest price.
+// adopt charges c the grant that report echoes, on pop, and credits what the issuer has paid for it.
 func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.Report, pop topology.PopID) {
 	grant := report.Held
 	grant.CoversManifest = l.observePathways(c, report)
@@ -98,34 +76,34 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 		grant.CeilingUntil = now - spending.Guard
 		grant.ReducedUntil = now - spending.Guard
 	}
-	floorRate := l.model.ComputeFloorRate(report, l.model.CheapestPop, report.Held.CoversManifest)
+	c.adoptedPop = pop
+	if report.Kind != player.Module {
+		// The player may have left the path that the issuer has priced.
+		c.adoptedPop = l.model.CheapestPop
+	}
+	floorRate := l.model.ComputeFloorRate(report, c.adoptedPop, report.Held.CoversManifest)
+	rung := l.model.Topology.Channels[report.Channel].Ladder.FindRung(grant.Kbps)
+	ceilingRate := l.model.ComputeRungRate(report, c.adoptedPop, rung, floorRate)
+	reducedRate := l.model.ComputeRungRate(report, c.adoptedPop, rung-1, floorRate)
+	paidRates := l.assignRates(now, grant, ceilingRate, reducedRate, floorRate)
+	l.startTransfer(now, c, report, grant)
 	if !c.isEmpty() {
 		// The issuer may have adopted this edge's grant, so that stays charged until it ends.
 		l.detachCeilings(now, c)
 		c.flags |= isShared
-	} else if grant.IdleUntil > now || l.isForeign(report) && report.HeldIssuedAt+player.IdleTimeout > now {
-		// A packed report of version 1 does not echo IdleUntil, which is at least IdleTimeout after the grant.
-		c.issuer = report.Issuer
-		if report.Held.CoversManifest {
-			c.flags |= wasAdoptedCovering
-		}
-		l.adoptions.recentRates.current += floorRate
-		for period := range l.periods {
-			l.periods[period].boundRate += floorRate
-		}
 	}
-	rung := l.model.Topology.Channels[report.Channel].Ladder.FindRung(grant.Kbps)
-	ceilingRate := l.model.ComputeRungRate(report, l.model.CheapestPop, rung, floorRate)
-	reducedRate := l.model.ComputeRungRate(report, l.model.CheapestPop, rung-1, floorRate)
-	l.totals.expiring.addCredit(ceilingRate-reducedRate, grant.CeilingUntil)
-	l.totals.expiring.addCredit(reducedRate-floorRate, grant.ReducedUntil)
+	if c.issuer != 0 && c.adoptedIdleUntil.Expand(now) > now {
+		l.addRecentRates(c, paidRates)
+	}
+	l.totals.addCredit(ceilingRate-reducedRate, grant.CeilingUntil)
+	l.totals.addCredit(reducedRate-floorRate, grant.ReducedUntil)
 	if reduced := &l.periods[spending.PeriodReduced]; grant.ReducedUntil > reduced.until {
 		// The adopted grant outlasts PeriodReduced. Lengthen the period, with a limit of 0, so that no other grant is
 		// extended that far before the next refresh has checked the allowance.
 		*reduced = periodLimit{until: grant.ReducedUntil, boundRate: reduced.boundRate}
 	}
 	l.setCharge(now, c, pop, c.rates.max(l.computeRates(now, report, pop, grant)))
-	l.addUnextended(grant, l.assignRates(now, grant, ceilingRate, reducedRate, floorRate))
+	l.addUnextended(grant, paidRates)
 	c.setGrant(max(report.HeldIssuedAt, now-spending.Guard), pop, grant)
 	c.adoptedCeilingUntil = clock.Stamp(report.Held.CeilingUntil)
 	c.flags &^= isIssued | isMoving

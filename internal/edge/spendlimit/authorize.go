@@ -3,7 +3,6 @@ package spendlimit
 import (
 	"math"
 
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
@@ -56,7 +55,6 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 	}
 	if c.isEmpty() && p.Report.Held.IdleUntil > now {
 		l.adopt(now, c, p.Report, l.model.CheapestPop)
-		l.unrefusableRate += c.rates[spending.PeriodFloor]
 	}
 	p.isFallbackOffer = l.canOfferUngatedFallback(p)
 	if p.isFallbackOffer {
@@ -77,6 +75,9 @@ func (l *SpendLimiter) issueHighestGrant(now clock.Millis, c *SessionCharge, p *
 	isArrival := p.Pop != p.Report.Path
 	floorRate := l.model.ComputeFloorRate(p.Report, p.Pop, p.coversManifest)
 	demand := l.computeDemand(p, floorRate)
+	if !l.isDeferrable(p) {
+		l.arrivals.current.floorRate += max(0, floorRate-c.rates[spending.PeriodFloor])
+	}
 	if !l.canReserveFloor(c, p, floorRate) {
 		l.recordRefusal(c, p, demand)
 		return player.Grant{}
@@ -95,7 +96,7 @@ func (l *SpendLimiter) issueHighestGrant(now clock.Millis, c *SessionCharge, p *
 		}
 	}
 	if (isArrival || p.coversManifest && c.flags&coversManifest == 0) && !l.isDeferrable(p) {
-		l.refusals.current.burstCost += floorRate.FractionalCostOver(l.model.BucketDepth)
+		l.arrivals.current.burstCost += floorRate.FractionalCostOver(l.model.BucketDepth)
 	}
 	l.recordRefusal(c, p, demand)
 	return player.Grant{}
@@ -109,7 +110,7 @@ func (l *SpendLimiter) selectPeriods(p *Proposal) (ceilingPeriod, reducedPeriod 
 		ceilingPeriod = spending.PeriodGateCeiling
 	}
 	switch {
-	case p.Report.Path == topology.NoPop:
+	case p.Report.Path == topology.NoPop || p.Report.Flags&player.StepsDown != 0:
 		return ceilingPeriod, ceilingPeriod
 	case p.IsUnsteered:
 		return spending.PeriodReduced, spending.PeriodReduced
@@ -158,12 +159,12 @@ func (l *SpendLimiter) recordRefusal(c *SessionCharge, p *Proposal, demand perio
 	if l.isDeferrable(p) {
 		return
 	}
-	refused := &l.refusals.current
+	recent := &l.arrivals.current
 	for period, rate := range demand {
-		refused.rates[period] += max(0, rate-max(l.throttle.classes[c.class].rates[period], c.rates[spending.PeriodFloor]))
+		recent.refusedRates[period] += max(0, rate-max(l.throttle.classes[c.class].rates[period], c.rates[spending.PeriodFloor]))
 	}
 	if c.isEmpty() || p.Report.Path == topology.NoPop {
-		refused.joinCount++
+		recent.refusedJoinCount++
 	}
 }
 
@@ -203,6 +204,9 @@ func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposa
 	}
 	for ; period <= reducedPeriod && l.canExtend(c, period, reducedRate); period++ {
 		grant.ReducedUntil = l.periods[period].until
+	}
+	if p.Report.Flags&player.StepsDown != 0 {
+		grant.CeilingUntil -= l.computeStepDownLength(p, rung, ceilingRate, floorRate)
 	}
 	// A step that costs only floorRate is covered by the session's floor reservation, so it gets its full length
 	// whatever the allowance is.
@@ -246,26 +250,21 @@ func (l *SpendLimiter) extendByLastGrant(now clock.Millis, c *SessionCharge, p *
 		paidUntil = last.ReducedUntil
 	}
 	grant.CeilingUntil = max(grant.CeilingUntil, min(paidUntil, now+l.model.PeriodLengths[ceilingPeriod]))
-	if !l.shouldDropReducedStep() {
+	if !l.dropReducedStep(c) {
 		grant.ReducedUntil = max(grant.ReducedUntil, last.ReducedUntil)
 	}
 }
 
-// shouldDropReducedStep is true for a share of the renewals while the reduced steps exceed the allowance. That frees their
-// money for joins and ceilings. A small excess counts half, since a charge falls only at the next report.
-func (l *SpendLimiter) shouldDropReducedStep() bool {
+// dropReducedStep reports whether the next grant of c has no reduced step, as is needed while those steps exceed the
+// allowance. That frees their money for joins and ceilings.
+func (l *SpendLimiter) dropReducedStep(c *SessionCharge) bool {
 	excessRate := l.totals.rates[spending.PeriodReduced] - l.periods[spending.PeriodReduced].rate
 	excessRate = max(excessRate, l.totals.rates[spending.PeriodGateCeiling]-l.periods[spending.PeriodGateCeiling].rate)
 	// The ledger has yet to answer the demand of recent adoptions.
-	if excessRate <= 0 || l.adoptions.getRecentRate() > 0 {
+	if excessRate <= l.droppedRates.current+l.droppedRates.previous+l.adoptions.getRecentRate(spending.PeriodCeiling) {
 		return false
 	}
-	excessShare := min(1, numeric.DivideOrZero(excessRate, l.totals.rates[spending.PeriodGateCeiling]-l.totals.rates[spending.PeriodFloor]))
-	l.dueDropCount += excessShare * (1 + excessShare) / 2
-	if l.dueDropCount < 1 {
-		return false
-	}
-	l.dueDropCount--
+	l.droppedRates.current += c.rates[spending.PeriodGateCeiling] - c.rates[spending.PeriodFloor]
 	return true
 }
 
@@ -285,27 +284,6 @@ func (l *SpendLimiter) computeBurstCost(now clock.Millis, c *SessionCharge, p *P
 	priceRatio := float64(l.model.Topology.Pops[p.Pop].Price) / float64(l.model.Topology.Pops[c.pop].Price)
 	keptRate := min(c.rates[spending.PeriodCeiling], o.rates[spending.PeriodCeiling].Scale(1/priceRatio))
 	return keptRate.Scale(max(0, priceRatio-1)).FractionalCostOver(l.model.BucketDepth)
-}
-
-// computeBufferCost is computeBurstCost for a player without a token bucket, which fills its buffer at the new ceiling,
-// and abandons a segment when it moves.
-func (l *SpendLimiter) computeBufferCost(now clock.Millis, c *SessionCharge, p *Proposal, o *offer) money.Fractional {
-	report := p.Report
-	profile := &l.model.Topology.Channels[report.Channel].Player
-	deficit := clock.FromDuration(profile.MaxBuffer)
-	if report.Flags&player.HasBuffer != 0 && report.HeldIssuedAt != 0 {
-		deficit -= min(deficit, max(0, clock.Millis(report.BufferMs)-max(0, now-report.MeasuredAt())))
-	}
-	paidRate := c.rates[spending.PeriodCeiling]
-	if c.flags&isIssued == 0 {
-		// This edge has issued the session no grant yet. It already plays at usedKbps, so only a higher rate is a raise.
-		paidRate = max(paidRate, l.model.Topology.Pops[c.pop].Price.RateAt(int64(c.usedKbps)))
-	}
-	cost := max(0, o.rates[spending.PeriodCeiling]-paidRate).FractionalCostOver(deficit)
-	if report.Path != topology.NoPop && report.Path != p.Pop {
-		cost += paidRate.FractionalCostOver(clock.FromDuration(profile.SegmentDuration))
-	}
-	return cost
 }
 
 // findIdleUntil returns the time until which the session of p keeps its floor reservation without a download.
@@ -332,11 +310,9 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 		l.totals.pops[chargedPop].charged += o.burstCost
 	}
 	if p.Report.Path == topology.NoPop {
-		l.refusals.current.burstCost += o.burstCost
+		l.arrivals.current.burstCost += o.burstCost
 	}
 	l.bucket.level -= o.burstCost
-	// A floor may be reserved on the credit for recent adoptions, which is not part of bound.
-	l.unrefusableRate += min(max(0, o.rates[spending.PeriodFloor]-c.rates[spending.PeriodFloor]), l.adoptions.getRecentRate())
 	l.setCharge(now, c, chargedPop, c.rates.max(o.rates))
 	c.setGrant(now, p.Pop, o.grant)
 	if p.Report.Held.Kbps == 0 && c.flags&isIssued == 0 {

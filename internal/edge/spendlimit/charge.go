@@ -19,7 +19,9 @@ const (
 	isJoining
 	// isShared means that a peer also has a charge for the session, and may count on this one.
 	isShared
-	// isIdle means that the session has stopped reporting. Its rates above the floor are in totals.expiring.
+	// isInactive means that the session has stopped reporting.
+	isInactive
+	// isIdle follows isInactive. The session's rates above the floor are then in totals.expiring.
 	isIdle
 	// isPassive means that only a gate reports for the session.
 	isPassive
@@ -31,6 +33,13 @@ const (
 	coversManifest
 	// wasAdoptedCovering means that the floor which the issuer has reserved covers the manifest.
 	wasAdoptedCovering
+	// holdsEarlyGrant means that the last echoed ceiling ends before the transfer deadline.
+	holdsEarlyGrant
+	// transfersFloor and transfersCeiling name the parts of the adopted grant that its issuer no longer needs to reserve.
+	transfersFloor
+	transfersCeiling
+	// isBuffered means that bufferedUntil is set, and the session is part of totals.buffers.
+	isBuffered
 )
 
 // SessionCharge is the most that one session can spend under the grants that it may hold. The zero value is no charge.
@@ -42,17 +51,19 @@ type SessionCharge struct {
 	expiresAt clock.Stamp
 	// issuedAt, ceilingUntil, reducedUntil, kbps and grantPop are the last grant. kbps is 0 if there is none.
 	issuedAt, ceilingUntil, reducedUntil clock.Stamp
+	// bufferedUntil is the time until which a player without a token bucket can download less than BucketDepth at once.
+	bufferedUntil clock.Stamp
 	// lockedUntil is the time until which a gate may enforce an earlier grant. lockedKbps is the highest ceiling since.
 	lockedUntil clock.Stamp
-	// adoptedCeilingUntil identifies the last adopted grant. issuer is its clock until the session has taken another.
-	adoptedCeilingUntil clock.Stamp
-	issuer              player.ClockID
-	class               classIndex
-	usedKbps            uint32
-	kbps, lockedKbps    uint16
-	// pop is the reported path, or the target of a join.
-	pop, grantPop topology.PopID
-	flags         chargeFlags
+	// These times and adoptedKbps are the last adopted grant. issuer is its clock until the session has taken another.
+	adoptedCeilingUntil, adoptedReducedUntil, adoptedIdleUntil clock.Stamp
+	issuer                                                     player.ClockID
+	class                                                      classIndex
+	usedKbps                                                   uint32
+	kbps, lockedKbps, adoptedKbps                              uint16
+	// pop is the reported path, or the target of a join. The last adopted grant was paid for at the price of adoptedPop.
+	pop, grantPop, adoptedPop topology.PopID
+	flags                     chargeFlags
 }
 
 func (c *SessionCharge) isEmpty() bool { return c.rates[spending.PeriodFloor] == 0 }
@@ -62,6 +73,11 @@ func (c *SessionCharge) getGrant(now clock.Millis) player.Grant {
 		Kbps: uint32(c.kbps), CeilingUntil: c.ceilingUntil.Expand(now), ReducedUntil: c.reducedUntil.Expand(now),
 		CoversManifest: c.flags&coversManifest != 0,
 	}
+}
+
+// findCeilingEnd returns the time by which the ceilings of all grants that c covers have ended.
+func (c *SessionCharge) findCeilingEnd(now clock.Millis) clock.Millis {
+	return max(c.ceilingUntil.Expand(now), c.lockedUntil.Expand(now))
 }
 
 func (c *SessionCharge) setGrant(issuedAt clock.Millis, pop topology.PopID, grant player.Grant) {
@@ -181,11 +197,12 @@ func (l *SpendLimiter) clearUnsteered(c *SessionCharge) {
 }
 
 // removeViewer takes the active session of c out of the audience and the demand.
-func (l *SpendLimiter) removeViewer(c *SessionCharge) {
+func (l *SpendLimiter) removeViewer(now clock.Millis, c *SessionCharge) {
 	if c.usedKbps != 0 {
 		l.growth.netJoinCount--
 	}
 	l.totals.setUse(c, 0)
+	l.totals.buffers.removeSession(now, c)
 	l.throttle.setDemand(c, periodRates{})
 	l.clearUnsteered(c)
 }
@@ -202,7 +219,13 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 		if c.flags&(isPassive|isJoining) == isPassive && now < c.issuedAt.Expand(now)+l.model.PeriodLengths[spending.PeriodGateCeiling] {
 			return false
 		}
-		l.removeViewer(c)
+		l.removeViewer(now, c)
+		c.flags |= isInactive
+		if now < c.findCeilingEnd(now) || l.mayBeTransferred(now, c) {
+			// No cut can reach the session, so its whole charge counts as a floor for the throttle.
+			l.throttle.setDemand(c, newFloorRates(c.rates[spending.PeriodCeiling]))
+			return false
+		}
 		l.startIdle(now, c)
 	}
 	l.dropEndedPeriods(now, c)
@@ -229,7 +252,7 @@ func (l *SpendLimiter) Release(now clock.Millis, c *SessionCharge, report *playe
 	if c.flags&isIdle != 0 {
 		l.endIdle(now, c)
 	}
-	l.removeViewer(c)
+	l.removeViewer(now, c)
 	l.totals.setRates(now, c, c.pop, periodRates{})
 	*c = SessionCharge{}
 	return true

@@ -55,10 +55,10 @@ func (w *expiryWheel) advance(now clock.Millis) {
 func (w *expiryWheel) appendSchedule(buffer spending.Schedule) spending.Schedule {
 	rate := w.total
 	highest := rate
-	for second := w.second + 1; second <= w.lastSecond; second++ {
+	for second := w.second + 1; second <= w.lastSecond || highest != 0; second++ {
 		rate -= w.slots[second%expirySlotCount]
 		isFineEnd := second%fineStepSeconds == 0 && second-w.second <= coarseStepSeconds
-		if isFineEnd || second%coarseStepSeconds == 0 || second == w.lastSecond {
+		if isFineEnd || second%coarseStepSeconds == 0 {
 			buffer = buffer.AppendStep(clock.Millis(second)*clock.Second, highest)
 			highest = rate
 		}

@@ -31,8 +31,9 @@ const (
 	overrunThrottleShare = 0.94
 	// arrivalReserveLength is the part of the burst bucket that only arrivals may use, as a duration of the allowance.
 	arrivalReserveLength = clock.Second / 2
-	// joinShare is the growth of the floors that the later steps of the grants leave room for.
-	joinShare = 0.15
+	// The later steps of the grants leave room for the floors to grow by joinShare, and by arrivalFactor times the arrivals
+	// of the last report interval.
+	joinShare, arrivalFactor = 0.03, 3
 )
 
 // SpendLimiter is one edge incarnation's account. Its invariants, for any clock offset up to Guard:
@@ -52,8 +53,8 @@ type SpendLimiter struct {
 	allowance spending.Schedule
 	// bound is the higher of the allowance and the last commitment. The ledger reserves at least that much.
 	bound spending.Schedule
-	// unrefusableRate is the floors that sessions which were already playing have added since the last request.
-	unrefusableRate money.Rate
+	// lastingLimit limits the charges of all periods but the first.
+	lastingLimit money.Rate
 	// answeredAt is the time at which the newest answered request was sent.
 	answeredAt, requestedAt clock.Millis
 
@@ -67,11 +68,12 @@ type SpendLimiter struct {
 	bucket    burstBucket
 	throttle  throttle
 	adoptions adoptionLog
-	refusals  recentSums[refusals]
+	transfers []transfer
+	arrivals  recentSums[arrivals]
 	growth    growthMeter
 	joiners   joinerBudget
-	// dueDropCount accumulates the share of shouldDropReducedStep.
-	dueDropCount float64
+	// droppedRates is what the charges will fall by once the grants that have lost their reduced step are echoed.
+	droppedRates recentSums[money.Rate]
 	// stoppingSince is the time of the first call of ReleaseReserves, or 0.
 	stoppingSince clock.Millis
 	// stoppingRoundCount counts the allowances that answer requests since then. The second confirms that the first is held.
@@ -133,6 +135,9 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 		}
 		l.accepted = allowance
 		l.setAllowance(spending.DecodeSchedule(allowance.Schedule))
+		if !l.hasMissedRound(now) {
+			l.totals.addForfeited(l.totals.forfeitedRates, -1)
+		}
 		l.totals.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate))
 		l.refresh(now)
 	}
@@ -140,6 +145,7 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 
 func (l *SpendLimiter) setAllowance(allowance spending.Schedule) {
 	l.allowance = allowance
+	l.lastingLimit = max(allowance.FinalRate(), money.Rate(l.accepted.LastingLimit))
 	l.bound = l.bound.Max(allowance)
 }
 
@@ -174,12 +180,17 @@ func (l *SpendLimiter) refresh(now clock.Millis) {
 		l.allowance = spending.NewConstant(0)
 	}
 	l.totals.expiring.advance(now - spending.Guard - refreshInterval)
+	l.totals.credits.advance(now - spending.Guard - refreshInterval)
 	l.expiring = l.totals.expiring.appendSchedule(l.expiring[:0])
 	subtract := func(a, b money.Rate) money.Rate { return a - b }
 	l.available = l.allowance.CombineInto(l.available[:0], l.expiring, subtract)
 	l.availableBound = l.bound.CombineInto(l.availableBound[:0], l.expiring, subtract)
-	l.refusals.rotate(now, l.model.ReportInterval)
+	l.droppedRates.rotate(now, l.model.ReportInterval)
+	l.arrivals.rotate(now, l.model.ReportInterval)
 	l.adoptions.recentRates.rotate(now, adoptionCreditLength/2)
+	if l.hasMissedRound(now) {
+		l.adoptions.recentRates = recentSums[periodRates]{startedAt: now}
+	}
 	l.refillBucket(now)
 	l.throttle.measureDemand()
 	l.updatePeriods(now)
@@ -204,24 +215,27 @@ func (l *SpendLimiter) updatePeriods(now clock.Millis) {
 	until := max(now, findPaidUntil(l.model.MinCeilingLifetime, l.totals.rates[spending.PeriodCeiling]))
 	// joinRate is kept free of the later steps, which no cut can take back from a session that has stopped reporting.
 	var joinRate money.Rate
+	maxRate := money.Rate(math.MaxInt64)
+	adoptedFloorRate := l.adoptions.getRecentRate(spending.PeriodFloor)
 	for period, length := range l.model.PeriodLengths {
 		until = max(until, l.periods[period].until)
 		neededRate := l.totals.rates[period]
 		if period == spending.PeriodCeiling {
 			demandRate := max(l.throttle.demand[period]+l.computeFixedRate(), neededRate).Scale(1 / throttleShare)
 			shortRate, _ := l.available.FindRange(now-spending.Guard, until+spending.Guard)
-			neededRate = max(neededRate, min(demandRate, shortRate))
+			neededRate = max(neededRate, min(demandRate, shortRate.Scale(throttleShare)))
 		} else {
-			joinRate = l.totals.rates[spending.PeriodFloor].Scale(joinShare)
+			joinRate = l.computeArrivalRate()
+			maxRate = l.lastingLimit + l.adoptions.getRecentRate(spending.PeriodGateCeiling)
 		}
 		until = max(until, findPaidUntil(length, neededRate+joinRate))
 		limit := periodLimit{until: until}
 		limit.rate, _ = l.available.FindRange(now-spending.Guard, until+spending.Guard)
-		limit.rate -= joinRate
+		limit.rate = min(limit.rate, maxRate) - joinRate
 		if l.totals.rates[period] <= limit.rate {
 			l.adoptions.unextended[period] = unextendedGrants{}
 		}
-		limit.boundRate = l.adoptions.unextended[period].findLimit(l.availableBound, now, until+spending.Guard) + l.adoptions.getRecentRate()
+		limit.boundRate = min(maxRate, l.adoptions.unextended[period].findLimit(l.availableBound, now, until+spending.Guard)+adoptedFloorRate)
 		limit.raiseRate = limit.rate.Scale(raiseShare)
 		if period == spending.PeriodCeiling && now-l.answeredAt <= renewalTimeout {
 			limit.raiseRate = limit.rate.Scale(renewedRaiseShare)
@@ -230,7 +244,13 @@ func (l *SpendLimiter) updatePeriods(now clock.Millis) {
 	}
 	floorRate, _ := l.allowance.FindRange(now-spending.Guard, spending.Forever)
 	boundRate, _ := l.availableBound.FindRange(now-spending.Guard, spending.Forever)
-	l.periods[spending.PeriodFloor] = periodLimit{until: spending.Forever, rate: floorRate, boundRate: min(floorRate, boundRate) + l.adoptions.getRecentRate()}
+	l.periods[spending.PeriodFloor] = periodLimit{until: spending.Forever, rate: floorRate, boundRate: min(floorRate, boundRate) + adoptedFloorRate}
+}
+
+// computeArrivalRate returns AllowanceRequest.ArrivalRate.
+func (l *SpendLimiter) computeArrivalRate() money.Rate {
+	recentRate := max(l.arrivals.current.floorRate, l.arrivals.previous.floorRate, l.model.StandardFloorRate)
+	return l.totals.rates[spending.PeriodFloor].Scale(joinShare) + arrivalFactor*recentRate
 }
 
 // findThrottleLimit returns the rate to which the throttle lowers ceilings. A rate above the limit makes all ceilings
@@ -240,7 +260,7 @@ func (l *SpendLimiter) findThrottleLimit(now clock.Millis) money.Rate {
 	if now-l.answeredAt > renewalTimeout {
 		until = now + l.model.PeriodLengths[spending.PeriodCeiling] + 2*l.model.ReportInterval
 	}
-	limit := l.adoptions.unextended[spending.PeriodCeiling].findLimit(l.available, now, until) + l.adoptions.getRecentRate()
+	limit := l.adoptions.unextended[spending.PeriodCeiling].findLimit(l.available, now, until) + l.adoptions.getRecentRate(spending.PeriodFloor)
 	if l.totals.rates[spending.PeriodCeiling] > limit {
 		return limit.Scale(overrunThrottleShare)
 	}
@@ -250,8 +270,8 @@ func (l *SpendLimiter) findThrottleLimit(now clock.Millis) money.Rate {
 // computeFixedRate returns the part of the charges that the throttle cannot lower, and the allowance that must stay
 // unused so that the burst bucket can pay for the waiting arrivals.
 func (l *SpendLimiter) computeFixedRate() money.Rate {
-	burstRate := max(l.refusals.current.burstCost, l.refusals.previous.burstCost).RateOver(l.model.ReportInterval)
-	return l.totals.idleRate + l.totals.expiredRate + l.totals.unsteeredRate + burstRate
+	burstRate := max(l.arrivals.current.burstCost, l.arrivals.previous.burstCost).RateOver(l.model.ReportInterval)
+	return l.totals.idleRate + l.totals.expiredRate + l.totals.unsteeredRate + l.totals.forfeitedRates[spending.PeriodCeiling] + burstRate
 }
 
 // Status is a SpendLimiter's state.

@@ -31,13 +31,21 @@ func (l *SpendLimiter) Observe(now clock.Millis, c *SessionCharge, report *playe
 	case report.Path != c.pop:
 		l.totals.setRates(now, c, report.Path, c.rates)
 	}
-	l.unrefusableRate += max(0, c.rates[spending.PeriodFloor]-previousFloorRate)
+	c.flags &^= holdsEarlyGrant
+	if report.Held.CeilingUntil <= l.getTransferDeadline() {
+		c.flags |= holdsEarlyGrant
+	}
 	if c.flags&coversManifest != 0 {
 		c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), now+l.model.MediaURLLifetime))
 	}
 	// The issuer of an adopted session's grant counts it as a viewer until about its next report.
 	if previousFloorRate > 0 || c.issuer == 0 || report.Kind == player.Passive {
 		l.totals.setUse(c, l.estimateUse(now, report))
+	}
+	// The issuer of an adopted grant may still count the session's buffer.
+	isCountedByPeer := c.adoptedKbps != 0 && now < c.adoptedCeilingUntil.Expand(now) || l.isForeign(report)
+	if measured && !isCountedByPeer && report.Flags&(player.NoBucket|player.HasBuffer) == player.NoBucket|player.HasBuffer {
+		l.recordBuffer(now, c, report)
 	}
 	if report.Flags&player.NoBucket != 0 && report.ErrorCount > 0 {
 		l.chargeFailures(now, c, report, measured)
@@ -54,7 +62,6 @@ func (l *SpendLimiter) ObserveUnsteered(now clock.Millis, c *SessionCharge, repo
 	channel := &l.model.Topology.Channels[report.Channel]
 	kbps := channel.Renditions[channel.Ladder.FindRung(maxKbps)].BilledKbps
 	rate := l.model.Topology.Pops[report.Path].Price.RateAt(int64(kbps))
-	l.unrefusableRate += max(0, rate-c.rates[spending.PeriodFloor])
 	l.setCharge(now, c, report.Path, newFloorRates(rate))
 	l.totals.setUse(c, kbps)
 	l.throttle.setDemand(c, periodRates{})
@@ -67,15 +74,15 @@ func (l *SpendLimiter) activate(now clock.Millis, c *SessionCharge, report *play
 	l.clearUnsteered(c)
 	if c.flags&isIdle != 0 {
 		l.endIdle(now, c)
-		if !l.isForeign(report) {
-			c.flags |= isJoining
-		}
+	}
+	if c.flags&isInactive != 0 && !l.isForeign(report) {
+		c.flags |= isJoining
 	}
 	if c.flags&isJoining != 0 && report.Path != topology.NoPop {
 		c.flags &^= isJoining
 		l.growth.netJoinCount++
 	}
-	c.flags &^= isPassive | hasUnpaidFailures
+	c.flags &^= isInactive | isPassive | hasUnpaidFailures
 	if report.Kind == player.Passive {
 		c.flags |= isPassive
 	}
@@ -109,8 +116,7 @@ func (l *SpendLimiter) raiseCharge(now clock.Millis, c *SessionCharge, report *p
 func (l *SpendLimiter) lowerCharge(now clock.Millis, c *SessionCharge, report *player.Report) {
 	c.flags &^= isMoving
 	if c.issuer != 0 {
-		l.adoptions.addTransfer(now, c.issuer, l.model.ComputeFloorRate(report, l.model.CheapestPop, c.flags&wasAdoptedCovering != 0))
-		c.issuer = 0
+		l.finishTransfer(now, c, report)
 	}
 	grant := c.getGrant(now)
 	if report.Kind != player.Module {
@@ -125,6 +131,9 @@ func (l *SpendLimiter) lowerCharge(now clock.Millis, c *SessionCharge, report *p
 			c.flags &^= coversManifest
 			grant.CoversManifest = l.observePathways(c, report)
 		}
+	}
+	if report.Flags&player.StepsDown != 0 {
+		grant.CeilingUntil += clock.Millis(len(l.model.Topology.Channels[report.Channel].Ladder)) * clock.Second
 	}
 	c.lockedKbps = c.kbps
 	c.expiresAt = clock.Stamp(min(c.expiresAt.Expand(now), max(report.Held.IdleUntil, now+player.IdleTimeout)))
@@ -157,22 +166,4 @@ func (l *SpendLimiter) estimateUse(now clock.Millis, report *player.Report) uint
 		rung = min(rung, report.Held.RungAt(channel.Ladder, now))
 	}
 	return channel.Renditions[rung].BilledKbps
-}
-
-// chargeFailures charges a player without a token bucket a whole segment for each failed request above the lowest rung.
-func (l *SpendLimiter) chargeFailures(now clock.Millis, c *SessionCharge, report *player.Report, measured bool) {
-	channel := &l.model.Topology.Channels[report.Channel]
-	if report.Held.RungAt(channel.Ladder, now) == 0 {
-		return
-	}
-	failureCount := clock.Millis(report.ErrorCount)
-	if measured {
-		interval := max(clock.Millis(report.ElapsedMs), l.model.ReportInterval)
-		failureCount = min(failureCount, 1+interval/clock.FromDuration(channel.Player.RetryInterval))
-	}
-	cost := c.rates[spending.PeriodCeiling].FractionalCostOver(failureCount * clock.FromDuration(channel.Player.SegmentDuration))
-	l.totals.pops[c.pop].charged += cost
-	if !l.bucket.drawFailures(cost) {
-		c.flags |= hasUnpaidFailures
-	}
 }

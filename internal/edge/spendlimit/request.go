@@ -8,18 +8,15 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-const (
-	// arrivalShare is the share of its ceilings' rate that an edge commits beyond its charges, so that sessions can still
-	// join and move while a lower allowance takes effect.
-	arrivalShare = 0.01
-	// demandMargin leaves room for fluctuations between two rounds of the ledger.
-	demandMargin = 1.005 / throttleShare
-)
+// demandMargin leaves room for fluctuations between two rounds of the ledger.
+const demandMargin = 1.005 / throttleShare
 
-// refusals is the demand of the sessions that got no grant for lack of money.
-type refusals struct {
-	rates     periodRates
-	joinCount int64
+// arrivals sums the joins and moves, and the demand of the sessions that got no grant for lack of money.
+type arrivals struct {
+	// floorRate is the rise of the floors that the arrivals have asked for.
+	floorRate        money.Rate
+	refusedRates     periodRates
+	refusedJoinCount int64
 	// burstCost is the cost of the joiners' tokens, and of the arrivals that the burst bucket could not pay for.
 	burstCost money.Fractional
 }
@@ -39,20 +36,22 @@ func (l *SpendLimiter) Tick(now clock.Millis) {
 
 // CountRefusedJoins returns the number of joiners that were refused for lack of money in the last report interval.
 func (l *SpendLimiter) CountRefusedJoins() int64 {
-	return max(l.refusals.current.joinCount, l.refusals.previous.joinCount)
+	return max(l.arrivals.current.refusedJoinCount, l.arrivals.previous.refusedJoinCount)
 }
 
 // renewCommitment gives up all that earlier allowances permit beyond the charges, and returns the rest.
 func (l *SpendLimiter) renewCommitment(now clock.Millis) spending.Schedule {
 	l.refresh(now)
 	floor := spending.NewConstant(l.totals.rates[spending.PeriodFloor])
-	arrivalRate := l.totals.rates[spending.PeriodCeiling].Scale(arrivalShare)
 	charges := floor
 	for period := spending.PeriodReduced; period >= spending.PeriodCeiling; period-- {
-		charges = spending.NewConstant(l.totals.rates[period]+arrivalRate).SwitchAt(l.periods[period].until+spending.Guard, charges)
+		charges = spending.NewConstant(l.totals.rates[period]).SwitchAt(l.periods[period].until+spending.Guard, charges)
 	}
-	commitment := charges.Add(l.expiring).Min(l.bound.Add(spending.NewConstant(l.unrefusableRate))).DropBefore(now - spending.Guard)
-	l.unrefusableRate = 0
+	charges = charges.Add(l.expiring)
+	// Sessions can still join and move while a lower allowance takes effect.
+	room := spending.NewConstant(l.computeArrivalRate()).SwitchAt(l.periods[spending.PeriodReduced].until+spending.Guard, spending.NewConstant(0))
+	commitment := charges.Min(l.bound.Add(spending.NewConstant(l.totals.addedFloorRate))).Max(charges.Add(room).Min(l.bound)).DropBefore(now - spending.Guard)
+	l.totals.addedFloorRate = 0
 	l.bound = commitment.Max(l.allowance)
 	l.refresh(now)
 	return commitment.Max(floor)
@@ -76,16 +75,21 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 		ViewerCount:           l.totals.viewerCount,
 		RefusedJoinCount:      l.CountRefusedJoins(),
 		ViewersPerSecond:      l.growth.sample(now),
-		Adoptions:             l.adoptions.encode(now),
+		Adoptions:             l.encodeTransfers(now),
+		ArrivalRate:           int64(l.computeArrivalRate()),
+		LastingLimit:          int64(l.lastingLimit),
+		Credits:               l.totals.credits.appendSchedule(nil).Encode(),
+		BufferedMicros:        int64(l.totals.buffers.computeValue(now)),
+		LastingRate:           int64(l.totals.rates[spending.PeriodGateCeiling]),
 	}
-	refusedRates := l.refusals.current.rates.max(l.refusals.previous.rates)
+	refusedRates := l.arrivals.current.refusedRates.max(l.arrivals.previous.refusedRates)
 	for period := range spending.PeriodFloor {
 		requestedRate := l.throttle.demand[period] + l.computeFixedRate() + refusedRates[period]
 		requestedRate = max(requestedRate, l.totals.rates[period])
 		if period == spending.PeriodCeiling {
 			requestedRate = requestedRate.Scale(demandMargin)
 		} else {
-			requestedRate += l.totals.rates[spending.PeriodFloor].Scale(joinShare)
+			requestedRate += l.computeArrivalRate()
 		}
 		request.DemandRates = append(request.DemandRates, int64(requestedRate))
 	}

@@ -12,12 +12,18 @@ import (
 type totals struct {
 	// rates has the whole charges of the active sessions, and the floors of the idle and expired ones.
 	rates periodRates
-	// expiring has the rest of the idle sessions' charges, less the grants that peers pay for.
-	expiring expiryWheel
+	// expiring has the rest of the idle sessions' charges, less the grants that peers pay for. credits is that part.
+	expiring, credits expiryWheel
+	buffers           bufferSum
 	// peakRate is the highest rates[PeriodCeiling] since the burst bucket was last refilled.
 	peakRate money.Rate
 	// idleRate, expiredRate and unsteeredRate are the parts of rates that no grant can lower.
 	idleRate, expiredRate, unsteeredRate money.Rate
+	// forfeitedRates is the part of rates that belongs to no session, because the ledger may have given it to a peer.
+	forfeitedRates periodRates
+	// addedFloorRate sums the rises of the floors since the last request. They may exceed the allowance, since an edge
+	// cannot refuse a session that already plays.
+	addedFloorRate money.Rate
 	// cumulativeExpiredRate is all that was ever added to expiredRate.
 	cumulativeExpiredRate money.Rate
 	// viewerCount is the number of active sessions that have a path.
@@ -54,8 +60,23 @@ func (t *totals) setRates(now clock.Millis, c *SessionCharge, pop topology.PopID
 		t.rates[period] += rate - c.rates[period]
 	}
 	t.peakRate = max(t.peakRate, t.rates[spending.PeriodCeiling])
+	t.addedFloorRate += max(0, rates[spending.PeriodFloor]-c.rates[spending.PeriodFloor])
+	t.buffers.addSession(now, c, rates[spending.PeriodCeiling]-c.rates[spending.PeriodCeiling])
 	c.rates = rates
 	c.pop = pop
+}
+
+func (t *totals) addCredit(rate money.Rate, until clock.Millis) {
+	t.expiring.addCredit(rate, until)
+	t.credits.addCredit(rate, until)
+}
+
+// addForfeited adds sign x rates to forfeitedRates, in all periods but the floor's.
+func (t *totals) addForfeited(rates periodRates, sign money.Rate) {
+	for period := range spending.PeriodFloor {
+		t.forfeitedRates[period] += sign * rates[period]
+		t.rates[period] += sign * rates[period]
+	}
 }
 
 // setUse records the billed bitrate that the session of c plays, which is 0 for one that is no viewer.

@@ -108,8 +108,18 @@ type AllowanceRequest struct {
 	CumulativeExpiredRate int64 `protobuf:"varint,16,opt,name=cumulative_expired_rate,json=cumulativeExpiredRate,proto3" json:"cumulative_expired_rate,omitempty"`
 	ExpiredRate           int64 `protobuf:"varint,17,opt,name=expired_rate,json=expiredRate,proto3" json:"expired_rate,omitempty"`
 	// unsteered_rate is the reported spend rate of the sessions that take no grant.
-	UnsteeredRate int64       `protobuf:"varint,19,opt,name=unsteered_rate,json=unsteeredRate,proto3" json:"unsteered_rate,omitempty"`
-	Adoptions     []*Adoption `protobuf:"bytes,27,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	UnsteeredRate int64 `protobuf:"varint,19,opt,name=unsteered_rate,json=unsteeredRate,proto3" json:"unsteered_rate,omitempty"`
+	// adoptions are repeated until a round has acknowledged a request that has them.
+	Adoptions []*Adoption `protobuf:"bytes,27,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	// lasting_limit is that of the acknowledged Allowance. lasting_rate is the charges that it limits.
+	LastingLimit int64 `protobuf:"varint,28,opt,name=lasting_limit,json=lastingLimit,proto3" json:"lasting_limit,omitempty"`
+	LastingRate  int64 `protobuf:"varint,29,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
+	// credits is the grants that peers pay for. It is negative, and part of expiring.
+	Credits *Schedule `protobuf:"bytes,31,opt,name=credits,proto3" json:"credits,omitempty"`
+	// buffered_micros is the tokens that sessions cannot use at sent_at_ms, because their buffers are that full.
+	BufferedMicros int64 `protobuf:"varint,32,opt,name=buffered_micros,json=bufferedMicros,proto3" json:"buffered_micros,omitempty"`
+	// arrival_rate is the floors that joins and moves are expected to add before the reply.
+	ArrivalRate int64 `protobuf:"varint,33,opt,name=arrival_rate,json=arrivalRate,proto3" json:"arrival_rate,omitempty"`
 	// receipt echoes that of the acknowledged Allowance.
 	Receipt       []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -279,6 +289,41 @@ func (x *AllowanceRequest) GetAdoptions() []*Adoption {
 	return nil
 }
 
+func (x *AllowanceRequest) GetLastingLimit() int64 {
+	if x != nil {
+		return x.LastingLimit
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetLastingRate() int64 {
+	if x != nil {
+		return x.LastingRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetCredits() *Schedule {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+func (x *AllowanceRequest) GetBufferedMicros() int64 {
+	if x != nil {
+		return x.BufferedMicros
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetArrivalRate() int64 {
+	if x != nil {
+		return x.ArrivalRate
+	}
+	return 0
+}
+
 func (x *AllowanceRequest) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
@@ -286,13 +331,25 @@ func (x *AllowanceRequest) GetReceipt() []byte {
 	return nil
 }
 
-// Adoption is the cumulative floor rate of the sessions that an edge has taken over from the incarnation with clock.
+// Adoption sums sessions that held a grant of the incarnation with clock, and have since echoed one of the sender.
 type Adoption struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Clock         uint32                 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	FloorRate     int64                  `protobuf:"varint,2,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Clock uint32                 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	// floor_rate is that of the sessions for which the sender had no floor reservation.
+	FloorRate int64 `protobuf:"varint,2,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	// echoed_after_ms is sent_at_ms of the sender's last request before the echoes.
+	EchoedAfterMs int64 `protobuf:"varint,3,opt,name=echoed_after_ms,json=echoedAfterMs,proto3" json:"echoed_after_ms,omitempty"`
+	// The ceilings of the adopted grants end in the second from ceiling_until_ms.
+	CeilingUntilMs int64 `protobuf:"varint,4,opt,name=ceiling_until_ms,json=ceilingUntilMs,proto3" json:"ceiling_until_ms,omitempty"`
+	// Their issuer charges them at least ceiling_rate in the first period, and lasting_rate in the second.
+	CeilingRate int64 `protobuf:"varint,5,opt,name=ceiling_rate,json=ceilingRate,proto3" json:"ceiling_rate,omitempty"`
+	LastingRate int64 `protobuf:"varint,6,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
+	// credit is the rest of those grants above the floor, which the issuer goes on paying for.
+	Credit *Schedule `protobuf:"bytes,7,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The issuer keeps the floors reserved until at least reserved_until_ms.
+	ReservedUntilMs int64 `protobuf:"varint,8,opt,name=reserved_until_ms,json=reservedUntilMs,proto3" json:"reserved_until_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Adoption) Reset() {
@@ -339,6 +396,48 @@ func (x *Adoption) GetFloorRate() int64 {
 	return 0
 }
 
+func (x *Adoption) GetEchoedAfterMs() int64 {
+	if x != nil {
+		return x.EchoedAfterMs
+	}
+	return 0
+}
+
+func (x *Adoption) GetCeilingUntilMs() int64 {
+	if x != nil {
+		return x.CeilingUntilMs
+	}
+	return 0
+}
+
+func (x *Adoption) GetCeilingRate() int64 {
+	if x != nil {
+		return x.CeilingRate
+	}
+	return 0
+}
+
+func (x *Adoption) GetLastingRate() int64 {
+	if x != nil {
+		return x.LastingRate
+	}
+	return 0
+}
+
+func (x *Adoption) GetCredit() *Schedule {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
+}
+
+func (x *Adoption) GetReservedUntilMs() int64 {
+	if x != nil {
+		return x.ReservedUntilMs
+	}
+	return 0
+}
+
 // Allowance is the ledger's committed reply to an AllowanceRequest.
 type Allowance struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -361,6 +460,8 @@ type Allowance struct {
 	CapRate     int64   `protobuf:"varint,10,opt,name=cap_rate,json=capRate,proto3" json:"cap_rate,omitempty"`
 	ViewerCount float64 `protobuf:"fixed64,11,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
 	FloorShare  float64 `protobuf:"fixed64,30,opt,name=floor_share,json=floorShare,proto3" json:"floor_share,omitempty"`
+	// lasting_limit limits the charges that outlast the first period: the floors and the later steps of the grants.
+	LastingLimit int64 `protobuf:"varint,20,opt,name=lasting_limit,json=lastingLimit,proto3" json:"lasting_limit,omitempty"`
 	// receipt is an encoded Receipt, which the edge keeps for a ledger that has lost its log.
 	Receipt       []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -470,6 +571,13 @@ func (x *Allowance) GetViewerCount() float64 {
 func (x *Allowance) GetFloorShare() float64 {
 	if x != nil {
 		return x.FloorShare
+	}
+	return 0
+}
+
+func (x *Allowance) GetLastingLimit() int64 {
+	if x != nil {
+		return x.LastingLimit
 	}
 	return 0
 }
@@ -780,7 +888,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\x96\x06\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xd5\a\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -805,12 +913,23 @@ const file_budget_proto_rawDesc = "" +
 	"\x17cumulative_expired_rate\x18\x10 \x01(\x03R\x15cumulativeExpiredRate\x12!\n" +
 	"\fexpired_rate\x18\x11 \x01(\x03R\vexpiredRate\x12%\n" +
 	"\x0eunsteered_rate\x18\x13 \x01(\x03R\runsteeredRate\x12-\n" +
-	"\tadoptions\x18\x1b \x03(\v2\x0f.steer.AdoptionR\tadoptions\x12\x18\n" +
-	"\areceipt\x18( \x01(\fR\areceiptJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"?\n" +
+	"\tadoptions\x18\x1b \x03(\v2\x0f.steer.AdoptionR\tadoptions\x12#\n" +
+	"\rlasting_limit\x18\x1c \x01(\x03R\flastingLimit\x12!\n" +
+	"\flasting_rate\x18\x1d \x01(\x03R\vlastingRate\x12)\n" +
+	"\acredits\x18\x1f \x01(\v2\x0f.steer.ScheduleR\acredits\x12'\n" +
+	"\x0fbuffered_micros\x18  \x01(\x03R\x0ebufferedMicros\x12!\n" +
+	"\farrival_rate\x18! \x01(\x03R\varrivalRate\x12\x18\n" +
+	"\areceipt\x18( \x01(\fR\areceiptJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"\xac\x02\n" +
 	"\bAdoption\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12\x1d\n" +
 	"\n" +
-	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\"\xad\x03\n" +
+	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12&\n" +
+	"\x0fechoed_after_ms\x18\x03 \x01(\x03R\rechoedAfterMs\x12(\n" +
+	"\x10ceiling_until_ms\x18\x04 \x01(\x03R\x0eceilingUntilMs\x12!\n" +
+	"\fceiling_rate\x18\x05 \x01(\x03R\vceilingRate\x12!\n" +
+	"\flasting_rate\x18\x06 \x01(\x03R\vlastingRate\x12'\n" +
+	"\x06credit\x18\a \x01(\v2\x0f.steer.ScheduleR\x06credit\x12*\n" +
+	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\"\xd2\x03\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
@@ -825,7 +944,8 @@ const file_budget_proto_rawDesc = "" +
 	" \x01(\x03R\acapRate\x12!\n" +
 	"\fviewer_count\x18\v \x01(\x01R\vviewerCount\x12\x1f\n" +
 	"\vfloor_share\x18\x1e \x01(\x01R\n" +
-	"floorShare\x12\x18\n" +
+	"floorShare\x12#\n" +
+	"\rlasting_limit\x18\x14 \x01(\x03R\flastingLimit\x12\x18\n" +
 	"\areceipt\x18( \x01(\fR\areceiptJ\x04\b\x06\x10\a\"\xb5\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
@@ -882,14 +1002,16 @@ var file_budget_proto_depIdxs = []int32{
 	0, // 0: steer.AllowanceRequest.commitment:type_name -> steer.Schedule
 	0, // 1: steer.AllowanceRequest.expiring:type_name -> steer.Schedule
 	2, // 2: steer.AllowanceRequest.adoptions:type_name -> steer.Adoption
-	0, // 3: steer.Allowance.schedule:type_name -> steer.Schedule
-	4, // 4: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	4, // 5: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0, // 3: steer.AllowanceRequest.credits:type_name -> steer.Schedule
+	0, // 4: steer.Adoption.credit:type_name -> steer.Schedule
+	0, // 5: steer.Allowance.schedule:type_name -> steer.Schedule
+	4, // 6: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	4, // 7: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }

@@ -320,12 +320,16 @@ func (x *Round) GetUnchargedRate() int64 {
 	return 0
 }
 
-// Release lowers the liability of an unreachable edge incarnation by floor reservations that it no longer needs.
+// Release lowers the liability of an unreachable edge incarnation by what it can no longer spend. rate is the floor
+// reservations, and the later fields are as in Adoption.
 type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Rate          int64                  `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	CeilingRate   int64                  `protobuf:"varint,4,opt,name=ceiling_rate,json=ceilingRate,proto3" json:"ceiling_rate,omitempty"`
+	LastingRate   int64                  `protobuf:"varint,5,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
+	Credit        *Schedule              `protobuf:"bytes,6,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +385,27 @@ func (x *Release) GetRate() int64 {
 	return 0
 }
 
+func (x *Release) GetCeilingRate() int64 {
+	if x != nil {
+		return x.CeilingRate
+	}
+	return 0
+}
+
+func (x *Release) GetLastingRate() int64 {
+	if x != nil {
+		return x.LastingRate
+	}
+	return 0
+}
+
+func (x *Release) GetCredit() *Schedule {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
+}
+
 // Grant records an edge's acknowledgement of its previous allowance, and its next allowance.
 type Grant struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -391,8 +416,12 @@ type Grant struct {
 	Commitment *Commitment `protobuf:"bytes,4,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	Schedule   *Schedule   `protobuf:"bytes,5,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// committed is the commitment of the acknowledging request.
-	Committed     *Schedule `protobuf:"bytes,6,opt,name=committed,proto3" json:"committed,omitempty"`
-	ValidUntilMs  int64     `protobuf:"varint,7,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
+	Committed    *Schedule `protobuf:"bytes,6,opt,name=committed,proto3" json:"committed,omitempty"`
+	ValidUntilMs int64     `protobuf:"varint,7,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
+	// lasting bounds the floors and the later steps of the edge's grants, under either allowance.
+	Lasting *Schedule `protobuf:"bytes,8,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	// credits is that of the acknowledging request.
+	Credits       *Schedule `protobuf:"bytes,9,opt,name=credits,proto3" json:"credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +503,20 @@ func (x *Grant) GetValidUntilMs() int64 {
 		return x.ValidUntilMs
 	}
 	return 0
+}
+
+func (x *Grant) GetLasting() *Schedule {
+	if x != nil {
+		return x.Lasting
+	}
+	return nil
+}
+
+func (x *Grant) GetCredits() *Schedule {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
 }
 
 // Commitment is what a record of format version 1 says of the directives that an edge had issued.
@@ -1231,11 +1274,14 @@ type Account struct {
 	Granted          *Schedule              `protobuf:"bytes,5,opt,name=granted,proto3" json:"granted,omitempty"`
 	Liability        *Schedule              `protobuf:"bytes,6,opt,name=liability,proto3" json:"liability,omitempty"`
 	// inherited is a further liability, which only snapshots of format version 1 have.
-	Inherited     *Schedule `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	ValidUntilMs  int64     `protobuf:"varint,8,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
-	OpenedAtMs    int64     `protobuf:"varint,9,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inherited           *Schedule `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	ValidUntilMs        int64     `protobuf:"varint,8,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
+	OpenedAtMs          int64     `protobuf:"varint,9,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"`
+	AcknowledgedVersion int64     `protobuf:"varint,10,opt,name=acknowledged_version,json=acknowledgedVersion,proto3" json:"acknowledged_version,omitempty"`
+	Lasting             *Schedule `protobuf:"bytes,11,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	Credited            *Schedule `protobuf:"bytes,12,opt,name=credited,proto3" json:"credited,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1329,6 +1375,27 @@ func (x *Account) GetOpenedAtMs() int64 {
 		return x.OpenedAtMs
 	}
 	return 0
+}
+
+func (x *Account) GetAcknowledgedVersion() int64 {
+	if x != nil {
+		return x.AcknowledgedVersion
+	}
+	return 0
+}
+
+func (x *Account) GetLasting() *Schedule {
+	if x != nil {
+		return x.Lasting
+	}
+	return nil
+}
+
+func (x *Account) GetCredited() *Schedule {
+	if x != nil {
+		return x.Credited
+	}
+	return nil
 }
 
 // LedgerSnapshot is the state of the ledger's state machine.
@@ -1481,11 +1548,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12*\n" +
 	"\breleases\x18\b \x03(\v2\x0e.steer.ReleaseR\breleases\x12%\n" +
-	"\x0euncharged_rate\x18\t \x01(\x03R\runchargedRate\"S\n" +
+	"\x0euncharged_rate\x18\t \x01(\x03R\runchargedRate\"\xc2\x01\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\x03R\x04rate\"\xa0\x02\n" +
+	"\x04rate\x18\x03 \x01(\x03R\x04rate\x12!\n" +
+	"\fceiling_rate\x18\x04 \x01(\x03R\vceilingRate\x12!\n" +
+	"\flasting_rate\x18\x05 \x01(\x03R\vlastingRate\x12'\n" +
+	"\x06credit\x18\x06 \x01(\v2\x0f.steer.ScheduleR\x06credit\"\xf6\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
@@ -1495,7 +1565,9 @@ const file_ledger_proto_rawDesc = "" +
 	"commitment\x12+\n" +
 	"\bschedule\x18\x05 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12-\n" +
 	"\tcommitted\x18\x06 \x01(\v2\x0f.steer.ScheduleR\tcommitted\x12$\n" +
-	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\"c\n" +
+	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\x12)\n" +
+	"\alasting\x18\b \x01(\v2\x0f.steer.ScheduleR\alasting\x12)\n" +
+	"\acredits\x18\t \x01(\v2\x0f.steer.ScheduleR\acredits\"c\n" +
 	"\n" +
 	"Commitment\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x1d\n" +
@@ -1556,7 +1628,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
 	"\x0eprovider_bytes\x18\x03 \x03(\x03R\rproviderBytes\x12'\n" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12%\n" +
-	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xd8\x02\n" +
+	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xe3\x03\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1567,7 +1639,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\tinherited\x18\a \x01(\v2\x0f.steer.ScheduleR\tinherited\x12$\n" +
 	"\x0evalid_until_ms\x18\b \x01(\x03R\fvalidUntilMs\x12 \n" +
 	"\fopened_at_ms\x18\t \x01(\x03R\n" +
-	"openedAtMs\"\xdd\x03\n" +
+	"openedAtMs\x121\n" +
+	"\x14acknowledged_version\x18\n" +
+	" \x01(\x03R\x13acknowledgedVersion\x12)\n" +
+	"\alasting\x18\v \x01(\v2\x0f.steer.ScheduleR\alasting\x12+\n" +
+	"\bcredited\x18\f \x01(\v2\x0f.steer.ScheduleR\bcredited\"\xdd\x03\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
@@ -1629,31 +1705,36 @@ var file_ledger_proto_depIdxs = []int32{
 	4,  // 6: steer.Round.grants:type_name -> steer.Grant
 	10, // 7: steer.Round.meter:type_name -> steer.MeterState
 	3,  // 8: steer.Round.releases:type_name -> steer.Release
-	5,  // 9: steer.Grant.commitment:type_name -> steer.Commitment
-	19, // 10: steer.Grant.schedule:type_name -> steer.Schedule
-	19, // 11: steer.Grant.committed:type_name -> steer.Schedule
-	17, // 12: steer.Halt.settings:type_name -> steer.Settings
-	9,  // 13: steer.Resume.books:type_name -> steer.RebuiltBooks
-	15, // 14: steer.Receipt.accounts:type_name -> steer.Account
-	15, // 15: steer.RebuiltBooks.accounts:type_name -> steer.Account
-	10, // 16: steer.RebuiltBooks.meter:type_name -> steer.MeterState
-	11, // 17: steer.MeterState.pops:type_name -> steer.PopMeter
-	12, // 18: steer.MeterState.edges:type_name -> steer.EdgeEstimate
-	13, // 19: steer.MeterState.windows:type_name -> steer.WindowSpend
-	20, // 20: steer.PopMeter.reading:type_name -> steer.MeterReading
-	19, // 21: steer.Account.granted:type_name -> steer.Schedule
-	19, // 22: steer.Account.liability:type_name -> steer.Schedule
-	19, // 23: steer.Account.inherited:type_name -> steer.Schedule
-	21, // 24: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	15, // 25: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	10, // 26: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	6,  // 27: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	14, // 28: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 9: steer.Release.credit:type_name -> steer.Schedule
+	5,  // 10: steer.Grant.commitment:type_name -> steer.Commitment
+	19, // 11: steer.Grant.schedule:type_name -> steer.Schedule
+	19, // 12: steer.Grant.committed:type_name -> steer.Schedule
+	19, // 13: steer.Grant.lasting:type_name -> steer.Schedule
+	19, // 14: steer.Grant.credits:type_name -> steer.Schedule
+	17, // 15: steer.Halt.settings:type_name -> steer.Settings
+	9,  // 16: steer.Resume.books:type_name -> steer.RebuiltBooks
+	15, // 17: steer.Receipt.accounts:type_name -> steer.Account
+	15, // 18: steer.RebuiltBooks.accounts:type_name -> steer.Account
+	10, // 19: steer.RebuiltBooks.meter:type_name -> steer.MeterState
+	11, // 20: steer.MeterState.pops:type_name -> steer.PopMeter
+	12, // 21: steer.MeterState.edges:type_name -> steer.EdgeEstimate
+	13, // 22: steer.MeterState.windows:type_name -> steer.WindowSpend
+	20, // 23: steer.PopMeter.reading:type_name -> steer.MeterReading
+	19, // 24: steer.Account.granted:type_name -> steer.Schedule
+	19, // 25: steer.Account.liability:type_name -> steer.Schedule
+	19, // 26: steer.Account.inherited:type_name -> steer.Schedule
+	19, // 27: steer.Account.lasting:type_name -> steer.Schedule
+	19, // 28: steer.Account.credited:type_name -> steer.Schedule
+	21, // 29: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	15, // 30: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	10, // 31: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	6,  // 32: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	14, // 33: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -62,6 +62,8 @@ const (
 	HasAudio
 	// PathUnconfirmed means that Path is the one that the player was directed to, and that it may still use another.
 	PathUnconfirmed
+	// StepsDown marks a NoBucket player that knows no reduced step, and lowers an expired ceiling by one rung a second.
+	StepsDown
 )
 
 // Report is one player's state.

@@ -24,6 +24,11 @@ const (
 	// MaxMeterWait is how long floor reservations wait for a late meter. Without a limit, a meter that never reports would
 	// use up all of them.
 	MaxMeterWait = 5 * clock.Minute
+	// MaxRoundGap is the age of an allowance beyond which its edge has missed a round.
+	MaxRoundGap = 3 * clock.Second / 2
+	// TransferWindow follows the round of an allowance. The ledger may take back the money of the sessions whose ceilings end
+	// in it, once a peer has adopted them. Until its next allowance, the edge therefore gives that money to no other session.
+	TransferWindow = 45 * clock.Second
 	// MaxOutageLength is how long an allowance sustains the current ceilings without the ledger, if the money lasts.
 	MaxOutageLength  = 330 * clock.Second
 	maxReducedLength = 130 * clock.Second
@@ -64,6 +69,8 @@ type CostModel struct {
 	FallbackPrice, UngatedFallbackPrice money.Price
 	// ExpectedViewerCount is the sum of the regions' peak audiences, or 0 if none gives one.
 	ExpectedViewerCount int
+	// StandardFloorRate is the floor of a player with a token bucket, on the first channel at FallbackPrice.
+	StandardFloorRate money.Rate
 	// CheapestPop is where any grant costs least.
 	CheapestPop topology.PopID
 }
@@ -104,6 +111,7 @@ func NewCostModel(t *topology.Topology) *CostModel {
 			}
 		}
 	}
+	m.StandardFloorRate = m.FallbackPrice.RateAt(int64(t.Channels[0].Renditions[0].BucketBilledKbps))
 	return m
 }
 
@@ -174,7 +182,7 @@ func (m *CostModel) ComputePrepaidRate(edge topology.NodeID) money.Rate {
 	if node == nil {
 		return 0
 	}
-	return m.FallbackPrice.RateAt(int64(m.Topology.Channels[0].Renditions[0].BucketBilledKbps) * int64(node.PrepaidSeats))
+	return m.StandardFloorRate * money.Rate(node.PrepaidSeats)
 }
 
 // ComputeCostFactor returns the most by which the cost of a grant that was issued under m rises under next.

@@ -19,7 +19,6 @@ warmup: 20s
 topology: {regions: 2, isps_per_region: 2}
 audience: {peak_viewers: 1000, mean_session: 10s}
 cluster: {edges: 2}
-budget: {cap_ratio: 3}
 `
 
 // restartOnEmptyDisks keeps processes down until the sessions that would take the prepaid reservations have ended.

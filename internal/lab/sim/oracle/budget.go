@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"maps"
 	"slices"
 
 	"kiwara.example/steer/internal/config"
@@ -18,6 +19,9 @@ import (
 // hold once stranded money has returned.
 const minCommittedShare = 0.5
 
+// unreachableMargin covers the allowances that the ledger has committed and not sent.
+const unreachableMargin = 1.25
+
 // budgetWatcher checks committed spend: the bill so far plus everything that the edges are still allowed to spend.
 // Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
 type budgetWatcher struct {
@@ -27,15 +31,19 @@ type budgetWatcher struct {
 	edges         map[*cluster.Process]*edgeAccount
 	// grants is by session.
 	grants map[uint64]*sessionGrant
-	// transferred has the floors that each edge incarnation has adopted, by the clock of their issuer.
-	transferred map[player.ClockID]map[uint64]money.Rate
+	// transferred has the reported adoptions, by the clock of their issuer.
+	transferred map[player.ClockID]map[adoptionKey]*message.Adoption
 	// granted has the last two allowances of each incarnation.
-	granted map[uint64][2]*message.Schedule
+	granted map[uint64][2]*message.Allowance
+	// commitments has the last one of each incarnation.
+	commitments map[uint64]*message.Schedule
 	// receipt is that of the newest allowance.
 	receipt []byte
-	// meterEpochs has each PoP's last epoch. meterResetAt is when one last changed.
-	meterEpochs  map[uint32]uint64
-	meterResetAt clock.Millis
+}
+
+type adoptionKey struct {
+	adopter                       uint64
+	echoedAfterMs, ceilingUntilMs int64
 }
 
 type edgeAccount struct {
@@ -52,9 +60,9 @@ type edgeAccount struct {
 func watchBudget(o *Oracle) *budgetWatcher {
 	w := &budgetWatcher{
 		Oracle: o, model: spending.NewCostModel(o.topology), limit: money.FromDollars(o.topology.Deployment.Budget.CapDollars),
-		edges: map[*cluster.Process]*edgeAccount{}, meterEpochs: map[uint32]uint64{}, meterResetAt: never,
-		grants: map[uint64]*sessionGrant{}, transferred: map[player.ClockID]map[uint64]money.Rate{},
-		granted: map[uint64][2]*message.Schedule{},
+		edges:  map[*cluster.Process]*edgeAccount{},
+		grants: map[uint64]*sessionGrant{}, transferred: map[player.ClockID]map[adoptionKey]*message.Adoption{},
+		granted: map[uint64][2]*message.Allowance{}, commitments: map[uint64]*message.Schedule{},
 	}
 	c := o.simulation.Cluster
 	for _, edge := range c.ListProcesses(config.RoleEdge) {
@@ -88,20 +96,16 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 			w.checkGrantCosts(m.From, payload)
 		}
 		account.request = payload
+		w.commitments[payload.Incarnation] = payload.Commitment
 		w.recordTransfers(payload)
 		w.recordFloorCoverage(m.From, m.SentAt)
 	case *message.Allowance:
 		w.receipt = payload.Receipt
-		w.granted[payload.Incarnation] = [2]*message.Schedule{w.granted[payload.Incarnation][1], payload.Schedule}
+		if last := w.granted[payload.Incarnation][1]; payload.Version > last.GetVersion() {
+			w.granted[payload.Incarnation] = [2]*message.Allowance{last, payload}
+		}
 		if account := w.edges[m.To]; !m.IsLost && payload.Incarnation == account.incarnation {
 			account.inFlight = append(account.inFlight, *m)
-		}
-	case *message.MeterReadings:
-		for _, reading := range payload.Readings {
-			if epoch, isKnown := w.meterEpochs[reading.Pop]; isKnown && epoch != reading.MeterEpoch {
-				w.meterResetAt = m.SentAt
-			}
-			w.meterEpochs[reading.Pop] = reading.MeterEpoch
 		}
 	}
 }
@@ -110,9 +114,9 @@ func (w *budgetWatcher) recordTransfers(request *message.AllowanceRequest) {
 	for _, adoption := range request.Adoptions {
 		issuer := player.ClockID(adoption.Clock)
 		if w.transferred[issuer] == nil {
-			w.transferred[issuer] = map[uint64]money.Rate{}
+			w.transferred[issuer] = map[adoptionKey]*message.Adoption{}
 		}
-		w.transferred[issuer][request.Incarnation] = max(w.transferred[issuer][request.Incarnation], money.Rate(adoption.FloorRate))
+		w.transferred[issuer][adoptionKey{request.Incarnation, adoption.EchoedAfterMs, adoption.CeilingUntilMs}] = adoption
 	}
 }
 
@@ -137,16 +141,24 @@ func (w *budgetWatcher) sumAllowances(from, until clock.Millis) money.Micros {
 	var total money.Micros
 	for edge, account := range w.edges {
 		if schedule, offset := account.getSchedule(c.Now()), w.topology.Windows.Origin+edge.GetClockError(); edge.GetNode() != nil {
-			// An unreachable edge cannot reuse the floors of the sessions that have gone to its peers.
+			// An unreachable edge cannot reuse the money of the sessions that have gone to its peers.
 			if offset+c.Now()-clock.Millis(account.held.GetRequestMs()) > 2*clock.Second {
-				for _, rate := range w.transferred[player.NewClockID(account.incarnation)] {
-					schedule = schedule.Subtract(spending.NewConstant(rate))
+				for _, adoption := range w.transferred[player.NewClockID(account.incarnation)] {
+					schedule = schedule.Subtract(findForfeited(account.held, adoption))
 				}
 			}
 			total += schedule.Integrate(offset+from, offset+until).RoundUp() - 1
 		}
 	}
 	return total
+}
+
+// findForfeited returns the part of held that its edge must not spend after adoption.
+func findForfeited(held *message.Allowance, adoption *message.Adoption) spending.Schedule {
+	if age := adoption.CeilingUntilMs - held.GetVersion(); age < 0 || age > int64(spending.TransferWindow) {
+		return spending.NewConstant(money.Rate(adoption.FloorRate))
+	}
+	return spending.NewConstant(money.Rate(adoption.CeilingRate)).Subtract(spending.DecodeSchedule(adoption.Credit))
 }
 
 // checkCommitments runs at each whole second, when the PoPs have billed all earlier ones.
@@ -170,38 +182,50 @@ func (w *budgetWatcher) checkCommitments() {
 	c.Schedule(now+clock.Second, w.checkCommitments)
 }
 
-// checkMoneyIsInUse checks that the edges' allowances cover their demand, as far as the cap can. It looks at the next
-// window if that is near, because the current one may be spent. It also does after a meter reset in the current
-// window, which makes the ledger's upper bound of the unmetered spend final.
-//
-// The allowance of an earlier incarnation counts as in use, because that process may still run.
+// checkMoneyIsInUse checks that the running edges' allowances cover their demand, as far as the cap can. It looks at the
+// next window if allowances reach that far, because the current one may be spent, or taken by charges that stand in for a meter.
 func (w *budgetWatcher) checkMoneyIsInUse() {
 	now := w.simulation.Cluster.Now()
 	length := w.topology.Windows.Length
-	start := min(now-now%length+length, now+clock.Minute)
-	duration := min(length, clock.Minute)
-	if w.meterResetAt >= now-now%length {
-		start = now - now%length + length
-	}
-	var demand money.Micros
+	end := now - now%length + length
+	var demandRate money.Rate
+	held := spending.NewConstant(0)
 	for _, edge := range w.simulation.Cluster.ListProcesses(config.RoleEdge) {
 		account := w.edges[edge]
 		if grantedAt := clock.Millis(account.held.GetVersion()) - w.topology.Windows.Origin; now-grantedAt > maxConfirmationAge {
 			w.result.AddViolation(Liveness, "at %d ms, the newest allowance of %s is from %d ms", now, edge, grantedAt)
 		}
-		demand += money.Rate(slices.Max(append(slices.Clip(account.request.GetDemandRates()), 0))).CostOver(duration)
+		held = held.Add(account.getSchedule(now).Max(spending.NewConstant(spending.DecodeSchedule(account.request.GetCommitment()).FinalRate())))
+		demandRate += money.Rate(slices.Max(append(slices.Clip(account.request.GetDemandRates()), 0)))
 	}
-	expected := min(demand, w.limit.RateOver(length).CostOver(duration))
-	// A window also pays for filling the buffers at its start, which is a large part of a short one.
-	bufferSeconds := money.Micros(w.simulation.Scenario.Player.MaxBuffer.Seconds())
-	var committed money.Micros
-	for _, last := range w.granted {
-		schedule := spending.DecodeSchedule(last[0]).Max(spending.DecodeSchedule(last[1]))
+	start := end
+	if end+clock.Minute > now+w.model.OutageLength && length > clock.Minute {
+		start = now + clock.Minute
+	}
+	duration := min(length, clock.Minute)
+	computeCost := func(schedule spending.Schedule) money.Micros {
 		from := w.topology.Windows.Origin + start
-		committed += schedule.Integrate(from, from+duration).RoundUp() + bufferSeconds*schedule.RateAt(from).CostOver(clock.Second)
+		// A window also pays for filling the buffers at its start, which is a large part of a short one.
+		return schedule.Integrate(from, from+duration).RoundUp() + schedule.RateAt(from).CostOver(clock.FromDuration(w.simulation.Scenario.Player.MaxBuffer))
 	}
+	committed := computeCost(held)
+	expected := min(demandRate.CostOver(duration), w.limit.RateOver(length).CostOver(duration)-computeCost(w.sumUnreachable().Scale(unreachableMargin)))
 	if float64(committed) < minCommittedShare*float64(expected) {
 		w.result.AddViolation(Liveness, "at %d ms, the edges hold %d micro-dollars for the %d ms from %d ms, and could use %d",
 			now, committed, duration, start, expected)
 	}
+}
+
+// sumUnreachable returns what the earlier incarnations could spend if they still ran, cut off from all nodes.
+func (w *budgetWatcher) sumUnreachable() spending.Schedule {
+	earlier := maps.Clone(w.granted)
+	for _, edge := range w.simulation.Cluster.ListProcesses(config.RoleEdge) {
+		delete(earlier, w.edges[edge].incarnation)
+	}
+	total := spending.NewConstant(0)
+	for incarnation, last := range earlier {
+		schedule := spending.DecodeSchedule(last[0].GetSchedule()).Max(spending.DecodeSchedule(last[1].GetSchedule()))
+		total = total.Add(schedule.Max(spending.DecodeSchedule(w.commitments[incarnation])))
+	}
+	return total
 }

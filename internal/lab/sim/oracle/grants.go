@@ -100,6 +100,7 @@ func (w *budgetWatcher) recordDirective(at clock.Millis, session uint64, id topo
 	if len(g.issuers) == 0 && hasPath && at > w.model.ReportInterval {
 		// The session's last grant precedes the oracle, and may be from an earlier incarnation.
 		g.issuers = append(g.issuers, 0)
+		g.highestRate = w.topology.Pops[pop].Price.RateAt(int64(channel.Renditions[len(channel.Ladder)-1].BucketBilledKbps))
 	}
 	g.highestRate = max(g.highestRate, rates[0])
 	g.latestUntil = max(g.latestUntil, grant.ReducedUntil+spending.Guard)

@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"maps"
 	"math"
 
 	"google.golang.org/protobuf/proto"
@@ -37,19 +36,14 @@ func (w *budgetWatcher) countNeedlessRefusals() int64 {
 	now := w.topology.Windows.Origin + c.Now()
 	end := now - c.Now()%length + length
 	var refusedCount int64
-	needed := spending.NewConstant(0)
-	unreachable := maps.Clone(w.granted)
+	needed := w.sumUnreachable()
 	for _, edge := range c.ListProcesses(config.RoleEdge) {
 		if request := w.edges[edge].request; request != nil {
 			refusedCount += request.RefusedJoinCount
 			commitment := spending.DecodeSchedule(request.Commitment)
 			floorRate := money.Rate(request.DemandRates[spending.PeriodFloor]).Scale(floorMargin)
 			needed = needed.Add(commitment).Add(spending.NewConstant(floorRate - commitment.FinalRate()))
-			delete(unreachable, request.Incarnation)
 		}
-	}
-	for _, last := range unreachable {
-		needed = needed.Add(spending.DecodeSchedule(last[0]).Max(spending.DecodeSchedule(last[1])))
 	}
 	// Late meters make the ledger's bound of the spend, which includes the tokens, much higher than the bill.
 	var receipt message.Receipt

@@ -77,7 +77,7 @@ func TestStandbyAdmitsViewersWhileASiteIsLost(t *testing.T) {
 }
 
 // The ledger cannot tell the two from an isolated site that goes on serving, so the dead edge's allowance is lost.
-func TestDeadEdgeBesideADeadPopCostsAtMostItsAllowance(t *testing.T) {
+func TestDeadEdgeBesideADeadPopIsNotPaidForTwice(t *testing.T) {
 	for name, event := range map[string]scenario.Event{
 		"small PoP first":   {At: 30 * time.Second, Pops: "alpha-r01-3"},
 		"largest PoP later": {At: 90 * time.Second, Pops: "alpha-r01-1"},
@@ -90,8 +90,8 @@ func TestDeadEdgeBesideADeadPopCostsAtMostItsAllowance(t *testing.T) {
 			result := startSystem(t, world, engine.Options{}).requirePromises()
 			before := computeMean(result, 10, 30, getBitrate)
 			last := computeMean(result, 200, 240, getBitrate)
-			if last < 0.6*before || result.SpendRatio < 0.8 {
-				t.Errorf("the bitrate went from %.0f to %.0f kbit/s and %.3f of the cap was spent, expected a fall below 40%% and at least 0.8",
+			if last < 0.85*before || result.SpendRatio < 0.89 {
+				t.Errorf("the bitrate went from %.0f to %.0f kbit/s and %.3f of the cap was spent, expected a fall below 15%% and at least 0.89",
 					before, last, result.SpendRatio)
 			}
 		})

@@ -1,0 +1,117 @@
+package spendlimit
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// transfer is a message.Adoption under construction.
+type transfer struct {
+	transferKey
+	floorRate, ceilingRate, lastingRate money.Rate
+	// The credit is ceilingCredit until the ceilings end, and then reducedCredit until reducedUntil.
+	ceilingCredit, reducedCredit money.Rate
+	reducedUntil                 clock.Millis
+}
+
+type transferKey struct {
+	issuer                                   player.ClockID
+	echoedAfter, ceilingUntil, reservedUntil clock.Millis
+}
+
+// startTransfer precedes the adoption of grant. It records in c what finishTransfer needs.
+func (l *SpendLimiter) startTransfer(now clock.Millis, c *SessionCharge, report *player.Report, grant player.Grant) {
+	// A session that alternates between edges is transferred, and forfeited, only once.
+	isAlternating := c.flags&isShared != 0 && now < c.adoptedCeilingUntil.Expand(now)+spending.TransferWindow
+	if !c.isEmpty() && !isAlternating && l.hasMissedRound(now) && l.mayBeTransferred(now, c) {
+		l.totals.addForfeited(c.rates, 1)
+	}
+	c.issuer = 0
+	c.flags &^= transfersFloor | transfersCeiling | wasAdoptedCovering
+	if !l.isForeign(report) || !c.isEmpty() && (isAlternating || c.usedKbps != 0) {
+		return
+	}
+	c.issuer = report.Issuer
+	c.adoptedKbps = uint16(grant.Kbps)
+	c.adoptedReducedUntil = clock.Stamp(grant.ReducedUntil)
+	// A packed report of version 1 does not echo IdleUntil.
+	c.adoptedIdleUntil = clock.Stamp(max(grant.IdleUntil, report.Held.CeilingUntil, now-clock.Hour))
+	if c.isEmpty() {
+		c.flags |= transfersFloor
+	}
+	if report.Held.CoversManifest {
+		c.flags |= wasAdoptedCovering
+	}
+	// The issuer lowers the charge of a session that echoes an expired ceiling.
+	if grant.CeilingUntil > now {
+		c.flags |= transfersCeiling
+	}
+}
+
+// finishTransfer follows the first echo of this edge's grant, which proves that the session has given up the adopted one.
+func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report *player.Report) {
+	t := l.openTransfer(transferKey{
+		issuer: c.issuer, echoedAfter: l.requestedAt, ceilingUntil: c.adoptedCeilingUntil.Expand(now) / clock.Second * clock.Second,
+		reservedUntil: min(c.adoptedIdleUntil.Expand(now), l.requestedAt+player.IdleTimeout) / clock.Second * clock.Second,
+	})
+	c.issuer = 0
+	grant := player.Grant{Kbps: uint32(c.adoptedKbps), ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: c.flags&wasAdoptedCovering != 0}
+	reducedRate := l.computeRates(now, report, c.adoptedPop, grant)[spending.PeriodCeiling]
+	if c.flags&transfersCeiling != 0 {
+		grant.CeilingUntil = max(now, t.ceilingUntil)
+	}
+	rates := l.computeRates(now, report, c.adoptedPop, grant)
+	if c.flags&transfersFloor != 0 {
+		t.floorRate += rates[spending.PeriodFloor]
+	}
+	t.ceilingRate += rates[spending.PeriodCeiling]
+	t.lastingRate += rates[spending.PeriodGateCeiling]
+	t.ceilingCredit += rates[spending.PeriodCeiling] - rates[spending.PeriodFloor]
+	t.reducedCredit += reducedRate - rates[spending.PeriodFloor]
+	t.reducedUntil = max(t.reducedUntil, grant.ReducedUntil)
+}
+
+func (l *SpendLimiter) openTransfer(key transferKey) *transfer {
+	for index := len(l.transfers) - 1; index >= 0 && l.transfers[index].echoedAfter == key.echoedAfter; index-- {
+		if l.transfers[index].transferKey == key {
+			return &l.transfers[index]
+		}
+	}
+	l.transfers = append(l.transfers, transfer{transferKey: key})
+	return &l.transfers[len(l.transfers)-1]
+}
+
+// encodeTransfers drops the transfers that the ledger has recorded or would ignore, and returns the others.
+func (l *SpendLimiter) encodeTransfers(now clock.Millis) (encoded []*message.Adoption) {
+	oldest := max(clock.Millis(l.accepted.Version)-spending.ConfirmationTimeout, now-player.ProofLifetime)
+	l.transfers = slices.DeleteFunc(l.transfers, func(t transfer) bool { return t.echoedAfter < oldest })
+	for _, t := range l.transfers {
+		credit := spending.NewConstant(t.reducedCredit).SwitchAt(t.reducedUntil, spending.NewConstant(0))
+		credit = spending.NewConstant(t.ceilingCredit).SwitchAt(t.ceilingUntil+clock.Second, credit)
+		encoded = append(encoded, &message.Adoption{
+			Clock: uint32(t.issuer), EchoedAfterMs: int64(t.echoedAfter), CeilingUntilMs: int64(t.ceilingUntil), ReservedUntilMs: int64(t.reservedUntil),
+			FloorRate: int64(t.floorRate), CeilingRate: int64(t.ceilingRate), LastingRate: int64(t.lastingRate), Credit: credit.Encode(),
+		})
+	}
+	return encoded
+}
+
+func (l *SpendLimiter) hasMissedRound(now clock.Millis) bool {
+	return now-clock.Millis(l.accepted.Version) > spending.MaxRoundGap
+}
+
+// getTransferDeadline returns the end of the allowance's TransferWindow.
+func (l *SpendLimiter) getTransferDeadline() clock.Millis {
+	return clock.Millis(l.accepted.Version) + spending.TransferWindow
+}
+
+// mayBeTransferred reports whether the ledger would take c out of the allowance if a peer adopted its session.
+func (l *SpendLimiter) mayBeTransferred(now clock.Millis, c *SessionCharge) bool {
+	isEarly := c.flags&holdsEarlyGrant != 0 || c.issuedAt.Expand(now) <= l.getTransferDeadline()
+	return isEarly && !l.IsPrepaid() && c.findCeilingEnd(now) >= clock.Millis(l.accepted.Version)
+}
