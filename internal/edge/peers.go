@@ -47,6 +47,8 @@ type peerTracker struct {
 	handover      handover
 	// isPrepaidFree is set once the sessions of all earlier incarnations are known to have other floor reservations.
 	isPrepaidFree bool
+	// unfundedCount is the number of the peers' processes that may have used prepaid floors since recordFunding.
+	unfundedCount int
 }
 
 type peer struct {
@@ -91,6 +93,9 @@ func (p *peerTracker) reconfigure(t *topology.Topology) {
 
 func (p *peerTracker) record(now clock.Millis, from topology.NodeID, report *message.EdgeHealth) {
 	if index := slices.IndexFunc(p.peers, func(other peer) bool { return other.id == from }); index >= 0 {
+		if report.GetClock() != p.peers[index].report.GetClock() {
+			p.unfundedCount++
+		}
 		p.peers[index] = peer{id: from, report: report, receivedAt: now}
 	}
 }
@@ -108,6 +113,7 @@ func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.S
 			isIsolated = false
 		}
 	}
+	p.recordFunding(now, limiter)
 	p.isPrepaidFree = p.isPrepaidFree || p.areAllFloorsReserved(now)
 	trackSince(&p.worseSince, now, isWorse)
 	trackSince(&p.isolatedSince, now, isIsolated)

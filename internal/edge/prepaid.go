@@ -24,9 +24,25 @@ func (p *peerTracker) getCountedAt() clock.Millis {
 	return p.env.StartedAt + clock.FromDuration(configured.GetMaxReportInterval()+configured.ReportInterval) + clock.MaxSkew
 }
 
-// findReservedAt returns now if the edge has a floor reservation for each session that can reach it, and otherwise 0.
+// recordFunding recounts the processes that may use prepaid floors, while the edge's own sessions are all paid for.
+func (p *peerTracker) recordFunding(now clock.Millis, limiter *spendlimit.SpendLimiter) {
+	if !limiter.IsConfirmed(now) || limiter.HasExcessFloors() {
+		return
+	}
+	p.unfundedCount = 0
+	for _, other := range p.peers {
+		if !other.report.GetHasAllowance() {
+			p.unfundedCount++
+		}
+	}
+}
+
+// findReservedAt returns now if no session that can reach the edge depends on a peer's earlier prepaid floors, and
+// otherwise 0. The first process to lack an allowance has no predecessor that could have used them.
 func (p *peerTracker) findReservedAt(now clock.Millis, limiter *spendlimit.SpendLimiter) clock.Millis {
-	if now < p.getCountedAt() || limiter.HasExcessFloors() {
+	isFirstUse := !limiter.IsPrepaid() && p.unfundedCount <= 1 &&
+		!slices.ContainsFunc(p.peers, func(other peer) bool { return !other.isReachable(now) })
+	if now < p.getCountedAt() || limiter.HasExcessFloors() && !isFirstUse {
 		return 0
 	}
 	return now

@@ -142,7 +142,7 @@ func (a *account) setLasting(encoded *message.Schedule) {
 }
 
 // applyGrants follows applyFindings.
-func (list accounts) applyGrants(model *spending.CostModel, round *message.Round) {
+func (list accounts) applyGrants(round *message.Round) {
 	from := clock.Millis(round.AtMs) - spending.Guard
 	for _, grant := range round.Grants {
 		a := list.find(accountKey{topology.NodeID(grant.Edge), grant.Incarnation})
@@ -152,23 +152,15 @@ func (list accounts) applyGrants(model *spending.CostModel, round *message.Round
 		a.liability = a.liability.Max(noSpend.SwitchAt(from, a.granted))
 		a.setLasting(grant.Lasting)
 	}
-	list.reservePrepaid(model, from)
 }
 
-// reservePrepaid makes the liabilities under each edge's name sum to at least its prepaid allowance, from from on.
+// reservePrepaid reserves each edge's prepaid allowance from from on. No incarnation's allowance can count toward it, since
+// that process may still run when the next one starts.
 func (list accounts) reservePrepaid(model *spending.CostModel, from clock.Millis) {
-	for index, prepaid := range list {
-		if prepaid.incarnation != 0 || prepaid.accountKey == unchargedKey {
-			continue
+	for _, a := range list {
+		if a.incarnation == 0 && a.accountKey != unchargedKey {
+			a.liability = a.liability.SwitchAt(from, spending.NewConstant(model.ComputePrepaidRate(a.edge)))
 		}
-		missing := spending.NewConstant(model.ComputePrepaidRate(prepaid.edge))
-		for _, a := range list[index+1:] {
-			if a.edge != prepaid.edge {
-				break
-			}
-			missing = missing.Subtract(a.liability)
-		}
-		prepaid.liability = prepaid.liability.SwitchAt(from, missing)
 	}
 }
 

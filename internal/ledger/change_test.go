@@ -35,9 +35,9 @@ func TestCapAboveLowestFigureTakesEffect(t *testing.T) {
 		t.Errorf("status is %+v while the edges hold their old allowances, expected a pending cap", status)
 	}
 	// Each player must take a grant without a reduced step and echo it, which adds two report intervals to the rounds.
-	w.runUntil(107)
+	w.runUntil(106)
 	if status := w.getStatus(0); status.IsPending() {
-		t.Errorf("status is %+v after 7 s, expected an effective cap", status)
+		t.Errorf("status is %+v after 6 s, expected an effective cap", status)
 	}
 	w.runUntil(600)
 	w.requireWithinCap()

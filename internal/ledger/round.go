@@ -140,7 +140,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	l.prepareGrants(state.model, next, round)
 	l.limitUnpacedDemand()
 	allocate(state.model, now, s.budgets, s.grantRequests, s.fixed, s.strandedRate)
-	next.applyGrants(state.model, round)
+	next.applyGrants(round)
 	return round, checkPromise(s.budgets, before, next.listLiabilities())
 }
 

@@ -99,7 +99,7 @@ func (s *State) applyRound(round *message.Round) {
 	s.spentBound = money.Micros(round.SpentBoundMicros)
 	s.targetKbps = round.LevelKbps
 	s.accounts.applyFindings(s.model, round)
-	s.accounts.applyGrants(s.model, round)
+	s.accounts.applyGrants(round)
 	if round.Meter != nil {
 		s.applyMeter(round.Meter)
 	}

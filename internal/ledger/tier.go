@@ -60,7 +60,7 @@ var tiers = []tier{
 	{span: spanShortCeiling, demandFactor: 1, freeShare: 1},
 	{span: spanCeiling, demandFactor: burstFactor, freeShare: 0.5},
 	{span: spanGateCeiling, demandFactor: 1.02, freeShare: 0.8},
-	{span: spanReduced, demandFactor: 1.02, freeShare: 0.8},
+	{span: spanReduced, demandFactor: 1.02, freeShare: 0.9},
 	// Floors for a surge or an evacuation to premium paths, and room for raises without a round trip.
 	{span: spanLasting, freeShare: 0.5, isReserve: true},
 	{span: spanCeiling, demandFactor: 2, evenFactor: 0.25, freeShare: 0.035},

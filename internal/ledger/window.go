@@ -44,9 +44,8 @@ func (l *Ledger) GetWindowStatus(window topology.BudgetWindow) (status WindowSta
 	// The allowances that no session uses are refunded within seconds of a lower cap.
 	lowest := slices.Clone(s.fixed)
 	for _, r := range s.grantRequests {
-		prepaid := spending.NewConstant(l.state.model.ComputePrepaidRate(topology.NodeID(r.grant.Edge)))
 		cutAt := l.state.roundAt + l.state.model.PeriodLengths[spending.PeriodCeiling]
-		lowest = append(lowest, spending.DecodeSchedule(r.grant.Committed).SwitchAt(cutAt, r.minLiability).Max(prepaid))
+		lowest = append(lowest, spending.DecodeSchedule(r.grant.Committed).SwitchAt(cutAt, r.minLiability))
 	}
 	if window == s.budgets[0].window {
 		budget = windowBudget{from: l.leadership.meter.checkpoint, until: budget.until, spent: s.spent, bucketDepth: l.state.model.BucketDepth}

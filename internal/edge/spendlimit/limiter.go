@@ -57,6 +57,8 @@ type SpendLimiter struct {
 	lastingLimit money.Rate
 	// answeredAt is the time at which the newest answered request was sent.
 	answeredAt, requestedAt clock.Millis
+	// requestedVersion is the version of the settings in the last request.
+	requestedVersion uint64
 
 	// periods is valid from refreshedAt for refreshInterval.
 	periods     [spending.PeriodCount]periodLimit

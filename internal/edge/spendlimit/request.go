@@ -9,7 +9,7 @@ import (
 )
 
 // demandMargin leaves room for fluctuations between two rounds of the ledger.
-const demandMargin = 1.005 / throttleShare
+const demandMargin = 1 / throttleShare
 
 // arrivals sums the joins and moves, and the demand of the sessions that got no grant for lack of money.
 type arrivals struct {
@@ -24,10 +24,13 @@ type arrivals struct {
 // Tick refreshes the limits and sends a request when one is due.
 func (l *SpendLimiter) Tick(now clock.Millis) {
 	l.refreshIfDue(now)
-	if now-l.requestedAt < spending.RequestInterval {
+	// The ledger grants nothing until it knows that the edge has the newest settings.
+	hasNewSettings := l.requestedVersion != l.env.Settings.Version && now > l.requestedAt
+	if now-l.requestedAt < spending.RequestInterval && !hasNewSettings {
 		return
 	}
 	l.requestedAt = now
+	l.requestedVersion = l.env.Settings.Version
 	request := l.buildRequest(now)
 	for _, ledger := range l.model.Topology.ListNodes(config.RoleLedger) {
 		l.env.Send(ledger, request)

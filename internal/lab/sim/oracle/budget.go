@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -37,6 +38,8 @@ type budgetWatcher struct {
 	granted map[uint64][2]*message.Allowance
 	// commitments has the last one of each incarnation.
 	commitments map[uint64]*message.Schedule
+	// firstPrepaidUsers has the first incarnation of each edge that admitted a session without an allowance.
+	firstPrepaidUsers map[topology.NodeID]uint64
 	// receipt is that of the newest allowance.
 	receipt []byte
 }
@@ -63,6 +66,7 @@ func watchBudget(o *Oracle) *budgetWatcher {
 		edges:  map[*cluster.Process]*edgeAccount{},
 		grants: map[uint64]*sessionGrant{}, transferred: map[player.ClockID]map[adoptionKey]*message.Adoption{},
 		granted: map[uint64][2]*message.Allowance{}, commitments: map[uint64]*message.Schedule{},
+		firstPrepaidUsers: map[topology.NodeID]uint64{},
 	}
 	c := o.simulation.Cluster
 	for _, edge := range c.ListProcesses(config.RoleEdge) {

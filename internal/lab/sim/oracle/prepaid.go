@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"cmp"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -27,6 +29,12 @@ func (w *budgetWatcher) recordFloorCoverage(edge *cluster.Process, now clock.Mil
 	}
 }
 
+// recordPrepaidJoin reports whether another incarnation of edge has used the prepaid reservations before.
+func (w *budgetWatcher) recordPrepaidJoin(edge topology.NodeID, incarnation uint64) (isReuse bool) {
+	w.firstPrepaidUsers[edge] = cmp.Or(w.firstPrepaidUsers[edge], incarnation)
+	return w.firstPrepaidUsers[edge] != incarnation
+}
+
 // checkPrepaidJoins checks that an edge admits nobody on its prepaid reservations while a peer may hold the sessions that an
 // earlier incarnation admitted on them.
 func (w *budgetWatcher) checkPrepaidJoins(exchange *engine.Exchange) {
@@ -41,6 +49,9 @@ func (w *budgetWatcher) checkPrepaidJoins(exchange *engine.Exchange) {
 		directive := &exchange.Directives[index]
 		if report.Path != topology.NoPop || directive.MoveTo == topology.NoPop || directive.Clock != player.NewClockID(account.incarnation) {
 			continue
+		}
+		if !w.recordPrepaidJoin(exchange.Process.ID, account.incarnation) {
+			return
 		}
 		for _, id := range w.topology.Regions[report.Cohort.Region()].Edges {
 			peer := c.FindProcess(id)
