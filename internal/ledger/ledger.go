@@ -201,7 +201,7 @@ func (l *Ledger) isTimeWitnessed(now clock.Millis) bool {
 	}
 	isReachable := false
 	for key := range l.leadership.requests {
-		isReachable = isReachable || l.leadership.findFreshRequest(key, now) != nil
+		isReachable = isReachable || l.leadership.findRecentRequest(key, now) != nil
 	}
 	// Before any PoP has reported, there is no witness to wait for.
 	hasReading := slices.ContainsFunc(l.state.meter.Pops, func(pop *message.PopMeter) bool { return pop.Reading != nil })
@@ -256,7 +256,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 	floorShare := s.computeFloorShare()
 	viewerCount := s.forecastViewerCount(l.GetPacing().MeanViewerCount)
 	for _, a := range l.state.accounts {
-		if request := l.leadership.findFreshRequest(a.accountKey, now); request != nil {
+		if request := l.leadership.findRecentRequest(a.accountKey, now); request != nil {
 			l.env.Send(a.edge, &message.Allowance{
 				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
 				ValidUntilMs: int64(a.validUntil), IdleLengthMs: int64(s.computeIdleLength()),

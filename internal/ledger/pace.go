@@ -47,7 +47,7 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 		Now: now, Topology: model.Topology, From: max(l.meter.checkpoint, model.Topology.Windows.StartOf(budget.window)),
 		Until: budget.until, MeasuredRate: l.usage.spendRate, MeasuredFrom: l.meter.checkpoint - ratePeriod,
 		MeasuredUntil: l.meter.checkpoint, FinalLength: checkpointDelay + renewalMargin + model.PeriodLengths[spending.PeriodCeiling],
-		ViewerCount: s.demand.viewerCount, ViewersPerSecond: s.demand.viewersPerSecond, IsMeterFilling: l.isMeterFilling() || s.hasLostEdge,
+		ViewerCount: s.demand.viewerCount, ViewersPerSecond: s.demand.viewersPerSecond, IsMeterFilling: l.isMeterFilling(),
 		SmoothingLength: min(maxSmoothingLength, clock.Millis(2*(model.PeakFactor-1)*float64(maxSmoothingLength))),
 		MinRate:         min(l.usage.spendRate, s.demand.floorRate+l.usage.unchargedRate),
 		IsThrottled:     s.demand.rates[spending.PeriodCeiling] > s.demand.chargedRate.Scale(throttledDemandFactor),
@@ -96,7 +96,7 @@ func (l *leadership) forecastUnrefunded(state *State, now clock.Millis) (total m
 	budget := &l.settlement.budgets[0]
 	start := state.model.Topology.Windows.StartOf(budget.window)
 	for _, a := range state.accounts {
-		if l.findFreshRequest(a.accountKey, now) != nil || len(l.meter.openEdge(a.accountKey).unattributed) == 0 {
+		if l.findFreshRequest(a, now) != nil || len(l.meter.openEdge(a.accountKey).unattributed) == 0 {
 			continue
 		}
 		meteredAt := l.meter.findMeteredAt(a.edge)
@@ -122,7 +122,7 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis) money.Fr
 	holdLength := checkpointDelay + minRenewalMargin + model.MinCeilingLifetime + spending.Guard
 	rate = rate.Scale(1 + min(maxFinalGrowth, max(0, d.viewersPerSecond)*holdLength.Seconds()/max(1, d.viewerCount)))
 	for _, a := range state.accounts {
-		if l.findFreshRequest(a.accountKey, now) == nil {
+		if l.findFreshRequest(a, now) == nil {
 			rate += a.getOwnLiability().RateAt(budget.until - 1)
 		}
 	}

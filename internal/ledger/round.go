@@ -20,8 +20,6 @@ const (
 	meterCommitInterval = 10 * clock.Second
 	// maxRequestAge is the age beyond which an edge counts as unreachable.
 	maxRequestAge = 3 * clock.Second
-	// adoptionLength is the time from an edge's death until the measured spend rate counts its sessions again.
-	adoptionLength = 12 * clock.Second
 	// An incarnation whose two predecessors each ran for less than crashLoopLength gets no reserves until it has run longer.
 	crashLoopLength = clock.Minute
 )
@@ -70,8 +68,6 @@ type settlement struct {
 	fixed []spending.Schedule
 	// strandedRate is the floors of the unreachable edges.
 	strandedRate money.Rate
-	// hasLostEdge means that the sessions of an unreachable edge may not report to another yet.
-	hasLostEdge bool
 	// keptShare is the share of the expired floors that stays reserved.
 	keptShare float64
 }
@@ -189,12 +185,21 @@ func (s *State) computeSpentBound(instant clock.Millis) money.Fractional {
 	return budget.computeCommitted(s.accounts.listLiabilities())
 }
 
-// findFreshRequest returns the newest request of key, or nil if that incarnation is unreachable.
-func (l *leadership) findFreshRequest(key accountKey, now clock.Millis) *message.AllowanceRequest {
+// findRecentRequest returns the newest request of key, or nil if it is too old to answer.
+func (l *leadership) findRecentRequest(key accountKey, now clock.Millis) *message.AllowanceRequest {
 	if request := l.requests[key]; now-clock.Millis(request.GetSentAtMs()) <= maxRequestAge {
 		return request
 	}
 	return nil
+}
+
+// findFreshRequest returns the newest request of a, or nil if that incarnation is unreachable in either direction.
+func (l *leadership) findFreshRequest(a *account, now clock.Millis) *message.AllowanceRequest {
+	request := l.findRecentRequest(a.accountKey, now)
+	if request.GetVersion() < a.version && now-max(clock.Millis(a.version), l.startedAt) > maxRequestAge {
+		return nil
+	}
+	return request
 }
 
 // collectRequests sums the demand, and returns a grant without a schedule for each edge that can get one.
@@ -202,8 +207,8 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 	d := &l.settlement.demand
 	for _, key := range slices.SortedFunc(maps.Keys(l.requests), accountKey.compare) {
 		a := state.accounts.find(key)
-		request := l.findFreshRequest(key, now)
-		if request == nil {
+		request := l.findRecentRequest(key, now)
+		if request == nil || a != nil && l.findFreshRequest(a, now) == nil {
 			if a == nil {
 				delete(l.requests, key)
 			}
@@ -232,8 +237,7 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 	d.expiringRate = max(0, d.expiringRate)
 	s := &l.settlement
 	for _, a := range state.accounts {
-		if a.incarnation != 0 && now-a.acknowledgedAt > maxRequestAge && l.findFreshRequest(a.accountKey, now) == nil {
-			s.hasLostEdge = s.hasLostEdge || now-a.acknowledgedAt < adoptionLength
+		if a.incarnation != 0 && now-a.acknowledgedAt > maxRequestAge && l.findFreshRequest(a, now) == nil {
 			s.strandedRate += a.liability.FinalRate()
 		}
 	}
@@ -248,7 +252,7 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 	grants := round.Grants
 	crashCounts := map[topology.NodeID]int{}
 	for _, a := range acknowledged {
-		if a.acknowledgedAt-a.openedAt < crashLoopLength && now-a.acknowledgedAt < 2*crashLoopLength && l.findFreshRequest(a.accountKey, now) == nil {
+		if a.acknowledgedAt-a.openedAt < crashLoopLength && now-a.acknowledgedAt < 2*crashLoopLength && l.findFreshRequest(a, now) == nil {
 			crashCounts[a.edge]++
 		}
 	}

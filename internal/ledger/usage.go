@@ -150,7 +150,7 @@ func (l *leadership) recordUse(state *State, now clock.Millis) (unreachableRate 
 	u.pops = sliceutil.Extend(u.pops, len(pops))
 	usedKbps := make([]int64, len(pops))
 	for _, a := range state.accounts {
-		request := l.findFreshRequest(a.accountKey, now)
+		request := l.findFreshRequest(a, now)
 		if request == nil && a.accountKey != unchargedKey {
 			unreachableRate += a.liability.RateAt(l.meter.checkpoint)
 		}
