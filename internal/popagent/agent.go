@@ -210,7 +210,7 @@ func (a *Agent) answerRequest(now clock.Millis, edge topology.NodeID, batch *mes
 	if account == nil {
 		return nil, true
 	}
-	p.market.RecordObservation(now, edge, request.Observation)
+	p.market.RecordObservation(now, batch.EdgeIncarnation, request.Observation)
 	if batch.IsFinal {
 		return nil, false
 	}

@@ -57,7 +57,7 @@ type Market struct {
 }
 
 type edgeObservation struct {
-	edge       topology.NodeID
+	edge       uint64
 	receivedAt clock.Millis
 	*message.PopObservation
 }
@@ -92,8 +92,8 @@ func (m *Market) Reconfigure(updated *settings.Settings) {
 	}
 }
 
-// RecordObservation replaces what the sessions of edge measured. observation may be nil.
-func (m *Market) RecordObservation(now clock.Millis, edge topology.NodeID, observation *message.PopObservation) {
+// RecordObservation replaces what the sessions of the edge incarnation measured. observation may be nil.
+func (m *Market) RecordObservation(now clock.Millis, edge uint64, observation *message.PopObservation) {
 	index := slices.IndexFunc(m.observations, func(o edgeObservation) bool { return o.edge == edge })
 	switch {
 	case index >= 0:

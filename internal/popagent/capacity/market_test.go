@@ -50,7 +50,7 @@ func (w *world) run(seconds int) (signal *message.PopSignal) {
 		observation.OldestMs = int64(w.now - clock.Second)
 		observation.SizeFactor = 1
 		observation.Audience = &message.PopAudience{ModuleCount: 1000, ModuleKbps: float32(loadKbps)}
-		w.RecordObservation(w.now, "edge-1", observation)
+		w.RecordObservation(w.now, 1, observation)
 		signal = w.GetSignal(w.now)
 		if step%4 == 0 && !w.isDeclared {
 			w.RecordReport(w.now, telemetry.PopReport{At: w.now, CapacityKbps: w.reportedKbps, LoadKbps: int64(loadKbps) + w.otherKbps})
@@ -137,7 +137,7 @@ func TestFailureLastsUntilADownloadSucceedsAndSurvivesAHandover(t *testing.T) {
 func TestEveryShardGetsTheTotalsOfAllUntilTheyExpire(t *testing.T) {
 	w := newWorld(false)
 	w.run(1)
-	w.RecordObservation(w.now, "edge-2", &message.PopObservation{Audience: &message.PopAudience{GatedCount: 500}})
+	w.RecordObservation(w.now, 2, &message.PopObservation{Audience: &message.PopAudience{GatedCount: 500}})
 	w.now += updateInterval
 	bid := &message.CapacityBid{OldestMs: int64(w.now - 4*clock.Second), ReachViewers: slices.Repeat([]float32{1}, topology.GridSize)}
 	w.Clear(w.now, 0, bid)
