@@ -59,6 +59,13 @@ The benchmark's senders were slower than the edge, so the edge's periodic work c
 different times. The machine's load matters more than any of this: with no network and no core, the same 250 lines took 1.4 to 1.6 µs each at best and 2.6 to 2.9 µs
 at the median. With every core busy, three runs gave 236,000 to 349,000 timely lines a second, and one gave 416,000 to 539,000 late ones.
 
+On an idle machine, in three alternating runs, the medians in thousands of timely lines were these. The two rows use the old and the new benchmark.
+
+| | steer | nginx | cloudfront-realtime | cloudfront-standard | akamai |
+|---|---|---|---|---|---|
+| Before | 358 | 359 | 275 | 285 | 283 |
+| After | 435 | 450 | 401 | 395 | 330 |
+
 ## An exact sum
 
 An operator compares `steer spend` with the log's own sum, and 1% off looks like lost or doubled lines. Exact removal of arbitrary repeats needs memory for every line.

@@ -61,3 +61,4 @@ processes, 8,000 cohorts, 140 declared PoPs, and 2 million relayed reports a sec
 | Ledgers and pop-agents | 98 ns, 322 MB | 106 ns, 327 MB |
 
 Aggregators know no channel and rose by as much as the edges, so most of the difference is the machine's load.
+Two more pairs of runs gave 1.05 and 1.00 times the processor time, and 0.84 and 1.11 times the memory.

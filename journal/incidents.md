@@ -65,6 +65,8 @@ controller's verdicts, which must be quick and may be wrong. The monitor now wei
 | A PoP stays unknown for 3 s after its agent's pause | Before, a pause gave an incident for each provider. |
 | Count a volatile finding's 30 s from when it became severe | Seed 21 named all its faults before this rule, but had two incidents that match none. |
 | A partial failure lasts until under 1.5% of the requests fail, and the average is quicker | `blackhole`, which viewers leave within seconds, is named in both its regions. |
+| A last mile needs 15 points beside another in its region, and seconds without a sample of the other links do not count against it | The new seed 31 had missed an ISP with fast lines, and called another's fault peering. |
+| Lost telemetry starts no `pop_failing` without stalls, and half the evidence suffices beside three failing PoPs | That seed had also two false incidents, and counted 88% of `blackhole`'s viewers. |
 
 These rules used the scenarios that are held out from the controller. In `steering-loss`, steer cannot see the players that
 reach no edge, so it names no loss and counts about half of a dead PoP's viewers. `origin-stall` gives one incident for each provider, and `frozen-reports` one for its two faults.

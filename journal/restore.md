@@ -65,3 +65,6 @@ for a bill of 0.083 beside a silent PoP, and 0.075 for 0.042 on commercial CDNs.
 
 A loss of ledgers and controllers for 20 s, in a binding window of 600 s, lowered the worst 10 s of bitrate by 6% with 360 s left, 35% with 120 s and 49% with 40 s.
 A restart with intact disks gave the same lowest figures. So the cause is the allowance that the edges hold at the loss, and not the restore.
+
+The window's remaining money can back either the current ceilings through a ledger's outage, or the grants' second step through the edges' outage. Giving the first priority
+cut the 35% to 3%, but the loss of all edges across a window's end then left 0.14 of the bitrate instead of 0.56. With 40 s left it still gave 44%. We kept the order.

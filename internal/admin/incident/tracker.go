@@ -18,8 +18,6 @@ const (
 	defaultMinDuration = 6 * time.Second
 	// minVolatileDuration is how long a volatile finding must last to start an incident without stalls or another finding.
 	minVolatileDuration = 30 * time.Second
-	// minCorrelatedCount is the number of one provider's PoPs from which their volatile findings count as others do.
-	minCorrelatedCount = 3
 	// groupingWindow is the time within which findings are related, and within which a relapse continues an incident.
 	groupingWindow = time.Minute
 )
@@ -141,7 +139,7 @@ func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, r
 	}
 	if related == nil {
 		requiredDuration := minVolatileDuration
-		if relatedCount >= minCorrelatedCount {
+		if relatedCount >= status.MinCorrelatedCount {
 			requiredDuration = defaultMinDuration
 		}
 		if rules[entry.Kind].isVolatile && now.Sub(t.observedSince[entry.getKey()]) < requiredDuration {

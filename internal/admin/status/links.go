@@ -19,6 +19,8 @@ const (
 	minExcess          = 0.3
 	minExcessViewers   = 10
 	minTroubledSeconds = 3
+	// Beside an impaired last mile in its region, another needs only minRegionalExcess, as an ISP with faster lines shows.
+	minRegionalExcess = 0.15
 	// Peering needs minPeeringExcess, because viewers who have moved to a slower provider also count as troubled.
 	minPeeringExcess = 0.65
 	// A link is repaired after minIntactSeconds in which at least minSampleViewers have an excess under maxIntactExcess. So a
@@ -43,7 +45,7 @@ type impairmentKey struct{ isp, provider string }
 type impairment struct {
 	member      Member
 	isConfirmed bool
-	// excessSum and otherExcessSum are those of a suspected link and of the ISP's other links, over troubledSeconds.
+	// excessSum and otherExcessSum are those of a suspected link and of the ISP's other links, over the troubled seconds that sampled both.
 	excessSum, otherExcessSum      float64
 	troubledSeconds, intactSeconds int
 }
@@ -105,7 +107,11 @@ func (t *linkTracker) checkRepair(key impairmentKey, sample linkSample, required
 
 // checkOnset confirms an impairment of the link key, or of the last mile if the ISP's other links are in trouble too.
 func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, others linkSample) {
-	if sample.computeExcess() < minExcess || sample.excessViewers < minExcessViewers {
+	requiredExcess := minExcess
+	if t.hasImpairment(member.Region, "") {
+		requiredExcess = minRegionalExcess
+	}
+	if sample.computeExcess() < requiredExcess || sample.excessViewers < minExcessViewers {
 		delete(*t, key)
 		return
 	}
@@ -114,8 +120,10 @@ func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, other
 	}
 	state := (*t)[key]
 	state.troubledSeconds++
-	state.excessSum += sample.computeExcess()
-	state.otherExcessSum += others.computeExcess()
+	if others.viewers >= minSampleViewers {
+		state.excessSum += sample.computeExcess()
+		state.otherExcessSum += others.computeExcess()
+	}
 	isLastMile := others.viewers >= minSampleViewers && maxLastMileContrast*state.otherExcessSum >= state.excessSum
 	state.isConfirmed = state.troubledSeconds >= minTroubledSeconds && (isLastMile || sample.computeExcess() >= minPeeringExcess)
 	if state.isConfirmed && isLastMile {

@@ -21,6 +21,8 @@ const (
 	// A PoP fails in part if highFailingShare of its requests fail, and at least minFailingPerSecond.
 	highFailingShare    = 0.1
 	minFailingPerSecond = 2.0
+	// MinCorrelatedCount is the number of one provider's PoPs from which their findings confirm each other.
+	MinCorrelatedCount = 3
 )
 
 func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
@@ -56,13 +58,12 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 	if pop.EstimatedCapacityKbps > 0 && (isProbed && !recent.isSurging || d.isOpen(kindPopUnderdelivers, pop.Name)) {
 		ofReported = computeRemainingRatio(pop.EstimatedCapacityKbps, cmp.Or(pop.availableKbps, pop.CapacityKbps))
 	}
-	// A reported loss of capacity explains why requests fail.
-	mayFail := ofPeak >= criticalCapacityRatio && (!recent.isSurging || d.isOpen(kindPopFailing, pop.Name))
+	// A reported loss of capacity explains why requests fail, and a lost report makes a request look overdue.
+	isMeasured := !recent.isSurging && pop.UnmeasuredShare < highUnmeasuredShare
+	mayFail := ofPeak >= criticalCapacityRatio && (isMeasured || isStalling(pop.Audience) || d.isOpen(kindPopFailing, pop.Name))
 	// The slow downloads of an impaired ISP lower the estimate, and some count as failing.
 	hasImpairedISP := d.links.hasImpairment(pop.Region, pop.Provider)
 	failingShare := recent.computeFailingShare()
-	isPartlyFailing := failingShare >= highFailingShare && recent.failingCount >= minFailingPerSecond ||
-		!recent.elevatedSince.IsZero() && d.isOpen(kindPopFailing, pop.Name)
 	failingHeadline := "Requests to PoPs of " + pop.Provider + " fail"
 	severity := Notice
 	switch {
@@ -74,7 +75,7 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 		}
 		d.addWithMagnitude(1+pop.failingCount, severity, kindPopFailing, pop.Name, "%s reports to its pop-agent, but %s", pop.Name, evidence).
 			setMembers(failingHeadline, member)
-	case mayFail && isPartlyFailing && ofReported >= criticalCapacityRatio && !hasImpairedISP:
+	case mayFail && d.isPartlyFailing(pop) && ofReported >= criticalCapacityRatio && !hasImpairedISP:
 		severity = Warning
 		member.Since = recent.elevatedSince
 		d.addWithMagnitude(failingShare, severity, kindPopFailing, pop.Name, "About %.0f%% of the requests to %s fail or hang", 100*failingShare, pop.Name).
@@ -97,6 +98,22 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 			pop.Name, 100*ofReported).setMembers("PoPs of "+pop.Provider+" deliver less than the capacity that they report", member)
 	}
 	return severity != Notice || isStalling(pop.Audience)
+}
+
+// isPartlyFailing needs less evidence of a PoP that has the finding already, or whose provider has it at several PoPs.
+func (d *diagnosis) isPartlyFailing(pop *Pop) bool {
+	recent := d.popTrends[pop.Name]
+	if recent.elevatedSince.IsZero() {
+		return false
+	}
+	failingPopCount := 0
+	for _, other := range d.cluster.Pops {
+		if other.Provider == pop.Provider && d.isOpen(kindPopFailing, other.Name) {
+			failingPopCount++
+		}
+	}
+	evidence := min(recent.computeFailingShare()/highFailingShare, recent.failingCount/minFailingPerSecond)
+	return evidence >= 1 || evidence >= 0.5 && failingPopCount >= MinCorrelatedCount || d.isOpen(kindPopFailing, pop.Name)
 }
 
 // computeRemainingRatio returns 1 if wholeKbps is unknown.
