@@ -90,8 +90,8 @@ its crash. The ledger as a third voter would keep the whole, but would admit nob
 One run in ten on real processes had 1.26 times a gated PoP's `headroom_kbps`. The first guess was a ceiling that rose within the first 10 s. The log
 refuted it: until the last millisecond before the violation, the window held 294,690 of 300,000 kbit/s, so the weights were right and the times were wrong.
 Two requests made 16 ms apart were answered within 1 ms of each other, 0.8 s later, as requests are that share one size request to the origin. The agent counts an
-arrival for 1.25 s from its admission, and nothing bounded the time from there to the first segment. The run's record was not kept, so this cause is inferred;
-a unit test with a slow origin shows the fault.
+arrival for 1.25 s from its admission, and nothing bounded the time from there to the first segment. With an origin that stalls for 3.5 s at the first joins,
+the same workload on real processes had 2.00 times the headroom and 1.85 times its bitrate. After the fix it had 1.00 and 0.71 (one run each).
 
 The same kind had three more members, all found by reading:
 
