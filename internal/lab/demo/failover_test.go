@@ -72,8 +72,8 @@ func TestPlayersSurviveAlternatingOutages(t *testing.T) {
 	}
 	for player, status := range h.listStatuses() {
 		t.Logf("%-30v %v", h.specifications[player], status)
-		if len(status.FatalErrors) > 0 {
-			t.Errorf("%v failed with %q", h.specifications[player], status.FatalErrors)
+		if len(status.FatalErrors) > 0 || status.StarvedMs > 1000*segmentSeconds {
+			t.Errorf("%v waited %d ms for data and has fatal errors %q", h.specifications[player], status.StarvedMs, status.FatalErrors)
 		}
 	}
 }
