@@ -49,6 +49,8 @@ type client struct {
 
 	// uplinkStep and downlinkStep are the arrival steps of the last messages, which later ones cannot overtake.
 	uplinkStep, downlinkStep int32
+	// answeredStep is the step at which the player last took an edge's reply or push.
+	answeredStep int32
 	// hasJoined means that the session API has admitted the session.
 	hasJoined bool
 	state     playback.State

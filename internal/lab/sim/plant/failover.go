@@ -4,12 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/player"
 )
 
 // banSteps is the time for which a standard player avoids a pathway after an error.
 const banSteps = int32(5 * time.Minute / scenario.Step)
+
+const (
+	// edgeTimeoutSteps is the longest time that web/player waits for a directive before it counts the edges as unreachable.
+	edgeTimeoutSteps = int32(12 * time.Second / scenario.Step)
+	// unaskedFailoverSteps is the time without a byte after which such a module leaves its path.
+	unaskedFailoverSteps = int32(2 * time.Second / scenario.Step)
+)
 
 // pathSet holds paths until a step, in the order of their addition.
 type pathSet []pathExpiry
@@ -52,6 +60,29 @@ func (p *partition) failOver(index int32) {
 	if next != noPath && next != v.path {
 		p.moveUnasked(index, next)
 	}
+}
+
+// failOverWithoutEdge moves the module at index, whose request receives nothing, to a PoP with an admission gate and no higher
+// price, if it is steered and reaches no edge. Only the floor is paid for there. It returns false if the module stays.
+func (p *partition) failOverWithoutEdge(index int32) bool {
+	v := &p.viewers[index]
+	s := &p.sessions[index]
+	if s.held.Kbps == 0 || p.step-p.clients[index].answeredStep <= edgeTimeoutSteps || p.step-s.movedStep < idleSteps {
+		return false
+	}
+	// The first fallback that an edge lists is of another provider, and is drawn by capacity.
+	next := p.region.selectStaticPath(hashToUniform(s.id, 0), p.region.Paths[v.path].provider)
+	pops := p.world.Topology.Pops
+	if next == noPath || p.region.Paths[next].gate != config.GateSelfRun || pops[p.region.Paths[next].Pop].Price > pops[p.region.Paths[v.path].Pop].Price {
+		return false
+	}
+	p.refillBucket(index)
+	s.held.Kbps = p.ladder[0]
+	if p.clients[index].keepsGrant {
+		v.ceilingKbps = p.ladder[0]
+	}
+	p.moveUnasked(index, next)
+	return true
 }
 
 func (p *partition) banPathway(index int32, path uint16) {

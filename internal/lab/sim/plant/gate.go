@@ -88,10 +88,13 @@ func (p *partition) selectServedRung(index int32, rung int) (int, bool) {
 			return 0, false
 		}
 		c.bucket = player.NewTokenBucket(now, p.channel)
+		// A gate serves a session's first segment from the lowest rendition.
+		rung = 0
 		holdSteps := int32(min(max(0, grant.CeilingUntil-now), clock.Minute) / StepMs)
 		c.renewalStep = p.step + min(max(holdSteps-renewalLeadSteps, renewalLeadSteps), renewalSteps)
 	}
-	if v.kind == player.Passive && c.hasJoined && !c.needsAdmission {
+	isPolling := v.kind != player.Passive && p.step-c.answeredStep < renewalSteps
+	if !isPolling && c.hasJoined && !c.needsAdmission {
 		p.requestRenewal(index)
 	}
 	p.refillBucket(index)

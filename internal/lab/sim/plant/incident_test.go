@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/base/sliceutil"
+	"kiwara.example/steer/internal/edge/polling"
 )
 
 func TestEventsReachTheirFractionOfTheViewers(t *testing.T) {
@@ -41,4 +42,28 @@ func TestFrozenReportsOutliveTheirPop(t *testing.T) {
 	f := newFieldViewer(t, "", `events: [{at: 3500ms, type: frozen_reports, pops: "*"}, {at: 5s, type: pop_down, pops: "*"}]`)
 	reports, _ := f.collectPopReports(10)
 	requireEqual(t, "capacity and load", [2]int64{reports[9].CapacityKbps, reports[9].LoadKbps}, [2]int64{450_000, 6000})
+}
+
+func TestModuleWithoutAnEdgeFailsOverOnlyToAnAdmissionGate(t *testing.T) {
+	for integration, expectedPath := range map[string]uint16{"managed": 1, "commercial": 0} {
+		f := newFieldViewer(t, "integrations: ["+integration+"]", `events:
+  - {at: 2s, type: steering_loss, cohorts: "*/*/*", fraction: 1}
+  - {at: 20s, type: pop_down, pops: "alpha-*"}`)
+		f.hasHeadroom = true
+		f.runUntil(28 * time.Second)
+		if f.viewer.path != expectedPath || f.viewer.rung != 0 {
+			t.Errorf("%s: path %d and rung %d, expected path %d and rung 0", integration, f.viewer.path, f.viewer.rung, expectedPath)
+		}
+	}
+}
+
+func TestGateRenewsAStandardPlayerThatStopsPolling(t *testing.T) {
+	f := newFieldViewer(t, "integrations: [commercial], player_shares: {standard: 1}", `events: [{at: 5s, type: steering_loss, cohorts: "*/*/*", fraction: 1}]`)
+	isRenewal := func(poll polling.Poll) bool { return poll.Source == polling.FromGate }
+	f.runUntil(30 * time.Second)
+	earlyCount := sliceutil.CountMatches(f.polls, isRenewal)
+	f.runUntil(45 * time.Second)
+	if count := sliceutil.CountMatches(f.polls, isRenewal); earlyCount != 0 || count == 0 {
+		t.Errorf("%d renewals after 30 s and %d after 45 s, expected 0 and at least 1", earlyCount, count)
+	}
 }

@@ -65,6 +65,7 @@ func (p *partition) takePollReply(from *sender, reply *polling.Poll) {
 func (p *partition) takeState(from *sender, reply *polling.Poll) {
 	v := &p.viewers[from.viewer]
 	c := &p.clients[from.viewer]
+	c.answeredStep = p.step
 	c.state = reply.State
 	c.pathways = reply.Pathways
 	p.storeGateGrant(from.viewer, c.state.Path, c.state.IssuedAt, c.state.Ceiling)

@@ -212,6 +212,7 @@ func (p *partition) takeDirective(from *sender, directive *player.Directive) {
 	}
 	path := p.region.findPath(directive.MoveTo)
 	if p.hasConditions {
+		p.clients[index].answeredStep = p.step
 		p.passDirectiveToGate(index, path, directive)
 	}
 	switch {

@@ -63,6 +63,9 @@ func (p *partition) superviseRequests() {
 			w.isLate = true
 			p.reportTrouble(viewerIndex)
 		}
+		if p.step-w.progressStep >= unaskedFailoverSteps && p.failOverWithoutEdge(viewerIndex) {
+			continue
+		}
 		if rung, shouldRestart := p.selectRefetchRung(d, w); shouldRestart {
 			p.clients[viewerIndex].refetchRung = uint8(rung)
 			p.releaseDownload(&p.viewers[viewerIndex])
