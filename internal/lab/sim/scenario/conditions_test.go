@@ -49,9 +49,9 @@ func TestScaledConditionsStayValid(t *testing.T) {
 
 func TestFieldScenariosDifferFromTheIdealOnesOnlyInConditions(t *testing.T) {
 	paths, _ := filepath.Glob("../../../../scenarios/field/*.yaml")
-	unseenPaths, _ := filepath.Glob("../../../../scenarios/field/unseen/*.yaml")
-	if len(paths) < 9 || len(unseenPaths) < 5 {
-		t.Fatalf("found %d field scenarios and %d unseen ones", len(paths), len(unseenPaths))
+	incidentPaths, _ := filepath.Glob("../../../../scenarios/field/*/*.yaml")
+	if len(paths) < 9 || len(incidentPaths) < 5 {
+		t.Fatalf("found %d field scenarios and %d from post-mortems", len(paths), len(incidentPaths))
 	}
 	for _, path := range paths {
 		field, err := Load(path)
@@ -63,7 +63,7 @@ func TestFieldScenariosDifferFromTheIdealOnesOnlyInConditions(t *testing.T) {
 			t.Errorf("%s differs from its ideal version", path)
 		}
 	}
-	for _, path := range unseenPaths {
+	for _, path := range incidentPaths {
 		_, err := Load(path)
 		require.NoError(t, err)
 	}
