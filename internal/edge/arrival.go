@@ -112,6 +112,8 @@ func (t *tokenTable) spend(pop topology.PopID, kbps uint32) arrivalLimit {
 	t.spentAt = t.now
 	tokens.usedCount++
 	tokens.usedKbps += int64(kbps)
+	tokens.spareCount = max(tokens.spareCount-1, 0)
+	tokens.spareKbps = max(tokens.spareKbps-int64(kbps), 0)
 	tokens.recentDemandCount++
 	tokens.recentDemandKbps += int64(kbps)
 	return t.newArrivalLimit(pop, kbps)

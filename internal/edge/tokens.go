@@ -30,7 +30,7 @@ type tokenTable struct {
 	agents     []*agentLink
 	acceptedAt clock.Millis
 	isClosed   bool
-	// shortageMemory keeps one token in demand until the session that lacked it has reported again.
+	// shortageMemory keeps tokens in demand until the sessions that lacked them have reported again.
 	shortageMemory clock.Millis
 	// lowestKbps is the lowest rung of any channel.
 	lowestKbps uint32
@@ -54,6 +54,8 @@ type popTokens struct {
 	// recentDemandCount and recentDemandKbps sum the uses and shortages since the last request.
 	recentDemandCount, recentDemandKbps int64
 	shortageAt                          clock.Millis
+	// peakDemandCount is the highest recentDemandCount of the present shortage.
+	peakDemandCount int64
 	// agent selects the grantor of a PoP that reports, and lease that of a declared one.
 	agent topology.ActiveAgent
 	lease headroomLease
@@ -133,7 +135,7 @@ func (t *tokenTable) hasUnusedCount(tokens *popTokens) bool {
 	return tokens.usedCount < tokens.usedLimit && t.now <= tokens.validUntil
 }
 
-// GetSpareKbps returns the headroom_kbps of pop that no edge had spent at the last grant, or -1 if it has no such limit.
+// GetSpareKbps returns the headroom_kbps of pop that is not known to be spent, or -1 if it has no such limit.
 func (t *tokenTable) GetSpareKbps(pop topology.PopID) int64 {
 	switch tokens := &t.pops[pop]; {
 	case !tokens.hasKbpsLimit:
@@ -145,7 +147,7 @@ func (t *tokenTable) GetSpareKbps(pop topology.PopID) int64 {
 	}
 }
 
-// GetSpareCount returns the headroom of pop that no edge had spent at the last grant.
+// GetSpareCount returns the headroom of pop that is not known to be spent.
 func (t *tokenTable) GetSpareCount(pop topology.PopID) int64 {
 	if t.now > t.pops[pop].validUntil {
 		return 0
@@ -254,8 +256,12 @@ func (t *tokenTable) buildRequest(pop topology.PopID, observation *message.PopOb
 	request.LeaseHolder = tokens.lease.incarnation
 	request.LeaseStartMs = int64(tokens.lease.startedAt)
 	if t.now-tokens.shortageAt <= t.shortageMemory {
-		request.DemandCount = max(request.DemandCount, 1)
-		request.DemandKbps = max(request.DemandKbps, t.getShortageKbps(tokens))
+		// Sessions that were refused together ask again together.
+		tokens.peakDemandCount = max(tokens.peakDemandCount, tokens.recentDemandCount)
+		request.DemandCount = max(request.DemandCount, tokens.peakDemandCount)
+		request.DemandKbps = max(request.DemandKbps, tokens.peakDemandCount*t.getShortageKbps(tokens))
+	} else {
+		tokens.peakDemandCount = 0
 	}
 	tokens.recentDemandCount = 0
 	tokens.recentDemandKbps = 0

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -25,6 +26,10 @@ const (
 // module players of paths that cannot carry them.
 func (s *shardState) countDisplacedViewers() float64 {
 	count := s.waitingCount * s.countRegionShards()
+	if !slices.ContainsFunc(s.paths, func(p path) bool { return p.isLocal && !p.isPremium && !p.isFailing() }) {
+		// A fault that all paths share is not relieved by headroom.
+		return count
+	}
 	for index := range s.paths {
 		if p := &s.paths[index]; p.isLocal && p.isFailing() {
 			count += float64(p.share.GetAudience().GetModuleCount())

@@ -12,6 +12,9 @@ import (
 const (
 	// reserveSegments is the buffer that no download may use.
 	reserveSegments = 0.65
+	// bufferUncertaintySegments is how far an inferred buffer may be too long. A player that waits for each segment's
+	// publication has up to one segment less than its maximum allows.
+	bufferUncertaintySegments = 0.6
 	// minDownloadSegments is the time that a download may take even with an empty buffer.
 	minDownloadSegments = 0.32
 	// safeBufferSegments is the buffer from which a longer one allows no higher rung.
@@ -23,9 +26,9 @@ const (
 	// irreversibleArrivalDivisor divides the bitrate of a session that fails over while its ceiling cannot rise again.
 	irreversibleArrivalDivisor = 3
 	maxFirstSegmentBits        = 1e6
-	// joinHeadroomDivisor bounds the share of a PoP's spare kbit/s that one joiner takes, so that a surge is admitted at
-	// lower rungs instead of being refused.
-	joinHeadroomDivisor = 12
+	// headroomDivisor bounds the share of a PoP's spare kbit/s that one join or escape takes, so that some are left for
+	// the next.
+	headroomDivisor = 12
 )
 
 // selectPathRung returns the session's ceiling on pop before its own buffer is considered.
@@ -100,19 +103,23 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 		return rung
 	case report.Flags&player.Starting != 0 && (f.rateKbps == 0 || !c.isReversible), !c.isReversible && !isBufferShort:
 		return rung
-	case view.isFailing || c.isStalling() || report.Kind != player.Passive && c.IsReview && c.session.reportedAt.GetAge(c.now) >= d.getUnreachableAge(c.session):
+	case c.isPathFailing || c.isStalling() || report.Kind != player.Passive && c.IsReview && c.session.reportedAt.GetAge(c.now) >= d.getUnreachableAge(c.session):
 		// The next request follows a timeout or an outage of the last mile, with almost no buffer.
 		return 0
-	case f.rateKbps == 0 && isBufferShort, f.isLate && report.RequestAgeMs >= minSampleAgeMs:
+	case f.rateKbps == 0 && isBufferShort:
 		return min(rung, c.findFailoverRung())
+	case f.isLate && report.RequestAgeMs >= minSampleAgeMs:
+		rung = min(rung, c.findFailoverRung())
 	case f.rateKbps == 0:
 		return rung
 	}
 	fullSegments := d.parameters.ModuleDownloadSegments
 	usualShare := d.parameters.ModuleUsualShare
+	uncertaintyMs := float32(0)
 	if report.Flags&player.HasBuffer == 0 {
 		fullSegments = d.parameters.OtherDownloadSegments
 		usualShare = d.parameters.OtherUsualShare
+		uncertaintyMs = bufferUncertaintySegments * m.segmentMs
 	}
 	if c.isReversible {
 		// A rung that only a lucky download supports costs two switches, and risks a stall when the luck ends.
@@ -126,7 +133,7 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 	reserveMs := min(reserveSegments*m.segmentMs, m.requestBufferMs/2)
 	fullness := min(max(f.nextBufferMs-reserveMs, 0)/(min(m.requestBufferMs, safeBufferSegments*m.segmentMs)-reserveMs), 1)
 	downloadSegments := float32(fullSegments) * fullness * (1 - float32(d.parameters.BufferCurvature)*(1-fullness))
-	downloadMs := max(min(downloadSegments*m.segmentMs, f.nextBufferMs-reserveMs), minDownloadSegments*m.segmentMs)
+	downloadMs := max(min(downloadSegments*m.segmentMs, f.nextBufferMs-reserveMs-uncertaintyMs), minDownloadSegments*m.segmentMs)
 	return min(rung, m.findRung(f.rateKbps*downloadMs))
 }
 
@@ -144,7 +151,10 @@ func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind)
 	competitorCount := float32(1)
 	switch {
 	case kind == moveJoin:
-		competitorCount = joinHeadroomDivisor
+		competitorCount = headroomDivisor
+		if d.tokens.GetSpareKbps(target) >= 0 {
+			rung = min(rung, m.ladder.FindRung(c.region.surge.computeJoinKbps()))
+		}
 		// A small first segment starts playback sooner. Headroom in kbit/s would hold the session there for a whole window.
 		if c.isReversible && report.Kind != player.Passive && report.Flags&player.Resuming == 0 && d.tokens.GetSpareKbps(target) < 0 {
 			rung = min(rung, m.findRung(maxFirstSegmentBits))
@@ -163,6 +173,7 @@ func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind)
 		rateKbps := c.forecast.rateKbps
 		if kind == moveEscape {
 			rateKbps = max(rateKbps, moveRateShare*c.session.usualKbps)
+			competitorCount = headroomDivisor
 		}
 		rung = min(rung, m.findRung(moveRateShare*rateKbps*(c.forecast.bufferMs-reserveSegments*m.segmentMs)))
 	}

@@ -111,7 +111,7 @@ func TestStandardPlayerIsCutWhenItsPollIsOverdue(t *testing.T) {
 
 func TestJoinerTakesOnlyAPartOfTheSpareBitrate(t *testing.T) {
 	f := newFixture(policy.MPC)
-	f.fakeTokens.spareKbps = joinHeadroomDivisor * 1200
+	f.fakeTokens.spareKbps = headroomDivisor * 1200
 	if rung := f.handle(&Session{}, player.Report{Path: topology.NoPop}).MoveRung; rung != 2 {
 		t.Errorf("joined at rung %d, expected 2", rung)
 	}
@@ -145,5 +145,42 @@ func TestSlowSampleExpiresWithoutAFurtherOne(t *testing.T) {
 	}
 	if rung != topRung {
 		t.Errorf("rung = %d after 14 s without a new sample, expected %d", rung, topRung)
+	}
+}
+
+func TestQueueingOfOthersLowersAStandardPlayerBeforeItsOwnRateFalls(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.addGates()
+	f.fakeTokens.isExhausted = [3]bool{true, true, true}
+	modules := make([]Session, 30)
+	s := &Session{}
+	var rungs []int
+	for round, moduleKbps := range []uint32{20_000, 20_001, 20_002, 20_003, 20_004, 2500} {
+		for index := range modules {
+			f.handle(&modules[index], buildPlaying(alpha, moduleKbps))
+		}
+		f.advance(slotLength)
+		rungs = append(rungs, f.handle(s, buildPoll(alpha, 20_000+uint32(round))).StayRung)
+		f.advance(2*clock.Second - slotLength)
+	}
+	if rungs[4] != topRung || rungs[5] >= topRung {
+		t.Errorf("rungs = %v, expected %d until the last, which is lower", rungs, topRung)
+	}
+}
+
+func TestCutDoesNotShortenTheRequestInFlightOfAStandardPlayer(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.addGates()
+	f.fakeTokens.isExhausted = [3]bool{true, true, true}
+	f.parameters.ThroughputGain = 1
+	s := &Session{}
+	f.handle(s, buildPoll(alpha, 20_000))
+	f.advance(2 * clock.Second)
+	// A segment of 4,500 kbit/s has taken 3 s, although the ceiling has fallen since its request.
+	report := buildPoll(alpha, 3000)
+	report.Held.Kbps = 1100
+	f.handle(s, report)
+	if s.deficitMs != 1000 {
+		t.Errorf("deficitMs = %d, expected 1000", s.deficitMs)
 	}
 }

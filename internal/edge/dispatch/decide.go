@@ -33,6 +33,8 @@ const (
 	// standardProbeInterval.
 	probeInterval         = 5 * clock.Second
 	standardProbeInterval = 30 * clock.Second
+	// strandedProbeInterval replaces both while every path of a session is failing.
+	strandedProbeInterval = clock.Second
 )
 
 // moveKind is why a session changes path.
@@ -69,6 +71,8 @@ type decision struct {
 	topKbps uint32
 	// isReversible is false while the region has no fresh lease, since a lowered ceiling can then not rise again.
 	isReversible bool
+	// isPathFailing is true if the current PoP is failing, and has not served this session since.
+	isPathFailing bool
 }
 
 // getLeaseKbps returns the lease's ceiling at index, or its highest one if index is -1.
@@ -77,6 +81,11 @@ func (c *decision) getLeaseKbps(index int) uint32 {
 		return lease.FindMaxCeiling(c.Lease)
 	}
 	return c.Lease.CeilingsKbps[index]
+}
+
+// isServedSince reports whether the report shows bytes that the session has received after the time since, and no error.
+func (c *decision) isServedSince(since clock.Millis) bool {
+	return c.Measured && c.session.flags&hasProgress != 0 && c.Report.ErrorCount == 0 && c.Report.MeasuredAt()-since > maxSampleAge
 }
 
 // isStalling reports whether the path gives the session no bytes, or too few for the lowest rung.
@@ -108,6 +117,7 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 	kind := moveJoin
 	if report.Path != topology.NoPop {
 		c.pathIndex = slices.Index(r.Lease.Pops, uint32(report.Path))
+		c.isPathFailing = d.pops[report.Path].isFailing && !c.isServedSince(d.pops[report.Path].failingSince)
 		c.forecast = d.predictDownload(&c)
 		proposal.StayRung = d.selectStayRung(&c)
 		proposal.ReviewAt = d.scheduleReview(&c)
@@ -125,7 +135,7 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 		s.proposedKind = kind
 		proposal.MoveTo = topology.PopID(r.Lease.Pops[targetIndex])
 		proposal.MoveRung = d.selectMoveRung(&c, targetIndex, kind)
-	} else if kind == moveFailover && report.Kind == player.Module && d.pops[report.Path].isFailing {
+	} else if kind == moveFailover && report.Kind == player.Module && c.isPathFailing {
 		for _, pop := range r.Lease.Pops {
 			d.regions[d.pops[pop].Region].strandedAt = now
 		}
@@ -138,7 +148,7 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 // fallback's target falls before the player arrives.
 func (d *Dispatcher) anticipateFailover(c *decision) {
 	report := c.Report
-	if report.Kind == player.Module || !d.pops[report.Path].isFailing {
+	if report.Kind == player.Module || !c.isPathFailing {
 		return
 	}
 	pathways := d.ListFallbacks(c.now, report.Session, report.Cohort, c.Lease, report.Path, report.Held.CoversManifest)
@@ -215,7 +225,7 @@ func (d *Dispatcher) selectUrgentMove(c *decision, dwell clock.Millis) moveKind 
 	s := c.session
 	view := &d.pops[c.Report.Path]
 	switch {
-	case view.isFailing && (s.flags&isProbe == 0 || dwell > plannedDwell):
+	case c.isPathFailing && (s.flags&isProbe == 0 || dwell > plannedDwell):
 		if c.Report.Kind != player.Module && (c.IsReview || c.now-max(c.region.strandedAt, view.failingSince) < modulePriorityTime) {
 			return moveNone
 		}
@@ -285,6 +295,9 @@ func (d *Dispatcher) RecordMove(now clock.Millis, s *Session, r *Request, to top
 	report := r.Report
 	if report.Path != topology.NoPop && (s.proposedKind == moveFailover || s.proposedKind == moveEscape) {
 		d.countFailover(now, s, report.Cohort)
+	}
+	if d.pops[to].isFailing {
+		d.pops[to].probedAt = now
 	}
 	s.changePath(now, report.Path, to)
 	s.setFlag(isProbe, s.proposedKind == moveProbe)

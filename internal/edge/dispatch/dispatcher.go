@@ -97,6 +97,7 @@ type regionView struct {
 	// strandedAt is when a module player that may use the region's PoPs last found no token with which to leave a failing PoP.
 	strandedAt    clock.Millis
 	hasFailingPop bool
+	surge         surge
 }
 
 type ispView struct {
@@ -167,6 +168,7 @@ func (d *Dispatcher) Tick(now clock.Millis) {
 	d.updateSizeFactors(now)
 	for index := range d.regions {
 		d.regions[index].hasFailingPop = false
+		d.regions[index].surge.startSlot()
 	}
 	for _, pop := range d.usedPops {
 		view := &d.pops[pop]
@@ -177,6 +179,7 @@ func (d *Dispatcher) Tick(now clock.Millis) {
 		if view.isFailing {
 			d.regions[view.Region].hasFailingPop = true
 		}
+		d.addHeadroom(pop)
 		view.peakSpare = max(view.peakSpare*peakSpareRetention, d.measureSpare(pop))
 	}
 	for index := range d.plans {

@@ -49,20 +49,33 @@ type download struct {
 }
 
 // isThroughputAverage reports whether the throughput of report is a player's own estimate, and not that of its segment.
-func isThroughputAverage(report *player.Report) bool {
+func (s *Session) isThroughputAverage(report *player.Report) bool {
 	if report.Kind != player.Standard || report.Flags&player.HasThroughput == 0 {
 		return false
+	}
+	if s.isKeyAverage && s.segmentAt != 0 {
+		// An estimate can equal the rate of a logged segment by chance.
+		return true
 	}
 	segmentMs := 8 * float64(report.SegmentBytes) / float64(report.ThroughputKbps+1)
 	return report.Flags&player.HasSegment == 0 || math.Abs(segmentMs-float64(report.SegmentDownloadMs)) > 2+segmentMs/100
 }
 
-// readDownload interprets a measured report of a session that plays nominalKbps, and remembers its last segment.
-func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.Report, nominalKbps uint32) download {
+// predictRequestBits returns the size of the session's oldest request that no report has shown as complete. A lower
+// ceiling does not shorten that request, unless the player abandons it.
+func (s *Session) predictRequestBits(m *channelModel, report *player.Report) float32 {
+	if report.Kind == player.Module {
+		return m.predictBits(float32(s.presence.kbps))
+	}
+	return m.predictBits(float32(max(s.presence.kbps, s.requestedKbps)))
+}
+
+// readDownload interprets a measured report, and remembers the session's last segment.
+func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.Report) download {
 	m := &d.channels[report.Channel]
-	result := download{bits: m.predictBits(float32(nominalKbps))}
+	result := download{bits: s.predictRequestBits(m, report)}
 	key := s.segmentKey
-	isAverage := isThroughputAverage(report)
+	isAverage := s.isThroughputAverage(report)
 	switch {
 	case report.Flags&player.HasSegment != 0 && report.SegmentDownloadMs > 0 && !isAverage:
 		key = report.SegmentBytes ^ uint32(report.SegmentDownloadMs)<<16
@@ -88,6 +101,7 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 			s.segmentAt = clock.NewStamp(now)
 		}
 		s.segmentKey = key
+		s.requestedKbps = s.presence.kbps
 		s.isKeyAverage = isAverage
 	} else {
 		result.rateKbps = 0
@@ -100,7 +114,8 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 		waitedSegments := float32(s.segmentAt.GetAge(now)) / m.segmentMs
 		hasFullBuffer := report.Flags&player.HasBuffer != 0 && float32(report.BufferMs) > m.requestBufferMs-m.segmentMs/2
 		result.isOverdue = waitedSegments > minOverdueSegments && waitedSegments < maxOverdueSegments && !hasFullBuffer && !s.idlesByChoice
-		hasBufferedSegment := report.Flags&player.HasBuffer != 0 && float32(report.BufferMs) > m.segmentMs
+		// A buffer shows that this path delivers only once that from the previous path has been played.
+		hasBufferedSegment := report.Flags&player.HasBuffer != 0 && float32(report.BufferMs) > m.segmentMs && float32(s.movedAt.GetAge(now)) > m.requestBufferMs
 		result.isSteady = s.segmentAt == 0 && (hasBufferedSegment || report.Flags&player.HasSegment != 0)
 		return result
 	}
@@ -108,7 +123,7 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 	if !result.isReceiving {
 		result.isFailing = report.RequestAgeMs >= coldFailureAgeMs || report.RequestAgeMs >= warmFailureAgeMs && s.movedAt.GetAge(now) > settlingTime
 	} else if report.RequestAgeMs >= minSampleAgeMs {
-		result.bits = m.predictBits(float32(nominalKbps))
+		result.bits = s.predictRequestBits(m, report)
 		result.rateKbps = 8 * float32(report.RequestBytes) / float32(report.RequestAgeMs)
 	}
 	return result
@@ -177,9 +192,14 @@ func (d *Dispatcher) predictDownload(c *decision) forecast {
 		return f
 	}
 	f.rateKbps = s.rateKbps
-	bits := m.predictBits(float32(s.presence.kbps))
+	bits := s.predictRequestBits(m, report)
 	if report.Flags&player.HasBuffer == 0 || !c.Measured {
 		f.bufferMs -= float32(s.deficitMs)
+		if f.rateKbps > 0 {
+			// The session's own rate is a segment old, and the other sessions already show what its request in flight meets.
+			f.rateKbps = min(f.rateKbps, 1/(1/max(s.usualKbps, f.rateKbps)+d.pops[report.Path].queueingMsPerBit))
+			f.bufferMs = max(f.bufferMs-max(bits/f.rateKbps-m.segmentMs, 0), 0)
+		}
 		f.nextBufferMs = f.bufferMs
 		return f
 	}

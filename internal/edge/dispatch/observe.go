@@ -38,6 +38,7 @@ func (d *Dispatcher) Observe(now clock.Millis, s *Session, report *player.Report
 	}
 	viewerMs := d.takeViewerTime(now, &s.reportedAt)
 	if report.Path == topology.NoPop {
+		d.regions[report.Cohort.Region()].surge.requestCount++
 		return telemetry.Annotation{IntervalMs: uint16(viewerMs), Flags: telemetry.EventStalled}
 	}
 	d.channels[report.Channel].expireSizeFactor(now)
@@ -122,7 +123,9 @@ func (d *Dispatcher) trackPath(now clock.Millis, s *Session, report *player.Repo
 
 // recordFailover handles a standard or passive player that has left its path after an error.
 func (d *Dispatcher) recordFailover(now clock.Millis, s *Session, report *player.Report) {
-	if left := &d.pops[s.path]; !s.isSuspect() && s.flags&wasUnreachable == 0 && s.gapMs <= uint16(maxSampleAge) {
+	// Without measurements, no progress of the other sessions could outweigh a few failovers.
+	wasMeasured := s.measuredAt.GetAge(now) <= clock.Millis(s.gapMs)
+	if left := &d.pops[s.path]; wasMeasured && !s.isSuspect() && s.flags&wasUnreachable == 0 && s.gapMs <= uint16(maxSampleAge) {
 		left.dateSample(now - clock.Millis(s.gapMs))
 		left.current.FailingCount++
 		if !left.isFailing && !left.isSaturated {
@@ -189,7 +192,7 @@ func takeEventFlags(s *Session, report *player.Report) telemetry.EventFlags {
 func (d *Dispatcher) recordMeasurements(now clock.Millis, s *Session, report *player.Report, peering *link, viewerMs float32) {
 	view := &d.pops[report.Path]
 	m := &d.channels[report.Channel]
-	sample := d.readDownload(now, s, report, uint32(s.presence.kbps))
+	sample := d.readDownload(now, s, report)
 	s.setFlag(hasProgress, sample.isReceiving || sample.isComplete && report.ErrorCount == 0)
 	// A gap in the reports shows an outage of the last mile, and the first downloads on a path include its setup.
 	isEvidence := !s.isSuspect() && s.flags&wasUnreachable == 0 && now-report.MeasuredAt() <= maxSampleAge
@@ -198,7 +201,10 @@ func (d *Dispatcher) recordMeasurements(now clock.Millis, s *Session, report *pl
 	if weight := min(viewerMs/d.intervalMs, 1); isEvidence {
 		isImpaired := isSlow && isSettled && sample.rateKbps < min(impairedRatio*s.usualKbps, slowRatio*view.fastKbps)
 		view.dateSample(report.MeasuredAt())
-		view.recordOutcome(&sample, report, weight)
+		// Polls and log lines still show downloads from before a failure when it is detected.
+		if !view.isFailing || report.Kind == player.Module || now-view.failingSince > maxSampleAge {
+			view.recordOutcome(&sample, report, weight)
+		}
 		if sample.rateKbps > 0 && isSettled {
 			// While the PoP serves others fast, so slow a download is not its fault.
 			sample.isLinkAtFault = !view.isSaturated && (isImpaired || peering.isImpaired(now))

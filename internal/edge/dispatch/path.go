@@ -135,6 +135,9 @@ func (d *Dispatcher) searchPaths(c *decision, kind moveKind, rateKbps, minValue 
 		}
 		noise := math.Log(float64(c.Lease.Weights[index]+fallbackWeight) / -math.Log(float64(d.drawUniform())+1e-9))
 		candidate := choice{index, value - d.computeArrivalCost(c, index, kind) + float32(d.parameters.Temperature*noise)}
+		if kind == moveEscape && c.canWait() && d.measureSpare(pop) < joinReserve*d.pops[pop].peakSpare {
+			continue
+		}
 		hasToken := d.tokens.GetMaxArrivalKbps(pop) >= c.channel.ladder[0]
 		if hasToken && candidate.score > available.score {
 			available = candidate
@@ -151,6 +154,11 @@ func (d *Dispatcher) searchPaths(c *decision, kind moveKind, rateKbps, minValue 
 		d.tokens.RecordShortage(topology.PopID(c.Lease.Pops[best.index]))
 	}
 	return available.index
+}
+
+// canWait reports whether the session can play on at a low rung, whereas a joiner without a token stalls.
+func (c *decision) canWait() bool {
+	return c.Report.ErrorCount == 0 && c.forecast.rateKbps*c.channel.segmentMs > failoverRungRatio*c.channel.predictBits(float32(c.channel.ladder[0]))
 }
 
 // computeArrivalCost returns what the lease's path at index loses for this kind of move only.
@@ -218,7 +226,10 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 		return false
 	case kind == moveFailover && view.isFailing:
 		// Only traffic shows that a PoP has recovered, and with no working path no session has the buffer for a probe.
-		return s.movedAt.GetAge(c.now) > settlingTime && !d.hasWorkingPath(c, c.Fresh)
+		// The others wait for the result, since a fault that all paths share ends on all at once.
+		return s.movedAt.GetAge(c.now) > settlingTime && c.now-view.probedAt >= strandedProbeInterval && !d.hasWorkingPath(c, c.Fresh)
+	case kind != moveDrain && kind != moveProbe && view.isDoubtful():
+		return false
 	default:
 		// An override or a failure may leave the previous path as the only one.
 		return (!view.isFailing || kind == moveProbe) && (!c.isReversal(pop) || kind == moveFailover || kind == moveDrain)

@@ -20,12 +20,18 @@ const (
 	// A window reads no older slot once it has failureSampleCount outcomes, or delaySampleCount delays.
 	failureSampleCount = 8
 	delaySampleCount   = 20
+	// doubtfulFailingRatio is the ratio of failing requests to progress from which no session is moved to a PoP.
+	doubtfulFailingRatio = 0.25
 	// signalTimeout is the time without a message from a pop-agent after which its signal is dropped.
 	signalTimeout = 3 * clock.Second
 	// The edge's own evidence of a failure counts for pooledFailureMemory while the PoP's agent answers, and otherwise
 	// for localFailureMemory.
 	pooledFailureMemory = 2 * clock.Second
 	localFailureMemory  = 8 * clock.Second
+	// A download is predicted to queue for queueingWeight times the queueingQuantile of the recent delays. The median
+	// ignores a burst that delays only some. The weight is high because usual rates already include the usual queueing.
+	queueingQuantile = 0.5
+	queueingWeight   = 2
 	// fastRatio is the download rate, as a multiple of a PoP's mean bitrate, that shows an unsaturated PoP.
 	fastRatio = 1.8
 	// failoverRetention and peakSpareRetention are the shares of those fields of popView that remain after a slot.
@@ -52,6 +58,8 @@ type popView struct {
 	classes [player.KindCount]telemetry.Class
 	// fastKbps is the download rate from which a sample counts as fast.
 	fastKbps float32
+	// queueingMsPerBit is the time that the PoP's present load adds to each bit of a download.
+	queueingMsPerBit float32
 	// roundedCapacity follows the signal's capacity in steps, so that fallback lists rarely change.
 	roundedCapacity float64
 	*topology.Pop
@@ -144,6 +152,7 @@ func (v *popView) summarize(now clock.Millis, sizeFactor float32) {
 		v.failureSeenAt = now
 	}
 	v.observation = nil
+	v.queueingMsPerBit = 0
 	if window.oldestAt == 0 && v.audience.total == (classSums{}) {
 		return
 	}
@@ -153,7 +162,13 @@ func (v *popView) summarize(now clock.Millis, sizeFactor float32) {
 	v.observation.OldestMs = int64(window.oldestAt)
 	v.observation.SizeFactor = sizeFactor
 	v.observation.Audience = counts
-	v.fastKbps = fastRatio * sizeFactor * float32(telemetry.SumNominalKbps(counts)/max(telemetry.CountViewers(counts), 1))
+	meanKbps := sizeFactor * float32(telemetry.SumNominalKbps(counts)/max(telemetry.CountViewers(counts), 1))
+	v.fastKbps = fastRatio * meanKbps
+	if window.Delays.SumWeights() >= telemetry.MinSampleCount && meanKbps > 0 {
+		// Downloads share the PoP equally, so their delays are in proportion to their sizes.
+		sampledKbps := (window.ModuleKbpsSum + meanKbps) / (window.ModuleCount + 1)
+		v.queueingMsPerBit = queueingWeight * float32(window.Delays.FindQuantile(queueingQuantile)) / sampledKbps
+	}
 }
 
 // diagnose combines the edge's own evidence with the signal. A failure that either shows counts.
@@ -177,6 +192,12 @@ func (v *popView) diagnose(now clock.Millis) {
 // isDelivering reports whether nearly all of the newest requests receive bytes.
 func (v *popView) isDelivering() bool {
 	return v.observation.GetProgressCount() >= telemetry.MinSampleCount*(v.observation.GetFailingCount()+0.5)
+}
+
+// isDoubtful reports whether so many of the newest requests receive nothing that the PoP may be about to count as failing.
+func (v *popView) isDoubtful() bool {
+	failingCount := v.observation.GetFailingCount() + v.current.FailingCount
+	return failingCount > 1+doubtfulFailingRatio*(v.observation.GetProgressCount()+v.current.ProgressCount)
 }
 
 // countViewers returns the PoP's sessions on all edges or, without a signal, on this one.

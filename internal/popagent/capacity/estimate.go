@@ -48,7 +48,7 @@ func (m *Market) update(now clock.Millis) {
 	m.backgroundKbps = min(m.backgroundKbps, m.measureUnexplainedLoad())
 	if m.statedKbps > 0 && oldestMs != 0 {
 		loadRatio := m.estimateSampledLoad() / m.getAvailableKbps()
-		m.filter.predict(m.parameters, loadRatio, seconds)
+		m.filter.predict(m.parameters, &m.totals.samples, loadRatio, seconds)
 		m.filter.correct(m.parameters, &m.totals.samples, loadRatio, seconds)
 	}
 	m.signal = &message.PopSignal{

@@ -18,7 +18,7 @@ const (
 	// minQueueingUtilization is the load, relative to the estimate, below which a PoP is lightly loaded. Its delays are
 	// then attributed to its viewers' own connections, unless it is congested.
 	minQueueingUtilization = 0.45
-	// untestedReversion is the share of the way to the stated capacity that a lightly loaded PoP's estimate goes per second.
+	// untestedReversion is the share of the way to the stated capacity that the estimate goes per second without queueing.
 	untestedReversion = 0.05
 	// minCapacityRatio is the lowest load, relative to the stated capacity, that can saturate a PoP.
 	minCapacityRatio = 0.02
@@ -46,10 +46,10 @@ func isCongested(p *policy.Parameters, samples *telemetry.Samples) bool {
 }
 
 // predict advances the filter by seconds. The estimate returns toward the stated capacity, which probes for a recovery.
-// A low estimate keeps away the load that could correct it, so it returns faster without load.
-func (f *capacityFilter) predict(p *policy.Parameters, loadRatio, seconds float64) {
+// A low estimate keeps away the load that could correct it, so it returns faster while nothing queues.
+func (f *capacityFilter) predict(p *policy.Parameters, samples *telemetry.Samples, loadRatio, seconds float64) {
 	reversion := p.CapacityReversion
-	if f.isLightlyLoaded(loadRatio) {
+	if f.isLightlyLoaded(loadRatio) || f.logRatio < 0 && samples.Delays.FindQuantile(p.DelayQuantile) <= minQueueingDelay {
 		reversion = untestedReversion
 	}
 	f.logRatio += reversion * seconds * (math.Log(p.CapacityPrior) - f.logRatio)

@@ -170,3 +170,18 @@ func TestEstimateRecoversWhileNoLoadTestsIt(t *testing.T) {
 	w.viewerKbps = 0.01 * statedKbps / 1000
 	requireCapacity(t, w.run(40), 0.6*statedKbps, statedKbps)
 }
+
+func TestEstimateRecoversUnderLoadWithTooFewSamples(t *testing.T) {
+	w := newWorld(false)
+	w.actualKbps = 0.2 * statedKbps
+	signal := w.run(5)
+	w.editSamples = func(samples *telemetry.Samples) {
+		*samples = telemetry.Samples{ProgressCount: 3, FastCount: 3}
+		samples.Delays.Add(0, 3)
+	}
+	for range 40 {
+		w.viewerKbps = 0.6 * float64(signal.CapacityKbps) / 1000
+		signal = w.run(1)
+	}
+	requireCapacity(t, signal, 0.75*statedKbps, statedKbps)
+}

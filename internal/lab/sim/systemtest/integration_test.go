@@ -23,14 +23,14 @@ func setIntegration(world *scenario.Scenario, integration scenario.Integration) 
 }
 
 // measureArrivalTime returns the mean time from the start of event until the arrivals that it causes, which headroom limits.
-func measureArrivalTime(t *testing.T, event scenario.Event, lossRate float64, maxDelay time.Duration) (seconds float64) {
+func measureArrivalTime(t *testing.T, event scenario.Event, rampLimit, lossRate float64, maxDelay time.Duration) (seconds float64) {
 	t.Helper()
 	const seedCount = 3
 	for seed := range uint64(seedCount) {
 		world := newChurnScenario(80 * time.Second)
 		world.Seed = seed
 		world.Audience.MeanSession = 10 * time.Hour
-		world.Topology.RampLimit = 0.03
+		world.Topology.RampLimit = rampLimit
 		world.Events = []scenario.Event{event}
 		setIntegration(world, scenario.IntegrationManaged)
 		world.Conditions.ReportLoss = lossRate
@@ -65,15 +65,30 @@ func computeMeanDelay(t *testing.T, records []history.Record, start clock.Millis
 	return seconds
 }
 
+var joinSurge = scenario.Event{Type: scenario.EventSurge, At: 20 * time.Second, For: time.Minute, Cohorts: "*/*/*", Factor: new(1.5)}
+
+func TestSurgeThatFitsOneWindowAtALowRungIsAdmittedInIt(t *testing.T) {
+	t.Parallel()
+	perfect := measureArrivalTime(t, joinSurge, 0.03, 0, 0)
+	disturbed := measureArrivalTime(t, joinSurge, 0.03, 0.1, 5*time.Second)
+	if max(perfect, disturbed) > 5 {
+		t.Errorf("the mean arrival takes %.2f s with perfect reports and %.2f s with lost and late ones, expected at most 5", perfect, disturbed)
+	}
+}
+
 func TestLostAndLateOffersBarelyDelayJoinsAndEvacuation(t *testing.T) {
-	for name, event := range map[string]scenario.Event{
-		"joins":      {Type: scenario.EventSurge, At: 20 * time.Second, For: time.Minute, Cohorts: "*/*/*", Factor: new(1.5)},
-		"evacuation": {Type: scenario.EventPopDown, At: 20 * time.Second, For: time.Minute, Pops: "alpha-*"},
+	// At these ramp limits, the arrivals need more than one admission window.
+	for name, test := range map[string]struct {
+		event     scenario.Event
+		rampLimit float64
+	}{
+		"joins":      {joinSurge, 0.015},
+		"evacuation": {scenario.Event{Type: scenario.EventPopDown, At: 20 * time.Second, For: time.Minute, Pops: "alpha-*"}, 0.03},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			perfect := measureArrivalTime(t, event, 0, 0)
-			disturbed := measureArrivalTime(t, event, 0.1, 5*time.Second)
+			perfect := measureArrivalTime(t, test.event, test.rampLimit, 0, 0)
+			disturbed := measureArrivalTime(t, test.event, test.rampLimit, 0.1, 5*time.Second)
 			t.Logf("the mean arrival takes %.2f s with perfect reports, and %.2f s with lost and late ones", perfect, disturbed)
 			if disturbed > 1.2*perfect {
 				t.Error("expected at most 1.2 times as long")

@@ -1,0 +1,139 @@
+package dispatch
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/config/policy"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// signalFailure advances by duration while the pop-agents signal that pops are failing.
+func (f *fixture) signalFailure(duration clock.Millis, pops ...topology.PopID) {
+	for range duration / slotLength {
+		for _, pop := range pops {
+			f.RecordSignal(f.now, pop, &message.PopSignal{State: message.PopState_POP_STATE_FAILING})
+		}
+		f.advance(slotLength)
+	}
+}
+
+// countMoves returns how many of 100 new sessions move after report.
+func (f *fixture) countMoves(report player.Report) (count int) {
+	for range 100 {
+		if f.handle(&Session{}, report).MoveTo != topology.NoPop {
+			count++
+		}
+	}
+	return count
+}
+
+func TestFaultOfAllPathsMovesOnlyProbes(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.signalFailure(clock.Second, alpha, bravo, premium)
+	if count := f.countMoves(buildDownloading(alpha, 1000, 0)); count != 2 {
+		t.Errorf("%d sessions moved, expected one to each of the 2 other PoPs", count)
+	}
+}
+
+func TestFailoverAvoidsAPopThatStartsToFail(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.fakeTokens.isExhausted[premium] = true
+	f.signalFailure(clock.Second, alpha)
+	for range 2 {
+		f.handle(&Session{}, buildDownloading(bravo, 500, 0))
+	}
+	if count := f.countMoves(buildDownloading(alpha, 1000, 0)); count != 0 {
+		t.Errorf("%d sessions moved while no request to bravo received bytes, expected 0", count)
+	}
+	f.countMoves(buildDownloading(bravo, 500, 20_000))
+	if count := f.countMoves(buildDownloading(alpha, 1000, 0)); count != 100 {
+		t.Errorf("%d sessions moved after bravo delivered, expected 100", count)
+	}
+}
+
+func TestSessionThatAFailingPopServesAgainStays(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.signalFailure(10*clock.Second, alpha)
+	if actual := f.handle(&Session{}, buildDownloading(alpha, 300, 20_000)); actual.MoveTo != topology.NoPop || actual.StayRung != topRung {
+		t.Errorf("proposal = %+v, expected no move and rung %d", actual, topRung)
+	}
+}
+
+func TestBufferOfAProbeIsNoProgressOfTheFailingPop(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.signalFailure(2*probeInterval, alpha)
+	s := &Session{}
+	if to := f.handle(s, buildPlaying(bravo, 20_000)).MoveTo; to != alpha {
+		t.Fatalf("moved to %d, expected a probe of alpha", to)
+	}
+	f.advance(2 * clock.Second)
+	f.handle(s, player.Report{Path: alpha, BufferMs: 6000, Flags: player.HasBuffer})
+	f.advance(slotLength)
+	if count := f.BuildObservation(f.now, alpha).GetProgressCount(); count != 0 {
+		t.Errorf("ProgressCount = %g, expected 0", count)
+	}
+}
+
+func TestSurgeOfJoinersSharesTheSpareBitrateOfAWindow(t *testing.T) {
+	f := newFixture(policy.MPC)
+	// The two standard PoPs have 800 kbit/s for each of 100 joiners per second.
+	f.fakeTokens.spareKbps = 400_000
+	var rungs []int
+	for range 300 {
+		rungs = append(rungs, f.handle(&Session{}, player.Report{Path: topology.NoPop}).MoveRung)
+		f.advance(10)
+	}
+	if rungs[0] != topRung || rungs[299] != 1 {
+		t.Errorf("the first joiner got rung %d and the last %d, expected %d and 1", rungs[0], rungs[299], topRung)
+	}
+}
+
+func TestEscapeLeavesTheLastHeadroomToSessionsThatWouldStall(t *testing.T) {
+	for rateKbps, isMoveExpected := range map[uint32]bool{1500: false, 500: true} {
+		f := newFixture(policy.MPC)
+		f.fakeTokens.spareKbps = 1e6
+		s := &Session{}
+		for index := range uint32(seedSampleCount) {
+			f.handle(s, buildPlaying(alpha, 20_000+index))
+			f.advance(2 * clock.Second)
+		}
+		f.fakeTokens.spareKbps = 1e5
+		if hasMoved := f.handle(s, buildPlaying(alpha, rateKbps)).MoveTo != topology.NoPop; hasMoved != isMoveExpected {
+			t.Errorf("moved = %t at %d kbit/s, expected %t", hasMoved, rateKbps, isMoveExpected)
+		}
+	}
+}
+
+func TestStandardPlayerReturnsToABannedPopIfItsOwnFails(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.addGates()
+	f.fakeTokens.isExhausted[premium] = true
+	s := &Session{}
+	f.handle(s, buildPoll(bravo, 20_000))
+	f.advance(2 * clock.Second)
+	f.handle(s, buildPoll(alpha, 20_000))
+	f.signalFailure(2*clock.Second, alpha)
+	if to := f.handle(s, buildPoll(alpha, 20_000)).MoveTo; to != bravo {
+		t.Errorf("moved to %d, expected bravo", to)
+	}
+}
+
+func TestAFewFailoversDoNotFailAPopDuringALossOfTelemetry(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.request.Measured = false
+	sessions := make([]Session, 200)
+	for index := range sessions {
+		f.handle(&sessions[index], player.Report{Kind: player.Standard, Path: alpha})
+	}
+	f.advance(2 * clock.Second)
+	for index := range 5 {
+		f.handle(&sessions[index], player.Report{Kind: player.Standard, Path: bravo})
+	}
+	f.advance(slotLength)
+	if f.pops[alpha].isFailing {
+		t.Error("alpha counts as failing, although 195 of 200 sessions stay")
+	}
+}
