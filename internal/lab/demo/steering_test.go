@@ -76,7 +76,7 @@ func TestPlayersOutliveTheWholeControlPlane(t *testing.T) {
 	for _, process := range h.Cluster.ListProcesses() {
 		process.Kill()
 	}
-	// A grant holds one rung below its ceiling for up to 130 s.
+	// A grant holds one rung below its ceiling for up to 140 s.
 	h.waitForBitrate(LadderKbps[1])
 	h.waitForPlayback(time.Minute)
 	h.waitForBitrate(LadderKbps[0])

@@ -30,8 +30,9 @@ const (
 	// in it, once a peer has adopted them. Until its next allowance, the edge therefore gives that money to no other session.
 	TransferWindow = 45 * clock.Second
 	// MaxOutageLength is how long an allowance sustains the current ceilings without the ledger, if the money lasts.
-	MaxOutageLength  = 330 * clock.Second
-	maxReducedLength = 130 * clock.Second
+	MaxOutageLength = 330 * clock.Second
+	// maxReducedLength covers two minutes without edges, the age of the last grant, and the first rounds of the successors.
+	maxReducedLength = 140 * clock.Second
 	// gateRenewalInterval is the time between the requests of a gate that gets no pushes.
 	gateRenewalInterval = 30 * clock.Second
 )
