@@ -51,6 +51,8 @@ type client struct {
 	uplinkStep, downlinkStep int32
 	// answeredStep is the step at which the player last took an edge's reply or push.
 	answeredStep int32
+	// resumedStep is the step at which the last pause ended.
+	resumedStep int32
 	// hasJoined means that the session API has admitted the session.
 	hasJoined bool
 	state     playback.State

@@ -15,6 +15,8 @@ const banSteps = int32(5 * time.Minute / scenario.Step)
 const (
 	// edgeTimeoutSteps is the longest time that web/player waits for a directive before it counts the edges as unreachable.
 	edgeTimeoutSteps = int32(12 * time.Second / scenario.Step)
+	// pollTimeoutSteps is the time after which a module counts a poll as failed.
+	pollTimeoutSteps = int32(4 * time.Second / scenario.Step)
 	// unaskedFailoverSteps is the time without a byte after which such a module leaves its path.
 	unaskedFailoverSteps = int32(2 * time.Second / scenario.Step)
 )
@@ -62,27 +64,57 @@ func (p *partition) failOver(index int32) {
 	}
 }
 
-// failOverWithoutEdge moves the module at index, whose request receives nothing, to a PoP with an admission gate and no higher
-// price, if it is steered and reaches no edge. Only the floor is paid for there. It returns false if the module stays.
+// failOverWithoutEdge moves the module at index, whose request receives nothing, if it is steered and reaches no edge. It
+// returns false if the module stays.
 func (p *partition) failOverWithoutEdge(index int32) bool {
-	v := &p.viewers[index]
 	s := &p.sessions[index]
 	if s.held.Kbps == 0 || p.step-p.clients[index].answeredStep <= edgeTimeoutSteps || p.step-s.movedStep < idleSteps {
 		return false
 	}
-	// The first fallback that an edge lists is of another provider, and is drawn by capacity.
-	next := p.region.selectStaticPath(hashToUniform(s.id, 0), p.region.Paths[v.path].provider)
+	next := p.findGatedFallback(index)
+	if next != noPath {
+		p.fallToFloor(index)
+		p.moveUnasked(index, next)
+	}
+	return next != noPath
+}
+
+// resumeWithoutEdge lets a gate admit the module at index if that has asked in vain to resume, and still has its floor.
+func (p *partition) resumeWithoutEdge(index int32) {
+	s := &p.sessions[index]
+	c := &p.clients[index]
+	if !s.isResuming || p.step-c.resumedStep < pollTimeoutSteps || p.getUnixTime() >= s.held.IdleUntil {
+		return
+	}
+	if p.region.Paths[p.viewers[index].path].gate == config.GateSelfRun {
+		c.isUnannounced = true
+		p.scheduleRequest(index, p.step)
+	} else if next := p.findGatedFallback(index); next != noPath {
+		p.moveUnasked(index, next)
+	} else {
+		return
+	}
+	s.isResuming = false
+	p.fallToFloor(index)
+}
+
+// findGatedFallback returns the first fallback of the module at index if that has an admission gate and no higher price,
+// and otherwise noPath. An edge draws the first fallback by capacity from the other providers.
+func (p *partition) findGatedFallback(index int32) uint16 {
+	current := &p.region.Paths[p.viewers[index].path]
+	next := p.region.selectStaticPath(hashToUniform(p.sessions[index].id, 0), current.provider)
 	pops := p.world.Topology.Pops
-	if next == noPath || p.region.Paths[next].gate != config.GateSelfRun || pops[p.region.Paths[next].Pop].Price > pops[p.region.Paths[v.path].Pop].Price {
-		return false
+	if next == noPath || p.region.Paths[next].gate != config.GateSelfRun || pops[p.region.Paths[next].Pop].Price > pops[current.Pop].Price {
+		return noPath
 	}
-	p.refillBucket(index)
-	s.held.Kbps = p.ladder[0]
+	return next
+}
+
+// fallToFloor ends the ceiling of the module at index, since no edge has paid for it on a path that it takes unasked.
+func (p *partition) fallToFloor(index int32) {
 	if p.clients[index].keepsGrant {
-		v.ceilingKbps = p.ladder[0]
+		p.viewers[index].ceilingKbps = p.ladder[0]
 	}
-	p.moveUnasked(index, next)
-	return true
 }
 
 func (p *partition) banPathway(index int32, path uint16) {

@@ -134,6 +134,7 @@ func (p *partition) resumeViewer(index int32) {
 	p.stallTimers.schedule(v.emptyStep, index)
 	if p.hasConditions {
 		c := &p.clients[index]
+		c.resumedStep = p.step
 		missingSegments := (p.requestBufferSteps - ended.bufferSteps + p.segmentSteps) / p.segmentSteps
 		c.segment = max(c.segment, p.step/p.segmentSteps-missingSegments)
 		p.followBuffer(index)

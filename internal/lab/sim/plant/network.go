@@ -55,6 +55,7 @@ func (p *partition) sendClientMessage(index int32) {
 	case c.hasJoined && p.viewers[index].kind == player.Passive:
 		p.sessions[index].reportStep = -1
 	case p.isCutFromEdges(index):
+		p.resumeWithoutEdge(index)
 	case c.hasSocket:
 		message := transit[player.Report]{sender: p.newSender(index)}
 		p.buildReport(index, &message.body)
