@@ -75,6 +75,11 @@ func (e *Edge) reviewSession(now clock.Millis, extended *extension) {
 		e.cancelReview(s)
 		return
 	}
+	if report.HeldIssuedAt != 0 && now-report.MeasuredAt() > player.IdleTimeout {
+		// The report has queued for so long that the player may hold a lower ceiling, which this edge has forgotten.
+		e.cancelReview(s)
+		return
+	}
 	echoed := report.Held
 	report.Held = state.grant
 	request := e.prepareRequest(now, s, report, current, hasFreshMeasurement(now, report))
