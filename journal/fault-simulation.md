@@ -292,3 +292,11 @@ Eighteen failures were not about money. One was a fault of the product.
 The first guess for the three freshness seeds, a report to one edge that crosses a cut from another, cannot happen: the module uses one connection at a time.
 The oracle's own model of each player's ceiling had now been wrong three times, so it is gone. The plant reports each raise that a player takes.
 The `replay` lines of four seeds were examples of violations that a restore explains, and are no longer printed.
+
+The next run of 100,000 seeds had three failures that were not about money.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 90547 | A socket's report crossed a cut in the reply to the previous one, and regained a higher ceiling with no fresh telemetry. | The guard for pushed cuts now covers every cut. |
+| 27117 | The edge took each refused move for a failover back, and charged it to the headroom of the PoP that the player had never left. | An unconfirmed move changes no path. |
+| 47204 | After two lost offers, a low one stayed in force for longer than the oracle assumed. | The oracle counts it until the next. |

@@ -65,3 +65,20 @@ func TestRepeatedMoveObeysTheGuardsOfANewOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedMoveIsNoArrivalUntilThePlayerFailsOver(t *testing.T) {
+	const target = roletest.AlphaPop + 1
+	f := newFixture(1)
+	s, _ := f.buildRequest(1)
+	s.playback.directedPath = target
+	sendReport := func(path topology.PopID, flags player.ReportFlags) {
+		f.exchange(player.Report{Session: 1, Kind: player.Standard, Path: path, Flags: flags})
+	}
+	sendReport(target, player.PathUnconfirmed)
+	sendReport(roletest.AlphaPop, 0)
+	sendReport(target, 0)
+	pops := f.edge.tokens.pops
+	if counts := [2]int64{pops[roletest.AlphaPop].undirectedCount, pops[target].undirectedCount}; counts != [2]int64{0, 1} {
+		t.Errorf("the PoPs have %v undirected arrivals, expected 0 and 1", counts)
+	}
+}

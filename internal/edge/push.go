@@ -43,8 +43,8 @@ type pushState struct {
 	report player.Report
 	// grant is the last one that this edge issued.
 	grant player.Grant
-	// pushedAt and movedAt are the times of the last push, and of the last directive that named a path.
-	pushedAt, movedAt clock.Millis
+	// grantedAt and movedAt are the times of grant, and of the last directive that named a path.
+	grantedAt, movedAt clock.Millis
 }
 
 // gateState is the last grant that was queued for a gate.
@@ -93,9 +93,9 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 	return isUnchanged && isHeld && !e.isRenewalDue(now, state.grant.CeilingUntil)
 }
 
-// limitByPush keeps a session without fresh telemetry at or below a pushed ceiling that its report does not echo yet.
+// limitByPush keeps a session without fresh telemetry at or below the last ceiling, which its report may not echo yet.
 func (e *Edge) limitByPush(now clock.Millis, state *pushState, request *dispatch.Request, proposal *dispatch.Proposal) {
-	if !request.Fresh && (request.IsReview || now-state.pushedAt <= player.IdleTimeout) {
+	if !request.Fresh && (request.IsReview || now-state.grantedAt <= player.IdleTimeout) {
 		rung := state.grant.RungAfterReply(e.getLadder(request.Report), now)
 		proposal.StayRung = min(proposal.StayRung, rung)
 		proposal.MoveRung = min(proposal.MoveRung, rung)
@@ -130,6 +130,7 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 	}
 	if directive.Ceiling.Kbps != 0 {
 		extended.push.grant = directive.Ceiling
+		extended.push.grantedAt = now
 	}
 	if isGated && directive.Ceiling.Kbps != 0 {
 		e.queueGatePush(&extended.gate, push)

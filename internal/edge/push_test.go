@@ -124,3 +124,20 @@ func TestReportThatCrossedAMoveCausesNoPushForItsPath(t *testing.T) {
 		t.Errorf("the session has the review %+v for the path that it is leaving", scheduled)
 	}
 }
+
+func TestReportThatCrossedARepliedCutDoesNotUndoItWithoutTelemetry(t *testing.T) {
+	m := connectedModule{fixture: newFixture(1)}
+	m.grantMoney()
+	m.applyCeiling(t, 2000)
+	beforeCut := m.sendReport()
+	lowestKbps := m.edge.GetTopology().Channels[0].Ladder[0]
+	m.applyCeiling(t, lowestKbps)
+	m.sendReport()
+	m.last = beforeCut
+	stale := m.buildBatch(1, 9)
+	stale.TelemetryOldestMs = 0
+	m.applyBatch(stale)
+	if kbps := m.sendReport().Ceiling.Kbps; kbps != lowestKbps {
+		t.Errorf("a report that crossed the cut got %d kbit/s, expected %d", kbps, lowestKbps)
+	}
+}

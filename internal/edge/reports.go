@@ -154,7 +154,11 @@ func (e *Edge) issueDirective(now clock.Millis, s *session, request *dispatch.Re
 
 // noteArrival accounts for a session that is on a path to which this edge did not send it.
 func (e *Edge) noteArrival(now clock.Millis, s *session, report *player.Report) {
-	if report.Path == topology.NoPop || report.Path == s.playback.path {
+	if report.Path == s.playback.path && report.Kind == player.Standard {
+		// No token covers a move that the player has refused.
+		s.playback.directedPath = topology.NoPop
+	}
+	if report.Path == topology.NoPop || report.Path == s.playback.path || s.playback.isMoveUnconfirmed(report) {
 		return
 	}
 	ladder := e.getLadder(report)

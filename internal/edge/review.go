@@ -107,7 +107,6 @@ func (e *Edge) reviewSession(now clock.Millis, extended *extension) {
 	}
 	e.recordDirective(now, s, report, &push.Directive, reviewAt)
 	extended.polling.ApplyPush(report.Path, &push.Directive)
-	state.pushedAt = now
 	path := report.Path
 	if push.Directive.MoveTo != topology.NoPop {
 		path = push.Directive.MoveTo

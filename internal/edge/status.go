@@ -38,7 +38,9 @@ func (s *session) isWatching(inactiveBefore clock.Millis) bool {
 }
 
 func (p *viewerState) update(report *player.Report, isSteered bool) {
-	p.path = report.Path
+	if !p.isMoveUnconfirmed(report) {
+		p.path = report.Path
+	}
 	p.isSteered = isSteered
 	p.isPassive = report.Kind == player.Passive
 	if report.Flags&measurementFlags != 0 {
@@ -47,6 +49,11 @@ func (p *viewerState) update(report *player.Report, isSteered bool) {
 	if report.Flags&player.HasBitrate != 0 {
 		p.bitrateKbps = uint16(min(report.BitrateKbps, math.MaxUint16))
 	}
+}
+
+// isMoveUnconfirmed reports whether the viewer may still be on p.path, although report names another.
+func (p *viewerState) isMoveUnconfirmed(report *player.Report) bool {
+	return report.Flags&player.PathUnconfirmed != 0 && p.path != topology.NoPop
 }
 
 // recordMeasurement notes whether report had a timely measurement. None is expected of a passive player.

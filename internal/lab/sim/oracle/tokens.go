@@ -52,7 +52,7 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 	}
 	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) {
 		if id, isPop := o.topology.FindPop(record.Pop); isPop && clock.Millis(record.TimeMs) <= deadline {
-			pops[id].observeRecord(record, clock.Millis(record.TimeMs) >= deadline-tokenMemory)
+			pops[id].observeRecord(record, deadline-clock.Millis(record.TimeMs))
 		}
 	})
 	o.simulation.OnReply = append(o.simulation.OnReply, func(exchange *engine.Exchange) {
@@ -114,8 +114,8 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 	})
 }
 
-func (p *popTokens) observeRecord(record history.Record, isRecent bool) {
-	if !isRecent {
+func (p *popTokens) observeRecord(record history.Record, age clock.Millis) {
+	if age > tokenMemory {
 		if record.Type == history.TypeAdvert {
 			// It stands if no recent one follows, as for a declared PoP.
 			p.lowestHeadroom = record.Headroom
@@ -125,7 +125,9 @@ func (p *popTokens) observeRecord(record history.Record, isRecent bool) {
 	p.arrivalCount += record.Count
 	if record.Type == history.TypeAdvert {
 		p.advertCount++
-		if p.advertCount == 1 || record.Headroom < p.lowestHeadroom {
+		// After lost reports, the preceding advert still limits the windows of the sample.
+		replacesPreceding := p.advertCount == 1 && age >= tokenMemory-clock.Second
+		if replacesPreceding || record.Headroom < p.lowestHeadroom {
 			p.lowestHeadroom = record.Headroom
 		}
 	}
