@@ -67,6 +67,8 @@ controller's verdicts, which must be quick and may be wrong. The monitor now wei
 | A partial failure lasts until under 1.5% of the requests fail, and the average is quicker | `blackhole`, which viewers leave within seconds, is named in both its regions. |
 | A last mile needs 15 points beside another in its region, and seconds without a sample of the other links do not count against it | The new seed 31 had missed an ISP with fast lines, and called another's fault peering. |
 | Lost telemetry starts no `pop_failing` without stalls, and half the evidence suffices beside three failing PoPs | That seed had also two false incidents, and counted 88% of `blackhole`'s viewers. |
+| One second in which 15% of the requests fail counts too | The new seed 51 had named 32 of 33 faults, with no false incident. A quicker controller had emptied the blackhole in 2 s. |
+| A failing PoP explains a link only after 10 s, as a degraded one does | Under that controller, a peering fault of seed 1 made a PoP fail, and so hid itself. Seeds 1, 21, 31 and 51 each led to a rule, so none is held out. |
 
 These rules used the scenarios that are held out from the controller. In `steering-loss`, steer cannot see the players that
 reach no edge, so it names no loss and counts about half of a dead PoP's viewers. `origin-stall` gives one incident for each provider, and `frozen-reports` one for its two faults.

@@ -198,7 +198,7 @@ func (d *diagnosis) findProvidersWithFailedPops(region string) map[string]bool {
 	}
 	hasFailedPop := map[string]bool{}
 	for _, pop := range d.cluster.Pops {
-		if pop.Region == region && !pop.IsDrained && (pop.Health == PopSilent || pop.IsFailing || wasDegraded[pop.Name] || d.popTrends[pop.Name].isSurging) {
+		if pop.Region == region && !pop.IsDrained && (pop.Health == PopSilent || wasDegraded[pop.Name] || d.popTrends[pop.Name].isSurging) {
 			hasFailedPop[pop.Provider] = true
 		}
 	}

@@ -21,6 +21,9 @@ const (
 	// A PoP fails in part if highFailingShare of its requests fail, and at least minFailingPerSecond.
 	highFailingShare    = 0.1
 	minFailingPerSecond = 2.0
+	// Viewers can leave within seconds, so one second with burstFailingShare and minBurstCount suffices too.
+	burstFailingShare = 0.15
+	minBurstCount     = 20
 	// MinCorrelatedCount is the number of one provider's PoPs from which their findings confirm each other.
 	MinCorrelatedCount = 3
 )
@@ -113,7 +116,8 @@ func (d *diagnosis) isPartlyFailing(pop *Pop) bool {
 		}
 	}
 	evidence := min(recent.computeFailingShare()/highFailingShare, recent.failingCount/minFailingPerSecond)
-	return evidence >= 1 || evidence >= 0.5 && failingPopCount >= MinCorrelatedCount || d.isOpen(kindPopFailing, pop.Name)
+	isBurst := pop.failingCount >= max(minBurstCount, burstFailingShare*(pop.failingCount+pop.progressCount))
+	return isBurst || evidence >= 1 || evidence >= 0.5 && failingPopCount >= MinCorrelatedCount || d.isOpen(kindPopFailing, pop.Name)
 }
 
 // computeRemainingRatio returns 1 if wholeKbps is unknown.
