@@ -184,3 +184,12 @@ func TestCutDoesNotShortenTheRequestInFlightOfAStandardPlayer(t *testing.T) {
 		t.Errorf("deficitMs = %d, expected 1000", s.deficitMs)
 	}
 }
+
+func TestMissedPollDoesNotCutALongBuffer(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.addGates()
+	f.channels[0].requestBufferMs = 24_000
+	if waitMs := f.handle(&Session{}, buildPoll(alpha, 20_000)).ReviewAt - f.now; waitMs != 8*clock.Second {
+		t.Errorf("the review is due after %d ms, expected 8000", waitMs)
+	}
+}

@@ -8,6 +8,9 @@ import (
 // tokenRetryInterval is the time after which a session that must move asks again for an admission token.
 const tokenRetryInterval clock.Millis = 200
 
+// harmlessOutageShare is the share of a player's buffer for which its last mile may be down without a cut.
+const harmlessOutageShare = 1.0 / 3
+
 // TakeAlertedPops returns the PoPs that have started to fail, or whose target has fallen far, since the last call. The
 // edge reviews their sessions.
 func (d *Dispatcher) TakeAlertedPops() (alerted []topology.PopID) {
@@ -20,14 +23,16 @@ func (d *Dispatcher) TakeAlertedPops() (alerted []topology.PopID) {
 	return alerted
 }
 
-// getUnreachableAge returns the time without a report from which the session's last mile is assumed to be down.
-func (d *Dispatcher) getUnreachableAge(s *Session) clock.Millis {
-	return clock.Millis(float32(d.parameters.UnreachableIntervals) * max(d.intervalMs, float32(s.gapMs), float32(clock.Second)))
+// getUnreachableAge returns the time without a report from which the session's last mile is assumed to be down for long
+// enough to endanger its buffer.
+func (d *Dispatcher) getUnreachableAge(c *decision) clock.Millis {
+	overdueMs := float32(d.parameters.UnreachableIntervals) * max(d.intervalMs, float32(c.session.gapMs), float32(clock.Second))
+	return clock.Millis(max(overdueMs, harmlessOutageShare*c.channel.requestBufferMs))
 }
 
 // scheduleReview returns the time at which the session's next report is overdue, or 0 if that has passed.
 func (d *Dispatcher) scheduleReview(c *decision) clock.Millis {
-	if remaining := d.getUnreachableAge(c.session) - c.session.reportedAt.GetAge(c.now); remaining > 0 && c.Measured {
+	if remaining := d.getUnreachableAge(c) - c.session.reportedAt.GetAge(c.now); remaining > 0 && c.Measured {
 		return c.now + remaining
 	}
 	return 0
