@@ -38,6 +38,8 @@ type download struct {
 	bits, rateKbps float32
 	// isComplete is true if a segment was completed since the previous report.
 	isComplete bool
+	// mayBeError is true if only a fall of the player's own estimate shows that, which an error causes too.
+	mayBeError bool
 	// isReceiving and isFailing are true if the request in flight has received bytes, and if it is overdue without any.
 	isReceiving, isFailing bool
 	// isOverdue is true if a player that shows no requests has just missed a segment.
@@ -91,6 +93,7 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 		}
 	}
 	result.isComplete = key != s.segmentKey
+	result.mayBeError = isAverage && key < s.segmentKey
 	if result.isComplete {
 		// A long wait that ends in a fast download was the player's choice, so its waits say nothing.
 		if waitedMs := float32(s.segmentAt.GetAge(now)); s.segmentAt != 0 && waitedMs > maxOverdueSegments*m.segmentMs && s.flags&wasUnreachable == 0 {

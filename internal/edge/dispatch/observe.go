@@ -193,6 +193,9 @@ func (d *Dispatcher) recordMeasurements(now clock.Millis, s *Session, report *pl
 	view := &d.pops[report.Path]
 	m := &d.channels[report.Channel]
 	sample := d.readDownload(now, s, report)
+	if view.isFailing && sample.mayBeError {
+		sample.isComplete = false
+	}
 	s.setFlag(hasProgress, sample.isReceiving || sample.isComplete && report.ErrorCount == 0)
 	// A gap in the reports shows an outage of the last mile, and the first downloads on a path include its setup.
 	isEvidence := !s.isSuspect() && s.flags&wasUnreachable == 0 && now-report.MeasuredAt() <= maxSampleAge

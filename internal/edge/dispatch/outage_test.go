@@ -137,3 +137,16 @@ func TestAFewFailoversDoNotFailAPopDuringALossOfTelemetry(t *testing.T) {
 		t.Error("alpha counts as failing, although 195 of 200 sessions stay")
 	}
 }
+
+func TestFallingEstimateIsNoProgressOfAFailingPop(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.fakeTokens.isExhausted = [3]bool{true, true, true}
+	s := &Session{}
+	for _, kbps := range []uint32{16_000, 16_000, 8000, 8000, 4000} {
+		f.handle(s, buildPoll(alpha, kbps))
+		f.signalFailure(2*clock.Second, alpha)
+	}
+	if count := f.BuildObservation(f.now, alpha).GetProgressCount(); count != 0 {
+		t.Errorf("ProgressCount = %g, expected 0", count)
+	}
+}

@@ -11,7 +11,7 @@ import (
 const (
 	// recoveryDelay is the time without failing requests after which progress ends the failing state.
 	recoveryDelay = 2 * clock.Second
-	// failureMemory ends the failing state of a PoP that no session probes.
+	// failureMemory ends the failing state of a PoP that reports, and that no session probes.
 	failureMemory = 90 * clock.Second
 	// recoveryCapacityRatio is the least share of its stated capacity with which a PoP returns from a failure.
 	recoveryCapacityRatio = 0.3
@@ -90,10 +90,11 @@ func (m *Market) estimateSampledLoad() float64 {
 func (m *Market) diagnose(now clock.Millis) message.PopState {
 	samples := &m.totals.samples
 	hasProgress := samples.ProgressCount >= minRecoveryCount && samples.FailingCount <= maxRecoveryFailingShare*samples.ProgressCount
+	isUnreported := !m.isDeclared && now > m.advertisedUntil
 	if samples.IsFailing() || m.isFailing && !hasProgress && samples.FailingCount > 0 {
 		m.isFailing = true
 		m.failureSeenAt = now
-	} else if hasProgress && now-m.failureSeenAt > recoveryDelay || now-m.failureSeenAt > failureMemory {
+	} else if hasProgress && now-m.failureSeenAt > recoveryDelay || !isUnreported && now-m.failureSeenAt > failureMemory {
 		m.isFailing = false
 	}
 	switch {
@@ -104,7 +105,7 @@ func (m *Market) diagnose(now clock.Millis) message.PopState {
 		return message.PopState_POP_STATE_FAILING
 	case isCongested(m.parameters, samples):
 		return message.PopState_POP_STATE_CONGESTED
-	case !m.isDeclared && now > m.advertisedUntil:
+	case isUnreported:
 		return message.PopState_POP_STATE_UNREPORTED
 	default:
 		return message.PopState_POP_STATE_HEALTHY
