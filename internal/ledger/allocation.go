@@ -49,7 +49,7 @@ func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudge
 			keptRate = floorRate.Scale(1 + spareFloorShare)
 		} else if t.span == spanLasting {
 			// The stranded floors count as this reserve, so that successive deaths of edges do not use up all floors.
-			keptRate = strandedRate.Scale(1 / t.freeShare)
+			keptRate = strandedRate
 		}
 		ideal.fill(targets, t.freeShare, keptRate)
 		actual.fill(ideal.grants, 1, 0)

@@ -54,10 +54,13 @@ func (s *settlement) computeLastingLimit(request *message.AllowanceRequest) mone
 func (s *settlement) computeIdleLength() clock.Millis {
 	floorShare := numeric.DivideOrZero(s.demand.rates[spending.PeriodFloor]+s.strandedRate, s.getSustainableRate())
 	fraction := (scarceFloorShare - floorShare) / (scarceFloorShare - ampleFloorShare)
-	// If an edge dies, its floor allowance stays reserved for the idle length. Limit that to two budget windows.
 	last := &s.budgets[len(s.budgets)-1]
-	length := min(maxIdleLength, 2*(last.until-last.from))
-	return clock.Millis(min(max(fraction, 0), 1) * float64(length))
+	return clock.Millis(min(max(fraction, 0), 1) * float64(findMaxIdleLength(last.until-last.from)))
+}
+
+// findMaxIdleLength limits the time for which a dead edge's idle floors stay reserved to two budget windows.
+func findMaxIdleLength(windowLength clock.Millis) clock.Millis {
+	return min(maxIdleLength, 2*windowLength)
 }
 
 // computeFloorShare returns Allowance.FloorShare.

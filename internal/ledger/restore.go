@@ -128,6 +128,9 @@ func (e *evidence) mergeReceipts(halted *State, now clock.Millis) (recovered *St
 		return nil, false, fmt.Errorf("edges have restarted or left: %s; their earlier directives, whose cost is unknown, last for another %v",
 			config.FormatNames(unaccounted), remaining.Duration().Round(time.Second))
 	}
+	if len(unaccounted) > 0 {
+		recovered.accounts = append(recovered.accounts, e.buildIdleAccount(halted, topology.NodeID(unaccounted[0]), unaccountedUntil))
+	}
 	slices.SortStableFunc(recovered.accounts, func(a, b *account) int { return a.compare(b.accountKey) })
 	return recovered, len(unaccounted) == 0, nil
 }
@@ -147,6 +150,20 @@ func (s *State) addReceipt(receipt *message.Receipt) {
 func (s *State) buildUnfundedAccount(edge topology.NodeID, request *message.AllowanceRequest) *account {
 	prepaid := spending.NewConstant(s.model.ComputePrepaidRate(edge))
 	return newAccount(accountKey{edge: edge}, 0, prepaid.Max(spending.DecodeSchedule(request.Commitment)))
+}
+
+// buildIdleAccount returns an account for the paused players of the processes that ended by endedAt without a receipt.
+// Those got a long idle time only while all floors were within scarceFloorShare.
+func (e *evidence) buildIdleAccount(halted *State, edge topology.NodeID, endedAt clock.Millis) *account {
+	windows := halted.model.Topology.Windows
+	limit, _ := halted.GetSettings().GetCap(windows.WindowAt(endedAt))
+	floors := spending.NewConstant(limit.RateOver(windows.Length + halted.model.BucketDepth).Scale(scarceFloorShare))
+	for _, running := range e.edges {
+		floors = floors.Subtract(spending.NewConstant(spending.DecodeSchedule(running.request.Commitment).FinalRate()))
+	}
+	a := newAccount(accountKey{edge, uint64(endedAt)}, 0, floors)
+	a.validUntil = endedAt + findMaxIdleLength(windows.Length)
+	return a
 }
 
 func (s *State) applyHalt(halt *message.Halt, term uint64) {

@@ -268,7 +268,7 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		afterCuts := floor.Add(spending.DecodeSchedule(r.request.Expiring).Max(noSpend))
 		r.minLiability = liability.SwitchAt(max(from, a.acknowledgedAt+spending.Guard), afterCuts).Min(liability).DropBefore(from)
 		r.getsReserves = !r.request.IsStopping && (crashCounts[a.edge] < 2 || now-a.openedAt >= crashLoopLength)
-		r.getsRoom = s.isRefunding || s.strandedRate == 0
+		r.getsRoom = s.isRefunding || s.strandedRate == 0 || now-a.openedAt < spending.ConfirmationTimeout
 		r.spareRate = money.Rate(r.request.ArrivalRate) + s.computeSpareRate(r.request)
 		r.lastingLimit = s.computeLastingLimit(r.request)
 		r.grant.ValidUntilMs = int64(now + crashLoopLength)

@@ -41,8 +41,8 @@ func (l *leadership) releaseAdopted(open accounts, grants []*message.Grant) (rel
 func (a *account) buildRelease(adoption *message.Adoption) *message.Release {
 	release := &message.Release{Edge: string(a.edge), Incarnation: a.incarnation, Rate: adoption.FloorRate}
 	latestCeilingUntil := adoption.CeilingUntilMs + int64(clock.Second+2*player.MaxProvenError)
-	isInWindow := adoption.CeilingUntilMs >= a.version && latestCeilingUntil <= a.acknowledgedVersion+int64(spending.TransferWindow)
-	if isInWindow && adoption.EchoedAfterMs > a.version+int64(spending.MaxRoundGap) {
+	hasMissedRound := min(adoption.CeilingUntilMs, adoption.EchoedAfterMs) > a.version+int64(spending.MaxRoundGap)
+	if hasMissedRound && latestCeilingUntil <= a.acknowledgedVersion+int64(spending.TransferWindow) {
 		release.CeilingRate = adoption.CeilingRate
 		release.LastingRate = adoption.LastingRate
 		release.Credit = adoption.Credit

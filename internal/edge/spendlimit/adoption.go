@@ -77,7 +77,7 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 		grant.ReducedUntil = now - spending.Guard
 	}
 	c.adoptedPop = pop
-	if report.Kind != player.Module {
+	if report.Kind != player.Module || !l.model.Topology.Pops[pop].Premium {
 		// The player may have left the path that the issuer has priced.
 		c.adoptedPop = l.model.CheapestPop
 	}
@@ -86,7 +86,7 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 	ceilingRate := l.model.ComputeRungRate(report, c.adoptedPop, rung, floorRate)
 	reducedRate := l.model.ComputeRungRate(report, c.adoptedPop, rung-1, floorRate)
 	paidRates := l.assignRates(now, grant, ceilingRate, reducedRate, floorRate)
-	l.startTransfer(now, c, report, grant)
+	l.startTransfer(now, c, report)
 	if !c.isEmpty() {
 		// The issuer may have adopted this edge's grant, so that stays charged until it ends.
 		l.detachCeilings(now, c)

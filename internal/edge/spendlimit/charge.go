@@ -35,9 +35,8 @@ const (
 	wasAdoptedCovering
 	// holdsEarlyGrant means that the last echoed ceiling ends before the transfer deadline.
 	holdsEarlyGrant
-	// transfersFloor and transfersCeiling name the parts of the adopted grant that its issuer no longer needs to reserve.
+	// transfersFloor means that this edge had no floor reservation for the session when it adopted it.
 	transfersFloor
-	transfersCeiling
 	// isBuffered means that bufferedUntil is set, and the session is part of totals.buffers.
 	isBuffered
 )

@@ -119,6 +119,9 @@ func (l *SpendLimiter) lowerCharge(now clock.Millis, c *SessionCharge, report *p
 		l.finishTransfer(now, c, report)
 	}
 	grant := c.getGrant(now)
+	if grant.CeilingUntil <= now && l.hasMissedRound(now) && l.mayBeTransferred(now, c) {
+		return
+	}
 	if report.Kind != player.Module {
 		if now < c.lockedUntil.Expand(now) {
 			l.totals.setRates(now, c, report.Path, c.rates)

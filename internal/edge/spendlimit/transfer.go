@@ -24,32 +24,29 @@ type transferKey struct {
 	echoedAfter, ceilingUntil, reservedUntil clock.Millis
 }
 
-// startTransfer precedes the adoption of grant. It records in c what finishTransfer needs.
-func (l *SpendLimiter) startTransfer(now clock.Millis, c *SessionCharge, report *player.Report, grant player.Grant) {
+// startTransfer precedes the adoption of the grant of report. It records in c what finishTransfer needs.
+func (l *SpendLimiter) startTransfer(now clock.Millis, c *SessionCharge, report *player.Report) {
+	grant := &report.Held
 	// A session that alternates between edges is transferred, and forfeited, only once.
 	isAlternating := c.flags&isShared != 0 && now < c.adoptedCeilingUntil.Expand(now)+spending.TransferWindow
 	if !c.isEmpty() && !isAlternating && l.hasMissedRound(now) && l.mayBeTransferred(now, c) {
 		l.totals.addForfeited(c.rates, 1)
 	}
 	c.issuer = 0
-	c.flags &^= transfersFloor | transfersCeiling | wasAdoptedCovering
-	if !l.isForeign(report) || !c.isEmpty() && (isAlternating || c.usedKbps != 0) {
+	c.flags &^= transfersFloor | wasAdoptedCovering
+	if !l.isForeign(report) || !c.isEmpty() && (isAlternating || c.usedKbps != 0 || report.HeldIssuedAt <= c.issuedAt.Expand(now)) {
 		return
 	}
 	c.issuer = report.Issuer
 	c.adoptedKbps = uint16(grant.Kbps)
-	c.adoptedReducedUntil = clock.Stamp(grant.ReducedUntil)
+	c.adoptedReducedUntil = clock.Stamp(max(grant.ReducedUntil, now-clock.Hour))
 	// A packed report of version 1 does not echo IdleUntil.
-	c.adoptedIdleUntil = clock.Stamp(max(grant.IdleUntil, report.Held.CeilingUntil, now-clock.Hour))
+	c.adoptedIdleUntil = clock.Stamp(max(grant.IdleUntil, grant.CeilingUntil, now-clock.Hour))
 	if c.isEmpty() {
 		c.flags |= transfersFloor
 	}
-	if report.Held.CoversManifest {
+	if grant.CoversManifest {
 		c.flags |= wasAdoptedCovering
-	}
-	// The issuer lowers the charge of a session that echoes an expired ceiling.
-	if grant.CeilingUntil > now {
-		c.flags |= transfersCeiling
 	}
 }
 
@@ -62,8 +59,10 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 	c.issuer = 0
 	grant := player.Grant{Kbps: uint32(c.adoptedKbps), ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: c.flags&wasAdoptedCovering != 0}
 	reducedRate := l.computeRates(now, report, c.adoptedPop, grant)[spending.PeriodCeiling]
-	if c.flags&transfersCeiling != 0 {
-		grant.CeilingUntil = max(now, t.ceilingUntil)
+	// The issuer keeps the charge that the grant had while its ceiling lasted.
+	grant.CeilingUntil = max(now, t.ceilingUntil)
+	if grant.ReducedUntil > t.ceilingUntil+2*l.model.PeriodLengths[spending.PeriodCeiling] {
+		grant.ReducedUntil = spending.Forever
 	}
 	rates := l.computeRates(now, report, c.adoptedPop, grant)
 	if c.flags&transfersFloor != 0 {
@@ -73,7 +72,7 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 	t.lastingRate += rates[spending.PeriodGateCeiling]
 	t.ceilingCredit += rates[spending.PeriodCeiling] - rates[spending.PeriodFloor]
 	t.reducedCredit += reducedRate - rates[spending.PeriodFloor]
-	t.reducedUntil = max(t.reducedUntil, grant.ReducedUntil)
+	t.reducedUntil = max(t.reducedUntil, c.adoptedReducedUntil.Expand(now))
 }
 
 func (l *SpendLimiter) openTransfer(key transferKey) *transfer {

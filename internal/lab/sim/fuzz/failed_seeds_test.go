@@ -111,6 +111,18 @@ var failedPlans = slices.Concat(
 	listPlans(5323, 42145),
 	// The oracle expected a fresh decision for a cohort whose few standard players had all just changed their path.
 	listPlans(24620, 45138),
+	// Reduced steps, or the allowances of dead edges, left no room for joiners.
+	listPlans(4693, 5318, 16531, 70576, 90301, 311025),
+	// The allowances that pace a window without shards also limited the next one.
+	listPlans(86223),
+	// The oracle expected money in a window that the charges for late meters had taken.
+	listPlans(26866),
+	// Two outliers were taken for a counter reset.
+	listPlans(39149),
+	// Prepaid floors overlapped a duplicate's allowance.
+	listPlans(24221, 201437),
+	// The oracle ignored the credit for a grant that preceded it.
+	listPlans(49390),
 )
 
 // listPlans returns the plans that "steer fuzz" runs for seeds.
