@@ -45,9 +45,9 @@ func (s *settlement) computeSpareRate(request *message.AllowanceRequest) money.R
 	return totalRate.Scale(max(ownShare, 1/float64(max(1, s.demand.edgeCount))))
 }
 
-// computeLastingLimit returns Allowance.LastingLimit.
+// computeLastingLimit returns Allowance.LastingLimit. The demand includes the room for arrivals.
 func (s *settlement) computeLastingLimit(request *message.AllowanceRequest) money.Rate {
-	return money.Rate(request.DemandRates[spending.PeriodGateCeiling]) + s.computeSpareRate(request)
+	return money.Rate(request.DemandRates[spending.PeriodGateCeiling]) + max(0, s.computeSpareRate(request)-money.Rate(request.ArrivalRate))
 }
 
 // computeIdleLength returns Allowance.IdleLengthMs.

@@ -107,7 +107,7 @@ func (t tier) buildTarget(model *spending.CostModel, now clock.Millis, r *grantR
 		}
 	case spanShortOutage, spanOutage:
 		// Other sessions become idle as fast as the present ones run out.
-		expiring = expiring.Min(noSpend).Add(spending.NewConstant(max(0, expiring.RateAt(now)) + r.spareRate/2))
+		expiring = expiring.Min(noSpend).Add(spending.NewConstant(max(0, expiring.RateAt(now)) + r.spareRate))
 		until = now + findAllowanceLength(model) - spending.Guard
 		if t.span == spanShortOutage {
 			until = now + shortOutageLength

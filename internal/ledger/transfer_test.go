@@ -118,7 +118,7 @@ func TestRestoreKeepsTheFloorsOfARestartedEdgesPausedPlayers(t *testing.T) {
 	w.runUntil(40)
 	w.killEdges()
 	w.healFaults()
-	w.runUntil(180)
+	w.runUntil(200)
 	require.NoError(t, restored.core.ProposeResume(w.now, "operator", "restored"))
 	w.runUntil(600)
 	w.countAdmitted()

@@ -241,6 +241,8 @@ func (l *SpendLimiter) updatePeriods(now clock.Millis) {
 		limit.raiseRate = limit.rate.Scale(raiseShare)
 		if period == spending.PeriodCeiling && now-l.answeredAt <= renewalTimeout {
 			limit.raiseRate = limit.rate.Scale(renewedRaiseShare)
+		} else if period == spending.PeriodCeiling {
+			limit.raiseRate = min(limit.raiseRate, limit.rate-l.computeArrivalRate())
 		}
 		l.periods[period] = limit
 	}

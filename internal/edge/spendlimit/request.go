@@ -52,7 +52,8 @@ func (l *SpendLimiter) renewCommitment(now clock.Millis) spending.Schedule {
 	}
 	charges = charges.Add(l.expiring)
 	// Sessions can still join and move while a lower allowance takes effect.
-	room := spending.NewConstant(l.computeArrivalRate()).SwitchAt(l.periods[spending.PeriodReduced].until+spending.Guard, spending.NewConstant(0))
+	freeFloorRate := max(0, l.periods[spending.PeriodFloor].rate-floor.FinalRate())
+	room := spending.NewConstant(min(l.computeArrivalRate(), freeFloorRate)).SwitchAt(l.periods[spending.PeriodReduced].until+spending.Guard, spending.NewConstant(0))
 	commitment := charges.Min(l.bound.Add(spending.NewConstant(l.totals.addedFloorRate))).Max(charges.Add(room).Min(l.bound)).DropBefore(now - spending.Guard)
 	l.totals.addedFloorRate = 0
 	l.bound = commitment.Max(l.allowance)

@@ -106,6 +106,7 @@ func (r *run) buildOutcome(finished *report.Report, finishErr error) *Outcome {
 			verdict.AddViolation(Crash, "at %d ms, %s exited: %v", exit.At, exit.Process, exit.Err)
 		}
 	}
+	r.plan.checkNodeLoss(&verdict)
 	for text, count := range r.cluster.CountLogMessages() {
 		r.coverage[text] += count
 	}
