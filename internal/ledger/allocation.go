@@ -43,10 +43,10 @@ func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudge
 				targets[index] = targets[index].Min(growthLimit)
 			}
 		}
-		// If every edge dies with its allowance, the successors need floors. In the current window, refunds pay for those.
+		// If every edge dies with its allowance, the successors need spare floors. In the current window, refunds pay for those.
 		var keptRate money.Rate
 		if t.span == spanShortOutage || t.span == spanOutage {
-			keptRate = floorRate.Scale(1 + spareFloorShare)
+			keptRate = floorRate.Scale(spareFloorShare)
 		} else if t.span == spanLasting {
 			// The stranded floors count as this reserve, so that successive deaths of edges do not use up all floors.
 			keptRate = strandedRate
