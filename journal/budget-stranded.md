@@ -42,3 +42,45 @@ A later comparison ran the build with and without this change, on idle machines:
 | Liveness failures in 100,000 fuzz seeds | 74 | 39 |
 
 So it gains 0.01 of the cap, and doubles the rare liveness failures. It stays only for the worst bitrate in the first table. Delete it once a dead edge's floors return.
+
+## Second attempt: the money follows the sessions
+
+The mechanism above is deleted. An adoption now releases the session's whole charge, not only its floor.
+
+| Design | Why not, or result |
+|---|---|
+| Spare floors have a short idle time, and are released as the meters pass | A cut-off edge may use them at any time in the next 5 min, so this only shortens 20 min to 5.5. It also waits for a dead PoP's meter. Not built. |
+| The allowance is a lease that pop-agents witness | It releases everything, but an edge that reaches only players would drop them to the floor. Not built. |
+| The reserve unlocks once half of the audience has stayed | All or nothing: a kill during a ledger failover strands a whole account. Not built. |
+| Chosen: the edge keeps the charges of lost sessions, and spare floors share a limit with the reduced steps | A killed edge with 47% of the cap's rate keeps 7%. |
+
+| Step | Repeated kills: share spent | Lowest bitrate, kbit/s |
+|---|---|---|
+| Before | 0.924 to 0.931 | 980 |
+| Transfers of ceilings and spare floors | 0.912 to 0.951 | 488 |
+| Credits are netted along a chain of dead edges, and the pacer counts them once | 0.936 and more | 1,211 |
+| Margins follow the measured arrivals, and full buffers of players without a bucket count | 0.952 to 0.964 | 1,564 |
+
+The second row was worse than before: each death left 130 s of reduced steps for the same sessions, and three of those took the whole cap.
+
+| Test | Before | After | Limit |
+|---|---|---|---|
+| Dead edge, silent unused PoP | 0.57 | 0.91 and more | 0.9 |
+| Even pacing, 5 min | 0.969 | 0.980 | 0.98 |
+| Real processes, an edge fault every 12 s | 0.939 to 0.957 | 0.959, one run | 0.95 |
+
+### What failed on the way
+
+- Keeping every lost session's charge would cost 14% of the bitrate after 5 min without the ledger, by estimate. Hence the window of 45 s.
+- The commitment's room for arrivals was first added outside the reserved bound. The worst-case model found it within a second.
+- A paused edge woke to old reports, whose expired ceilings lowered charges that the ledger had released. Such an echo now lowers nothing.
+- An outage reserve of exactly the demand left 1.1% of the viewers stalled on a dead PoP. It now includes the spare floors.
+- A short outage reserve of 35 s in place of 45 s lowered the bitrate through a restore from 0.9 to 0.77.
+- The money-in-use oracle counted dead edges' allowances as in use. That hid 10 seeds of 177 in which the running edges held almost nothing.
+  It now compares the running edges with what the dead ones leave. It cannot ignore the dead: a cut-off duplicate sends the ledger the same messages.
+
+### Left
+
+- A lowered cap is pending for 6 s, not 4. A reduced step ends only when its player has taken a new grant and echoed it, which takes two report intervals after the first round.
+- A session that moves to a cut-off edge and on to a third releases a charge that the second edge never had. Its other sessions' grants are then short of that money until they end, and only the meters show them.
+- A packed client's step-down is paid for by a shorter hold at equal cost, so its last seconds can fall after the end of the charge.

@@ -17,8 +17,8 @@
 //     a meter is late, the edges' charges stand in for it. Where an edge is unreachable too, its liability does.
 //  2. Acknowledge. An edge that names its newest allowance has given up all earlier ones, so its liability falls to that
 //     allowance or its commitment, whichever is higher. A timeout never lowers a liability.
-//  3. Release. Floor reservations are freed once they have expired and the meters show no player on them, or when a
-//     peer has adopted their sessions from an unreachable edge.
+//  3. Release. Floor reservations are freed once they have expired and the meters show no player on them. A session that
+//     a peer has adopted from an unreachable edge takes its whole charge out of that edge's account.
 //  4. Pace. The money that is left sets the spend price. The promise does not depend on it.
 //  5. Allocate. The free money goes to the edges tier by tier: admission, then ceilings, then reserves.
 package ledger

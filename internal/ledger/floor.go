@@ -18,7 +18,7 @@ const (
 	// falls to nothing at scarceFloorShare, beyond which a new audience would not fit beside the present one.
 	ampleFloorShare, scarceFloorShare = 0.35, 0.45
 	// The spare floors are spareFloorShare of those in use, plus spareSurplusShare of the cap's rate that no ceiling needs.
-	spareFloorShare, spareSurplusShare = 0.35, 0.3
+	spareFloorShare, spareSurplusShare = 0.4, 0.3
 	// unreportedFloorFactor is the floor rate that is kept for each unit of unexplained spend at the peak segment size. The
 	// rest pays for retries.
 	unreportedFloorFactor = 1.5
@@ -32,22 +32,24 @@ func (s *settlement) getSustainableRate() money.Rate {
 	return last.limit.RateOver(last.until - last.from + last.bucketDepth)
 }
 
-// computeSpareRate returns the spare floors of the edge of request. No adoption returns them after its death, so they are
-// few unless the cap has money that no ceiling needs, and those of unreachable edges count against them.
-func (s *settlement) computeSpareRate(request *message.AllowanceRequest) money.Rate {
+// computeSpareRates returns the spare floors of the edge of request in proportion to its own, and an even share of them. No
+// adoption returns them after its death, so they are few unless the cap has money that no ceiling needs, and the floors of
+// unreachable edges count against them.
+func (s *settlement) computeSpareRates(request *message.AllowanceRequest) (ownRate, evenRate money.Rate) {
 	if request.IsStopping {
-		return 0
+		return 0, 0
 	}
 	floorRate := s.demand.rates[spending.PeriodFloor]
 	surplusRate := max(0, s.getSustainableRate()-s.demand.chargedRate-s.strandedRate)
 	totalRate := max(0, floorRate.Scale(spareFloorShare)-s.strandedRate/2) + surplusRate.Scale(spareSurplusShare)
 	ownShare := numeric.DivideOrZero(money.Rate(request.DemandRates[spending.PeriodFloor]), floorRate)
-	return totalRate.Scale(max(ownShare, 1/float64(max(1, s.demand.edgeCount))))
+	return totalRate.Scale(ownShare), totalRate / money.Rate(max(1, s.demand.edgeCount))
 }
 
 // computeLastingLimit returns Allowance.LastingLimit. The demand includes the room for arrivals.
 func (s *settlement) computeLastingLimit(request *message.AllowanceRequest) money.Rate {
-	return money.Rate(request.DemandRates[spending.PeriodGateCeiling]) + max(0, s.computeSpareRate(request)-money.Rate(request.ArrivalRate))
+	spareRate, _ := s.computeSpareRates(request)
+	return money.Rate(request.DemandRates[spending.PeriodGateCeiling]) + max(0, spareRate-money.Rate(request.ArrivalRate))
 }
 
 // computeIdleLength returns Allowance.IdleLengthMs.

@@ -15,7 +15,7 @@ const (
 	// error of 0.1 s lets all ceilings expire just before the window's end.
 	pacingMargin = clock.Second / 8
 	// singleViewerMargin is added for the noise of a small audience, divided by the square root of the viewer count.
-	singleViewerMargin = 2 * clock.Second
+	singleViewerMargin = clock.Second
 	// peakLength is the run of the largest segments that the margin also pays for.
 	peakLength = 3 * clock.Second
 	// maxSmoothingLength outlasts the planners' reactions to a run of large segments.

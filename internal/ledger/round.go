@@ -269,7 +269,8 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		r.minLiability = liability.SwitchAt(max(from, a.acknowledgedAt+spending.Guard), afterCuts).Min(liability).DropBefore(from)
 		r.getsReserves = !r.request.IsStopping && (crashCounts[a.edge] < 2 || now-a.openedAt >= crashLoopLength)
 		r.getsRoom = s.isRefunding || s.strandedRate == 0 || now-a.openedAt < spending.ConfirmationTimeout
-		r.spareRate = money.Rate(r.request.ArrivalRate) + s.computeSpareRate(r.request)
+		ownRate, evenRate := s.computeSpareRates(r.request)
+		r.spareRate = money.Rate(r.request.ArrivalRate) + max(ownRate, evenRate)
 		r.lastingLimit = s.computeLastingLimit(r.request)
 		r.grant.ValidUntilMs = int64(now + crashLoopLength)
 		if r.getsReserves {

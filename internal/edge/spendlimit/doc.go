@@ -33,4 +33,13 @@
 // An edge that is shown a peer's grant adds the rest of that grant to its own allowance, so it pays only for the
 // increase. The peer goes on paying for it: it lowers a charge only on the echo of its own newest grant. If the session
 // returns, the peer lets the old charge run out, and adopts the session like any other.
+//
+// # Transfers
+//
+// Once the session has echoed the adopter's grant, the adopter reports a transfer. If the issuer is unreachable, the ledger
+// subtracts the session's charge from its liability. Three rules make that safe for an issuer that still runs:
+//
+//   - It keeps the whole charge of an inactive session whose ceiling ends in the allowance's spending.TransferWindow.
+//   - It forfeits that charge if the session returns with a peer's grant.
+//   - Its floors and later steps together stay within the lasting limit, so no spare floor can use a kept charge's money.
 package spendlimit

@@ -34,8 +34,6 @@ const (
 	// The later steps of the grants leave room for the floors to grow by joinShare, and by arrivalFactor times the arrivals
 	// of the last report interval.
 	joinShare, arrivalFactor = 0.03, 3
-	// outageJoinShare is the growth of the floors that raises leave room for while no round can make more.
-	outageJoinShare = 0.25
 )
 
 // SpendLimiter is one edge incarnation's account. Its invariants, for any clock offset up to Guard:
@@ -242,7 +240,7 @@ func (l *SpendLimiter) updatePeriods(now clock.Millis) {
 		limit.boundRate = min(maxRate, l.adoptions.unextended[period].findLimit(l.availableBound, now, until+spending.Guard)+adoptedFloorRate)
 		limit.raiseRate = limit.rate.Scale(raiseShare)
 		if now-l.answeredAt > renewalTimeout {
-			limit.raiseRate -= max(l.computeArrivalRate(), l.totals.rates[spending.PeriodFloor].Scale(outageJoinShare))
+			limit.raiseRate -= l.computeArrivalRate()
 		} else if period == spending.PeriodCeiling {
 			limit.raiseRate = limit.rate.Scale(renewedRaiseShare)
 		}
