@@ -204,10 +204,7 @@ func (d *Dispatcher) recordMeasurements(now clock.Millis, s *Session, report *pl
 	if weight := min(viewerMs/d.intervalMs, 1); isEvidence {
 		isImpaired := isSlow && isSettled && sample.rateKbps < min(impairedRatio*s.usualKbps, slowRatio*view.fastKbps)
 		view.dateSample(report.MeasuredAt())
-		// Polls and log lines still show downloads from before a failure when it is detected.
-		if !view.isFailing || report.Kind == player.Module || now-view.failingSince > maxSampleAge {
-			view.recordOutcome(&sample, report, weight)
-		}
+		view.recordOutcome(&sample, report, weight)
 		if sample.rateKbps > 0 && isSettled {
 			// While the PoP serves others fast, so slow a download is not its fault.
 			sample.isLinkAtFault = !view.isSaturated && (isImpaired || peering.isImpaired(now))

@@ -38,22 +38,6 @@ func TestFaultOfAllPathsMovesOnlyProbes(t *testing.T) {
 	}
 }
 
-func TestFailoverAvoidsAPopThatStartsToFail(t *testing.T) {
-	f := newFixture(policy.MPC)
-	f.fakeTokens.isExhausted[premium] = true
-	f.signalFailure(clock.Second, alpha)
-	for range 2 {
-		f.handle(&Session{}, buildDownloading(bravo, 500, 0))
-	}
-	if count := f.countMoves(buildDownloading(alpha, 1000, 0)); count != 0 {
-		t.Errorf("%d sessions moved while no request to bravo received bytes, expected 0", count)
-	}
-	f.countMoves(buildDownloading(bravo, 500, 20_000))
-	if count := f.countMoves(buildDownloading(alpha, 1000, 0)); count != 100 {
-		t.Errorf("%d sessions moved after bravo delivered, expected 100", count)
-	}
-}
-
 func TestSessionThatAFailingPopServesAgainStays(t *testing.T) {
 	f := newFixture(policy.MPC)
 	f.signalFailure(10*clock.Second, alpha)

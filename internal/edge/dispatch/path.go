@@ -228,8 +228,6 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 		// Only traffic shows that a PoP has recovered, and with no working path no session has the buffer for a probe.
 		// The others wait for the result, since a fault that all paths share ends on all at once.
 		return s.movedAt.GetAge(c.now) > settlingTime && c.now-view.probedAt >= strandedProbeInterval && !d.hasWorkingPath(c, c.Fresh)
-	case kind != moveDrain && kind != moveProbe && view.isDoubtful():
-		return false
 	default:
 		// An override or a failure may leave the previous path as the only one.
 		return (!view.isFailing || kind == moveProbe) && (!c.isReversal(pop) || kind == moveFailover || kind == moveDrain)

@@ -20,8 +20,6 @@ const (
 	// A window reads no older slot once it has failureSampleCount outcomes, or delaySampleCount delays.
 	failureSampleCount = 8
 	delaySampleCount   = 20
-	// doubtfulFailingRatio is the ratio of failing requests to progress from which no session is moved to a PoP.
-	doubtfulFailingRatio = 0.25
 	// signalTimeout is the time without a message from a pop-agent after which its signal is dropped.
 	signalTimeout = 3 * clock.Second
 	// The edge's own evidence of a failure counts for pooledFailureMemory while the PoP's agent answers, and otherwise
@@ -192,12 +190,6 @@ func (v *popView) diagnose(now clock.Millis) {
 // isDelivering reports whether nearly all of the newest requests receive bytes.
 func (v *popView) isDelivering() bool {
 	return v.observation.GetProgressCount() >= telemetry.MinSampleCount*(v.observation.GetFailingCount()+0.5)
-}
-
-// isDoubtful reports whether so many of the newest requests receive nothing that the PoP may be about to count as failing.
-func (v *popView) isDoubtful() bool {
-	failingCount := v.observation.GetFailingCount() + v.current.FailingCount
-	return failingCount > 1+doubtfulFailingRatio*(v.observation.GetProgressCount()+v.current.ProgressCount)
 }
 
 // countViewers returns the PoP's sessions on all edges or, without a signal, on this one.
