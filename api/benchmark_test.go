@@ -86,7 +86,8 @@ func pollSessions(address string, tokens [][]byte, completed *atomic.Int64, unti
 			return err
 		}
 		body, err := io.ReadAll(response.Body)
-		if _ = response.Body.Close(); err != nil || response.StatusCode >= http.StatusMultipleChoices {
+		_ = response.Body.Close()
+		if err != nil || response.StatusCode >= http.StatusMultipleChoices {
 			return fmt.Errorf("status %d, body %q, error %w", response.StatusCode, body, err)
 		}
 		if _, reload, found := bytes.Cut(body, []byte("/v1/steer?")); found {

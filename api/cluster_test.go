@@ -19,7 +19,11 @@ import (
 )
 
 // The nodes and the PoP of roletest.NewDeployment that the tests use.
-const edgeName, agentName, popName = "edge-1", "agent-1", "alpha-1"
+const (
+	edgeName  = "edge-1"
+	agentName = "agent-1"
+	popName   = "alpha-1"
+)
 
 type cluster struct {
 	*launcher.Cluster

@@ -21,7 +21,12 @@ import (
 // of a declared PoP, so all count as spend, and the timely ones also for steering. Writing a line costs more than reading it,
 // so each round's batches are built before it is timed.
 func BenchmarkCDNLog(b *testing.B) {
-	const lineCount, batchCount, roundCount, senderCount = 10_000, 32, 8, 3
+	const (
+		lineCount   = 10_000
+		batchCount  = 32
+		roundCount  = 8
+		senderCount = 3
+	)
 	const members = `bl=6000,br=3032,cid="match-1",d=2000,dl=6000,mtp=61900,nor="s2-7.m4s",ot=v,rtp=7700,sf=h,` +
 		`sid="6e2fb550-c457-41e9-bb97-0800200c9a66",st=l`
 	c := startDeclaredCluster(b, oneCore)

@@ -15,7 +15,8 @@ func (c *upCommand) runDemo(ctx context.Context) error {
 		return errors.New("--demo plays no scenario, and takes no flag but --out")
 	}
 	binary, err := os.Executable()
-	if err = errors.Join(err, c.createDirectory()); err != nil {
+	err = errors.Join(err, c.createDirectory())
+	if err != nil {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))

@@ -203,7 +203,10 @@ func TestShardThatMovedAwayIsReleasedAndCanReturn(t *testing.T) {
 // BenchmarkIngest decodes and aggregates Zipf-distributed events of 8,000 cohorts on 21 PoPs each, at 2 million events
 // per second of virtual time, with one summary per shard and second.
 func BenchmarkIngest(b *testing.B) {
-	const eventsPerBatch, eventsPerMs = 5000, 2000
+	const (
+		eventsPerBatch = 5000
+		eventsPerMs    = 2000
+	)
 	env, _ := roletest.NewEnvironment("aggregator-1", 1)
 	env.Settings = settings.NewInitial(roletest.NewLargeDeployment())
 	env.Send = func(topology.NodeID, proto.Message) {}

@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	peerClock, predecessorClock, unknownClock player.ClockID = 101, 102, 103
+	peerClock        player.ClockID = 101
+	predecessorClock player.ClockID = 102
+	unknownClock     player.ClockID = 103
 
-	heldKbps, lowestKbps = 2000, 365
+	heldKbps   = 2000
+	lowestKbps = 365
 )
 
 // newFixtureWithPeer returns an edge that has money, no lease, and a peer that has observed its predecessor.

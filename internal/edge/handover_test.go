@@ -9,7 +9,10 @@ import (
 )
 
 func TestDrainingEdgeRedirectsEverySession(t *testing.T) {
-	const sessionCount, overloadInterval = 200, 5 * clock.Second
+	const (
+		sessionCount     = 200
+		overloadInterval = 5 * clock.Second
+	)
 	for name, test := range map[string]struct{ intervalBefore, intervalDuring, maxDuration clock.Millis }{
 		"no overload":        {0, 0, 2*clock.Second + drainMargin},
 		"overload":           {overloadInterval, overloadInterval, overloadInterval + drainMargin},
@@ -36,7 +39,8 @@ func TestDrainingEdgeRedirectsEverySession(t *testing.T) {
 			f.edge.HandleReports(f.now, reports, directives)
 			for index, directive := range directives {
 				id := reports[index].Session
-				issuedAt[id], nextReportAt[id] = f.now, f.now+max(f.edge.getUsualInterval(), clock.Millis(directive.ReportAfterMs))
+				issuedAt[id] = f.now
+				nextReportAt[id] = f.now + max(f.edge.getUsualInterval(), clock.Millis(directive.ReportAfterMs))
 				if directive.RedirectToPeer && f.edge.peers.handover.isDraining {
 					delete(nextReportAt, id)
 				}

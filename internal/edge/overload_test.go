@@ -55,7 +55,8 @@ func (f *fixture) playFlood(selectInterval func(step int) clock.Millis, selectDe
 		f.edge.HandleReports(f.now, reports, directives)
 		for index, directive := range directives {
 			p := &players[reports[index].Session-1]
-			p.report.HeldIssuedAt, p.reportAt = directive.IssuedAt, f.now+selectDelay(directive)
+			p.report.HeldIssuedAt = directive.IssuedAt
+			p.reportAt = f.now + selectDelay(directive)
 			if directive.Ceiling.Kbps != 0 {
 				p.report.Held = directive.Ceiling
 				p.renewAt = f.now

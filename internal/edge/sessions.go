@@ -128,8 +128,11 @@ func (t *sessionTable) findOrCreate(id uint64) *session {
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		slot = t.freeSlots[last]
 		t.freeSlots = t.freeSlots[:last]
-	} else if t.slotCount++; slot%chunkLength == 0 {
-		t.chunks = append(t.chunks, new([chunkLength]session))
+	} else {
+		t.slotCount++
+		if slot%chunkLength == 0 {
+			t.chunks = append(t.chunks, new([chunkLength]session))
+		}
 	}
 	t.index[position] = t.hash(id) | uint64(slot+1)
 	t.count++

@@ -34,7 +34,10 @@ func TestSessionTableAgreesWithAMap(t *testing.T) {
 
 // BenchmarkHandleReports measures one report of a million sessions, which arrive in random order.
 func BenchmarkHandleReports(b *testing.B) {
-	const sessionCount, batchLength = 1 << 20, 1024
+	const (
+		sessionCount = 1 << 20
+		batchLength  = 1024
+	)
 	f := newFixture(1)
 	f.grantMoney()
 	random := rand.New(rand.NewPCG(1, 2))

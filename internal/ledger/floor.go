@@ -16,9 +16,11 @@ const (
 	maxIdleLength = 20 * clock.Minute
 	// Idle sessions keep their floors for maxIdleLength while all floors take at most ampleFloorShare of the cap. The time
 	// falls to nothing at scarceFloorShare, beyond which a new audience would not fit beside the present one.
-	ampleFloorShare, scarceFloorShare = 0.35, 0.45
+	ampleFloorShare  = 0.35
+	scarceFloorShare = 0.45
 	// The spare floors are spareFloorShare of those in use, plus spareSurplusShare of the cap's rate that no ceiling needs.
-	spareFloorShare, spareSurplusShare = 0.4, 0.3
+	spareFloorShare   = 0.4
+	spareSurplusShare = 0.3
 	// unreportedFloorFactor is the floor rate that is kept for each unit of unexplained spend at the peak segment size. The
 	// rest pays for retries.
 	unreportedFloorFactor = 1.5

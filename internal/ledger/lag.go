@@ -19,7 +19,8 @@ const (
 	lagErrorDecay = 1 - 1.0/240
 	// Another lag replaces the present one if it leaves under lagErrorRatio of an error of minLagError or more. That is
 	// five rounds in which the meter shows nothing of the reported use.
-	lagErrorRatio, minLagError = 0.25, 5
+	lagErrorRatio = 0.25
+	minLagError   = 5
 )
 
 // lagDetector finds a meter whose readings are older than their times say, by fitting them to the reported use. The

@@ -305,7 +305,8 @@ func (w *world) drawFault() {
 		pop.byteCount = 0
 		pop.epoch++
 	case 7:
-		w.lossRatio, w.maxDelay = 0.3*w.random.Float64(), clock.Millis(w.random.IntN(800))
+		w.lossRatio = 0.3 * w.random.Float64()
+		w.maxDelay = clock.Millis(w.random.IntN(800))
 	case 8:
 		w.meterDelay = clock.Millis(w.random.IntN(2)*w.random.IntN(40)) * clock.Second
 	default:

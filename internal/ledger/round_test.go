@@ -27,7 +27,8 @@ func newLargeDeployment() *config.Deployment {
 	d.Pops = nil
 	d.Nodes = d.Nodes[2:]
 	agents := d.Nodes[len(d.Nodes)-2:]
-	agents[0].Pops, agents[1].Pops = nil, nil
+	agents[0].Pops = nil
+	agents[1].Pops = nil
 	getName := func(region int) string { return fmt.Sprint("r", region%regionCount) }
 	var edges []config.Node
 	for region := range regionCount {

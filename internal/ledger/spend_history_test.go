@@ -20,7 +20,11 @@ func TestThirteenMonthsOfSpendSurviveASnapshot(t *testing.T) {
 	require.NoError(t, err)
 	state := NewState()
 	state.applySettings(first)
-	const day, windowsPerDay, dayCount = 24 * clock.Hour, 48, 500
+	const (
+		day           = 24 * clock.Hour
+		windowsPerDay = 48
+		dayCount      = 500
+	)
 	for dayIndex := range int64(dayCount) {
 		meter := &message.MeterState{KeepsHistory: true}
 		for index := range int64(windowsPerDay) {

@@ -116,7 +116,8 @@ func (s *State) applyMeter(meter *message.MeterState) {
 	if meter.KeepsHistory {
 		s.spendHistory.addWindows(s.history.GetCurrent().Topology.Windows, windows[:max(0, len(windows)-retainedWindowCount)])
 	}
-	meter.Windows, s.meter = windows[max(0, len(windows)-retainedWindowCount):], meter
+	meter.Windows = windows[max(0, len(windows)-retainedWindowCount):]
+	s.meter = meter
 	keepFrom := clock.Millis(meter.CheckpointMs) - maxRequestAge - spending.Guard
 	s.accounts = slices.DeleteFunc(s.accounts, func(a *account) bool {
 		a.liability = a.liability.DropBefore(keepFrom)

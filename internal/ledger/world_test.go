@@ -192,7 +192,8 @@ func (w *world) startNodes() {
 }
 
 func (w *world) installSettings(updated *settings.Settings) {
-	w.settings, w.model = updated, spending.NewCostModel(updated.Topology)
+	w.settings = updated
+	w.model = spending.NewCostModel(updated.Topology)
 	profile := updated.Topology.Deployment.Player
 	w.segment = clock.FromDuration(profile.SegmentDuration)
 	w.retryInterval = clock.FromDuration(profile.RetryInterval)

@@ -238,7 +238,8 @@ func (w *world) takeSteeringReply(v *viewer, e *exchange, reply steeringReply, t
 		e.MoveTo = pop
 	}
 	if w.takeReply(v, e) {
-		*target, v.edge = nextTarget, nextEdge
+		*target = nextTarget
+		v.edge = nextEdge
 	}
 }
 
@@ -252,7 +253,8 @@ func (w *world) runOperator(ctx context.Context, clients []*admin.Client, capDol
 		}
 		switch client := clients[random.IntN(len(clients))]; random.IntN(4) {
 		case 0:
-			override.Kind, override.CeilingKbps = "limit", uint32(ladderKbps[random.IntN(3)])
+			override.Kind = "limit"
+			override.CeilingKbps = uint32(ladderKbps[random.IntN(3)])
 			w.submitOverride(ctx, client, override)
 		case 1:
 			override.Kind = "forbid"

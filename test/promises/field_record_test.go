@@ -11,8 +11,9 @@ import (
 
 const (
 	// An override holds limitedCohort to limitedRung throughout each field workload.
-	limitedCohort, limitedRung = 3, 1
-	priceFactor                = 1.25
+	limitedCohort = 3
+	limitedRung   = 1
+	priceFactor   = 1.25
 )
 
 // fieldProfile describes the players and PoPs of a field workload.

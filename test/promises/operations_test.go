@@ -114,7 +114,10 @@ func (r *run) restoreFromBackups(beforeLoss func()) {
 // overloadEdges floods each edge with departures of unknown sessions, which cost no money and which an edge may not shed.
 // The flood lasts for durationMs after an edge has stretched its report interval.
 func (r *run) overloadEdges(ctx context.Context, edges []string, durationMs int64) {
-	const senderCount, batchSize = 6, 8192
+	const (
+		senderCount = 6
+		batchSize   = 8192
+	)
 	w := r.world
 	client := r.newHTTPClient(pki.LogStream)
 	reports := make([]player.Report, batchSize)

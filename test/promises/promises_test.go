@@ -305,7 +305,10 @@ func (r *run) stopControllersAndLedgers(growAudience func()) {
 		r.waitForWorld("viewers have joined, and a window has passed, without controllers and ledgers", func() bool {
 			return w.joinedMs > startMs+8000 && w.getTimeMs()/w.record.WindowMs > startMs/w.record.WindowMs+1
 		})
-		w.update(func() { w.record.OutageStartMs, w.record.OutageEndMs = startMs, w.getTimeMs() })
+		w.update(func() {
+			w.record.OutageStartMs = startMs
+			w.record.OutageEndMs = w.getTimeMs()
+		})
 	})
 }
 

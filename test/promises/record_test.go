@@ -21,11 +21,14 @@ const (
 	noRung           = -1
 	noTime           = int64(-1) << 60
 
-	regionCount, ispCount, deviceCount = 2, 3, 2
-	cohortCount                        = regionCount * ispCount * deviceCount
-	shardCount                         = 3
+	regionCount = 2
+	ispCount    = 3
+	deviceCount = 2
+	cohortCount = regionCount * ispCount * deviceCount
+	shardCount  = 3
 
-	standardDollarsPerGB, premiumDollarsPerGB = 0.02, 0.08
+	standardDollarsPerGB = 0.02
+	premiumDollarsPerGB  = 0.08
 	// capKbps is the bitrate per viewer that the cap pays for. Every viewer could use the highest rung.
 	capKbps = 2400
 )

@@ -21,8 +21,9 @@ import (
 const (
 	term = 7
 	// busyCohort changes in every record, and quietCohort only in the records 1 and quietChangeIndex.
-	busyCohort, quietCohort topology.CohortID = 0, 1
-	quietChangeIndex                          = 2000
+	busyCohort       topology.CohortID = 0
+	quietCohort      topology.CohortID = 1
+	quietChangeIndex                   = 2000
 )
 
 func getRecordTime(index int) clock.Millis { return roletest.Start + clock.Millis(index)*clock.Second }
@@ -57,7 +58,8 @@ func writeLog(t testing.TB, fileSystem vfs.FS, directory string, recordCount, ot
 		for range otherChangeCount {
 			other := buildLease(topology.NewCohortID(0, 2+random.IntN(40), random.IntN(4)))
 			for pop := range uint32(19) {
-				other.Pops, other.Weights = append(other.Pops, pop+2), append(other.Weights, random.Uint32N(100))
+				other.Pops = append(other.Pops, pop+2)
+				other.Weights = append(other.Weights, random.Uint32N(100))
 				other.CeilingsKbps = append(other.CeilingsKbps, 5*random.Uint32N(1500))
 			}
 			record.Changes = append(record.Changes, other)

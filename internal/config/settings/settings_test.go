@@ -219,7 +219,9 @@ func TestHistoryIsACompareAndSetWithBoundedRetention(t *testing.T) {
 	}
 	var restored History
 	require.NoError(t, restored.Restore(history.Snapshot()))
-	if count, version := len(restored.Snapshot().Versions), restored.GetCurrent().Version; count != retainedVersionCount ||
+	count := len(restored.Snapshot().Versions)
+	version := restored.GetCurrent().Version
+	if count != retainedVersionCount ||
 		version != retainedVersionCount+6 {
 		t.Errorf("restored %d versions up to %d", count, version)
 	}

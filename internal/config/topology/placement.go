@@ -12,7 +12,10 @@ const aggregatorsPerShard = 2
 // ComputeLeaderLoad returns the work of one round of a shard's leader, in units of encoding one lease. It does not
 // grow with the audience: the leader plans plannedCount cohorts, and sends leaseCount leases to each of edgeCount edges.
 func ComputeLeaderLoad(plannedCount, leaseCount, edgeCount int) int64 {
-	const planCost, messageCost = 16, 64
+	const (
+		planCost    = 16
+		messageCost = 64
+	)
 	return int64(planCost*plannedCount + (messageCost+leaseCount)*max(1, edgeCount))
 }
 

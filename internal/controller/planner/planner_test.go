@@ -182,7 +182,9 @@ func TestArbitraryInputsGiveWellFormedLeasesAndMonotoneBids(t *testing.T) {
 		h := newSteadyHarness(t, name)
 		for range 2000 {
 			h.editAudiences(func(a *audience) {
-				a.viewers, a.rateKbps, a.errorShare = float32(random.IntN(3)*random.IntN(1000)), 50*float32(1+random.IntN(1000)), random.Float32()*random.Float32()
+				a.viewers = float32(random.IntN(3) * random.IntN(1000))
+				a.rateKbps = 50 * float32(1+random.IntN(1000))
+				a.errorShare = random.Float32() * random.Float32()
 			})
 			for pop := range h.input.Shares {
 				draw := func(limit float32) float32 { return float32(random.IntN(2)) * limit * random.Float32() }
@@ -191,7 +193,8 @@ func TestArbitraryInputsGiveWellFormedLeasesAndMonotoneBids(t *testing.T) {
 					CapacityKbps: draw(1e7), CapacityDeviation: draw(1), Headroom: draw(100),
 				}}[min(random.IntN(5), 1)]
 			}
-			h.input.BudgetConfirmed, h.input.LevelKbps = random.IntN(4) > 0, float64(random.IntN(2)*random.IntN(20_000))
+			h.input.BudgetConfirmed = random.IntN(4) > 0
+			h.input.LevelKbps = float64(random.IntN(2) * random.IntN(20_000))
 			output, _ := h.plan(1)
 			if spend := output.SpendBid.SpendKbps; !slices.IsSorted(spend) || math.IsNaN(spend[0]) {
 				t.Fatalf("%s: spend bid %v is not monotone", name, spend)

@@ -10,7 +10,10 @@ import (
 // detectUndercount reports whether the region's audience has fallen faster than viewers leave. Its sessions are then
 // changing edge, and still load their PoPs.
 func (s *shardState) detectUndercount() bool {
-	const maxDeclinePerSecond, tolerance = 0.08, 0.95
+	const (
+		maxDeclinePerSecond = 0.08
+		tolerance           = 0.95
+	)
 	var count float64
 	for index := range s.paths {
 		if s.paths[index].isLocal {
@@ -24,7 +27,10 @@ func (s *shardState) detectUndercount() bool {
 // finishPops completes the plan of each PoP with what all strategies share.
 func (s *shardState) finishPops() {
 	// The weights follow a price within smoothSeconds, and slow sessions follow it within steadySeconds.
-	const smoothSeconds, steadySeconds = 4, 15
+	const (
+		smoothSeconds = 4
+		steadySeconds = 15
+	)
 	isUndercounted := s.detectUndercount()
 	providerViewers := make([]float64, len(s.topology.Deployment.Providers))
 	for index := range s.paths {

@@ -26,7 +26,9 @@ import (
 )
 
 const (
-	popA, popB, popPremium topology.PopID = 0, 1, 2
+	popA       topology.PopID = 0
+	popB       topology.PopID = 1
+	popPremium topology.PopID = 2
 
 	startTime clock.Millis = 1_799_377_000_000
 	interval               = 2 * clock.Second

@@ -170,7 +170,8 @@ func parseSessionRequest(body []byte, sessionName string) (decoded SessionReques
 }
 
 func writeJSON(writer http.ResponseWriter, status int, value any) {
-	writer.Header()["Content-Type"], writer.Header()["Cache-Control"] = jsonType, noStore
+	writer.Header()["Content-Type"] = jsonType
+	writer.Header()["Cache-Control"] = noStore
 	writer.WriteHeader(status)
 	_ = json.NewEncoder(writer).Encode(value)
 }

@@ -13,7 +13,10 @@ import (
 )
 
 // The estimates, in bit/s, that hls.js and Shaka Player report before they have measured anything.
-const hlsDefaultThroughput, shakaDefaultThroughput = 500_000, 1_000_000
+const (
+	hlsDefaultThroughput   = 500_000
+	shakaDefaultThroughput = 1_000_000
+)
 
 // handleSteer answers every authorized request with 200 and a valid steering manifest, because most players stop
 // polling after an error.

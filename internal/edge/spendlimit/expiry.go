@@ -11,7 +11,8 @@ const (
 	// expirySlotCount exceeds the seconds of the longest period.
 	expirySlotCount = 256
 	// An expiryWheel's schedule has steps of fineStepSeconds for coarseStepSeconds, and then of coarseStepSeconds.
-	fineStepSeconds, coarseStepSeconds = 4, 16
+	fineStepSeconds   = 4
+	coarseStepSeconds = 16
 )
 
 // expiryWheel is a sum of rates that each end at a whole second. A rate may be negative.

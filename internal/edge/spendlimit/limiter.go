@@ -33,7 +33,8 @@ const (
 	arrivalReserveLength = clock.Second / 2
 	// The later steps of the grants leave room for the floors to grow by joinShare, and by arrivalFactor times the arrivals
 	// of the last report interval.
-	joinShare, arrivalFactor = 0.03, 3
+	joinShare     = 0.03
+	arrivalFactor = 3
 )
 
 // SpendLimiter is one edge incarnation's account. Its invariants, for any clock offset up to Guard:

@@ -244,7 +244,10 @@ func TestNoDirectiveIsExtendedAboveTheLimit(t *testing.T) {
 }
 
 func TestRaisesPayForFillingTheBuffer(t *testing.T) {
-	const allowedKbps, sessionCount = 100 * 4700, 100
+	const (
+		allowedKbps  = 100 * 4700
+		sessionCount = 100
+	)
 	f := newFixture()
 	f.grantKbps(allowedKbps)
 	sessions := f.join(sessionCount)

@@ -12,7 +12,10 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-const manifestKbps, gatedFloorKbps = 3000, 365
+const (
+	manifestKbps   = 3000
+	gatedFloorKbps = 365
+)
 
 // newPartlyGatedFixture gives only alpha a gate.
 func newPartlyGatedFixture() *fixture {

@@ -166,7 +166,10 @@ func TestSubstitutionNeedsSelfContainedSegments(t *testing.T) {
 	box := func(name, content string) string {
 		return string(binary.BigEndian.AppendUint32(nil, uint32(8+len(content)))) + name + content
 	}
-	const parameterSet, keyFrame = "\x00\x00\x00\x02\x67\x42", "\x00\x00\x00\x06\x65\x00\x00\x00\x02\x67"
+	const (
+		parameterSet = "\x00\x00\x00\x02\x67\x42"
+		keyFrame     = "\x00\x00\x00\x06\x65\x00\x00\x00\x02\x67"
+	)
 	steering := testSteering
 	steering.Substitute = true
 	for segment, isSelfContained := range map[string]bool{

@@ -16,7 +16,8 @@ func listArrivals(log []Request) (arrivals []time.Time) {
 	seen := map[string]bool{}
 	for _, request := range log {
 		if request.IsServed() && !seen[request.Token] {
-			seen[request.Token], arrivals = true, append(arrivals, request.GetTime())
+			seen[request.Token] = true
+			arrivals = append(arrivals, request.GetTime())
 		}
 	}
 	return slices.SortedFunc(slices.Values(arrivals), time.Time.Compare)
@@ -24,7 +25,11 @@ func listArrivals(log []Request) (arrivals []time.Time) {
 
 func TestGateHoldsHeadroomWhenTheOtherOriginDies(t *testing.T) {
 	t.Parallel()
-	const playerCount, headroom, window = 30, 5, 10 * time.Second
+	const (
+		playerCount = 30
+		headroom    = 5
+		window      = 10 * time.Second
+	)
 	h := startService(t, []string{"r1"})
 	large := h.Origins[0]
 	small := h.Origins[1]

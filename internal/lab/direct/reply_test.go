@@ -15,7 +15,10 @@ import (
 )
 
 func TestReplyMustAgreeWithItsSignedState(t *testing.T) {
-	const session, issuedAt = 7, 1000
+	const (
+		session  = 7
+		issuedAt = 1000
+	)
 	c := &Client{
 		Options: Options{Topology: topology.New(scenario.Default().BuildDeployment(time.Time{}))},
 		reloads: playback.NewSigner(playback.Reload, func(pki.KeyPurpose) []pki.Key { return []pki.Key{{Secret: []byte("key")}} }),

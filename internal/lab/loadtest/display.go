@@ -14,7 +14,8 @@ const (
 	// eraseLine moves a terminal's cursor to the start of its line and clears the line.
 	eraseLine = "\r\x1b[K"
 	// A status line that wrapped could not be erased, so wrapping is off while it is written.
-	disableWrap, enableWrap = "\x1b[?7l", "\x1b[?7h"
+	disableWrap = "\x1b[?7l"
+	enableWrap  = "\x1b[?7h"
 )
 
 // Display prints a run's events and its status line. A terminal gets one line that is rewritten each second, and any

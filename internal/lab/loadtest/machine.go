@@ -249,7 +249,8 @@ func (m *Machine) stopNodes(ctx context.Context) error {
 		case <-time.After(m.Run.Scenario.Duration + replicaStopDelay - m.GetTime()):
 		}
 	}
-	if err = errors.Join(err, m.Cluster.Terminate(config.Roles...)); err != nil {
+	err = errors.Join(err, m.Cluster.Terminate(config.Roles...))
+	if err != nil {
 		return m.recordCrash("at the end: " + err.Error())
 	}
 	return nil

@@ -136,7 +136,10 @@ func rotateEverySecret(o operation) {
 
 // floodEdge sends one edge batches as fast as it answers, from clients that ignore its requests to slow down.
 func floodEdge(o operation) {
-	const clientCount, maxPeakBytes = 128, 512 << 20
+	const (
+		clientCount  = 128
+		maxPeakBytes = 512 << 20
+	)
 	edge := o.Deployment.Nodes[slices.IndexFunc(o.Deployment.Nodes, func(node config.Node) bool { return node.Role == config.RoleEdge })]
 	region, _ := o.topology.FindRegion(edge.Regions[0])
 	client, err := pki.NewHTTPClient(o.Local.Run.GetSecretsDirectory(), pki.LogStream)

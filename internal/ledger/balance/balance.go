@@ -50,7 +50,10 @@ func (b *Balancer) Tick(now clock.Millis, t *topology.Topology, statuses map[top
 	moves := newAggregatorLoads(now, t, statuses).planMoves()
 	if len(moves) == 0 {
 		b.imbalanceCount = 0
-	} else if b.imbalanceCount++; b.imbalanceCount >= confirmationCount {
+	} else {
+		b.imbalanceCount++
+	}
+	if b.imbalanceCount >= confirmationCount {
 		b.imbalanceCount = 0
 		for _, m := range moves {
 			send(m.shard.leader, &message.AggregatorMove{
@@ -100,7 +103,9 @@ func newAggregatorLoads(now clock.Millis, t *topology.Topology, statuses map[top
 		s.isMovable = subscription.Incoming == "" && !isUnreachable(s.leader) && (age >= minMoveInterval || age < -clock.MaxSkew)
 		for _, name := range append(slices.Clip(subscription.Aggregators), subscription.Incoming) {
 			if a := byName[name]; a != nil && name != subscription.Outgoing {
-				s.aggregators, a.shards, a.load = append(s.aggregators, a), append(a.shards, s), a.load+float64(s.EventsPerSecond)
+				s.aggregators = append(s.aggregators, a)
+				a.shards = append(a.shards, s)
+				a.load += float64(s.EventsPerSecond)
 			}
 		}
 	}
@@ -141,7 +146,9 @@ func (c aggregatorLoads) planMoves() (moves []move) {
 			return moves
 		}
 		load := float64(m.shard.EventsPerSecond)
-		m.source.load, m.target.load, m.shard.isMovable = m.source.load-load, m.target.load+load, false
+		m.source.load -= load
+		m.target.load += load
+		m.shard.isMovable = false
 		moves = append(moves, m)
 	}
 }

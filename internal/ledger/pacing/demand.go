@@ -74,7 +74,10 @@ func (d *demand) getViewerCount() float64 { return d.audiences[len(d.audiences)-
 // hasSuddenDecline reports whether the bids cover far fewer viewers than they did a few seconds ago. The sessions of a dead
 // edge are in no bid until a peer adopts them, although they go on spending.
 func (d *demand) hasSuddenDecline() bool {
-	const maxDeclineShare, noiseDeviationCount = 0.05, 3
+	const (
+		maxDeclineShare     = 0.05
+		noiseDeviationCount = 3
+	)
 	var highestCount float64
 	for _, recent := range d.audiences {
 		highestCount = max(highestCount, recent.viewerCount)

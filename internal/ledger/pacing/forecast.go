@@ -19,8 +19,9 @@ const (
 	curveTolerance = 0.7
 	// minMeanFactor and maxMeanFactor bound the harm of a wrong forecast. Money that is spent early cannot be
 	// recovered, so the lower bound is the tighter one.
-	minMeanFactor, maxMeanFactor = 0.6, 5
-	integrationStepCount         = 64
+	minMeanFactor        = 0.6
+	maxMeanFactor        = 5
+	integrationStepCount = 64
 )
 
 // forecast predicts the audience as a multiple of the current one. It blends the operator's curve, as far as the

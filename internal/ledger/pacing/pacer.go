@@ -23,7 +23,8 @@ const (
 	// smoothingDivisor limits the smoothing of the target to this fraction of the time left in the window.
 	smoothingDivisor = 4
 	// A spend rate above overspendRatio times its target is no noise, so the smoothing is divided by overspendDivisor.
-	overspendRatio, overspendDivisor = 1.2, 10
+	overspendRatio   = 1.2
+	overspendDivisor = 10
 	// maxCorrection bounds the ratio of metered to predicted spend in both directions.
 	maxCorrection = 4
 	// noisyViewerCount is the audience at which the correction has half its weight. Segments are requested in bursts, so

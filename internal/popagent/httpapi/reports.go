@@ -41,7 +41,8 @@ func (h *reportHandler) handlePopReport(scope pki.Scope, popName string, report 
 			err = fmt.Errorf("no PoP named %.64q reports to %s", popName, h.self)
 			return
 		}
-		if err = scope.Check(&t.Deployment.Pops[pop]); err == nil {
+		err = scope.Check(&t.Deployment.Pops[pop])
+		if err == nil {
 			report.Pop = pop
 			ack, err = agent.HandlePopReport(now, report)
 		}

@@ -9,7 +9,8 @@ import (
 )
 
 var (
-	oldKey, newKey = pki.Key{ID: 1, Secret: []byte("old")}, pki.Key{ID: 2, Secret: []byte("new")}
+	oldKey = pki.Key{ID: 1, Secret: []byte("old")}
+	newKey = pki.Key{ID: 2, Secret: []byte("new")}
 
 	exampleState = State{
 		Session: 0xfedcba9876543210, ExpiresAt: 1<<48 - 1, IssuedAt: 1_799_000_000_001, PollDueAt: 1_799_000_000_002, MovedAt: 3,

@@ -64,7 +64,8 @@ func NewServer(server *http.Server, listener *net.TCPListener, newHandler func(*
 	}
 	// Unlike a listener, a file can wait for a connection without accepting it into the runtime's poller.
 	file, err := listener.File()
-	if err = errors.Join(err, listener.Close()); err != nil {
+	err = errors.Join(err, listener.Close())
+	if err != nil {
 		return nil, err
 	}
 	descriptorCount := int64(min(limit.Cur, 1<<30))

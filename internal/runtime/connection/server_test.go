@@ -115,7 +115,10 @@ func (c *client) expectClosed() {
 
 func TestConnectionLeavesTheLoopWithNoByteLost(t *testing.T) {
 	_, address := startServer(t, nil, time.Minute)
-	const fast, slow = "fast=true tls=false HTTP/1.1 ", "fast=false tls=false HTTP/1.1 "
+	const (
+		fast = "fast=true tls=false HTTP/1.1 "
+		slow = "fast=false tls=false HTTP/1.1 "
+	)
 	withBody := strings.Replace(plainRequest, "\r\n\r\n", fmt.Sprintf("\r\nContent-Length: %d\r\n\r\n", len(plainRequest)), 1)
 	for request, expectedBodies := range map[string][]string{
 		plainRequest + plainRequest:                                                 {slow, slow},
@@ -149,7 +152,8 @@ func TestTLS(t *testing.T) {
 		response, err := (&http.Client{Transport: transport}).Get("https://" + address + test.path + "?a")
 		require.NoError(t, err)
 		body, _ := io.ReadAll(response.Body)
-		if _ = response.Body.Close(); string(body) != test.expected {
+		_ = response.Body.Close()
+		if string(body) != test.expected {
 			t.Errorf("the body for %s is %q, expected %q", test.path, body, test.expected)
 		}
 	}

@@ -137,7 +137,8 @@ func (h *Host) tryDo(action func(now clock.Millis, n *node.Node)) bool {
 	err := h.node.Flush()
 	if errors.Is(err, node.ErrClockReset) || errors.Is(err, node.ErrSettingsReset) {
 		h.Logger.Warn("restarting the node", "reason", err)
-		if err = h.node.Close(); err == nil {
+		err = h.node.Close()
+		if err == nil {
 			err = h.startNode()
 		}
 	}

@@ -24,7 +24,8 @@ type transmission struct {
 
 func newPair(offset, delay clock.Millis) *pair {
 	p := &pair{now: 1e12, offset: offset, delay: delay}
-	p.sender, p.receiver = NewEndpoint(1, p.transmit), NewEndpoint(2, p.transmit)
+	p.sender = NewEndpoint(1, p.transmit)
+	p.receiver = NewEndpoint(2, p.transmit)
 	return p
 }
 

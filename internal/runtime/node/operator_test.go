@@ -247,7 +247,8 @@ func TestCapAndTopologyChangesTakeEffect(t *testing.T) {
 		d.Budget.CapDollars = before.Budget.CapDollars
 		d.Providers[1].PricePerGB = 0.0025
 		d.Pops[1].Retired = true
-		d.ISPs, d.LadderKbps = append(d.ISPs, "added"), slices.Delete(d.LadderKbps, 6, 8)
+		d.ISPs = append(d.ISPs, "added")
+		d.LadderKbps = slices.Delete(d.LadderKbps, 6, 8)
 		d.Pops = append(d.Pops, config.Pop{Name: "added", Provider: "alpha", Region: "r01"})
 		agent := &d.Nodes[slices.IndexFunc(d.Nodes, func(n config.Node) bool { return n.Role == config.RolePopAgent })]
 		agent.Pops = append(agent.Pops, "added")

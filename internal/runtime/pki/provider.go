@@ -30,7 +30,8 @@ func NewProviderCredential(provider string) Credential {
 func CreateProviderTokens(directory string, providers []config.Provider) (createdCount int, err error) {
 	for _, provider := range providers {
 		credential := NewProviderCredential(provider.Name)
-		if _, err = os.Stat(buildAcceptedPath(directory, credential)); errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(buildAcceptedPath(directory, credential))
+		if errors.Is(err, fs.ErrNotExist) {
 			createdCount++
 			err = createToken(directory, credential)
 		}

@@ -122,7 +122,8 @@ func newAuthorityRotation(directory string, nodes []config.Node) rotation {
 		add: func() ([]byte, error) {
 			trusted, readErr := os.ReadFile(trustedPath)
 			certificate, key, err := generateAuthority()
-			if err = errors.Join(readErr, err); err != nil {
+			err = errors.Join(readErr, err)
+			if err != nil {
 				return nil, err
 			}
 			return slices.Concat(certificate, key), writeSecret(trustedPath, slices.Concat(trusted, certificate))

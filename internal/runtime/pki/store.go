@@ -125,7 +125,9 @@ func (s *Store) ReadToken(credential Credential) (string, error) {
 // answers 403 to a valid token of another kind, and 401 to any other request.
 func (s *Store) RequireToken(next http.Handler, credentials ...Credential) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if current, digest := s.current.Load(), hashBearerToken(request); current.isAccepted(digest, credentials...) {
+		current := s.current.Load()
+		digest := hashBearerToken(request)
+		if current.isAccepted(digest, credentials...) {
 			next.ServeHTTP(writer, request)
 		} else {
 			current.refuseRequest(writer, digest, credentials...)

@@ -49,7 +49,8 @@ func (frameCodec) Marshal(value any) (mem.BufferSlice, error) {
 			return nil, err
 		}
 	}
-	*buffer, encoded.byteCount = data, len(data)
+	*buffer = data
+	encoded.byteCount = len(data)
 	return mem.BufferSlice{mem.NewBuffer(buffer, bufferPool)}, nil
 }
 

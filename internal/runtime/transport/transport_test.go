@@ -294,7 +294,10 @@ func measureLiveHeap() int64 {
 }
 
 func TestSentFramesAreNotRetained(t *testing.T) {
-	const frameCount, maxBytesPerFrame = 4000, 50
+	const (
+		frameCount       = 4000
+		maxBytesPerFrame = 50
+	)
 	f := newFixture(t)
 	edge := f.startTransport("edge-1")
 	ledger := f.startTransport("ledger-1")

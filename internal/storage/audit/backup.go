@@ -15,7 +15,8 @@ func (l Log) CopyTo(destination Log) (Summary, error) {
 		return Summary{}, err
 	}
 	segments, firstRetained, err := l.listSegments()
-	if err = errors.Join(err, destination.createDirectory()); err != nil {
+	err = errors.Join(err, destination.createDirectory())
+	if err != nil {
 		return Summary{}, err
 	}
 	if firstRetained > 1 {

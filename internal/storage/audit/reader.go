@@ -128,12 +128,14 @@ func (l Log) scan(from clock.Millis, reportTorn bool, visit func(block, []Entry)
 		return err
 	}
 	if skipCount := l.countSegmentsBefore(segments, from) - 1; skipCount > 0 {
-		segments, start = segments[skipCount:], segments[skipCount]
+		start = segments[skipCount]
+		segments = segments[skipCount:]
 	}
 	s := scanner{position: Position{Index: start - 1}, anchored: start == 1, reportTorn: reportTorn, visit: visit}
 	for index, first := range segments {
 		_, blocks, readErr := l.readBlocks(l.buildPath(first, segmentSuffix), first)
-		if err = s.scanFile(l, blocks, readErr, index == len(segments)-1); err != nil {
+		err = s.scanFile(l, blocks, readErr, index == len(segments)-1)
+		if err != nil {
 			break
 		}
 	}

@@ -42,7 +42,8 @@ func newFaultInjector(t *testing.T, seed uint64) *faultInjector {
 		f.pool += "GH"
 		f.start("GH")
 	}
-	f.allowsFailure, f.proposalInterval = true, []clock.Millis{50, 100, 500}[f.random.IntN(3)]
+	f.allowsFailure = true
+	f.proposalInterval = []clock.Millis{50, 100, 500}[f.random.IntN(3)]
 	return f
 }
 
@@ -132,7 +133,9 @@ func (f *faultInjector) injectNetworkFault() {
 		receivers := parseNames(f.drawNames(3))
 		f.intercept = func(p packet) bool { return slices.Contains(senders, p.from) && slices.Contains(receivers, p.to) }
 	case 2:
-		f.lossRatio, f.duplicateRatio, f.jitter = 0.3*f.random.Float64(), 0.2, clock.Millis(f.random.IntN(300))
+		f.lossRatio = 0.3 * f.random.Float64()
+		f.duplicateRatio = 0.2
+		f.jitter = clock.Millis(f.random.IntN(300))
 	case 3:
 		// A few packets outlive their sender's or receiver's incarnation.
 		f.intercept = func(p packet) bool {

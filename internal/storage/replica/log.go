@@ -137,7 +137,8 @@ func (l *raftLog) replace(base *message.LogBase, entries []*raftpb.Entry, commit
 func (l *raftLog) compact(position audit.Position) {
 	base := &message.LogBase{Index: position.Index, Term: l.getTerm(position.Index), AuditHash: position.Hash[:],
 		Membership: l.findMembership(position.Index)}
-	l.base, l.entries = base, slices.Clone(l.entries[position.Index-l.base.Index:])
+	l.entries = slices.Clone(l.entries[position.Index-l.base.Index:])
+	l.base = base
 }
 
 // findMembership returns the membership after the entry at index, or nil if the replica has no state.

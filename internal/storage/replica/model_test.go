@@ -140,7 +140,8 @@ func (r modelRule) probe(s modelState, index, peer int) modelState {
 	}
 	switch probeRound := &s.probeRounds[index]; {
 	case s.holders&peerBit != 0:
-		s.holders, *probeRound = s.holders|1<<index, modelProbeRound{}
+		s.holders |= 1 << index
+		*probeRound = modelProbeRound{}
 	case probeRound.phase != phaseWitnesses || s.findLost()&peerBit == 0 || r.countsRecoveringWitnesses:
 		probeRound.answered |= peerBit
 	}

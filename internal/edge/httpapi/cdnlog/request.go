@@ -93,7 +93,10 @@ func parseCount(text []byte) uint32 {
 }
 
 // Every date between 1973 and 5138 has a Unix time in this range in exactly one unit, so a timestamp's size gives its unit.
-const minUnixMillis, maxUnixMillis = 1e11, 1e14
+const (
+	minUnixMillis = 1e11
+	maxUnixMillis = 1e14
+)
 
 // timeCache holds the last time that was parsed, which the next line usually repeats.
 type timeCache struct {

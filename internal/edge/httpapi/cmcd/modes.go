@@ -78,7 +78,8 @@ var hexValues = func() (table [256]byte) {
 		table[index] = 0xff
 	}
 	for value := range byte(16) {
-		table["0123456789abcdef"[value]], table["0123456789ABCDEF"[value]] = value, value
+		table["0123456789abcdef"[value]] = value
+		table["0123456789ABCDEF"[value]] = value
 	}
 	return table
 }()
@@ -91,7 +92,8 @@ func DecodePercent(text []byte) []byte {
 		if index < 0 {
 			break
 		}
-		rest[index], rest = ' ', rest[index+1:]
+		rest[index] = ' '
+		rest = rest[index+1:]
 	}
 	index := bytes.IndexByte(text, '%')
 	if index < 0 {
@@ -128,7 +130,10 @@ const wordSize = 8
 
 // findByte returns the index of the first character in the little-endian word, or wordSize.
 func findByte(word uint64, character byte) int {
-	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	const (
+		lowBits  = 0x0101010101010101
+		highBits = 0x8080808080808080
+	)
 	difference := word ^ lowBits*uint64(character)
 	return bits.TrailingZeros64((difference-lowBits)&^difference&highBits) >> 3
 }

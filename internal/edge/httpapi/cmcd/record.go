@@ -161,7 +161,8 @@ func (r *Record) setMember(key, value []byte) bool {
 func (r *Record) setTrackValue(target *uint32, field Fields, value []byte, limit int64) bool {
 	number, found, valid := selectVideoValue(value, limit)
 	if found {
-		*target, r.Fields = uint32(number), r.Fields|field
+		*target = uint32(number)
+		r.Fields |= field
 	}
 	return valid
 }

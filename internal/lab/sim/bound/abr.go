@@ -16,8 +16,9 @@ const (
 	// The grid reaches from the lowest rung to this multiple of the highest, at which a player is never limited.
 	highestRateFactor = 16
 	// A noise run has settlingLength requests that only move the estimate, and then sampleLength that count.
-	settlingLength, sampleLength = 8, 24
-	minNoiseRunCount             = 256
+	settlingLength   = 8
+	sampleLength     = 24
+	minNoiseRunCount = 256
 )
 
 // outcome is the mean bitrate and QoE of a viewer under one ceiling.

@@ -9,11 +9,14 @@ import (
 
 // The layout of a figure, in SVG user units.
 const (
-	figureWidth                       = 900
-	legendRowHeight                   = 24
-	plotLeft, plotRight               = 62, figureWidth - 24
-	plotTop, plotBottomMargin         = 30, 32
-	legendCharacterWidth, legendSpace = 7.5, 52
+	figureWidth          = 900
+	legendRowHeight      = 24
+	plotLeft             = 62
+	plotRight            = figureWidth - 24
+	plotTop              = 30
+	plotBottomMargin     = 32
+	legendCharacterWidth = 7.5
+	legendSpace          = 52
 )
 
 // palette is the Okabe-Ito palette, which stays distinct under color blindness.

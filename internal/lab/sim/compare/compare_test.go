@@ -78,7 +78,9 @@ func TestSavingsInterpolateBetweenCaps(t *testing.T) {
 
 func TestCellsShowTheMeanAndTheWorstSeed(t *testing.T) {
 	reports := []*report.Report{{QoE: 1, SpendRatio: 0.5}, {QoE: 2, SpendRatio: 1}}
-	if qoe, spend := qoeMetric.formatCell(reports), spendMetric.formatCell(reports); qoe != "1.500 (1.000)" || spend != "75.0% (100.0%)" {
+	qoe := qoeMetric.formatCell(reports)
+	spend := spendMetric.formatCell(reports)
+	if qoe != "1.500 (1.000)" || spend != "75.0% (100.0%)" {
 		t.Errorf("cells are %q and %q", qoe, spend)
 	}
 }

@@ -17,7 +17,8 @@ const (
 	nodeLossStream      = 95
 	nodeLossProbability = 0.02
 	// The node is killed at nodeLossSecond, and the runs end at nodeLossEndSecond.
-	nodeLossSecond, nodeLossEndSecond = 30, 50
+	nodeLossSecond    = 30
+	nodeLossEndSecond = 50
 	// minNodeLossRatio allows for the noise of a thousand viewers.
 	minNodeLossRatio = 0.85
 )

@@ -69,7 +69,8 @@ func NewPlan(seed uint64) *Plan {
 func newIdealPlan(seed uint64) *Plan {
 	g := newGenerator(seed, 0)
 	p := &Plan{Seed: seed, HealedAt: selectOne[clock.Millis](g, 20, 30, 40, 50) * clock.Second}
-	p.Latency, p.Jitter = selectOne[clock.Millis](g, 0, 0, 10, 35), selectOne[clock.Millis](g, 0, 5, 20)
+	p.Latency = selectOne[clock.Millis](g, 0, 0, 10, 35)
+	p.Jitter = selectOne[clock.Millis](g, 0, 5, 20)
 	p.Scenario = g.drawScenario(p.HealedAt + oracle.RecoveryTimeout)
 	p.Scenario.Name = fmt.Sprint("fuzz-", seed)
 	p.Scenario.Seed = seed
@@ -124,9 +125,12 @@ func (g generator) drawScenario(duration clock.Millis) *scenario.Scenario {
 	s.Warmup = 0
 	s.Player.LoadBalancer = true
 	t := &s.Topology
-	t.Regions, t.ISPsPerRegion, t.RampLimit = selectOne(g, 1, 1, 1, 2, 2, 3), 1+g.IntN(2), selectOne(g, 0.1, 0.25, 0.25)
+	t.Regions = selectOne(g, 1, 1, 1, 2, 2, 3)
+	t.ISPsPerRegion = 1 + g.IntN(2)
+	t.RampLimit = selectOne(g, 0.1, 0.25, 0.25)
 	t.DeviceClasses = []scenario.DeviceClass{t.DeviceClasses[0], t.DeviceClasses[3]}
-	t.DeviceClasses[0].Share, t.DeviceClasses[1].Share = 0.75, 0.25
+	t.DeviceClasses[0].Share = 0.75
+	t.DeviceClasses[1].Share = 0.25
 	for index := range t.Providers {
 		t.Providers[index].PopsPerRegion = 1
 		t.Providers[index].CapacityRatio *= selectOne(g, 1, 1, 2.0)
@@ -158,17 +162,25 @@ func (g generator) drawEvent(t *scenario.Topology, healedAt clock.Millis) scenar
 		scenario.EventAccess, scenario.EventSurge, scenario.EventTelemetryLoss, scenario.EventTelemetryLoss)
 	switch event.Type {
 	case scenario.EventPopCapacity:
-		event.Pops, event.Factor, event.Silent = pops, new(g.drawUniform(0.05, 0.6)), g.drawChance(0.3)
+		event.Pops = pops
+		event.Factor = new(g.drawUniform(0.05, 0.6))
+		event.Silent = g.drawChance(0.3)
 	case scenario.EventPopDown:
 		event.Pops = pops
 	case scenario.EventPeering:
-		event.Pops, event.Cohorts, event.Factor, event.ErrorRate = pops, cohorts, new(g.drawUniform(0.05, 0.5)), g.drawUniform(0, 0.5)
+		event.Pops = pops
+		event.Cohorts = cohorts
+		event.Factor = new(g.drawUniform(0.05, 0.5))
+		event.ErrorRate = g.drawUniform(0, 0.5)
 	case scenario.EventAccess:
-		event.Cohorts, event.Factor = cohorts, new(g.drawUniform(0.1, 0.5))
+		event.Cohorts = cohorts
+		event.Factor = new(g.drawUniform(0.1, 0.5))
 	case scenario.EventSurge:
-		event.Cohorts, event.Factor = cohorts, new(g.drawUniform(1.5, 3))
+		event.Cohorts = cohorts
+		event.Factor = new(g.drawUniform(1.5, 3))
 	case scenario.EventTelemetryLoss:
-		event.Cohorts, event.Fraction = cohorts, selectOne(g, 1, 1, 0.9, 0, 0)
+		event.Cohorts = cohorts
+		event.Fraction = selectOne(g, 1, 1, 0.9, 0, 0)
 		if event.Fraction < 1 {
 			event.Delay = g.drawTime(2, 25).Duration() * 1000
 		}
@@ -187,7 +199,9 @@ func (g generator) drawFaults(healedAt clock.Millis) []Fault {
 	burstAt := g.drawTime(firstFaultAt, healedAt)
 	for index := range faults {
 		fault := &faults[index]
-		fault.Index, fault.faultType, fault.seed = index, selectOne(g, types...), g.Uint64()
+		fault.Index = index
+		fault.faultType = selectOne(g, types...)
+		fault.seed = g.Uint64()
 		fault.Role = selectOne(g, fault.roles...)
 		if slices.Contains(fault.roles, favoredRole) && g.drawChance(0.5) {
 			fault.Role = favoredRole

@@ -12,7 +12,10 @@ import (
 )
 
 // The random streams of a plan's players and of its planning period.
-const playerStream, periodStream = 97, 96
+const (
+	playerStream = 97
+	periodStream = 96
+)
 
 // drawPlayers gives some plans real players: all kinds, with pauses, variable bitrate and audio. It follows
 // drawIntegrations.

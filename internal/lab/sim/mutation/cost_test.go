@@ -37,10 +37,12 @@ func runStudy(t *testing.T, removal mutation) map[string]figures {
 		arguments = append(arguments, filepath.Join("scenarios", name+".yaml"))
 	}
 	command := exec.CommandContext(t.Context(), "go", arguments...)
-	command.Dir, command.Stderr = moduleRoot, t.Output()
+	command.Dir = moduleRoot
+	command.Stderr = t.Output()
 	output, err := command.Output()
 	require.NoError(t, err)
-	means, weight := map[string]figures{}, 1/float64(1+strings.Count(*seeds, ","))
+	means := map[string]figures{}
+	weight := 1 / float64(1+strings.Count(*seeds, ","))
 	for line := range strings.Lines(string(output)) {
 		var result report.Report
 		require.NoError(t, json.Unmarshal([]byte(line), &result))
@@ -74,7 +76,8 @@ func TestEachGuardCostsLittle(t *testing.T) {
 		t.Run(removal.name, func(t *testing.T) {
 			unguarded := runStudy(t, removal)
 			for _, name := range names {
-				with, without := guarded[name], unguarded[name]
+				with := guarded[name]
+				without := unguarded[name]
 				fmt.Printf("| %s | %s | %+.4f | %+.1f | %+.0f | %+.2f | %+.0f | %.0f |\n", removal.name, name, without.qoe-with.qoe,
 					without.stallPpm-with.stallPpm, without.kbps-with.kbps, without.spendPercent-with.spendPercent,
 					without.latencyMs-with.latencyMs, without.violationCount)

@@ -144,7 +144,9 @@ func (w *budgetWatcher) sumAllowances(from, until clock.Millis) money.Micros {
 	c := w.simulation.Cluster
 	var total money.Micros
 	for edge, account := range w.edges {
-		if schedule, offset := account.getSchedule(c.Now()), w.topology.Windows.Origin+edge.GetClockError(); edge.GetNode() != nil {
+		schedule := account.getSchedule(c.Now())
+		offset := w.topology.Windows.Origin + edge.GetClockError()
+		if edge.GetNode() != nil {
 			// An unreachable edge cannot reuse the money of the sessions that have gone to its peers.
 			if offset+c.Now()-clock.Millis(account.held.GetRequestMs()) > 2*clock.Second {
 				for _, adoption := range w.transferred[player.NewClockID(account.incarnation)] {

@@ -51,7 +51,9 @@ func TestNoiseHasTheSpecifiedDistribution(t *testing.T) {
 		productSum += current * previous
 		previous = current
 	}
-	if sigma, correlation := math.Sqrt(squareSum/sampleCount), productSum/squareSum; math.Abs(sigma-0.3) > 0.003 || math.Abs(correlation-0.75) > 0.005 {
+	sigma := math.Sqrt(squareSum / sampleCount)
+	correlation := productSum / squareSum
+	if math.Abs(sigma-0.3) > 0.003 || math.Abs(correlation-0.75) > 0.005 {
 		t.Errorf("sigma %v and correlation %v; expected 0.3 and 0.75", sigma, correlation)
 	}
 }

@@ -13,7 +13,10 @@ import (
 )
 
 func TestLogNormalSeriesHasItsMeanSigmaAndCorrelation(t *testing.T) {
-	const count, sigma = 100_000, 0.25
+	const (
+		count = 100_000
+		sigma = 0.25
+	)
 	var sum, squareSum, productSum, previous float64
 	for _, factor := range drawLogNormalSeries(newRandom(1, 0, 0), count, sigma, 0.8) {
 		deviation := math.Log(float64(factor)) + sigma*sigma/2

@@ -6,7 +6,10 @@ import (
 )
 
 func TestPartitionsUseFewEdgesAndLoadAllEvenly(t *testing.T) {
-	const edgeCount, viewerCount = 30, 90_000
+	const (
+		edgeCount   = 30
+		viewerCount = 90_000
+	)
 	s := parseScenario(t, "{topology: {regions: 1, isps_per_region: 2}, audience: {peak_viewers: 90000}, cluster: {edges: 30}}")
 	sessionCounts := make([]int, edgeCount)
 	for index, p := range newFixture(s, 1).audience.partitions {

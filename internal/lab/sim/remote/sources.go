@@ -70,7 +70,8 @@ func (p *popProcess) servePlayers(connection net.Conn) error {
 func (p *popProcess) applyMessage(s *source, message *playerMessage) (shares []int32, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	s.receivedAt, p.sources[s] = p.readClock(), true
+	s.receivedAt = p.readClock()
+	p.sources[s] = true
 	for _, entry := range message.Demands {
 		if err := p.checkPop(entry.Pop); err != nil {
 			return nil, err

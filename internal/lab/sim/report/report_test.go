@@ -40,7 +40,10 @@ func TestBuildFollowsTheDefinitions(t *testing.T) {
 		other.AddDelivery(second, Delivery{Bytes: 1000, PremiumBytes: 250, Micros: 180 - 90*money.Micros(second/100)})
 	}
 	tally.Merge(&other)
-	const viewerSeconds, stalledSeconds = 2 * 100 * 140.0, 47 + 15.0
+	const (
+		viewerSeconds  = 2 * 100 * 140.0
+		stalledSeconds = 47 + 15.0
+	)
 	r := Build(s, &tally)
 	for name, pair := range map[string][2]float64{
 		"stall_ratio":              {r.StallRatio, stalledSeconds / viewerSeconds},

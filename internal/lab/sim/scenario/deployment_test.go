@@ -49,7 +49,8 @@ func TestEdgesAreBalancedAndHaveFewRegions(t *testing.T) {
 func TestEveryClusterIsValidAndSurvivesTheLossOfASiteOrAnAgent(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := Default()
-		s.Topology.Regions, s.Topology.RegionSkew = rapid.IntRange(1, 30).Draw(t, "regions"), rapid.Float64Range(0, 4).Draw(t, "skew")
+		s.Topology.Regions = rapid.IntRange(1, 30).Draw(t, "regions")
+		s.Topology.RegionSkew = rapid.Float64Range(0, 4).Draw(t, "skew")
 		s.Topology.ISPsPerRegion = rapid.IntRange(1, 4).Draw(t, "isps")
 		s.Topology.Providers = s.Topology.Providers[:rapid.IntRange(1, 3).Draw(t, "providers")]
 		s.Topology.Providers[0].PopsPerRegion = rapid.IntRange(2, 4).Draw(t, "pops")
@@ -83,7 +84,10 @@ func TestEveryClusterIsValidAndSurvivesTheLossOfASiteOrAnAgent(t *testing.T) {
 }
 
 func TestFailuresAtEqualPositionsInAllSitesActAsIndependentOnes(t *testing.T) {
-	const stride, siteCount = 10, 3
+	const (
+		stride    = 10
+		siteCount = 3
+	)
 	s := Default()
 	s.Audience.PeakViewers = 60e6
 	s.Topology.Regions = 300

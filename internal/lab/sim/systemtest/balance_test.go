@@ -67,7 +67,8 @@ func TestAggregatorsFollowASurgeWithoutAGapOrFlapping(t *testing.T) {
 	earlyMoveCount := 0
 	settingsVersion := uint64(0)
 	s.Cluster.Schedule(100*second, func() {
-		earlyMoveCount, settingsVersion = s.Cluster.CountLogMessages()[moveText], s.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Settings().Version
+		earlyMoveCount = s.Cluster.CountLogMessages()[moveText]
+		settingsVersion = s.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Settings().Version
 	})
 	// A summary from an aggregator whose window is not full would lack viewers.
 	lowestViewerCount := float32(3000)

@@ -85,7 +85,12 @@ func requireUnderTenPercentMoreStalls(t *testing.T, measurePair func(seed int) s
 // isUnderTenPercentMoreStalls adds seeds until the limit is outside the confidence interval, and is false if it never is.
 func isUnderTenPercentMoreStalls(logf func(string, ...any), measurePair func(seed int) stallPair) bool {
 	// With up to 10 looks and heavy tails, 2.6 standard errors keep the probability of each wrong verdict under 5%.
-	const maxRatio, seedsPerLook, maxSeedCount, errorMultiple = 1.1, 200, 2000, 2.6
+	const (
+		maxRatio      = 1.1
+		seedsPerLook  = 200
+		maxSeedCount  = 2000
+		errorMultiple = 2.6
+	)
 	var pairs []stallPair
 	for len(pairs) < maxSeedCount {
 		firstIndex := len(pairs)

@@ -170,7 +170,10 @@ func TestHazard15SilentCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
 	// Most of the audience leaves while one cohort is silent, which frees money for the rest.
 	world.Budget.CapRatio = 0.3
 	world.Audience.Curve = scenario.Curve{{At: 40 * time.Second, Fraction: 1}, {At: 45 * time.Second, Fraction: 0.3}}
-	const silent, neighbor = "r01/isp001/tv", "r01/isp002/tv"
+	const (
+		silent   = "r01/isp001/tv"
+		neighbor = "r01/isp002/tv"
+	)
 	world.Events = []scenario.Event{{At: 20 * time.Second, Type: scenario.EventTelemetryLoss, Cohorts: silent, Fraction: 1}}
 	s := startSystem(t, world, engine.Options{})
 	ceilingsKbps := map[string]uint32{}

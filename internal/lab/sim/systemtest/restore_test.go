@@ -43,7 +43,11 @@ func (s *system) restoreAndResume(backups restoredrill.Backups, roles ...config.
 }
 
 func TestHazard32RestoreSpendsNoMoneyTwice(t *testing.T) {
-	const windowSeconds, lossSecond, restoreSecond = 600, 840, 860
+	const (
+		windowSeconds = 600
+		lossSecond    = 840
+		restoreSecond = 860
+	)
 	replicaRoles := []config.Role{config.RoleLedger, config.RoleController}
 	for name, test := range map[string]struct {
 		backupAt                       clock.Millis
@@ -134,7 +138,10 @@ func TestRestoreWithinAnHourlyWindowKeepsTheBitrate(t *testing.T) {
 }
 
 func TestRestoreAfterAnEdgeRestartAndAMeterGapKeepsTheRestOfTheCap(t *testing.T) {
-	const lossSecond, endSecond = 120, 360
+	const (
+		lossSecond = 120
+		endSecond  = 360
+	)
 	for name, addGap := range map[string]func(*scenario.Scenario){
 		"silent PoP": func(world *scenario.Scenario) {
 			world.Events = []scenario.Event{{Type: scenario.EventPopDown, At: time.Minute, For: time.Hour, Pops: "alpha-r02-2"}}

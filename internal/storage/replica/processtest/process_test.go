@@ -43,7 +43,11 @@ func (c processCluster) waitForEntries(name string, previous []byte) (history []
 // A and B acknowledge entries while C is down. A stops, and B returns without them. With a plain Raft library, B and C
 // then elect a leader, and the entries are lost.
 func TestEntriesSurviveOnRealProcessesWhenAHolderLosesItsDisk(t *testing.T) {
-	const nameA, nameB, nameC = "ledger-1", "ledger-2", "ledger-3"
+	const (
+		nameA = "ledger-1"
+		nameB = "ledger-2"
+		nameC = "ledger-3"
+	)
 	deployment := roletest.NewDeployment()
 	deployment.Nodes = slices.Concat(deployment.Nodes, []config.Node{{Name: nameB, Role: config.RoleLedger}, {Name: nameC, Role: config.RoleLedger}})
 	c := processCluster{t, launchertest.StartCluster(t, launcher.Options{}, deployment)}
