@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/base/tokenbucket"
+	"kiwara.example/steer/internal/protocol/promise"
 )
 
 const (
 	// IdleTimeout is the time without a download after which a session's next one is an arrival.
-	IdleTimeout = 15 * time.Second
+	IdleTimeout = promise.IdleTimeoutMs * time.Millisecond
 	// RenewalInterval is the least time between a gate's renewals of one session.
-	RenewalInterval = 30 * time.Second
+	RenewalInterval = promise.GateRenewalIntervalMs * time.Millisecond
 	// cutGrace is the longest time for which the bucket keeps its rate after a cut, if the gate cannot substitute: the
 	// player still fetches the segments that its playlist has listed, or has yet to act on CMSD.
 	cutGrace = 10 * time.Second

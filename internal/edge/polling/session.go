@@ -4,12 +4,13 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/promise"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
 const (
 	// GateRenewalInterval is the time between a gate's requests for the grant of a player that does not poll.
-	GateRenewalInterval = 30 * clock.Second
+	GateRenewalInterval clock.Millis = promise.GateRenewalIntervalMs
 	// Retention is how long an edge remembers a session after its last request or record.
 	Retention = GateRenewalInterval * 3 / 2
 	// BurstLength is the number of reports that a session may send ahead of its rate.

@@ -16,7 +16,8 @@ import (
 	"kiwara.example/steer/internal/gate/hls"
 )
 
-const maxManifestBytes = 16 << 20
+// MaxBytes is the size of the largest playlist or MPD that is read.
+const MaxBytes = 16 << 20
 
 // Stream is one manifest and its renditions. All paths start at the media root, with a slash.
 type Stream struct {
@@ -112,9 +113,9 @@ func (s *Stream) readPrefix(path string, byteCount int64) ([]byte, error) {
 }
 
 func (s *Stream) readText(path string) (string, error) {
-	content, err := s.readPrefix(path, maxManifestBytes+1)
-	if len(content) > maxManifestBytes {
-		return "", fmt.Errorf("%s is larger than %d bytes", path, maxManifestBytes)
+	content, err := s.readPrefix(path, MaxBytes+1)
+	if len(content) > MaxBytes {
+		return "", fmt.Errorf("%s is larger than %d bytes", path, MaxBytes)
 	}
 	return strings.TrimPrefix(string(content), "\ufeff"), err
 }

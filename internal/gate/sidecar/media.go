@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"kiwara.example/steer/internal/gate/manifest"
 )
 
 const (
@@ -18,7 +20,6 @@ const (
 	sizeLifetime = 10 * time.Second
 	// unknownSizeLifetime is the same for a segment that is still being written.
 	unknownSizeLifetime = 200 * time.Millisecond
-	maxManifestBytes    = 16 << 20
 )
 
 // mediaRoot reads the PoP's files through nginx. Concurrent reads of one URI share a request.
@@ -94,6 +95,6 @@ func (m *mediaRoot) fetch(method, uri string) (mediaReply, error) {
 		return mediaReply{}, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxManifestBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, manifest.MaxBytes))
 	return mediaReply{status: response.StatusCode, size: response.ContentLength, body: string(body), readAt: time.Now()}, err
 }

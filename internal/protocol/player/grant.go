@@ -2,11 +2,12 @@ package player
 
 import (
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/promise"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // IdleTimeout is the time without a download after which a session's next request is an arrival at its PoP.
-const IdleTimeout = 15 * clock.Second
+const IdleTimeout clock.Millis = promise.IdleTimeoutMs
 
 // minBucketSegmentCount is the number of the largest segments that a token bucket holds at least.
 const minBucketSegmentCount = 3

@@ -9,4 +9,8 @@ const (
 	AdmissionWindowMs = 10_000
 	// MaxTelemetryAgeMs is the age of the oldest measurement that a decision may use.
 	MaxTelemetryAgeMs = 15_000
+	// IdleTimeoutMs is the time without a download after which a session's next request is an arrival at its PoP.
+	IdleTimeoutMs = 15_000
+	// GateRenewalIntervalMs is the time between a gate's requests for the grant of a player that does not poll.
+	GateRenewalIntervalMs = 30_000
 )

@@ -34,7 +34,7 @@ const (
 	// maxReducedLength covers two minutes without edges, the age of the last grant, and the first rounds of the successors.
 	maxReducedLength = 140 * clock.Second
 	// gateRenewalInterval is the time between the requests of a gate that gets no pushes.
-	gateRenewalInterval = 30 * clock.Second
+	gateRenewalInterval clock.Millis = promise.GateRenewalIntervalMs
 )
 
 // The periods into which a charge divides the future. Each ends later than the one before it.

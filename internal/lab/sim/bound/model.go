@@ -181,9 +181,8 @@ func (m *model) addInterval(start, end time.Duration) {
 func (m *model) buildRoute(region *plant.Region, pathIndex int, instants []time.Duration) route {
 	s := m.world.Scenario
 	path := &region.Paths[pathIndex]
-	const kilobitsPerGB = 8e6
 	r := route{
-		capUse:          float64(m.world.Topology.Pops[path.Pop].Price) / kilobitsPerGB / float64(s.ComputeCap()),
+		capUse:          float64(m.world.Topology.Pops[path.Pop].Price) / scenario.KilobitsPerGB / float64(s.ComputeCap()),
 		factorPositions: make([]float64, len(region.CohortViewers)),
 	}
 	for _, device := range s.Topology.DeviceClasses {

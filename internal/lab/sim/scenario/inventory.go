@@ -137,12 +137,14 @@ func MatchNames(pattern string, names []string) []bool {
 	return matches
 }
 
+// KilobitsPerGB converts the unit of prices, 10^9 bytes.
+const KilobitsPerGB = 8e6
+
 // ComputeCap returns the cap of one budget window.
 func (s *Scenario) ComputeCap() money.Micros {
-	const kilobitsPerGB = 8e6
 	cheapest := slices.MinFunc(s.Topology.Providers, func(a, b Provider) int { return cmp.Compare(a.PricePerGB, b.PricePerGB) })
 	kbps := s.Budget.CapRatio * float64(s.Audience.PeakViewers) * float64(s.Topology.ReferenceKbps)
-	return money.FromDollars(kbps * s.Budget.Window.Seconds() / kilobitsPerGB * cheapest.PricePerGB)
+	return money.FromDollars(kbps * s.Budget.Window.Seconds() / KilobitsPerGB * cheapest.PricePerGB)
 }
 
 // ComputeStartingCeiling returns the highest rung, in kbit/s, at which the peak audience fits the cap at the
