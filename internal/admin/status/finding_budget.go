@@ -1,0 +1,62 @@
+package status
+
+import (
+	"fmt"
+
+	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/money"
+)
+
+// FormatDollars shows cents, and two more digits for an amount below a dollar.
+func FormatDollars(dollars float64) string {
+	if dollars > 0 && dollars < 1 {
+		return fmt.Sprintf("$%.4f", dollars)
+	}
+	return fmt.Sprintf("$%.2f", dollars)
+}
+
+func (d *diagnosis) checkLedger() {
+	budget := d.cluster.Budget
+	if budget.Leader == "" {
+		d.add(Critical, kindLedgerLeaderless, "", "The ledger has no leader: no ceiling rises, and settings cannot change")
+	}
+	for _, id := range d.Settings.Topology.ListNodes(config.RoleLedger) {
+		if reason := d.getLiveStatus(id).GetLedger().GetHaltReason(); reason != "" {
+			d.add(Critical, kindHalted, "ledger", "The ledger has halted: %s", reason)
+			break
+		}
+	}
+	if budget.IsCapPending {
+		d.add(Warning, kindCapPending, "", "The cap of %s is pending: %s is spent or committed; the lowest possible cap is %s",
+			FormatDollars(budget.CapDollars), FormatDollars(budget.CommittedDollars), FormatDollars(budget.LowestCapDollars))
+	}
+	d.checkExcessSpend()
+	d.checkUncontrolledSpend()
+	if freeze := d.cluster.Freeze; freeze.IsFrozen {
+		d.add(Warning, kindFrozen, "", "Steering is frozen by %s: %s", freeze.Author, freeze.Reason)
+	}
+}
+
+func (d *diagnosis) checkExcessSpend() {
+	budget := d.cluster.Budget
+	ledger := d.getLiveStatus(topology.NodeID(budget.Leader)).GetLedger()
+	switch {
+	case ledger.GetExcessMicros() > 0:
+		d.add(Critical, kindCapExceeded, "", "The cap of this or the previous window was exceeded by %s, by players that escape every limit",
+			FormatDollars(money.Micros(ledger.ExcessMicros).Dollars()))
+	case ledger.GetUncontrolledMicros() > 0 && budget.ForecastDollars > budget.CapDollars && !budget.IsCapPending:
+		d.add(Critical, kindCapExceeded, "", "The cap of %s will be exceeded: players that escape every limit bring the forecast to %s",
+			FormatDollars(budget.CapDollars), FormatDollars(budget.ForecastDollars))
+	}
+}
+
+func (d *diagnosis) checkUncontrolledSpend() {
+	budget := d.cluster.Budget
+	dollars := money.Micros(d.getLiveStatus(topology.NodeID(budget.Leader)).GetLedger().GetUncontrolledMicros()).Dollars()
+	if share := numeric.DivideOrZero(dollars, budget.CapDollars); share >= highUncontrolledShare {
+		d.addWithMagnitude(share, Critical, kindUncontrolledSpend, "",
+			"Sessions that take no directive spend at %.0f%% of the cap's rate, and steer cannot lower that", 100*share)
+	}
+}
