@@ -53,3 +53,14 @@ hour and a day. Blocks are compressed separately, so the repetition does not hel
 The volume is set by how many leases the planner changes: 14 of a shard's 160 per second with the first planner, and 8 with
 the later one. A planner that changed
 every lease in every batch would exceed the 10 GB. The first format met every target, so no dictionary or delta coding was tried.
+
+## Size and replay at 977fe45
+
+On a shared 32-core AMD EPYC machine with ext4, with the policy of that release.
+
+| Figure | Value | Method |
+|---|---|---|
+| Audit log of all 50 shards | 2.1 GB a day | segment bytes of 7 simulated minutes of `herd` at 4 million viewers and 8,000 cohorts, scaled to a day |
+| Audit log of the ledger | 0.1 GB a day | the same run |
+| Replay of an hour of 50 shards | 2.4 to 3.1 s, 11 CPU seconds, 1.5 million decisions | `steer audit replay DIR >/dev/null`, 8 workers, 3 runs, on that run's records repeated to an hour |
+| State of a shard at a given time, in a day of log | 18 ms | slowest of 50 look-ups, on the same records repeated to a day |

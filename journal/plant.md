@@ -94,3 +94,18 @@ then has about 130 peers with 7 PoPs each, a quarter of that load.
   CR line ends, quoted numbers and keywords in another letter case were rejected, and are now read.
 - The YAML decoder skips an empty list item, which shifted the line numbers of later errors.
 - Overlapping surges multiply, so a short file could ask for billions of viewers. The sum is now checked.
+
+## The ideal world against a separate implementation
+
+The table has `steer sim FILE --policy static --viewers 100000 --seed N --out DIR`, as means of seeds 1 to 5, against a separate
+implementation of the ideal world. `real-traces` here uses the 428 recorded sessions published with Oboe (SIGCOMM 2018),
+which are not in this repository.
+
+| Scenario | `stall_ratio` | Reference | `mean_bitrate_kbps` | Reference |
+|---|---|---|---|---|
+| `herd` | 0.00070 | 0.00076 | 3594 | 3603 |
+| `silent-brownout` | 0.00196 | 0.00212 | 3322 | 3329 |
+| `provider-outage` | 0.0226 | 0.0223 | 2417 | 2421 |
+| `kickoff` | 0.00371 | 0.00305 | 2715 | 2724 |
+| `peering` | 0.00185 | 0.00148 | 3604 | 3614 |
+| `real-traces` | 0.00101 | 0.00119 | 3582 | 3565 |

@@ -33,3 +33,19 @@ The warm-up counts against the cap and not toward QoE, so the optimum spends not
 0.075, or 3% of the bound, and no policy can have it, because the roles do not know of the warm-up. Dropping it would
 make the figure no longer a bound. The tool prints both: 2.512 strict, and 2.437 for the best plan that values the warm-up
 like any other time.
+
+## The shipped scenarios
+
+These are from `steer bound`, in the ideal world.
+
+| Scenario, seed 1 | `qoe` | `paced_qoe` |
+|---|---|---|
+| `steady` | 2.512 | 2.437 |
+| `herd` | 2.512 | 2.435 |
+| `silent-brownout` | 2.472 | 2.423 |
+| `provider-outage` | 2.346 | 2.294 |
+| `peering` | 2.493 | 2.415 |
+| `kickoff` | 2.435 | 2.405 |
+| `real-traces`, recorded sessions | 2.504 | 2.427 |
+| `stale-controller` | 2.546 | 2.435 |
+| `budget-partition` | 2.345 | 2.302 |

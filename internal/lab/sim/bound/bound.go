@@ -6,6 +6,9 @@
 // viewer downloads what it plays, and its estimate reflects the path that it is on. The program has millions of
 // variables, so it is solved by Dantzig-Wolfe decomposition. The result is the Lagrangian dual value, which is an
 // upper bound at any prices and so does not rely on the solver's accuracy.
+//
+// The model has no stalls while a lowest rung fits. It uses expected values, so a run's sample of viewers can differ
+// from it by about 0.002 at 100,000 viewers.
 package bound
 
 import (
@@ -37,6 +40,7 @@ type Result struct {
 	// a policy that does not know of the warm-up, but no strict bound.
 	PacedQoE float64 `json:"paced_qoe"`
 	// CapPrices holds, for each budget window, the QoE of the whole run that 1% more of its cap gains in the paced program.
+	// It is 0 where the cap does not bind.
 	CapPrices []float64 `json:"cap_prices"`
 	// Gap is the larger difference between the dual and the primal value of the two programs.
 	Gap float64 `json:"gap"`

@@ -27,6 +27,7 @@ const (
 	CauseLowCeiling
 	CauseHighCeiling
 	// CauseEstimate is bitrate below what the path and the ceiling allow: joiners, congestion and errors.
+	// It is negative just after a change.
 	CauseEstimate
 	// CauseExtraBytes is bytes beyond the viewers' bitrates: abandoned requests and the buffers of joiners.
 	CauseExtraBytes
@@ -45,7 +46,8 @@ var CauseNames = [CauseCount]string{
 type Losses [CauseCount]float64
 
 // GapMeter divides the difference between the paced bound and one run by cause. By Lagrangian duality, that difference
-// is the sum of the viewers' lost surplus and of the price of each limit's slack.
+// is the sum of the viewers' lost surplus and of the price of each limit's slack. The prices know the future, so a
+// lack of foresight appears as unused capacity, premium use and wrong ceilings.
 type GapMeter struct {
 	*model
 	prices []float64
