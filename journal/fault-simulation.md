@@ -300,3 +300,6 @@ The next run of 100,000 seeds had three failures that were not about money.
 | 90547 | A socket's report crossed a cut in the reply to the previous one, and regained a higher ceiling with no fresh telemetry. | The guard for pushed cuts now covers every cut. |
 | 27117 | The edge took each refused move for a failover back, and charged it to the headroom of the PoP that the player had never left. | An unconfirmed move changes no path. |
 | 47204 | After two lost offers, a low one stayed in force for longer than the oracle assumed. | The oracle counts it until the next. |
+
+Seeds 330336 and 331057 failed once modules limited themselves to the floor after a failover with no edge. The next reply returned them to their unexpired grant, which
+the oracle took for a raise. It compares grants with grants again, as it did before the plant reported the raises.

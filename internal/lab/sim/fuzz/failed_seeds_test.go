@@ -79,6 +79,12 @@ var failedPlans = slices.Concat(
 	listPlans(41326, 48544),
 	// A simulated PoP did not count an arrival that its gate had delayed by over a window.
 	listPlans(3634),
+	// A report crossed a cut in the previous reply.
+	listPlans(90547),
+	// Refused moves counted as arrivals.
+	listPlans(27117),
+	// The oracle forgot an offer that was still in force, and took the return to a grant for a raise.
+	listPlans(47204, 330336),
 	// A duplicated edge leased its share of a declared headroom twice.
 	listReducedPlan(86717, 123),
 	// A pop-agent's successor replayed an unacknowledged offer.

@@ -5,7 +5,7 @@ import (
 	"kiwara.example/steer/internal/protocol/player"
 )
 
-// Raise is a directive that let a player use a higher bitrate than it could just before.
+// Raise is a directive that gave a player a higher ceiling than its previous grant still had.
 type Raise struct {
 	Cohort                topology.CohortID
 	Directive             player.Directive
@@ -28,7 +28,8 @@ func (p *partition) recordRaise(index int32, previousRung int, directive *player
 	}
 }
 
-// findGrantedRung is findPlayerLimit without the limits of the device and the manifest.
+// findGrantedRung returns the rung that the grant of the player at index permits now. A player may limit itself to less, as
+// after a failover with no edge, and its return to an unexpired grant is no raise.
 func (p *partition) findGrantedRung(index int32) int {
-	return p.applyGrantExpiry(index, p.ladder.FindRung(p.viewers[index].ceilingKbps))
+	return p.applyGrantExpiry(index, p.ladder.FindRung(p.sessions[index].held.Kbps))
 }
