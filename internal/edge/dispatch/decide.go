@@ -187,6 +187,9 @@ func (d *Dispatcher) selectMoveKind(c *decision) moveKind {
 			return moveDrain
 		}
 		return moveNone
+	case report.Flags&player.RecentlyDirected != 0:
+		// hls.js never starts if it is moved before its first segments.
+		return moveNone
 	case !c.Fresh || s.isSuspect() || dwell < plannedDwell || c.forecast.nextBufferMs < 0.7*c.channel.requestBufferMs:
 		return moveNone
 	case c.region.hasFailingPop && d.findProbeTarget(c) >= 0:

@@ -248,3 +248,15 @@ func TestFailoverTriesAFailingPathIfNoOtherWorks(t *testing.T) {
 		t.Error("the session stayed on its failing path")
 	}
 }
+
+func TestSessionThatHasJustJoinedAtAnotherEdgeGetsNoPlannedMove(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.request.Lease.Weights = []uint32{0, 1000, 0}
+	f.request.Lease.Tactics.PathCosts = []uint32{90_000, 0, 0}
+	for flags, expected := range map[player.ReportFlags]topology.PopID{0: bravo, player.RecentlyDirected: topology.NoPop} {
+		report := player.Report{Kind: player.Standard, Path: alpha, Flags: flags}
+		if to := f.handle(&Session{}, report).MoveTo; to != expected {
+			t.Errorf("moved to %d with the flags %#x, expected %d", to, flags, expected)
+		}
+	}
+}

@@ -200,6 +200,9 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	if p.State.PreviousPath != topology.NoPop && p.Pathway != path {
 		report.Flags |= player.PathUnconfirmed
 	}
+	if path != topology.NoPop && now-p.State.MovedAt < MoveGrace {
+		report.Flags |= player.RecentlyDirected
+	}
 	report.Route = p.Route
 	if p.State.Ceiling != s.issued.Ceiling {
 		report.Issuer = p.issuer

@@ -64,6 +64,8 @@ const (
 	PathUnconfirmed
 	// StepsDown marks a NoBucket player that knows no reduced step, and lowers an expired ceiling by one rung a second.
 	StepsDown
+	// RecentlyDirected means that an edge, perhaps another one, sent the player to a path a few seconds ago.
+	RecentlyDirected
 )
 
 // Report is one player's state.
