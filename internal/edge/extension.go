@@ -94,7 +94,11 @@ func (e *Edge) ListPathways(now clock.Millis, state *playback.State, first topol
 	}
 	// A session without a grant is unsteered or waiting to join, and is charged when it reports a path.
 	allowsUngated := state.Kind == player.Module || state.Ceiling.CoversManifest || state.Ceiling.Kbps == 0
-	return e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, allowsUngated)
+	pathways := e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, allowsUngated)
+	if state.Kind == player.Standard {
+		return e.dispatcher.RemoveClosedGates(pathways)
+	}
+	return pathways
 }
 
 // GetTopology implements polling.Core.

@@ -25,6 +25,7 @@ const (
 
 type fakeTokens struct {
 	isExhausted    [3]bool
+	lacksHeadroom  [3]bool
 	shortageCounts [3]int
 	spareKbps      int64
 }
@@ -36,8 +37,14 @@ func (f *fakeTokens) GetMaxArrivalKbps(pop topology.PopID) uint32 {
 	return math.MaxUint32
 }
 
+func (f *fakeTokens) GetSpareCount(pop topology.PopID) int64 {
+	if f.lacksHeadroom[pop] {
+		return 0
+	}
+	return 100
+}
+
 func (f *fakeTokens) GetSpareKbps(topology.PopID) int64 { return cmp.Or(f.spareKbps, -1) }
-func (*fakeTokens) GetSpareCount(topology.PopID) int64  { return 100 }
 func (f *fakeTokens) RecordShortage(pop topology.PopID) { f.shortageCounts[pop]++ }
 
 // fixture is a dispatcher whose guard accepts every proposal.

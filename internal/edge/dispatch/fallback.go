@@ -3,6 +3,7 @@ package dispatch
 import (
 	"math/rand/v2"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
@@ -46,6 +47,30 @@ func (d *Dispatcher) ListFallbacks(now clock.Millis, session uint64, cohort topo
 		pathways.Add(candidates[session%uint64(len(candidates))])
 	}
 	return pathways
+}
+
+// RemoveClosedGates returns pathways without the fallbacks whose admission gate has no headroom now. Such a gate would
+// hold a player until its timeout, so a retry on its own PoP is better, unless that is failing. The result suits only a
+// player that polls for a new list.
+func (d *Dispatcher) RemoveClosedGates(pathways player.Pathways) (open player.Pathways) {
+	first := pathways.List()[0]
+	for _, pop := range pathways.List() {
+		if pop == first || !d.isGateClosed(pop) {
+			open.Add(pop)
+		}
+	}
+	if len(open.List()) == 1 && d.pops[first].isFailing {
+		return pathways
+	}
+	return open
+}
+
+func (d *Dispatcher) isGateClosed(pop topology.PopID) bool {
+	// Edges hold most of the spare bitrate as tokens, which a gate cannot use.
+	const minArrivalCount = 3
+	spareKbps := d.tokens.GetSpareKbps(pop)
+	lacksBitrate := spareKbps >= 0 && spareKbps < minArrivalCount*int64(d.channels[0].ladder[0])
+	return d.pops[pop].Gate == config.GateSelfRun && (lacksBitrate || d.tokens.GetSpareCount(pop) == 0)
 }
 
 // weighFallbacks sets d.fallbackWeights for the PoPs of the cohort's region.

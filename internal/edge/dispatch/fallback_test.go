@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
 )
 
 func TestFallbacksStartWithAnotherProviderAndAreNeverPremium(t *testing.T) {
@@ -45,5 +46,31 @@ func TestFirstFallbacksSpreadByCapacityAndAvoidAFailingPop(t *testing.T) {
 		if math.Abs(count-expectedCount) > 0.04*expectedCount {
 			t.Errorf("%v: %g of 4000 sessions fall back to alpha, expected about %g", state, count, expectedCount)
 		}
+	}
+}
+
+func TestGateWithoutHeadroomIsAFallbackOnlyOfAFailingPop(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.addGates()
+	expectPathways := func(expected ...topology.PopID) {
+		t.Helper()
+		if pathways := f.RemoveClosedGates(f.ListFallbacks(f.now, 0, 0, nil, alpha, true)); !slices.Equal(pathways.List(), expected) {
+			t.Errorf("pathways are %v, expected %v", pathways.List(), expected)
+		}
+	}
+	expectPathways(alpha, bravo)
+	f.fakeTokens.lacksHeadroom[bravo] = true
+	expectPathways(alpha)
+	f.RecordSignal(f.now, alpha, &message.PopSignal{State: message.PopState_POP_STATE_FAILING})
+	expectPathways(alpha, bravo)
+}
+
+func TestStandardPlayerFailsOverToAPopThatItMayHaveBanned(t *testing.T) {
+	f := newFixture(policy.MPC)
+	s := &Session{}
+	s.banPop(f.now, bravo)
+	report := player.Report{Kind: player.Standard, Path: alpha, ErrorCount: 2}
+	if to := f.handle(s, report).MoveTo; to != bravo {
+		t.Errorf("moved to %d, expected the only other standard PoP", to)
 	}
 }
