@@ -835,7 +835,7 @@ components:
       additionalProperties: false
       properties:
         high_dollars_per_hour:
-          description: The same for the dearest allowed PoP. The cap still holds.
+          description: The same for the most expensive allowed PoP. The cap still holds.
           format: double
           type: number
         limited_count:

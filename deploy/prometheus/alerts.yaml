@@ -107,7 +107,7 @@ groups:
         expr: min by (node, role) (last_over_time(steer_node_silent[15s])) > 0
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: "No ledger hears from {{ $labels.node }}."}
+        annotations: {summary: "No ledger receives the status of {{ $labels.node }}."}
       - alert: SteerNodeRestarting
         expr: max(steer_findings{kind="node_restarting"}) > 0
         labels: {severity: ticket}

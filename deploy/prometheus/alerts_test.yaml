@@ -17,7 +17,7 @@ tests:
         alertname: SteerNodeSilent
         exp_alerts:
           - exp_labels: {severity: ticket, node: edge-2, role: edge}
-            exp_annotations: {summary: "No ledger hears from edge-2."}
+            exp_annotations: {summary: "No ledger receives the status of edge-2."}
   - name: the loss of every ledger raises an alarm
     interval: 15s
     input_series:

@@ -110,7 +110,7 @@ type Impact struct {
 	MovedCount         int64    `json:"moved_count"`
 	LimitedCount       int64    `json:"limited_count" doc:"Viewers whose bitrate would fall."`
 	LowDollarsPerHour  float64  `json:"low_dollars_per_hour" doc:"The change in spend if each moved viewer gets its cheapest allowed PoP."`
-	HighDollarsPerHour float64  `json:"high_dollars_per_hour" doc:"The same for the dearest allowed PoP. The cap still holds."`
+	HighDollarsPerHour float64  `json:"high_dollars_per_hour" doc:"The same for the most expensive allowed PoP. The cap still holds."`
 	SilentEdges        []string `json:"silent_edges" doc:"Edges whose viewers are not counted."`
 }
 

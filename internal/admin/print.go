@@ -82,7 +82,7 @@ func printEffects(output io.Writer, result *ChangeResult) {
 	if impact := result.Impact; impact != nil && result.PendingCap == nil {
 		fmt.Fprintf(output, "It forces %d viewers to move, and %d to a lower bitrate.\n", impact.MovedCount, impact.LimitedCount)
 		if impact.LowDollarsPerHour != 0 || impact.HighDollarsPerHour != 0 {
-			fmt.Fprintf(output, "Spend changes by %+.2f to %+.2f dollars an hour at the current bitrates (cheapest to dearest allowed PoPs). "+
+			fmt.Fprintf(output, "Spend changes by %+.2f to %+.2f dollars an hour at the current bitrates (cheapest to most expensive allowed PoPs). "+
 				"The cap still holds.\n", impact.LowDollarsPerHour, impact.HighDollarsPerHour)
 		}
 		if len(impact.SilentEdges) > 0 {

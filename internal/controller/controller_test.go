@@ -35,15 +35,15 @@ func (p *escalatingPlanner) Plan(input planner.Input) planner.Output {
 
 // fixture is a one-replica shard with scripted peers.
 type fixture struct {
-	t            *testing.T
-	now          clock.Millis
-	controller   *Controller
-	outbox       *roletest.Outbox
-	planner      escalatingPlanner
-	reportCounts []uint32
-	positions    []*message.ShardPosition
-	isSilent     map[topology.NodeID]bool
-	electedAt    clock.Millis
+	t             *testing.T
+	now           clock.Millis
+	controller    *Controller
+	outbox        *roletest.Outbox
+	planner       escalatingPlanner
+	reportCounts  []uint32
+	positions     []*message.ShardPosition
+	isUnreachable map[topology.NodeID]bool
+	electedAt     clock.Millis
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -58,7 +58,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Cleanup(func() { controller.Close() })
 	return &fixture{
 		t: t, now: roletest.Start, controller: controller, outbox: outbox,
-		reportCounts: []uint32{5, 5, 5, 5}, isSilent: map[topology.NodeID]bool{},
+		reportCounts: []uint32{5, 5, 5, 5}, isUnreachable: map[topology.NodeID]bool{},
 	}
 }
 
@@ -87,14 +87,14 @@ func (f *fixture) run(duration clock.Millis) []*message.Batch {
 func (f *fixture) answerRequests() {
 	now := int64(f.now)
 	for _, request := range roletest.Take[*message.SummaryRequest](f.outbox) {
-		if !f.isSilent[request.To] {
+		if !f.isUnreachable[request.To] {
 			f.controller.Receive(f.now, request.To, &message.Summary{
 				CreatedAtMs: now, OldestMs: now - 6000, NewestMs: now, CohortReportCounts: f.reportCounts,
 			})
 		}
 	}
 	for _, bid := range roletest.Take[*message.SpendBid](f.outbox) {
-		if !f.isSilent[bid.To] {
+		if !f.isUnreachable[bid.To] {
 			f.controller.Receive(f.now, bid.To, &message.SpendPrice{IssuedAtMs: now, OldestMs: now - 7000, LevelKbps: 4000})
 		}
 	}
@@ -134,7 +134,7 @@ func TestCohortWithoutReportsIsHeld(t *testing.T) {
 	f.reportCounts = []uint32{0, 5, 5, 5}
 	after := f.runToBatch(5 * clock.Second).Leases
 	if !after[0].Hold || after[0].Sequence != before[0].Sequence+1 || lease.IsUpgrade(before[0], after[0]) {
-		t.Errorf("silent cohort went from %v to %v, expected one hold", before[0], after[0])
+		t.Errorf("stale cohort went from %v to %v, expected one hold", before[0], after[0])
 	}
 	if after[1].Hold || !lease.IsUpgrade(before[1], after[1]) {
 		t.Errorf("reporting cohort went from %v to %v, expected an upgrade", before[1], after[1])
@@ -144,7 +144,7 @@ func TestCohortWithoutReportsIsHeld(t *testing.T) {
 func TestShardWithoutTheLedgerRefusesUpgrades(t *testing.T) {
 	f := newFixture(t)
 	f.run(6 * clock.Second)
-	f.isSilent["ledger-1"] = true
+	f.isUnreachable["ledger-1"] = true
 	before := f.runToBatch(confirmationTimeout + clock.Second)
 	after := f.runToBatch(5 * clock.Second)
 	if after.BudgetConfirmed || after.Leases[0].Sequence != before.Leases[0].Sequence {
@@ -156,11 +156,11 @@ func TestSecondaryAggregatorTakesOverAndLostTelemetryEndsInHolds(t *testing.T) {
 	f := newFixture(t)
 	f.run(6 * clock.Second)
 	aggregators := f.controller.env.Settings.Topology.Shards[0].Aggregators
-	f.isSilent[aggregators[0]] = true
+	f.isUnreachable[aggregators[0]] = true
 	if batch := f.runToBatch(20 * clock.Second); batch.Leases[0].Hold {
 		t.Error("leases are held although the standby answers")
 	}
-	f.isSilent[aggregators[1]] = true
+	f.isUnreachable[aggregators[1]] = true
 	if batch := f.runToBatch(2 * clock.Second); batch.Leases[0].Hold {
 		t.Error("leases are held although their telemetry is still fresh")
 	}

@@ -74,7 +74,7 @@ func TestEdgePassesOnOnlyTheClocksThatItHasObservedItself(t *testing.T) {
 	f.advance(role.TickInterval)
 	sent := roletest.Take[*message.EdgeHealth](f.outbox)
 	if len(sent) != 1 || len(sent[0].Payload.ObservedClocks) != 1 || sent[0].Payload.ObservedClocks[0] != uint32(peerClock) {
-		t.Errorf("sent %v to a new peer, expected one report with the heard clock %d", sent, peerClock)
+		t.Errorf("sent %v to a new peer, expected one report with the observed clock %d", sent, peerClock)
 	}
 }
 

@@ -228,7 +228,7 @@ func TestHazard19CutOffEdgeSendsJoinersToAHealthyPeer(t *testing.T) {
 	}
 }
 
-func TestSilentSessionsAreDeleted(t *testing.T) {
+func TestInactiveSessionsAreDeleted(t *testing.T) {
 	f := newFixture(1)
 	for session := range uint64(3000) {
 		f.exchange(f.buildPlayingReport(session))
@@ -237,7 +237,7 @@ func TestSilentSessionsAreDeleted(t *testing.T) {
 	f.grantMoney()
 	f.advance(clock.Second)
 	if count := f.edge.sessions.count; count != 0 {
-		t.Errorf("%d sessions remain after 2 minutes of silence", count)
+		t.Errorf("%d sessions remain after 2 minutes without a report", count)
 	}
 }
 
@@ -259,9 +259,9 @@ func TestWaitingJoinerIsForwardedOnlyWithAMeasurement(t *testing.T) {
 func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidFloorReservations(t *testing.T) {
 	for _, c := range []struct {
 		doSessionsReturn, isPeerLost bool
-		// silentSeconds is how long the sessions keep to the longer report interval of an overloaded predecessor.
-		silentSeconds uint64
-	}{{}, {doSessionsReturn: true}, {isPeerLost: true}, {silentSeconds: 5}} {
+		// unreportedSeconds is how long the sessions keep to the longer report interval of an overloaded predecessor.
+		unreportedSeconds uint64
+	}{{}, {doSessionsReturn: true}, {isPeerLost: true}, {unreportedSeconds: 5}} {
 		env, outbox := roletest.NewEnvironment("edge-2", 99)
 		peer := &fixture{now: roletest.Start, edge: New(env, nil), outbox: outbox}
 		reservationCount := env.Settings.Topology.FindNode("edge-1").PrepaidSeats
@@ -291,7 +291,7 @@ func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidFloorReservations(t *testi
 					}
 				}
 				for _, session := range adopted {
-					if second >= c.silentSeconds {
+					if second >= c.unreportedSeconds {
 						adopter.exchange(adopter.buildPlayingReport(session))
 					}
 				}

@@ -262,7 +262,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	case e.ShouldRedirect(now) || e.peers.handover.isDraining:
 		result.UnreadyReason = "it is starting, stopping or cut off, and sends its players to a peer"
 	case e.tokens.acceptedAt == 0:
-		result.UnreadyReason = "it has not heard from a pop-agent yet"
+		result.UnreadyReason = "it has not reached a pop-agent yet"
 	case e.lacksAllowance():
 		result.UnreadyReason = "it has no allowance from the ledger, and may use its prepaid seats only once every peer has answered"
 	}

@@ -59,7 +59,7 @@ func (e *exchange) claimArrival() arrivalStatus {
 	state := e.lockState()
 	defer e.unlockState()
 	now := time.Now()
-	// A paused player goes on reloading its playlist, which is no arrival, and does not excuse its next download.
+	// A paused player goes on reloading its playlist, which is no arrival, and does not exempt its next download from admission.
 	activeAt := state.LastDownloadAt
 	if !e.route.isMedia() {
 		activeAt = state.LastRequestAt

@@ -83,7 +83,7 @@ func (e *exchange) takeTokens(bits int64) bool {
 func (e *exchange) awaitTokens(ctx context.Context, bits int64) bool {
 	deadline := time.Now().Add(bucketTimeout)
 	for paidBits := int64(0); paidBits < bits; {
-		takenBits, wait := e.takeInstallment(bits - paidBits)
+		takenBits, wait := e.takePartialCharge(bits - paidBits)
 		paidBits += takenBits
 		if wait > 0 && (time.Now().After(deadline) || e.platform.Sleep(ctx, min(wait, bucketPollInterval)) != nil) {
 			e.lockState().MediaBucket.Bits += paidBits
@@ -94,7 +94,7 @@ func (e *exchange) awaitTokens(ctx context.Context, bits int64) bool {
 	return true
 }
 
-func (e *exchange) takeInstallment(bits int64) (takenBits int64, wait time.Duration) {
+func (e *exchange) takePartialCharge(bits int64) (takenBits int64, wait time.Duration) {
 	state := e.lockState()
 	defer e.unlockState()
 	now := time.Now()

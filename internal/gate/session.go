@@ -97,7 +97,7 @@ func (s *Session) IsExpired(now time.Time) bool {
 	return !s.state.hasFloor(now)
 }
 
-// HasGrant reports whether an edge has vouched for the session.
+// HasGrant reports whether an edge has signed a grant for the session.
 func (s *Session) HasGrant() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -129,7 +129,7 @@ func (a *account) applyRelease(from clock.Millis, release *message.Release) {
 	liability := remainder.Add(a.credited).Add(spending.DecodeSchedule(release.Credit)).Min(a.liability).Max(noSpend)
 	a.liability = a.liability.SwitchAt(from, liability)
 	a.credited = a.credited.SwitchAt(from, liability.Add(remainder.Scale(-1)))
-	// Other edges get this money. If the incarnation returns, it must not keep it as an allowance that it already had.
+	// Other edges get the released money, so granted falls too. Otherwise the incarnation could keep it after it reconnects.
 	a.granted = computeRemainder(a.granted)
 }
 

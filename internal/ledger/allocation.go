@@ -13,11 +13,11 @@ import (
 const fractionUnit = 1 << 30
 
 // allocate sets the schedules of each request's grant. fixed is the liabilities of all other accounts, and
-// strandedRate the floors of the unreachable edges among them.
+// unreachableFloorRate the floors of the unreachable edges among them.
 //
 // The ideal allocation divides the money as if the edges had already given up their allowances and cut their sessions, which is what makes an
 // allowance shrink. The actual one grants as much of that as fits beside the allowances that they still hold.
-func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudget, requests []grantRequest, fixed []spending.Schedule, strandedRate money.Rate) {
+func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudget, requests []grantRequest, fixed []spending.Schedule, unreachableFloorRate money.Rate) {
 	ideal := allocation{budgets: slices.Clone(budgets)}
 	for index := range budgets {
 		ideal.budgets[index].spent = budgets[index].computeCommitted(fixed)
@@ -48,8 +48,8 @@ func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudge
 		if t.span == spanShortOutage || t.span == spanOutage {
 			keptRate = floorRate.Scale(spareFloorShare)
 		} else if t.span == spanLasting {
-			// The stranded floors count as this reserve, so that successive deaths of edges do not use up all floors.
-			keptRate = strandedRate
+			// The floors of unreachable edges count as this reserve, so that successive edge failures do not use up all floors.
+			keptRate = unreachableFloorRate
 		}
 		ideal.fill(targets, t.freeShare, keptRate)
 		actual.fill(ideal.grants, 1, 0)

@@ -86,7 +86,7 @@ func TestPriceRiseIsALiabilityUntilEdgesKnowIt(t *testing.T) {
 	requireWithin(t, "bill / committed", w.bills[0]/float64(status.Committed), 0.5, 1)
 }
 
-func TestPriceRiseLowersTheLevel(t *testing.T) {
+func TestPriceRiseLowersTheTargetBitrate(t *testing.T) {
 	w := newWorld(t, defaultOptions)
 	w.runUntil(100)
 	w.changeSettings(func(d *config.Deployment) { d.Providers[0].PricePerGB *= 2 })

@@ -42,8 +42,8 @@ func (s *settlement) computeSpareRates(request *message.AllowanceRequest) (ownRa
 		return 0, 0
 	}
 	floorRate := s.demand.rates[spending.PeriodFloor]
-	surplusRate := max(0, s.getSustainableRate()-s.demand.chargedRate-s.strandedRate)
-	totalRate := max(0, floorRate.Scale(spareFloorShare)-s.strandedRate/2) + surplusRate.Scale(spareSurplusShare)
+	surplusRate := max(0, s.getSustainableRate()-s.demand.chargedRate-s.unreachableFloorRate)
+	totalRate := max(0, floorRate.Scale(spareFloorShare)-s.unreachableFloorRate/2) + surplusRate.Scale(spareSurplusShare)
 	ownShare := numeric.DivideOrZero(money.Rate(request.DemandRates[spending.PeriodFloor]), floorRate)
 	return totalRate.Scale(ownShare), totalRate / money.Rate(max(1, s.demand.edgeCount))
 }
@@ -56,7 +56,7 @@ func (s *settlement) computeLastingLimit(request *message.AllowanceRequest) mone
 
 // computeIdleLength returns Allowance.IdleLengthMs.
 func (s *settlement) computeIdleLength() clock.Millis {
-	floorShare := numeric.DivideOrZero(s.demand.rates[spending.PeriodFloor]+s.strandedRate, s.getSustainableRate())
+	floorShare := numeric.DivideOrZero(s.demand.rates[spending.PeriodFloor]+s.unreachableFloorRate, s.getSustainableRate())
 	fraction := (scarceFloorShare - floorShare) / (scarceFloorShare - ampleFloorShare)
 	last := &s.budgets[len(s.budgets)-1]
 	return clock.Millis(min(max(fraction, 0), 1) * float64(findMaxIdleLength(last.until-last.from)))

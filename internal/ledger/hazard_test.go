@@ -162,7 +162,7 @@ func TestHazard11SilentProviderLocksOnlyItsCharges(t *testing.T) {
 	w.runUntil(60)
 	w.pops[roletest.AlphaPop].isSilent = true
 	w.propose = func(v *viewer) (topology.PopID, int) {
-		_, rung := w.followLevel(v)
+		_, rung := w.followTarget(v)
 		return roletest.BravoPop, rung
 	}
 	w.runUntil(200)

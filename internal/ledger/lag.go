@@ -17,8 +17,8 @@ const (
 	lagCount = 25
 	// lagErrorDecay is applied at each comparison, so that the errors cover twice the longest lag.
 	lagErrorDecay = 1 - 1.0/240
-	// Another lag replaces the present one if it leaves under lagErrorRatio of an error of minLagError or more. That is
-	// five rounds in which the meter shows nothing of the reported use.
+	// A candidate replaces the current lag if that has an error of at least minLagError, and the candidate's error is under
+	// lagErrorRatio of it. minLagError equals five rounds in which the meter shows none of the reported use.
 	lagErrorRatio = 0.25
 	minLagError   = 5
 )

@@ -48,8 +48,8 @@ type popMeter struct {
 	lag clock.Millis
 	// advancedAt is the checkpoint at which a reading was last applied.
 	advancedAt clock.Millis
-	// doubtedAt is the checkpoint at which a reading was last found implausible, or 0.
-	doubtedAt clock.Millis
+	// implausibleAt is the checkpoint at which a reading was last found implausible, or 0.
+	implausibleAt clock.Millis
 }
 
 // getMeteredAt returns the time of the last applied reading, or 0.
@@ -235,7 +235,7 @@ func (m *meter) findBuffered(a *account) money.Fractional {
 			until = sentAt
 		}
 		if until <= m.checkpoint-spending.Guard {
-			// A charge outlasts its ceiling until the next report.
+			// A session stays charged for an expired ceiling until its next report, so chargedRate can exceed the liability.
 			unpaidRate := max(0, chargedRate-a.getOwnLiability().RateAt(m.checkpoint))
 			return max(0, lowest-unpaidRate.FractionalCostOver(m.model.BucketDepth))
 		}

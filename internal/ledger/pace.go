@@ -28,7 +28,7 @@ const (
 	throttledDemandFactor = 1.07
 	// readingGapFactor is how much longer a PoP is expected to send no reading, as a multiple of the time since its last.
 	readingGapFactor = 4
-	// finalPartDivisor is the part of a window in which the pacing plans for that. An earlier gap usually ends in time, and
+	// The pacing plans for such a gap only in the last 1/finalPartDivisor of a window. An earlier gap usually ends in time, and
 	// its refund then raises the bitrate by more than it had to fall.
 	finalPartDivisor = 3
 	// viewerCountTolerance is the ratio of the shards' audience to that of the edges that sampling errors can explain.
@@ -151,7 +151,7 @@ func (l *leadership) limitUnpacedDemand() {
 	}
 	d := &l.settlement.demand
 	permittedRate := tolerance * float64(status.TargetRate) * max(1, float64(d.chargedRate)/float64(status.MeasuredRate))
-	// A deeper cut would let the ceilings expire before it is echoed.
+	// After a larger cut of permittedRate, the ceilings would expire before the players had echoed the lower ones.
 	permittedRate = max(permittedRate, 0.85*float64(d.chargedRate))
 	if l.adoptedAt > l.meter.checkpoint-ratePeriod {
 		// Without meters, the measured rate counts a session twice while it changes its edge.

@@ -85,7 +85,7 @@ func TestHalfTheAudienceEscapesToPremiumAtOnce(t *testing.T) {
 	w.runUntil(100)
 	w.propose = func(v *viewer) (topology.PopID, int) {
 		if v.path == roletest.BravoPop {
-			return w.followLevel(v)
+			return w.followTarget(v)
 		}
 		return roletest.PremiumPop, 1
 	}

@@ -29,8 +29,8 @@ const (
 	dropReading
 )
 
-// judgeReading judges the first queued reading of id, which follows previous.
-func (m *meter) judgeReading(id topology.PopID, previous *message.MeterReading) verdict {
+// classifyReading classifies the first queued reading of id, which follows previous.
+func (m *meter) classifyReading(id topology.PopID, previous *message.MeterReading) verdict {
 	queue := m.pops[id].queue
 	reading := queue[0]
 	switch {
@@ -89,7 +89,7 @@ func computeMaxBytes(capacityKbps int64, duration clock.Millis) float64 {
 // listDoubtfulPops returns the PoPs with a recent reading that was dropped, or whose counter moved without a restart.
 func (m *meter) listDoubtfulPops() (pops []uint32) {
 	for id := range m.pops {
-		if m.checkpoint-m.pops[id].doubtedAt < doubtfulMeterMemory && m.pops[id].doubtedAt != 0 {
+		if m.checkpoint-m.pops[id].implausibleAt < doubtfulMeterMemory && m.pops[id].implausibleAt != 0 {
 			pops = append(pops, uint32(id))
 		}
 	}

@@ -47,7 +47,7 @@ func (w *world) runRandomFaults(seed uint64, headroomFactor int) {
 		if seed%2 == 0 && w.findRemaining() > 15*clock.Second {
 			w.healFaults()
 			w.network = networkNormal
-			w.propose = w.followLevel
+			w.propose = w.followTarget
 			continue
 		}
 		if w.random.IntN(3) == 0 {

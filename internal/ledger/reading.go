@@ -25,12 +25,12 @@ func (m *meter) applyReadings(id topology.PopID) {
 		var previous *message.MeterReading
 		if from != 0 {
 			previous = pop.readings[len(pop.readings)-1]
-			judged := m.judgeReading(id, previous)
-			if judged == awaitNextReading {
+			action := m.classifyReading(id, previous)
+			if action == awaitNextReading {
 				break
 			}
-			if judged == dropReading {
-				pop.doubtedAt = m.checkpoint
+			if action == dropReading {
+				pop.implausibleAt = m.checkpoint
 				continue
 			}
 		}
@@ -72,7 +72,7 @@ func (m *meter) applyReset(id topology.PopID, previous, next *message.MeterReadi
 			m.openWindow(window).BoundMicros += int64(max(cost-estimated, 0))
 		}
 	default:
-		m.pops[id].doubtedAt = m.checkpoint
+		m.pops[id].implausibleAt = m.checkpoint
 	}
 }
 

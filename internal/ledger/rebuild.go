@@ -12,10 +12,10 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// rebuildBooks returns the accounts of recovered, and the spend up to now. The current window's is the lower of two upper
+// rebuildAccounts returns the accounts of recovered, and the spend up to now. The current window's is the lower of two upper
 // bounds, that of the receipts and that of the meters. For a time that neither a reading nor a known liability covers, both
 // count the most that the PoPs can have sent. They count at most the cap, which the lost ledger did not exceed.
-func (e *evidence) rebuildBooks(recovered *State, isComplete bool, now clock.Millis) *message.RebuiltBooks {
+func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.Millis) *message.RebuiltAccounts {
 	windows := recovered.model.Topology.Windows
 	window := windows.WindowAt(now - spending.Guard)
 	m := newMeter(recovered.model, recovered.meter)
@@ -56,20 +56,20 @@ func (e *evidence) rebuildBooks(recovered *State, isComplete bool, now clock.Mil
 	if isComplete {
 		bound = recovered.computeSpentBound(now - spending.Guard)
 	}
-	books := &message.RebuiltBooks{
+	rebuilt := &message.RebuiltAccounts{
 		SettingsVersion: recovered.GetSettings().Version, LevelKbps: recovered.targetKbps, SpentBoundMicros: int64(bound.RoundUp()),
 	}
 	for _, a := range recovered.accounts {
-		books.Accounts = append(books.Accounts, a.encode())
+		rebuilt.Accounts = append(rebuilt.Accounts, a.encode())
 		meterBound += a.liability.Integrate(max(meteredUntil, coveredFrom), now)
 	}
 	m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())
 	m.checkpoint = findCheckpoint(windows, now)
-	books.Meter = m.encode()
+	rebuilt.Meter = m.encode()
 	// bound already covers the spend that the log had only estimated, so the edges' estimates are dropped.
-	books.Meter.Pops = readings
-	books.Meter.Edges = nil
-	return books
+	rebuilt.Meter.Pops = readings
+	rebuilt.Meter.Edges = nil
+	return rebuilt
 }
 
 // listReadings returns the last reading of pop in the log, and the later ones that its pop-agents have kept, oldest first.

@@ -87,7 +87,7 @@ func (l *Ledger) ProposeResume(now clock.Millis, author, reason string) error {
 		return err
 	}
 	return l.propose(now, &message.LedgerRecord{Change: &message.LedgerRecord_Resume{Resume: &message.Resume{
-		AtMs: int64(now), Author: author, Reason: reason, Books: l.evidence.rebuildBooks(recovered, isComplete, now),
+		AtMs: int64(now), Author: author, Reason: reason, Rebuilt: l.evidence.rebuildAccounts(recovered, isComplete, now),
 	}}})
 }
 
@@ -179,26 +179,26 @@ func (s *State) applyHalt(halt *message.Halt, term uint64) {
 }
 
 func (s *State) applyResume(resume *message.Resume) {
-	books := resume.Books
-	if s.halt == nil || books != nil && books.SettingsVersion != s.GetSettings().Version {
+	rebuilt := resume.Rebuilt
+	if s.halt == nil || rebuilt != nil && rebuilt.SettingsVersion != s.GetSettings().Version {
 		return
 	}
 	s.halt = nil
 	s.resumedAt = clock.Millis(resume.AtMs)
-	if books == nil {
+	if rebuilt == nil {
 		// A record of format version 1 followed the end of all lost allowances.
 		return
 	}
 	// A lost allowance that reaches its edge only now must halt the ledger again.
 	s.resumedAt -= maxAllowanceLength
 	s.roundAt = clock.Millis(resume.AtMs)
-	s.spentBound = money.Micros(books.SpentBoundMicros)
-	s.targetKbps = books.LevelKbps
+	s.spentBound = money.Micros(rebuilt.SpentBoundMicros)
+	s.targetKbps = rebuilt.LevelKbps
 	s.accounts = nil
-	for _, encoded := range books.Accounts {
+	for _, encoded := range rebuilt.Accounts {
 		s.accounts = append(s.accounts, decodeAccount(encoded))
 	}
-	s.applyMeter(books.Meter)
+	s.applyMeter(rebuilt.Meter)
 }
 
 // GetSettings returns the newest version of the settings, or nil.

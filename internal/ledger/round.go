@@ -66,8 +66,8 @@ type settlement struct {
 	grantRequests []grantRequest
 	// fixed is the liabilities that this round's grants do not change.
 	fixed []spending.Schedule
-	// strandedRate is the floors of the unreachable edges.
-	strandedRate money.Rate
+	// unreachableFloorRate is the floors of the unreachable edges.
+	unreachableFloorRate money.Rate
 	// keptShare is the share of the expired floors that stays reserved.
 	keptShare float64
 }
@@ -89,9 +89,9 @@ type grantRequest struct {
 	request *message.AllowanceRequest
 	grant   *message.Grant
 	// maxRate limits all tiers but the floor.
-	maxRate                money.Rate
-	getsReserves, getsRoom bool
-	// spareRate is the floors for the joins and moves that the ledger has not heard of.
+	maxRate                     money.Rate
+	getsReserves, getsEvenShare bool
+	// spareRate is the floors for the joins and moves that no request has reported yet.
 	spareRate, lastingLimit money.Rate
 	// liability is the account's liability after the acknowledgement. minLiability is what it would be after also
 	// acknowledging an empty allowance and cutting every active session. held is the acknowledged allowance.
@@ -135,7 +135,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	before := next.listLiabilities()
 	l.prepareGrants(state.model, next, round)
 	l.limitUnpacedDemand()
-	allocate(state.model, now, s.budgets, s.grantRequests, s.fixed, s.strandedRate)
+	allocate(state.model, now, s.budgets, s.grantRequests, s.fixed, s.unreachableFloorRate)
 	next.applyGrants(round)
 	return round, checkPromise(s.budgets, before, next.listLiabilities())
 }
@@ -238,7 +238,7 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 	s := &l.settlement
 	for _, a := range state.accounts {
 		if a.incarnation != 0 && now-a.acknowledgedAt > maxRequestAge && l.findFreshRequest(a, now) == nil {
-			s.strandedRate += a.liability.FinalRate()
+			s.unreachableFloorRate += a.liability.FinalRate()
 		}
 	}
 	return grants
@@ -268,7 +268,7 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		afterCuts := floor.Add(spending.DecodeSchedule(r.request.Expiring).Max(noSpend))
 		r.minLiability = liability.SwitchAt(max(from, a.acknowledgedAt+spending.Guard), afterCuts).Min(liability).DropBefore(from)
 		r.getsReserves = !r.request.IsStopping && (crashCounts[a.edge] < 2 || now-a.openedAt >= crashLoopLength)
-		r.getsRoom = s.isRefunding || s.strandedRate == 0 || now-a.openedAt < spending.ConfirmationTimeout
+		r.getsEvenShare = s.isRefunding || s.unreachableFloorRate == 0 || now-a.openedAt < spending.ConfirmationTimeout
 		ownRate, evenRate := s.computeSpareRates(r.request)
 		r.spareRate = money.Rate(r.request.ArrivalRate) + max(ownRate, evenRate)
 		r.lastingLimit = s.computeLastingLimit(r.request)

@@ -69,7 +69,7 @@ var tiers = []tier{
 	{span: spanShortOutage, demandFactor: 1, freeShare: 0.9, isReserve: true},
 	{span: spanOutage, demandFactor: 0.85, freeShare: 0.95, isReserve: true},
 	{span: spanOutage, demandFactor: 1, freeShare: 0.95, isReserve: true},
-	// More room, where money is left. It fills the buckets of a whole audience that joins at once.
+	// A further reserve for ceilings, if money is left. It fills the token buckets of a whole audience that joins at once.
 	{span: spanCeiling, demandFactor: 1, evenFactor: 2, freeShare: 0.2, isReserve: true},
 }
 
@@ -80,7 +80,7 @@ func findAllowanceLength(model *spending.CostModel) clock.Millis {
 
 // buildTarget returns what r would get of t if money were unlimited.
 func (t tier) buildTarget(model *spending.CostModel, now clock.Millis, r *grantRequest, evenRate money.Rate) spending.Schedule {
-	if t.isReserve && !r.getsReserves || t.evenFactor > 0 && !r.getsRoom {
+	if t.isReserve && !r.getsReserves || t.evenFactor > 0 && !r.getsEvenShare {
 		return noSpend
 	}
 	buildConstant := func(period int) spending.Schedule {
@@ -118,7 +118,8 @@ func (t tier) buildTarget(model *spending.CostModel, now clock.Millis, r *grantR
 		if waitingRate <= 0 {
 			return noSpend
 		}
-		// The joiners' tokens are drawn from allowance that is too short for any ceiling.
+		// tokens pays for the first fill of the waiting joiners' token buckets. It ends at renewedAt, too early to pay for a
+		// ceiling.
 		tokens := spending.NewConstant(waitingRate*money.Rate(model.BucketDepth/clock.Second)).SwitchAt(renewedAt, noSpend)
 		arrivals := spending.NewConstant(money.Rate(r.request.ArrivalRate)).Min(commitment.Subtract(spending.NewConstant(commitment.FinalRate())))
 		return commitment.Add(tokens).Add(arrivals)

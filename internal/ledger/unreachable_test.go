@@ -7,8 +7,8 @@ import (
 	"kiwara.example/steer/internal/lab/roletest"
 )
 
-// TestSilentEdgeCannotOutspendItsBoundOnASilentPop sends all viewers of a silent edge to the silent PoP.
-func TestSilentEdgeCannotOutspendItsBoundOnASilentPop(t *testing.T) {
+// TestUnreachableEdgeCannotOutspendItsBoundOnASilentPop sends all viewers of an unreachable edge to the silent PoP.
+func TestUnreachableEdgeCannotOutspendItsBoundOnASilentPop(t *testing.T) {
 	w := newWorld(t, defaultOptions)
 	w.checkBoundsAtEachStep()
 	w.runUntil(40)
@@ -17,7 +17,7 @@ func TestSilentEdgeCannotOutspendItsBoundOnASilentPop(t *testing.T) {
 	w.runUntil(50)
 	w.propose = func(v *viewer) (topology.PopID, int) {
 		if v.edgeIndex != 0 {
-			return w.followLevel(v)
+			return w.followTarget(v)
 		}
 		_, rung := w.demandTopRung(v)
 		return roletest.AlphaPop, rung

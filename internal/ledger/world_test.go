@@ -168,7 +168,7 @@ func newWorld(t testing.TB, options worldOptions) *world {
 	for index := range w.pops {
 		w.pops[index].isSilent = options.arePopsSilent
 	}
-	w.propose = w.followLevel
+	w.propose = w.followTarget
 	w.installSettings(settings.NewInitial(deployment))
 	w.startNodes()
 	w.runUntil(0)
@@ -282,7 +282,7 @@ func (w *world) addViewers(count int) {
 	}
 }
 
-func (w *world) followLevel(v *viewer) (topology.PopID, int) {
+func (w *world) followTarget(v *viewer) (topology.PopID, int) {
 	path, _ := w.demandTopRung(v)
 	return path, dispatch.SelectRung(v.getChannel(w).Ladder, uint32(w.targetKbps), v.getDither())
 }

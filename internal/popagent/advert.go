@@ -64,7 +64,7 @@ func (a *adverts) startTakeover(now, blockedUntil clock.Millis) {
 }
 
 // confirmTakeover extends the takeover to blockedUntil if the report of reportAt is the first that was made after its
-// start. A client may have sent all earlier ones to another process too, and repeated them for want of an answer.
+// start. A client may have sent all earlier ones to another process too, and repeated them because they got no answer.
 func (a *adverts) confirmTakeover(reportAt, blockedUntil clock.Millis) {
 	if a.takeoverStartedAt != 0 && reportAt > a.takeoverStartedAt {
 		a.takeoverStartedAt = 0

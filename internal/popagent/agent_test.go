@@ -189,13 +189,13 @@ func TestHazard18ZeroAdvertCoversItsWholeWindow(t *testing.T) {
 	}
 }
 
-func TestSilentEdgeKeepsItsTokensUntilTheyLeaveEveryWindow(t *testing.T) {
+func TestUnreachableEdgeKeepsItsTokensUntilTheyLeaveEveryWindow(t *testing.T) {
 	f := newFixture(t)
 	f.reportFor(20, 100)
 	f.requestAll(1)
 	f.reportFor(12, 100)
 	if granted := f.requestAll(2); granted != 0 {
-		t.Errorf("%d tokens of a silent edge were granted again", granted)
+		t.Errorf("%d tokens of an unreachable edge were granted again", granted)
 	}
 	f.reportFor(3, 100)
 	if granted := f.requestAll(3); granted != 100 {

@@ -32,7 +32,7 @@ func (a *adverts) recordPeriodic(now clock.Millis, report telemetry.PopReport) {
 	firstStart := report.At + advertNotice - clock.MaxSkew
 	lastStart := report.At + advertNotice + advertPeriod + min(max(now-report.At, 0), maxReportLag)
 	a.spans = append(a.spans, advertSpan{firstStart, lastStart, newLimit(report.Headroom, report.HeadroomKbps)})
-	// The next report may follow at once.
+	// The next report may follow immediately with a lower headroom, so no window after firstStart has a known limit.
 	a.horizon = firstStart
 }
 

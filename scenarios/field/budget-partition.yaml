@@ -1,4 +1,4 @@
-# Every shard loses the ledger across a window boundary, while premium paths are at their most tempting.
+# Every shard loses the ledger across a window boundary, while premium paths would gain the most.
 name: budget-partition
 conditions: {preset: field}
 budget: {window: 5m, cap_ratio: 0.9}

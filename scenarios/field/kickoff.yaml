@@ -1,4 +1,4 @@
-# The audience quadruples in three minutes, a home crowd piles into one region, and most leave at the whistle.
+# The audience quadruples in three minutes, one region surges, and most viewers leave at the end.
 name: kickoff
 conditions: {preset: field}
 audience:

@@ -1,4 +1,4 @@
-# The controller of the largest cohort pauses for 20 s as an incident begins. Later, telemetry dries up.
+# The controller of the largest cohort pauses for 20 s as an incident begins. Later, telemetry stops.
 name: stale-controller
 conditions: {preset: field}
 duration: 5m

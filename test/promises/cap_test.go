@@ -37,7 +37,7 @@ func checkBillIsNearCap(t *testing.T, r *record, minRatio float64) {
 	}
 }
 
-// spendOneWindow injects faults into each role for as long as the money that they strand can still be spent in the
+// spendOneWindow injects faults into each role for as long as the money that they leave reserved can still be spent in the
 // window, which is until marginMs before its end.
 func spendOneWindow(ctx context.Context, r *run) {
 	w := r.world

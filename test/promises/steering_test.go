@@ -184,7 +184,7 @@ func (w *world) sendReports(ctx context.Context, p *fieldPlayer, s *socket) {
 	}
 }
 
-// receiveDirectives also ends after socketTimeout, since an edge answers the first report that follows 7 s of silence.
+// receiveDirectives also ends after socketTimeout, since an edge answers the first report that follows 7 s without a directive.
 func (w *world) receiveDirectives(ctx context.Context, p *fieldPlayer, s *socket, random *rand.Rand) {
 	const socketTimeout = 13 * time.Second
 	for isRedirected := false; !isRedirected; {

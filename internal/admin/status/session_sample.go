@@ -33,7 +33,7 @@ func (c *SessionSample) CountBy(getKey func(nodestatus.Session) uint32) []*messa
 type Effect struct {
 	MovedCount   int64 `json:"moved_count"`
 	LimitedCount int64 `json:"limited_count"`
-	// LowRateChange and HighRateChange assume the cheapest and the dearest allowed PoP for each moved viewer.
+	// LowRateChange and HighRateChange assume the cheapest and the most expensive allowed PoP for each moved viewer.
 	LowRateChange  money.Rate `json:"low_rate_change"`
 	HighRateChange money.Rate `json:"high_rate_change"`
 }

@@ -102,12 +102,12 @@ func (m *sizeModel) sampleFutures(parameters *policy.Parameters, futures *[futur
 	peak := max(maxSizeDeviations*math.Sqrt(m.variance), m.latest-m.mean)
 	for index, steps := range futures {
 		expected := m.latest - m.mean
-		var surprise float64
+		var forecastError float64
 		for step := range steps {
 			expected *= correlation
-			steps[step].recourse = -parameters.RecourseGain * correlation * surprise / gridLogStep
-			surprise = min(correlation*surprise+innovationScale*futureNoise[index][1+step], peak-expected)
-			steps[step].sizeFactor = math.Exp(m.mean + expected + surprise)
+			steps[step].recourse = -parameters.RecourseGain * correlation * forecastError / gridLogStep
+			forecastError = min(correlation*forecastError+innovationScale*futureNoise[index][1+step], peak-expected)
+			steps[step].sizeFactor = math.Exp(m.mean + expected + forecastError)
 		}
 	}
 }

@@ -25,7 +25,7 @@ const (
 
 var policyNames = []string{policy.MPC, policy.Reactive, policy.Bandit}
 
-func TestHazard15SilentCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
+func TestHazard15StaleCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
 	for _, name := range policyNames {
 		h := newSteadyHarness(t, name)
 		h.input.LevelKbps = 1100
@@ -33,8 +33,8 @@ func TestHazard15SilentCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
 		h.audiences = slices.DeleteFunc(h.audiences, func(a audience) bool { return a.cohort == cableTV })
 		h.input.LevelKbps = 4500
 		h.plan(2 * turnPeriod)
-		if silent, neighbor := lease.FindMaxCeiling(h.input.Leases[cableTV]), lease.FindMaxCeiling(h.input.Leases[cableMobile]); silent != 1100 || neighbor != 4500 {
-			t.Errorf("%s: ceilings %d (silent) and %d (reporting), expected 1100 and 4500", name, silent, neighbor)
+		if stale, neighbor := lease.FindMaxCeiling(h.input.Leases[cableTV]), lease.FindMaxCeiling(h.input.Leases[cableMobile]); stale != 1100 || neighbor != 4500 {
+			t.Errorf("%s: ceilings %d (stale) and %d (reporting), expected 1100 and 4500", name, stale, neighbor)
 		}
 	}
 }
@@ -224,7 +224,7 @@ func TestInvalidPolicyIsRejectedByName(t *testing.T) {
 	}
 }
 
-// BenchmarkPlan plans 8,000 cohorts with viewers on all of their 21 paths. The level alternates, so in the case
+// BenchmarkPlan plans 8,000 cohorts with viewers on all of their 21 paths. The target alternates, so in the case
 // "all leases change" no deadband holds.
 func BenchmarkPlan(b *testing.B) {
 	for name, targetStepKbps := range map[string]float64{"steady": 0, "all leases change": 2000} {

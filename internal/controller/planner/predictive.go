@@ -86,7 +86,8 @@ func (m *predictive) updateProblem(s *shardState, index int) {
 	problem.fixedCount = float64(counts.GetFixedCount())
 	problem.fixedKbps = float64(counts.GetFixedKbps())
 
-	// A player that has failed over lacks one timeout more. The group's deficit is the one with the same mean stall ratio.
+	// After a failover, a player's buffer deficit is larger by one request timeout. The group's deficit is the single value that
+	// gives the same mean stall ratio.
 	downloadTime := policy.AccessTime + float64(p.share.GetDelay())
 	m.inferredDeficits[index] = problem.advanceDeficit(m.inferredDeficits[index], downloadTime, s.elapsedSeconds/s.segmentSeconds)
 	exponent := s.parameters.StallExponent

@@ -40,8 +40,8 @@ func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps u
 	if c.isReversible || view.signal.GetState() == message.PopState_POP_STATE_CONGESTED {
 		rung = min(rung, d.selectTargetRung(c, pop, leaseKbps))
 	}
-	if !c.isReversible && float32(c.now-c.region.strandedAt) <= d.intervalMs {
-		// No planner makes headroom for the stranded sessions, so all others give up one rung of what they play.
+	if !c.isReversible && float32(c.now-c.region.blockedAt) <= d.intervalMs {
+		// No planner makes headroom for the blocked sessions, so all others give up one rung of what they play.
 		if c.session.targetRung > 0 {
 			rung = min(rung, int(c.session.targetRung)-1)
 		}
@@ -122,7 +122,8 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 		uncertaintyMs = bufferUncertaintySegments * m.segmentMs
 	}
 	if c.isReversible {
-		// A rung that only a lucky download supports costs two switches, and risks a stall when the luck ends.
+		// A rung that only an unusually fast download supports costs two switches, and risks a stall when the rate returns to
+		// usualKbps.
 		usualKbps := convertToKbps(float32(usualShare) * c.session.usualKbps)
 		if c.session.sampleCount < seedSampleCount {
 			// The session's previous edge knew its rate better.

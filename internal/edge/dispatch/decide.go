@@ -26,15 +26,15 @@ const (
 	drainPeriod = 10 * clock.Second
 	// drainTurnIntervals is the length of a session's turn in report intervals, which allows for late reports.
 	drainTurnIntervals = 1.25
-	// modulePriorityTime is how long after a module player's need the tokens are reserved for such players. Any other
-	// waits for its timeout either way.
+	// modulePriorityTime is how long admission tokens stay reserved for module players after one of them has lacked a token.
+	// Other players lose nothing by that, since they move only after their request timeout.
 	modulePriorityTime = clock.Second
 	// An edge sends a failing PoP one module player per probeInterval or, if it has none, a standard one per
 	// standardProbeInterval.
 	probeInterval         = 5 * clock.Second
 	standardProbeInterval = 30 * clock.Second
-	// strandedProbeInterval replaces both while every path of a session is failing.
-	strandedProbeInterval = clock.Second
+	// outageProbeInterval replaces both while every path of a session is failing.
+	outageProbeInterval = clock.Second
 )
 
 // moveKind is why a session changes path.
@@ -137,7 +137,7 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 		proposal.MoveRung = d.selectMoveRung(&c, targetIndex, kind)
 	} else if kind == moveFailover && report.Kind == player.Module && c.isPathFailing {
 		for _, pop := range r.Lease.Pops {
-			d.regions[d.pops[pop].Region].strandedAt = now
+			d.regions[d.pops[pop].Region].blockedAt = now
 		}
 		proposal.ReviewAt = now + tokenRetryInterval
 	}
@@ -229,7 +229,7 @@ func (d *Dispatcher) selectUrgentMove(c *decision, dwell clock.Millis) moveKind 
 	view := &d.pops[c.Report.Path]
 	switch {
 	case c.isPathFailing && (s.flags&isProbe == 0 || dwell > plannedDwell):
-		if c.Report.Kind != player.Module && (c.IsReview || c.now-max(c.region.strandedAt, view.failingSince) < modulePriorityTime) {
+		if c.Report.Kind != player.Module && (c.IsReview || c.now-max(c.region.blockedAt, view.failingSince) < modulePriorityTime) {
 			return moveNone
 		}
 		return moveFailover

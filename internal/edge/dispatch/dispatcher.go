@@ -75,7 +75,7 @@ type Dispatcher struct {
 	// channels is indexed by ChannelID, and sampledChannels lists those with a size sample in the current slot.
 	channels        []channelModel
 	sampledChannels []*channelModel
-	sightings       [1 << sightingTableBits]sighting
+	recentSegments  [1 << segmentTableBits]recentSegment
 	// sizeFactor is the mean of the channels' size factors, weighted by their load.
 	sizeFactor    float32
 	sizeSampledAt clock.Millis
@@ -94,8 +94,8 @@ type regionView struct {
 	isps []ispView
 	// freshAt is when a lease of the region was last fresh.
 	freshAt clock.Millis
-	// strandedAt is when a module player that may use the region's PoPs last found no token with which to leave a failing PoP.
-	strandedAt    clock.Millis
+	// blockedAt is when a module player that may use the region's PoPs last found no token with which to leave a failing PoP.
+	blockedAt     clock.Millis
 	hasFailingPop bool
 	surge         surge
 }

@@ -95,7 +95,7 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 	result.isComplete = key != s.segmentKey
 	result.mayBeError = isAverage && key < s.segmentKey
 	if result.isComplete {
-		// A long wait that ends in a fast download was the player's choice, so its waits say nothing.
+		// A long wait followed by a fast download shows a player that idles on purpose. Its waits are no evidence of a failure.
 		if waitedMs := float32(s.segmentAt.GetAge(now)); s.segmentAt != 0 && waitedMs > maxOverdueSegments*m.segmentMs && s.flags&wasUnreachable == 0 {
 			s.idlesByChoice = s.idlesByChoice || report.Kind == player.Standard && result.rateKbps*m.segmentMs > 2*result.bits && result.rateKbps > slowRatio*s.usualKbps
 		}
@@ -117,7 +117,7 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 		waitedSegments := float32(s.segmentAt.GetAge(now)) / m.segmentMs
 		hasFullBuffer := report.Flags&player.HasBuffer != 0 && float32(report.BufferMs) > m.requestBufferMs-m.segmentMs/2
 		result.isOverdue = waitedSegments > minOverdueSegments && waitedSegments < maxOverdueSegments && !hasFullBuffer && !s.idlesByChoice
-		// A buffer shows that this path delivers only once that from the previous path has been played.
+		// BufferMs proves that this path delivers only after the media from the previous path has been played.
 		hasBufferedSegment := report.Flags&player.HasBuffer != 0 && float32(report.BufferMs) > m.segmentMs && float32(s.movedAt.GetAge(now)) > m.requestBufferMs
 		result.isSteady = s.segmentAt == 0 && (hasBufferedSegment || report.Flags&player.HasSegment != 0)
 		return result
@@ -199,7 +199,7 @@ func (d *Dispatcher) predictDownload(c *decision) forecast {
 	if report.Flags&player.HasBuffer == 0 || !c.Measured {
 		f.bufferMs -= float32(s.deficitMs)
 		if f.rateKbps > 0 {
-			// The session's own rate is a segment old, and the other sessions already show what its request in flight meets.
+			// The session's own rate is one segment old. The other sessions' queueing delay predicts that of its request in flight.
 			f.rateKbps = min(f.rateKbps, 1/(1/max(s.usualKbps, f.rateKbps)+d.pops[report.Path].queueingMsPerBit))
 			f.bufferMs = max(f.bufferMs-max(bits/f.rateKbps-m.segmentMs, 0), 0)
 		}

@@ -123,7 +123,8 @@ func (d *Dispatcher) trackPath(now clock.Millis, s *Session, report *player.Repo
 
 // recordFailover handles a standard or passive player that has left its path after an error.
 func (d *Dispatcher) recordFailover(now clock.Millis, s *Session, report *player.Report) {
-	// Without measurements, no progress of the other sessions could outweigh a few failovers.
+	// Only a measured session's failover counts. Unmeasured sessions add no successes, so a few failovers would mark the PoP as
+	// failing.
 	wasMeasured := s.measuredAt.GetAge(now) <= clock.Millis(s.gapMs)
 	if left := &d.pops[s.path]; wasMeasured && !s.isSuspect() && s.flags&wasUnreachable == 0 && s.gapMs <= uint16(maxSampleAge) {
 		left.dateSample(now - clock.Millis(s.gapMs))

@@ -227,7 +227,7 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 	case kind == moveFailover && view.isFailing:
 		// Only traffic shows that a PoP has recovered, and with no working path no session has the buffer for a probe.
 		// The others wait for the result, since a fault that all paths share ends on all at once.
-		return s.movedAt.GetAge(c.now) > settlingTime && c.now-view.probedAt >= strandedProbeInterval && !d.hasWorkingPath(c, c.Fresh)
+		return s.movedAt.GetAge(c.now) > settlingTime && c.now-view.probedAt >= outageProbeInterval && !d.hasWorkingPath(c, c.Fresh)
 	default:
 		// An override or a failure may leave the previous path as the only one.
 		return (!view.isFailing || kind == moveProbe) && (!c.isReversal(pop) || kind == moveFailover || kind == moveDrain)

@@ -12,14 +12,14 @@ const (
 	maxSizeFactor = 2.5
 	// recencyShare is the difference in age, in segment durations, at which one segment's samples weigh 1/e of another's.
 	recencyShare = 0.17
-	// firstSightingWeight is the weight of a size that no other session has reported.
-	firstSightingWeight = 0.02
-	sightingTableBits   = 12
+	// firstSampleWeight is the weight of a size that no other session has reported.
+	firstSampleWeight = 0.02
+	segmentTableBits  = 12
 )
 
-// sighting is an entry of a direct-mapped table of recent segments. Reports name no segment, but its exact size
+// recentSegment is an entry of a direct-mapped table of recent segments. Reports name no segment, but its exact size
 // identifies it, since all viewers of a rendition fetch the same bytes.
-type sighting struct {
+type recentSegment struct {
 	key         uint32
 	firstSeenAt clock.Stamp
 }
@@ -56,10 +56,10 @@ func (d *Dispatcher) recordSize(now clock.Millis, report *player.Report, weight 
 	}
 	m.sizes.loadKbps += weight * nominalKbps
 	key := (report.SegmentBytes ^ uint32(report.Channel)<<20) * 0x9E3779B1
-	entry := &d.sightings[key>>(32-sightingTableBits)]
+	entry := &d.recentSegments[key>>(32-segmentTableBits)]
 	if entry.key != key {
-		*entry = sighting{key, clock.NewStamp(now)}
-		weight *= firstSightingWeight
+		*entry = recentSegment{key, clock.NewStamp(now)}
+		weight *= firstSampleWeight
 	}
 	retention := m.computeRecency(m.sizes.weighedAt.GetAge(now))
 	weight *= m.computeRecency(entry.firstSeenAt.GetAge(now))

@@ -144,7 +144,7 @@ func (h *Handler) reportPending(now clock.Millis, s *Session, token *playback.St
 	if s.issued.IssuedAt == 0 {
 		s.issued = *token
 		s.issued.ConvertTimes(h.core.GetClocks())
-		// A token of an unknown clock has no time left, but the log's own timestamp dates the measurement.
+		// A playback token from an unknown clock gives an IssuedAt of 0, so the log line's timestamp dates the measurement.
 		s.issued.IssuedAt = s.pending.At
 	}
 	p := Poll{State: s.issued, Source: FromGate, Pathway: path, Measurement: Measurement{Path: path}, Reply: Reply{RepliedAt: now}}

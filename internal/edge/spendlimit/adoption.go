@@ -10,8 +10,8 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// adoptionCreditLength is how long an edge counts on the issuer's floor reservation for an adopted session. The ledger
-// needs less to raise the edge's allowance, and the issuer keeps the reservation for longer.
+// adoptionCreditLength is how long an edge relies on the issuer's floor reservation for an adopted session. It is longer
+// than the ledger needs to raise the edge's allowance, and shorter than the issuer keeps the reservation.
 const adoptionCreditLength = 8 * clock.Second
 
 // adoptionLog sums the grants that an edge has taken over from its peers.

@@ -57,7 +57,7 @@ func (f *fixture) grant(schedule spending.Schedule) *message.Allowance {
 	allowance.ValidUntilMs = int64(f.now + 20*clock.Minute)
 	allowance.MeteredUntilMs = int64(f.now)
 	allowance.IdleLengthMs = int64(f.idleLength)
-	// The meters show no spend of silent sessions.
+	// The meters show no spend of inactive sessions.
 	for _, request := range roletest.Take[*message.AllowanceRequest](f.outbox) {
 		allowance.ReleasedRate = request.Payload.CumulativeExpiredRate
 	}
@@ -122,7 +122,7 @@ func TestPrepaidFloorReservationsAdmitJoinsWithoutALedger(t *testing.T) {
 	}
 }
 
-func TestHazard07SilentSessionsKeepTheirFloorReservationsWithoutTheLedger(t *testing.T) {
+func TestHazard07InactiveSessionsKeepTheirFloorReservationsWithoutTheLedger(t *testing.T) {
 	f := newFixture()
 	f.grantKbps(100 * floorKbps)
 	f.advance(8 * clock.Second)

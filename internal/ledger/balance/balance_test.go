@@ -141,7 +141,7 @@ func TestUnreachableAggregatorIsEmptiedAndRefilled(t *testing.T) {
 	f.isUnreachable["aggregator-0"] = true
 	f.run(20 * clock.Second)
 	if ratios, _ := f.measureLoads(); ratios["aggregator-0"] != 0 {
-		t.Errorf("the silent aggregator has %.2f times the mean load", ratios["aggregator-0"])
+		t.Errorf("the unreachable aggregator has %.2f times the mean load", ratios["aggregator-0"])
 	}
 	clear(f.isUnreachable)
 	f.run(2 * clock.Minute)

@@ -154,7 +154,7 @@ func TestForecastLimitsTheLossOfQuality(t *testing.T) {
 		{"decline", curve{{360, 1}, {600, 0.5}}, nil, 600, 0.025},
 		{"one-hour ramp", curve{{0, 0.1}, {3000, 1}}, nil, 3600, 0.05},
 		{"curve with twice the audience", ramp, curve{{60, 0.5}, {240, 2}, {600, 2}}, 600, 0.01},
-		{"curve with a crowd that never comes", steady, curve{{60, 1}, {240, 4}, {600, 4}}, 600, 0.1},
+		{"curve with a peak that never comes", steady, curve{{60, 1}, {240, 4}, {600, 4}}, 600, 0.1},
 		{"curve with an exit that never comes", steady, curve{{200, 1}, {260, 0.05}, {600, 0.05}}, 600, 0.1},
 		{"curve that is two minutes early", match, curve{{-60, 0.25}, {120, 1}, {390, 1}, {450, 0.2}, {600, 0.2}}, 600, 0.1},
 	}
@@ -219,6 +219,6 @@ func TestPriceUsesOnlyFreshWellFormedBids(t *testing.T) {
 		t.Fatalf("sent %d prices, expected one for each of %d bids", len(prices), len(bids))
 	}
 	if price := prices[0]; math.Abs(price.LevelKbps-2000) > 1 || price.OldestMs != bids[0].OldestMs {
-		t.Errorf("price is %v, expected level 2000 and the oldest time of the first bid", price)
+		t.Errorf("price is %v, expected a target of 2000 and the oldest time of the first bid", price)
 	}
 }

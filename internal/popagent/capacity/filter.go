@@ -76,7 +76,8 @@ func (f *capacityFilter) correct(p *policy.Parameters, samples *telemetry.Sample
 	// An innovation beyond two standard deviations is a step change, which the filter follows at once.
 	f.variance = max(f.variance, innovation*innovation/4-noise)
 	if innovation > 0 && delay <= minQueueingDelay && f.logRatio < math.Log(maxRecoveringRatio) {
-		// A brownout ends as abruptly as it began, and the load that would show the whole step is withheld.
+		// Capacity returns in one step, which the low load under the old estimate shows only in part. A higher variance makes the
+		// filter follow it faster.
 		f.variance = max(f.variance, innovation*innovation/2)
 	}
 	gain := f.variance / (f.variance + noise/seconds)

@@ -524,7 +524,7 @@ func (x *TokenGrants) GetObservedClocks() []uint32 {
 	return nil
 }
 
-// EdgeHealth tells an edge's peers which roles it has heard from recently.
+// EdgeHealth tells an edge's peers which roles it has reached recently.
 type EdgeHealth struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	HasTokens    bool                   `protobuf:"varint,1,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"`

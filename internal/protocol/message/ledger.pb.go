@@ -657,8 +657,8 @@ type Resume struct {
 	AtMs   int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	Author string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
 	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// books is absent from a shard's record, and from a ledger's record of format version 1.
-	Books *RebuiltBooks `protobuf:"bytes,4,opt,name=books,proto3" json:"books,omitempty"`
+	// rebuilt is absent from a shard's record, and from a ledger's record of format version 1.
+	Rebuilt *RebuiltAccounts `protobuf:"bytes,4,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	// A shard's log ended at last_batch_number. Its batch numbers and sequences continue after skipped_to.
 	LastBatchNumber uint64 `protobuf:"varint,5,opt,name=last_batch_number,json=lastBatchNumber,proto3" json:"last_batch_number,omitempty"`
 	SkippedTo       uint64 `protobuf:"varint,6,opt,name=skipped_to,json=skippedTo,proto3" json:"skipped_to,omitempty"`
@@ -717,9 +717,9 @@ func (x *Resume) GetReason() string {
 	return ""
 }
 
-func (x *Resume) GetBooks() *RebuiltBooks {
+func (x *Resume) GetRebuilt() *RebuiltAccounts {
 	if x != nil {
-		return x.Books
+		return x.Rebuilt
 	}
 	return nil
 }
@@ -807,8 +807,8 @@ func (x *Receipt) GetAccounts() []*Account {
 	return nil
 }
 
-// RebuiltBooks replaces the money that a halted ledger's log records by what the edges and the meters show.
-type RebuiltBooks struct {
+// RebuiltAccounts replaces the money that a halted ledger's log records by what the edges and the meters show.
+type RebuiltAccounts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	SpentBoundMicros int64                  `protobuf:"varint,1,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
 	LevelKbps        float64                `protobuf:"fixed64,2,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
@@ -820,20 +820,20 @@ type RebuiltBooks struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *RebuiltBooks) Reset() {
-	*x = RebuiltBooks{}
+func (x *RebuiltAccounts) Reset() {
+	*x = RebuiltAccounts{}
 	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RebuiltBooks) String() string {
+func (x *RebuiltAccounts) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RebuiltBooks) ProtoMessage() {}
+func (*RebuiltAccounts) ProtoMessage() {}
 
-func (x *RebuiltBooks) ProtoReflect() protoreflect.Message {
+func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -845,40 +845,40 @@ func (x *RebuiltBooks) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RebuiltBooks.ProtoReflect.Descriptor instead.
-func (*RebuiltBooks) Descriptor() ([]byte, []int) {
+// Deprecated: Use RebuiltAccounts.ProtoReflect.Descriptor instead.
+func (*RebuiltAccounts) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *RebuiltBooks) GetSpentBoundMicros() int64 {
+func (x *RebuiltAccounts) GetSpentBoundMicros() int64 {
 	if x != nil {
 		return x.SpentBoundMicros
 	}
 	return 0
 }
 
-func (x *RebuiltBooks) GetLevelKbps() float64 {
+func (x *RebuiltAccounts) GetLevelKbps() float64 {
 	if x != nil {
 		return x.LevelKbps
 	}
 	return 0
 }
 
-func (x *RebuiltBooks) GetAccounts() []*Account {
+func (x *RebuiltAccounts) GetAccounts() []*Account {
 	if x != nil {
 		return x.Accounts
 	}
 	return nil
 }
 
-func (x *RebuiltBooks) GetMeter() *MeterState {
+func (x *RebuiltAccounts) GetMeter() *MeterState {
 	if x != nil {
 		return x.Meter
 	}
 	return nil
 }
 
-func (x *RebuiltBooks) GetSettingsVersion() uint64 {
+func (x *RebuiltAccounts) GetSettingsVersion() uint64 {
 	if x != nil {
 		return x.SettingsVersion
 	}
@@ -1578,12 +1578,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12+\n" +
-	"\bsettings\x18\x04 \x01(\v2\x0f.steer.SettingsR\bsettings\"\xc3\x01\n" +
+	"\bsettings\x18\x04 \x01(\v2\x0f.steer.SettingsR\bsettings\"\xca\x01\n" +
 	"\x06Resume\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
-	"\x05books\x18\x04 \x01(\v2\x13.steer.RebuiltBooksR\x05books\x12*\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
+	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
 	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xa2\x01\n" +
@@ -1592,8 +1592,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1d\n" +
 	"\n" +
 	"level_kbps\x18\x03 \x01(\x01R\tlevelKbps\x12*\n" +
-	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\"\xdb\x01\n" +
-	"\fRebuiltBooks\x12,\n" +
+	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\"\xde\x01\n" +
+	"\x0fRebuiltAccounts\x12,\n" +
 	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1d\n" +
 	"\n" +
 	"level_kbps\x18\x02 \x01(\x01R\tlevelKbps\x12*\n" +
@@ -1681,7 +1681,7 @@ var file_ledger_proto_goTypes = []any{
 	(*Halt)(nil),            // 6: steer.Halt
 	(*Resume)(nil),          // 7: steer.Resume
 	(*Receipt)(nil),         // 8: steer.Receipt
-	(*RebuiltBooks)(nil),    // 9: steer.RebuiltBooks
+	(*RebuiltAccounts)(nil), // 9: steer.RebuiltAccounts
 	(*MeterState)(nil),      // 10: steer.MeterState
 	(*PopMeter)(nil),        // 11: steer.PopMeter
 	(*EdgeEstimate)(nil),    // 12: steer.EdgeEstimate
@@ -1712,10 +1712,10 @@ var file_ledger_proto_depIdxs = []int32{
 	19, // 13: steer.Grant.lasting:type_name -> steer.Schedule
 	19, // 14: steer.Grant.credits:type_name -> steer.Schedule
 	17, // 15: steer.Halt.settings:type_name -> steer.Settings
-	9,  // 16: steer.Resume.books:type_name -> steer.RebuiltBooks
+	9,  // 16: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
 	15, // 17: steer.Receipt.accounts:type_name -> steer.Account
-	15, // 18: steer.RebuiltBooks.accounts:type_name -> steer.Account
-	10, // 19: steer.RebuiltBooks.meter:type_name -> steer.MeterState
+	15, // 18: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	10, // 19: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
 	11, // 20: steer.MeterState.pops:type_name -> steer.PopMeter
 	12, // 21: steer.MeterState.edges:type_name -> steer.EdgeEstimate
 	13, // 22: steer.MeterState.windows:type_name -> steer.WindowSpend

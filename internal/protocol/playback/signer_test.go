@@ -39,7 +39,7 @@ func TestTextIsInvalidForAnotherPurposeOrAfterAnyChange(t *testing.T) {
 	signer := newTestSigner(Reload, oldKey)
 	text := signer.AppendSigned(nil, &exampleState)
 	if _, valid := newTestSigner(GateState, oldKey).Verify(text); valid {
-		t.Error("a reload state is valid as a ticket")
+		t.Error("a reload state is valid as a playback token")
 	}
 	for index := range text {
 		for character := range 256 {

@@ -223,8 +223,8 @@ func TestRPCRefusesCallersWithoutTheRightCertificate(t *testing.T) {
 	f := newFixture(t)
 	ledger := f.startTransport("ledger-1")
 	edgeNode := f.topology.FindNode("edge-1").Node
-	strangers := []config.Node{{Name: "edge-9", Role: config.RoleEdge}, {Name: "controller-1", Role: config.RoleEdge}}
-	require.NoError(f, pki.IssueCertificates(f.directory, strangers))
+	unlistedNodes := []config.Node{{Name: "edge-9", Role: config.RoleEdge}, {Name: "controller-1", Role: config.RoleEdge}}
+	require.NoError(f, pki.IssueCertificates(f.directory, unlistedNodes))
 	anonymous := f.openStore(edgeNode).NewPeerClientConfig(pki.NewIdentity(f.topology.FindNode("ledger-1").Node))
 	anonymous.GetClientCertificate = nil
 	for name, test := range map[string]struct {
@@ -234,8 +234,8 @@ func TestRPCRefusesCallersWithoutTheRightCertificate(t *testing.T) {
 		"no TLS":                   {insecure.NewCredentials(), codes.Unavailable},
 		"no certificate":           {credentials.NewTLS(anonymous), codes.Unavailable},
 		"another authority":        {f.newClientCredentials(newFixture(t).openStore(edgeNode)), codes.Unavailable},
-		"name not in the topology": {f.newClientCredentials(f.openStore(strangers[0])), codes.PermissionDenied},
-		"name of another role":     {f.newClientCredentials(f.openStore(strangers[1])), codes.PermissionDenied},
+		"name not in the topology": {f.newClientCredentials(f.openStore(unlistedNodes[0])), codes.PermissionDenied},
+		"name of another role":     {f.newClientCredentials(f.openStore(unlistedNodes[1])), codes.PermissionDenied},
 	} {
 		stream, err := f.openStream(test.security)
 		if err == nil {

@@ -9,7 +9,7 @@ import (
 
 // A group that SetGroups lists for the first time may be new, or the host may have started from an outdated placement.
 // So each host that sees it appear only proposes its initial state, and recovery decides: a log that exists anywhere
-// wins, and otherwise one proposal does. Outsiders propose too, because members that start after the change cannot
+// wins, and otherwise one proposal does. Non-members propose too, because members that start after the change cannot
 // tell a new group from a lost disk.
 
 func (l *raftLog) proposeBootstrap(members []topology.NodeID) {
@@ -33,7 +33,7 @@ func (g *group) canBootstrap() bool {
 	})
 }
 
-// withdrawBootstrap drops an outsider's proposal if answer shows that the group exists, and reports whether it did.
+// withdrawBootstrap drops a non-member's proposal if answer shows that the group exists, and reports whether it did.
 func (g *group) withdrawBootstrap(answer *message.RecoveryAnswer) bool {
 	if !g.log.bootstrapping || !g.isNonMember() || answer.State.Bootstrapping || getInitialVoters(answer) == nil {
 		return false

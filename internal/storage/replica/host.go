@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxTickStep is the most that one Tick adds to a host's uptime. Timeouts run on uptime, so a host that was paused
-	// does not blame its peers for the silence.
+	// does not count its peers as unreachable.
 	maxTickStep = 2 * role.TickInterval
 	// hostCompactionInterval limits the audit syncs of a host. groupCompactionInterval leaves a follower time to use
 	// a snapshot before the next one replaces it.

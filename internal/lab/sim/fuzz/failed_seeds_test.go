@@ -49,7 +49,7 @@ var failedPlans = slices.Concat(
 	listIdealPlans(26369, 64838),
 	// The simulator did not record the clock of a leader that reached no aggregator.
 	listIdealPlans(28333),
-	// An aggregator waited for its window to fill after each silence.
+	// An aggregator waited for its window to fill after each gap in its events.
 	listIdealPlans(3491),
 	// A leader planned a hold from a state that its pending record then changed.
 	listIdealPlans(83),

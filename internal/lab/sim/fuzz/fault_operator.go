@@ -13,7 +13,7 @@ import (
 	"kiwara.example/steer/internal/runtime/node"
 )
 
-// injectOverride commits a version of the settings with an override, which every node installs amid the other faults.
+// injectOverride commits a version of the settings with an override, which every node installs during the other faults.
 func injectOverride(r *run, g generator, _ []*cluster.Process) (string, func()) {
 	override := selectOne(g,
 		&message.Override{Kind: settings.KindDrain, Cohorts: settings.AllCohorts, Pops: []string{selectOne(g, "alpha-*", "bravo-r01-*")}},

@@ -17,9 +17,9 @@ var (
 	ignoreAllowance   = edit{"edge/spendlimit/limiter.go", "spending.DecodeSchedule(allowance.Schedule)", "spending.NewConstant(1 << 50)"}
 	neverUnconfirm    = edit{"controller/plan.go",
 		"now-clock.Millis(l.price.GetIssuedAtMs()) <= confirmationTimeout", "l.price != nil"}
-	acceptAnyClock    = edit{"protocol/player/clocks.go", "if id == c.Own {", "if true {"}
-	forgetSilentEdges = edit{"ledger/round.go", "s.fixed = append(s.fixed, liability)", ""}
-	skipAssertion     = edit{"ledger/promise.go", "if committed > max(", "if false && committed > max("}
+	acceptAnyClock         = edit{"protocol/player/clocks.go", "if id == c.Own {", "if true {"}
+	forgetUnreachableEdges = edit{"ledger/round.go", "s.fixed = append(s.fixed, liability)", ""}
+	skipAssertion          = edit{"ledger/promise.go", "if committed > max(", "if false && committed > max("}
 )
 
 // plantedBugs are the bugs that steer fuzz must find. Each promise has at least two.
@@ -28,7 +28,7 @@ var plantedBugs = []mutation{
 	{"new leader does not wait", checker.Fencing, []edit{{"controller/leader.go", "issueFrom: now + lease.LeaderWait", "issueFrom: now + 0*lease.LeaderWait"}}},
 	{"edge applies batches in arrival order", checker.Sequence, []edit{acceptAnyEpoch, acceptAnySequence, reportAnySequence}},
 
-	{"silence of an edge is a refund", checker.Budget, []edit{forgetSilentEdges, skipAssertion}},
+	{"unreachable edge is refunded", checker.Budget, []edit{forgetUnreachableEdges, skipAssertion}},
 	{"directives are extended beyond the allowance", checker.Budget, []edit{
 		{"edge/spendlimit/authorize.go", "return l.totals.rates[period] <= l.periods[period].rate", "return true"},
 		{"edge/spendlimit/limiter.go", "return min(now+length, l.available.FindDropBelow(now-spending.Guard, rate)-spending.Guard)", "return now + length"}}},
@@ -45,7 +45,7 @@ var plantedBugs = []mutation{
 
 	{"age is taken from arrival", checker.Freshness, []edit{
 		{"edge/reports.go", "e.report = chunk[index]", "e.report = chunk[index]\ne.report.ElapsedMs = int32(now - e.report.HeldIssuedAt)"}}},
-	{"silent cohort borrows its neighbors' reports", checker.Freshness, []edit{
+	{"stale cohort borrows its neighbors' reports", checker.Freshness, []edit{
 		{"controller/guard.go", "input.Summary.CohortReportCounts[index] == 0", "slices.Max(input.Summary.CohortReportCounts) == 0"}}},
 	{"edge believes the echo of any clock", checker.Freshness, []edit{acceptAnyClock}},
 	{"edge follows a lease past its freshness", checker.Freshness, []edit{{"edge/reports.go", "request.Fresh = now <= current.freshUntil", "request.Fresh = true"}}},
@@ -59,7 +59,7 @@ var plantedBugs = []mutation{
 	{"declared headroom needs no takeover", checker.Headroom, []edit{
 		{"popagent/lease.go", "l.renewedAt-l.startedAt >= leaseTakeoverDelay", "l.renewedAt != 0"}}},
 	{"every meter reading is believed", oracle.Liveness, []edit{
-		{"ledger/reading.go", "judged := m.judgeReading(id, previous)", "judged := applyReading"},
+		{"ledger/reading.go", "action := m.classifyReading(id, previous)", "action := applyReading"},
 		{"ledger/plausibility.go", "isCapacityUnknown := capacityKbps == 0", "isCapacityUnknown := true"}}},
 	{"expired tokens are a refund", checker.Headroom, []edit{
 		{"popagent/tokens.go", "return account.getLastUse()+landingDelay+admissionWindow < now-clock.MaxSkew", "return account.getLastUse() < now"}}},
@@ -122,14 +122,14 @@ var removedGuards = []removedGuard{
 		"TestHazard03Leader", "no fresh batch"},
 	{mutation{name: "ledger trusts its own clock", edits: []edit{{"ledger/ledger.go", "!l.isTimeWitnessed(now)", "false"}}},
 		"TestHazard03Ledgers", "the newest allowance"},
-	{mutation{name: "paused edge's allowance is granted again", edits: []edit{forgetSilentEdges, skipAssertion}}, "TestHazard07", "budget: "},
+	{mutation{name: "paused edge's allowance is granted again", edits: []edit{forgetUnreachableEdges, skipAssertion}}, "TestHazard07", "budget: "},
 	{mutation{name: "silent PoP is bounded by the edges' allowances", edits: []edit{
 		{"ledger/meter.go", "dropWithin(edge.attributedFrom,", "dropWithin(spending.Forever,"}}},
 		"TestHazard11", "estimates for the silent PoPs"},
 	{mutation{name: "dead edge keeps its money", edits: []edit{
-		{"ledger/round.go", forgetSilentEdges.old, "s.fixed = append(s.fixed, spending.NewConstant(a.granted.RateAt(a.acknowledgedAt)))"}}},
+		{"ledger/round.go", forgetUnreachableEdges.old, "s.fixed = append(s.fixed, spending.NewConstant(a.granted.RateAt(a.acknowledgedAt)))"}}},
 		"TestHazard12", "the lowest mean bitrate"},
-	{mutation{name: "silence of a player frees its floor reservation", edits: []edit{{"ledger/floor.go", "unreportedFloorFactor = 1.5", "unreportedFloorFactor = 0"}}},
+	{mutation{name: "inactivity of a player frees its floor reservation", edits: []edit{{"ledger/floor.go", "unreportedFloorFactor = 1.5", "unreportedFloorFactor = 0"}}},
 		"TestPlayersThatReachNoEdge", "budget: the PoPs billed"},
 	{mutation{name: "edge keeps its joiners", edits: []edit{
 		{"edge/reports.go", "directive.RedirectToPeer = e.peers.shouldRedirect(", "_ = e.peers.shouldRedirect("}}},

@@ -17,7 +17,7 @@ import (
 )
 
 // minCommittedShare is the share of the next window's cap, or of the edges' demand if that is lower, that they must
-// hold once stranded money has returned.
+// hold once the money of unreachable edges has returned.
 const minCommittedShare = 0.5
 
 // unreachableMargin covers the allowances that the ledger has committed and not sent.

@@ -14,21 +14,21 @@ func (o *Oracle) sumBill(record history.Record) {
 	}
 }
 
-// checkBookedSpend checks that the ledger has booked no more than the PoPs billed. Any excess is money that the viewers
+// checkRecordedSpend checks that the ledger has recorded no more than the PoPs billed. Any excess is money that the viewers
 // cannot use.
-func (o *Oracle) checkBookedSpend() {
+func (o *Oracle) checkRecordedSpend() {
 	c := o.simulation.Cluster
 	leader := c.FindLeader(config.RoleLedger, 0)
 	if leader == nil {
 		return
 	}
-	var bookedMicros int64
+	var recordedMicros int64
 	for _, period := range leader.GetNode().Core().(*ledger.Ledger).ListSpendPeriods(0, math.MaxInt64) {
 		for _, micros := range period.ProviderMicros {
-			bookedMicros += micros
+			recordedMicros += micros
 		}
 	}
-	if bookedMicros > o.billedMicros {
-		o.result.AddViolation(Liveness, "at %d ms, the ledger has booked %d micro-dollars, and the PoPs have billed %d", c.Now(), bookedMicros, o.billedMicros)
+	if recordedMicros > o.billedMicros {
+		o.result.AddViolation(Liveness, "at %d ms, the ledger has recorded %d micro-dollars, and the PoPs have billed %d", c.Now(), recordedMicros, o.billedMicros)
 	}
 }

@@ -43,7 +43,7 @@ type popTokens struct {
 	advertKnownUntil clock.Millis
 }
 
-// expectTokens checks that the edges hold a part of each PoP's free headroom at deadline, so none is stranded.
+// expectTokens checks that the edges hold a part of each PoP's free headroom at deadline, so none is unusable.
 func (o *Oracle) expectTokens(deadline clock.Millis) {
 	c := o.simulation.Cluster
 	pops := make([]popTokens, len(o.topology.Pops))

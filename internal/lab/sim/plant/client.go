@@ -69,7 +69,7 @@ type client struct {
 	admissionStep int32
 }
 
-// addClient draws the kind and the habits of the new viewer at index.
+// addClient draws the kind and the behavior of the new viewer at index.
 func (p *partition) addClient(index int32) {
 	v := &p.viewers[index]
 	s := &p.sessions[index]

@@ -79,7 +79,7 @@ func (p *partition) failOverWithoutEdge(index int32) bool {
 	return next != noPath
 }
 
-// resumeWithoutEdge lets a gate admit the module at index if that has asked in vain to resume, and still has its floor.
+// resumeWithoutEdge lets a gate admit the module at index if that has had no answer to its request to resume, and still has its floor.
 func (p *partition) resumeWithoutEdge(index int32) {
 	s := &p.sessions[index]
 	c := &p.clients[index]

@@ -135,7 +135,7 @@ func (p *partition) takeRenewal(from *sender, reply *polling.Poll) {
 	c := &p.clients[from.viewer]
 	c.state = reply.State
 	p.storeGateGrant(from.viewer, c.state.Path, c.state.IssuedAt, c.state.Ceiling)
-	// A gate that holds an arrival for want of a grant asks again at once.
+	// A gate that holds an arrival because it has no grant asks again at once.
 	if v := &p.viewers[from.viewer]; from.path == v.path && (reply.HasDirective || !v.isPathNew) {
 		c.renewalStep = from.sentStep + renewalSteps
 	}

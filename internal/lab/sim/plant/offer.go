@@ -15,8 +15,8 @@ type offer struct {
 	headroom, headroomKbps int64
 }
 
-// offerBook turns a PoP's acknowledged offers into the adverts in force.
-type offerBook struct {
+// offerSchedule turns a PoP's acknowledged offers into the adverts in force.
+type offerSchedule struct {
 	// pending holds the offers that are not in the history yet, in the order in which they take effect.
 	pending []offer
 	// recorded is the last offer in the history, or nil if none is in force.
@@ -29,9 +29,9 @@ func (p *Pop) Acknowledge(report telemetry.PopReport, ack telemetry.AdvertAck) {
 		return
 	}
 	origin := p.world.Topology.Windows.Origin
-	book := &p.offers
-	book.pending = append(book.pending, offer{ack.EffectiveAt - origin, report.At + report.ValidFor - origin, report.Headroom, report.HeadroomKbps})
-	slices.SortFunc(book.pending, func(a, b offer) int {
+	schedule := &p.offers
+	schedule.pending = append(schedule.pending, offer{ack.EffectiveAt - origin, report.At + report.ValidFor - origin, report.Headroom, report.HeadroomKbps})
+	slices.SortFunc(schedule.pending, func(a, b offer) int {
 		return cmp.Or(cmp.Compare(a.effectiveAt, b.effectiveAt), cmp.Compare(a.expiresAt, b.expiresAt))
 	})
 	// Answers can be late by any time, but they come in order, and no later offer takes effect before this one was made.
@@ -40,15 +40,15 @@ func (p *Pop) Acknowledge(report telemetry.PopReport, ack telemetry.AdvertAck) {
 
 // recordOffers writes each change of the headroom in force up to the time until.
 func (p *Pop) recordOffers(until clock.Millis) {
-	book := &p.offers
-	for len(book.pending) > 0 && book.pending[0].effectiveAt <= until {
-		next := book.pending[0]
-		book.pending = book.pending[1:]
-		isReplaced := len(book.pending) > 0 && book.pending[0].effectiveAt == next.effectiveAt
+	schedule := &p.offers
+	for len(schedule.pending) > 0 && schedule.pending[0].effectiveAt <= until {
+		next := schedule.pending[0]
+		schedule.pending = schedule.pending[1:]
+		isReplaced := len(schedule.pending) > 0 && schedule.pending[0].effectiveAt == next.effectiveAt
 		if !isReplaced && next.effectiveAt < next.expiresAt {
 			p.recordExpiry(next.effectiveAt - 1)
 			p.recordAdvert(next.effectiveAt-advertNotice, next.headroom, &next.headroomKbps)
-			book.recorded = &next
+			schedule.recorded = &next
 		}
 	}
 	p.recordExpiry(until)

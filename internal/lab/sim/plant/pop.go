@@ -50,7 +50,7 @@ type Pop struct {
 	sentBytes, closedBytes, lastSecondBytes int64
 	billed                                  money.Micros
 	reporter                                popReporter
-	offers                                  offerBook
+	offers                                  offerSchedule
 }
 
 // NewPop returns the PoP id of world, which appends its records to sink.

@@ -28,7 +28,7 @@ type session struct {
 	isFlooding bool
 	// isResuming marks a module that was idle, and downloads nothing until a directive names a path.
 	isResuming bool
-	// wasRefused marks a joiner that has asked for a path in vain.
+	// wasRefused marks a joiner that has been refused a path.
 	wasRefused bool
 	// heldEdge is the edge of the last directive that the player took.
 	heldEdge uint16

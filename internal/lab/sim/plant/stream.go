@@ -56,14 +56,14 @@ func (p *partition) convertToSegmentBytes(kbps int) int32 {
 // skipToLiveEdge advances a player whose buffer is full to the segment that is the newest once it has room. A stall
 // or a pause would otherwise end its synchronization for good.
 func (p *partition) skipToLiveEdge(v *viewer, c *client) {
-	roomStep := v.emptyStep - p.requestBufferSteps
-	if roomStep <= p.step {
+	bufferSpaceStep := v.emptyStep - p.requestBufferSteps
+	if bufferSpaceStep <= p.step {
 		return
 	}
 	if c.publicationDelay != notSynchronized {
-		roomStep += p.segmentSteps - 1 - c.publicationDelay
+		bufferSpaceStep += p.segmentSteps - 1 - c.publicationDelay
 	}
-	c.segment = max(c.segment, roomStep/p.segmentSteps)
+	c.segment = max(c.segment, bufferSpaceStep/p.segmentSteps)
 }
 
 // getPublicationStep returns the first step at which c may request its next segment.

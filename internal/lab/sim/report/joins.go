@@ -9,7 +9,7 @@ import (
 // Joins describes the viewers that joined after the warm-up.
 type Joins struct {
 	Count int64 `json:"count"`
-	// RefusedCount is the number of joiners that asked for a path in vain at least once.
+	// RefusedCount is the number of joiners that were refused a path at least once.
 	RefusedCount int64 `json:"refused_count"`
 	// StartupCounts is indexed by the number of steps from the join to the start of playback. A joiner that never
 	// starts counts with its wait until it leaves or the scenario ends.

@@ -144,7 +144,7 @@ func TestNodesWithALargerClockErrorThanThePopAgentsRestartImmediately(t *testing
 func TestNodeWaitsForItsProbesOfThePopAgentsBeforeItFollowsOtherPeers(t *testing.T) {
 	s := startSmallSystem(t)
 	s.Cluster.SetLatency(35, 0)
-	// The aggregators hear only the controllers, which start with the wrong time that their own system clocks then get.
+	// The aggregators reach only the controllers, which start with the wrong time that their own system clocks then get.
 	s.scheduleFault(5*second, 0, (*cluster.Process).Kill, config.RoleEdge, config.RoleLedger)
 	s.scheduleFault(9*second, 0, func(p *cluster.Process) func() { return p.StepClock(clock.Minute) }, config.RoleAggregator)
 	s.scheduleFault(6*second, 0, cluster.BuildRestartWithOffset(clock.Minute), config.RoleController)

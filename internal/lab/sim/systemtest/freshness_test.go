@@ -11,20 +11,20 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// startSilentSystem returns a system whose players stop measuring at silentFrom.
-func startSilentSystem(t *testing.T, silentFrom time.Duration) *system {
+// startTelemetryLossSystem returns a system whose players stop measuring at lossStart.
+func startTelemetryLossSystem(t *testing.T, lossStart time.Duration) *system {
 	t.Helper()
 	t.Parallel()
 	world := newScenario(time.Minute)
 	world.Audience.PeakViewers = 500
 	world.Budget.Window = time.Hour
-	world.Events = []scenario.Event{{At: silentFrom, Type: scenario.EventTelemetryLoss, Cohorts: "*/*/*", Fraction: 1}}
+	world.Events = []scenario.Event{{At: lossStart, Type: scenario.EventTelemetryLoss, Cohorts: "*/*/*", Fraction: 1}}
 	return startSystem(t, world, engine.Options{})
 }
 
 // The ceilings run out while the cluster is down, and look valid on its new clock.
 func TestClusterThatRestartsWithASlowClockRestoresNoCeiling(t *testing.T) {
-	s := startSilentSystem(t, 5*time.Second)
+	s := startTelemetryLossSystem(t, 5*time.Second)
 	s.scheduleFault(22*second, 0, func(p *cluster.Process) func() { return p.StepClock(-14 * second) }, config.Roles...)
 	s.scheduleFault(22*second, 14*second, (*cluster.Process).Kill, config.Roles...)
 	s.requirePromises()
@@ -32,7 +32,7 @@ func TestClusterThatRestartsWithASlowClockRestoresNoCeiling(t *testing.T) {
 
 // A ceiling's request is slow, no reply arrives for 8 s, and the next one is slow too.
 func TestCeilingThatExpiresInFlightIsNotRestored(t *testing.T) {
-	s := startSilentSystem(t, 5*time.Second)
+	s := startTelemetryLossSystem(t, 5*time.Second)
 	s.OnRequest = append(s.OnRequest, func(exchange *engine.Exchange) {
 		switch {
 		case exchange.SentAt < 22*second:
@@ -60,7 +60,7 @@ func TestDelayedEchoOfAFastClockDatesNoMeasurement(t *testing.T) {
 
 // The last record names its telemetry's time on a clock that was 12 s ahead, and no aggregator offers a newer summary.
 func TestLeaderDoesNotRenewTheLeasesOfAPredecessorWithAFastClock(t *testing.T) {
-	s := startSilentSystem(t, 20*time.Second)
+	s := startTelemetryLossSystem(t, 20*time.Second)
 	s.scheduleFault(4*second, 16*second, cluster.BuildRestartWithOffset(12*second), config.Roles...)
 	s.scheduleFault(20*second, 9*second, (*cluster.Process).Kill, config.Roles...)
 	s.scheduleFault(20*second, 0, (*cluster.Process).Kill, config.RoleAggregator)
@@ -71,7 +71,7 @@ func TestLeaderDoesNotRenewTheLeasesOfAPredecessorWithAFastClock(t *testing.T) {
 func TestEdgeRestartWithoutTelemetryKeepsTheCeilings(t *testing.T) {
 	for witness, edgeCount := range map[config.Role]int{config.RoleEdge: 1, config.RolePopAgent: 2} {
 		t.Run(string(witness), func(t *testing.T) {
-			s := startSilentSystem(t, 20*time.Second)
+			s := startTelemetryLossSystem(t, 20*time.Second)
 			if witness != config.RolePopAgent {
 				s.scheduleFault(40*second, 0, (*cluster.Process).Kill, config.RolePopAgent)
 			}

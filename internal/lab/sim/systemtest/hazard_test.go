@@ -54,7 +54,7 @@ func TestHazard07ResumedEdgeDoesNotSpendTheAllowanceOfAdoptedSessionsAgain(t *te
 	t.Parallel()
 	world := newScenario(2 * time.Minute)
 	world.Budget.CapRatio = 0.4
-	// The audience doubles while the edge, which hears nothing from the ledger, is back in service.
+	// The audience doubles while the edge, which cannot reach the ledger, is back in service.
 	world.Audience.Curve = scenario.Curve{{At: 40 * time.Second, Fraction: 0.5}, {At: 60 * time.Second, Fraction: 1}}
 	s := startSystem(t, world, engine.Options{})
 	edges := s.Cluster.ListProcesses(config.RoleEdge)
@@ -164,17 +164,17 @@ func TestHazard25RollbackOfEveryReplicaHaltsWithAnAlarm(t *testing.T) {
 	}
 }
 
-func TestHazard15SilentCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
+func TestHazard15StaleCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
 	t.Parallel()
 	world := newScenario(90 * time.Second)
-	// Most of the audience leaves while one cohort is silent, which frees money for the rest.
+	// Most of the audience leaves while one cohort has no telemetry, which frees money for the rest.
 	world.Budget.CapRatio = 0.3
 	world.Audience.Curve = scenario.Curve{{At: 40 * time.Second, Fraction: 1}, {At: 45 * time.Second, Fraction: 0.3}}
 	const (
-		silent   = "r01/isp001/tv"
+		stale    = "r01/isp001/tv"
 		neighbor = "r01/isp002/tv"
 	)
-	world.Events = []scenario.Event{{At: 20 * time.Second, Type: scenario.EventTelemetryLoss, Cohorts: silent, Fraction: 1}}
+	world.Events = []scenario.Event{{At: 20 * time.Second, Type: scenario.EventTelemetryLoss, Cohorts: stale, Fraction: 1}}
 	s := startSystem(t, world, engine.Options{})
 	ceilingsKbps := map[string]uint32{}
 	s.OnRecord = append(s.OnRecord, func(record history.Record) {
@@ -185,9 +185,9 @@ func TestHazard15SilentCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
 	s.RunUntil(35 * second)
 	before := maps.Clone(ceilingsKbps)
 	s.RunUntil(65 * second)
-	if ceilingsKbps[silent] > before[silent] || ceilingsKbps[neighbor] <= before[neighbor] {
-		t.Errorf("the silent cohort went from %d to %d kbit/s, and its neighbor from %d to %d",
-			before[silent], ceilingsKbps[silent], before[neighbor], ceilingsKbps[neighbor])
+	if ceilingsKbps[stale] > before[stale] || ceilingsKbps[neighbor] <= before[neighbor] {
+		t.Errorf("the stale cohort went from %d to %d kbit/s, and its neighbor from %d to %d",
+			before[stale], ceilingsKbps[stale], before[neighbor], ceilingsKbps[neighbor])
 	}
 	s.requirePromises()
 }

@@ -95,7 +95,7 @@ func TestCounterThatMovesForGoodLosesNoSpend(t *testing.T) {
 			actual := runWithMeterFault(t, clock.Hour, corrupt)
 			// The true bill is proportional to the mean bitrate.
 			ratio := (actual.spentDollars / actual.meanKbps) / (expected.spentDollars / expected.meanKbps)
-			t.Logf("the booked spend per bit is %.4f of that with a correct meter", ratio)
+			t.Logf("the recorded spend per bit is %.4f of that with a correct meter", ratio)
 			if ratio < 0.999 || ratio > 1.05 {
 				t.Error("expected 0.999 to 1.05")
 			}

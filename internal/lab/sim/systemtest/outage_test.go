@@ -139,7 +139,7 @@ func checkDelayedOldGeneration(t *testing.T, offset clock.Millis) {
 	}
 }
 
-func TestTokensSpentOnLateReportsAreNotReportedAsStranded(t *testing.T) {
+func TestTokensSpentOnLateReportsAreNotReportedAsUnusable(t *testing.T) {
 	t.Parallel()
 	world := newScenario(42 * time.Second)
 	world.Audience.PeakViewers = 500

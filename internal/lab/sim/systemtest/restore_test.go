@@ -169,10 +169,10 @@ func TestRestoreAfterAnEdgeRestartAndAMeterGapKeepsTheRestOfTheCap(t *testing.T)
 			require.NoError(t, err)
 			bitrateRatio := computeMean(result, endSecond-20, endSecond, getBitrate) / computeMean(result, lossSecond-60, lossSecond, getBitrate)
 			last := result.Series[endSecond-1]
-			bookedRatio := budget.SpentDollars / budget.CapDollars
-			t.Logf("%.0f viewers at %.3f of the earlier bitrate; %.3f of the cap is billed, and %.3f booked", last.Viewers, bitrateRatio, last.SpendRatio, bookedRatio)
-			if last.Viewers < 380 || bitrateRatio < 0.9 || bookedRatio < last.SpendRatio {
-				t.Error("expected at least 380 viewers, 0.9 of the bitrate, and books that cover the bill")
+			recordedRatio := budget.SpentDollars / budget.CapDollars
+			t.Logf("%.0f viewers at %.3f of the earlier bitrate; %.3f of the cap is billed, and %.3f recorded", last.Viewers, bitrateRatio, last.SpendRatio, recordedRatio)
+			if last.Viewers < 380 || bitrateRatio < 0.9 || recordedRatio < last.SpendRatio {
+				t.Error("expected at least 380 viewers, 0.9 of the bitrate, and a recorded spend that covers the bill")
 			}
 		})
 	}
