@@ -303,3 +303,26 @@ The next run of 100,000 seeds had three failures that were not about money.
 
 Seeds 330336 and 331057 failed once modules limited themselves to the floor after a failover with no edge. The next reply returned them to their unexpired grant, which
 the oracle took for a raise. It compares grants with grants again, as it did before the plant reported the raises.
+
+## The hazards
+
+Each hazard is an order of events that would break a promise without one guard. `TestHazardNN...` plays it.
+
+| Hazards | Promise | Events |
+|---|---|---|
+| 1, 2 | Fencing | 1: a deposed leader's batch arrives late, under clock skew. 2: an old batch reaches an edge after its restart. |
+| 3 | Liveness | A leader writes timestamps from a clock that is far in the future. |
+| 4, 5, 10 | Budget | 4: players keep costly directives after their edge's allowance fell. 5: a holder tries to spend past, unused allowance. 10: allowances arrive out of order. |
+| 6, 7, 8 | Budget | 6: floored sessions move to the premium tier. 7: a paused edge resumes after its sessions were adopted. 8: retries waste billed bytes. |
+| 9 | Budget | Meter readings have a gap over a window's end, or restart from zero. |
+| 11, 12 | Quality | 11: no PoP of a provider reports its meter. 12: one edge takes over the sessions of a dead one. |
+| 13, 14, 15 | Freshness | 13: reports wait in a queue during a pause. 14: a lease goes stale before its moves are complete. 15: a cohort stops reporting while similar ones improve. |
+| 16, 17, 18 | Headroom | 16: a lost reply is repeated. 17: token messages are duplicated, or a pop-agent misses reports. 18: an advert of 0 precedes a higher one. |
+| 19 | Liveness | Joiners reach an edge that can obtain no tokens. |
+| 20, 21 | Liveness | 20: a majority restarts at once. 21: a follower's log is shorter than it has acknowledged. |
+| 22, 23 | Durability | 22: a replica loses an entry whose acknowledgement is still counted. 23: one empty replica is the witness of another. |
+| 24, 25 | Durability; for 25, all | 24: every disk is erased, one after another. 25: all disks are rolled back together. |
+| 26, 27, 28 | Budget | 26: a paused player resumes after the meters showed it gone. 27: an edge without the ledger extends a floor reservation. 28: a player that only its manifest limits resumes much later. |
+| 29, 30 | Budget | 29: two tabs use one grant. 30: a player downloads the largest segments while the meter is late. |
+| 31 | Durability | A replica starts on a directory of another deployment, with a higher term. |
+| 32 | Budget | The ledger is restored from a backup that was made before the audience came. |
