@@ -1,6 +1,6 @@
 # The controller for the field world
 
-This replaces the controller of [predictive-controller.md](predictive-controller.md) and the baselines of [rivals.md](rivals.md).
+This replaces the controller of [predictive-controller.md](predictive-controller.md) and the baselines of [baseline-policies.md](baseline-policies.md).
 [The manual](../docs/control.md) has the design and the main tables. Triples below are excess stalls in ppm / kbit/s / QoE.
 
 ## Targets
