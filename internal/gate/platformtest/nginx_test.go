@@ -167,7 +167,7 @@ func TestNginxServesFilesOnlyThroughTheGate(t *testing.T) {
 func TestNginxGateSurvivesRestarts(t *testing.T) {
 	t.Parallel()
 	p := startNginx(t, "proxy_pass ORIGIN;")
-	v := p.newViewer(t)
+	v := p.startViewers(t, 1)[0]
 	v.expectEqual("bitrate", v.getTopKbps(), 1500)
 	p.isAgentDown.Store(true)
 	p.stopGate()
@@ -175,7 +175,7 @@ func TestNginxGateSurvivesRestarts(t *testing.T) {
 	v.expectEqual("bitrate after a restart of the gate, with no pop-agent", v.getTopKbps(), 1500)
 
 	time.AfterFunc(time.Second, func() { p.isAgentDown.Store(false) })
-	v.expectEqual("bitrate of a viewer who joins while the pop-agent restarts", p.newViewer(t).getTopKbps(), 1500)
+	v.expectEqual("bitrate of a viewer who joins while the pop-agent restarts", p.startViewers(t, 1)[0].getTopKbps(), 1500)
 	v.expectEqual("pop-agent is down", p.isAgentDown.Load(), false)
 }
 
@@ -211,8 +211,15 @@ func BenchmarkAddedLatency(b *testing.B) {
 func BenchmarkCutDelay(b *testing.B) {
 	p := startNginx(b, "proxy_pass ORIGIN;")
 	var delays []time.Duration
+	var viewers []*viewer
 	for b.Loop() {
-		v := p.newViewer(b)
+		if len(viewers) == 0 {
+			b.StopTimer()
+			viewers = p.startViewers(b, 50)
+			b.StartTimer()
+		}
+		v := viewers[0]
+		viewers = viewers[1:]
 		v.expectEqual("bitrate", v.getTopKbps(), 1500)
 		p.ceilings.Store(v.session, int64(300))
 		start := time.Now()

@@ -62,5 +62,5 @@ func TestNginxGateFollowsAChangeOfAddress(t *testing.T) {
 	v := p.newViewer(t)
 	v.expectEqual("status", v.get("/live/master.m3u8").status, 200)
 	v.expectEqual("address at the time of admission", *address.Load(), [4]byte{127, 0, 0, 1})
-	v.expectEqual("bitrate of the next viewer", p.newViewer(t).getTopKbps(), 1500)
+	v.expectEqual("bitrate of the next viewer", p.startViewers(t, 1)[0].getTopKbps(), 1500)
 }

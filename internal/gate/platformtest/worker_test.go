@@ -106,9 +106,10 @@ func TestWorker(t *testing.T) {
 	p := startWorker(t)
 	p.checkCommonBehavior(t)
 
-	withCookie := p.newViewer(t)
-	withoutCookie := p.newViewer(t)
-	for _, v := range []*viewer{withCookie, withoutCookie} {
+	viewers := p.startViewers(t, 2)
+	withCookie := viewers[0]
+	withoutCookie := viewers[1]
+	for _, v := range viewers {
 		v.expectEqual("bitrate", v.getTopKbps(), 1500)
 		p.ceilings.Store(v.session, int64(700))
 	}

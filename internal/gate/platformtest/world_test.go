@@ -132,6 +132,17 @@ func (p *pop) newViewer(t testing.TB) *viewer {
 	return &viewer{pop: p, t: t, session: session, token: session + "valid"}
 }
 
+// startViewers returns count viewers whose first second, in which the gate serves the lowest rendition, has passed.
+func (p *pop) startViewers(t testing.TB, count int) (viewers []*viewer) {
+	for range count {
+		v := p.newViewer(t)
+		v.expectEqual("first bitrate", v.getTopKbps(), 300)
+		viewers = append(viewers, v)
+	}
+	time.Sleep(time.Second)
+	return viewers
+}
+
 type reply struct {
 	status int
 	header http.Header
