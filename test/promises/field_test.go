@@ -14,7 +14,7 @@ import (
 
 const (
 	// Above minRestoreSpendRatio, a ledger that forgot a third of the cap would exceed it.
-	minRestoreSpendRatio = 0.75
+	minRestoreSpendRatio = 0.8
 	// minHalfTimeSpendRatio is lower, because pacing cannot foresee the pause, and a late meter refunds nothing in time.
 	minHalfTimeSpendRatio = 0.6
 	// pacedCapKbps is half of the highest rung's billed bitrate, so that pacing has room in both directions.
