@@ -84,3 +84,5 @@ The second row was worse than before: each death left 130 s of reduced steps for
 - A lowered cap is pending for 6 s, not 4. A reduced step ends only when its player has taken a new grant and echoed it, which takes two report intervals after the first round.
 - A session that moves to a cut-off edge and on to a third releases a charge that the second edge never had. Its other sessions' grants are then short of that money until they end, and only the meters show them.
 - A packed client's step-down is paid for by a shorter hold at equal cost, so its last seconds can fall after the end of the charge.
+- Kept charges refused joiners late in a long outage of the ledger, when the allowance had fallen to the floors: 429 ppm of excess stalls in a small `field/budget-partition`.
+  Once their grants have ended they now count only against the lasting limit, which gives 172 ppm.

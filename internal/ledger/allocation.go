@@ -45,9 +45,10 @@ func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudge
 		}
 		// If every edge dies with its allowance, the successors need spare floors. In the current window, refunds pay for those.
 		var keptRate money.Rate
-		if t.span == spanShortOutage || t.span == spanOutage {
+		switch t.span {
+		case spanShortOutage, spanOutage:
 			keptRate = floorRate.Scale(spareFloorShare)
-		} else if t.span == spanLasting {
+		case spanLasting:
 			// The floors of unreachable edges count as this reserve, so that successive edge failures do not use up all floors.
 			keptRate = unreachableFloorRate
 		}

@@ -91,7 +91,7 @@ type grantRequest struct {
 	// maxRate limits all tiers but the floor.
 	maxRate                     money.Rate
 	getsReserves, getsEvenShare bool
-	// spareRate is the floors for the joins and moves that no request has reported yet.
+	// spareRate is the floors for joins and moves that no request has reported yet.
 	spareRate, lastingLimit money.Rate
 	// liability is the account's liability after the acknowledgement. minLiability is what it would be after also
 	// acknowledging an empty allowance and cutting every active session. held is the acknowledged allowance.

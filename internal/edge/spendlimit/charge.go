@@ -37,6 +37,8 @@ const (
 	holdsEarlyGrant
 	// transfersFloor means that this edge had no floor reservation for the session when it adopted it.
 	transfersFloor
+	// isKept means that the rates of the inactive session are part of totals.keptRates.
+	isKept
 	// isBuffered means that bufferedUntil is set, and the session is part of totals.buffers.
 	isBuffered
 )
@@ -223,6 +225,7 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 		if now < c.findCeilingEnd(now) || l.mayBeTransferred(now, c) {
 			// No cut can reach the session, so its whole charge counts as a floor for the throttle.
 			l.throttle.setDemand(c, newFloorRates(c.rates[spending.PeriodCeiling]))
+			l.totals.setKept(c, now > c.periodEnds[spending.PeriodReduced].Expand(now)+spending.Guard)
 			return false
 		}
 		l.startIdle(now, c)

@@ -202,7 +202,7 @@ func (l *SpendLimiter) refresh(now clock.Millis) {
 
 func (l *SpendLimiter) refillBucket(now clock.Millis) {
 	availableRate, _ := l.availableBound.FindRange(l.refreshedAt-spending.Guard, now+refreshInterval+spending.Guard)
-	unusedRate := max(0, availableRate-l.totals.peakRate)
+	unusedRate := max(0, l.addKeptRate(spending.PeriodCeiling, availableRate)-l.totals.peakRate)
 	capacity := unusedRate.FractionalCostOver(l.model.BucketDepth)
 	l.bucket.refill(unusedRate.FractionalCostOver(now-l.refreshedAt), capacity, max(0, availableRate).FractionalCostOver(arrivalReserveLength))
 	l.refreshedAt = now
@@ -234,11 +234,12 @@ func (l *SpendLimiter) updatePeriods(now clock.Millis) {
 		until = max(until, findPaidUntil(length, neededRate+joinRate))
 		limit := periodLimit{until: until}
 		limit.rate, _ = l.available.FindRange(now-spending.Guard, until+spending.Guard)
-		limit.rate = min(limit.rate, maxRate) - joinRate
+		limit.rate = min(l.addKeptRate(period, limit.rate), maxRate) - joinRate
 		if l.totals.rates[period] <= limit.rate {
 			l.adoptions.unextended[period] = unextendedGrants{}
 		}
-		limit.boundRate = min(maxRate, l.adoptions.unextended[period].findLimit(l.availableBound, now, until+spending.Guard)+adoptedFloorRate)
+		limit.boundRate = l.adoptions.unextended[period].findLimit(l.availableBound, now, until+spending.Guard) + adoptedFloorRate
+		limit.boundRate = min(l.addKeptRate(period, limit.boundRate), maxRate)
 		limit.raiseRate = limit.rate.Scale(raiseShare)
 		if now-l.answeredAt > renewalTimeout {
 			limit.raiseRate -= l.computeArrivalRate()
@@ -266,6 +267,7 @@ func (l *SpendLimiter) findThrottleLimit(now clock.Millis) money.Rate {
 		until = now + l.model.PeriodLengths[spending.PeriodCeiling] + 2*l.model.ReportInterval
 	}
 	limit := l.adoptions.unextended[spending.PeriodCeiling].findLimit(l.available, now, until) + l.adoptions.getRecentRate(spending.PeriodFloor)
+	limit = l.addKeptRate(spending.PeriodCeiling, limit)
 	if l.totals.rates[spending.PeriodCeiling] > limit {
 		return limit.Scale(overrunThrottleShare)
 	}

@@ -392,10 +392,10 @@ func TestStepDownOfAPackedClientFitsAShortAllowance(t *testing.T) {
 	// The costs are above the floor, in kbit/s x ms.
 	cost := (int(s.report.Held.Kbps) - floorKbps) * int(s.report.Held.CeilingUntil-f.now)
 	for _, kbps := range ladder[:topRung] {
-		cost += max(0, int(kbps)-floorKbps) * 1000
+		cost += max(0, kbps-floorKbps) * 1000
 	}
-	paid := (int(ladder[topRung]) - floorKbps) * int(paidUntil-spending.Guard-f.now)
-	if int(s.report.Held.Kbps) != int(ladder[topRung]) || cost > paid {
+	paid := (ladder[topRung] - floorKbps) * int(paidUntil-spending.Guard-f.now)
+	if int(s.report.Held.Kbps) != ladder[topRung] || cost > paid {
 		t.Errorf("the grant %+v and its step-down cost %d, expected the top rung for at most %d", s.report.Held, cost, paid)
 	}
 }

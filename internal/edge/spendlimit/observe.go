@@ -82,6 +82,7 @@ func (l *SpendLimiter) activate(now clock.Millis, c *SessionCharge, report *play
 		c.flags &^= isJoining
 		l.growth.netJoinCount++
 	}
+	l.totals.setKept(c, false)
 	c.flags &^= isInactive | isPassive | hasUnpaidFailures
 	if report.Kind == player.Passive {
 		c.flags |= isPassive

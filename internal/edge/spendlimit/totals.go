@@ -21,6 +21,8 @@ type totals struct {
 	idleRate, expiredRate, unsteeredRate money.Rate
 	// forfeitedRates is the part of rates that belongs to no session, because the ledger may have given it to a peer.
 	forfeitedRates periodRates
+	// keptRates is the part of rates, above the floors, of the inactive sessions whose grants have run out.
+	keptRates periodRates
 	// addedFloorRate sums the rises of the floors since the last request. They may exceed the allowance, since an edge
 	// cannot refuse a session that already plays.
 	addedFloorRate money.Rate
@@ -49,6 +51,7 @@ func (p *popCharge) addRate(now clock.Millis, rate money.Rate) {
 
 // setRates makes the active session of c cost rates on pop.
 func (t *totals) setRates(now clock.Millis, c *SessionCharge, pop topology.PopID, rates periodRates) {
+	t.setKept(c, false)
 	if rates == c.rates && pop == c.pop {
 		return
 	}
@@ -64,6 +67,20 @@ func (t *totals) setRates(now clock.Millis, c *SessionCharge, pop topology.PopID
 	t.buffers.addSession(now, c, rates[spending.PeriodCeiling]-c.rates[spending.PeriodCeiling])
 	c.rates = rates
 	c.pop = pop
+}
+
+func (t *totals) setKept(c *SessionCharge, keeps bool) {
+	if keeps == (c.flags&isKept != 0) {
+		return
+	}
+	c.flags ^= isKept
+	for period, rate := range c.rates {
+		if keeps {
+			t.keptRates[period] += rate - c.rates[spending.PeriodFloor]
+		} else {
+			t.keptRates[period] -= rate - c.rates[spending.PeriodFloor]
+		}
+	}
 }
 
 func (t *totals) addCredit(rate money.Rate, until clock.Millis) {

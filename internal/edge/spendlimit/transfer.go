@@ -114,3 +114,11 @@ func (l *SpendLimiter) mayBeTransferred(now clock.Millis, c *SessionCharge) bool
 	isEarly := c.flags&holdsEarlyGrant != 0 || c.issuedAt.Expand(now) <= l.getTransferDeadline()
 	return isEarly && !l.IsPrepaid() && c.findCeilingEnd(now) >= clock.Millis(l.accepted.Version)
 }
+
+// addKeptRate raises a limit of period by the kept and forfeited charges, as far as the ledger leaves that money to the other
+// sessions after a release: up to the rest of the lasting limit.
+func (l *SpendLimiter) addKeptRate(period int, limit money.Rate) money.Rate {
+	keptRate := l.totals.keptRates[period] + l.totals.forfeitedRates[period]
+	lastingRate := l.lastingLimit - l.totals.keptRates[spending.PeriodGateCeiling] - l.totals.forfeitedRates[spending.PeriodGateCeiling]
+	return max(limit, min(limit, lastingRate)+keptRate)
+}
