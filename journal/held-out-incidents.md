@@ -37,3 +37,32 @@ mechanism from a public account, of which the opening part or a summary was read
 
 `steering-loss` shows a cost of the design, whatever the planner. A module that reaches no edge falls to the lowest rung, cannot resume after a
 pause, and never leaves a dead PoP, while a player without steering fails over by itself.
+
+## Three incidents that are no longer held out
+
+The [field controller](field-controller.md), untuned, was below `static` in three of the seven: by 0.29 QoE in `steering-loss`, 0.09 in
+`origin-stall` and 0.08 in `reconnect-herd`, with 25,000 viewers. Those are their held-out results. They were then diagnosed and guided changes,
+so they moved to `scenarios/field/diagnosed`. Cells are excess stalls in ppm / QoE, with 8,000 viewers, 3 regions and seed 1.
+
+| Scenario | `static` | Untuned | After |
+|---|---|---|---|
+| `steering-loss` | 3,637 / 2.11 | 14,180 / 1.58 | 266 / 2.09 |
+| `origin-stall` | 15,358 / 1.78 | 12,143 / 1.72 | 11,930 / 1.78 |
+| `reconnect-herd` | 2,291 / 2.24 | 974 / 2.19 | 409 / 2.20 |
+
+- **`steering-loss`.** A module that reached no edge never left a dead PoP (9,800 ppm) and never resumed (4,400 ppm). It now does both at a
+  self-run gate, which admits it, at the floor. The simulated gate also failed to renew a standard player that had stopped polling, as the real one does.
+  Modules still fall to the floor when their grants end, which the cap requires.
+- **`origin-stall`.** Every module moved from one failing PoP to another, which used up the headroom. The planner then cut all targets to the lowest
+  rung to make more, and took 20 s to raise them. Now only probes move while every path fails, the planner makes no headroom for such a fault, and
+  a session that a failing PoP serves again stays there.
+- **`reconnect-herd`.** The first joiners took each PoP's `headroom_kbps` at the top rung. They now share it, which gave 122 ppm and 2.22. After later
+  changes of the budget, joins of the second herd are refused for money.
+
+Three new kinds replace them. The author of those changes wrote them, and ran them only with `static`.
+
+| Scenario | What it defeats | Source |
+|---|---|---|
+| `transit-loss` | Judging a link by its provider | [Cloudflare, 17 and 20 June 2016](https://blog.cloudflare.com/a-post-mortem-on-this-mornings-incident) |
+| `restart-cascade` | Trusting a PoP that has just recovered | AT&T, 1990, as summarized in [danluu/post-mortems](https://github.com/danluu/post-mortems) |
+| `site-power-loss` | Assuming that providers fail independently | AWS Sydney, from the same list |
