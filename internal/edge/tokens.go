@@ -30,7 +30,7 @@ type tokenTable struct {
 	agents     []*agentLink
 	acceptedAt clock.Millis
 	isClosed   bool
-	// shortageMemory keeps tokens in demand until the sessions that lacked them have reported again.
+	// shortageMemory keeps one token in demand until the session that lacked it has reported again.
 	shortageMemory clock.Millis
 	// lowestKbps is the lowest rung of any channel.
 	lowestKbps uint32
@@ -54,8 +54,6 @@ type popTokens struct {
 	// recentDemandCount and recentDemandKbps sum the uses and shortages since the last request.
 	recentDemandCount, recentDemandKbps int64
 	shortageAt                          clock.Millis
-	// peakDemandCount is the highest recentDemandCount of the present shortage.
-	peakDemandCount int64
 	// agent selects the grantor of a PoP that reports, and lease that of a declared one.
 	agent topology.ActiveAgent
 	lease headroomLease
@@ -256,12 +254,8 @@ func (t *tokenTable) buildRequest(pop topology.PopID, observation *message.PopOb
 	request.LeaseHolder = tokens.lease.incarnation
 	request.LeaseStartMs = int64(tokens.lease.startedAt)
 	if t.now-tokens.shortageAt <= t.shortageMemory {
-		// Sessions that were refused together ask again together.
-		tokens.peakDemandCount = max(tokens.peakDemandCount, tokens.recentDemandCount)
-		request.DemandCount = max(request.DemandCount, tokens.peakDemandCount)
-		request.DemandKbps = max(request.DemandKbps, tokens.peakDemandCount*t.getShortageKbps(tokens))
-	} else {
-		tokens.peakDemandCount = 0
+		request.DemandCount = max(request.DemandCount, 1)
+		request.DemandKbps = max(request.DemandKbps, t.getShortageKbps(tokens))
 	}
 	tokens.recentDemandCount = 0
 	tokens.recentDemandKbps = 0
