@@ -92,6 +92,7 @@ and a probe's buffer is no evidence of progress.
 | No escapes from a saturated PoP | 154 to 177, and 0.01 less QoE |
 | An escape's rung divided by the source's viewers | 0.004 less QoE |
 | A shortage of tokens keeps its peak demand, and not 1 | The mean wait of a surge fell from 2.9 to 2.5 s once, which did not repeat. Deleted. |
+| An overdue segment is no evidence of a failure while queueing explains it | With only standard players, a short `provider-outage` went from 634 to 663 and lost 0.036 QoE. |
 | No moves to a PoP with a few failing requests | 366 against 327 without. Deleted. |
 | Ignoring polls in the first seconds of a failure | No change. Deleted. |
 
