@@ -29,8 +29,8 @@ type Proposal struct {
 
 	// coversManifest is that of the grant which Authorize is pricing.
 	coversManifest bool
-	// isFallbackOffer means that it does so only for the fallbacks.
-	isFallbackOffer bool
+	// addsUngatedPathway means that this raises the floor of a standard player that can play without that pathway.
+	addsUngatedPathway bool
 }
 
 // offer is a grant with its cost.
@@ -56,15 +56,13 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 	if c.isEmpty() && p.Report.Held.IdleUntil > now {
 		l.adopt(now, c, p.Report, l.model.CheapestPop)
 	}
-	p.isFallbackOffer = l.canOfferUngatedFallback(p)
-	if p.isFallbackOffer {
+	if l.canOfferUngatedFallback(p) {
 		p.coversManifest = true
 		grant = l.issueHighestGrant(now, c, p)
 		if grant.Kbps != 0 {
 			return grant, true
 		}
 	}
-	p.isFallbackOffer = false
 	p.coversManifest = l.mustCoverManifest(p)
 	grant = l.issueHighestGrant(now, c, p)
 	return grant, grant.Kbps != 0 || !isArrival
@@ -74,6 +72,7 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 func (l *SpendLimiter) issueHighestGrant(now clock.Millis, c *SessionCharge, p *Proposal) player.Grant {
 	isArrival := p.Pop != p.Report.Path
 	floorRate := l.model.ComputeFloorRate(p.Report, p.Pop, p.coversManifest)
+	p.addsUngatedPathway = p.coversManifest && floorRate > c.rates[spending.PeriodFloor] && l.canKeepPathways(p)
 	demand := l.computeDemand(p, floorRate)
 	if !l.isDeferrable(p) {
 		l.arrivals.current.floorRate += max(0, floorRate-c.rates[spending.PeriodFloor])
@@ -95,7 +94,7 @@ func (l *SpendLimiter) issueHighestGrant(now clock.Millis, c *SessionCharge, p *
 			return l.issue(now, c, p, &o)
 		}
 	}
-	if (isArrival || p.coversManifest && c.flags&coversManifest == 0) && !l.isDeferrable(p) {
+	if (isArrival || p.addsUngatedPathway) && !l.isDeferrable(p) {
 		l.arrivals.current.burstCost += floorRate.FractionalCostOver(l.model.BucketDepth)
 	}
 	l.recordRefusal(c, p, demand)
@@ -223,7 +222,7 @@ func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposa
 	grant.ReducedUntil = max(grant.ReducedUntil, grant.CeilingUntil)
 	o.rates = l.assignRates(now, *grant, ceilingRate, reducedRate, floorRate)
 	o.burstCost = l.computeBurstCost(now, c, p, &o)
-	if ceilingRate <= max(floorRate, c.rates[spending.PeriodCeiling]) && !p.addsUngatedPathway() {
+	if ceilingRate <= max(floorRate, c.rates[spending.PeriodCeiling]) && !p.addsUngatedPathway {
 		return o, o.burstCost <= l.bucket.level
 	}
 	return o, o.burstCost <= l.bucket.getSurplus()
@@ -274,7 +273,11 @@ func (l *SpendLimiter) computeBurstCost(now clock.Millis, c *SessionCharge, p *P
 	if report.Flags&player.NoBucket != 0 {
 		return l.computeBufferCost(now, c, p, o)
 	}
-	if p.Pop == report.Path && !c.isEmpty() && (!p.coversManifest || c.flags&coversManifest != 0) {
+	if p.coversManifest && c.flags&coversManifest != 0 {
+		// The player's buffer stands for its bucket, and goes with it to another PoP.
+		return max(0, o.rates[spending.PeriodFloor]-c.rates[spending.PeriodFloor]).FractionalCostOver(l.model.BucketDepth)
+	}
+	if p.Pop == report.Path && !c.isEmpty() && !p.coversManifest {
 		return 0
 	}
 	if report.Kind != player.Module || c.isEmpty() {

@@ -42,14 +42,14 @@ func (l *SpendLimiter) canOfferUngatedFallback(p *Proposal) bool {
 	return p.IsUrgent || l.accepted.FloorShare < targetFloorShare-releaseRange*float64(p.Dither)
 }
 
-// addsUngatedPathway reports whether p gives a pathway without a gate to a standard player that can play without it.
-func (p *Proposal) addsUngatedPathway() bool {
-	isMove := p.Report.Path != topology.NoPop && p.Report.Path != p.Pop
-	return p.coversManifest && p.Report.Kind == player.Standard && (p.isFallbackOffer || isMove)
+// canKeepPathways reports whether p is for a standard player that is paid for if it stays as it is.
+func (l *SpendLimiter) canKeepPathways(p *Proposal) bool {
+	report := p.Report
+	return report.Kind == player.Standard && report.Path != topology.NoPop && (report.Path != p.Pop || !l.mustCoverManifest(p))
 }
 
 // isDeferrable reports whether p gets only spare money. A manifest's peak costs as much as dozens of other floors, so even
 // an urgent session leaves the last ones to joiners.
 func (l *SpendLimiter) isDeferrable(p *Proposal) bool {
-	return p.addsUngatedPathway() && (!p.IsUrgent || l.accepted.FloorShare > maxFloorShare)
+	return p.addsUngatedPathway && (!p.IsUrgent || l.accepted.FloorShare > maxFloorShare)
 }
