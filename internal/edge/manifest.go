@@ -24,7 +24,7 @@ func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop t
 	if e.isCeilingEnforced(report, pop) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
 		return
 	}
-	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(now, pop))
+	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(now))
 	kbps = min(kbps, uint32(cmp.Or(report.MaxKbps, math.MaxUint16)))
 	kbps, isAffordable := e.limiter.LimitManifestKbps(now, report.Channel, pop, kbps)
 	report.MaxKbps = uint16(kbps)

@@ -46,7 +46,7 @@ func (d *Dispatcher) isLeavingUrgently(c *decision) bool {
 // smaller audience than the session will see.
 func (d *Dispatcher) SelectManifestKbps(r *Request, pop topology.PopID, viewerKbps float64) uint32 {
 	channel := &d.channels[r.Report.Channel]
-	kbps := viewerRatio*viewerKbps - float64(channel.audioKbps)
+	kbps := viewerRatio * (viewerKbps - float64(channel.audioKbps))
 	if d.pops[pop].Gate == "" {
 		plan := &d.plans[d.getISP(r.Report.Cohort).shard].pops[pop]
 		steadyKbps := cmp.Or(plan.figures.GetSteadyKbps(), unlimitedKbps)

@@ -137,7 +137,7 @@ func (l *SpendLimiter) canReserveFloor(c *SessionCharge, p *Proposal, floorRate 
 	if floorRate <= c.rates[spending.PeriodFloor] {
 		return true
 	}
-	if l.isDeferrable(p) && l.totals.rates[spending.PeriodFloor] > l.periods[spending.PeriodFloor].rate.Scale(deferrableShare) {
+	if l.isDeferrable(p) && !l.hasSpareFloors(p) {
 		return false
 	}
 	for period, rate := range c.rates {

@@ -23,6 +23,8 @@ const (
 	burstMargin = 1.5
 	// creditJoinerCount is the number of joiners over which the credit is spread.
 	creditJoinerCount = 16
+	// maxCreditFactor is the most that one joiner gets of the credit, as a multiple of its share.
+	maxCreditFactor = 6
 	// unconfirmedManifestDivisor divides the spare floor rate, to give the most that one manifest costs without the ledger.
 	unconfirmedManifestDivisor = 16
 )
@@ -55,8 +57,14 @@ func (l *SpendLimiter) computeJoinerRate(now clock.Millis, minRate money.Rate) f
 	}
 	// The viewers who have yet to join need minRate each.
 	reservedShare := float64(minRate) * (1/viewerRate - l.accepted.ViewerCount/float64(l.accepted.CapRate))
-	fraction := (maxFloorShare - l.accepted.FloorShare - reservedShare) / (maxFloorShare - targetFloorShare)
-	return targetFloorShare * min(max(fraction, 0), 1) * viewerRate
+	fullRate := targetFloorShare * viewerRate
+	extraRate := max(0, fullRate-float64(minRate)) * computeFreeFraction(l.accepted.FloorShare+reservedShare)
+	return min(fullRate, float64(minRate))*computeFreeFraction(l.accepted.FloorShare) + extraRate
+}
+
+// computeFreeFraction falls from 1 at targetFloorShare to 0 at maxFloorShare.
+func computeFreeFraction(floorShare float64) float64 {
+	return min(max((maxFloorShare-floorShare)/(maxFloorShare-targetFloorShare), 0), 1)
 }
 
 // recordJoiner follows the first grant of a session. A fallback without a gate counts even if that grant has none, since
@@ -65,16 +73,15 @@ func (l *SpendLimiter) recordJoiner(now clock.Millis, p *Proposal) {
 	pop := p.Pop
 	floorRate := l.model.ComputeFloorRate(p.Report, pop, p.coversManifest || p.RequestsUngatedFallback)
 	channel := &l.model.Topology.Channels[p.Report.Channel]
-	maxCredit := creditJoinerCount * float64(l.model.ComputeManifestRate(channel, pop, len(channel.Ladder)-1))
 	rate := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0))
 	credit := l.joiners.credit + rate - float64(floorRate)
-	l.joiners.credit = max(-creditJoinerCount*rate, min(credit, max(0, maxCredit-creditJoinerCount*rate)))
+	l.joiners.credit = max(-creditJoinerCount*rate, min(credit, maxCreditFactor*creditJoinerCount*rate))
 	l.joiners.counts.current++
 }
 
-// ComputeViewerKbps returns the mean billed bitrate on pop that the cap pays each viewer.
-func (l *SpendLimiter) ComputeViewerKbps(now clock.Millis, pop topology.PopID) float64 {
-	return l.computeViewerRate(now) / float64(l.model.Topology.Pops[pop].Price)
+// ComputeViewerKbps returns the mean billed bitrate that the cap pays each viewer at the lowest price.
+func (l *SpendLimiter) ComputeViewerKbps(now clock.Millis) float64 {
+	return l.computeViewerRate(now) / float64(l.model.Topology.LowestPrice)
 }
 
 // LimitManifestKbps returns the highest rung up to maxKbps whose peak the floor of a joiner on pop can pay for. If it cannot

@@ -3,11 +3,15 @@ package spendlimit
 import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 )
 
 const (
 	// deferrableShare is the part of the floor limit up to which deferrable proposals get floors.
-	deferrableShare = 0.75
+	deferrableShare = 0.85
+	// premiumFloorShare is the Allowance.FloorShare at which planned moves to a premium PoP without a gate end. A player
+	// there spends as much as several others.
+	premiumFloorShare = 0.35
 	// releaseRange is the range of Allowance.FloorShare, below targetFloorShare, over which the sessions on gated PoPs
 	// lose their fallbacks without a gate.
 	releaseRange = 0.15
@@ -48,8 +52,23 @@ func (l *SpendLimiter) canKeepPathways(p *Proposal) bool {
 	return report.Kind == player.Standard && report.Path != topology.NoPop && (report.Path != p.Pop || !l.mustCoverManifest(p))
 }
 
-// isDeferrable reports whether p gets only spare money. A manifest's peak costs as much as dozens of other floors, so even
-// an urgent session leaves the last ones to joiners.
+// isDeferrable reports whether p gets only spare floors, so that its refusal lowers no other session's ceiling. Even an
+// urgent session leaves the last floors to joiners.
 func (l *SpendLimiter) isDeferrable(p *Proposal) bool {
-	return p.addsUngatedPathway && (!p.IsUrgent || l.accepted.FloorShare > maxFloorShare)
+	return p.addsUngatedPathway && (!p.IsUrgent || l.isUngatedPremium(p.Pop) || l.accepted.FloorShare > maxFloorShare)
+}
+
+func (l *SpendLimiter) isUngatedPremium(id topology.PopID) bool {
+	pop := &l.model.Topology.Pops[id]
+	return pop.Premium && pop.Gate == ""
+}
+
+// hasSpareFloors reports whether the deferrable p may raise its floor.
+func (l *SpendLimiter) hasSpareFloors(p *Proposal) bool {
+	maxShare := targetFloorShare - releaseRange
+	if !p.IsUrgent && l.isUngatedPremium(p.Pop) {
+		maxShare = premiumFloorShare
+	}
+	maxRate := l.periods[spending.PeriodFloor].rate.Scale(deferrableShare)
+	return l.accepted.FloorShare <= maxShare && l.totals.rates[spending.PeriodFloor] <= maxRate
 }
