@@ -110,7 +110,7 @@ type Region struct {
 	// Neighbors are the other regions whose PoPs this region's viewers may use.
 	Neighbors  []string `yaml:"neighbors,omitempty,flow"`
 	ShardCount int      `yaml:"shard_count"`
-	// ExpectedViewers is the region's peak audience, by which its shards first get their aggregators. 0 is unknown.
+	// ExpectedViewers is the region's peak audience, by which manifests are sized and its shards first get their aggregators. 0 is unknown.
 	ExpectedViewers int `yaml:"expected_viewers,omitempty"`
 }
 

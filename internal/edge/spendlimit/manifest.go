@@ -33,7 +33,7 @@ const (
 // token bucket does, goes to the manifests of the next.
 type joinerBudget struct {
 	counts recentSums[float64]
-	// credit is the rate that earlier joiners have left. It is negative if they took more than their shares.
+	// credit is the number of shares that earlier joiners have left. It is negative if they took more than their own.
 	credit float64
 }
 
@@ -74,8 +74,8 @@ func (l *SpendLimiter) recordJoiner(now clock.Millis, p *Proposal) {
 	floorRate := l.model.ComputeFloorRate(p.Report, pop, p.coversManifest || p.RequestsUngatedFallback)
 	channel := &l.model.Topology.Channels[p.Report.Channel]
 	rate := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0))
-	credit := l.joiners.credit + rate - float64(floorRate)
-	l.joiners.credit = max(-creditJoinerCount*rate, min(credit, maxCreditFactor*creditJoinerCount*rate))
+	credit := l.joiners.credit + 1 - float64(floorRate)/max(1, rate)
+	l.joiners.credit = min(max(credit, -creditJoinerCount), maxCreditFactor*creditJoinerCount)
 	l.joiners.counts.current++
 }
 
@@ -88,7 +88,7 @@ func (l *SpendLimiter) ComputeViewerKbps(now clock.Millis) float64 {
 // pay for any, isAffordable is false, and kbps is the highest rung that costs no more than the lowest.
 func (l *SpendLimiter) LimitManifestKbps(now clock.Millis, id topology.ChannelID, pop topology.PopID, maxKbps uint32) (kbps uint32, isAffordable bool) {
 	channel := &l.model.Topology.Channels[id]
-	limit := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0)) + l.joiners.credit/creditJoinerCount
+	limit := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0)) * (1 + l.joiners.credit/creditJoinerCount)
 	if !l.IsConfirmed(now) {
 		spareRate := l.periods[spending.PeriodFloor].rate - l.totals.rates[spending.PeriodFloor]
 		limit = min(limit, float64(spareRate/unconfirmedManifestDivisor))

@@ -12,6 +12,8 @@ const (
 	// premiumFloorShare is the Allowance.FloorShare at which planned moves to a premium PoP without a gate end. A player
 	// there spends as much as several others.
 	premiumFloorShare = 0.35
+	// urgentFloorShare is the share at which urgent sessions get no more.
+	urgentFloorShare = 0.98
 	// releaseRange is the range of Allowance.FloorShare, below targetFloorShare, over which the sessions on gated PoPs
 	// lose their fallbacks without a gate.
 	releaseRange = 0.15
@@ -55,7 +57,7 @@ func (l *SpendLimiter) canKeepPathways(p *Proposal) bool {
 // isDeferrable reports whether p gets only spare floors, so that its refusal lowers no other session's ceiling. Even an
 // urgent session leaves the last floors to joiners.
 func (l *SpendLimiter) isDeferrable(p *Proposal) bool {
-	return p.addsUngatedPathway && (!p.IsUrgent || l.isUngatedPremium(p.Pop) || l.accepted.FloorShare > maxFloorShare)
+	return p.addsUngatedPathway && (!p.IsUrgent || l.isUngatedPremium(p.Pop) || l.accepted.FloorShare > urgentFloorShare)
 }
 
 func (l *SpendLimiter) isUngatedPremium(id topology.PopID) bool {
