@@ -11,7 +11,7 @@ the first table includes their effect.
 |---|---|---|
 | Generated 1 to 30 (10-minute ones), 32, 40, 44, 49 | -0.357 / 0.162, below `static` in 20 of 31 | -0.022 / 0.085, below in 13 |
 | Generated 25, where 99.8% of joins were refused | -3.115 | +0.109, none refused |
-| Six shipped, 8,000 viewers, only basic PoPs | +0.103 / 0.336 | +0.119 / 0.317 |
+| Six shipped, 8,000 viewers, only basic PoPs | +0.103 / 0.336 | +0.119 / 0.320 |
 
 ## Attempts
 
@@ -35,7 +35,7 @@ every pathway, gated ones first, and the steering reply selects. dash.js takes a
 
 The floors of a later window must fit its cap even if every segment has the peak size, and nothing can stop a player on an ungated CDN. With a
 peak of 1.6, an audience that all needs such a pathway can spend at most 0.87 / 1.6 of the cap at its largest. `static` picks its top rung
-after seeing the bill. That explains 11 of the 13 scenarios below `static`; in generated 22, the audience leaves unannounced.
+after seeing the bill. Of the 13 scenarios below `static`, 11 have fewer than two gated standard providers.
 
 A declared bound on a rendition's mean over minutes would lower the charge. Charging 0.8 of the peak, which is about what such a bound allows in a 10-minute
 window, gained 0.046 over 24 scenarios and lifted none above `static`. It was not built, since the ledger would also have to reserve the burst.
