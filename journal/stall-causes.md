@@ -67,8 +67,7 @@ with a `hysteresis` of 0.1. A prototype that scaled the whole reserve by the aud
 | Change | Effect |
 |---|---|
 | The PoP's measured queueing predicts a standard or passive player's rate, and its request in flight | 203 to 181 with the rate, and to 173 with both, at equal QoE |
-| The same with 2.4 times the median delay, and `other_download_segments` at 1.3 | `herd` 100 to 74, for 0.006 QoE. The quantile 0.765 gave 110, since every burst raises it. The weight is now 2. |
-| The inferred buffer no longer assumes that a cut shortens the request in flight. It had stayed at 6 s while the true one fell to 1.5 s. | 132 to 114, for 0.01 QoE, together with the next row |
+| The same with 2.4 times the median delay, and `other_download_segments` at 1.3 | `herd` 100 to 74, for 0.006 QoE. The quantile 0.765 gave 110, since every burst raises it. The weight is now 2. With only standard players it halves stalls, for 0.08 QoE. |
 | A gate serves a session's first segment from the lowest rendition | 227 to 196 over six incidents, `kickoff` 70 to 37, for 0.003 QoE. The edge cannot do this, because a low first ceiling lasts 10 s. |
 | A dead PoP stays failing. It had returned to the fallback lists after 90 s, or when a player's estimate, halved by an error, counted as a download. | Standard players after a last-mile outage in `provider-outage`: 48 to 12 |
 | Escapes that can wait leave the last 15% of the headroom | Refused joins in `provider-outage`: about 20 to about 10 |
@@ -93,6 +92,7 @@ and a probe's buffer is no evidence of progress.
 | An escape's rung divided by the source's viewers | 0.004 less QoE |
 | A shortage of tokens keeps its peak demand, and not 1 | The mean wait of a surge fell from 2.9 to 2.5 s once, which did not repeat. Deleted. |
 | An overdue segment is no evidence of a failure while queueing explains it | With only standard players, a short `provider-outage` went from 634 to 663 and lost 0.036 QoE. |
+| Inferring the buffer from the rung of the request in flight, and not from the present ceiling | 216 to 202 for 0.008 QoE, and with only standard players 162 to 117 for 0.06 QoE. It was deleted after the results above were measured. |
 | No moves to a PoP with a few failing requests | 366 against 327 without. Deleted. |
 | Ignoring polls in the first seconds of a failure | No change. Deleted. |
 

@@ -168,23 +168,6 @@ func TestQueueingOfOthersLowersAStandardPlayerBeforeItsOwnRateFalls(t *testing.T
 	}
 }
 
-func TestCutDoesNotShortenTheRequestInFlightOfAStandardPlayer(t *testing.T) {
-	f := newFixture(policy.MPC)
-	f.addGates()
-	f.fakeTokens.isExhausted = [3]bool{true, true, true}
-	f.parameters.ThroughputGain = 1
-	s := &Session{}
-	f.handle(s, buildPoll(alpha, 20_000))
-	f.advance(2 * clock.Second)
-	// A segment of 4,500 kbit/s has taken 3 s, although the ceiling has fallen since its request.
-	report := buildPoll(alpha, 3000)
-	report.Held.Kbps = 1100
-	f.handle(s, report)
-	if s.deficitMs != 1000 {
-		t.Errorf("deficitMs = %d, expected 1000", s.deficitMs)
-	}
-}
-
 func TestMissedPollDoesNotCutALongBuffer(t *testing.T) {
 	f := newFixture(policy.MPC)
 	f.addGates()

@@ -63,19 +63,10 @@ func (s *Session) isThroughputAverage(report *player.Report) bool {
 	return report.Flags&player.HasSegment == 0 || math.Abs(segmentMs-float64(report.SegmentDownloadMs)) > 2+segmentMs/100
 }
 
-// predictRequestBits returns the size of the session's oldest request that no report has shown as complete. A lower
-// ceiling does not shorten that request, unless the player abandons it.
-func (s *Session) predictRequestBits(m *channelModel, report *player.Report) float32 {
-	if report.Kind == player.Module {
-		return m.predictBits(float32(s.presence.kbps))
-	}
-	return m.predictBits(float32(max(s.presence.kbps, s.requestedKbps)))
-}
-
 // readDownload interprets a measured report, and remembers the session's last segment.
 func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.Report) download {
 	m := &d.channels[report.Channel]
-	result := download{bits: s.predictRequestBits(m, report)}
+	result := download{bits: m.predictBits(float32(s.presence.kbps))}
 	key := s.segmentKey
 	isAverage := s.isThroughputAverage(report)
 	switch {
@@ -104,7 +95,6 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 			s.segmentAt = clock.NewStamp(now)
 		}
 		s.segmentKey = key
-		s.requestedKbps = s.presence.kbps
 		s.isKeyAverage = isAverage
 	} else {
 		result.rateKbps = 0
@@ -126,7 +116,7 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 	if !result.isReceiving {
 		result.isFailing = report.RequestAgeMs >= coldFailureAgeMs || report.RequestAgeMs >= warmFailureAgeMs && s.movedAt.GetAge(now) > settlingTime
 	} else if report.RequestAgeMs >= minSampleAgeMs {
-		result.bits = s.predictRequestBits(m, report)
+		result.bits = m.predictBits(float32(s.presence.kbps))
 		result.rateKbps = 8 * float32(report.RequestBytes) / float32(report.RequestAgeMs)
 	}
 	return result
@@ -195,7 +185,7 @@ func (d *Dispatcher) predictDownload(c *decision) forecast {
 		return f
 	}
 	f.rateKbps = s.rateKbps
-	bits := s.predictRequestBits(m, report)
+	bits := m.predictBits(float32(s.presence.kbps))
 	if report.Flags&player.HasBuffer == 0 || !c.Measured {
 		f.bufferMs -= float32(s.deficitMs)
 		if f.rateKbps > 0 {

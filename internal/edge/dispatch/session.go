@@ -46,8 +46,6 @@ type Session struct {
 	unsampledMs uint16
 	// ratedMs is the viewer time for which the session has reported a usual rate, up to maxUnselectedMs.
 	ratedMs uint16
-	// requestedKbps is the nominal bitrate that the session had when it last completed a segment, and so requested the next.
-	requestedKbps uint16
 	// gapMs is the time between the last two reports.
 	gapMs             uint16
 	path, previousPop topology.PopID
