@@ -221,3 +221,9 @@ func TestInitializationSegmentIsNoArrival(t *testing.T) {
 		f.expectEqual("status of a segment", f.get("/live/300/1.m4s").Status, statusGatewayTimeout)
 	})
 }
+
+func TestInitializationSegmentStatesNoCeiling(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.expectEqual("CMSD", f.get("/live/300/init.mp4").CMSD, "")
+	})
+}

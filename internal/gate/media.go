@@ -105,12 +105,12 @@ func (e *exchange) awaitSize(ctx context.Context, uri string, isSubstitute bool)
 }
 
 // formatCMSD returns the ceiling for a player that the gate can reach in no other way. The others take a raise sooner
-// if they know of no ceiling.
+// if they know of no ceiling. An initialization segment has none, since its PoP may not be the one in use.
 func (e *exchange) formatCMSD() string {
 	state := e.lockState()
 	defer e.unlockState()
 	ladder := e.route.ladder
-	if ladder == nil || e.route.stream.Substitute || len(state.Listing.Switches) > 0 {
+	if ladder == nil || !e.route.isMedia() || e.route.stream.Substitute || len(state.Listing.Switches) > 0 {
 		return ""
 	}
 	return fmt.Sprintf(`"steer";mb=%d`, state.selectAdvisedTrack(time.Now(), ladder).BandwidthKbps)
