@@ -131,3 +131,27 @@ Each gate has a bucket, so a token that is used at several PoPs at once got the 
 
 A message by which a module says that it leaves was considered and not built. Its grant stays valid at every gate and every other edge until it expires, and a page that
 is reloaded uses the same token again. Releasing the floor early would thus need a revocation that reaches all of them, also during a partition.
+
+# What real players did at the gate
+
+## One rung low for good
+
+A stock player stayed at the middle rung in 3 runs of 8. The pushed grants showed that the ceiling was low, and not the player's own choice. The
+capacity estimate and the usual rate were wrong suspects. The planner stopped the gated target at 1,600 kbit/s for a top rung of 1,500, and the
+hysteresis divided that by 1.102. After any dip, sessions with a dither above 0.94 never returned. That is 6% of sessions, or 35% of runs with
+seven players, and 1 of 16 with one. A rung that the target reaches now applies without hysteresis.
+
+## Other findings
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Shaka Player with HLS failed on a healthy PoP | It gets initialization segments from the first declared pathway, whose gate held them as an arrival | They need only a verified token |
+| It alternated between the lowest and the top rung | The same responses carried that PoP's ceiling, the floor, as CMSD | Only media segments carry CMSD |
+| Requests waited 0.3 to 1.4 s after an arrival, and the edge took the path for slow | One large segment emptied the new bucket | With substitution, the first second gets the lowest rendition. It costs about 15 kbit/s on the testbed. |
+| dash.js took a raise by way of the middle rung | A bucket is nearly empty after a time at the floor, which counted as filling a buffer | Only a recent wait counts. It still happens now and then. |
+| 197 connections and 3 replies for 200 requests to a slow node, in virtual time | One timeout covered the wait for a pooled connection and the reply | Two timeouts: 1 connection, and all replies that the node can give |
+
+Without substitution, two segments are out of reach. An HLS player has up to two segments listed and not fetched, and their URLs cannot change. Listing
+fewer would keep it from refilling its buffer. CMSD arrives with one segment, and Shaka Player acts on it up to 2 s later.
+
+The gate and `player.TokenBucket` now share `internal/base/tokenbucket`, which has neither the topology nor a clock.
