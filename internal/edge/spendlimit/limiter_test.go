@@ -399,3 +399,15 @@ func TestStepDownOfAPackedClientFitsAShortAllowance(t *testing.T) {
 		t.Errorf("the grant %+v and its step-down cost %d, expected the top rung for at most %d", s.report.Held, cost, paid)
 	}
 }
+
+func TestFloorsAndReducedStepsStayWithinTheLastingLimit(t *testing.T) {
+	f := newFixture()
+	limit := standardPrice.RateAt(50_000)
+	f.grant(spending.NewConstant(10*limit).SwitchAt(f.now+5*clock.Minute, spending.NewConstant(limit)))
+	f.play(f.join(20), topRung, 5)
+	f.advance(clock.Second)
+	requests := roletest.Take[*message.AllowanceRequest](f.outbox)
+	if rate := money.Rate(requests[len(requests)-1].Payload.LastingRate); rate > limit || rate < limit.Scale(0.8) {
+		t.Errorf("the lasting charges are %d, expected just below the limit of %d", rate, limit)
+	}
+}
