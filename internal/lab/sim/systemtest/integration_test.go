@@ -71,8 +71,8 @@ func TestSurgeThatFitsOneWindowAtALowRungIsAdmittedInIt(t *testing.T) {
 	t.Parallel()
 	perfect := measureArrivalTime(t, joinSurge, 0.03, 0, 0)
 	disturbed := measureArrivalTime(t, joinSurge, 0.03, 0.1, 5*time.Second)
-	if max(perfect, disturbed) > 5 {
-		t.Errorf("the mean arrival takes %.2f s with perfect reports and %.2f s with lost and late ones, expected at most 5", perfect, disturbed)
+	if max(perfect, disturbed) > 5 || disturbed > 1.2*perfect {
+		t.Errorf("the mean arrival takes %.2f s with perfect reports and %.2f s with lost and late ones, expected at most 5 and a ratio of 1.2", perfect, disturbed)
 	}
 }
 
