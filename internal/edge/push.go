@@ -153,7 +153,9 @@ func (e *Edge) queueGateRelease(last *gateState, next GatePush) {
 		until := min(last.ceilingUntil, next.IssuedAt+polling.MoveGrace)
 		e.gatePushes = append(e.gatePushes, GatePush{
 			Session: next.Session, IssuedAt: next.IssuedAt, Pop: last.pop, Channel: next.Channel,
-			Grant: player.Grant{Kbps: last.kbps, CeilingUntil: until, ReducedUntil: until, IdleUntil: next.Grant.IdleUntil, Clock: next.Grant.Clock},
+			Grant: player.Grant{
+				Kbps: last.kbps, CeilingUntil: until, ReducedUntil: until, IdleUntil: next.Grant.IdleUntil, Clock: next.Grant.Clock, ForbidsRaise: true,
+			},
 		})
 	}
 	*last = gateState{}

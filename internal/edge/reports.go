@@ -144,6 +144,7 @@ func (e *Edge) answerReport(now clock.Millis, s *session, request *dispatch.Requ
 func (e *Edge) issueDirective(now clock.Millis, s *session, request *dispatch.Request, proposal dispatch.Proposal, directive *player.Directive) {
 	directive.MoveTo, directive.Ceiling = e.enforce(now, s, request, proposal)
 	directive.Ceiling.Clock = e.clocks.Own
+	directive.Ceiling.ForbidsRaise = directive.Ceiling.Kbps != 0 && !request.Fresh
 	if directive.MoveTo != topology.NoPop {
 		s.playback.directedPath = directive.MoveTo
 		if needsManifest(request.Report) {

@@ -18,8 +18,13 @@ const (
 	macSize      = 16
 )
 
-// RenewedByPlayer is the flag of a grant that answers a poll or report of the player.
-const RenewedByPlayer = 1
+// The flags of a Grant.
+const (
+	// RenewedByPlayer marks a grant that answers a poll or report of the player.
+	RenewedByPlayer = 1 << iota
+	// ForbidsRaise marks a grant that can extend or lower the session's present ceiling, but not raise it.
+	ForbidsRaise
+)
 
 var encoding = base64.RawURLEncoding
 
@@ -50,6 +55,15 @@ type Step struct {
 	CeilingKbps int64
 	BucketKbps  int64
 	UntilMs     int64
+}
+
+// limitSteps lowers the rates of each step of g to those of the step of limits with the same index.
+func (g *Grant) limitSteps(limits []Step) {
+	for index, limit := range limits {
+		step := &g.Steps[index]
+		step.CeilingKbps = min(step.CeilingKbps, limit.CeilingKbps)
+		step.BucketKbps = min(step.BucketKbps, limit.BucketKbps)
+	}
 }
 
 // Key signs the grants of one provider.

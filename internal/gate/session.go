@@ -144,6 +144,11 @@ func (s *sessionState) acceptGrant(grant Grant, text string, signedAt time.Time)
 		s.refillMedia(now)
 	}
 	stepIndex := s.findStepIndex(now)
+	// The floor of a session that has failed over, or whose grant has run out, is no ceiling for this PoP.
+	hasCeiling := s.Grant.Steps[0].UntilMs > 0 && stepIndex < len(s.Grant.Steps)-1
+	if grant.Flags&ForbidsRaise != 0 && hasCeiling {
+		grant.limitSteps(s.Grant.Steps[stepIndex:])
+	}
 	heldKbps := s.Grant.Steps[stepIndex].BucketKbps
 	if s.NeedsGrace && grant.Steps[0].BucketKbps < heldKbps && (heldKbps >= s.GraceKbps || now.After(s.GraceUntil)) {
 		s.GraceKbps = heldKbps

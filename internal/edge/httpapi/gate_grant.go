@@ -117,6 +117,9 @@ func buildGateGrant(t *topology.Topology, now clock.Millis, push edge.GatePush) 
 	if push.IsRenewedByPlayer {
 		grant.Flags = gate.RenewedByPlayer
 	}
+	if push.Grant.ForbidsRaise {
+		grant.Flags |= gate.ForbidsRaise
+	}
 	for index, step := range push.Grant.ListSteps(channel) {
 		grant.Steps[index] = gate.Step{
 			CeilingKbps: int64(channel.Ladder[step.Rung]), BucketKbps: int64(step.BucketKbps), UntilMs: int64(max(0, step.Until-now)),

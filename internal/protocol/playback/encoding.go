@@ -17,8 +17,11 @@ const (
 	stateSize = version1Size + 2*6 + 2*2 + 2
 )
 
-// coversManifestBit shares a byte with the kind of player.
-const coversManifestBit = 0x80
+// These flags share a byte with the kind of player.
+const (
+	coversManifestBit = 0x80
+	forbidsRaiseBit   = 0x40
+)
 
 func appendTimes(buffer []byte, instants ...clock.Millis) []byte {
 	for _, instant := range instants {
@@ -48,6 +51,9 @@ func (s *State) appendBinary(buffer []byte) []byte {
 	if s.Ceiling.CoversManifest {
 		kindAndFlags |= coversManifestBit
 	}
+	if s.Ceiling.ForbidsRaise {
+		kindAndFlags |= forbidsRaiseBit
+	}
 	return append(buffer, kindAndFlags, s.Tab)
 }
 
@@ -75,8 +81,9 @@ func decodeState(data []byte) State {
 		state.Ceiling.IdleUntil = readTime(56)
 		state.Channel = topology.ChannelID(readShort(62))
 		state.MaxKbps = readShort(64)
-		state.Kind = player.Kind(data[66] &^ coversManifestBit)
+		state.Kind = player.Kind(data[66] &^ (coversManifestBit | forbidsRaiseBit))
 		state.Ceiling.CoversManifest = data[66]&coversManifestBit != 0
+		state.Ceiling.ForbidsRaise = data[66]&forbidsRaiseBit != 0
 		state.Tab = data[67]
 	}
 	return state

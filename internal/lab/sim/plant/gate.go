@@ -46,6 +46,8 @@ func (p *partition) storeGateGrant(index int32, pop topology.PopID, issuedAt clo
 	switch {
 	case slot != nil && slot.issuedAt > issuedAt:
 		return
+	case slot != nil && grant.ForbidsRaise && p.getUnixTime() < slot.ReducedUntil:
+		grant.Kbps = min(grant.Kbps, p.ladder[slot.RungAt(p.ladder, p.getUnixTime())])
 	case slot == nil && c.findGateGrant(p.viewers[index].path) == &c.gateGrants[0]:
 		slot = &c.gateGrants[1]
 	case slot == nil:
