@@ -72,3 +72,17 @@ An operator compares `steer spend` with the log's own sum, and 1% off looks like
 But senders repeat whole requests, so the second option above is exact in practice, and lacked only a way to notice when it is not. The sample of lines is that way:
 each remembers its request, and one that appears in two switches the PoP's window to the estimate. 500,000 lines in repeated requests, at three edges and with a tenth of the messages
 lost, now sum to the byte.
+
+## Lines per second by format
+
+`go test ./api -run '^$' -bench CDNLog -benchtime 1x` posts lines with CMCD to a real edge with `GOMAXPROCS=1`, for 160,000 sessions and
+without TLS or gzip. These are timely lines per second of the edge's processor time, in three runs on an idle AMD EPYC virtual machine. Late lines
+cost less.
+
+| Format | Median | Lowest |
+|---|---|---|
+| `steer` | 435,000 | 349,000 |
+| `nginx` | 450,000 | 338,000 |
+| `cloudfront-realtime` | 401,000 | 387,000 |
+| `cloudfront-standard` | 395,000 | 340,000 |
+| `akamai` | 330,000 | 303,000 |

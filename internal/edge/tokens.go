@@ -185,7 +185,7 @@ func (t *tokenTable) sendRequests(now clock.Millis, observe func(clock.Millis, t
 				requests.Requests = append(requests.Requests, t.buildTotals(pop))
 			}
 		}
-		// An empty request tells a standby that the edges reach it.
+		// requests is sent even if it is empty, so that a standby pop-agent knows that the edges reach it.
 		t.env.Send(link.agent, requests)
 	}
 }

@@ -7,7 +7,11 @@
 //
 //	spend so far + tokens in all buckets + all liabilities until the window's end <= cap
 //
-// windowBudget.computeCommitted is the left side. checkPromise asserts the inequality before each round is proposed.
+// windowBudget.computeCommitted is the left side. allocate gives out only what it leaves of the cap, and checkPromise asserts
+// the inequality before each round is proposed.
+//
+// In this package, a grant is the issue of an allowance to an edge (message.Grant), unless it is named as a session's
+// or as an edge's own (player.Grant).
 //
 // # A round
 //

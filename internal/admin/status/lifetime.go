@@ -150,7 +150,7 @@ func (m *Monitor) updateFindings(cluster *Cluster, open []Finding) {
 		if earlier.ResolvedAt.IsZero() {
 			earlier.resolve(now)
 		}
-		// A finding that lasted less than nodestatus.MaxAge is usually an election, and a node that was not ready a restart.
+		// A finding that lasted less than nodestatus.MaxAge is usually caused by an election, and an unready node by a restart.
 		isRoutine := earlier.ResolvedAt.Sub(earlier.Since) <= nodestatus.MaxAge.Duration() || earlier.Kind == kindNodeUnready
 		if !isRoutine && earlier.restoredAt.IsZero() && now.Sub(earlier.ResolvedAt) < retention.Duration() {
 			resolved = append(resolved, earlier)

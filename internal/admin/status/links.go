@@ -83,7 +83,7 @@ func computeTypicalShares(isps []*message.IspLinks, providerCount int) []float64
 				shares = append(shares, float64(isp.TroubledViewers[provider])/float64(viewers))
 			}
 		}
-		// A single ISP has none to be compared with.
+		// A region with one ISP has no typical ISP to compare it with.
 		if len(shares) > 1 {
 			slices.Sort(shares)
 			typical[provider] = shares[(len(shares)-1)/2]
@@ -245,7 +245,7 @@ func (d *diagnosis) updateRegionLinks(region *topology.Region, providers []strin
 		member := Member{Name: region.Name + "/" + names[isp.Isp], Region: region.Name, Since: d.cluster.Time}
 		member.ViewerCount = int64(viewersPerMeasured * float64(isp.ViewerCount))
 		if isp.ViewerCount < minSampleViewers {
-			// No evidence of a repair can come, and nobody suffers.
+			// Without viewers, the link can show no repair, and its fault affects nobody.
 			maps.DeleteFunc(d.links, func(key impairmentKey, _ *impairment) bool { return key.isp == member.Name })
 			continue
 		}

@@ -46,7 +46,7 @@ type Monitor struct {
 	comparisons []Comparison
 }
 
-// Observe returns the view for snapshot. Call it about once an nodestatus.Interval.
+// Observe returns the view for snapshot. Call it about once per nodestatus.Interval.
 func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
 	totals := snapshot.sumEdges()
 	cluster := snapshot.buildCluster(totals)

@@ -56,7 +56,7 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 	ofPeak := computeRemainingRatio(pop.CapacityKbps, peak.GetKbps())
 	ofReported := 1.0
 	recent := d.popTrends[pop.Name]
-	// A finding outlasts its evidence, since steering takes the viewers away.
+	// A finding stays open after its evidence has ended, because steering moves the viewers who provide it off the PoP.
 	isProbed := pop.ViewerCount >= minActiveViewers && float64(pop.ViewerCount)*pop.MeanBitrateKbps >= minProbedShare*float64(pop.EstimatedCapacityKbps)
 	if pop.EstimatedCapacityKbps > 0 && (isProbed && !recent.isSurging || d.isOpen(kindPopUnderdelivers, pop.Name)) {
 		ofReported = computeRemainingRatio(pop.EstimatedCapacityKbps, cmp.Or(pop.availableKbps, pop.CapacityKbps))

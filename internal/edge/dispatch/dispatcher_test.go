@@ -71,7 +71,8 @@ func newFixture(policyName string) *fixture {
 
 func (f *fixture) handle(s *Session, report player.Report) Proposal {
 	report.HeldIssuedAt = f.now
-	f.report, f.request.Report = report, &f.report
+	f.report = report
+	f.request.Report = &f.report
 	f.Observe(f.now, s, &f.report, f.request.Measured)
 	proposal := f.Decide(f.now, s, &f.request)
 	if proposal.MoveTo != topology.NoPop {

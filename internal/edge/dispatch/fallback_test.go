@@ -15,7 +15,10 @@ import (
 )
 
 func TestFallbacksStartWithAnotherProviderAndAreNeverPremium(t *testing.T) {
-	const premiumPop, secondAlphaPop = 2, 3
+	const (
+		premiumPop     = 2
+		secondAlphaPop = 3
+	)
 	deployment := roletest.NewDeployment()
 	deployment.Pops = append(deployment.Pops, config.Pop{Name: "alpha-2", Provider: "alpha", Region: "north"})
 	env, _ := roletest.NewEnvironment("edge-1", 1)

@@ -179,7 +179,8 @@ func (l *SpendLimiter) throttleRung(now clock.Millis, c *SessionCharge, p *Propo
 	limit := max(floorRate, l.throttle.sessionLimit)
 	for rate := l.model.ComputeRungRate(p.Report, p.Pop, rung, floorRate); rate > limit; rung-- {
 		lowerRate := l.model.ComputeRungRate(p.Report, p.Pop, rung-1, floorRate)
-		// The planner has rounded by the leading digits of Dither, so the throttle takes later ones.
+		// The planner's rounding uses the leading digits of p.Dither. The throttle uses later digits, so that the two are
+		// independent.
 		_, dither := math.Modf(61 * float64(p.Dither))
 		if float64(limit-lowerRate) > dither*float64(rate-lowerRate) {
 			break

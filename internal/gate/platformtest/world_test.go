@@ -97,7 +97,7 @@ func (w *world) servePushes(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// serveMedia has the habits of real origins that a proxy can get wrong.
+// serveMedia has the behaviors of real origins that a proxy can get wrong.
 func serveMedia(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Access-Control-Allow-Origin", "*")
 	kbps := 4
