@@ -153,7 +153,7 @@ func requireInEachCase(name string, r runs, measure figure, limit float64) goal 
 
 // requireInWorstGroup returns the goal of the group of r with the lowest figure. Its name counts the groups below limit.
 func requireInWorstGroup(name string, r runs, measure figure, limit float64, getKey func(result) string) goal {
-	groups := r.groupBy(getKey)
+	groups := slices.DeleteFunc(r.groupBy(getKey), func(group runs) bool { return math.IsNaN(measure(group)) })
 	if len(groups) == 0 {
 		return requireAtLeast(name, nil, measure, limit)
 	}
