@@ -68,8 +68,30 @@ The other 29% stall for about 7.5 s, which is 4,000 ppm of the run, as measured.
 | Moves by an 8 s mean of the congestion price | -0.001 |
 | A third of `remote_cost` | 0.000 |
 | The higher of two rungs for the faster sessions, in place of a random share | +0.002, and 3% fewer switches. Too little for two more constants. |
+| A margin before a session's own ceiling rises | 1% fewer switches, for -0.003 |
+| Hysteresis on the ceiling from the usual rate | The same trade as a lower share: 16 switches an hour for 0.004 |
 
 Dividing the budget's ceiling by the segment's size was not tried. It would raise the nominal bitrate, but only by taking quality from the hardest scenes.
+
+## Tuning again
+
+Each policy got one more round of 168 pairs with 4,000 viewers. Its standard error of 0.002 hid all but four or five effects, so each policy then got
+about eight variants by hand, along those effects. Triples are excess stalls in ppm / kbit/s / QoE, over `steady`, `herd`, `provider-outage` and `silent-brownout`.
+
+| Policy | Before | After | Stalls in `provider-outage` |
+|---|---|---|---|
+| `mpc` (nearest variant measured) | 58 / 3,790 / 2.204 | 62 / 3,801 / 2.204 | 174 |
+| `reactive` | 174 / 3,807 / 2.177 | 140 / 3,805 / 2.186 | 3,099 |
+| `bandit` | 183 / 3,716 / 2.150 | 183 / 3,756 / 2.159 | 3,265 |
+
+`mpc` reached 2.211 with more hysteresis and higher ceilings relative to the usual rate, but with 1.5 times the rung switches of `static` in `steady` on seed 1.
+Lower ones gave 246 switches an hour against 266, but only the ceilings of standard and passive players were lowered. Five other values of
+`module_usual_share` (0.6 to 0.8), and a `hysteresis` of 0.18, each failed some system test. `TestStaleCeilingsOutlastTheEndOfABudgetWindow` then keeps 65 to 75% of the bitrate in place of 90%,
+or a second join is refused under a duplicate edge name. Neither is diagnosed.
+
+Outside the outage, `reactive` has about 0.007 more QoE than `mpc`, and a tenth more stalls. The one-step variant keeps its earlier tuning, on top of the new defaults of `mpc`.
+
+The release's test that `mpc` halves the baselines' stalls in an ideal brownout stays out. It has 275 ppm against 407 of `bandit`, and both refuse about 4% of the joins.
 
 ## What remains
 

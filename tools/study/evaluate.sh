@@ -11,7 +11,7 @@ first_seed=101
 seed_count=33
 swept=(scenarios/field/{steady,herd,silent-brownout,provider-outage,kickoff,peering}.yaml --viewers 25000 --regions 6 --isps 25)
 # The policy mpc with a horizon of one segment, tuned again.
-one_step=mpc:horizon_seconds=1
+one_step=mpc:horizon_seconds=1:switch_cost=0.352:other_stall_cost=0.889:module_stall_cost=0.38:cut_utilization=0.804:delay_offset=1.05
 case $2 in
 incidents)
   "${run[@]}" scenarios/field/*.yaml --generated $first_seed --generated-count $seed_count --max-duration 30m

@@ -107,7 +107,7 @@ func TestParametersOfTheLastReleaseAreStillAccepted(t *testing.T) {
 }
 
 func TestHeadroomIsMadeForDisplacedViewersButNotForUnknownPops(t *testing.T) {
-	h := newBusyHarness(t, config.Policy{Name: policy.Reactive})
+	h := newBusyHarness(t, config.Policy{Name: policy.Reactive, Parameters: map[string]float64{"target_utilization": 1.02}})
 	shares := h.input.Shares
 	h.input.Shares = make([]*message.CapacityShare, len(shares))
 	for range 3 {
@@ -129,7 +129,7 @@ func TestHeadroomIsMadeForDisplacedViewersButNotForUnknownPops(t *testing.T) {
 }
 
 func TestFullPopKeepsHeadroomForViewersWithAFarLowerTarget(t *testing.T) {
-	h := newBusyHarness(t, config.Policy{Name: policy.Reactive})
+	h := newBusyHarness(t, config.Policy{Name: policy.Reactive, Parameters: map[string]float64{"target_utilization": 1.02}})
 	h.input.LevelKbps = 4500
 	h.input.Shares[alpha].CapacityKbps = 6e6
 	balanced := h.planPop(30, alpha).MeanKbps

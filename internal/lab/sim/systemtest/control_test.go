@@ -57,12 +57,40 @@ func TestPredictivePolicyHasAQuarterOfTheStallsOfNoSteering(t *testing.T) {
 
 func TestPricingTheLossOfAProviderHalvesTheStallsOfBothBaselines(t *testing.T) {
 	t.Parallel()
-	s := newFieldIncident(scenario.Event{Type: scenario.EventPopDown, Pops: "alpha-*"})
+	requireHalfTheStallsOfBothBaselines(t, newFieldIncident(scenario.Event{Type: scenario.EventPopDown, Pops: "alpha-*"}))
+}
+
+func requireHalfTheStallsOfBothBaselines(t *testing.T, s *scenario.Scenario) {
+	t.Helper()
 	predictive := runPolicy(t, s, "mpc")
 	for _, name := range []string{"reactive", "bandit"} {
 		if baseline := runPolicy(t, s, name); predictive.StallRatio > baseline.StallRatio/2 || predictive.QoE < baseline.QoE {
 			t.Errorf("mpc:\n%s%s:\n%s", predictive.FormatSummary(), name, baseline.FormatSummary())
 		}
+	}
+}
+
+func TestPredictivePolicyHalvesTheStallsOfBothBaselinesInAnIdealPeeringFailure(t *testing.T) {
+	t.Parallel()
+	s := newScenario(100 * time.Second)
+	s.Warmup = 30 * time.Second
+	s.Budget.Window = 10 * time.Minute
+	s.Events = []scenario.Event{{At: 45 * time.Second, Type: scenario.EventPeering, Cohorts: "*/isp001/*", Pops: "alpha-*", Factor: new(0.1), ErrorRate: 0.2}}
+	requireHalfTheStallsOfBothBaselines(t, s)
+}
+
+func TestSurplusCapacityAbsorbsAnOutageWithoutAPremiumTier(t *testing.T) {
+	t.Parallel()
+	s := newScenario(130 * time.Second)
+	s.Conditions = scenario.NewFieldConditions()
+	s.Topology.Providers = s.Topology.Providers[:2]
+	s.Budget.Window = 10 * time.Minute
+	s.Budget.CapRatio = 0.75
+	s.Events = []scenario.Event{{At: 100 * time.Second, Type: scenario.EventPopDown, Pops: "alpha-*"}}
+	priced := runPolicy(t, s, "mpc")
+	s.Policy.Parameters = map[string]float64{"loss_cost": 0}
+	if unpriced := runPolicy(t, s, "mpc"); priced.StallRatio > unpriced.StallRatio/2 || priced.QoE < unpriced.QoE {
+		t.Errorf("with the price of a loss:\n%swithout:\n%s", priced.FormatSummary(), unpriced.FormatSummary())
 	}
 }
 
