@@ -76,6 +76,7 @@ The second row was worse than before: each death left 130 s of reduced steps for
 - A paused edge woke to old reports, whose expired ceilings lowered charges that the ledger had released. Such an echo now lowers nothing.
 - An outage reserve of exactly the demand left 1.1% of the viewers stalled on a dead PoP. It now includes the spare floors.
 - A short outage reserve of 35 s in place of 45 s lowered the bitrate through a restore from 0.9 to 0.77.
+- With the smaller final reserve, stale ceilings kept as little as 0.67 of the bitrate across a window's end. Cutting them early, in its last minute, keeps 0.87 to 0.91 on 8 seeds.
 - The money-in-use oracle counted dead edges' allowances as in use. That hid 10 seeds of 177 in which the running edges held almost nothing.
   It now compares the running edges with what the dead ones leave. It cannot ignore the dead: a cut-off duplicate sends the ledger the same messages.
 

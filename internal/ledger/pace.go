@@ -140,9 +140,10 @@ func (l *leadership) computeUnspendable(state *State, now clock.Millis) money.Fr
 // limitUnpacedDemand makes the allowances pace the spend while most viewers have no shard that follows the price.
 // Otherwise they would spend the window's money early and then fall to the lowest rung.
 func (l *leadership) limitUnpacedDemand() {
-	// tolerance leaves steady viewers alone, since an edge without a shard cannot raise a ceiling again. It shrinks at the end of the window.
+	// tolerance leaves steady viewers alone, since an edge without a shard cannot raise a ceiling again. Near the window's end
+	// it is below 1, because a stale ceiling that misses one renewal there loses a whole rung.
 	remaining := l.settlement.budgets[0].until - l.meter.checkpoint
-	tolerance := 1.04 + 0.06*min(1, remaining.Seconds()/clock.Minute.Seconds())
+	tolerance := 0.94 + 0.16*min(1, remaining.Seconds()/clock.Minute.Seconds())
 	status := l.pacer.GetStatus()
 	// A new leader has not received the shards' bids yet, and cannot measure the spend rate.
 	isPaced := 2*status.BidViewerCount >= status.ViewerCount && status.LevelKbps > 0
