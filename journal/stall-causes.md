@@ -67,7 +67,7 @@ with a `hysteresis` of 0.1. A prototype that scaled the whole reserve by the aud
 | Change | Effect |
 |---|---|
 | The PoP's measured queueing predicts a standard or passive player's rate, and its request in flight | 203 to 181 with the rate, and to 173 with both, at equal QoE |
-| The same with 2.4 times the median delay, and `other_download_segments` at 1.3 | `herd` 100 to 74, for 0.006 QoE. The quantile 0.765 gave 110, since every burst raises it. The weight is now 2. With only standard players it halves stalls, for 0.08 QoE. |
+| The same with 2.4 times the median delay, and `other_download_segments` at 1.3 | `herd` 100 to 74, for 0.006 QoE. The quantile 0.765 gave 110, since every burst raises it. The weight is now 2. |
 | A gate serves a session's first segment from the lowest rendition | 227 to 196 over six incidents, `kickoff` 70 to 37, for 0.003 QoE. The edge cannot do this, because a low first ceiling lasts 10 s. |
 | A dead PoP stays failing. It had returned to the fallback lists after 90 s, or when a player's estimate, halved by an error, counted as a download. | Standard players after a last-mile outage in `provider-outage`: 48 to 12 |
 | Escapes that can wait leave the last 15% of the headroom | Refused joins in `provider-outage`: about 20 to about 10 |
@@ -77,6 +77,25 @@ with a `hysteresis` of 0.1. A prototype that scaled the whole reserve by the aud
 
 These were not measured alone: an edge subtracts its own arrivals from a PoP's spare headroom, an inferred buffer has a margin of 0.6 segments,
 and a probe's buffer is no evidence of progress.
+
+## Only standard players
+
+The changes above were chosen on the field's mix of players. With only standard players they first fell below `static`: 1.90 against 1.99 QoE in a steady
+scenario with 4,000 viewers. Three causes added up:
+
+- Inferring the buffer from the rung in flight cut too many players at once. It is deleted.
+- Polls show a queue late, so cuts that follow them oscillate. Without module players, the weight of the queueing is now 0.7.
+- Large segments made most polls overdue, and a saturated PoP counted as dead. Its players were counted on their fallbacks, so its capacity estimate
+  fell to a quarter, and the next PoP followed. Overdue segments are now no evidence on a saturated PoP, and a failure does not correct the estimate.
+
+| Seeds 1, 2 and 3 | ppm | QoE |
+|---|---|---|
+| `static` | 7,383, 2,162, 2,752 | 1.988, 2.260, 2.141 |
+| After the first change | 575, 97, 61 | 2.043, 2.235, 2.184 |
+| After the second | 581, 195, 208 | 2.075, 2.256, 2.186 |
+| After all three | 686, 191, 177 | 2.113, 2.284, 2.209 |
+
+Forbidding such players' escapes, or valuing them by the target's queueing, lost 0.03 and 0.01 QoE.
 
 ## Rejected
 

@@ -259,7 +259,7 @@ func (v *popView) recordOutcome(sample *download, report *player.Report, weight 
 		v.current.ProgressCount += weight
 	case sample.isComplete || sample.isSteady:
 		v.current.ProgressCount += completedProgressWeight * weighSample(report, weight)
-	case sample.isOverdue:
+	case sample.isOverdue && !v.isSaturated:
 		v.current.FailingCount += overdueWeight * weighSample(report, weight)
 	}
 }

@@ -134,3 +134,13 @@ func TestFallingEstimateIsNoProgressOfAFailingPop(t *testing.T) {
 		t.Errorf("ProgressCount = %g, expected 0", count)
 	}
 }
+
+func TestOverdueSegmentOnASaturatedPopIsNoEvidenceOfAFailure(t *testing.T) {
+	for _, isSaturated := range []bool{false, true} {
+		view := popView{isSaturated: isSaturated}
+		view.recordOutcome(&download{isOverdue: true}, &player.Report{Kind: player.Standard}, 1)
+		if isCounted := view.current.FailingCount > 0; isCounted == isSaturated {
+			t.Errorf("counted = %t with isSaturated = %t", isCounted, isSaturated)
+		}
+	}
+}

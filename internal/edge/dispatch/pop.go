@@ -30,6 +30,10 @@ const (
 	// ignores a burst that delays only some. The weight is high because usual rates already include the usual queueing.
 	queueingQuantile = 0.5
 	queueingWeight   = 2
+	// Polls show a queue only after it has drained, so cuts that follow them closely make the load oscillate. The weight
+	// falls toward pollQueueingWeight as the share of module players falls below timelyModuleShare.
+	pollQueueingWeight = 0.7
+	timelyModuleShare  = 0.25
 	// fastRatio is the download rate, as a multiple of a PoP's mean bitrate, that shows an unsaturated PoP.
 	fastRatio = 1.8
 	// failoverRetention and peakSpareRetention are the shares of those fields of popView that remain after a slot.
@@ -165,7 +169,9 @@ func (v *popView) summarize(now clock.Millis, sizeFactor float32) {
 	if window.Delays.SumWeights() >= telemetry.MinSampleCount && meanKbps > 0 {
 		// Downloads share the PoP equally, so their delays are in proportion to their sizes.
 		sampledKbps := (window.ModuleKbpsSum + meanKbps) / (window.ModuleCount + 1)
-		v.queueingMsPerBit = queueingWeight * float32(window.Delays.FindQuantile(queueingQuantile)) / sampledKbps
+		moduleShare := counts.ModuleCount / float32(max(telemetry.CountViewers(counts), 1))
+		weight := pollQueueingWeight + (queueingWeight-pollQueueingWeight)*min(moduleShare/timelyModuleShare, 1)
+		v.queueingMsPerBit = weight * float32(window.Delays.FindQuantile(queueingQuantile)) / sampledKbps
 	}
 }
 

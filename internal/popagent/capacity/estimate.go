@@ -49,7 +49,10 @@ func (m *Market) update(now clock.Millis) {
 	if m.statedKbps > 0 && oldestMs != 0 {
 		loadRatio := m.estimateSampledLoad() / m.getAvailableKbps()
 		m.filter.predict(m.parameters, &m.totals.samples, loadRatio, seconds)
-		m.filter.correct(m.parameters, &m.totals.samples, loadRatio, seconds)
+		// Edges count a failing PoP's players on their fallbacks, so its load is unknown.
+		if !m.isFailing && !m.totals.samples.IsFailing() {
+			m.filter.correct(m.parameters, &m.totals.samples, loadRatio, seconds)
+		}
 	}
 	m.signal = &message.PopSignal{
 		OldestMs: oldestMs, State: m.diagnose(now), CapacityKbps: float32(m.getCapacityKbps()), Audience: m.totals.audience,

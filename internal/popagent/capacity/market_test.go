@@ -199,3 +199,14 @@ func TestFailureOfAPopThatSendsNoReportsDoesNotExpire(t *testing.T) {
 		t.Errorf("state = %v after a report, expected a healthy PoP", state)
 	}
 }
+
+func TestFailureDoesNotLowerTheCapacity(t *testing.T) {
+	w := newWorld(false)
+	before := w.run(30).CapacityKbps
+	w.viewerKbps /= 4
+	w.editSamples = func(samples *telemetry.Samples) {
+		*samples = telemetry.Samples{FailingCount: 50}
+		samples.Delays.Add(1, 50)
+	}
+	requireCapacity(t, w.run(3), 0.95*before, 1.05*before)
+}
