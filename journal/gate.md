@@ -148,10 +148,12 @@ seven players, and 1 of 16 with one. A rung that the target reaches now applies 
 | Shaka Player with HLS failed on a healthy PoP | It gets initialization segments from the first declared pathway, whose gate held them as an arrival | They need only a verified token |
 | It alternated between the lowest and the top rung | The same responses carried that PoP's ceiling, the floor, as CMSD | Only media segments carry CMSD |
 | Requests waited 0.3 to 1.4 s after an arrival, and the edge took the path for slow | One large segment emptied the new bucket | With substitution, the first second gets the lowest rendition. It costs about 15 kbit/s on the testbed. |
-| dash.js took a raise by way of the middle rung | A bucket is nearly empty after a time at the floor, which counted as filling a buffer | Only a recent wait counts. It still happens now and then. |
+| dash.js took a raise by way of the middle rung | The first guess was the gate's advice for a low bucket, and changing that to a recent wait did not end it. Its `switchHistoryRule` avoids a rung that it has just left. | The manual turns that rule off |
+| Shaka Player with DASH needed four segments for a raise | A `switchInterval` of one segment skips a turn now and then | The manual advises 0.5 s |
 | 197 connections and 3 replies for 200 requests to a slow node, in virtual time | One timeout covered the wait for a pooled connection and the reply | Two timeouts: 1 connection, and all replies that the node can give |
 
-Without substitution, two segments are out of reach. An HLS player has up to two segments listed and not fetched, and their URLs cannot change. Listing
+Without substitution, the test now permits three segments in place of five. Before those two settings it failed 2 runs of 8, and with them none of 14, in which
+8 of 203 changes needed the third segment. Two are out of reach. An HLS player has up to two segments listed and not fetched, and their URLs cannot change. Listing
 fewer would keep it from refilling its buffer. CMSD arrives with one segment, and Shaka Player acts on it up to 2 s later.
 
 The gate and `player.TokenBucket` now share `internal/base/tokenbucket`, which has neither the topology nor a clock.

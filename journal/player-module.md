@@ -82,3 +82,51 @@ never restarted), and 22,021 against 8,792 (at a load average of 160). The goal,
 - Its players compare their estimate with the nominal bitrate. Real ones use `BANDWIDTH`, which is the peak here.
 - Its module keeps no reserve of tokens for a low buffer.
 - A real gate can hold a stock player that has failed over for longer than its timeout. Shaka then fails, and the page starts a new session.
+
+# The testbed on quiet cores
+
+## Faults of the testbed
+
+- **The 40 s outage lasted 60 s.** It set the link to 1 kbit/s, and one packet put the `htb` class in debt. All runs above have that fault, which
+  was a part of the gap to the simulator: without steer, 17,800 ppm before the fix and 11,200 to 14,000 after.
+- The events fell on other segment sizes in each run. The scenario now starts 30 s into the stream; that figure was chosen before any run with it.
+- Hiding the video and turning off the network inspector cut the load from 4.2 cores without steer to 3.5 with it. Two runs on contended cores gave
+  139,600 and 4,400 ppm with steer: when the browser is starved, every PoP looks as if it were failing.
+
+## Causes of the stalls with steer
+
+| Cause | Stalled | Change |
+|---|---|---|
+| The edge remembered that a player had failed over from a PoP, took it for banned, and kept the dead PoP first | 157 s for six video.js players in ten alternating outages | A failover may go to a banned PoP as its last choice: 0 s, by itself |
+| video.js keeps a once-excluded variant selectable on a pathway that it has left. Directed there later, it stops its audio loader. | 66 s for one player | The page clears the exclusions at each steering reply, in both arms. No server-side fix was found. |
+| A stock player left a full link after one timeout, and a gate with no headroom held it until the next | 2 to 12 s for each of up to five players a run | Such gates are left out of its list |
+| A session joined at one edge, and the other moved it at its first poll | hls.js never started, which ended one run | No planned move for 6 s after any edge's directive |
+| dash.js requests no MPD after a failed one, so the page starts a new session | 1.2 to 2.4 s each | None. It is most of what remains. |
+
+The runs with steer between these changes, in order, as ppm and kbit/s: 1,145 and 2,339; 2,270 and 2,494; 7,998 and 2,494; 2,187 and 2,566; 564 and 2,527;
+2,249 and 2,595; 2,313 and 2,558; 750 and 2,500; 812 and 2,493; 311 and 2,563. The capacity estimate changed during them too. The final three are in
+[docs/players.md](../docs/players.md#the-testbed).
+
+## Where the bitrate goes
+
+In four runs, steer served 410 to 510 kbit/s less than the top rung:
+
+| Part | kbit/s |
+|---|---|
+| Ceilings in the first 16 s on a PoP, where `headroom_kbps` holds an arrival at its first rung | 170 to 190 |
+| Later ceilings of stock players, whose target is lower | 105 to 150 |
+| Later ceilings of module players | 30 to 95 |
+| The players' own choices | 70 to 95 |
+| The gate's bucket and first second | 10 to 30 |
+
+The PoP that returns at 160 s is still nearly empty at 200 s. Its last offer of no headroom blocks 11 s, the probe takes 4 s, and the planner's cost for a
+recovered PoP then exceeds the gain of a move. Not tried: counting an arrival at a higher bitrate than its first ceiling, and a shorter recovery cost.
+
+# The module without an edge
+
+An unasked failover was rejected above for the sake of headroom. A self-run gate counts such an arrival itself, so the edge now lists those pathways that cost
+no more, and the module takes them at the floor. With both edges killed, four players left a hung origin in 2.0 to 3.3 s, with no stall. The first rule
+also left a PoP that was merely slow, which in the simulator cut the bitrate of a two-minute outage to 0.47; it now needs 2 s without a byte, or failures.
+
+The socket's timeout was 12 s, and a ceiling lasts 10 s. An edge renews with at least 3 s left, so the module now gives up with 2 s left. It opens a new
+socket before it polls, because a pooled connection may lead to the same edge. A balancer that gives it the same paused edge still costs a rung.

@@ -63,6 +63,8 @@ export const variations = {
   'failed first steering request': failFirstSteeringRequests,
   'old library': removeNewerLibrary,
   'Shaka without CMSD': () => ({cmsd: {enabled: false}}),
+  'Shaka with CMSD': () => ({abr: {switchInterval: 0.5}}),
+  'dash.js with CMSD': () => ({streaming: {abr: {rules: {switchHistoryRule: {active: false}}}}}),
   'dash.js without CMSD': () => ({streaming: {cmsd: {enabled: false}}}),
   'no WebSocket': () => void Reflect.deleteProperty(window, 'WebSocket'),
 };

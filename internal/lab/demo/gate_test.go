@@ -134,11 +134,13 @@ func checkStockPlayers(t *testing.T, stream Stream, maxSegmentCount int) {
 	grants := h.recordGrants()
 	template := browser.Specification{Kind: "video.js", Region: "r1", WithoutModule: true}
 	specifications := append(listModulePlayers(template), template)
-	if !stream.ForbidsSubstitution {
-		variations := map[string]string{"dash.js": "dash.js without CMSD", "shaka-hls": "Shaka without CMSD", "shaka-dash": "Shaka without CMSD"}
-		for index := range specifications {
-			specifications[index].Variation = variations[specifications[index].Kind]
-		}
+	variations := map[string]string{"dash.js": "dash.js without CMSD", "shaka-hls": "Shaka without CMSD", "shaka-dash": "Shaka without CMSD"}
+	if stream.ForbidsSubstitution {
+		variations["dash.js"] = "dash.js with CMSD"
+		variations["shaka-dash"] = "Shaka with CMSD"
+	}
+	for index := range specifications {
+		specifications[index].Variation = variations[specifications[index].Kind]
 	}
 	h.startPlayers(specifications)
 	var players []stockPlayer
