@@ -126,6 +126,17 @@ var alterations = []struct {
 			return e.TakenMs != noTime && history.holdsThroughout(e, edgeSample.isOverloaded)
 		})
 	}},
+	{"partitions", "NobodyLeavesTheEdge", func(r *record) {
+		for index := range r.Exchanges {
+			r.Exchanges[index].Edge = r.EdgePartitions[0].Edge
+		}
+	}},
+	{"fallbacks", "NoModuleResumes", func(r *record) {
+		r.Exchanges = slices.DeleteFunc(r.Exchanges, func(e exchange) bool { return e.IsFallback && e.IsResuming })
+	}},
+	{"fallbacks", "ModuleFailsOverToAPremiumPop", func(r *record) {
+		r.Exchanges = append(r.Exchanges, exchange{IsFallback: true, MoveTo: findPop("cobalt-r0")})
+	}},
 	{"restore", "NoDecisionFollowsTheResume", func(r *record) {
 		r.Applied = slices.DeleteFunc(r.Applied, func(line appliedLine) bool { return line.TimeMs > r.Restore.LossMs })
 	}},

@@ -59,6 +59,11 @@ func (b *tokenBucket) renewGrant(reply steeringReply, sentMs, nowMs int64) {
 	}
 }
 
+func (b *tokenBucket) fallToFloor(nowMs int64) {
+	b.refill(nowMs)
+	b.steps = b.steps[len(b.steps)-1:]
+}
+
 // newJoinerBucket returns a full bucket for the time until the first grant. It lets a joiner fill its buffer at the
 // ceiling of the session API.
 func newJoinerBucket(initial ceiling, nowMs int64) tokenBucket {

@@ -32,7 +32,7 @@ var checks = map[string]func(*record) verdict{
 	"headroom": checkHeadroom, "budget": checkBudget, "freshness": checkFreshness, "fencing": checkFencing,
 	"durability": checkDurability, "settings": checkSettings, "liveness": checkLiveness, "arrivals": checkArrivals, "commitments": checkCommitments,
 	"gates": checkGates, "overrides": checkOverrides, "stops": checkStops, "overload": checkOverload, "restore": checkRestore,
-	"bitrate": checkBitrate,
+	"bitrate": checkBitrate, "partitions": checkEdgePartitions, "fallbacks": checkFallbacks,
 }
 
 // playerState is what a session holds between two replies.

@@ -173,6 +173,7 @@ type steeringReply struct {
 	Grant              []grantStep `json:"X-GRANT"`
 	BucketMs           int64       `json:"X-BUCKET-MS"`
 	IsAdmitted         bool        `json:"X-ADMITTED"`
+	Fallbacks          []string    `json:"X-FALLBACKS"`
 	Sequence           int64       `json:"X-SEQUENCE"`
 	ReportNumber       int         `json:"X-REPORT"`
 	DeadlineMs         int64       `json:"X-DEADLINE-MS"`

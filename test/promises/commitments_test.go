@@ -21,7 +21,6 @@ func (w *world) sampleCommitments(ctx context.Context) {
 	for sleepFor(ctx, 1000) {
 		w.Lock()
 		sample := commitment{TimeMs: w.getTimeMs()}
-		windowEndMs := (sample.TimeMs/w.record.WindowMs + 1) * w.record.WindowMs
 		for _, v := range w.viewers {
 			p := v.fieldPlayer
 			if p == nil || sample.TimeMs-p.activeMs >= idleTimeoutMs {
@@ -31,24 +30,40 @@ func (w *world) sampleCommitments(ctx context.Context) {
 				sample.ModuleCount++
 				sample.ModuleCeilingKbps += ladderKbps[p.ceiling.findRung(sample.TimeMs)]
 			}
-			currentBits := w.computePermittedBits(p, sample.TimeMs, windowEndMs)
-			nextBits := w.computePermittedBits(p, sample.TimeMs, windowEndMs+w.record.WindowMs) - currentBits
-			sample.Dollars[0] += computeDollars(p.path, currentBits) * (1 + overheadRatio)
-			sample.Dollars[1] += computeDollars(p.path, nextBits) * (1 + overheadRatio)
+			for offset, dollars := range w.computePermittedDollars(p, sample.TimeMs) {
+				sample.Dollars[offset] += dollars
+			}
 		}
 		w.record.Commitments = append(w.record.Commitments, sample)
 		w.Unlock()
 	}
 }
 
-// computePermittedBits returns the media that p is sure to get from nowMs until endMs. Only the gate sees the grant of a
-// standard or passive player, so that counts as the lowest rung.
-func (w *world) computePermittedBits(p *fieldPlayer, nowMs, endMs int64) int64 {
+// computePermittedDollars returns the part of p in commitment.Dollars. A player without the module can take any
+// listed pathway.
+func (w *world) computePermittedDollars(p *fieldPlayer, nowMs int64) (dollars [2]float64) {
+	windowEndMs := (nowMs/w.record.WindowMs + 1) * w.record.WindowMs
+	usablePops := []int{p.path}
+	if p.kind != modulePlayer {
+		usablePops = append(usablePops, p.pathways...)
+	}
+	for _, pop := range usablePops {
+		currentBits := w.computePermittedBits(p, pop, nowMs, windowEndMs)
+		nextBits := w.computePermittedBits(p, pop, nowMs, windowEndMs+w.record.WindowMs) - currentBits
+		dollars[0] = max(dollars[0], computeDollars(pop, currentBits)*(1+overheadRatio))
+		dollars[1] = max(dollars[1], computeDollars(pop, nextBits)*(1+overheadRatio))
+	}
+	return dollars
+}
+
+// computePermittedBits returns the media that p is sure to get at pop from nowMs until endMs. Only the gate sees the grant
+// of a standard or passive player, so that counts as the lowest rung.
+func (w *world) computePermittedBits(p *fieldPlayer, pop int, nowMs, endMs int64) int64 {
 	switch {
 	case p.kind == modulePlayer:
 		p.bucket.refill(nowMs)
 		return p.bucket.sumBitsUntil(endMs)
-	case w.record.isGated(p.path):
+	case w.record.isGated(pop):
 		return int64(computeBandwidthKbps(0)) * (endMs - nowMs)
 	default:
 		return int64(computeBandwidthKbps(p.topRung)) * max(0, min(endMs, p.expiresMs)-nowMs)

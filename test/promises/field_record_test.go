@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,12 @@ type fieldProfile struct {
 	GatedProviders []string
 	// MeterDelaysMs is indexed by provider.
 	MeterDelaysMs map[string]int64
+	// StartPeriodMs, unless 0, makes half of the players start only at its next multiple after the session API's answer.
+	StartPeriodMs int64
+	// ArrivalKbps, unless 0, is the offered bitrate per arrival outside incidents.
+	ArrivalKbps int64
+	// PrepaidSeats, unless 0, replaces that of each edge.
+	PrepaidSeats int
 }
 
 // download is one media request, as the PoP saw it. Rung is noRung for audio.
@@ -31,7 +38,8 @@ type download struct {
 	Kind                              playerKind
 	Cohort, Pop, Rung, Status         int
 	RequestedMs, ServedMs, BilledBits int64
-	// IsUndirected marks a standard or passive player's first download after a pause or its own failover.
+	// IsUndirected marks a standard or passive player's first download after a pause or its own failover, and any
+	// player's first after a late start.
 	IsUndirected bool
 }
 
@@ -91,6 +99,11 @@ func describeField(deployment *config.Deployment, r *record, audienceCount int) 
 	for index, provider := range deployment.Providers {
 		if slices.Contains(r.Field.GatedProviders, provider.Name) {
 			deployment.Providers[index].Gate = config.GateSelfRun
+		}
+	}
+	for index, node := range deployment.Nodes {
+		if node.Role == config.RoleEdge {
+			deployment.Nodes[index].PrepaidSeats = cmp.Or(r.Field.PrepaidSeats, node.PrepaidSeats)
 		}
 	}
 	if r.isDeclared(declaredPop) {

@@ -22,7 +22,7 @@ import (
 // startGates runs "steer gate" for each PoP that has a gate, until ctx is done.
 func (r *run) startGates(ctx context.Context) {
 	w := r.world
-	mediaRoot := httptest.NewServer(http.HandlerFunc(serveSegmentSize))
+	mediaRoot := httptest.NewServer(http.HandlerFunc(w.serveSegmentSize))
 	r.t.Cleanup(mediaRoot.Close)
 	streamMap, err := json.Marshal(buildStreamMap(r.deployment.ListChannels()[0].Name))
 	require.NoError(r.t, err)

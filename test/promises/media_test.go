@@ -55,7 +55,8 @@ func findVariant(kbps int) (rung int) {
 }
 
 // serveSegmentSize is the media root of the gates, which ask it only for sizes.
-func serveSegmentSize(writer http.ResponseWriter, request *http.Request) {
+func (w *world) serveSegmentSize(writer http.ResponseWriter, request *http.Request) {
+	sleepFor(request.Context(), w.mediaStallEndMs.Load()-w.getTimeMs())
 	requested, err := parseSegmentPath(request.URL.Path)
 	if err != nil {
 		http.NotFound(writer, request)

@@ -4,6 +4,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -68,7 +69,7 @@ func (w *world) runOfferingPop(ctx context.Context, client *http.Client, pop int
 			if isPremium(pop) {
 				current.Headroom /= 5
 			}
-			current.HeadroomKbps = current.Headroom * 3000
+			current.HeadroomKbps = current.Headroom * cmp.Or(w.record.Field.ArrivalKbps, 3000)
 		} else if random.IntN(10) == 0 {
 			current.Headroom = []int64{0, 5, 10, 25, 25, 50, 50, 100}[random.IntN(8)] * int64(w.audienceCount) / 1000
 			current.HeadroomKbps = current.Headroom * []int64{700, 2000, 6000}[random.IntN(3)]

@@ -46,6 +46,12 @@ type fieldPlayer struct {
 	topRung  int
 	pathways []int
 	bucket   tokenBucket
+	// fallbacks is X-FALLBACKS, and idleUntilMs the end of the grant's last step.
+	fallbacks   []int
+	idleUntilMs int64
+	// reachesNoEdge is true from a failed poll until the next reply. fallbackMs is the time of the last use of a fallback.
+	reachesNoEdge bool
+	fallbackMs    int64
 	// activeMs is the time of the last download or admission.
 	activeMs             int64
 	isPaused, isResuming bool
@@ -78,6 +84,7 @@ func (w *world) runFieldViewer(ctx context.Context, backend *http.Client, random
 				return
 			}
 		}
+		w.delayStart(ctx, p)
 		sessionCtx, endSession := context.WithCancel(ctx)
 		steeringRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 		var steering sync.WaitGroup
@@ -134,6 +141,16 @@ func (w *world) joinSession(ctx context.Context, backend *http.Client, p *fieldP
 	return true
 }
 
+// delayStart makes the players that the session API has admitted over one StartPeriodMs arrive together.
+func (w *world) delayStart(ctx context.Context, p *fieldPlayer) {
+	periodMs := w.record.Field.StartPeriodMs
+	if periodMs == 0 || p.session%2 == 0 {
+		return
+	}
+	sleepFor(ctx, periodMs-w.getTimeMs()%periodMs)
+	w.update(func() { p.isUndirected = true })
+}
+
 // playSession keeps the buffer full, pauses at random, and wastes a segment at each move.
 // During a burst, a player that a token bucket limits discards its downloads and repeats them as fast as the bucket permits.
 func (w *world) playSession(ctx context.Context, p *fieldPlayer, random *rand.Rand) {
@@ -152,6 +169,10 @@ func (w *world) playSession(ctx context.Context, p *fieldPlayer, random *rand.Ra
 		}
 		if p.kind == standardPlayer && nowMs >= failoverMs {
 			w.failOver(p, random)
+			failoverMs = drawTimeMs(meanFailoverGapMs)
+		}
+		if p.kind == modulePlayer && p.mayTakeFallback(nowMs) && (p.isResuming || nowMs >= failoverMs) {
+			w.takeFallback(p, random)
 			failoverMs = drawTimeMs(meanFailoverGapMs)
 		}
 		p.isPaused = nowMs < pauseEndMs || w.isHalfTime && pausesAtHalfTime && bufferedUntilMs != 0
@@ -191,6 +212,30 @@ func (w *world) failOver(p *fieldPlayer, random *rand.Rand) {
 	e.IsUndirected = true
 	p.isUndirected = w.takeReply(p.viewer, &e)
 	w.record.Exchanges = append(w.record.Exchanges, e)
+}
+
+// mayTakeFallback reports whether the module of p may fail over or resume without an edge.
+func (p *fieldPlayer) mayTakeFallback(nowMs int64) bool {
+	isIdle := p.needsAdmission || nowMs-p.activeMs >= idleTimeoutMs
+	return p.reachesNoEdge && len(p.fallbacks) > 0 && !p.isPaused && (!isIdle || nowMs < p.idleUntilMs)
+}
+
+// takeFallback moves the module of p to a random one of its fallbacks, at the last step of its grant.
+func (w *world) takeFallback(p *fieldPlayer, random *rand.Rand) {
+	e := w.beginExchange(p.viewer, w.getTimeMs())
+	e.MoveTo = p.fallbacks[random.IntN(len(p.fallbacks))]
+	e.MeasuredMs = noTime
+	e.IsUndirected = true
+	e.IsFallback = true
+	e.IsResuming = p.isResuming
+	w.takeReply(p.viewer, &e)
+	w.record.Exchanges = append(w.record.Exchanges, e)
+	p.bucket.fallToFloor(e.SentMs)
+	p.ceiling = ceiling{}
+	p.isResuming = false
+	p.needsAdmission = false
+	p.activeMs = e.SentMs
+	p.fallbackMs = e.SentMs
 }
 
 // statusNotRequested is the status of a download that a module player may not start yet.

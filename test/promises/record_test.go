@@ -63,6 +63,7 @@ type record struct {
 	Stops            []stop
 	EdgeLoss         edgeLoss
 	Restore          *restore
+	EdgePartitions   []edgePartition
 	// Applied is what the edges logged, in order of time. Replays is the output of steer audit replay, by node.
 	Applied []appliedLine
 	Replays map[string][]replayLine
@@ -117,6 +118,8 @@ type exchange struct {
 	IsHTTP bool
 	// IsUndirected marks a move that no edge asked for, and IsPushed a directive that answers no report.
 	IsUndirected, IsPushed, IsResuming bool
+	// IsFallback marks the undirected move of a module player that reaches no edge.
+	IsFallback bool
 	// IsLeaving marks the end of the session at SentMs, whether or not an edge learned of it.
 	IsLeaving bool
 	// MeasuredMs is noTime for a request without measurements, and TakenMs for a lost or late reply.

@@ -87,6 +87,7 @@ func (w *world) pollEdge(ctx context.Context, p *fieldPlayer, takenMs *int64, ra
 	defer w.Unlock()
 	if err != nil {
 		p.edge = selectPeer(e.Edge, random)
+		p.reachesNoEdge = true
 	}
 	if isDelivered && w.takeFieldReply(p, &e, reply, e.SentMs) {
 		*takenMs = e.TakenMs
@@ -105,6 +106,9 @@ func deliverReply(ctx context.Context, remainingMs int64, random *rand.Rand) boo
 
 // takeFieldReply applies reply, whose durations count from sentMs, and reports false if it is too late.
 func (w *world) takeFieldReply(p *fieldPlayer, e *exchange, reply steeringReply, sentMs int64) bool {
+	if sentMs <= p.fallbackMs {
+		return false
+	}
 	pathways := findPops(reply.Pathways)
 	isAdmission := e.IsResuming && p.isResuming && reply.IsAdmitted
 	if pathways[0] != p.path || isAdmission {
@@ -120,6 +124,8 @@ func (w *world) takeFieldReply(p *fieldPlayer, e *exchange, reply steeringReply,
 	}
 	if p.kind == modulePlayer {
 		p.bucket.renewGrant(reply, sentMs, e.TakenMs)
+		p.fallbacks = findPops(reply.Fallbacks)
+		p.idleUntilMs = sentMs + reply.Grant[len(reply.Grant)-1].UntilMs
 	}
 	if isAdmission {
 		p.isResuming = false
@@ -134,7 +140,8 @@ func (w *world) takeFieldReply(p *fieldPlayer, e *exchange, reply steeringReply,
 	p.expiresMs = sentMs + mediaURLLifetimeMs
 	origin, query, _ := strings.Cut(reply.ReloadURI, "/v1/steer?")
 	p.query = query
-	p.edge = w.findEdge(origin)
+	p.edge = w.routeRequest(*e, w.findEdge(origin))
+	p.reachesNoEdge = false
 	return true
 }
 

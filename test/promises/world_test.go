@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,13 +27,17 @@ type world struct {
 	meterBits, servedBits []int64
 	logLines              []byte
 	isHalfTime            bool
-	lastSession           uint64
-	joinedMs              int64
-	raisedMs              int64
-	hasIncidents          bool
-	degradedPops          []bool
-	delaysMs              [cohortCount]int64
-	audienceCount         int
+	// splitEdge, unless nil, is the edge whose audience routeRequest splits.
+	splitEdge *int
+	// mediaStallEndMs is the time until which the media root answers no gate.
+	mediaStallEndMs atomic.Int64
+	lastSession     uint64
+	joinedMs        int64
+	raisedMs        int64
+	hasIncidents    bool
+	degradedPops    []bool
+	delaysMs        [cohortCount]int64
+	audienceCount   int
 }
 
 // absentDelayMs in world.delaysMs means that a cohort's reports carry no measurements.
