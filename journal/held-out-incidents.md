@@ -46,9 +46,9 @@ so they moved to `scenarios/field/diagnosed`. Cells are excess stalls in ppm / Q
 
 | Scenario | `static` | Untuned | After |
 |---|---|---|---|
-| `steering-loss` | 3,637 / 2.11 | 14,180 / 1.58 | 266 / 2.09 |
-| `origin-stall` | 15,358 / 1.78 | 12,143 / 1.72 | 11,930 / 1.78 |
-| `reconnect-herd` | 2,291 / 2.24 | 974 / 2.19 | 409 / 2.20 |
+| `steering-loss` | 3,637 / 2.11 | 14,180 / 1.58 | 300 / 2.10 |
+| `origin-stall` | 15,358 / 1.78 | 12,143 / 1.72 | 11,982 / 1.78 |
+| `reconnect-herd` | 2,291 / 2.24 | 974 / 2.19 | 335 / 2.22 |
 
 - **`steering-loss`.** A module that reached no edge never left a dead PoP (9,800 ppm) and never resumed (4,400 ppm). It now does both at a
   self-run gate, which admits it, at the floor. The simulated gate also failed to renew a standard player that had stopped polling, as the real one does.

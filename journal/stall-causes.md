@@ -17,24 +17,24 @@ Single slow viewers move their results by about 10%.
 
 | | `static` | Before | After |
 |---|---|---|---|
-| `herd` | 1,896 | 83 | 68 |
+| `herd` | 1,896 | 83 | 72 |
 | `silent-brownout` | 3,284 | 73 | 56 |
-| `provider-outage` | 4,182 | 162 | 110 |
-| `kickoff` | 2,308 | 58 | 42 |
-| `peering` | 5,797 | 777 | 682 |
-| `real-traces` | 3,375 | 561 | 466 |
-| `stale-controller` | 2,721 | 191 | 143 |
-| `budget-partition` | 2,532 | 99 | 382 |
-| Geometric mean | 3,080 | 162 | 153 |
-| kbit/s, QoE | 3,548, 1.998 | 3,468, 2.111 | 3,470, 2.106 |
-| Recovery, s | 263 | 12 | 16 |
-| Rung switches per hour | 246 | 264 | 293 |
+| `provider-outage` | 4,182 | 162 | 112 |
+| `kickoff` | 2,308 | 58 | 44 |
+| `peering` | 5,797 | 777 | 711 |
+| `real-traces` | 3,375 | 561 | 497 |
+| `stale-controller` | 2,721 | 191 | 168 |
+| `budget-partition` | 2,532 | 99 | 283 |
+| Geometric mean | 3,080 | 162 | 155 |
+| kbit/s, QoE | 3,548, 1.998 | 3,468, 2.111 | 3,478, 2.116 |
+| Recovery, s | 263 | 12 | 10 |
+| Rung switches per hour | 246 | 264 | 286 |
 
-The rise in `budget-partition` is joins that were refused for money in a window's last 20 s: 330 ppm, from 31. It came with the budget's changes of the
-same period, one of which is described below. The other seven fell by 22%.
+The rise in `budget-partition` is joins that were refused for money in a window's last 20 s. It came with the budget's changes of the
+same period, one of which is described below. The other seven fell by 18%.
 
-Generated scenarios 1 to 30, without the three that last an hour, with 5,000 viewers and one seed each: 73 against 1,061 for `static`, at 5.8% less
-bitrate and 0.035 less QoE. Recovery is 191 s against 646 s, of which scenario 7 has 155 and 157. Scenarios 1 to 15 guided changes, so this is no held-out result.
+Generated scenarios 1 to 30, without the three that last an hour, with 5,000 viewers and one seed each: 90 against 1,061 for `static`, at 4.4% less
+bitrate and 0.012 less QoE. Before the changes for standard players below, it was 73 at 0.035 less. Recovery is 207 s against 646 s, and scenario 7 has about 155 s of each. Scenarios 1 to 15 guided changes, so this is no held-out result.
 
 ## What remains
 
@@ -111,7 +111,7 @@ Forbidding such players' escapes, or valuing them by the target's queueing, lost
 | An escape's rung divided by the source's viewers | 0.004 less QoE |
 | A shortage of tokens keeps its peak demand, and not 1 | The mean wait of a surge fell from 2.9 to 2.5 s once, which did not repeat. Deleted. |
 | An overdue segment is no evidence of a failure while queueing explains it | With only standard players, a short `provider-outage` went from 634 to 663 and lost 0.036 QoE. |
-| Inferring the buffer from the rung of the request in flight, and not from the present ceiling | 216 to 202 for 0.008 QoE, and with only standard players 162 to 117 for 0.06 QoE. It was deleted after the results above were measured. |
+| Inferring the buffer from the rung of the request in flight, and not from the present ceiling | 216 to 202 for 0.008 QoE, and with only standard players 162 to 117 for 0.06 QoE. Deleted. |
 | No moves to a PoP with a few failing requests | 366 against 327 without. Deleted. |
 | Ignoring polls in the first seconds of a failure | No change. Deleted. |
 
