@@ -13,8 +13,8 @@ import (
 // A push expires soon after its decision, so a tick decides only as many as the edge can send before the next. That is
 // minTickPushCount for one event loop. A larger edge has more loops, and reaches all its sessions in maxPushTickCount ticks.
 const (
-	minTickPushCount = 2048
-	maxPushTickCount = 8
+	minTickPushCount = 1024
+	maxPushTickCount = 16
 )
 
 // review says when to decide again for a session without a new report: at a time, or after an alert for its PoP.
