@@ -259,7 +259,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 		if request := l.leadership.findRecentRequest(a.accountKey, now); request != nil {
 			l.env.Send(a.edge, &message.Allowance{
 				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
-				ValidUntilMs: int64(a.validUntil), IdleLengthMs: int64(s.computeIdleLength()),
+				ValidUntilMs: int64(a.validUntil), IdleLengthMs: int64(s.computeIdleLength()), AcknowledgedAtMs: int64(a.acknowledgedAt),
 				CapRate: int64(s.getSustainableRate()), FloorShare: floorShare, ViewerCount: viewerCount,
 				LastingLimit:   int64(min(a.lasting.FinalRate(), s.computeLastingLimit(request))),
 				MeteredUntilMs: int64(l.leadership.findMeteredUntil(a.edge)), Receipt: l.state.encodeReceipt(a.edge),

@@ -87,7 +87,7 @@ func (l *SpendLimiter) openTransfer(key transferKey) *transfer {
 
 // encodeTransfers drops the transfers that the ledger has recorded or would ignore, and returns the others.
 func (l *SpendLimiter) encodeTransfers(now clock.Millis) (encoded []*message.Adoption) {
-	oldest := max(clock.Millis(l.accepted.Version)-spending.ConfirmationTimeout, now-player.ProofLifetime)
+	oldest := max(clock.Millis(l.accepted.AcknowledgedAtMs), now-player.ProofLifetime)
 	l.transfers = slices.DeleteFunc(l.transfers, func(t transfer) bool { return t.echoedAfter < oldest })
 	for _, t := range l.transfers {
 		credit := spending.NewConstant(t.reducedCredit).SwitchAt(t.reducedUntil, spending.NewConstant(0))

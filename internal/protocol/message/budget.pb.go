@@ -445,8 +445,10 @@ type Allowance struct {
 	// version is the time of the Round that granted the schedule.
 	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// request_ms echoes sent_at_ms of the newest request.
-	RequestMs int64     `protobuf:"varint,3,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
-	Schedule  *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	RequestMs int64 `protobuf:"varint,3,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
+	// acknowledged_at_ms is sent_at_ms of the last request whose adoptions a committed Round has counted.
+	AcknowledgedAtMs int64     `protobuf:"varint,12,opt,name=acknowledged_at_ms,json=acknowledgedAtMs,proto3" json:"acknowledged_at_ms,omitempty"`
+	Schedule         *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// released_rate is the part of cumulative_expired_rate that the meters show to be unused.
 	ReleasedRate int64 `protobuf:"varint,5,opt,name=released_rate,json=releasedRate,proto3" json:"released_rate,omitempty"`
 	// valid_until_ms ends the allowance, and every idle session's floor reservation under it.
@@ -515,6 +517,13 @@ func (x *Allowance) GetVersion() int64 {
 func (x *Allowance) GetRequestMs() int64 {
 	if x != nil {
 		return x.RequestMs
+	}
+	return 0
+}
+
+func (x *Allowance) GetAcknowledgedAtMs() int64 {
+	if x != nil {
+		return x.AcknowledgedAtMs
 	}
 	return 0
 }
@@ -929,12 +938,13 @@ const file_budget_proto_rawDesc = "" +
 	"\fceiling_rate\x18\x05 \x01(\x03R\vceilingRate\x12!\n" +
 	"\flasting_rate\x18\x06 \x01(\x03R\vlastingRate\x12'\n" +
 	"\x06credit\x18\a \x01(\v2\x0f.steer.ScheduleR\x06credit\x12*\n" +
-	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\"\xd2\x03\n" +
+	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\"\x80\x04\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
 	"\n" +
-	"request_ms\x18\x03 \x01(\x03R\trequestMs\x12+\n" +
+	"request_ms\x18\x03 \x01(\x03R\trequestMs\x12,\n" +
+	"\x12acknowledged_at_ms\x18\f \x01(\x03R\x10acknowledgedAtMs\x12+\n" +
 	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12#\n" +
 	"\rreleased_rate\x18\x05 \x01(\x03R\freleasedRate\x12$\n" +
 	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\x12$\n" +
