@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -59,15 +58,19 @@ func (s *Server) handleCMCD(writer http.ResponseWriter, request *http.Request) {
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-// readBody returns the request's body, or answers with an error and returns false.
+// readBody returns the request's body, or answers with an error and returns false. It does not use http.MaxBytesReader,
+// after which net/http resets the connection of a client that is still sending. net/http discards a short remainder.
 func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) (body []byte, complete bool) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		refuse(writer, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may have at most %d bytes", maxBytes))
-	} else if err != nil {
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxBytes+1))
+	switch {
+	case err != nil:
 		refuse(writer, http.StatusBadRequest, "read the body: "+err.Error())
+	case int64(len(body)) > maxBytes:
+		refuse(writer, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may have at most %d bytes", maxBytes))
+	default:
+		return body, true
 	}
-	return body, err == nil
+	return nil, false
 }
 
 // collectRecords returns the records of the body, followed by that of the query and headers.

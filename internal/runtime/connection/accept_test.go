@@ -102,6 +102,7 @@ func TestOneProcessorFinishesHandshakesBeforeItStartsAll(t *testing.T) {
 		maxUnfinishedCount.Store(max(maxUnfinishedCount.Load(), unfinishedCount))
 		// The runtime polls the network at intervals of time, so each handshake takes a known time.
 		for start := time.Now(); time.Since(start) < 2*time.Millisecond; {
+			continue
 		}
 		return &source.TLS.Certificates[0], nil
 	}}, time.Hour)
