@@ -152,8 +152,8 @@ seven players, and 1 of 16 with one. A rung that the target reaches now applies 
 | Shaka Player with DASH needed four segments for a raise | A `switchInterval` of one segment skips a turn now and then | The manual advises 0.5 s |
 | 197 connections and 3 replies for 200 requests to a slow node, in virtual time | One timeout covered the wait for a pooled connection and the reply | Two timeouts: 1 connection, and all replies that the node can give |
 
-Without substitution, the test now permits three segments in place of five. Before those two settings it failed 2 runs of 8, and with them none of 14, in which
-8 of 203 changes needed the third segment. Two are out of reach. An HLS player has up to two segments listed and not fetched, and their URLs cannot change. Listing
+Without substitution, the test now permits three segments in place of five. Before those two settings it failed 2 runs of 8, and with them none of 15.
+About 4% of the changes needed the third segment. Two are out of reach. An HLS player has up to two segments listed and not fetched, and their URLs cannot change. Listing
 fewer would keep it from refilling its buffer. CMSD arrives with one segment, and Shaka Player acts on it up to 2 s later.
 
 The gate and `player.TokenBucket` now share `internal/base/tokenbucket`, which has neither the topology nor a clock.
