@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/lab/browser"
 	"kiwara.example/steer/internal/lab/require"
 )
@@ -109,6 +110,23 @@ func TestModuleLeavesADeadOriginWhileNoEdgeAnswers(t *testing.T) {
 	}
 	h.waitForBitrate(top)
 	h.checkUninterrupted(before)
+}
+
+func TestModuleResumesAtAGateWhileNoEdgeAnswers(t *testing.T) {
+	t.Parallel()
+	h := startService(t, []string{"r1"})
+	h.startPlayers(listModulePlayers(browser.Specification{Region: "r1"}))
+	h.waitForPlayback(2 * segmentSeconds * time.Second)
+	h.runScript("video.pause()")
+	h.waitForPlayers(phaseTimeout, "is idle", func(player int) bool {
+		return len(h.listSegments(player, time.Now().Add(-gate.IdleTimeout))) == 0
+	})
+	for _, edge := range h.ListNodes(config.RoleEdge) {
+		h.Cluster.GetProcess(edge.Name).Kill()
+	}
+	h.runScript("video.play()")
+	h.waitForBitrate(LadderKbps[0])
+	h.waitForPlayback(6 * segmentSeconds * time.Second)
 }
 
 func TestLowLatencyStreamStaysOnAHealthyOriginAndLeavesAThrottledOne(t *testing.T) {
