@@ -302,7 +302,7 @@ func (s *Snapshot) buildShards(audiences HeadcountByKey) []Shard {
 			shard.Epoch = replica.Epoch
 			shard.TelemetryNewestAt = toTime(replica.TelemetryNewestMs)
 			shard.IsBudgetConfirmed = replica.BudgetConfirmed
-			shard.Aggregators = replica.Subscription.GetAggregators()
+			shard.Aggregators = append([]string{}, replica.Subscription.GetAggregators()...)
 			shard.EventsPerSecond = int64(replica.EventsPerSecond)
 			shard.links = replica.Links
 		}
