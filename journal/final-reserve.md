@@ -46,3 +46,15 @@ Where those scenarios spend under 80% of the cap, the cause is mostly an audienc
 - Modules could report their byte counts, which would refund 5 s of the first row. That is 0.14% of an hour, for a second source of truth about spend.
 
 About 28 s follow from the promise itself, with a meter that is 60 s late.
+
+## A small audience spent too little, and then too much
+
+The pacer trusted its correction in proportion to the audience, and took the rest to be 1. With 640 viewers it stayed 0.9% below its own target, and the
+bitrate climbed by 6.0% over an hour. The rest is now the correction's long-run mean, and the climb is 3.9%. With a time constant of 300 s in place of
+1,000, two tests of killed edges fell just below their limits (0.9497 of 0.95, and 449 of 450).
+
+## The order of the outage reserves
+
+In `budget-partition`, the allowance falls by a third in the window's last 28 s, and joiners wait until the 40 s grants have ended. Reserving half of the
+ceilings for a long outage before all of them for a short one raised QoE from 1.767 to 1.843, and cut the worst seed's stalls from 481 to 85 ppm (8,000
+viewers, three seeds). It was not kept: a restore three minutes before a window's end then cost 33% of the bitrate in place of under 10%.

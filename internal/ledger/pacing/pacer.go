@@ -27,9 +27,11 @@ const (
 	overspendDivisor = 10
 	// maxCorrection bounds the ratio of metered to predicted spend in both directions.
 	maxCorrection = 4
-	// noisyViewerCount is the audience at which the correction has half its weight. Segments are requested in bursts, so
-	// a few seconds of a small audience's meter say little.
+	// noisyViewerCount is the audience at which the newest correction and the long-run mean have equal weight. Segments are
+	// requested in bursts, so a few seconds of a small audience's meter say little.
 	noisyViewerCount = 20
+	// correctionUpdateCount is the time constant of that mean.
+	correctionUpdateCount = 1000
 )
 
 // Input is the state of the current budget window.
@@ -84,6 +86,8 @@ type issuedTarget struct {
 // Pacer is the ledger leader's soft state for pricing money.
 type Pacer struct {
 	demand demand
+	// meanLogCorrection is the long-run mean of the logarithm of Status.Correction.
+	meanLogCorrection float64
 	// targets are the recent results, oldest first. The last one stays in effect while there are no new ones.
 	targets               []issuedTarget
 	errors                errorMeter
@@ -199,7 +203,11 @@ func (p *Pacer) computeCorrection(input Input) float64 {
 		return max(1, input.ViewerCount/max(1, p.status.BidViewerCount))
 	}
 	ratio := float64(input.MeasuredRate) / float64(input.Topology.LowestPrice) / (predictedKbps / count)
-	return math.Pow(min(max(ratio, 1.0/maxCorrection), maxCorrection), input.ViewerCount/(input.ViewerCount+noisyViewerCount))
+	weight := input.ViewerCount / (input.ViewerCount + noisyViewerCount)
+	deviation := weight * (math.Log(min(max(ratio, 1.0/maxCorrection), maxCorrection)) - p.meanLogCorrection)
+	correction := math.Exp(p.meanLogCorrection + deviation)
+	p.meanLogCorrection += deviation / correctionUpdateCount
+	return correction
 }
 
 // SendPrices sends the target of the update at issuedAt to each shard leader that has bid recently.
