@@ -35,7 +35,7 @@ func startLoad(t *testing.T, scenarioText string) (o *operator, stop func() *loa
 	t.Cleanup(func() { <-done })
 	o = &operator{t, local.Cluster, local.Deployment}
 	o.waitForStatus("the audience is playing", func(c *status.Cluster) bool {
-		return float64(c.Audience.ViewerCount) > 0.95*float64(parsed.Audience.PeakViewers) && c.Budget.LevelKbps > 0
+		return float64(c.Audience.ViewerCount) > 0.95*float64(parsed.Audience.PeakViewers) && c.Budget.TargetKbps > 0
 	})
 	return o, func() *loadtest.Result {
 		cancel()

@@ -95,7 +95,7 @@ func (f *fixture) answerRequests() {
 	}
 	for _, bid := range roletest.Take[*message.SpendBid](f.outbox) {
 		if !f.isUnreachable[bid.To] {
-			f.controller.Receive(f.now, bid.To, &message.SpendPrice{IssuedAtMs: now, OldestMs: now - 7000, LevelKbps: 4000})
+			f.controller.Receive(f.now, bid.To, &message.SpendPrice{IssuedAtMs: now, OldestMs: now - 7000, TargetKbps: 4000})
 		}
 	}
 }

@@ -68,6 +68,6 @@ func buildHolds(current []*message.Lease) []*message.Lease {
 func repeatLease(current *message.Lease, hold bool) *message.Lease {
 	return &message.Lease{
 		Cohort: current.Cohort, Pops: current.Pops, Weights: current.Weights, CeilingsKbps: current.CeilingsKbps,
-		PremiumWeight: current.PremiumWeight, Tactics: current.Tactics, Explanation: current.Explanation, Hold: hold,
+		PremiumWeight: current.PremiumWeight, Hints: current.Hints, Explanation: current.Explanation, Hold: hold,
 	}
 }

@@ -85,7 +85,7 @@ func (l *leader) buildRecord(now clock.Millis, summary *message.Summary) *messag
 		}
 	}
 	if record.BudgetConfirmed && oldest.include(now, l.price.OldestMs) {
-		input.LevelKbps = l.price.LevelKbps
+		input.TargetKbps = l.price.TargetKbps
 	}
 	output := l.planner.Plan(input)
 	l.sendSpendBid(output.SpendBid)

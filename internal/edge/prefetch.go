@@ -19,10 +19,10 @@ func (l *leaseTable) prefetch(reports []player.Report) (sum uint64) {
 		sum += uint64(len(current.Pops) + len(current.CeilingsKbps) + int(current.PremiumWeight))
 	}
 	for _, current := range leases {
-		sum += readFirst(current.Pops) + readFirst(current.CeilingsKbps) + uint64(len(current.Tactics.GetPathCosts()))
+		sum += readFirst(current.Pops) + readFirst(current.CeilingsKbps) + uint64(len(current.Hints.GetPathCosts()))
 	}
 	for _, current := range leases {
-		sum += readFirst(current.Tactics.GetPathCosts())
+		sum += readFirst(current.Hints.GetPathCosts())
 	}
 	return sum
 }

@@ -146,7 +146,7 @@ func (l *leadership) limitUnpacedDemand() {
 	tolerance := 0.94 + 0.16*min(1, remaining.Seconds()/clock.Minute.Seconds())
 	status := l.pacer.GetStatus()
 	// A new leader has not received the shards' bids yet, and cannot measure the spend rate.
-	isPaced := 2*status.BidViewerCount >= status.ViewerCount && status.LevelKbps > 0
+	isPaced := 2*status.BidViewerCount >= status.ViewerCount && status.TargetKbps > 0
 	if isPaced || status.MeasuredRate == 0 || l.isMeterFilling() {
 		return
 	}

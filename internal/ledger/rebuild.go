@@ -57,7 +57,7 @@ func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.
 		bound = recovered.computeSpentBound(now - spending.Guard)
 	}
 	rebuilt := &message.RebuiltAccounts{
-		SettingsVersion: recovered.GetSettings().Version, LevelKbps: recovered.targetKbps, SpentBoundMicros: int64(bound.RoundUp()),
+		SettingsVersion: recovered.GetSettings().Version, TargetKbps: recovered.targetKbps, SpentBoundMicros: int64(bound.RoundUp()),
 	}
 	for _, a := range recovered.accounts {
 		rebuilt.Accounts = append(rebuilt.Accounts, a.encode())

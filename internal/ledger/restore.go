@@ -65,7 +65,7 @@ func (l *Ledger) recordEvidence(now clock.Millis, from topology.NodeID, payload 
 
 // encodeReceipt returns the receipt for an allowance of edge.
 func (s *State) encodeReceipt(edge topology.NodeID) []byte {
-	receipt := &message.Receipt{RoundAtMs: int64(s.roundAt), SpentBoundMicros: int64(s.spentBound), LevelKbps: s.targetKbps}
+	receipt := &message.Receipt{RoundAtMs: int64(s.roundAt), SpentBoundMicros: int64(s.spentBound), TargetKbps: s.targetKbps}
 	for _, a := range s.accounts {
 		if a.edge == edge {
 			receipt.Accounts = append(receipt.Accounts, a.encode())
@@ -142,7 +142,7 @@ func (s *State) addReceipt(receipt *message.Receipt) {
 	if at := clock.Millis(receipt.RoundAtMs); at > s.roundAt {
 		s.roundAt = at
 		s.spentBound = money.Micros(receipt.SpentBoundMicros)
-		s.targetKbps = receipt.LevelKbps
+		s.targetKbps = receipt.TargetKbps
 	}
 }
 
@@ -193,7 +193,7 @@ func (s *State) applyResume(resume *message.Resume) {
 	s.resumedAt -= maxAllowanceLength
 	s.roundAt = clock.Millis(resume.AtMs)
 	s.spentBound = money.Micros(rebuilt.SpentBoundMicros)
-	s.targetKbps = rebuilt.LevelKbps
+	s.targetKbps = rebuilt.TargetKbps
 	s.accounts = nil
 	for _, encoded := range rebuilt.Accounts {
 		s.accounts = append(s.accounts, decodeAccount(encoded))

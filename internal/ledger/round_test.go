@@ -97,7 +97,7 @@ func recordInputs(leader *leadership, state *State, now clock.Millis) {
 	}
 	for shard := range t.Shards {
 		leader.pacer.RecordBid(now, topology.NodeID("controller-1"), &message.SpendBid{
-			Shard: uint32(shard), OldestMs: int64(now), LevelsKbps: []float64{365, 2000, 7800}, SpendKbps: []float64{4e7, 2e8, 8e8},
+			Shard: uint32(shard), OldestMs: int64(now), TargetsKbps: []float64{365, 2000, 7800}, SpendKbps: []float64{4e7, 2e8, 8e8},
 		})
 	}
 }

@@ -140,7 +140,7 @@ func (*State) GetKind() string { return "ledger" }
 func (s *State) Snapshot() []byte {
 	snapshot := &message.LedgerSnapshot{
 		Settings: s.history.Snapshot(), RoundAtMs: int64(s.roundAt), SpentBoundMicros: int64(s.spentBound),
-		LevelKbps: s.targetKbps, Meter: s.meter, Halt: s.halt, ResumedAtMs: int64(s.resumedAt), AuditedFreezesMs: s.auditedFreezesMs,
+		TargetKbps: s.targetKbps, Meter: s.meter, Halt: s.halt, ResumedAtMs: int64(s.resumedAt), AuditedFreezesMs: s.auditedFreezesMs,
 		SpendHistory: s.spendHistory, CapLoweredAtMs: int64(s.capLoweredAt),
 	}
 	for _, a := range s.accounts {
@@ -160,7 +160,7 @@ func (s *State) Restore(data []byte) error {
 		return fmt.Errorf("decode ledger snapshot: %w", err)
 	}
 	restored := State{
-		roundAt: clock.Millis(snapshot.RoundAtMs), spentBound: money.Micros(snapshot.SpentBoundMicros), targetKbps: snapshot.LevelKbps,
+		roundAt: clock.Millis(snapshot.RoundAtMs), spentBound: money.Micros(snapshot.SpentBoundMicros), targetKbps: snapshot.TargetKbps,
 		meter: cmp.Or(snapshot.Meter, &message.MeterState{}), halt: snapshot.Halt, resumedAt: clock.Millis(snapshot.ResumedAtMs),
 		auditedFreezesMs: snapshot.AuditedFreezesMs, spendHistory: snapshot.SpendHistory, capLoweredAt: clock.Millis(snapshot.CapLoweredAtMs),
 	}

@@ -38,7 +38,7 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	result.UnreadyReason = replica.FindUnreadyReason(l.host.ListStatus())
 	windows := l.env.Settings.Topology.Windows
 	window := windows.WindowAt(now)
-	ledger := &message.LedgerStatus{Window: int64(window), HaltReason: l.state.halt.GetReason(), LevelKbps: l.GetPacing().LevelKbps}
+	ledger := &message.LedgerStatus{Window: int64(window), HaltReason: l.state.halt.GetReason(), TargetKbps: l.GetPacing().TargetKbps}
 	ledger.Term, ledger.Leading = l.host.GetLeadership(Group)
 	if current, isKnown := l.GetWindowStatus(window); isKnown {
 		ledger.SpentMicros = int64(current.Spent)

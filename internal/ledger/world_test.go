@@ -335,7 +335,7 @@ func (w *world) runUntil(seconds float64) {
 func (w *world) bid() {
 	if viewerCount := float64(w.countPlaying()); w.hasShard {
 		w.sendToLedgers(controller, &message.SpendBid{
-			OldestMs: int64(w.now - 8*clock.Second), ViewerCount: viewerCount, LevelsKbps: []float64{365, topKbps},
+			OldestMs: int64(w.now - 8*clock.Second), ViewerCount: viewerCount, TargetsKbps: []float64{365, topKbps},
 			SpendKbps: []float64{1.2 * viewerCount * 365, 1.2 * viewerCount * topKbps},
 		})
 	}
@@ -354,8 +354,8 @@ func (w *world) deliverPackets() {
 }
 
 func (w *world) deliver(p packet) {
-	if price, isPrice := p.payload.(*message.SpendPrice); isPrice && price.LevelKbps > 0 {
-		w.targetKbps = price.LevelKbps
+	if price, isPrice := p.payload.(*message.SpendPrice); isPrice && price.TargetKbps > 0 {
+		w.targetKbps = price.TargetKbps
 	}
 	for _, l := range w.ledgers {
 		if l.name == p.to && l.core != nil {

@@ -138,7 +138,7 @@ func (i issue) describe(t *topology.Topology) Decision {
 	}
 	for index, pop := range i.lease.Pops {
 		path := Path{Pop: t.Pops[pop].Name, Share: float64(i.lease.Weights[index]) / lease.TotalWeight, CeilingKbps: i.lease.CeilingsKbps[index]}
-		if departures := i.lease.Tactics.GetDeparturePpm(); index < len(departures) {
+		if departures := i.lease.Hints.GetDeparturePpm(); index < len(departures) {
 			path.DepartureRate = float64(departures[index]) / 1e6
 		}
 		decision.Paths = append(decision.Paths, path)

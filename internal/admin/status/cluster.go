@@ -130,7 +130,7 @@ type Budget struct {
 	CommittedDollars float64   `json:"committed_dollars" required:"false" doc:"The most that the window can cost without another grant."`
 	LowestCapDollars float64   `json:"lowest_cap_dollars" required:"false" doc:"The lowest cap that the window can still meet."`
 	ForecastDollars  float64   `json:"forecast_dollars" required:"false" doc:"The expected spend at the window's end."`
-	LevelKbps        float64   `json:"level_kbps" required:"false" doc:"The bitrate that the spend price allows on the cheapest provider."`
+	TargetKbps       float64   `json:"level_kbps" required:"false" doc:"The bitrate that the spend price allows on the cheapest provider."`
 	Leader           string    `json:"leader" doc:"Empty if the ledger has no leader."`
 }
 
@@ -162,7 +162,7 @@ type Pop struct {
 	EstimatedCapacityKbps int64     `json:"estimated_capacity_kbps" required:"false" doc:"The capacity that the viewers' measurements imply."`
 	LoadKbps              int64     `json:"load_kbps" required:"false"`
 	Headroom              int64     `json:"headroom" required:"false"`
-	LevelKbps             float64   `json:"level_kbps" required:"false" doc:"The congestion price, as the bitrate at which demand fits; 0 if all demand fits."`
+	TargetKbps            float64   `json:"level_kbps" required:"false" doc:"The congestion price, as the bitrate at which demand fits; 0 if all demand fits."`
 	DeparturesPerSecond   float64   `json:"departures_per_second" required:"false" doc:"Viewers that move or fail over to another PoP."`
 	ArrivalsPerSecond     float64   `json:"arrivals_per_second" required:"false" doc:"Viewers that come from another PoP."`
 

@@ -206,7 +206,7 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 		CapDollars: limit.Dollars(), TargetDollars: target.Dollars(), NextCapDollars: nextLimit.Dollars(),
 		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: ledger.GetIsCapPending(),
 		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate()).Dollars(),
-		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), LevelKbps: ledger.GetLevelKbps(),
+		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), TargetKbps: ledger.GetTargetKbps(),
 		// Without a leader's forecast, the current rate is extrapolated.
 		ForecastDollars: max(spent, cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(end-s.Now))).Dollars(),
 	}
@@ -233,7 +233,7 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 			pop := &pops[reported.Pop]
 			pop.Health = PopHealthy
 			pop.ReportedAt = toTime(reported.ReportedAtMs)
-			pop.LevelKbps = reported.LevelKbps
+			pop.TargetKbps = reported.TargetKbps
 			pop.CapacityKbps = reported.CapacityKbps
 			pop.EstimatedCapacityKbps = reported.EstimatedCapacityKbps
 			pop.LoadKbps = reported.LoadKbps

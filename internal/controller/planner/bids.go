@@ -48,7 +48,7 @@ func (s *shardState) buildSpendBid() *message.SpendBid {
 			meanKbps += weight * s.predictSpend(tiers, topology.GetGridKbps(point), sizeFactor)
 		}
 		spendKbps = max(spendKbps, meanKbps)
-		bid.LevelsKbps = append(bid.LevelsKbps, topology.GetGridKbps(point))
+		bid.TargetsKbps = append(bid.TargetsKbps, topology.GetGridKbps(point))
 		bid.SpendKbps = append(bid.SpendKbps, spendKbps)
 	}
 	predictNominalSpend := func(sizeFactor float64) float64 { return s.predictSpend(tiers, s.targetKbps, sizeFactor) / sizeFactor }

@@ -11,13 +11,13 @@ import (
 )
 
 func findSpend(bid *message.SpendBid, targetKbps float64) float64 {
-	index, _ := slices.BinarySearch(bid.LevelsKbps, targetKbps)
+	index, _ := slices.BinarySearch(bid.TargetsKbps, targetKbps)
 	return bid.SpendKbps[min(index, len(bid.SpendKbps)-1)]
 }
 
 func TestLargeSegmentsChangeTheTransientOfABidAndNotItsCurve(t *testing.T) {
 	h := newBusyHarness(t, config.Policy{Name: policy.MPC})
-	h.input.LevelKbps = 6000
+	h.input.TargetKbps = 6000
 	before, _ := h.plan(60)
 	for _, share := range h.input.Shares {
 		share.SizeFactor = 1.5

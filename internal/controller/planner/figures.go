@@ -27,7 +27,7 @@ func roundToUint32(value float64) uint32 {
 }
 
 func (s *shardState) buildFigures() *message.PlanFigures {
-	figures := &message.PlanFigures{LevelKbps: uint32(s.LevelKbps)}
+	figures := &message.PlanFigures{LevelKbps: uint32(s.TargetKbps)}
 	if errors := s.forecastErrors; s.parameters.Name == policy.MPC {
 		figures.ForecastErrors = &message.ForecastErrors{
 			Viewers: float32(errors.viewers), SegmentSize: float32(errors.segmentSize), Capacity: float32(errors.capacity),

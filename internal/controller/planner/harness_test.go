@@ -51,7 +51,7 @@ func newHarness(t testing.TB, deployment *config.Deployment, shard topology.Shar
 	}
 	cohortCount := len(s.Topology.Shards[shard].Cohorts)
 	h := &harness{planner: created, topology: s.Topology, shard: shard, input: Input{
-		Now: roletest.Start, LevelKbps: 4000, BudgetConfirmed: true, Leases: make([]*message.Lease, cohortCount),
+		Now: roletest.Start, TargetKbps: 4000, BudgetConfirmed: true, Leases: make([]*message.Lease, cohortCount),
 	}}
 	for pop := range s.Topology.Pops {
 		h.input.Shares = append(h.input.Shares, &message.CapacityShare{
@@ -152,8 +152,8 @@ func (h *harness) getWeight(cohort int, pop topology.PopID) float64 {
 
 func (h *harness) getDepartureRate(cohort int, pop topology.PopID) float64 {
 	current := h.input.Leases[cohort]
-	if len(current.Tactics.DeparturePpm) == 0 {
+	if len(current.Hints.DeparturePpm) == 0 {
 		return 0
 	}
-	return float64(current.Tactics.DeparturePpm[slices.Index(current.Pops, uint32(pop))]) / 1e6
+	return float64(current.Hints.DeparturePpm[slices.Index(current.Pops, uint32(pop))]) / 1e6
 }

@@ -72,7 +72,7 @@ func limitCeilings(s *shardState, cohortIndex int, d *draft) {
 	limitKbps := min(s.topKbps, float64(s.settings.GetCeilingLimit(s.Now, s.cohorts[cohortIndex])))
 	for index := range d.options {
 		o := &d.options[index]
-		if current != nil && (!s.BudgetConfirmed || s.LevelKbps == 0) {
+		if current != nil && (!s.BudgetConfirmed || s.TargetKbps == 0) {
 			heldKbps, _ := lease.FindCeiling(current, s.paths[index].pop)
 			o.ceilingKbps = float64(heldKbps)
 		} else {
@@ -123,10 +123,10 @@ func (i *issuer) buildLease(s *shardState, cohortIndex int, d *draft) *message.L
 	next := &message.Lease{
 		Cohort: uint32(s.cohorts[cohortIndex]), Pops: values[:count:count], Weights: values[count : 2*count : 2*count],
 		CeilingsKbps: values[2*count : 3*count : 3*count], Explanation: buildExplanation(s, cohortIndex, d),
-		Tactics: &message.Tactics{},
+		Hints: &message.DispatchHints{},
 	}
 	for _, rate := range d.providerRates {
-		next.Tactics.RatePercents = append(next.Tactics.RatePercents, uint32(math.Round(100*rate)))
+		next.Hints.RatePercents = append(next.Hints.RatePercents, uint32(math.Round(100*rate)))
 	}
 	departures := values[3*count : 4*count : 4*count]
 	costs := values[4*count:]
@@ -141,11 +141,11 @@ func (i *issuer) buildLease(s *shardState, cohortIndex int, d *draft) *message.L
 		assignedWeight += next.Weights[position]
 		costs[position] = 10 * roundToUint32(o.cost*lease.CostScale/10)
 		if costs[position] > 0 {
-			next.Tactics.PathCosts = costs
+			next.Hints.PathCosts = costs
 		}
 		departures[position] = 1000 * uint32(o.departureRate*1e3)
 		if departures[position] > 0 {
-			next.Tactics.DeparturePpm = departures
+			next.Hints.DeparturePpm = departures
 		}
 	}
 	return next

@@ -15,8 +15,8 @@ type Input struct {
 	Summary *message.Summary
 	// Shares is indexed by PopID. An element is nil if the share is absent or too old.
 	Shares []*message.CapacityShare
-	// LevelKbps is the ledger's target bitrate, or 0 if there is none.
-	LevelKbps       float64
+	// TargetKbps is the ledger's target bitrate, or 0 if there is none.
+	TargetKbps      float64
 	BudgetConfirmed bool
 	// Leases is parallel to Shard.Cohorts. An element is nil if the cohort has no lease.
 	Leases []*message.Lease

@@ -28,10 +28,10 @@ var policyNames = []string{policy.MPC, policy.Reactive, policy.Bandit}
 func TestHazard15StaleCohortIsNotUpgradedWithItsNeighbors(t *testing.T) {
 	for _, name := range policyNames {
 		h := newSteadyHarness(t, name)
-		h.input.LevelKbps = 1100
+		h.input.TargetKbps = 1100
 		h.plan(1)
 		h.audiences = slices.DeleteFunc(h.audiences, func(a audience) bool { return a.cohort == cableTV })
-		h.input.LevelKbps = 4500
+		h.input.TargetKbps = 4500
 		h.plan(2 * turnPeriod)
 		if stale, neighbor := lease.FindMaxCeiling(h.input.Leases[cableTV]), lease.FindMaxCeiling(h.input.Leases[cableMobile]); stale != 1100 || neighbor != 4500 {
 			t.Errorf("%s: ceilings %d (stale) and %d (reporting), expected 1100 and 4500", name, stale, neighbor)
@@ -45,7 +45,7 @@ func TestSteadyInputsIssueEachLeaseOnceAndMoveNobody(t *testing.T) {
 		t.Errorf("%d leases were issued, expected %d", issuedCount, len(h.input.Leases))
 	}
 	current := h.input.Leases[cableTV]
-	if !slices.Equal(current.CeilingsKbps, []uint32{4000, 4000, 1000}) || h.getWeight(cableTV, premium) != 0 || len(current.Tactics.DeparturePpm) > 0 ||
+	if !slices.Equal(current.CeilingsKbps, []uint32{4000, 4000, 1000}) || h.getWeight(cableTV, premium) != 0 || len(current.Hints.DeparturePpm) > 0 ||
 		current.Explanation.Limit != message.Limit_LIMIT_BUDGET {
 		t.Errorf("lease = %v, expected the target on standard paths, and a premium fallback at a quarter of it", current)
 	}
@@ -64,8 +64,8 @@ func TestPeeringIsToldFromTheLastMile(t *testing.T) {
 		h.getWeight(cableTV, bravo) != 1 || h.getDepartureRate(fiberTV, alpha) != 0 || h.getWeight(fiberTV, alpha) < 0.4 {
 		t.Errorf("impaired peering: leases %v, expected only the first ISP to move from alpha to bravo", h.input.Leases)
 	}
-	if tactics := h.input.Leases[cableTV].Tactics; tactics.PathCosts[0] == 0 || tactics.PathCosts[1] != 0 || tactics.RatePercents[1] < 5*tactics.RatePercents[0] {
-		t.Errorf("impaired peering: tactics %v, expected alpha to be impaired and bravo to be the fastest", tactics)
+	if hints := h.input.Leases[cableTV].Hints; hints.PathCosts[0] == 0 || hints.PathCosts[1] != 0 || hints.RatePercents[1] < 5*hints.RatePercents[0] {
+		t.Errorf("impaired peering: hints %v, expected alpha to be impaired and bravo to be the fastest", hints)
 	}
 
 	h = newSteadyHarness(t, policy.MPC)
@@ -75,7 +75,7 @@ func TestPeeringIsToldFromTheLastMile(t *testing.T) {
 		}
 	})
 	h.plan(3)
-	if current := h.input.Leases[cableTV]; current.Explanation.Reason != message.Reason_REASON_LAST_MILE || len(current.Tactics.DeparturePpm) > 0 {
+	if current := h.input.Leases[cableTV]; current.Explanation.Reason != message.Reason_REASON_LAST_MILE || len(current.Hints.DeparturePpm) > 0 {
 		t.Errorf("slow last mile: lease %v, expected no move", current)
 	}
 }
@@ -125,7 +125,7 @@ func TestUnconfirmedBudgetGivesNoUpgradeAndNoIrreversibleCut(t *testing.T) {
 		h.plan(1)
 		before := slices.Clone(h.input.Leases)
 		h.input.BudgetConfirmed = false
-		h.input.LevelKbps = 0
+		h.input.TargetKbps = 0
 		for _, pop := range []topology.PopID{alpha, bravo} {
 			h.input.Shares[pop].CapacityKbps = 1e6
 		}
@@ -194,7 +194,7 @@ func TestArbitraryInputsGiveWellFormedLeasesAndMonotoneBids(t *testing.T) {
 				}}[min(random.IntN(5), 1)]
 			}
 			h.input.BudgetConfirmed = random.IntN(4) > 0
-			h.input.LevelKbps = float64(random.IntN(2) * random.IntN(20_000))
+			h.input.TargetKbps = float64(random.IntN(2) * random.IntN(20_000))
 			output, _ := h.plan(1)
 			if spend := output.SpendBid.SpendKbps; !slices.IsSorted(spend) || math.IsNaN(spend[0]) {
 				t.Fatalf("%s: spend bid %v is not monotone", name, spend)
@@ -249,7 +249,7 @@ func BenchmarkPlan(b *testing.B) {
 			for b.Loop() {
 				for _, h := range harnesses {
 					h.input.Now += clock.Second
-					h.input.LevelKbps += targetStepKbps
+					h.input.TargetKbps += targetStepKbps
 					h.commit(h.planner.Plan(h.input))
 				}
 				targetStepKbps = -targetStepKbps

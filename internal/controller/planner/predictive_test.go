@@ -20,7 +20,7 @@ func newBusyHarness(t *testing.T, configured config.Policy) *harness {
 	deployment.Policy.Parameters = configured.Parameters
 	deployment.Encoding.PeakRatio = 1.6
 	h := newHarness(t, deployment, 0)
-	h.input.LevelKbps = 20_000
+	h.input.TargetKbps = 20_000
 	h.audiences = []audience{{cableTV, alpha, 2000, 15_000, 0}, {cableTV, bravo, 2000, 15_000, 0}}
 	for _, share := range h.input.Shares {
 		share.CapacityKbps = 8e6
@@ -57,7 +57,7 @@ func TestLongerHorizonChangesThePlan(t *testing.T) {
 		targets = append(targets, h.planPop(3, alpha).TargetKbps)
 	}
 	if targets[0] <= targets[1] {
-		t.Errorf("targets %v for horizons of 2 and 20 s; expected one step to be bolder than ten", targets)
+		t.Errorf("targets %v for horizons of 2 and 20 s; expected one step to give a higher target than ten", targets)
 	}
 }
 
@@ -70,7 +70,7 @@ func TestLossIsPricedWhereTheOthersLackHeadroom(t *testing.T) {
 	}
 }
 
-func TestForecastErrorsShowASurprise(t *testing.T) {
+func TestForecastErrorsShowAnUnexpectedChange(t *testing.T) {
 	h := newBusyHarness(t, config.Policy{Name: policy.MPC})
 	output, _ := h.plan(10)
 	if actual := output.Figures.ForecastErrors; actual.Viewers+actual.Capacity+actual.SegmentSize > 1e-6 {
@@ -130,7 +130,7 @@ func TestHeadroomIsMadeForDisplacedViewersButNotForUnknownPops(t *testing.T) {
 
 func TestFullPopKeepsHeadroomForViewersWithAFarLowerTarget(t *testing.T) {
 	h := newBusyHarness(t, config.Policy{Name: policy.Reactive, Parameters: map[string]float64{"target_utilization": 1.02}})
-	h.input.LevelKbps = 4500
+	h.input.TargetKbps = 4500
 	h.input.Shares[alpha].CapacityKbps = 6e6
 	balanced := h.planPop(30, alpha).MeanKbps
 	h.audiences[1].pop = premium

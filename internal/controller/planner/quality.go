@@ -89,7 +89,7 @@ func newQualityModel(s *shardState) *qualityModel {
 func (q *qualityModel) inheritRates(s *shardState) {
 	for isp, links := range q.links {
 		current := s.Leases[isp*s.deviceCount]
-		for provider := range min(len(links), len(current.GetTactics().GetRatePercents())) {
+		for provider := range min(len(links), len(current.GetHints().GetRatePercents())) {
 			logRate := math.Log(float64(lease.GetProviderRate(current, provider))) / slowViewerSensitivity
 			links[provider].samples = rateSamples{inheritedSessions, (inheritedSessions + providerPriorSessions) * logRate}
 		}

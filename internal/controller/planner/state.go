@@ -173,8 +173,8 @@ func (s *shardState) update(input Input) {
 
 // inferTarget returns the ledger's target bitrate, or else the highest ceiling of the current leases, or the top rung if there is none.
 func (s *shardState) inferTarget() float64 {
-	if s.LevelKbps > 0 {
-		return s.LevelKbps
+	if s.TargetKbps > 0 {
+		return s.TargetKbps
 	}
 	var highest uint32
 	for _, current := range s.Leases {

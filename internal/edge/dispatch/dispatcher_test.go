@@ -64,7 +64,7 @@ func newFixture(policyName string) *fixture {
 		Measured: true, Fresh: true, BudgetConfirmed: true,
 		Lease: &message.Lease{
 			Pops: []uint32{0, 1, 2}, Weights: []uint32{500, 500, 0}, CeilingsKbps: []uint32{4500, 4500, 1100},
-			Tactics: &message.Tactics{},
+			Hints: &message.DispatchHints{},
 		},
 	}}
 }

@@ -96,7 +96,7 @@ func (d *Dispatcher) weighFallbacks(now clock.Millis, cohort topology.CohortID, 
 		}
 		d.fallbackWeights[pop] = weight
 	}
-	for index := range current.GetTactics().GetPathCosts() {
+	for index := range current.GetHints().GetPathCosts() {
 		if float64(lease.GetPathCost(current, index)) > max(d.parameters.ImpairedCost/2, escapeGain) && index < len(current.Pops) {
 			d.fallbackWeights[current.Pops[index]] *= impairedFallbackFactor
 		}

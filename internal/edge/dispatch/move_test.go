@@ -56,7 +56,7 @@ func TestPlannedMovesGrowWithTheGainAndNeverReverse(t *testing.T) {
 		}
 	}
 	f.request.Lease.Weights = []uint32{1000, 0, 0}
-	f.request.Lease.Tactics.PathCosts = []uint32{0, 9000, 0}
+	f.request.Lease.Hints.PathCosts = []uint32{0, 9000, 0}
 	f.advance(59 * clock.Second)
 	if to := f.handle(moved, buildPlaying(bravo, 20_000)).MoveTo; to != topology.NoPop {
 		t.Errorf("moved to %d after 59 s, expected no move", to)
@@ -71,7 +71,7 @@ func TestPlannedMoveStartsAtARungThatTheBufferCovers(t *testing.T) {
 	for ageMs, expectedRung := range map[uint16]int{100: topRung, 2000: 4, 3200: 3} {
 		f := newFixture(policy.MPC)
 		f.request.Lease.Weights = []uint32{0, 1000, 0}
-		f.request.Lease.Tactics.PathCosts = []uint32{90_000, 0, 0}
+		f.request.Lease.Hints.PathCosts = []uint32{90_000, 0, 0}
 		if actual := f.handle(&Session{}, buildDownloading(alpha, ageMs, 5500)); actual.MoveTo != bravo || actual.MoveRung != expectedRung {
 			t.Errorf("with a request of %d ms: proposal = %+v, expected a move to bravo at rung %d", ageMs, actual, expectedRung)
 		}
@@ -252,7 +252,7 @@ func TestFailoverTriesAFailingPathIfNoOtherWorks(t *testing.T) {
 func TestSessionThatHasJustJoinedAtAnotherEdgeGetsNoPlannedMove(t *testing.T) {
 	f := newFixture(policy.MPC)
 	f.request.Lease.Weights = []uint32{0, 1000, 0}
-	f.request.Lease.Tactics.PathCosts = []uint32{90_000, 0, 0}
+	f.request.Lease.Hints.PathCosts = []uint32{90_000, 0, 0}
 	for flags, expected := range map[player.ReportFlags]topology.PopID{0: bravo, player.RecentlyDirected: topology.NoPop} {
 		report := player.Report{Kind: player.Standard, Path: alpha, Flags: flags}
 		if to := f.handle(&Session{}, report).MoveTo; to != expected {

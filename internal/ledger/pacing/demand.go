@@ -48,8 +48,8 @@ func (d *demand) record(now clock.Millis, from topology.NodeID, bid *message.Spe
 
 func isUsable(bid *message.SpendBid) bool {
 	isInvalid := func(value float64) bool { return !(value >= 0) || math.IsInf(value, 1) }
-	return !isInvalid(math.Abs(bid.TransientKbps)) && len(bid.LevelsKbps) > 0 && len(bid.LevelsKbps) == len(bid.SpendKbps) && slices.IsSorted(bid.LevelsKbps) &&
-		bid.LevelsKbps[0] > 0 && !slices.ContainsFunc(bid.LevelsKbps, isInvalid) && !slices.ContainsFunc(bid.SpendKbps, isInvalid)
+	return !isInvalid(math.Abs(bid.TransientKbps)) && len(bid.TargetsKbps) > 0 && len(bid.TargetsKbps) == len(bid.SpendKbps) && slices.IsSorted(bid.TargetsKbps) &&
+		bid.TargetsKbps[0] > 0 && !slices.ContainsFunc(bid.TargetsKbps, isInvalid) && !slices.ContainsFunc(bid.SpendKbps, isInvalid)
 }
 
 // selectFresh selects the bids that the other methods use, and returns the time of their oldest measurement.
@@ -95,7 +95,7 @@ func (d *demand) measureTrend() (viewersPerSecond float64, oldestAt clock.Millis
 // predictSpend returns the spend at targetKbps, in kbit/s at the lowest price.
 func (d *demand) predictSpend(targetKbps float64) (spendKbps float64) {
 	for _, bid := range d.fresh {
-		spendKbps += interpolate(bid.LevelsKbps, bid.SpendKbps, targetKbps)
+		spendKbps += interpolate(bid.TargetsKbps, bid.SpendKbps, targetKbps)
 	}
 	return spendKbps
 }
@@ -113,8 +113,8 @@ func (d *demand) findTarget(spendKbps float64) float64 {
 	low := math.Inf(1)
 	high := 0.0
 	for _, bid := range d.fresh {
-		low = min(low, bid.LevelsKbps[0])
-		high = max(high, bid.LevelsKbps[len(bid.LevelsKbps)-1])
+		low = min(low, bid.TargetsKbps[0])
+		high = max(high, bid.TargetsKbps[len(bid.TargetsKbps)-1])
 	}
 	for range bisectionCount {
 		if middle := math.Sqrt(low * high); d.predictSpend(middle) <= spendKbps {

@@ -60,8 +60,8 @@ type Input struct {
 
 // Status is the result of the last update.
 type Status struct {
-	// LevelKbps is 0 while no shard has fresh telemetry.
-	LevelKbps float64
+	// TargetKbps is 0 while no shard has fresh telemetry.
+	TargetKbps float64
 	// TargetRate is the spend rate that the target aims at, and MeasuredRate the recent actual one.
 	TargetRate, MeasuredRate money.Rate
 	// Correction is metered divided by predicted spend.
@@ -138,8 +138,8 @@ func (p *Pacer) Update(input Input) {
 		p.status.Correction = p.computeCorrection(input)
 		spendKbps := float64(p.status.TargetRate) / float64(unitRate) / p.status.Correction / forecast.computeFactor(input.Now+bidLag)
 		expectedRate = min(p.status.TargetRate, unitRate.Scale(p.status.Correction*p.demand.predictSpend(math.Inf(1))))
-		p.status.LevelKbps = p.approachTarget(input, spendKbps)
-		p.targets = append(p.targets, issuedTarget{input.Now, p.status.LevelKbps, p.demand.sumTransients()})
+		p.status.TargetKbps = p.approachTarget(input, spendKbps)
+		p.targets = append(p.targets, issuedTarget{input.Now, p.status.TargetKbps, p.demand.sumTransients()})
 	}
 	p.status.ForecastSpend = max(expectedRate, input.MinRate).Scale(meanFactor).FractionalCostOver(input.Until - input.From)
 }
@@ -215,7 +215,7 @@ func (p *Pacer) SendPrices(issuedAt clock.Millis, send role.SendFunc) {
 	for shard, bid := range p.demand.bids {
 		if issuedAt-bid.receivedAt <= maxBidAge {
 			send(bid.bidder, &message.SpendPrice{
-				Shard: uint32(shard), IssuedAtMs: int64(issuedAt), OldestMs: int64(p.oldestAt), LevelKbps: p.status.LevelKbps,
+				Shard: uint32(shard), IssuedAtMs: int64(issuedAt), OldestMs: int64(p.oldestAt), TargetKbps: p.status.TargetKbps,
 			})
 		}
 	}

@@ -97,7 +97,7 @@ func (l loop) run() (result outcome) {
 			measuredKbps += kbps * l.audience.evaluate(float64(past)) / 4
 		}
 		pacer.RecordBid(now, "controller-1", &message.SpendBid{
-			OldestMs: int64(now - 8*clock.Second), ViewerCount: viewers, LevelsKbps: []float64{minKbps, maxKbps},
+			OldestMs: int64(now - 8*clock.Second), ViewerCount: viewers, TargetsKbps: []float64{minKbps, maxKbps},
 			SpendKbps: []float64{l.bidFactor * viewers * minKbps, l.bidFactor * viewers * maxKbps},
 		})
 		pacer.Update(pacing.Input{
@@ -109,7 +109,7 @@ func (l loop) run() (result outcome) {
 		result.statuses = append(result.statuses, pacer.GetStatus())
 		kbps := l.evenKbps
 		if second >= l.delaySeconds {
-			kbps = result.statuses[second-l.delaySeconds].LevelKbps
+			kbps = result.statuses[second-l.delaySeconds].TargetKbps
 		}
 		result.kbps = append(result.kbps, kbps)
 		spentKbit += kbps * viewers
@@ -192,7 +192,7 @@ func TestForecastErrorShowsAnUnexpectedExit(t *testing.T) {
 func TestPriceUsesOnlyFreshWellFormedBids(t *testing.T) {
 	now := roletest.Start
 	newBid := func(shard uint32, age clock.Millis, targets, spends []float64) *message.SpendBid {
-		return &message.SpendBid{Shard: shard, OldestMs: int64(now - age), LevelsKbps: targets, SpendKbps: spends}
+		return &message.SpendBid{Shard: shard, OldestMs: int64(now - age), TargetsKbps: targets, SpendKbps: spends}
 	}
 	targets := []float64{1000, 4000}
 	huge := []float64{1e9, 4e9}
@@ -218,7 +218,7 @@ func TestPriceUsesOnlyFreshWellFormedBids(t *testing.T) {
 	if len(prices) != len(bids) {
 		t.Fatalf("sent %d prices, expected one for each of %d bids", len(prices), len(bids))
 	}
-	if price := prices[0]; math.Abs(price.LevelKbps-2000) > 1 || price.OldestMs != bids[0].OldestMs {
+	if price := prices[0]; math.Abs(price.TargetKbps-2000) > 1 || price.OldestMs != bids[0].OldestMs {
 		t.Errorf("price is %v, expected a target of 2000 and the oldest time of the first bid", price)
 	}
 }

@@ -10,6 +10,6 @@ func (m *Market) FillStatus(result *message.PopStatus) {
 	result.FailingCount = m.totals.samples.FailingCount
 	result.ProgressCount = m.totals.samples.ProgressCount
 	for _, bid := range m.bids {
-		result.LevelKbps = max(result.LevelKbps, float64(bid.TargetKbps))
+		result.TargetKbps = max(result.TargetKbps, float64(bid.TargetKbps))
 	}
 }

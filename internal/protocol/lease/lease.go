@@ -110,7 +110,7 @@ const (
 
 // GetPathCost returns the QoE that the cohort loses on the path of l at index.
 func GetPathCost(l *message.Lease, index int) float32 {
-	if costs := l.GetTactics().GetPathCosts(); index < len(costs) {
+	if costs := l.GetHints().GetPathCosts(); index < len(costs) {
 		return float32(costs[index]) / CostScale
 	}
 	return 0
@@ -118,7 +118,7 @@ func GetPathCost(l *message.Lease, index int) float32 {
 
 // GetProviderRate returns the cohort's download rate on provider relative to its mean, or 1 if l has none.
 func GetProviderRate(l *message.Lease, provider int) float32 {
-	if percents := l.GetTactics().GetRatePercents(); provider < len(percents) && percents[provider] > 0 {
+	if percents := l.GetHints().GetRatePercents(); provider < len(percents) && percents[provider] > 0 {
 		return float32(percents[provider]) / 100
 	}
 	return 1

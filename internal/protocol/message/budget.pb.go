@@ -738,9 +738,9 @@ type SpendBid struct {
 	// oldest_ms is the time of the oldest measurement behind the bid, or 0 if the shard has no fresh telemetry.
 	OldestMs    int64   `protobuf:"varint,2,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
 	ViewerCount float64 `protobuf:"fixed64,3,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
-	// levels_kbps is ascending. spend_kbps[i] is the predicted spend at that target, in kbit/s at the lowest price.
-	LevelsKbps []float64 `protobuf:"fixed64,4,rep,packed,name=levels_kbps,json=levelsKbps,proto3" json:"levels_kbps,omitempty"`
-	SpendKbps  []float64 `protobuf:"fixed64,5,rep,packed,name=spend_kbps,json=spendKbps,proto3" json:"spend_kbps,omitempty"`
+	// targets_kbps is ascending. spend_kbps[i] is the predicted spend at that target, in kbit/s at the lowest price.
+	TargetsKbps []float64 `protobuf:"fixed64,4,rep,packed,name=targets_kbps,json=targetsKbps,proto3" json:"targets_kbps,omitempty"`
+	SpendKbps   []float64 `protobuf:"fixed64,5,rep,packed,name=spend_kbps,json=spendKbps,proto3" json:"spend_kbps,omitempty"`
 	// transient_kbps is the present deviation of the nominal bitrates from their mean. It is positive while segments are
 	// small, since congested PoPs then carry higher rungs.
 	TransientKbps float64 `protobuf:"fixed64,6,opt,name=transient_kbps,json=transientKbps,proto3" json:"transient_kbps,omitempty"`
@@ -799,9 +799,9 @@ func (x *SpendBid) GetViewerCount() float64 {
 	return 0
 }
 
-func (x *SpendBid) GetLevelsKbps() []float64 {
+func (x *SpendBid) GetTargetsKbps() []float64 {
 	if x != nil {
-		return x.LevelsKbps
+		return x.TargetsKbps
 	}
 	return nil
 }
@@ -825,9 +825,9 @@ type SpendPrice struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	IssuedAtMs int64                  `protobuf:"varint,2,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
-	// oldest_ms is the time of the oldest measurement behind level_kbps.
+	// oldest_ms is the time of the oldest measurement behind target_kbps.
 	OldestMs      int64   `protobuf:"varint,3,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
-	LevelKbps     float64 `protobuf:"fixed64,4,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	TargetKbps    float64 `protobuf:"fixed64,4,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,9 +883,9 @@ func (x *SpendPrice) GetOldestMs() int64 {
 	return 0
 }
 
-func (x *SpendPrice) GetLevelKbps() float64 {
+func (x *SpendPrice) GetTargetKbps() float64 {
 	if x != nil {
-		return x.LevelKbps
+		return x.TargetKbps
 	}
 	return 0
 }
@@ -966,24 +966,23 @@ const file_budget_proto_rawDesc = "" +
 	"\rcapacity_kbps\x18\x14 \x01(\x03R\fcapacityKbps\"\x86\x01\n" +
 	"\rMeterReadings\x12/\n" +
 	"\breadings\x18\x01 \x03(\v2\x13.steer.MeterReadingR\breadings\x12>\n" +
-	"\x10window_baselines\x18( \x03(\v2\x13.steer.MeterReadingR\x0fwindowBaselinesJ\x04\b\x02\x10\x03\"\xc7\x01\n" +
+	"\x10window_baselines\x18( \x03(\v2\x13.steer.MeterReadingR\x0fwindowBaselinesJ\x04\b\x02\x10\x03\"\xc9\x01\n" +
 	"\bSpendBid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +
-	"\fviewer_count\x18\x03 \x01(\x01R\vviewerCount\x12\x1f\n" +
-	"\vlevels_kbps\x18\x04 \x03(\x01R\n" +
-	"levelsKbps\x12\x1d\n" +
+	"\fviewer_count\x18\x03 \x01(\x01R\vviewerCount\x12!\n" +
+	"\ftargets_kbps\x18\x04 \x03(\x01R\vtargetsKbps\x12\x1d\n" +
 	"\n" +
 	"spend_kbps\x18\x05 \x03(\x01R\tspendKbps\x12%\n" +
-	"\x0etransient_kbps\x18\x06 \x01(\x01R\rtransientKbps\"\x80\x01\n" +
+	"\x0etransient_kbps\x18\x06 \x01(\x01R\rtransientKbps\"\x82\x01\n" +
 	"\n" +
 	"SpendPrice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
 	"issuedAtMs\x12\x1b\n" +
-	"\toldest_ms\x18\x03 \x01(\x03R\boldestMs\x12\x1d\n" +
-	"\n" +
-	"level_kbps\x18\x04 \x01(\x01R\tlevelKbpsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\toldest_ms\x18\x03 \x01(\x03R\boldestMs\x12\x1f\n" +
+	"\vtarget_kbps\x18\x04 \x01(\x01R\n" +
+	"targetKbpsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_budget_proto_rawDescOnce sync.Once

@@ -34,9 +34,9 @@ type Lease struct {
 	// A ceiling between two rungs gives the higher rung to the proportional share of sessions.
 	CeilingsKbps []uint32 `protobuf:"varint,6,rep,packed,name=ceilings_kbps,json=ceilingsKbps,proto3" json:"ceilings_kbps,omitempty"`
 	// premium_weight is the sum of the weights of premium paths. The controller sets it.
-	PremiumWeight uint32       `protobuf:"varint,7,opt,name=premium_weight,json=premiumWeight,proto3" json:"premium_weight,omitempty"`
-	Tactics       *Tactics     `protobuf:"bytes,8,opt,name=tactics,proto3" json:"tactics,omitempty"`
-	Explanation   *Explanation `protobuf:"bytes,9,opt,name=explanation,proto3" json:"explanation,omitempty"`
+	PremiumWeight uint32         `protobuf:"varint,7,opt,name=premium_weight,json=premiumWeight,proto3" json:"premium_weight,omitempty"`
+	Hints         *DispatchHints `protobuf:"bytes,8,opt,name=hints,proto3" json:"hints,omitempty"`
+	Explanation   *Explanation   `protobuf:"bytes,9,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	// hold marks a lease that was issued without fresh telemetry.
 	Hold          bool `protobuf:"varint,10,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -122,9 +122,9 @@ func (x *Lease) GetPremiumWeight() uint32 {
 	return 0
 }
 
-func (x *Lease) GetTactics() *Tactics {
+func (x *Lease) GetHints() *DispatchHints {
 	if x != nil {
-		return x.Tactics
+		return x.Hints
 	}
 	return nil
 }
@@ -619,7 +619,7 @@ var File_lease_proto protoreflect.FileDescriptor
 
 const file_lease_proto_rawDesc = "" +
 	"\n" +
-	"\vlease.proto\x12\x05steer\x1a\fledger.proto\x1a\x0eplanning.proto\"\xbf\x02\n" +
+	"\vlease.proto\x12\x05steer\x1a\fledger.proto\x1a\x0eplanning.proto\"\xc1\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06cohort\x18\x01 \x01(\rR\x06cohort\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -627,8 +627,8 @@ const file_lease_proto_rawDesc = "" +
 	"\x04pops\x18\x04 \x03(\rR\x04pops\x12\x18\n" +
 	"\aweights\x18\x05 \x03(\rR\aweights\x12#\n" +
 	"\rceilings_kbps\x18\x06 \x03(\rR\fceilingsKbps\x12%\n" +
-	"\x0epremium_weight\x18\a \x01(\rR\rpremiumWeight\x12(\n" +
-	"\atactics\x18\b \x01(\v2\x0e.steer.TacticsR\atactics\x124\n" +
+	"\x0epremium_weight\x18\a \x01(\rR\rpremiumWeight\x12*\n" +
+	"\x05hints\x18\b \x01(\v2\x14.steer.DispatchHintsR\x05hints\x124\n" +
 	"\vexplanation\x18\t \x01(\v2\x12.steer.ExplanationR\vexplanation\x12\x12\n" +
 	"\x04hold\x18\n" +
 	" \x01(\bR\x04hold\"\xa7\x03\n" +
@@ -693,14 +693,14 @@ var file_lease_proto_goTypes = []any{
 	(*ShardPosition)(nil), // 4: steer.ShardPosition
 	(*EdgeHeartbeat)(nil), // 5: steer.EdgeHeartbeat
 	(*Batch)(nil),         // 6: steer.Batch
-	(*Tactics)(nil),       // 7: steer.Tactics
+	(*DispatchHints)(nil), // 7: steer.DispatchHints
 	(*Explanation)(nil),   // 8: steer.Explanation
 	(*PlanFigures)(nil),   // 9: steer.PlanFigures
 	(*Subscription)(nil),  // 10: steer.Subscription
 	(*Resume)(nil),        // 11: steer.Resume
 }
 var file_lease_proto_depIdxs = []int32{
-	7,  // 0: steer.Lease.tactics:type_name -> steer.Tactics
+	7,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
 	8,  // 1: steer.Lease.explanation:type_name -> steer.Explanation
 	0,  // 2: steer.ShardRecord.changes:type_name -> steer.Lease
 	9,  // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures

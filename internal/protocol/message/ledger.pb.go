@@ -743,7 +743,7 @@ type Receipt struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	RoundAtMs        int64                  `protobuf:"varint,1,opt,name=round_at_ms,json=roundAtMs,proto3" json:"round_at_ms,omitempty"`
 	SpentBoundMicros int64                  `protobuf:"varint,2,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
-	LevelKbps        float64                `protobuf:"fixed64,3,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	TargetKbps       float64                `protobuf:"fixed64,3,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	Accounts         []*Account             `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -793,9 +793,9 @@ func (x *Receipt) GetSpentBoundMicros() int64 {
 	return 0
 }
 
-func (x *Receipt) GetLevelKbps() float64 {
+func (x *Receipt) GetTargetKbps() float64 {
 	if x != nil {
-		return x.LevelKbps
+		return x.TargetKbps
 	}
 	return 0
 }
@@ -811,7 +811,7 @@ func (x *Receipt) GetAccounts() []*Account {
 type RebuiltAccounts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	SpentBoundMicros int64                  `protobuf:"varint,1,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
-	LevelKbps        float64                `protobuf:"fixed64,2,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	TargetKbps       float64                `protobuf:"fixed64,2,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	Accounts         []*Account             `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Meter            *MeterState            `protobuf:"bytes,4,opt,name=meter,proto3" json:"meter,omitempty"`
 	// The record is dropped unless settings_version matches the state.
@@ -857,9 +857,9 @@ func (x *RebuiltAccounts) GetSpentBoundMicros() int64 {
 	return 0
 }
 
-func (x *RebuiltAccounts) GetLevelKbps() float64 {
+func (x *RebuiltAccounts) GetTargetKbps() float64 {
 	if x != nil {
-		return x.LevelKbps
+		return x.TargetKbps
 	}
 	return 0
 }
@@ -1408,7 +1408,7 @@ type LedgerSnapshot struct {
 	Meter            *MeterState            `protobuf:"bytes,5,opt,name=meter,proto3" json:"meter,omitempty"`
 	Halt             *Halt                  `protobuf:"bytes,6,opt,name=halt,proto3" json:"halt,omitempty"`
 	ResumedAtMs      int64                  `protobuf:"varint,7,opt,name=resumed_at_ms,json=resumedAtMs,proto3" json:"resumed_at_ms,omitempty"`
-	LevelKbps        float64                `protobuf:"fixed64,8,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	TargetKbps       float64                `protobuf:"fixed64,8,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	CapLoweredAtMs   int64                  `protobuf:"varint,9,opt,name=cap_lowered_at_ms,json=capLoweredAtMs,proto3" json:"cap_lowered_at_ms,omitempty"`
 	// audited_freezes_ms are the times of the newest recorded freeze orders, in ascending order.
 	AuditedFreezesMs []int64        `protobuf:"varint,20,rep,packed,name=audited_freezes_ms,json=auditedFreezesMs,proto3" json:"audited_freezes_ms,omitempty"`
@@ -1496,9 +1496,9 @@ func (x *LedgerSnapshot) GetResumedAtMs() int64 {
 	return 0
 }
 
-func (x *LedgerSnapshot) GetLevelKbps() float64 {
+func (x *LedgerSnapshot) GetTargetKbps() float64 {
 	if x != nil {
-		return x.LevelKbps
+		return x.TargetKbps
 	}
 	return 0
 }
@@ -1586,17 +1586,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
-	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xa2\x01\n" +
+	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xa4\x01\n" +
 	"\aReceipt\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12,\n" +
-	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1d\n" +
-	"\n" +
-	"level_kbps\x18\x03 \x01(\x01R\tlevelKbps\x12*\n" +
-	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\"\xde\x01\n" +
+	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
+	"\vtarget_kbps\x18\x03 \x01(\x01R\n" +
+	"targetKbps\x12*\n" +
+	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\"\xe0\x01\n" +
 	"\x0fRebuiltAccounts\x12,\n" +
-	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1d\n" +
-	"\n" +
-	"level_kbps\x18\x02 \x01(\x01R\tlevelKbps\x12*\n" +
+	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
+	"\vtarget_kbps\x18\x02 \x01(\x01R\n" +
+	"targetKbps\x12*\n" +
 	"\baccounts\x18\x03 \x03(\v2\x0e.steer.AccountR\baccounts\x12'\n" +
 	"\x05meter\x18\x04 \x01(\v2\x11.steer.MeterStateR\x05meter\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"\xd4\x01\n" +
@@ -1643,7 +1643,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x14acknowledged_version\x18\n" +
 	" \x01(\x03R\x13acknowledgedVersion\x12)\n" +
 	"\alasting\x18\v \x01(\v2\x0f.steer.ScheduleR\alasting\x12+\n" +
-	"\bcredited\x18\f \x01(\v2\x0f.steer.ScheduleR\bcredited\"\xdd\x03\n" +
+	"\bcredited\x18\f \x01(\v2\x0f.steer.ScheduleR\bcredited\"\xdf\x03\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
@@ -1651,9 +1651,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\x12'\n" +
 	"\x05meter\x18\x05 \x01(\v2\x11.steer.MeterStateR\x05meter\x12\x1f\n" +
 	"\x04halt\x18\x06 \x01(\v2\v.steer.HaltR\x04halt\x12\"\n" +
-	"\rresumed_at_ms\x18\a \x01(\x03R\vresumedAtMs\x12\x1d\n" +
-	"\n" +
-	"level_kbps\x18\b \x01(\x01R\tlevelKbps\x12)\n" +
+	"\rresumed_at_ms\x18\a \x01(\x03R\vresumedAtMs\x12\x1f\n" +
+	"\vtarget_kbps\x18\b \x01(\x01R\n" +
+	"targetKbps\x12)\n" +
 	"\x11cap_lowered_at_ms\x18\t \x01(\x03R\x0ecapLoweredAtMs\x12,\n" +
 	"\x12audited_freezes_ms\x18\x14 \x03(\x03R\x10auditedFreezesMs\x127\n" +
 	"\rspend_history\x18\x1e \x03(\v2\x12.steer.SpendPeriodR\fspendHistoryB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"

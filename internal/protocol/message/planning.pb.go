@@ -212,8 +212,8 @@ func (PopState) EnumDescriptor() ([]byte, []int) {
 	return file_planning_proto_rawDescGZIP(), []int{2}
 }
 
-// Tactics is what an edge needs to compare the paths of a lease for one session.
-type Tactics struct {
+// DispatchHints is what an edge needs to compare the paths of a lease for one session.
+type DispatchHints struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// departure_ppm is empty or parallel to the lease's paths. It is the share of a path's sessions, in parts per
 	// million, that the planner expects to leave per second. Edges do not read it.
@@ -228,20 +228,20 @@ type Tactics struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tactics) Reset() {
-	*x = Tactics{}
+func (x *DispatchHints) Reset() {
+	*x = DispatchHints{}
 	mi := &file_planning_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tactics) String() string {
+func (x *DispatchHints) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tactics) ProtoMessage() {}
+func (*DispatchHints) ProtoMessage() {}
 
-func (x *Tactics) ProtoReflect() protoreflect.Message {
+func (x *DispatchHints) ProtoReflect() protoreflect.Message {
 	mi := &file_planning_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -253,26 +253,26 @@ func (x *Tactics) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tactics.ProtoReflect.Descriptor instead.
-func (*Tactics) Descriptor() ([]byte, []int) {
+// Deprecated: Use DispatchHints.ProtoReflect.Descriptor instead.
+func (*DispatchHints) Descriptor() ([]byte, []int) {
 	return file_planning_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Tactics) GetDeparturePpm() []uint32 {
+func (x *DispatchHints) GetDeparturePpm() []uint32 {
 	if x != nil {
 		return x.DeparturePpm
 	}
 	return nil
 }
 
-func (x *Tactics) GetRatePercents() []uint32 {
+func (x *DispatchHints) GetRatePercents() []uint32 {
 	if x != nil {
 		return x.RatePercents
 	}
 	return nil
 }
 
-func (x *Tactics) GetPathCosts() []uint32 {
+func (x *DispatchHints) GetPathCosts() []uint32 {
 	if x != nil {
 		return x.PathCosts
 	}
@@ -1699,8 +1699,8 @@ var File_planning_proto protoreflect.FileDescriptor
 
 const file_planning_proto_rawDesc = "" +
 	"\n" +
-	"\x0eplanning.proto\x12\x05steer\"\x84\x01\n" +
-	"\aTactics\x12#\n" +
+	"\x0eplanning.proto\x12\x05steer\"\x8a\x01\n" +
+	"\rDispatchHints\x12#\n" +
 	"\rdeparture_ppm\x18\x01 \x03(\rR\fdeparturePpm\x12#\n" +
 	"\rrate_percents\x18\x05 \x03(\rR\fratePercents\x12\x1d\n" +
 	"\n" +
@@ -1884,7 +1884,7 @@ var file_planning_proto_goTypes = []any{
 	(Reason)(0),            // 0: steer.Reason
 	(Limit)(0),             // 1: steer.Limit
 	(PopState)(0),          // 2: steer.PopState
-	(*Tactics)(nil),        // 3: steer.Tactics
+	(*DispatchHints)(nil),  // 3: steer.DispatchHints
 	(*Explanation)(nil),    // 4: steer.Explanation
 	(*PopFigures)(nil),     // 5: steer.PopFigures
 	(*ForecastErrors)(nil), // 6: steer.ForecastErrors

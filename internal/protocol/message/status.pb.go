@@ -935,8 +935,8 @@ type PopStatus struct {
 	Headroom     int64 `protobuf:"varint,5,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// estimated_capacity_kbps is the capacity that the viewers' measurements imply.
 	EstimatedCapacityKbps int64 `protobuf:"varint,6,opt,name=estimated_capacity_kbps,json=estimatedCapacityKbps,proto3" json:"estimated_capacity_kbps,omitempty"`
-	// level_kbps is the congestion price, as the bitrate at which demand fits the capacity. It is 0 if all demand fits.
-	LevelKbps float64 `protobuf:"fixed64,7,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	// target_kbps is the congestion price, as the bitrate at which demand fits the capacity. It is 0 if all demand fits.
+	TargetKbps float64 `protobuf:"fixed64,7,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	// failing is set while most of the viewers' requests fail or receive no bytes.
 	Failing bool `protobuf:"varint,8,opt,name=failing,proto3" json:"failing,omitempty"`
 	// valid_for_ms is how long after reported_at_ms the next report is not yet overdue.
@@ -1024,9 +1024,9 @@ func (x *PopStatus) GetEstimatedCapacityKbps() int64 {
 	return 0
 }
 
-func (x *PopStatus) GetLevelKbps() float64 {
+func (x *PopStatus) GetTargetKbps() float64 {
 	if x != nil {
-		return x.LevelKbps
+		return x.TargetKbps
 	}
 	return 0
 }
@@ -1086,7 +1086,7 @@ type LedgerStatus struct {
 	CommittedMicros int64   `protobuf:"varint,6,opt,name=committed_micros,json=committedMicros,proto3" json:"committed_micros,omitempty"`
 	LowestCapMicros int64   `protobuf:"varint,7,opt,name=lowest_cap_micros,json=lowestCapMicros,proto3" json:"lowest_cap_micros,omitempty"`
 	ForecastMicros  int64   `protobuf:"varint,8,opt,name=forecast_micros,json=forecastMicros,proto3" json:"forecast_micros,omitempty"`
-	LevelKbps       float64 `protobuf:"fixed64,9,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	TargetKbps      float64 `protobuf:"fixed64,9,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	// estimated_micros is the part of spent_micros that no meter confirms.
 	EstimatedMicros int64 `protobuf:"varint,10,opt,name=estimated_micros,json=estimatedMicros,proto3" json:"estimated_micros,omitempty"`
 	// doubtful_meter_pops are the PoPs with a recent implausible reading.
@@ -1189,9 +1189,9 @@ func (x *LedgerStatus) GetForecastMicros() int64 {
 	return 0
 }
 
-func (x *LedgerStatus) GetLevelKbps() float64 {
+func (x *LedgerStatus) GetTargetKbps() float64 {
 	if x != nil {
-		return x.LevelKbps
+		return x.TargetKbps
 	}
 	return 0
 }
@@ -1427,23 +1427,23 @@ const file_status_proto_rawDesc = "" +
 	"\x03isp\x18\x01 \x01(\rR\x03isp\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\rR\vviewerCount\x12!\n" +
 	"\flink_viewers\x18\x03 \x03(\rR\vlinkViewers\x12)\n" +
-	"\x10troubled_viewers\x18\x04 \x03(\rR\x0ftroubledViewers\"\xce\x03\n" +
+	"\x10troubled_viewers\x18\x04 \x03(\rR\x0ftroubledViewers\"\xd0\x03\n" +
 	"\tPopStatus\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12#\n" +
 	"\rcapacity_kbps\x18\x03 \x01(\x03R\fcapacityKbps\x12\x1b\n" +
 	"\tload_kbps\x18\x04 \x01(\x03R\bloadKbps\x12\x1a\n" +
 	"\bheadroom\x18\x05 \x01(\x03R\bheadroom\x126\n" +
-	"\x17estimated_capacity_kbps\x18\x06 \x01(\x03R\x15estimatedCapacityKbps\x12\x1d\n" +
-	"\n" +
-	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12\x18\n" +
+	"\x17estimated_capacity_kbps\x18\x06 \x01(\x03R\x15estimatedCapacityKbps\x12\x1f\n" +
+	"\vtarget_kbps\x18\a \x01(\x01R\n" +
+	"targetKbps\x12\x18\n" +
 	"\afailing\x18\b \x01(\bR\afailing\x12 \n" +
 	"\fvalid_for_ms\x18\x14 \x01(\x03R\n" +
 	"validForMs\x12%\n" +
 	"\x0eadvert_problem\x18\x15 \x01(\tR\radvertProblem\x12%\n" +
 	"\x0eavailable_kbps\x18\x1e \x01(\x03R\ravailableKbps\x12#\n" +
 	"\rfailing_count\x18\x1f \x01(\x02R\ffailingCount\x12%\n" +
-	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\xae\x04\n" +
+	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\xb0\x04\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -1453,9 +1453,9 @@ const file_status_proto_rawDesc = "" +
 	"\fspent_micros\x18\x05 \x01(\x03R\vspentMicros\x12)\n" +
 	"\x10committed_micros\x18\x06 \x01(\x03R\x0fcommittedMicros\x12*\n" +
 	"\x11lowest_cap_micros\x18\a \x01(\x03R\x0flowestCapMicros\x12'\n" +
-	"\x0fforecast_micros\x18\b \x01(\x03R\x0eforecastMicros\x12\x1d\n" +
-	"\n" +
-	"level_kbps\x18\t \x01(\x01R\tlevelKbps\x12)\n" +
+	"\x0fforecast_micros\x18\b \x01(\x03R\x0eforecastMicros\x12\x1f\n" +
+	"\vtarget_kbps\x18\t \x01(\x01R\n" +
+	"targetKbps\x12)\n" +
 	"\x10estimated_micros\x18\n" +
 	" \x01(\x03R\x0festimatedMicros\x12.\n" +
 	"\x13doubtful_meter_pops\x182 \x03(\rR\x11doubtfulMeterPops\x12/\n" +

@@ -155,8 +155,12 @@ var reportFalsifiers = map[string]reportFalsifier{
 	},
 	"old measurements": func(random *rand.Rand, _ []topology.Pop, r *player.Report) { r.ElapsedMs -= random.Int32N(8000) },
 	"random values": func(random *rand.Rand, _ []topology.Pop, r *player.Report) {
-		r.BitrateKbps, r.ThroughputKbps, r.BufferMs = random.Uint32N(20_000), random.Uint32()>>random.IntN(32), random.Uint32N(10_000)
-		r.RequestAgeMs, r.RequestBytes, r.ErrorCount = uint16(random.IntN(5000)), random.Uint32()>>random.IntN(32), uint8(random.IntN(3))
+		r.BitrateKbps = random.Uint32N(20_000)
+		r.ThroughputKbps = random.Uint32() >> random.IntN(32)
+		r.BufferMs = random.Uint32N(10_000)
+		r.RequestAgeMs = uint16(random.IntN(5000))
+		r.RequestBytes = random.Uint32() >> random.IntN(32)
+		r.ErrorCount = uint8(random.IntN(3))
 		r.Flags = player.ReportFlags(random.IntN(int(player.Leaving)))
 	},
 }

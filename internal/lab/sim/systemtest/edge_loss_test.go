@@ -88,7 +88,7 @@ func TestDeathOfTheEdgeWithAllSessionsDoesNotDisturbPacing(t *testing.T) {
 		targetsKbps := map[clock.Millis]float64{}
 		s.Cluster.AddInterceptor(func(m *cluster.Message) {
 			if price, isPrice := m.Payload.(*message.SpendPrice); isPrice {
-				targetsKbps[m.SentAt/second] = price.LevelKbps
+				targetsKbps[m.SentAt/second] = price.TargetKbps
 			}
 		})
 		s.RunUntil(120 * second)
