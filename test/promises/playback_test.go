@@ -49,9 +49,9 @@ type fieldPlayer struct {
 	// fallbacks is X-FALLBACKS, and idleUntilMs the end of the grant's last step.
 	fallbacks   []int
 	idleUntilMs int64
-	// reachesNoEdge is true from a failed poll until the next reply. fallbackMs is the time of the last use of a fallback.
-	reachesNoEdge bool
-	fallbackMs    int64
+	// failedPollCount is since the last reply. fallbackMs is the time of the last use of a fallback.
+	failedPollCount int
+	fallbackMs      int64
 	// activeMs is the time of the last download or admission.
 	activeMs             int64
 	isPaused, isResuming bool
@@ -217,7 +217,9 @@ func (w *world) failOver(p *fieldPlayer, random *rand.Rand) {
 // mayTakeFallback reports whether the module of p may fail over or resume without an edge.
 func (p *fieldPlayer) mayTakeFallback(nowMs int64) bool {
 	isIdle := p.needsAdmission || nowMs-p.activeMs >= idleTimeoutMs
-	return p.reachesNoEdge && len(p.fallbacks) > 0 && !p.isPaused && (!isIdle || nowMs < p.idleUntilMs)
+	// A failover takes a request that has been failing for a report interval, by when the next poll has been sent.
+	reachesNoEdge := p.failedPollCount > 1 || p.failedPollCount == 1 && p.isResuming
+	return reachesNoEdge && len(p.fallbacks) > 0 && !p.isPaused && (!isIdle || nowMs < p.idleUntilMs)
 }
 
 // takeFallback moves the module of p to a random one of its fallbacks, at the last step of its grant.

@@ -87,7 +87,7 @@ func (w *world) pollEdge(ctx context.Context, p *fieldPlayer, takenMs *int64, ra
 	defer w.Unlock()
 	if err != nil {
 		p.edge = selectPeer(e.Edge, random)
-		p.reachesNoEdge = true
+		p.failedPollCount++
 	}
 	if isDelivered && w.takeFieldReply(p, &e, reply, e.SentMs) {
 		*takenMs = e.TakenMs
@@ -141,7 +141,7 @@ func (w *world) takeFieldReply(p *fieldPlayer, e *exchange, reply steeringReply,
 	origin, query, _ := strings.Cut(reply.ReloadURI, "/v1/steer?")
 	p.query = query
 	p.edge = w.routeRequest(*e, w.findEdge(origin))
-	p.reachesNoEdge = false
+	p.failedPollCount = 0
 	return true
 }
 
