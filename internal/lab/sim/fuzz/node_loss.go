@@ -18,7 +18,7 @@ const (
 	nodeLossProbability = 0.02
 	// The node is killed at nodeLossSecond, and the runs end at nodeLossEndSecond.
 	nodeLossSecond    = 30
-	nodeLossEndSecond = 50
+	nodeLossEndSecond = 60
 	// minNodeLossRatio allows for the noise of a thousand viewers.
 	minNodeLossRatio = 0.85
 )

@@ -41,6 +41,8 @@ var plantedBugs = []mutation{
 	{"reduced step of a grant is not charged", checker.Budget, []edit{{"edge/spendlimit/charge.go", "rates[period] = reducedRate", "_ = reducedRate"}}},
 	{"grant of a paused player is refunded", checker.Budget, []edit{
 		{"edge/spendlimit/expiry.go", "w.add(rate, int64(numeric", "w.add(0*rate, int64(numeric"}}},
+	{"unreachable edge reuses the money of adopted sessions", checker.Budget, []edit{
+		{"edge/spendlimit/transfer.go", "return isEarly && ", "return false && isEarly && "}}},
 	{"budget confirmation never expires", checker.Budget, []edit{neverUnconfirm}},
 
 	{"age is taken from arrival", checker.Freshness, []edit{

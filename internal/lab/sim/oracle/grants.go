@@ -132,6 +132,7 @@ func (w *budgetWatcher) checkGrantCosts(edge *cluster.Process, request *message.
 	for _, exchange := range w.simulation.ListHandledExchanges() {
 		w.recordGrants(exchange)
 	}
+	w.checkKeptCharges(edge, request)
 	commitment := spending.DecodeSchedule(request.Commitment)
 	now := clock.Millis(request.SentAtMs)
 	clockID := player.NewClockID(request.Incarnation)
