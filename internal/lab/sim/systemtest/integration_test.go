@@ -23,10 +23,9 @@ func setIntegration(world *scenario.Scenario, integration scenario.Integration) 
 }
 
 // measureArrivalTime returns the mean time from the start of event until the arrivals that it causes, which headroom limits.
-func measureArrivalTime(t *testing.T, event scenario.Event, rampLimit, lossRate float64, maxDelay time.Duration) (seconds float64) {
+func measureArrivalTime(t *testing.T, seedCount uint64, event scenario.Event, rampLimit, lossRate float64, maxDelay time.Duration) (seconds float64) {
 	t.Helper()
-	const seedCount = 3
-	for seed := range uint64(seedCount) {
+	for seed := range seedCount {
 		world := newChurnScenario(80 * time.Second)
 		world.Seed = seed
 		world.Audience.MeanSession = 10 * time.Hour
@@ -43,7 +42,7 @@ func measureArrivalTime(t *testing.T, event scenario.Event, rampLimit, lossRate 
 			}
 		})
 		s.requirePromises()
-		seconds += computeMeanDelay(t, records, clock.FromDuration(event.At)) / seedCount
+		seconds += computeMeanDelay(t, records, clock.FromDuration(event.At)) / float64(seedCount)
 	}
 	return seconds
 }
@@ -69,14 +68,17 @@ var joinSurge = scenario.Event{Type: scenario.EventSurge, At: 20 * time.Second, 
 
 func TestSurgeThatFitsOneWindowAtALowRungIsAdmittedInIt(t *testing.T) {
 	t.Parallel()
-	perfect := measureArrivalTime(t, joinSurge, 0.03, 0, 0)
-	disturbed := measureArrivalTime(t, joinSurge, 0.03, 0.1, 5*time.Second)
+	// The difference between one seed's two times has a standard deviation of 1.5 s, which is twice the limit's margin.
+	const seedCount = 24
+	perfect := measureArrivalTime(t, seedCount, joinSurge, 0.03, 0, 0)
+	disturbed := measureArrivalTime(t, seedCount, joinSurge, 0.03, 0.1, 5*time.Second)
 	if max(perfect, disturbed) > 5 || disturbed > 1.2*perfect {
 		t.Errorf("the mean arrival takes %.2f s with perfect reports and %.2f s with lost and late ones, expected at most 5 and a ratio of 1.2", perfect, disturbed)
 	}
 }
 
 func TestLostAndLateOffersBarelyDelayJoinsAndEvacuation(t *testing.T) {
+	const seedCount = 3
 	// At these ramp limits, the arrivals need more than one admission window.
 	for name, test := range map[string]struct {
 		event     scenario.Event
@@ -87,8 +89,8 @@ func TestLostAndLateOffersBarelyDelayJoinsAndEvacuation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			perfect := measureArrivalTime(t, test.event, test.rampLimit, 0, 0)
-			disturbed := measureArrivalTime(t, test.event, test.rampLimit, 0.1, 5*time.Second)
+			perfect := measureArrivalTime(t, seedCount, test.event, test.rampLimit, 0, 0)
+			disturbed := measureArrivalTime(t, seedCount, test.event, test.rampLimit, 0.1, 5*time.Second)
 			t.Logf("the mean arrival takes %.2f s with perfect reports, and %.2f s with lost and late ones", perfect, disturbed)
 			if disturbed > 1.2*perfect {
 				t.Error("expected at most 1.2 times as long")
