@@ -443,3 +443,52 @@ The default run at `eded028` had a load average of 240 on 32 cores, and the reco
 | Tripled commitments stayed under the cap | That alteration was too weak, and was replaced. The new one has not been run. |
 
 The lower limits of the packed and the half-time bills are unchanged, in subtests named `TargetSpend`.
+
+## Check of the released money and the module's fallbacks
+
+A seventh model, which had written none of the code, reviewed the changes after `f5af45f`. The check is model-run. It wrote the fix of
+finding 21 and the oracle of finding 23 itself.
+
+### What is now recorded
+
+`TestPartitionedEdgesNearTheCap` cuts a running edge off from the ledger, twice, across a window's end. A load balancer keeps a third of
+its sessions there, moves the others, and sends a few to any edge each time. Meanwhile the audience triples, the pop-agents lose each other,
+and the gates' media root stalls for 3.5 s. Between the partitions, a half-time ends while all edges are paused.
+
+In all field workloads, modules now take `X-FALLBACKS`, and other players count at their costliest listed pathway.
+
+| Workload | Highest share of a cap spent or granted |
+|---|---|
+| First attempt: a third of the sessions alternate between edges, 150 prepaid floors | 0.63. Each edge kept a floor for each such session, so joiners waited far below the cap. |
+| Modules whose floors exceed the cap, one session in 19 alternates, 3 prepaid floors | 0.89, twice |
+| The same, with a ledger that releases each adoption twice | 1.02, and the test fails |
+| All kinds of player, one gated provider, a late meter | 0.53. It tests the other promises, and only a gross error of the budget. |
+
+At first a module here failed over after one failed poll. The death of one edge then sent 227 of about 390 to the floor, and the bitrate
+check failed with 0.47. The shipped module needs 2 s of a failing request, so the client now waits for a second poll. The check then gave 0.96.
+
+A session that passes through a cut-off edge releases money which that edge never had. In the ledger's model, 120 random schedules of such
+passes with three edges broke no bound. By reading, the edge keeps those charges and lowers its own sessions.
+
+### Findings
+
+| | Schedule | Result | State |
+|---|---|---|---|
+| 21 | An edge pushes a cut to a gate, telemetry goes stale, and the player polls a peer with its old state. | The gate's ceiling rose from 365 to 2,000 kbit/s. | Fixed: such a grant has `ForbidsRaise`. No oracle sees a gate's ceiling. |
+| 22 | Half of the modules start together, every 3 or 7 s, at PoPs without a gate. | 1.38 and 1.50 of the headroom. Independent delays of up to 3 s gave 1.00. | Open when this was written. |
+| 23 | Planted: a cut-off edge reuses the money of adopted sessions. | 1,000 fuzz seeds passed, because the oracle assumed that it does not. One model test failed. | The oracle checks it, and 4 of 150 seeds fail. Its first form also counted idle sessions' reduced steps, and wrongly failed 3 of 4,000. |
+| 24 | A player uses an ungated pathway that is in its manifest but not in its list. | No money is reserved until its next poll. Found by reading; `f5af45f` reserved it. | Open, and stated in `docs/guarantees.md`. |
+
+### Changes to the tests
+
+| Change | Verdict |
+|---|---|
+| The freshness oracle judges the raises that players take | As strict |
+| The decision deadline counts from a late first measurement | Up to 1 s looser, and covers more cohorts. Accepted: seed 303779 leaves 1.1 s for a period of 1 s. |
+| The token oracle exempts overdue adverts and refused moves | Accepted, since no agent may grant then. It hides that a refused move is retried at the cost of a token each time. |
+| The oracle of money in use subtracts dead edges' allowances | Stricter than before, and looser than the release. It would not notice that no adoption is released; model tests do. |
+| The prepaid oracle exempts a first use | Accepted, since those floors are now always reserved |
+| A node's loss is compared for 20 s, not 30 s | Restored. Its steady audience stays, and a small changing one had fallen to 0.69. |
+| Lost offers are compared at half the ramp limit | Restored beside it, with 24 seeds. Three give 1.32, and 60 others 1.04. |
+| A lowered cap is in force after 6 s | Still looser than the release's 4 s |
+| Simulated modules resume without an edge | Only unit tests had shown that. A browser test now does. |
