@@ -359,7 +359,7 @@ components:
           description: The pathways that a module player may take, at the grant's last step, while it reaches no edge.
         X-SEQUENCE: {type: integer, description: On a WebSocket. Discard a directive whose sequence is not above the last one taken.}
         X-REPORT: {type: integer, description: On a WebSocket. The report from whose sending all durations count.}
-        X-DEADLINE-MS: {type: integer, description: On a WebSocket. Discard a directive that arrives later.}
+        X-DEADLINE-MS: {type: integer, default: 1000, description: Discard a directive that arrives later.}
     SessionRequest:
       type: object
       additionalProperties: false

@@ -130,3 +130,12 @@ also left a PoP that was merely slow, which in the simulator cut the bitrate of 
 
 The socket's timeout was 12 s, and a ceiling lasts 10 s. An edge renews with at least 3 s left, so the module now gives up with 2 s left. It opens a new
 socket before it polls, because a pooled connection may lead to the same edge. A balancer that gives it the same paused edge still costs a rung.
+
+# A late start
+
+The session API's token covers an arrival for 1 s, but a page can start its player after a pre-roll. Modules that started together at a PoP without a gate
+reached 1.4 to 1.5 times its headroom. A module now starts idle, so its first segment is a resumption, and the same runs reached 0.80.
+Shaka Player's HLS parser reads whole segments before playback, which at first bypassed this. They now wait too, but the token bucket does not count them.
+
+The cost is a round trip before the first segment, and a second token unless the first still covers the arrival or a self-run gate admits it. Not tried:
+a session API that spends no token for a module, which would save that token but admit manifest requests without a limit.

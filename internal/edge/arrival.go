@@ -64,6 +64,11 @@ func (e *Edge) weighArrival(report *player.Report, pop topology.PopID, ceilingKb
 	return kbps, hasToken
 }
 
+// IsPathAllowed implements polling.Core.
+func (e *Edge) IsPathAllowed(now clock.Millis, state *playback.State) bool {
+	return e.env.Settings.IsPopAllowed(now, state.Cohort, state.Path)
+}
+
 // RepeatMove implements polling.Core.
 func (e *Edge) RepeatMove(now clock.Millis, state *playback.State) bool {
 	_, s := e.sessions.locate(state.GetKey())

@@ -148,7 +148,10 @@ func (w *world) delayStart(ctx context.Context, p *fieldPlayer) {
 		return
 	}
 	sleepFor(ctx, periodMs-w.getTimeMs()%periodMs)
-	w.update(func() { p.isUndirected = true })
+	w.update(func() {
+		p.isResuming = p.kind == modulePlayer
+		p.isUndirected = !p.isResuming
+	})
 }
 
 // playSession keeps the buffer full, pauses at random, and wastes a segment at each move.

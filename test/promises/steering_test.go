@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -82,14 +83,15 @@ func (w *world) pollEdge(ctx context.Context, p *fieldPlayer, takenMs *int64, ra
 	}
 	var reply steeringReply
 	err := sendJSON(ctx, p.client, http.MethodGet, requestURL, nil, &reply)
-	isDelivered := err == nil && deliverReply(ctx, e.SentMs+replyTimeoutMs-w.getTimeMs(), random)
+	deadlineMs := e.SentMs + cmp.Or(reply.DeadlineMs, replyTimeoutMs)
+	isDelivered := err == nil && deliverReply(ctx, deadlineMs-w.getTimeMs(), random)
 	w.Lock()
 	defer w.Unlock()
 	if err != nil {
 		p.edge = selectPeer(e.Edge, random)
 		p.failedPollCount++
 	}
-	if isDelivered && w.takeFieldReply(p, &e, reply, e.SentMs) {
+	if isDelivered && w.getTimeMs() <= deadlineMs && w.takeFieldReply(p, &e, reply, e.SentMs) {
 		*takenMs = e.TakenMs
 	}
 	w.record.Exchanges = append(w.record.Exchanges, e)

@@ -11,6 +11,8 @@ export class Download {
   /** The earliest time of the next attempt. */
   retryAt = 0;
   requestedAt = performance.now();
+  /** Whether isFailing has been true for any attempt. */
+  hasFailed = false;
   #clientErrorCount = 0;
 
   /**

@@ -144,9 +144,10 @@ export class Session {
 
   #update() {
     const now = performance.now();
-    this.#steering?.advance(now, this.#video.paused);
+    this.#steering?.advance(now, this.#video.paused || !this.#lastSegment);
     const failing = [...this.#downloads].find((download) => download.resource && download.request.type !== 'other' && download.isFailing);
     if (failing) {
+      failing.hasFailed = true;
       this.#steering?.considerFailover(now, failing.requestedAt);
     }
     this.#limiter.applyLimit();
@@ -180,8 +181,8 @@ export class Session {
     const steering = download.resource && this.#steering;
     this.#sampleProgress(now, download);
     // A player whose playlist fails requests no media, and is not idle.
-    const needsMedia = download.isMedia || (!this.#video.paused && this.#playback.bufferMs < LOW_BUFFER_MS);
-    if (steering && !steering.requestAccess(now, needsMedia)) {
+    const isStarved = this.#lastSegment ? !this.#video.paused && this.#playback.bufferMs < LOW_BUFFER_MS : download.hasFailed;
+    if (steering && !steering.requestAccess(now, download.isMedia || download.request.isProbe || isStarved)) {
       if (steering.isRefused) {
         this.cancelDownload(download);
         download.request.refuse();

@@ -79,7 +79,7 @@ function listVariants(player) {
 }
 
 /**
- * @typedef {Pick<import('./types.js').PlayerRequest, 'type' | 'bitrateKbps' | 'durationMs' | 'isEncoderPaced'>} Description
+ * @typedef {Pick<import('./types.js').PlayerRequest, 'type' | 'bitrateKbps' | 'durationMs' | 'isEncoderPaced' | 'isProbe'>} Description
  *
  * @typedef {object} PluginContext
  * @property {Session} session
@@ -98,7 +98,8 @@ function listVariants(player) {
 function describeRequest(type, request, context, variants) {
   const mediaType = context?.stream?.type;
   if (type !== REQUEST_TYPES.segment || (mediaType !== 'video' && mediaType !== 'audio')) {
-    return {type: type === REQUEST_TYPES.manifest ? 'manifest' : 'other', bitrateKbps: 0, durationMs: 0, isEncoderPaced: false};
+    const isProbe = type === REQUEST_TYPES.segment && !mediaType;
+    return {type: type === REQUEST_TYPES.manifest ? 'manifest' : 'other', bitrateKbps: 0, durationMs: 0, isEncoderPaced: false, isProbe};
   }
   const {segment, stream} = context;
   if (!segment) {

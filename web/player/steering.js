@@ -24,6 +24,7 @@ const FAILOVER_TIMEOUT_MS = 2000;
  *
  *   joining --admitted--> active --no media for 14 s--> idle --media request--> resuming --admitted--> active
  *
+ * A session with a playback token starts idle, because the page may start it long after the session API's admission.
  * A player that is paused before it uses a move becomes idle at once.
  * While no edge answers, a player resumes on a pathway whose gate admits it.
  * No request is sent while joining or resuming, and no report while idle.
@@ -34,7 +35,6 @@ export class Steering {
   isRefused = false;
   /** @type {'joining' | 'active' | 'idle' | 'resuming'} */
   #state;
-  #hasToken;
   /** The time of a move or admission that no media request has followed yet. */
   #unusedAdmissionAt = Infinity;
   /** @type {string[]} The pathways whose gates admit the player without an edge. */
@@ -61,16 +61,17 @@ export class Steering {
     this.#listener = listener;
     this.#mediaActiveAt = now;
     this.#pathwayActiveAt = now;
-    // The session API has admitted a session with a token, to the PoP that serves its manifest.
-    this.#hasToken = new URL(signals.steeringUrl).searchParams.has('token');
-    this.pathway = this.#hasToken ? (this.pathways.findResource(manifestUrl)?.pathway ?? '') : '';
-    this.#state = this.pathway ? 'active' : 'joining';
+    // The session API has sent a session with a token to the PoP that serves its manifest.
+    const hasToken = new URL(signals.steeringUrl).searchParams.has('token');
+    this.pathway = hasToken ? (this.pathways.findResource(manifestUrl)?.pathway ?? '') : '';
+    const waitingState = hasToken ? 'resuming' : 'joining';
+    this.#state = this.pathway ? 'idle' : waitingState;
   }
 
   /**
    * Ends the grant's expired steps, and detects an idle player.
    * @param {number} now
-   * @param {boolean} isPaused
+   * @param {boolean} isPaused Also true before the first segment.
    */
   advance(now, isPaused) {
     this.grant.advance(now);
@@ -135,7 +136,7 @@ export class Steering {
   /** @param {import('./types.js').Directive} directive */
   isArrival(directive) {
     if (this.#isWaiting()) {
-      return Boolean(directive['X-ADMITTED']) || (this.#state === 'joining' && this.#hasToken);
+      return Boolean(directive['X-ADMITTED']);
     }
     return this.#selectPathway(directive) !== this.pathway;
   }

@@ -32,6 +32,8 @@ export interface PlayerRequest {
   durationMs: number;
   /** The segment is still being encoded, so it arrives no faster than it plays. */
   isEncoderPaced: boolean;
+  /** Whether a manifest parser requests a segment to read its codecs or times, as Shaka Player's does for HLS. */
+  isProbe?: boolean;
   /** Starts an attempt. The adapter reports its end with Session.completeAttempt or Session.failAttempt. */
   send(url: string): Transfer;
   /** Ends the request as aborted, so that the player makes it again. */

@@ -17,10 +17,12 @@ async function openSocket(context) {
 
 test('a failed first steering request is repeated after 1 s', async (context) => {
   const page = new Environment(context);
-  (await page.startRequest()).complete(1000);
+  const request = await page.startRequest();
   await page.polls[0].reply({}, 503);
   await page.advance(1000);
   assert.equal(page.polls[1].url.searchParams.get('token'), 'T');
+  await page.answerPoll({'X-ADMITTED': true});
+  assert.equal(request.transfers.length, 1);
 });
 
 test('the reference library decodes a report', async (context) => {

@@ -163,12 +163,13 @@ const createSocketClass = (environment) => class {
 };
 
 /**
- * Returns an environment whose session has loaded a playlist and taken its first directive, at time 0.
+ * Returns an environment whose session has been admitted and has loaded an initialization segment, at time 0.
  * @param {import('node:test').TestContext} context
  */
 export async function startSteeredSession(context) {
   const environment = new Environment(context);
-  (await environment.startRequest({type: 'manifest', bitrateKbps: 0, durationMs: 0})).complete(100);
-  await environment.answerPoll();
+  const request = await environment.startRequest({type: 'init', bitrateKbps: 0, durationMs: 0});
+  await environment.answerPoll({'X-ADMITTED': true});
+  request.complete(0);
   return environment;
 }

@@ -8,7 +8,7 @@ test('the steps of a grant count from the request, and the floor never ends', as
   const page = new Environment(context);
   await page.startRequest({bitrateKbps: 500});
   await page.advance(900);
-  await page.answerPoll();
+  await page.answerPoll({'X-ADMITTED': true});
   for (const [timeMs, expectedKbps] of [[9900, 2000], [10_000, 1000], [12_900, 1000], [13_000, 500], [70_000, 500]]) {
     await page.advance(timeMs - page.now);
     assert.equal(page.limitKbps, expectedKbps, `limit at ${timeMs} ms`);
@@ -18,7 +18,7 @@ test('the steps of a grant count from the request, and the floor never ends', as
 
 test("the session API's ceiling expires if no edge answers", async (context) => {
   const page = new Environment(context);
-  (await page.startRequest()).complete(1000);
+  await page.startRequest();
   assert.equal(page.limitKbps, 2000);
   await page.advance(5000);
   assert.equal(page.limitKbps, 500);
@@ -90,6 +90,34 @@ test('an idle player stops reporting, and downloads nothing until it is admitted
   await page.advance(100);
   await page.answerPoll({'X-ADMITTED': true, 'PATHWAY-PRIORITY': ['bravo']});
   assert.match(request.transfers[0].url, /^https:\/\/bravo/);
+});
+
+test('a session with a token loads playlists at once, and media only after a timely admission', async (context) => {
+  const page = new Environment(context);
+  page.bufferSeconds = 0;
+  (await page.startRequest({type: 'manifest', bitrateKbps: 0, durationMs: 0})).complete(100);
+  await page.advance(3000);
+  const request = await page.startRequest({bitrateKbps: 500});
+  assert.deepEqual([request.transfers.length, page.polls.length], [0, 1]);
+  assert.match(page.polls[0].cmcd, /com.kiwara-rs="1"/);
+  await page.advance(200);
+  await page.answerPoll({'X-ADMITTED': true, 'X-DEADLINE-MS': 100});
+  assert.equal(request.transfers.length, 0, 'transfers after a late admission');
+  await page.advance(100);
+  await page.answerPoll({'X-ADMITTED': true});
+  assert.equal(request.transfers.length, 1);
+});
+
+test('a player whose first playlist hangs is admitted, reports it and is moved', async (context) => {
+  const page = new Environment(context);
+  page.video.paused = true;
+  const request = await page.startRequest({type: 'manifest', bitrateKbps: 0, durationMs: 0});
+  await page.advance(2100);
+  await page.answerPoll({'X-ADMITTED': true});
+  await page.advance(1100);
+  assert.match(page.polls[1].cmcd, /com.kiwara-age="1000",com.kiwara-bytes="0"$/);
+  await page.answerPoll({'PATHWAY-PRIORITY': ['bravo']});
+  assert.match(request.transfers.at(-1)?.url ?? '', /^https:\/\/bravo/);
 });
 
 test('a stalled player that retries only its playlist goes on reporting', async (context) => {

@@ -41,6 +41,18 @@ function failFirstSteeringRequests() {
   };
 }
 
+/** Delays the session API's answer until a call of window.startPlayback, which exists once that answer has arrived. */
+function delayStart() {
+  const {fetch} = window;
+  window.fetch = async (url, options) => {
+    const response = await fetch(url, options);
+    if (url === '/playback' && response.ok) {
+      await new Promise((startPlayback) => Object.assign(window, {startPlayback}));
+    }
+    return response;
+  };
+}
+
 /** Deletes the commonest library functions that Chromium 68 lacks. */
 function removeNewerLibrary() {
   /** @type {[any, string[]][]} */
@@ -61,6 +73,7 @@ export const variations = {
   'unordered ladder': buildUnorderedLadder,
   'credentials': () => ({xhrSetup: (/** @type {XMLHttpRequest} */ xhr) => void (xhr.withCredentials = true)}),
   'failed first steering request': failFirstSteeringRequests,
+  'late start': delayStart,
   'old library': removeNewerLibrary,
   'Shaka without CMSD': () => ({cmsd: {enabled: false}}),
   'Shaka with CMSD': () => ({abr: {switchInterval: 0.5}}),

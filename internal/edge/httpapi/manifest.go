@@ -53,6 +53,9 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 		body = strconv.AppendBool(append(body, `,"X-ADMITTED":`...), p.IsAdmitted)
 		body = c.appendFallbacks(body, p)
 	}
+	if p.ArrivalTimeout > 0 {
+		body = appendMember(body, `,"X-DEADLINE-MS":`, p.ArrivalTimeout)
+	}
 	return body
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"net/http"
 	"testing"
 
 	"kiwara.example/steer/internal/runtime/clock"
@@ -36,4 +37,13 @@ func TestAudioOnlyListenerHasAMeasurement(t *testing.T) {
 	}
 	v.poll("")
 	expectEqual(t, "flags of the next report", v.getLastReport().Flags, 0)
+}
+
+func TestReplyThatReusesTheJoinsTokenHasItsDeadline(t *testing.T) {
+	v := newFixture(t).join()
+	*v.now += 400
+	response := v.send(http.MethodGet, v.reloadURI+"&module=1&"+encodeCMCD(`com.kiwara-rs="1"`), "")
+	reply := decodeResponse[map[string]any](t, response, http.StatusOK)
+	expectEqual(t, "X-ADMITTED", reply["X-ADMITTED"], true)
+	expectEqual(t, "X-DEADLINE-MS", reply["X-DEADLINE-MS"], 600.0)
 }

@@ -22,6 +22,8 @@ type Core interface {
 	ListPathways(now clock.Millis, state *playback.State, first topology.PopID) player.Pathways
 	// RepeatMove spends another admission token for the last move of state, and reports false if there is none.
 	RepeatMove(now clock.Millis, state *playback.State) bool
+	// IsPathAllowed reports whether the overrides permit the path of state.
+	IsPathAllowed(now clock.Millis, state *playback.State) bool
 	GetClocks() *player.Clocks
 	GetTopology() *topology.Topology
 }

@@ -2,6 +2,7 @@ package polling
 
 import (
 	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
@@ -79,8 +80,10 @@ type Reply struct {
 	// RepliedAt is the time from which the reply's durations count.
 	RepliedAt clock.Millis
 	TTL       clock.Millis
-	Pathways  player.Pathways
-	Outcome   Outcome
+	// ArrivalTimeout is the time for which a reused admission token still covers the arrival, or 0 if none was reused.
+	ArrivalTimeout clock.Millis
+	Pathways       player.Pathways
+	Outcome        Outcome
 	// HasDirective means that the state has a new path or a new grant.
 	HasDirective bool
 	// IsAdmitted is false while a joiner or a resuming player must wait.
@@ -116,6 +119,9 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	isOwnReply := p.Source == FromReload && p.State.Ceiling.Clock == clocks.Own
 	p.issuer = p.State.Ceiling.Clock
 	p.State.ConvertTimes(clocks)
+	if p.Flags == player.Resuming {
+		h.reuseAdmission(now, p)
+	}
 	p.IsAdmitted = p.State.Path != topology.NoPop && p.Flags&player.Resuming == 0
 	s := h.openSession(now, &p.State)
 	if s != nil && isOwnReply && s.isFromAnotherTab(now, interval, p) {
@@ -140,6 +146,24 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	p.isMoveRepeated = p.isMovePending() && h.core.RepeatMove(now, &p.State)
 	h.decide(now, p, s)
 	return Decided
+}
+
+// reuseAdmission clears player.Resuming if the arrival of p needs no new admission token: the last one still covers it, or
+// it is the session's first and a gate admits it. p is not from a WebSocket, whose deadlines ignore ArrivalTimeout.
+func (h *Handler) reuseAdmission(now clock.Millis, p *Poll) {
+	state := &p.State
+	if state.MovedAt == 0 || p.findCurrentPath() != state.Path || !h.core.IsPathAllowed(now, state) {
+		return
+	}
+	isGated := h.core.GetTopology().Pops[state.Path].Gate == config.GateSelfRun
+	age := now - state.MovedAt
+	switch {
+	case isGated && p.Source == FromToken && now < state.Ceiling.IdleUntil:
+		p.Flags &^= player.Resuming
+	case age < player.ReplyTimeout:
+		p.Flags &^= player.Resuming
+		p.ArrivalTimeout = player.ReplyTimeout - age
+	}
 }
 
 // takeReportSlot gives a module four times the rate of other players, because it also reports trouble at once.

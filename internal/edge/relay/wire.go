@@ -151,7 +151,7 @@ func visitPathways(c *codec, pathways *player.Pathways) {
 
 func visitReply(c *codec, p *polling.Poll) {
 	visitState(c, &p.State)
-	visitIntegers(c, &p.RepliedAt, &p.TTL)
+	visitIntegers(c, &p.RepliedAt, &p.TTL, &p.ArrivalTimeout)
 	visitPathways(c, &p.Pathways)
 	visitIntegers(c, &p.Outcome)
 	c.visitFlags(&p.HasDirective, &p.IsAdmitted, &p.UsePeer)

@@ -77,6 +77,28 @@ func TestModuleAsksForAdmissionAfterAPause(t *testing.T) {
 	h.waitForPlayback(5 * segmentSeconds * time.Second)
 }
 
+func TestModuleStartsLateOnAnotherOrigin(t *testing.T) {
+	t.Parallel()
+	const overrideDelay = 2 * time.Second
+	h := startService(t, []string{"r1"})
+	undo := h.addOverride(admin.OverrideRequest{Kind: "forbid", Provider: Providers[1]})
+	time.Sleep(overrideDelay)
+	h.startPlayers(listModulePlayers(browser.Specification{Region: "r1", Variation: "late start"}))
+	h.waitForPlayers(phaseTimeout, "has a session", func(player int) bool { return h.players[player].RunScript("startPlayback") == nil })
+	undo()
+	h.addOverride(admin.OverrideRequest{Kind: "forbid", Provider: Providers[0]})
+	h.addOverride(admin.OverrideRequest{Kind: "limit", CeilingKbps: uint32(LadderKbps[0])})
+	time.Sleep(overrideDelay)
+	h.runScript("startPlayback()")
+	h.waitForPlayback(segmentSeconds * time.Second)
+	for player, specification := range h.specifications {
+		if first := h.listSegments(player, time.Time{})[0]; first.origin != h.FindOrigin(Providers[1]+"-r1") {
+			t.Errorf("%v got its first segment from the origin of the session API, expected that of its first steering reply", specification)
+		}
+	}
+	h.checkUninterrupted(make([]browser.Status, len(h.specifications)))
+}
+
 func (h *harness) runScript(statements string) {
 	for _, player := range h.players {
 		require.NoError(h.t, player.RunScript(statements))
