@@ -48,10 +48,12 @@ func (s *shardState) makeHeadroom() {
 	shardNeed := reserveWindows * telemetry.AdmissionWindow.Seconds() * float64(s.Summary.JoinsPerSecond)
 	var headroom float64
 	hasUnknownPop := false
+	hasKnownPop := false
 	for index := range s.paths {
 		p := &s.paths[index]
 		headroom += p.getLocalHeadroom()
 		hasUnknownPop = hasUnknownPop || p.isLocal && p.share == nil
+		hasKnownPop = hasKnownPop || p.isLocal && p.share != nil
 		if p.isLocal && s.topology.Pops[p.pop].Gate == config.GateSelfRun {
 			// Such a gate takes a token for an unasked failover too.
 			shardNeed += float64(p.share.GetAudience().GetFailoverCount()) / s.countRegionShards()
@@ -63,8 +65,8 @@ func (s *shardState) makeHeadroom() {
 	displacedCount := s.countDisplacedViewers()
 	need := displacedCount + shardNeed*s.countRegionShards()
 	rate := min(max(admissionCutRate*math.Log((headroom+1)/(need+1)), -1), admissionReleaseRate)
-	if hasUnknownPop && displacedCount == 0 {
-		// An unknown headroom is no shortage.
+	if !hasKnownPop || hasUnknownPop && displacedCount == 0 {
+		// An unknown headroom is no shortage. A new leader's first plan has no capacity share at all.
 		rate = admissionReleaseRate
 	}
 	// The cut may cost the audience as much QoE as the waiting viewers lose.
