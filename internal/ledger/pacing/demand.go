@@ -39,6 +39,7 @@ type demand struct {
 type audience struct {
 	selectedAt, oldestAt clock.Millis
 	viewerCount          float64
+	shardCount           int
 }
 
 func (d *demand) record(now clock.Millis, from topology.NodeID, bid *message.SpendBid) {
@@ -65,7 +66,7 @@ func (d *demand) selectFresh(now clock.Millis) (oldestAt clock.Millis) {
 		}
 	}
 	d.audiences = slices.DeleteFunc(d.audiences, func(a audience) bool { return now-a.oldestAt > maxTelemetryAge })
-	d.audiences = append(d.audiences, audience{now, oldestAt, viewerCount})
+	d.audiences = append(d.audiences, audience{now, oldestAt, viewerCount, len(d.fresh)})
 	return oldestAt
 }
 
@@ -87,8 +88,9 @@ func (d *demand) hasSuddenDecline() bool {
 
 // measureTrend returns the change of getViewerCount per second, and the time of the oldest measurement behind it.
 func (d *demand) measureTrend() (viewersPerSecond float64, oldestAt clock.Millis) {
-	first := d.audiences[0]
 	last := d.audiences[len(d.audiences)-1]
+	// A shard's first bid, as after a change of the ledger's leader, is no growth of the audience.
+	first := d.audiences[slices.IndexFunc(d.audiences, func(a audience) bool { return a.shardCount >= last.shardCount })]
 	return numeric.DivideOrZero(last.viewerCount-first.viewerCount, (last.selectedAt - first.selectedAt).Seconds()), first.oldestAt
 }
 
