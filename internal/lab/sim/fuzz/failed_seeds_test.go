@@ -127,6 +127,14 @@ var failedPlans = slices.Concat(
 	listPlans(39149),
 	// Prepaid floors overlapped a duplicate's allowance.
 	listPlans(24221, 201437),
+	// The oracle counted only one of two adoptions that differ in ReservedUntilMs.
+	listPlans(72157),
+	// The oracle missed an allowance that the ledger had committed and not sent.
+	listPlans(89714),
+	// A shard's new leader took its lack of capacity shares for a lack of headroom.
+	listPlans(72446),
+	// A ledger's new leader took the first bids for growth of the audience.
+	listPlans(97987),
 	// The oracle ignored the credit for a grant that preceded it.
 	listPlans(49390),
 )

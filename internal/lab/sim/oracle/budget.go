@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/checker"
@@ -19,9 +21,6 @@ import (
 // minCommittedShare is the share of the next window's cap, or of the edges' demand if that is lower, that they must
 // hold once the money of unreachable edges has returned.
 const minCommittedShare = 0.5
-
-// unreachableMargin covers the allowances that the ledger has committed and not sent.
-const unreachableMargin = 1.25
 
 // budgetWatcher checks committed spend: the bill so far plus everything that the edges are still allowed to spend.
 // Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
@@ -45,8 +44,8 @@ type budgetWatcher struct {
 }
 
 type adoptionKey struct {
-	adopter                       uint64
-	echoedAfterMs, ceilingUntilMs int64
+	adopter                                        uint64
+	echoedAfterMs, ceilingUntilMs, reservedUntilMs int64
 }
 
 type edgeAccount struct {
@@ -120,7 +119,7 @@ func (w *budgetWatcher) recordTransfers(request *message.AllowanceRequest) {
 		if w.transferred[issuer] == nil {
 			w.transferred[issuer] = map[adoptionKey]*message.Adoption{}
 		}
-		w.transferred[issuer][adoptionKey{request.Incarnation, adoption.EchoedAfterMs, adoption.CeilingUntilMs}] = adoption
+		w.transferred[issuer][adoptionKey{request.Incarnation, adoption.EchoedAfterMs, adoption.CeilingUntilMs, adoption.ReservedUntilMs}] = adoption
 	}
 }
 
@@ -215,7 +214,7 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 		return schedule.Integrate(from, from+duration).RoundUp() + schedule.RateAt(from).CostOver(clock.FromDuration(w.simulation.Scenario.Player.MaxBuffer))
 	}
 	committed := computeCost(held)
-	expected := min(demandRate.CostOver(duration), w.limit.RateOver(length).CostOver(duration)-computeCost(w.sumUnreachable().Scale(unreachableMargin)))
+	expected := min(demandRate.CostOver(duration), w.limit.RateOver(length).CostOver(duration)-computeCost(w.sumUnreachable()))
 	if float64(committed) < minCommittedShare*float64(expected) {
 		w.result.AddViolation(Liveness, "at %d ms, the edges hold %d micro-dollars for the %d ms from %d ms, and could use %d",
 			now, committed, duration, start, expected)
@@ -226,6 +225,14 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 func (w *budgetWatcher) sumUnreachable() spending.Schedule {
 	earlier := maps.Clone(w.granted)
 	for _, edge := range w.simulation.Cluster.ListProcesses(config.RoleEdge) {
+		// A new leader cannot know whether its predecessor sent the last committed allowance, which only a receipt shows.
+		var receipt message.Receipt
+		_ = proto.Unmarshal(w.edges[edge].held.GetReceipt(), &receipt) // The simulated network does not corrupt messages.
+		for _, account := range receipt.Accounts {
+			if sent := earlier[account.Incarnation][1]; account.Version > sent.GetVersion() {
+				earlier[account.Incarnation] = [2]*message.Allowance{sent, {Version: account.Version, Schedule: account.Granted}}
+			}
+		}
 		delete(earlier, w.edges[edge].incarnation)
 	}
 	total := spending.NewConstant(0)
