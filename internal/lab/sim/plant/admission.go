@@ -30,6 +30,27 @@ type AdmissionBatch struct {
 	senders []sender
 }
 
+// arrivalLimit is the rung at which the gate of path has admitted a session. A gate does not learn that a player has
+// left, so the limit also applies to one that returns before endStep.
+type arrivalLimit struct {
+	pathExpiry
+	rung int
+}
+
+// applyArrivalLimit clamps rung to the arrival limit of the viewer at index on its path.
+func (p *partition) applyArrivalLimit(index int32, rung int) int {
+	c := &p.clients[index]
+	if p.step >= c.admittedUntilStep {
+		return rung
+	}
+	for _, limit := range c.arrivalLimits {
+		if limit.path == p.viewers[index].path && p.step < limit.endStep {
+			return min(rung, limit.rung)
+		}
+	}
+	return rung
+}
+
 // gateTraffic holds the messages from the PoPs to the control plane that concern a partition's sessions.
 type gateTraffic struct {
 	admissionTimers timerWheel[int32]
@@ -97,8 +118,9 @@ func (p *partition) admitViewer(from *sender, check *AdmissionCheck) {
 	}
 	c.needsAdmission = false
 	c.isAwaitingGate = false
-	c.admittedRung = uint8(p.ladder.FindRung(check.Kbps))
 	c.admittedUntilStep = p.step + arrivalSteps
+	c.arrivalLimits = slices.DeleteFunc(c.arrivalLimits, func(limit arrivalLimit) bool { return limit.path == from.path })
+	c.arrivalLimits = append(c.arrivalLimits, arrivalLimit{pathExpiry{from.path, c.admittedUntilStep}, p.ladder.FindRung(check.Kbps)})
 	// A directed session that has waited for a whole window arrives in a later one.
 	if c.isUnannounced || !check.IsDirected {
 		p.countArrival(from.viewer, true)
@@ -129,7 +151,6 @@ func (p *partition) checkAdmission(index int32) {
 func (p *partition) leaveGate(index int32) {
 	v := &p.viewers[index]
 	c := &p.clients[index]
-	c.admittedUntilStep = 0
 	if v.path != noPath && p.region.Paths[v.path].gate == config.GateSelfRun && !v.isPathNew && !c.needsAdmission {
 		c.recentAdmissions.add(v.path, p.step+idleSteps)
 	}

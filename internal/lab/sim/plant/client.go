@@ -29,8 +29,8 @@ type client struct {
 	// needsAdmission means that the gate of the path has not admitted the session, and isAwaitingGate that it delays the
 	// request in flight for that reason.
 	needsAdmission, isAwaitingGate bool
-	// The gate holds the session at admittedRung until admittedUntilStep.
-	admittedRung      uint8
+	// arrivalLimits has one entry for each self-run gate that has admitted the session. The newest ends at admittedUntilStep.
+	arrivalLimits     []arrivalLimit
 	admittedUntilStep int32
 	// hasSocket marks a module that reports trouble at once and takes pushes, and keepsGrant one that obeys its grant.
 	hasSocket, keepsGrant bool
@@ -51,6 +51,8 @@ type client struct {
 	uplinkStep, downlinkStep int32
 	// answeredStep is the step at which the player last took an edge's reply or push.
 	answeredStep int32
+	// abortedBeforeStep is the step before which a module's messages were aborted, so that it takes no reply to them.
+	abortedBeforeStep int32
 	// resumedStep is the step at which the last pause ended.
 	resumedStep int32
 	// hasJoined means that the session API has admitted the session.

@@ -87,9 +87,7 @@ func (p *partition) findHighestRung(index int32) int {
 	if !p.hasConditions {
 		return rung
 	}
-	if c := &p.clients[index]; p.step < c.admittedUntilStep {
-		rung = min(rung, int(c.admittedRung))
-	}
+	rung = p.applyArrivalLimit(index, rung)
 	if p.isLimitedByGate(index) {
 		rung = min(rung, p.getEnforcedGrant(index).RungAt(p.ladder, p.getUnixTime()))
 	}

@@ -74,6 +74,7 @@ func (p *partition) failOverWithoutEdge(index int32) bool {
 	next := p.findGatedFallback(index)
 	if next != noPath {
 		p.fallToFloor(index)
+		p.abortMessages(index)
 		p.moveUnasked(index, next)
 	}
 	return next != noPath
@@ -96,6 +97,7 @@ func (p *partition) resumeWithoutEdge(index int32) {
 	}
 	s.isResuming = false
 	p.fallToFloor(index)
+	p.abortMessages(index)
 }
 
 // findGatedFallback returns the first fallback of the module at index if that has an admission gate and no higher price,
@@ -115,6 +117,16 @@ func (p *partition) fallToFloor(index int32) {
 	if p.clients[index].keepsGrant {
 		p.viewers[index].ceilingKbps = p.ladder[0]
 	}
+}
+
+// abortMessages discards the replies in flight to the module at index. web/player aborts its poll and closes its socket
+// when it arrives unasked, because such a reply names the previous path.
+func (p *partition) abortMessages(index int32) {
+	p.clients[index].abortedBeforeStep = p.step + 1
+}
+
+func (p *partition) isAborted(from *sender) bool {
+	return from.sentStep < p.clients[from.viewer].abortedBeforeStep
 }
 
 func (p *partition) banPathway(index int32, path uint16) {

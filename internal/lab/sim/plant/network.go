@@ -127,7 +127,7 @@ func takeReplies[T any](p *partition, wheel *timerWheel[transit[T]], take func(*
 
 // takeSocketDirective loses the directive of an edge that the player has left, since that closes the socket.
 func (p *partition) takeSocketDirective(from *sender, directive *player.Directive) {
-	if from.edge == p.sessions[from.viewer].edge {
+	if from.edge == p.sessions[from.viewer].edge && !p.isAborted(from) {
 		p.takeDirective(from, directive)
 	}
 }

@@ -53,6 +53,7 @@ func (p *partition) takePollReply(from *sender, reply *polling.Poll) {
 	case reply.Outcome == polling.Expired:
 	case reply.Source == polling.FromGate:
 		p.takeRenewal(from, reply)
+	case p.isAborted(from):
 	default:
 		if !p.sessions[from.viewer].isFlooding {
 			p.scheduleReport(from.viewer, p.step+min(int32(reply.TTL/StepMs), maxMessageDelaySteps))
