@@ -85,6 +85,12 @@ var failedPlans = slices.Concat(
 	listPlans(27117),
 	// The oracle forgot an offer that was still in force, and took the return to a grant for a raise.
 	listPlans(47204, 330336),
+	// A simulated gate dropped the arrival limit of a player that left and returned.
+	listPlans(11258),
+	// A simulated module took the reply to a poll that it had aborted by a failover.
+	listPlans(26056),
+	// The oracle expected an echo of a reply from an edge that had exited on a foreign directory.
+	listPlans(71085),
 	// A duplicated edge leased its share of a declared headroom twice.
 	listReducedPlan(86717, 123),
 	// A pop-agent's successor replayed an unacknowledged offer.

@@ -1,8 +1,6 @@
 package oracle
 
 import (
-	"errors"
-
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
@@ -10,7 +8,6 @@ import (
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
-	"kiwara.example/steer/internal/runtime/node"
 )
 
 // measurementWatcher finds each cohort's first usable measurement after the last fault.
@@ -52,11 +49,11 @@ func (w *measurementWatcher) observeRequest(exchange *engine.Exchange) {
 }
 
 // canDate records a message of session, and reports whether it can echo a recent reply of a correct clock. Any other
-// cannot be told from one that has queued for long.
+// cannot be told from one that has queued for long. An edge that a fault made exit answers nothing until its restart.
 func (w *measurementWatcher) canDate(session uint64, sentAt clock.Millis) bool {
 	answeredFrom := w.healedAt
 	for _, exit := range w.simulation.Cluster.ListExits() {
-		if exit.Process.Role == config.RoleEdge && errors.Is(exit.Err, node.ErrClockReset) {
+		if exit.Process.Role == config.RoleEdge {
 			answeredFrom = max(answeredFrom, min(exit.At+cluster.RestartDelay+cluster.Quantum, w.from))
 		}
 	}
