@@ -304,6 +304,15 @@ The next run of 100,000 seeds had three failures that were not about money.
 Seeds 330336 and 331057 failed once modules limited themselves to the floor after a failover with no edge. The next reply returned them to their unexpired grant, which
 the oracle took for a raise. It compares grants with grants again, as it did before the plant reported the raises.
 
+Four later seeds had one cause in the product and three in its tests:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 79779 | A reply without a new grant repeated the old one. A module counts its steps from each request, so a faster request restored an ended ceiling for 200 ms. | The edge ends the steps of a repeated grant that have at most 2 s left. Omitting the grant would be exact, but every reply to a module has `X-GRANT`. |
+| 11258 | A simulated gate dropped the arrival limit of a player that left and returned. A real gate never learns of the departure. | The limit is kept for each path. |
+| 26056 | A simulated module failed over unasked, and took the reply in flight for a move back. The real one aborts that poll. | So does the simulated one. |
+| 71085 | The oracle expected an echo of a reply while both edges awaited their restart after an exit on a foreign directory. | It waits for the restart after any exit, as it did after a clock reset. |
+
 ## The hazards
 
 Each hazard is an order of events that would break a promise without one guard. `TestHazardNN...` plays it.

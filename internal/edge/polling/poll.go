@@ -104,6 +104,7 @@ func (h *Handler) HandlePolls(now clock.Millis, polls []Poll) {
 		}
 		p.State.ExpiresAt = max(p.State.ExpiresAt, now+RenewedLifetime)
 		p.Outcome = h.handlePoll(now, p)
+		p.trimRepeatedGrant()
 		p.State.PollDueAt = now + p.TTL
 		if p.Source == FromGate {
 			// The player has not seen this TTL, so its next poll may come at once.

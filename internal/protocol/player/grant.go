@@ -79,3 +79,15 @@ func (g Grant) RungAt(ladder topology.Ladder, instant clock.Millis) int {
 func (g Grant) RungAfterReply(ladder topology.Ladder, now clock.Millis) int {
 	return g.RungAt(ladder, now+2*ReplyTimeout)
 }
+
+// EndExpiringSteps returns g with the steps above RungAfterReply ended at now.
+func (g Grant) EndExpiringSteps(now clock.Millis) Grant {
+	horizon := now + 2*ReplyTimeout
+	if g.CeilingUntil <= horizon {
+		g.CeilingUntil = min(g.CeilingUntil, now)
+	}
+	if g.ReducedUntil <= horizon {
+		g.ReducedUntil = min(g.ReducedUntil, now)
+	}
+	return g
+}

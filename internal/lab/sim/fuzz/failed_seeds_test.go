@@ -91,6 +91,8 @@ var failedPlans = slices.Concat(
 	listPlans(26056),
 	// The oracle expected an echo of a reply from an edge that had exited on a foreign directory.
 	listPlans(71085),
+	// A reply repeated a ceiling that its module had just ended.
+	listPlans(79779),
 	// A duplicated edge leased its share of a declared headroom twice.
 	listReducedPlan(86717, 123),
 	// A pop-agent's successor replayed an unacknowledged offer.
