@@ -136,7 +136,7 @@ var failedPlans = slices.Concat(
 	// Prepaid floors overlapped a duplicate's allowance.
 	listPlans(24221, 201437),
 	// The oracle counted only one of two adoptions that differ in ReservedUntilMs.
-	listPlans(72157),
+	listPlans(72157, 78400),
 	// The oracle missed an allowance that the ledger had committed and not sent.
 	listPlans(89714),
 	// A shard's new leader took its lack of capacity shares for a lack of headroom.
