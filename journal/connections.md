@@ -49,6 +49,28 @@ We missed 15 µs per report by a factor of two. One edge alone, on another proce
 Packets and TLS alone are half, or 15 of the 30 µs in the large benchmark. No function stands out in the rest. The benchmark is also harsh: its incident moves nine players in ten,
 and the WebSocket players sent only 38,000 to 40,000 of their 51,000 reports a second, so the edges must have stretched the TTL.
 
+### A second attempt
+
+The missing reports were probably the benchmark's own: on such machines it ran out of local ports at about 16,000 connections to one edge. With a wider range and the changes below, all
+51,000 arrive. A report then takes 18 to 23 µs, and a poll 0.84 to 0.92 of nginx's reply, or 0.80 at a fifth of the load. Runs differ by 15%, which hid each single change, so we
+switched the first three on and off every 70 ms inside one process, and compared the median batches.
+
+| Change | WebSocket | Poll | Kept |
+|---|---|---|---|
+| Prefetch the sessions of a batch | -1.6% | -4.7% | Yes |
+| Prefetch the TLS state, found by reflection | -1.9% | -3.4% | No: too fragile for the gain |
+| Encrypt all replies, and then send all | -0.2% | -3.4% | No |
+| All three | -4.3% | -6.9% | |
+| A tick of 14 ms, in separate runs | 0 to -9% | Within the noise | No: p99 rose to 18 ms |
+| Sleep by a system call, in a program with only the ticks | 62 µs a tick if raw, 220 if ordinary, against 106 | | No: the raw call keeps its processor |
+| Free the handshake's buffers in crypto/tls | 10.0 to 6.6 KiB | 9.8 to 7.6 KiB | Yes, with the collector at 40% |
+
+Half of the profile is still the kernel, and a send is over half of that. So 15 µs needs fewer directives, and a renewal every 6 s is what lets a module notice a lost edge in time.
+
+A burst of pushes used to hold a loop until its end. It now yields after 64, and a tick decides at most 1,024 on a small edge. Replies of the field mix over veth fell from 807 ms at p99
+to 17 to 86, partly through the generator's fix below. Pushes took 318 to 700 ms with 2,048 a tick and 180 to 563 with 1,024, so the goal of 100 is missed. We did not separate the
+edge's share of that from the generator's. In two runs whose machine waited minutes of processor time for its host, replies took 273 and 806 ms; the second was on loopback.
+
 ## Fewer packets: neither kept
 
 Field world, 40,000 viewers, mean stalled ppm of three seeds:
@@ -60,7 +82,15 @@ Field world, 40,000 viewers, mean stalled ppm of three seeds:
 | Two samples in one message from a healthy module | 94 | 103 | 451 | 522 | 24% lower bitrate |
 
 The longer TTL raised the stalls of `peering` in all three seeds. It is close, and deserves another trial with a tuned controller. The second variant only delayed every other report
-in the simulator. We did not find why the bitrate fell, and the fault may be the prototype's.
+in the simulator. We suspected an expired grant. The cause was the dispatcher, which took a pair's gap for an outage of the last mile and cut the ceiling. A repeat with 20,000 viewers:
+
+| Variant | herd | silent-brownout | provider-outage | peering | Other effects |
+|---|---|---|---|---|---|
+| Unchanged | 120 | 119 | 340 | 473 | |
+| The longer TTL | 113 | 120 | 434 | 500 against 487, two seeds | |
+| Pairs, with a dispatcher that expects them | 116 | 123 | 343 | 473 | 27% fewer reports, 0.4% lower bitrate |
+
+Pairs cost no stalls. But they save only receiving, which by the profile is 6% of an edge's time, and 0.4% of the bitrate is worth more.
 
 ## Recovery with a 1 s timeout
 
@@ -70,6 +100,11 @@ With timeouts of 4 and 10 s, recovery takes about the processor time of the hand
 - Second guess: handshakes starve the loops, so established connections time out. A wait of 5 ms before each handshake while a loop is behind gave 25 and 84 s. We removed it.
 
 In one run of three, 24,000 RSA players with a 1 s timeout that all arrived within 20 s had not settled 2 minutes later. The benchmark now connects them with a long timeout first.
+
+The cause was Go's scheduler. On one processor, a released slot woke the next handshake ahead of every goroutine that the network had woken, so in a test over 100 of 200 handshakes were
+signed before they could finish. With a yield, at most 7 are. On one machine, recovery from a pause fell from 26 to 19 s, and to 17 s with the collector at 200%. A backlog now counts as overload, which
+sets that and stretches the TTL. On an idle machine, ECDSA then took 10.5 to 14.5 s and RSA 50 s, about as long as a restart with a long timeout (12 and 45 s). A slower machine, which the polls kept over 50% busy, took 24 to 35 s.
+We did not share session tickets among edges: Go's client drops its ticket after a failed attempt, so few would be left in a storm.
 
 ## Memory of an unauthenticated connection
 
@@ -91,9 +126,10 @@ It checks each reply against its signed state, and follows the first pathway as 
   of the same millisecond. We found both by reading, after runs with 19 and 31 arrivals above the headroom. No later run had a violation.
 
 The generator had a metastable failure of its own. A timeout that includes the wait for a pooled connection expires just after the request is sent, which closes the connection. Every
-request then costs a handshake, and 102,000 passive viewers took 7.4 cores. With separate timeouts they take 2.4. A self-run gate's requests still have one timeout for both.
+request then costs a handshake, and 102,000 passive viewers took 7.4 cores. With separate timeouts they take 2.4.
 
-An audience of only standard players still has failures during an incident, and one of only passive players stalls for 2.3% of its time. Neither is explained.
+Only standard players had 158,000 failed requests, and only passive ones stalled for 2.3% of the time. The time series showed a fifth of them moving in the first second, and none with packed batches.
+The generator had sent the viewers of time 0 through the session API, so they were placed as joiners and used up all headroom. Now there is no failure, and 0.02% is stalled.
 
 ## 400,000 players on 29 machines
 
@@ -106,3 +142,30 @@ Both runs were shortened to under 3 minutes. A site was cut off 40 s into the in
 
 In the first run the bitrate fell from about 4,300 to 3,600 kbit/s, and recovered after 40 s. A likely cause is that a module gives up a silent socket after 12 s, and its grant holds for 10.
 The second run's bitrate and stalls mean nothing, because its simulated gates took status 200 for a refusal. As neither run was clean, we did not try 4 million.
+
+## Rehearsals at 400,000
+
+Five more runs of 150 s, on 24 machines, with the module's earlier timeout and a balancer's health checks. The bitrate swings by 40% with the segments' sizes, so it means something only
+beside a simulation of the same seed without the loss. In the last run it was at most 3% below that afterwards.
+
+| Change | Violations | Reconnection: median, max | Decision latency, max | Generator's lag |
+|---|---|---|---|---|
+| 4 cores a machine | None | 9, 44 s | 2.5 s | 34 s |
+| 5 cores, and a cheaper client | 2 of headroom | 8, 24 s | 2.2 s | 0.8 s |
+| No report crosses a module's poll; one machine of edges was twice as busy as the rest | None | 8, 52 s | 5.4 s | 1.3 s |
+| The slowest machines left out | 1 of headroom | 8, 18 s | 2.9 s | 0.2 s |
+| A simulated gate's repeated check counts as an arrival | None | 8, 19 s | 2.2 s | 1.6 s |
+
+One violation was a single viewer's bitrate, which the last change would explain. The other two are not explained. Both were at `alpha-r17-1`, which got two viewers and one between 118.5 and 128.5 s,
+while its standby pop-agent was taking over. Five local runs of that region did not repeat it, nor did three with dead or paused pop-agents and far more pauses and outages.
+
+## Four million
+
+250 machines ran 405 edges and 294 generators. The processes started only 12 s before time 0, and the generator logged each arrival. Until the site was cut off at 148 s, the bitrate was within 5% of the simulation's.
+
+It then fell by 16% in 30 s, and to the lowest rungs within 2 minutes. No promise was broken. The ledger put a release in its round for each adoption: one for each pair of a live and a dead edge,
+each request and each second in which ceilings end. Rounds of 4.5 to 8.5 MB exceeded the limit of 4 MiB. Unacknowledged adoptions were resent with every request, so the next round was as large. The edges sent
+206 MB/s, and the ledgers grew to 16 GiB. With 39 edges the pairs had been too few to show it.
+
+A round now has one release for each dead edge, and an edge drops what an allowance acknowledges. Only unit tests show the fix. A simulation with 300 edges and 600,000 viewers collapsed neither before nor after it.
+The run also had 24 million failed requests, reconnections of up to 184 s and a generator 67 s behind. That traffic and the refused joins may have saturated the tunnels, but we have not shown it.
