@@ -100,6 +100,7 @@ never restarted), and 22,021 against 8,792 (at a load average of 160). The goal,
 | The edge remembered that a player had failed over from a PoP, took it for banned, and kept the dead PoP first | 157 s for six video.js players in ten alternating outages | A failover may go to a banned PoP as its last choice: 0 s, by itself |
 | video.js keeps a once-excluded variant selectable on a pathway that it has left. Directed there later, it stops its audio loader. | 66 s for one player | The page clears the exclusions at each steering reply, in both arms. No server-side fix was found. |
 | A stock player left a full link after one timeout, and a gate with no headroom held it until the next | 2 to 12 s for each of up to five players a run | Such gates are left out of its list |
+| That left one pathway. Shaka Player keeps the locations that it had when it parsed an MPD, and with only one it ignores later steering replies for the MPD. | Without end, and with no fatal error, once that PoP died: 2 of 30 players in one of three runs of the headroom test | Such gates are left out only for a request with `_HLS_pathway`. The testbed runs predate this. |
 | A session joined at one edge, and the other moved it at its first poll | hls.js never started, which ended one run | No planned move for 6 s after any edge's directive |
 | dash.js requests no MPD after a failed one, so the page starts a new session | 1.2 to 2.4 s each | None. It is most of what remains. |
 

@@ -87,7 +87,7 @@ func (e *Edge) OpenSession(now clock.Millis, key uint64, cohort topology.CohortI
 }
 
 // ListPathways implements polling.Core.
-func (e *Edge) ListPathways(now clock.Millis, state *playback.State, first topology.PopID) player.Pathways {
+func (e *Edge) ListPathways(now clock.Millis, state *playback.State, first topology.PopID, mayBeDASH bool) player.Pathways {
 	var current *message.Lease
 	if cohort := e.leases.findCohort(state.Cohort); cohort != nil {
 		current = cohort.lease
@@ -95,7 +95,8 @@ func (e *Edge) ListPathways(now clock.Millis, state *playback.State, first topol
 	// A session without a grant is unsteered or waiting to join, and is charged when it reports a path.
 	allowsUngated := state.Kind == player.Module || state.Ceiling.CoversManifest || state.Ceiling.Kbps == 0
 	pathways := e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, allowsUngated)
-	if state.Kind == player.Standard {
+	// If Shaka Player parses an MPD while it has one pathway, it reloads the MPD only from there, whatever later replies list.
+	if state.Kind == player.Standard && !mayBeDASH {
 		return e.dispatcher.RemoveClosedGates(pathways)
 	}
 	return pathways

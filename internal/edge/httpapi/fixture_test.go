@@ -117,7 +117,7 @@ func (e *scriptedEdge) OpenSession(_ clock.Millis, key uint64, _ topology.Cohort
 	return e.sessions[key]
 }
 
-func (*scriptedEdge) ListPathways(_ clock.Millis, _ *playback.State, first topology.PopID) (pathways player.Pathways) {
+func (*scriptedEdge) ListPathways(_ clock.Millis, _ *playback.State, first topology.PopID, _ bool) (pathways player.Pathways) {
 	for _, pop := range []topology.PopID{first, popA, popB} {
 		pathways.Add(pop)
 	}

@@ -28,6 +28,8 @@ type query struct {
 	elapsed []byte
 	// pathways and throughputs are parallel comma-separated lists.
 	pathways, throughputs []byte
+	// isHLS means that the request has _HLS_pathway.
+	isHLS bool
 	// record is the request's own CMCD, from the query and the headers.
 	record cmcd.Record
 }
@@ -37,6 +39,7 @@ func parseQuery(request *http.Request, rawQuery []byte) (q query) {
 	var encodedCMCD []byte
 	for parameter := range bytes.SplitSeq(rawQuery, []byte("&")) {
 		name, value, _ := bytes.Cut(parameter, []byte("="))
+		q.isHLS = q.isHLS || string(name) == "_HLS_pathway"
 		if target := q.findParameter(name); target != nil {
 			*target = value
 			if bytes.IndexByte(value, '%') >= 0 {

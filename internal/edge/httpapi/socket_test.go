@@ -83,7 +83,7 @@ func TestPushCountsItsTimesFromTheLastReport(t *testing.T) {
 	_, report := c.exchange(interval, "5 0 0 cdn-a bl=3000")
 	issuedAt := startTime + interval + delay
 	c.server.DeliverPushes([]edge.Push{{
-		Session: report.Session, Route: report.Route, Path: popA, Pathways: c.edge.ListPathways(0, nil, popB),
+		Session: report.Session, Route: report.Route, Path: popA, Pathways: c.edge.ListPathways(0, nil, popB, false),
 		Directive: player.Directive{IssuedAt: issuedAt, Clock: 1, MoveTo: popB, Ceiling: player.Grant{Kbps: 600, CeilingUntil: issuedAt + hold, Clock: 1}},
 	}})
 	push := c.readDirective()
@@ -119,7 +119,7 @@ func TestPushThatHasMissedItsDeadlineIsNotSent(t *testing.T) {
 	}
 	buildCut := func(issuedAt clock.Millis) edge.Push {
 		return edge.Push{
-			Session: report.Session, Route: report.Route, Path: popA, Pathways: c.edge.ListPathways(0, nil, popA),
+			Session: report.Session, Route: report.Route, Path: popA, Pathways: c.edge.ListPathways(0, nil, popA, false),
 			Directive: player.Directive{IssuedAt: issuedAt, Clock: 1, MoveTo: topology.NoPop, Ceiling: player.Grant{Kbps: 600, Clock: 1}},
 		}
 	}
@@ -133,7 +133,7 @@ func TestPushOfTheSameMillisecondDoesNotUndoAReply(t *testing.T) {
 	_, report := c.exchange(interval, "1 0 0 cdn-b bl=3000")
 	buildCut := func(path topology.PopID, issuedAt clock.Millis) edge.Push {
 		return edge.Push{
-			Session: report.Session, Route: report.Route, Path: path, Pathways: c.edge.ListPathways(0, nil, path),
+			Session: report.Session, Route: report.Route, Path: path, Pathways: c.edge.ListPathways(0, nil, path, false),
 			Directive: player.Directive{IssuedAt: issuedAt, Clock: 1, MoveTo: topology.NoPop, Ceiling: player.Grant{Kbps: 600, CeilingUntil: issuedAt + hold, Clock: 1}},
 		}
 	}

@@ -45,6 +45,7 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 		return reloadTarget{}, false
 	}
 	used := selectReportedPath(p, c, &q)
+	p.MayBeDASH = !q.isHLS
 	p.Flags = convertResuming(&q.record)
 	p.Measurement = c.convertRecord(&p.State, &q.record)
 	if string(q.module) == "1" {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -170,4 +171,14 @@ func TestSessionAPI(t *testing.T) {
 		expectEqual(t, "status", f.sendAs(pki.Backend, http.MethodPost, target, body).Code, expected)
 	}
 	expectEqual(t, "status for a malformed session", f.sendAs(pki.Backend, http.MethodPost, SessionsPath+"?session=ab", "").Code, http.StatusBadRequest)
+}
+
+func TestPollWithoutHLSPathwayMayBeDASH(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	for parameter, expected := range map[string]bool{"": true, "&_DASH_pathway=cdn-a": true, "&_HLS_pathway=cdn-a&_HLS_throughput=1": false} {
+		request := httptest.NewRequest(http.MethodGet, SteerPath+"?token="+v.token+parameter, nil)
+		var poll polling.Poll
+		v.server.parsePoll(request, []byte(request.URL.RawQuery), &poll)
+		expectEqual(t, "MayBeDASH with "+parameter, poll.MayBeDASH, expected)
+	}
 }

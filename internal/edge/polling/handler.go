@@ -18,8 +18,8 @@ type Core interface {
 	FindSession(key uint64) *Session
 	// OpenSession creates the session if necessary. It returns nil if the edge cannot serve it.
 	OpenSession(now clock.Millis, key uint64, cohort topology.CohortID) *Session
-	// ListPathways returns first and the session's fallbacks.
-	ListPathways(now clock.Millis, state *playback.State, first topology.PopID) player.Pathways
+	// ListPathways returns first and the session's fallbacks. mayBeDASH is that of Poll.
+	ListPathways(now clock.Millis, state *playback.State, first topology.PopID, mayBeDASH bool) player.Pathways
 	// RepeatMove spends another admission token for the last move of state, and reports false if there is none.
 	RepeatMove(now clock.Millis, state *playback.State) bool
 	// IsPathAllowed reports whether the overrides permit the path of state.
@@ -49,7 +49,7 @@ func (h *Handler) Join(now clock.Millis, state *playback.State) (pathways player
 	h.core.HandleReports(now, h.report[:], h.directive[:])
 	state.ApplyDirective(state.Path, &h.directive[0])
 	state.PollDueAt = now
-	return h.core.ListPathways(now, state, state.Path), state.Path != topology.NoPop
+	return h.core.ListPathways(now, state, state.Path, false), state.Path != topology.NoPop
 }
 
 // startReport returns the scratch report, set to that of a player on path that holds state and has measured nothing.

@@ -66,6 +66,8 @@ type Poll struct {
 	ElapsedMs uint32
 	// Flags may have player.Resuming and player.AcceptsPush.
 	Flags player.ReportFlags
+	// MayBeDASH means that the request has no _HLS_pathway. A first request names no protocol.
+	MayBeDASH bool
 	// Route becomes that of the report.
 	Route uint32
 	Reply
@@ -110,7 +112,7 @@ func (h *Handler) HandlePolls(now clock.Millis, polls []Poll) {
 			// The player has not seen this TTL, so its next poll may come at once.
 			p.State.PollDueAt = now
 		}
-		p.Pathways = h.core.ListPathways(now, &p.State, p.findFirstPathway())
+		p.Pathways = h.core.ListPathways(now, &p.State, p.findFirstPathway(), p.MayBeDASH)
 	}
 }
 

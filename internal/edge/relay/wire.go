@@ -127,6 +127,7 @@ func visitPoll(c *codec, p *polling.Poll) {
 	visitIntegers(c, &p.EstimateKbps, &p.ElapsedMs)
 	visitMeasurement(c, &p.Measurement)
 	visitIntegers(c, &p.Flags)
+	c.visitFlags(&p.MayBeDASH)
 }
 
 func visitRecord(c *codec, r *polling.Record) {
