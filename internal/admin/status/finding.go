@@ -112,12 +112,16 @@ type diagnosis struct {
 	links           linkTracker
 
 	popTrends, regionTrends trends
+	// isCongested is set during congestion of the whole service.
+	isCongested bool
 }
 
 // diagnose returns the open findings, causes before symptoms, and marks the degraded PoPs of cluster.
 func (m *Monitor) diagnose(snapshot *Snapshot, cluster *Cluster) []Finding {
 	m.updateTrends(cluster)
 	d := diagnosis{Snapshot: snapshot, cluster: cluster, earlierFindings: m.findings, links: m.links, popTrends: m.popTrends, regionTrends: m.regionTrends}
+	m.congestion.recordTargets(snapshot.Settings.Topology, cluster.Pops)
+	d.isCongested = m.congestion.isCongested
 	d.checkCoverage()
 	d.checkPops(snapshot.indexCapacityPeaks())
 	d.checkISPs()

@@ -12,9 +12,11 @@ import (
 )
 
 // A link is all paths between one ISP of a region and one provider. Its viewers are troubled if they download far
-// slower than usual, or their edge finds the link impaired. Its excess is the troubled share less that of the region's
-// typical ISP on the same provider, which is trouble of the provider's PoPs.
+// slower than usual, or their edge finds the link impaired. Its excess is the troubled share less the share that congestion
+// of the provider's PoPs explains, which the region's typical ISP shows.
 const (
+	// maxCongestionContrast is the factor by which congestion troubles one ISP more than the typical one.
+	maxCongestionContrast = 2
 	// A link is impaired after minTroubledSeconds with an excess of minExcess, and of minExcessViewers.
 	minExcess          = 0.3
 	minExcessViewers   = 10
@@ -23,6 +25,9 @@ const (
 	minRegionalExcess = 0.15
 	// Peering needs minPeeringExcess, because viewers who have moved to a slower provider also count as troubled.
 	minPeeringExcess = 0.65
+	// Congestion of the whole service can make an edge find a link impaired, and all its viewers then count as troubled for
+	// 10 s more. Impaired peering that begins in such congestion is therefore tentative for tentativeDuration.
+	tentativeDuration = 20 * time.Second
 	// A link is repaired after minIntactSeconds in which at least minSampleViewers have an excess under maxIntactExcess. So a
 	// link that all viewers have left stays impaired.
 	minIntactSeconds = 20
@@ -45,6 +50,8 @@ type impairmentKey struct{ isp, provider string }
 type impairment struct {
 	member      Member
 	isConfirmed bool
+	// isTentative keeps a confirmed impairment out of the findings, and lets one intact sample end it.
+	isTentative bool
 	// excessSum and otherExcessSum are those of a suspected link and of the ISP's other links, over the troubled seconds that sampled both.
 	excessSum, otherExcessSum      float64
 	troubledSeconds, intactSeconds int
@@ -100,13 +107,13 @@ func (t *linkTracker) checkRepair(key impairmentKey, sample linkSample, required
 	} else if sample.viewers >= minSampleViewers {
 		state.intactSeconds++
 	}
-	if state.intactSeconds >= requiredSeconds {
+	if state.intactSeconds >= requiredSeconds || state.isTentative && state.intactSeconds > 0 {
 		delete(*t, key)
 	}
 }
 
 // checkOnset confirms an impairment of the link key, or of the last mile if the ISP's other links are in trouble too.
-func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, others linkSample) {
+func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, others linkSample, isCongested bool) {
 	requiredExcess := minExcess
 	if t.hasImpairment(member.Region, "") {
 		requiredExcess = minRegionalExcess
@@ -116,7 +123,7 @@ func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, other
 		return
 	}
 	if (*t)[key] == nil {
-		t.set(key, &impairment{member: member})
+		t.set(key, &impairment{member: member, isTentative: isCongested})
 	}
 	state := (*t)[key]
 	state.troubledSeconds++
@@ -127,6 +134,7 @@ func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, other
 	isLastMile := others.viewers >= minSampleViewers && maxLastMileContrast*state.otherExcessSum >= state.excessSum
 	state.isConfirmed = state.troubledSeconds >= minTroubledSeconds && (isLastMile || sample.computeExcess() >= minPeeringExcess)
 	if state.isConfirmed && isLastMile {
+		state.isTentative = false
 		delete(*t, key)
 		t.set(impairmentKey{isp: key.isp}, state)
 	}
@@ -137,7 +145,7 @@ func (t *linkTracker) isConfirmed(key impairmentKey) bool {
 }
 
 // updateISP takes the samples of one ISP's links, which are parallel to providers.
-func (t *linkTracker) updateISP(member Member, providers []string, samples []linkSample) {
+func (t *linkTracker) updateISP(member Member, providers []string, samples []linkSample, isCongested bool) {
 	var unexplained linkSample
 	for index, provider := range providers {
 		if !t.isConfirmed(impairmentKey{member.Name, provider}) {
@@ -154,7 +162,8 @@ func (t *linkTracker) updateISP(member Member, providers []string, samples []lin
 		case t.isConfirmed(lastMile):
 			delete(*t, key)
 		default:
-			t.checkOnset(key, member, sample, linkSample{unexplained.viewers - sample.viewers, unexplained.excessViewers - sample.excessViewers})
+			others := linkSample{unexplained.viewers - sample.viewers, unexplained.excessViewers - sample.excessViewers}
+			t.checkOnset(key, member, sample, others, isCongested)
 		}
 	}
 	if t.isConfirmed(lastMile) {
@@ -162,10 +171,25 @@ func (t *linkTracker) updateISP(member Member, providers []string, samples []lin
 	}
 }
 
+// promoteTentative ends the tentative state of provider's impairments that have lasted, or that confirm each other.
+func (t *linkTracker) promoteTentative(now time.Time, provider string) {
+	var confirmed []*impairment
+	for key, state := range *t {
+		if key.provider == provider && state.isConfirmed {
+			confirmed = append(confirmed, state)
+		}
+	}
+	for _, state := range confirmed {
+		if len(confirmed) >= MinCorrelatedCount || now.Sub(state.member.Since) >= tentativeDuration {
+			state.isTentative = false
+		}
+	}
+}
+
 // listMembers returns the ISPs whose peering with provider is impaired, or their last mile for "", largest first.
 func (t *linkTracker) listMembers(provider string) (members []Member) {
 	for key, state := range *t {
-		if key.provider == provider && state.isConfirmed {
+		if key.provider == provider && state.isConfirmed && !state.isTentative {
 			members = append(members, state.member)
 		}
 	}
@@ -216,6 +240,7 @@ func (d *diagnosis) checkISPs() {
 		d.updateRegionLinks(&t.Regions[index], providers)
 	}
 	for _, provider := range providers {
+		d.links.promoteTentative(d.cluster.Time, provider)
 		d.addForMembers(Warning, kindPeering, provider, "The peering with "+provider+" is slow or fails for these ISPs", d.links.listMembers(provider))
 	}
 	d.addForMembers(Notice, kindLastMile, "", "ISPs are slow on every path, so no move helps them", d.links.listMembers(""))
@@ -252,9 +277,10 @@ func (d *diagnosis) updateRegionLinks(region *topology.Region, providers []strin
 		samples := make([]linkSample, len(providers))
 		for index, provider := range providers {
 			if viewers := float64(isp.LinkViewers[index]); !hasFailedPop[provider] && typicalShares[index] <= maxTypicalShare {
-				samples[index] = linkSample{viewers, float64(isp.TroubledViewers[index]) - typicalShares[index]*viewers}
+				explainedViewers := maxCongestionContrast * typicalShares[index] * viewers
+				samples[index] = linkSample{viewers, max(0, float64(isp.TroubledViewers[index])-explainedViewers)}
 			}
 		}
-		d.links.updateISP(member, providers, samples)
+		d.links.updateISP(member, providers, samples, d.isCongested)
 	}
 }

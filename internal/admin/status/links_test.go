@@ -26,6 +26,10 @@ func TestLinkDiagnosis(t *testing.T) {
 			{seconds: 5, viewers: all, troubled: [2]uint32{90, 0}, expected: []string{"peering alpha"}},
 			{seconds: 5, viewers: all, troubled: all, expected: []string{"peering alpha", "peering bravo"}},
 		},
+		"congestion of another provider is no fault of the last mile": {
+			{seconds: 5, viewers: all, troubled: [2]uint32{35, 38}, otherTroubled: [2]uint32{0, 20}},
+			{seconds: 1, viewers: all, troubled: [2]uint32{90, 38}, otherTroubled: [2]uint32{0, 20}, expected: []string{"peering alpha"}},
+		},
 		"trouble on all links at once is the last mile": {{seconds: 5, viewers: all, troubled: [2]uint32{80, 50}, expected: []string{"last_mile "}}},
 		"trouble of all ISPs is not peering":            {{seconds: 5, viewers: all, troubled: [2]uint32{90, 0}, otherTroubled: [2]uint32{80, 0}}},
 	} {

@@ -42,6 +42,7 @@ type Monitor struct {
 	starts   startHistory
 
 	popTrends, regionTrends trends
+	congestion              congestionDetector
 	// comparisons is sorted by start, newest first.
 	comparisons []Comparison
 }

@@ -24,7 +24,9 @@ const (
 	// Viewers can leave within seconds, so one second with burstFailingShare and minBurstCount suffices too.
 	burstFailingShare = 0.15
 	minBurstCount     = 20
-	// MinCorrelatedCount is the number of one provider's PoPs from which their findings confirm each other.
+	// congestionEvidenceFactor multiplies these four limits while the whole service is congested.
+	congestionEvidenceFactor = 2
+	// MinCorrelatedCount is the number of one provider's PoPs or links from which their findings confirm each other.
 	MinCorrelatedCount = 3
 )
 
@@ -104,6 +106,7 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 }
 
 // isPartlyFailing needs less evidence of a PoP that has the finding already, or whose provider has it at several PoPs.
+// Otherwise it needs more during congestion, which also makes requests overdue.
 func (d *diagnosis) isPartlyFailing(pop *Pop) bool {
 	recent := d.popTrends[pop.Name]
 	if recent.elevatedSince.IsZero() {
@@ -116,8 +119,14 @@ func (d *diagnosis) isPartlyFailing(pop *Pop) bool {
 		}
 	}
 	evidence := min(recent.computeFailingShare()/highFailingShare, recent.failingCount/minFailingPerSecond)
-	isBurst := pop.failingCount >= max(minBurstCount, burstFailingShare*(pop.failingCount+pop.progressCount))
-	return isBurst || evidence >= 1 || evidence >= 0.5 && failingPopCount >= MinCorrelatedCount || d.isOpen(kindPopFailing, pop.Name)
+	requiredEvidence := 1.0
+	if failingPopCount >= MinCorrelatedCount {
+		requiredEvidence = 0.5
+	} else if d.isCongested {
+		requiredEvidence = congestionEvidenceFactor
+	}
+	isBurst := pop.failingCount >= max(1, requiredEvidence)*max(minBurstCount, burstFailingShare*(pop.failingCount+pop.progressCount))
+	return isBurst || evidence >= requiredEvidence || d.isOpen(kindPopFailing, pop.Name)
 }
 
 // computeRemainingRatio returns 1 if wholeKbps is unknown.
