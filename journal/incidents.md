@@ -72,3 +72,20 @@ controller's verdicts, which must be quick and may be wrong. The monitor now wei
 
 These rules used the scenarios that are held out from the controller. In `steering-loss`, steer cannot see the players that
 reach no edge, so it names no loss and counts about half of a dead PoP's viewers. `origin-stall` gives one incident for each provider, and `frozen-reports` one for its two faults.
+
+## Congestion from large segments
+
+Small changes to the controller made three cases fail. In each, a run of large segments had congested all providers at once, and a false
+finding either was an incident or joined a later one. The median PoP's target bitrate shows such a run first: it fell to 70% of its average
+before the viewers became slow. The monitor now calls the service congested under 85%.
+
+| Effect of the congestion | Rule |
+|---|---|
+| For 5 s, 10 to 20% of the requests to several PoPs of one provider counted as failing, and those PoPs confirmed each other. | A partial failure needs twice the evidence during congestion. |
+| An edge found one link impaired, so all its viewers counted as troubled until that verdict expired. | Impaired peering that begins in congestion is reported after 20 s, or once three links of the provider have it. Until then, one intact sample ends it. |
+| One ISP had 38% slow viewers on its other provider, about twice the typical share. Its peering fault passed for one of the last mile. | Only the share above twice the typical one is excess. |
+
+Our first attempt also doubled the evidence beside three failing PoPs, and counted 79% of the viewers of seed 51's `blackhole`.
+
+We replayed 103 recorded runs of several controller revisions and seeds, with 147 faults. The rules named all of them (before, 143), with starts
+within 7 s. Four incidents match no fault (before, 23), none in `steady`. Seeds 1 and 51 led to the rules; the 12 runs of seeds 2, 3 and 4 did not.
