@@ -107,3 +107,53 @@ Some parameters still had a significant gradient in round 5.
 
 After the evaluation, `hysteresis` of `mpc` went from 0.119 to 0.102 by hand: the tuned value let the bitrate sag by 7.4% at the end of a budget
 window with 6 s segments, and the test allows 7%. The sag remains close to that limit: 0.1 fails too. The figures also predate the guards' changes 5872a4c, ee9da9e, 9694b92 and a9d901d.
+
+## Second evaluation
+
+47cde83, with 100,000 viewers, seeds 1 to 3 and generated scenarios from seed 101. The old controller ran in its own, older simulated world.
+
+| goal | limit | result | worst seed | verdict |
+|---|---|---|---|---|
+| shipped: stalls / static | at most 0.05 | 0.05409 | 0.07473 | missed |
+| shipped: bitrate / static | at least 1 | 0.9878 | 0.9745 | missed |
+| shipped: stalls / old | at most 0.1 | 0.1396 | 0.2677 | missed |
+| shipped: bitrate / old | at least 1 | 1.025 | 1.014 | met |
+| shipped: stalls / bandit | at most 0.5 | 0.5734 | 0.6571 | missed |
+| shipped: bitrate / bandit | at least 1 | 0.9918 | 0.9868 | missed |
+| shipped: recovery / static | at most 0.1 | 0.08575 | 0.1488 | met |
+| shipped: qoe - static | at least 0.15 | 0.09364 | 0.06259 | missed |
+| shipped: qoe - static, lowest (budget-partition, unchanged; 2 of 8 miss) | at least 0 | -0.03941 | -0.1067 | missed |
+| shipped: qoe - reactive | at least 0 | -0.005753 | -0.009334 | missed |
+| shipped: stalls / reactive | at most 1 | 0.7749 | 0.7978 | met |
+| shipped: ungated arrivals / static | at most 0.5 | 0.2146 | 0.2593 | met |
+| generated: stalls / static | at most 0.05 | 0.1362 | 0.1505 | missed |
+| generated: bitrate / static | at least 1 | 0.9111 | 0.8982 | missed |
+| generated: stalls / old | at most 0.1 | 0.1607 | 0.1806 | missed |
+| generated: bitrate / old | at least 1 | 0.91 | 0.9049 | missed |
+| generated: stalls / bandit | at most 0.5 | 0.6328 | 0.6643 | missed |
+| generated: bitrate / bandit | at least 1 | 1.007 | 1.006 | met |
+| generated: recovery / static | at most 0.1 | 1.28 | 1.611 | missed |
+| generated: qoe - static | at least 0.15 | -0.2411 | -0.2459 | missed |
+| generated: qoe - static, lowest (generated-131, unchanged; 14 of 30 miss) | at least 0 | -2.874 | -2.984 | missed |
+| generated: qoe - reactive | at least 0 | -0.0007482 | -0.007401 | missed |
+| generated: stalls / reactive | at most 1 | 0.9583 | 0.9747 | met |
+| generated: ungated arrivals / static | at most 0.5 | 0.08373 | 0.1333 | met |
+| provider-outage: stalls / reactive | at most 0.5 | 0.101 | 0.1651 | met |
+| stalls / one step | at most 1 | 0.9208 | 1.092 | met |
+| qoe - one step | at least -0.01 | 0.001529 | -0.0003257 | met |
+| steady: start-up p99 - static, s | at most 0.5 | -0.7 | -0.6 | met |
+| steady: rung switches / static | at most 1.2 | 1.243 | 1.422 | missed |
+| highest decision latency p99, ms | at most 1500 | 4135 | 4135 | missed |
+| qoe gain of more money, lowest (kickoff; 0 of 6 miss) | at least -0.01 | 0.001897 | -0.0006407 | met |
+| qoe gain of more capacity, lowest (kickoff; 0 of 6 miss) | at least -0.01 | 0.00521 | 0.0004642 | met |
+| sweeps: qoe - static, lowest (kickoff, conditions=0.5; 6 of 78 miss) | at least -0.01 | -0.06393 | -0.07867 | missed |
+| basic: stalls / static | at most 0.2 | 0.2936 | 0.3445 | missed |
+| commercial: stalls / static | at most 0.2 | 0.06927 | 0.07758 | met |
+| standard: stalls / static | at most 0.2 | 0.152 | 0.1583 | met |
+| untuned: stalls / static | at most 0.2 | 0.09079 | 0.1192 | met |
+| polling: stalls / static | at most 0.2 | 0.054 | 0.06347 | met |
+| qoe that misreports cost the others | at most 0.01 | -0.02485 | -0.02422 | met |
+| share of a binding hourly cap spent | at least 0.97 | 0.9888 | 0.9855 | met |
+| violations by guarded policies | at most 0 | 0 | 0 | met |
+
+Only `stale-controller`, whose faults stop the shards' leaders, exceeds the decision latency.

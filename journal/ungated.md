@@ -39,3 +39,19 @@ after seeing the bill. Of the 13 scenarios below `static`, 11 have fewer than tw
 
 A declared bound on a rendition's mean over minutes would lower the charge. Charging 0.8 of the peak, which is about what such a bound allows in a 10-minute
 window, gained 0.046 over 24 scenarios and lifted none above `static`. It was not built, since the ledger would also have to reserve the burst.
+
+## On held-out scenarios
+
+Four of the generated scenarios 101 to 133 have no gated standard provider, and three of them refuse 24 to 77% of their joins (100,000 viewers, 47cde83). In 113,
+the floors alone are 1.03 of the cap at the expected audience. In 120 and 131, a regional surge arrives while they are at 0.8 to 0.9.
+
+Manifests were then made to leave the shortest manifests' floors for a larger audience than expected (3,000 viewers, 8 regions, QoE):
+
+| Room for | 120 | 131 | 32 | 40 |
+|---|---|---|---|---|
+| No surge, kept | 1.166 | -1.260 | 1.519 | 1.298 |
+| 48% more viewers | 1.133 | -1.251 | 1.453 | 1.297 |
+| 80% more | 1.065 | 0.220 | 1.200 | 1.253 |
+
+The shortest manifest still costs the retry rate, so shorter ones free too little. A remedy needs a lower bound on what such a player can
+download: a byte limit at the CDN, or the meters' evidence of retries. Seeds 113, 120, 127 and 131 are no longer held out.
