@@ -470,14 +470,17 @@ check failed with 0.47. The shipped module needs 2 s of a failing request, so th
 A session that passes through a cut-off edge releases money which that edge never had. In the ledger's model, 120 random schedules of such
 passes with three edges broke no bound. By reading, the edge keeps those charges and lowers its own sessions.
 
+A planted ledger that also releases the rest of an unreachable edge's lasting limit passes the ledger's tests and 1,000 fuzz seeds.
+
 ### Findings
 
 | | Schedule | Result | State |
 |---|---|---|---|
 | 21 | An edge pushes a cut to a gate, telemetry goes stale, and the player polls a peer with its old state. | The gate's ceiling rose from 365 to 2,000 kbit/s. | Fixed: such a grant has `ForbidsRaise`. No oracle sees a gate's ceiling. |
-| 22 | Half of the modules start together, every 3 or 7 s, at PoPs without a gate. | 1.38 and 1.50 of the headroom. Independent delays of up to 3 s gave 1.00. | Open when this was written. |
+| 22 | Half of the modules start together, every 3 or 7 s, at PoPs without a gate. | 1.38 and 1.50 of the headroom. Independent delays of up to 3 s gave 1.00. | Fixed in `5c9e8c8`: a module is admitted when it starts. |
 | 23 | Planted: a cut-off edge reuses the money of adopted sessions. | 1,000 fuzz seeds passed, because the oracle assumed that it does not. One model test failed. | The oracle checks it, and 4 of 150 seeds fail. Its first form also counted idle sessions' reduced steps, and wrongly failed 3 of 4,000. |
 | 24 | A player uses an ungated pathway that is in its manifest but not in its list. | No money is reserved until its next poll. Found by reading; `f5af45f` reserved it. | Open, and stated in `docs/guarantees.md`. |
+| 25 | A polling player that steps down each second, as the released module does, gets no reply for 12 s while its cohort is stale. | The edge assumes the reduced step, and raised 4 sessions by one rung on measurements 16 to 26 s old (`634d8fe`, `-seed 11`). | Open when this was written. |
 
 ### Changes to the tests
 
