@@ -480,7 +480,7 @@ A planted ledger that also releases the rest of an unreachable edge's lasting li
 | 22 | Half of the modules start together, every 3 or 7 s, at PoPs without a gate. | 1.38 and 1.50 of the headroom. Independent delays of up to 3 s gave 1.00. | Fixed in `5c9e8c8`: a module is admitted when it starts. |
 | 23 | Planted: a cut-off edge reuses the money of adopted sessions. | 1,000 fuzz seeds passed, because the oracle assumed that it does not. One model test failed. | The oracle checks it, and 4 of 150 seeds fail. Its first form also counted idle sessions' reduced steps, and wrongly failed 3 of 4,000. |
 | 24 | A player uses an ungated pathway that is in its manifest but not in its list. | No money is reserved until its next poll. Found by reading; `f5af45f` reserved it. | Open, and stated in `docs/guarantees.md`. |
-| 25 | A polling player that steps down each second, as the released module does, gets no reply for 12 s while its cohort is stale. | The edge assumes the reduced step, and raised 4 sessions by one rung on measurements 16 to 26 s old (`634d8fe`, `-seed 11`). | Open when this was written. |
+| 25 | A polling player that steps down each second, as the released module does, gets no reply for 12 s while its cohort is stale. | The edge assumes the reduced step, and raised 4 sessions by one rung on measurements 16 to 26 s old (`634d8fe`, `-seed 11`). | Fixed for paths without a gate. Behind a gate, such a player can still rise to the step that the gate permits. |
 
 ### Changes to the tests
 

@@ -28,7 +28,7 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 	rung := min(proposal.StayRung, ladder.FindRung(s.arrival.getMaxKbps(now)))
 	stay := buildSpendProposal(s, request, &proposal, path, e.limitRung(now, request, leaseKbps, rung))
 	if now-s.createdAt < adoptionTimeout || e.lacksAllowance() {
-		stay.KeptRung = min(rung, dispatch.SelectRung(ladder, leaseKbps, request.Dither), findAdoptedRung(now, ladder, request.Report.Held))
+		stay.KeptRung = min(rung, dispatch.SelectRung(ladder, leaseKbps, request.Dither), e.findAdoptedRung(now, request.Report))
 	}
 	ceiling, _ := e.limiter.Authorize(now, &s.charge, &stay)
 	return topology.NoPop, ceiling
@@ -41,12 +41,24 @@ func buildSpendProposal(s *session, request *dispatch.Request, proposal *dispatc
 	}
 }
 
-// findAdoptedRung returns the rung that held is likely to permit. The times of an unknown clock are 0.
-func findAdoptedRung(now clock.Millis, ladder topology.Ladder, held player.Grant) int {
-	if held.CeilingUntil == 0 {
-		return ladder.FindRung(held.Kbps)
+// findAdoptedRung returns the rung that the grant of report is likely to permit. The times of an unknown clock are 0.
+func (e *Edge) findAdoptedRung(now clock.Millis, report *player.Report) int {
+	if report.Held.CeilingUntil == 0 {
+		return e.getLadder(report).FindRung(report.Held.Kbps)
 	}
-	return held.RungAfterReply(ladder, now)
+	return e.findGrantedRung(now, report)
+}
+
+// findGrantedRung returns the lowest rung that the grant of report can have reached when its player takes the reply. Without
+// a gate, a standard player knows no reduced step: one that obeys an expired ceiling lowers it by a rung each second.
+func (e *Edge) findGrantedRung(now clock.Millis, report *player.Report) int {
+	ladder := e.getLadder(report)
+	rung := report.Held.RungAfterReply(ladder, now)
+	if report.Kind != player.Standard || report.Path == topology.NoPop || e.env.Settings.Topology.Pops[report.Path].Gate != "" {
+		return rung
+	}
+	expiredLength := max(0, now+2*player.ReplyTimeout-report.Held.CeilingUntil)
+	return max(0, rung-int(expiredLength/clock.Second))
 }
 
 // move spends a token and money to send the session to target, if the lease and the guards permit it.
@@ -128,7 +140,7 @@ func (e *Edge) findHeldRung(now clock.Millis, report *player.Report) int {
 	ladder := e.getLadder(report)
 	switch {
 	case report.Held.Kbps != 0:
-		return report.Held.RungAfterReply(ladder, now)
+		return e.findGrantedRung(now, report)
 	case report.Path != topology.NoPop && report.Flags&player.HasBitrate != 0:
 		return ladder.FindRung(report.BitrateKbps)
 	default:
