@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/launcher"
+	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -83,7 +84,10 @@ func checkUnloadableFiles(o *operator) {
 	require.NoError(o.t, err)
 	require.NoError(o.t, os.Rename(certificates[0], certificates[0]+".moved"))
 	o.waitForStatus("the missing certificate", hasFinding("files_not_loaded"))
-	o.run("status", "edge-1 cannot load its secrets")
+	// Each call may reach another ledger, which learns of the failure at its own time.
+	launchertest.WaitUntil(o.t, "steer status names the node", func() bool {
+		return strings.Contains(o.run("status"), "edge-1 cannot load its secrets")
+	})
 	require.NoError(o.t, os.Rename(certificates[0]+".moved", certificates[0]))
 }
 

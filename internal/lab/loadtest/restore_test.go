@@ -70,7 +70,7 @@ func TestRestoreDrillOnOtherAddresses(t *testing.T) {
 	}
 	loss.SubtractFrom(result.Report.Violations, clock.FromDuration(drillBackupAt))
 	require.NoError(t, result.Err())
-	for name, expected := range map[string][]string{"controller-1": {"later records are lost", "skipped_to"}, "ledger-1": {"later records are lost", "books"}} {
+	for name, expected := range map[string][]string{"controller-1": {"later records are lost", "skipped_to"}, "ledger-1": {"later records are lost", "rebuilt"}} {
 		replay := o.runCommand("audit replay --group 0 data/" + name)
 		for _, text := range expected {
 			if !strings.Contains(replay, text) {
