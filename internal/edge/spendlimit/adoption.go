@@ -64,6 +64,15 @@ func (l *SpendLimiter) isForeign(report *player.Report) bool {
 	return report.Held.Kbps != 0 && report.Issuer != l.clockID
 }
 
+// hasAdopted reports whether the foreign grant is the one that c has last adopted. CeilingUntil is 0 for all grants from
+// an unknown clock, so it does not identify them.
+func (c *SessionCharge) hasAdopted(grant player.Grant) bool {
+	if grant.CeilingUntil == 0 {
+		return c.flags&holdsAdoptedGrant != 0
+	}
+	return clock.Stamp(grant.CeilingUntil) == c.adoptedCeilingUntil
+}
+
 // adopt charges c the grant that report echoes, on pop, and credits what the issuer has paid for it.
 func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.Report, pop topology.PopID) {
 	grant := report.Held
@@ -105,6 +114,7 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 	l.setCharge(now, c, pop, c.rates.max(l.computeRates(now, report, pop, grant)))
 	l.addUnextended(grant, paidRates)
 	c.setGrant(max(report.HeldIssuedAt, now-spending.Guard), pop, grant)
-	c.adoptedCeilingUntil = clock.Stamp(report.Held.CeilingUntil)
+	c.adoptedCeilingUntil = clock.Stamp(cmp.Or(report.Held.CeilingUntil, now-clock.Hour))
+	c.flags |= holdsAdoptedGrant
 	c.flags &^= isIssued | isMoving
 }

@@ -41,6 +41,8 @@ const (
 	isKept
 	// isBuffered means that bufferedUntil is set, and the session is part of totals.buffers.
 	isBuffered
+	// holdsAdoptedGrant means that the session has neither echoed a grant nor become inactive since its last adoption.
+	holdsAdoptedGrant
 )
 
 // SessionCharge is the most that one session can spend under the grants that it may hold. The zero value is no charge.
@@ -221,6 +223,7 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 			return false
 		}
 		l.removeViewer(now, c)
+		c.flags &^= holdsAdoptedGrant
 		c.flags |= isInactive
 		if now < c.findCeilingEnd(now) || l.mayBeTransferred(now, c) {
 			// No cut can reach the session, so its whole charge counts as a floor for the throttle.

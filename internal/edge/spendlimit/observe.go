@@ -20,7 +20,7 @@ func (l *SpendLimiter) Observe(now clock.Millis, c *SessionCharge, report *playe
 		return
 	case report.Held.Kbps == 0:
 		l.raiseCharge(now, c, report)
-	case c.isEmpty() || l.isForeign(report) && clock.Stamp(report.Held.CeilingUntil) != c.adoptedCeilingUntil:
+	case c.isEmpty() || l.isForeign(report) && !c.hasAdopted(report.Held):
 		l.adopt(now, c, report, report.Path)
 	case report.Path != c.pop && report.Path != c.grantPop:
 		l.raiseCharge(now, c, report)
@@ -115,7 +115,7 @@ func (l *SpendLimiter) raiseCharge(now clock.Millis, c *SessionCharge, report *p
 // lowerCharge follows an echo. A gate may enforce an earlier grant until that one's ceiling ends, so the charge of a
 // gated session falls only once in that time, to the highest ceiling since it last did.
 func (l *SpendLimiter) lowerCharge(now clock.Millis, c *SessionCharge, report *player.Report) {
-	c.flags &^= isMoving
+	c.flags &^= isMoving | holdsAdoptedGrant
 	if c.issuer != 0 {
 		l.finishTransfer(now, c, report)
 	}
