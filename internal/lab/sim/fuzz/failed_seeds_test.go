@@ -147,6 +147,11 @@ var failedPlans = slices.Concat(
 	listPlans(97987),
 	// The oracle ignored the credit for a grant that preceded it.
 	listPlans(49390),
+	// The oracle counted adoptions that preceded an edge's delayed first allowance, whose ceilings the ledger never releases.
+	listPlans(39118, 63509, 84375),
+	// An edge reused the charge of a transferred session that returned with a grant from an unknown clock.
+	listPlans(85543),
+	listReducedPlan(85543, 0, 123),
 )
 
 // listPlans returns the plans that "steer fuzz" runs for seeds.

@@ -39,6 +39,8 @@ type budgetWatcher struct {
 	commitments map[uint64]*message.Schedule
 	// firstPrepaidUsers has the first incarnation of each edge that admitted a session without an allowance.
 	firstPrepaidUsers map[topology.NodeID]uint64
+	// prepaidUntilMs has the SentAtMs of each incarnation's last request with a Version of 0.
+	prepaidUntilMs map[uint64]int64
 	// receipt is that of the newest allowance.
 	receipt []byte
 }
@@ -65,7 +67,7 @@ func watchBudget(o *Oracle) *budgetWatcher {
 		edges:  map[*cluster.Process]*edgeAccount{},
 		grants: map[uint64]*sessionGrant{}, transferred: map[player.ClockID]map[adoptionKey]*message.Adoption{},
 		granted: map[uint64][2]*message.Allowance{}, commitments: map[uint64]*message.Schedule{},
-		firstPrepaidUsers: map[topology.NodeID]uint64{},
+		firstPrepaidUsers: map[topology.NodeID]uint64{}, prepaidUntilMs: map[uint64]int64{},
 	}
 	c := o.simulation.Cluster
 	for _, edge := range c.ListProcesses(config.RoleEdge) {
@@ -100,6 +102,9 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 		}
 		account.request = payload
 		w.commitments[payload.Incarnation] = payload.Commitment
+		if payload.Version == 0 {
+			w.prepaidUntilMs[payload.Incarnation] = payload.SentAtMs
+		}
 		w.recordTransfers(payload)
 		w.recordFloorCoverage(m.From, m.SentAt)
 	case *message.Allowance:
@@ -149,7 +154,7 @@ func (w *budgetWatcher) sumAllowances(from, until clock.Millis) money.Micros {
 			// An unreachable edge cannot reuse the money of the sessions that have gone to its peers.
 			if offset+c.Now()-clock.Millis(account.held.GetRequestMs()) > 2*clock.Second {
 				for _, adoption := range w.transferred[player.NewClockID(account.incarnation)] {
-					schedule = schedule.Subtract(findForfeited(account.held, adoption))
+					schedule = schedule.Subtract(w.findForfeited(account.held, adoption))
 				}
 			}
 			total += schedule.Integrate(offset+from, offset+until).RoundUp() - 1
@@ -159,8 +164,9 @@ func (w *budgetWatcher) sumAllowances(from, until clock.Millis) money.Micros {
 }
 
 // findForfeited returns the part of held that its edge must not spend after adoption.
-func findForfeited(held *message.Allowance, adoption *message.Adoption) spending.Schedule {
-	if age := adoption.CeilingUntilMs - held.GetVersion(); age < 0 || age > int64(spending.TransferWindow) {
+func (w *budgetWatcher) findForfeited(held *message.Allowance, adoption *message.Adoption) spending.Schedule {
+	age := adoption.CeilingUntilMs - held.GetVersion()
+	if age < 0 || age > int64(spending.TransferWindow) || w.precedesSecondAllowance(held.GetIncarnation(), adoption) {
 		return spending.NewConstant(money.Rate(adoption.FloorRate))
 	}
 	return spending.NewConstant(money.Rate(adoption.CeilingRate)).Subtract(spending.DecodeSchedule(adoption.Credit))

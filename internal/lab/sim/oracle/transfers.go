@@ -10,12 +10,23 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// precedesSecondAllowance reports whether adoption is too early for the ledger ever to release its ceilings. The ledger
+// releases none under the first allowance of incarnation, when acknowledgedVersion is 0, and later only those that follow
+// the newest allowance. The second allowance needs an acknowledgement of the first, so it follows prepaidUntilMs.
+func (w *budgetWatcher) precedesSecondAllowance(incarnation uint64, adoption *message.Adoption) bool {
+	earliestVersion := w.prepaidUntilMs[incarnation] - int64(spending.Guard)
+	return min(adoption.CeilingUntilMs, adoption.EchoedAfterMs) <= earliestVersion+int64(spending.MaxRoundGap)
+}
+
 // checkKeptCharges checks what findForfeited assumes: until its next allowance, an edge goes on charging the ceilings
 // that the ledger may have released to its peers, beside those of the sessions that it still has.
 func (w *budgetWatcher) checkKeptCharges(edge *cluster.Process, request *message.AllowanceRequest) {
 	clockID := player.NewClockID(request.Incarnation)
 	var releasedRate money.Rate
 	for _, adoption := range w.transferred[clockID] {
+		if w.precedesSecondAllowance(request.Incarnation, adoption) {
+			continue
+		}
 		isAfterRound := min(adoption.CeilingUntilMs, adoption.EchoedAfterMs) > request.Version+int64(spending.MaxRoundGap)
 		// CeilingUntilMs is rounded down, and on the adopter's clock.
 		latestCeilingEndMs := adoption.CeilingUntilMs + int64(clock.Second+2*player.MaxProvenError)
