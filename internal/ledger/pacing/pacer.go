@@ -89,10 +89,10 @@ type Pacer struct {
 	// meanLogCorrection is the long-run mean of the logarithm of Status.Correction.
 	meanLogCorrection float64
 	// targets are the recent results, oldest first. The last one stays in effect while there are no new ones.
-	targets               []issuedTarget
-	errors                errorMeter
-	status                Status
-	oldestAt, distortedAt clock.Millis
+	targets                           []issuedTarget
+	errors                            errorMeter
+	status                            Status
+	oldestAt, throttledAt, declinedAt clock.Millis
 	// steadyRate is the last target rate before the final part of a window.
 	steadyRate money.Rate
 }
@@ -146,15 +146,19 @@ func (p *Pacer) Update(input Input) {
 
 // approachTarget moves part of the way from the last target to the one whose predicted spend is spendKbps.
 func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
-	if input.IsThrottled || p.demand.hasSuddenDecline() {
-		p.distortedAt = input.Now
+	if input.IsThrottled {
+		p.throttledAt = input.Now
+	}
+	if p.demand.hasSuddenDecline() {
+		p.declinedAt = input.Now
 	}
 	last := p.GetLastTarget()
 	clearing := p.demand.findTarget(spendKbps)
 	if last == 0 {
 		return clearing
 	}
-	if input.IsMeterFilling || p.demand.hasSuddenDecline() {
+	// While the sessions of a dead edge move to its peers, the measured spend first lacks them and then counts some twice.
+	if input.IsMeterFilling || p.declinedAt >= input.MeasuredFrom {
 		return last
 	}
 	// The measured spend swings with the sizes of the segments. A target that followed it would buy premium bytes in every dip.
@@ -163,8 +167,8 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 	boundaryDistance := min(input.Until-input.From, input.From-windows.StartOf(windows.WindowAt(input.From)))
 	slowdown := 1 + min(input.SmoothingLength, boundaryDistance/smoothingDivisor).Seconds()*targetGain
 	next := last * math.Pow(clearing/last, targetGain/slowdown)
-	if p.distortedAt >= input.MeasuredFrom {
-		// A spend that the edges have throttled, or that lacks the sessions of a dead edge, says nothing about the demand.
+	if p.throttledAt >= input.MeasuredFrom {
+		// A spend that the edges have throttled says nothing about the demand.
 		return min(next, last)
 	}
 	// Where the curves are flat, a small surplus would multiply the target. Shards would then move viewers to premium
