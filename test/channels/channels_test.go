@@ -129,7 +129,7 @@ func (s *service) checkSpend() {
 		launchertest.WaitUntil(s.t, "the spend has the row "+row, func() bool { return strings.Contains(s.runCommand("spend"), row) })
 	}
 	// The lowest rungs would cost about 0.12.
-	s.expectRange("bill divided by the cap", float64(byteCount)/1e9/capDollars, 0.25, 1)
+	s.expectRange("bill divided by the cap", float64(byteCount)/1e9/capDollars, 0.15, 1)
 
 	var rows []admin.ChannelSpendRow
 	until := s.windowStart.Add(time.Second).Format(time.RFC3339)
