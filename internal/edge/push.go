@@ -90,7 +90,9 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 	}
 	isUnchanged := proposal.MoveTo == topology.NoPop && e.getLadder(report)[proposal.StayRung] == state.grant.Kbps
 	isHeld := report.Held.Kbps == state.grant.Kbps && report.Held.CeilingUntil == state.grant.CeilingUntil
-	return isUnchanged && isHeld && !e.isRenewalDue(now, state.grant.CeilingUntil)
+	// A joiner's first grant has no reduced step, and should get one at once.
+	hasReducedStep := state.grant.ReducedUntil > state.grant.CeilingUntil
+	return isUnchanged && isHeld && hasReducedStep && !e.isRenewalDue(now, state.grant.CeilingUntil)
 }
 
 // limitByPush keeps a session without fresh telemetry at or below the last ceiling, which its report may not echo yet.

@@ -109,7 +109,7 @@ func (l *SpendLimiter) selectPeriods(p *Proposal) (ceilingPeriod, reducedPeriod 
 		ceilingPeriod = spending.PeriodGateCeiling
 	}
 	switch {
-	case p.Report.Path == topology.NoPop || p.Report.Flags&player.StepsDown != 0:
+	case p.Report.Path == topology.NoPop && p.Report.Held.Kbps == 0 || p.Report.Flags&player.StepsDown != 0:
 		return ceilingPeriod, ceilingPeriod
 	case p.IsUnsteered:
 		return spending.PeriodReduced, spending.PeriodReduced
@@ -217,7 +217,7 @@ func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposa
 		grant.ReducedUntil = min(l.findIdleUntil(now, p), now+l.model.PeriodLengths[reducedPeriod])
 	}
 	l.extendByLastGrant(now, c, p, grant, ceilingPeriod)
-	if grant.CeilingUntil < now+l.model.ReportInterval && ceilingRate > floorRate {
+	if grant.CeilingUntil < now+l.model.ReportInterval && ceilingRate > floorRate || l.shouldDeferRaise(now, c, p, *grant) {
 		return o, false
 	}
 	grant.ReducedUntil = max(grant.ReducedUntil, grant.CeilingUntil)
@@ -227,6 +227,16 @@ func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposa
 		return o, o.burstCost <= l.bucket.level
 	}
 	return o, o.burstCost <= l.bucket.getSurplus()
+}
+
+// shouldDeferRaise reports whether grant would trade the reduced step of a module for a higher ceiling before the ledger has
+// been asked to pay for both. A raise therefore waits for at most one report.
+func (l *SpendLimiter) shouldDeferRaise(now clock.Millis, c *SessionCharge, p *Proposal, grant player.Grant) bool {
+	last := c.getGrant(now)
+	isRaise := p.Report.Kind == player.Module && p.Pop == p.Report.Path && last.Kbps != 0 && grant.Kbps > last.Kbps
+	losesReducedStep := grant.ReducedUntil <= grant.CeilingUntil && last.ReducedUntil > now+l.model.PeriodLengths[spending.PeriodGateCeiling]
+	isRequested := l.throttle.classes[c.class].rates[spending.PeriodCeiling] > c.rates[spending.PeriodCeiling]
+	return isRaise && losesReducedStep && !isRequested
 }
 
 // canExtend reports whether the session of c may cost rate until the end of period.

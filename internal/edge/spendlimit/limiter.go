@@ -245,6 +245,9 @@ func (l *SpendLimiter) updatePeriods(now clock.Millis) {
 			limit.raiseRate -= l.computeArrivalRate()
 		} else if period == spending.PeriodCeiling {
 			limit.raiseRate = limit.rate.Scale(renewedRaiseShare)
+		} else {
+			// joinRate is the room for arrivals, and the ledger may allow no more than the demand.
+			limit.raiseRate = limit.rate
 		}
 		l.periods[period] = limit
 	}
