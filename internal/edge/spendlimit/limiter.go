@@ -241,11 +241,12 @@ func (l *SpendLimiter) updatePeriods(now clock.Millis) {
 		limit.boundRate = l.adoptions.unextended[period].findLimit(l.availableBound, now, until+spending.Guard) + adoptedFloorRate
 		limit.boundRate = min(l.addKeptRate(period, limit.boundRate), maxRate)
 		limit.raiseRate = limit.rate.Scale(raiseShare)
-		if now-l.answeredAt > renewalTimeout {
+		switch {
+		case now-l.answeredAt > renewalTimeout:
 			limit.raiseRate -= l.computeArrivalRate()
-		} else if period == spending.PeriodCeiling {
+		case period == spending.PeriodCeiling:
 			limit.raiseRate = limit.rate.Scale(renewedRaiseShare)
-		} else {
+		default:
 			// joinRate is the room for arrivals, and the ledger may allow no more than the demand.
 			limit.raiseRate = limit.rate
 		}
