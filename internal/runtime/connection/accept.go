@@ -63,14 +63,16 @@ func (s *Server) dropClient(waiting waitingClient) {
 
 // startHandshakes gives each free slot to the newest client that is still waiting.
 func (s *Server) startHandshakes() {
-	for {
+	// A slot that was taken before there is a client would block a slow handshake that needs one to continue.
+	for s.backlog.waitForClient(s.ctx) {
 		s.handshakeSlots <- struct{}{}
 		// The scheduler runs the goroutine that a released slot wakes before any that the network has woken. Without this
 		// call, one processor would start every waiting handshake before it finishes one.
 		runtime.Gosched()
-		waiting, exists := s.backlog.popNewest(s.ctx)
+		waiting, exists := s.backlog.popNewest()
 		if !exists {
-			return
+			<-s.handshakeSlots
+			continue
 		}
 		if s.ctx.Err() != nil || time.Since(waiting.acceptedAt) > maxBacklogAge || s.tlsConfig != nil && hasPeerClosed(waiting.descriptor) {
 			s.dropClient(waiting)

@@ -83,7 +83,7 @@ func TestBacklogServesTheNewestAndEvictsTheOldest(t *testing.T) {
 			t.Fatalf("push of %d returned %d and %v", descriptor, oldest.descriptor, isEvicted)
 		}
 	}
-	if newest, _ := b.popNewest(t.Context()); newest.descriptor != backlogPerProcessor+1 {
+	if newest, _ := b.popNewest(); newest.descriptor != backlogPerProcessor+1 {
 		t.Errorf("popNewest returned %d, expected %d", newest.descriptor, backlogPerProcessor+1)
 	}
 }
@@ -124,4 +124,17 @@ func TestBacklogOfHandshakesCountsAsLoad(t *testing.T) {
 	if load := server.TakeLoad(); load < 2 {
 		t.Errorf("the load is %.2f, expected at least 2", load)
 	}
+}
+
+func TestOneProcessorFinishesAHandshakeWhoseHelloIsLate(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	resume := make(chan struct{})
+	close(resume)
+	server, address := startCountingServer(t, &atomic.Int64{}, resume)
+	client := connect(t, address)
+	waitForCount(t, "connection count", &server.OpenConnections, 1)
+	// The handshake has started by now, and waits for the client without a slot.
+	time.Sleep(100 * time.Millisecond)
+	require.NoError(t, client.SetDeadline(time.Now().Add(20*time.Second)))
+	require.NoError(t, tls.Client(client, anyCertificate).Handshake())
 }

@@ -63,21 +63,31 @@ func (b *backlog) getLoad() float64 {
 	return float64(time.Since(b.clients[0].acceptedAt)) / float64(overloadBacklogAge)
 }
 
-// popNewest waits for a client. It returns false if there is none and ctx is done.
-func (b *backlog) popNewest(ctx context.Context) (newest waitingClient, exists bool) {
+// waitForClient returns false if there is no client and ctx is done.
+func (b *backlog) waitForClient(ctx context.Context) bool {
 	for {
 		b.mutex.Lock()
-		if last := len(b.clients) - 1; last >= 0 {
-			newest = b.clients[last]
-			b.clients = b.clients[:last]
-			b.mutex.Unlock()
-			return newest, true
-		}
+		clientCount := len(b.clients)
 		b.mutex.Unlock()
+		if clientCount > 0 {
+			return true
+		}
 		select {
 		case <-b.pushed:
 		case <-ctx.Done():
-			return waitingClient{}, false
+			return false
 		}
 	}
+}
+
+func (b *backlog) popNewest() (newest waitingClient, exists bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	last := len(b.clients) - 1
+	if last < 0 {
+		return waitingClient{}, false
+	}
+	newest = b.clients[last]
+	b.clients = b.clients[:last]
+	return newest, true
 }
