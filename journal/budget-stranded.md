@@ -87,3 +87,17 @@ The second row was worse than before: each death left 130 s of reduced steps for
 - A packed client's step-down is paid for by a shorter hold at equal cost, so its last seconds can fall after the end of the charge.
 - Kept charges refused joiners late in a long outage of the ledger, when the allowance had fallen to the floors: 429 ppm of excess stalls in a small `field/budget-partition`.
   Once their grants have ended they now count only against the lasting limit, which gives 172 ppm.
+
+## The loss of an edge, on real processes
+
+`TestLossOfEdgesCostsLittleBitrateInAnHourlyWindow` requires 0.95 of the bitrate, and a reduced step for 97% of about 370 modules.
+
+| Change | Runs | Lowest share of the bitrate | Modules without a reduced step |
+|---|---|---|---|
+| Before | 5 | 0.912 to 0.996 | 9 to 19 |
+| The pacer neither raises nor cuts until the measured spend is later than the loss | 7 | 0.979 to 1.005 | 8 to 21 |
+| Also, a resumption gets a reduced step, a grant without one is renewed at once, and a raise waits until that step is paid | 4 | 0.984 to 0.991 | 0 to 4 |
+| Also 6% of slack for those steps, in place of 2% | 4 | 0.966 to 0.987 | 1 to 6 |
+| Kept: the third row, but a raise waits for one report only, and may fill the later periods' whole limit | 6 | 0.981 to 0.996 | 1 to 6 |
+
+In the third row, an audience of one to five viewers never got its raise, and spent 0.857 of the cap.
