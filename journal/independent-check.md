@@ -481,6 +481,7 @@ A planted ledger that also releases the rest of an unreachable edge's lasting li
 | 23 | Planted: a cut-off edge reuses the money of adopted sessions. | 1,000 fuzz seeds passed, because the oracle assumed that it does not. One model test failed. | The oracle checks it, and 4 of 150 seeds fail. Its first form also counted idle sessions' reduced steps, and wrongly failed 3 of 4,000. |
 | 24 | A player uses an ungated pathway that is in its manifest but not in its list. | No money is reserved until its next poll. Found by reading; `f5af45f` reserved it. | Open, and stated in `docs/guarantees.md`. |
 | 25 | A polling player that steps down each second, as the released module does, gets no reply for 12 s while its cohort is stale. | The edge assumes the reduced step, and raised 4 sessions by one rung on measurements 16 to 26 s old (`634d8fe`, `-seed 11`). | Fixed for paths without a gate. Behind a gate, such a player can still rise to the step that the gate permits. |
+| 26 | A module of a stale cohort reconnects three times in succession. The edge takes it for another tab, and drops its grant. | Without a grant or a bitrate, it counted as holding the top rung. One or two modules rose on telemetry 17 to 29 s old, in 2 of 6 runs with `-seed 11` and one long run. | Such a module now counts as holding the lowest rung. The cause is inferred from one session's record, and only a unit test shows the fix. |
 
 ### Changes to the tests
 

@@ -143,6 +143,9 @@ func (e *Edge) findHeldRung(now clock.Millis, report *player.Report) int {
 		return e.findGrantedRung(now, report)
 	case report.Path != topology.NoPop && report.Flags&player.HasBitrate != 0:
 		return ladder.FindRung(report.BitrateKbps)
+	case report.Path != topology.NoPop && report.Kind == player.Module && report.Flags&player.NoBucket == 0 && report.HeldIssuedAt != 0:
+		// The session has become another tab, so its grant is unknown.
+		return 0
 	default:
 		return len(ladder) - 1
 	}

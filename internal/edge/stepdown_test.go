@@ -32,3 +32,22 @@ func TestStaleCohortDoesNotRaiseAPlayerThatStepsDownEachSecond(t *testing.T) {
 		t.Errorf("the ceiling is %d kbit/s, expected a grant of at most %d", kbps, expectedKbps)
 	}
 }
+
+// A module that reconnects several times in succession is taken for another tab, and loses its grant.
+func TestStaleCohortDoesNotRaiseAModuleThatLostItsGrant(t *testing.T) {
+	f := newFixture(1)
+	f.grantMoney()
+	f.applyCeiling(t, 3000)
+	stale := f.buildBatch(1, 9)
+	stale.TelemetryOldestMs = 0
+	f.applyBatch(stale)
+	report := f.buildPlayingReport(1)
+	report.Kind = player.Module
+	report.Held = player.Grant{Clock: f.edge.clocks.Own}
+	report.HeldIssuedAt = f.now - clock.Second
+	report.HeldIssuedClock = f.edge.clocks.Own
+	report.Flags = 0
+	if kbps := f.exchange(report).Ceiling.Kbps; kbps != 365 {
+		t.Errorf("the ceiling is %d kbit/s, expected the lowest rung", kbps)
+	}
+}
