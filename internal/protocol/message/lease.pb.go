@@ -460,9 +460,12 @@ func (x *ShardPosition) GetBatchNumber() uint64 {
 
 // EdgeHeartbeat goes from an edge to each controller that replicates one of its shards.
 type EdgeHeartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         *Nonce                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Positions     []*ShardPosition       `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce *Nonce                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// positions has one entry for each of those shards, with epoch 0 if the edge knows of no batch.
+	Positions []*ShardPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	// history_id is that of the edge's settings.
+	HistoryId     uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +514,66 @@ func (x *EdgeHeartbeat) GetPositions() []*ShardPosition {
 	return nil
 }
 
+func (x *EdgeHeartbeat) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+// StoredPositions is the file in which an edge keeps its positions across a restart.
+type StoredPositions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId     uint64                 `protobuf:"fixed64,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Positions     []*ShardPosition       `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredPositions) Reset() {
+	*x = StoredPositions{}
+	mi := &file_lease_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPositions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPositions) ProtoMessage() {}
+
+func (x *StoredPositions) ProtoReflect() protoreflect.Message {
+	mi := &file_lease_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPositions.ProtoReflect.Descriptor instead.
+func (*StoredPositions) Descriptor() ([]byte, []int) {
+	return file_lease_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoredPositions) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *StoredPositions) GetPositions() []*ShardPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // Batch is a shard's whole committed state, sent by its leader to one edge.
 type Batch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -531,7 +594,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_lease_proto_msgTypes[6]
+	mi := &file_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +606,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[6]
+	mi := &file_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +619,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{6}
+	return file_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Batch) GetPosition() *ShardPosition {
@@ -658,9 +721,15 @@ const file_lease_proto_rawDesc = "" +
 	"\rShardPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"g\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\x86\x01\n" +
 	"\rEdgeHeartbeat\x12\"\n" +
 	"\x05nonce\x18\x01 \x01(\v2\f.steer.NonceR\x05nonce\x122\n" +
+	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\x12\x1d\n" +
+	"\n" +
+	"history_id\x18( \x01(\x06R\thistoryId\"d\n" +
+	"\x0fStoredPositions\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x06R\thistoryId\x122\n" +
 	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\"\xf5\x02\n" +
 	"\x05Batch\x120\n" +
 	"\bposition\x18\x01 \x01(\v2\x14.steer.ShardPositionR\bposition\x12\"\n" +
@@ -684,42 +753,44 @@ func file_lease_proto_rawDescGZIP() []byte {
 	return file_lease_proto_rawDescData
 }
 
-var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_lease_proto_goTypes = []any{
-	(*Lease)(nil),         // 0: steer.Lease
-	(*ShardRecord)(nil),   // 1: steer.ShardRecord
-	(*ShardSnapshot)(nil), // 2: steer.ShardSnapshot
-	(*Nonce)(nil),         // 3: steer.Nonce
-	(*ShardPosition)(nil), // 4: steer.ShardPosition
-	(*EdgeHeartbeat)(nil), // 5: steer.EdgeHeartbeat
-	(*Batch)(nil),         // 6: steer.Batch
-	(*DispatchHints)(nil), // 7: steer.DispatchHints
-	(*Explanation)(nil),   // 8: steer.Explanation
-	(*PlanFigures)(nil),   // 9: steer.PlanFigures
-	(*Subscription)(nil),  // 10: steer.Subscription
-	(*Resume)(nil),        // 11: steer.Resume
+	(*Lease)(nil),           // 0: steer.Lease
+	(*ShardRecord)(nil),     // 1: steer.ShardRecord
+	(*ShardSnapshot)(nil),   // 2: steer.ShardSnapshot
+	(*Nonce)(nil),           // 3: steer.Nonce
+	(*ShardPosition)(nil),   // 4: steer.ShardPosition
+	(*EdgeHeartbeat)(nil),   // 5: steer.EdgeHeartbeat
+	(*StoredPositions)(nil), // 6: steer.StoredPositions
+	(*Batch)(nil),           // 7: steer.Batch
+	(*DispatchHints)(nil),   // 8: steer.DispatchHints
+	(*Explanation)(nil),     // 9: steer.Explanation
+	(*PlanFigures)(nil),     // 10: steer.PlanFigures
+	(*Subscription)(nil),    // 11: steer.Subscription
+	(*Resume)(nil),          // 12: steer.Resume
 }
 var file_lease_proto_depIdxs = []int32{
-	7,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
-	8,  // 1: steer.Lease.explanation:type_name -> steer.Explanation
+	8,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
+	9,  // 1: steer.Lease.explanation:type_name -> steer.Explanation
 	0,  // 2: steer.ShardRecord.changes:type_name -> steer.Lease
-	9,  // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
-	10, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
-	11, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
+	10, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
+	11, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
+	12, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
 	0,  // 6: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	10, // 7: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
+	11, // 7: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
 	3,  // 8: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
 	4,  // 9: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
-	4,  // 10: steer.Batch.position:type_name -> steer.ShardPosition
-	3,  // 11: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 12: steer.Batch.leases:type_name -> steer.Lease
-	10, // 13: steer.Batch.subscription:type_name -> steer.Subscription
-	9,  // 14: steer.Batch.figures:type_name -> steer.PlanFigures
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 10: steer.StoredPositions.positions:type_name -> steer.ShardPosition
+	4,  // 11: steer.Batch.position:type_name -> steer.ShardPosition
+	3,  // 12: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 13: steer.Batch.leases:type_name -> steer.Lease
+	11, // 14: steer.Batch.subscription:type_name -> steer.Subscription
+	10, // 15: steer.Batch.figures:type_name -> steer.PlanFigures
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
@@ -735,7 +806,7 @@ func file_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lease_proto_rawDesc), len(file_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,8 +23,10 @@ const (
 
 // SettingsRequest asks a ledger for settings newer than version.
 type SettingsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// is_recovery is set by a ledger whose log has lost the settings that the receiver has installed.
+	IsRecovery    bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *SettingsRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *SettingsRequest) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
+}
+
 // Settings is one version of the operator's settings, complete in itself.
 type Settings struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -86,8 +95,14 @@ type Settings struct {
 	SourceAddress string `protobuf:"bytes,21,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	// previous_version is set if this version skips numbers, which a restore or a rollback of the ledger may have lost.
 	PreviousVersion uint64 `protobuf:"varint,40,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// revision is absent from a version of an earlier release.
+	Revision *Revision `protobuf:"bytes,41,opt,name=revision,proto3" json:"revision,omitempty"`
+	// is_recovered marks content that the log had lost and a node had kept. The log has lost spend too, so the ledger halts.
+	IsRecovered bool `protobuf:"varint,42,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	// replaced_values are hashes of the fields and values that this and earlier versions replaced, oldest first.
+	ReplacedValues []uint64 `protobuf:"fixed64,43,rep,packed,name=replaced_values,json=replacedValues,proto3" json:"replaced_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -204,6 +219,83 @@ func (x *Settings) GetPreviousVersion() uint64 {
 	return 0
 }
 
+func (x *Settings) GetRevision() *Revision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *Settings) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
+}
+
+func (x *Settings) GetReplacedValues() []uint64 {
+	if x != nil {
+		return x.ReplacedValues
+	}
+	return nil
+}
+
+// Revision identifies the operator's last change that a settings version contains. A version that steer makes by itself
+// has a new number, but keeps the revision of its content.
+type Revision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// history_id is the same in all versions that descend from one first version.
+	HistoryId uint64 `protobuf:"fixed64,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// rank is the time of the change in Unix milliseconds or, if that is greater, the rank of its base plus 1.
+	Rank          int64 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revision) Reset() {
+	*x = Revision{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revision) ProtoMessage() {}
+
+func (x *Revision) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revision.ProtoReflect.Descriptor instead.
+func (*Revision) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Revision) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Revision) GetRank() int64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
 // SettingsHistory is the retained versions in ascending order.
 type SettingsHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +306,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +318,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +331,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -273,7 +365,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +377,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +390,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Override) GetId() uint64 {
@@ -382,9 +474,11 @@ var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x0eoperator.proto\x12\x05steer\"+\n" +
+	"\x0eoperator.proto\x12\x05steer\"L\n" +
 	"\x0fSettingsRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x9c\x03\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vis_recovery\x18\x02 \x01(\bR\n" +
+	"isRecovery\"\x95\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -399,7 +493,14 @@ const file_operator_proto_rawDesc = "" +
 	"credential\x18\x14 \x01(\tR\n" +
 	"credential\x12%\n" +
 	"\x0esource_address\x18\x15 \x01(\tR\rsourceAddress\x12)\n" +
-	"\x10previous_version\x18( \x01(\x04R\x0fpreviousVersion\">\n" +
+	"\x10previous_version\x18( \x01(\x04R\x0fpreviousVersion\x12+\n" +
+	"\brevision\x18) \x01(\v2\x0f.steer.RevisionR\brevision\x12!\n" +
+	"\fis_recovered\x18* \x01(\bR\visRecovered\x12'\n" +
+	"\x0freplaced_values\x18+ \x03(\x06R\x0ereplacedValues\"=\n" +
+	"\bRevision\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\x03R\x04rank\">\n" +
 	"\x0fSettingsHistory\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.steer.SettingsR\bversions\"\xad\x02\n" +
 	"\bOverride\x12\x0e\n" +
@@ -428,21 +529,23 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
-	(*SettingsHistory)(nil), // 2: steer.SettingsHistory
-	(*Override)(nil),        // 3: steer.Override
+	(*Revision)(nil),        // 2: steer.Revision
+	(*SettingsHistory)(nil), // 3: steer.SettingsHistory
+	(*Override)(nil),        // 4: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	3, // 0: steer.Settings.overrides:type_name -> steer.Override
-	1, // 1: steer.SettingsHistory.versions:type_name -> steer.Settings
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: steer.Settings.overrides:type_name -> steer.Override
+	2, // 1: steer.Settings.revision:type_name -> steer.Revision
+	1, // 2: steer.SettingsHistory.versions:type_name -> steer.Settings
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -456,7 +559,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,11 +43,12 @@ type NodeStatus struct {
 	// capacity_peaks are those that a pop-agent or ledger knows of.
 	CapacityPeaks []*CapacityPeak `protobuf:"bytes,41,rep,name=capacity_peaks,json=capacityPeaks,proto3" json:"capacity_peaks,omitempty"`
 	// settings_digest identifies the content of the installed settings.
-	SettingsDigest uint64      `protobuf:"fixed64,60,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
-	Disk           *DiskStatus `protobuf:"bytes,61,opt,name=disk,proto3" json:"disk,omitempty"`
-	Problems       []*Problem  `protobuf:"bytes,70,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	SettingsDigest   uint64      `protobuf:"fixed64,60,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
+	SettingsRevision *Revision   `protobuf:"bytes,160,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	Disk             *DiskStatus `protobuf:"bytes,61,opt,name=disk,proto3" json:"disk,omitempty"`
+	Problems         []*Problem  `protobuf:"bytes,70,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -176,6 +177,13 @@ func (x *NodeStatus) GetSettingsDigest() uint64 {
 		return x.SettingsDigest
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetSettingsRevision() *Revision {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetDisk() *DiskStatus {
@@ -742,6 +750,8 @@ type ShardStatus struct {
 	// events_per_second is from the newest summary.
 	EventsPerSecond float32         `protobuf:"fixed32,12,opt,name=events_per_second,json=eventsPerSecond,proto3" json:"events_per_second,omitempty"`
 	ForecastErrors  *ForecastErrors `protobuf:"bytes,30,opt,name=forecast_errors,json=forecastErrors,proto3" json:"forecast_errors,omitempty"`
+	// unverified_edges have not shown this leader that its log has all batches that they applied.
+	UnverifiedEdges []string `protobuf:"bytes,160,rep,name=unverified_edges,json=unverifiedEdges,proto3" json:"unverified_edges,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -849,6 +859,13 @@ func (x *ShardStatus) GetEventsPerSecond() float32 {
 func (x *ShardStatus) GetForecastErrors() *ForecastErrors {
 	if x != nil {
 		return x.ForecastErrors
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetUnverifiedEdges() []string {
+	if x != nil {
+		return x.UnverifiedEdges
 	}
 	return nil
 }
@@ -1337,7 +1354,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\x1a\x0eplanning.proto\"\xa5\x05\n" +
+	"\fstatus.proto\x12\x05steer\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\xe4\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -1356,7 +1373,8 @@ const file_status_proto_rawDesc = "" +
 	"\vload_errors\x18( \x03(\tR\n" +
 	"loadErrors\x12:\n" +
 	"\x0ecapacity_peaks\x18) \x03(\v2\x13.steer.CapacityPeakR\rcapacityPeaks\x12'\n" +
-	"\x0fsettings_digest\x18< \x01(\x06R\x0esettingsDigest\x12%\n" +
+	"\x0fsettings_digest\x18< \x01(\x06R\x0esettingsDigest\x12=\n" +
+	"\x11settings_revision\x18\xa0\x01 \x01(\v2\x0f.steer.RevisionR\x10settingsRevision\x12%\n" +
 	"\x04disk\x18= \x01(\v2\x11.steer.DiskStatusR\x04disk\x12*\n" +
 	"\bproblems\x18F \x03(\v2\x0e.steer.ProblemR\bproblems\"R\n" +
 	"\aProblem\x12\x12\n" +
@@ -1409,7 +1427,7 @@ const file_status_proto_rawDesc = "" +
 	"\bchannels\x18Z \x03(\v2\x10.steer.HeadcountR\bchannels\x12$\n" +
 	"\x04isps\x18F \x03(\v2\x10.steer.HeadcountR\x04isps\x12(\n" +
 	"\x06shards\x18G \x03(\v2\x10.steer.HeadcountR\x06shards\x12#\n" +
-	"\ris_recounting\x18H \x01(\bR\fisRecounting\"\xc4\x03\n" +
+	"\ris_recounting\x18H \x01(\bR\fisRecounting\"\xf0\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1422,7 +1440,8 @@ const file_status_proto_rawDesc = "" +
 	"\x05links\x18F \x03(\v2\x0f.steer.IspLinksR\x05links\x127\n" +
 	"\fsubscription\x18\v \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12*\n" +
 	"\x11events_per_second\x18\f \x01(\x02R\x0feventsPerSecond\x12>\n" +
-	"\x0fforecast_errors\x18\x1e \x01(\v2\x15.steer.ForecastErrorsR\x0eforecastErrorsJ\x04\b\b\x10\t\"\x8d\x01\n" +
+	"\x0fforecast_errors\x18\x1e \x01(\v2\x15.steer.ForecastErrorsR\x0eforecastErrors\x12*\n" +
+	"\x10unverified_edges\x18\xa0\x01 \x03(\tR\x0funverifiedEdgesJ\x04\b\b\x10\t\"\x8d\x01\n" +
 	"\bIspLinks\x12\x10\n" +
 	"\x03isp\x18\x01 \x01(\rR\x03isp\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\rR\vviewerCount\x12!\n" +
@@ -1502,8 +1521,9 @@ var file_status_proto_goTypes = []any{
 	(*PopStatus)(nil),      // 9: steer.PopStatus
 	(*LedgerStatus)(nil),   // 10: steer.LedgerStatus
 	(*Freeze)(nil),         // 11: steer.Freeze
-	(*Subscription)(nil),   // 12: steer.Subscription
-	(*ForecastErrors)(nil), // 13: steer.ForecastErrors
+	(*Revision)(nil),       // 12: steer.Revision
+	(*Subscription)(nil),   // 13: steer.Subscription
+	(*ForecastErrors)(nil), // 14: steer.ForecastErrors
 }
 var file_status_proto_depIdxs = []int32{
 	11, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
@@ -1512,26 +1532,27 @@ var file_status_proto_depIdxs = []int32{
 	9,  // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
 	10, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
 	3,  // 5: steer.NodeStatus.capacity_peaks:type_name -> steer.CapacityPeak
-	2,  // 6: steer.NodeStatus.disk:type_name -> steer.DiskStatus
-	1,  // 7: steer.NodeStatus.problems:type_name -> steer.Problem
-	4,  // 8: steer.EdgeStatus.regions:type_name -> steer.Headcount
-	4,  // 9: steer.EdgeStatus.pops:type_name -> steer.Headcount
-	4,  // 10: steer.EdgeStatus.worst_cohorts:type_name -> steer.Headcount
-	4,  // 11: steer.EdgeStatus.steered:type_name -> steer.Headcount
-	4,  // 12: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
-	5,  // 13: steer.EdgeStatus.moves:type_name -> steer.MoveCount
-	4,  // 14: steer.EdgeStatus.channels:type_name -> steer.Headcount
-	4,  // 15: steer.EdgeStatus.isps:type_name -> steer.Headcount
-	4,  // 16: steer.EdgeStatus.shards:type_name -> steer.Headcount
-	8,  // 17: steer.ShardStatus.links:type_name -> steer.IspLinks
-	12, // 18: steer.ShardStatus.subscription:type_name -> steer.Subscription
-	13, // 19: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
-	11, // 20: steer.Freeze.superseded:type_name -> steer.Freeze
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
+	2,  // 7: steer.NodeStatus.disk:type_name -> steer.DiskStatus
+	1,  // 8: steer.NodeStatus.problems:type_name -> steer.Problem
+	4,  // 9: steer.EdgeStatus.regions:type_name -> steer.Headcount
+	4,  // 10: steer.EdgeStatus.pops:type_name -> steer.Headcount
+	4,  // 11: steer.EdgeStatus.worst_cohorts:type_name -> steer.Headcount
+	4,  // 12: steer.EdgeStatus.steered:type_name -> steer.Headcount
+	4,  // 13: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
+	5,  // 14: steer.EdgeStatus.moves:type_name -> steer.MoveCount
+	4,  // 15: steer.EdgeStatus.channels:type_name -> steer.Headcount
+	4,  // 16: steer.EdgeStatus.isps:type_name -> steer.Headcount
+	4,  // 17: steer.EdgeStatus.shards:type_name -> steer.Headcount
+	8,  // 18: steer.ShardStatus.links:type_name -> steer.IspLinks
+	13, // 19: steer.ShardStatus.subscription:type_name -> steer.Subscription
+	14, // 20: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
+	11, // 21: steer.Freeze.superseded:type_name -> steer.Freeze
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1539,6 +1560,7 @@ func file_status_proto_init() {
 	if File_status_proto != nil {
 		return
 	}
+	file_operator_proto_init()
 	file_planning_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
