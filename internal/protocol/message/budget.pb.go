@@ -102,6 +102,8 @@ type AllowanceRequest struct {
 	Pops          []uint32 `protobuf:"varint,11,rep,packed,name=pops,proto3" json:"pops,omitempty"`
 	ChargedMicros []int64  `protobuf:"varint,12,rep,packed,name=charged_micros,json=chargedMicros,proto3" json:"charged_micros,omitempty"`
 	UsedKbps      []int64  `protobuf:"varint,26,rep,packed,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
+	// silent_rates is parallel to pops. It is the charges of the sessions that can fail over without a report.
+	SilentRates []int64 `protobuf:"varint,50,rep,packed,name=silent_rates,json=silentRates,proto3" json:"silent_rates,omitempty"`
 	// is_stopping gives up the reserves.
 	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// cumulative_expired_rate is the sum of all floor reservations that have expired. expired_rate is its unreleased part.
@@ -250,6 +252,13 @@ func (x *AllowanceRequest) GetChargedMicros() []int64 {
 func (x *AllowanceRequest) GetUsedKbps() []int64 {
 	if x != nil {
 		return x.UsedKbps
+	}
+	return nil
+}
+
+func (x *AllowanceRequest) GetSilentRates() []int64 {
+	if x != nil {
+		return x.SilentRates
 	}
 	return nil
 }
@@ -897,7 +906,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xd5\a\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xf8\a\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -916,7 +925,8 @@ const file_budget_proto_rawDesc = "" +
 	"\x12refused_join_count\x18\x19 \x01(\x03R\x10refusedJoinCount\x12\x12\n" +
 	"\x04pops\x18\v \x03(\rR\x04pops\x12%\n" +
 	"\x0echarged_micros\x18\f \x03(\x03R\rchargedMicros\x12\x1b\n" +
-	"\tused_kbps\x18\x1a \x03(\x03R\busedKbps\x12\x1f\n" +
+	"\tused_kbps\x18\x1a \x03(\x03R\busedKbps\x12!\n" +
+	"\fsilent_rates\x182 \x03(\x03R\vsilentRates\x12\x1f\n" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
 	"isStopping\x126\n" +
 	"\x17cumulative_expired_rate\x18\x10 \x01(\x03R\x15cumulativeExpiredRate\x12!\n" +

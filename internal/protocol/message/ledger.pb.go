@@ -745,6 +745,8 @@ type Receipt struct {
 	SpentBoundMicros int64                  `protobuf:"varint,2,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
 	TargetKbps       float64                `protobuf:"fixed64,3,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	Accounts         []*Account             `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// has_misdated_meter means that a PoP's counter had a hidden lag or was stuck, so that the readings do not bound the spend.
+	HasMisdatedMeter bool `protobuf:"varint,10,opt,name=has_misdated_meter,json=hasMisdatedMeter,proto3" json:"has_misdated_meter,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -805,6 +807,13 @@ func (x *Receipt) GetAccounts() []*Account {
 		return x.Accounts
 	}
 	return nil
+}
+
+func (x *Receipt) GetHasMisdatedMeter() bool {
+	if x != nil {
+		return x.HasMisdatedMeter
+	}
+	return false
 }
 
 // RebuiltAccounts replaces the money that a halted ledger's log records by what the edges and the meters show.
@@ -967,11 +976,17 @@ func (x *MeterState) GetKeepsHistory() bool {
 
 // PopMeter is a PoP's last applied reading, and the recent charges that stand in for later ones.
 type PopMeter struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Reading        *MeterReading          `protobuf:"bytes,1,opt,name=reading,proto3" json:"reading,omitempty"`
-	EstimateMicros int64                  `protobuf:"varint,2,opt,name=estimate_micros,json=estimateMicros,proto3" json:"estimate_micros,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reading *MeterReading          `protobuf:"bytes,1,opt,name=reading,proto3" json:"reading,omitempty"`
+	// estimate_micros is the sum of charges. Only states that lack that field have it.
+	EstimateMicros int64 `protobuf:"varint,2,opt,name=estimate_micros,json=estimateMicros,proto3" json:"estimate_micros,omitempty"`
 	// lag_ms is how much older the PoP's readings are than their stated times. The time of reading has been corrected by it.
-	LagMs         int64 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs   int64       `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	Charges []*Estimate `protobuf:"bytes,4,rep,name=charges,proto3" json:"charges,omitempty"`
+	// displaced is the charges of the PoP's silent sessions that its meter has not shown, and that a fallback's meter may.
+	Displaced []*Estimate `protobuf:"bytes,5,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	// stall is absent if the counter rose at reading.
+	Stall         *MeterStall `protobuf:"bytes,6,opt,name=stall,proto3" json:"stall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,19 +1042,191 @@ func (x *PopMeter) GetLagMs() int64 {
 	return 0
 }
 
+func (x *PopMeter) GetCharges() []*Estimate {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
+func (x *PopMeter) GetDisplaced() []*Estimate {
+	if x != nil {
+		return x.Displaced
+	}
+	return nil
+}
+
+func (x *PopMeter) GetStall() *MeterStall {
+	if x != nil {
+		return x.Stall
+	}
+	return nil
+}
+
+// Estimate is an upper bound of the money charged in an interval.
+type Estimate struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UntilMs  int64                  `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	LengthMs int64                  `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	Micros   int64                  `protobuf:"varint,3,opt,name=micros,proto3" json:"micros,omitempty"`
+	// used_micros is the cost of the bitrates that sessions reported. silent_micros is the part of micros of the other sessions.
+	UsedMicros    int64 `protobuf:"varint,4,opt,name=used_micros,json=usedMicros,proto3" json:"used_micros,omitempty"`
+	SilentMicros  int64 `protobuf:"varint,5,opt,name=silent_micros,json=silentMicros,proto3" json:"silent_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Estimate) Reset() {
+	*x = Estimate{}
+	mi := &file_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Estimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Estimate) ProtoMessage() {}
+
+func (x *Estimate) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
+func (*Estimate) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Estimate) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Estimate) GetLengthMs() int64 {
+	if x != nil {
+		return x.LengthMs
+	}
+	return 0
+}
+
+func (x *Estimate) GetMicros() int64 {
+	if x != nil {
+		return x.Micros
+	}
+	return 0
+}
+
+func (x *Estimate) GetUsedMicros() int64 {
+	if x != nil {
+		return x.UsedMicros
+	}
+	return 0
+}
+
+func (x *Estimate) GetSilentMicros() int64 {
+	if x != nil {
+		return x.SilentMicros
+	}
+	return 0
+}
+
+// MeterStall is a run of readings with one counter value.
+type MeterStall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// since_ms is the time of the first reading, and prior_kbps the metered bitrate just before it.
+	SinceMs   int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	PriorKbps int64 `protobuf:"varint,2,opt,name=prior_kbps,json=priorKbps,proto3" json:"prior_kbps,omitempty"`
+	// traffic_expected_at_ms is the time of the last reading that the edges' requests contradict, or 0.
+	TrafficExpectedAtMs int64 `protobuf:"varint,3,opt,name=traffic_expected_at_ms,json=trafficExpectedAtMs,proto3" json:"traffic_expected_at_ms,omitempty"`
+	// is_stuck means that the readings after since_ms count as missing.
+	IsStuck       bool `protobuf:"varint,4,opt,name=is_stuck,json=isStuck,proto3" json:"is_stuck,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterStall) Reset() {
+	*x = MeterStall{}
+	mi := &file_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterStall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterStall) ProtoMessage() {}
+
+func (x *MeterStall) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterStall.ProtoReflect.Descriptor instead.
+func (*MeterStall) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MeterStall) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *MeterStall) GetPriorKbps() int64 {
+	if x != nil {
+		return x.PriorKbps
+	}
+	return 0
+}
+
+func (x *MeterStall) GetTrafficExpectedAtMs() int64 {
+	if x != nil {
+		return x.TrafficExpectedAtMs
+	}
+	return 0
+}
+
+func (x *MeterStall) GetIsStuck() bool {
+	if x != nil {
+		return x.IsStuck
+	}
+	return false
+}
+
 // EdgeEstimate is the money that an edge may have spent on unknown PoPs.
 type EdgeEstimate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	Micros        int64                  `protobuf:"varint,3,opt,name=micros,proto3" json:"micros,omitempty"`
+	FromMs        int64                  `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeEstimate) Reset() {
 	*x = EdgeEstimate{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1238,7 @@ func (x *EdgeEstimate) String() string {
 func (*EdgeEstimate) ProtoMessage() {}
 
 func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1251,7 @@ func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeEstimate.ProtoReflect.Descriptor instead.
 func (*EdgeEstimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EdgeEstimate) GetEdge() string {
@@ -1088,6 +1275,13 @@ func (x *EdgeEstimate) GetMicros() int64 {
 	return 0
 }
 
+func (x *EdgeEstimate) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
 // WindowSpend is the metered spend of one budget window.
 type WindowSpend struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1098,18 +1292,22 @@ type WindowSpend struct {
 	// provider_bytes and provider_micros are indexed by provider, and divide such an increment by time.
 	ProviderBytes  []int64 `protobuf:"varint,3,rep,packed,name=provider_bytes,json=providerBytes,proto3" json:"provider_bytes,omitempty"`
 	ProviderMicros []int64 `protobuf:"varint,4,rep,packed,name=provider_micros,json=providerMicros,proto3" json:"provider_micros,omitempty"`
-	// logged_bytes and logged_micros are what each provider's logs show. They overlap with its meters.
+	// logged_bytes and logged_micros add to each provider's meters what the logs of each of its PoPs show beyond that PoP's meter.
 	LoggedBytes  []int64 `protobuf:"varint,60,rep,packed,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
 	LoggedMicros []int64 `protobuf:"varint,61,rep,packed,name=logged_micros,json=loggedMicros,proto3" json:"logged_micros,omitempty"`
 	// channel_micros is the edges' estimate for each channel. It is empty in a deployment with one channel.
 	ChannelMicros []int64 `protobuf:"varint,62,rep,packed,name=channel_micros,json=channelMicros,proto3" json:"channel_micros,omitempty"`
+	// disputed_micros is what bound_micros lacks if no meter has a hidden lag.
+	DisputedMicros int64 `protobuf:"varint,5,opt,name=disputed_micros,json=disputedMicros,proto3" json:"disputed_micros,omitempty"`
+	// declared_pops is empty once the window takes no more log lines.
+	DeclaredPops  []*PopSpend `protobuf:"bytes,6,rep,name=declared_pops,json=declaredPops,proto3" json:"declared_pops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WindowSpend) Reset() {
 	*x = WindowSpend{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1319,7 @@ func (x *WindowSpend) String() string {
 func (*WindowSpend) ProtoMessage() {}
 
 func (x *WindowSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1332,7 @@ func (x *WindowSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSpend.ProtoReflect.Descriptor instead.
 func (*WindowSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WindowSpend) GetWindow() int64 {
@@ -1186,6 +1384,97 @@ func (x *WindowSpend) GetChannelMicros() []int64 {
 	return nil
 }
 
+func (x *WindowSpend) GetDisputedMicros() int64 {
+	if x != nil {
+		return x.DisputedMicros
+	}
+	return 0
+}
+
+func (x *WindowSpend) GetDeclaredPops() []*PopSpend {
+	if x != nil {
+		return x.DeclaredPops
+	}
+	return nil
+}
+
+// PopSpend is what the meter and the logs of one declared PoP show of one budget window.
+type PopSpend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pop           uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	MeteredBytes  int64                  `protobuf:"varint,2,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
+	MeteredMicros int64                  `protobuf:"varint,3,opt,name=metered_micros,json=meteredMicros,proto3" json:"metered_micros,omitempty"`
+	LoggedBytes   int64                  `protobuf:"varint,4,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	LoggedMicros  int64                  `protobuf:"varint,5,opt,name=logged_micros,json=loggedMicros,proto3" json:"logged_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PopSpend) Reset() {
+	*x = PopSpend{}
+	mi := &file_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PopSpend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PopSpend) ProtoMessage() {}
+
+func (x *PopSpend) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PopSpend.ProtoReflect.Descriptor instead.
+func (*PopSpend) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PopSpend) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *PopSpend) GetMeteredBytes() int64 {
+	if x != nil {
+		return x.MeteredBytes
+	}
+	return 0
+}
+
+func (x *PopSpend) GetMeteredMicros() int64 {
+	if x != nil {
+		return x.MeteredMicros
+	}
+	return 0
+}
+
+func (x *PopSpend) GetLoggedBytes() int64 {
+	if x != nil {
+		return x.LoggedBytes
+	}
+	return 0
+}
+
+func (x *PopSpend) GetLoggedMicros() int64 {
+	if x != nil {
+		return x.LoggedMicros
+	}
+	return 0
+}
+
 // SpendPeriod is the metered spend of consecutive budget windows. Its lists are indexed by provider.
 type SpendPeriod struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1201,7 +1490,7 @@ type SpendPeriod struct {
 
 func (x *SpendPeriod) Reset() {
 	*x = SpendPeriod{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1502,7 @@ func (x *SpendPeriod) String() string {
 func (*SpendPeriod) ProtoMessage() {}
 
 func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1515,7 @@ func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPeriod.ProtoReflect.Descriptor instead.
 func (*SpendPeriod) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SpendPeriod) GetFromMs() int64 {
@@ -1286,7 +1575,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1587,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1600,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Account) GetEdge() string {
@@ -1419,7 +1708,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1720,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1733,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -1586,13 +1875,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
-	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xa4\x01\n" +
+	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xd2\x01\n" +
 	"\aReceipt\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12,\n" +
 	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
 	"\vtarget_kbps\x18\x03 \x01(\x01R\n" +
 	"targetKbps\x12*\n" +
-	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\"\xe0\x01\n" +
+	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\x12,\n" +
+	"\x12has_misdated_meter\x18\n" +
+	" \x01(\bR\x10hasMisdatedMeter\"\xe0\x01\n" +
 	"\x0fRebuiltAccounts\x12,\n" +
 	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
 	"\vtarget_kbps\x18\x02 \x01(\x01R\n" +
@@ -1606,15 +1897,33 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04pops\x18\x02 \x03(\v2\x0f.steer.PopMeterR\x04pops\x12)\n" +
 	"\x05edges\x18\x03 \x03(\v2\x13.steer.EdgeEstimateR\x05edges\x12,\n" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
-	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"y\n" +
+	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\xfc\x01\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12'\n" +
 	"\x0festimate_micros\x18\x02 \x01(\x03R\x0eestimateMicros\x12\x15\n" +
-	"\x06lag_ms\x18\x03 \x01(\x03R\x05lagMs\"U\n" +
+	"\x06lag_ms\x18\x03 \x01(\x03R\x05lagMs\x12)\n" +
+	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12-\n" +
+	"\tdisplaced\x18\x05 \x03(\v2\x0f.steer.EstimateR\tdisplaced\x12'\n" +
+	"\x05stall\x18\x06 \x01(\v2\x11.steer.MeterStallR\x05stall\"\xa0\x01\n" +
+	"\bEstimate\x12\x19\n" +
+	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1b\n" +
+	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\x12\x16\n" +
+	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x1f\n" +
+	"\vused_micros\x18\x04 \x01(\x03R\n" +
+	"usedMicros\x12#\n" +
+	"\rsilent_micros\x18\x05 \x01(\x03R\fsilentMicros\"\x96\x01\n" +
+	"\n" +
+	"MeterStall\x12\x19\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x1d\n" +
+	"\n" +
+	"prior_kbps\x18\x02 \x01(\x03R\tpriorKbps\x123\n" +
+	"\x16traffic_expected_at_ms\x18\x03 \x01(\x03R\x13trafficExpectedAtMs\x12\x19\n" +
+	"\bis_stuck\x18\x04 \x01(\bR\aisStuck\"n\n" +
 	"\fEdgeEstimate\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x16\n" +
-	"\x06micros\x18\x03 \x01(\x03R\x06micros\"\x87\x02\n" +
+	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x17\n" +
+	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\"\xe6\x02\n" +
 	"\vWindowSpend\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12!\n" +
 	"\fbound_micros\x18\x02 \x01(\x03R\vboundMicros\x12%\n" +
@@ -1622,7 +1931,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12!\n" +
 	"\flogged_bytes\x18< \x03(\x03R\vloggedBytes\x12#\n" +
 	"\rlogged_micros\x18= \x03(\x03R\floggedMicros\x12%\n" +
-	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\"\xb8\x01\n" +
+	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x12'\n" +
+	"\x0fdisputed_micros\x18\x05 \x01(\x03R\x0edisputedMicros\x124\n" +
+	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPops\"\xb0\x01\n" +
+	"\bPopSpend\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12#\n" +
+	"\rmetered_bytes\x18\x02 \x01(\x03R\fmeteredBytes\x12%\n" +
+	"\x0emetered_micros\x18\x03 \x01(\x03R\rmeteredMicros\x12!\n" +
+	"\flogged_bytes\x18\x04 \x01(\x03R\vloggedBytes\x12#\n" +
+	"\rlogged_micros\x18\x05 \x01(\x03R\floggedMicros\"\xb8\x01\n" +
 	"\vSpendPeriod\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
@@ -1670,7 +1987,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),    // 0: steer.LedgerRecord
 	(*ReadBarrier)(nil),     // 1: steer.ReadBarrier
@@ -1684,57 +2001,64 @@ var file_ledger_proto_goTypes = []any{
 	(*RebuiltAccounts)(nil), // 9: steer.RebuiltAccounts
 	(*MeterState)(nil),      // 10: steer.MeterState
 	(*PopMeter)(nil),        // 11: steer.PopMeter
-	(*EdgeEstimate)(nil),    // 12: steer.EdgeEstimate
-	(*WindowSpend)(nil),     // 13: steer.WindowSpend
-	(*SpendPeriod)(nil),     // 14: steer.SpendPeriod
-	(*Account)(nil),         // 15: steer.Account
-	(*LedgerSnapshot)(nil),  // 16: steer.LedgerSnapshot
-	(*Settings)(nil),        // 17: steer.Settings
-	(*Freeze)(nil),          // 18: steer.Freeze
-	(*Schedule)(nil),        // 19: steer.Schedule
-	(*MeterReading)(nil),    // 20: steer.MeterReading
-	(*SettingsHistory)(nil), // 21: steer.SettingsHistory
+	(*Estimate)(nil),        // 12: steer.Estimate
+	(*MeterStall)(nil),      // 13: steer.MeterStall
+	(*EdgeEstimate)(nil),    // 14: steer.EdgeEstimate
+	(*WindowSpend)(nil),     // 15: steer.WindowSpend
+	(*PopSpend)(nil),        // 16: steer.PopSpend
+	(*SpendPeriod)(nil),     // 17: steer.SpendPeriod
+	(*Account)(nil),         // 18: steer.Account
+	(*LedgerSnapshot)(nil),  // 19: steer.LedgerSnapshot
+	(*Settings)(nil),        // 20: steer.Settings
+	(*Freeze)(nil),          // 21: steer.Freeze
+	(*Schedule)(nil),        // 22: steer.Schedule
+	(*MeterReading)(nil),    // 23: steer.MeterReading
+	(*SettingsHistory)(nil), // 24: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	17, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	20, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
 	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
 	6,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
 	7,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
 	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	18, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	21, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
 	4,  // 6: steer.Round.grants:type_name -> steer.Grant
 	10, // 7: steer.Round.meter:type_name -> steer.MeterState
 	3,  // 8: steer.Round.releases:type_name -> steer.Release
-	19, // 9: steer.Release.credit:type_name -> steer.Schedule
+	22, // 9: steer.Release.credit:type_name -> steer.Schedule
 	5,  // 10: steer.Grant.commitment:type_name -> steer.Commitment
-	19, // 11: steer.Grant.schedule:type_name -> steer.Schedule
-	19, // 12: steer.Grant.committed:type_name -> steer.Schedule
-	19, // 13: steer.Grant.lasting:type_name -> steer.Schedule
-	19, // 14: steer.Grant.credits:type_name -> steer.Schedule
-	17, // 15: steer.Halt.settings:type_name -> steer.Settings
+	22, // 11: steer.Grant.schedule:type_name -> steer.Schedule
+	22, // 12: steer.Grant.committed:type_name -> steer.Schedule
+	22, // 13: steer.Grant.lasting:type_name -> steer.Schedule
+	22, // 14: steer.Grant.credits:type_name -> steer.Schedule
+	20, // 15: steer.Halt.settings:type_name -> steer.Settings
 	9,  // 16: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	15, // 17: steer.Receipt.accounts:type_name -> steer.Account
-	15, // 18: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	18, // 17: steer.Receipt.accounts:type_name -> steer.Account
+	18, // 18: steer.RebuiltAccounts.accounts:type_name -> steer.Account
 	10, // 19: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
 	11, // 20: steer.MeterState.pops:type_name -> steer.PopMeter
-	12, // 21: steer.MeterState.edges:type_name -> steer.EdgeEstimate
-	13, // 22: steer.MeterState.windows:type_name -> steer.WindowSpend
-	20, // 23: steer.PopMeter.reading:type_name -> steer.MeterReading
-	19, // 24: steer.Account.granted:type_name -> steer.Schedule
-	19, // 25: steer.Account.liability:type_name -> steer.Schedule
-	19, // 26: steer.Account.inherited:type_name -> steer.Schedule
-	19, // 27: steer.Account.lasting:type_name -> steer.Schedule
-	19, // 28: steer.Account.credited:type_name -> steer.Schedule
-	21, // 29: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	15, // 30: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	10, // 31: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	6,  // 32: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	14, // 33: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	14, // 21: steer.MeterState.edges:type_name -> steer.EdgeEstimate
+	15, // 22: steer.MeterState.windows:type_name -> steer.WindowSpend
+	23, // 23: steer.PopMeter.reading:type_name -> steer.MeterReading
+	12, // 24: steer.PopMeter.charges:type_name -> steer.Estimate
+	12, // 25: steer.PopMeter.displaced:type_name -> steer.Estimate
+	13, // 26: steer.PopMeter.stall:type_name -> steer.MeterStall
+	16, // 27: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	22, // 28: steer.Account.granted:type_name -> steer.Schedule
+	22, // 29: steer.Account.liability:type_name -> steer.Schedule
+	22, // 30: steer.Account.inherited:type_name -> steer.Schedule
+	22, // 31: steer.Account.lasting:type_name -> steer.Schedule
+	22, // 32: steer.Account.credited:type_name -> steer.Schedule
+	24, // 33: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	18, // 34: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	10, // 35: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	6,  // 36: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	17, // 37: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1759,7 +2083,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
