@@ -538,8 +538,11 @@ type EdgeHealth struct {
 	// clock identifies the sender's clock, and observed_clocks those of the edges that it has observed recently.
 	Clock          uint32   `protobuf:"varint,20,opt,name=clock,proto3" json:"clock,omitempty"`
 	ObservedClocks []uint32 `protobuf:"varint,21,rep,packed,name=observed_clocks,json=observedClocks,proto3" json:"observed_clocks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// used_prepaid_version is that of the PrepaidAllowance on which the edge admits sessions, or 0.
+	UsedPrepaidVersion int64             `protobuf:"varint,60,opt,name=used_prepaid_version,json=usedPrepaidVersion,proto3" json:"used_prepaid_version,omitempty"`
+	FundedSessions     []*FundedSessions `protobuf:"bytes,61,rep,name=funded_sessions,json=fundedSessions,proto3" json:"funded_sessions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *EdgeHealth) Reset() {
@@ -628,6 +631,92 @@ func (x *EdgeHealth) GetObservedClocks() []uint32 {
 	return nil
 }
 
+func (x *EdgeHealth) GetUsedPrepaidVersion() int64 {
+	if x != nil {
+		return x.UsedPrepaidVersion
+	}
+	return 0
+}
+
+func (x *EdgeHealth) GetFundedSessions() []*FundedSessions {
+	if x != nil {
+		return x.FundedSessions
+	}
+	return nil
+}
+
+// FundedSessions names adopted sessions to their issuer, once the ledger has recorded the adopter's commitment for them.
+type FundedSessions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// clock is that of the issuer.
+	Clock uint32 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	// allowance_version is that of the round which recorded the commitment, or of a later one.
+	AllowanceVersion int64 `protobuf:"varint,2,opt,name=allowance_version,json=allowanceVersion,proto3" json:"allowance_version,omitempty"`
+	// Each session has echoed the adopter's grant after echoed_after_ms.
+	EchoedAfterMs int64    `protobuf:"varint,3,opt,name=echoed_after_ms,json=echoedAfterMs,proto3" json:"echoed_after_ms,omitempty"`
+	Sessions      []uint64 `protobuf:"fixed64,4,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FundedSessions) Reset() {
+	*x = FundedSessions{}
+	mi := &file_admission_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FundedSessions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FundedSessions) ProtoMessage() {}
+
+func (x *FundedSessions) ProtoReflect() protoreflect.Message {
+	mi := &file_admission_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FundedSessions.ProtoReflect.Descriptor instead.
+func (*FundedSessions) Descriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FundedSessions) GetClock() uint32 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *FundedSessions) GetAllowanceVersion() int64 {
+	if x != nil {
+		return x.AllowanceVersion
+	}
+	return 0
+}
+
+func (x *FundedSessions) GetEchoedAfterMs() int64 {
+	if x != nil {
+		return x.EchoedAfterMs
+	}
+	return 0
+}
+
+func (x *FundedSessions) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -684,7 +773,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x11agent_incarnation\x18\x04 \x01(\x06R\x10agentIncarnation\x12$\n" +
 	"\x0eagent_start_ms\x18\x05 \x01(\x03R\fagentStartMs\x126\n" +
 	"\fnewest_peers\x18\x06 \x03(\v2\x13.steer.AgentProcessR\vnewestPeers\x12'\n" +
-	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\xa4\x02\n" +
+	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\x96\x03\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -698,7 +787,14 @@ const file_admission_proto_rawDesc = "" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\rR\x05clock\x12'\n" +
-	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocksJ\x04\b\x04\x10\x05J\x04\b\a\x10\vB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocks\x120\n" +
+	"\x14used_prepaid_version\x18< \x01(\x03R\x12usedPrepaidVersion\x12>\n" +
+	"\x0ffunded_sessions\x18= \x03(\v2\x15.steer.FundedSessionsR\x0efundedSessionsJ\x04\b\x04\x10\x05J\x04\b\a\x10\v\"\x97\x01\n" +
+	"\x0eFundedSessions\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
+	"\x11allowance_version\x18\x02 \x01(\x03R\x10allowanceVersion\x12&\n" +
+	"\x0fechoed_after_ms\x18\x03 \x01(\x03R\rechoedAfterMs\x12\x1a\n" +
+	"\bsessions\x18\x04 \x03(\x06R\bsessionsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once
@@ -712,7 +808,7 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_admission_proto_goTypes = []any{
 	(*TokenRequest)(nil),   // 0: steer.TokenRequest
 	(*AgentProcess)(nil),   // 1: steer.AgentProcess
@@ -720,21 +816,23 @@ var file_admission_proto_goTypes = []any{
 	(*TokenGrant)(nil),     // 3: steer.TokenGrant
 	(*TokenGrants)(nil),    // 4: steer.TokenGrants
 	(*EdgeHealth)(nil),     // 5: steer.EdgeHealth
-	(*PopObservation)(nil), // 6: steer.PopObservation
-	(*PopSignal)(nil),      // 7: steer.PopSignal
+	(*FundedSessions)(nil), // 6: steer.FundedSessions
+	(*PopObservation)(nil), // 7: steer.PopObservation
+	(*PopSignal)(nil),      // 8: steer.PopSignal
 }
 var file_admission_proto_depIdxs = []int32{
-	6, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
+	7, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
 	0, // 1: steer.TokenRequests.requests:type_name -> steer.TokenRequest
 	1, // 2: steer.TokenRequests.reached_agents:type_name -> steer.AgentProcess
-	7, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
+	8, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
 	3, // 4: steer.TokenGrants.grants:type_name -> steer.TokenGrant
 	1, // 5: steer.TokenGrants.newest_peers:type_name -> steer.AgentProcess
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 6: steer.EdgeHealth.funded_sessions:type_name -> steer.FundedSessions
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -749,7 +847,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -123,7 +123,18 @@ type AllowanceRequest struct {
 	// arrival_rate is the floors that joins and moves are expected to add before the reply.
 	ArrivalRate int64 `protobuf:"varint,33,opt,name=arrival_rate,json=arrivalRate,proto3" json:"arrival_rate,omitempty"`
 	// receipt echoes that of the acknowledged Allowance.
-	Receipt       []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// manifest_rate is the floors that cover a manifest. refused_manifest_rate is those for which sessions wait.
+	ManifestRate        int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	RefusedManifestRate int64 `protobuf:"varint,61,opt,name=refused_manifest_rate,json=refusedManifestRate,proto3" json:"refused_manifest_rate,omitempty"`
+	// silent_viewer_count is the passive sessions that do not report, and can still download without a gate.
+	SilentViewerCount int64 `protobuf:"varint,62,opt,name=silent_viewer_count,json=silentViewerCount,proto3" json:"silent_viewer_count,omitempty"`
+	// borrowed_rate is the floors of adopted sessions that their issuers reserve too, and that no adoption has yet.
+	BorrowedRate int64 `protobuf:"varint,63,opt,name=borrowed_rate,json=borrowedRate,proto3" json:"borrowed_rate,omitempty"`
+	// stored_prepaid_rate is that of the PrepaidAllowance that the edge's next process can find on its disk.
+	StoredPrepaidRate int64 `protobuf:"varint,64,opt,name=stored_prepaid_rate,json=storedPrepaidRate,proto3" json:"stored_prepaid_rate,omitempty"`
+	// lacked_prepaid means that the incarnation found no PrepaidAllowance at its start, so a predecessor may have used it.
+	LackedPrepaid bool `protobuf:"varint,65,opt,name=lacked_prepaid,json=lackedPrepaid,proto3" json:"lacked_prepaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +351,48 @@ func (x *AllowanceRequest) GetReceipt() []byte {
 	return nil
 }
 
+func (x *AllowanceRequest) GetManifestRate() int64 {
+	if x != nil {
+		return x.ManifestRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetRefusedManifestRate() int64 {
+	if x != nil {
+		return x.RefusedManifestRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetSilentViewerCount() int64 {
+	if x != nil {
+		return x.SilentViewerCount
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetBorrowedRate() int64 {
+	if x != nil {
+		return x.BorrowedRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetStoredPrepaidRate() int64 {
+	if x != nil {
+		return x.StoredPrepaidRate
+	}
+	return 0
+}
+
+func (x *AllowanceRequest) GetLackedPrepaid() bool {
+	if x != nil {
+		return x.LackedPrepaid
+	}
+	return false
+}
+
 // Adoption sums sessions that held a grant of the incarnation with clock, and have since echoed one of the sender.
 type Adoption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -357,8 +410,13 @@ type Adoption struct {
 	Credit *Schedule `protobuf:"bytes,7,opt,name=credit,proto3" json:"credit,omitempty"`
 	// The issuer keeps the floors reserved until at least reserved_until_ms.
 	ReservedUntilMs int64 `protobuf:"varint,8,opt,name=reserved_until_ms,json=reservedUntilMs,proto3" json:"reserved_until_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// manifest_rate is the part of floor_rate that covers manifests.
+	ManifestRate int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	// If the issuer has admitted sessions without the ledger, these name its edge and its PrepaidAllowance.
+	PrepaidEdge    string `protobuf:"bytes,61,opt,name=prepaid_edge,json=prepaidEdge,proto3" json:"prepaid_edge,omitempty"`
+	PrepaidVersion int64  `protobuf:"varint,62,opt,name=prepaid_version,json=prepaidVersion,proto3" json:"prepaid_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Adoption) Reset() {
@@ -447,6 +505,27 @@ func (x *Adoption) GetReservedUntilMs() int64 {
 	return 0
 }
 
+func (x *Adoption) GetManifestRate() int64 {
+	if x != nil {
+		return x.ManifestRate
+	}
+	return 0
+}
+
+func (x *Adoption) GetPrepaidEdge() string {
+	if x != nil {
+		return x.PrepaidEdge
+	}
+	return ""
+}
+
+func (x *Adoption) GetPrepaidVersion() int64 {
+	if x != nil {
+		return x.PrepaidVersion
+	}
+	return 0
+}
+
 // Allowance is the ledger's committed reply to an AllowanceRequest.
 type Allowance struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -474,7 +553,11 @@ type Allowance struct {
 	// lasting_limit limits the charges that outlast the first period: the floors and the later steps of the grants.
 	LastingLimit int64 `protobuf:"varint,20,opt,name=lasting_limit,json=lastingLimit,proto3" json:"lasting_limit,omitempty"`
 	// receipt is an encoded Receipt, which the edge keeps for a ledger that has lost its log.
-	Receipt       []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// manifest_limit limits the floors that cover a manifest. Without it, only the schedule does.
+	ManifestLimit *int64 `protobuf:"varint,60,opt,name=manifest_limit,json=manifestLimit,proto3,oneof" json:"manifest_limit,omitempty"`
+	// prepaid is absent unless the ledger reserves prepaid seats that no process has used.
+	Prepaid       *PrepaidAllowance `protobuf:"bytes,61,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +686,20 @@ func (x *Allowance) GetLastingLimit() int64 {
 func (x *Allowance) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Allowance) GetManifestLimit() int64 {
+	if x != nil && x.ManifestLimit != nil {
+		return *x.ManifestLimit
+	}
+	return 0
+}
+
+func (x *Allowance) GetPrepaid() *PrepaidAllowance {
+	if x != nil {
+		return x.Prepaid
 	}
 	return nil
 }
@@ -899,6 +996,61 @@ func (x *SpendPrice) GetTargetKbps() float64 {
 	return 0
 }
 
+// PrepaidAllowance is the floors that one later process of an edge may give out before it reaches the ledger. The edge
+// stores it, and that process erases it before the first use.
+type PrepaidAllowance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// version is the time of the Round that issued it.
+	Version       int64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Rate          int64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepaidAllowance) Reset() {
+	*x = PrepaidAllowance{}
+	mi := &file_budget_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepaidAllowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepaidAllowance) ProtoMessage() {}
+
+func (x *PrepaidAllowance) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepaidAllowance.ProtoReflect.Descriptor instead.
+func (*PrepaidAllowance) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PrepaidAllowance) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PrepaidAllowance) GetRate() int64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 var File_budget_proto protoreflect.FileDescriptor
 
 const file_budget_proto_rawDesc = "" +
@@ -906,7 +1058,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xf8\a\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xfd\t\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -938,7 +1090,13 @@ const file_budget_proto_rawDesc = "" +
 	"\acredits\x18\x1f \x01(\v2\x0f.steer.ScheduleR\acredits\x12'\n" +
 	"\x0fbuffered_micros\x18  \x01(\x03R\x0ebufferedMicros\x12!\n" +
 	"\farrival_rate\x18! \x01(\x03R\varrivalRate\x12\x18\n" +
-	"\areceipt\x18( \x01(\fR\areceiptJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"\xac\x02\n" +
+	"\areceipt\x18( \x01(\fR\areceipt\x12#\n" +
+	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x122\n" +
+	"\x15refused_manifest_rate\x18= \x01(\x03R\x13refusedManifestRate\x12.\n" +
+	"\x13silent_viewer_count\x18> \x01(\x03R\x11silentViewerCount\x12#\n" +
+	"\rborrowed_rate\x18? \x01(\x03R\fborrowedRate\x12.\n" +
+	"\x13stored_prepaid_rate\x18@ \x01(\x03R\x11storedPrepaidRate\x12%\n" +
+	"\x0elacked_prepaid\x18A \x01(\bR\rlackedPrepaidJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"\x9d\x03\n" +
 	"\bAdoption\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12\x1d\n" +
 	"\n" +
@@ -948,7 +1106,10 @@ const file_budget_proto_rawDesc = "" +
 	"\fceiling_rate\x18\x05 \x01(\x03R\vceilingRate\x12!\n" +
 	"\flasting_rate\x18\x06 \x01(\x03R\vlastingRate\x12'\n" +
 	"\x06credit\x18\a \x01(\v2\x0f.steer.ScheduleR\x06credit\x12*\n" +
-	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\"\x80\x04\n" +
+	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\x12#\n" +
+	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x12!\n" +
+	"\fprepaid_edge\x18= \x01(\tR\vprepaidEdge\x12'\n" +
+	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\"\xf2\x04\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
@@ -966,7 +1127,10 @@ const file_budget_proto_rawDesc = "" +
 	"\vfloor_share\x18\x1e \x01(\x01R\n" +
 	"floorShare\x12#\n" +
 	"\rlasting_limit\x18\x14 \x01(\x03R\flastingLimit\x12\x18\n" +
-	"\areceipt\x18( \x01(\fR\areceiptJ\x04\b\x06\x10\a\"\xb5\x01\n" +
+	"\areceipt\x18( \x01(\fR\areceipt\x12*\n" +
+	"\x0emanifest_limit\x18< \x01(\x03H\x00R\rmanifestLimit\x88\x01\x01\x121\n" +
+	"\aprepaid\x18= \x01(\v2\x17.steer.PrepaidAllowanceR\aprepaidB\x11\n" +
+	"\x0f_manifest_limitJ\x04\b\x06\x10\a\"\xb5\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
@@ -992,7 +1156,10 @@ const file_budget_proto_rawDesc = "" +
 	"issuedAtMs\x12\x1b\n" +
 	"\toldest_ms\x18\x03 \x01(\x03R\boldestMs\x12\x1f\n" +
 	"\vtarget_kbps\x18\x04 \x01(\x01R\n" +
-	"targetKbpsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"targetKbps\"@\n" +
+	"\x10PrepaidAllowance\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x03R\x04rateB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_budget_proto_rawDescOnce sync.Once
@@ -1006,7 +1173,7 @@ func file_budget_proto_rawDescGZIP() []byte {
 	return file_budget_proto_rawDescData
 }
 
-var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_budget_proto_goTypes = []any{
 	(*Schedule)(nil),         // 0: steer.Schedule
 	(*AllowanceRequest)(nil), // 1: steer.AllowanceRequest
@@ -1016,6 +1183,7 @@ var file_budget_proto_goTypes = []any{
 	(*MeterReadings)(nil),    // 5: steer.MeterReadings
 	(*SpendBid)(nil),         // 6: steer.SpendBid
 	(*SpendPrice)(nil),       // 7: steer.SpendPrice
+	(*PrepaidAllowance)(nil), // 8: steer.PrepaidAllowance
 }
 var file_budget_proto_depIdxs = []int32{
 	0, // 0: steer.AllowanceRequest.commitment:type_name -> steer.Schedule
@@ -1024,13 +1192,14 @@ var file_budget_proto_depIdxs = []int32{
 	0, // 3: steer.AllowanceRequest.credits:type_name -> steer.Schedule
 	0, // 4: steer.Adoption.credit:type_name -> steer.Schedule
 	0, // 5: steer.Allowance.schedule:type_name -> steer.Schedule
-	4, // 6: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	4, // 7: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 6: steer.Allowance.prepaid:type_name -> steer.PrepaidAllowance
+	4, // 7: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	4, // 8: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }
@@ -1038,13 +1207,14 @@ func file_budget_proto_init() {
 	if File_budget_proto != nil {
 		return
 	}
+	file_budget_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_budget_proto_rawDesc), len(file_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

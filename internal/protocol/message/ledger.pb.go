@@ -32,7 +32,10 @@ type LedgerRecord struct {
 	//	*LedgerRecord_Resume
 	//	*LedgerRecord_ReadBarrier
 	//	*LedgerRecord_Freeze
-	Change        isLedgerRecord_Change `protobuf_oneof:"change"`
+	Change isLedgerRecord_Change `protobuf_oneof:"change"`
+	// defers_prepaid means that settings leave the prepaid reservations to the rounds, and scale the liabilities by the
+	// rise of every cost of a grant. Earlier releases wrote records without it.
+	DefersPrepaid bool `protobuf:"varint,60,opt,name=defers_prepaid,json=defersPrepaid,proto3" json:"defers_prepaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +129,13 @@ func (x *LedgerRecord) GetFreeze() *Freeze {
 		}
 	}
 	return nil
+}
+
+func (x *LedgerRecord) GetDefersPrepaid() bool {
+	if x != nil {
+		return x.DefersPrepaid
+	}
+	return false
 }
 
 type isLedgerRecord_Change interface {
@@ -223,6 +233,10 @@ type Round struct {
 	Releases  []*Release `protobuf:"bytes,8,rep,name=releases,proto3" json:"releases,omitempty"`
 	// uncharged_rate is the metered spend rate that no charge covers.
 	UnchargedRate int64 `protobuf:"varint,9,opt,name=uncharged_rate,json=unchargedRate,proto3" json:"uncharged_rate,omitempty"`
+	// prepaid has the changes of the edges' prepaid reservations.
+	Prepaid []*PrepaidChange `protobuf:"bytes,60,rep,name=prepaid,proto3" json:"prepaid,omitempty"`
+	// defers_prepaid means that only prepaid and releases change them. Earlier releases wrote rounds without it.
+	DefersPrepaid bool `protobuf:"varint,61,opt,name=defers_prepaid,json=defersPrepaid,proto3" json:"defers_prepaid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,16 +334,32 @@ func (x *Round) GetUnchargedRate() int64 {
 	return 0
 }
 
+func (x *Round) GetPrepaid() []*PrepaidChange {
+	if x != nil {
+		return x.Prepaid
+	}
+	return nil
+}
+
+func (x *Round) GetDefersPrepaid() bool {
+	if x != nil {
+		return x.DefersPrepaid
+	}
+	return false
+}
+
 // Release lowers the liability of an unreachable edge incarnation by what it can no longer spend. rate is the floor
 // reservations, and the later fields are as in Adoption.
 type Release struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Rate          int64                  `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
-	CeilingRate   int64                  `protobuf:"varint,4,opt,name=ceiling_rate,json=ceilingRate,proto3" json:"ceiling_rate,omitempty"`
-	LastingRate   int64                  `protobuf:"varint,5,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
-	Credit        *Schedule              `protobuf:"bytes,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Edge        string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Rate        int64                  `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	CeilingRate int64                  `protobuf:"varint,4,opt,name=ceiling_rate,json=ceilingRate,proto3" json:"ceiling_rate,omitempty"`
+	LastingRate int64                  `protobuf:"varint,5,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
+	Credit      *Schedule              `protobuf:"bytes,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	// manifest_rate is the part of rate that covers manifests.
+	ManifestRate  int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +436,13 @@ func (x *Release) GetCredit() *Schedule {
 	return nil
 }
 
+func (x *Release) GetManifestRate() int64 {
+	if x != nil {
+		return x.ManifestRate
+	}
+	return 0
+}
+
 // Grant records an edge's acknowledgement of its previous allowance, and its next allowance.
 type Grant struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -421,7 +458,11 @@ type Grant struct {
 	// lasting bounds the floors and the later steps of the edge's grants, under either allowance.
 	Lasting *Schedule `protobuf:"bytes,8,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	// credits is that of the acknowledging request.
-	Credits       *Schedule `protobuf:"bytes,9,opt,name=credits,proto3" json:"credits,omitempty"`
+	Credits *Schedule `protobuf:"bytes,9,opt,name=credits,proto3" json:"credits,omitempty"`
+	// manifest_rate bounds the floors that cover a manifest, under either allowance. Without it, all floors may.
+	ManifestRate *int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3,oneof" json:"manifest_rate,omitempty"`
+	// manifest_limit is that of the Allowance.
+	ManifestLimit int64 `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +558,20 @@ func (x *Grant) GetCredits() *Schedule {
 		return x.Credits
 	}
 	return nil
+}
+
+func (x *Grant) GetManifestRate() int64 {
+	if x != nil && x.ManifestRate != nil {
+		return *x.ManifestRate
+	}
+	return 0
+}
+
+func (x *Grant) GetManifestLimit() int64 {
+	if x != nil {
+		return x.ManifestLimit
+	}
+	return 0
 }
 
 // Commitment is what a record of format version 1 says of the directives that an edge had issued.
@@ -1569,8 +1624,11 @@ type Account struct {
 	AcknowledgedVersion int64     `protobuf:"varint,10,opt,name=acknowledged_version,json=acknowledgedVersion,proto3" json:"acknowledged_version,omitempty"`
 	Lasting             *Schedule `protobuf:"bytes,11,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	Credited            *Schedule `protobuf:"bytes,12,opt,name=credited,proto3" json:"credited,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// These are those of the last Grant, less the releases.
+	ManifestRate  *int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3,oneof" json:"manifest_rate,omitempty"`
+	ManifestLimit int64  `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1685,6 +1743,20 @@ func (x *Account) GetCredited() *Schedule {
 		return x.Credited
 	}
 	return nil
+}
+
+func (x *Account) GetManifestRate() int64 {
+	if x != nil && x.ManifestRate != nil {
+		return *x.ManifestRate
+	}
+	return 0
+}
+
+func (x *Account) GetManifestLimit() int64 {
+	if x != nil {
+		return x.ManifestLimit
+	}
+	return 0
 }
 
 // LedgerSnapshot is the state of the ledger's state machine.
@@ -1813,20 +1885,92 @@ func (x *LedgerSnapshot) GetSpendHistory() []*SpendPeriod {
 	return nil
 }
 
+// PrepaidChange sets the reservation for one edge's PrepaidAllowance.
+type PrepaidChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	// is_abandoned first moves the reservation to an account of its own, since an unknown process may have used it.
+	IsAbandoned bool  `protobuf:"varint,2,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	Rate        int64 `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	// version is that of the PrepaidAllowance, or 0 if none is issued.
+	Version       int64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepaidChange) Reset() {
+	*x = PrepaidChange{}
+	mi := &file_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepaidChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepaidChange) ProtoMessage() {}
+
+func (x *PrepaidChange) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepaidChange.ProtoReflect.Descriptor instead.
+func (*PrepaidChange) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PrepaidChange) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *PrepaidChange) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
+func (x *PrepaidChange) GetRate() int64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *PrepaidChange) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\x9b\x02\n" +
+	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\xc2\x02\n" +
 	"\fLedgerRecord\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x0f.steer.SettingsH\x00R\bsettings\x12$\n" +
 	"\x05round\x18\x02 \x01(\v2\f.steer.RoundH\x00R\x05round\x12!\n" +
 	"\x04halt\x18\x03 \x01(\v2\v.steer.HaltH\x00R\x04halt\x12'\n" +
 	"\x06resume\x18\x04 \x01(\v2\r.steer.ResumeH\x00R\x06resume\x127\n" +
 	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrier\x12'\n" +
-	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freezeB\b\n" +
+	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freeze\x12%\n" +
+	"\x0edefers_prepaid\x18< \x01(\bR\rdefersPrepaidB\b\n" +
 	"\x06change\"\r\n" +
-	"\vReadBarrier\"\xcf\x02\n" +
+	"\vReadBarrier\"\xa6\x03\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
@@ -1837,14 +1981,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12*\n" +
 	"\breleases\x18\b \x03(\v2\x0e.steer.ReleaseR\breleases\x12%\n" +
-	"\x0euncharged_rate\x18\t \x01(\x03R\runchargedRate\"\xc2\x01\n" +
+	"\x0euncharged_rate\x18\t \x01(\x03R\runchargedRate\x12.\n" +
+	"\aprepaid\x18< \x03(\v2\x14.steer.PrepaidChangeR\aprepaid\x12%\n" +
+	"\x0edefers_prepaid\x18= \x01(\bR\rdefersPrepaid\"\xe7\x01\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\x03R\x04rate\x12!\n" +
 	"\fceiling_rate\x18\x04 \x01(\x03R\vceilingRate\x12!\n" +
 	"\flasting_rate\x18\x05 \x01(\x03R\vlastingRate\x12'\n" +
-	"\x06credit\x18\x06 \x01(\v2\x0f.steer.ScheduleR\x06credit\"\xf6\x02\n" +
+	"\x06credit\x18\x06 \x01(\v2\x0f.steer.ScheduleR\x06credit\x12#\n" +
+	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\"\xd9\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
@@ -1856,7 +2003,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\tcommitted\x18\x06 \x01(\v2\x0f.steer.ScheduleR\tcommitted\x12$\n" +
 	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\x12)\n" +
 	"\alasting\x18\b \x01(\v2\x0f.steer.ScheduleR\alasting\x12)\n" +
-	"\acredits\x18\t \x01(\v2\x0f.steer.ScheduleR\acredits\"c\n" +
+	"\acredits\x18\t \x01(\v2\x0f.steer.ScheduleR\acredits\x12(\n" +
+	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
+	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimitB\x10\n" +
+	"\x0e_manifest_rate\"c\n" +
 	"\n" +
 	"Commitment\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x1d\n" +
@@ -1945,7 +2095,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
 	"\x0eprovider_bytes\x18\x03 \x03(\x03R\rproviderBytes\x12'\n" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12%\n" +
-	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xe3\x03\n" +
+	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xc6\x04\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1960,7 +2110,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x14acknowledged_version\x18\n" +
 	" \x01(\x03R\x13acknowledgedVersion\x12)\n" +
 	"\alasting\x18\v \x01(\v2\x0f.steer.ScheduleR\alasting\x12+\n" +
-	"\bcredited\x18\f \x01(\v2\x0f.steer.ScheduleR\bcredited\"\xdf\x03\n" +
+	"\bcredited\x18\f \x01(\v2\x0f.steer.ScheduleR\bcredited\x12(\n" +
+	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
+	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimitB\x10\n" +
+	"\x0e_manifest_rate\"\xdf\x03\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
@@ -1973,7 +2126,12 @@ const file_ledger_proto_rawDesc = "" +
 	"targetKbps\x12)\n" +
 	"\x11cap_lowered_at_ms\x18\t \x01(\x03R\x0ecapLoweredAtMs\x12,\n" +
 	"\x12audited_freezes_ms\x18\x14 \x03(\x03R\x10auditedFreezesMs\x127\n" +
-	"\rspend_history\x18\x1e \x03(\v2\x12.steer.SpendPeriodR\fspendHistoryB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\rspend_history\x18\x1e \x03(\v2\x12.steer.SpendPeriodR\fspendHistory\"t\n" +
+	"\rPrepaidChange\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12!\n" +
+	"\fis_abandoned\x18\x02 \x01(\bR\visAbandoned\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\x03R\x04rate\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x03R\aversionB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -1987,7 +2145,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),    // 0: steer.LedgerRecord
 	(*ReadBarrier)(nil),     // 1: steer.ReadBarrier
@@ -2009,56 +2167,58 @@ var file_ledger_proto_goTypes = []any{
 	(*SpendPeriod)(nil),     // 17: steer.SpendPeriod
 	(*Account)(nil),         // 18: steer.Account
 	(*LedgerSnapshot)(nil),  // 19: steer.LedgerSnapshot
-	(*Settings)(nil),        // 20: steer.Settings
-	(*Freeze)(nil),          // 21: steer.Freeze
-	(*Schedule)(nil),        // 22: steer.Schedule
-	(*MeterReading)(nil),    // 23: steer.MeterReading
-	(*SettingsHistory)(nil), // 24: steer.SettingsHistory
+	(*PrepaidChange)(nil),   // 20: steer.PrepaidChange
+	(*Settings)(nil),        // 21: steer.Settings
+	(*Freeze)(nil),          // 22: steer.Freeze
+	(*Schedule)(nil),        // 23: steer.Schedule
+	(*MeterReading)(nil),    // 24: steer.MeterReading
+	(*SettingsHistory)(nil), // 25: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	20, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	21, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
 	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
 	6,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
 	7,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
 	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	21, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	22, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
 	4,  // 6: steer.Round.grants:type_name -> steer.Grant
 	10, // 7: steer.Round.meter:type_name -> steer.MeterState
 	3,  // 8: steer.Round.releases:type_name -> steer.Release
-	22, // 9: steer.Release.credit:type_name -> steer.Schedule
-	5,  // 10: steer.Grant.commitment:type_name -> steer.Commitment
-	22, // 11: steer.Grant.schedule:type_name -> steer.Schedule
-	22, // 12: steer.Grant.committed:type_name -> steer.Schedule
-	22, // 13: steer.Grant.lasting:type_name -> steer.Schedule
-	22, // 14: steer.Grant.credits:type_name -> steer.Schedule
-	20, // 15: steer.Halt.settings:type_name -> steer.Settings
-	9,  // 16: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	18, // 17: steer.Receipt.accounts:type_name -> steer.Account
-	18, // 18: steer.RebuiltAccounts.accounts:type_name -> steer.Account
-	10, // 19: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	11, // 20: steer.MeterState.pops:type_name -> steer.PopMeter
-	14, // 21: steer.MeterState.edges:type_name -> steer.EdgeEstimate
-	15, // 22: steer.MeterState.windows:type_name -> steer.WindowSpend
-	23, // 23: steer.PopMeter.reading:type_name -> steer.MeterReading
-	12, // 24: steer.PopMeter.charges:type_name -> steer.Estimate
-	12, // 25: steer.PopMeter.displaced:type_name -> steer.Estimate
-	13, // 26: steer.PopMeter.stall:type_name -> steer.MeterStall
-	16, // 27: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	22, // 28: steer.Account.granted:type_name -> steer.Schedule
-	22, // 29: steer.Account.liability:type_name -> steer.Schedule
-	22, // 30: steer.Account.inherited:type_name -> steer.Schedule
-	22, // 31: steer.Account.lasting:type_name -> steer.Schedule
-	22, // 32: steer.Account.credited:type_name -> steer.Schedule
-	24, // 33: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	18, // 34: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	10, // 35: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	6,  // 36: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	17, // 37: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 9: steer.Round.prepaid:type_name -> steer.PrepaidChange
+	23, // 10: steer.Release.credit:type_name -> steer.Schedule
+	5,  // 11: steer.Grant.commitment:type_name -> steer.Commitment
+	23, // 12: steer.Grant.schedule:type_name -> steer.Schedule
+	23, // 13: steer.Grant.committed:type_name -> steer.Schedule
+	23, // 14: steer.Grant.lasting:type_name -> steer.Schedule
+	23, // 15: steer.Grant.credits:type_name -> steer.Schedule
+	21, // 16: steer.Halt.settings:type_name -> steer.Settings
+	9,  // 17: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
+	18, // 18: steer.Receipt.accounts:type_name -> steer.Account
+	18, // 19: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	10, // 20: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
+	11, // 21: steer.MeterState.pops:type_name -> steer.PopMeter
+	14, // 22: steer.MeterState.edges:type_name -> steer.EdgeEstimate
+	15, // 23: steer.MeterState.windows:type_name -> steer.WindowSpend
+	24, // 24: steer.PopMeter.reading:type_name -> steer.MeterReading
+	12, // 25: steer.PopMeter.charges:type_name -> steer.Estimate
+	12, // 26: steer.PopMeter.displaced:type_name -> steer.Estimate
+	13, // 27: steer.PopMeter.stall:type_name -> steer.MeterStall
+	16, // 28: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	23, // 29: steer.Account.granted:type_name -> steer.Schedule
+	23, // 30: steer.Account.liability:type_name -> steer.Schedule
+	23, // 31: steer.Account.inherited:type_name -> steer.Schedule
+	23, // 32: steer.Account.lasting:type_name -> steer.Schedule
+	23, // 33: steer.Account.credited:type_name -> steer.Schedule
+	25, // 34: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	18, // 35: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	10, // 36: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	6,  // 37: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	17, // 38: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2077,13 +2237,15 @@ func file_ledger_proto_init() {
 		(*LedgerRecord_ReadBarrier)(nil),
 		(*LedgerRecord_Freeze)(nil),
 	}
+	file_ledger_proto_msgTypes[4].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
