@@ -21,17 +21,17 @@ import (
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
-// upgradedCluster runs this build on a copy of the fixture.
+// upgradedCluster runs this build on a copy of a fixture.
 type upgradedCluster struct {
 	*testing.T
 	*launcher.Cluster
 	deployment *config.Deployment
 }
 
-func copyFixture(t *testing.T, binary string) upgradedCluster {
+func copyFixture(t *testing.T, binary, fixture string) upgradedCluster {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS(fixture)))
-	c := upgradedCluster{t, launcher.NewCluster(launcher.Options{Binary: binary, Directory: directory}), loadDeployment(t)}
+	c := upgradedCluster{t, launcher.NewCluster(launcher.Options{Binary: binary, Directory: directory}), loadDeployment(t, fixture)}
 	t.Cleanup(func() {
 		c.Close()
 		for _, process := range c.ListProcesses() {
@@ -42,7 +42,7 @@ func copyFixture(t *testing.T, binary string) upgradedCluster {
 	})
 	storedFile, err := os.ReadFile(c.GetDeploymentPath())
 	require.NoError(t, errors.Join(err, c.SetDeployment(c.deployment), os.WriteFile(c.GetDeploymentPath(), storedFile, 0o644)))
-	if time.Until(openEdgeSecrets(t, c.SecretsDirectory).GetCertificateExpiry()) < time.Hour {
+	if time.Until(openEdgeSecrets(t, fixture, c.SecretsDirectory).GetCertificateExpiry()) < time.Hour {
 		c.waitForOutput("init --renew", "Issued")
 	}
 	return c
@@ -97,13 +97,38 @@ func TestClusterRunsOnStoredData(t *testing.T) {
 		}
 		return err == nil
 	})
-	t.Run("data directories", func(t *testing.T) { checkDataDirectories(copyFixture(t, binary)) })
-	t.Run("backups", func(t *testing.T) { checkBackups(copyFixture(t, binary)) })
+	t.Run("unidentified directories", func(t *testing.T) { checkUnidentifiedDirectories(copyFixture(t, binary, version1)) })
+	t.Run("data directories", func(t *testing.T) { checkDataDirectories(copyFixture(t, binary, version2)) })
+	t.Run("backups", func(t *testing.T) {
+		runOnFixtures(t, func(t *testing.T, fixture string) { checkBackups(copyFixture(t, binary, fixture)) })
+	})
 }
 
-// checkDataDirectories starts one ledger, controller and edge on a trial's directories, and a pop-agent on settings with a
-// flipped bit. None of those names its deployment or has a checksum.
+// checkDataDirectories starts every node on its own directory, after one start on a trial's.
 func checkDataDirectories(c upgradedCluster) {
+	histories := c.readHistories()
+	output, err := launchertest.RunCommand(c.Cluster, "ledger --name ledger-1 --data trial/ledger-1")
+	if !strings.Contains(fmt.Sprint(output, err), "foreign directory") {
+		c.Fatalf("ledger-1 did not refuse the trial's directory: %v\n%s", err, output)
+	}
+	c.startNodes()
+	c.requireContinuation(histories)
+}
+
+// readHistories returns the replay of each replicated role's group 0.
+func (c upgradedCluster) readHistories() map[string]string {
+	histories := map[string]string{}
+	for _, role := range []string{"ledger", "controller"} {
+		history, err := launchertest.RunCommand(c.Cluster, "audit replay --group 0 data/"+role+"-2")
+		require.NoError(c, err)
+		histories[role] = history
+	}
+	return histories
+}
+
+// checkUnidentifiedDirectories starts one ledger, controller and edge on a trial's directories, and a pop-agent on settings with a
+// flipped bit. None of those names its deployment or has a checksum.
+func checkUnidentifiedDirectories(c upgradedCluster) {
 	for _, name := range []string{"ledger-1", "controller-1", "edge-1"} {
 		require.NoError(c, os.RemoveAll(c.GetDataDirectory(name)))
 		require.NoError(c, os.Rename(filepath.Join(c.Directory, "trial", name), c.GetDataDirectory(name)))
@@ -113,11 +138,7 @@ func checkDataDirectories(c upgradedCluster) {
 	require.NoError(c, err)
 	data[1] ^= 64 // the version
 	require.NoError(c, os.WriteFile(path, data, 0o644))
-	histories := map[string]string{}
-	for _, role := range []string{"ledger", "controller"} {
-		histories[role], err = launchertest.RunCommand(c.Cluster, "audit replay --group 0 data/"+role+"-2")
-		require.NoError(c, err)
-	}
+	histories := c.readHistories()
 
 	c.startNodes()
 	for _, name := range []string{"ledger-1", "controller-1"} {
@@ -128,6 +149,11 @@ func checkDataDirectories(c upgradedCluster) {
 		require.NoError(c, os.RemoveAll(c.GetDataDirectory(name)))
 		require.NoError(c, c.Start(name))
 	}
+	c.requireContinuation(histories)
+}
+
+// requireContinuation checks that the running cluster has the stored settings, commits a change, and extends histories.
+func (c upgradedCluster) requireContinuation(histories map[string]string) {
 	c.waitForStoredSettings(isLastStoredVersion)
 	c.waitForOutput("cap 310 --reason upgraded", "300 -> 310")
 	for _, node := range c.deployment.Nodes {

@@ -21,21 +21,33 @@ import (
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
-const fixture = "testdata/version-1"
+// The fixtures of the commits 977fe45 and a8c4d8d.
+const (
+	version1 = "testdata/version-1"
+	version2 = "testdata/version-2"
+)
 
-func loadDeployment(t *testing.T) *config.Deployment {
+func runOnFixtures(t *testing.T, check func(t *testing.T, fixture string)) {
+	for _, fixture := range []string{version1, version2} {
+		t.Run(filepath.Base(fixture), func(t *testing.T) { check(t, fixture) })
+	}
+}
+
+func loadDeployment(t *testing.T, fixture string) *config.Deployment {
 	deployment, err := config.Load(filepath.Join(fixture, "deployment.yaml"))
 	require.NoError(t, err)
 	return deployment
 }
 
-func openEdgeSecrets(t *testing.T, directory string) *pki.Store {
-	secrets, err := pki.OpenStore(directory, topology.New(loadDeployment(t)).FindNode("edge-1").Node)
+func openEdgeSecrets(t *testing.T, fixture, directory string) *pki.Store {
+	secrets, err := pki.OpenStore(directory, topology.New(loadDeployment(t, fixture)).FindNode("edge-1").Node)
 	require.NoError(t, err)
 	return secrets
 }
 
-func TestStoredLogsVerifyAndReplayUnchanged(t *testing.T) {
+func TestStoredLogsVerifyAndReplayUnchanged(t *testing.T) { runOnFixtures(t, checkLogs) }
+
+func checkLogs(t *testing.T, fixture string) {
 	digests, err := os.ReadFile(filepath.Join(fixture, "replays.sha256"))
 	require.NoError(t, err)
 	for line := range strings.Lines(string(digests)) {
@@ -51,9 +63,11 @@ func TestStoredLogsVerifyAndReplayUnchanged(t *testing.T) {
 	}
 }
 
-func TestStoredPlaybackTokensVerify(t *testing.T) {
-	signer := playback.NewSigner(playback.Token, openEdgeSecrets(t, filepath.Join(fixture, "secrets")).GetKeys)
-	deployed := topology.New(loadDeployment(t))
+func TestStoredPlaybackTokensVerify(t *testing.T) { runOnFixtures(t, checkPlaybackTokens) }
+
+func checkPlaybackTokens(t *testing.T, fixture string) {
+	signer := playback.NewSigner(playback.Token, openEdgeSecrets(t, fixture, filepath.Join(fixture, "secrets")).GetKeys)
+	deployed := topology.New(loadDeployment(t, fixture))
 	for _, session := range []uint64{0xa1, 0xa2} {
 		data, err := os.ReadFile(filepath.Join(fixture, fmt.Sprintf("session-%016x.json", session)))
 		require.NoError(t, err)
@@ -71,19 +85,23 @@ func TestStoredPlaybackTokensVerify(t *testing.T) {
 }
 
 func TestStoredSecretsKeepTheirDeploymentThroughRotations(t *testing.T) {
+	runOnFixtures(t, checkRotations)
+}
+
+func checkRotations(t *testing.T, fixture string) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, "secrets"))))
-	expected := openEdgeSecrets(t, directory).GetDeploymentID()
+	expected := openEdgeSecrets(t, fixture, directory).GetDeploymentID()
 	for _, step := range slices.Repeat(pki.RotationSteps, 2) {
-		require.NoError(t, pki.Rotate(directory, pki.AuthoritySecret, step, loadDeployment(t).Nodes))
-		require.NoError(t, pki.IssueCertificates(directory, loadDeployment(t).Nodes))
-		if actual := openEdgeSecrets(t, directory).GetDeploymentID(); actual != expected {
+		require.NoError(t, pki.Rotate(directory, pki.AuthoritySecret, step, loadDeployment(t, fixture).Nodes))
+		require.NoError(t, pki.IssueCertificates(directory, loadDeployment(t, fixture).Nodes))
+		if actual := openEdgeSecrets(t, fixture, directory).GetDeploymentID(); actual != expected {
 			t.Errorf("after the step %s, the deployment is %q, expected %q", step, actual, expected)
 		}
 	}
 	other := t.TempDir()
-	require.NoError(t, pki.Create(other, loadDeployment(t).Nodes))
-	if openEdgeSecrets(t, other).GetDeploymentID() == expected {
+	require.NoError(t, pki.Create(other, loadDeployment(t, fixture).Nodes))
+	if openEdgeSecrets(t, fixture, other).GetDeploymentID() == expected {
 		t.Errorf("new secrets also have the deployment %q", expected)
 	}
 }

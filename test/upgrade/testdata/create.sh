@@ -6,8 +6,13 @@ mkdir "$2"
 cd "$2"
 trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
 
+# The argument is a regular expression of roles.
+list_nodes() {
+  grep -oP "name: \K($1)-\d+" deployment.yaml
+}
+
 start_nodes() {
-  for name in {ledger,controller}-{1,2,3} {aggregator,edge,pop-agent}-{1,2}; do
+  for name in $(list_nodes 'ledger|controller|aggregator|edge|pop-agent'); do
     "$steer" "${name%-*}" --name $name 2>/dev/null &
   done
 }
@@ -31,7 +36,7 @@ send_reports() {
 
 create_deployment() {
   "$steer" init
-  for name in {ledger,controller}-{1,2,3}; do "$steer" bootstrap --name $name; done
+  for name in $(list_nodes 'ledger|controller'); do "$steer" bootstrap --name $name; done
 }
 
 "$steer" init
@@ -60,7 +65,7 @@ done
 "$steer" cap 250 --author ana --reason "before the backup"
 "$steer" freeze --author ana --reason rehearsal
 "$steer" unfreeze --author ana --reason rehearsal
-sleep 14
+sleep 30
 "$steer" backup data/ledger-1 backup/ledger-1
 "$steer" backup data/controller-1 backup/controller-1
 "$steer" cap 300 --author ana --reason "after the backup"
