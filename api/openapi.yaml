@@ -194,12 +194,16 @@ paths:
           description: The edge issues a new grant, unless the player polls it. A session that is playing outlives its token.
           schema: {type: string, enum: [playing, resuming]}
         - {name: if_known, in: query, description: Answer 421 unless this edge has the session., schema: {type: boolean}}
+        - name: overhead_kbps
+          in: query
+          description: A rate of manifests and response headers. The grant states for how long the edge has paid for it, if at all.
+          schema: {type: integer, minimum: 0, maximum: 65535}
       responses:
         "200":
           description: The grant, signed with the key of the PoP's provider.
           content: {text/plain: {}}
         "400":
-          description: The PoP is unknown, or belongs to another provider.
+          description: The PoP is unknown or belongs to another provider, or overhead_kbps is malformed.
           content: {text/plain: {}}
         "401": {$ref: "#/components/responses/InvalidCredential"}
         "403": {$ref: "#/components/responses/InvalidPlaybackToken"}
@@ -237,6 +241,10 @@ paths:
         - $ref: "#/components/parameters/Token"
         - $ref: "#/components/parameters/Pop"
         - {name: grant, in: query, description: "The session's signed grant for this PoP, if the gate has one.", schema: {type: string}}
+        - name: channel
+          in: query
+          description: The requested channel, if the gate has no grant. The token must then be for this channel and for a region that uses the PoP.
+          schema: {type: string}
       responses:
         "204":
           description: The session is admitted. If its first segment is served over 1 s after this request, ask again with `grant`, which may be empty.
@@ -248,7 +256,7 @@ paths:
         "200":
           description: The session is admitted under `headroom_kbps`, so its ceiling may not rise for 10 s from its first segment.
         "429":
-          description: The PoP has no headroom now, or this pop-agent is its standby. Hold the player's request, and retry.
+          description: The PoP has no headroom now or costs more than the session has paid for, or this pop-agent is its standby. Hold the player's request, and retry.
           content: {text/plain: {}}
   /v1/pop-reports:
     post:

@@ -9,9 +9,11 @@ import streamMap from './streams.json';
 
 const EDGE_TIMEOUT_MS = 1500;
 const ORIGIN_TIMEOUT_MS = 30_000;
-// An idle object is evicted after 10 s at the earliest. Its token bucket is full by then, so an older copy loses nothing.
+// A change is saved within this time. An idle object is evicted after 10 s at the earliest.
 const SAVE_INTERVAL_MS = 5000;
 const STORAGE_LIFETIME_MS = 3_600_000;
+// Each request holds a timer, and the runtime has a quota of 10,000 for an object.
+const MAX_PENDING_REQUESTS = 256;
 
 let gate;
 
@@ -19,6 +21,10 @@ let gate;
 function loadGate(env) {
   if (!gate) {
     const go = new globalThis.Go();
+    // Only Go's memory scavenger sets timers, and it also runs when the module is next called. A timer belongs to the object
+    // that happens to be running, and a failure to set one would end the module for all sessions.
+    go.importObject.gojs['runtime.scheduleTimeoutEvent'] = () => {};
+    go.importObject.gojs['runtime.clearTimeoutEvent'] = () => {};
     const instance = new WebAssembly.Instance(gateModule, go.importObject);
     go.run(instance);
     const problem = globalThis.steerGate.configure(env.POP, env.PROVIDER_TOKEN.trim(), JSON.stringify(streamMap));
@@ -32,11 +38,15 @@ function loadGate(env) {
 
 // Returns status 502 in place of an exception, and size -1 for an unknown length.
 async function readReply(url, timeoutMs, options) {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), timeoutMs);
   try {
-    const response = await fetch(url, {...options, redirect: 'manual', signal: AbortSignal.timeout(timeoutMs)});
+    const response = await fetch(url, {...options, redirect: 'manual', signal: controller.signal});
     return {status: response.status, size: Number(response.headers.get('Content-Length') ?? -1), body: await response.text()};
   } catch {
     return {status: 502, size: 0, body: ''};
+  } finally {
+    clearTimeout(timer);
   }
 }
 
@@ -52,6 +62,8 @@ export class Session extends DurableObject {
   instanceId = crypto.randomUUID();
   savedSession = '{}';
   savedAtMs = 0;
+  isSaveScheduled = false;
+  pendingRequestCount = 0;
   // The index of the edge that answered last.
   edgeIndex = Math.floor(Math.random() * 1000);
 
@@ -61,6 +73,9 @@ export class Session extends DurableObject {
   }
 
   async fetch(request) {
+    if (this.pendingRequestCount >= MAX_PENDING_REQUESTS) {
+      return Response.json({Status: 429, ContentType: 'text/plain', Body: `the session has ${MAX_PENDING_REQUESTS} pending requests\n`});
+    }
     const url = new URL(request.url);
     const platform = {
       callEdges: (uri) => this.callEdges(uri),
@@ -72,17 +87,23 @@ export class Session extends DurableObject {
       Path: decodePath(url),
       Query: url.search.slice(1),
       Range: request.headers.get('Range'),
-      IfRange: request.headers.get('If-Range'),
+      HasIfRange: request.headers.has('If-Range'),
+      AcceptEncoding: request.headers.get('Client-Accept-Encoding'),
+      EchoedBytes: ['Origin', 'Access-Control-Request-Headers'].map((name) => request.headers.get(name)).join('').length,
       Cookie: request.headers.get('Cookie'),
     });
+    this.pendingRequestCount++;
     const decision = await new Promise((resolve) => loadGate(this.env).serve(this, platform, gateRequest, resolve));
-    if (Date.now() - this.savedAtMs >= SAVE_INTERVAL_MS && !JSON.parse(decision).IsRefusal) {
-      this.saveSession();
+    this.pendingRequestCount--;
+    if (!this.isSaveScheduled && !JSON.parse(decision).IsRefusal) {
+      this.isSaveScheduled = true;
+      setTimeout(() => this.saveSession(), Math.max(0, this.savedAtMs + SAVE_INTERVAL_MS - Date.now()));
     }
     return new Response(decision);
   }
 
   saveSession() {
+    this.isSaveScheduled = false;
     this.savedAtMs = Date.now();
     this.savedSession = gate.saveSession(this);
     this.ctx.storage.put('session', {savedSession: this.savedSession, edgeIndex: this.edgeIndex}, {allowUnconfirmed: true});
@@ -120,13 +141,29 @@ async function buildResponse(request, env) {
     return new Response(null, {status: sessionName ? 204 : 404});
   }
   const session = env.SESSIONS.get(env.SESSIONS.idFromName(sessionName));
-  const decision = await (await session.fetch(request.url, {headers: request.headers, signal: request.signal})).json();
+  const gateHeaders = new Headers(request.headers);
+  // Cloudflare replaces Accept-Encoding, and would send a client that lacks gzip more bytes than were charged.
+  gateHeaders.set('Client-Accept-Encoding', request.cf?.clientAcceptEncoding ?? request.headers.get('Accept-Encoding') ?? '');
+  const decision = await (await session.fetch(request.url, {headers: gateHeaders, signal: request.signal})).json();
+  if (decision.GzipBody) {
+    const body = Uint8Array.from(atob(decision.GzipBody), (character) => character.charCodeAt(0));
+    return new Response(body, {encodeBody: 'manual', headers: {'Content-Type': decision.ContentType, 'Content-Encoding': 'gzip'}});
+  }
   if (!decision.MediaURI) {
     return new Response(decision.Body || null, {status: decision.Status, headers: {'Content-Type': decision.ContentType}});
   }
-  const headers = [...request.headers].filter(([name]) => name === 'range' || name === 'if-range');
-  const media = await fetch(env.ORIGIN + decision.MediaURI, {headers});
+  const headers = request.headers.has('If-Range') ? [] : [...request.headers].filter(([name]) => name === 'range');
+  const media = await fetch(env.ORIGIN + decision.MediaURI, {headers, redirect: 'manual'});
+  // The length of a response to a range is known unless the origin ignores the range.
+  const length = Number(media.headers.get('Content-Length') ?? (headers.length && media.status === 200 ? Infinity : 0));
+  if (decision.MaxBytes >= 0 && length > decision.MaxBytes) {
+    await media.body?.cancel();
+    return new Response(null, {status: media.ok ? 502 : media.status});
+  }
   const response = new Response(media.body, media);
+  // A client that had a validator could send If-Range, for which the gate must charge the whole file.
+  response.headers.delete('ETag');
+  response.headers.delete('Last-Modified');
   if (decision.CMSD) {
     response.headers.set('CMSD-Dynamic', decision.CMSD);
   }

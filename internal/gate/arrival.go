@@ -59,13 +59,13 @@ func (e *exchange) claimArrival() arrivalStatus {
 	state := e.lockState()
 	defer e.unlockState()
 	now := time.Now()
-	// A paused player goes on reloading its playlist, which is no arrival, and does not exempt its next download from admission.
-	activeAt := state.LastDownloadAt
-	if !e.route.isMedia() {
-		activeAt = state.LastRequestAt
-	}
+	isActive := now.Sub(state.LastDownloadAt) <= IdleTimeout
+	// A paused player goes on reloading its playlist, which is no arrival while its floor is reserved, and does not exempt
+	// its next download from admission.
+	isPaused := now.Sub(state.LastRequestAt) <= IdleTimeout && (state.hasFloor(now) || state.SignedGrant == "")
+	needsNoAdmission := e.route.kind == kindInit || e.route.isManifest() && !state.LastDownloadAt.IsZero()
 	switch {
-	case now.Sub(activeAt) <= IdleTimeout && slices.Contains(state.Tokens, e.token):
+	case (isActive || isPaused && needsNoAdmission) && state.Grant.Channel != "" && slices.Contains(state.Tokens, e.token):
 		state.recordActivity(now, e.route)
 		return arrivalComplete
 	case e.session.isArriving:
@@ -91,7 +91,8 @@ func (e *exchange) finishArrival(isAdmitted bool) {
 		return
 	}
 	if state.SignedGrant == "" {
-		state.Grant = Grant{BucketMs: defaultBucketMs, Steps: [3]Step{2: {BucketKbps: e.route.stream.Ladders[0][0].BandwidthKbps}}}
+		floor := Step{BucketKbps: e.route.stream.Ladders[0][0].BandwidthKbps}
+		state.Grant = Grant{Channel: e.route.stream.Channel, BucketMs: defaultBucketMs, Steps: [3]Step{2: floor}}
 	}
 	now := time.Now()
 	state.addToken(e.token)
@@ -102,7 +103,7 @@ func (e *exchange) finishArrival(isAdmitted bool) {
 	}
 	state.NeedsGrace = !e.route.stream.Substitute
 	if state.BucketsStartedAt.IsZero() {
-		state.startBuckets(now, e.route.stream.ManifestKbps)
+		state.startBuckets(now)
 	}
 }
 
@@ -128,7 +129,7 @@ func (e *exchange) retryArrival(ctx context.Context, deadline time.Time) error {
 func (e *exchange) attemptArrival(ctx context.Context) error {
 	held := e.copyState()
 	canVerifyToken := e.gate.IsSelfRun || slices.Contains(held.Tokens, e.token)
-	if !held.hasFloor(time.Now()) || !canVerifyToken {
+	if !e.isPaidFor(&held) || !canVerifyToken {
 		reason := noRenewal
 		if held.SignedGrant != "" && canVerifyToken {
 			reason = renewResuming
@@ -140,7 +141,7 @@ func (e *exchange) attemptArrival(ctx context.Context) error {
 		if err != nil && !mayLackGrant {
 			return err
 		}
-		if err == nil && !held.hasFloor(time.Now()) {
+		if err == nil && !e.isPaidFor(&held) {
 			return errNotAdmitted
 		}
 	}
@@ -148,12 +149,20 @@ func (e *exchange) attemptArrival(ctx context.Context) error {
 		return nil
 	}
 	// Shaka Player gets HLS initialization segments from its first pathway, whichever one it plays from.
-	e.hasSkippedAdmission = e.route.kind == kindInit && slices.Contains(held.Tokens, e.token)
+	e.hasSkippedAdmission = e.route.kind == kindInit && held.SignedGrant != "" && slices.Contains(held.Tokens, e.token)
 	if e.hasSkippedAdmission {
 		return nil
 	}
 	query := url.Values{"pop": {e.gate.Pop}, "token": {e.token}, "grant": {held.SignedGrant}}
+	if held.SignedGrant == "" {
+		query.Set("channel", e.route.stream.Channel)
+	}
 	return e.requestAdmission(ctx, admission{Query: query.Encode(), Limit: held.Grant.Steps[0]})
+}
+
+// isPaidFor reports whether the grant of state permits the request to arrive. An initialization segment is no failover.
+func (e *exchange) isPaidFor(state *sessionState) bool {
+	return state.hasFloor(time.Now()) && (state.Grant.Flags&AwaitsPayment == 0 || e.route.kind == kindInit)
 }
 
 // admission is the pop-agent's permission to serve a session's first segment.

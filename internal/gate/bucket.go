@@ -7,15 +7,11 @@ import (
 	"kiwara.example/steer/internal/base/tokenbucket"
 )
 
-// manifestBucketMs lets a starting player load the multivariant playlist and every media playlist.
-const manifestBucketMs = 60_000
-
-// startBuckets fills the buckets of a session that arrives for the first time. The media bucket gets the capacity of the
-// floor, whatever the ceiling is.
-func (s *sessionState) startBuckets(now time.Time, manifestKbps int64) {
+// startBuckets gives the media bucket of a session that arrives for the first time the capacity of the floor, whatever
+// the ceiling is.
+func (s *sessionState) startBuckets(now time.Time) {
 	s.BucketsStartedAt = now
 	s.MediaBucket = tokenbucket.Bucket{Bits: s.Grant.Steps[len(s.Grant.Steps)-1].BucketKbps * s.Grant.BucketMs}
-	s.ManifestBucket = tokenbucket.Bucket{Bits: manifestKbps * manifestBucketMs}
 }
 
 func (s *sessionState) getBucketTimeMs(instant time.Time) int64 {

@@ -23,15 +23,15 @@ func TestGreedyClientStaysWithinItsGrant(t *testing.T) {
 		substitute bool
 		request    Request
 		// responseBytes is 0 for a whole file.
-		responseBytes, extraKbit int64
+		responseBytes int64
 	}{
 		{name: "substituted", substitute: true, request: Request{Path: "/live/1500/1.m4s"}},
 		{name: "not substituted", request: Request{Path: "/live/1500/1.m4s"}},
 		{name: "larger than the bucket", request: Request{Path: "/live/7500/1.m4s"}},
 		{name: "closed range", substitute: true, request: Request{Path: "/live/7500/1.m4s", Range: "bytes=1-50000"}, responseBytes: 50_000},
 		{name: "open range", request: Request{Path: "/live/1500/1.m4s", Range: "bytes=75000-"}, responseBytes: 300_000},
-		{name: "ignored range", request: Request{Path: "/live/1500/1.m4s", Range: "bytes=1-2", IfRange: "stale"}},
-		{name: "manifest", request: Request{Path: "/live/master.m3u8"}, responseBytes: 50_000, extraKbit: 32 * 180},
+		{name: "ignored range", request: Request{Path: "/live/1500/1.m4s", Range: "bytes=1-2", HasIfRange: true}},
+		{name: "manifest", request: Request{Path: "/live/master.m3u8"}, responseBytes: 50_000},
 	} {
 		runGate(t, test.substitute, func(f *fixture) {
 			f.ceilingRung = 1
@@ -53,7 +53,7 @@ func TestGreedyClientStaysWithinItsGrant(t *testing.T) {
 				})
 			}
 			group.Wait()
-			limit := (computeBucketKbps(1)*duration.Milliseconds()+computeBucketKbps(0)*depthMs)/8 + 125*test.extraKbit
+			limit := (computeBucketKbps(1)*duration.Milliseconds() + computeBucketKbps(0)*depthMs) / 8
 			if byteCount.Load() > limit || byteCount.Load() == 0 {
 				t.Errorf("%s: got %d bytes, expected 1 to %d", test.name, byteCount.Load(), limit)
 			}
@@ -83,7 +83,7 @@ func TestBucketEqualsTheBudgetsModel(t *testing.T) {
 				}
 			}
 			if operation == 0 {
-				f.session.state.startBuckets(time.Now(), 0)
+				f.session.state.startBuckets(time.Now())
 			}
 			model.Refill(now, channel, steps)
 			f.session.state.refillMedia(time.Now())

@@ -3,8 +3,6 @@ package gate
 import (
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 )
 
@@ -13,8 +11,12 @@ const (
 	bucketTimeout = 30 * time.Second
 	// bucketPollInterval is the longest time until a waiting request notices a raise.
 	bucketPollInterval = 100 * time.Millisecond
-	// minChargeBytes is about the size of a response's headers. It bounds the rate of requests that fail or ask for a byte.
-	minChargeBytes = 400
+	// errorPageBytes is at least the size of nginx's body for a range beyond the end of a file.
+	errorPageBytes = 256
+	// A segment below 1/minSegmentDivisor of its track's usual size may still grow before the platform sends it.
+	minSegmentDivisor = 4
+	// minEstimateAge is the time in which the platform has opened the file of a response.
+	minEstimateAge = 250 * time.Millisecond
 	// defaultInitBytes is charged for an initialization segment of unknown length.
 	defaultInitBytes = 2048
 	// maxEstimates is the number of estimated charges that a session keeps for correction.
@@ -25,41 +27,44 @@ const (
 type estimate struct {
 	URI  string
 	Bits int64
+	At   time.Time
 }
 
-// computeCharge returns the bits that the request gets from a file of fileSize bytes, which is -1 if unknown.
-func (e *exchange) computeCharge(track *Track, fileSize int64) int64 {
-	size := fileSize
-	span, isByteRange := strings.CutPrefix(e.request.Range, "bytes=")
-	firstText, lastText, hasDash := strings.Cut(span, "-")
-	first, firstErr := strconv.ParseUint(firstText, 10, 56)
-	last, lastErr := strconv.ParseUint(lastText, 10, 56)
+// computeCharge returns the most bytes that the request gets from a file of fileSize bytes, which is -1 if unknown.
+func (e *exchange) computeCharge(track *Track, fileSize int64) (byteCount int64, isEstimate bool) {
+	span := e.span
+	if e.request.HasIfRange {
+		// Responses have no validator, so a server ignores the range.
+		span = wholeFile
+	}
+	usualSize := [...]int64{kindSegment: track.SegmentBytes, kindPart: track.PartBytes, kindInit: defaultInitBytes}[e.route.kind]
 	switch {
 	case fileSize < 0:
 		// A server that does not know the length ignores Range.
-		size = [...]int64{kindSegment: track.SegmentBytes, kindPart: track.PartBytes, kindInit: defaultInitBytes}[e.route.kind]
-	case !isByteRange || !hasDash || firstErr != nil || e.request.IfRange != "":
-	case lastErr == nil && last >= first:
-		size = min(fileSize, int64(last-first+1))
-	case lastText == "" && int64(first) < fileSize:
-		size = fileSize - int64(first)
-	case lastText == "":
+		return usualSize, true
+	case e.route.isMedia() && span.last >= fileSize && fileSize < usualSize/minSegmentDivisor:
+		return usualSize, true
+	case e.span.first >= fileSize:
 		// The file may have grown since its size was read.
-		size = track.SegmentBytes
+		return max(errorPageBytes, span.countBytes(fileSize+usualSize)), false
+	default:
+		return span.countBytes(fileSize), false
 	}
-	return 8 * max(size, minChargeBytes)
 }
 
 func (e *exchange) recordEstimate(uri string, bits int64) {
 	state := e.lockState()
 	defer e.unlockState()
-	state.Estimates = append(state.Estimates[max(0, len(state.Estimates)+1-maxEstimates):], estimate{URI: uri, Bits: bits})
+	state.Estimates = append(state.Estimates[max(0, len(state.Estimates)+1-maxEstimates):], estimate{URI: uri, Bits: bits, At: time.Now()})
 }
 
 // correctEstimates charges the true size of each estimated segment that is now complete. An MPD declares peak bitrates,
 // which exceed the bucket's rate.
 func (e *exchange) correctEstimates(ctx context.Context) {
 	for _, pending := range e.copyState().Estimates {
+		if time.Since(pending.At) < minEstimateAge {
+			break
+		}
 		status, size := e.platform.GetSize(ctx, pending.URI)
 		state := e.lockState()
 		if index := slices.Index(state.Estimates, pending); index >= 0 && status == statusOK && size >= 0 {
@@ -75,7 +80,7 @@ func (e *exchange) takeTokens(bits int64) bool {
 	state := e.lockState()
 	defer e.unlockState()
 	state.refillMedia(time.Now())
-	return state.MediaBucket.Take(bits)
+	return bits <= 0 || state.MediaBucket.Take(bits)
 }
 
 // awaitTokens takes bits from the session's bucket, and reports whether it did so in time. A response that is larger

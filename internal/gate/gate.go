@@ -31,7 +31,7 @@ const (
 
 var (
 	// ErrInvalidToken means that the control plane has refused a playback token for good.
-	ErrInvalidToken = errors.New("the playback token is invalid or has expired")
+	ErrInvalidToken = errors.New("the playback token is invalid, has expired, or is for another channel or region")
 	// ErrMisdirected means that the edges that answered do not have the session.
 	ErrMisdirected = errors.New("no edge has the session")
 )
@@ -65,13 +65,19 @@ type Gate struct {
 type Request struct {
 	// Path is percent-decoded, and Query is not.
 	Path, Query string
-	// The values of the headers of these names.
-	Range, IfRange, Cookie string
+	// The values of the headers of these names. Those of a repeated header are joined by commas.
+	Range, Cookie, AcceptEncoding string
+	// HasIfRange means that the request has an If-Range header, even an empty one.
+	HasIfRange bool
+	// EchoedBytes is the size of the request's headers that the platform repeats in its response.
+	EchoedBytes int
 }
 
 // Response is the gate's decision. The platform sends the file at MediaURI if that is set, or else Status and Body.
 type Response struct {
 	MediaURI string
+	// MaxBytes is the length of the body that is paid for, or -1 if the file's true size is charged later.
+	MaxBytes int64
 	// Kbps is the nominal bitrate of a video segment at MediaURI, or 0.
 	Kbps int64
 	// CMSD is the value of the CMSD-Dynamic header, or empty.
@@ -79,6 +85,8 @@ type Response struct {
 	Status      int
 	ContentType string
 	Body        string
+	// GzipBody replaces Body, with the content encoding gzip, unless it is nil.
+	GzipBody []byte
 	// IsRefusal means that Status is the gate's own verdict, and says nothing about the PoP's health.
 	IsRefusal bool
 }
@@ -88,6 +96,7 @@ const (
 	statusOK              = 200
 	statusForbidden       = 403
 	statusNotFound        = 404
+	statusBadRange        = 416
 	statusTooManyRequests = 429
 	statusBadGateway      = 502
 	// statusGatewayTimeout asks for a retry. After a 503, ExoPlayer would exclude the PoP for 5 minutes.
@@ -124,6 +133,7 @@ type exchange struct {
 	token    string
 	path     string
 	route    *route
+	span     byteRange
 	// numbers are the values of the wildcards in the route's pattern.
 	numbers []string
 	// hasSkippedAdmission means that the request needed only a verified token, so the session has not arrived.
@@ -134,24 +144,29 @@ type exchange struct {
 func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, request Request) Response {
 	e := &exchange{gate: g, platform: platform, session: session, request: request}
 	e.token, e.path = splitPath(request.Path)
-	e.route, e.numbers = g.Routes.findRoute(e.path)
+	e.route, e.numbers = g.Routes.findRoute(e.path, e.getChannel())
 	if e.route == nil {
 		return refuse(statusNotFound, "the URL is not /s/TOKEN/PATH with a PATH of the gate's stream map")
 	}
+	span, isValid := parseRange(request.Range)
+	if !isValid {
+		return refuse(statusBadRange, "the Range header is not one range of the form bytes=FIRST-LAST")
+	}
+	e.span = span
 	e.acceptCookie()
 	if err := e.awaitAdmission(ctx); errors.Is(err, ErrInvalidToken) {
 		return refuse(statusForbidden, ErrInvalidToken.Error())
 	} else if err != nil {
 		return refuseArrival()
 	}
-	if !e.isOwnChannel() {
+	if e.getChannel() != e.route.stream.Channel {
 		return refuse(statusForbidden, "the playback token is for another channel")
+	}
+	if e.claimRenewal() {
+		go e.renewGrant(context.WithoutCancel(ctx))
 	}
 	if e.route.isManifest() {
 		return e.serveManifest(ctx)
-	}
-	if e.route.isMedia() && e.claimRenewal() {
-		go func() { _ = e.fetchGrant(context.WithoutCancel(ctx), renewPlaying) }()
 	}
 	response := e.serveMedia(ctx)
 	if response.MediaURI != "" && e.route.isMedia() && !e.confirmArrival(ctx) {
@@ -175,10 +190,11 @@ func (e *exchange) acceptCookie() {
 	}
 }
 
-func (e *exchange) isOwnChannel() bool {
+// getChannel returns the channel that an edge or the pop-agent has confirmed for the session, or "".
+func (e *exchange) getChannel() string {
 	state := e.lockState()
 	defer e.unlockState()
-	return state.SignedGrant == "" || state.Grant.Channel == e.route.stream.Channel
+	return state.Grant.Channel
 }
 
 func (e *exchange) lockState() *sessionState {

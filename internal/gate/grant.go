@@ -24,6 +24,8 @@ const (
 	RenewedByPlayer = 1 << iota
 	// ForbidsRaise marks a grant that can extend or lower the session's present ceiling, but not raise it.
 	ForbidsRaise
+	// AwaitsPayment marks the grant for a PoP that costs more than the session has paid for. It admits no arrival.
+	AwaitsPayment
 )
 
 var encoding = base64.RawURLEncoding
@@ -47,6 +49,9 @@ type Grant struct {
 	Flags    int64
 	// Steps are the ceiling, the reduced ceiling and the floor. The floor ends only for an idle session.
 	Steps [3]Step
+	// OverheadKbps is a rate for manifests and response headers, which is paid for until OverheadUntilMs. Only the reply
+	// to a request for one has it.
+	OverheadKbps, OverheadUntilMs int64
 }
 
 // Step is one part of a Grant.
@@ -122,6 +127,9 @@ func (g *Grant) AppendSigned(text []byte, keys []Key) []byte {
 	for _, field := range texts {
 		data = append(append(data, *field...), 0)
 	}
+	if g.OverheadKbps != 0 {
+		data = binary.AppendVarint(binary.AppendVarint(data, g.OverheadKbps), g.OverheadUntilMs)
+	}
 	start := len(text)
 	text = encoding.AppendEncode(text, data)
 	end := len(text)
@@ -166,6 +174,10 @@ func decodeGrant(payload string) (grant Grant, err error) {
 	rest := string(data)
 	for _, field := range texts {
 		*field, rest, _ = strings.Cut(rest, "\x00")
+	}
+	if kbps, size := binary.Varint([]byte(rest)); size > 0 {
+		grant.OverheadKbps = kbps
+		grant.OverheadUntilMs, _ = binary.Varint([]byte(rest[size:]))
 	}
 	return grant, nil
 }

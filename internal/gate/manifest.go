@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
-	"kiwara.example/steer/internal/base/tokenbucket"
 	"kiwara.example/steer/internal/gate/hls"
 )
 
@@ -49,9 +49,7 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 	if status == statusOK && e.route.ladder != nil && !e.route.stream.Substitute {
 		status, body = e.rewritePlaylist(ctx, body)
 	}
-	if seconds := e.route.stream.HoldBackSeconds; seconds > 0 && !strings.Contains(body, serverControlTag) {
-		body = strings.Replace(body, targetDurationTag, fmt.Sprintf("%sHOLD-BACK=%g\n%s", serverControlTag, seconds, targetDurationTag), 1)
-	}
+	body = addHoldBack(body, e.route.stream.HoldBackSeconds)
 	response := Response{Status: status}
 	if status == statusOK {
 		response.Body = strings.ReplaceAll(strings.ReplaceAll(body, PathwayPlaceholder, e.gate.Pop), TokenPlaceholder, e.token)
@@ -60,15 +58,26 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 			response.ContentType = "application/vnd.apple.mpegurl"
 		}
 	}
-	bits := 8 * int64(max(minChargeBytes, len(response.Body)))
-	state := e.lockState()
-	state.ManifestBucket.Refill(state.getBucketTimeMs(time.Now()), manifestBucketMs, tokenbucket.Step{Kbps: e.route.stream.ManifestKbps})
-	isPaid := state.ManifestBucket.Take(bits)
-	e.unlockState()
-	if !isPaid && !e.awaitTokens(ctx, bits) {
+	if len(response.Body) >= minCompressedBytes && acceptsGzip(e.request.AcceptEncoding) {
+		response.GzipBody = compress(response.Body)
+		response.Body = ""
+	}
+	if !e.awaitTokens(ctx, e.chargeOverhead(ctx, len(response.Body)+len(response.GzipBody))) {
 		return refuseExcess()
 	}
 	return response
+}
+
+// addHoldBack asks the player of a media playlist for a latency of seconds, unless that is 0 or the playlist has its own.
+// RFC 8216bis requires at least three target durations.
+func addHoldBack(body string, seconds float64) string {
+	before, after, found := strings.Cut(body, targetDurationTag)
+	if !found || seconds <= 0 || strings.Contains(body, serverControlTag) {
+		return body
+	}
+	line, _, _ := strings.Cut(after, "\n")
+	targetSeconds, _ := strconv.ParseFloat(strings.TrimSpace(line), 64)
+	return fmt.Sprintf("%s%sHOLD-BACK=%g\n%s%s", before, serverControlTag, max(seconds, 3*targetSeconds), targetDurationTag, after)
 }
 
 // rewritePlaylist replaces each segment that was first listed under a lower ceiling with that ceiling's segment.

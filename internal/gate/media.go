@@ -22,40 +22,60 @@ const firstBurstTime = time.Second
 // serveMedia answers with the highest candidate that the bucket can pay for now, and waits only for the lowest.
 func (e *exchange) serveMedia(ctx context.Context) Response {
 	e.correctEstimates(ctx)
+	overheadBits := e.chargeOverhead(ctx, 0)
 	candidates := e.listCandidates()
-	for index := len(candidates) - 1; ; index-- {
-		track := candidates[index]
-		response := Response{MediaURI: e.buildURI(e.path), CMSD: e.formatCMSD()}
-		if e.route.isMedia() {
-			response.Kbps = track.Kbps
-		}
-		if track != e.route.track {
-			response.MediaURI = e.buildURI(fillPattern(track.Segments, e.numbers))
-		}
-		status, size := e.awaitSize(ctx, response.MediaURI, track != e.route.track)
-		if status != statusOK {
-			response = Response{Status: status}
-			size = 0
-		}
-		bits := e.computeCharge(track, size)
-		if index > 0 && !e.takeTokens(bits) {
-			continue
-		}
-		if index == 0 && !e.awaitTokens(ctx, bits) {
+	var paidBits int64
+	for index := len(candidates) - 1; ; {
+		response, bits := e.describeFile(ctx, candidates[index])
+		switch {
+		case e.takeTokens(overheadBits + bits - paidBits):
+			e.recordResponse(response, candidates[index], bits)
+			return response
+		case index > 0:
+			index--
+		case e.awaitTokens(ctx, overheadBits+bits-paidBits):
+			// The file may have grown meanwhile.
+			paidBits = overheadBits + bits
+		default:
 			return refuseExcess()
 		}
-		if size < 0 {
-			e.recordEstimate(response.MediaURI, bits)
-		}
-		if e.isSubstitutable() && e.isFromStart() {
-			e.lockState().Substitution = substitution{Path: e.path, Rung: index}
-			e.unlockState()
-		}
-		return response
 	}
 }
 
-// substitution is the last video segment that a session requested from its start, and the rung that it got.
+// describeFile returns the response with the requested file of track, and the charge for its body.
+func (e *exchange) describeFile(ctx context.Context, track *Track) (response Response, bits int64) {
+	response = Response{MediaURI: e.buildURI(e.path), CMSD: e.formatCMSD()}
+	if e.route.isMedia() {
+		response.Kbps = track.Kbps
+	}
+	if track != e.route.track {
+		response.MediaURI = e.buildURI(fillPattern(track.Segments, e.numbers))
+	}
+	status, size := e.awaitSize(ctx, response.MediaURI, track != e.route.track)
+	if status != statusOK {
+		return Response{Status: status}, 0
+	}
+	byteCount, isEstimate := e.computeCharge(track, size)
+	response.MaxBytes = byteCount
+	if isEstimate {
+		response.MaxBytes = -1
+	}
+	return response, 8 * byteCount
+}
+
+func (e *exchange) recordResponse(response Response, track *Track, bits int64) {
+	if response.MaxBytes < 0 {
+		e.recordEstimate(response.MediaURI, bits)
+	}
+	for rung := range e.route.ladder {
+		if e.isSubstitutable() && track == &e.route.ladder[rung] {
+			e.lockState().Substitution = substitution{Path: e.path, Rung: rung}
+			e.unlockState()
+		}
+	}
+}
+
+// substitution is the last video segment that a session requested, and the rung that it got.
 type substitution struct {
 	Path string
 	Rung int
@@ -65,7 +85,7 @@ func (e *exchange) isSubstitutable() bool {
 	return e.route.stream.Substitute && e.route.ladder != nil && e.route.kind == kindSegment
 }
 
-func (e *exchange) isFromStart() bool { return e.request.Range == "" || e.request.Range == "bytes=0-" }
+func (e *exchange) isFromStart() bool { return e.span.first == 0 }
 
 // listCandidates returns the tracks that may answer the request, lowest first.
 func (e *exchange) listCandidates() []*Track {
@@ -91,7 +111,7 @@ func (e *exchange) listCandidates() []*Track {
 		// A player that resumes a download must get the rest of the same file.
 		return []*Track{&ladder[min(e.route.rung, state.Substitution.Rung)]}
 	default:
-		return []*Track{e.route.track}
+		return []*Track{&ladder[min(e.route.rung, findRung(ladder, state.getCeilingKbps(now)))]}
 	}
 }
 

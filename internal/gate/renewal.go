@@ -31,32 +31,49 @@ func (e *exchange) claimRenewal() bool {
 	state := e.lockState()
 	defer e.unlockState()
 	now := time.Now()
-	if now.Before(state.RenewAt) {
+	if now.Before(state.RenewAt) || !e.route.isMedia() && state.SignedGrant != "" {
 		return false
 	}
 	state.RenewAt = now.Add(renewalRetryInterval)
 	return true
 }
 
-// fetchGrant asks an edge for the session's grant.
-func (e *exchange) fetchGrant(ctx context.Context, reason renewalReason) error {
-	query := url.Values{"pop": {e.gate.Pop}, "token": {e.token}}
+// requestGrant asks an edge for the session's grant, with the parameters of query.
+func (e *exchange) requestGrant(ctx context.Context, query url.Values) (grant Grant, text string, err error) {
+	query.Set("pop", e.gate.Pop)
+	query.Set("token", e.token)
 	if signedState := e.copyState().SignedState; signedState != "" {
 		query.Set("state", signedState)
 	}
+	// Any edge of the region can continue the session, but only the one that has it knows its newest grant.
+	text, err = e.platform.RequestGrant(ctx, query.Encode()+"&if_known=true")
+	if errors.Is(err, ErrMisdirected) {
+		text, err = e.platform.RequestGrant(ctx, query.Encode())
+	}
+	if err == nil {
+		grant, err = VerifyGrant(text, e.gate.Pop, e.gate.Key)
+	}
+	return grant, text, err
+}
+
+// renewGrant renews the grant of a session that plays on. One that only the pop-agent has admitted ends if an edge refuses it.
+func (e *exchange) renewGrant(ctx context.Context) {
+	err := e.fetchGrant(ctx, renewPlaying)
+	state := e.lockState()
+	defer e.unlockState()
+	if errors.Is(err, ErrInvalidToken) && state.SignedGrant == "" {
+		state.Tokens = nil
+	}
+}
+
+// fetchGrant gets the session's grant from an edge.
+func (e *exchange) fetchGrant(ctx context.Context, reason renewalReason) error {
+	query := url.Values{}
 	if reason != noRenewal {
 		query.Set("renew", string(reason))
 	}
 	sentAt := time.Now()
-	// Any edge of the region can continue the session, but only the one that has it knows its newest grant.
-	text, err := e.platform.RequestGrant(ctx, query.Encode()+"&if_known=true")
-	if errors.Is(err, ErrMisdirected) {
-		text, err = e.platform.RequestGrant(ctx, query.Encode())
-	}
-	if err != nil {
-		return err
-	}
-	grant, err := VerifyGrant(text, e.gate.Pop, e.gate.Key)
+	grant, text, err := e.requestGrant(ctx, query)
 	if err != nil {
 		return err
 	}
@@ -66,7 +83,7 @@ func (e *exchange) fetchGrant(ctx context.Context, reason renewalReason) error {
 	state.SignedState = grant.State
 	state.acceptGrant(grant, text, sentAt)
 	state.RenewAt = time.Now().Add(RenewalInterval)
-	if reason == noRenewal && (e.gate.IsSelfRun || state.getStepEnd(0).Before(state.RenewAt)) {
+	if grant.Flags&AwaitsPayment != 0 || reason == noRenewal && (e.gate.IsSelfRun || state.getStepEnd(0).Before(state.RenewAt)) {
 		state.RenewAt = time.Now().Add(firstRenewalDelay)
 	}
 	return nil

@@ -65,6 +65,7 @@ type sessionState struct {
 	DelayedAt      time.Time
 	MediaBucket    tokenbucket.Bucket
 	ManifestBucket tokenbucket.Bucket
+	Overhead       overhead
 
 	// NeedsGrace means that the session plays a stream without substitution.
 	NeedsGrace   bool

@@ -34,7 +34,7 @@ type Stream struct {
 	// That applies a ceiling at the next request, to any player. It is off by default because it needs self-contained
 	// segments, and is untested on Apple devices and with DRM; see journal/gate.md.
 	Substitute bool `json:"substitute"`
-	// ManifestKbps is the rate at which a session may reload manifests without using its grant.
+	// ManifestKbps is the highest rate of manifests that the gate asks an edge to pay for, unless they have grown since.
 	ManifestKbps int64 `json:"manifest_kbps"`
 	// HoldBackSeconds is the HOLD-BACK that the gate adds to media playlists without EXT-X-SERVER-CONTROL, or 0.
 	HoldBackSeconds float64 `json:"hold_back_seconds,omitempty"`
@@ -42,6 +42,8 @@ type Stream struct {
 	Ladders [][]Track `json:"ladders"`
 	// Others are audio, text and trick-play tracks, which no ceiling limits.
 	Others []Track `json:"others,omitempty"`
+	// Keys are the paths of encryption keys and session data, and may contain Wildcard.
+	Keys []string `json:"keys,omitempty"`
 }
 
 // Track is one rendition. Its paths start at the PoP's media root, and may contain Wildcard.
@@ -66,6 +68,7 @@ const (
 	kindPlaylist
 	kindSegment
 	kindPart
+	// kindInit is an initialization segment or a key.
 	kindInit
 )
 
@@ -146,6 +149,9 @@ func (r *Routes) addStream(stream *Stream) error {
 	for index := range stream.Others {
 		err = errors.Join(err, r.addTrack(route{stream: stream, track: &stream.Others[index]}))
 	}
+	for _, pattern := range stream.Keys {
+		err = errors.Join(err, r.addTrack(route{stream: stream, track: &Track{Init: pattern}}))
+	}
 	return err
 }
 
@@ -166,6 +172,11 @@ func (r *Routes) addPattern(pattern string, target route) (err error) {
 	}
 	target.pattern, err = regexp.Compile("^" + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\`+Wildcard, `([0-9]+)`) + "$")
 	shape := getShape(pattern)
+	for _, other := range r.byShape[shape] {
+		if err == nil && other.stream.Channel != target.stream.Channel && other.pattern.String() == target.pattern.String() && target.isMedia() {
+			return fmt.Errorf("the channels %q and %q both have the segments %q; correct the pattern of one", other.stream.Channel, target.stream.Channel, pattern)
+		}
+	}
 	r.byShape[shape] = append(r.byShape[shape], target)
 	return err
 }
@@ -180,15 +191,23 @@ func getShape(path string) string {
 	}, path)
 }
 
-// findRoute returns the route of path and the values of its wildcards, or nil.
-func (r *Routes) findRoute(path string) (*route, []string) {
+// findRoute returns the route of path and the values of its wildcards, or nil. Channels can share a file, such as a key, so
+// it prefers a route of channel.
+func (r *Routes) findRoute(path, channel string) (found *route, numbers []string) {
 	candidates := r.byShape[getShape(path)]
 	for index := range candidates {
-		if match := candidates[index].pattern.FindStringSubmatch(path); match != nil {
-			return &candidates[index], match[1:]
+		candidate := &candidates[index]
+		if found != nil && candidate.stream.Channel != channel {
+			continue
+		}
+		if match := candidate.pattern.FindStringSubmatch(path); match != nil {
+			found, numbers = candidate, match[1:]
+			if candidate.stream.Channel == channel {
+				break
+			}
 		}
 	}
-	return nil, nil
+	return found, numbers
 }
 
 func fillPattern(pattern string, numbers []string) string {

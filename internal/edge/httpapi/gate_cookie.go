@@ -30,7 +30,7 @@ func (s *Server) formatGrantCookie(t *topology.Topology, poll *polling.Poll) str
 	if err != nil {
 		return ""
 	}
-	grant := buildGateGrant(t, poll.RepliedAt, selectGateGrant(t, poll, pop))
+	grant := buildPollGrant(t, poll, pop)
 	return (&http.Cookie{
 		Name: gate.CookiePrefix + grant.Session, Value: string(grant.AppendSigned(nil, s.listGateKeys(t, pop))),
 		Domain: domain, Path: "/s/", MaxAge: grantCookieSeconds, Secure: baseURL.Scheme == "https", HttpOnly: true,

@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge"
@@ -44,14 +46,21 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	if renewed, isValid := s.gates.states.Verify([]byte(parameters.Get("state"))); isValid && renewed.Session == state.Session {
 		state = renewed
 	}
+	// A gate takes 421 for no answer, so every edge that knows the region refuses a PoP that it does not use.
+	if c.hasIdentifiers(&state) && !slices.Contains(c.topology.Regions[state.Cohort.Region()].Pops, pop) {
+		refuse(writer, http.StatusForbidden, "the session's region does not use this PoP")
+		return
+	}
 	if !c.hasIdentifiers(&state) || !slices.Contains(c.topology.Regions[state.Cohort.Region()].Edges, c.self) {
 		refuse(writer, http.StatusMisdirectedRequest, "this edge does not serve the session's region")
 		return
 	}
-	if !slices.Contains(c.topology.Regions[state.Cohort.Region()].Pops, pop) {
-		refuse(writer, http.StatusForbidden, "the session's region does not use this PoP")
+	overheadKbps, err := strconv.ParseUint(cmp.Or(parameters.Get("overhead_kbps"), "0"), 10, 16)
+	if err != nil {
+		refuse(writer, http.StatusBadRequest, "overhead_kbps is not an integer from 0 to 65535")
 		return
 	}
+	var overheadUntil clock.Millis
 	isRenewal := parameters.Get("renew") != ""
 	isPlaying := parameters.Get("renew") == "playing"
 	polls := []polling.Poll{{State: state, Source: polling.FromGate, Pathway: pop, Measurement: polling.Measurement{Path: topology.NoPop}}}
@@ -68,6 +77,9 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 		if isRenewal && !isMisdirected {
 			core.HandlePolls(now, polls)
 		}
+		if overheadKbps > 0 && !isMisdirected && now < poll.State.ExpiresAt {
+			overheadUntil = core.AuthorizeOverhead(now, state.Channel, pop, uint16(overheadKbps))
+		}
 	})
 	switch {
 	case isMisdirected:
@@ -75,7 +87,11 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	case poll.RepliedAt >= poll.State.ExpiresAt:
 		refuse(writer, http.StatusForbidden, unauthorizedProblem)
 	default:
-		grant := buildGateGrant(c.topology, poll.RepliedAt, selectGateGrant(c.topology, poll, pop))
+		grant := buildPollGrant(c.topology, poll, pop)
+		if overheadUntil != 0 {
+			grant.OverheadKbps = int64(overheadKbps)
+			grant.OverheadUntilMs = int64(overheadUntil - poll.RepliedAt)
+		}
 		grant.State = string(s.gates.states.AppendSigned(nil, &poll.State))
 		writer.Header().Set("Content-Type", "text/plain")
 		writer.Header()["Cache-Control"] = noStore
@@ -85,6 +101,24 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 
 func (s *Server) listGateKeys(t *topology.Topology, pop topology.PopID) []gate.Key {
 	return s.options.Secrets.ListGateKeys(t.Deployment.Pops[pop].Provider)
+}
+
+// buildPollGrant returns the grant for pop that follows poll. If the floor is reserved at a lower price than that of pop,
+// the grant admits no arrival, and its rates are lowered to what that reservation pays for.
+func buildPollGrant(t *topology.Topology, poll *polling.Poll, pop topology.PopID) gate.Grant {
+	grant := buildGateGrant(t, poll.RepliedAt, selectGateGrant(t, poll, pop))
+	isChargedForPop := poll.Source == polling.FromGate && poll.HasDirective
+	if isChargedForPop || !poll.State.IsUnpaidAt(t, pop) {
+		return grant
+	}
+	grant.Flags |= gate.AwaitsPayment
+	floor := grant.Steps[len(grant.Steps)-1]
+	paidKbps := int64(float64(floor.BucketKbps) * float64(t.Pops[poll.State.PricedPath].Price) / float64(t.Pops[pop].Price))
+	for index := range grant.Steps {
+		grant.Steps[index].CeilingKbps = floor.CeilingKbps
+		grant.Steps[index].BucketKbps = paidKbps
+	}
+	return grant
 }
 
 // selectGateGrant returns what the state of poll pays for on pop. Each PoP has a token bucket of its own, so any PoP but

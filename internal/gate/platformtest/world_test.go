@@ -74,6 +74,8 @@ func (w *world) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		w.servePushes(writer, request)
 	case !isValid:
 		writer.WriteHeader(http.StatusForbidden)
+	case request.FormValue("overhead_kbps") != "":
+		_, _ = io.WriteString(writer, w.signGrant(session))
 	case request.URL.Path == gate.GrantPath:
 		w.grantRequestCount.Add(1)
 		_, _ = io.WriteString(writer, w.signGrant(session))

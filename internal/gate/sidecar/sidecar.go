@@ -13,6 +13,7 @@ import (
 	"os"
 	"reflect"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -126,7 +127,6 @@ func (s *server) reloadFiles() error {
 func (s *server) runMaintenance(ctx context.Context) {
 	for sleep(ctx, maintenanceInterval) == nil {
 		s.sessions.deleteExpired(time.Now())
-		s.media.deleteExpired(time.Now())
 		if err := errors.Join(s.reloadFiles(), s.sessions.save(s.options.StatePath)); err != nil {
 			s.options.Logger.Error("reload the files and save the sessions", "error", err)
 		}
@@ -135,8 +135,10 @@ func (s *server) runMaintenance(ctx context.Context) {
 
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	current := s.sessions.findOrCreate(gate.FindSessionName(request.URL.Path))
+	joinValues := func(name string) string { return strings.Join(request.Header[name], ", ") }
 	response := s.gate.Load().Serve(request.Context(), platform{s.media, s, current}, &current.Session, gate.Request{
-		Path: request.URL.Path, Query: request.URL.RawQuery, Range: request.Header.Get("Range"), IfRange: request.Header.Get("If-Range"),
+		Path: request.URL.Path, Query: request.URL.RawQuery, Range: joinValues("Range"), HasIfRange: request.Header["If-Range"] != nil,
+		AcceptEncoding: joinValues("Accept-Encoding"), EchoedBytes: len(joinValues("Origin")) + len(joinValues("Access-Control-Request-Headers")),
 	})
 	header := writer.Header()
 	if response.MediaURI != "" {
@@ -151,6 +153,10 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		header.Set("Steer-Refusal", "true")
 	}
 	header.Set("Content-Type", response.ContentType)
+	if response.GzipBody != nil {
+		header.Set("Content-Encoding", "gzip")
+		response.Body = string(response.GzipBody)
+	}
 	header.Set("Content-Length", strconv.Itoa(len(response.Body)))
 	writer.WriteHeader(response.Status)
 	_, _ = io.WriteString(writer, response.Body)

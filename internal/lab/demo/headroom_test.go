@@ -3,7 +3,9 @@
 package demo
 
 import (
+	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,11 +13,11 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 )
 
-// listArrivals returns the time of each session's first served request, in order.
-func listArrivals(log []Request) (arrivals []time.Time) {
+// listArrivals returns the time of each session's first served request for which isCounted holds, in order.
+func listArrivals(log []Request, isCounted func(Request) bool) (arrivals []time.Time) {
 	seen := map[string]bool{}
 	for _, request := range log {
-		if request.IsServed() && !seen[request.Token] {
+		if request.IsServed() && isCounted(request) && !seen[request.Token] {
 			seen[request.Token] = true
 			arrivals = append(arrivals, request.GetTime())
 		}
@@ -53,15 +55,20 @@ func TestGateHoldsHeadroomWhenTheOtherOriginDies(t *testing.T) {
 
 	log, err := small.ReadLog()
 	require.NoError(h.t, err)
-	arrivals := listArrivals(log)
-	for index := headroom; index < len(arrivals); index++ {
-		if span := arrivals[index].Sub(arrivals[index-headroom]); span < window {
-			t.Errorf("arrivals %d to %d are within %v, expected at least %v", index-headroom, index, span, window)
+	// An initialization segment needs no headroom. The limit must hold both for first requests and for first segments.
+	isNoInit := func(request Request) bool { return !strings.HasPrefix(path.Base(request.Path), "init") }
+	arrivals := listArrivals(log, isNoInit)
+	segmentArrivals := listArrivals(log, func(request Request) bool { return isNoInit(request) && path.Ext(request.Path) == ".m4s" })
+	for name, times := range map[string][]time.Time{"first requests": arrivals, "first segments": segmentArrivals} {
+		for index := headroom; index < len(times); index++ {
+			if span := times[index].Sub(times[index-headroom]); span < window {
+				t.Errorf("%s %d to %d are within %v, expected at least %v", name, index-headroom, index, span, window)
+			}
 		}
 	}
 	refusalCount := len(slices.DeleteFunc(log, func(request Request) bool { return request.Status != 0 && request.DurationSeconds < 1 }))
-	if len(arrivals) < playerCount || refusalCount == 0 {
-		t.Errorf("%d arrivals and %d refusals, expected at least %d and 1", len(arrivals), refusalCount, playerCount)
+	if len(segmentArrivals) < playerCount || refusalCount == 0 {
+		t.Errorf("%d arrivals and %d refusals, expected at least %d and 1", len(segmentArrivals), refusalCount, playerCount)
 	}
 	t.Logf("%d arrivals in %.1f s; the gate held or refused %d requests", len(arrivals), arrivals[len(arrivals)-1].Sub(arrivals[0]).Seconds(), refusalCount)
 }

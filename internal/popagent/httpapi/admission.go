@@ -3,6 +3,7 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
@@ -54,6 +55,13 @@ func newAdmissionHandler(options admissionOptions) pki.ScopedHandler {
 		if err == nil && grant.Session == fmt.Sprintf("%016x", state.Session) {
 			applyGrant(&state, pop, &grant)
 		}
+		isPaid := grant.Flags&gate.AwaitsPayment == 0
+		// A gate that no edge has answered names the channel, and relies on the pop-agent for the checks of an edge.
+		if channel := parameters.Get("channel"); isValid && channel != "" {
+			isKnown := t.HasCohort(state.Cohort) && int(state.Channel) < len(t.Channels)
+			isPaid = isKnown && !state.IsUnpaidAt(t, pop)
+			isValid = !isKnown || t.Channels[state.Channel].Name == channel && slices.Contains(t.Regions[state.Cohort.Region()].Pops, pop)
+		}
 		var isAdmitted, hasBitrateLimit bool
 		options.Do(func(now clock.Millis, agent Agent) {
 			isValid = isValid && now < state.ExpiresAt
@@ -62,7 +70,7 @@ func newAdmissionHandler(options admissionOptions) pki.ScopedHandler {
 			isDirected := state.Path == pop && age >= -clock.MaxSkew && age <= directedTimeout
 			// The gate, which always sends the parameter grant, asks only about arrivals.
 			isPresent := isValid && !parameters.Has("grant") && agent.RenewPresence(now, pop, state.Session)
-			isAdmitted = isPresent || isValid && agent.AdmitArrival(now, pop, state.Session, state.Ceiling.Kbps, isDirected)
+			isAdmitted = isPresent || isValid && isPaid && agent.AdmitArrival(now, pop, state.Session, state.Ceiling.Kbps, isDirected)
 			hasBitrateLimit = agent.HasBitrateLimit(now, pop)
 		})
 		switch {
@@ -70,10 +78,12 @@ func newAdmissionHandler(options admissionOptions) pki.ScopedHandler {
 			writer.WriteHeader(http.StatusOK)
 		case isAdmitted:
 			writer.WriteHeader(http.StatusNoContent)
+		case isValid && !isPaid:
+			http.Error(writer, "no edge has paid for the session on this PoP yet", http.StatusTooManyRequests)
 		case isValid:
 			http.Error(writer, "the PoP has no headroom for a new session now", http.StatusTooManyRequests)
 		default:
-			http.Error(writer, "token is not a valid, unexpired playback token", http.StatusForbidden)
+			http.Error(writer, "token is not a valid, unexpired playback token for this PoP and channel", http.StatusForbidden)
 		}
 	}
 }

@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"net/http"
+	"testing"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// AuthorizeOverhead pays for up to 1,000 kbit/s.
+func (*scriptedEdge) AuthorizeOverhead(now clock.Millis, _ topology.ChannelID, _ topology.PopID, kbps uint16) clock.Millis {
+	if kbps > 1000 {
+		return 0
+	}
+	return now + hold
+}
+
+func TestGateRefusesAnUnpaidFailoverToACostlierPop(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	expectRefusal := func(pop string, expected bool) {
+		t.Helper()
+		expectEqual(t, "refusal on "+pop, v.getGrant(pop, "").Flags&gate.AwaitsPayment != 0, expected)
+	}
+	expectRefusal("cdn-b", false)
+	expectRefusal("cdn-premium", true)
+	expectEqual(t, "rate at four times the price", v.getGrant("cdn-premium", "").Steps[0].BucketKbps, 50)
+	v.edge.ceilingKbps = 0
+	v.poll("_HLS_pathway=cdn-premium")
+	expectRefusal("cdn-premium", true)
+	v.edge.ceilingKbps = 200
+	v.poll("_HLS_pathway=cdn-premium")
+	expectRefusal("cdn-premium", false)
+	v.expectCeiling("cdn-premium", "", 200)
+}
+
+func TestRenewalPaysForThePassiveFailoverToACostlierPop(t *testing.T) {
+	v := newFixture(t).join()
+	*v.now += interval
+	expectEqual(t, "flags", v.getGrant("cdn-premium", "renew=resuming").Flags&gate.AwaitsPayment, 0)
+	expectEqual(t, "charged path", v.edge.topology.Pops[v.getLastReport().Path].Name, "cdn-premium")
+}
+
+func TestGrantHasOnlyTheOverheadThatIsPaidFor(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	for parameters, expected := range map[string][2]int64{"": {}, "overhead_kbps=700": {700, int64(hold)}, "overhead_kbps=2000": {}} {
+		grant := v.getGrant("cdn-a", parameters)
+		expectEqual(t, "overhead for "+parameters, [2]int64{grant.OverheadKbps, grant.OverheadUntilMs}, expected)
+	}
+	expectEqual(t, "status for a negative rate", v.requestGrant("cdn-a", "overhead_kbps=-1").Code, http.StatusBadRequest)
+}
+
+func TestEdgeOfAnotherRegionRefusesAPopThatTheTokensRegionDoesNotUse(t *testing.T) {
+	v := newFixture(t).join()
+	region := &v.edge.topology.Regions[0]
+	region.Edges = nil
+	expectEqual(t, "status for a PoP of the region", v.requestGrant("cdn-b", "").Code, http.StatusMisdirectedRequest)
+	region.Pops = []topology.PopID{popA}
+	expectEqual(t, "status for another PoP", v.requestGrant("cdn-b", "").Code, http.StatusForbidden)
+}

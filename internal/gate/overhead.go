@@ -1,0 +1,90 @@
+package gate
+
+import (
+	"context"
+	"math"
+	"net/url"
+	"strconv"
+	"time"
+
+	"kiwara.example/steer/internal/base/tokenbucket"
+)
+
+const (
+	// headerBytes is at least the size of the headers that a platform adds to a response, without those that it echoes.
+	headerBytes = 640
+	// overheadWindow is the least time over which the overhead is measured, and between two requests to pay for it.
+	overheadWindow = 3 * time.Second
+	// overheadRenewalLead is the time before the end of a paid overhead rate at which the gate asks for the next.
+	overheadRenewalLead = 2*overheadWindow + time.Second
+	// An overhead below 1/minOverheadDivisor of the floor's rate is left to the media bucket, unless a request has waited.
+	minOverheadDivisor = 16
+	// minReloadIntervalMs bounds the rate that is requested for a manifest which has outgrown its stream map. It covers
+	// the playlists of video, audio and text.
+	minReloadIntervalMs = 400
+)
+
+// overhead is the bytes of a session's manifests and response headers. The media bucket pays for them, unless an edge
+// has reserved a rate for ManifestBucket.
+type overhead struct {
+	// PaidKbps refills ManifestBucket until PaidUntil.
+	PaidKbps  int64
+	PaidUntil time.Time
+	// Bits is the overhead since MeasuredAt. LargestBits is that of the session's largest response.
+	Bits, LargestBits int64
+	MeasuredAt        time.Time
+}
+
+func (s *sessionState) refillOverhead(now time.Time) {
+	paid := tokenbucket.Step{Kbps: s.Overhead.PaidKbps, UntilMs: s.getBucketTimeMs(s.Overhead.PaidUntil)}
+	s.ManifestBucket.Refill(s.getBucketTimeMs(now), s.Grant.BucketMs, paid, tokenbucket.Step{})
+}
+
+// chargeOverhead takes a response's headers and manifestBytes from ManifestBucket, and returns the bits that this lacks.
+func (e *exchange) chargeOverhead(ctx context.Context, manifestBytes int) (unpaidBits int64) {
+	bits := 8 * int64(headerBytes+e.request.EchoedBytes+manifestBytes)
+	state := e.lockState()
+	defer e.unlockState()
+	now := time.Now()
+	state.Overhead.Bits += bits
+	state.Overhead.LargestBits = max(state.Overhead.LargestBits, 8*int64(manifestBytes))
+	if kbps := state.measureOverhead(now, e.route.stream); kbps > 0 {
+		go e.fetchOverheadRate(context.WithoutCancel(ctx), kbps)
+	}
+	state.refillOverhead(now)
+	paidBits := min(bits, state.ManifestBucket.Bits)
+	state.ManifestBucket.Bits -= paidBits
+	return bits - paidBits
+}
+
+// measureOverhead returns the rate that an edge should now be asked to pay for, or 0.
+func (s *sessionState) measureOverhead(now time.Time, stream *Stream) (kbps int64) {
+	measuredAt := getLater(s.Overhead.MeasuredAt, s.BucketsStartedAt)
+	if now.Sub(measuredAt) < overheadWindow {
+		return 0
+	}
+	maxKbps := max(stream.ManifestKbps, s.Overhead.LargestBits/minReloadIntervalMs)
+	kbps = s.Overhead.Bits / now.Sub(measuredAt).Milliseconds()
+	s.Overhead.Bits = 0
+	s.Overhead.MeasuredAt = now
+	isNeeded := minOverheadDivisor*kbps > s.Grant.Steps[len(s.Grant.Steps)-1].BucketKbps || s.DelayedAt.After(measuredAt)
+	isPaid := min(kbps, maxKbps) <= s.Overhead.PaidKbps && s.Overhead.PaidUntil.Sub(now) > overheadRenewalLead
+	if !isNeeded || isPaid {
+		return 0
+	}
+	return min(kbps+kbps/2, maxKbps, math.MaxUint16)
+}
+
+// fetchOverheadRate asks an edge to pay for kbps of overhead. After a failure, the next measurement asks again.
+func (e *exchange) fetchOverheadRate(ctx context.Context, kbps int64) {
+	sentAt := time.Now()
+	grant, _, err := e.requestGrant(ctx, url.Values{"overhead_kbps": {strconv.FormatInt(kbps, 10)}})
+	if err != nil || grant.OverheadKbps == 0 {
+		return
+	}
+	state := e.lockState()
+	defer e.unlockState()
+	state.refillOverhead(time.Now())
+	state.Overhead.PaidKbps = grant.OverheadKbps
+	state.Overhead.PaidUntil = sentAt.Add(fromMillis(grant.OverheadUntilMs))
+}
