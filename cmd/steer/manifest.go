@@ -47,12 +47,14 @@ func (c *manifestCommand) Run(ctx context.Context) error {
 	lastProblem := ""
 	for c.Watch && ctx.Err() == nil {
 		time.Sleep(manifestWatchInterval)
-		if err := publisher.RefreshManifest(); err == nil {
-			lastProblem = ""
-		} else if err.Error() != lastProblem {
-			lastProblem = err.Error()
-			fmt.Fprintln(os.Stderr, "The previous output stays in place:", err)
+		problem, err := publisher.RefreshManifest()
+		if err != nil {
+			problem = "The previous output stays in place: " + err.Error()
 		}
+		if problem != "" && problem != lastProblem {
+			fmt.Fprintln(os.Stderr, problem)
+		}
+		lastProblem = problem
 	}
 	return nil
 }

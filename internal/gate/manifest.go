@@ -4,17 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"kiwara.example/steer/internal/gate/hls"
 )
 
-const (
-	serverControlTag  = "#EXT-X-SERVER-CONTROL:"
-	targetDurationTag = "#EXT-X-TARGETDURATION:"
-)
+const serverControlTag = "#EXT-X-SERVER-CONTROL:"
 
 // listing records the ceiling under which a session's HLS segments were first listed. A listed segment keeps its URL,
 // because hls.js stops if it changes.
@@ -71,13 +67,11 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 // addHoldBack asks the player of a media playlist for a latency of seconds, unless that is 0 or the playlist has its own.
 // RFC 8216bis requires at least three target durations.
 func addHoldBack(body string, seconds float64) string {
-	before, after, found := strings.Cut(body, targetDurationTag)
-	if !found || seconds <= 0 || strings.Contains(body, serverControlTag) {
+	if seconds <= 0 || strings.Contains(body, serverControlTag) {
 		return body
 	}
-	line, _, _ := strings.Cut(after, "\n")
-	targetSeconds, _ := strconv.ParseFloat(strings.TrimSpace(line), 64)
-	return fmt.Sprintf("%s%sHOLD-BACK=%g\n%s%s", before, serverControlTag, max(seconds, 3*targetSeconds), targetDurationTag, after)
+	line := fmt.Sprintf("%sHOLD-BACK=%g\n", serverControlTag, max(seconds, 3*hls.FindTargetSeconds(body)))
+	return strings.Replace(body, hls.TargetDurationTag, line+hls.TargetDurationTag, 1)
 }
 
 // rewritePlaylist replaces each segment that was first listed under a lower ceiling with that ceiling's segment.
@@ -107,6 +101,10 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 			lowerPlaylists[rung], err = hls.ParseMediaPlaylist(path, lowerBody)
 			if lowerStatus != statusOK || err != nil {
 				return statusBadGateway, ""
+			}
+			if !lowerPlaylists[rung].AlignWith(playlist) {
+				// Nothing says which segments are the same, so only the bucket limits the player.
+				return statusOK, body
 			}
 		}
 		lower := lowerPlaylists[rung]

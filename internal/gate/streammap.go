@@ -172,9 +172,10 @@ func (r *Routes) addPattern(pattern string, target route) (err error) {
 	}
 	target.pattern, err = regexp.Compile("^" + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\`+Wildcard, `([0-9]+)`) + "$")
 	shape := getShape(pattern)
+	isNumbered := !target.isManifest() && strings.Contains(pattern, Wildcard)
 	for _, other := range r.byShape[shape] {
-		if err == nil && other.stream.Channel != target.stream.Channel && other.pattern.String() == target.pattern.String() && target.isMedia() {
-			return fmt.Errorf("the channels %q and %q both have the segments %q; correct the pattern of one", other.stream.Channel, target.stream.Channel, pattern)
+		if err == nil && other.stream.Channel != target.stream.Channel && other.pattern.String() == target.pattern.String() && isNumbered {
+			return fmt.Errorf("the channels %q and %q both have the files %q; correct the pattern of one", other.stream.Channel, target.stream.Channel, pattern)
 		}
 	}
 	r.byShape[shape] = append(r.byShape[shape], target)

@@ -4,6 +4,7 @@ package hls
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -74,3 +75,14 @@ func (t Tag) WithString(name, value string) Tag {
 }
 
 func (t Tag) String() string { return t.Name + ":" + strings.Join(t.attributes, ",") }
+
+// TargetDurationTag starts the line with the longest segment duration of a media playlist.
+const TargetDurationTag = "#EXT-X-TARGETDURATION:"
+
+// FindTargetSeconds returns the target duration of the media playlist text, or 0.
+func FindTargetSeconds(text string) float64 {
+	_, rest, _ := strings.Cut(text, TargetDurationTag)
+	value, _, _ := strings.Cut(rest, "\n")
+	seconds, _ := strconv.ParseFloat(strings.TrimSpace(value), 64)
+	return seconds
+}

@@ -47,7 +47,7 @@ func (s *Stream) readMPD() (renditions []Rendition, err error) {
 		for _, rendition := range periodRenditions {
 			if !isListed[rendition.Track.Segments] {
 				isListed[rendition.Track.Segments] = true
-				rendition.ladderKey = fmt.Sprint(periodIndex, "/", rendition.Group, "/", rendition.Codec)
+				rendition.ladderKey = fmt.Sprint(periodIndex, "/", rendition.ladderKey, "/", rendition.Codec)
 				renditions = append(renditions, rendition)
 			}
 		}
@@ -57,7 +57,9 @@ func (s *Stream) readMPD() (renditions []Rendition, err error) {
 
 func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err error) {
 	var minAudioKbps, maxAudioKbps int64
-	for setIndex, set := range period.SelectElements("AdaptationSet") {
+	sets := period.SelectElements("AdaptationSet")
+	switchingGroups := joinSwitchableSets(sets)
+	for setIndex, set := range sets {
 		isTrickPlay := set.FindElement("EssentialProperty[@schemeIdUri='http://dashif.org/guidelines/trickmode']") != nil
 		for _, element := range set.SelectElements("Representation") {
 			levels := representation{element, set, period, period.Parent()}
@@ -65,7 +67,9 @@ func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err 
 			if err != nil {
 				return nil, fmt.Errorf("representation %q: %w", element.SelectAttrValue("id", ""), err)
 			}
-			rendition.Group = set.SelectAttrValue("id", strconv.Itoa(setIndex))
+			rendition.Group = getSetID(set, setIndex)
+			rendition.ladderKey = switchingGroups[rendition.Group]
+			rendition.keyID = strings.ToLower(levels.selectChildren("ContentProtection").getValue("default_KID"))
 			switch contentType, _, _ := strings.Cut(cmp.Or(levels.getValue("contentType"), levels.getValue("mimeType")), "/"); {
 			case contentType == "audio":
 				rendition.isAudio = true
@@ -86,6 +90,31 @@ func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err 
 		}
 	}
 	return renditions, nil
+}
+
+func getSetID(set *etree.Element, index int) string {
+	return set.SelectAttrValue("id", strconv.Itoa(index))
+}
+
+// joinSwitchableSets maps the identifier of each adaptation set to one that all sets have between which a player switches.
+func joinSwitchableSets(sets []*etree.Element) map[string]string {
+	groups := map[string]string{}
+	for index, set := range sets {
+		groups[getSetID(set, index)] = getSetID(set, index)
+	}
+	for index, set := range sets {
+		for _, property := range set.FindElements("*[@schemeIdUri='urn:mpeg:dash:adaptation-set-switching:2016']") {
+			for other := range strings.SplitSeq(property.SelectAttrValue("value", ""), ",") {
+				own, joined := groups[getSetID(set, index)], groups[strings.TrimSpace(other)]
+				for id, group := range groups {
+					if group == joined {
+						groups[id] = own
+					}
+				}
+			}
+		}
+	}
+	return groups
 }
 
 // representation is a Representation element and then its ancestors, from which it inherits.
@@ -168,6 +197,9 @@ func (s *Stream) steerMPD(steering Steering) []byte {
 		rendition, _ := representation{element, set, set.Parent(), mpd}.buildRendition(s.Path)
 		if slices.ContainsFunc(steering.omitted, func(track gate.Track) bool { return track.Segments == rendition.Track.Segments }) {
 			set.RemoveChild(element)
+			if set.SelectElement("Representation") == nil {
+				set.Parent().RemoveChild(set)
+			}
 		}
 	}
 	base := "./"

@@ -10,21 +10,26 @@ import (
 	"kiwara.example/steer/internal/gate"
 )
 
-var numberPattern = regexp.MustCompile(`[0-9]+`)
+var (
+	numberPattern = regexp.MustCompile(`[0-9]+`)
+	// timestampPattern matches a number that starts with a date, and a Unix time in seconds or milliseconds.
+	timestampPattern = regexp.MustCompile(`^(20[0-9]{2}(0[1-9]|1[0-2])[0-3][0-9]+|[12][0-9]{9}([0-9]{3})?)$`)
+	// labelPattern matches the word before a number.
+	labelPattern = regexp.MustCompile(`[A-Za-z]+[-_]?$`)
+)
 
 // template is a path that is split at its numbers. literals has one more element than numbers.
 type template struct{ literals, numbers []string }
 
-// splitNumbers leaves whole the file's extension, and the manifest's directory, which tells streams apart.
-func splitNumbers(manifestPath, filePath string) template {
-	directory, _ := path.Split(manifestPath)
-	for !strings.HasPrefix(filePath, directory) {
-		directory, _ = path.Split(strings.TrimSuffix(directory, "/"))
+// splitNumbers leaves whole the file's extension, and what the path shares with prefix: all of it, or else directories.
+func splitNumbers(prefix, filePath string) template {
+	for !strings.HasPrefix(filePath, prefix) {
+		prefix, _ = path.Split(strings.TrimSuffix(prefix, "/"))
 	}
-	extension := path.Ext(filePath)
-	middle := filePath[len(directory) : len(filePath)-len(extension)]
+	extension := path.Ext(filePath[len(prefix):])
+	middle := filePath[len(prefix) : len(filePath)-len(extension)]
 	literals := strings.Split(numberPattern.ReplaceAllString(middle, "0"), "0")
-	literals[0] = directory + literals[0]
+	literals[0] = prefix + literals[0]
 	literals[len(literals)-1] += extension
 	return template{literals: literals, numbers: numberPattern.FindAllString(middle, -1)}
 }
@@ -35,41 +40,80 @@ func (t template) hasNumber(other template, index int) bool {
 	return index < len(t.numbers) && t.numbers[index] == other.numbers[index] || indexFromEnd >= 0 && t.numbers[indexFromEnd] == other.numbers[index]
 }
 
+// formatPattern replaces each number for which isVariable holds with a wildcard. It keeps a number that one of namePaths
+// also has, after the same word or the same start, because that names the channel or the rendition.
+func (t template) formatPattern(isVariable func(index int) bool, namePaths ...string) string {
+	pattern := t.literals[0]
+	for index, number := range t.numbers {
+		name := "^" + regexp.QuoteMeta(pattern)
+		if label := labelPattern.FindString(t.literals[index]); label != "" {
+			name = label
+		}
+		isName := regexp.MustCompile(name + regexp.QuoteMeta(number) + "([^0-9]|$)").MatchString
+		if isVariable(index) && !slices.ContainsFunc(namePaths, isName) {
+			number = gate.Wildcard
+		}
+		pattern += number + t.literals[index+1]
+	}
+	return pattern
+}
+
+// selectPrefixes returns the start of each rendition's paths in which no number varies. That is the manifest's directory,
+// which tells streams apart, unless all paths extend the name of their playlist by a number, as ffmpeg's do by default.
+func selectPrefixes(manifestPath string, renditions []Rendition, pathsByRendition [][]string) (prefixes []string) {
+	for index, rendition := range renditions {
+		stem := strings.TrimSuffix(rendition.Track.Playlist, path.Ext(rendition.Track.Playlist))
+		isExtension := regexp.MustCompile("^" + regexp.QuoteMeta(stem) + "[0-9]").MatchString
+		if rendition.Codec != "" && slices.ContainsFunc(pathsByRendition[index], func(filePath string) bool { return !isExtension(filePath) }) {
+			directory, _ := path.Split(manifestPath)
+			return slices.Repeat([]string{directory}, len(renditions))
+		}
+		prefixes = append(prefixes, stem)
+	}
+	return prefixes
+}
+
+// mergePaths returns the template of paths, with a wildcard for each number that varies.
+func mergePaths(prefix string, paths []string) (template, error) {
+	first := splitNumbers(prefix, paths[0])
+	for _, filePath := range paths[1:] {
+		next := splitNumbers(prefix, filePath)
+		if !slices.Equal(first.literals, next.literals) {
+			return first, fmt.Errorf("%q and %q differ in more than decimal numbers, so no pattern of the gate matches both", paths[0], filePath)
+		}
+		for index, number := range next.numbers {
+			if number != first.numbers[index] {
+				first.numbers[index] = gate.Wildcard
+			}
+		}
+	}
+	return first, nil
+}
+
 // inferPatterns returns one pattern for each rendition's paths, or "" if it has none. A number becomes a wildcard if it
-// varies within the rendition, or if all renditions have it, as they do a date. The others identify the rendition.
-func inferPatterns(manifestPath string, pathsByRendition [][]string) ([]string, error) {
+// varies within the rendition, if it is a timestamp, or if all video renditions and all of the same form have it, as they
+// do the parts of a date. The others identify the rendition.
+func inferPatterns(manifestPath string, renditions []Rendition, pathsByRendition [][]string) (patterns []string, err error) {
+	prefixes := selectPrefixes(manifestPath, renditions, pathsByRendition)
 	templates := map[int]template{}
 	for rendition, paths := range pathsByRendition {
 		if len(paths) == 0 {
 			continue
 		}
-		first := splitNumbers(manifestPath, paths[0])
-		for _, filePath := range paths[1:] {
-			next := splitNumbers(manifestPath, filePath)
-			if !slices.Equal(first.literals, next.literals) {
-				return nil, fmt.Errorf("%q and %q differ in more than decimal numbers, so no pattern of the gate matches both", paths[0], filePath)
-			}
-			for index, number := range next.numbers {
-				if number != first.numbers[index] {
-					first.numbers[index] = gate.Wildcard
-				}
-			}
+		if templates[rendition], err = mergePaths(prefixes[rendition], paths); err != nil {
+			return nil, err
 		}
-		templates[rendition] = first
 	}
-	patterns := make([]string, len(pathsByRendition))
+	patterns = make([]string, len(pathsByRendition))
 	for rendition, current := range templates {
-		patterns[rendition] = current.literals[0]
-		for index, number := range current.numbers {
-			isShared := len(templates) > 1
-			for _, other := range templates {
-				isShared = isShared && other.hasNumber(current, index)
+		patterns[rendition] = current.formatPattern(func(index int) bool {
+			isShared := true
+			for peer, other := range templates {
+				isPeer := renditions[peer].Codec != "" || slices.Equal(other.literals, current.literals)
+				isShared = isShared && (!isPeer || other.hasNumber(current, index))
 			}
-			if isShared {
-				number = gate.Wildcard
-			}
-			patterns[rendition] += number + current.literals[index+1]
-		}
+			return isShared || timestampPattern.MatchString(current.numbers[index])
+		}, manifestPath, renditions[rendition].Track.Playlist)
 	}
 	return patterns, nil
 }

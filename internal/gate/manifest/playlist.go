@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/gate/hls"
@@ -16,14 +17,17 @@ import (
 const (
 	variantTag = "#EXT-X-STREAM-INF"
 	mediaTag   = "#EXT-X-MEDIA"
+	iFrameTag  = "#EXT-X-I-FRAME-STREAM-INF"
 )
 
-var renditionTags = []string{variantTag, mediaTag, "#EXT-X-I-FRAME-STREAM-INF", "#EXT-X-IMAGE-STREAM-INF"}
+var renditionTags = []string{variantTag, mediaTag, iFrameTag, "#EXT-X-IMAGE-STREAM-INF"}
 
 // playlistEntry is a tag that declares a rendition. uri is empty for a track that is inside the video segments.
 type playlistEntry struct {
 	hls.Tag
 	uri string
+	// angle is the NAME of an alternative video rendition, such as a second camera.
+	angle string
 }
 
 // splitMultivariantPlaylist separates the renditions from the lines that apply to the whole playlist.
@@ -47,12 +51,13 @@ func splitMultivariantPlaylist(text string) (header []string, entries []playlist
 
 // readMultivariantPlaylist returns one rendition per media playlist, however many audio groups its variants pair it with.
 func (s *Stream) readMultivariantPlaylist() (renditions []Rendition, err error) {
-	_, entries, err := splitMultivariantPlaylist(s.text)
+	header, entries, err := splitMultivariantPlaylist(s.text)
 	if err != nil {
 		return nil, err
 	}
+	s.recordKeys(s.Path, slices.DeleteFunc(header, func(line string) bool { return !slices.Contains(sessionTags, hls.ParseTag(line).Name) }), false)
 	indexByPath := map[string]int{}
-	for _, entry := range entries {
+	for _, entry := range expandVideoGroups(entries) {
 		if entry.uri == "" {
 			continue
 		}
@@ -74,10 +79,29 @@ func (s *Stream) readMultivariantPlaylist() (renditions []Rendition, err error) 
 	return renditions, s.readMediaPlaylists(renditions)
 }
 
+// expandVideoGroups replaces each alternative video rendition with a copy of the variants that use its group, because
+// those state its bandwidth. The copies come last, so a playlist that is also a variant's own stays in the main ladder.
+func expandVideoGroups(entries []playlistEntry) []playlistEntry {
+	var expanded, alternatives []playlistEntry
+	for _, entry := range entries {
+		alternativeCount := len(alternatives)
+		for _, variant := range entries {
+			if entry.GetValue("TYPE") == "VIDEO" && variant.Name == variantTag && variant.GetValue("VIDEO") == entry.GetValue("GROUP-ID") {
+				alternatives = append(alternatives, playlistEntry{Tag: variant.Tag, uri: entry.uri, angle: entry.GetValue("NAME")})
+			}
+		}
+		if len(alternatives) == alternativeCount {
+			expanded = append(expanded, entry)
+		}
+	}
+	return append(expanded, alternatives...)
+}
+
 func (e playlistEntry) buildRendition(base string) (Rendition, error) {
 	path, err := resolvePath(base, e.uri)
 	rendition := Rendition{Group: e.GetValue("GROUP-ID"), Resolution: e.GetValue("RESOLUTION"), Track: gate.Track{Playlist: path}}
 	rendition.isAudio = e.GetValue("TYPE") == "AUDIO"
+	rendition.isIFramesOnly = e.Name == iFrameTag
 	if err != nil || e.Name != variantTag {
 		return rendition, err
 	}
@@ -93,7 +117,7 @@ func (e playlistEntry) buildRendition(base string) (Rendition, error) {
 	if e.GetValue("CODECS") == "" || rendition.Resolution != "" {
 		rendition.Codec = cmp.Or(rendition.Codec, unknownCodec)
 	}
-	rendition.ladderKey = rendition.Codec + cmp.Or(e.GetValue("VIDEO-RANGE"), "SDR")
+	rendition.ladderKey = rendition.Codec + cmp.Or(e.GetValue("VIDEO-RANGE"), "SDR") + e.angle
 	return rendition, nil
 }
 
@@ -111,9 +135,19 @@ func (s *Stream) readMediaPlaylists(renditions []Rendition) error {
 		segments = append(segments, files.segments)
 		parts = append(parts, files.parts)
 	}
-	initPatterns, initErr := inferPatterns(s.Path, inits)
-	segmentPatterns, segmentErr := inferPatterns(s.Path, segments)
-	partPatterns, partErr := inferPatterns(s.Path, parts)
+	for index, rendition := range renditions {
+		for video := range renditions {
+			isOwnSegment := func(path string) bool { return slices.Contains(segments[video], path) }
+			if rendition.isIFramesOnly && renditions[video].Codec != "" && slices.ContainsFunc(segments[index], isOwnSegment) {
+				// The video rendition's pattern serves these byte ranges.
+				segments[index] = nil
+				renditions[video].hasByteRanges = true
+			}
+		}
+	}
+	initPatterns, initErr := inferPatterns(s.Path, renditions, inits)
+	segmentPatterns, segmentErr := inferPatterns(s.Path, renditions, segments)
+	partPatterns, partErr := inferPatterns(s.Path, renditions, parts)
 	if err := cmp.Or(initErr, segmentErr, partErr); err != nil {
 		return err
 	}
@@ -143,8 +177,11 @@ func (s *Stream) readMediaPlaylist(rendition *Rendition) (files playlistFiles, e
 			*paths = append(*paths, resolved)
 		}
 	}
+	s.targetDuration = max(s.targetDuration, time.Duration(hls.FindTargetSeconds(text)*float64(time.Second)))
+	var keyLines []string
 	var segmentSeconds, partSeconds, sampleBytes float64
 	for _, segment := range playlist.Segments {
+		keyLines = slices.Compact(append(keyLines, segment.Keys...))
 		addPath(&files.inits, hls.ParseTag(segment.Map).GetValue("URI"))
 		addPath(&files.segments, segment.URI)
 		var seconds, rangeBytes float64
@@ -167,6 +204,12 @@ func (s *Stream) readMediaPlaylist(rendition *Rendition) (files playlistFiles, e
 			rendition.samplePath = files.segments[len(files.segments)-1]
 			sampleBytes = rangeBytes
 		}
+	}
+	s.recordKeys(path, keyLines, !strings.Contains(text, "#EXT-X-ENDLIST"))
+	if len(keyLines) > 0 {
+		key := hls.ParseTag(keyLines[0])
+		keyPath, _ := resolvePath(path, key.GetValue("URI"))
+		rendition.keyID = cmp.Or(key.GetValue("KEYID"), keyPath, key.GetValue("URI"))
 	}
 	if err != nil || len(files.segments) < 2 || segmentSeconds == 0 {
 		return files, cmp.Or(err, fmt.Errorf("%s lists fewer than two segments, so their names show no pattern yet", path))
@@ -194,6 +237,9 @@ func parseLeadingNumber(text string) float64 {
 // steerPlaylist repeats every rendition for every pathway, with groups of its own.
 func (s *Stream) steerPlaylist(steering Steering) []byte {
 	header, entries, _ := splitMultivariantPlaylist(s.text)
+	for index, line := range header {
+		header[index] = s.rebaseSessionTag(line, steering.Path)
+	}
 	lines := append(slices.Clip(header), hls.Tag{Name: "#EXT-X-CONTENT-STEERING"}.
 		WithString("SERVER-URI", steering.ServerURL).WithString("PATHWAY-ID", gate.PathwayPlaceholder).String())
 	for _, pathway := range steering.Pathways {

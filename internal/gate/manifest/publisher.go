@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -57,21 +58,34 @@ func (p *Publisher) PublishAll(streamMapPath string) (*Stream, gate.Stream, erro
 	}
 	entry, err := stream.BuildMapEntry(p.Steering, p.Channel)
 	if err == nil && streamMapPath != "" {
+		err = stream.keyErr
+	}
+	if err == nil && streamMapPath != "" {
 		err = WriteStreamMap(streamMapPath, entry)
 	}
 	if err != nil {
 		return nil, entry, err
 	}
+	p.Steering.published = slices.Concat(entry.Ladders...)
 	return stream, entry, p.writeManifest(stream)
 }
 
-// RefreshManifest writes the steered manifest from the current input.
-func (p *Publisher) RefreshManifest() error {
+// RefreshManifest writes the steered manifest from the current input. After an error, the previous one stays in place.
+// warning names a rendition whose bandwidth has outgrown its rung.
+func (p *Publisher) RefreshManifest() (warning string, err error) {
 	stream, err := Read(os.DirFS(p.rootDirectory), p.inputPath)
 	if err != nil {
-		return err
+		return "", err
 	}
-	return p.writeManifest(stream)
+	for _, ladder := range stream.Ladders {
+		for _, track := range assignCeilings(ladder, p.Channel) {
+			if kbps := p.Steering.findPublished(track).Kbps; track.Kbps > kbps {
+				warning = fmt.Sprintf("%s keeps the rung %d, which no longer pays for its declared bandwidth; correct the channel in the deployment file",
+					track.Segments, kbps)
+			}
+		}
+	}
+	return warning, p.writeManifest(stream)
 }
 
 func (p *Publisher) writeManifest(stream *Stream) error {

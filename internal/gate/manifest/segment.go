@@ -20,6 +20,11 @@ const (
 // initialization segment. hasParameterSets reports that all do the first, which ffmpeg needs.
 func (s *Stream) CheckSegments() (hasParameterSets bool, err error) {
 	hasParameterSets = true
+	for _, ladder := range s.Ladders {
+		if slices.ContainsFunc(ladder, func(rendition Rendition) bool { return rendition.keyID != ladder[0].keyID }) {
+			return false, errors.New("the renditions are encrypted with different keys")
+		}
+	}
 	for _, rendition := range slices.Concat(s.Ladders...) {
 		if rendition.hasByteRanges || rendition.Track.Parts != "" {
 			return false, errors.New("the stream has byte ranges or parts, which cannot be exchanged one by one")

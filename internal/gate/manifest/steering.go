@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// minManifestKbps lets a starting player load a multivariant playlist with many pathways.
+	// minManifestKbps covers short playlists and the headers of all responses.
 	minManifestKbps = 32
 	// manifestRateFactor covers the playlists of video, audio and text, early reloads, and a window that is still growing.
 	manifestRateFactor = 5
@@ -43,6 +43,8 @@ type Steering struct {
 	TokenFromQuery bool
 	// omitted has the tracks that the manifest does not list.
 	omitted []gate.Track
+	// published has the video renditions of the first manifest, which keep their rungs when a packager changes their bandwidths.
+	published []gate.Track
 }
 
 // SelectLatency returns the latency that the steered stream asks for, or 0 if it keeps the packager's. HLS forbids less
@@ -51,7 +53,7 @@ func (s *Stream) SelectLatency(steering Steering) time.Duration {
 	if s.IsLowLatency || steering.Latency == 0 {
 		return 0
 	}
-	return max(steering.Latency, 3*(s.SegmentDuration+time.Second-1).Truncate(time.Second))
+	return max(steering.Latency, 3*(s.SegmentDuration+time.Second-1).Truncate(time.Second), 3*s.targetDuration)
 }
 
 // BuildManifest returns the steered manifest.
@@ -76,12 +78,23 @@ func (s *Stream) BuildManifests(steering Steering, channel *topology.Channel) ma
 		limited := steering
 		limited.Path = strings.ReplaceAll(steering.Path, KbpsPlaceholder, fmt.Sprint(channel.ComputeLimit(rung)))
 		for _, ladder := range s.Ladders {
-			higher := slices.DeleteFunc(assignCeilings(ladder, channel), func(track gate.Track) bool { return track.Kbps <= int64(kbps) })
+			// A manifest without the lowest rendition would have no video.
+			higher := slices.DeleteFunc(assignCeilings(ladder, channel)[1:], func(track gate.Track) bool { return steering.findPublished(track).Kbps <= int64(kbps) })
 			limited.omitted = append(limited.omitted, higher...)
 		}
 		manifests[limited.Path] = s.BuildManifest(limited)
 	}
 	return manifests
+}
+
+// findPublished returns track as it was first published, or else track.
+func (s Steering) findPublished(track gate.Track) gate.Track {
+	for _, first := range s.published {
+		if first.Segments == track.Segments {
+			return first
+		}
+	}
+	return track
 }
 
 // BuildMapEntry returns the stream's entry in the gate's stream map.
@@ -105,6 +118,7 @@ func (s *Stream) BuildMapEntry(steering Steering, channel *topology.Channel) (ga
 	for _, rendition := range s.Others {
 		entry.Others = append(entry.Others, rendition.Track)
 	}
+	entry.Keys = s.keys
 	entry.ManifestKbps = max(minManifestKbps, manifestRateFactor*reloadKbps)
 	if err := checkDistinct(slices.Concat(slices.Concat(entry.Ladders...), entry.Others)); err != nil {
 		return entry, fmt.Errorf("%s: %w", s.Path, err)
@@ -140,7 +154,7 @@ func assignCeilings(ladder []Rendition, channel *topology.Channel) (tracks []gat
 func checkDistinct(tracks []gate.Track) error {
 	isUsed := map[string]bool{}
 	for _, track := range tracks {
-		if isUsed[track.Segments] {
+		if track.Segments != "" && isUsed[track.Segments] {
 			return fmt.Errorf("several renditions have segments of the form %q, so the gate cannot tell them apart", track.Segments)
 		}
 		isUsed[track.Segments] = true

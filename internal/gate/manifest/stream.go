@@ -33,6 +33,11 @@ type Stream struct {
 
 	root fs.FS
 	text string
+	// targetDuration is the longest EXT-X-TARGETDURATION.
+	targetDuration time.Duration
+	// keys are the patterns of the keys that the PoP serves. keyErr says why they are incomplete.
+	keys   []string
+	keyErr error
 }
 
 // Rendition is one encoding of one track.
@@ -59,6 +64,10 @@ type Rendition struct {
 	samplePath    string
 	hasByteRanges bool
 	isAudio       bool
+	// isIFramesOnly means that the playlist lists key frames, which may be byte ranges of a video rendition's segments.
+	isIFramesOnly bool
+	// keyID identifies the key of an encrypted rendition.
+	keyID string
 	// playlistKbps is the bitrate at which a player reloads the media playlist.
 	playlistKbps int64
 }
