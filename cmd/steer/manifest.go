@@ -141,6 +141,10 @@ func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, p
 	} else if latency > 0 {
 		fmt.Fprintf(output, "It asks players of a live stream for a latency of %v.\n", latency)
 	}
+	ratio := float64(stream.ComputeReloadKbps(publisher.Steering)) / float64(publisher.Channel.Renditions[0].BandwidthKbps)
+	if ratio >= publisher.Channel.Encoding.OverheadRatio+0.01 {
+		fmt.Fprintf(output, "Reloads of the manifest add %.2f to the lowest rung's bytes. For PoPs without the gate, include that in encoding.overhead_ratio.\n", ratio)
+	}
 	switch hasParameterSets, err := stream.CheckSegments(); {
 	case err != nil:
 		fmt.Fprintf(output, "--substitute is not possible: %v.\n", err)

@@ -146,6 +146,7 @@ func (e *exchange) attemptArrival(ctx context.Context) error {
 		}
 	}
 	if !e.gate.IsSelfRun {
+		e.hasSkippedAdmission = e.route.kind == kindInit
 		return nil
 	}
 	// Shaka Player gets HLS initialization segments from its first pathway, whichever one it plays from.

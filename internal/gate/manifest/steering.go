@@ -87,6 +87,17 @@ func (s *Stream) BuildManifests(steering Steering, channel *topology.Channel) ma
 	return manifests
 }
 
+// ComputeReloadKbps returns the bitrate at which a player reloads the MPD or the video's playlist, at their present size.
+func (s *Stream) ComputeReloadKbps(steering Steering) (kbps int64) {
+	if !s.IsHLS {
+		return int64(8*len(s.steerMPD(steering))) / max(1000, s.SegmentDuration.Milliseconds())
+	}
+	for _, ladder := range s.Ladders {
+		kbps = max(kbps, ladder[0].playlistKbps)
+	}
+	return kbps
+}
+
 // findPublished returns track as it was first published, or else track.
 func (s Steering) findPublished(track gate.Track) gate.Track {
 	for _, first := range s.published {
@@ -100,15 +111,11 @@ func (s Steering) findPublished(track gate.Track) gate.Track {
 // BuildMapEntry returns the stream's entry in the gate's stream map.
 func (s *Stream) BuildMapEntry(steering Steering, channel *topology.Channel) (gate.Stream, error) {
 	entry := gate.Stream{Channel: channel.Name, Manifest: strings.ReplaceAll(steering.Path, KbpsPlaceholder, "*"), PassiveManifest: s.Path, Substitute: steering.Substitute}
-	var reloadKbps int64
 	if s.IsHLS {
 		entry.HoldBackSeconds = s.SelectLatency(steering).Seconds()
-	} else {
-		reloadKbps = int64(8*len(s.steerMPD(steering))) / max(1000, s.SegmentDuration.Milliseconds())
 	}
 	for _, ladder := range s.Ladders {
 		entry.Ladders = append(entry.Ladders, assignCeilings(ladder, channel))
-		reloadKbps = max(reloadKbps, ladder[0].playlistKbps)
 		if floorKbps := int64(channel.Renditions[0].BandwidthKbps); ladder[0].BandwidthKbps > floorKbps {
 			return entry, fmt.Errorf("%s: the lowest %s rendition needs %d kbit/s with its audio, but the lowest rung of channel %q pays for %d, "+
 				"so players would stall there; correct ladder_kbps, encoding.audio_kbps or encoding.peak_ratio in the deployment file",
@@ -119,7 +126,7 @@ func (s *Stream) BuildMapEntry(steering Steering, channel *topology.Channel) (ga
 		entry.Others = append(entry.Others, rendition.Track)
 	}
 	entry.Keys = s.keys
-	entry.ManifestKbps = max(minManifestKbps, manifestRateFactor*reloadKbps)
+	entry.ManifestKbps = max(minManifestKbps, manifestRateFactor*s.ComputeReloadKbps(steering))
 	if err := checkDistinct(slices.Concat(slices.Concat(entry.Ladders...), entry.Others)); err != nil {
 		return entry, fmt.Errorf("%s: %w", s.Path, err)
 	}

@@ -59,13 +59,13 @@ const config :Workerd.Config = (
 
 type workerPop struct {
 	*pop
-	directory       string
-	subrequestCount atomic.Int64
+	directory, storageDirectory string
+	subrequestCount             atomic.Int64
 }
 
 func startWorker(t testing.TB) *workerPop {
 	address := reserveAddress(t)
-	p := &workerPop{pop: &pop{world: newWorld(), baseURL: "http://" + address, client: &http.Client{}}, directory: t.TempDir()}
+	p := &workerPop{pop: &pop{world: newWorld(), baseURL: "http://" + address, client: &http.Client{}}, directory: t.TempDir(), storageDirectory: t.TempDir()}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		p.subrequestCount.Add(1)
 		p.ServeHTTP(writer, request)
@@ -78,7 +78,7 @@ func startWorker(t testing.TB) *workerPop {
 	require.NoError(t, err)
 	for name, content := range map[string][]byte{
 		"worker.js": script, "probe.js": []byte(probeModule), "streams.json": buildStreamMap(),
-		"config.capnp": fmt.Appendf(nil, workerdConfiguration, address, server.Listener.Addr(), t.TempDir(), popName, providerToken),
+		"config.capnp": fmt.Appendf(nil, workerdConfiguration, address, server.Listener.Addr(), p.storageDirectory, popName, providerToken),
 	} {
 		writeFile(t, filepath.Join(p.directory, name), content)
 	}

@@ -1,0 +1,110 @@
+package gate
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/lab/require"
+)
+
+func parseStreams(streams ...Stream) (*Routes, error) {
+	file, _ := json.Marshal(StreamMap{Version: StreamMapVersion, Streams: streams})
+	return ParseRoutes(file)
+}
+
+func newStream(channel, directory string, keys ...string) Stream {
+	return Stream{Channel: channel, Manifest: "/" + channel + ".m3u8", Keys: keys, Ladders: [][]Track{{{Kbps: 300, BandwidthKbps: 364, Segments: directory + "/*.m4s"}}}}
+}
+
+// channelAgent is a platform whose pop-agent knows that the token is for the channel "default".
+type channelAgent struct{ *fixture }
+
+func (a channelAgent) RequestAdmission(ctx context.Context, query string) (bool, error) {
+	if parameters, _ := url.ParseQuery(query); parameters.Has("channel") && parameters.Get("channel") != "default" {
+		return false, ErrInvalidToken
+	}
+	return a.fixture.RequestAdmission(ctx, query)
+}
+
+func TestSessionWithoutAGrantGetsOnlyItsOwnChannel(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		var err error
+		f.gate.Routes, err = parseStreams(newStream("default", "/live/300"), newStream("paid", "/live/700"))
+		require.NoError(t, err)
+		f.grantErr = errUnreachable
+		var statuses []int
+		for _, kbps := range []int{700, 300, 700} {
+			request := Request{Path: fmt.Sprintf("/s/%s/live/%d/1.m4s", testToken, kbps)}
+			statuses = append(statuses, f.gate.Serve(t.Context(), channelAgent{f}, f.session, request).Status)
+		}
+		f.expectEqual("statuses", statuses, []int{statusForbidden, 0, statusForbidden})
+	})
+}
+
+func TestSessionWithoutAGrantEndsWhenAnEdgeRefusesIt(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		f.grantErr = errUnreachable
+		f.play(1)
+		f.grantErr = ErrInvalidToken
+		time.Sleep(renewalRetryInterval)
+		f.get("/live/300/1.m4s")
+		f.expectEqual("status", f.get("/live/300/1.m4s").Status, statusForbidden)
+	})
+}
+
+func TestChannelsShareANamedKeyButNoNumberedFiles(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		var err error
+		f.gate.Routes, err = parseStreams(newStream("paid", "/live/700", "/all.key", "/paid*.key"), newStream("default", "/live/300", "/all.key"))
+		require.NoError(t, err)
+		f.get("/live/300/1.m4s")
+		f.expectEqual("the shared key", f.get("/all.key").MediaURI, "/all.key")
+		f.expectEqual("status of the other channel's key", f.get("/paid1.key").Status, statusForbidden)
+		_, err = parseStreams(newStream("a", "/live/300"), newStream("b", "/live/300"))
+		f.expectEqual("the error names both channels", strings.Contains(fmt.Sprint(err), `"a" and "b"`), true)
+	})
+}
+
+// costlierPop is a platform whose edge has paid for the gate's PoP only from paidAt.
+type costlierPop struct {
+	*fixture
+	paidAt time.Time
+}
+
+func (p costlierPop) RequestGrant(context.Context, string) (string, error) {
+	grant := p.buildGrant(40_000)
+	if time.Now().Before(p.paidAt) {
+		grant.Flags = AwaitsPayment
+	}
+	return p.signGrant(grant), nil
+}
+
+func TestFailoverToACostlierPopWaitsUntilItIsPaidFor(t *testing.T) {
+	for _, isSelfRun := range []bool{true, false} {
+		runGate(t, true, func(f *fixture) {
+			f.gate.IsSelfRun = isSelfRun
+			pop := costlierPop{f, time.Now().Add(admissionTimeout + 3*time.Second)}
+			serve := func(name string) Response {
+				return f.gate.Serve(f.t.Context(), pop, f.session, Request{Path: "/s/" + testToken + "/live/300/" + name})
+			}
+			f.expectEqual("the initialization segment", serve("init.mp4").MediaURI, "/live/300/init.mp4")
+			f.expectEqual("status before the payment", serve("1.m4s").Status, statusGatewayTimeout)
+			f.expectEqual("the segment", serve("1.m4s").MediaURI, "/live/300/1.m4s")
+			f.expectEqual("time since the payment", time.Since(pop.paidAt), time.Duration(0))
+		})
+	}
+}
+
+func TestPlaylistAfterAnInitializationSegmentNeedsAdmission(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		f.publishPlaylists(1, 3)
+		f.admissionErr = errNotAdmitted
+		f.get("/live/300/init.mp4")
+		f.expectEqual("status", f.get("/live/300/media.m3u8").Status, statusGatewayTimeout)
+	})
+}

@@ -1,0 +1,36 @@
+package gate
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestPlaylistMatchesRenditionsWithDifferentNumbersByDate(t *testing.T) {
+	for date, expected := range map[string]string{
+		"#EXT-X-PROGRAM-DATE-TIME:2030-06-01T12:00:00.000+0000": "../300/1000.m4s ../300/1001.m4s ../300/1002.m4s",
+		"#EXT-X-INDEPENDENT-SEGMENTS":                           "1010.m4s 1011.m4s 1012.m4s",
+	} {
+		runGate(t, false, func(f *fixture) {
+			f.ceilingRung = 0
+			for kbps, first := range map[int64]int{300: 1000, 1500: 1010} {
+				f.publishPlaylist(kbps, first, first+2)
+				path := fmt.Sprintf("/live/%d/media.m3u8", kbps)
+				f.files[path] = strings.Replace(f.files[path], "#EXTINF", date+"\n#EXT-X-KEY:METHOD=AES-128,URI=\"https://k.example/\"\n#EXTINF", 1)
+			}
+			f.expectEqual("segments", strings.Join(f.listURIs()[1:], " "), expected)
+			body := f.get("/live/1500/media.m3u8").Body
+			f.expectEqual("the numbering is the requested one", strings.Contains(body, "SEQUENCE:1010"), true)
+			f.expectEqual("a moved segment keeps its IV", strings.Contains(body, fmt.Sprintf("IV=0x%032X", 1001)), strings.Contains(expected, "300"))
+		})
+	}
+}
+
+func TestHoldBackIsAtLeastThreeTargetDurations(t *testing.T) {
+	for seconds, expected := range map[float64]string{6: "HOLD-BACK=9\n", 10: "HOLD-BACK=10\n"} {
+		if body := addHoldBack("#EXTM3U\r\n#EXT-X-TARGETDURATION:3\r\n", seconds); !strings.Contains(body, expected) {
+			t.Errorf("the playlist for %v is %q, expected %q", time.Duration(seconds)*time.Second, body, expected)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package manifest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"kiwara.example/steer/internal/lab/require"
+)
+
+// addPlaylist adds a live playlist whose lines are tags, or else segments of 2 s.
+func addPlaylist(root fstest.MapFS, path string, lines ...string) {
+	text := "#EXTM3U\n"
+	for _, line := range lines {
+		if line[0] != '#' {
+			text += "#EXTINF:2,\n"
+		}
+		text += line + "\n"
+	}
+	root["ch1/"+path] = &fstest.MapFile{Data: []byte(text)}
+}
+
+func formatVariants(attributes string, paths ...string) (text string) {
+	for index, path := range paths {
+		text += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d000,CODECS=\"avc1\"%s\n%s\n", 300+600*index, strings.ReplaceAll(attributes, "%d", fmt.Sprint(index)), path)
+	}
+	return text
+}
+
+func TestPatternsOfCommonNames(t *testing.T) {
+	// In the names, R is the rendition's index and N the segment's number.
+	for _, test := range []struct{ playlist, segment, expected string }{
+		{"stream_R.m3u8", "stream_RN.ts", "stream_R*.ts"},
+		{"sport1_Rp/index.m3u8", "segment0000N.ts", "sport1_Rp/segment*.ts"},
+		{"sport-2_R.m3u8", "media/sport-2_R_N.ts", "media/sport-2_R_*.ts"},
+		{"vR/index.m3u8", "203006011200-N.ts", "vR/*-*.ts"},
+		{"vR.m3u8", "2030/06/01/R-N.ts", "*/*/*/R-*.ts"},
+		{"vR.m3u8", "vR_190000000R_N.ts", "vR_*_*.ts"},
+	} {
+		fill := func(text string, rendition, number int) string {
+			return strings.NewReplacer("R", fmt.Sprint(rendition), "N", fmt.Sprint(number)).Replace(text)
+		}
+		root := newRoot("#EXTM3U\n#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"s\",URI=\"text.m3u8\"\n" + formatVariants("", fill(test.playlist, 0, 0), fill(test.playlist, 1, 0)))
+		addPlaylist(root, "text.m3u8", "text7.vtt", "text8.vtt")
+		for rendition := range 2 {
+			addPlaylist(root, fill(test.playlist, rendition, 0), fill(test.segment, rendition, 7), fill(test.segment, rendition, 8))
+		}
+		expectLadders(t, readStream(t, root), newChannel(0, 300, 900), "300:300:/ch1/"+fill(test.expected, 0, 0)+" 900:900:/ch1/"+fill(test.expected, 1, 0))
+	}
+}
+
+func TestStreamMapHasTheKeysOfThePop(t *testing.T) {
+	formatKey := func(uri string) string { return `#EXT-X-KEY:METHOD=AES-128,URI="` + uri + `"` }
+	root := newRoot("#EXTM3U\n#EXT-X-SESSION-KEY:METHOD=AES-128,URI=\"session.key\"\n" + formatVariants("", "a.m3u8", "b.m3u8"))
+	addPlaylist(root, "a.m3u8", formatKey("keys/7.key?v=1"), "a7.ts", formatKey("keys/8.key"), "a8.ts")
+	addPlaylist(root, "b.m3u8", formatKey("skd://b"), "b7.ts", formatKey("//keys.example/b"), "b8.ts")
+	stream := readStream(t, root)
+	entry := expectLadders(t, stream, newChannel(0, 300, 900), "300:300:/ch1/a*.ts 900:900:/ch1/b*.ts")
+	if actual := fmt.Sprint(entry.Keys, stream.keyErr); actual != "[/ch1/keys/*.key /ch1/session.key] <nil>" {
+		t.Errorf("the keys and their error are %s", actual)
+	}
+	if _, err := stream.CheckSegments(); !strings.Contains(fmt.Sprint(err), "different keys") {
+		t.Errorf("the error for a substitution is %v", err)
+	}
+	expectInOrder(t, stream.BuildManifest(Steering{Path: "/steered/ch1.m3u8"}), `URI="../ch1/session.key"`)
+	for uri, expected := range map[string]string{"/keys/8.key": "not relative", "keys/f3a.key": "differ in more than decimal numbers"} {
+		addPlaylist(root, "a.m3u8", formatKey("keys/7.key"), "a7.ts", formatKey(uri), "a8.ts")
+		if err := readStream(t, root).keyErr; !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("the error for %s is %v, expected %q", uri, err, expected)
+		}
+	}
+}
+
+func TestIFramePlaylistMayListRangesOfTheVideoSegments(t *testing.T) {
+	root := newRoot("#EXTM3U\n" + formatVariants("", "a.m3u8") + "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=9,URI=\"frames.m3u8\"\n")
+	addPlaylist(root, "a.m3u8", "7.ts", "8.ts")
+	addPlaylist(root, "frames.m3u8", "#EXT-X-BYTERANGE:9@0", "7.ts", "#EXT-X-BYTERANGE:9@0", "8.ts")
+	stream := readStream(t, root)
+	entry := expectLadders(t, stream, newChannel(0, 300), "300:300:/ch1/*.ts")
+	if _, err := stream.CheckSegments(); entry.Others[0].Playlist != "/ch1/frames.m3u8" || !strings.Contains(fmt.Sprint(err), "byte ranges") {
+		t.Errorf("the other tracks are %+v, and the error for a substitution is %v", entry.Others, err)
+	}
+}
+
+func TestEachCameraAngleHasALadder(t *testing.T) {
+	for _, mainURI := range []string{"", `,URI="mainR.m3u8"`} {
+		text := "#EXTM3U\n"
+		for _, index := range []string{"0", "1"} {
+			text += strings.ReplaceAll(`#EXT-X-MEDIA:TYPE=VIDEO,GROUP-ID="vR",NAME="main"`+mainURI+"\n", "R.m3u8", index+".m3u8")
+			text += `#EXT-X-MEDIA:TYPE=VIDEO,GROUP-ID="vR",NAME="goal",URI="goal` + index + ".m3u8\"\n"
+			text = strings.ReplaceAll(text, `"vR"`, `"v`+index+`"`)
+		}
+		stream := readStream(t, newRoot(text+formatVariants(`,VIDEO="v%d"`, "main0.m3u8", "main1.m3u8")))
+		expectLadders(t, stream, newChannel(0, 300, 900), "300:300:/ch1/*/main0_*.m4s 900:900:/ch1/*/main1_*.m4s 300:300:/ch1/*/goal0_*.m4s 900:900:/ch1/*/goal1_*.m4s")
+	}
+}
+
+func TestSwitchableAdaptationSetsAreOneLadder(t *testing.T) {
+	text := "<MPD><Period>"
+	for id, kbps := range []int{300, 900, 2000} {
+		text += fmt.Sprintf(`<AdaptationSet id="%d" contentType="video" codecs="avc1"><ContentProtection cenc:default_KID="%[1]d"/>
+<SupplementalProperty schemeIdUri="urn:mpeg:dash:adaptation-set-switching:2016" value="%d"/>
+<SegmentTemplate duration="2" media="$RepresentationID$/$Number$.m4s"/><Representation id="%d" bandwidth="%[3]d000"/></AdaptationSet>`, id, max(0, id-1), kbps)
+	}
+	stream := readStream(t, newRoot(text+"</Period></MPD>"))
+	channel := newChannel(0, 300, 900, 2000)
+	expectLadders(t, stream, channel, "300:300:/ch1/300/*.m4s 900:900:/ch1/900/*.m4s 2000:2000:/ch1/2000/*.m4s")
+	if _, err := stream.CheckSegments(); !strings.Contains(fmt.Sprint(err), "different keys") {
+		t.Errorf("the error for a substitution is %v", err)
+	}
+	if lowest := string(stream.BuildManifests(Steering{Path: "/@KBPS@"}, channel)["/600"]); strings.Count(lowest, "<AdaptationSet") != 1 {
+		t.Errorf("the lowest rung's manifest is %s, expected one adaptation set", lowest)
+	}
+}
+
+func TestRenditionKeepsItsRungWhenALiveMPDRaisesItsBandwidth(t *testing.T) {
+	directory := t.TempDir()
+	writeMPD := func(text string) {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "in.mpd"), []byte(text), 0o644))
+	}
+	writeMPD(testMPD)
+	publisher, err := NewPublisher(directory, "in.mpd", importChannel(t, readStream(t, newRoot(testMPD))), Steering{Path: "@KBPS@.mpd"})
+	require.NoError(t, err)
+	_, _, err = publisher.PublishAll("")
+	require.NoError(t, err)
+	writeMPD(strings.Replace(testMPD, "256000", "257000", 1))
+	warning, err := publisher.RefreshManifest()
+	require.NoError(t, err)
+	for name, expectedCount := range map[string]int{"556.mpd": 1, "1156.mpd": 2} {
+		content, _ := os.ReadFile(filepath.Join(directory, name))
+		if text := string(content); strings.Count(text, `id="v`) != expectedCount || !strings.Contains(text, "257000") || warning == "" {
+			t.Errorf("%s is %s with the warning %q, expected %d video renditions and the new bandwidth", name, text, warning, expectedCount)
+		}
+	}
+}
+
+// No edge learns the size of the manifests that a PoP without a gate serves.
+func TestChannelPaysForThePlaylistsOfAPopWithoutAGate(t *testing.T) {
+	root := newRoot("#EXTM3U\n" + formatVariants("", "a.m3u8"))
+	addPlaylist(root, "a.m3u8", slices.Repeat([]string{"segment00007.ts", "segment00008.ts"}, 900)...)
+	stream := readStream(t, root)
+	var violation error
+	paidKbps := int64(importChannel(t, stream).Renditions[0].BucketBilledKbps)
+	if billedKbps := stream.Ladders[0][0].BandwidthKbps + stream.ComputeReloadKbps(testSteering); billedKbps > paidKbps {
+		violation = fmt.Errorf("a viewer downloads %d kbit/s, and its grant pays for %d", billedKbps, paidKbps)
+	}
+	require.ExpectedFailure(t, "ungated-manifests", violation)
+}
