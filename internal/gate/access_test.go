@@ -108,3 +108,25 @@ func TestPlaylistAfterAnInitializationSegmentNeedsAdmission(t *testing.T) {
 		f.expectEqual("status", f.get("/live/300/media.m3u8").Status, statusGatewayTimeout)
 	})
 }
+
+// Shaka Player makes two attempts for a request. The gate may serve neither while the PoP has no headroom.
+func TestFailoverWithoutHeadroomOutlastsNoPlayer(t *testing.T) {
+	const playerTimeout = 4 * time.Second
+	runGate(t, true, func(f *fixture) {
+		f.admissionErr = errNotAdmitted
+		time.AfterFunc(admissionWindow, func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.admissionErr = nil
+		})
+		violation := fmt.Errorf("two requests timed out after %v each", playerTimeout)
+		for range 2 {
+			ctx, cancel := context.WithTimeout(f.t.Context(), playerTimeout)
+			if f.serve(ctx, Request{Path: "/live/300/1.m4s"}).MediaURI != "" {
+				violation = nil
+			}
+			cancel()
+		}
+		require.ExpectedFailure(f.t, "held-failover", violation)
+	})
+}

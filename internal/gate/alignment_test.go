@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kiwara.example/steer/internal/lab/require"
 )
 
 func TestPlaylistMatchesRenditionsWithDifferentNumbersByDate(t *testing.T) {
@@ -33,4 +35,21 @@ func TestHoldBackIsAtLeastThreeTargetDurations(t *testing.T) {
 			t.Errorf("the playlist for %v is %q, expected %q", time.Duration(seconds)*time.Second, body, expected)
 		}
 	}
+}
+
+// A listed segment must keep its URL, so a cut reaches a player behind the live edge only through its token bucket.
+func TestCutReachesAPlayerBehindTheLiveEdge(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.get("/live/64/0.m4s")
+		time.Sleep(admissionWindow)
+		f.publishPlaylists(1, 100)
+		f.listURIs()
+		f.pushCeiling(0)
+		f.publishPlaylists(1, 101)
+		var violation error
+		if uri := f.listURIs()[50]; !strings.Contains(uri, "300/") {
+			violation = fmt.Errorf("100 s behind the live edge, the playlist lists %s of the top rendition", uri)
+		}
+		require.ExpectedFailure(f.t, "dvr-ceiling", violation)
+	})
 }

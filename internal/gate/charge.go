@@ -45,8 +45,8 @@ func (e *exchange) computeCharge(track *Track, fileSize int64) (byteCount int64,
 	case e.route.isMedia() && span.last >= fileSize && fileSize < usualSize/minSegmentDivisor:
 		return usualSize, true
 	case e.span.first >= fileSize:
-		// The file may have grown since its size was read.
-		return max(errorPageBytes, span.countBytes(fileSize+usualSize)), false
+		// The file may have grown since its size was read. Otherwise nginx answers 416, with its added headers twice.
+		return max(int64(errorPageBytes+headerBytes+e.request.EchoedBytes), span.countBytes(fileSize+usualSize)), false
 	default:
 		return span.countBytes(fileSize), false
 	}

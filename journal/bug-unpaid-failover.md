@@ -1,0 +1,17 @@
+# A gate served an unpaid failover to a costlier PoP
+
+A model-run review of the history found that a541c69 had deleted this refusal and its test.
+
+**Cause.** Every PoP of the region gave the floor, although it was reserved at the price of the session's own PoP.
+
+**Fix.** A grant for a costlier PoP has the flag `AwaitsPayment`, and admits no arrival until a poll or the gate's renewal has paid. Initialization
+segments pass, at the rate that the reservation pays for, because Shaka Player takes them from its first pathway. Without an edge, the pop-agent
+compares the price with that of the token's first PoP, which may no longer be the session's.
+
+Open: one token at several gates gets the floor from each until a renewal has forked it. While no edge answers, gates cannot tell that from a
+failover, which must be served. [gate.md](gate.md) has the options.
+
+**Cost.** Such a failover waits for the player's next poll, or 0.5 s for a passive player. Without an edge it is refused.
+
+**Tests.** `TestGateRefusesAnUnpaidFailoverToACostlierPop`, `TestFailoverToACostlierPopWaitsUntilItIsPaidFor`; `TestOneTokenAtTwoGatesGetsOneFloor` is
+an expected failure.

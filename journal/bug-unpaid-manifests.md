@@ -1,0 +1,21 @@
+# No grant paid for manifests
+
+An independent model-run test of stream formats found it. Viewers who reloaded a DVR playlist of 1 h billed 213% of the cap. A playlist that had grown
+since `steer manifest` slowed a viewer to half of real time.
+
+**Cause.** The gate refilled a bucket for manifests at a rate from the stream map, of which no edge knew.
+
+**Fix.** That bucket refills only at a rate that an edge has charged to its allowance. The gate measures the session's manifests and headers, and asks
+for 1.5 times that. The charge goes into the edge's expiring rates, so it needs no state for each session. What it does not cover comes out of the
+media bucket. Large manifests are compressed. The same viewers now bill 88% of the cap, and the grown playlist plays in real time.
+
+A declared rate was rejected, because a playlist grows. Shortening the playlist was rejected, because it takes the DVR window away.
+
+Open: no edge learns the size of manifests on a PoP without a gate. The module sees only their decoded size, and charging that to its bucket would
+stall its lowest rung. `steer manifest` prints the `overhead_ratio` that covers them.
+
+**Cost.** One more request to an edge in about 30 s for a session with large manifests or a wait. Without an edge, a long playlist delays the
+segments. Compression was not timed. Grants have two optional fields at their end.
+
+**Tests.** `TestLongPlaylistIsServedOnlyAsFarAsItIsPaidFor`, `TestOverheadStaysWithinTheAllowanceAndIsCommitted`;
+`TestChannelPaysForThePlaylistsOfAPopWithoutAGate` is an expected failure.
