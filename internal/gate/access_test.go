@@ -127,6 +127,7 @@ func TestFailoverWithoutHeadroomOutlastsNoPlayer(t *testing.T) {
 			}
 			cancel()
 		}
-		require.ExpectedFailure(f.t, "held-failover", violation)
+		t := f.t
+		require.ExpectedFailure(t, "held-failover", violation)
 	})
 }

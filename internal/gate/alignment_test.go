@@ -50,6 +50,7 @@ func TestCutReachesAPlayerBehindTheLiveEdge(t *testing.T) {
 		if uri := f.listURIs()[50]; !strings.Contains(uri, "300/") {
 			violation = fmt.Errorf("100 s behind the live edge, the playlist lists %s of the top rendition", uri)
 		}
-		require.ExpectedFailure(f.t, "dvr-ceiling", violation)
+		t := f.t
+		require.ExpectedFailure(t, "dvr-ceiling", violation)
 	})
 }

@@ -169,6 +169,7 @@ func TestOneTokenAtTwoGatesGetsOneFloor(t *testing.T) {
 		if limit := computeBucketKbps(0) * (time.Since(start).Milliseconds() + depthMs); bitCount > limit {
 			violation = fmt.Errorf("the token got %d bits, and its floor pays for %d", bitCount, limit)
 		}
-		require.ExpectedFailure(f.t, "token-at-several-gates", violation)
+		t := f.t
+		require.ExpectedFailure(t, "token-at-several-gates", violation)
 	})
 }
