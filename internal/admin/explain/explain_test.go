@@ -107,7 +107,7 @@ func TestReadFindsTheDecisionInForceAndItsRecord(t *testing.T) {
 		}
 	}
 
-	_, err = log.Prune(getRecordTime(4000))
+	_, err = log.Prune(getRecordTime(4000), audit.Span{})
 	require.NoError(t, err)
 	for _, query := range []Query{{busyCohort, getRecordTime(0), 1}, {busyCohort, getRecordTime(3000), 1}, {1 << 4, getRecordTime(5000), 1}} {
 		if _, err := read(query.Cohort, query.At, 1); !errors.Is(err, ErrNoDecision) {

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/controller"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -76,7 +78,23 @@ func (d Directory) runOnGroups(operation func(group uint32) (audit.Summary, erro
 // Verify checks every file: each record of each group, each snapshot against a replay, the Raft store and the small files.
 func (d Directory) Verify() ([]Result, error) {
 	results, err := d.verifyAuditLogs()
-	return results, errors.Join(err, replica.VerifyStore(d.FileSystem, d.Path), d.verifySmallFiles())
+	return results, errors.Join(err, replica.VerifyStore(d.FileSystem, d.Path, d.listLeftShards()), d.verifySmallFiles())
+}
+
+// listLeftShards returns the shards that a controller's stored settings place on other nodes. verifySmallFiles reports
+// the errors of the files that it reads.
+func (d Directory) listLeftShards() (left []replica.GroupID) {
+	identity, _ := datadir.ReadIdentity(d.FileSystem, d.Path)
+	stored, err := datadir.ReadSettings(d.FileSystem, d.Path)
+	if err != nil || identity.GetRole() != string(config.RoleController) {
+		return nil
+	}
+	for _, group := range controller.ListGroups(stored.Topology) {
+		if !slices.Contains(group.Members, topology.NodeID(identity.Node)) {
+			left = append(left, group.ID)
+		}
+	}
+	return left
 }
 
 func (d Directory) verifySmallFiles() (err error) {
@@ -114,8 +132,9 @@ func (d Directory) isLedgerLog(group uint32) (bool, error) {
 
 // Prune deletes old segments of every group. Each result has only FirstIndex.
 func (d Directory) Prune(before clock.Millis) ([]Result, error) {
+	spans := replica.ReadSpans(d.FileSystem, d.Path)
 	return d.runOnGroups(func(group uint32) (summary audit.Summary, err error) {
-		summary.FirstIndex, err = d.getLog(group).Prune(before)
+		summary.FirstIndex, err = d.getLog(group).Prune(before, spans[replica.GroupID(group)])
 		return summary, err
 	})
 }

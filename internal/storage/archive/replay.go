@@ -53,11 +53,11 @@ func (d Directory) Replay(output io.Writer, selection Selection) error {
 	printers := make(chan *printer, countWorkers()-1)
 	workers.Go(func() error { return writeChunks(output, printers) })
 	for _, group := range groups {
-		p := &printer{group: group, from: selection.From, chunks: make(chan []byte, maxBufferedChunkCount), canceled: ctx.Done()}
+		p := &printer{group: group, from: selection.From, until: selection.Until, chunks: make(chan []byte, maxBufferedChunkCount), canceled: ctx.Done()}
 		select {
 		case printers <- p:
 			workers.Go(func() error {
-				p.err = d.replayGroup(p, selection.Until)
+				p.err = d.replayGroup(p)
 				p.flushChunk()
 				close(p.chunks)
 				return nil
@@ -83,26 +83,30 @@ func writeChunks(output io.Writer, printers <-chan *printer) error {
 	return nil
 }
 
-func (d Directory) replayGroup(p *printer, until clock.Millis) error {
+func (d Directory) replayGroup(p *printer) error {
 	isLedger, err := d.isLedgerLog(p.group)
 	if err != nil {
 		return err
 	}
 	if isLedger {
-		return d.getLog(p.group).Replay(p.from, until, ledgerPrinter{p})
+		return d.getLog(p.group).ReplayRange(p.from, p.until, ledgerPrinter{p})
 	}
-	return d.getLog(p.group).Replay(p.from, until, controller.NewStateMachine(p.printShardRecord))
+	return d.getLog(p.group).ReplayRange(p.from, p.until, controller.NewStateMachine(p.printShardRecord))
 }
 
 // printer formats one group's lines. Decisions are formatted by hand, because an hour has millions of them.
 type printer struct {
-	group    uint32
-	from     clock.Millis
-	buffer   []byte
-	chunks   chan []byte
-	canceled <-chan struct{}
+	group       uint32
+	from, until clock.Millis
+	buffer      []byte
+	chunks      chan []byte
+	canceled    <-chan struct{}
 	// err is set before chunks is closed.
 	err error
+}
+
+func (p *printer) isSelected(entry audit.Entry) bool {
+	return p.from <= entry.At && entry.At <= p.until
 }
 
 func (p *printer) flushChunk() {
@@ -142,7 +146,7 @@ func (p *printer) startLine(entry audit.Entry) {
 }
 
 func (p *printer) printShardRecord(entry audit.Entry, record *message.ShardRecord, issued []*message.Lease) {
-	if entry.At < p.from {
+	if !p.isSelected(entry) {
 		return
 	}
 	if record.HaltReason != "" || record.Resume != nil {
@@ -181,7 +185,7 @@ type ledgerPrinter struct{ *printer }
 func (ledgerPrinter) Restore([]byte) error { return nil }
 
 func (p ledgerPrinter) Apply(entry audit.Entry) {
-	if record := (&message.LedgerRecord{}); entry.At >= p.from && proto.Unmarshal(entry.Data, record) == nil {
+	if record := (&message.LedgerRecord{}); p.isSelected(entry) && proto.Unmarshal(entry.Data, record) == nil {
 		p.printRecord(entry, record)
 	}
 }

@@ -255,7 +255,7 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 func TestPruneKeepsEverythingFromItsLimit(t *testing.T) {
 	log := createLog(t, 3000)
 	for _, test := range []struct{ limit, firstRetained uint64 }{{20, 1}, {544, 33}, {545, 545}, {100, 545}, {9000, 1569}} {
-		firstRetained, err := log.Prune(buildEntry(test.limit).At)
+		firstRetained, err := log.Prune(buildEntry(test.limit).At, Span{})
 		require.NoError(t, err)
 		var replayed counter
 		require.NoError(t, log.Replay(Beginning, End, &replayed))

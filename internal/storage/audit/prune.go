@@ -6,35 +6,48 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// minRetainedSegmentCount keeps the segment from which a running replica would reload its state.
+// minRetainedSegmentCount leaves a margin for a base that the Raft store has not yet synced.
 const minRetainedSegmentCount = 3
 
-// Prune deletes the segments whose entries are all before limit, except for the newest three. It may run while a
-// Writer appends. It returns the index of the first retained record.
-func (l Log) Prune(limit clock.Millis) (uint64, error) {
-	segments, firstRetained, err := l.listSegments()
-	if err != nil {
+// Span is the part of a log that a replica's Raft store covers. The replica loads its state from the record at Base, and
+// holds the entries from there to Last.
+type Span struct{ Base, Last uint64 }
+
+// Prune deletes the segments whose entries are all before limit, except for the newest three. It also keeps the base of
+// stored, unless that span ends among the deleted records: the replica then needs a peer's newer log anyway. It may run
+// while a Writer appends. It returns the index of the first retained record.
+func (l Log) Prune(limit clock.Millis, stored Span) (uint64, error) {
+	// The list includes the segments before a gap, which the marker hides from readers.
+	segments, err := listNumbers[uint64](l.fileSystem, l.directory, "", segmentSuffix)
+	firstRetained, markerErr := l.ReadFirstRetained()
+	if err := errors.Join(err, markerErr); err != nil {
 		return 0, err
 	}
 	deleteCount := min(l.countSegmentsBefore(segments, limit)-1, len(segments)-minRetainedSegmentCount)
-	if deleteCount > 0 {
+	for deleteCount > 0 && stored.Base < segments[deleteCount] && segments[deleteCount] <= stored.Last+1 {
+		deleteCount--
+	}
+	if deleteCount <= 0 {
+		return firstRetained, nil
+	}
+	if segments[deleteCount] > firstRetained {
 		firstRetained = segments[deleteCount]
 		if err := errors.Join(l.MarkPruned(firstRetained), l.syncDirectory()); err != nil {
 			return 0, err
 		}
 	}
-	return firstRetained, errors.Join(l.removeBefore(firstRetained, segmentSuffix), l.removeBefore(firstRetained, prunedSuffix))
+	return firstRetained, errors.Join(l.removeBefore(segments[deleteCount], segmentSuffix), l.removeBefore(firstRetained, prunedSuffix))
 }
 
 // ApplyRetention prunes the records that are older than retention. Their age counts up to now, or up to the start of the
 // newest segment if that is earlier, so that one node's wrong clock deletes nothing early.
-func (l Log) ApplyRetention(now, retention clock.Millis) error {
+func (l Log) ApplyRetention(now, retention clock.Millis, stored Span) error {
 	segments, _, err := l.listSegments()
 	if len(segments) == 0 {
 		return err
 	}
 	newest := l.readFirstFrame(l.FindSegmentPath(segments[len(segments)-1]))
-	_, err = l.Prune(min(now, clock.Millis(newest.GetPreviousTimeMs())) - retention)
+	_, err = l.Prune(min(now, clock.Millis(newest.GetPreviousTimeMs()))-retention, stored)
 	return err
 }
 

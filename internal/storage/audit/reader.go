@@ -24,6 +24,10 @@ var errStop = errors.New("stop the scan")
 // t. On an empty log it does nothing. An incomplete write at the end of the log is ignored. Any other defect gives a
 // *RecordError, after the entries before it were applied.
 func (l Log) Replay(from, until clock.Millis, consumer Consumer) error {
+	return l.replayWhile(from, consumer, func(entry Entry) bool { return entry.At <= until })
+}
+
+func (l Log) replayWhile(from clock.Millis, consumer Consumer, isIncluded func(Entry) bool) error {
 	restored := false
 	return l.scan(from, false, func(current block, entries []Entry) error {
 		if !restored {
@@ -33,7 +37,7 @@ func (l Log) Replay(from, until clock.Millis, consumer Consumer) error {
 			restored = true
 		}
 		for _, entry := range entries {
-			if entry.At > until {
+			if !isIncluded(entry) {
 				return errStop
 			}
 			applyEntry(consumer, entry)

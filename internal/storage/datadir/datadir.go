@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/storage/durable"
 	"kiwara.example/steer/internal/storage/vfs"
@@ -63,4 +64,13 @@ func WriteIdentity(fileSystem vfs.FS, directory string, identity *message.Identi
 // Describe returns a text such as "ledger ledger-1 of deployment 7QK2M4ZD".
 func Describe(identity *message.Identity) string {
 	return fmt.Sprintf("%s %s of deployment %s", identity.Role, identity.Node, identity.DeploymentId)
+}
+
+// ReadSettings returns the settings that are stored in directory.
+func ReadSettings(fileSystem vfs.FS, directory string) (*settings.Settings, error) {
+	stored := &message.Settings{}
+	if err := durable.ReadMessage(fileSystem, filepath.Join(directory, SettingsFile), stored); err != nil {
+		return nil, err
+	}
+	return settings.Decode(stored)
 }

@@ -65,7 +65,13 @@ func Rename(fileSystem vfs.FS, oldPath, newPath string) error {
 // lack of descriptors or memory is not.
 func IsUnreadable(err error) bool {
 	code, ok := errors.AsType[syscall.Errno](err)
-	return ok && code != syscall.ENOENT && code != syscall.ENOMEM && !code.Temporary()
+	return ok && code != syscall.ENOENT && !IsTransient(err)
+}
+
+// IsTransient reports whether err is a lack of descriptors or memory, or an interruption, which says nothing about a file.
+func IsTransient(err error) bool {
+	code, ok := errors.AsType[syscall.Errno](err)
+	return ok && (code == syscall.ENOMEM || code.Temporary())
 }
 
 // SetAsideUnreadable renames the file at path, which cannot be read, so that a new one can take its name.

@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -68,19 +69,39 @@ func ReadFrames(fileSystem vfs.FS, path string) ([]byte, error) {
 	}
 	defer file.Close()
 	var content bytes.Buffer
-	for err == nil {
-		start := content.Len()
-		_, err = io.CopyN(&content, file, FrameHeaderSize)
-		if err != nil || GetFrameSize(content.Bytes()[start:]) > maxFrameSize {
-			break
+	for isValid := true; isValid; {
+		if isValid, err = readFrame(file, &content); err != nil {
+			return nil, err
 		}
-		_, err = io.CopyN(&content, file, int64(GetFrameSize(content.Bytes()[start:])-FrameHeaderSize))
-		if err == nil && !hasValidChecksum(content.Bytes()[start:]) {
-			break
-		}
-	}
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
 	}
 	return content.Bytes(), nil
+}
+
+// MeasureValidFrames returns the size of the frames in the file at path before the first that is torn or damaged.
+func MeasureValidFrames(fileSystem vfs.FS, path string) (size int, err error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	reader := bufio.NewReader(file)
+	for frame := new(bytes.Buffer); ; frame.Reset() {
+		if isValid, err := readFrame(reader, frame); !isValid {
+			return size, err
+		}
+		size += frame.Len()
+	}
+}
+
+// readFrame appends the next frame of source, or what there is of it, to content. The end of source is no error.
+func readFrame(source io.Reader, content *bytes.Buffer) (isValid bool, err error) {
+	start := content.Len()
+	_, err = io.CopyN(content, source, FrameHeaderSize)
+	if err == nil && GetFrameSize(content.Bytes()[start:]) <= maxFrameSize {
+		_, err = io.CopyN(content, source, int64(GetFrameSize(content.Bytes()[start:])-FrameHeaderSize))
+	}
+	if errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return err == nil && hasValidChecksum(content.Bytes()[start:]), err
 }

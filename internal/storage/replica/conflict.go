@@ -47,11 +47,12 @@ func (g *group) hasConflict(index uint64, hash []byte) bool {
 
 // hasPruned reports whether this replica has deleted the record at index, and so cannot check its hash.
 func (g *group) hasPruned(index uint64) bool {
-	if index == 0 || index >= g.log.base.Index {
-		return false
-	}
+	return index < g.log.base.Index && g.isPruned(index)
+}
+
+func (g *group) isPruned(index uint64) bool {
 	firstRetained, err := g.audit.ReadFirstRetained()
-	return g.host.checkError(err) && index < firstRetained
+	return g.host.checkError(err) && index > 0 && index < firstRetained
 }
 
 func (g *group) isConflicting(answer *message.RecoveryAnswer) bool {

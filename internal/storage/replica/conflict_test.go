@@ -21,7 +21,7 @@ func createForeignDisk(t *testing.T, members string, entryCount int) *disk.Disk 
 	trial.commitEntries(entryCount)
 	trial.run(6 * clock.Second)
 	trial.commitEntries(2)
-	_, err := trial.getAuditLog("C", 0).Prune(trial.now)
+	_, err := trial.pruneAuditLog("C")
 	require.NoError(t, err)
 	return trial.getNode("C").disk.Copy()
 }

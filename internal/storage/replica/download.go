@@ -17,6 +17,8 @@ const (
 	// A download waits minChunkTimeout for a chunk, and as much longer after each failure, for slow links.
 	minChunkTimeout clock.Millis = 400
 	maxChunkTimeout clock.Millis = 1600
+	// maxAttemptCount is the number of unanswered requests after which a peer counts as lacking a pruned segment.
+	maxAttemptCount = 3
 )
 
 // download fetches the segment that holds target from one peer after another.
@@ -28,11 +30,15 @@ type download struct {
 	active       bool
 	expiresAt    clock.Millis
 	failureCount int
+	// attemptCounts holds each peer's failures. It is maxAttemptCount for a peer that has answered without the segment.
+	attemptCounts map[topology.NodeID]int
+	// isPrunedByPeer is set once a peer has answered that its log starts after the segment.
+	isPrunedByPeer bool
 }
 
 // startDownload prefers source, unless it is empty.
 func (g *group) startDownload(target audit.Position, source topology.NodeID) {
-	g.history.download = &download{target: target, source: source}
+	g.history.download = &download{target: target, source: source, attemptCounts: map[topology.NodeID]int{}}
 	if source == "" {
 		g.selectNextSource()
 	}
@@ -41,9 +47,13 @@ func (g *group) startDownload(target audit.Position, source topology.NodeID) {
 
 func (g *group) selectNextSource() {
 	d := g.history.download
-	if peers := g.selectOthers(append(g.listContacts(), listSortedKeys(g.peers)...)); len(peers) > 0 {
+	if peers := g.listSources(); len(peers) > 0 {
 		d.source = peers[(slices.Index(peers, d.source)+1)%len(peers)]
 	}
+}
+
+func (g *group) listSources() []topology.NodeID {
+	return g.selectOthers(append(g.listContacts(), listSortedKeys(g.peers)...))
 }
 
 // activateDownloads gives the free slots to the groups that have waited longest.
@@ -83,8 +93,27 @@ func (g *group) tickDownload() {
 		d.active = false
 		d.data = nil
 		d.failureCount++
+		d.attemptCounts[d.source]++
 		g.history.queuedAt = g.host.uptime
 		g.selectNextSource()
+		g.skipPrunedSegment()
+	}
+}
+
+// skipPrunedSegment ends a catch-up at a segment that a peer has pruned, once no other peer has supplied it. The log then
+// starts after it. Earlier segments stay on the disk until the replica's own pruning reaches them. A repair never skips, and
+// neither does the download of the segment from which the state is loaded.
+func (g *group) skipPrunedSegment() {
+	h := &g.history
+	d := h.download
+	if !d.isPrunedByPeer || d.target.Index >= h.target.Index {
+		return
+	}
+	// The remaining attempts are bounded, and a newer target would repeat them.
+	g.recordProgress()
+	if !slices.ContainsFunc(g.listSources(), func(name topology.NodeID) bool { return d.attemptCounts[name] < maxAttemptCount }) {
+		g.logger.Warn("skipping audit records that the peers have pruned", "first_retained_index", d.target.Index+1)
+		g.continueAfterDownload(g.audit.MarkPruned(d.target.Index + 1))
 	}
 }
 
@@ -118,32 +147,30 @@ func (g *group) acceptChunk(from topology.NodeID, chunk *message.SegmentChunk) {
 	}
 }
 
-// finishDownload installs the received segment, or follows the source in pruning it. It never skips the segment from
-// which the state is loaded.
+// finishDownload installs the received segment, or continues with the next peer.
 func (g *group) finishDownload(sourceFirstRetained uint64) {
 	d := g.history.download
-	continueAfter := func(err error) {
-		if g.host.checkError(err) {
-			g.history.download = nil
-			g.recordProgress()
-			g.continueHistory(d.source)
-		}
-	}
-	if d.target.Index < sourceFirstRetained && sourceFirstRetained <= max(g.history.target.Index, g.log.base.Index) {
-		g.logger.Warn("skipping audit records that a peer has pruned", "first_retained_index", sourceFirstRetained)
-		continueAfter(g.audit.MarkPruned(sourceFirstRetained))
-		return
-	}
 	replacement := g.audit.NewReplacement(d.target, d.data)
 	if replacement == nil {
 		d.expiresAt = g.host.uptime
+		d.attemptCounts[d.source] = maxAttemptCount
+		d.isPrunedByPeer = d.isPrunedByPeer || d.target.Index < sourceFirstRetained
 		return
 	}
 	g.startAuditTask(replacement.Stage, func() {
 		// A catch-up may have superseded a repair meanwhile.
 		if g.history.download == d {
 			g.logger.Info("copied an audit segment", "from", d.source, "index", d.target.Index)
-			continueAfter(g.audit.Install(replacement))
+			g.continueAfterDownload(g.audit.Install(replacement))
 		}
 	})
+}
+
+// continueAfterDownload ends the download, unless err from its last step fails the host.
+func (g *group) continueAfterDownload(err error) {
+	if source := g.history.download.source; g.host.checkError(err) {
+		g.history.download = nil
+		g.recordProgress()
+		g.continueHistory(source)
+	}
 }

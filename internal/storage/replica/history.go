@@ -36,11 +36,15 @@ func (g *group) isCopyingHistory() bool {
 func (g *group) recordProgress() { g.history.progressUntil = g.host.uptime + maxChunkTimeout }
 
 // ensureHistory reports whether the audit log durably holds every retained record up to target. If not, it starts a
-// catch-up from source, or from any peer if that is empty. The caller asks again later.
+// catch-up from source, or from any peer if that is empty. The caller asks again later, or with a newer target if this
+// one is pruned: no state can be loaded from it.
 func (g *group) ensureHistory(target audit.Position, source topology.NodeID) bool {
 	h := &g.history
 	if target.Index == 0 {
 		return true
+	}
+	if g.isPruned(target.Index) {
+		return false
 	}
 	if target != h.reached && target != h.target && !g.isCopyingHistory() {
 		h.target = target

@@ -56,6 +56,7 @@ type Host struct {
 	nextPruneAt   clock.Millis
 	pruneCount    int
 	pruneTask     *durable.Task
+	storeCheck    storeCheck
 }
 
 // hostPeer is what another host last said about itself.
@@ -200,6 +201,7 @@ func (h *Host) Tick(now clock.Millis) {
 			g.tick(isBeat)
 		}
 		h.activateDownloads()
+		h.checkStore()
 		if h.uptime >= h.nextBalanceAt {
 			h.nextBalanceAt = h.uptime + balanceInterval
 			h.balanceLeaderships()
@@ -300,8 +302,13 @@ func (h *Host) ListStatus() []Status {
 
 // Close waits for the background tasks, and releases the files.
 func (h *Host) Close() error {
+	isHealthy := h.failure == nil
 	h.checkError(errors.New("the replica host is closed"))
-	err := h.pruneTask.Wait()
+	_ = h.storeCheck.task.Wait() // The check below supersedes it.
+	err := errors.Join(h.pruneTask.Wait(), h.store.finishSyncs())
+	if isHealthy && err == nil && h.store.checkFile(h.store.size) != nil {
+		err = h.store.rewrite()
+	}
 	for _, g := range h.groups {
 		err = errors.Join(err, g.auditTask.Wait(), g.audit.Close())
 	}

@@ -161,6 +161,10 @@ func (g *group) acceptAnswer(from topology.NodeID, answer *message.RecoveryAnswe
 // advanceRecovery takes each step that the answers allow.
 func (g *group) advanceRecovery() {
 	r := g.recovery
+	if r.copied != nil && g.isPruned(r.copied.State.Base.Index) {
+		// A later probe round finds a log with a newer base.
+		r.copied = nil
+	}
 	if r.copied != nil {
 		// The replica keeps its own entries until then, because they may be the only other copy.
 		if !g.ensureHistory(getAuditPosition(r.copied.State.Base), r.source) {

@@ -1,6 +1,10 @@
 package replica
 
-import "kiwara.example/steer/internal/runtime/clock"
+import (
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/storage/audit"
+	"kiwara.example/steer/internal/storage/vfs"
+)
 
 // pruneInterval is the time between two groups' checks for expired audit segments on one host.
 const pruneInterval = 5 * clock.Second
@@ -23,5 +27,20 @@ func (h *Host) PruneAuditLogs(retention clock.Millis) {
 	}
 	log := g.audit.Log
 	now := h.now
-	h.pruneTask = h.env.RunInBackground.Start(func() error { return log.ApplyRetention(now, retention) })
+	span := g.log.getSpan()
+	h.pruneTask = h.env.RunInBackground.Start(func() error { return log.ApplyRetention(now, retention, span) })
+}
+
+func (l *raftLog) getSpan() audit.Span { return audit.Span{Base: l.base.Index, Last: l.getLastIndex()} }
+
+// ReadSpans returns the span of each group in the Raft store in dataDirectory, as far as the store is readable. The node
+// may be running.
+func ReadSpans(fileSystem vfs.FS, dataDirectory string) map[GroupID]audit.Span {
+	s := newStore(fileSystem, dataDirectory)
+	_ = s.readLogs() // A start uses the same valid prefix, and a backup has no store.
+	spans := map[GroupID]audit.Span{}
+	for id, log := range s.logs {
+		spans[id] = log.getSpan()
+	}
+	return spans
 }

@@ -26,16 +26,21 @@ const (
 	rewriteSlack  = 1 << 20
 )
 
-// store persists the raftLogs of all groups in one append-only file, which is read only at open. Each prefix of its
+// store persists the raftLogs of all groups in one append-only file, which is loaded only at open. Each prefix of its
 // frames is a state that the replicas once had, so damage is no worse than a rollback, which recovery handles.
 type store struct {
 	fileSystem vfs.FS
 	path       string
 	lock       io.Closer
-	file       vfs.File
+	// files are descriptors of one file. Linux reports a write-back error once per descriptor, so syncs that overlap must not
+	// share one: the error of one's data could go to the other.
+	files []vfs.File
 	// logs has every log of the host, including empty ones that were never stored.
 	logs              map[GroupID]*raftLog
 	size, rewriteSize int
+	// isDamaged is set from a failed check of the file until its next rewrite (store_check.go).
+	isDamaged    bool
+	rewriteCount int
 	// Syncs are numbered from 1. pending holds those after syncedCount, in order.
 	syncedCount uint64
 	pending     []pendingSync
@@ -44,8 +49,8 @@ type store struct {
 type pendingSync struct {
 	task      *durable.Task
 	startedAt clock.Millis
-	// replacedFile is set by a rewrite. Earlier syncs still use it.
-	replacedFile vfs.File
+	// replacedFiles is set by a rewrite. Earlier syncs still use them.
+	replacedFiles []vfs.File
 }
 
 func newStore(fileSystem vfs.FS, dataDirectory string) *store {
@@ -132,18 +137,28 @@ func (s *store) getNextSyncNumber() uint64 { return s.syncedCount + uint64(len(s
 
 func (s *store) isSynced(syncNumber uint64) bool { return syncNumber <= s.syncedCount }
 
+func (s *store) isRewriting() bool {
+	return slices.ContainsFunc(s.pending, func(p pendingSync) bool { return p.replacedFiles != nil })
+}
+
+func (s *store) isRewriteDue() bool {
+	return (s.isDamaged || s.size >= s.rewriteSize) && !s.isRewriting()
+}
+
+// getNextFile returns the descriptor for the next sync, which no pending sync uses.
+func (s *store) getNextFile() vfs.File { return s.files[s.getNextSyncNumber()%maxPendingSyncCount] }
+
 // save writes updates atomically, and starts the next sync on runner.
 func (s *store) save(updates []*message.LogUpdate, runner durable.Runner, now clock.Millis) error {
-	isRewriting := slices.ContainsFunc(s.pending, func(p pendingSync) bool { return p.replacedFile != nil })
-	if s.size >= s.rewriteSize && !isRewriting {
+	if s.isRewriteDue() {
 		return s.startRewrite(runner, now)
 	}
 	frame := appendStoreFrame(nil, updates...)
-	if _, err := s.file.WriteAt(frame, int64(s.size)); err != nil {
+	if _, err := s.files[0].WriteAt(frame, int64(s.size)); err != nil {
 		return err
 	}
 	s.size += len(frame)
-	s.pending = append(s.pending, pendingSync{task: runner.Start(s.file.Sync), startedAt: now})
+	s.pending = append(s.pending, pendingSync{task: runner.Start(s.getNextFile().Sync), startedAt: now})
 	return nil
 }
 
@@ -152,7 +167,7 @@ func (s *store) finishSync() error {
 	oldest := s.pending[0]
 	s.pending = slices.Delete(s.pending, 0, 1)
 	s.syncedCount++
-	return errors.Join(oldest.task.Wait(), closeFile(oldest.replacedFile))
+	return errors.Join(oldest.task.Wait(), closeFiles(oldest.replacedFiles))
 }
 
 // startRewrite continues in a new file that starts with the current content of all logs. Its sync gives it the store's
@@ -170,17 +185,30 @@ func (s *store) startRewrite(runner durable.Runner, now clock.Millis) error {
 	if err != nil {
 		return err
 	}
-	if _, err := file.Write(content); err != nil {
-		return errors.Join(err, file.Close(), s.fileSystem.Remove(temporaryPath))
+	files := []vfs.File{file}
+	for err == nil && len(files) < maxPendingSyncCount {
+		if file, err = s.fileSystem.Open(temporaryPath); err == nil {
+			files = append(files, file)
+		}
 	}
+	if err == nil {
+		_, err = files[0].Write(content)
+	}
+	if err != nil {
+		return errors.Join(err, closeFiles(files), s.fileSystem.Remove(temporaryPath))
+	}
+	replacedFiles := s.files
+	s.files = files
+	file = s.getNextFile()
 	task := runner.Start(func() error {
 		if err := file.Sync(); err != nil {
 			return err
 		}
 		return durable.Rename(s.fileSystem, temporaryPath, s.path)
 	})
-	s.pending = append(s.pending, pendingSync{task: task, startedAt: now, replacedFile: s.file})
-	s.file = file
+	s.pending = append(s.pending, pendingSync{task: task, startedAt: now, replacedFiles: replacedFiles})
+	s.isDamaged = false
+	s.rewriteCount++
 	s.size = len(content)
 	s.rewriteSize = rewriteFactor*len(content) + rewriteSlack
 	return nil
@@ -194,16 +222,20 @@ func (s *store) rewrite() error {
 	return s.finishSync()
 }
 
-func closeFile(file vfs.File) error {
-	if file == nil {
-		return nil
+func closeFiles(files []vfs.File) (err error) {
+	for _, file := range files {
+		err = errors.Join(err, file.Close())
 	}
-	return file.Close()
+	return err
 }
 
-func (s *store) close() (err error) {
+func (s *store) finishSyncs() (err error) {
 	for len(s.pending) > 0 {
 		err = errors.Join(err, s.finishSync())
 	}
-	return errors.Join(err, closeFile(s.file), s.lock.Close())
+	return err
+}
+
+func (s *store) close() error {
+	return errors.Join(s.finishSyncs(), closeFiles(s.files), s.lock.Close())
 }

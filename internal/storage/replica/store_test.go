@@ -131,7 +131,7 @@ func TestWipedReplicaFollowsItsPeersPruning(t *testing.T) {
 	var firstRetained uint64
 	for _, name := range parseNames("AB") {
 		var err error
-		firstRetained, err = c.getAuditLog(name, 0).Prune(c.now)
+		firstRetained, err = c.pruneAuditLog(name)
 		require.NoError(t, err)
 	}
 	c.restartWithDisk("C", disk.New())
@@ -167,7 +167,7 @@ func TestDiskAndMemoryStayBounded(t *testing.T) {
 		for _, name := range parseNames("AB") {
 			maxEntryCount = max(maxEntryCount, len(c.getReplica(name).log.entries))
 			maxStoreSize = max(maxStoreSize, c.getNode(name).disk.GetSize(testStorePath))
-			_, err := c.getAuditLog(name, 0).Prune(c.now)
+			_, err := c.pruneAuditLog(name)
 			require.NoError(t, err)
 		}
 		if minute%30 == 0 {

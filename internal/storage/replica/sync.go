@@ -70,7 +70,7 @@ func (h *Host) saveLogs() error {
 			updates = append(updates, g.log.takeUpdate())
 		}
 	}
-	if len(updates) == 0 {
+	if len(updates) == 0 && !h.store.isRewriteDue() {
 		return nil
 	}
 	if err := h.store.save(updates, h.env.RunInBackground, h.uptime); err != nil {

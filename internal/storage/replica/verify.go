@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"kiwara.example/steer/internal/storage/audit"
 	"kiwara.example/steer/internal/storage/durable"
@@ -11,8 +12,9 @@ import (
 )
 
 // VerifyStore checks the checksums of the Raft store in dataDirectory, if it has one, and that each log's committed
-// entries have the audit log's hashes. The node may be running.
-func VerifyStore(fileSystem vfs.FS, dataDirectory string) error {
+// entries have the audit log's hashes. The node may be running. The audit logs of leftGroups, which are placed on other
+// nodes, may have been deleted.
+func VerifyStore(fileSystem vfs.FS, dataDirectory string, leftGroups []GroupID) error {
 	s := newStore(fileSystem, dataDirectory)
 	err := s.readLogs()
 	if errors.Is(err, durable.ErrTorn) {
@@ -30,7 +32,7 @@ func VerifyStore(fileSystem vfs.FS, dataDirectory string) error {
 			if found && audited != log.computePosition(index) {
 				return fmt.Errorf("%s and the audit log of group %d differ at record %d", s.path, id, index)
 			}
-			if !found && index > 0 && index == log.base.Index {
+			if !found && index > 0 && index == log.base.Index && !slices.Contains(leftGroups, id) {
 				return fmt.Errorf("%s continues from record %d of group %d, which the audit log lacks", s.path, index, id)
 			}
 		}

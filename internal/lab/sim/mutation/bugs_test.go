@@ -77,7 +77,7 @@ var plantedBugs = []mutation{
 	{"replica votes from a wiped disk", checker.Durability, []edit{
 		{"storage/replica/recovery.go", "if source := g.findNewerLog(); source != \"\" {", "if source := g.findNewerLog(); source != \"\" && g.membership == nil {"},
 		{"storage/replica/recovery.go", "if g.isCovered(r.hasStableAnswer) {", "if true {"}}},
-	{"log is not synced", checker.Durability, []edit{{"storage/replica/store.go", "runner.Start(s.file.Sync)", "nil"}}},
+	{"log is not synced", checker.Durability, []edit{{"storage/replica/store.go", "runner.Start(s.getNextFile().Sync)", "nil"}}},
 	{"audit entries carry the replica's own time", checker.Replay, []edit{
 		{"storage/replica/group.go", "hasApplied = true", "hasApplied = true\nentry.At = g.host.now"}}},
 
