@@ -53,6 +53,9 @@ type Loop struct {
 	frameReader bytes.Reader
 	request     requestParser
 	response    response
+	// pongs are the unsent answers to the pings of pingSender, which may be nil.
+	pongs      bytes.Buffer
+	pingSender *Conn
 }
 
 func newLoop(server *Server) (*Loop, error) {
@@ -184,6 +187,8 @@ func (l *Loop) serveConnection(c *Conn) {
 	case !c.isWebSocket && length > 0:
 		// If the client has also closed its side, the poller reports the connection again.
 		l.serveRequest(c, l.input[:length])
+	case length == bufferSize:
+		l.refuseFlood(c, l.input[:])
 	case errors.Is(err, errWouldBlock):
 		l.serveFrames(c, l.input[:length])
 	case errors.Is(err, io.EOF):

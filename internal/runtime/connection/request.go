@@ -10,6 +10,9 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
+// maxPlainHeaderBytes is the MaxHeaderBytes of a public server.
+const maxPlainHeaderBytes = 12 << 10
+
 // requestParser is the reusable memory of a loop's current request.
 type requestParser struct {
 	request http.Request
@@ -26,7 +29,8 @@ func (*bodyReader) Close() error { return nil }
 // parse sets p.request, and returns true, if data is exactly one plain request.
 func (p *requestParser) parse(data []byte, from *Conn) bool {
 	head, body, isComplete := bytes.Cut(data, []byte("\r\n\r\n"))
-	if !isComplete {
+	// net/http refuses a header beyond the limits.
+	if !isComplete || len(head) > maxPlainHeaderBytes || bytes.Count(head, []byte("\n")) >= maxHeaderLineCount {
 		return false
 	}
 	method, text, _ := strings.Cut(string(data[:len(head)+len("\r\n")]), " ")

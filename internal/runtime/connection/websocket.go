@@ -42,14 +42,33 @@ func (c *Conn) CloseWebSocket(code ws.StatusCode, reason string) {
 
 func (c *Conn) sendFrame(frame ws.Frame) {
 	if l := c.loop; l != nil {
+		c.sendPongs()
 		l.output.Reset()
 		_ = ws.WriteFrame(&l.output, frame)
 		c.send(l.output.Bytes())
 	}
 }
 
+// sendPongs answers all pings of one read with one system call, so that a ping costs the loop no more than its parsing.
+func (c *Conn) sendPongs() {
+	if l := c.loop; l != nil && l.pingSender == c {
+		l.pingSender = nil
+		c.send(l.pongs.Bytes())
+	}
+}
+
+// refuseFlood ends a WebSocket whose pending input exceeds data, which fills the loop's buffer. It discards a bounded part
+// of the rest, because closing a socket with unread input resets it, and the client may then miss the close frame.
+func (l *Loop) refuseFlood(c *Conn, data []byte) {
+	const maxDiscardedBytes = 16 * bufferSize
+	_, _ = io.CopyN(io.Discard, c.stream, maxDiscardedBytes)
+	l.serveFrames(c, data)
+	c.CloseWebSocket(ws.StatusMessageTooBig, "a client may send at most 16 KiB at once")
+}
+
 // serveFrames handles the complete frames of data, and keeps the rest.
 func (l *Loop) serveFrames(c *Conn, data []byte) {
+	defer c.sendPongs()
 	for len(data) > 0 && c.loop != nil {
 		l.frameReader.Reset(data)
 		header, err := ws.ReadHeader(&l.frameReader)
@@ -89,7 +108,11 @@ func (c *Conn) checkFrameHeader(header ws.Header) error {
 func (l *Loop) serveFrame(c *Conn, header ws.Header, payload []byte) {
 	switch {
 	case header.OpCode == ws.OpPing:
-		c.sendFrame(ws.NewPongFrame(payload))
+		if l.pingSender != c {
+			l.pingSender = c
+			l.pongs.Reset()
+		}
+		_ = ws.WriteFrame(&l.pongs, ws.NewPongFrame(payload))
 	case header.OpCode == ws.OpPong:
 	case header.OpCode == ws.OpClose:
 		c.CloseWebSocket(ws.StatusNormalClosure, "")
