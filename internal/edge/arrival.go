@@ -14,6 +14,9 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// arrivalLength is the time from the use of an admission token to the end of the last window that has its arrival.
+const arrivalLength = player.ReplyTimeout + telemetry.AdmissionWindow
+
 // arrivalLimit keeps a session at the bitrate that its arrival counted for in a PoP's headroom_kbps, during its first
 // admission window there. The zero value is no limit.
 type arrivalLimit struct {
@@ -36,8 +39,26 @@ func (t *tokenTable) newArrivalLimit(pop topology.PopID, kbps uint32) arrivalLim
 	if t.pops[pop].hasGrant && !t.pops[pop].hasKbpsLimit {
 		return arrivalLimit{}
 	}
-	until := t.now + player.ReplyTimeout + telemetry.AdmissionWindow
-	return arrivalLimit{kbps: kbps, untilSecond: uint32(until/clock.Second) + 1}
+	return arrivalLimit{kbps: kbps, untilSecond: uint32((t.now+arrivalLength)/clock.Second) + 1}
+}
+
+// RecordPeerState implements polling.Core.
+func (e *Edge) RecordPeerState(now clock.Millis, state *playback.State) {
+	// Each edge that a state passes makes MovedAt earlier, by less than the time between two polls. An unknown clock leaves no time.
+	isRecent := state.IssuedAt == 0 || now-state.MovedAt < 2*arrivalLength
+	if !isRecent || state.Path == topology.NoPop || state.Ceiling.Kbps == 0 {
+		return
+	}
+	_, s := e.sessions.locate(state.GetKey())
+	e.tokens.now = now
+	limit := e.tokens.newArrivalLimit(state.Path, min(state.Ceiling.Kbps, s.arrival.getMaxKbps(now)))
+	if state.IssuedAt != 0 {
+		limit.untilSecond = min(limit.untilSecond, uint32((state.MovedAt+2*arrivalLength)/clock.Second)+1)
+	}
+	limit.untilSecond = max(limit.untilSecond, s.arrival.untilSecond)
+	if limit.kbps != 0 {
+		s.arrival = limit
+	}
 }
 
 // isCeilingEnforced reports whether the player of report, or the gate of pop, keeps it to its ceiling.
@@ -72,11 +93,11 @@ func (e *Edge) IsPathAllowed(now clock.Millis, state *playback.State) bool {
 // RepeatMove implements polling.Core.
 func (e *Edge) RepeatMove(now clock.Millis, state *playback.State) bool {
 	_, s := e.sessions.locate(state.GetKey())
-	if s == nil || !e.leases.isCandidate(s.cohort, state.Path) || !e.env.Settings.IsPopAllowed(now, s.cohort, state.Path) {
+	if s == nil || !e.leases.isCandidate(state.Cohort, state.Path) || !e.IsPathAllowed(now, state) {
 		return false
 	}
 	pops := e.env.Settings.Topology.Pops
-	if pops[state.Path].Premium && !pops[state.PreviousPath].Premium && now > e.leases.findCohort(s.cohort).freshUntil {
+	if pops[state.Path].Premium && !pops[state.PreviousPath].Premium && now > e.leases.findCohort(state.Cohort).freshUntil {
 		return false
 	}
 	report := player.Report{Kind: state.Kind, Channel: state.Channel, MaxKbps: state.MaxKbps}

@@ -84,7 +84,7 @@ func New(env role.Environment, observer Observer) *Edge {
 func (e *Edge) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	e.env.Settings = updated
 	e.leases.reconfigure(updated.Topology)
-	e.tokens.reconfigure(updated.Topology)
+	e.tokens.reconfigure(updated)
 	e.peers.reconfigure(updated.Topology)
 	e.statistics.reconfigure(updated.Topology, now)
 	e.channels.totals = sliceutil.Extend(e.channels.totals, len(updated.Topology.Channels))

@@ -139,10 +139,10 @@ func (l *leaseTable) findCohort(cohort topology.CohortID) *cohortLease {
 	return &l.regions[cohort.Region()].cohorts[l.topology.IndexInRegion(cohort)]
 }
 
-// isCandidate reports whether cohort, which the edge serves, may use pop.
+// isCandidate reports whether the edge serves the region of cohort, and that region may use pop.
 func (l *leaseTable) isCandidate(cohort topology.CohortID, pop topology.PopID) bool {
-	candidates := l.regions[cohort.Region()].isCandidate
-	return int(pop) < len(candidates) && candidates[pop]
+	region := l.regions[cohort.Region()]
+	return region != nil && int(pop) < len(region.isCandidate) && region.isCandidate[pop]
 }
 
 func (l *leaseTable) sendHeartbeats(now clock.Millis) {

@@ -181,7 +181,7 @@ func (e *Edge) noteArrival(now clock.Millis, s *session, report *player.Report) 
 }
 
 // openSession returns the session and lease of report, or nil if the edge cannot serve it. It normalizes report:
-// a session keeps its first channel, region and ISP, and a path that the cohort may not use counts as none.
+// a session keeps its first channel, and a path that the cohort may not use counts as none.
 func (e *Edge) openSession(now clock.Millis, report *player.Report) (*session, *cohortLease) {
 	current := e.leases.findCohort(report.Cohort)
 	if current == nil || int(report.Channel) >= len(e.env.Settings.Topology.Channels) || report.Kind >= player.KindCount {
@@ -195,15 +195,8 @@ func (e *Edge) openSession(now clock.Millis, report *player.Report) (*session, *
 		s.channel = report.Channel
 	}
 	report.Channel = s.channel
-	// A session that is cast to a television changes its device class.
-	s.cohort = s.cohort.WithDevice(report.Cohort.Device())
-	if s.cohort != report.Cohort {
-		report.Cohort = s.cohort
-		current = e.leases.findCohort(s.cohort)
-		if current == nil {
-			return nil, nil
-		}
-	}
+	// A session changes its cohort if it is cast to a television, or admitted again from another network.
+	s.cohort = report.Cohort
 	if !e.leases.isCandidate(report.Cohort, report.Path) {
 		report.Path = topology.NoPop
 	}

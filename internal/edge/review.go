@@ -70,7 +70,7 @@ func (e *Edge) reviewSession(now clock.Millis, extended *extension) {
 	report := &e.report
 	_, s := e.sessions.locate(report.Session)
 	current := e.leases.findCohort(s.cohort)
-	if current == nil || now-s.reportedAt > player.IdleTimeout/2 {
+	if current == nil || report.Cohort != s.cohort || now-s.reportedAt > player.IdleTimeout/2 {
 		// A move would be an arrival at a time that no admission token covers, if the player has paused.
 		e.cancelReview(s)
 		return

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/base/sliceutil"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -69,11 +70,13 @@ type agentLink struct {
 
 func newTokenTable(env role.Environment) *tokenTable {
 	table := &tokenTable{env: env}
-	table.reconfigure(env.Settings.Topology)
+	table.reconfigure(env.Settings)
 	return table
 }
 
-func (t *tokenTable) reconfigure(updated *topology.Topology) {
+func (t *tokenTable) reconfigure(current *settings.Settings) {
+	t.env.Settings = current
+	updated := current.Topology
 	t.topology = updated
 	t.shortageMemory = 2 * clock.FromDuration(updated.Deployment.Player.ReportInterval)
 	t.lowestKbps = math.MaxUint32
@@ -175,7 +178,7 @@ func (t *tokenTable) sendRequests(now clock.Millis, observe func(clock.Millis, t
 		requests := &message.TokenRequests{
 			EdgeIncarnation: t.env.Incarnation, SentAtMs: int64(now), AcceptedRequestMs: int64(link.acceptedRequestAt),
 			NewestAgentStartMs: int64(max(link.newest.GetStartTime(now), link.relayed.GetStartTime(now))),
-			ReachedAgents:      t.listReachedAgents(now),
+			ReachedAgents:      t.listReachedAgents(now), SettingsVersion: t.env.Settings.Version,
 		}
 		for _, pop := range link.pops {
 			switch tokens := &t.pops[pop]; {
@@ -238,7 +241,9 @@ func (t *tokenTable) close(now clock.Millis) {
 // buildTotals returns a request for pop that asks for nothing.
 func (t *tokenTable) buildTotals(pop topology.PopID) *message.TokenRequest {
 	tokens := &t.pops[pop]
+	configured := &t.topology.Deployment.Pops[pop]
 	return &message.TokenRequest{
+		IsDeclared: t.topology.Pops[pop].IsDeclared, DeclaredHeadroom: int64(configured.Headroom), DeclaredHeadroomKbps: int64(configured.HeadroomKbps),
 		Pop: uint32(pop), UsedCount: tokens.usedCount, UsedKbps: tokens.usedKbps,
 		UndirectedCount: tokens.undirectedCount, UndirectedKbps: tokens.undirectedKbps,
 	}

@@ -63,7 +63,12 @@ type popState struct {
 	peakCapacityKbps int64
 	// earlyReports are those accepted while the agent may still restore a snapshot.
 	earlyReports []receivedReport
-	isRestored   bool
+	// earlyOffersAt has the times of the offers that got no acknowledgement in the same period.
+	earlyOffersAt []clock.Millis
+	isRestored    bool
+	// newerLimit is the declared headroom in the settings newerVersion, which an edge has and this agent lacks.
+	newerLimit   amount
+	newerVersion uint64
 }
 
 // New returns an agent that assumes that a predecessor granted all headroom, unless it restores that one's state.
@@ -101,8 +106,7 @@ func (p *popState) reconfigure(now clock.Millis, id topology.PopID, updated *set
 	p.market.Reconfigure(updated)
 	p.tokens.highestKbps = max(p.tokens.highestKbps, int64(t.TopKbps))
 	if p.isDeclared {
-		configured := &t.Deployment.Pops[id]
-		p.tokens.adverts.declare(now, newLimit(int64(configured.Headroom), int64(configured.HeadroomKbps)))
+		p.declareLimit(now, id, updated)
 		p.leases = p.leases.reconfigure(now, t, id)
 		p.hasStandby = len(t.Pops[id].ListAgents()) > 1
 	}
@@ -182,7 +186,7 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 		NewestPeers: a.relayNewestPeers(now, requests.ReachedAgents),
 	}
 	a.edgeClocks[player.NewClockID(requests.EdgeIncarnation)] = now
-	if requests.AcceptedRequestMs == 0 {
+	if clock.Millis(requests.AcceptedRequestMs)/clock.Second != clock.Millis(requests.SentAtMs)/clock.Second {
 		reply.ObservedClocks = a.edgeClocks.ListClocks()
 	}
 	for _, request := range requests.Requests {
@@ -211,7 +215,7 @@ func (a *Agent) answerRequest(now clock.Millis, edge topology.NodeID, batch *mes
 		return nil, true
 	}
 	p.market.RecordObservation(now, batch.EdgeIncarnation, request.Observation)
-	if batch.IsFinal {
+	if batch.IsFinal || !p.applyEdgeSettings(now, a.env.Settings, batch.SettingsVersion, request) {
 		return nil, false
 	}
 	grant = &message.TokenGrant{HasKbpsLimit: p.tokens.adverts.hasKbpsLimit()}

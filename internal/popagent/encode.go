@@ -70,6 +70,11 @@ func (a *adverts) encode() *message.Adverts {
 			FirstStartMs: int64(span.firstStart), LastStartMs: int64(span.lastStart), Limit: span.limit.encode(),
 		})
 	}
+	for _, answer := range a.acknowledgements {
+		encoded.Acknowledgements = append(encoded.Acknowledgements, &message.AdvertAcknowledgement{
+			ReportAtMs: int64(answer.reportAt), EffectiveAtMs: int64(answer.effectiveAt),
+		})
+	}
 	return encoded
 }
 
@@ -85,6 +90,9 @@ func decodeAdverts(encoded *message.Adverts) adverts {
 			lastStart:  clock.Millis(span.LastStartMs) + maxClockDifference,
 			limit:      decodeAmount(span.Limit),
 		})
+	}
+	for _, answer := range encoded.Acknowledgements {
+		decoded.acknowledgements = append(decoded.acknowledgements, acknowledgement{clock.Millis(answer.ReportAtMs), clock.Millis(answer.EffectiveAtMs)})
 	}
 	return decoded
 }

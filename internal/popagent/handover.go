@@ -146,7 +146,7 @@ func (a *Agent) restoreSnapshot(now clock.Millis, from *peer, reply *message.Age
 	from.isClaimAnswered = true
 	for _, encoded := range reply.Pops {
 		id := topology.PopID(encoded.Pop)
-		if p := a.findPop(id); p != nil && !p.isRestored && encoded.Adverts != nil && encoded.IsDeclared == p.isDeclared {
+		if p := a.findPop(id); p != nil && p.canRestore(encoded) {
 			p.restore(encoded)
 			p.reconfigure(now, id, a.env.Settings)
 			for _, early := range p.earlyReports {
@@ -157,4 +157,14 @@ func (a *Agent) restoreSnapshot(now clock.Millis, from *peer, reply *message.Age
 	if len(reply.Pops) > 0 {
 		a.env.Logger.Info("admission state restored", "peer", from.id, "pop_count", len(reply.Pops))
 	}
+}
+
+// canRestore reports whether p may continue from encoded. It may not if it has told the PoP that an offer has no
+// acknowledgement, and the predecessor has granted from that offer.
+func (p *popState) canRestore(encoded *message.PopHandover) bool {
+	isContradicted := func(answer *message.AdvertAcknowledgement) bool {
+		return slices.Contains(p.earlyOffersAt, clock.Millis(answer.ReportAtMs))
+	}
+	return !p.isRestored && encoded.Adverts != nil && encoded.IsDeclared == p.isDeclared &&
+		!slices.ContainsFunc(encoded.Adverts.Acknowledgements, isContradicted)
 }

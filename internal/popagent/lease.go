@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -167,6 +169,30 @@ func (l edgeLeases) findNewestRenewal() (renewedAt clock.Millis) {
 		renewedAt = max(renewedAt, lease.renewedAt)
 	}
 	return renewedAt
+}
+
+// declareLimit applies the headroom that current declares for pop, or a newer version's if that is lower.
+func (p *popState) declareLimit(now clock.Millis, pop topology.PopID, current *settings.Settings) {
+	configured := &current.Topology.Deployment.Pops[pop]
+	limit := newLimit(int64(configured.Headroom), int64(configured.HeadroomKbps))
+	if p.newerVersion > current.Version {
+		limit = limit.min(p.newerLimit)
+	}
+	p.tokens.adverts.declare(now, limit)
+}
+
+// applyEdgeSettings takes the declared headroom from the request of an edge whose settings, of edgeVersion, are newer than
+// current. It returns false if the PoP has started or stopped reporting since current, so that the agent knows no limit.
+func (p *popState) applyEdgeSettings(now clock.Millis, current *settings.Settings, edgeVersion uint64, request *message.TokenRequest) bool {
+	if edgeVersion <= current.Version {
+		return true
+	}
+	if p.isDeclared && edgeVersion > p.newerVersion {
+		p.newerVersion = edgeVersion
+		p.newerLimit = newLimit(request.DeclaredHeadroom, request.DeclaredHeadroomKbps)
+		p.declareLimit(now, topology.PopID(request.Pop), current)
+	}
+	return request.IsDeclared == p.isDeclared
 }
 
 // declare applies a limit from the deployment file. A change takes effect when the outstanding tokens have landed.

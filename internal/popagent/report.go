@@ -39,6 +39,9 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) (t
 		}
 	}
 	ack := p.tokens.adverts.acknowledge(report)
+	if a.mayClaim(now) && !p.isRestored && report.ValidFor != 0 {
+		p.earlyOffersAt = append(p.earlyOffersAt, report.At)
+	}
 	if a.shouldFailOver(now, report.Pop) {
 		// The report stays recorded, so admission continues at once if the edges return before the PoP fails over.
 		return ack, errUnreachable

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/policy"
@@ -134,7 +135,16 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	}
 	d.regions = sliceutil.Extend(d.regions, len(t.Regions))
 	d.plans = sliceutil.Extend(d.plans, len(t.Shards))
-	for _, id := range t.ListEdgeRegions(d.self) {
+	servedRegions := t.ListEdgeRegions(d.self)
+	for id := range d.regions {
+		if !slices.Contains(servedRegions, topology.RegionID(id)) {
+			d.regions[id] = regionView{}
+			for _, shard := range t.Regions[id].Shards {
+				d.plans[shard] = shardPlan{}
+			}
+		}
+	}
+	for _, id := range servedRegions {
 		region := &d.regions[id]
 		region.isps = sliceutil.Extend(region.isps, len(t.Deployment.ISPs))
 		for index := range t.Deployment.ISPs {

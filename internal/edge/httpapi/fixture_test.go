@@ -354,3 +354,5 @@ func (v *viewer) expectReport(parameters, expected string, headers ...string) {
 func (*scriptedEdge) RepeatMove(clock.Millis, *playback.State) bool { return true }
 
 func (*scriptedEdge) IsPathAllowed(clock.Millis, *playback.State) bool { return true }
+
+func (*scriptedEdge) RecordPeerState(clock.Millis, *playback.State) {}

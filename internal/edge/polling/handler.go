@@ -22,6 +22,8 @@ type Core interface {
 	ListPathways(now clock.Millis, state *playback.State, first topology.PopID, mayBeDASH bool) player.Pathways
 	// RepeatMove spends another admission token for the last move of state, and reports false if there is none.
 	RepeatMove(now clock.Millis, state *playback.State) bool
+	// RecordPeerState takes the state of an open session from another edge, which may just have admitted or moved it.
+	RecordPeerState(now clock.Millis, state *playback.State)
 	// IsPathAllowed reports whether the overrides permit the path of state.
 	IsPathAllowed(now clock.Millis, state *playback.State) bool
 	GetClocks() *player.Clocks

@@ -135,6 +135,9 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 		p.UsePeer = true
 		return Shed
 	}
+	if p.issuer != clocks.Own {
+		h.core.RecordPeerState(now, &p.State)
+	}
 	if p.Source == FromGate {
 		return h.renewForGate(now, p, s)
 	}

@@ -38,10 +38,14 @@ type TokenRequest struct {
 	UndirectedKbps  int64 `protobuf:"varint,8,opt,name=undirected_kbps,json=undirectedKbps,proto3" json:"undirected_kbps,omitempty"`
 	// lease_holder is the pop-agent incarnation to which the edge leases its share of a declared headroom. The edge has
 	// named no other since lease_start_ms.
-	LeaseHolder   uint64 `protobuf:"fixed64,9,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
-	LeaseStartMs  int64  `protobuf:"varint,10,opt,name=lease_start_ms,json=leaseStartMs,proto3" json:"lease_start_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseHolder  uint64 `protobuf:"fixed64,9,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	LeaseStartMs int64  `protobuf:"varint,10,opt,name=lease_start_ms,json=leaseStartMs,proto3" json:"lease_start_ms,omitempty"`
+	// is_declared, declared_headroom and declared_headroom_kbps are from the edge's settings. They bind an agent with older ones.
+	IsDeclared           bool  `protobuf:"varint,11,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
+	DeclaredHeadroom     int64 `protobuf:"varint,12,opt,name=declared_headroom,json=declaredHeadroom,proto3" json:"declared_headroom,omitempty"`
+	DeclaredHeadroomKbps int64 `protobuf:"varint,13,opt,name=declared_headroom_kbps,json=declaredHeadroomKbps,proto3" json:"declared_headroom_kbps,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TokenRequest) Reset() {
@@ -144,6 +148,27 @@ func (x *TokenRequest) GetLeaseStartMs() int64 {
 	return 0
 }
 
+func (x *TokenRequest) GetIsDeclared() bool {
+	if x != nil {
+		return x.IsDeclared
+	}
+	return false
+}
+
+func (x *TokenRequest) GetDeclaredHeadroom() int64 {
+	if x != nil {
+		return x.DeclaredHeadroom
+	}
+	return 0
+}
+
+func (x *TokenRequest) GetDeclaredHeadroomKbps() int64 {
+	if x != nil {
+		return x.DeclaredHeadroomKbps
+	}
+	return 0
+}
+
 // AgentProcess tells two processes with one pop-agent's name apart.
 type AgentProcess struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -218,7 +243,8 @@ type TokenRequests struct {
 	// newest_agent_start_ms is the start of the newest process with the receiver's name that any edge is known to reach.
 	NewestAgentStartMs int64 `protobuf:"varint,5,opt,name=newest_agent_start_ms,json=newestAgentStartMs,proto3" json:"newest_agent_start_ms,omitempty"`
 	// reached_agents are the processes that answer this edge.
-	ReachedAgents []*AgentProcess `protobuf:"bytes,6,rep,name=reached_agents,json=reachedAgents,proto3" json:"reached_agents,omitempty"`
+	ReachedAgents   []*AgentProcess `protobuf:"bytes,6,rep,name=reached_agents,json=reachedAgents,proto3" json:"reached_agents,omitempty"`
+	SettingsVersion uint64          `protobuf:"varint,7,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// is_final means that the edge is about to exit, has given up all its tokens, and takes no more.
 	IsFinal       bool `protobuf:"varint,15,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -295,6 +321,13 @@ func (x *TokenRequests) GetReachedAgents() []*AgentProcess {
 		return x.ReachedAgents
 	}
 	return nil
+}
+
+func (x *TokenRequests) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
 }
 
 func (x *TokenRequests) GetIsFinal() bool {
@@ -439,7 +472,7 @@ type TokenGrants struct {
 	// newest_peers relays the newest of all edges' reached_agents, for each agent that shares a PoP with the sender.
 	NewestPeers []*AgentProcess `protobuf:"bytes,6,rep,name=newest_peers,json=newestPeers,proto3" json:"newest_peers,omitempty"`
 	// observed_clocks identifies the clocks of the edges that the agent has observed recently. It is set until the edge has
-	// accepted a grant.
+	// accepted a grant, and then once a second.
 	ObservedClocks []uint32 `protobuf:"varint,20,rep,packed,name=observed_clocks,json=observedClocks,proto3" json:"observed_clocks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -721,7 +754,7 @@ var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\x05steer\x1a\x0eplanning.proto\"\xf6\x02\n" +
+	"\x0fadmission.proto\x12\x05steer\x1a\x0eplanning.proto\"\xfa\x03\n" +
 	"\fTokenRequest\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +
@@ -735,11 +768,15 @@ const file_admission_proto_rawDesc = "" +
 	"\x0fundirected_kbps\x18\b \x01(\x03R\x0eundirectedKbps\x12!\n" +
 	"\flease_holder\x18\t \x01(\x06R\vleaseHolder\x12$\n" +
 	"\x0elease_start_ms\x18\n" +
-	" \x01(\x03R\fleaseStartMs\"e\n" +
+	" \x01(\x03R\fleaseStartMs\x12\x1f\n" +
+	"\vis_declared\x18\v \x01(\bR\n" +
+	"isDeclared\x12+\n" +
+	"\x11declared_headroom\x18\f \x01(\x03R\x10declaredHeadroom\x124\n" +
+	"\x16declared_headroom_kbps\x18\r \x01(\x03R\x14declaredHeadroomKbps\"e\n" +
 	"\fAgentProcess\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12$\n" +
-	"\x0eanswered_at_ms\x18\x03 \x01(\x03R\fansweredAtMs\"\xc3\x02\n" +
+	"\x0eanswered_at_ms\x18\x03 \x01(\x03R\fansweredAtMs\"\xee\x02\n" +
 	"\rTokenRequests\x12)\n" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1c\n" +
 	"\n" +
@@ -747,7 +784,8 @@ const file_admission_proto_rawDesc = "" +
 	"\x13accepted_request_ms\x18\x03 \x01(\x03R\x11acceptedRequestMs\x12/\n" +
 	"\brequests\x18\x04 \x03(\v2\x13.steer.TokenRequestR\brequests\x121\n" +
 	"\x15newest_agent_start_ms\x18\x05 \x01(\x03R\x12newestAgentStartMs\x12:\n" +
-	"\x0ereached_agents\x18\x06 \x03(\v2\x13.steer.AgentProcessR\rreachedAgents\x12\x19\n" +
+	"\x0ereached_agents\x18\x06 \x03(\v2\x13.steer.AgentProcessR\rreachedAgents\x12)\n" +
+	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\x12\x19\n" +
 	"\bis_final\x18\x0f \x01(\bR\aisFinal\"\xee\x02\n" +
 	"\n" +
 	"TokenGrant\x12\x10\n" +

@@ -497,23 +497,77 @@ func (x *Arrivals) GetKbps() int64 {
 	return 0
 }
 
+// AdvertAcknowledgement is the answer to an offer, which a retry of that report gets again.
+type AdvertAcknowledgement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReportAtMs    int64                  `protobuf:"varint,1,opt,name=report_at_ms,json=reportAtMs,proto3" json:"report_at_ms,omitempty"`
+	EffectiveAtMs int64                  `protobuf:"varint,2,opt,name=effective_at_ms,json=effectiveAtMs,proto3" json:"effective_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvertAcknowledgement) Reset() {
+	*x = AdvertAcknowledgement{}
+	mi := &file_handover_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvertAcknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvertAcknowledgement) ProtoMessage() {}
+
+func (x *AdvertAcknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_handover_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvertAcknowledgement.ProtoReflect.Descriptor instead.
+func (*AdvertAcknowledgement) Descriptor() ([]byte, []int) {
+	return file_handover_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AdvertAcknowledgement) GetReportAtMs() int64 {
+	if x != nil {
+		return x.ReportAtMs
+	}
+	return 0
+}
+
+func (x *AdvertAcknowledgement) GetEffectiveAtMs() int64 {
+	if x != nil {
+		return x.EffectiveAtMs
+	}
+	return 0
+}
+
 // Adverts is the limit of a PoP's admission windows.
 type Adverts struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Spans               []*AdvertSpan          `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	HorizonMs           int64                  `protobuf:"varint,2,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
-	BlockedUntilMs      int64                  `protobuf:"varint,3,opt,name=blocked_until_ms,json=blockedUntilMs,proto3" json:"blocked_until_ms,omitempty"`
-	TakeoverStartedAtMs int64                  `protobuf:"varint,4,opt,name=takeover_started_at_ms,json=takeoverStartedAtMs,proto3" json:"takeover_started_at_ms,omitempty"`
-	LastReportAtMs      int64                  `protobuf:"varint,5,opt,name=last_report_at_ms,json=lastReportAtMs,proto3" json:"last_report_at_ms,omitempty"`
-	LastValidForMs      int64                  `protobuf:"varint,6,opt,name=last_valid_for_ms,json=lastValidForMs,proto3" json:"last_valid_for_ms,omitempty"`
-	EffectiveAtMs       int64                  `protobuf:"varint,7,opt,name=effective_at_ms,json=effectiveAtMs,proto3" json:"effective_at_ms,omitempty"`
+	state               protoimpl.MessageState   `protogen:"open.v1"`
+	Spans               []*AdvertSpan            `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Acknowledgements    []*AdvertAcknowledgement `protobuf:"bytes,20,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	HorizonMs           int64                    `protobuf:"varint,2,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	BlockedUntilMs      int64                    `protobuf:"varint,3,opt,name=blocked_until_ms,json=blockedUntilMs,proto3" json:"blocked_until_ms,omitempty"`
+	TakeoverStartedAtMs int64                    `protobuf:"varint,4,opt,name=takeover_started_at_ms,json=takeoverStartedAtMs,proto3" json:"takeover_started_at_ms,omitempty"`
+	LastReportAtMs      int64                    `protobuf:"varint,5,opt,name=last_report_at_ms,json=lastReportAtMs,proto3" json:"last_report_at_ms,omitempty"`
+	LastValidForMs      int64                    `protobuf:"varint,6,opt,name=last_valid_for_ms,json=lastValidForMs,proto3" json:"last_valid_for_ms,omitempty"`
+	EffectiveAtMs       int64                    `protobuf:"varint,7,opt,name=effective_at_ms,json=effectiveAtMs,proto3" json:"effective_at_ms,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Adverts) Reset() {
 	*x = Adverts{}
-	mi := &file_handover_proto_msgTypes[8]
+	mi := &file_handover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +579,7 @@ func (x *Adverts) String() string {
 func (*Adverts) ProtoMessage() {}
 
 func (x *Adverts) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[8]
+	mi := &file_handover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,12 +592,19 @@ func (x *Adverts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adverts.ProtoReflect.Descriptor instead.
 func (*Adverts) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{8}
+	return file_handover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Adverts) GetSpans() []*AdvertSpan {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *Adverts) GetAcknowledgements() []*AdvertAcknowledgement {
+	if x != nil {
+		return x.Acknowledgements
 	}
 	return nil
 }
@@ -602,7 +663,7 @@ type AdvertSpan struct {
 
 func (x *AdvertSpan) Reset() {
 	*x = AdvertSpan{}
-	mi := &file_handover_proto_msgTypes[9]
+	mi := &file_handover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +675,7 @@ func (x *AdvertSpan) String() string {
 func (*AdvertSpan) ProtoMessage() {}
 
 func (x *AdvertSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[9]
+	mi := &file_handover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +688,7 @@ func (x *AdvertSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvertSpan.ProtoReflect.Descriptor instead.
 func (*AdvertSpan) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{9}
+	return file_handover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdvertSpan) GetFirstStartMs() int64 {
@@ -665,7 +726,7 @@ type HeadroomLease struct {
 
 func (x *HeadroomLease) Reset() {
 	*x = HeadroomLease{}
-	mi := &file_handover_proto_msgTypes[10]
+	mi := &file_handover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +738,7 @@ func (x *HeadroomLease) String() string {
 func (*HeadroomLease) ProtoMessage() {}
 
 func (x *HeadroomLease) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[10]
+	mi := &file_handover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +751,7 @@ func (x *HeadroomLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadroomLease.ProtoReflect.Descriptor instead.
 func (*HeadroomLease) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{10}
+	return file_handover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeadroomLease) GetEdge() string {
@@ -739,7 +800,7 @@ type WindowCount struct {
 
 func (x *WindowCount) Reset() {
 	*x = WindowCount{}
-	mi := &file_handover_proto_msgTypes[11]
+	mi := &file_handover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +812,7 @@ func (x *WindowCount) String() string {
 func (*WindowCount) ProtoMessage() {}
 
 func (x *WindowCount) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[11]
+	mi := &file_handover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +825,7 @@ func (x *WindowCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowCount.ProtoReflect.Descriptor instead.
 func (*WindowCount) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{11}
+	return file_handover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WindowCount) GetBucketIndex() int64 {
@@ -796,7 +857,7 @@ type TokenAccount struct {
 
 func (x *TokenAccount) Reset() {
 	*x = TokenAccount{}
-	mi := &file_handover_proto_msgTypes[12]
+	mi := &file_handover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +869,7 @@ func (x *TokenAccount) String() string {
 func (*TokenAccount) ProtoMessage() {}
 
 func (x *TokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[12]
+	mi := &file_handover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +882,7 @@ func (x *TokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccount.ProtoReflect.Descriptor instead.
 func (*TokenAccount) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{12}
+	return file_handover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TokenAccount) GetEdgeIncarnation() uint64 {
@@ -878,7 +939,7 @@ type IssuedGrant struct {
 
 func (x *IssuedGrant) Reset() {
 	*x = IssuedGrant{}
-	mi := &file_handover_proto_msgTypes[13]
+	mi := &file_handover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +951,7 @@ func (x *IssuedGrant) String() string {
 func (*IssuedGrant) ProtoMessage() {}
 
 func (x *IssuedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[13]
+	mi := &file_handover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +964,7 @@ func (x *IssuedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedGrant.ProtoReflect.Descriptor instead.
 func (*IssuedGrant) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{13}
+	return file_handover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IssuedGrant) GetRequestMs() int64 {
@@ -942,7 +1003,7 @@ type MarketState struct {
 
 func (x *MarketState) Reset() {
 	*x = MarketState{}
-	mi := &file_handover_proto_msgTypes[14]
+	mi := &file_handover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1015,7 @@ func (x *MarketState) String() string {
 func (*MarketState) ProtoMessage() {}
 
 func (x *MarketState) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[14]
+	mi := &file_handover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1028,7 @@ func (x *MarketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketState.ProtoReflect.Descriptor instead.
 func (*MarketState) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{14}
+	return file_handover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MarketState) GetFailingAtMs() int64 {
@@ -1024,7 +1085,7 @@ type ShardBid struct {
 
 func (x *ShardBid) Reset() {
 	*x = ShardBid{}
-	mi := &file_handover_proto_msgTypes[15]
+	mi := &file_handover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1097,7 @@ func (x *ShardBid) String() string {
 func (*ShardBid) ProtoMessage() {}
 
 func (x *ShardBid) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[15]
+	mi := &file_handover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1110,7 @@ func (x *ShardBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBid.ProtoReflect.Descriptor instead.
 func (*ShardBid) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{15}
+	return file_handover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardBid) GetShard() uint32 {
@@ -1110,9 +1171,14 @@ const file_handover_proto_rawDesc = "" +
 	" \x03(\v2\x14.steer.HeadroomLeaseR\x06leasesJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"4\n" +
 	"\bArrivals\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x12\n" +
-	"\x04kbps\x18\x02 \x01(\x03R\x04kbps\"\xae\x02\n" +
+	"\x04kbps\x18\x02 \x01(\x03R\x04kbps\"a\n" +
+	"\x15AdvertAcknowledgement\x12 \n" +
+	"\freport_at_ms\x18\x01 \x01(\x03R\n" +
+	"reportAtMs\x12&\n" +
+	"\x0feffective_at_ms\x18\x02 \x01(\x03R\reffectiveAtMs\"\xf8\x02\n" +
 	"\aAdverts\x12'\n" +
-	"\x05spans\x18\x01 \x03(\v2\x11.steer.AdvertSpanR\x05spans\x12\x1d\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.steer.AdvertSpanR\x05spans\x12H\n" +
+	"\x10acknowledgements\x18\x14 \x03(\v2\x1c.steer.AdvertAcknowledgementR\x10acknowledgements\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x02 \x01(\x03R\thorizonMs\x12(\n" +
 	"\x10blocked_until_ms\x18\x03 \x01(\x03R\x0eblockedUntilMs\x123\n" +
@@ -1177,51 +1243,53 @@ func file_handover_proto_rawDescGZIP() []byte {
 	return file_handover_proto_rawDescData
 }
 
-var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_handover_proto_goTypes = []any{
-	(*AgentSnapshot)(nil),   // 0: steer.AgentSnapshot
-	(*AgentReceipt)(nil),    // 1: steer.AgentReceipt
-	(*AgentClaim)(nil),      // 2: steer.AgentClaim
-	(*AgentClaimReply)(nil), // 3: steer.AgentClaimReply
-	(*AgentHeartbeat)(nil),  // 4: steer.AgentHeartbeat
-	(*PopLeases)(nil),       // 5: steer.PopLeases
-	(*PopHandover)(nil),     // 6: steer.PopHandover
-	(*Arrivals)(nil),        // 7: steer.Arrivals
-	(*Adverts)(nil),         // 8: steer.Adverts
-	(*AdvertSpan)(nil),      // 9: steer.AdvertSpan
-	(*HeadroomLease)(nil),   // 10: steer.HeadroomLease
-	(*WindowCount)(nil),     // 11: steer.WindowCount
-	(*TokenAccount)(nil),    // 12: steer.TokenAccount
-	(*IssuedGrant)(nil),     // 13: steer.IssuedGrant
-	(*MarketState)(nil),     // 14: steer.MarketState
-	(*ShardBid)(nil),        // 15: steer.ShardBid
-	(*CapacityBid)(nil),     // 16: steer.CapacityBid
+	(*AgentSnapshot)(nil),         // 0: steer.AgentSnapshot
+	(*AgentReceipt)(nil),          // 1: steer.AgentReceipt
+	(*AgentClaim)(nil),            // 2: steer.AgentClaim
+	(*AgentClaimReply)(nil),       // 3: steer.AgentClaimReply
+	(*AgentHeartbeat)(nil),        // 4: steer.AgentHeartbeat
+	(*PopLeases)(nil),             // 5: steer.PopLeases
+	(*PopHandover)(nil),           // 6: steer.PopHandover
+	(*Arrivals)(nil),              // 7: steer.Arrivals
+	(*AdvertAcknowledgement)(nil), // 8: steer.AdvertAcknowledgement
+	(*Adverts)(nil),               // 9: steer.Adverts
+	(*AdvertSpan)(nil),            // 10: steer.AdvertSpan
+	(*HeadroomLease)(nil),         // 11: steer.HeadroomLease
+	(*WindowCount)(nil),           // 12: steer.WindowCount
+	(*TokenAccount)(nil),          // 13: steer.TokenAccount
+	(*IssuedGrant)(nil),           // 14: steer.IssuedGrant
+	(*MarketState)(nil),           // 15: steer.MarketState
+	(*ShardBid)(nil),              // 16: steer.ShardBid
+	(*CapacityBid)(nil),           // 17: steer.CapacityBid
 }
 var file_handover_proto_depIdxs = []int32{
 	6,  // 0: steer.AgentSnapshot.pops:type_name -> steer.PopHandover
 	6,  // 1: steer.AgentClaimReply.pops:type_name -> steer.PopHandover
 	5,  // 2: steer.AgentHeartbeat.pops:type_name -> steer.PopLeases
-	10, // 3: steer.PopLeases.leases:type_name -> steer.HeadroomLease
-	11, // 4: steer.PopHandover.used:type_name -> steer.WindowCount
-	11, // 5: steer.PopHandover.arrivals:type_name -> steer.WindowCount
-	12, // 6: steer.PopHandover.accounts:type_name -> steer.TokenAccount
-	14, // 7: steer.PopHandover.market:type_name -> steer.MarketState
-	8,  // 8: steer.PopHandover.adverts:type_name -> steer.Adverts
-	10, // 9: steer.PopHandover.leases:type_name -> steer.HeadroomLease
-	9,  // 10: steer.Adverts.spans:type_name -> steer.AdvertSpan
-	7,  // 11: steer.AdvertSpan.limit:type_name -> steer.Arrivals
-	7,  // 12: steer.WindowCount.total:type_name -> steer.Arrivals
-	13, // 13: steer.TokenAccount.grants:type_name -> steer.IssuedGrant
-	7,  // 14: steer.TokenAccount.used:type_name -> steer.Arrivals
-	7,  // 15: steer.TokenAccount.undirected:type_name -> steer.Arrivals
-	7,  // 16: steer.IssuedGrant.used_limit:type_name -> steer.Arrivals
-	15, // 17: steer.MarketState.bids:type_name -> steer.ShardBid
-	16, // 18: steer.ShardBid.bid:type_name -> steer.CapacityBid
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 3: steer.PopLeases.leases:type_name -> steer.HeadroomLease
+	12, // 4: steer.PopHandover.used:type_name -> steer.WindowCount
+	12, // 5: steer.PopHandover.arrivals:type_name -> steer.WindowCount
+	13, // 6: steer.PopHandover.accounts:type_name -> steer.TokenAccount
+	15, // 7: steer.PopHandover.market:type_name -> steer.MarketState
+	9,  // 8: steer.PopHandover.adverts:type_name -> steer.Adverts
+	11, // 9: steer.PopHandover.leases:type_name -> steer.HeadroomLease
+	10, // 10: steer.Adverts.spans:type_name -> steer.AdvertSpan
+	8,  // 11: steer.Adverts.acknowledgements:type_name -> steer.AdvertAcknowledgement
+	7,  // 12: steer.AdvertSpan.limit:type_name -> steer.Arrivals
+	7,  // 13: steer.WindowCount.total:type_name -> steer.Arrivals
+	14, // 14: steer.TokenAccount.grants:type_name -> steer.IssuedGrant
+	7,  // 15: steer.TokenAccount.used:type_name -> steer.Arrivals
+	7,  // 16: steer.TokenAccount.undirected:type_name -> steer.Arrivals
+	7,  // 17: steer.IssuedGrant.used_limit:type_name -> steer.Arrivals
+	16, // 18: steer.MarketState.bids:type_name -> steer.ShardBid
+	17, // 19: steer.ShardBid.bid:type_name -> steer.CapacityBid
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_handover_proto_init() }
@@ -1236,7 +1304,7 @@ func file_handover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_handover_proto_rawDesc), len(file_handover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,152 @@
+package edge
+
+import (
+	"fmt"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/lease"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/playback"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
+)
+
+// regionFixture is two edges that have proven each other's clocks, and get leases, tokens and money each second.
+type regionFixture struct {
+	now      clock.Millis
+	edges    [2]*Edge
+	outboxes [2]*roletest.Outbox
+	// lease is that of cohort 0. A new Sequence must accompany any change.
+	lease *message.Lease
+	// isLedgerDown stops the allowances, and makes the batches unconfirmed.
+	isLedgerDown bool
+	// arrivalKbps is 0, or the bitrate that the unused tokens of each PoP allow.
+	arrivalKbps int64
+}
+
+func newRegionFixture(deployment *config.Deployment) *regionFixture {
+	f := &regionFixture{now: roletest.Start}
+	for index := range f.edges {
+		env, outbox := roletest.NewEnvironment(topology.NodeID(fmt.Sprint("edge-", index+1)), uint64(index+1))
+		env.Settings = settings.NewInitial(deployment)
+		f.edges[index], f.outboxes[index] = New(env, nil), outbox
+	}
+	f.lease = lease.NewDefault(f.edges[0].GetTopology(), 0)
+	f.lease.Hold = false
+	f.lease.Sequence = 1
+	f.advance(6 * clock.Second)
+	return f
+}
+
+func newGatedDeployment() *config.Deployment {
+	deployment := roletest.NewDeployment()
+	for index := range deployment.Providers {
+		deployment.Providers[index].Gate = config.GateSelfRun
+	}
+	return deployment
+}
+
+// setCeiling replaces the lease by one with kbps on every path.
+func (f *regionFixture) setCeiling(kbps uint32, isHold bool) {
+	next := &message.Lease{Sequence: f.lease.Sequence + 1, Pops: f.lease.Pops, Weights: f.lease.Weights, Hold: isHold}
+	for range next.Pops {
+		next.CeilingsKbps = append(next.CeilingsKbps, kbps)
+	}
+	f.lease = next
+}
+
+func (f *regionFixture) advance(duration clock.Millis) {
+	for end := f.now + duration; f.now < end; {
+		f.now += role.TickInterval
+		for index, e := range f.edges {
+			if f.now%clock.Second == 0 {
+				f.renewPermissions(e)
+			}
+			e.Tick(f.now)
+			e.TakePushes()
+			e.TakeGatePushes()
+			for _, sent := range roletest.Take[*message.EdgeHealth](f.outboxes[index]) {
+				f.edges[1-index].Receive(f.now, e.env.Self, sent.Payload)
+			}
+			*f.outboxes[index] = roletest.Outbox{}
+		}
+	}
+}
+
+func (f *regionFixture) renewPermissions(e *Edge) {
+	now := int64(f.now)
+	e.Receive(f.now, "controller-1", &message.Batch{
+		Position: &message.ShardPosition{Epoch: 1, BatchNumber: uint64(now)}, Nonce: &message.Nonce{Incarnation: e.env.Incarnation, CreatedAtMs: now},
+		TelemetryOldestMs: now, BudgetConfirmed: !f.isLedgerDown, Leases: []*message.Lease{f.lease},
+	})
+	for _, link := range e.tokens.agents {
+		grants := &message.TokenGrants{EdgeIncarnation: e.env.Incarnation, RequestMs: now}
+		for _, pop := range link.pops {
+			grants.Grants = append(grants.Grants, &message.TokenGrant{
+				Pop: uint32(pop), UsedLimit: 1e9, SpareCount: 1e9, ValidUntilMs: now + 1500,
+				HasKbpsLimit: f.arrivalKbps != 0, UsedKbpsLimit: e.tokens.pops[pop].usedKbps + f.arrivalKbps, SpareKbps: 1e9,
+			})
+		}
+		e.Receive(f.now, link.agent, grants)
+	}
+	if !f.isLedgerDown {
+		e.Receive(f.now, "ledger-1", &message.Allowance{
+			Incarnation: e.env.Incarnation, Version: now, RequestMs: now, Schedule: &message.Schedule{Rates: []int64{1e14}},
+			ValidUntilMs: now + int64(clock.Hour), CapRate: 1e14, MeteredUntilMs: now, IdleLengthMs: int64(10 * clock.Minute),
+		})
+	}
+}
+
+// testViewer is a healthy player that takes every reply.
+type testViewer struct {
+	*regionFixture
+	state  playback.State
+	source polling.Source
+	// route is 0 for a player that polls, and otherwise that of its WebSocket.
+	route uint32
+}
+
+func (f *regionFixture) join(session uint64, kind player.Kind) *testViewer {
+	v := &testViewer{regionFixture: f, state: playback.NewState(session, 0, f.now+clock.Hour), source: polling.FromToken}
+	v.state.Kind = kind
+	f.edges[0].Join(f.now, &v.state)
+	return v
+}
+
+func (v *testViewer) buildPoll() polling.Poll {
+	p := polling.Poll{
+		State: v.state, Source: v.source, Pathway: v.state.Path, Route: v.route, ElapsedMs: uint32(v.now - v.state.IssuedAt),
+		Measurement: polling.Measurement{
+			Path: v.state.Path, BitrateKbps: v.state.Ceiling.Kbps, BufferMs: 7400, ThroughputKbps: 40_000,
+			Flags: player.HasBitrate | player.HasBuffer | player.HasThroughput, HasState: true,
+		},
+	}
+	if v.route != 0 {
+		p.Flags = player.AcceptsPush
+	}
+	return p
+}
+
+// send returns the nominal ceiling of the reply to p.
+func (v *testViewer) send(edgeIndex int, p polling.Poll) uint32 {
+	polls := []polling.Poll{p}
+	e := v.edges[edgeIndex]
+	e.HandlePolls(v.now, polls)
+	v.state, v.source = polls[0].State, polling.FromReload
+	ladder := e.GetTopology().Channels[v.state.Channel].Ladder
+	return ladder[v.state.Ceiling.RungAt(ladder, v.now)]
+}
+
+// play polls pollCount times at the default interval, and returns the last nominal ceiling.
+func (v *testViewer) play(edgeIndex, pollCount int) (kbps uint32) {
+	for range pollCount {
+		v.advance(2 * clock.Second)
+		kbps = v.send(edgeIndex, v.buildPoll())
+	}
+	return kbps
+}

@@ -1,0 +1,78 @@
+package popagent
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/telemetry"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+func TestAgentWithOldSettingsKeepsToTheHeadroomThatAnEdgeDeclares(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDeclared              bool
+		headroom, expectedCount int64
+	}{"cut": {true, 20, 10}, "raise": {true, 600, 150}, "PoP that now reports": {false, 0, 0}} {
+		f := newFixture(t)
+		deployment := roletest.NewDeployment()
+		deployment.Pops[roletest.AlphaPop].CapacityKbps = 1e7
+		deployment.Pops[roletest.AlphaPop].Headroom = 300
+		f.agent.Reconfigure(f.now, settings.NewInitial(deployment))
+		var grantedCount int64
+		for range 40 {
+			f.now += clock.Second
+			requests := buildRequests(1, f.now, f.now-clock.Second, 0, 1e6)
+			requests.SettingsVersion = 1
+			request := requests.Requests[0]
+			request.IsDeclared, request.DeclaredHeadroom = test.isDeclared, test.headroom
+			request.LeaseHolder, request.LeaseStartMs = 1, int64(roletest.Start)
+			for _, grant := range f.deliver(requests).Grants {
+				grantedCount = grant.UsedLimit
+			}
+		}
+		if grantedCount != test.expectedCount {
+			t.Errorf("%s: one of two edges got %d tokens, expected %d", name, grantedCount, test.expectedCount)
+		}
+	}
+}
+
+func TestRetryOfAnOfferGetsTheSameAnswerAfterAHandoverOrNoTokensFollowIt(t *testing.T) {
+	for _, isRetryBeforeClaim := range []bool{false, true} {
+		f := newHandoverFixture(t)
+		f.offerFor(30, 2, 0)
+		answers := map[telemetry.PopReport]telemetry.AdvertAck{}
+		sendOffer := func(offer telemetry.PopReport) telemetry.AdvertAck {
+			f.sendPeerHeartbeat()
+			answer, err := f.agent.HandlePopReport(f.now, offer)
+			require.NoError(t, err)
+			return answer
+		}
+		for range 4 {
+			f.now += clock.Second
+			offer := telemetry.PopReport{At: f.now, ValidFor: testLifetime, Headroom: 200}
+			answers[offer] = sendOffer(offer)
+		}
+		f.stopAgent()
+		f.agent, f.outbox = f.startAgent("agent-1")
+		if isRetryBeforeClaim {
+			for offer := range answers {
+				sendOffer(offer)
+			}
+		}
+		f.agent.Tick(f.now)
+		f.exchangeMessages()
+		if isRetryBeforeClaim {
+			if grantedCount := f.requestAll(1); grantedCount != 0 {
+				t.Errorf("%d tokens granted from offers that the PoP knows to be unacknowledged", grantedCount)
+			}
+			continue
+		}
+		for offer, expected := range answers {
+			if answer := sendOffer(offer); answer != expected || answer.EffectiveAt == 0 {
+				t.Errorf("the retry of the offer at %d got %+v, expected the acknowledgement %+v", offer.At, answer, expected)
+			}
+		}
+	}
+}
