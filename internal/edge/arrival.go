@@ -97,10 +97,11 @@ func (e *Edge) RepeatMove(now clock.Millis, state *playback.State) bool {
 		return false
 	}
 	pops := e.env.Settings.Topology.Pops
-	if pops[state.Path].Premium && !pops[state.PreviousPath].Premium && now > e.leases.findCohort(state.Cohort).freshUntil {
+	report := player.Report{Cohort: state.Cohort, Kind: state.Kind, Channel: state.Channel, MaxKbps: state.MaxKbps}
+	to, from := &pops[state.Path], &pops[state.PreviousPath]
+	if (to.Price > from.Price || to.Premium && !from.Premium) && !e.prepareRequest(now, s, &report, e.leases.findCohort(state.Cohort), false).MayRaise() {
 		return false
 	}
-	report := player.Report{Kind: state.Kind, Channel: state.Channel, MaxKbps: state.MaxKbps}
 	kbps := state.Ceiling.Kbps
 	if !e.isCeilingEnforced(&report, state.Path) {
 		kbps = e.getManifestTopKbps(&report)

@@ -46,12 +46,16 @@ func TestReplyRepeatsAMoveOnlyWithAnotherToken(t *testing.T) {
 }
 
 func TestRepeatedMoveObeysTheGuardsOfANewOne(t *testing.T) {
-	for name, test := range map[string]struct{ isFresh, isRetired, expected bool }{
+	for name, test := range map[string]struct{ isFresh, isUnconfirmed, isRetired, expected bool }{
 		"fresh":       {isFresh: true, expected: true},
 		"stale":       {},
 		"retired PoP": {isFresh: true, isRetired: true},
+		"no ledger":   {isFresh: true, isUnconfirmed: true},
 	} {
 		f := newFixture(1)
+		if !test.isUnconfirmed {
+			f.grantMoney()
+		}
 		f.buildRequest(1)
 		if test.isFresh {
 			f.applyBatch(f.buildBatch(1, 1))

@@ -60,5 +60,15 @@ func (t *clockTable) convertReport(report *player.Report) {
 	report.Held.Clock = 0
 }
 
+// clockProofTimeout is how long a starting edge waits for the clocks of its predecessor and its peers.
+const clockProofTimeout = 2 * clock.Second
+
+// CanDateGrants reports whether a starting edge has learned all the clocks that it will. Until then it must leave requests
+// waiting: it would take valid grants for expired, and a ceiling that may not rise would stay at the lowest rung.
+func (e *Edge) CanDateGrants(now clock.Millis) bool {
+	hasPeerClocks := len(e.peers.peers) == 0 || len(e.clocks.observed) > 0
+	return hasPeerClocks && e.tokens.acceptedAt != 0 || now-e.env.StartedAt >= clockProofTimeout
+}
+
 // GetClocks returns the clocks whose times the edge can interpret.
 func (e *Edge) GetClocks() *player.Clocks { return e.clocks.Clocks }

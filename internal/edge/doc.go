@@ -21,8 +21,9 @@
 //  2. Date the report. It echoes the issue time of the player's last directive, and the time elapsed since. The time of
 //     arrival is not used, because a report can wait in a queue for any time. A fresh measurement goes to the aggregators.
 //  3. The dispatcher proposes a path and a ceiling. It optimizes quality, and no promise depends on it.
-//  4. The guards reduce the proposal to what the three permissions allow (guard.go). Without fresh telemetry, neither the
-//     ceiling nor the price may rise. A move takes an admission token, and each grant is charged to the allowance.
+//  4. The guards reduce the proposal to what the three permissions allow (guard.go). Neither the ceiling nor the cost rises
+//     without fresh telemetry and a confirmed budget, or in a freeze (dispatch.Request.MayRaise). A move takes an
+//     admission token, and each grant is charged to the allowance.
 //
 // The edge repeats steps 3 and 4 without a report when a session's review is due or its PoP is failing (review.go), and
 // queues the result as a push (push.go).

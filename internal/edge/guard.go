@@ -27,8 +27,12 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 	ladder := e.getLadder(request.Report)
 	rung := min(proposal.StayRung, ladder.FindRung(s.arrival.getMaxKbps(now)))
 	stay := buildSpendProposal(s, request, &proposal, path, e.limitRung(now, request, leaseKbps, rung))
-	if now-s.createdAt < adoptionTimeout || e.lacksAllowance() {
+	// A cut for an allowance that has yet to follow an adoption could not be undone while no ceiling may rise.
+	if now-s.createdAt < adoptionTimeout || e.lacksAllowance() || !request.MayRaise() {
 		stay.KeptRung = min(rung, dispatch.SelectRung(ladder, leaseKbps, request.Dither), e.findAdoptedRung(now, request.Report))
+		if request.Report.HeldLimitKbps != 0 {
+			stay.KeptRung = min(stay.KeptRung, stay.Rung)
+		}
 	}
 	ceiling, _ := e.limiter.Authorize(now, &s.charge, &stay)
 	return topology.NoPop, ceiling
@@ -103,50 +107,61 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, pro
 	return ceiling, true
 }
 
-// limitRung clamps rung to the lease's ceiling and, without fresh telemetry, to the ceiling that the session holds.
+// limitRung clamps rung to the lease's ceiling and, unless request permits a raise, to the ceiling that the session holds.
 func (e *Edge) limitRung(now clock.Millis, request *dispatch.Request, leaseKbps uint32, rung int) int {
 	ladder := e.getLadder(request.Report)
 	rung = min(max(rung, 0), dispatch.SelectRung(ladder, leaseKbps, request.Dither))
-	if !request.Fresh {
+	if !request.MayRaise() {
 		rung = min(rung, e.findHeldRung(now, request.Report))
 	}
 	return rung
 }
 
-// limitMoveCost keeps a move from escalating cost: without fresh telemetry the price may not rise, and with an
-// unconfirmed budget price x ceiling may not rise.
+// limitMoveCost keeps a move from escalating cost. Without fresh telemetry, only a joiner whom the overrides leave no other
+// choice enters the premium tier. Unless request permits a raise, price x ceiling may not rise.
 func (e *Edge) limitMoveCost(now clock.Millis, request *dispatch.Request, target topology.PopID, rung int) (int, bool) {
-	t := e.env.Settings.Topology
-	report := request.Report
-	to := &t.Pops[target]
-	if report.Path == topology.NoPop {
-		return rung, request.Fresh || !to.Premium
+	if request.MayRaise() {
+		return rung, true
 	}
-	from := &t.Pops[report.Path]
-	if !request.Fresh && to.Premium && !from.Premium {
+	pops := e.env.Settings.Topology.Pops
+	report := request.Report
+	to := &pops[target]
+	source := report.Path
+	if source == topology.NoPop {
+		if !request.Fresh && to.Premium && e.dispatcher.AllowsStandardPop(now, report.Cohort) {
+			return 0, false
+		}
+		source = request.ResumedPop
+	} else if !request.Fresh && to.Premium && !pops[source].Premium {
 		return 0, false
 	}
-	if to.Price <= from.Price || request.Fresh && request.BudgetConfirmed {
+	if source == topology.NoPop || to.Price <= pops[source].Price {
 		return rung, true
 	}
 	ladder := e.getLadder(report)
-	affordableKbps := int64(from.Price.RateAt(int64(ladder[e.findHeldRung(now, report)]))) / int64(to.Price)
-	return min(rung, ladder.FindRung(uint32(affordableKbps))), affordableKbps >= int64(ladder[0])
+	affordableKbps := int64(pops[source].Price.RateAt(int64(ladder[e.findHeldRung(now, report)]))) / int64(to.Price)
+	return min(rung, ladder.FindRung(uint32(affordableKbps))), affordableKbps >= int64(ladder[0]) || report.Path == topology.NoPop
 }
 
 // findHeldRung returns the lowest rung that the player's ceiling can have reached when it takes the reply. For a player
 // that has never had a ceiling, that is the rung that it plays.
 func (e *Edge) findHeldRung(now clock.Millis, report *player.Report) int {
 	ladder := e.getLadder(report)
+	rung := len(ladder) - 1
+	if report.HeldLimitKbps != 0 {
+		rung = ladder.FindRung(uint32(report.HeldLimitKbps))
+	}
 	switch {
 	case report.Held.Kbps != 0:
-		return e.findGrantedRung(now, report)
-	case report.Path != topology.NoPop && report.Flags&player.HasBitrate != 0:
+		return min(rung, e.findGrantedRung(now, report))
+	case report.HeldLimitKbps != 0 || report.Path == topology.NoPop:
+		return rung
+	case report.Flags&player.HasBitrate != 0:
 		return ladder.FindRung(report.BitrateKbps)
-	case report.Path != topology.NoPop && report.Kind == player.Module && report.Flags&player.NoBucket == 0 && report.HeldIssuedAt != 0:
-		// The session has become another tab, so its grant is unknown.
+	case report.Kind == player.Module && report.Flags&player.NoBucket == 0 && report.HeldIssuedAt != 0:
+		// A module without a grant plays the lowest rung.
 		return 0
 	default:
-		return len(ladder) - 1
+		return rung
 	}
 }

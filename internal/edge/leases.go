@@ -60,7 +60,9 @@ type regionLeases struct {
 }
 
 type cohortLease struct {
-	lease           *message.Lease
+	lease *message.Lease
+	// held is nil, or the result of getHeldLease.
+	held            *message.Lease
 	freshUntil      clock.Millis
 	budgetConfirmed bool
 }
@@ -222,7 +224,10 @@ func (l *leaseTable) listChanges(batch *message.Batch) (changed []*message.Lease
 func (l *leaseTable) install(batch *message.Batch) {
 	for _, next := range batch.GetLeases() {
 		current := l.findCohort(topology.CohortID(next.Cohort))
-		*current = cohortLease{lease: next, budgetConfirmed: batch.BudgetConfirmed}
+		if next.Sequence != current.lease.Sequence {
+			current.held = nil
+		}
+		*current = cohortLease{lease: next, held: current.held, budgetConfirmed: batch.BudgetConfirmed}
 		if !next.Hold && batch.TelemetryOldestMs != 0 {
 			current.freshUntil = clock.Millis(batch.TelemetryOldestMs) + telemetry.MaxUsableAge
 		}

@@ -26,6 +26,10 @@ func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop t
 	}
 	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(now))
 	kbps = min(kbps, uint32(cmp.Or(report.MaxKbps, math.MaxUint16)))
+	if e.env.Settings.IsSteered(report.Session) {
+		ladder := e.getLadder(report)
+		kbps = min(kbps, ladder[ladder.FindRung(e.env.Settings.GetCeilingLimit(now, report.Cohort))])
+	}
 	kbps, isAffordable := e.limiter.LimitManifestKbps(now, report.Channel, pop, kbps)
 	report.MaxKbps = uint16(kbps)
 	// A passive player that already has a path cannot wait for an allowance, and never gets other pathways.

@@ -24,7 +24,7 @@ func (e *Edge) HandleMeasurements(now clock.Millis, reports []player.Report) {
 				history = &s.dispatch
 				e.noteArrival(now, s, report)
 			}
-			e.forwarder.Add(now, report, e.dispatcher.Observe(now, history, report, true))
+			e.forwardMeasurement(now, report, e.dispatcher.Observe(now, history, report, true))
 		}
 	}
 }

@@ -23,13 +23,12 @@ func needsGuard(s *session, report *player.Report) bool {
 // overrule applies the freeze, the steering mode, the overrides and the session's own limit to proposal.
 //
 // A frozen or unsteered session follows the default lease, which it also stores in request: it never moves, and a
-// joiner gets a standard PoP. A frozen session also counts as stale, so it keeps the ceiling that it holds.
+// joiner gets the cheapest tier. A frozen session also counts as stale, so it keeps the ceiling that it holds.
 func (e *Edge) overrule(now clock.Millis, s *session, request *dispatch.Request, proposal dispatch.Proposal) dispatch.Proposal {
 	current := e.env.Settings
 	if e.isFrozen || !s.playback.isSteered {
-		topRung := len(e.getLadder(request.Report)) - 1
+		topRung := e.getLadder(request.Report).FindRung(uint32(current.Topology.Deployment.DeviceClasses[s.cohort.Device()].MaxKbps))
 		request.Lease = e.leases.regions[s.cohort.Region()].defaultLease
-		request.Fresh = request.Fresh && !e.isFrozen
 		proposal = dispatch.Proposal{StayRung: topRung, MoveTo: topology.NoPop, MoveRung: topRung, NeedsUngatedFallback: proposal.NeedsUngatedFallback}
 		if request.Report.Path == topology.NoPop {
 			proposal.MoveTo = e.selectDefaultPop(now, request)
@@ -50,8 +49,8 @@ func (e *Edge) overrule(now clock.Millis, s *session, request *dispatch.Request,
 	return proposal
 }
 
-// selectDefaultPop draws a PoP of the default lease by weight, and takes the next allowed standard one that has a
-// token.
+// selectDefaultPop draws a PoP of the default lease by weight, and takes the next allowed one that has a token.
+// That is a premium one only if the overrides leave no other.
 func (e *Edge) selectDefaultPop(now clock.Millis, request *dispatch.Request) topology.PopID {
 	current := e.env.Settings
 	pops := request.Lease.Pops
@@ -59,9 +58,10 @@ func (e *Edge) selectDefaultPop(now clock.Millis, request *dispatch.Request) top
 	for remaining := uint32(request.Dither * lease.TotalWeight); remaining >= request.Lease.Weights[first]; first++ {
 		remaining -= request.Lease.Weights[first]
 	}
+	allowsStandardPop := e.dispatcher.AllowsStandardPop(now, request.Report.Cohort)
 	for offset := range pops {
 		pop := topology.PopID(pops[(first+offset)%len(pops)])
-		if current.Topology.Pops[pop].Premium || !current.IsPopAllowed(now, request.Report.Cohort, pop) {
+		if current.Topology.Pops[pop].Premium && allowsStandardPop || !current.IsPopAllowed(now, request.Report.Cohort, pop) {
 			continue
 		}
 		if e.tokens.HasToken(pop) {

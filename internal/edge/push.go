@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/dispatch"
@@ -69,9 +70,11 @@ func (e *Edge) TakeGatePushes() []GatePush {
 	return pushes
 }
 
-// isRenewalDue reports whether a ceiling that ends at ceilingUntil could expire if the session's next report is lost.
-func (e *Edge) isRenewalDue(now, ceilingUntil clock.Millis) bool {
-	return ceilingUntil-now <= 2*e.getReportInterval()+player.ReplyTimeout
+// isRenewalDue reports whether a ceiling on channel that ends at ceilingUntil could expire if the session's next report is
+// lost. A player reports once per TTL, which is whole seconds.
+func (e *Edge) isRenewalDue(now, ceilingUntil clock.Millis, channel topology.ChannelID) bool {
+	interval := max(e.getReportInterval(), clock.FromDuration(e.env.Settings.Topology.Channels[channel].Player.ReportInterval))
+	return ceilingUntil-now <= 2*numeric.RoundUp(interval, clock.Second)+player.ReplyTimeout
 }
 
 // mayHaveCrossedMove reports whether the player may have taken a pushed move since it sent report. A directive for the
@@ -81,7 +84,8 @@ func (p *pushState) mayHaveCrossedMove(now clock.Millis, s *session, report *pla
 }
 
 // isDirectiveRedundant reports whether a player that accepts pushes can go without a reply.
-func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushState, report *player.Report, proposal dispatch.Proposal) bool {
+func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushState, request *dispatch.Request, proposal dispatch.Proposal) bool {
+	report := request.Report
 	if report.Flags&player.AcceptsPush == 0 || report.Path == topology.NoPop {
 		return false
 	}
@@ -92,12 +96,20 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 	isHeld := report.Held.Kbps == state.grant.Kbps && report.Held.CeilingUntil == state.grant.CeilingUntil
 	// A joiner's first grant has no reduced step, and should get one at once.
 	hasReducedStep := state.grant.ReducedUntil > state.grant.CeilingUntil
-	return isUnchanged && isHeld && hasReducedStep && !e.isRenewalDue(now, state.grant.CeilingUntil)
+	ceilingUntil := state.grant.CeilingUntil
+	if !request.MayRaise() {
+		// A renewal must also precede the time from which Grant.RungAfterReply counts the ceiling as expired.
+		ceilingUntil -= 2 * player.ReplyTimeout
+	}
+	return isUnchanged && isHeld && hasReducedStep && !e.isRenewalDue(now, ceilingUntil, report.Channel)
 }
 
-// limitByPush keeps a session without fresh telemetry at or below the last ceiling, which its report may not echo yet.
+// limitByPush keeps a session that may not rise at or below the last ceiling, which its report may not echo yet. A later
+// grant of a peer replaces that ceiling.
 func (e *Edge) limitByPush(now clock.Millis, state *pushState, request *dispatch.Request, proposal *dispatch.Proposal) {
-	if !request.Fresh && (request.IsReview || now-state.grantedAt <= player.IdleTimeout) {
+	report := request.Report
+	isReplaced := report.Held.Kbps != 0 && report.Issuer != e.clocks.Own && report.HeldIssuedAt > state.grantedAt && report.Held.CeilingUntil > state.grant.CeilingUntil
+	if !request.MayRaise() && !isReplaced && (request.IsReview || now-state.grantedAt <= player.IdleTimeout) {
 		rung := state.grant.RungAfterReply(e.getLadder(request.Report), now)
 		proposal.StayRung = min(proposal.StayRung, rung)
 		proposal.MoveRung = min(proposal.MoveRung, rung)
@@ -165,7 +177,7 @@ func (e *Edge) queueGateRelease(last *gateState, next GatePush) {
 
 // queueGatePush skips a grant that only extends a ceiling which the gate still has for long enough.
 func (e *Edge) queueGatePush(last *gateState, push GatePush) {
-	isKnown := push.MovedAt == 0 && push.Pop == last.pop && push.Grant.Kbps == last.kbps && !e.isRenewalDue(push.IssuedAt, last.ceilingUntil)
+	isKnown := push.MovedAt == 0 && push.Pop == last.pop && push.Grant.Kbps == last.kbps && !e.isRenewalDue(push.IssuedAt, last.ceilingUntil, push.Channel)
 	if !isKnown && len(e.gatePushes) < maxPushCount {
 		push.MovedAt = max(push.MovedAt, last.movedAt)
 		e.gatePushes = append(e.gatePushes, push)

@@ -92,7 +92,7 @@ func TestEveryRequestIsAnsweredWhileRegionsProvidersAndPopsChange(t *testing.T) 
 
 func TestSessionThatIsAdmittedAgainTakesItsNewCohort(t *testing.T) {
 	f := newRegionFixture(roletest.NewDeployment())
-	f.join(1, player.Standard)
+	f.join(player.Standard)
 	f.advance(2 * clock.Second)
 	state := playback.NewState(1, topology.NewCohortID(0, 1, 0), f.now+clock.Hour)
 	f.edges[0].Join(f.now, &state)
@@ -103,7 +103,7 @@ func TestSessionThatIsAdmittedAgainTakesItsNewCohort(t *testing.T) {
 
 func TestResumptionAtAPeerKeepsItsArrivalCeiling(t *testing.T) {
 	f := newRegionFixture(roletest.NewDeployment())
-	v := f.join(1, player.Module)
+	v := f.join(player.Module)
 	v.play(0, 10)
 	f.arrivalKbps = 730
 	f.advance(30 * clock.Second)

@@ -111,8 +111,8 @@ type testViewer struct {
 	route uint32
 }
 
-func (f *regionFixture) join(session uint64, kind player.Kind) *testViewer {
-	v := &testViewer{regionFixture: f, state: playback.NewState(session, 0, f.now+clock.Hour), source: polling.FromToken}
+func (f *regionFixture) join(kind player.Kind) *testViewer {
+	v := &testViewer{regionFixture: f, state: playback.NewState(1, 0, f.now+clock.Hour), source: polling.FromToken}
 	v.state.Kind = kind
 	f.edges[0].Join(f.now, &v.state)
 	return v

@@ -78,7 +78,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	measured := isFresh && report.Path != topology.NoPop
 	annotation := e.dispatcher.Observe(now, &s.dispatch, report, measured)
 	if isFresh {
-		e.forwarder.Add(now, report, annotation)
+		e.forwardMeasurement(now, report, annotation)
 	}
 	s.playback.update(report, e.env.Settings.IsSteered(s.id))
 	s.recordMeasurement(now, report, measured || report.Path == topology.NoPop)
@@ -112,6 +112,15 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	}
 }
 
+// forwardMeasurement gives the aggregators report, dated at the time since which its values have not changed.
+func (e *Edge) forwardMeasurement(now clock.Millis, report *player.Report, annotation telemetry.Annotation) {
+	report.ElapsedMs -= int32(report.UnchangedMs)
+	if now-report.MeasuredAt() <= telemetry.MaxWindow {
+		e.forwarder.Add(now, report, annotation)
+	}
+	report.ElapsedMs += int32(report.UnchangedMs)
+}
+
 // prepareRequest returns the scratch request, set to report and the lease that applies to it.
 func (e *Edge) prepareRequest(now clock.Millis, s *session, report *player.Report, current *cohortLease, measured bool) *dispatch.Request {
 	request := &e.request
@@ -119,8 +128,11 @@ func (e *Edge) prepareRequest(now clock.Millis, s *session, report *player.Repor
 	request.Measured = measured
 	request.Lease = current.lease
 	request.Dither = computeDither(s.id)
-	request.Fresh = now <= current.freshUntil
+	request.Fresh = now <= current.freshUntil && !e.isFrozen
 	request.BudgetConfirmed = current.budgetConfirmed && e.limiter.IsConfirmed(now)
+	if !request.MayRaise() {
+		request.Lease = e.leases.getHeldLease(current, report.Cohort.Region())
+	}
 	request.IsReview = false
 	request.ResumedPop = topology.NoPop
 	return request
@@ -133,7 +145,7 @@ func (e *Edge) answerReport(now clock.Millis, s *session, request *dispatch.Requ
 	}
 	if extended := e.extensions.find(s); extended != nil {
 		e.limitByPush(now, &extended.push, request, &proposal)
-		if e.isDirectiveRedundant(now, s, &extended.push, request.Report, proposal) {
+		if e.isDirectiveRedundant(now, s, &extended.push, request, proposal) {
 			return
 		}
 	}
@@ -144,7 +156,7 @@ func (e *Edge) answerReport(now clock.Millis, s *session, request *dispatch.Requ
 func (e *Edge) issueDirective(now clock.Millis, s *session, request *dispatch.Request, proposal dispatch.Proposal, directive *player.Directive) {
 	directive.MoveTo, directive.Ceiling = e.enforce(now, s, request, proposal)
 	directive.Ceiling.Clock = e.clocks.Own
-	directive.Ceiling.ForbidsRaise = directive.Ceiling.Kbps != 0 && !request.Fresh
+	directive.Ceiling.ForbidsRaise = directive.Ceiling.Kbps != 0 && !request.MayRaise()
 	if directive.MoveTo != topology.NoPop {
 		s.playback.directedPath = directive.MoveTo
 		if needsManifest(request.Report) {

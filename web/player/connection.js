@@ -26,6 +26,8 @@ export class EdgeConnection {
   #reconnectAt = 0;
   /** The time at which the player took the reply whose state is in url. */
   #takenAt = Infinity;
+  /** X-CEILING-KBPS of that reply. */
+  #ceilingKbps = 0;
 
   /**
    * @param {string} steeringUrl
@@ -56,7 +58,7 @@ export class EdgeConnection {
     this.#hasUrgentReport = false;
     this.#reportAt = now + this.#intervalMs;
     if (this.#socket?.isOpen) {
-      this.#socket.sendReport(this.#reporter.takeReport());
+      this.#socket.sendReport(this.#reporter.takeReport(), this.#ceilingKbps);
     } else {
       this.#sendPoll(now);
     }
@@ -107,6 +109,7 @@ export class EdgeConnection {
     }
     this.#url = reloadUrl.href;
     this.#takenAt = performance.now();
+    this.#ceilingKbps = directive['X-CEILING-KBPS'] ?? 0;
     this.#reportAt += 1000 * directive.TTL - this.#intervalMs;
     this.#intervalMs = 1000 * directive.TTL;
     if (this.#socket?.isOpen && this.#reporter.isArrival(directive)) {

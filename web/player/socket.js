@@ -45,14 +45,18 @@ export class EdgeSocket {
     return this.#socket.readyState === WebSocket.OPEN;
   }
 
-  /** @param {{pathway: string, cmcd: string}} report */
-  sendReport({pathway, cmcd}) {
+  /**
+   * @param {{pathway: string, cmcd: string}} report
+   * @param {number} ceilingKbps That of the last directive, which may be newer than the state in the socket's URL.
+   */
+  sendReport({pathway, cmcd}, ceilingKbps) {
     const now = performance.now();
     const elapsedMs = this.#sequence > 0 ? Math.floor(now - this.#takenAt) : 0;
+    const ceilingKey = this.#sequence > 0 ? '' : `,com.kiwara-cl="${ceilingKbps}"`;
     this.#reportNumber++;
     this.#sendTimes.set(this.#reportNumber, now);
     this.#sendTimes.delete(this.#reportNumber - REPORT_HISTORY_LENGTH);
-    this.#socket.send(`${this.#reportNumber} ${this.#sequence} ${elapsedMs} ${pathway || '-'} ${cmcd}`);
+    this.#socket.send(`${this.#reportNumber} ${this.#sequence} ${elapsedMs} ${pathway || '-'} ${cmcd}${ceilingKey}`);
   }
 
   close() {

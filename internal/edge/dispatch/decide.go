@@ -33,7 +33,9 @@ const (
 	// standardProbeInterval.
 	probeInterval         = 5 * clock.Second
 	standardProbeInterval = 30 * clock.Second
-	// outageProbeInterval replaces both while every path of a session is failing.
+	// joinProbeInterval is the time without a probe after which one joiner may be one, since passive players cannot be moved.
+	joinProbeInterval = 5 * clock.Minute
+	// outageProbeInterval replaces these while every path of a session is failing.
 	outageProbeInterval = clock.Second
 )
 
@@ -69,7 +71,7 @@ type decision struct {
 	forecast  forecast
 	// topKbps is the highest rung of the session's device and manifest.
 	topKbps uint32
-	// isReversible is false while the region has no fresh lease, since a lowered ceiling can then not rise again.
+	// isReversible is false while the region has no fresh lease or no confirmed budget, since a lowered ceiling can then not rise again.
 	isReversible bool
 	// isPathFailing is true if the current PoP is failing, and has not served this session since.
 	isPathFailing bool
@@ -109,10 +111,11 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 		Request: r, now: now, session: s, channel: &d.channels[report.Channel], region: &d.regions[report.Cohort.Region()],
 		isp: isp, plan: &d.plans[isp.shard], pathIndex: -1, topKbps: d.findTopKbps(report),
 	}
-	if r.Fresh {
+	if r.MayRaise() {
 		c.region.freshAt = now
 	}
-	c.isReversible = r.Fresh || float32(now-c.region.freshAt) <= d.intervalMs
+	// A default lease says nothing of its shard's budget.
+	c.isReversible = float32(now-c.region.freshAt) <= d.intervalMs && (r.BudgetConfirmed || r.Lease.Sequence == 0)
 	proposal := Proposal{MoveTo: topology.NoPop}
 	kind := moveJoin
 	if report.Path != topology.NoPop {

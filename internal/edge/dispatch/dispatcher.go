@@ -45,6 +45,9 @@ type Request struct {
 	ResumedPop topology.PopID
 }
 
+// MayRaise reports whether the session's ceiling or cost may rise. Fresh is false in a freeze.
+func (r *Request) MayRaise() bool { return r.Fresh && r.BudgetConfirmed }
+
 // Proposal is the directive that the dispatcher asks the edge's guard for. Its rungs index the session's ladder.
 type Proposal struct {
 	// StayRung is the ceiling if the session keeps its path.
@@ -93,7 +96,7 @@ type Dispatcher struct {
 type regionView struct {
 	// isps is indexed like Deployment.ISPs.
 	isps []ispView
-	// freshAt is when a lease of the region was last fresh.
+	// freshAt is when a lease of the region last permitted a raise.
 	freshAt clock.Millis
 	// blockedAt is when a module player that may use the region's PoPs last found no token with which to leave a failing PoP.
 	blockedAt     clock.Millis

@@ -210,10 +210,12 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 	switch {
 	case pop == report.Path || !d.settings.IsPopAllowed(c.now, report.Cohort, pop):
 		return false
-	case view.Premium && !c.Fresh && (kind == moveJoin || !d.pops[report.Path].Premium):
-		return false
 	case kind == moveJoin:
-		return !view.isFailing || !d.hasWorkingPath(c, c.Fresh)
+		mayBePremium := c.Fresh || !d.AllowsStandardPop(c.now, report.Cohort)
+		needsProbe := c.now-max(view.probedAt, view.failingSince) >= joinProbeInterval
+		return (mayBePremium || !view.Premium) && (!view.isFailing || needsProbe || !d.hasWorkingPath(c, mayBePremium))
+	case view.Premium && !c.Fresh && !d.pops[report.Path].Premium:
+		return false
 	case s.isBanned(c.now, pop) && kind != moveDrain && kind != moveFailover:
 		return false
 	case kind == moveFailover && report.Kind != player.Module && view.Provider == d.pops[report.Path].Provider && !view.isDelivering():
@@ -234,9 +236,18 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 	}
 }
 
-// hasWorkingPath reports whether the lease has a path that is not failing.
+// hasWorkingPath reports whether the lease has an allowed path that is not failing.
 func (d *Dispatcher) hasWorkingPath(c *decision, mayBePremium bool) bool {
-	return slices.ContainsFunc(c.Lease.Pops, func(pop uint32) bool { return !d.pops[pop].isFailing && (mayBePremium || !d.pops[pop].Premium) })
+	return slices.ContainsFunc(c.Lease.Pops, func(pop uint32) bool {
+		return !d.pops[pop].isFailing && (mayBePremium || !d.pops[pop].Premium) && d.settings.IsPopAllowed(c.now, c.Report.Cohort, topology.PopID(pop))
+	})
+}
+
+// AllowsStandardPop reports whether the overrides leave cohort a PoP of the standard tier.
+func (d *Dispatcher) AllowsStandardPop(now clock.Millis, cohort topology.CohortID) bool {
+	return slices.ContainsFunc(d.settings.Topology.Regions[cohort.Region()].Pops, func(pop topology.PopID) bool {
+		return !d.pops[pop].Premium && d.settings.IsPopAllowed(now, cohort, pop)
+	})
 }
 
 // computeValue returns the session's QoE on the lease's path at index, less the price of the load that it adds there.

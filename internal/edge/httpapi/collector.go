@@ -19,7 +19,8 @@ const (
 	maxCMCDRecords = 32
 )
 
-// handleCMCD answers 204 whether or not it uses the records, because players answer an error by resending them all.
+// handleCMCD answers 204 whether or not it uses the records, because players answer an error by resending them all. That
+// includes the records of an expired token, whose session may play on at another edge.
 func (s *Server) handleCMCD(writer http.ResponseWriter, request *http.Request) {
 	c := s.getCatalog()
 	q := parseQuery(request, []byte(request.URL.RawQuery))
@@ -33,7 +34,10 @@ func (s *Server) handleCMCD(writer http.ResponseWriter, request *http.Request) {
 	if !complete {
 		return
 	}
-	records := s.collectRecords(request, &q, body)
+	var records []cmcd.Record
+	if c.hasIdentifiers(&state) {
+		records = s.collectRecords(request, &q, body)
+	}
 	if source == polling.FromAnonymous && len(records) > 0 {
 		state.Session = deriveSession(q.session, records[0].SessionID)
 		state.ExpiresAt = math.MaxInt64
@@ -48,11 +52,6 @@ func (s *Server) handleCMCD(writer http.ResponseWriter, request *http.Request) {
 	}
 	for index := range events {
 		s.metrics.records[events[index].Outcome].Inc()
-		authorized = authorized && events[index].Outcome != polling.RecordExpired
-	}
-	if !authorized {
-		refuse(writer, http.StatusForbidden, unauthorizedProblem)
-		return
 	}
 	allowAnyOrigin(writer)
 	writer.WriteHeader(http.StatusNoContent)

@@ -30,6 +30,7 @@ type loopHandler struct {
 type sender struct {
 	connection *connection.Conn
 	target     reloadTarget
+	origin     string
 }
 
 // NewLoopHandler returns the handler of loop. It must be called in the order of the loops, before they run.
@@ -46,26 +47,34 @@ func (h *loopHandler) TakeRequest(c *connection.Conn, request *http.Request) boo
 		return false
 	// A player sends these two on the connection of its polls, which would otherwise leave the loop.
 	case request.Method == http.MethodOptions:
-		c.Respond(func(writer http.ResponseWriter) { handlePreflight(writer, request) })
+		respond(c, request, handlePreflight)
 		return true
 	case request.Method == http.MethodPost && request.URL.Path == CMCDPath:
-		c.Respond(func(writer http.ResponseWriter) { h.server.handleCMCD(writer, request) })
+		respond(c, request, h.server.handleCMCD)
 		return true
 	case request.Method != http.MethodGet || request.URL.Path != SteerPath:
 		return false
 	case len(request.Header[MayDeclineHeader]) > 0:
-		c.Respond(func(writer http.ResponseWriter) { h.server.handleSteer(writer, request) })
+		respond(c, request, h.server.handleSteer)
 		return true
 	}
 	var poll polling.Poll
 	h.buffer = append(h.buffer[:0], request.URL.RawQuery...)
-	if target, isAuthorized := h.server.parsePoll(request, h.buffer, &poll); isAuthorized {
-		h.polls = append(h.polls, poll)
-		h.senders = append(h.senders, sender{c, target})
-	} else {
-		c.Respond(h.server.refusePoll)
+	target, isAuthorized := h.server.parsePoll(request, h.buffer, &poll)
+	if !isAuthorized || target.hasNewerSettings {
+		respond(c, request, h.server.handleSteer)
+		return true
 	}
+	h.polls = append(h.polls, poll)
+	h.senders = append(h.senders, sender{c, target, request.Header.Get("Origin")})
 	return true
+}
+
+func respond(c *connection.Conn, request *http.Request, handle http.HandlerFunc) {
+	c.Respond(func(writer http.ResponseWriter) {
+		allowOrigin(writer, request.Header.Get("Origin"))
+		handle(writer, request)
+	})
 }
 
 // Flush implements connection.Handler.
@@ -82,6 +91,7 @@ func (h *loopHandler) Flush() {
 			continue
 		}
 		from.connection.Respond(func(writer http.ResponseWriter) {
+			allowOrigin(writer, from.origin)
 			if shouldClose {
 				writer.Header().Set("Connection", "close")
 			}

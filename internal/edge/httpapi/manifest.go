@@ -23,7 +23,7 @@ func (s *Server) writeReply(writer http.ResponseWriter, buffer []byte, target re
 	header["Cmsd-Dynamic"] = channel.cmsdHeaders[p.State.Ceiling.RungAt(channel.Ladder, p.RepliedAt)]
 	header["Content-Type"] = jsonType
 	header["Cache-Control"] = noStore
-	header["Access-Control-Allow-Origin"] = anyOrigin
+	allowAnyOrigin(writer)
 	header["Access-Control-Expose-Headers"] = exposedHeaders
 	if cookie := s.formatGrantCookie(s.getCatalog().topology, p); cookie != "" {
 		header.Set("Set-Cookie", cookie)

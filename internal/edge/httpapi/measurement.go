@@ -83,6 +83,7 @@ func convertPlayerState(m *polling.Measurement, record *cmcd.Record) {
 		return
 	}
 	m.HasState = true
+	m.IsPaused = string(record.State) == "a"
 }
 
 func (c *channelCatalog) convertVideoValues(m *polling.Measurement, record *cmcd.Record) {

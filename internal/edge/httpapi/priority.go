@@ -19,15 +19,20 @@ type pathway struct {
 //
 // A stock player skips a pathway that failed in the last minutes, and takes the next after an error. So the other name
 // of the first PoP comes second while the player is being sent there, and last once it has arrived, so that one outage
-// does not ban both.
+// does not ban both. The list has at most player.MaxPathwayCount elements.
 func (c *catalog) appendPriority(body []byte, p *polling.Poll, used pathway) []byte {
+	freeCount := player.MaxPathwayCount
 	appendPathways := func(isSpare bool, pops []topology.PopID) {
 		for _, pop := range pops {
-			if isSpare {
+			switch {
+			case freeCount == 0 || isSpare && c.spareElements[pop] == nil:
+				continue
+			case isSpare:
 				body = append(body, c.spareElements[pop]...)
-			} else {
+			default:
 				body = append(append(body, c.quotedPopNames[pop]...), ',')
 			}
+			freeCount--
 		}
 	}
 	pops := p.Pathways.List()
@@ -37,14 +42,17 @@ func (c *catalog) appendPriority(body []byte, p *polling.Poll, used pathway) []b
 	}
 	hasArrived := used.pop == pops[0]
 	appendPathways(hasArrived && used.isSpare, pops[:1])
+	reservedCount := 0
 	if !hasArrived {
 		appendPathways(true, pops[:1])
+	} else if c.spareElements[pops[0]] != nil {
+		reservedCount = 1
 	}
+	freeCount -= reservedCount
 	appendPathways(false, pops[1:])
 	appendPathways(true, pops[1:])
-	if hasArrived {
-		appendPathways(!used.isSpare, pops[:1])
-	}
+	freeCount = reservedCount
+	appendPathways(!used.isSpare, pops[:1])
 	return body
 }
 

@@ -85,13 +85,13 @@ func (q *query) findParameter(name []byte) *[]byte {
 
 const unauthorizedProblem = "the request needs a valid, unexpired playback token in the parameter token"
 
-// authenticate returns the state that the request carries. The caller checks its expiry. An anonymous state has only
+// authenticate returns the state that the request carries. The caller checks its expiry and its identifiers. An anonymous state has only
 // its session and cohort.
 func (s *Server) authenticate(c *catalog, request *http.Request, q *query) (_ playback.State, _ polling.Source, isAuthorized bool) {
-	if state, valid := s.reloads.Verify(q.state); valid && c.hasIdentifiers(&state) {
+	if state, valid := s.reloads.Verify(q.state); valid {
 		return state, polling.FromReload, true
 	}
-	if state, valid := s.tokens.Verify(q.token); valid && c.hasIdentifiers(&state) {
+	if state, valid := s.tokens.Verify(q.token); valid {
 		if cohort := c.resolver.ResolveCast(state.Cohort, request.UserAgent()); cohort != state.Cohort {
 			state.Cohort = cohort
 			// The television does not run the sender's module.

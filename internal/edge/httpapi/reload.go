@@ -19,6 +19,8 @@ type reloadTarget struct {
 	isProxied       bool
 	// used is the pathway that the request names.
 	used pathway
+	// hasNewerSettings means that the request's state names a channel, cohort or PoP that this edge's settings lack.
+	hasNewerSettings bool
 }
 
 func (c *catalog) findReloadTarget(request *http.Request) reloadTarget {

@@ -117,6 +117,9 @@ func (s *Server) Mount(mux *http.ServeMux) {
 		"GET " + gate.PushPath:  secrets.RequireProviderToken(s.handleGatePushes, pki.Pop).ServeHTTP,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == SteerPath || request.URL.Path == CMCDPath {
+				allowOrigin(writer, request.Header.Get("Origin"))
+			}
 			if len(request.URL.RawQuery) > maxQueryBytes {
 				refuse(writer, http.StatusRequestURITooLong, fmt.Sprintf("a query may have at most %d bytes", maxQueryBytes))
 				return
@@ -149,14 +152,26 @@ func (s *Server) enterCore(writer http.ResponseWriter, request *http.Request, ha
 
 // Shared header values. net/http does not modify them.
 var (
-	anyOrigin = []string{"*"}
-	noStore   = []string{"no-store"}
-	jsonType  = []string{"application/json"}
+	anyOrigin         = []string{"*"}
+	allowsCredentials = []string{"true"}
+	noStore           = []string{"no-store"}
+	jsonType          = []string{"application/json"}
 )
 
 // allowAnyOrigin is safe because no endpoint for players uses cookies or other ambient credentials.
 func allowAnyOrigin(writer http.ResponseWriter) {
-	writer.Header()["Access-Control-Allow-Origin"] = anyOrigin
+	if header := writer.Header(); len(header["Access-Control-Allow-Origin"]) == 0 {
+		header["Access-Control-Allow-Origin"] = anyOrigin
+	}
+}
+
+// allowOrigin names origin, unless it is empty. A browser accepts no wildcard for a request that a page sends with credentials.
+func allowOrigin(writer http.ResponseWriter, origin string) {
+	if origin != "" {
+		header := writer.Header()
+		header["Access-Control-Allow-Origin"] = []string{origin}
+		header["Access-Control-Allow-Credentials"] = allowsCredentials
+	}
 }
 
 // refuse writes an error that a script on another origin can read.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 	"kiwara.example/steer/internal/edge/polling"
@@ -55,8 +56,15 @@ func (s *socket) getSent(sequence uint32) *playback.State {
 func (s *Server) handleSocket(writer http.ResponseWriter, request *http.Request) {
 	var poll polling.Poll
 	target, isAuthorized := s.parsePoll(request, []byte(request.URL.RawQuery), &poll)
+	if isAuthorized && poll.Source != polling.FromAnonymous {
+		s.options.Do(func(now clock.Millis, _ Edge) { isAuthorized = now < poll.State.ExpiresAt })
+	}
 	if !isAuthorized {
 		s.refusePoll(writer)
+		return
+	}
+	if target.hasNewerSettings {
+		deferRequest(writer)
 		return
 	}
 	poll.State.Kind = player.Module
@@ -122,7 +130,11 @@ func (h *loopHandler) convertReport(s *socket, report *socketReport) polling.Pol
 	poll := polling.Poll{
 		State: s.held, Source: s.source, Pathway: c.findPathway(s.held.Cohort, report.pathway), Route: s.route,
 		Measurement: c.convertRecord(&s.held, &report.record), ElapsedMs: report.elapsedMs,
-		Flags: player.AcceptsPush | convertResuming(&report.record),
+		Flags: player.AcceptsPush | convertResuming(&report.record), IsOpening: report.sequence == 0,
+	}
+	if report.record.CeilingKbps != 0 {
+		channel := &c.channels[s.held.Channel]
+		poll.HeldLimitKbps = channel.Ladder[topology.Ladder(channel.limitsKbps).FindRung(report.record.CeilingKbps)]
 	}
 	poll.Measurement.Path = poll.Pathway
 	return poll

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"hash/crc32"
 	"net/http"
 	"strconv"
 
@@ -23,9 +24,12 @@ const (
 func (s *Server) handleSteer(writer http.ResponseWriter, request *http.Request) {
 	polls := make([]polling.Poll, 1)
 	target, isAuthorized := s.parsePoll(request, []byte(request.URL.RawQuery), &polls[0])
-	if !isAuthorized {
+	switch {
+	case !isAuthorized:
 		s.refusePoll(writer)
-	} else if s.enterCore(writer, request, func(now clock.Millis, edge Edge) { edge.HandlePolls(now, polls) }) {
+	case target.hasNewerSettings:
+		s.repeatReply(writer, request, target, &polls[0])
+	case s.enterCore(writer, request, func(now clock.Millis, edge Edge) { edge.HandlePolls(now, polls) }):
 		s.writeReply(writer, nil, target, &polls[0])
 	}
 }
@@ -44,18 +48,23 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 	if !isAuthorized {
 		return reloadTarget{}, false
 	}
-	used := selectReportedPath(p, c, &q)
+	target = c.findReloadTarget(request)
+	if string(q.module) == "1" {
+		p.State.Kind = player.Module
+	}
+	if !c.hasIdentifiers(&p.State) {
+		target.hasNewerSettings = true
+		return target, true
+	}
+	target.used = selectReportedPath(p, c, &q)
 	p.MayBeDASH = !q.isHLS
 	p.Flags = convertResuming(&q.record)
 	p.Measurement = c.convertRecord(&p.State, &q.record)
 	if string(q.module) == "1" {
 		elapsedMs, _ := strconv.ParseUint(string(q.elapsed), 10, 32)
 		p.ElapsedMs = uint32(elapsedMs)
-		p.State.Kind = player.Module
 		p.Measurement.Path = p.Pathway
 	}
-	target = c.findReloadTarget(request)
-	target.used = used
 	return target, true
 }
 
@@ -80,6 +89,7 @@ func selectReportedPath(p *polling.Poll, c *catalog, q *query) pathway {
 			isSpare = string(name) != c.topology.Pops[pop].Name
 			p.Pathway = pop
 			p.EstimateKbps = parseEstimate(throughput)
+			p.EstimateDigest = crc32.ChecksumIEEE(throughput)
 			if pop == p.State.Path {
 				break
 			}

@@ -1,6 +1,11 @@
 package polling
 
-import "kiwara.example/steer/internal/runtime/clock"
+import (
+	"cmp"
+	"math"
+
+	"kiwara.example/steer/internal/runtime/clock"
+)
 
 const (
 	// DelayTolerance is the difference within which two delays count as the same.
@@ -65,4 +70,23 @@ func (c *playerClock) dateRecord(now, timestamp clock.Millis) (measuredAt clock.
 		c.lastSeenAt = now
 	}
 	return timestamp + c.smallestDelay - DelayTolerance, c.lastSeenAt-c.firstSeenAt >= confirmationGap
+}
+
+// estimateHistory dates a player's throughput estimate, which it repeats in each poll until its next download.
+type estimateHistory struct {
+	// changedAt is when the estimate became value. seenAt is the time of the last poll.
+	changedAt, seenAt clock.Millis
+	value             uint32
+}
+
+// recordPoll returns the time in ms from the last change of the estimate of p to p.Measurement.At.
+func (h *estimateHistory) recordPoll(p *Poll) (unchangedMs uint16) {
+	at := p.Measurement.At
+	if value := cmp.Or(p.EstimateDigest, p.EstimateKbps); value != h.value {
+		h.value = value
+		// The estimate changed after the last poll here, and describes a path only since the player's arrival there.
+		h.changedAt = min(at, max(h.seenAt, p.State.MovedAt)+p.TTL)
+	}
+	h.seenAt = p.RepliedAt
+	return uint16(min(max(at-h.changedAt, 0), math.MaxUint16))
 }

@@ -35,6 +35,8 @@ type Measurement struct {
 	Flags player.ReportFlags
 	// HasState means that the flags Stalled and Starting are known, even if neither is set.
 	HasState bool
+	// IsPaused is part of that state. The values of a paused player may be of any age.
+	IsPaused bool
 }
 
 func (m *Measurement) isEmpty() bool { return m.Flags == 0 && m.ErrorCount == 0 && !m.HasState }
@@ -85,6 +87,7 @@ func (m *Measurement) merge(newer *Measurement) {
 	if newer.HasState {
 		m.Flags &^= stateFlags
 		m.HasState = true
+		m.IsPaused = newer.IsPaused
 	}
 	m.Flags |= newer.Flags
 	m.ErrorCount = min(m.ErrorCount+newer.ErrorCount, math.MaxUint8)
@@ -128,6 +131,9 @@ func (s *Session) takePending(report *player.Report) {
 	// A measurement that is older than ElapsedMs can express is stale either way.
 	report.ElapsedMs = int32(min(max(m.At-report.HeldIssuedAt, math.MinInt32), math.MaxInt32))
 	report.SpanMs = m.spanMs
+	if m.IsPaused {
+		report.UnchangedMs = math.MaxUint16
+	}
 	report.Flags = m.Flags
 	report.ErrorCount = uint8(min(m.ErrorCount, math.MaxUint8))
 	report.BitrateKbps = m.BitrateKbps

@@ -1,6 +1,8 @@
 package polling
 
 import (
+	"cmp"
+
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -58,6 +60,8 @@ type Poll struct {
 	Pathway topology.PopID
 	// EstimateKbps is the player's own throughput estimate for Pathway, or 0.
 	EstimateKbps uint32
+	// EstimateDigest is 0, or tells apart two estimates that EstimateKbps does not.
+	EstimateDigest uint32
 	// Measurement holds the request's CMCD. Its Path is topology.NoPop unless that names a URL. If its At is 0, the
 	// state's PollDueAt dates it.
 	Measurement Measurement
@@ -70,6 +74,10 @@ type Poll struct {
 	MayBeDASH bool
 	// Route becomes that of the report.
 	Route uint32
+	// IsOpening marks a WebSocket's report that echoes no directive of that socket, so that State is from its URL.
+	IsOpening bool
+	// HeldLimitKbps is 0, or the nominal ceiling of a directive that the player may have taken since State.
+	HeldLimitKbps uint32
 	Reply
 	// issuer is the clock of State before its times were converted.
 	issuer player.ClockID
@@ -106,7 +114,7 @@ func (h *Handler) HandlePolls(now clock.Millis, polls []Poll) {
 		}
 		p.State.ExpiresAt = max(p.State.ExpiresAt, now+RenewedLifetime)
 		p.Outcome = h.handlePoll(now, p)
-		p.trimRepeatedGrant()
+		p.trimRepeatedGrant(h.core.GetTopology().Channels[p.State.Channel].Ladder)
 		p.State.PollDueAt = now + p.TTL
 		if p.Source == FromGate {
 			// The player has not seen this TTL, so its next poll may come at once.
@@ -127,7 +135,9 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	}
 	p.IsAdmitted = p.State.Path != topology.NoPop && p.Flags&player.Resuming == 0
 	s := h.openSession(now, &p.State)
+	ladder := h.core.GetTopology().Channels[p.State.Channel].Ladder
 	if s != nil && isOwnReply && s.isFromAnotherTab(now, interval, p) {
+		p.limitHeld(ladder, p.State.Ceiling)
 		s = h.moveToFreeTab(now, interval, &p.State)
 	}
 	if s == nil {
@@ -141,13 +151,19 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	if p.Source == FromGate {
 		return h.renewForGate(now, p, s)
 	}
-	p.reconcileState(s, h.core.GetTopology().Channels[p.State.Channel].Ladder)
+	p.reconcileState(s, ladder)
+	if p.IsOpening && p.HeldLimitKbps == 0 && now-p.State.IssuedAt > interval && p.Measurement.Flags&player.HasBitrate != 0 {
+		// The module has polled during the handshake, and only its bitrate shows what another edge may have answered.
+		p.HeldLimitKbps = p.Measurement.BitrateKbps
+	}
 	if !p.takeReportSlot(s, interval) {
 		return RateLimited
 	}
 	s.echoed = p.State
 	s.polledAt = now
-	s.tabs.route = p.Route
+	if p.Flags&player.AcceptsPush != 0 {
+		s.tabs.route = p.Route
+	}
 	// A player that had banned the target may follow this reply, when the first admission token has expired.
 	p.isMoveRepeated = p.isMovePending() && h.core.RepeatMove(now, &p.State)
 	h.decide(now, p, s)
@@ -212,20 +228,40 @@ func (p *Poll) reconcileState(s *Session, ladder topology.Ladder) {
 	}
 	if p.Source == FromAnonymous || p.State.IssuedAt < s.echoed.IssuedAt {
 		// The player may hold a lower ceiling than that in its state. But a state of an unknown clock may also be newer.
+		// A playback token starts a new player, which holds none.
 		held := p.State.Ceiling
-		if held.Kbps == 0 || s.issued.Ceiling.RungAfterReply(ladder, p.RepliedAt) < held.RungAfterReply(ladder, p.RepliedAt) {
+		isNewPlayer := p.Source == FromToken && s.issued.Ceiling.Kbps != 0 && s.issued.Cohort == p.State.Cohort
+		if held.Kbps == 0 || isNewPlayer || s.issued.Ceiling.RungAfterReply(ladder, p.RepliedAt) < held.RungAfterReply(ladder, p.RepliedAt) {
 			p.State.Ceiling = s.issued.Ceiling
 			p.State.PricedPath = s.issued.PricedPath
 		}
+	}
+	if p.State.IssuedAt < s.issued.IssuedAt && s.issued.Ceiling.RungAfterReply(ladder, p.RepliedAt) < p.State.Ceiling.RungAfterReply(ladder, p.RepliedAt) {
+		p.limitHeld(ladder, s.issued.Ceiling)
+	}
+}
+
+// limitHeld lowers p.HeldLimitKbps to what grant permits when the player takes the reply.
+func (p *Poll) limitHeld(ladder topology.Ladder, grant player.Grant) {
+	if kbps := ladder[grant.RungAfterReply(ladder, p.RepliedAt)]; grant.Kbps != 0 {
+		p.HeldLimitKbps = min(cmp.Or(p.HeldLimitKbps, kbps), kbps)
 	}
 }
 
 // decide gives the core the session's report, and applies the directive to p.
 func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	path := p.findCurrentPath()
-	p.collectMeasurements(s, path)
+	unchangedMs := p.collectMeasurements(s, path)
 	report := h.startReport(&p.State, path)
 	s.takePending(report)
+	if report.Flags == player.HasThroughput && report.ErrorCount == 0 {
+		report.UnchangedMs = max(report.UnchangedMs, unchangedMs)
+	}
+	report.HeldLimitKbps = uint16(p.HeldLimitKbps)
+	if p.State.Tab != 0 && p.State.Ceiling.Kbps == 0 {
+		// A new tab that got no grant has the lowest rung.
+		report.HeldLimitKbps = max(report.HeldLimitKbps, 1)
+	}
 	report.Flags |= p.Flags
 	if p.State.PreviousPath != topology.NoPop && p.Pathway != path {
 		report.Flags |= player.PathUnconfirmed
@@ -281,8 +317,9 @@ func (p *Poll) findFirstPathway() topology.PopID {
 }
 
 // collectMeasurements adds the request's own values to the session's pending ones. A player sends a request no earlier
-// than the TTL allows, so PollDueAt dates them however long the request has queued.
-func (p *Poll) collectMeasurements(s *Session, path topology.PopID) {
+// than the TTL allows, so PollDueAt dates them however long the request has queued. unchangedMs is the age of the
+// player's estimate, if that is used.
+func (p *Poll) collectMeasurements(s *Session, path topology.PopID) (unchangedMs uint16) {
 	m := &p.Measurement
 	hasOwnSource := m.Path != topology.NoPop
 	if m.At == 0 && p.State.Kind == player.Module {
@@ -296,9 +333,12 @@ func (p *Poll) collectMeasurements(s *Session, path topology.PopID) {
 	describesPath := p.Source == FromReload && p.Pathway == p.State.Path &&
 		(p.State.PreviousPath == topology.NoPop || p.RepliedAt-p.State.MovedAt >= MoveGrace)
 	hasRecentThroughput := m.Flags&player.HasThroughput != 0 || s.pending.Flags&player.HasThroughput != 0 && p.RepliedAt-s.pending.At < p.TTL
+	estimateAge := s.estimate.recordPoll(p)
 	if p.EstimateKbps > 0 && describesPath && !hasOwnSource && !hasRecentThroughput {
+		unchangedMs = estimateAge
 		m.ThroughputKbps = p.EstimateKbps
 		m.Flags |= player.HasThroughput
 	}
 	s.addMeasurement(p.RepliedAt, m)
+	return unchangedMs
 }

@@ -41,6 +41,7 @@ type Session struct {
 	// echoed is the state that the player sent in its last steering request, and so is known to hold.
 	echoed      playback.State
 	playerClock playerClock
+	estimate    estimateHistory
 }
 
 // IsExpired reports whether the edge may forget the session.

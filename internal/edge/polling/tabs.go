@@ -18,7 +18,7 @@ const (
 // which the edge has since superseded with a reply to another, or has a connection of its own.
 type tabDetector struct {
 	evidenceAt clock.Millis
-	// route is that of the last poll.
+	// route is that of the last WebSocket report.
 	route         uint32
 	evidenceCount uint8
 }
@@ -27,7 +27,8 @@ type tabDetector struct {
 func (s *Session) isFromAnotherTab(now, interval clock.Millis, p *Poll) bool {
 	isEvidence := p.State.IssuedAt < s.polledAt && p.State.IssuedAt != s.echoed.IssuedAt
 	if p.Flags&player.AcceptsPush != 0 {
-		isEvidence = p.Route != s.tabs.route
+		// A player that connects again never returns to its previous socket.
+		isEvidence = p.Route != s.tabs.route && !p.IsOpening
 	}
 	if !isEvidence {
 		return false

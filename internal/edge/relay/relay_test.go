@@ -16,7 +16,10 @@ import (
 )
 
 // edgeOnlyFields never leave an edge.
-var edgeOnlyFields = []string{"Report.Route", "Report.Issuer", "Report.SpanMs", "Poll.Route", "Push.Route", "Record.Outcome"}
+var edgeOnlyFields = []string{
+	"Report.Route", "Report.Issuer", "Report.SpanMs", "Report.UnchangedMs", "Report.HeldLimitKbps",
+	"Poll.Route", "Poll.IsOpening", "Poll.HeldLimitKbps", "Poll.EstimateDigest", "Measurement.IsPaused", "Push.Route", "Record.Outcome",
+}
 
 // fillValue sets every exported field, so a field that the format lacks fails a round trip.
 func fillValue(random *rand.Rand, value reflect.Value) {

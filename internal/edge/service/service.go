@@ -6,6 +6,7 @@
 package service
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"kiwara.example/steer/internal/admin/metrics"
@@ -42,6 +43,8 @@ type service struct {
 	databases audience.Databases
 	// reportIntervalMs is the interval at which the edge asks its players to report.
 	reportIntervalMs atomic.Int64
+	// startServing lets the public address answer.
+	startServing func()
 }
 
 // Mount registers the handlers, tasks and metrics of the edge that h runs.
@@ -55,6 +58,9 @@ func Mount(h *host.Host, options Options) {
 	})
 	s.players.Mount(h.Public)
 	h.NewLoopHandler = s.players.NewLoopHandler
+	serving := make(chan struct{})
+	s.startServing = sync.OnceFunc(func() { close(serving) })
+	h.WaitUntilServing = func() { <-serving }
 
 	s.batches = batchapi.NewReportHandler(s.handleReports)
 	s.batches.AnswerExchange = s.answerExchange
@@ -82,6 +88,9 @@ func (s *service) reloadDatabases() error {
 
 func (s *service) finishTick(now clock.Millis, n *node.Node) {
 	core := node.GetCore[*edge.Edge](n)
+	if core.CanDateGrants(now) {
+		s.startServing()
+	}
 	s.deliverPushes(now, core)
 	n.SetProblem(status.KindJoinsRejected, status.Critical, s.players.DescribeJoinRejections(now.Time()))
 	if s.BehindBalancer && core.IsDraining() {

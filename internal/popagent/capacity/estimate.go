@@ -11,8 +11,6 @@ import (
 const (
 	// recoveryDelay is the time without failing requests after which progress ends the failing state.
 	recoveryDelay = 2 * clock.Second
-	// failureMemory ends the failing state of a PoP that reports, and that no session probes.
-	failureMemory = 90 * clock.Second
 	// recoveryCapacityRatio is the least share of its stated capacity with which a PoP returns from a failure.
 	recoveryCapacityRatio = 0.3
 	// minRecoveryCount is the progress that ends the failing state: one completed download.
@@ -97,7 +95,7 @@ func (m *Market) diagnose(now clock.Millis) message.PopState {
 	if samples.IsFailing() || m.isFailing && !hasProgress && samples.FailingCount > 0 {
 		m.isFailing = true
 		m.failureSeenAt = now
-	} else if hasProgress && now-m.failureSeenAt > recoveryDelay || !isUnreported && now-m.failureSeenAt > failureMemory {
+	} else if hasProgress && now-m.failureSeenAt > recoveryDelay {
 		m.isFailing = false
 	}
 	switch {

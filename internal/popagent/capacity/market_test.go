@@ -186,17 +186,21 @@ func TestEstimateRecoversUnderLoadWithTooFewSamples(t *testing.T) {
 	requireCapacity(t, signal, 0.75*statedKbps, statedKbps)
 }
 
-func TestFailureOfAPopThatSendsNoReportsDoesNotExpire(t *testing.T) {
+func TestFailureOfAPopEndsOnlyWithADownload(t *testing.T) {
 	w := newWorld(false)
 	w.editSamples = func(samples *telemetry.Samples) { *samples = telemetry.Samples{FailingCount: 50} }
 	w.run(1)
-	w.now += 2 * failureMemory
+	w.now += clock.Hour
 	if state := w.GetSignal(w.now).State; state != message.PopState_POP_STATE_FAILING {
 		t.Errorf("state = %v without reports, expected a failing PoP", state)
 	}
 	w.editSamples = func(samples *telemetry.Samples) { *samples = telemetry.Samples{} }
+	if state := w.run(1).State; state != message.PopState_POP_STATE_FAILING {
+		t.Errorf("state = %v after a report, expected a failing PoP", state)
+	}
+	w.editSamples = func(samples *telemetry.Samples) { *samples = telemetry.Samples{ProgressCount: 1} }
 	if state := w.run(1).State; state != message.PopState_POP_STATE_HEALTHY {
-		t.Errorf("state = %v after a report, expected a healthy PoP", state)
+		t.Errorf("state = %v after a download, expected a healthy PoP", state)
 	}
 }
 

@@ -26,7 +26,7 @@ type Grant struct {
 	// CoversManifest means that the grant's floor is the peak of the session's manifest. Only then may a player without
 	// the module be given a pathway that has no gate.
 	CoversManifest bool
-	// ForbidsRaise means that a gate keeps its own ceiling if that is lower. An edge without fresh telemetry sets it,
+	// ForbidsRaise means that a gate keeps its own ceiling if that is lower. An edge that may raise no ceiling sets it,
 	// because a peer may have pushed the gate a cut that the player's state lacks.
 	ForbidsRaise bool
 }

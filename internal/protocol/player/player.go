@@ -95,6 +95,10 @@ type Report struct {
 	RequestAgeMs      uint16
 	// SpanMs is the time from MeasuredAt to the newest part of a report that merges several measurements.
 	SpanMs uint16
+	// UnchangedMs is the time before MeasuredAt for which the player may have had these values without a download.
+	UnchangedMs uint16
+	// HeldLimitKbps is 0, or a ceiling that the player may have although Held is higher or absent. Nothing pays for it.
+	HeldLimitKbps uint16
 	// MaxKbps is the top rung of the session's manifest or subscription, or 0 for the channel's.
 	MaxKbps uint16
 	Channel topology.ChannelID

@@ -54,7 +54,9 @@ type Host struct {
 	Public, Admin *http.ServeMux
 	// NewLoopHandler is nil, or returns the handler of an event loop of the public address. Set it before Run.
 	NewLoopHandler func(*connection.Loop) connection.Handler
-	Registry       *prometheus.Registry
+	// WaitUntilServing is nil, or returns once the public address may answer. Connections wait meanwhile. Set it before Run.
+	WaitUntilServing func()
+	Registry         *prometheus.Registry
 
 	tickHooks []func(now clock.Millis, n *node.Node)
 	tasks     []func(context.Context)

@@ -48,6 +48,9 @@ func (h *Host) startPublicServer(serveErrors chan<- error) (*http.Server, error)
 	}
 	h.registerConnectionMetrics()
 	h.publicServing.Go(func() {
+		if h.WaitUntilServing != nil {
+			h.WaitUntilServing()
+		}
 		if err := h.publicServer.Serve(); !errors.Is(err, http.ErrServerClosed) {
 			serveErrors <- err
 		}

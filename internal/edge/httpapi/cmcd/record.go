@@ -50,6 +50,8 @@ type Record struct {
 	RequestAgeMs, RequestBytes uint32
 	// SegmentBytes and SegmentDownloadMs are the custom keys that describe the last completed video segment.
 	SegmentBytes, SegmentDownloadMs uint32
+	// CeilingKbps is the custom key that repeats X-CEILING-KBPS of the module's last directive.
+	CeilingKbps uint32
 	// KeyCount is the number of well-formed members, used or not. BadKeyCount is the number of dropped ones.
 	KeyCount, BadKeyCount int
 	Fields                Fields
@@ -62,6 +64,7 @@ const (
 	keySegmentBytes    = "com.kiwara-sb"
 	keySegmentDownload = "com.kiwara-sd"
 	keyResuming        = "com.kiwara-rs"
+	keyCeiling         = "com.kiwara-cl"
 )
 
 // Limits of values. A value beyond its limit is a bad key.
@@ -81,12 +84,15 @@ func (r *Record) DescribesVideo() bool {
 	switch string(r.ObjectType) {
 	case "a", "c", "tt", "k":
 		return false
+	case "o":
+		// A steering request has the values of the video, and a response of this type is a thumbnail or the like.
+		return r.Fields&HasResponseCode == 0
 	}
 	return true
 }
 
 // IsNeededForPlayback reports whether a failure of the record's object says something about its delivery path. Captions
-// are often missing, and keys come from other servers.
+// and thumbnails are often missing, and keys come from other servers.
 func (r *Record) IsNeededForPlayback() bool { return r.DescribesVideo() || string(r.ObjectType) == "a" }
 
 // IsVersionKnown reports whether the keys have the meanings that this package knows.
@@ -152,6 +158,8 @@ func (r *Record) setMember(key, value []byte) bool {
 		return setNumber(&r.SegmentBytes, trimQuotes(value), maxUint32)
 	case keySegmentDownload:
 		return setNumber(&r.SegmentDownloadMs, trimQuotes(value), maxDurationMs)
+	case keyCeiling:
+		return setNumber(&r.CeilingKbps, trimQuotes(value), maxUint32)
 	case keyResuming:
 		r.Fields |= Resuming
 	}

@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"slices"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -35,15 +37,24 @@ func (o *Oracle) checkRepliedMoves(exchange *engine.Exchange) {
 	}
 }
 
-// checkMove checks m against the overrides, and that it takes no session of a stale cohort to a premium path.
+// checkMove checks m against the overrides, and that it takes no session of a stale cohort to a premium path. A joiner
+// may get one if its edge's overrides allow no other.
 func (o *Oracle) checkMove(m move) {
 	if m.to == topology.NoPop {
 		return
 	}
 	o.checkOverrides(m)
-	entersPremium := o.topology.Pops[m.to].Premium && (m.from == topology.NoPop || !o.topology.Pops[m.from].Premium)
+	entersPremium := o.topology.Pops[m.to].Premium && (m.from == topology.NoPop && o.allowsStandardPop(m) || m.from != topology.NoPop && !o.topology.Pops[m.from].Premium)
 	if cohort := o.cohorts[m.cohort]; entersPremium && o.isStale(cohort, m.handledAt) {
 		o.result.AddViolation(checker.Freshness, "at %d ms, %s took a session of %s from PoP %d to the premium PoP %d; its newest measurement was from %d ms",
 			m.handledAt, m.edge, cohort.name, m.from, m.to, cohort.measuredAt)
 	}
+}
+
+// allowsStandardPop reports whether the overrides at the edge of m leave its cohort a standard PoP. It is true if that edge has exited.
+func (o *Oracle) allowsStandardPop(m move) bool {
+	n := m.edge.GetCallReceiver().GetNode()
+	return n == nil || slices.ContainsFunc(o.topology.Regions[m.cohort.Region()].Pops, func(pop topology.PopID) bool {
+		return !o.topology.Pops[pop].Premium && n.Settings().IsPopAllowed(m.issuedAt, m.cohort, pop)
+	})
 }
