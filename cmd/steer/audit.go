@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"text/tabwriter"
@@ -49,8 +50,7 @@ func printAuditResults(results []archive.Result, err error) error {
 		fmt.Fprintf(table, "%d\t%d-%d\t%s\t%s\t%x\t%s\n", result.Group, result.FirstIndex, result.Last.Index,
 			result.FirstAt.Time().Format(time.RFC3339), result.LastAt.Time().Format(time.RFC3339), result.Last.Hash[:8], verdict)
 	}
-	table.Flush()
-	return err
+	return errors.Join(err, table.Flush())
 }
 
 type auditReplayCommand struct {

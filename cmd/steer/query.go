@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -34,8 +35,9 @@ func (f *clientFlags) newClient(credential pki.Credential) (*admin.Client, error
 // printResult prints result as JSON, or for people with printText.
 func printResult[T any](f *clientFlags, result T, printText func(io.Writer, T)) error {
 	if !f.JSON {
-		printText(os.Stdout, result)
-		return nil
+		output := bufio.NewWriter(os.Stdout)
+		printText(output, result)
+		return output.Flush()
 	}
 	encoder := json.NewEncoder(os.Stdout)
 	encoder.SetIndent("", "  ")

@@ -20,7 +20,6 @@ import (
 	"kiwara.example/steer/internal/controller/planner"
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/ledger"
-	"kiwara.example/steer/internal/protocol/message"
 )
 
 // versionCommentPattern matches the first line that PrintSettings writes.
@@ -31,14 +30,12 @@ func PrintSettings(output io.Writer, version Version) {
 	fmt.Fprintf(output, "# settings version %d\n%s", version.Version, version.YAML)
 }
 
-// listUnseenVersions returns the versions that the author of request may not know of.
-func (s *server) listUnseenVersions(request SettingsRequest) []*message.Settings {
-	seen := request.IfVersion
-	if match := versionCommentPattern.FindStringSubmatch(request.YAML); match != nil && seen == 0 {
-		seen, _ = strconv.ParseUint(match[1], 10, 64) // The pattern admits only valid numbers.
+// findFileOrigin returns the version that the first line of a file names, or 0.
+func findFileOrigin(yaml string) (version uint64) {
+	if match := versionCommentPattern.FindStringSubmatch(yaml); match != nil {
+		version, _ = strconv.ParseUint(match[1], 10, 64) // The pattern admits only valid numbers.
 	}
-	versions := s.listVersions()
-	return versions[slices.IndexFunc(versions, func(version *message.Settings) bool { return version.Version == seen })+1:]
+	return version
 }
 
 func (s *server) applySettings(ctx context.Context, request *struct{ Body SettingsRequest }) (*ChangeResult, error) {
@@ -48,8 +45,13 @@ func (s *server) applySettings(ctx context.Context, request *struct{ Body Settin
 		if err != nil {
 			return err
 		}
+		versions := s.listVersions()
+		origin := findFileOrigin(request.Body.YAML)
+		if err := draft.SetFileOrigin(versions, origin); err != nil {
+			return err
+		}
 		draft.ApplyFile(file)
-		return draft.RequireNoRevert(s.listUnseenVersions(request.Body))
+		return draft.RequireNoRevert(versions, cmp.Or(request.Body.IfVersion, origin))
 	})
 }
 

@@ -143,8 +143,9 @@ func (b Breakdown) MarshalJSON() ([]byte, error) {
 // EffectsRequest asks an edge what a change would do to its viewers. It carries the current version too, which the
 // edge may not have yet.
 type EffectsRequest struct {
-	Current []byte `json:"current" doc:"A Settings message of proto/operator.proto."`
-	Next    []byte `json:"next" doc:"A Settings message of proto/operator.proto."`
+	Current    []byte  `json:"current" doc:"A Settings message of proto/operator.proto."`
+	Next       []byte  `json:"next" doc:"A Settings message of proto/operator.proto."`
+	SavedShare float64 `json:"saved_share,omitempty" doc:"The share of the current spend rate that a lower cap or target does not pay for."`
 }
 
 // decodeSuccessor decodes settings in which the identifiers of previous keep their meaning.
@@ -170,13 +171,14 @@ func (s *server) estimateNodeEffects(_ context.Context, request *struct{ Body Ef
 	if err != nil {
 		return status.Effect{}, huma.Error422UnprocessableEntity(err.Error())
 	}
-	return sample.EstimateEffect(next), nil
+	return sample.EstimateEffect(next, request.Body.SavedShare), nil
 }
 
-func (s *server) estimateImpact(ctx context.Context, current, next *message.Settings) *Impact {
+func (s *server) estimateImpact(ctx context.Context, current, next *settings.Settings) *Impact {
 	t := s.host.GetSettings().Topology
 	edges := s.listEndpoints(t, t.ListNodes(config.RoleEdge)...)
-	effects, errs := callAll[status.Effect](ctx, edges, http.MethodPost, pathNodeEffects, EffectsRequest{message.Encode(current), message.Encode(next)})
+	request := EffectsRequest{message.Encode(current.GetMessage()), message.Encode(next.GetMessage()), s.computeSavedShare(current, next)}
+	effects, errs := callAll[status.Effect](ctx, edges, http.MethodPost, pathNodeEffects, request)
 	impact := &Impact{SilentEdges: listFailed(edges, errs)}
 	for _, effect := range effects {
 		impact.MovedCount += effect.MovedCount

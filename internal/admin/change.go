@@ -12,7 +12,10 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
 )
@@ -33,15 +36,15 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 	if err := s.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.waitForLedger(ctx, (*ledger.Ledger).RequireCurrentSettings); err != nil {
+		return nil, huma.Error503ServiceUnavailable("nothing was changed, because " + err.Error())
+	}
 	var base *settings.Settings
 	var now clock.Millis
 	s.host.Do(func(instant clock.Millis, n *node.Node) {
 		now = instant
 		base = getLedger(n).GetHistory().GetCurrent()
 	})
-	if base == nil {
-		return nil, huma.Error503ServiceUnavailable("the ledger has not committed its first settings yet")
-	}
 	if change.IfVersion != 0 && change.IfVersion != base.Version {
 		return nil, huma.Error409Conflict(fmt.Sprintf("nothing was changed, because the newest settings version is %d, not %d; check the settings history",
 			base.Version, change.IfVersion))
@@ -62,7 +65,7 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 	switch {
 	case len(encoded.Changes) == 0:
 	case change.DryRun:
-		result.Impact = s.estimateImpact(ctx, base.GetMessage(), encoded)
+		result.Impact = s.estimateImpact(ctx, base, next)
 	default:
 		if err := s.commitVersion(ctx, encoded); err != nil {
 			return nil, err
@@ -128,7 +131,16 @@ func (s *server) confirmLeadership(ctx context.Context) (err error) {
 
 func newLeaderlessError(cause error) error {
 	return huma.Error503ServiceUnavailable(fmt.Sprintf(
-		"nothing was changed, because the ledger has no leader that can commit (%v); a freeze and the status need none", cause))
+		"nothing was changed or read, because the ledger has no leader that can commit (%v); a freeze and the status need none", cause))
+}
+
+// waitForLedger repeats check until it succeeds, and returns its last error after commitTimeout.
+func (s *server) waitForLedger(ctx context.Context, check func(*ledger.Ledger, clock.Millis) error) (err error) {
+	_ = waitForCommit(ctx, func() bool {
+		s.host.Do(func(now clock.Millis, n *node.Node) { err = check(getLedger(n), now) })
+		return err == nil
+	})
+	return err
 }
 
 func waitForCommit(ctx context.Context, isApplied func() bool) error {
@@ -138,6 +150,29 @@ func waitForCommit(ctx context.Context, isApplied func() bool) error {
 		}
 	}
 	return nil
+}
+
+// computeSavedShare returns the share of the viewers' spend rate that next does not pay for, if it lowers the target of this
+// window or the following one.
+func (s *server) computeSavedShare(base, next *settings.Settings) (share float64) {
+	s.host.Do(func(now clock.Millis, n *node.Node) {
+		windows := next.Topology.Windows
+		var rate money.Rate
+		for _, reported := range n.GetStatusSnapshot().Statuses {
+			if now-clock.Millis(reported.CreatedAtMs) <= nodestatus.MaxAge {
+				rate += money.Rate(reported.Edge.GetSteered().GetSpendRate() + reported.Edge.GetUnsteered().GetSpendRate())
+			}
+		}
+		for window := windows.WindowAt(now); window <= windows.WindowAt(now)+1; window++ {
+			_, target := next.GetCap(window)
+			_, baseTarget := base.GetCap(window)
+			status, _ := getLedger(n).GetWindowStatus(window)
+			if cost := rate.CostOver(windows.StartOf(window+1) - max(now, windows.StartOf(window))); target < baseTarget && cost > 0 {
+				share = max(share, min(1, 1-float64(target-status.Spent)/float64(cost)))
+			}
+		}
+	})
+	return share
 }
 
 // findPendingCap returns nil unless next lowers the current window's cap to one that the window cannot meet.

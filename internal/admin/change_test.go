@@ -2,6 +2,7 @@ package admin
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/launcher"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
@@ -63,6 +65,21 @@ func checkArguments(o *operator) {
 	o.requireFailure("spend --from 2020-02-01 --until 2020-01-01", "is not after from")
 }
 
+func checkWriteErrors(o *operator) {
+	fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(o.t, err)
+	defer fullDevice.Close()
+	for _, commandLine := range []string{"spend", "settings show"} {
+		command := o.newCommand(strings.Fields(commandLine)...)
+		var errorOutput strings.Builder
+		command.Stdout = fullDevice
+		command.Stderr = &errorOutput
+		if err := command.Run(); err == nil || !strings.Contains(errorOutput.String(), "no space left") {
+			o.t.Errorf("steer %s to a full device: error %v, with the output %q", commandLine, err, &errorOutput)
+		}
+	}
+}
+
 func checkInvalidBodies(o *operator) {
 	for memberCount, expected := range map[int]string{400: "unexpected property", 2000: "more than 1024 JSON"} {
 		body := []byte(`{"author":"a"`)
@@ -97,7 +114,11 @@ func checkFreezeOrder(o *operator) {
 			fmt.Sprintf(`{"is_frozen":%t,"author":"a","reason":"b","ordered_at":%q}`, isFrozen, formatTime(time.Now().Add(offset))))
 		return reply
 	}
-	sendOrder(false, 10*time.Minute)
+	var inForce status.Freeze
+	require.NoError(o.t, json.Unmarshal([]byte(sendOrder(false, 10*time.Minute)), &inForce))
+	if inForce.ChangedAt.After(time.Now().Add(time.Minute)) {
+		o.t.Errorf("the order in force is dated %v, in the future", inForce.ChangedAt)
+	}
 	o.run("freeze --reason test", "5 of 5")
 	if reply := sendOrder(false, -time.Minute); !strings.Contains(reply, `"is_frozen":true`) || !strings.Contains(reply, `"credential":"node-api:`) {
 		o.t.Errorf("after an older unfreeze, the order in force is %s", reply)

@@ -21,8 +21,8 @@ type ChannelSpendRow struct {
 	Dollars     float64   `json:"dollars" doc:"The viewers' billed bitrates x price. Meters know no channel."`
 }
 
-func (s *server) getChannelSpend(_ context.Context, query *SpendQuery) ([]ChannelSpendRow, error) {
-	periods, current, err := s.listSpendPeriods(query)
+func (s *server) getChannelSpend(ctx context.Context, query *SpendQuery) ([]ChannelSpendRow, error) {
+	periods, current, err := s.listSpendPeriods(ctx, query)
 	rows := []ChannelSpendRow{}
 	for _, period := range periods {
 		for id, micros := range period.ChannelMicros {

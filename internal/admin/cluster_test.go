@@ -55,6 +55,7 @@ func TestRunningCluster(t *testing.T) {
 		{"AStaleFileRevertsNothing", checkStaleFile},
 		{"ChangesRecordTheirCaller", checkCaller},
 		{"ArgumentsAreReadAsTyped", checkArguments},
+		{"AFailedWriteIsAnError", checkWriteErrors},
 		{"AnInvalidBodyGetsAShortReply", checkInvalidBodies},
 		{"UnloadableFilesAreRefusedOrReported", checkUnloadableFiles},
 		{"AFreezeOutranksAnOrderFromAFastClock", checkFreezeOrder},
@@ -254,6 +255,7 @@ func checkFreeze(o *operator) {
 		o.t.Error("without a quorum, expected the age of the spend in place of its value")
 	}
 	o.requireFailure("cap 500 --reason test", "nothing was changed")
+	o.requireFailure("spend", "the ledger has no leader")
 	o.cluster.GetProcess("ledger-3").Kill()
 	o.run("freeze --reason test", "2 of 5 edges and ledgers have stored", "ledger-2 did not confirm")
 

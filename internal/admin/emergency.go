@@ -15,6 +15,7 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/controller"
+	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
 )
@@ -61,7 +62,8 @@ func (s *server) resume(ctx context.Context, request *struct{ Body ResumeRequest
 	return result, nil
 }
 
-// waitForShards returns an error unless every shard's leader soon reports, later than since, that it is not halted.
+// waitForShards returns an error unless every shard's leader soon reports, later than since, that it is not halted,
+// and that no edge has a batch that its log lacks.
 func (s *server) waitForShards(ctx context.Context, since clock.Millis) error {
 	var stopped []string
 	err := waitForCommit(ctx, func() bool {
@@ -69,7 +71,7 @@ func (s *server) waitForShards(ctx context.Context, since clock.Millis) error {
 		return len(stopped) == 0
 	})
 	if err != nil {
-		return fmt.Errorf("shards are still halted, or have no leader: %s", config.FormatNames(stopped))
+		return fmt.Errorf("shards are still halted, or have no leader that has heard from all their edges: %s", config.FormatNames(stopped))
 	}
 	return nil
 }
@@ -78,7 +80,7 @@ func listStoppedShards(snapshot *status.Snapshot, since clock.Millis) (stopped [
 	isRunning := map[uint32]bool{}
 	for _, reported := range snapshot.Statuses {
 		for _, shard := range reported.Shards {
-			if clock.Millis(reported.CreatedAtMs) >= since && shard.Leading && shard.HaltReason == "" {
+			if clock.Millis(reported.CreatedAtMs) >= since && shard.Leading && shard.HaltReason == "" && len(shard.UnverifiedEdges) == 0 {
 				isRunning[shard.Shard] = true
 			}
 		}
@@ -91,22 +93,28 @@ func listStoppedShards(snapshot *status.Snapshot, since clock.Millis) (stopped [
 	return stopped
 }
 
+// resumeLedger first waits until the leader has either halted or heard from every edge, since it finds a rollback only then.
 func (s *server) resumeLedger(ctx context.Context, request ResumeRequest) (isResumed bool, err error) {
-	isRunning := func() (isRunning bool) {
-		s.host.Do(func(_ clock.Millis, n *node.Node) { isRunning = getLedger(n).GetHalt() == nil })
-		return isRunning
-	}
-	if isRunning() {
-		return false, nil
-	}
-	s.host.Do(func(now clock.Millis, n *node.Node) {
-		err = getLedger(n).ProposeResume(now, request.Author, request.Reason)
+	err = s.waitForLedger(ctx, func(l *ledger.Ledger, now clock.Millis) error {
+		if l.GetHalt() == nil {
+			return l.RequireRunning(now)
+		}
+		return nil
 	})
-	if err != nil {
-		return false, fmt.Errorf("ledger: %w", err)
+	s.host.Do(func(now clock.Millis, n *node.Node) {
+		if l := getLedger(n); l.GetHalt() != nil {
+			err = l.ProposeResume(now, request.Author, request.Reason)
+			isResumed = err == nil
+		}
+	})
+	if isResumed {
+		err = s.waitForLedger(ctx, (*ledger.Ledger).RequireRunning)
+		s.host.Do(func(_ clock.Millis, n *node.Node) { isResumed = getLedger(n).GetHalt() == nil })
 	}
-	err = waitForCommit(ctx, isRunning)
-	return err == nil, err
+	if err != nil {
+		err = fmt.Errorf("ledger: %w", err)
+	}
+	return isResumed, err
 }
 
 // resumeNode takes a request that a ledger has validated.

@@ -48,6 +48,15 @@ func broadcastFreeze(ctx context.Context, targets []endpoint, order NodeFreezeRe
 	return result
 }
 
+// dateOrder replaces a time in the future by the earliest one that overrules current. Such an order would otherwise
+// overrule later ones that did not reach this node.
+func dateOrder(orderedAtMs int64, now clock.Millis, current *message.Freeze) int64 {
+	if clock.Millis(orderedAtMs) <= now+2*clock.MaxSkew {
+		return orderedAtMs
+	}
+	return min(orderedAtMs, max(int64(now), current.GetChangedAtMs()+1))
+}
+
 // setNodeFreeze returns the order in force, which is another one if that is newer.
 func (s *server) setNodeFreeze(ctx context.Context, request *struct{ Body NodeFreezeRequest }) (freeze status.Freeze, err error) {
 	body := request.Body
@@ -60,9 +69,9 @@ func (s *server) setNodeFreeze(ctx context.Context, request *struct{ Body NodeFr
 		caller.SourceAddress = body.ForwardedFor.SourceAddress + " via " + caller.SourceAddress
 	}
 	var write *durable.Task
-	s.host.Do(func(_ clock.Millis, n *node.Node) {
+	s.host.Do(func(now clock.Millis, n *node.Node) {
 		n.SetFreeze(&message.Freeze{
-			ChangedAtMs: body.OrderedAt.UnixMilli(), Frozen: body.IsFrozen, Author: body.Author, Reason: body.Reason,
+			ChangedAtMs: dateOrder(body.OrderedAt.UnixMilli(), now, n.GetFreeze()), Frozen: body.IsFrozen, Author: body.Author, Reason: body.Reason,
 			Credential: caller.Credential, SourceAddress: caller.SourceAddress,
 		})
 		freeze = status.NewFreeze(n.GetFreeze())

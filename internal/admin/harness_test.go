@@ -25,12 +25,16 @@ type operator struct {
 	deployment *config.Deployment
 }
 
-// tryCommand runs steer with arguments, and returns its standard output and error.
-func (o *operator) tryCommand(arguments ...string) (string, error) {
+func (o *operator) newCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(o.cluster.Binary, arguments...)
 	command.Env = append(os.Environ(), "STEER_AUTHOR=ana",
 		"STEER_DEPLOYMENT="+o.cluster.GetDeploymentPath(), "STEER_SECRETS="+o.cluster.SecretsDirectory)
-	output, err := command.CombinedOutput()
+	return command
+}
+
+// tryCommand runs steer with arguments, and returns its standard output and error.
+func (o *operator) tryCommand(arguments ...string) (string, error) {
+	output, err := o.newCommand(arguments...).CombinedOutput()
 	return string(output), err
 }
 

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -47,6 +48,10 @@ func TestEachCommandUnderLoadTakesEffectAndBreaksNoPromise(t *testing.T) {
 	impact := decodeJSON[ChangeResult](t, o.run("drain --provider bravo --dry-run --json")).Impact
 	if ratio := float64(impact.MovedCount) / float64(countViewers(before, "bravo")); math.Abs(ratio-1) > 0.1 || impact.HighDollarsPerHour <= 0 {
 		t.Errorf("the dry run gives %+v for %d viewers", impact, countViewers(before, "bravo"))
+	}
+	lowCap := fmt.Sprintf("cap %f --next-window --dry-run --json", before.Budget.CapDollars/100)
+	if lowered := decodeJSON[ChangeResult](t, o.run(lowCap)).Impact; lowered.LimitedCount == 0 || lowered.LowDollarsPerHour >= 0 {
+		t.Errorf("steer %s gives %+v", lowCap, lowered)
 	}
 	drainedAt := time.Now()
 	o.run("drain --provider bravo --reason test")

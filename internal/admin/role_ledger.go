@@ -16,14 +16,14 @@ func registerLedgerOperations(r router) {
 	register(queries, route{http.MethodGet, pathIncidents, "getIncidents", "List the incidents of the last 7 days"}, r.getIncidents)
 	register(queries, route{http.MethodGet, pathAudience, "getAudience", "Break down the viewers of cohorts or a PoP"}, r.getAudience)
 	register(queries, route{http.MethodGet, pathDecisions, "getDecisions", "Explain a cohort's decisions"}, r.getDecisions)
-	register(queries, route{http.MethodGet, pathSpend, "getSpend", "Get the spend by window and provider"}, r.getSpend)
-	register(queries, route{http.MethodGet, pathChannelSpend, "getChannelSpend", "Get the estimated spend by window and channel"}, r.getChannelSpend)
-	registerRaw(queries, route{http.MethodGet, pathSpendCSV, "getSpendCSV", "Get the spend as CSV"}, r.getSpendCSV)
 
 	leaderQueries := r.withAccess(readAccess).withLeaderForwarding()
 	register(leaderQueries, route{http.MethodGet, pathSettings, "getSettings", "Get one version of the deployment file"}, r.getSettings)
 	register(leaderQueries, route{http.MethodGet, pathHistory, "getHistory", "List the retained settings versions"}, r.getHistory)
 	register(leaderQueries, route{http.MethodGet, pathOverrides, "getOverrides", "List the active overrides"}, r.getOverrides)
+	register(leaderQueries, route{http.MethodGet, pathSpend, "getSpend", "Get the spend by window and provider"}, r.getSpend)
+	register(leaderQueries, route{http.MethodGet, pathChannelSpend, "getChannelSpend", "Get the estimated spend by window and channel"}, r.getChannelSpend)
+	registerRaw(leaderQueries, route{http.MethodGet, pathSpendCSV, "getSpendCSV", "Get the spend as CSV"}, r.getSpendCSV)
 
 	leaderCommands := r.withAccess(writeAccess).withLeaderForwarding()
 	register(leaderCommands, route{http.MethodPost, pathOverrides, "addOverride", "Drain, forbid, pin or limit"}, r.addOverride)

@@ -33,7 +33,7 @@ func (q SpendQuery) encode() string {
 	return "?" + values.Encode()
 }
 
-func (s *server) listSpendPeriods(query *SpendQuery) (periods []*message.SpendPeriod, current *settings.Settings, _ error) {
+func (s *server) listSpendPeriods(ctx context.Context, query *SpendQuery) (periods []*message.SpendPeriod, current *settings.Settings, err error) {
 	from := clock.FromTime(query.From)
 	until := clock.Millis(math.MaxInt64)
 	if !query.Until.IsZero() {
@@ -42,15 +42,22 @@ func (s *server) listSpendPeriods(query *SpendQuery) (periods []*message.SpendPe
 	if until <= from {
 		return nil, nil, huma.Error422UnprocessableEntity(fmt.Sprintf("until %s is not after from %s", formatTime(query.Until), formatTime(query.From)))
 	}
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, nil, err
+	}
 	s.host.Do(func(_ clock.Millis, n *node.Node) {
+		if getLedger(n).GetHalt() != nil {
+			err = huma.Error503ServiceUnavailable("the ledger is halted, and its log lacks spend until steer resume has rebuilt it")
+			return
+		}
 		periods = getLedger(n).ListSpendPeriods(from, until)
 		current = getLedger(n).GetHistory().GetCurrent()
 	})
-	return periods, current, nil
+	return periods, current, err
 }
 
-func (s *server) getSpend(_ context.Context, query *SpendQuery) ([]SpendRow, error) {
-	periods, current, err := s.listSpendPeriods(query)
+func (s *server) getSpend(ctx context.Context, query *SpendQuery) ([]SpendRow, error) {
+	periods, current, err := s.listSpendPeriods(ctx, query)
 	rows := []SpendRow{}
 	for _, period := range periods {
 		for index, byteCount := range period.ProviderBytes {

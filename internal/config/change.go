@@ -45,6 +45,21 @@ func (d *Deployment) ValidateChange(previous *Deployment) error {
 	return root.validator.Err()
 }
 
+// AppendNewEntries adds the entries that extended appends to the lists that ValidateChange requires to only grow.
+func (d *Deployment) AppendNewEntries(extended *Deployment) {
+	d.ISPs = appendNewEntries(d.ISPs, extended.ISPs)
+	d.Providers = appendNewEntries(d.Providers, extended.Providers)
+	d.Regions = appendNewEntries(d.Regions, extended.Regions)
+	d.Pops = appendNewEntries(d.Pops, extended.Pops)
+	d.DeviceClasses = appendNewEntries(d.DeviceClasses, extended.DeviceClasses)
+	addedChannelCount := max(0, len(extended.ListChannels())-len(d.ListChannels()))
+	d.Channels = append(d.Channels, extended.Channels[max(0, len(extended.Channels)-addedChannelCount):]...)
+}
+
+func appendNewEntries[T any](entries, extended []T) []T {
+	return append(entries, extended[min(len(entries), len(extended)):]...)
+}
+
 func requireAppendOnly[T any](list field, previous, next []T, formatIdentity func(T) string) {
 	for index, entry := range previous {
 		expected := formatIdentity(entry)

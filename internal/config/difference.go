@@ -24,6 +24,12 @@ type Difference struct {
 // String describes d, as in "budget.cap_dollars: 900 -> 450".
 func (d Difference) String() string { return d.path + ": " + d.change }
 
+// Overlaps reports whether the Difference with this description is in the field of d, in a part of it, or in its parent.
+func (d Difference) Overlaps(description string) bool {
+	path, _, _ := strings.Cut(description, ": ")
+	return strings.HasPrefix(path+".", d.path+".") || strings.HasPrefix(d.path, path+".")
+}
+
 // GetNewValue identifies the field and the value that d gives it, in the form of FindReplacedValue.
 func (d Difference) GetNewValue() string { return d.path + ": " + d.inversePrefix }
 

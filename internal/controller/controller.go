@@ -109,9 +109,13 @@ func (c *Controller) recordHeartbeat(now clock.Millis, edge topology.NodeID, hea
 	if heartbeat.Nonce.GetCreatedAtMs() > c.nonces[edge].GetCreatedAtMs() {
 		c.nonces[edge] = heartbeat.Nonce
 	}
+	// The edge's directory may be from another steer bootstrap, whose epochs are unrelated.
+	if heartbeat.HistoryId != 0 && heartbeat.HistoryId != c.env.Settings.GetRevision().HistoryId {
+		return
+	}
 	for _, position := range heartbeat.Positions {
 		if l := c.findLeader(position.Shard); l != nil {
-			l.detectRollback(now, edge, position)
+			l.recordPosition(now, edge, position)
 		}
 	}
 }

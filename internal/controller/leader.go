@@ -47,6 +47,8 @@ type leader struct {
 	newestMeasuredAt clock.Millis
 	// rollbackDetectedAt is when the leader last proposed a halt, or 0.
 	rollbackDetectedAt clock.Millis
+	// batchNumberByEdge has the highest batch number that each edge has reported to this leader.
+	batchNumberByEdge map[topology.NodeID]uint64
 }
 
 // proposal is a record that awaits its commit. Its nonces were received before it was proposed, so the commit proves
@@ -62,7 +64,8 @@ type edgeNonce struct {
 }
 
 func newLeader(now clock.Millis, c *Controller, shard topology.ShardID, term uint64) *leader {
-	l := &leader{controller: c, shard: shard, term: term, issueFrom: now + lease.LeaderWait, nextRoundAt: now}
+	l := &leader{controller: c, shard: shard, term: term, issueFrom: now + lease.LeaderWait, nextRoundAt: now,
+		batchNumberByEdge: map[topology.NodeID]uint64{}}
 	l.resetPlanner()
 	return l
 }
@@ -170,7 +173,7 @@ func (l *leader) isProposed(record *message.ShardRecord) bool {
 func (l *leader) detectRollback(now clock.Millis, edge topology.NodeID, position *message.ShardPosition) {
 	state := l.getMachine().state
 	isAhead := position.Epoch > l.term || position.BatchNumber > state.BatchNumber()
-	if !isAhead || state.HaltReason() != "" || now-l.rollbackDetectedAt <= haltTimeout {
+	if !isAhead || now-l.rollbackDetectedAt <= haltTimeout {
 		return
 	}
 	l.rollbackDetectedAt = now

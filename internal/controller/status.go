@@ -16,6 +16,9 @@ func (c *Controller) FillStatus(_ clock.Millis, result *message.NodeStatus) {
 			Shard: uint32(hosted.Group), Epoch: hosted.Term, Leading: c.findLeader(uint32(hosted.Group)) != nil,
 			BatchNumber: machine.state.BatchNumber(), HaltReason: machine.state.HaltReason(),
 		}
+		if shard.Leading {
+			shard.UnverifiedEdges = c.leaders[hosted.Group].listUnverifiedEdges()
+		}
 		if record := machine.lastRecord; shard.Leading && record != nil {
 			shard.TelemetryNewestMs = record.TelemetryNewestMs
 			shard.BudgetConfirmed = record.BudgetConfirmed

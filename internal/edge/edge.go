@@ -83,7 +83,7 @@ func New(env role.Environment, observer Observer) *Edge {
 // Reconfigure implements role.Core.
 func (e *Edge) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	e.env.Settings = updated
-	e.leases.reconfigure(updated.Topology)
+	e.leases.reconfigure(updated)
 	e.tokens.reconfigure(updated)
 	e.peers.reconfigure(updated.Topology)
 	e.statistics.reconfigure(updated.Topology, now)
@@ -129,6 +129,7 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.forwarder.Tick(now)
 	e.sendUsage(now)
 	e.leases.sendHeartbeats(now)
+	e.leases.storePositions()
 	e.tokens.sendRequests(now, e.dispatcher.BuildObservation)
 	e.clocks.deleteExpired(now)
 	e.peers.update(now, health{

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/base/sliceutil"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
@@ -49,6 +50,9 @@ type leaseTable struct {
 	controllers                []heartbeatTarget
 	heartbeatCount             int
 	appliedAt, heartbeatSentAt clock.Millis
+	// historyID is that of the edge's settings.
+	historyID uint64
+	positions positionFile
 }
 
 type regionLeases struct {
@@ -73,13 +77,15 @@ type heartbeatTarget struct {
 }
 
 func newLeaseTable(env role.Environment, observer Observer) *leaseTable {
-	table := &leaseTable{env: env, observer: observer}
-	table.reconfigure(env.Settings.Topology)
+	table := &leaseTable{env: env, observer: observer, positions: loadPositionFile(env)}
+	table.reconfigure(env.Settings)
 	return table
 }
 
-func (l *leaseTable) reconfigure(t *topology.Topology) {
+func (l *leaseTable) reconfigure(current *settings.Settings) {
+	t := current.Topology
 	l.topology = t
+	l.historyID = current.GetRevision().HistoryId
 	l.regions = make([]*regionLeases, len(t.Regions))
 	l.batches = sliceutil.Extend(l.batches, len(t.Shards))
 	l.leaders = sliceutil.Extend(l.leaders, len(l.batches))
@@ -163,8 +169,10 @@ func (l *leaseTable) sendHeartbeats(now clock.Millis) {
 		}
 		heartbeat := &message.EdgeHeartbeat{Nonce: nonce, Positions: make([]*message.ShardPosition, 0, len(target.shards))}
 		for _, shard := range target.shards {
-			if batch := l.batches[shard]; batch != nil {
-				heartbeat.Positions = append(heartbeat.Positions, batch.Position)
+			position := l.getPosition(shard)
+			heartbeat.Positions = append(heartbeat.Positions, position)
+			if l.batches[shard] == nil && position.Epoch != 0 {
+				heartbeat.HistoryId = l.historyID
 			}
 		}
 		l.env.Send(target.controller, heartbeat)
@@ -178,7 +186,7 @@ func (l *leaseTable) apply(now clock.Millis, batch *message.Batch) bool {
 		return false
 	}
 	replaced := l.batches[position.Shard]
-	if previous := replaced.GetPosition(); position.Epoch < previous.GetEpoch() || position.BatchNumber <= previous.GetBatchNumber() {
+	if previous := l.getPosition(topology.ShardID(position.Shard)); position.Epoch < previous.Epoch || position.BatchNumber <= previous.BatchNumber {
 		return false
 	}
 	if batch.TelemetryOldestMs != 0 && now-clock.Millis(batch.TelemetryOldestMs) > telemetry.MaxUsableAge {

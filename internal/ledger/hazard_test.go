@@ -9,6 +9,8 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/protocol/message"
 )
 
 // defaultOptions is an audience whose cap binds between two rungs.
@@ -209,18 +211,29 @@ func rollBackLedgers(t *testing.T) *world {
 	return w
 }
 
+// proposeResume first gives the leader the statuses that nodes with its settings would send.
+func (w *world) proposeResume(leader *ledger.Ledger) error {
+	current := leader.GetHistory().GetCurrent()
+	statuses := map[topology.NodeID]*message.NodeStatus{}
+	for _, node := range current.Topology.Deployment.Nodes {
+		statuses[topology.NodeID(node.Name)] = &message.NodeStatus{CreatedAtMs: int64(w.now), SettingsDigest: current.GetDigest()}
+	}
+	leader.ReconcileSettings(w.now, statuses)
+	return leader.ProposeResume(w.now, "operator", "restored")
+}
+
 func TestResumeIsRefusedWhileAnEdgesAllowanceIsUnknown(t *testing.T) {
 	w := rollBackLedgers(t)
 	w.edges[0].limiter = nil
 	w.runUntil(85)
-	if w.findLeader().core.ProposeResume(w.now, "operator", "restored") == nil {
+	if w.proposeResume(w.findLeader().core) == nil {
 		t.Fatal("the ledger accepted a resume while an edge may hold an allowance that it lacks")
 	}
 }
 
 func TestHazard25RolledBackLedgerHalts(t *testing.T) {
 	w := rollBackLedgers(t)
-	require.NoError(w.t, w.findLeader().core.ProposeResume(w.now, "operator", "restored"))
+	require.NoError(w.t, w.proposeResume(w.findLeader().core))
 	w.runUntil(900)
 	w.requireWithinCap()
 	requireWithin(t, "spend ratio of the window after the resume", w.computeSpendRatio(2), minSpendRatio, 1)

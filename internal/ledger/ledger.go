@@ -42,6 +42,8 @@ type Ledger struct {
 	wasHalted bool
 	// evidence is nil unless the ledger is halted.
 	evidence *evidence
+	// statuses has the newest status of each node.
+	statuses map[topology.NodeID]*message.NodeStatus
 }
 
 // ListGroups returns the ledger's one Raft group.

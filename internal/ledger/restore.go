@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,12 +84,33 @@ func (l *Ledger) ProposeResume(now clock.Millis, author, reason string) error {
 		return errors.New("no edge has reported since the halt")
 	}
 	recovered, isComplete, err := l.evidence.mergeReceipts(l.state, now)
-	if err != nil {
+	if err = cmp.Or(err, l.requireEdgesWithSettings(now)); err != nil {
 		return err
 	}
 	return l.propose(now, &message.LedgerRecord{Change: &message.LedgerRecord_Resume{Resume: &message.Resume{
 		AtMs: int64(now), Author: author, Reason: reason, Rebuilt: l.evidence.rebuildAccounts(recovered, isComplete, now),
 	}}})
+}
+
+// RequireRunning returns an error unless the leader is not halted, and knows that no node has an allowance or settings that
+// its log lacks.
+func (l *Ledger) RequireRunning(now clock.Millis) error {
+	if l.state.halt != nil {
+		return errors.New("it is halted")
+	}
+	if err := l.requireEdgesWithSettings(now); err != nil {
+		return err
+	}
+	isVerified := map[topology.NodeID]bool{}
+	for key := range l.leadership.requests {
+		isVerified[key.edge] = isVerified[key.edge] || l.leadership.findRecentRequest(key, now) != nil
+	}
+	for _, edge := range l.state.model.Topology.ListNodes(config.RoleEdge) {
+		if !isVerified[edge] {
+			return fmt.Errorf("%s has not shown that the log has its allowance", edge)
+		}
+	}
+	return nil
 }
 
 // mergeReceipts returns a copy of halted with the money of the edges' receipts. isComplete is false if an edge has lost
@@ -203,21 +225,3 @@ func (s *State) applyResume(resume *message.Resume) {
 
 // GetSettings returns the newest version of the settings, or nil.
 func (s *State) GetSettings() *settings.Settings { return s.history.GetCurrent() }
-
-// SupersedeSettings makes the leader propose its current settings under a higher number than version, if a node has that
-// version with digest and the log lacks it. The caller repeats it, since a proposal may be lost.
-func (l *Ledger) SupersedeSettings(now clock.Millis, version, digest uint64) {
-	current := l.state.GetSettings()
-	if l.leadership == nil || version < current.Version || digest == current.GetDigest() || now-l.settingsProposedAt < proposalTimeout {
-		return
-	}
-	l.settingsProposedAt = now
-	reissued, err := current.BuildReissued(version, now)
-	if err == nil {
-		l.env.Logger.Warn("superseding settings that the log lacks", "version", version)
-		err = l.ProposeSettings(now, reissued)
-	}
-	if err != nil {
-		l.env.Logger.Warn("settings not proposed", "error", err)
-	}
-}

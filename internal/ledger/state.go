@@ -70,6 +70,9 @@ func (s *State) applySettings(encoded *message.Settings) {
 	if err != nil {
 		return
 	}
+	if encoded.IsRecovered && s.halt == nil {
+		s.halt = &message.Halt{AtMs: encoded.ChangedAtMs, Reason: "a node held settings that the log lacked"}
+	}
 	window := updated.Topology.Windows.WindowAt(clock.Millis(encoded.ChangedAtMs))
 	limit, _ := updated.GetCap(window)
 	if replacedLimit, _ := cmp.Or(replaced, updated).GetCap(window); limit < replacedLimit {

@@ -119,7 +119,7 @@ func TestRestoreKeepsTheFloorsOfARestartedEdgesPausedPlayers(t *testing.T) {
 	w.killEdges()
 	w.healFaults()
 	w.runUntil(200)
-	require.NoError(t, restored.core.ProposeResume(w.now, "operator", "restored"))
+	require.NoError(t, w.proposeResume(restored.core))
 	w.runUntil(600)
 	w.countAdmitted()
 	w.killEdges()

@@ -2,7 +2,9 @@ package status
 
 import (
 	"maps"
+	"math"
 	"slices"
+	"sort"
 
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
@@ -39,8 +41,23 @@ type Effect struct {
 }
 
 // EstimateEffect returns the effect of next, a successor of the sample's settings. Viewers whom the
-// current settings already move or limit are not counted again.
-func (c *SessionSample) EstimateEffect(next *settings.Settings) (effect Effect) {
+// current settings already move or limit are not counted again. The viewers must also save savedShare of their
+// spend, under one common ceiling.
+func (c *SessionSample) EstimateEffect(next *settings.Settings, savedShare float64) Effect {
+	if savedShare <= 0 {
+		return c.estimateEffectUnder(next, math.MaxUint32)
+	}
+	var currentRate money.Rate
+	for _, session := range c.Sessions {
+		currentRate += c.Settings.Topology.Pops[session.Pop].Price.RateAt(c.Weight * int64(session.BitrateKbps))
+	}
+	ceilingKbps := sort.Search(math.MaxUint16, func(kbps int) bool {
+		return c.estimateEffectUnder(next, uint32(kbps+1)).LowRateChange > -currentRate.Scale(savedShare)
+	})
+	return c.estimateEffectUnder(next, uint32(ceilingKbps))
+}
+
+func (c *SessionSample) estimateEffectUnder(next *settings.Settings, ceilingKbps uint32) (effect Effect) {
 	for _, session := range c.Sessions {
 		cohort := session.Cohort
 		kbps := int64(session.BitrateKbps)
@@ -49,7 +66,7 @@ func (c *SessionSample) EstimateEffect(next *settings.Settings) (effect Effect) 
 		highPrice := lowPrice
 		if session.IsSteered {
 			ladder := next.Topology.Channels[session.Channel].Ladder
-			limit := next.GetSessionLimit(c.Now, cohort, session.Channel)
+			limit := min(next.GetSessionLimit(c.Now, cohort, session.Channel), ceilingKbps)
 			if rungKbps := int64(ladder[ladder.FindRung(limit)]); rungKbps < kbps && limit < c.Settings.GetSessionLimit(c.Now, cohort, session.Channel) {
 				effect.LimitedCount += c.Weight
 				nextKbps = rungKbps

@@ -46,6 +46,7 @@ func NewDraft(base *Settings, now clock.Millis, author, reason string) (*Draft, 
 	d := &Draft{base: base, next: &message.Settings{
 		Version: base.Version + 1, ChangedAtMs: int64(now), Author: author, Reason: reason,
 		FileCap: base.encoded.GetFileCap(), FileSteering: base.encoded.GetFileSteering(),
+		Revision: &message.Revision{HistoryId: base.GetRevision().HistoryId, Rank: max(int64(now), base.GetRevision().Rank+1)},
 	}}
 	for _, override := range base.Overrides {
 		if override.IsActive(now) {
@@ -124,13 +125,14 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	if len(data) > maxDeploymentBytes {
 		return nil, nil, fmt.Errorf("the deployment has %d bytes, above the limit of %d", len(data), maxDeploymentBytes)
 	}
-	differences, err := d.listDifferences()
+	differences, err := d.listDifferences(previous, d.Deployment)
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, difference := range differences {
 		d.next.Changes = append(d.next.Changes, difference.String())
 	}
+	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
 	d.next.DeploymentYaml = data
 	d.next.Overrides = d.overrides
 	decoded, err := Decode(d.next)
@@ -141,14 +143,14 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 		d.requireQuorums(decoded.Topology), d.requireStableWindows(decoded.Topology))
 }
 
-// listDifferences compares the draft with its base. Caps of past windows are left out.
-func (d *Draft) listDifferences() ([]config.Difference, error) {
+// listDifferences compares two deployments at the time of the draft. Caps of past windows are left out.
+func (d *Draft) listDifferences(before, after *config.Deployment) ([]config.Difference, error) {
 	windowStart, _ := d.getWindowBounds()
 	trim := func(deployment config.Deployment) *config.Deployment {
 		deployment.Budget.TrimSchedule(windowStart)
 		return &deployment
 	}
-	return trim(*d.Deployment).ListDifferences(trim(*d.base.Topology.Deployment))
+	return trim(*after).ListDifferences(trim(*before))
 }
 
 // requirePaths returns an error if a cohort has no allowed PoP. Expiry only allows more, so checking now suffices.

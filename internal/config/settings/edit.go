@@ -15,10 +15,30 @@ func formatSteering(deployment *config.Deployment) string {
 	return string(deployment.Steering.Mode)
 }
 
+// SetFileOrigin tells a later ApplyFile that its file is an edited copy of the version seenNumber of versions. Its cap
+// and mode are then edits if they differ from that version's, unless another file has changed them since.
+func (d *Draft) SetFileOrigin(versions []*message.Settings, seenNumber uint64) error {
+	seen := findSeenVersion(versions, seenNumber)
+	if seen == nil {
+		return nil
+	}
+	deployment, err := parseDeployment(seen)
+	if err != nil {
+		return err
+	}
+	if seen.FileCap == d.next.FileCap {
+		d.next.FileCap = formatCap(deployment)
+	}
+	if seen.FileSteering == d.next.FileSteering {
+		d.next.FileSteering = formatSteering(deployment)
+	}
+	return nil
+}
+
 // ApplyFile replaces the deployment by file. The caps and the steering mode keep their running values unless file
 // differs in them from the previous file, so that replacing a node never undoes a change made by command.
 func (d *Draft) ApplyFile(file *config.Deployment) {
-	const note = "the %s stays %s: it was changed by command, and the file's value is the same as in the last file applied"
+	const note = "the %s stays %s: it was changed by command, and the file does not edit it"
 	running := d.Deployment
 	fileCap := formatCap(file)
 	fileSteering := formatSteering(file)
@@ -42,7 +62,7 @@ func (d *Draft) ApplyFile(file *config.Deployment) {
 // RollBack restores the deployment of an earlier version. The nodes and windows stay as they are, and so do the entries that
 // were appended since, because their identifiers are in use; a PoP added to an existing region is retired.
 func (d *Draft) RollBack(earlier *message.Settings) error {
-	restored, err := config.Parse(fmt.Sprintf("settings version %d", earlier.Version), earlier.DeploymentYaml)
+	restored, err := parseDeployment(earlier)
 	if err != nil {
 		return err
 	}
@@ -51,12 +71,7 @@ func (d *Draft) RollBack(earlier *message.Settings) error {
 		pop.Retired = pop.Retired || slices.ContainsFunc(restored.Regions, func(r config.Region) bool { return r.Name == pop.Region })
 		restored.Pops = append(restored.Pops, pop)
 	}
-	restored.Providers = append(restored.Providers, current.Providers[len(restored.Providers):]...)
-	restored.Regions = append(restored.Regions, current.Regions[len(restored.Regions):]...)
-	restored.DeviceClasses = append(restored.DeviceClasses, current.DeviceClasses[len(restored.DeviceClasses):]...)
-	addedChannelCount := len(current.ListChannels()) - len(restored.ListChannels())
-	restored.Channels = append(restored.Channels, current.Channels[len(current.Channels)-addedChannelCount:]...)
-	restored.ISPs = current.ISPs
+	restored.AppendNewEntries(current)
 	restored.Nodes = current.Nodes
 	restored.ReplicaCount = current.ReplicaCount
 	restored.Budget.Realignments = current.Budget.Realignments

@@ -61,6 +61,7 @@ func appendVersion(versions []*message.Settings, next *message.Settings) []*mess
 			all[index].DeploymentYaml = nil
 			all[index].Overrides = nil
 			all[index].FileCap = ""
+			all[index].ReplacedValues = nil
 		}
 	}
 	deploymentIndices = deploymentIndices[max(0, len(deploymentIndices)-retainedVersionCount):]
@@ -80,14 +81,15 @@ func appendVersion(versions []*message.Settings, next *message.Settings) []*mess
 // FindVersion returns the version with that number, or the newest for 0, with its deployment. versions are those of a
 // Snapshot. It returns nil if the version is not among them.
 func FindVersion(versions []*message.Settings, number uint64) *message.Settings {
-	var deploymentYAML []byte
+	var lastComplete *message.Settings
 	for index, version := range versions {
 		if version.DeploymentYaml != nil {
-			deploymentYAML = version.DeploymentYaml
+			lastComplete = version
 		}
 		if version.Version == number || number == 0 && index == len(versions)-1 {
 			complete := proto.CloneOf(version)
-			complete.DeploymentYaml = deploymentYAML
+			complete.DeploymentYaml = lastComplete.GetDeploymentYaml()
+			complete.FileCap = lastComplete.GetFileCap()
 			return complete
 		}
 	}

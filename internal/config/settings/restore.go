@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/message"
@@ -17,52 +18,110 @@ const systemAuthor = "steer"
 // GetDigest tells apart two versions with one number, of which a rollback of the ledger has lost one.
 func (s *Settings) GetDigest() uint64 { return s.digest }
 
-func computeDigest(encoded *message.Settings) uint64 {
-	digest := sha256.Sum256(message.Encode(encoded))
+func computeDigest(encoded *message.Settings) uint64 { return computeHash(message.Encode(encoded)) }
+
+func computeHash(data []byte) uint64 {
+	digest := sha256.Sum256(data)
 	return binary.LittleEndian.Uint64(digest[:])
+}
+
+// GetRevision identifies the operator's last change that s contains.
+func (s *Settings) GetRevision() *message.Revision {
+	return cmp.Or(s.encoded.GetRevision(), &message.Revision{Rank: s.encoded.GetChangedAtMs()})
+}
+
+// LacksRevision reports whether revision is a later change in the history of s.
+func (s *Settings) LacksRevision(revision *message.Revision) bool {
+	own := s.GetRevision()
+	return revision.GetHistoryId() == own.HistoryId && revision.GetRank() > own.Rank
 }
 
 // BuildRestored returns the version that follows s, the last one in a backup. It has the nodes of file, and the entries
 // that file appends to the lists, since their identifiers may be in use. Its number is the Unix time in seconds, so that
-// it supersedes the versions that the backup lacks even on a node that cannot reach the ledger's new addresses.
+// it reaches even a node that cannot name its own number, because it lacks the ledger's new addresses.
 func (s *Settings) BuildRestored(file *config.Deployment, now clock.Millis) (*message.Settings, error) {
-	draft, err := NewDraft(s, now, systemAuthor, fmt.Sprintf("restored from a backup of version %d", s.Version))
-	if err != nil {
-		return nil, err
-	}
-	restored := draft.Deployment
-	restored.Nodes = file.Nodes
-	restored.ReplicaCount = file.ReplicaCount
-	restored.Providers = appendNewEntries(restored.Providers, file.Providers)
-	restored.Regions = appendNewEntries(restored.Regions, file.Regions)
-	restored.ISPs = appendNewEntries(restored.ISPs, file.ISPs)
-	restored.Pops = appendNewEntries(restored.Pops, file.Pops)
-	draft.skipTo(max(s.Version+1, uint64(now/clock.Second)))
-	encoded, _, err := draft.Build()
-	return encoded, err
+	reason := fmt.Sprintf("restored from a backup of version %d", s.Version)
+	return s.buildCopy(file, max(s.Version+1, uint64(now/clock.Second)), now, reason)
 }
 
 // BuildReissued returns the content of s as a version that supersedes lostVersion, which a node has and the ledger lacks.
 func (s *Settings) BuildReissued(lostVersion uint64, now clock.Millis) (*message.Settings, error) {
-	draft, err := NewDraft(s, now, systemAuthor, fmt.Sprintf("replaces a version %d that a node had and the ledger lacks", lostVersion))
+	return s.buildCopy(s.Topology.Deployment, lostVersion+1, now, fmt.Sprintf("replaces a version %d that a node had and the ledger lacks", lostVersion))
+}
+
+// BuildMerged returns what a node with s installs in place of restored, which has a higher number but lacks the revision
+// of s. The node thus reaches the ledger's new addresses, and obeys s until the ledger has recovered it.
+func (s *Settings) BuildMerged(restored *Settings) (*message.Settings, error) {
+	return s.buildCopy(restored.Topology.Deployment, restored.Version, clock.Millis(restored.encoded.ChangedAtMs), restored.encoded.Reason)
+}
+
+// BuildRecovered returns the version that follows s, with the content of held, which the log has lost. If keepsNodes is set,
+// it has the nodes of s.
+func (s *Settings) BuildRecovered(held *Settings, keepsNodes bool, now clock.Millis) (*message.Settings, error) {
+	file := held.Topology.Deployment
+	if keepsNodes {
+		file = s.Topology.Deployment
+	}
+	encoded, err := held.buildCopy(file, max(s.Version, held.Version)+1, now, "recovered from a node that had kept changes that the ledger's log lacks")
 	if err != nil {
 		return nil, err
 	}
-	draft.skipTo(lostVersion + 1)
-	encoded, _, err := draft.Build()
+	encoded.PreviousVersion = s.Version
+	encoded.IsRecovered = true
+	recovered, err := Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := recovered.Topology.Deployment.ValidateChange(s.Topology.Deployment); err != nil {
+		return nil, err
+	}
+	encoded.Changes, err = recovered.listChanges(s)
 	return encoded, err
 }
 
-func (d *Draft) skipTo(version uint64) {
-	d.next.Version = version
-	d.next.PreviousVersion = d.base.Version
+// listChanges describes the overrides and fields in which s differs from previous.
+func (s *Settings) listChanges(previous *Settings) (changes []string, err error) {
+	appendMissing := func(overrides, others []*Override, verb string) {
+		for _, override := range overrides {
+			if !slices.ContainsFunc(others, func(other *Override) bool { return other.Id == override.Id }) {
+				changes = append(changes, fmt.Sprintf("override %d %s: %s", override.Id, verb, override))
+			}
+		}
+	}
+	appendMissing(previous.Overrides, s.Overrides, "ended")
+	appendMissing(s.Overrides, previous.Overrides, "added")
+	differences, err := s.Topology.Deployment.ListDifferences(previous.Topology.Deployment)
+	for _, difference := range differences {
+		changes = append(changes, difference.String())
+	}
+	return changes, err
+}
+
+// buildCopy returns the revision of s under the number version, with the nodes and the appended entries of file.
+func (s *Settings) buildCopy(file *config.Deployment, version uint64, now clock.Millis, reason string) (*message.Settings, error) {
+	draft, err := NewDraft(s, now, systemAuthor, reason)
+	if err != nil {
+		return nil, err
+	}
+	draft.next.Version = version
+	draft.next.PreviousVersion = s.Version
+	draft.next.Revision = s.GetRevision()
+	copied := draft.Deployment
+	if len(file.Regions) >= len(copied.Regions) && len(file.Pops) >= len(copied.Pops) {
+		copied.Nodes = file.Nodes
+	} else {
+		// The edges and pop-agents of an outdated file would leave the later regions and PoPs unserved.
+		servesClients := func(node config.Node) bool { return node.Role == config.RoleEdge || node.Role == config.RolePopAgent }
+		copied.Nodes = append(slices.DeleteFunc(slices.Clone(file.Nodes), servesClients),
+			slices.DeleteFunc(copied.Nodes, func(node config.Node) bool { return !servesClients(node) })...)
+	}
+	copied.ReplicaCount = file.ReplicaCount
+	copied.AppendNewEntries(file)
+	encoded, _, err := draft.Build()
+	return encoded, err
 }
 
 // isSuccessor reports whether next was based on version.
 func isSuccessor(next *message.Settings, version uint64) bool {
 	return next.Version > version && cmp.Or(next.PreviousVersion, next.Version-1) == version
-}
-
-func appendNewEntries[T any](entries, extended []T) []T {
-	return append(entries, extended[min(len(entries), len(extended)):]...)
 }

@@ -2,13 +2,18 @@ package settings
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/message"
 )
 
-const maxListedRevertCount = 20
+const (
+	maxListedRevertCount = 20
+	// maxReplacedValueCount bounds Settings.ReplacedValues.
+	maxReplacedValueCount = 8192
+)
 
 // RevertError lists the changes of a draft that would undo other changes.
 type RevertError struct {
@@ -23,27 +28,102 @@ func (e *RevertError) Error() string {
 		len(e.Reverts), strings.Join(e.Reverts[:min(len(e.Reverts), maxListedRevertCount)], "\n  "), e.NewestVersion)
 }
 
-// RequireNoRevert returns a *RevertError if the draft gives a field the value that one of unseen replaced. unseen are
-// the versions, in ascending order, that the draft's author may not know of.
-func (d *Draft) RequireNoRevert(unseen []*message.Settings) error {
-	differences, err := d.listDifferences()
+// RequireNoRevert returns a *RevertError if the draft may undo a change that its author does not know of. versions are the
+// retained ones. If the file names the version seenNumber, those are the changes since. If seenNumber is 0, the draft must
+// give no field a value that it has had before.
+func (d *Draft) RequireNoRevert(versions []*message.Settings, seenNumber uint64) error {
+	differences, err := d.listDifferences(d.base.Topology.Deployment, d.Deployment)
 	if err != nil {
 		return err
 	}
-	versionByReplacedValue := map[string]*message.Settings{}
-	for _, version := range unseen {
-		for _, change := range version.Changes {
-			versionByReplacedValue[config.FindReplacedValue(change)] = version
+	isRevert := d.matchReplacedValues(versions)
+	if seenNumber != 0 {
+		if isRevert, err = d.matchUnseenFields(findSeenVersion(versions, seenNumber)); err != nil {
+			return err
 		}
 	}
 	var reverts []string
 	for _, difference := range differences {
-		if version := versionByReplacedValue[difference.GetNewValue()]; version != nil {
-			reverts = append(reverts, fmt.Sprintf("%s (reverts version %d by %s: %s)", difference, version.Version, version.Author, version.Reason))
+		if isRevert(difference) {
+			reverts = append(reverts, difference.String()+describeLastChange(versions, difference))
 		}
 	}
 	if len(reverts) > 0 {
 		return &RevertError{d.base.Version, reverts}
 	}
 	return nil
+}
+
+// findSeenVersion returns the newest of versions up to number, or nil if number is outside their range.
+func findSeenVersion(versions []*message.Settings, number uint64) *message.Settings {
+	for _, version := range slices.Backward(versions) {
+		if version.Version <= number && number <= versions[len(versions)-1].Version {
+			return FindVersion(versions, version.Version)
+		}
+	}
+	return nil
+}
+
+// matchUnseenFields returns a test for the fields that have changed since seen. If seen is nil, any field may have.
+func (d *Draft) matchUnseenFields(seen *message.Settings) (func(config.Difference) bool, error) {
+	if seen == nil {
+		return func(config.Difference) bool { return true }, nil
+	}
+	deployment, err := parseDeployment(seen)
+	if err != nil {
+		return nil, err
+	}
+	unseen, err := d.listDifferences(deployment, d.base.Topology.Deployment)
+	return func(difference config.Difference) bool {
+		return slices.ContainsFunc(unseen, func(other config.Difference) bool { return difference.Overlaps(other.String()) })
+	}, err
+}
+
+// matchReplacedValues returns a test for the values that a version, or a scheduled cap that is now in force, has replaced.
+func (d *Draft) matchReplacedValues(versions []*message.Settings) func(config.Difference) bool {
+	isReplaced := map[uint64]bool{}
+	for _, hash := range d.base.encoded.GetReplacedValues() {
+		isReplaced[hash] = true
+	}
+	windowStart, _ := d.getWindowBounds()
+	draftAmounts, _ := splitCapText(formatCap(d.Deployment), windowStart)
+	isEarlierCap := false
+	for _, version := range versions {
+		// A version of an earlier release has no ReplacedValues.
+		for _, change := range version.Changes {
+			isReplaced[hashValue(config.FindReplacedValue(change))] = true
+		}
+		amounts, _ := splitCapText(version.FileCap, windowStart)
+		baseAmounts, _, _ := strings.Cut(version.FileCap, entrySeparator)
+		isEarlierCap = isEarlierCap || draftAmounts == amounts || draftAmounts == baseAmounts
+	}
+	return func(difference config.Difference) bool {
+		isCap := difference.Overlaps("budget.cap_dollars: ") || difference.Overlaps("budget.target_dollars: ")
+		return isReplaced[hashValue(difference.GetNewValue())] || isCap && isEarlierCap
+	}
+}
+
+func hashValue(text string) uint64 { return computeHash([]byte(text)) }
+
+// appendReplacedValues returns a new list with the values that differences replace at its end.
+func appendReplacedValues(hashes []uint64, differences []config.Difference) []uint64 {
+	isAppended := map[uint64]bool{}
+	var appended []uint64
+	for _, difference := range differences {
+		hash := hashValue(config.FindReplacedValue(difference.String()))
+		isAppended[hash] = true
+		appended = append(appended, hash)
+	}
+	all := append(slices.DeleteFunc(slices.Clone(hashes), func(hash uint64) bool { return isAppended[hash] }), appended...)
+	return all[max(0, len(all)-maxReplacedValueCount):]
+}
+
+// describeLastChange names the newest of versions that changed the field of difference, if there is one.
+func describeLastChange(versions []*message.Settings, difference config.Difference) string {
+	for _, version := range slices.Backward(versions) {
+		if slices.ContainsFunc(version.Changes, difference.Overlaps) {
+			return fmt.Sprintf(" (reverts version %d by %s: %s)", version.Version, version.Author, version.Reason)
+		}
+	}
+	return ""
 }

@@ -37,9 +37,13 @@ func NewInitial(deployment *config.Deployment) *Settings {
 	}
 }
 
+func parseDeployment(encoded *message.Settings) (*config.Deployment, error) {
+	return config.Parse(fmt.Sprintf("settings version %d", encoded.Version), encoded.DeploymentYaml)
+}
+
 // Decode validates and indexes a version.
 func Decode(encoded *message.Settings) (*Settings, error) {
-	deployment, err := config.Parse(fmt.Sprintf("settings version %d", encoded.Version), encoded.DeploymentYaml)
+	deployment, err := parseDeployment(encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +75,7 @@ func (s *Settings) BuildFirstVersion(now clock.Millis) (*message.Settings, error
 	return &message.Settings{
 		Version: 1, ChangedAtMs: int64(now), Author: "steer", Reason: "deployment file at the first start", DeploymentYaml: data,
 		FileCap: formatCap(s.Topology.Deployment), FileSteering: formatSteering(s.Topology.Deployment),
+		Revision: &message.Revision{HistoryId: uint64(now), Rank: int64(now)},
 	}, nil
 }
 

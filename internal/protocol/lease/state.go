@@ -50,7 +50,7 @@ func (s *State) HaltReason() string { return s.haltReason }
 // received a new sequence, and whether the record counts as a batch.
 func (s *State) Apply(term uint64, record *message.ShardRecord) (issued []*message.Lease, accepted bool) {
 	if record.Epoch == term && record.Resume != nil && s.haltReason != "" {
-		s.resume(uint64(record.Resume.AtMs))
+		s.resume(max(uint64(record.Resume.AtMs), record.Resume.SkippedTo))
 	}
 	if record.Epoch != term || record.Resume != nil || s.haltReason != "" {
 		return nil, false
@@ -92,10 +92,10 @@ func (s *State) Apply(term uint64, record *message.ShardRecord) (issued []*messa
 	return issued, true
 }
 
-// resume skips the batch number and all sequences to the Unix time nowMs. A shard issues less than one batch per
-// millisecond, so they then exceed all that the lost history issued. Edges would reject the old leases.
-func (s *State) resume(nowMs uint64) {
-	*s = State{batchNumber: max(s.batchNumber, nowMs), sequenceFloor: max(s.batchNumber, nowMs)}
+// resume skips the batch number and all sequences to skippedTo, which exceeds all that the lost history issued. Edges
+// would reject the old leases.
+func (s *State) resume(skippedTo uint64) {
+	*s = State{batchNumber: max(s.batchNumber, skippedTo), sequenceFloor: max(s.batchNumber, skippedTo)}
 }
 
 // isPermitted is the guard that every replica applies to every change.

@@ -464,7 +464,7 @@ type EdgeHeartbeat struct {
 	Nonce *Nonce                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// positions has one entry for each of those shards, with epoch 0 if the edge knows of no batch.
 	Positions []*ShardPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	// history_id is that of the edge's settings.
+	// history_id is that of the edge's settings if a position is from before its restart, and otherwise 0.
 	HistoryId     uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -22,9 +22,9 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 	case *Allowance, *SpendPrice, *AggregatorMove:
 		return sender == config.RoleLedger
 	case *Settings:
-		return sender == config.RoleLedger || receiver == config.RoleEdge
+		return sender == config.RoleLedger || receiver == config.RoleEdge || receiver == config.RoleLedger
 	case *SettingsRequest:
-		return receiver == config.RoleLedger || sender == config.RoleEdge
+		return receiver == config.RoleLedger || sender == config.RoleEdge || sender == config.RoleLedger
 	case *Freeze:
 		return sender == config.RoleLedger || sender == config.RoleEdge && receiver == config.RoleEdge
 	case *NodeStatus:

@@ -30,7 +30,7 @@ func (n *Node) isSettingsSource(role config.Role) bool {
 	if role == config.RoleEdge && (n.hasReachedLedger || n.now-n.startedAt < ledgerTimeout) {
 		return false
 	}
-	return message.IsAuthorized((*message.Settings)(nil), role, n.role)
+	return role == config.RoleLedger || n.role == config.RoleEdge
 }
 
 // compareSettings notes the settings version of sender, and reports whether the core may receive the payload. An edge
@@ -74,7 +74,7 @@ func (n *Node) answerSettingsRequest(from topology.NodeID, request *message.Sett
 	if n.getConfirmedVersion() <= request.Version {
 		return
 	}
-	if n.ledger == nil {
+	if n.ledger == nil || request.IsRecovery {
 		n.Send(from, n.settings.GetMessage())
 	} else if !n.isRecovering() && n.ledger.GetHistory().GetCurrentMessage().GetVersion() >= n.settings.Version {
 		n.ledger.Receive(n.now, from, request)
@@ -97,19 +97,19 @@ func (n *Node) installLoggedSettings() {
 	}
 }
 
-// reconcileSettings makes the settings of the ledger's leader those of every node. It supersedes a version that the log has
-// lost. It also sends the settings to each unreachable node, which may know only the ledgers' former addresses.
+// reconcileSettings gives the ledger's leader and every node the same settings. The leader also sends them to each
+// unreachable node, which may know only the ledgers' former addresses.
 func (n *Node) reconcileSettings() {
-	if n.ledger == nil || !n.status.GetLedger().GetLeading() || n.ledger.GetHistory().GetCurrent() == nil {
+	if n.ledger == nil {
+		return
+	}
+	n.ledger.ReconcileSettings(n.now, n.statuses)
+	if !n.status.GetLedger().GetLeading() || n.ledger.GetHistory().GetCurrent() == nil {
 		return
 	}
 	for _, configured := range n.settings.Topology.Deployment.Nodes {
-		id := topology.NodeID(configured.Name)
-		switch reported := n.statuses[id]; {
-		case n.now-clock.Millis(reported.GetCreatedAtMs()) > nodestatus.MaxAge:
+		if id := topology.NodeID(configured.Name); n.now-clock.Millis(n.statuses[id].GetCreatedAtMs()) > nodestatus.MaxAge {
 			n.links.SendWithoutHandshake(n.now, id, n.ledger.GetHistory().GetCurrentMessage())
-		case reported.SettingsDigest != 0:
-			n.ledger.SupersedeSettings(n.now, reported.SettingsVersion, reported.SettingsDigest)
 		}
 	}
 }

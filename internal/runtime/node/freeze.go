@@ -8,7 +8,6 @@ import (
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
-	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/datadir"
 )
 
@@ -34,9 +33,9 @@ func (n *Node) SetFreeze(order *message.Freeze) {
 // GetFreeze returns the newest freeze order that the node knows of, or nil.
 func (n *Node) GetFreeze() *message.Freeze { return n.freeze }
 
-// mergeFreeze takes a newer order from a peer. One from the far future is ignored, since no later order could win.
+// mergeFreeze takes a newer order from a peer.
 func (n *Node) mergeFreeze(received *message.Freeze) {
-	if status.CompareFreezes(received, n.freeze) > 0 && clock.Millis(received.ChangedAtMs) < n.now+clock.Hour {
+	if status.CompareFreezes(received, n.freeze) > 0 {
 		n.SetFreeze(received)
 	}
 }

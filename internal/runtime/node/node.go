@@ -153,6 +153,9 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 	switch payload := envelope.Payload.(type) {
 	case *message.Settings:
 		n.receiveSettings(sender.Role, payload)
+		if n.ledger != nil {
+			n.ledger.RecoverSettings(n.now, payload)
+		}
 	case *message.SettingsRequest:
 		n.answerSettingsRequest(from, payload)
 	case *message.Freeze:

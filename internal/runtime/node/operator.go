@@ -42,9 +42,17 @@ func (n *Node) setSettings(current *settings.Settings) {
 }
 
 func (n *Node) installSettings(encoded *message.Settings) {
-	if encoded.GetVersion() > n.settings.Version && n.restartErr == nil {
-		n.replaceSettings(encoded)
+	if encoded.GetVersion() <= n.settings.Version || n.restartErr != nil {
+		return
 	}
+	// A version of a restored ledger must not replace later changes, of which this node may hold the last copy.
+	if restored, err := settings.Decode(encoded); err == nil && !n.isUnconfirmed && restored.LacksRevision(n.settings.GetRevision()) {
+		if encoded, err = n.settings.BuildMerged(restored); err != nil {
+			n.logger.Error("restored settings rejected, because they do not fit the node's later ones", "version", restored.Version, "error", err)
+			return
+		}
+	}
+	n.replaceSettings(encoded)
 }
 
 func (n *Node) replaceSettings(encoded *message.Settings) {
@@ -79,6 +87,7 @@ func (n *Node) publishStatus() {
 	}
 	if !n.isUnconfirmed {
 		n.status.SettingsDigest = n.settings.GetDigest()
+		n.status.SettingsRevision = n.settings.GetRevision()
 	}
 	n.fillStatus(n.now, n.status)
 	n.status.CapacityPeaks = status.MergeCapacityPeaks(n.now, slices.AppendSeq([]*message.NodeStatus{previous, n.status}, maps.Values(n.statuses)))

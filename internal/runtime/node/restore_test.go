@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
@@ -43,16 +45,18 @@ func (tr *trial) requireOnlyDrain() {
 	}
 }
 
-func TestSettingsThatTheLedgerLostAreSupersededOnEveryNode(t *testing.T) {
+func TestSettingsOfAnotherBootstrapAreSupersededOnEveryNode(t *testing.T) {
 	t.Parallel()
 	tr, _ := startStorageTrial(t, "2m")
-	ledgers := tr.Cluster.ListProcesses(config.RoleLedger)
-	oldDisks := map[*cluster.Process]*disk.Disk{}
-	for _, p := range ledgers {
-		oldDisks[p] = p.GetDisk().Copy()
+	foreign := proto.CloneOf(tr.getLedger().GetHistory().GetCurrentMessage())
+	foreign.Version++
+	foreign.Revision = &message.Revision{HistoryId: 77, Rank: foreign.Revision.Rank + 1}
+	foreign.Overrides = []*message.Override{newLimit(730)}
+	foreign.Overrides[0].ExpiresAtMs = foreign.ChangedAtMs + int64(clock.Hour)
+	for _, p := range tr.Cluster.ListProcesses(config.RoleEdge, config.RolePopAgent) {
+		require.NoError(t, durable.WriteMessage(p.GetDisk(), cluster.DataDirectory+"/settings.pb", foreign))
+		p.Kill()()
 	}
-	tr.addOverride(newLimit(730), clock.Hour)
-	cluster.InjectEach(ledgers, func(p *cluster.Process) func() { return p.KillWithDisk(oldDisks[p]) })()
 	tr.runFor(5 * clock.Second)
 	tr.requireOnlyDrain()
 }

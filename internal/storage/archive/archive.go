@@ -98,7 +98,7 @@ func (d Directory) listLeftShards() (left []replica.GroupID) {
 }
 
 func (d Directory) verifySmallFiles() (err error) {
-	for _, name := range []string{datadir.IdentityFile, datadir.SettingsFile, datadir.FreezeFile} {
+	for _, name := range []string{datadir.IdentityFile, datadir.SettingsFile, datadir.FreezeFile, datadir.MetersFile, datadir.PositionsFile} {
 		readErr := durable.ReadMessage(d.FileSystem, filepath.Join(d.Path, name), &emptypb.Empty{})
 		if !errors.Is(readErr, fs.ErrNotExist) {
 			err = errors.Join(err, readErr)

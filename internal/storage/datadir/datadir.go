@@ -24,6 +24,8 @@ const (
 	FreezeFile   = "freeze.pb"
 	// MetersFile holds a pop-agent's readings from the start of the budget window.
 	MetersFile = "meters.pb"
+	// PositionsFile holds the epoch and batch number that an edge has applied of each shard.
+	PositionsFile = "positions.pb"
 )
 
 // ErrForeign means that a data directory or a backup belongs to another deployment or node.

@@ -73,6 +73,9 @@ var failedPlans = slices.Concat(
 	listIdealPlans(190, 485, 522, 739, 1001, 1019, 1236, 1284, 1343, 1409, 1420, 1516, 1538, 1636, 1675, 1679, 1715, 1847),
 	// A simulated module took a directive from a closed socket, or after a later one.
 	listPlans(5949, 41279, 76275),
+	// A restore during a jump of all clocks led to a lower epoch.
+	listPlans(73348),
+	listReducedPlan(73348, 11, 113),
 	// A late log line hid a fresh estimate from the aggregators.
 	listPlans(30102),
 	// The oracle expected a decision from measurements that no edge can date.

@@ -10,7 +10,7 @@ import (
 var (
 	acceptAnyNonce = edit{"edge/leases.go", "!l.isNonceValid(now, batch.Nonce)", "false"}
 	acceptAnyEpoch = edit{"edge/leases.go",
-		"position.Epoch < previous.GetEpoch() || position.BatchNumber <= previous.GetBatchNumber()", "previous == position"}
+		"position.Epoch < previous.Epoch || position.BatchNumber <= previous.BatchNumber", "previous == position"}
 	acceptAnySequence = edit{"edge/leases.go", "current == nil || next.Sequence < current.lease.Sequence", "current == nil"}
 	reportAnySequence = edit{"edge/leases.go", "if next.Sequence > current.lease.Sequence {", "if next.Sequence != current.lease.Sequence {"}
 	acceptAnyAge      = edit{"edge/leases.go", "now-clock.Millis(batch.TelemetryOldestMs) > telemetry.MaxUsableAge", "false"}
@@ -88,8 +88,9 @@ var plantedBugs = []mutation{
 	{"restored ledger believes its backup's spend", checker.Budget, []edit{
 		{"ledger/rebuild.go", "m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())", "_ = meterBound"}}},
 	{"resumed shard continues its backup's sequences", checker.Durability, []edit{
-		{"protocol/lease/state.go", "sequenceFloor: max(s.batchNumber, nowMs)", "sequenceFloor: s.batchNumber"}}},
-	{"ledger ignores settings that it has lost", oracle.Listing, []edit{{"runtime/node/catchup.go", "case reported.SettingsDigest != 0:", "case false:"}}},
+		{"protocol/lease/state.go", "sequenceFloor: max(s.batchNumber, skippedTo)", "sequenceFloor: s.batchNumber"}}},
+	{"ledger ignores settings that it has lost", oracle.Listing, []edit{
+		{"ledger/settings_recovery.go", "now-l.settingsProposedAt < proposalTimeout", "true"}}},
 
 	{"edge takes settings only from a ledger", oracle.Override, []edit{
 		{"protocol/message/sender.go", "sender == config.RoleLedger || receiver == config.RoleEdge", "sender == config.RoleLedger"}}},
@@ -144,7 +145,7 @@ var removedGuards = []removedGuard{
 		"TestLeaderDoesNotRenew", "freshness: "},
 	{mutation{name: "old generations count", edits: []edit{{"storage/replica/host.go", "!isOvertaken || received.Generation", "true || received.Generation"}}},
 		"TestDelayedMessagesOfAnOldGeneration", "liveness: "},
-	{mutation{name: "rollback goes unnoticed", edits: []edit{{"controller/controller.go", "l.detectRollback(now, edge, position)", "_, _ = now, l"}}},
+	{mutation{name: "rollback goes unnoticed", edits: []edit{{"controller/resume.go", "l.detectRollback(now, edge, position)", "_ = now"}}},
 		"TestHazard25", "--- FAIL"},
 }
 

@@ -1,0 +1,121 @@
+package settings_test
+
+import (
+	"cmp"
+	"errors"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// fileHistory is a settings history to which operators apply files.
+type fileHistory struct {
+	settings.History
+	t   *testing.T
+	now clock.Millis
+}
+
+func newFileHistory(t *testing.T) *fileHistory {
+	h := &fileHistory{t: t, now: roletest.Start}
+	first, err := settings.NewInitial(roletest.NewDeployment()).BuildFirstVersion(h.now)
+	require.NoError(t, err)
+	_, err = h.Apply(first)
+	require.NoError(t, err)
+	return h
+}
+
+func (h *fileHistory) commit(edit func(*settings.Draft) error) error {
+	draft, err := settings.NewDraft(h.GetCurrent(), h.now, "ana", "test")
+	require.NoError(h.t, err)
+	draft.SetCaller("admin:1", "127.0.0.1")
+	if err := edit(draft); err != nil {
+		return err
+	}
+	encoded, _, err := draft.Build()
+	require.NoError(h.t, err)
+	_, err = h.Apply(encoded)
+	return err
+}
+
+// applyFile applies an edited copy of the first version, whose first line names origin unless that is 0.
+func (h *fileHistory) applyFile(origin uint64, edit func(*config.Deployment)) error {
+	return h.commit(func(draft *settings.Draft) error {
+		file := roletest.NewDeployment()
+		edit(file)
+		versions := h.Snapshot().Versions
+		err := draft.SetFileOrigin(versions, origin)
+		draft.ApplyFile(file)
+		return cmp.Or(err, draft.RequireNoRevert(versions, origin))
+	})
+}
+
+func (h *fileHistory) setCap(dollars float64) {
+	require.NoError(h.t, h.commit(func(draft *settings.Draft) error { draft.SetCap(dollars, nil, false); return nil }))
+}
+
+func requireRevertError(t *testing.T, origin uint64, err error) {
+	t.Helper()
+	if _, isRevert := errors.AsType[*settings.RevertError](err); !isRevert {
+		t.Errorf("a file with origin %d gives %v, expected a RevertError", origin, err)
+	}
+}
+
+func appendIsp(d *config.Deployment) { d.ISPs = append(d.ISPs, "satellite") }
+
+func TestOutdatedFileDoesNotRevertAScheduledCapThatIsInForce(t *testing.T) {
+	for _, origin := range []uint64{0, 1} {
+		h := newFileHistory(t)
+		require.NoError(t, h.applyFile(0, func(d *config.Deployment) {
+			d.Budget.Schedule = []config.ScheduledCap{{From: (h.now + 2*clock.Hour).Time(), CapDollars: d.Budget.CapDollars / 4}}
+		}))
+		h.now += 4 * clock.Hour
+		requireRevertError(t, origin, h.applyFile(origin, appendIsp))
+	}
+}
+
+func TestOutdatedFileDoesNotRevertAChangeThatLeftTheHistory(t *testing.T) {
+	h := newFileHistory(t)
+	require.NoError(t, h.applyFile(0, func(d *config.Deployment) { d.Providers[0].PricePerGB *= 2 }))
+	for index := range 70 {
+		h.setCap(float64(1000 + index))
+	}
+	for _, origin := range []uint64{0, 1} {
+		requireRevertError(t, origin, h.applyFile(origin, appendIsp))
+	}
+}
+
+func TestSecondEditOfOneFieldOfAVersionIsRefused(t *testing.T) {
+	h := newFileHistory(t)
+	require.NoError(t, h.applyFile(1, func(d *config.Deployment) { d.Providers[0].PricePerGB *= 2 }))
+	requireRevertError(t, 1, h.applyFile(1, func(d *config.Deployment) { d.Providers[0].PricePerGB *= 3 }))
+	require.NoError(t, h.applyFile(1, func(d *config.Deployment) { d.Providers[0].PricePerGB *= 2; appendIsp(d) }))
+}
+
+func TestCapOfAShownVersionAppliesOnlyIfItIsEdited(t *testing.T) {
+	firstDollars := roletest.NewDeployment().Budget.CapDollars
+	for origin, expectedDollars := range map[uint64]float64{0: 2 * firstDollars, 1: 2 * firstDollars, 2: firstDollars} {
+		h := newFileHistory(t)
+		h.setCap(2 * firstDollars)
+		require.NoError(t, h.applyFile(origin, appendIsp))
+		if actual := h.GetCurrent().Topology.Deployment.Budget.CapDollars; actual != expectedDollars {
+			t.Errorf("origin %d: the cap is %v, expected %v", origin, actual, expectedDollars)
+		}
+	}
+}
+
+func TestRestoreTakesNewDeviceClassesAndChannelsFromTheFile(t *testing.T) {
+	file := roletest.NewDeployment()
+	file.DeviceClasses = append(file.DeviceClasses, config.DeviceClass{Name: "projector", MaxKbps: 4500})
+	channel := file.ListChannels()[0]
+	channel.Name = "sport"
+	file.Channels = append(file.Channels, channel)
+	encoded, err := newFileHistory(t).GetCurrent().BuildRestored(file, roletest.Start+clock.Hour)
+	require.NoError(t, err)
+	restored, err := settings.Decode(encoded)
+	require.NoError(t, err)
+	require.NoError(t, restored.Topology.Deployment.ValidateChange(file))
+}

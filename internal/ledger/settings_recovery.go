@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/nodestatus"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// A restored or rolled-back log may lack settings that the nodes have installed. The leader compares the nodes' statuses
+// with its log. It takes back a later revision of its own history, and supersedes any other version.
+
+// statusWait is how long a new leader waits for a node's status before it lets an operator change the settings.
+const statusWait = 3 * clock.Second
+
+// ReconcileSettings makes the leader act on statuses, the newest status of each node. The caller repeats it, since a
+// message or a proposal may be lost.
+func (l *Ledger) ReconcileSettings(now clock.Millis, statuses map[topology.NodeID]*message.NodeStatus) {
+	l.statuses = statuses
+	if l.leadership == nil {
+		return
+	}
+	current := l.state.GetSettings()
+	if holder := l.findRevisionHolder(now); holder != "" {
+		// Until then the holder has the nodes of the lost version.
+		if statuses[holder].SettingsVersion < current.Version {
+			return
+		}
+		if holder == l.env.Self {
+			l.RecoverSettings(now, l.env.Settings.GetMessage())
+		} else {
+			l.env.Send(holder, &message.SettingsRequest{IsRecovery: true})
+		}
+		return
+	}
+	for _, node := range current.Topology.Deployment.Nodes {
+		reported := l.findRecentStatus(now, topology.NodeID(node.Name))
+		if reported.GetSettingsDigest() != 0 && reported.SettingsVersion >= current.Version && reported.SettingsDigest != current.GetDigest() {
+			l.proposeReplacement(now, "superseding settings that the log lacks", reported.SettingsVersion, func() (*message.Settings, error) {
+				return current.BuildReissued(reported.SettingsVersion, now)
+			})
+		}
+	}
+}
+
+func (l *Ledger) findRecentStatus(now clock.Millis, node topology.NodeID) *message.NodeStatus {
+	if reported := l.statuses[node]; now-clock.Millis(reported.GetCreatedAtMs()) <= nodestatus.MaxAge {
+		return reported
+	}
+	return nil
+}
+
+// findRevisionHolder returns the node with the latest revision that the log lacks, or "".
+func (l *Ledger) findRevisionHolder(now clock.Millis) (holder topology.NodeID) {
+	current := l.state.GetSettings()
+	for _, node := range current.Topology.Deployment.Nodes {
+		revision := l.findRecentStatus(now, topology.NodeID(node.Name)).GetSettingsRevision()
+		if current.LacksRevision(revision) && revision.Rank > l.statuses[holder].GetSettingsRevision().GetRank() {
+			holder = topology.NodeID(node.Name)
+		}
+	}
+	return holder
+}
+
+// RecoverSettings makes the leader propose the content of encoded, which a node has installed, if the log lacks it.
+func (l *Ledger) RecoverSettings(now clock.Millis, encoded *message.Settings) {
+	if l.leadership == nil || l.findRevisionHolder(now) == "" {
+		return
+	}
+	current := l.state.GetSettings()
+	held, err := settings.Decode(encoded)
+	if err != nil || !current.LacksRevision(held.GetRevision()) {
+		return
+	}
+	l.proposeReplacement(now, "recovering settings that the log lacks", held.Version, func() (*message.Settings, error) {
+		isRestored := l.state.halt.GetSettings() != nil
+		return current.BuildRecovered(held, isRestored, now)
+	})
+}
+
+func (l *Ledger) proposeReplacement(now clock.Millis, logMessage string, lostVersion uint64, build func() (*message.Settings, error)) {
+	if now-l.settingsProposedAt < proposalTimeout {
+		return
+	}
+	l.settingsProposedAt = now
+	l.env.Logger.Warn(logMessage, "version", lostVersion)
+	replacement, err := build()
+	if err == nil {
+		err = l.ProposeSettings(now, replacement)
+	}
+	if err != nil {
+		l.env.Logger.Warn("settings not proposed", "error", err)
+	}
+}
+
+// RequireCurrentSettings returns an error while a node may have settings that the leader's log lacks. A change that is
+// based on the log would replace them.
+func (l *Ledger) RequireCurrentSettings(now clock.Millis) error {
+	if l.leadership == nil {
+		return errors.New("this ledger does not lead, or has not committed its first settings yet")
+	}
+	if holder := l.findRevisionHolder(now); holder != "" {
+		return fmt.Errorf("%s has settings that the ledger has lost and not yet recovered; if this persists, see the logs of both", holder)
+	}
+	for _, node := range l.state.GetSettings().Topology.Deployment.Nodes {
+		if node.Role != config.RoleLedger && l.findRecentStatus(now, topology.NodeID(node.Name)) == nil && now-l.leadership.startedAt < statusWait {
+			return fmt.Errorf("%s has not reported its settings to the new leader yet", node.Name)
+		}
+	}
+	return nil
+}
+
+// requireEdgesWithSettings also requires that every edge has the log's newest settings.
+func (l *Ledger) requireEdgesWithSettings(now clock.Millis) error {
+	if err := l.RequireCurrentSettings(now); err != nil {
+		return err
+	}
+	current := l.state.GetSettings()
+	var names []string
+	for _, edge := range current.Topology.ListNodes(config.RoleEdge) {
+		if l.findRecentStatus(now, edge).GetSettingsDigest() != current.GetDigest() {
+			names = append(names, string(edge))
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("edges are unreachable, or have not installed settings version %d: %s", current.Version, config.FormatNames(names))
+	}
+	return nil
+}

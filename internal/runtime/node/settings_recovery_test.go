@@ -1,0 +1,134 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/lab/checker"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/restoredrill"
+	"kiwara.example/steer/internal/lab/sim/cluster"
+	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+func (tr *trial) getLedger() *ledger.Ledger {
+	return tr.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Core().(*ledger.Ledger)
+}
+
+// copyDisks returns a function that restarts processes on their disks of now.
+func copyDisks(processes []*cluster.Process) (rollBack func()) {
+	oldDisks := map[*cluster.Process]*disk.Disk{}
+	for _, p := range processes {
+		oldDisks[p] = p.GetDisk().Copy()
+	}
+	return func() {
+		cluster.InjectEach(processes, func(p *cluster.Process) func() { return p.KillWithDisk(oldDisks[p]) })()
+	}
+}
+
+func (tr *trial) backUp(processes []*cluster.Process) (restore func()) {
+	backups := restoredrill.BackUp(processes)
+	return func() {
+		start, err := backups.Restore(tr.Cluster, processes)
+		require.NoError(tr, err)
+		start()
+	}
+}
+
+func (tr *trial) repeatResume(duration clock.Millis, check func()) {
+	for until := tr.Cluster.Now() + duration; tr.Cluster.Now() < until; {
+		restoredrill.Resume(tr.Cluster)
+		tr.runFor(100)
+		check()
+	}
+}
+
+func TestConfirmedSettingsSurviveTheLossOfTheLedgersLog(t *testing.T) {
+	for name, prepareLoss := range map[string]func(*trial, []*cluster.Process) func(){
+		"restore":  (*trial).backUp,
+		"rollback": func(_ *trial, ledgers []*cluster.Process) func() { return copyDisks(ledgers) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tr, _ := startStorageTrial(t, "3m")
+			loseLog := prepareLoss(tr, tr.Cluster.ListProcesses(config.RoleLedger))
+			tr.addOverride(newLimit(730), clock.Hour)
+			tr.editDeployment(func(d *config.Deployment) {
+				d.Budget.CapDollars *= 0.9
+				d.Budget.Realignments = []config.Realignment{{At: tr.topology.Windows.Origin.Time().Add(100 * time.Second)}}
+				d.DeviceClasses = append(d.DeviceClasses, config.DeviceClass{Name: "tablet-2", MaxKbps: 4500})
+			})
+			confirmed := tr.getLedger().GetHistory().GetCurrent()
+			tr.RunUntil(110 * clock.Second)
+			loseLog()
+			requireConfirmed := func(holder string, actual *settings.Settings) {
+				differences, err := actual.Topology.Deployment.ListDifferences(confirmed.Topology.Deployment)
+				require.NoError(t, err)
+				if len(differences) > 0 || len(actual.Overrides) != 1 {
+					t.Fatalf("at %d ms, %s has the overrides %v, and differs from the confirmed version in %v", tr.Cluster.Now(), holder, actual.Overrides, differences)
+				}
+			}
+			edge := tr.Cluster.ListProcesses(config.RoleEdge)[0]
+			tr.repeatResume(8*clock.Second, func() { requireConfirmed("an edge", edge.GetNode().Settings()) })
+			for _, p := range tr.Cluster.ListProcesses() {
+				requireConfirmed(p.String(), p.GetNode().Settings())
+			}
+			requireConfirmed("the ledger's log", tr.getLedger().GetHistory().GetCurrent())
+			require.NoError(t, tr.getLedger().RequireRunning(tr.topology.Windows.Origin+tr.Cluster.Now()))
+		})
+	}
+}
+
+func TestLedgerDoesNotCountAsRunningBeforeItFindsARollback(t *testing.T) {
+	t.Parallel()
+	tr, _ := startStorageTrial(t, "1m")
+	rollBack := copyDisks(tr.Cluster.ListProcesses(config.RoleLedger))
+	tr.runFor(6 * clock.Second)
+	rollBack()
+	for range 500 {
+		tr.runFor(10)
+		if tr.Cluster.FindLeader(config.RoleLedger, 0) != nil && tr.getLedger().RequireRunning(tr.topology.Windows.Origin+tr.Cluster.Now()) == nil {
+			t.Fatalf("at %d ms, the rolled-back ledger counts as running", tr.Cluster.Now())
+		}
+	}
+	if tr.getLedger().GetHalt() == nil {
+		t.Error("the ledger has not halted")
+	}
+}
+
+func TestRestartedEdgesStillShowARollbackOfTheControllers(t *testing.T) {
+	t.Parallel()
+	tr, watch := startStorageTrial(t, "2m")
+	rollBack := copyDisks(tr.Cluster.ListProcesses(config.RoleController))
+	tr.runFor(30 * clock.Second)
+	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleEdge), (*cluster.Process).Kill)()
+	rollBack()
+	if count := watch.countIssuingShards(tr); count > 0 {
+		t.Fatalf("%d rolled-back shards issue, expected all to be halted", count)
+	}
+	tr.repeatResume(3*clock.Second, func() {})
+	if count := watch.countIssuingShards(tr); count != len(tr.topology.Shards) {
+		t.Errorf("after the resume, %d of %d shards issue", count, len(tr.topology.Shards))
+	}
+	result, err := tr.Finish()
+	require.NoError(t, err)
+	if result.Violations[checker.Sequence]+result.Violations[checker.Fencing] > 0 {
+		t.Error(result.ViolationExamples)
+	}
+}
+
+func TestFreezeSpreadsAfterAnOrderFromAFastClock(t *testing.T) {
+	t.Parallel()
+	tr, _ := startStorageTrial(t, "1m")
+	edges := tr.Cluster.ListProcesses(config.RoleEdge)
+	edges[0].GetNode().SetFreeze(newFreezeOrder(tr.topology.Windows.Origin+2*clock.Hour, true, "outranks an order from a fast clock"))
+	tr.runFor(deliveryDuration)
+	if slices.ContainsFunc(edges, func(edge *cluster.Process) bool { return !edge.GetNode().GetFreeze().GetFrozen() }) {
+		t.Error("an edge is not frozen")
+	}
+}
