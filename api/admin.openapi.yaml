@@ -540,6 +540,10 @@ components:
           contentEncoding: base64
           description: A Settings message of proto/operator.proto.
           type: string
+        saved_share:
+          description: The share of the current spend rate that a lower cap or target does not pay for.
+          format: double
+          type: number
       required:
         - current
         - next

@@ -173,9 +173,12 @@ func checkBackups(c upgradedCluster) {
 		}
 	}
 	c.startNodes()
+	// The backup has a cap of $250, and the other nodes have kept a later one.
 	c.waitForStoredSettings(func(stored *message.Settings) bool {
-		return stored.PreviousVersion == 2 && bytes.Contains(stored.DeploymentYaml, []byte("cap_dollars: 250"))
+		return stored.PreviousVersion != 0 && bytes.Contains(stored.DeploymentYaml, []byte("cap_dollars: 300"))
 	})
+	c.waitForOutput("settings history", "restored from a backup of version 2")
+	c.waitForOutput("settings history", "cap_dollars: 250 -> 300")
 	// The edges have restarted, so the ledger has to wait, and the command must not report success.
 	launchertest.WaitUntil(c, "steer resume fails only for the ledger", func() bool {
 		_, err := launchertest.RunCommand(c.Cluster, "resume --reason restored --timeout 0s")
