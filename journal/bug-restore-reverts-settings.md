@@ -16,6 +16,7 @@ Taking any later revision: a trial's directory would replace production's settin
 
 **Cost.** New fields in the settings and the status. A ledger now takes settings from other roles, so a node that lies could inject some; that halts the ledger and is in the
 history. After a change of leader, a change waits up to 3 s if a node is down. Deployments that were bootstrapped by an earlier release all share history 0.
+A directory of format version 1 that this release has not yet confirmed may be foreign, so its settings are not taken back.
 A restore to new addresses under a clock that is behind an earlier restore's does not reach the nodes, and the resume then fails.
 
 **Tests.** `TestConfirmedSettingsSurviveTheLossOfTheLedgersLog`, `TestRestoreTakesNewDeviceClassesAndChannelsFromTheFile`. The test that required lost settings to be superseded asserted

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -90,6 +91,10 @@ func buildVersion(ctx context.Context, base *settings.Settings, now clock.Millis
 		return nil, nil, nil, err
 	}
 	encoded, next, err := draft.Build()
+	// An override stays possible under stored settings that fail the check.
+	if err == nil && !bytes.Equal(encoded.DeploymentYaml, base.GetMessage().DeploymentYaml) {
+		err = ledger.CheckPrepaidSeats(draft.Deployment)
+	}
 	return draft, encoded, next, err
 }
 

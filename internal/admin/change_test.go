@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,6 +64,22 @@ func checkArguments(o *operator) {
 	o.requireFailure("explain North/OTHER/Tv", "the audit log has no decision")
 	o.run("spend --from 2020-01-01 --until 2020-02-01T00:00:00+01:00", "window_start,")
 	o.requireFailure("spend --from 2020-02-01 --until 2020-01-01", "is not after from")
+}
+
+func checkCapBelowPrepaidSeats(o *operator) {
+	applySeats := func(seatCount int) {
+		shown := o.run("settings show")
+		deployment, err := config.Parse("shown", []byte(shown))
+		require.NoError(o.t, err)
+		deployment.Nodes[slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Role == config.RoleEdge })].PrepaidSeats = seatCount
+		data, err := deployment.Marshal()
+		require.NoError(o.t, err)
+		firstLine, _, _ := strings.Cut(shown, "\n")
+		o.run("settings apply --reason test --deployment "+o.writeFile(firstLine+"\n"+string(data)), "prepaid_seats")
+	}
+	applySeats(100)
+	o.requireFailure("cap 0.001 --next-window --reason test", "prepaid_seats")
+	applySeats(0)
 }
 
 func checkWriteErrors(o *operator) {

@@ -55,6 +55,7 @@ func TestRunningCluster(t *testing.T) {
 		{"AStaleFileRevertsNothing", checkStaleFile},
 		{"ChangesRecordTheirCaller", checkCaller},
 		{"ArgumentsAreReadAsTyped", checkArguments},
+		{"ACapMustPayForThePrepaidSeats", checkCapBelowPrepaidSeats},
 		{"AFailedWriteIsAnError", checkWriteErrors},
 		{"AnInvalidBodyGetsAShortReply", checkInvalidBodies},
 		{"UnloadableFilesAreRefusedOrReported", checkUnloadableFiles},

@@ -100,7 +100,7 @@ func TestClusterRunsOnStoredData(t *testing.T) {
 	t.Run("unidentified directories", func(t *testing.T) { checkUnidentifiedDirectories(copyFixture(t, binary, version1)) })
 	t.Run("data directories", func(t *testing.T) { checkDataDirectories(copyFixture(t, binary, version2)) })
 	t.Run("backups", func(t *testing.T) {
-		runOnFixtures(t, func(t *testing.T, fixture string) { checkBackups(copyFixture(t, binary, fixture)) })
+		runOnFixtures(t, func(t *testing.T, fixture string) { checkBackups(copyFixture(t, binary, fixture), fixture) })
 	})
 }
 
@@ -164,7 +164,7 @@ func (c upgradedCluster) requireContinuation(histories map[string]string) {
 	}
 }
 
-func checkBackups(c upgradedCluster) {
+func checkBackups(c upgradedCluster, fixture string) {
 	for _, node := range c.deployment.Nodes {
 		if node.Role == config.RoleLedger || node.Role == config.RoleController {
 			require.NoError(c, os.RemoveAll(c.GetDataDirectory(node.Name)))
@@ -173,12 +173,13 @@ func checkBackups(c upgradedCluster) {
 		}
 	}
 	c.startNodes()
-	// The backup has a cap of $250, and the other nodes have kept a later one.
+	// The backup has a cap of $250. The other nodes have a later one, but a directory of version 1 may be foreign.
+	expectedCap := map[string]string{version1: "cap_dollars: 250", version2: "cap_dollars: 300"}[fixture]
 	c.waitForStoredSettings(func(stored *message.Settings) bool {
-		return stored.PreviousVersion != 0 && bytes.Contains(stored.DeploymentYaml, []byte("cap_dollars: 300"))
+		return stored.PreviousVersion != 0 && bytes.Contains(stored.DeploymentYaml, []byte(expectedCap))
 	})
 	c.waitForOutput("settings history", "restored from a backup of version 2")
-	c.waitForOutput("settings history", "cap_dollars: 250 -> 300")
+	c.waitForOutput("settings show", expectedCap)
 	// The edges have restarted, so the ledger has to wait, and the command must not report success.
 	launchertest.WaitUntil(c, "steer resume fails only for the ledger", func() bool {
 		_, err := launchertest.RunCommand(c.Cluster, "resume --reason restored --timeout 0s")

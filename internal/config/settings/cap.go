@@ -118,9 +118,12 @@ func (d *Draft) SetCap(capDollars float64, targetDollars *float64, fromNextWindo
 func (d *Draft) mergeCaps(file, running *config.Budget) {
 	start, _ := d.getWindowBounds()
 	lastAmounts, lastEntries := splitCapText(d.next.FileCap, start)
+	isCapEdited := !strings.HasPrefix(lastAmounts+" ", formatAmounts(file.CapDollars, 0)+" ")
 	if formatAmounts(file.CapDollars, file.TargetDollars) == lastAmounts {
-		file.CapDollars = running.CapDollars
 		file.TargetDollars = running.TargetDollars
+	}
+	if !isCapEdited {
+		file.CapDollars = running.CapDollars
 	}
 	isInFile := map[string]bool{}
 	merged := slices.Clone(running.Schedule)

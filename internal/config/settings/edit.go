@@ -54,6 +54,13 @@ func (d *Draft) ApplyFile(file *config.Deployment) {
 		file.Steering = running.Steering
 		d.Notes = append(d.Notes, fmt.Sprintf(note, "mode", formatSteering(running)))
 	}
+	// These make a version even if nothing else differs, so that the next file is compared with this one.
+	if fileCap != d.next.FileCap && unmergedCap == formatCap(running) {
+		d.next.Changes = append(d.next.Changes, "the file now has the running cap, "+unmergedCap)
+	}
+	if fileSteering != d.next.FileSteering && fileSteering == formatSteering(running) {
+		d.next.Changes = append(d.next.Changes, "the file now has the running mode, "+fileSteering)
+	}
 	d.Deployment = file
 	d.next.FileCap = fileCap
 	d.next.FileSteering = fileSteering

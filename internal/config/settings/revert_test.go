@@ -119,3 +119,24 @@ func TestRestoreTakesNewDeviceClassesAndChannelsFromTheFile(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, restored.Topology.Deployment.ValidateChange(file))
 }
+
+func TestEditOfTheTargetKeepsACapThatACommandSet(t *testing.T) {
+	h := newFileHistory(t)
+	expectedDollars := roletest.NewDeployment().Budget.CapDollars / 4
+	h.setCap(expectedDollars)
+	require.NoError(t, h.applyFile(0, func(d *config.Deployment) { d.Budget.TargetDollars = expectedDollars / 2 }))
+	if budget := h.GetCurrent().Topology.Deployment.Budget; budget.CapDollars != expectedDollars || budget.TargetDollars != expectedDollars/2 {
+		t.Errorf("the cap is %v with a target of %v, expected %v and half of that", budget.CapDollars, budget.TargetDollars, expectedDollars)
+	}
+}
+
+func TestFileThatAdoptsTheRunningCapMakesAVersion(t *testing.T) {
+	h := newFileHistory(t)
+	h.setCap(900)
+	for _, expectedCount := range []int{1, 0} {
+		require.NoError(t, h.applyFile(0, func(d *config.Deployment) { d.Budget.CapDollars = 900 }))
+		if changes := h.GetCurrent().GetMessage().Changes; len(changes) != expectedCount {
+			t.Errorf("the file has the changes %q, expected %d", changes, expectedCount)
+		}
+	}
+}

@@ -105,12 +105,13 @@ func (n *Node) publishStatus() {
 	}
 }
 
-// recordStatus keeps a peer's status, and tells an edge or ledger of a freeze order that it lacks.
+// recordStatus keeps a peer's status and its newer freeze order, and tells an edge or ledger of a freeze order that it lacks.
 func (n *Node) recordStatus(from topology.NodeID, received *message.NodeStatus) {
 	if received.CreatedAtMs <= n.statuses[from].GetCreatedAtMs() {
 		return
 	}
 	n.statuses[from] = received
+	n.mergeFreeze(received.Freeze)
 	if (received.Edge != nil || received.Ledger != nil) && status.CompareFreezes(received.Freeze, n.freeze) < 0 {
 		n.Send(from, n.freeze)
 	}

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/lab/restoredrill"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -130,5 +131,18 @@ func TestFreezeSpreadsAfterAnOrderFromAFastClock(t *testing.T) {
 	tr.runFor(deliveryDuration)
 	if slices.ContainsFunc(edges, func(edge *cluster.Process) bool { return !edge.GetNode().GetFreeze().GetFrozen() }) {
 		t.Error("an edge is not frozen")
+	}
+}
+
+func TestLedgerPassesOnAFreezeThatOnlyAnotherRegionHas(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld, engine.Options{})
+	edges := tr.Cluster.ListProcesses(config.RoleEdge)
+	edges[0].GetNode().SetFreeze(newFreezeOrder(tr.topology.Windows.Origin+tr.Cluster.Now(), true, "reached one edge"))
+	tr.runFor(deliveryDuration)
+	for _, p := range tr.Cluster.ListProcesses(config.RoleEdge, config.RoleLedger) {
+		if !p.GetNode().GetFreeze().GetFrozen() {
+			t.Errorf("%s is not frozen", p)
+		}
 	}
 }
