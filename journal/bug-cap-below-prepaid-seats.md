@@ -6,6 +6,8 @@ Found by an independent model-run test of the operator's tools.
 
 **Cause.** Only a file was checked, and before its cap was merged with the running one.
 
-**Fix.** Every change of the deployment is checked, as it would be committed. The cost is that such a cap needs fewer seats first.
+**Fix.** A command, a rollback or a merged file halves the seats until each cap pays for them, and says so. The cost is that a higher cap does not bring them back.
+
+**Failed attempt.** Refusing such a cap left the higher one in force in an emergency, and broke the documented pending cap.
 
 **Test.** `TestRunningCluster/ACapMustPayForThePrepaidSeats`.

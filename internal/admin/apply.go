@@ -51,6 +51,9 @@ func (s *server) applySettings(ctx context.Context, request *struct{ Body Settin
 			return err
 		}
 		draft.ApplyFile(file)
+		if err := fitPrepaidSeats(draft); err != nil {
+			return err
+		}
 		return draft.RequireNoRevert(versions, cmp.Or(request.Body.IfVersion, origin))
 	})
 }
@@ -64,7 +67,7 @@ func (s *server) rollBackSettings(ctx context.Context, request *struct{ Body Rol
 		if err := draft.RollBack(earlier); err != nil {
 			return err
 		}
-		return CheckPolicy(draft.Deployment)
+		return cmp.Or(CheckPolicy(draft.Deployment), fitPrepaidSeats(draft))
 	})
 }
 

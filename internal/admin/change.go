@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -91,10 +90,6 @@ func buildVersion(ctx context.Context, base *settings.Settings, now clock.Millis
 		return nil, nil, nil, err
 	}
 	encoded, next, err := draft.Build()
-	// An override stays possible under stored settings that fail the check.
-	if err == nil && !bytes.Equal(encoded.DeploymentYaml, base.GetMessage().DeploymentYaml) {
-		err = ledger.CheckPrepaidSeats(draft.Deployment)
-	}
 	return draft, encoded, next, err
 }
 
@@ -219,8 +214,23 @@ func (s *server) undoOverride(ctx context.Context, request *struct{ Body UndoReq
 func (s *server) setCap(ctx context.Context, request *struct{ Body CapRequest }) (*ChangeResult, error) {
 	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error {
 		draft.SetCap(request.Body.CapDollars, request.Body.TargetDollars, request.Body.FromNextWindow)
-		return nil
+		return fitPrepaidSeats(draft)
 	})
+}
+
+// fitPrepaidSeats halves the edges' prepaid_seats until each cap of draft pays for them.
+func fitPrepaidSeats(draft *settings.Draft) error {
+	if err := draft.Deployment.Validate(); err != nil || ledger.CheckPrepaidSeats(draft.Deployment) == nil {
+		return err
+	}
+	draft.Notes = append(draft.Notes, "prepaid_seats are reduced, because the cap does not pay for them")
+	hasSeats := func(node config.Node) bool { return node.PrepaidSeats > 0 }
+	for nodes := draft.Deployment.Nodes; slices.ContainsFunc(nodes, hasSeats) && ledger.CheckPrepaidSeats(draft.Deployment) != nil; {
+		for index := range nodes {
+			nodes[index].PrepaidSeats /= 2
+		}
+	}
+	return nil
 }
 
 func (s *server) setMode(ctx context.Context, request *struct{ Body ModeRequest }) (*ChangeResult, error) {

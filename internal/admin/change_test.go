@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -67,19 +66,7 @@ func checkArguments(o *operator) {
 }
 
 func checkCapBelowPrepaidSeats(o *operator) {
-	applySeats := func(seatCount int) {
-		shown := o.run("settings show")
-		deployment, err := config.Parse("shown", []byte(shown))
-		require.NoError(o.t, err)
-		deployment.Nodes[slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Role == config.RoleEdge })].PrepaidSeats = seatCount
-		data, err := deployment.Marshal()
-		require.NoError(o.t, err)
-		firstLine, _, _ := strings.Cut(shown, "\n")
-		o.run("settings apply --reason test --deployment "+o.writeFile(firstLine+"\n"+string(data)), "prepaid_seats")
-	}
-	applySeats(100)
-	o.requireFailure("cap 0.001 --next-window --reason test", "prepaid_seats")
-	applySeats(0)
+	o.run("cap 1 --next-window --dry-run", "prepaid_seats are reduced", "nodes.edge-1.prepaid_seats: ")
 }
 
 func checkWriteErrors(o *operator) {
