@@ -117,8 +117,31 @@ func (s *Settings) buildCopy(file *config.Deployment, version uint64, now clock.
 	}
 	copied.ReplicaCount = file.ReplicaCount
 	copied.AppendNewEntries(file)
+	if err := copied.Validate(); err != nil {
+		return nil, err
+	}
+	draft.dropBlockingOverrides()
 	encoded, _, err := draft.Build()
 	return encoded, err
+}
+
+// dropBlockingOverrides ends each override that, with the earlier ones, leaves a cohort no PoP. An appended entry can cause
+// that, and no ledger may be running that could undo the override.
+func (d *Draft) dropBlockingOverrides() {
+	var kept []*message.Override
+	for _, definition := range d.overrides {
+		trial := NewInitial(d.Deployment)
+		var err error
+		for _, added := range append(kept, definition) {
+			err = cmp.Or(err, trial.addOverride(added))
+		}
+		if err = cmp.Or(err, trial.requirePaths(clock.Millis(d.next.ChangedAtMs))); err != nil {
+			d.next.Changes = append(d.next.Changes, fmt.Sprintf("override %d ended: %v", definition.Id, err))
+		} else {
+			kept = append(kept, definition)
+		}
+	}
+	d.overrides = kept
 }
 
 // isSuccessor reports whether next was based on version.

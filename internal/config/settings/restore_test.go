@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -38,5 +39,25 @@ func TestRestoreTakesOnlyNodesAndNewEntriesFromTheFile(t *testing.T) {
 	}
 	if _, err := history.Apply(encoded); !errors.Is(err, settings.ErrVersionConflict) {
 		t.Errorf("applying the version again gives %v, expected ErrVersionConflict", err)
+	}
+}
+
+func TestRestoreEndsAnOverrideThatLeavesANewCohortNoPop(t *testing.T) {
+	h := newFileHistory(t)
+	file := roletest.NewDeployment()
+	for _, definition := range []*message.Override{
+		{Kind: settings.KindPin, Cohorts: settings.AllCohorts, Provider: file.Providers[1].Name},
+		{Kind: settings.KindLimit, Cohorts: settings.AllCohorts, CeilingKbps: 1100},
+	} {
+		require.NoError(t, h.commit(func(draft *settings.Draft) error { return draft.AddOverride(definition, clock.Hour) }))
+	}
+	file.Regions = append(file.Regions, config.Region{Name: "island", ShardCount: 1})
+	file.Pops = append(file.Pops, config.Pop{Name: "island-1", Provider: file.Providers[0].Name, Region: "island"})
+	file.Nodes = append(file.Nodes, config.Node{Name: "edge-9", Role: config.RoleEdge, Regions: []string{"island"}},
+		config.Node{Name: "pop-agent-9", Role: config.RolePopAgent, Pops: []string{"island-1"}})
+	restored, err := h.GetCurrent().BuildRestored(file, h.now)
+	require.NoError(t, err)
+	if len(restored.Overrides) != 1 || restored.Overrides[0].Kind != settings.KindLimit {
+		t.Errorf("the restore has the overrides %v, expected only the limit", restored.Overrides)
 	}
 }

@@ -52,18 +52,25 @@ func Decode(encoded *message.Settings) (*Settings, error) {
 	s.encoded = encoded
 	s.digest = computeDigest(encoded)
 	for _, definition := range encoded.Overrides {
-		override, err := NewOverride(s.Topology, definition)
-		if err != nil {
-			return nil, fmt.Errorf("override %d: %w", definition.Id, err)
-		}
-		s.Overrides = append(s.Overrides, override)
-		for region, isSelected := range override.cohorts.regions {
-			if isSelected {
-				s.overridesByRegion[region] = append(s.overridesByRegion[region], override)
-			}
+		if err := s.addOverride(definition); err != nil {
+			return nil, err
 		}
 	}
 	return s, nil
+}
+
+func (s *Settings) addOverride(definition *message.Override) error {
+	override, err := NewOverride(s.Topology, definition)
+	if err != nil {
+		return fmt.Errorf("override %d: %w", definition.Id, err)
+	}
+	s.Overrides = append(s.Overrides, override)
+	for region, isSelected := range override.cohorts.regions {
+		if isSelected {
+			s.overridesByRegion[region] = append(s.overridesByRegion[region], override)
+		}
+	}
+	return nil
 }
 
 // BuildFirstVersion returns the deployment of s as version 1, which a ledger leader proposes to an empty history.
