@@ -396,7 +396,7 @@ components:
         ceiling_kbps: {type: integer, description: As X-CEILING-KBPS.}
         pathways: {type: array, items: {type: string}, description: The first PATHWAY-PRIORITY. The manifest of a passive player may list no other PoP.}
         manifest_kbps: {type: integer, description: The highest BANDWIDTH that the manifest may list.}
-        media_expires_at_ms: {type: integer, description: The latest expiry of the signed URLs at a provider without a gate. Present if budget.media_url_lifetime is set.}
+        media_expires_at_ms: {type: integer, description: The latest expiry of the signed URLs at a provider without a gate.}
     LogRecord:
       type: object
       description: Other members are ignored. A number may be written as a string.

@@ -15,6 +15,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi"
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/gate/manifest"
+	"kiwara.example/steer/internal/protocol/spending"
 )
 
 const manifestWatchInterval = 100 * time.Millisecond
@@ -98,6 +99,8 @@ func (c *manifestCommand) listPathways(t *topology.Topology) ([]manifest.Pathway
 		for _, pop := range t.Regions[index].Pops {
 			pops = append(pops, t.Deployment.Pops[pop])
 		}
+	} else if region, found := spending.NewCostModel(t).FindCheaperRegion(); found {
+		return nil, fmt.Errorf("--region is required, because the viewers of region %q are not charged for the prices or the missing gates of other regions' PoPs", region)
 	}
 	for _, pop := range pops {
 		id, _ := t.FindPop(pop.Name)

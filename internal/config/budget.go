@@ -1,12 +1,16 @@
 package config
 
 import (
+	"cmp"
 	"slices"
 	"time"
 	_ "time/tzdata" // A container image may have no time zone database.
 )
 
-const maxScheduleLength = 1024
+const (
+	maxScheduleLength   = 1024
+	maxMediaURLLifetime = 24 * time.Hour
+)
 
 // Budget is the hard spend cap.
 type Budget struct {
@@ -24,8 +28,8 @@ type Budget struct {
 	Schedule []ScheduledCap `yaml:"schedule,omitempty"`
 	// Next is a Schedule of one entry.
 	Next *ScheduledCap `yaml:"next,omitempty"`
-	// MediaURLLifetime is how long after a session's last report a provider without a gate still serves it. 0 means that
-	// its URLs do not expire.
+	// MediaURLLifetime is how long after a session's last report a provider without a gate still serves it. Read it with
+	// GetMediaURLLifetime.
 	MediaURLLifetime time.Duration `yaml:"media_url_lifetime,omitempty"`
 	// ExpectedAudience is an optional piecewise linear forecast for pacing.
 	ExpectedAudience []AudiencePoint `yaml:"expected_audience,omitempty"`
@@ -52,6 +56,11 @@ type AudiencePoint struct {
 
 // MinWindow is the length of the shortest budget window.
 const MinWindow = 10 * time.Second
+
+// GetMediaURLLifetime returns MediaURLLifetime or, if that is unset, the longest valid one.
+func (b *Budget) GetMediaURLLifetime() time.Duration {
+	return cmp.Or(b.MediaURLLifetime, maxMediaURLLifetime)
+}
 
 // GetSchedule returns the scheduled caps in ascending order. The caller must not modify the result.
 func (b *Budget) GetSchedule() []ScheduledCap {
@@ -84,7 +93,7 @@ func (b *Budget) TrimSchedule(windowStart time.Time) {
 func (v *validator) validateBudget() {
 	budget := v.root.at("budget")
 	requireRange(budget.at("window"), v.Budget.Window, MinWindow, 24*time.Hour)
-	requireRange(budget.at("media_url_lifetime"), v.Budget.MediaURLLifetime, 0, 24*time.Hour)
+	requireRange(budget.at("media_url_lifetime"), v.Budget.MediaURLLifetime, 0, maxMediaURLLifetime)
 	v.validateTimeZone(budget.at("time_zone"), v.Budget.TimeZone)
 	validateTimeSeries(budget.at("realignments"), "at", v.Budget.Realignments, func(f field, entry Realignment) time.Time {
 		v.validateTimeZone(f.at("time_zone"), entry.TimeZone)

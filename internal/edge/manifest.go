@@ -17,11 +17,11 @@ func needsManifest(report *player.Report) bool {
 	return isNew && report.Held.Kbps == 0 && report.Kind != player.Module
 }
 
-// selectManifest lowers the MaxKbps of request's report to the top of the manifest for a start on pop. A session that is
-// unlikely to leave the gated PoPs keeps the whole ladder.
+// selectManifest lowers the MaxKbps of request's report to the top of the manifest for a start on pop. A session that
+// cannot leave the gated PoPs keeps the whole ladder.
 func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop topology.PopID) {
 	report := request.Report
-	if e.isCeilingEnforced(report, pop) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
+	if e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
 		return
 	}
 	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(now))
@@ -30,7 +30,7 @@ func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop t
 		ladder := e.getLadder(report)
 		kbps = min(kbps, ladder[ladder.FindRung(e.env.Settings.GetCeilingLimit(now, report.Cohort))])
 	}
-	kbps, isAffordable := e.limiter.LimitManifestKbps(now, report.Channel, pop, kbps)
+	kbps, isAffordable := e.limiter.LimitManifestKbps(now, report, pop, kbps)
 	report.MaxKbps = uint16(kbps)
 	// A passive player that already has a path cannot wait for an allowance, and never gets other pathways.
 	report.Held.CoversManifest = isAffordable && report.Kind == player.Passive && report.Path != topology.NoPop

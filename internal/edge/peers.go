@@ -45,10 +45,12 @@ type peerTracker struct {
 	// hasWrongClock is the last argument of SetWrongClock.
 	hasWrongClock bool
 	handover      handover
-	// isPrepaidFree is set once the sessions of all earlier incarnations are known to have other floor reservations.
+	// isPrepaidFree is set once the edge has claimed its stored prepaid allowance.
 	isPrepaidFree bool
 	// unfundedCount is the number of the peers' processes that may have used prepaid floors since recordFunding.
 	unfundedCount int
+	// fundedSessions is what the peers have named since the last sweep.
+	fundedSessions []*message.FundedSessions
 }
 
 type peer struct {
@@ -97,6 +99,7 @@ func (p *peerTracker) record(now clock.Millis, from topology.NodeID, report *mes
 			p.unfundedCount++
 		}
 		p.peers[index] = peer{id: from, report: report, receivedAt: now}
+		p.fundedSessions = append(p.fundedSessions, report.GetFundedSessions()...)
 	}
 }
 
@@ -108,13 +111,14 @@ func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.S
 	isWorse := false
 	isIsolated := !own.hasTokens && len(p.peers) > 0
 	for _, other := range p.peers {
+		limiter.RecordPeerHealth(other.id, other.report)
 		if other.isReachable(now) {
 			isWorse = isWorse || own.isWorseThan(health{other.report.HasTokens, other.report.HasBatches, other.report.HasAllowance})
 			isIsolated = false
 		}
 	}
 	p.recordFunding(now, limiter)
-	p.isPrepaidFree = p.isPrepaidFree || p.areAllFloorsReserved(now)
+	p.isPrepaidFree = p.isPrepaidFree || p.areAllFloorsReserved(now) && limiter.ClaimPrepaid()
 	trackSince(&p.worseSince, now, isWorse)
 	trackSince(&p.isolatedSince, now, isIsolated)
 	if now-p.sentAt >= healthInterval {
@@ -123,6 +127,7 @@ func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.S
 			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance,
 			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining, ReservedAtMs: int64(p.findReservedAt(now, limiter)),
 			Clock: uint32(clocks.Own), ObservedClocks: clocks.observed.ListClocks(),
+			UsedPrepaidVersion: limiter.GetUsedPrepaidVersion(), FundedSessions: p.selectFundedSessions(now, limiter),
 		})
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// lacksAllowance reports whether the edge has only its prepaid allowance, and sessions of an earlier incarnation may
-// occupy that. The ledger reserves it once, however often the edge restarts.
+// lacksAllowance reports whether the edge has only its prepaid allowance, and has not claimed it. The ledger
+// reserves it once, however often the edge restarts. The peers' confirmation guards against a disk that is an old copy.
 func (e *Edge) lacksAllowance() bool { return e.limiter.IsPrepaid() && !e.peers.isPrepaidFree }
 
 // shouldRedirectJoiners reports whether the edge lacks an allowance, while a peer has one.

@@ -264,7 +264,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	case e.tokens.acceptedAt == 0:
 		result.UnreadyReason = "it has not reached a pop-agent yet"
 	case e.lacksAllowance():
-		result.UnreadyReason = "it has no allowance from the ledger, and may use its prepaid seats only once every peer has answered"
+		result.UnreadyReason = "it has no allowance from the ledger, and may use its prepaid seats only if it has stored them and every peer has answered"
 	}
 }
 

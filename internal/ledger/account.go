@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -44,10 +45,15 @@ type account struct {
 	// credited is the part of liability that pays for the grants of sessions that peers have adopted, less what
 	// peers pay for the incarnation's own sessions. It may be negative.
 	credited spending.Schedule
+	// manifestRate bounds the floors that cover a manifest. manifestLimit is the limit of those in granted.
+	manifestRate, manifestLimit money.Rate
 }
 
+// unknownManifestRate is the manifestRate of an account whose floors may all cover a manifest.
+const unknownManifestRate money.Rate = math.MaxInt64
+
 func newAccount(key accountKey, now clock.Millis, liability spending.Schedule) *account {
-	return &account{accountKey: key, openedAt: now, granted: noSpend, liability: liability, lasting: liability, credited: noSpend}
+	return &account{accountKey: key, openedAt: now, granted: noSpend, liability: liability, lasting: liability, credited: noSpend, manifestRate: unknownManifestRate}
 }
 
 // accounts is in ascending order of key.
@@ -110,7 +116,12 @@ func (list *accounts) applyFindings(model *spending.CostModel, round *message.Ro
 	}
 	uncharged := list.open(unchargedKey, 0)
 	uncharged.liability = uncharged.liability.SwitchAt(from, spending.NewConstant(money.Rate(round.UnchargedRate)))
-	list.reservePrepaid(model, from)
+	if !round.DefersPrepaid {
+		list.reservePrepaid(model, from)
+	}
+	for _, change := range round.Prepaid {
+		list.applyPrepaid(model, clock.Millis(round.AtMs), change)
+	}
 }
 
 // getOwnLiability returns the most that the sessions which no peer has adopted can spend.
@@ -131,6 +142,27 @@ func (a *account) applyRelease(from clock.Millis, release *message.Release) {
 	a.credited = a.credited.SwitchAt(from, liability.Add(remainder.Scale(-1)))
 	// Other edges get the released money, so granted falls too. Otherwise the incarnation could keep it after it reconnects.
 	a.granted = computeRemainder(a.granted)
+	if a.manifestRate != unknownManifestRate {
+		a.manifestRate = max(0, a.manifestRate-money.Rate(release.ManifestRate))
+	}
+}
+
+// scale multiplies the liability from from on by factor.
+func (a *account) scale(from clock.Millis, factor float64) {
+	a.liability = a.liability.SwitchAt(from, a.liability.Scale(factor))
+	a.lasting = a.lasting.Scale(factor)
+	if a.manifestRate != unknownManifestRate {
+		a.manifestRate = a.manifestRate.Scale(factor)
+	}
+}
+
+// setManifestRates takes a nil rate from the records and snapshots of earlier releases, which have no such bound.
+func (a *account) setManifestRates(rate *int64, limit int64) {
+	a.manifestRate = unknownManifestRate
+	a.manifestLimit = money.Rate(limit)
+	if rate != nil {
+		a.manifestRate = money.Rate(*rate)
+	}
 }
 
 // setLasting takes nil from format version 1, which has no such bound.
@@ -151,11 +183,11 @@ func (list accounts) applyGrants(round *message.Round) {
 		a.granted = spending.DecodeSchedule(grant.Schedule)
 		a.liability = a.liability.Max(noSpend.SwitchAt(from, a.granted))
 		a.setLasting(grant.Lasting)
+		a.setManifestRates(grant.ManifestRate, grant.ManifestLimit)
 	}
 }
 
-// reservePrepaid reserves each edge's prepaid allowance from from on. No incarnation's allowance can count toward it, since
-// that process may still run when the next one starts.
+// reservePrepaid reserves each edge's prepaid seats from from on, as the records without DefersPrepaid do.
 func (list accounts) reservePrepaid(model *spending.CostModel, from clock.Millis) {
 	for _, a := range list {
 		if a.incarnation == 0 && a.accountKey != unchargedKey {
@@ -165,12 +197,17 @@ func (list accounts) reservePrepaid(model *spending.CostModel, from clock.Millis
 }
 
 func (a *account) encode() *message.Account {
-	return &message.Account{
+	encoded := &message.Account{
 		Edge: string(a.edge), Incarnation: a.incarnation, Version: a.version, OpenedAtMs: int64(a.openedAt),
 		AcknowledgedAtMs: int64(a.acknowledgedAt), ValidUntilMs: int64(a.validUntil),
 		Granted: a.granted.Encode(), Liability: a.liability.Encode(),
 		AcknowledgedVersion: a.acknowledgedVersion, Lasting: a.lasting.Encode(), Credited: a.credited.Encode(),
+		ManifestLimit: int64(a.manifestLimit),
 	}
+	if a.manifestRate != unknownManifestRate {
+		encoded.ManifestRate = new(int64(a.manifestRate))
+	}
+	return encoded
 }
 
 func decodeAccount(encoded *message.Account) *account {
@@ -182,5 +219,6 @@ func decodeAccount(encoded *message.Account) *account {
 		acknowledgedVersion: encoded.AcknowledgedVersion, credited: spending.DecodeSchedule(encoded.Credited),
 	}
 	a.setLasting(encoded.Lasting)
+	a.setManifestRates(encoded.ManifestRate, encoded.ManifestLimit)
 	return a
 }

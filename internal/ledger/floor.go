@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
@@ -24,6 +25,11 @@ const (
 	// unreportedFloorFactor is the floor rate that is kept for each unit of unexplained spend at the peak segment size. The
 	// rest pays for retries.
 	unreportedFloorFactor = 1.5
+	// spareManifestShare is the part of the cap's rate that all edges together can give to manifests without asking,
+	// whatever their audience is.
+	spareManifestShare = 0.04
+	// limitingFloorShare is the share of a later cap from which the floors leave too little for the edges' margins.
+	limitingFloorShare = 0.85
 	// manifestGrowthLength is how long the present growth of the audience is expected to go on.
 	manifestGrowthLength = clock.Minute
 )
@@ -54,6 +60,17 @@ func (s *settlement) computeLastingLimit(request *message.AllowanceRequest) mone
 	return money.Rate(request.DemandRates[spending.PeriodGateCeiling]) + max(0, spareRate-money.Rate(request.ArrivalRate))
 }
 
+// computeManifestLimit returns Allowance.ManifestLimit. After the edge's death, its unused part stays reserved until the
+// media URLs have expired, so it has no share of the cap's surplus.
+func (s *settlement) computeManifestLimit(request *message.AllowanceRequest) money.Rate {
+	rate := money.Rate(request.ManifestRate)
+	if request.IsStopping {
+		return rate
+	}
+	evenRate := max(0, s.getSustainableRate()-s.unreachableFloorRate).Scale(spareManifestShare) / money.Rate(max(1, s.demand.edgeCount))
+	return rate.Scale(1+spareFloorShare) + money.Rate(request.RefusedManifestRate+request.ArrivalRate) + evenRate
+}
+
 // computeIdleLength returns Allowance.IdleLengthMs.
 func (s *settlement) computeIdleLength() clock.Millis {
 	floorShare := numeric.DivideOrZero(s.demand.rates[spending.PeriodFloor]+s.unreachableFloorRate, s.getSustainableRate())
@@ -78,11 +95,25 @@ func (s *settlement) computeFloorShare() float64 {
 	return max(currentShare, numeric.DivideOrZero(floorRate, s.getSustainableRate()))
 }
 
+// findLimitingCapFrom returns LedgerStatus.LimitingCapFromMs.
+func (s *settlement) findLimitingCapFrom(current *settings.Settings) clock.Millis {
+	windows := current.Topology.Windows
+	lowest := current.FindLowestCap(s.budgets[0].window)
+	floorRate := s.demand.rates[spending.PeriodFloor]
+	for _, liability := range s.fixed {
+		floorRate += liability.FinalRate()
+	}
+	if lowest.From.IsZero() || floorRate.FractionalCostOver(windows.Length) < limitingFloorShare*money.Fractional(money.FromDollars(lowest.CapDollars)) {
+		return 0
+	}
+	return windows.StartOf(windows.WindowAt(clock.FromTime(lowest.From)-1) + 1)
+}
+
 // forecastViewerCount returns Allowance.ViewerCount. meanViewerCount is the forecast for the rest of the window.
 func (s *settlement) forecastViewerCount(meanViewerCount float64) float64 {
 	d := &s.demand
 	growth := max(0, d.viewersPerSecond*manifestGrowthLength.Seconds())
-	return max(d.viewerCount+growth, meanViewerCount) + d.refusedJoinCount
+	return max(d.viewerCount+d.silentViewerCount+growth, meanViewerCount) + d.refusedJoinCount
 }
 
 // releaseFloors sets the share of the expired floors that stays reserved, and returns the releases of the unreachable
@@ -91,11 +122,15 @@ func (s *settlement) forecastViewerCount(meanViewerCount float64) float64 {
 func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*message.Release) {
 	s := &l.settlement
 	findExpiredRate := func(a *account) money.Rate {
-		expiresAt := a.validUntil + state.model.MediaURLLifetime + spending.Guard
-		if len(a.liability.DropBefore(now)) > 1 || l.findMeteredUntil(a.edge) < expiresAt {
+		expiredLength := l.findMeteredUntil(a.edge) - a.validUntil - spending.Guard
+		switch {
+		case len(a.liability.DropBefore(now)) > 1 || expiredLength < 0:
 			return 0
+		case expiredLength < state.model.MediaURLLifetime:
+			return max(0, a.liability.FinalRate()-a.manifestRate)
+		default:
+			return a.liability.FinalRate()
 		}
-		return a.liability.FinalRate()
 	}
 	unreachable := slices.DeleteFunc(slices.Clone(state.accounts), func(a *account) bool {
 		requestedAt := max(l.startedAt, clock.Millis(l.requests[a.accountKey].GetSentAtMs()))

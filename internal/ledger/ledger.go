@@ -203,7 +203,14 @@ func (l *Ledger) isTimeWitnessed(now clock.Millis) bool {
 	}
 	isReachable := false
 	for key := range l.leadership.requests {
-		isReachable = isReachable || l.leadership.findRecentRequest(key, now) != nil
+		if l.leadership.findRecentRequest(key, now) == nil {
+			continue
+		}
+		// A process follows no jump of its clock, so one that an earlier round has granted an allowance has measured the gap.
+		if l.state.accounts.find(key) != nil {
+			return true
+		}
+		isReachable = true
 	}
 	// Before any PoP has reported, there is no witness to wait for.
 	hasReading := slices.ContainsFunc(l.state.meter.Pops, func(pop *message.PopMeter) bool { return pop.Reading != nil })
@@ -212,7 +219,7 @@ func (l *Ledger) isTimeWitnessed(now clock.Millis) bool {
 
 // ProposeSettings proposes the next version of the settings. GetHistory shows whether it was applied.
 func (l *Ledger) ProposeSettings(now clock.Millis, next *message.Settings) error {
-	return l.propose(now, &message.LedgerRecord{Change: &message.LedgerRecord_Settings{Settings: next}})
+	return l.propose(now, &message.LedgerRecord{Change: &message.LedgerRecord_Settings{Settings: next}, DefersPrepaid: true})
 }
 
 func (l *Ledger) propose(now clock.Millis, record *message.LedgerRecord) error {
@@ -265,6 +272,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 				CapRate: int64(s.getSustainableRate()), FloorShare: floorShare, ViewerCount: viewerCount,
 				LastingLimit:   int64(min(a.lasting.FinalRate(), s.computeLastingLimit(request))),
 				MeteredUntilMs: int64(l.leadership.findMeteredUntil(a.edge)), Receipt: l.state.encodeReceipt(a.edge),
+				ManifestLimit: new(int64(a.manifestLimit)), Prepaid: l.state.buildPrepaidAllowance(a.edge),
 				ReleasedRate: request.CumulativeExpiredRate - int64(float64(request.ExpiredRate)*s.keptShare),
 			})
 		}

@@ -40,6 +40,8 @@ type leadership struct {
 	// settlement belongs to the last round.
 	settlement settlement
 	usage      usage
+	// sharedFloors are the recent adoptions from issuers that release their sessions themselves.
+	sharedFloors []*message.Adoption
 	// channelMicros sums the ChannelUsage messages since the last round.
 	channelMicros []int64
 	// unspendables has the result of computeUnspendable in each recent round.
@@ -70,6 +72,10 @@ type settlement struct {
 	unreachableFloorRate money.Rate
 	// keptShare is the share of the expired floors that stays reserved.
 	keptShare float64
+	// prepaidRequests are the prepaid reservations of the edges that get a grant.
+	prepaidRequests []prepaidRequest
+	// overlap is the floors that two liabilities have for the same sessions.
+	overlap spending.Schedule
 }
 
 // demand is the sum of the requests of the reachable edges.
@@ -81,6 +87,7 @@ type demand struct {
 	// expiringRate is the cost of the idle sessions' ceilings, without the sessions that peers have adopted.
 	expiringRate                                    money.Rate
 	viewerCount, viewersPerSecond, refusedJoinCount float64
+	silentViewerCount                               float64
 	edgeCount                                       int
 }
 
@@ -117,12 +124,13 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	l.meter.advance(checkpoint, state.accounts)
 	round := &message.Round{
 		BaseMs: int64(state.roundAt), SettingsVersion: state.history.GetCurrent().Version, AtMs: int64(now),
-		SpentBoundMicros: int64(l.settle(state, now)),
+		SpentBoundMicros: int64(l.settle(state, now)), DefersPrepaid: true,
 	}
 	round.Grants = l.collectRequests(state, now)
 	l.measureUsage(state, now)
 	round.UnchargedRate = int64(l.usage.unchargedRate)
 	round.Releases = append(l.releaseFloors(state, now), l.releaseAdopted(state.accounts, round.Grants)...)
+	round.Prepaid = l.collectPrepaid(state, round.Grants)
 	l.pace(state, now)
 	round.LevelKbps = l.pacer.GetLastTarget()
 	if checkpoint-clock.Millis(state.meter.CheckpointMs) >= meterCommitInterval {
@@ -137,6 +145,8 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	l.limitUnpacedDemand()
 	allocate(state.model, now, s.budgets, s.grantRequests, s.fixed, s.unreachableFloorRate)
 	next.applyGrants(round)
+	s.issuePrepaid(state.model, &next, now)
+	s.overlap = l.computeOverlap(next, now)
 	return round, checkPromise(s.budgets, before, next.listLiabilities())
 }
 
@@ -144,7 +154,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 // liabilities since, and the meter's plus all liabilities since its checkpoint. Neither overrules the readings.
 func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
 	from := now - spending.Guard
-	s := settlement{}
+	s := settlement{overlap: noSpend}
 	s.spent, s.estimated = l.meter.computeSpend(state.model.Topology.Windows.WindowAt(from))
 	metered := s.spent - s.estimated
 	var sinceCheckpoint money.Fractional
@@ -224,6 +234,7 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 		d.floorRate += spending.DecodeSchedule(request.Commitment).FinalRate()
 		d.expiringRate += spending.DecodeSchedule(request.Expiring).RateAt(now)
 		d.viewerCount += float64(request.ViewerCount)
+		d.silentViewerCount += float64(request.SilentViewerCount)
 		d.viewersPerSecond += request.ViewersPerSecond
 		d.refusedJoinCount += float64(request.RefusedJoinCount)
 		isAcknowledgement := a == nil || clock.Millis(request.SentAtMs) > a.acknowledgedAt && request.Version >= a.version
@@ -258,6 +269,9 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 	}
 	for _, a := range acknowledged {
 		liability := a.liability.DropBefore(from)
+		if s.requestPrepaid(a, liability) {
+			continue
+		}
 		if len(grants) == 0 || grants[0].Incarnation != a.incarnation || grants[0].Edge != string(a.edge) {
 			s.fixed = append(s.fixed, liability)
 			continue
@@ -272,6 +286,8 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		ownRate, evenRate := s.computeSpareRates(r.request)
 		r.spareRate = money.Rate(r.request.ArrivalRate) + max(ownRate, evenRate)
 		r.lastingLimit = s.computeLastingLimit(r.request)
+		r.grant.ManifestLimit = int64(s.computeManifestLimit(r.request))
+		r.grant.ManifestRate = new(max(r.grant.ManifestLimit, int64(a.manifestLimit)))
 		r.grant.ValidUntilMs = int64(now + crashLoopLength)
 		if r.getsReserves {
 			r.grant.ValidUntilMs = int64(now + max(findAllowanceLength(model), s.computeIdleLength()+renewalMargin))

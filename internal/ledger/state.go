@@ -52,7 +52,7 @@ func (s *State) Apply(entry replica.Entry) {
 	}
 	switch change := record.Change.(type) {
 	case *message.LedgerRecord_Settings:
-		s.applySettings(change.Settings)
+		s.installSettings(change.Settings, record.DefersPrepaid)
 	case *message.LedgerRecord_Round:
 		s.applyRound(change.Round)
 	case *message.LedgerRecord_Freeze:
@@ -64,7 +64,10 @@ func (s *State) Apply(entry replica.Entry) {
 	}
 }
 
-func (s *State) applySettings(encoded *message.Settings) {
+// applySettings installs the settings of a halt. The resume replaces all accounts.
+func (s *State) applySettings(encoded *message.Settings) { s.installSettings(encoded, false) }
+
+func (s *State) installSettings(encoded *message.Settings, defersPrepaid bool) {
 	replaced := s.history.GetCurrent()
 	updated, err := s.history.Apply(encoded)
 	if err != nil {
@@ -82,16 +85,21 @@ func (s *State) applySettings(encoded *message.Settings) {
 	from := s.roundAt - spending.Guard
 	s.model = spending.NewCostModel(updated.Topology)
 	// An edge that lacks the settings goes on granting at the earlier costs.
-	if factor := cmp.Or(previous, s.model).ComputeCostFactor(s.model); factor > 1 {
+	factor := cmp.Or(previous, s.model).ComputeCostFactor(s.model)
+	if defersPrepaid {
+		factor = cmp.Or(previous, s.model).ComputeCostRise(s.model).GetFactor()
+	}
+	if factor > 1 {
 		for _, a := range s.accounts {
-			a.liability = a.liability.SwitchAt(from, a.liability.Scale(factor))
-			a.lasting = a.lasting.Scale(factor)
+			a.scale(from, factor)
 		}
 	}
 	for _, edge := range updated.Topology.ListNodes(config.RoleEdge) {
 		s.accounts.open(accountKey{edge: edge}, 0)
 	}
-	s.accounts.reservePrepaid(s.model, from)
+	if !defersPrepaid {
+		s.accounts.reservePrepaid(s.model, from)
+	}
 }
 
 func (s *State) applyRound(round *message.Round) {

@@ -49,6 +49,7 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		ledger.EstimatedMicros = int64(current.Estimated)
 		ledger.UncontrolledMicros = int64((l.leadership.settlement.demand.unsteeredRate + l.leadership.usage.unchargedRate).CostOver(windows.Length))
 		ledger.CommittedMicros = int64(current.Committed)
+		ledger.LimitingCapFromMs = int64(l.leadership.settlement.findLimitingCapFrom(l.state.history.GetCurrent()))
 		ledger.LowestCapMicros = int64(current.LowestCap)
 	} else if windows.WindowAt(l.state.roundAt-spending.Guard) == window {
 		ledger.SpentMicros = int64(l.state.spentBound)

@@ -1,15 +1,22 @@
 package ledger
 
 import (
+	"slices"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// maxExactStepCount is the length from which the credit of a release is rounded to whole seconds. Each adoption adds a step.
-const maxExactStepCount = 32
+const (
+	// maxExactStepCount is the length from which the credit of a release is rounded to whole seconds. Each adoption adds a step.
+	maxExactStepCount = 32
+	// floorReturnLength is the time from the end of an adopted ceiling until the issuer has given up an allowance with that floor.
+	floorReturnLength = 5 * clock.Second
+)
 
 // releaseAdopted returns one release for each issuer of the adoptions that grants acknowledge. Both are in one record, so
 // each adoption counts once, whichever replica leads. An issuer that gets a grant too releases its sessions itself.
@@ -20,8 +27,11 @@ func (l *leadership) releaseAdopted(open accounts, grants []*message.Grant) (rel
 			issuers[player.NewClockID(a.incarnation)] = a
 		}
 	}
+	isGranted := map[topology.NodeID]bool{}
+	isRunning := map[*account]bool{}
 	for _, grant := range grants {
-		delete(issuers, player.NewClockID(grant.Incarnation))
+		isGranted[topology.NodeID(grant.Edge)] = true
+		isRunning[open.find(accountKey{topology.NodeID(grant.Edge), grant.Incarnation})] = true
 	}
 	adoptionsByIssuer := map[*account][]*message.Adoption{}
 	for _, grant := range grants {
@@ -32,7 +42,16 @@ func (l *leadership) releaseAdopted(open accounts, grants []*message.Grant) (rel
 				continue
 			}
 			l.adoptedAt = clock.Millis(grant.AcknowledgedAtMs)
-			if issuer := issuers[player.ClockID(adoption.Clock)]; issuer != nil && issuer.acknowledgedAt <= clock.Millis(adoption.ReservedUntilMs) {
+			issuer := issuers[player.ClockID(adoption.Clock)]
+			prepaid := open.find(accountKey{edge: topology.NodeID(adoption.PrepaidEdge)})
+			if issuer == nil && adoption.PrepaidVersion != 0 && prepaid != nil && prepaid.version == adoption.PrepaidVersion && !isGranted[prepaid.edge] {
+				issuer = prepaid
+			}
+			switch {
+			case issuer == nil || issuer.acknowledgedAt > clock.Millis(adoption.ReservedUntilMs):
+			case isRunning[issuer]:
+				l.sharedFloors = append(l.sharedFloors, adoption)
+			default:
 				adoptionsByIssuer[issuer] = append(adoptionsByIssuer[issuer], adoption)
 			}
 		}
@@ -43,6 +62,36 @@ func (l *leadership) releaseAdopted(open accounts, grants []*message.Grant) (rel
 		}
 	}
 	return releases
+}
+
+// computeOverlap returns the floors of adopted sessions that are part of two of the liabilities of granted. An edge
+// cannot refuse such a session, so it reports the floor beyond its allowance, while the issuer still has it.
+func (l *leadership) computeOverlap(granted accounts, now clock.Millis) spending.Schedule {
+	l.sharedFloors = slices.DeleteFunc(l.sharedFloors, func(adoption *message.Adoption) bool {
+		return now > max(clock.Millis(adoption.CeilingUntilMs)+floorReturnLength, clock.Millis(adoption.ReservedUntilMs))
+	})
+	var sharedRate money.Rate
+	excess := noSpend
+	for _, adoption := range l.sharedFloors {
+		sharedRate += money.Rate(adoption.FloorRate)
+	}
+	for _, a := range granted {
+		if request := l.findFreshRequest(a, now); request != nil {
+			sharedRate += money.Rate(request.BorrowedRate)
+			for _, adoption := range request.Adoptions {
+				if clock.Millis(adoption.EchoedAfterMs) >= a.acknowledgedAt {
+					sharedRate += money.Rate(adoption.FloorRate)
+				}
+			}
+			excess = excess.Add(a.liability.Subtract(a.granted))
+		}
+	}
+	return excess.Min(spending.NewConstant(sharedRate))
+}
+
+// computeCommitted is WindowStatus.Committed for budget.
+func (s *settlement) computeCommitted(budget *windowBudget, open accounts) money.Fractional {
+	return budget.computeCommitted(open.listLiabilities()) - budget.sumCosts(s.overlap)
 }
 
 // buildRelease releases more than the floors only if the incarnation, under either allowance that it may hold, gives the
@@ -60,6 +109,7 @@ func (a *account) buildRelease(adoptions []*message.Adoption) *message.Release {
 			credit = credit.Add(spending.DecodeSchedule(adoption.Credit))
 		}
 		release.Rate += adoption.FloorRate
+		release.ManifestRate += adoption.ManifestRate
 		release.CeilingRate += max(adoption.FloorRate, ceilingRate)
 		release.LastingRate += max(adoption.FloorRate, lastingRate)
 	}

@@ -222,7 +222,7 @@ func (w *world) exchange(v *viewer) {
 		report.MaxKbps = topKbps
 	}
 	if v.path == topology.NoPop && proposal.RequestsUngatedFallback {
-		kbps, _ := e.limiter.LimitManifestKbps(now, report.Channel, target, topKbps)
+		kbps, _ := e.limiter.LimitManifestKbps(now, &report, target, topKbps)
 		report.MaxKbps = uint16(kbps)
 	}
 	directive.MaxKbps = report.MaxKbps

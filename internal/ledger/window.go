@@ -40,7 +40,7 @@ func (l *Ledger) GetWindowStatus(window topology.BudgetWindow) (status WindowSta
 		status.Estimated = min(s.spent, s.estimated).RoundUp()
 		status.Forecast = (s.spent - s.estimated + l.leadership.estimateUnmeteredSpend() + l.GetPacing().ForecastSpend).RoundUp()
 	}
-	status.Committed = budget.computeCommitted(l.state.accounts.listLiabilities()).RoundUp()
+	status.Committed = s.computeCommitted(&budget, l.state.accounts).RoundUp()
 	// The allowances that no session uses are refunded within seconds of a lower cap.
 	lowest := slices.Clone(s.fixed)
 	for _, r := range s.grantRequests {

@@ -60,6 +60,7 @@ type testEdge struct {
 	skew         clock.Millis
 	isPaused     bool
 	channelCount int
+	disk         *disk.Disk
 }
 
 func (e *testEdge) listCharges(yield func(*spendlimit.SessionCharge) bool) {
@@ -179,7 +180,7 @@ func newWorld(t testing.TB, options worldOptions) *world {
 func (w *world) startNodes() {
 	t := w.settings.Topology
 	for _, name := range t.ListNodes(config.RoleEdge) {
-		w.edges = append(w.edges, &testEdge{name: name})
+		w.edges = append(w.edges, &testEdge{name: name, disk: disk.New()})
 		w.startEdge(w.edges[len(w.edges)-1])
 	}
 	for _, name := range t.ListNodes(config.RoleLedger) {
@@ -208,6 +209,7 @@ func (w *world) newEnvironment(self topology.NodeID, now clock.Millis) role.Envi
 
 func (w *world) startEdge(e *testEdge) {
 	env := w.newEnvironment(e.name, w.now+e.skew)
+	env.FileSystem = e.disk
 	e.limiter = spendlimit.NewSpendLimiter(env)
 	e.channelCount = len(w.settings.Topology.Channels)
 	e.clockID = player.NewClockID(env.Incarnation)

@@ -3,6 +3,7 @@ package status
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
@@ -62,7 +63,11 @@ func (d *diagnosis) checkJoiners() {
 	}
 	for _, cause := range slices.Sorted(maps.Keys(countByCause)) {
 		count := countByCause[cause]
-		d.addWithMagnitude(float64(count), Warning, kindJoinersWaiting, cause, "%d joiners are waiting for %s", count, causeTexts[cause])
+		text := causeTexts[cause]
+		if fromMs := d.getLiveStatus(topology.NodeID(d.cluster.Budget.Leader)).GetLedger().GetLimitingCapFromMs(); cause == causeMoney && fromMs != 0 {
+			text = "money: the lower cap from " + toTime(fromMs).Format(time.RFC3339) + " cannot pay for another viewer who plays on until then"
+		}
+		d.addWithMagnitude(float64(count), Warning, kindJoinersWaiting, cause, "%d joiners are waiting for %s", count, text)
 	}
 }
 

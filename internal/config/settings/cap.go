@@ -16,6 +16,9 @@ import (
 // realignmentNotice is the time in which a new window boundary must reach all nodes.
 const realignmentNotice = time.Minute
 
+// capHorizon is how far ahead a scheduled cap limits the floors of today. It is the longest lifetime of a playback token.
+const capHorizon = 7 * 24 * time.Hour
+
 // The separators of the text of a cap calendar, as in "$400, then $900 from 2030-06-01T19:00:00Z". It is stored as
 // Settings.FileCap.
 const (
@@ -30,16 +33,25 @@ func (s *Settings) GetCap(window topology.BudgetWindow) (limit, target money.Mic
 }
 
 // GetSustainableCap returns the most that a constant spend rate may cost in window, if it must also fit the cap of
-// every later window, which may be lower or last longer.
+// every later window within capHorizon, which may be lower or last longer.
 func (s *Settings) GetSustainableCap(window topology.BudgetWindow) money.Micros {
 	windows := s.Topology.Windows
-	current, later := s.Topology.Deployment.Budget.SplitSchedule(windows.StartOf(window).Time())
-	lowestDollars := current.CapDollars
-	for _, entry := range later {
-		lowestDollars = min(lowestDollars, entry.CapDollars)
-	}
 	lengthRatio := float64(windows.StartOf(window+1)-windows.StartOf(window)) / float64(windows.GetMaxLength())
-	return money.FromDollars(lowestDollars * lengthRatio)
+	return money.FromDollars(s.FindLowestCap(window).CapDollars * lengthRatio)
+}
+
+// FindLowestCap returns the first of the lowest caps from window on, within capHorizon. Its From is zero if that is the
+// cap of window.
+func (s *Settings) FindLowestCap(window topology.BudgetWindow) config.ScheduledCap {
+	start := s.Topology.Windows.StartOf(window).Time()
+	lowest, later := s.Topology.Deployment.Budget.SplitSchedule(start)
+	lowest.From = time.Time{}
+	for _, entry := range later {
+		if entry.CapDollars < lowest.CapDollars && entry.From.Sub(start) <= capHorizon {
+			lowest = entry
+		}
+	}
+	return lowest
 }
 
 func formatAmounts(capDollars, targetDollars float64) string {

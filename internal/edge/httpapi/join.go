@@ -55,9 +55,8 @@ type SessionResponse struct {
 	Pathways []string `json:"pathways"`
 	// ManifestKbps is the highest BANDWIDTH that the session's manifest may list.
 	ManifestKbps uint32 `json:"manifest_kbps"`
-	// MediaExpiresAtMs is the latest expiry of the session's signed URLs at a provider without a gate. It is absent without
-	// budget.media_url_lifetime.
-	MediaExpiresAtMs clock.Millis `json:"media_expires_at_ms,omitempty"`
+	// MediaExpiresAtMs is the latest expiry of the session's signed URLs at a provider without a gate.
+	MediaExpiresAtMs clock.Millis `json:"media_expires_at_ms"`
 }
 
 // waitResponse names the session, so that the backend's retry is the same joiner.
@@ -114,9 +113,7 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 		CeilingKbps: channel.limitsKbps[channel.Ladder.FindRung(state.Ceiling.Kbps)], Pathways: names,
 		ManifestKbps: channel.limitsKbps[channel.Ladder.FindRung(uint32(cmp.Or(state.MaxKbps, math.MaxUint16)))],
 	}
-	if lifetime := c.topology.Deployment.Budget.MediaURLLifetime; lifetime > 0 {
-		response.MediaExpiresAtMs = state.IssuedAt + clock.FromDuration(lifetime)
-	}
+	response.MediaExpiresAtMs = state.IssuedAt + clock.FromDuration(c.topology.Deployment.Budget.GetMediaURLLifetime())
 	writeJSON(writer, http.StatusCreated, response)
 }
 

@@ -113,6 +113,9 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 	}
 	l.setCharge(now, c, pop, c.rates.max(l.computeRates(now, report, pop, grant)))
 	l.addUnextended(grant, paidRates)
+	l.totals.setBorrowed(c, c.flags&transfersFloor != 0 && c.adoptedIdleUntil.Expand(now) > now)
+	c.adoptedAt = clock.Stamp(now)
+	c.flags |= awaitsFunding
 	c.setGrant(max(report.HeldIssuedAt, now-spending.Guard), pop, grant)
 	c.adoptedCeilingUntil = clock.Stamp(cmp.Or(report.Held.CeilingUntil, now-clock.Hour))
 	c.flags |= holdsAdoptedGrant

@@ -137,6 +137,10 @@ func (l *SpendLimiter) canReserveFloor(c *SessionCharge, p *Proposal, floorRate 
 	if floorRate <= c.rates[spending.PeriodFloor] {
 		return true
 	}
+	if !l.fitsManifestLimit(c, p, floorRate) {
+		l.arrivals.current.refusedManifestRate += floorRate
+		return false
+	}
 	if l.isDeferrable(p) && !l.hasSpareFloors(p) {
 		return false
 	}
@@ -206,7 +210,7 @@ func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposa
 		grant.ReducedUntil = l.periods[period].until
 	}
 	if p.Report.Flags&player.StepsDown != 0 {
-		grant.CeilingUntil -= l.computeStepDownLength(p, rung, ceilingRate, floorRate)
+		grant.CeilingUntil -= l.computeStepDownLength(p, rung, floorRate)
 	}
 	// A step that costs only floorRate is covered by the session's floor reservation, so it gets its full length
 	// whatever the allowance is.
@@ -327,6 +331,11 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 		l.arrivals.current.burstCost += o.burstCost
 	}
 	l.bucket.level -= o.burstCost
+	c.profile = newPlayerProfile(p.Report)
+	if p.coversManifest {
+		c.flags |= coversManifest
+	}
+	l.markBorrowed(now, c, p.Report, &o.grant)
 	l.setCharge(now, c, chargedPop, c.rates.max(o.rates))
 	c.setGrant(now, p.Pop, o.grant)
 	if p.Report.Held.Kbps == 0 && c.flags&isIssued == 0 {
@@ -341,7 +350,6 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 	}
 	expiresAt := o.grant.IdleUntil
 	if p.coversManifest {
-		c.flags |= coversManifest
 		expiresAt = max(expiresAt, now+l.model.MediaURLLifetime)
 	}
 	c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), expiresAt))

@@ -8,7 +8,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-type chargeFlags uint16
+type chargeFlags uint32
 
 const (
 	// isIssued means that the last grant is this edge's own, and not an adopted one.
@@ -43,6 +43,18 @@ const (
 	isBuffered
 	// holdsAdoptedGrant means that the session has neither echoed a grant nor become inactive since its last adoption.
 	holdsAdoptedGrant
+	// isManifestCounted means that the floor is part of totals.manifestRate.
+	isManifestCounted
+	// isBorrowed means that the floor is part of totals.borrowedRate.
+	isBorrowed
+	// isSilentViewer means that the session is part of totals.silentViewerCount.
+	isSilentViewer
+	// awaitsFunding means that the ledger has acknowledged no request that was sent after adoptedAt.
+	awaitsFunding
+	// wasAdoptedBorrowed is Grant.IsBorrowed of the last adopted grant.
+	wasAdoptedBorrowed
+	// isFundedByPeer means that the session has left for a peer, whose floor the allowances from fundedVersion on count.
+	isFundedByPeer
 )
 
 // SessionCharge is the most that one session can spend under the grants that it may hold. The zero value is no charge.
@@ -60,6 +72,8 @@ type SessionCharge struct {
 	lockedUntil clock.Stamp
 	// These times and adoptedKbps are the last adopted grant. issuer is its clock until the session has taken another.
 	adoptedCeilingUntil, adoptedReducedUntil, adoptedIdleUntil clock.Stamp
+	adoptedAt, fundedVersion                                   clock.Stamp
+	profile                                                    playerProfile
 	issuer                                                     player.ClockID
 	class                                                      classIndex
 	usedKbps                                                   uint32
@@ -95,7 +109,7 @@ func (c *SessionCharge) setGrant(issuedAt clock.Millis, pop topology.PopID, gran
 // computeRates returns the cost of grant for the player of report on pop.
 func (l *SpendLimiter) computeRates(now clock.Millis, report *player.Report, pop topology.PopID, grant player.Grant) periodRates {
 	floorRate := l.model.ComputeFloorRate(report, pop, grant.CoversManifest)
-	rung := l.model.Topology.Channels[report.Channel].Ladder.FindRung(grant.Kbps)
+	rung := spending.FindChargedRung(l.model.Topology.Channels[report.Channel].Ladder, grant.Kbps)
 	return l.assignRates(now, grant, l.model.ComputeRungRate(report, pop, rung, floorRate), l.model.ComputeRungRate(report, pop, rung-1, floorRate), floorRate)
 }
 
@@ -177,20 +191,6 @@ func (l *SpendLimiter) dropEndedPeriods(now clock.Millis, c *SessionCharge) {
 	l.totals.pops[c.pop].addRate(now, c.rates[spending.PeriodCeiling]-previousRate)
 }
 
-// scaleCharge multiplies the rates of c by factor. Its next echo lowers them to the exact ones.
-func (l *SpendLimiter) scaleCharge(now clock.Millis, c *SessionCharge, factor float64) {
-	l.clearUnsteered(c)
-	if c.flags&isIdle != 0 {
-		l.endIdle(now, c)
-		defer l.startIdle(now, c)
-	}
-	rates := c.rates
-	for period, rate := range rates {
-		rates[period] = rate.Scale(factor)
-	}
-	l.totals.setRates(now, c, c.pop, rates)
-}
-
 // clearUnsteered precedes each change of the floor of c.
 func (l *SpendLimiter) clearUnsteered(c *SessionCharge) {
 	if c.flags&isUnsteered != 0 {
@@ -223,6 +223,8 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 			return false
 		}
 		l.removeViewer(now, c)
+		l.totals.setSilentViewer(c, c.flags&(isPassive|coversManifest) == isPassive|coversManifest)
+		l.totals.setBorrowed(c, false)
 		c.flags &^= holdsAdoptedGrant
 		c.flags |= isInactive
 		if now < c.findCeilingEnd(now) || l.mayBeTransferred(now, c) {
@@ -236,14 +238,20 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 	l.dropEndedPeriods(now, c)
 	floorRate := c.rates[spending.PeriodFloor]
 	meteredUntil := max(clock.Millis(l.accepted.MeteredUntilMs), now-spending.MaxMeterWait)
-	if meteredUntil < c.expiresAt.Expand(now)+spending.Guard {
+	isReturned := c.flags&isFundedByPeer != 0 && clock.Millis(l.accepted.Version) >= c.fundedVersion.Expand(now)
+	if !isReturned && meteredUntil < c.expiresAt.Expand(now)+spending.Guard {
 		return false
 	}
 	l.endIdle(now, c)
 	l.detachCeilings(now, c)
 	l.totals.setRates(now, c, c.pop, periodRates{})
-	l.totals.cumulativeExpiredRate += floorRate
-	l.totals.addExpired(now, c.pop, floorRate)
+	l.totals.setSilentViewer(c, false)
+	if isReturned {
+		l.returnFloors(floorRate)
+	} else {
+		l.totals.cumulativeExpiredRate += floorRate
+		l.totals.addExpired(now, c.pop, floorRate)
+	}
 	*c = SessionCharge{}
 	return true
 }
@@ -258,6 +266,7 @@ func (l *SpendLimiter) Release(now clock.Millis, c *SessionCharge, report *playe
 		l.endIdle(now, c)
 	}
 	l.removeViewer(now, c)
+	l.totals.setSilentViewer(c, false)
 	l.totals.setRates(now, c, c.pop, periodRates{})
 	*c = SessionCharge{}
 	return true

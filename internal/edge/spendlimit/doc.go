@@ -24,9 +24,9 @@
 // # Manifests
 //
 // On a PoP without a gate, only its manifest limits a player without the module. A session is given such a pathway only
-// with a grant that covers the manifest, whose floor is the peak of the manifest's top rung. The charge falls again when
-// a standard player on a gated PoP echoes a grant without that cover. The tops are chosen at the join, so that the floors
-// of the whole audience fit the cap.
+// with a grant that covers the manifest, whose floor is the peak of the manifest's top rung. A standard player has all the
+// standard PoPs of its region from its start. The tops are chosen at the join, so that the floors of the whole audience
+// fit the cap.
 //
 // # Adoption
 //
@@ -42,4 +42,7 @@
 //   - It keeps the whole charge of an inactive session whose ceiling ends in the allowance's spending.TransferWindow.
 //   - It forfeits that charge if the session returns with a peer's grant.
 //   - Its floors and later steps together stay within the lasting limit, so no spare floor can use a kept charge's money.
+//
+// Once the ledger has recorded the adopter's commitment, the adopter also names the session to its issuer, which returns
+// the floor to the ledger when the old ceiling has ended.
 package spendlimit

@@ -7,7 +7,6 @@ import (
 
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/settings"
-	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
@@ -72,9 +71,15 @@ type SpendLimiter struct {
 	throttle  throttle
 	adoptions adoptionLog
 	transfers []transfer
-	arrivals  recentSums[arrivals]
-	growth    growthMeter
-	joiners   joinerBudget
+	// fundedSessions is the next result of TakeFundedSessions.
+	fundedSessions []*message.FundedSessions
+	returns        []floorReturn
+	prepaid        prepaidStore
+	// prepaidPeers has the peers' processes that have admitted sessions on a prepaid allowance.
+	prepaidPeers map[player.ClockID]prepaidPeer
+	arrivals     recentSums[arrivals]
+	growth       growthMeter
+	joiners      joinerBudget
 	// droppedRates is what the charges will fall by once the grants that have lost their reduced step are echoed.
 	droppedRates recentSums[money.Rate]
 	// stoppingSince is the time of the first call of ReleaseReserves, or 0.
@@ -91,36 +96,27 @@ type periodLimit struct {
 	raiseRate, rate, boundRate money.Rate
 }
 
-// NewSpendLimiter returns a SpendLimiter with the prepaid allowance of env.Self. It sends its requests through env.Send.
+// NewSpendLimiter returns a SpendLimiter with the prepaid allowance that env.DataDirectory has. It sends its requests through env.Send.
 func NewSpendLimiter(env role.Environment) *SpendLimiter {
 	l := &SpendLimiter{
 		env: env, model: spending.NewCostModel(env.Settings.Topology), clockID: player.NewClockID(env.Incarnation),
 		accepted: &message.Allowance{ValidUntilMs: math.MaxInt64, CapRate: math.MaxInt64}, bound: spending.NewConstant(0),
-		throttle: newThrottle(), refreshedAt: env.StartedAt, answeredAt: env.StartedAt - spending.ConfirmationTimeout - 1,
+		prepaidPeers: map[player.ClockID]prepaidPeer{}, throttle: newThrottle(), refreshedAt: env.StartedAt, answeredAt: env.StartedAt - spending.ConfirmationTimeout - 1,
 	}
+	l.prepaid = openPrepaidStore(env)
 	l.Reconfigure(env.StartedAt, env.Settings, nil)
 	return l
 }
 
-// Reconfigure installs updated. If costs rise, so do the charges, which are those of all sessions.
+// Reconfigure installs updated. The charges, which are those of all sessions, follow its costs.
 func (l *SpendLimiter) Reconfigure(now clock.Millis, updated *settings.Settings, charges iter.Seq[*SessionCharge]) {
 	previous := l.model
 	l.env.Settings = updated
 	l.model = spending.NewCostModel(updated.Topology)
 	l.totals.pops = sliceutil.Extend(l.totals.pops, len(updated.Topology.Pops))
-	if factor := previous.ComputeCostFactor(l.model); factor > 1 {
-		l.bound = l.bound.Scale(factor)
-		for c := range charges {
-			l.scaleCharge(now, c, factor)
-		}
-		for pop := range l.totals.pops {
-			surcharge := l.totals.pops[pop].expiredRate.Scale(factor - 1)
-			l.totals.cumulativeExpiredRate += surcharge
-			l.totals.addExpired(now, topology.PopID(pop), surcharge)
-		}
-	}
+	l.repriceCharges(now, previous, charges)
 	if l.IsPrepaid() {
-		l.setAllowance(spending.NewConstant(l.model.ComputePrepaidRate(l.env.Self)))
+		l.setAllowance(spending.NewConstant(min(money.Rate(l.prepaid.found.GetRate()), l.model.ComputePrepaidRate(l.env.Self))))
 	}
 	l.refresh(now)
 }
@@ -141,7 +137,11 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 		if !l.hasMissedRound(now) {
 			l.totals.addForfeited(l.totals.forfeitedRates, -1)
 		}
+		l.finishReturns()
+		expiredRate := l.totals.expiredRate
 		l.totals.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate))
+		l.returnFloors(expiredRate - l.totals.expiredRate)
+		l.prepaid.store(allowance.Prepaid)
 		l.refresh(now)
 	}
 }
@@ -282,7 +282,7 @@ func (l *SpendLimiter) findThrottleLimit(now clock.Millis) money.Rate {
 // unused so that the burst bucket can pay for the waiting arrivals.
 func (l *SpendLimiter) computeFixedRate() money.Rate {
 	burstRate := max(l.arrivals.current.burstCost, l.arrivals.previous.burstCost).RateOver(l.model.ReportInterval)
-	return l.totals.idleRate + l.totals.expiredRate + l.totals.unsteeredRate + l.totals.forfeitedRates[spending.PeriodCeiling] + burstRate
+	return l.totals.idleRate + l.totals.expiredRate + l.totals.returnedRate + l.totals.unsteeredRate + l.totals.forfeitedRates[spending.PeriodCeiling] + burstRate
 }
 
 // Status is a SpendLimiter's state.

@@ -56,6 +56,7 @@ func (f *fixture) grant(schedule spending.Schedule) *message.Allowance {
 	allowance := &message.Allowance{Incarnation: incarnation, Version: f.version, RequestMs: int64(f.now), Schedule: schedule.Encode()}
 	allowance.ValidUntilMs = int64(f.now + 20*clock.Minute)
 	allowance.MeteredUntilMs = int64(f.now)
+	allowance.AcknowledgedAtMs = int64(f.now)
 	allowance.IdleLengthMs = int64(f.idleLength)
 	// The meters show no spend of inactive sessions.
 	for _, request := range roletest.Take[*message.AllowanceRequest](f.outbox) {

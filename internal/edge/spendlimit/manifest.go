@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -72,8 +73,7 @@ func computeFreeFraction(floorShare float64) float64 {
 func (l *SpendLimiter) recordJoiner(now clock.Millis, p *Proposal) {
 	pop := p.Pop
 	floorRate := l.model.ComputeFloorRate(p.Report, pop, p.coversManifest || p.RequestsUngatedFallback)
-	channel := &l.model.Topology.Channels[p.Report.Channel]
-	rate := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0))
+	rate := l.computeJoinerRate(now, l.model.ComputeManifestRate(p.Report, pop, 0))
 	credit := l.joiners.credit + 1 - float64(floorRate)/max(1, rate)
 	l.joiners.credit = min(max(credit, -creditJoinerCount), maxCreditFactor*creditJoinerCount)
 	l.joiners.counts.current++
@@ -84,19 +84,36 @@ func (l *SpendLimiter) ComputeViewerKbps(now clock.Millis) float64 {
 	return l.computeViewerRate(now) / float64(l.model.Topology.LowestPrice)
 }
 
-// LimitManifestKbps returns the highest rung up to maxKbps whose peak the floor of a joiner on pop can pay for. If it cannot
-// pay for any, isAffordable is false, and kbps is the highest rung that costs no more than the lowest.
-func (l *SpendLimiter) LimitManifestKbps(now clock.Millis, id topology.ChannelID, pop topology.PopID, maxKbps uint32) (kbps uint32, isAffordable bool) {
-	channel := &l.model.Topology.Channels[id]
-	limit := l.computeJoinerRate(now, l.model.ComputeManifestRate(channel, pop, 0)) * (1 + l.joiners.credit/creditJoinerCount)
+// LimitManifestKbps returns the highest rung up to maxKbps whose peak the floor of the joiner of report on pop can pay for. If it
+// cannot pay for any, isAffordable is false, and kbps is the highest rung that costs no more than the lowest.
+func (l *SpendLimiter) LimitManifestKbps(now clock.Millis, report *player.Report, pop topology.PopID, maxKbps uint32) (kbps uint32, isAffordable bool) {
+	channel := &l.model.Topology.Channels[report.Channel]
+	limit := l.computeJoinerRate(now, l.model.ComputeManifestRate(report, pop, 0)) * (1 + l.joiners.credit/creditJoinerCount)
 	if !l.IsConfirmed(now) {
 		spareRate := l.periods[spending.PeriodFloor].rate - l.totals.rates[spending.PeriodFloor]
 		limit = min(limit, float64(spareRate/unconfirmedManifestDivisor))
 	}
-	minRate := float64(l.model.ComputeManifestRate(channel, pop, 0))
+	minRate := float64(l.model.ComputeManifestRate(report, pop, 0))
 	rung := channel.Ladder.FindRung(maxKbps)
-	for float64(l.model.ComputeManifestRate(channel, pop, rung)) > max(limit, minRate) {
+	for float64(l.model.ComputeManifestRate(report, pop, rung)) > max(limit, minRate) {
 		rung--
 	}
 	return channel.Ladder[rung], minRate <= limit
+}
+
+// fitsManifestLimit reports whether the floors that cover a manifest stay within their limit if that of c rises to floorRate
+// for p. The ledger keeps only so much of a dead edge's allowance until the media URLs have expired.
+func (l *SpendLimiter) fitsManifestLimit(c *SessionCharge, p *Proposal, floorRate money.Rate) bool {
+	if !p.coversManifest || l.accepted.ManifestLimit == nil {
+		return true
+	}
+	if c.flags&isManifestCounted != 0 {
+		floorRate -= c.rates[spending.PeriodFloor]
+	}
+	return l.totals.manifestRate+floorRate <= money.Rate(*l.accepted.ManifestLimit)+l.adoptions.getRecentRate(spending.PeriodFloor)
+}
+
+// HasUngatedFallback is that of spending.CostModel.
+func (l *SpendLimiter) HasUngatedFallback(report *player.Report) bool {
+	return l.model.HasUngatedFallback(report)
 }

@@ -50,12 +50,10 @@ func (l *SpendLimiter) recordBuffer(now clock.Millis, c *SessionCharge, report *
 	l.totals.buffers.addSession(now, c, c.rates[spending.PeriodCeiling])
 }
 
-// computeStepDownLength returns the time at ceilingRate that costs as much above the floor as the step-down from rung, at one
-// rung a second.
-func (l *SpendLimiter) computeStepDownLength(p *Proposal, rung int, ceilingRate, floorRate money.Rate) (length clock.Millis) {
-	for lower := 1; lower < rung && ceilingRate > floorRate; lower++ {
-		excessRate := l.model.ComputeRungRate(p.Report, p.Pop, lower, floorRate) - floorRate
-		length += 1 + clock.Millis(excessRate.Scale(float64(clock.Second)/float64(ceilingRate-floorRate)))
+// computeStepDownLength returns how long the step-down from rung, at one rung a second, costs more than floorRate.
+func (l *SpendLimiter) computeStepDownLength(p *Proposal, rung int, floorRate money.Rate) (length clock.Millis) {
+	for lower := rung - 1; l.model.ComputeRungRate(p.Report, p.Pop, lower, floorRate) > floorRate; lower-- {
+		length += clock.Second
 	}
 	return length
 }

@@ -83,7 +83,12 @@ func (l *SpendLimiter) activate(now clock.Millis, c *SessionCharge, report *play
 		l.growth.netJoinCount++
 	}
 	l.totals.setKept(c, false)
-	c.flags &^= isInactive | isPassive | hasUnpaidFailures
+	l.totals.setSilentViewer(c, false)
+	if c.flags&isBorrowed != 0 && now >= c.adoptedIdleUntil.Expand(now) {
+		l.totals.setBorrowed(c, false)
+	}
+	c.profile = newPlayerProfile(report)
+	c.flags &^= isInactive | isPassive | hasUnpaidFailures | isFundedByPeer
 	if report.Kind == player.Passive {
 		c.flags |= isPassive
 	}

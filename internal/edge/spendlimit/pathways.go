@@ -14,14 +14,13 @@ const (
 	premiumFloorShare = 0.35
 	// urgentFloorShare is the share at which urgent sessions get no more.
 	urgentFloorShare = 0.98
-	// releaseRange is the range of Allowance.FloorShare, below targetFloorShare, over which the sessions on gated PoPs
-	// lose their fallbacks without a gate.
-	releaseRange = 0.15
+	// deferrableFloorShare is the share at which other deferrable proposals get no more.
+	deferrableFloorShare = 0.72
 )
 
 // observePathways reports whether the player of report has a pathway without a gate, and then sets that flag of c.
 func (l *SpendLimiter) observePathways(c *SessionCharge, report *player.Report) (hasUngatedPathway bool) {
-	hasUngatedPathway = report.Held.CoversManifest || l.model.IsUnbounded(report.Kind, report.Path)
+	hasUngatedPathway = report.Held.CoversManifest || l.model.IsUnbounded(report.Kind, report.Path) || l.model.HasUngatedFallback(report)
 	if hasUngatedPathway {
 		c.flags |= coversManifest
 	}
@@ -31,21 +30,14 @@ func (l *SpendLimiter) observePathways(c *SessionCharge, report *player.Report) 
 // mustCoverManifest reports whether the session of p can use a PoP without a gate whatever its next grant is. A passive
 // player keeps its first pathways.
 func (l *SpendLimiter) mustCoverManifest(p *Proposal) bool {
-	return l.model.IsUnbounded(p.Report.Kind, p.Pop) || p.Report.Kind == player.Passive && p.Report.Held.CoversManifest
+	return l.model.IsUnbounded(p.Report.Kind, p.Pop) || l.model.HasUngatedFallback(p.Report) ||
+		p.Report.Kind == player.Passive && p.Report.Held.CoversManifest
 }
 
-// canOfferUngatedFallback reports whether to try a grant that covers the manifest on a gated PoP.
+// canOfferUngatedFallback reports whether to try a grant that covers the manifest on a gated PoP. A passive player can get
+// its pathways only at its start.
 func (l *SpendLimiter) canOfferUngatedFallback(p *Proposal) bool {
-	if !p.RequestsUngatedFallback || l.mustCoverManifest(p) {
-		return false
-	}
-	// A passive player can get its pathways only at its start. A standard one gets them with a poll, so that a burst of
-	// joins leaves the floors to the passive ones.
-	if isFirstGrant := p.Report.Held.Kbps == 0; isFirstGrant || p.Report.Kind == player.Passive {
-		return isFirstGrant && p.Report.Kind == player.Passive
-	}
-	// As the floors run out, one session after another gives its own up. Dither keeps them from all doing so at once.
-	return p.IsUrgent || l.accepted.FloorShare < targetFloorShare-releaseRange*float64(p.Dither)
+	return p.RequestsUngatedFallback && p.Report.Kind == player.Passive && p.Report.Held.Kbps == 0 && !l.mustCoverManifest(p)
 }
 
 // canKeepPathways reports whether p is for a standard player that is paid for if it stays as it is.
@@ -67,7 +59,7 @@ func (l *SpendLimiter) isUngatedPremium(id topology.PopID) bool {
 
 // hasSpareFloors reports whether the deferrable p may raise its floor.
 func (l *SpendLimiter) hasSpareFloors(p *Proposal) bool {
-	maxShare := targetFloorShare - releaseRange
+	maxShare := deferrableFloorShare
 	if !p.IsUrgent && l.isUngatedPremium(p.Pop) {
 		maxShare = premiumFloorShare
 	}

@@ -54,21 +54,15 @@ func newJoiner(kind player.Kind) *session {
 	return &session{report: player.Report{Kind: kind, Path: topology.NoPop, MaxKbps: manifestKbps}}
 }
 
-func TestStandardPlayerPaysForItsManifestOnlyWithAnUngatedPathway(t *testing.T) {
+func TestStandardPlayerPaysForItsManifestWhileItsRegionHasAnUngatedPop(t *testing.T) {
 	f := newPartlyGatedFixture()
 	s := newJoiner(player.Standard)
 	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop})
-	f.expectFloor(t, "on a gated PoP", gatedFloorKbps)
-	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop, RequestsUngatedFallback: true})
-	f.expectFloor(t, "with an ungated fallback", manifestKbps)
+	f.expectFloor(t, "on a gated PoP", manifestKbps)
 	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.BravoPop})
 	f.expectFloor(t, "on an ungated PoP", manifestKbps)
-	s.report.Flags = player.PathUnconfirmed
 	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop})
-	f.expectFloor(t, "before it has left the ungated PoP", manifestKbps)
-	s.report.Flags = 0
-	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop})
-	f.expectFloor(t, "after it has left", gatedFloorKbps)
+	f.expectFloor(t, "after it has left that", manifestKbps)
 }
 
 func TestPassivePlayerKeepsTheCostOfItsFirstPathways(t *testing.T) {
@@ -82,11 +76,13 @@ func TestPassivePlayerKeepsTheCostOfItsFirstPathways(t *testing.T) {
 }
 
 func TestUnaffordableUngatedFallbackLeavesAGatedGrant(t *testing.T) {
-	f := newPartlyGatedFixture()
-	f.grantKbps(manifestKbps - 1)
-	s := newJoiner(player.Standard)
-	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop, Rung: 2, RequestsUngatedFallback: true, IsUrgent: true})
-	if grant := s.report.Held; grant.CoversManifest || grant.Kbps != 1100 {
-		t.Errorf("the grant is %+v, expected 1100 kbit/s without CoversManifest", grant)
+	for kind, expectedKbps := range map[player.Kind]uint32{player.Passive: 1100, player.Standard: 0} {
+		f := newPartlyGatedFixture()
+		f.grantKbps(manifestKbps - 1)
+		s := newJoiner(kind)
+		f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop, Rung: 2, RequestsUngatedFallback: true, IsUrgent: true})
+		if grant := s.report.Held; grant.CoversManifest || grant.Kbps != expectedKbps {
+			t.Errorf("the grant of kind %d is %+v, expected %d kbit/s without CoversManifest", kind, grant, expectedKbps)
+		}
 	}
 }

@@ -17,6 +17,8 @@ type arrivals struct {
 	floorRate        money.Rate
 	refusedRates     periodRates
 	refusedJoinCount int64
+	// refusedManifestRate is the floors that did not fit Allowance.ManifestLimit.
+	refusedManifestRate money.Rate
 	// burstCost is the cost of the joiners' tokens, and of the arrivals that the burst bucket could not pay for.
 	burstCost money.Fractional
 }
@@ -69,7 +71,6 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 		Version:               l.accepted.Version,
 		Receipt:               l.accepted.Receipt,
 		SettingsVersion:       l.env.Settings.Version,
-		Commitment:            commitment.Encode(),
 		Expiring:              l.expiring.Encode(),
 		ChargedRate:           int64(l.totals.rates[spending.PeriodCeiling]),
 		IsStopping:            l.stoppingSince != 0,
@@ -85,6 +86,12 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 		Credits:               l.totals.credits.appendSchedule(nil).Encode(),
 		BufferedMicros:        int64(l.totals.buffers.computeValue(now)),
 		LastingRate:           int64(l.totals.rates[spending.PeriodGateCeiling]),
+		ManifestRate:          int64(l.totals.manifestRate),
+		RefusedManifestRate:   int64(max(l.arrivals.current.refusedManifestRate, l.arrivals.previous.refusedManifestRate)),
+		SilentViewerCount:     l.totals.silentViewerCount,
+		BorrowedRate:          int64(l.totals.borrowedRate),
+		StoredPrepaidRate:     l.prepaid.getStoredRate(),
+		LackedPrepaid:         l.prepaid.found.Version == 0,
 	}
 	refusedRates := l.arrivals.current.refusedRates.max(l.arrivals.previous.refusedRates)
 	for period := range spending.PeriodFloor {
@@ -98,6 +105,7 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 		request.DemandRates = append(request.DemandRates, int64(requestedRate))
 	}
 	request.DemandRates = append(request.DemandRates, int64(l.totals.rates[spending.PeriodFloor]+refusedRates[spending.PeriodFloor]))
+	l.removeReturned(request, commitment)
 	for pop := range l.totals.pops {
 		if charge := &l.totals.pops[pop]; charge.rate != 0 || charge.charged != 0 {
 			charge.addRate(now, 0)

@@ -30,7 +30,13 @@ type totals struct {
 	cumulativeExpiredRate money.Rate
 	// viewerCount is the number of active sessions that have a path.
 	viewerCount int64
-	pops        []popCharge
+	// silentViewerCount is the number of inactive passive sessions that can download from a PoP without a gate.
+	silentViewerCount int64
+	// manifestRate and borrowedRate are those of the AllowanceRequest.
+	manifestRate, borrowedRate money.Rate
+	// returnedRate is the part of rates that the floorReturns have.
+	returnedRate money.Rate
+	pops         []popCharge
 }
 
 // popCharge bounds the spend of this edge's sessions on one PoP. The ledger uses it while the PoP's meter is missing.
@@ -52,8 +58,15 @@ func (p *popCharge) addRate(now clock.Millis, rate money.Rate) {
 // setRates makes the active session of c cost rates on pop.
 func (t *totals) setRates(now clock.Millis, c *SessionCharge, pop topology.PopID, rates periodRates) {
 	t.setKept(c, false)
+	t.setFloorFlag(c, isManifestCounted, c.flags&coversManifest != 0, &t.manifestRate)
 	if rates == c.rates && pop == c.pop {
 		return
+	}
+	if c.flags&isManifestCounted != 0 {
+		t.manifestRate += rates[spending.PeriodFloor] - c.rates[spending.PeriodFloor]
+	}
+	if c.flags&isBorrowed != 0 {
+		t.borrowedRate += rates[spending.PeriodFloor] - c.rates[spending.PeriodFloor]
 	}
 	t.pops[c.pop].addRate(now, -c.rates[spending.PeriodCeiling])
 	t.pops[c.pop].usedKbps -= int64(c.usedKbps)
@@ -67,6 +80,31 @@ func (t *totals) setRates(now clock.Millis, c *SessionCharge, pop topology.PopID
 	t.buffers.addSession(now, c, rates[spending.PeriodCeiling]-c.rates[spending.PeriodCeiling])
 	c.rates = rates
 	c.pop = pop
+}
+
+// setFloorFlag sets or clears a flag of c that makes its floor part of sum.
+func (*totals) setFloorFlag(c *SessionCharge, flag chargeFlags, isSet bool, sum *money.Rate) {
+	if isSet && c.flags&flag == 0 {
+		c.flags |= flag
+		*sum += c.rates[spending.PeriodFloor]
+	} else if !isSet && c.flags&flag != 0 {
+		c.flags &^= flag
+		*sum -= c.rates[spending.PeriodFloor]
+	}
+}
+
+func (t *totals) setBorrowed(c *SessionCharge, borrows bool) {
+	t.setFloorFlag(c, isBorrowed, borrows, &t.borrowedRate)
+}
+
+func (t *totals) setSilentViewer(c *SessionCharge, isSilent bool) {
+	if isSilent && c.flags&isSilentViewer == 0 {
+		c.flags |= isSilentViewer
+		t.silentViewerCount++
+	} else if !isSilent && c.flags&isSilentViewer != 0 {
+		c.flags &^= isSilentViewer
+		t.silentViewerCount--
+	}
 }
 
 func (t *totals) setKept(c *SessionCharge, keeps bool) {

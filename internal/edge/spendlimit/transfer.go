@@ -13,7 +13,8 @@ import (
 // transfer is a message.Adoption under construction.
 type transfer struct {
 	transferKey
-	floorRate, ceilingRate, lastingRate money.Rate
+	floorRate, manifestRate, ceilingRate, lastingRate money.Rate
+	sessions                                          []uint64
 	// The credit is ceilingCredit until the ceilings end, and then reducedCredit until reducedUntil.
 	ceilingCredit, reducedCredit money.Rate
 	reducedUntil                 clock.Millis
@@ -33,7 +34,7 @@ func (l *SpendLimiter) startTransfer(now clock.Millis, c *SessionCharge, report 
 		l.totals.addForfeited(c.rates, 1)
 	}
 	c.issuer = 0
-	c.flags &^= transfersFloor | wasAdoptedCovering
+	c.flags &^= transfersFloor | wasAdoptedCovering | wasAdoptedBorrowed
 	if !l.isForeign(report) || !c.isEmpty() && (isAlternating || c.usedKbps != 0 || report.HeldIssuedAt <= c.issuedAt.Expand(now)) {
 		return
 	}
@@ -48,6 +49,21 @@ func (l *SpendLimiter) startTransfer(now clock.Millis, c *SessionCharge, report 
 	if grant.CoversManifest {
 		c.flags |= wasAdoptedCovering
 	}
+	if grant.IsBorrowed || report.Flags&player.StepsDown != 0 && (grant.CeilingUntil+player.MaxProvenError)%2 == 1 {
+		c.flags |= wasAdoptedBorrowed
+	}
+}
+
+// markBorrowed sets IsBorrowed of the next grant of c. A packed client echoes no flag, so it gets that as the lowest bit of
+// CeilingUntil.
+func (l *SpendLimiter) markBorrowed(now clock.Millis, c *SessionCharge, report *player.Report, grant *player.Grant) {
+	if c.flags&awaitsFunding != 0 && c.adoptedAt.Expand(now) < clock.Millis(l.accepted.AcknowledgedAtMs) {
+		c.flags &^= awaitsFunding
+	}
+	grant.IsBorrowed = c.flags&awaitsFunding != 0
+	if report.Flags&player.StepsDown != 0 && grant.IsBorrowed != (grant.CeilingUntil%2 == 1) {
+		grant.CeilingUntil--
+	}
 }
 
 // finishTransfer follows the first echo of this edge's grant, which proves that the session has given up the adopted one.
@@ -57,7 +73,14 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 		reservedUntil: min(c.adoptedIdleUntil.Expand(now), l.requestedAt+player.IdleTimeout) / clock.Second * clock.Second,
 	})
 	c.issuer = 0
-	grant := player.Grant{Kbps: uint32(c.adoptedKbps), ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: c.flags&wasAdoptedCovering != 0}
+	l.totals.setBorrowed(c, false)
+	t.sessions = append(t.sessions, report.Session)
+	if c.flags&wasAdoptedBorrowed != 0 {
+		return
+	}
+	// A release rounds a bitrate of an earlier ladder down.
+	ladder := l.model.Topology.Channels[report.Channel].Ladder
+	grant := player.Grant{Kbps: ladder[ladder.FindRung(uint32(c.adoptedKbps))], ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: c.flags&wasAdoptedCovering != 0}
 	reducedRate := l.computeRates(now, report, c.adoptedPop, grant)[spending.PeriodCeiling]
 	// The issuer keeps the charge that the grant had while its ceiling lasted.
 	grant.CeilingUntil = max(now, t.ceilingUntil)
@@ -67,6 +90,9 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 	rates := l.computeRates(now, report, c.adoptedPop, grant)
 	if c.flags&transfersFloor != 0 {
 		t.floorRate += rates[spending.PeriodFloor]
+		if grant.CoversManifest {
+			t.manifestRate += rates[spending.PeriodFloor]
+		}
 	}
 	t.ceilingRate += rates[spending.PeriodCeiling]
 	t.lastingRate += rates[spending.PeriodGateCeiling]
@@ -88,13 +114,22 @@ func (l *SpendLimiter) openTransfer(key transferKey) *transfer {
 // encodeTransfers drops the transfers that the ledger has recorded or would ignore, and returns the others.
 func (l *SpendLimiter) encodeTransfers(now clock.Millis) (encoded []*message.Adoption) {
 	oldest := max(clock.Millis(l.accepted.AcknowledgedAtMs), now-player.ProofLifetime)
+	for _, t := range l.transfers {
+		if t.echoedAfter < clock.Millis(l.accepted.AcknowledgedAtMs) {
+			l.fundedSessions = append(l.fundedSessions, &message.FundedSessions{
+				Clock: uint32(t.issuer), AllowanceVersion: l.accepted.Version, EchoedAfterMs: int64(t.echoedAfter), Sessions: t.sessions,
+			})
+		}
+	}
 	l.transfers = slices.DeleteFunc(l.transfers, func(t transfer) bool { return t.echoedAfter < oldest })
 	for _, t := range l.transfers {
+		peer := l.prepaidPeers[t.issuer]
 		credit := spending.NewConstant(t.reducedCredit).SwitchAt(t.reducedUntil, spending.NewConstant(0))
 		credit = spending.NewConstant(t.ceilingCredit).SwitchAt(t.ceilingUntil+clock.Second, credit)
 		encoded = append(encoded, &message.Adoption{
 			Clock: uint32(t.issuer), EchoedAfterMs: int64(t.echoedAfter), CeilingUntilMs: int64(t.ceilingUntil), ReservedUntilMs: int64(t.reservedUntil),
 			FloorRate: int64(t.floorRate), CeilingRate: int64(t.ceilingRate), LastingRate: int64(t.lastingRate), Credit: credit.Encode(),
+			ManifestRate: int64(t.manifestRate), PrepaidEdge: string(peer.edge), PrepaidVersion: peer.version,
 		})
 	}
 	return encoded

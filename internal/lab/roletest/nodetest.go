@@ -10,8 +10,12 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
+	"kiwara.example/steer/internal/storage/datadir"
+	"kiwara.example/steer/internal/storage/durable"
 )
 
 // Start is the time at which an environment starts: ten minutes into a budget window.
@@ -80,14 +84,18 @@ func Take[T proto.Message](outbox *Outbox) []Sent[T] {
 	return taken
 }
 
-// NewEnvironment returns the environment of the node self of NewDeployment.
+// NewEnvironment returns the environment of the node self of NewDeployment. An edge has its prepaid allowance on its disk.
 func NewEnvironment(self topology.NodeID, incarnation uint64) (role.Environment, *Outbox) {
 	outbox := &Outbox{}
-	return role.Environment{
+	env := role.Environment{
 		Self: self, Incarnation: incarnation, StartedAt: Start, Settings: settings.NewInitial(NewDeployment()),
 		Logger: slog.New(slog.DiscardHandler), FileSystem: disk.New(),
 		Send: func(to topology.NodeID, payload proto.Message) {
 			outbox.messages = append(outbox.messages, Sent[proto.Message]{to, payload})
 		},
-	}, outbox
+	}
+	if rate := spending.NewCostModel(env.Settings.Topology).ComputePrepaidRate(self); rate > 0 {
+		_ = durable.WriteMessage(env.FileSystem, datadir.PrepaidFile, &message.PrepaidAllowance{Version: 1, Rate: int64(rate)}) // The disk has no fault yet.
+	}
+	return env, outbox
 }

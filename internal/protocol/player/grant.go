@@ -29,6 +29,9 @@ type Grant struct {
 	// ForbidsRaise means that a gate keeps its own ceiling if that is lower. An edge that may raise no ceiling sets it,
 	// because a peer may have pushed the gate a cut that the player's state lacks.
 	ForbidsRaise bool
+	// IsBorrowed means that the issuer has adopted the session, and the ledger may not have charged it for that yet. The
+	// next adopter then releases nothing from the issuer's allowance.
+	IsBorrowed bool
 }
 
 // GrantStep is one part of a grant, in the form that the module and the gates enforce.

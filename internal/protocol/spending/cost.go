@@ -51,6 +51,22 @@ const (
 	PeriodCount
 )
 
+// FallbackPrices are the prices at which the players of a set of PoPs can fail over unasked.
+type FallbackPrices struct {
+	// FallbackPrice is the highest price of the standard PoPs. UngatedFallbackPrice is that of those without a gate, or 0
+	// if there is none.
+	FallbackPrice, UngatedFallbackPrice money.Price
+}
+
+func (p *FallbackPrices) addPop(t *topology.Topology, id topology.PopID) {
+	if pop := &t.Pops[id]; !pop.Premium && !t.Deployment.Pops[id].Retired {
+		p.FallbackPrice = max(p.FallbackPrice, pop.Price)
+		if pop.Gate == "" {
+			p.UngatedFallbackPrice = max(p.UngatedFallbackPrice, pop.Price)
+		}
+	}
+}
+
 // CostModel is what edges and the ledger derive from one version of the deployment.
 type CostModel struct {
 	Topology *topology.Topology
@@ -65,9 +81,9 @@ type CostModel struct {
 	PeakFactor                  float64
 	// MediaURLLifetime is how long after its last report a session can download from a PoP without a gate.
 	MediaURLLifetime clock.Millis
-	// FallbackPrice is the highest price of the standard PoPs, to which players can fail over unasked.
-	// UngatedFallbackPrice is that of those without a gate, or 0 if there is none.
-	FallbackPrice, UngatedFallbackPrice money.Price
+	// FallbackPrices is that of all PoPs. RegionPrices has that of each region's PoPs, its neighbors' included.
+	FallbackPrices
+	RegionPrices []FallbackPrices
 	// ExpectedViewerCount is the sum of the regions' peak audiences, or 0 if none gives one.
 	ExpectedViewerCount int
 	// StandardFloorRate is the floor of a player with a token bucket, on the first channel at FallbackPrice.
@@ -103,13 +119,14 @@ func NewCostModel(t *topology.Topology) *CostModel {
 			m.CheapestPop = topology.PopID(id)
 		}
 		if pop.Gate == "" {
-			m.MediaURLLifetime = clock.FromDuration(t.Deployment.Budget.MediaURLLifetime)
+			m.MediaURLLifetime = clock.FromDuration(t.Deployment.Budget.GetMediaURLLifetime())
 		}
-		if !pop.Premium && !t.Deployment.Pops[id].Retired {
-			m.FallbackPrice = max(m.FallbackPrice, pop.Price)
-			if pop.Gate == "" {
-				m.UngatedFallbackPrice = max(m.UngatedFallbackPrice, pop.Price)
-			}
+		m.addPop(t, topology.PopID(id))
+	}
+	m.RegionPrices = make([]FallbackPrices, len(t.Regions))
+	for index, region := range t.Regions {
+		for _, id := range region.Pops {
+			m.RegionPrices[index].addPop(t, id)
 		}
 	}
 	m.StandardFloorRate = m.FallbackPrice.RateAt(int64(t.Channels[0].Renditions[0].BucketBilledKbps))
@@ -119,6 +136,22 @@ func NewCostModel(t *topology.Topology) *CostModel {
 // IsUnbounded reports whether only its manifest limits a player of kind on pop, which may be topology.NoPop.
 func (m *CostModel) IsUnbounded(kind player.Kind, pop topology.PopID) bool {
 	return kind != player.Module && pop != topology.NoPop && m.Topology.Pops[pop].Gate == ""
+}
+
+// HasUngatedFallback reports whether the player of report can take a standard PoP without a gate, whatever the replies
+// list. The manifest of a standard player names every PoP of its region.
+func (m *CostModel) HasUngatedFallback(report *player.Report) bool {
+	return report.Kind == player.Standard && m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice > 0
+}
+
+// FindCheaperRegion returns the name of a region whose floors do not pay for a manifest that lists every PoP.
+func (m *CostModel) FindCheaperRegion() (name string, found bool) {
+	for id, prices := range m.RegionPrices {
+		if prices != m.FallbackPrices {
+			return m.Topology.Regions[id].Name, true
+		}
+	}
+	return "", false
 }
 
 // IsGatePolling reports whether the gate of pop has to ask for grants.
@@ -132,22 +165,23 @@ func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID, 
 	channel := &m.Topology.Channels[report.Channel]
 	price := m.Topology.Pops[pop].Price
 	if report.Kind != player.Module {
-		price = max(price, m.FallbackPrice)
+		price = max(price, m.RegionPrices[report.Cohort.Region()].FallbackPrice)
 	}
 	rate := price.RateAt(int64(channel.Renditions[0].BucketBilledKbps))
 	if report.Flags&player.NoBucket != 0 {
 		rate = price.RateAt(ComputeRetryKbps(channel))
 	}
 	if coversManifest {
-		rate = max(rate, m.ComputeManifestRate(channel, pop, FindTopRung(channel, report)))
+		rate = max(rate, m.ComputeManifestRate(report, pop, FindTopRung(channel, report)))
 	}
 	return rate
 }
 
-// ComputeManifestRate returns the most that a player whose manifest ends at rung can spend where pop or its fallbacks
-// have no gate.
-func (m *CostModel) ComputeManifestRate(channel *topology.Channel, pop topology.PopID, rung int) money.Rate {
-	price := m.UngatedFallbackPrice
+// ComputeManifestRate returns the most that the player of report, with a manifest that ends at rung, can spend where pop
+// or its fallbacks have no gate.
+func (m *CostModel) ComputeManifestRate(report *player.Report, pop topology.PopID, rung int) money.Rate {
+	channel := &m.Topology.Channels[report.Channel]
+	price := m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice
 	if m.Topology.Pops[pop].Gate == "" {
 		price = max(price, m.Topology.Pops[pop].Price)
 	}
@@ -174,7 +208,17 @@ func FindTopRung(channel *topology.Channel, report *player.Report) int {
 	if report.MaxKbps == 0 {
 		return len(channel.Ladder) - 1
 	}
-	return channel.Ladder.FindRung(uint32(report.MaxKbps))
+	return FindChargedRung(channel.Ladder, uint32(report.MaxKbps))
+}
+
+// FindChargedRung returns the lowest rung that is at least kbps, or else the highest. A grant or a manifest can name a
+// bitrate of an earlier ladder, so a charge rounds up, where a limit or a credit rounds down.
+func FindChargedRung(ladder topology.Ladder, kbps uint32) int {
+	rung := ladder.FindRung(kbps)
+	if ladder[rung] < kbps && rung+1 < len(ladder) {
+		rung++
+	}
+	return rung
 }
 
 // ComputePrepaidRate returns the floor rate that edge may use without an allowance.
@@ -186,7 +230,7 @@ func (m *CostModel) ComputePrepaidRate(edge topology.NodeID) money.Rate {
 	return m.StandardFloorRate * money.Rate(node.PrepaidSeats)
 }
 
-// ComputeCostFactor returns the most by which the cost of a grant that was issued under m rises under next.
+// ComputeCostFactor replaces CostRise.GetFactor in the ledger's records that lack LedgerRecord.DefersPrepaid.
 func (m *CostModel) ComputeCostFactor(next *CostModel) float64 {
 	priceFactor := 1.0
 	for id, pop := range m.Topology.Pops {

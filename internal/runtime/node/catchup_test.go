@@ -1,16 +1,20 @@
 package node_test
 
 import (
+	"path/filepath"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/storage/datadir"
+	"kiwara.example/steer/internal/storage/durable"
 )
 
 const churningWorld = `
@@ -22,8 +26,17 @@ cluster: {edges: 2}
 `
 
 // restartOnEmptyDisks keeps processes down until the sessions that would take the prepaid reservations have ended.
+// An edge keeps only its prepaid allowance, without which it admits nobody.
 func (tr *trial) restartOnEmptyDisks(processes []*cluster.Process) {
-	restart := cluster.InjectEach(processes, func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) })
+	restart := cluster.InjectEach(processes, func(p *cluster.Process) func() {
+		emptied := disk.New()
+		path := filepath.Join(cluster.DataDirectory, datadir.PrepaidFile)
+		if content, err := durable.ReadFile(p.GetDisk(), path); err == nil {
+			require.NoError(tr, durable.CreateDirectory(emptied, cluster.DataDirectory))
+			require.NoError(tr, durable.WriteFile(emptied, path, content))
+		}
+		return p.KillWithDisk(emptied)
+	})
 	tr.runFor(clock.Minute)
 	restart()
 }

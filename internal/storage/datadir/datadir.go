@@ -26,6 +26,8 @@ const (
 	MetersFile = "meters.pb"
 	// PositionsFile holds the epoch and batch number that an edge has applied of each shard.
 	PositionsFile = "positions.pb"
+	// PrepaidFile has an edge's unused prepaid allowance.
+	PrepaidFile = "prepaid.pb"
 )
 
 // ErrForeign means that a data directory or a backup belongs to another deployment or node.

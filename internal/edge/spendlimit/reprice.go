@@ -1,0 +1,111 @@
+package spendlimit
+
+import (
+	"iter"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// playerProfile is the part of a session's last report on which its floor depends. A session that does not report is
+// priced from it under new settings.
+type playerProfile struct {
+	cohort    topology.CohortID
+	channel   topology.ChannelID
+	maxKbps   uint16
+	kind      player.Kind
+	hasBucket bool
+}
+
+func newPlayerProfile(report *player.Report) playerProfile {
+	return playerProfile{report.Cohort, report.Channel, report.MaxKbps, report.Kind, report.Flags&player.NoBucket == 0}
+}
+
+func (p playerProfile) buildReport() player.Report {
+	report := player.Report{Cohort: p.cohort, Channel: p.channel, MaxKbps: p.maxKbps, Kind: p.kind}
+	if !p.hasBucket {
+		report.Flags = player.NoBucket
+	}
+	return report
+}
+
+// repricing is a change from the previous cost model to that of the SpendLimiter.
+type repricing struct {
+	previous *spending.CostModel
+	rise     spending.CostRise
+	// mayLower means that a floor that costs less does so only because of its prices.
+	mayLower bool
+}
+
+// repriceCharges follows the change of l.model from previous.
+func (l *SpendLimiter) repriceCharges(now clock.Millis, previous *spending.CostModel, charges iter.Seq[*SessionCharge]) {
+	if previous.Topology == l.model.Topology {
+		return
+	}
+	r := repricing{previous, previous.ComputeCostRise(l.model), previous.HasSameDelivery(l.model)}
+	if r.mayLower && r.rise.GetFactor() == 1 && l.model.ComputeCostRise(previous).GetFactor() == 1 {
+		return
+	}
+	// The ledger raises the liability by this factor until it has a commitment at the new costs.
+	l.bound = l.bound.Scale(r.rise.GetFactor())
+	if l.totals.rates[spending.PeriodFloor] == 0 {
+		return
+	}
+	for c := range charges {
+		if !c.isEmpty() {
+			l.repriceCharge(now, c, &r)
+		}
+	}
+	for pop := range topology.PopID(len(r.rise.Pops)) {
+		surcharge := l.totals.pops[pop].expiredRate.Scale(r.rise.GetPopFactor(pop) - 1)
+		l.totals.cumulativeExpiredRate += surcharge
+		l.totals.addExpired(now, pop, surcharge)
+	}
+}
+
+// repriceCharge changes c by the costs of the PoPs that its session can reach. Its next echo makes the rates exact.
+func (l *SpendLimiter) repriceCharge(now clock.Millis, c *SessionCharge, r *repricing) {
+	l.clearUnsteered(c)
+	if c.flags&isIdle != 0 {
+		l.endIdle(now, c)
+		defer l.startIdle(now, c)
+	}
+	floorRate := l.repriceFloor(now, c, r)
+	factor := max(r.rise.Pops[c.pop], r.rise.Pops[c.grantPop]) * r.rise.Channels[c.profile.channel]
+	rates := newFloorRates(floorRate)
+	for period, rate := range c.rates {
+		if rate > c.rates[spending.PeriodFloor] {
+			rates[period] = max(floorRate, rate.Scale(factor))
+		}
+	}
+	l.totals.setRates(now, c, c.pop, rates)
+}
+
+// repriceFloor returns the new floor of c, and makes it cover the manifest if a pathway of the session may lack a gate now.
+func (l *SpendLimiter) repriceFloor(now clock.Millis, c *SessionCharge, r *repricing) money.Rate {
+	report := c.profile.buildReport()
+	computeFloorRate := func(model *spending.CostModel) money.Rate {
+		isCovering := c.flags&coversManifest != 0
+		return max(model.ComputeFloorRate(&report, c.pop, isCovering), model.ComputeFloorRate(&report, c.grantPop, isCovering))
+	}
+	chargedRate, previousRate := c.rates[spending.PeriodFloor], computeFloorRate(r.previous)
+	isExposed := l.model.IsUnbounded(report.Kind, c.pop) || l.model.IsUnbounded(report.Kind, c.grantPop) || l.model.HasUngatedFallback(&report) ||
+		report.Kind == player.Passive && r.rise.LostGate > 1 && l.model.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice > 0
+	if isExposed && c.flags&coversManifest == 0 && c.kbps != 0 {
+		c.flags |= coversManifest
+		c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), now+l.model.MediaURLLifetime))
+	}
+	rate := computeFloorRate(l.model)
+	switch {
+	case chargedRate != previousRate:
+		// The charge is not that of the last grant alone.
+		return chargedRate.Scale(max(r.rise.GetPopFactor(c.pop), r.rise.GetPopFactor(c.grantPop), float64(rate)/float64(previousRate)))
+	case r.mayLower:
+		return rate
+	default:
+		return max(rate, chargedRate)
+	}
+}

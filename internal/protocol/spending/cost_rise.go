@@ -1,0 +1,73 @@
+package spending
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/config/topology"
+)
+
+// CostRise is the factors, each at least 1, by which new settings raise the cost of a grant that was issued before them.
+type CostRise struct {
+	// Pops is indexed by PoP, and is for its price. Channels is indexed by channel, and is for its bitrates.
+	Pops, Channels []float64
+	// Fallback is for the fallback prices of all regions.
+	Fallback float64
+	// LostGate is 1 unless a PoP has lost its gate, so that a player can rise from the lowest rung to the highest.
+	LostGate float64
+}
+
+// ComputeCostRise returns the rise of the costs from m to next.
+func (m *CostModel) ComputeCostRise(next *CostModel) CostRise {
+	rise := CostRise{Fallback: 1, LostGate: 1}
+	hasLostGate := false
+	for id, pop := range m.Topology.Pops {
+		updated := &next.Topology.Pops[id]
+		rise.Pops = append(rise.Pops, max(1, numeric.DivideOrZero(updated.Price, pop.Price)))
+		hasLostGate = hasLostGate || pop.Gate != "" && updated.Gate == ""
+	}
+	for id, prices := range m.RegionPrices {
+		updated := next.RegionPrices[id]
+		rise.Fallback = max(rise.Fallback, numeric.DivideOrZero(updated.FallbackPrice, prices.FallbackPrice),
+			numeric.DivideOrZero(updated.UngatedFallbackPrice, prices.UngatedFallbackPrice))
+	}
+	for id := range min(len(m.Topology.Channels), len(next.Topology.Channels)) {
+		updated := &next.Topology.Channels[id]
+		rise.Channels = append(rise.Channels, computeBitrateFactor(&m.Topology.Channels[id], updated))
+		if hasLostGate {
+			topKbps := max(int64(updated.Renditions[len(updated.Ladder)-1].PeakBilledKbps), ComputeRetryKbps(updated))
+			rise.LostGate = max(rise.LostGate, float64(topKbps)/float64(updated.Renditions[0].BucketBilledKbps))
+		}
+	}
+	return rise
+}
+
+func computeBitrateFactor(channel, updated *topology.Channel) float64 {
+	factor := max(1, float64(updated.Renditions[0].PeakBilledKbps)/float64(channel.Renditions[0].PeakBilledKbps))
+	for rung, kbps := range channel.Ladder {
+		before, after := channel.Renditions[rung], updated.Renditions[FindChargedRung(updated.Ladder, kbps)]
+		factor = max(factor, float64(after.BucketBilledKbps)/float64(before.BucketBilledKbps), float64(after.PeakBilledKbps)/float64(before.PeakBilledKbps))
+	}
+	return factor
+}
+
+// GetFactor returns the most by which the cost of any grant rises.
+func (r CostRise) GetFactor() float64 {
+	return max(slices.Max(r.Pops), r.Fallback) * slices.Max(r.Channels) * r.LostGate
+}
+
+// GetPopFactor returns the most by which the cost of a grant on pop rises.
+func (r CostRise) GetPopFactor(pop topology.PopID) float64 {
+	return max(r.Pops[pop], r.Fallback) * slices.Max(r.Channels) * r.LostGate
+}
+
+// HasSameDelivery reports whether every session can download the same bytes from the same PoPs under m and next.
+func (m *CostModel) HasSameDelivery(next *CostModel) bool {
+	for id, pop := range m.Topology.Pops {
+		if pop.Gate != next.Topology.Pops[id].Gate || m.Topology.Deployment.Pops[id].Retired != next.Topology.Deployment.Pops[id].Retired {
+			return false
+		}
+	}
+	return slices.EqualFunc(m.Topology.Regions, next.Topology.Regions, func(a, b topology.Region) bool { return slices.Equal(a.Pops, b.Pops) }) &&
+		slices.EqualFunc(m.Topology.Channels, next.Topology.Channels, func(a, b topology.Channel) bool { return slices.Equal(a.Renditions, b.Renditions) })
+}
