@@ -90,6 +90,10 @@ type Settings struct {
 	// the same values leaves the running ones alone, since commands may have changed them.
 	FileCap      string `protobuf:"bytes,8,opt,name=file_cap,json=fileCap,proto3" json:"file_cap,omitempty"`
 	FileSteering string `protobuf:"bytes,9,opt,name=file_steering,json=fileSteering,proto3" json:"file_steering,omitempty"`
+	// departing_nodes have left the deployment, and may still be members of a Raft group.
+	DepartingNodes []*DepartingNode `protobuf:"bytes,10,rep,name=departing_nodes,json=departingNodes,proto3" json:"departing_nodes,omitempty"`
+	// equivalent_version is set if this version differs only in departing_nodes from those since that one.
+	EquivalentVersion uint64 `protobuf:"varint,11,opt,name=equivalent_version,json=equivalentVersion,proto3" json:"equivalent_version,omitempty"`
 	// credential and source_address are those of the request that made the version. author is only what it declared.
 	Credential    string `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
 	SourceAddress string `protobuf:"bytes,21,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
@@ -198,6 +202,20 @@ func (x *Settings) GetFileSteering() string {
 	return ""
 }
 
+func (x *Settings) GetDepartingNodes() []*DepartingNode {
+	if x != nil {
+		return x.DepartingNodes
+	}
+	return nil
+}
+
+func (x *Settings) GetEquivalentVersion() uint64 {
+	if x != nil {
+		return x.EquivalentVersion
+	}
+	return 0
+}
+
 func (x *Settings) GetCredential() string {
 	if x != nil {
 		return x.Credential
@@ -296,6 +314,75 @@ func (x *Revision) GetRank() int64 {
 	return 0
 }
 
+// DepartingNode is a removed controller or ledger. It may replicate until its groups have committed its removal.
+type DepartingNode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	AdminAddress  string                 `protobuf:"bytes,4,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepartingNode) Reset() {
+	*x = DepartingNode{}
+	mi := &file_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepartingNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepartingNode) ProtoMessage() {}
+
+func (x *DepartingNode) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
+func (*DepartingNode) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DepartingNode) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DepartingNode) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *DepartingNode) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *DepartingNode) GetAdminAddress() string {
+	if x != nil {
+		return x.AdminAddress
+	}
+	return ""
+}
+
 // SettingsHistory is the retained versions in ascending order.
 type SettingsHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +393,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +405,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +418,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -365,7 +452,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +464,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +477,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Override) GetId() uint64 {
@@ -478,7 +565,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\x95\x04\n" +
+	"isRecovery\"\x83\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -488,7 +575,10 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fdeployment_yaml\x18\x06 \x01(\fR\x0edeploymentYaml\x12-\n" +
 	"\toverrides\x18\a \x03(\v2\x0f.steer.OverrideR\toverrides\x12\x19\n" +
 	"\bfile_cap\x18\b \x01(\tR\afileCap\x12#\n" +
-	"\rfile_steering\x18\t \x01(\tR\ffileSteering\x12\x1e\n" +
+	"\rfile_steering\x18\t \x01(\tR\ffileSteering\x12=\n" +
+	"\x0fdeparting_nodes\x18\n" +
+	" \x03(\v2\x14.steer.DepartingNodeR\x0edepartingNodes\x12-\n" +
+	"\x12equivalent_version\x18\v \x01(\x04R\x11equivalentVersion\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\tR\n" +
 	"credential\x12%\n" +
@@ -500,7 +590,12 @@ const file_operator_proto_rawDesc = "" +
 	"\bRevision\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\x03R\x04rank\">\n" +
+	"\x04rank\x18\x02 \x01(\x03R\x04rank\"v\n" +
+	"\rDepartingNode\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
+	"\radmin_address\x18\x04 \x01(\tR\fadminAddress\">\n" +
 	"\x0fSettingsHistory\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.steer.SettingsR\bversions\"\xad\x02\n" +
 	"\bOverride\x12\x0e\n" +
@@ -529,23 +624,25 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
 	(*Revision)(nil),        // 2: steer.Revision
-	(*SettingsHistory)(nil), // 3: steer.SettingsHistory
-	(*Override)(nil),        // 4: steer.Override
+	(*DepartingNode)(nil),   // 3: steer.DepartingNode
+	(*SettingsHistory)(nil), // 4: steer.SettingsHistory
+	(*Override)(nil),        // 5: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	4, // 0: steer.Settings.overrides:type_name -> steer.Override
-	2, // 1: steer.Settings.revision:type_name -> steer.Revision
-	1, // 2: steer.SettingsHistory.versions:type_name -> steer.Settings
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: steer.Settings.overrides:type_name -> steer.Override
+	3, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	2, // 2: steer.Settings.revision:type_name -> steer.Revision
+	1, // 3: steer.SettingsHistory.versions:type_name -> steer.Settings
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -559,7 +656,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -584,7 +584,9 @@ type RecoveryAnswer struct {
 	// has_conflict is set if the sender has committed another history than the one that the probe named.
 	HasConflict bool `protobuf:"varint,9,opt,name=has_conflict,json=hasConflict,proto3" json:"has_conflict,omitempty"`
 	// has_pruned is set if the sender cannot compare the two, because it has pruned the entry that the probe named.
-	HasPruned     bool `protobuf:"varint,10,opt,name=has_pruned,json=hasPruned,proto3" json:"has_pruned,omitempty"`
+	HasPruned bool `protobuf:"varint,10,opt,name=has_pruned,json=hasPruned,proto3" json:"has_pruned,omitempty"`
+	// membership is the one at state.commit.
+	Membership    *Membership `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *RecoveryAnswer) GetHasPruned() bool {
 		return x.HasPruned
 	}
 	return false
+}
+
+func (x *RecoveryAnswer) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
 // SegmentRequest asks for a part of the audit segment that holds the record at index.
@@ -1240,7 +1249,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x0finclude_entries\x18\x03 \x01(\bR\x0eincludeEntries\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vcommit_hash\x18\x05 \x01(\fR\n" +
-	"commitHash\"\xca\x02\n" +
+	"commitHash\"\xfd\x02\n" +
 	"\x0eRecoveryAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1c\n" +
@@ -1255,7 +1264,10 @@ const file_replica_proto_rawDesc = "" +
 	"\fhas_conflict\x18\t \x01(\bR\vhasConflict\x12\x1d\n" +
 	"\n" +
 	"has_pruned\x18\n" +
-	" \x01(\bR\thasPruned\">\n" +
+	" \x01(\bR\thasPruned\x121\n" +
+	"\n" +
+	"membership\x18\v \x01(\v2\x11.steer.MembershipR\n" +
+	"membership\">\n" +
 	"\x0eSegmentRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x96\x01\n" +
@@ -1339,13 +1351,14 @@ var file_replica_proto_depIdxs = []int32{
 	7,  // 5: steer.GroupMessage.segment_request:type_name -> steer.SegmentRequest
 	8,  // 6: steer.GroupMessage.segment_chunk:type_name -> steer.SegmentChunk
 	2,  // 7: steer.RecoveryAnswer.state:type_name -> steer.ReplicaState
-	11, // 8: steer.StoreFrame.updates:type_name -> steer.LogUpdate
-	2,  // 9: steer.LogUpdate.state:type_name -> steer.ReplicaState
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 8: steer.RecoveryAnswer.membership:type_name -> steer.Membership
+	11, // 9: steer.StoreFrame.updates:type_name -> steer.LogUpdate
+	2,  // 10: steer.LogUpdate.state:type_name -> steer.ReplicaState
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

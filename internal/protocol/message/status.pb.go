@@ -47,6 +47,7 @@ type NodeStatus struct {
 	SettingsRevision *Revision   `protobuf:"bytes,160,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	Disk             *DiskStatus `protobuf:"bytes,61,opt,name=disk,proto3" json:"disk,omitempty"`
 	Problems         []*Problem  `protobuf:"bytes,70,rep,name=problems,proto3" json:"problems,omitempty"`
+	LedGroups        []*LedGroup `protobuf:"bytes,90,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -200,6 +201,84 @@ func (x *NodeStatus) GetProblems() []*Problem {
 	return nil
 }
 
+func (x *NodeStatus) GetLedGroups() []*LedGroup {
+	if x != nil {
+		return x.LedGroups
+	}
+	return nil
+}
+
+// LedGroup is the membership of a Raft group, according to its leader.
+type LedGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// voters are committed.
+	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	// other_members are the learners, the previous voters, and the members that an uncommitted entry adds.
+	OtherMembers  []string `protobuf:"bytes,4,rep,name=other_members,json=otherMembers,proto3" json:"other_members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedGroup) Reset() {
+	*x = LedGroup{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedGroup) ProtoMessage() {}
+
+func (x *LedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
+func (*LedGroup) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LedGroup) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *LedGroup) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LedGroup) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *LedGroup) GetOtherMembers() []string {
+	if x != nil {
+		return x.OtherMembers
+	}
+	return nil
+}
+
 // Problem is a finding that a node makes about itself.
 type Problem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +291,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +303,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +316,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Problem) GetKind() string {
@@ -275,7 +354,7 @@ type DiskStatus struct {
 
 func (x *DiskStatus) Reset() {
 	*x = DiskStatus{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +366,7 @@ func (x *DiskStatus) String() string {
 func (*DiskStatus) ProtoMessage() {}
 
 func (x *DiskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +379,7 @@ func (x *DiskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
 func (*DiskStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskStatus) GetSyncMs() int64 {
@@ -338,7 +417,7 @@ type CapacityPeak struct {
 
 func (x *CapacityPeak) Reset() {
 	*x = CapacityPeak{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +429,7 @@ func (x *CapacityPeak) String() string {
 func (*CapacityPeak) ProtoMessage() {}
 
 func (x *CapacityPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +442,7 @@ func (x *CapacityPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityPeak.ProtoReflect.Descriptor instead.
 func (*CapacityPeak) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CapacityPeak) GetPop() uint32 {
@@ -416,7 +495,7 @@ type Headcount struct {
 
 func (x *Headcount) Reset() {
 	*x = Headcount{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +507,7 @@ func (x *Headcount) String() string {
 func (*Headcount) ProtoMessage() {}
 
 func (x *Headcount) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +520,7 @@ func (x *Headcount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headcount.ProtoReflect.Descriptor instead.
 func (*Headcount) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Headcount) GetKey() uint32 {
@@ -512,7 +591,7 @@ type MoveCount struct {
 
 func (x *MoveCount) Reset() {
 	*x = MoveCount{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +603,7 @@ func (x *MoveCount) String() string {
 func (*MoveCount) ProtoMessage() {}
 
 func (x *MoveCount) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +616,7 @@ func (x *MoveCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveCount.ProtoReflect.Descriptor instead.
 func (*MoveCount) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveCount) GetFromPop() uint32 {
@@ -594,7 +673,7 @@ type EdgeStatus struct {
 
 func (x *EdgeStatus) Reset() {
 	*x = EdgeStatus{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +685,7 @@ func (x *EdgeStatus) String() string {
 func (*EdgeStatus) ProtoMessage() {}
 
 func (x *EdgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +698,7 @@ func (x *EdgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeStatus.ProtoReflect.Descriptor instead.
 func (*EdgeStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EdgeStatus) GetRegions() []*Headcount {
@@ -758,7 +837,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +849,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +862,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{7}
+	return file_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -885,7 +964,7 @@ type IspLinks struct {
 
 func (x *IspLinks) Reset() {
 	*x = IspLinks{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +976,7 @@ func (x *IspLinks) String() string {
 func (*IspLinks) ProtoMessage() {}
 
 func (x *IspLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +989,7 @@ func (x *IspLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IspLinks.ProtoReflect.Descriptor instead.
 func (*IspLinks) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IspLinks) GetIsp() uint32 {
@@ -971,7 +1050,7 @@ type PopStatus struct {
 
 func (x *PopStatus) Reset() {
 	*x = PopStatus{}
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1062,7 @@ func (x *PopStatus) String() string {
 func (*PopStatus) ProtoMessage() {}
 
 func (x *PopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1075,7 @@ func (x *PopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopStatus.ProtoReflect.Descriptor instead.
 func (*PopStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{9}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PopStatus) GetPop() uint32 {
@@ -1124,7 +1203,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1215,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1228,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{10}
+	return file_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerStatus) GetTerm() uint64 {
@@ -1282,7 +1361,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1373,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1386,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{11}
+	return file_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Freeze) GetChangedAtMs() int64 {
@@ -1363,7 +1442,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\xe4\x05\n" +
+	"\fstatus.proto\x12\x05steer\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\x94\x06\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -1385,7 +1464,14 @@ const file_status_proto_rawDesc = "" +
 	"\x0fsettings_digest\x18< \x01(\x06R\x0esettingsDigest\x12=\n" +
 	"\x11settings_revision\x18\xa0\x01 \x01(\v2\x0f.steer.RevisionR\x10settingsRevision\x12%\n" +
 	"\x04disk\x18= \x01(\v2\x11.steer.DiskStatusR\x04disk\x12*\n" +
-	"\bproblems\x18F \x03(\v2\x0e.steer.ProblemR\bproblems\"R\n" +
+	"\bproblems\x18F \x03(\v2\x0e.steer.ProblemR\bproblems\x12.\n" +
+	"\n" +
+	"led_groups\x18Z \x03(\v2\x0f.steer.LedGroupR\tledGroups\"q\n" +
+	"\bLedGroup\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\x12#\n" +
+	"\rother_members\x18\x04 \x03(\tR\fotherMembers\"R\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vis_critical\x18\x02 \x01(\bR\n" +
@@ -1517,52 +1603,54 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),     // 0: steer.NodeStatus
-	(*Problem)(nil),        // 1: steer.Problem
-	(*DiskStatus)(nil),     // 2: steer.DiskStatus
-	(*CapacityPeak)(nil),   // 3: steer.CapacityPeak
-	(*Headcount)(nil),      // 4: steer.Headcount
-	(*MoveCount)(nil),      // 5: steer.MoveCount
-	(*EdgeStatus)(nil),     // 6: steer.EdgeStatus
-	(*ShardStatus)(nil),    // 7: steer.ShardStatus
-	(*IspLinks)(nil),       // 8: steer.IspLinks
-	(*PopStatus)(nil),      // 9: steer.PopStatus
-	(*LedgerStatus)(nil),   // 10: steer.LedgerStatus
-	(*Freeze)(nil),         // 11: steer.Freeze
-	(*Revision)(nil),       // 12: steer.Revision
-	(*Subscription)(nil),   // 13: steer.Subscription
-	(*ForecastErrors)(nil), // 14: steer.ForecastErrors
+	(*LedGroup)(nil),       // 1: steer.LedGroup
+	(*Problem)(nil),        // 2: steer.Problem
+	(*DiskStatus)(nil),     // 3: steer.DiskStatus
+	(*CapacityPeak)(nil),   // 4: steer.CapacityPeak
+	(*Headcount)(nil),      // 5: steer.Headcount
+	(*MoveCount)(nil),      // 6: steer.MoveCount
+	(*EdgeStatus)(nil),     // 7: steer.EdgeStatus
+	(*ShardStatus)(nil),    // 8: steer.ShardStatus
+	(*IspLinks)(nil),       // 9: steer.IspLinks
+	(*PopStatus)(nil),      // 10: steer.PopStatus
+	(*LedgerStatus)(nil),   // 11: steer.LedgerStatus
+	(*Freeze)(nil),         // 12: steer.Freeze
+	(*Revision)(nil),       // 13: steer.Revision
+	(*Subscription)(nil),   // 14: steer.Subscription
+	(*ForecastErrors)(nil), // 15: steer.ForecastErrors
 }
 var file_status_proto_depIdxs = []int32{
-	11, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
-	6,  // 1: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
-	7,  // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
-	9,  // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
-	10, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
-	3,  // 5: steer.NodeStatus.capacity_peaks:type_name -> steer.CapacityPeak
-	12, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
-	2,  // 7: steer.NodeStatus.disk:type_name -> steer.DiskStatus
-	1,  // 8: steer.NodeStatus.problems:type_name -> steer.Problem
-	4,  // 9: steer.EdgeStatus.regions:type_name -> steer.Headcount
-	4,  // 10: steer.EdgeStatus.pops:type_name -> steer.Headcount
-	4,  // 11: steer.EdgeStatus.worst_cohorts:type_name -> steer.Headcount
-	4,  // 12: steer.EdgeStatus.steered:type_name -> steer.Headcount
-	4,  // 13: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
-	5,  // 14: steer.EdgeStatus.moves:type_name -> steer.MoveCount
-	4,  // 15: steer.EdgeStatus.channels:type_name -> steer.Headcount
-	4,  // 16: steer.EdgeStatus.isps:type_name -> steer.Headcount
-	4,  // 17: steer.EdgeStatus.shards:type_name -> steer.Headcount
-	8,  // 18: steer.ShardStatus.links:type_name -> steer.IspLinks
-	13, // 19: steer.ShardStatus.subscription:type_name -> steer.Subscription
-	14, // 20: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
-	11, // 21: steer.Freeze.superseded:type_name -> steer.Freeze
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
+	7,  // 1: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
+	8,  // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
+	10, // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
+	11, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
+	4,  // 5: steer.NodeStatus.capacity_peaks:type_name -> steer.CapacityPeak
+	13, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
+	3,  // 7: steer.NodeStatus.disk:type_name -> steer.DiskStatus
+	2,  // 8: steer.NodeStatus.problems:type_name -> steer.Problem
+	1,  // 9: steer.NodeStatus.led_groups:type_name -> steer.LedGroup
+	5,  // 10: steer.EdgeStatus.regions:type_name -> steer.Headcount
+	5,  // 11: steer.EdgeStatus.pops:type_name -> steer.Headcount
+	5,  // 12: steer.EdgeStatus.worst_cohorts:type_name -> steer.Headcount
+	5,  // 13: steer.EdgeStatus.steered:type_name -> steer.Headcount
+	5,  // 14: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
+	6,  // 15: steer.EdgeStatus.moves:type_name -> steer.MoveCount
+	5,  // 16: steer.EdgeStatus.channels:type_name -> steer.Headcount
+	5,  // 17: steer.EdgeStatus.isps:type_name -> steer.Headcount
+	5,  // 18: steer.EdgeStatus.shards:type_name -> steer.Headcount
+	9,  // 19: steer.ShardStatus.links:type_name -> steer.IspLinks
+	14, // 20: steer.ShardStatus.subscription:type_name -> steer.Subscription
+	15, // 21: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
+	12, // 22: steer.Freeze.superseded:type_name -> steer.Freeze
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1578,7 +1666,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

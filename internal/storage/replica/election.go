@@ -142,6 +142,7 @@ func (g *group) tickLeader() {
 	case !g.isLeader():
 	case g.host.resigning:
 		g.transferToBestMember()
+	case g.transferToPlacedVoter():
 	default:
 		g.election.isReconfiguring = g.reconcileMembership()
 	}

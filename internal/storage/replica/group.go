@@ -87,6 +87,8 @@ func newGroup(h *Host, id GroupID) *group {
 
 func (g *group) getDesiredMembers() []topology.NodeID { return g.host.placement[g.id] }
 
+func (g *group) isDesired() bool { return slices.Contains(g.getDesiredMembers(), g.host.env.Self) }
+
 func (g *group) getPeer(name topology.NodeID) *peer {
 	if g.peers[name] == nil {
 		g.peers[name] = &peer{}
@@ -119,9 +121,7 @@ func (g *group) selectOthers(names []topology.NodeID) []topology.NodeID {
 
 // isNonMember reports whether this node is neither a member nor a desired one.
 func (g *group) isNonMember() bool {
-	self := g.host.env.Self
-	return !slices.Contains(g.getDesiredMembers(), self) && !slices.Contains(g.membership.GetVoters(), string(self)) &&
-		!slices.Contains(g.membership.GetLearners(), string(self))
+	return !g.isDesired() && !slices.Contains(listMembers(g.membership), g.host.env.Self)
 }
 
 // isRetired reports whether the replica has no part in the group. It keeps its files, and answers requests.
@@ -150,6 +150,8 @@ func (g *group) receive(from topology.NodeID, received *message.GroupMessage) {
 	case *message.GroupMessage_Answer:
 		if g.recovery != nil {
 			g.acceptAnswer(from, body.Answer)
+		} else {
+			g.checkRemoval(body.Answer)
 		}
 	case *message.GroupMessage_SegmentRequest:
 		g.serveSegment(from, body.SegmentRequest)
@@ -164,6 +166,7 @@ func (g *group) tick(isBeat bool) {
 	}
 	if isBeat {
 		g.tickHistory()
+		g.probeForRemoval()
 	}
 	switch {
 	case g.recovery != nil:

@@ -41,3 +41,18 @@ func (g *group) withdrawBootstrap(answer *message.RecoveryAnswer) bool {
 	g.discardLog()
 	return true
 }
+
+// selectAwaitedVoters returns the voters that must answer a recovery. That is all of them, unless no answer has shown an
+// entry: such a group cannot commit the removal of a dead voter, so it starts without those that no longer host any
+// group, if the others are a quorum.
+func (g *group) selectAwaitedVoters(voters []topology.NodeID) []topology.NodeID {
+	if g.log.getLastIndex() > 0 {
+		return voters
+	}
+	hosts := g.host.listHosts()
+	remaining := slices.DeleteFunc(slices.Clone(voters), func(name topology.NodeID) bool { return !slices.Contains(hosts, name) })
+	if len(remaining) < computeQuorum(len(voters)) {
+		return voters
+	}
+	return remaining
+}

@@ -43,6 +43,7 @@ func (g *group) answerProbe(from topology.NodeID, probe *message.RecoveryProbe) 
 	g.recordProbe(from, probe.Incarnation)
 	answer := g.describeLog()
 	answer.Nonce = probe.Nonce
+	answer.Membership = g.membership
 	answer.CommitHash = g.log.computeCommitHash()
 	answer.HasConflict = g.hasConflict(probe.Commit, probe.CommitHash)
 	answer.HasPruned = g.hasPruned(probe.Commit)
@@ -130,14 +131,14 @@ func (g *group) startProbeRound() {
 func (g *group) sendProbes() {
 	for _, target := range g.listProbeTargets() {
 		if g.recovery.answers[target] == nil {
-			g.sendProbe(target, false)
+			g.sendProbe(target, g.recovery.nonce, false)
 		}
 	}
 }
 
-func (g *group) sendProbe(to topology.NodeID, includeEntries bool) {
+func (g *group) sendProbe(to topology.NodeID, nonce uint64, includeEntries bool) {
 	g.send(to, &message.GroupMessage{Body: &message.GroupMessage_Probe{Probe: &message.RecoveryProbe{
-		Incarnation: g.host.env.Incarnation, Nonce: g.recovery.nonce, IncludeEntries: includeEntries,
+		Incarnation: g.host.env.Incarnation, Nonce: nonce, IncludeEntries: includeEntries,
 		Commit: g.log.commit, CommitHash: g.log.computeCommitHash()}}})
 }
 
@@ -182,7 +183,7 @@ func (g *group) advanceRecovery() {
 	if source := g.findNewerLog(); source != "" {
 		if r.source == "" {
 			r.source = source
-			g.sendProbe(source, true)
+			g.sendProbe(source, r.nonce, true)
 		}
 		return
 	}
@@ -241,7 +242,7 @@ func (g *group) isCovered(isPresent func(topology.NodeID) bool) bool {
 	unreachableCount := len(g.selectOthers(desired)) - sliceutil.CountMatches(g.selectOthers(desired), g.recovery.hasAnswer)
 	hasReachedPlacement := unreachableCount <= len(desired)/2
 	for _, voters := range g.listVoterSets() {
-		others := g.selectOthers(voters)
+		others := g.selectOthers(g.selectAwaitedVoters(voters))
 		hasRecoveredPeers := sliceutil.CountMatches(others, g.recovery.hasRecoveredAnswer) >= computeWitnessCount(len(voters))
 		hasAllPeers := hasReachedPlacement && sliceutil.CountMatches(others, isPresent) == len(others)
 		if !hasRecoveredPeers && !hasAllPeers {

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+func TestReplicaThatMissedItsRemovalRetires(t *testing.T) {
+	for name, change := range map[string]struct{ isolated, started, after string }{
+		"follower":         {"C", "D", "ABD"},
+		"leader":           {"A", "D", "DBC"},
+		"all members move": {"C", "DEF", "DEF"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newRunningCluster(t, "ABC")
+			c.isolate(change.isolated)
+			c.setGroups(change.after)
+			c.start(change.started)
+			c.waitForConvergence(30 * clock.Second)
+			c.intercept = nil
+			c.run(2 * clock.Second)
+			if statuses := c.getNode(parseNames(change.isolated)[0]).host.ListStatus(); len(statuses) > 0 {
+				t.Fatalf("%s is still active\n%s", change.isolated, c.describe())
+			}
+			c.setGroups("ABC")
+			c.waitForConvergence(30 * clock.Second)
+			c.healAndVerify()
+		})
+	}
+}
+
+func TestLearnerThatMissedItsRemovalRetires(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.setGroups("ABD")
+	c.start("D")
+	c.waitUntil("D is a learner", 5*clock.Second, func() bool { return len(c.getReplica("D").membership.GetLearners()) > 0 })
+	c.isolate("D")
+	c.setGroups("ABC")
+	c.waitForConvergence(10 * clock.Second)
+	c.run(clock.Second)
+	c.intercept = nil
+	c.waitUntil("D retires", 5*clock.Second, func() bool { return len(c.getNode("D").host.ListStatus()) == 0 })
+}
+
+func TestLeaderOutsideThePlacementHandsOverBeforeItsSuccessorRuns(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.setGroups("DBC")
+	c.waitUntil("B leads", clock.Second, func() bool { return c.findLeader(0) == "B" })
+}
+
+func TestGroupThatNeverStartedStartsOnceItsDeadVoterIsReplaced(t *testing.T) {
+	for _, members := range []string{"ABC", "ABCDE"} {
+		c := newRunningCluster(t, members)
+		c.kill("C")
+		c.setGroups(members, members)
+		c.requireNoLeader(1, 5*clock.Second)
+		replaced := members[:2] + "F" + members[3:]
+		c.setGroups(replaced, replaced)
+		c.start("F")
+		c.waitForConvergence(20 * clock.Second)
+		c.healAndVerify()
+	}
+}
+
+func TestGroupWithAnEntryWaitsForItsReplacedVoter(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.isolate("B")
+	c.commitEntries(1)
+	c.kill("C")
+	c.setGroups("ABD")
+	c.restartWithDisk("A", disk.New())
+	c.intercept = nil
+	c.start("D")
+	c.requireNoLeader(0, 10*clock.Second)
+	c.start("C")
+	c.waitForConvergence(20 * clock.Second)
+	c.healAndVerify()
+}
+
+func (c *cluster) requireNoLeader(id GroupID, duration clock.Millis) {
+	c.t.Helper()
+	c.run(duration)
+	if leader := c.findLeader(id); leader != "" {
+		c.t.Fatalf("%s leads group %d\n%s", leader, id, c.describe())
+	}
+}
+
+// The running replicas cannot tell these schedules from that of TestGroupWithAnEntryWaitsForItsReplacedVoter.
+func TestGroupCommitsWithADeadMinorityAfterRestartsOnIntactDisks(t *testing.T) {
+	for _, test := range []struct{ members, restarted string }{{"ABC", "A"}, {"ABCDE", "ABDE"}} {
+		c := newRunningCluster(t, test.members)
+		c.kill("C")
+		c.restart(test.restarted)
+		c.run(10 * clock.Second)
+		var violation error
+		if c.findLeader(0) == "" {
+			violation = errors.New("the group " + test.members + " has no leader after the restart of " + test.restarted)
+		}
+		require.ExpectedFailure(t, "restart-waits-for-dead-replica", violation)
+		c.restartWithDisk("C", disk.New())
+		c.healAndVerify()
+	}
+}
