@@ -1031,6 +1031,20 @@ components:
         - led_group_count
         - viewer_count
       type: object
+    NodeAddresses:
+      additionalProperties: false
+      properties:
+        address:
+          type: string
+        admin_address:
+          type: string
+        name:
+          type: string
+      required:
+        - name
+        - address
+        - admin_address
+      type: object
     NodeFreezeRequest:
       additionalProperties: false
       properties:
@@ -1309,6 +1323,13 @@ components:
       properties:
         author:
           type: string
+        controllers:
+          description: The addresses of a controller that answers only there become part of the settings.
+          items:
+            $ref: "#/components/schemas/NodeAddresses"
+          type:
+            - array
+            - "null"
         reason:
           type: string
       required:

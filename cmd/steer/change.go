@@ -167,7 +167,12 @@ func (c *resumeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	result, err := client.Resume(ctx, admin.ResumeRequest{Author: c.getAuthor(), Reason: c.Reason}, c.Timeout)
+	deployment, err := c.loadDeployment()
+	if err != nil {
+		return err
+	}
+	request := admin.ResumeRequest{Author: c.getAuthor(), Reason: c.Reason, Controllers: admin.ListControllerAddresses(deployment)}
+	result, err := client.Resume(ctx, request, c.Timeout)
 	if err != nil {
 		return err
 	}
@@ -192,7 +197,7 @@ type settingsCheckCommand struct {
 
 func (c *settingsCheckCommand) Run() error {
 	c.Deployment = cmp.Or(c.File, c.Deployment)
-	deployment, err := c.checkDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats)
+	deployment, err := c.checkDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats, settings.CheckStoredSize)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"slices"
 	"syscall"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 
 	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/config/yamlfile"
 	"kiwara.example/steer/internal/edge/service"
@@ -74,20 +74,20 @@ func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
 	if err != nil {
 		return nil, config.Node{}, err
 	}
-	index := slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == f.Name })
-	if index < 0 {
-		return nil, config.Node{}, fmt.Errorf("%s has no node named %q", f.Deployment, f.Name)
-	}
 	if f.Data == "" {
 		f.Data = "data/" + f.Name
 	}
-	return deployment, deployment.Nodes[index], nil
+	self, found := node.FindSelf(deployment, topology.NodeID(f.Name), vfs.Default, f.Data)
+	if !found {
+		return nil, config.Node{}, fmt.Errorf("%s has no node named %q", f.Deployment, f.Name)
+	}
+	return deployment, self, nil
 }
 
 type bootstrapCommand struct{ nodeFlags }
 
 func (c *bootstrapCommand) Run() error {
-	if _, err := c.checkDeployment(); err != nil {
+	if _, err := c.checkDeployment(settings.CheckStoredSize); err != nil {
 		return err
 	}
 	deployment, self, err := c.loadNode()

@@ -30,6 +30,9 @@ func (c *restoreCommand) Run() error {
 		return fmt.Errorf("load the node's secrets, which name its deployment: %w", err)
 	}
 	t := topology.New(deployment)
+	if t.FindNode(topology.NodeID(self.Name)) == nil {
+		return fmt.Errorf("%s: %w", c.Data, replica.ErrExists)
+	}
 	result, err := archive.Directory{FileSystem: vfs.Default, Path: c.Data}.Restore(archive.RestoreOptions{
 		Topology: t, Self: t.FindNode(topology.NodeID(self.Name)), DeploymentID: secrets.GetDeploymentID(),
 		BackupPaths: c.Backups, AllowsMissingShards: c.AllowMissingShards, Now: clock.FromTime(time.Now()),

@@ -123,8 +123,9 @@ type PendingCap struct {
 
 // ResumeRequest ends the halts that follow a rollback of a majority of replicas.
 type ResumeRequest struct {
-	Author string `json:"author"`
-	Reason string `json:"reason"`
+	Author      string          `json:"author"`
+	Reason      string          `json:"reason"`
+	Controllers []NodeAddresses `json:"controllers,omitempty" doc:"The addresses of a controller that answers only there become part of the settings."`
 }
 
 // ResumeResult says what a ResumeRequest has resumed.

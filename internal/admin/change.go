@@ -45,7 +45,7 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 		now = instant
 		base = getLedger(n).GetHistory().GetCurrent()
 	})
-	if change.IfVersion != 0 && change.IfVersion != base.Version {
+	if change.IfVersion != 0 && !base.IsEquivalentTo(change.IfVersion) {
 		return nil, huma.Error409Conflict(fmt.Sprintf("nothing was changed, because the newest settings version is %d, not %d; check the settings history",
 			base.Version, change.IfVersion))
 	}
@@ -59,7 +59,11 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 	if err != nil {
 		return nil, err
 	}
-	draft.Notes = append(draft.Notes, fileNotes...)
+	membershipNotes, err := s.checkMembership(ctx, base, next)
+	if err != nil {
+		return nil, err
+	}
+	draft.Notes = slices.Concat(draft.Notes, fileNotes, membershipNotes)
 	result := &ChangeResult{Version: base.Version, Changes: append([]string{}, encoded.Changes...), Notes: append([]string{}, draft.Notes...)}
 	result.PendingCap = s.findPendingCap(now, base, next)
 	switch {

@@ -32,6 +32,7 @@ func (s *server) resume(ctx context.Context, request *struct{ Body ResumeRequest
 	if err := validateAttribution(request.Body.Author, request.Body.Reason); err != nil {
 		return ResumeResult{}, err
 	}
+	moveErr := s.moveControllers(ctx, request.Body)
 	caller := getCaller(ctx)
 	request.Body.Author += fmt.Sprintf(" (credential %s, from %s)", caller.Credential, caller.SourceAddress)
 	var startedAt clock.Millis
@@ -50,7 +51,7 @@ func (s *server) resume(ctx context.Context, request *struct{ Body ResumeRequest
 	slices.Sort(result.Shards)
 	isResumed, err := s.resumeLedger(ctx, request.Body)
 	result.IsLedgerResumed = isResumed
-	failures := []error{err}
+	failures := []error{moveErr, err}
 	if err := s.waitForShards(ctx, startedAt); err != nil {
 		failures = append(append(failures, err), callErrors...)
 	}

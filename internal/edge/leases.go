@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/base/sliceutil"
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/lease"
@@ -19,6 +20,8 @@ const (
 	// followerHeartbeatStride is the number of nonces of which a follower gets one while its shards' batches are on
 	// time. Its newest is then still valid for the first batch after a planned transfer.
 	followerHeartbeatStride = 3
+	// leaderSearchDelay is how long a shard's batch is overdue before all controllers get heartbeats. It exceeds a failover.
+	leaderSearchDelay = 2 * clock.Second
 )
 
 // Observer records what an edge applies.
@@ -48,6 +51,7 @@ type leaseTable struct {
 	batches                    []*message.Batch
 	dueTimes                   []clock.Millis
 	controllers                []heartbeatTarget
+	overdueShards              []topology.ShardID
 	heartbeatCount             int
 	appliedAt, heartbeatSentAt clock.Millis
 	// historyID is that of the edge's settings.
@@ -123,10 +127,29 @@ func (l *leaseTable) selectHeartbeatTargets() {
 	}
 }
 
-// addHeartbeatTargets includes the last leader, which keeps leading a shard that moves until its successors are ready.
+// findOverdueShards selects the targets again if the set of shards without a recent batch has changed.
+func (l *leaseTable) findOverdueShards(now clock.Millis) {
+	var overdue []topology.ShardID
+	for _, id := range l.topology.ListEdgeRegions(l.env.Self) {
+		for _, shard := range l.topology.Regions[id].Shards {
+			if now >= max(l.dueTimes[shard], l.env.StartedAt)+leaderSearchDelay {
+				overdue = append(overdue, shard)
+			}
+		}
+	}
+	if !slices.Equal(overdue, l.overdueShards) {
+		l.overdueShards = overdue
+		l.selectHeartbeatTargets()
+	}
+}
+
+// addHeartbeatTargets includes the last leader, which may keep leading a shard that moves until its successors are ready.
+// Any controller may be such a leader of an overdue shard.
 func (l *leaseTable) addHeartbeatTargets(shard topology.ShardID) {
 	replicas := l.topology.Shards[shard].Replicas
-	if leader := l.leaders[shard]; l.topology.FindNode(leader) != nil && !slices.Contains(replicas, leader) {
+	if slices.Contains(l.overdueShards, shard) {
+		replicas = l.topology.ListNodes(config.RoleController)
+	} else if leader := l.leaders[shard]; l.topology.FindNode(leader) != nil && !slices.Contains(replicas, leader) {
 		replicas = append(slices.Clip(replicas), leader)
 	}
 	for _, replica := range replicas {
@@ -159,6 +182,7 @@ func (l *leaseTable) sendHeartbeats(now clock.Millis) {
 	}
 	l.heartbeatSentAt = now
 	l.heartbeatCount++
+	l.findOverdueShards(now)
 	nonce := &message.Nonce{Incarnation: l.env.Incarnation, CreatedAtMs: int64(now)}
 	for _, target := range l.controllers {
 		mayLead := func(shard topology.ShardID) bool {

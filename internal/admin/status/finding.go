@@ -57,6 +57,7 @@ const (
 	kindStandbyMissing       FindingKind = "standby_missing"
 	kindBudgetUnconfirmed    FindingKind = "budget_unconfirmed"
 	kindShardUnderReplicated FindingKind = "shard_under_replicated"
+	kindRemovalPending       FindingKind = "removal_pending"
 	kindNodeUnready          FindingKind = "node_unready"
 	kindFilesNotLoaded       FindingKind = "files_not_loaded"
 	kindNodeSilent           FindingKind = "node_silent"
@@ -73,7 +74,7 @@ var FindingKinds = []FindingKind{
 	kindCapPending, kindCapExceeded, kindUncontrolledSpend, kindFrozen, kindShardLeaderless, kindTelemetryStale, kindBudgetUnconfirmed,
 	kindShardUnderReplicated, kindNodeUnready, kindFilesNotLoaded, kindNodeSilent, kindSettingsOutdated, kindStalls,
 	kindPopReportsUnusable, kindMeterDoubtful, kindNodeRestarting, KindJoinsRejected, KindCertificateExpiring,
-	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing, kindStatusUnknown,
+	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing, kindStatusUnknown, kindRemovalPending,
 }
 
 // Finding is something that an operator should know.

@@ -72,6 +72,11 @@ func (d *diagnosis) checkNodes() {
 		}
 	}
 	d.addForMembers(Warning, kindNodeSilent, "", "Nodes are down, cut off from "+d.cluster.Source+" or have a wrong clock", silent)
+	var departing []string
+	for _, node := range d.Settings.ListDepartingNodes() {
+		departing = append(departing, node.Name)
+	}
+	d.addForAll(Notice, kindRemovalPending, "", "Removed nodes are still members of a Raft group, and must keep running", departing)
 	d.addForAll(Warning, kindSettingsAhead, "", "Nodes have settings that the ledger has lost, and has not superseded yet", ahead)
 	if d.Now-clock.Millis(d.Settings.GetMessage().GetChangedAtMs()) > nodestatus.MaxAge {
 		d.addForAll(Warning, kindSettingsOutdated, "", "Nodes have not installed the newest settings", outdated)

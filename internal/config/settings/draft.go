@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -19,8 +21,6 @@ const (
 	// MaxOverrideDuration keeps a forgotten override from lasting for ever.
 	MaxOverrideDuration = 7 * 24 * clock.Hour
 	maxTextBytes        = 500
-	// maxDeploymentBytes keeps a version within one message between nodes.
-	maxDeploymentBytes = 2 << 20
 )
 
 // Draft is the next version while it is being edited. It starts as the base version less its expired overrides.
@@ -32,6 +32,8 @@ type Draft struct {
 	base      *Settings
 	next      *message.Settings
 	overrides []*message.Override
+	// departedNames are the departing nodes of base whose removal is complete.
+	departedNames []string
 }
 
 // NewDraft starts the version that follows base.
@@ -122,8 +124,8 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(data) > maxDeploymentBytes {
-		return nil, nil, fmt.Errorf("the deployment has %d bytes, above the limit of %d", len(data), maxDeploymentBytes)
+	if err := d.addDepartingNodes(); err != nil {
+		return nil, nil, err
 	}
 	differences, err := d.listDifferences(previous, d.Deployment)
 	if err != nil {
@@ -135,12 +137,16 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
 	d.next.DeploymentYaml = data
 	d.next.Overrides = d.overrides
+	if size := proto.Size(d.next); size > maxVersionBytes {
+		return nil, nil, fmt.Errorf("the deployment and the list of its changes have %d bytes, above the limit of %d; make the change in several steps",
+			size, maxVersionBytes)
+	}
 	decoded, err := Decode(d.next)
 	if err != nil {
 		return nil, nil, err
 	}
 	return d.next, decoded, errors.Join(decoded.requirePaths(clock.Millis(d.next.ChangedAtMs)),
-		d.requireQuorums(decoded.Topology), d.requireStableWindows(decoded.Topology))
+		d.requireQuorums(decoded), d.requireStableWindows(decoded.Topology))
 }
 
 // listDifferences compares two deployments at the time of the draft. Caps of past windows are left out.
@@ -167,25 +173,10 @@ func (s *Settings) requirePaths(now clock.Millis) error {
 	return nil
 }
 
-// requireQuorums returns an error if next removes so many nodes that a Raft group cannot commit its own
-// membership change. A restored group starts with its new members.
-func (d *Draft) requireQuorums(next *topology.Topology) error {
+// requireQuorums checks next against the desired voters of the base. A restored group starts with its new members.
+func (d *Draft) requireQuorums(next *Settings) error {
 	if d.next.PreviousVersion != 0 {
 		return nil
 	}
-	previous := d.base.Topology
-	requireQuorum := func(group string, members []topology.NodeID) error {
-		remaining := slices.DeleteFunc(slices.Clone(members), func(id topology.NodeID) bool { return next.FindNode(id) == nil })
-		if 2*len(remaining) <= len(members) {
-			return fmt.Errorf("the change keeps %d of the %d replicas of %s, which is no majority; add or replace nodes one at a time",
-				len(remaining), len(members), group)
-		}
-		return nil
-	}
-	for id, shard := range previous.Shards {
-		if err := requireQuorum(fmt.Sprintf("shard %d", id), shard.Replicas); err != nil {
-			return err
-		}
-	}
-	return requireQuorum("the ledger", previous.ListNodes(config.RoleLedger))
+	return d.base.RequireQuorums(next, d.base.ListGroups())
 }

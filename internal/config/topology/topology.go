@@ -38,6 +38,7 @@ type Topology struct {
 	LowestKbps, TopKbps uint32
 
 	nodes        map[NodeID]*Node
+	outsiders    []config.Node
 	nodesByRole  map[config.Role][]NodeID
 	regionByName map[string]RegionID
 	popByName    map[string]PopID

@@ -73,6 +73,7 @@ type Host struct {
 	// acts on a result that the core did not produce.
 	mutex    sync.Mutex
 	node     *node.Node
+	peers    *topology.Topology
 	callTime time.Time
 	// busyTime is the time spent in calls since the last TakeBusyTime.
 	busyTime time.Duration
@@ -194,7 +195,10 @@ func (h *Host) runInBackground(job func()) {
 func (h *Host) publishSettings() {
 	if current := h.node.Settings(); current != h.settings.Load() {
 		h.settings.Store(current)
-		h.Transport.SetTopology(current.Topology)
+	}
+	if current := h.node.GetPeers(); current != h.peers {
+		h.peers = current
+		h.Transport.SetTopology(current)
 	}
 }
 

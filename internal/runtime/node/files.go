@@ -44,14 +44,10 @@ type dataFiles struct {
 // since peers have both.
 func (n *Node) openDataDirectory(options Options) error {
 	n.dataFiles = dataFiles{fileSystem: options.FileSystem, dataDirectory: options.DataDirectory, runInBackground: options.RunInBackground}
-	self, err := findSelf(n.settings.Topology, options.Self)
-	if err != nil {
-		return err
-	}
 	if err := durable.CreateDirectory(n.fileSystem, n.dataDirectory); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
 	}
-	identity := &message.Identity{DeploymentId: options.DeploymentID, Node: self.Name, Role: string(self.Role)}
+	identity := &message.Identity{DeploymentId: options.DeploymentID, Node: string(n.self), Role: string(n.role)}
 	isIdentified, err := datadir.CheckIdentity(n.fileSystem, n.dataDirectory, identity)
 	if err != nil {
 		return err

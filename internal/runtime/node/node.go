@@ -63,6 +63,7 @@ type Node struct {
 	registration
 	polledAt clock.Millis
 	settingsPoll
+	peerSet
 	clockVote clockVote
 	// resignedAt is when a controller or ledger began to hand over, or 0.
 	resignedAt clock.Millis
@@ -74,20 +75,12 @@ type Node struct {
 	dataFiles
 }
 
-func findSelf(t *topology.Topology, self topology.NodeID) (*topology.Node, error) {
-	found := t.FindNode(self)
-	if found == nil {
-		return nil, fmt.Errorf("the deployment has no node named %q", self)
-	}
-	return found, nil
-}
-
 // Bootstrap creates the store of a controller or ledger of a new deployment. It does nothing for other roles.
 func Bootstrap(deployment *config.Deployment, self topology.NodeID, fileSystem vfs.FS, dataDirectory string) error {
 	t := topology.New(deployment)
-	found, err := findSelf(t, self)
-	if err != nil {
-		return err
+	found := t.FindNode(self)
+	if found == nil {
+		return fmt.Errorf("the deployment has no node named %q", self)
 	}
 	listGroups := definitions[found.Role].listGroups
 	if listGroups == nil {
@@ -105,14 +98,17 @@ func Start(options Options) (*Node, error) {
 	}
 	n.loadErrors = map[string]string{}
 	n.statuses = map[topology.NodeID]*message.NodeStatus{}
-	if err := n.openDataDirectory(options); err != nil {
-		return nil, err
+	// The stored settings may lack the node, which then has no work until newer ones list it again.
+	self, found := FindSelf(options.Deployment, options.Self, options.FileSystem, options.DataDirectory)
+	if !found {
+		return nil, fmt.Errorf("the deployment has no node named %q", options.Self)
 	}
-	self, err := findSelf(n.settings.Topology, options.Self)
+	n.role = self.Role
+	n.initializePeers(options.Deployment)
+	err := n.openDataDirectory(options)
 	if err != nil {
 		return nil, err
 	}
-	n.role = self.Role
 	env := role.Environment{
 		Self: options.Self, Incarnation: options.Incarnation, StartedAt: n.Advance(options.Monotonic, options.SystemTime),
 		Settings: n.settings, Send: n.Send, Logger: options.Logger,
@@ -139,7 +135,7 @@ func (n *Node) Send(to topology.NodeID, payload proto.Message) { n.links.Send(n.
 
 // Receive handles an envelope from an authenticated peer.
 func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
-	sender := n.settings.Topology.FindNode(from)
+	sender := n.authorizeSender(from, envelope)
 	if sender == nil {
 		return
 	}
@@ -171,6 +167,7 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 func (n *Node) Tick() {
 	n.installLoggedSettings()
 	n.maintainDataDirectory()
+	n.updateDiscovery()
 	if n.now-n.polledAt >= pollInterval {
 		n.polledAt = n.now
 		n.pollSettings()

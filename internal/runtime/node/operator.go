@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -36,6 +37,7 @@ type operatorState struct {
 
 func (n *Node) setSettings(current *settings.Settings) {
 	n.settings = current
+	n.updatePeers()
 	n.links.SettingsVersion = n.getConfirmedVersion()
 	n.links.SettingsChangedAtMs = n.settings.GetMessage().GetChangedAtMs()
 	n.receivedVersion = max(n.receivedVersion, current.Version)
@@ -90,6 +92,12 @@ func (n *Node) publishStatus() {
 		n.status.SettingsRevision = n.settings.GetRevision()
 	}
 	n.fillStatus(n.now, n.status)
+	if n.replicas != nil {
+		n.status.LedGroups = n.replicas.ListLedGroups()
+	}
+	if n.settings.Topology.FindNode(n.self) == nil {
+		n.status.UnreadyReason = fmt.Sprintf("settings version %d does not list it", n.settings.Version)
+	}
 	n.status.CapacityPeaks = status.MergeCapacityPeaks(n.now, slices.AppendSeq([]*message.NodeStatus{previous, n.status}, maps.Values(n.statuses)))
 	for _, ledger := range n.settings.Topology.ListNodes(config.RoleLedger) {
 		if ledger == n.self {
@@ -100,6 +108,7 @@ func (n *Node) publishStatus() {
 	}
 	n.auditFreezes()
 	n.reconcileSettings()
+	n.completeRemovals()
 	if n.sendToPeers != nil && n.getConfirmedFreeze() != nil {
 		n.sendToPeers(n.freeze)
 	}

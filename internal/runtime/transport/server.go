@@ -100,7 +100,7 @@ func (t *Transport) authorize(c *caller) (err error) {
 		c.isVerified = true
 		c.tlsVersion = version
 	}
-	if node := t.topology.Load().FindNode(topology.NodeID(c.identity.Name)); node == nil || node.Role != c.identity.Role {
+	if node := t.topology.Load().FindPeer(topology.NodeID(c.identity.Name)); node == nil || node.Role != c.identity.Role {
 		return status.Errorf(codes.PermissionDenied, "the deployment has no %v", c.identity)
 	}
 	return nil

@@ -93,7 +93,7 @@ func (t *Transport) Send(to topology.NodeID, envelope link.Envelope) {
 	defer t.mutex.Unlock()
 	queue := t.senders[key]
 	if queue == nil {
-		peer := t.topology.Load().FindNode(to)
+		peer := t.topology.Load().FindPeer(to)
 		if peer == nil || t.ctx.Err() != nil {
 			return
 		}
@@ -109,7 +109,7 @@ func (t *Transport) SetTopology(updated *topology.Topology) {
 	defer t.mutex.Unlock()
 	t.topology.Store(updated)
 	for key, queue := range t.senders {
-		if peer := updated.FindNode(key.peer); peer == nil || peer.Address != queue.peer.Address || peer.Role != queue.peer.Role {
+		if peer := updated.FindPeer(key.peer); peer == nil || peer.Address != queue.peer.Address || peer.Role != queue.peer.Role {
 			queue.cancel()
 			delete(t.senders, key)
 		}

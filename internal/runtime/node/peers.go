@@ -1,0 +1,99 @@
+package node
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/base/sliceutil"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/link"
+	"kiwara.example/steer/internal/storage/datadir"
+	"kiwara.example/steer/internal/storage/vfs"
+)
+
+// peerSet is whom a node talks to. Besides the nodes of its settings, there are two kinds of outsiders:
+//
+//   - A departing controller or ledger replicates with the nodes of its role, and asks the ledgers for the settings.
+//   - The ledgers of the deployment file may send settings from ledgerTimeout after the start, until a majority of the
+//     stored settings' ledgers has shown the same version. All of those may have been replaced while the node was down.
+type peerSet struct {
+	peers *topology.Topology
+	// fileLedgers is nil once the settings are known to be current. They are outsiders while isDiscovering is set.
+	fileLedgers   []config.Node
+	isDiscovering bool
+	// ledgerVersions holds the settings version in each ledger's last header.
+	ledgerVersions map[topology.NodeID]uint64
+}
+
+// FindSelf returns the node of deployment that is named self. A controller or ledger that the file has dropped is taken from
+// the settings in dataDirectory, because its groups need it until its removal is complete.
+func FindSelf(deployment *config.Deployment, self topology.NodeID, fileSystem vfs.FS, dataDirectory string) (config.Node, bool) {
+	if index := slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == string(self) }); index >= 0 {
+		return deployment.Nodes[index], true
+	}
+	if stored, err := datadir.ReadSettings(fileSystem, dataDirectory); err == nil {
+		if node := stored.FindReplicaNode(self); node != nil {
+			return node.Node, true
+		}
+	}
+	return config.Node{}, false
+}
+
+// GetPeers returns the topology whose FindPeer finds the nodes that may connect. The result changes only with them.
+func (n *Node) GetPeers() *topology.Topology { return n.peers }
+
+func (n *Node) initializePeers(file *config.Deployment) {
+	n.fileLedgers = slices.DeleteFunc(slices.Clone(file.Nodes), func(node config.Node) bool { return node.Role != config.RoleLedger })
+	n.ledgerVersions = map[topology.NodeID]uint64{}
+	n.updatePeers()
+}
+
+func (n *Node) updatePeers() {
+	outsiders := slices.DeleteFunc(n.settings.ListDepartingNodes(), func(node config.Node) bool {
+		return n.role != node.Role && n.role != config.RoleLedger
+	})
+	if n.isDiscovering {
+		outsiders = append(outsiders, n.fileLedgers...)
+	}
+	n.peers = n.settings.Topology.WithOutsiders(outsiders)
+}
+
+// updateDiscovery starts and ends the use of the file's ledgers.
+func (n *Node) updateDiscovery() {
+	if n.fileLedgers == nil {
+		return
+	}
+	ledgers := n.settings.Topology.ListNodes(config.RoleLedger)
+	agreeingCount := sliceutil.CountMatches(ledgers, func(id topology.NodeID) bool {
+		return id == n.self || n.ledgerVersions[id] == n.settings.Version
+	})
+	if n.settings.Version != 0 && 2*agreeingCount > len(ledgers) {
+		n.fileLedgers = nil
+	}
+	if isDiscovering := n.fileLedgers != nil && n.now-n.startedAt >= ledgerTimeout; isDiscovering != n.isDiscovering {
+		n.isDiscovering = isDiscovering
+		n.updatePeers()
+	}
+}
+
+// authorizeSender returns the node named from, or nil if it may not send envelope.
+func (n *Node) authorizeSender(from topology.NodeID, envelope link.Envelope) *topology.Node {
+	if sender := n.settings.Topology.FindNode(from); sender != nil {
+		if n.fileLedgers != nil && sender.Role == config.RoleLedger {
+			n.ledgerVersions[from] = envelope.Header.GetSettingsVersion()
+		}
+		return sender
+	}
+	isAuthorized := false
+	switch envelope.Payload.(type) {
+	case nil, *message.ReplicaBatch, *message.SettingsRequest:
+		isAuthorized = n.settings.FindReplicaNode(from) != nil
+	case *message.Settings:
+		isAuthorized = n.isDiscovering && slices.ContainsFunc(n.fileLedgers, func(node config.Node) bool { return node.Name == string(from) })
+	}
+	if !isAuthorized {
+		return nil
+	}
+	return n.peers.FindPeer(from)
+}
