@@ -93,6 +93,11 @@ groups:
         for: 15s
         labels: {severity: ticket}
         annotations: {summary: "Over 5% of a region's viewers send no measurements, or late ones."}
+      - alert: SteerRemovalPending
+        expr: max(last_over_time(steer_findings{kind="removal_pending"}[15s])) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "A removed controller or ledger is still a member of a Raft group, and its certificate is still valid."}
       - alert: SteerStandbyMissing
         expr: max(last_over_time(steer_findings{kind="standby_missing"}[15s])) > 0
         for: 10m

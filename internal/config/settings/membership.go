@@ -80,6 +80,7 @@ func (s *Settings) BuildCompletedRemoval(names []string, now clock.Millis) (*mes
 		return nil, err
 	}
 	draft.departedNames = names
+	draft.next.Revision = s.GetRevision()
 	draft.next.EquivalentVersion = cmp.Or(s.encoded.GetEquivalentVersion(), s.Version)
 	for _, name := range names {
 		draft.next.Changes = append(draft.next.Changes, "removal of "+name+" completed")

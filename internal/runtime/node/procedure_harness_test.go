@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -53,9 +54,10 @@ type committedRecord struct {
 	position audit.Position
 }
 
-func startOperatorTrial(t *testing.T, seed uint64, replicaCount int) *operatorTrial {
+// startOperatorTrial seeds the faults with the name of the test.
+func startOperatorTrial(t *testing.T, replicaCount int) *operatorTrial {
 	o := &operatorTrial{trial: startTrial(t, fmt.Sprintf(procedureWorld, replicaCount), engine.Options{}),
-		random: rand.New(rand.NewPCG(seed, 0)), stopped: map[topology.NodeID]bool{}}
+		random: rand.New(rand.NewChaCha8(sha256.Sum256([]byte(t.Name())))), stopped: map[topology.NodeID]bool{}}
 	o.confirmed = o.findLedgerLeader().Settings()
 	return o
 }

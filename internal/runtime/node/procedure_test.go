@@ -194,7 +194,7 @@ func TestProceduresSurviveAFaultAtEachStep(t *testing.T) {
 			for seed := range uint64(*procedureSeedCount) {
 				t.Run(fmt.Sprint(name, "/", nodeRole, "/", seed), func(t *testing.T) {
 					t.Parallel()
-					o := startOperatorTrial(t, seed, 3+2*int(seed%2))
+					o := startOperatorTrial(t, 3+2*int(seed%2))
 					for _, step := range procedures[name].listSteps(o, nodeRole) {
 						o.recordCommits()
 						o.injectFault(nodeRole)

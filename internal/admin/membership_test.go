@@ -1,0 +1,173 @@
+package admin
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/admin/status"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/launcher"
+	"kiwara.example/steer/internal/lab/launcher/launchertest"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/runtime/pki"
+)
+
+// TestProceduresOnRealCluster runs the procedures that involve addresses and certificates, in order, on one cluster.
+func TestProceduresOnRealCluster(t *testing.T) {
+	o := startIdleCluster(t)
+	for _, step := range []struct {
+		name string
+		run  func(*operator)
+	}{
+		{"AddressesOfAMajorityDoNotChange", checkAddressChanges},
+		{"LedgersRestartDuringAReplacement", checkLedgerReplacement},
+		{"ControllersAreRestoredToNewAddresses", checkControllerMove},
+		{"TheAuthorityRotatesUnderFaults", checkRotation},
+	} {
+		if !t.Run(step.name, func(t *testing.T) { step.run(&operator{t, o.cluster, o.deployment}) }) {
+			return
+		}
+	}
+}
+
+func (o *operator) assignNewAddresses(name string) {
+	node := o.findNode(name)
+	*node = config.Node{Name: name, Role: node.Role, Site: node.Site}
+	require.NoError(o.t, launcher.AssignAddresses(node, o.cluster.Ports.Reserve))
+	require.NoError(o.t, o.cluster.SetDeployment(o.deployment))
+}
+
+// waitForCommand repeats a command until it succeeds.
+func (o *operator) waitForCommand(arguments ...string) {
+	o.t.Helper()
+	launchertest.WaitUntil(o.t, fmt.Sprint("steer ", arguments, " succeeds"), func() bool {
+		_, err := o.tryCommand(arguments...)
+		return err == nil
+	})
+}
+
+// waitForReplicas waits until all nodes report, all replicas are ready and every shard has issued further batches.
+func (o *operator) waitForReplicas() {
+	o.t.Helper()
+	isReady := func(c *status.Cluster) bool {
+		return !slices.ContainsFunc(c.Shards, isLagging) && !hasFinding("removal_pending")(c) && !slices.ContainsFunc(c.Nodes, func(n status.Node) bool {
+			return n.IsSilent || n.UnreadyReason != "" && (n.Role == config.RoleController || n.Role == config.RoleLedger)
+		})
+	}
+	before := o.waitForStatus("all replicas are ready", isReady)
+	o.waitForStatus("further batches", func(c *status.Cluster) bool {
+		return isReady(c) && !slices.ContainsFunc(c.Shards, func(s status.Shard) bool { return s.BatchNumber < before.Shards[s.ID].BatchNumber+2 })
+	})
+}
+
+func checkAddressChanges(o *operator) {
+	for _, nodeRole := range []string{"controller", "ledger"} {
+		original := slices.Clone(o.deployment.Nodes)
+		o.assignNewAddresses(nodeRole + "-2")
+		o.assignNewAddresses(nodeRole + "-3")
+		o.requireFailure("settings apply --reason test", "no majority")
+		copy(o.deployment.Nodes, original)
+	}
+	// A second change counts the node that is not yet at its new address.
+	o.assignNewAddresses("controller-3")
+	o.applyDeployment("nodes.controller-3.address")
+	original := slices.Clone(o.deployment.Nodes)
+	o.assignNewAddresses("controller-2")
+	o.requireFailure("settings apply --reason test", "no majority")
+	copy(o.deployment.Nodes, original)
+	require.NoError(o.t, o.cluster.SetDeployment(o.deployment))
+	o.cluster.GetProcess("controller-3").Kill()
+	require.NoError(o.t, o.cluster.Start("controller-3"))
+	o.waitForReplicas()
+}
+
+func checkLedgerReplacement(o *operator) {
+	old := *o.findNode("ledger-3")
+	o.findNode(old.Name).Name = "ledger-4"
+	o.assignNewAddresses("ledger-4")
+	o.applyDeployment("the removal of ledger-3 is pending")
+	o.run("init")
+	o.waitForStatus("the pending removal", hasFinding("removal_pending"))
+	for _, name := range []string{"ledger-1", "ledger-2", old.Name} {
+		o.cluster.GetProcess(name).Kill()
+	}
+	require.NoError(o.t, o.cluster.Start("ledger-1"))
+	require.NoError(o.t, o.cluster.Start("ledger-2"))
+	// The deployment file no longer lists the departing ledger.
+	departing := exec.CommandContext(o.t.Context(), o.cluster.Binary, "ledger", "--name", old.Name, "--deployment", o.cluster.GetDeploymentPath(),
+		"--secrets", o.cluster.SecretsDirectory, "--data", o.cluster.GetDataDirectory(old.Name))
+	require.NoError(o.t, departing.Start())
+	o.t.Cleanup(func() { _ = departing.Wait() })
+	o.waitForCommand("cap", "777", "--reason", "test")
+
+	o.findNode("ledger-2").Name = "ledger-5"
+	require.NoError(o.t, o.cluster.SetDeployment(o.deployment))
+	launchertest.WaitUntil(o.t, "a second replacement is refused", func() bool {
+		output, _ := o.tryCommand("settings", "apply", "--dry-run", "--reason", "test")
+		return strings.Contains(output, "no majority")
+	})
+	o.findNode("ledger-5").Name = "ledger-2"
+	require.NoError(o.t, o.cluster.SetDeployment(o.deployment))
+
+	version := findFileOrigin(o.run("settings show"))
+	require.NoError(o.t, o.cluster.Start("ledger-4"))
+	o.waitForReplicas()
+	o.run("settings history", "removal of ledger-3 completed")
+	o.waitForCommand("cap", "778", "--reason", "test", "--if-version", fmt.Sprint(version))
+}
+
+func checkControllerMove(o *operator) {
+	names := []string{"controller-1", "controller-2", "controller-3"}
+	backup := filepath.Join(o.t.TempDir(), "backup")
+	for _, name := range names {
+		o.cluster.GetProcess(name).Kill()
+		o.assignNewAddresses(name)
+	}
+	o.run("backup " + o.cluster.GetDataDirectory(names[0]) + " " + backup)
+	for _, name := range names {
+		require.NoError(o.t, os.RemoveAll(o.cluster.GetDataDirectory(name)))
+		o.run(fmt.Sprintf("restore --name %s --data %s %s", name, o.cluster.GetDataDirectory(name), backup))
+		require.NoError(o.t, o.cluster.Start(name))
+	}
+	o.run("resume --reason test --timeout 60s")
+	o.waitForReplicas()
+}
+
+// checkRotation kills, restarts or pauses a seeded choice of nodes at each step, so that they miss it.
+func checkRotation(o *operator) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, step := range pki.RotationSteps {
+		var undos []func()
+		for kind, index := range random.Perm(len(o.deployment.Nodes))[:3] {
+			name := o.deployment.Nodes[index].Name
+			process := o.cluster.GetProcess(name)
+			undo := func() { require.NoError(o.t, o.cluster.Start(name)) }
+			switch kind {
+			case 0:
+				process.Kill()
+			case 1:
+				require.NoError(o.t, process.Terminate())
+			default:
+				process.Signal(syscall.SIGSTOP)
+				undo = func() { process.Signal(syscall.SIGCONT) }
+			}
+			undos = append(undos, undo)
+		}
+		o.run(fmt.Sprint("rotate authority ", step))
+		time.Sleep(2 * pki.ReloadInterval)
+		for _, undo := range undos {
+			undo()
+		}
+		o.waitForReplicas()
+	}
+	o.waitForCommand("cap", "779", "--reason", "test")
+	o.run("settings history", "778 -> 779")
+}

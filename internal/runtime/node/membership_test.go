@@ -1,0 +1,136 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/sim/cluster"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// beginReplacement applies the replacement of oldName, and does not start newName.
+func (o *operatorTrial) beginReplacement(oldName, newName topology.NodeID) {
+	o.Helper()
+	o.apply(func(d *config.Deployment) { findConfigured(d, oldName).Name = string(newName) })
+	o.runFor(5 * clock.Second)
+}
+
+func (o *operatorTrial) replaceNode(oldName, newName topology.NodeID) {
+	o.Helper()
+	o.beginReplacement(oldName, newName)
+	o.startNode(newName)
+	o.waitUntil("the removal is complete", func() error {
+		if leader := o.findLedgerLeader(); leader == nil || len(leader.Settings().ListDepartingNodes()) > 0 {
+			return errors.New("it is pending")
+		}
+		return nil
+	})
+}
+
+func TestRestartsDuringAReplacementStopNoGroup(t *testing.T) {
+	for _, nodeRole := range []config.Role{config.RoleController, config.RoleLedger} {
+		for _, restartedCount := range []int{1, 3} {
+			t.Run(fmt.Sprint(nodeRole, "/", restartedCount), func(t *testing.T) {
+				t.Parallel()
+				o := startOperatorTrial(t, 3)
+				processes := o.Cluster.ListProcesses(nodeRole)
+				o.beginReplacement(processes[2].ID, newNodeName)
+				o.recordCommits()
+				cluster.InjectEach(processes[:restartedCount], (*cluster.Process).Kill)()
+				o.runFor(5 * clock.Second)
+				o.apply(func(d *config.Deployment) { d.Budget.CapDollars++ })
+				o.startNode(newNodeName)
+				o.requireRecovery()
+				o.finish()
+			})
+		}
+	}
+}
+
+func TestDepartingNodeOnlyReplicatesAndIsThenRevoked(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	old := o.Cluster.FindProcess("ledger-3")
+	o.beginReplacement(old.ID, newNodeName)
+	listAccepting := func() (names []topology.NodeID) {
+		for _, p := range o.Cluster.ListProcesses() {
+			if p != old && p.GetNode().GetPeers().FindPeer(old.ID) != nil {
+				names = append(names, p.ID)
+			}
+		}
+		return names
+	}
+	old.GetNode().Send("ledger-1", &message.Freeze{ChangedAtMs: int64(o.topology.Windows.Origin + o.Cluster.Now()), Author: "ana", Reason: "test"})
+	o.runFor(2 * clock.Second)
+	if names := listAccepting(); !slices.Equal(names, []topology.NodeID{"ledger-1", "ledger-2"}) {
+		t.Errorf("%v accept the departing ledger, expected the other ledgers", names)
+	}
+	if freeze := o.Cluster.FindProcess("ledger-1").GetNode().GetStatus().GetFreeze(); freeze != nil {
+		t.Errorf("ledger-1 took the order %v from the departing ledger", freeze)
+	}
+	o.startNode(newNodeName)
+	o.requireRecovery()
+	// The node's file still lists the removed ledger.
+	o.Cluster.FindProcess("controller-1").Kill()()
+	o.runFor(5 * clock.Second)
+	if names := listAccepting(); len(names) > 0 {
+		t.Errorf("%v accept the removed ledger", names)
+	}
+}
+
+func TestReaddedLedgerStartsOnItsDirectory(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 5)
+	p := o.Cluster.FindProcess("ledger-5")
+	configured := o.topology.FindNode(p.ID).Node
+	o.apply(func(d *config.Deployment) { removeConfigured(d, p.ID) })
+	o.requireRecovery()
+	start := o.stopNode(p)
+	o.apply(func(d *config.Deployment) { d.Nodes = append(d.Nodes, configured) })
+	start()
+	o.requireRecovery()
+}
+
+func TestNodeThatMissedTheReplacementOfAllLedgersRejoinsWithTheCurrentFile(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	stale := o.Cluster.FindProcess("controller-3")
+	o.stopNode(stale)
+	for _, old := range o.Cluster.ListProcesses(config.RoleLedger) {
+		o.replaceNode(old.ID, old.ID+"-successor")
+		o.stopNode(old)
+	}
+	o.startNode(stale.ID)
+	o.Cluster.FindProcess(stale.ID).KillWithDisk(stale.GetDisk())()
+	o.requireRecovery()
+}
+
+func TestRegionStartsOnceADeadControllerIsReplaced(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 5)
+	o.stopNode(o.Cluster.FindProcess("controller-5"))
+	o.apply(addRegion)
+	o.runFor(5 * clock.Second)
+	o.replaceNode("controller-5", newNodeName)
+	o.requireRecovery()
+}
+
+func TestRestartedEdgesFindALeaderOutsideThePlacement(t *testing.T) {
+	t.Parallel()
+	tr, watch := startStorageTrial(t, "60s")
+	// None of the added controllers starts, so the shards cannot leave their first replicas.
+	tr.editDeployment(func(d *config.Deployment) {
+		for number := range 30 {
+			d.Nodes = append(d.Nodes, config.Node{Name: fmt.Sprint("new-", number), Role: config.RoleController, Site: fmt.Sprint(number)})
+		}
+	})
+	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleEdge), (*cluster.Process).Kill)()
+	if count := watch.countIssuingShards(tr); count != len(tr.topology.Shards) {
+		t.Errorf("%d of %d shards issue", count, len(tr.topology.Shards))
+	}
+}
