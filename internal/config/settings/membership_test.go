@@ -76,7 +76,7 @@ func TestEveryStorableDeploymentCanBeChanged(t *testing.T) {
 	for _, test := range []struct {
 		prefixCount int
 		isStorable  bool
-	}{{19_000, true}, {21_000, false}} {
+	}{{15_000, true}, {20_000, false}} {
 		deployment, err := config.Load("../testdata/deployment.yaml")
 		require.NoError(t, err)
 		isp := strings.Repeat("x", 100)

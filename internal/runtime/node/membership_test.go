@@ -125,10 +125,15 @@ func TestRestartedEdgesFindALeaderOutsideThePlacement(t *testing.T) {
 	tr, watch := startStorageTrial(t, "60s")
 	// None of the added controllers starts, so the shards cannot leave their first replicas.
 	tr.editDeployment(func(d *config.Deployment) {
-		for number := range 30 {
+		for number := range 200 {
 			d.Nodes = append(d.Nodes, config.Node{Name: fmt.Sprint("new-", number), Role: config.RoleController, Site: fmt.Sprint(number)})
 		}
 	})
+	for _, p := range tr.Cluster.ListProcesses(config.RoleController) {
+		if shards := p.GetNode().Settings().Topology.FindNode(p.ID).ShardIDs; len(shards) > 0 {
+			t.Fatalf("the placement still has the shards %v on %s", shards, p)
+		}
+	}
 	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleEdge), (*cluster.Process).Kill)()
 	if count := watch.countIssuingShards(tr); count != len(tr.topology.Shards) {
 		t.Errorf("%d of %d shards issue", count, len(tr.topology.Shards))
