@@ -69,7 +69,7 @@ func (e *Edge) findGrantedRung(now clock.Millis, report *player.Report) int {
 func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, proposal *dispatch.Proposal) (player.Grant, bool) {
 	target := proposal.MoveTo
 	leaseKbps, listed := lease.FindCeiling(request.Lease, target)
-	if !listed || !e.leases.isCandidate(s.cohort, target) {
+	if !listed || !e.leases.isCandidate(s.cohort, target) || !request.MayRaise() && e.raisesUnlimitedCost(now, request.Report, proposal) {
 		return player.Grant{}, false
 	}
 	if request.Report.Path == topology.NoPop && needsManifest(request.Report) {
@@ -105,6 +105,21 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, pro
 		e.statistics.moveCounts[[2]topology.PopID{request.Report.Path, target}]++
 	}
 	return ceiling, true
+}
+
+// raisesUnlimitedCost reports whether proposal takes a playing session to a PoP where no ceiling limits it, and where the top of
+// its manifest costs more than the session does now. A session that has to leave its gate may do so at the same price.
+func (e *Edge) raisesUnlimitedCost(now clock.Millis, report *player.Report, proposal *dispatch.Proposal) bool {
+	if report.Path == topology.NoPop || e.isCeilingEnforced(report, proposal.MoveTo) {
+		return false
+	}
+	pops := e.env.Settings.Topology.Pops
+	topKbps := e.getManifestTopKbps(report)
+	heldKbps := topKbps
+	if e.isCeilingEnforced(report, report.Path) && !proposal.IsUrgent {
+		heldKbps = min(topKbps, e.getLadder(report)[e.findHeldRung(now, report)])
+	}
+	return pops[proposal.MoveTo].Price.RateAt(int64(topKbps)) > pops[report.Path].Price.RateAt(int64(heldKbps))
 }
 
 // limitRung clamps rung to the lease's ceiling and, unless request permits a raise, to the ceiling that the session holds.

@@ -80,3 +80,52 @@ func TestManifestOfAHeldLeaseFollowsThePresentLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestPlayerThatTakesNoCeilingMovesToNoCostlierPopWithoutALedger(t *testing.T) {
+	for _, isLedgerDown := range []bool{false, true} {
+		f := newRegionFixture(roletest.NewDeployment())
+		v := f.join(player.Standard)
+		v.play(0, 5)
+		f.isLedgerDown = isLedgerDown
+		f.setOverride(t, &message.Override{Kind: settings.KindPin, Pops: []string{"cobalt-1"}})
+		if v.play(0, 20); (v.state.Path == roletest.PremiumPop) == isLedgerDown {
+			t.Errorf("isLedgerDown = %t: the player is on PoP %d after a pin to the premium PoP", isLedgerDown, v.state.Path)
+		}
+	}
+}
+
+func TestStandardPlayerLeavesAFailingPopOfTheOnlyProvider(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	deployment.Pops[roletest.BravoPop].Provider = "alpha"
+	deployment.Pops[roletest.PremiumPop].Retired = true
+	v := newRegionFixture(deployment).join(player.Standard)
+	v.play(0, 5)
+	failingPop := v.state.Path
+	v.failingPops = []topology.PopID{failingPop}
+	for range 5 {
+		v.advance(2 * clock.Second)
+		p := v.buildPoll()
+		p.Measurement.Flags = 0
+		v.send(0, p)
+	}
+	if v.state.Path == failingPop {
+		t.Error("the replies still name the failing PoP first")
+	}
+}
+
+func TestJoinersProbeAFailingPopOnceIn5Minutes(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.lease.Weights = []uint32{lease.TotalWeight, 0, 0}
+	f.setCeiling(4500, true)
+	f.failingPops = []topology.PopID{roletest.AlphaPop}
+	probeCount := 0
+	for range 80 {
+		f.advance(5 * clock.Second)
+		if f.join(player.Passive).state.Path == roletest.AlphaPop {
+			probeCount++
+		}
+	}
+	if probeCount != 1 {
+		t.Errorf("%d joiners were sent to the failing PoP in 400 s, expected 1", probeCount)
+	}
+}

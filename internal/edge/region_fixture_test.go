@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"slices"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
@@ -27,6 +28,8 @@ type regionFixture struct {
 	isLedgerDown bool
 	// arrivalKbps is 0, or the bitrate that the unused tokens of each PoP allow.
 	arrivalKbps int64
+	// failingPops are those that the pop-agents signal as failing.
+	failingPops []topology.PopID
 }
 
 func newRegionFixture(deployment *config.Deployment) *regionFixture {
@@ -87,8 +90,12 @@ func (f *regionFixture) renewPermissions(e *Edge) {
 	for _, link := range e.tokens.agents {
 		grants := &message.TokenGrants{EdgeIncarnation: e.env.Incarnation, RequestMs: now}
 		for _, pop := range link.pops {
+			var signal *message.PopSignal
+			if slices.Contains(f.failingPops, pop) {
+				signal = &message.PopSignal{State: message.PopState_POP_STATE_FAILING}
+			}
 			grants.Grants = append(grants.Grants, &message.TokenGrant{
-				Pop: uint32(pop), UsedLimit: 1e9, SpareCount: 1e9, ValidUntilMs: now + 1500,
+				Pop: uint32(pop), Signal: signal, UsedLimit: 1e9, SpareCount: 1e9, ValidUntilMs: now + 1500,
 				HasKbpsLimit: f.arrivalKbps != 0, UsedKbpsLimit: e.tokens.pops[pop].usedKbps + f.arrivalKbps, SpareKbps: 1e9,
 			})
 		}

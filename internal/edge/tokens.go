@@ -77,6 +77,11 @@ func newTokenTable(env role.Environment) *tokenTable {
 func (t *tokenTable) reconfigure(current *settings.Settings) {
 	t.env.Settings = current
 	updated := current.Topology
+	for pop := range t.pops {
+		if t.topology.Pops[pop].IsDeclared != updated.Pops[pop].IsDeclared {
+			t.pops[pop].lease = headroomLease{}
+		}
+	}
 	t.topology = updated
 	t.shortageMemory = 2 * clock.FromDuration(updated.Deployment.Player.ReportInterval)
 	t.lowestKbps = math.MaxUint32

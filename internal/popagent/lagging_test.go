@@ -76,3 +76,20 @@ func TestRetryOfAnOfferGetsTheSameAnswerAfterAHandoverOrNoTokensFollowIt(t *test
 		}
 	}
 }
+
+func TestPopThatIsDeclaredAgainNeedsATakeover(t *testing.T) {
+	f := newFixture(t)
+	f.reportFor(30, 100)
+	deployment := roletest.NewDeployment()
+	deployment.Pops[roletest.AlphaPop].CapacityKbps = 1e7
+	deployment.Pops[roletest.AlphaPop].Headroom = 100
+	f.agent.Reconfigure(f.now, settings.NewInitial(deployment))
+	for second := 1; second <= 20; second++ {
+		f.now += clock.Second
+		requests := buildRequests(1, f.now, f.now-clock.Second, 0, 1e6)
+		requests.Requests[0].LeaseHolder, requests.Requests[0].LeaseStartMs = 1, int64(roletest.Start)
+		if count := f.deliver(requests).Grants[0].UsedLimit; second <= 10 && count != 0 || second == 20 && count != 50 {
+			t.Errorf("%d tokens granted %d s after the change, expected none for 10 s, and then 50", count, second)
+		}
+	}
+}

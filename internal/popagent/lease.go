@@ -70,7 +70,8 @@ func (l edgeLeases) reconfigure(now clock.Millis, t *topology.Topology, pop topo
 			if updated.find(edge) != nil {
 				continue
 			}
-			lease := edgeLease{edge: edge, heldAt: now}
+			// The edge may have named this process for longer, while another way of granting filled the windows.
+			lease := edgeLease{edge: edge, heldAt: now, conflictAt: now}
 			if previous := l.find(edge); previous != nil {
 				lease = *previous
 			}

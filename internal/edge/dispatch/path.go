@@ -218,7 +218,7 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 		return false
 	case s.isBanned(c.now, pop) && kind != moveDrain && kind != moveFailover:
 		return false
-	case kind == moveFailover && report.Kind != player.Module && view.Provider == d.pops[report.Path].Provider && !view.isDelivering():
+	case kind == moveFailover && report.Kind != player.Module && view.Provider == d.pops[report.Path].Provider && !view.isDelivering() && d.hasOtherProvider(c):
 		// A second timeout would stall the player, and its first fallback is of another provider.
 		return false
 	case kind == moveEscape && c.isp.links[view.Provider].isImpaired(c.now):
@@ -240,6 +240,15 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 func (d *Dispatcher) hasWorkingPath(c *decision, mayBePremium bool) bool {
 	return slices.ContainsFunc(c.Lease.Pops, func(pop uint32) bool {
 		return !d.pops[pop].isFailing && (mayBePremium || !d.pops[pop].Premium) && d.settings.IsPopAllowed(c.now, c.Report.Cohort, topology.PopID(pop))
+	})
+}
+
+// hasOtherProvider reports whether the lease has an allowed, working standard path of another provider than the session's.
+func (d *Dispatcher) hasOtherProvider(c *decision) bool {
+	return slices.ContainsFunc(c.Lease.Pops, func(pop uint32) bool {
+		view := &d.pops[pop]
+		return view.Provider != d.pops[c.Report.Path].Provider && !view.isFailing && !view.Premium &&
+			d.settings.IsPopAllowed(c.now, c.Report.Cohort, topology.PopID(pop))
 	})
 }
 

@@ -106,7 +106,7 @@ func (t *connectionTable) unlinkConnection(connection net.Conn) {
 
 func (h *Host) mountProfiler() {
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		h.Admin.Handle("GET /debug/pprof/"+path, h.Secrets.RequireToken(handler, pki.Admin))
+		h.Admin.Handle("GET /debug/pprof/"+path, h.Secrets.RequireToken(handler, pki.NodeAPI, pki.Admin))
 	}
 }
 
