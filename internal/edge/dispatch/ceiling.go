@@ -101,6 +101,9 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 		return 0
 	case view.classes[report.Kind] == telemetry.ClassFixed && (report.Kind == player.Passive || !view.isFailing):
 		return rung
+	case !c.Fresh && !c.Measured && !c.isPathFailing:
+		// The session's buffer and rate are inferred from old data.
+		return rung
 	case report.Flags&player.Starting != 0 && (f.rateKbps == 0 || !c.isReversible), !c.isReversible && !isBufferShort:
 		return rung
 	case c.isPathFailing || c.isStalling() || report.Kind != player.Passive && c.IsReview && c.session.reportedAt.GetAge(c.now) >= d.getUnreachableAge(c):
