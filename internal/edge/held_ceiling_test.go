@@ -183,3 +183,14 @@ func TestStartingEdgeDatesGrantsOnceItHasItsPeersClocks(t *testing.T) {
 		t.Error("the edge still waits after the messages of a pop-agent and a peer")
 	}
 }
+
+func TestPollsThatGoToAPeerAreNoOutageOfThePlayer(t *testing.T) {
+	v := newRegionFixture(newGatedDeployment()).join(player.Standard)
+	v.play(0, 5)
+	v.play(1, 1)
+	kbps := v.play(0, 1)
+	v.play(1, 4)
+	if gatedKbps := v.edges[0].extensions.get(1).gate.kbps; gatedKbps != kbps {
+		t.Errorf("the first edge has taken the gate from %d to %d kbit/s while the player polled the second", kbps, gatedKbps)
+	}
+}

@@ -46,6 +46,8 @@ type pushState struct {
 	grant player.Grant
 	// grantedAt and movedAt are the times of grant, and of the last directive that named a path.
 	grantedAt, movedAt clock.Millis
+	// returnedAt is when a player that polls last came back from another edge, or 0.
+	returnedAt clock.Millis
 }
 
 // gateState is the last grant that was queued for a gate.
@@ -139,6 +141,9 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 	}
 	extended := e.extensions.findOrCreate(s)
 	extended.push.report = *report
+	if report.Flags&player.AcceptsPush == 0 && report.Held.Kbps != 0 && report.Issuer != e.clocks.Own && extended.push.grantedAt != 0 {
+		extended.push.returnedAt = now
+	}
 	if directive.MoveTo != topology.NoPop {
 		extended.push.movedAt = now
 	}

@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
@@ -72,6 +73,11 @@ func (e *Edge) reviewSession(now clock.Millis, extended *extension) {
 	current := e.leases.findCohort(s.cohort)
 	if current == nil || report.Cohort != s.cohort || now-s.reportedAt > player.IdleTimeout/2 {
 		// A move would be an arrival at a time that no admission token covers, if the player has paused.
+		e.cancelReview(s)
+		return
+	}
+	if now-state.returnedAt <= polling.Retention && now-s.reportedAt > e.getReportInterval() {
+		// A balancer sends the player's polls to any edge, so its silence here shows no outage.
 		e.cancelReview(s)
 		return
 	}
