@@ -40,12 +40,12 @@ func (n *Node) compareSettings(sender *topology.Node, envelope link.Envelope) (i
 	if !n.isSettingsSource(sender.Role) {
 		return true
 	}
-	isNewer := envelope.Header.GetSettingsVersion() > n.receivedVersion
-	if isNewer {
+	version := envelope.Header.GetSettingsVersion()
+	if version > n.receivedVersion {
 		n.newerPeer = topology.NodeID(sender.Name)
 	}
 	_, isGrant := envelope.Payload.(*message.TokenGrants)
-	return !isGrant || !isNewer && !n.hasForeignSettings(envelope.Header)
+	return !isGrant || version <= min(n.receivedVersion, n.settings.Version) && !n.hasForeignSettings(envelope.Header)
 }
 
 // hasForeignSettings reports whether the node's settings were made before those in header, although their version is no
