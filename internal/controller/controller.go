@@ -21,7 +21,8 @@ type Controller struct {
 	machines []*stateMachine
 	leaders  []*leader
 	// nonces holds the newest nonce of each edge.
-	nonces map[topology.NodeID]*message.Nonce
+	nonces  map[topology.NodeID]*message.Nonce
+	outages edgeOutages
 }
 
 // ListGroups returns the Raft groups of all shards.
@@ -35,7 +36,7 @@ func ListGroups(t *topology.Topology) []replica.Group {
 
 // New opens the node's replicas.
 func New(env role.Environment) (*Controller, error) {
-	c := &Controller{env: env, nonces: map[topology.NodeID]*message.Nonce{}}
+	c := &Controller{env: env, nonces: map[topology.NodeID]*message.Nonce{}, outages: edgeOutages{reportedAt: map[shardReplica]clock.Millis{}}}
 	c.growShards(len(env.Settings.Topology.Shards))
 	host, err := replica.Open(env, ListGroups(env.Settings.Topology), func(group replica.GroupID) replica.StateMachine {
 		c.growShards(int(group) + 1)
@@ -73,6 +74,8 @@ func (c *Controller) Receive(now clock.Millis, from topology.NodeID, payload pro
 	switch m := payload.(type) {
 	case *message.EdgeHeartbeat:
 		c.recordHeartbeat(now, from, m)
+	case *message.EdgeOutage:
+		c.recordEdgeOutage(now, from, m)
 	case *message.Summary:
 		if l := c.findLeader(m.Shard); l != nil {
 			l.recordSummary(now, from, m)
@@ -123,6 +126,7 @@ func (c *Controller) recordHeartbeat(now clock.Millis, edge topology.NodeID, hea
 // Tick implements role.Core.
 func (c *Controller) Tick(now clock.Millis) {
 	c.host.Tick(now)
+	c.checkEdgeOutages(now)
 	for shard := range c.env.Settings.Topology.Shards {
 		if c.machines[shard] == nil {
 			continue

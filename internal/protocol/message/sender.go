@@ -15,6 +15,8 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RoleAggregator
 	case *Batch, *SummaryRequest, *CapacityBids, *SpendBid:
 		return sender == config.RoleController
+	case *EdgeOutage:
+		return sender == config.RoleController && receiver == config.RoleController
 	case *TokenGrants, *CapacityShares, *MeterReadings:
 		return sender == config.RolePopAgent
 	case *AgentHeartbeat, *AgentSnapshot, *AgentReceipt, *AgentClaim, *AgentClaimReply:

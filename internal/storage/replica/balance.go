@@ -30,6 +30,16 @@ func (h *Host) PostponeBalancing(id GroupID, duration clock.Millis) {
 	}
 }
 
+// TransferLeadership offers a group that this host leads to member, and reports whether that can lead it.
+func (h *Host) TransferLeadership(id GroupID, member topology.NodeID) bool {
+	g := h.findGroup(id)
+	if g == nil || !g.isLeader() || !g.canLead(member) {
+		return false
+	}
+	g.transferLeadership(member)
+	return true
+}
+
 func (g *group) getLeaderLoad() int64 { return max(1, g.leaderLoad) }
 
 func (h *Host) sumLeaderLoad() (load int64) {
