@@ -43,7 +43,9 @@ func (c *Controller) checkEdgeOutages(now clock.Millis) {
 	}
 	c.outages.checkedAt = now
 	t := c.env.Settings.Topology
-	isReached := func(edge topology.NodeID) bool { return now-clock.Millis(c.nonces[edge].GetCreatedAtMs()) <= edgeTimeout }
+	isReached := func(edge topology.NodeID) bool {
+		return now-clock.Millis(c.nonces[edge].GetCreatedAtMs()) <= edgeTimeout
+	}
 	for index := range t.Shards {
 		shard := &t.Shards[index]
 		l := c.findLeader(uint32(index))

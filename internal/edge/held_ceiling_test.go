@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/roletest"
@@ -192,5 +193,29 @@ func TestPollsThatGoToAPeerAreNoOutageOfThePlayer(t *testing.T) {
 	v.play(1, 4)
 	if gatedKbps := v.edges[0].extensions.get(1).gate.kbps; gatedKbps != kbps {
 		t.Errorf("the first edge has taken the gate from %d to %d kbit/s while the player polled the second", kbps, gatedKbps)
+	}
+}
+
+func TestModuleKeepsAHeldCeilingWhileItReconnectsToRandomEdges(t *testing.T) {
+	v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["freeze"])
+	random := rand.New(rand.NewPCG(1, 1))
+	for route := uint32(1); route < 100; route++ {
+		v.route = 0
+		v.play(random.IntN(2), 1)
+		v.route = route
+		opening := v.buildPoll()
+		opening.IsOpening = true
+		if kbps := v.send(random.IntN(2), opening); kbps != 2000 {
+			t.Fatalf("socket %d got %d kbit/s, expected 2000", route, kbps)
+		}
+		v.play(random.IntN(2), random.IntN(2))
+	}
+}
+
+func TestLossOfTheLedgerCutsNoSessionOnAPremiumPop(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.setOverride(t, &message.Override{Kind: settings.KindPin, Pops: []string{"cobalt-1"}})
+	if kbps := startHeldViewer(t, f, player.Module, raiseBlockers["no ledger"]).play(0, 10); kbps != 2000 {
+		t.Errorf("the ceiling is %d kbit/s, expected 2000", kbps)
 	}
 }

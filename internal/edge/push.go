@@ -110,7 +110,7 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 // grant of a peer replaces that ceiling.
 func (e *Edge) limitByPush(now clock.Millis, state *pushState, request *dispatch.Request, proposal *dispatch.Proposal) {
 	report := request.Report
-	isReplaced := report.Held.Kbps != 0 && report.Issuer != e.clocks.Own && report.HeldIssuedAt > state.grantedAt && report.Held.CeilingUntil > state.grant.CeilingUntil
+	isReplaced := report.HeldIssuedAt > state.grantedAt && report.Held.CeilingUntil > state.grant.CeilingUntil
 	if !request.MayRaise() && !isReplaced && (request.IsReview || now-state.grantedAt <= player.IdleTimeout) {
 		rung := state.grant.RungAfterReply(e.getLadder(request.Report), now)
 		proposal.StayRung = min(proposal.StayRung, rung)
@@ -133,6 +133,11 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 	}
 	if extended := e.extensions.find(s); extended != nil && directive.Ceiling.Kbps != 0 {
 		e.queueGateRelease(&extended.gate, push)
+		// A module that polls between two sockets replaces the grant that the first had.
+		if extended.push.grantedAt != 0 {
+			extended.push.grant = directive.Ceiling
+			extended.push.grantedAt = now
+		}
 	}
 	isGated := path != topology.NoPop && e.env.Settings.Topology.Pops[path].Gate == config.GateSelfRun
 	if path == topology.NoPop || !isGated && report.Flags&player.AcceptsPush == 0 {

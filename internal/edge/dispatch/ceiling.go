@@ -50,8 +50,8 @@ func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps u
 		}
 		rung = max(rung-1, 0)
 	}
-	if !c.BudgetConfirmed && view.Price > t.LowestPrice && view.Premium {
-		// The session may cost what its lease would allow it on the cheapest path.
+	if !c.BudgetConfirmed && view.Price > t.LowestPrice && view.Premium && pop != c.Report.Path {
+		// An arrival may cost what its lease would allow it on the cheapest path.
 		cheapestKbps := min(lease.FindMaxCeiling(c.Lease), c.topKbps)
 		rung = min(rung, ladder.FindRung(uint32(int64(t.LowestPrice.RateAt(int64(cheapestKbps)))/int64(view.Price))))
 	}
