@@ -26,8 +26,12 @@ const (
 //
 // A queue keeps the order of its records, and a resent backlog arrives at once. Only a clock that was set back repeats
 // earlier timestamps at the pace at which they were made.
+//
+// A stream that is always late looks like a clock that is behind, so a delay counts as an offset only on such evidence.
 type playerClock struct {
 	smallestDelay clock.Millis
+	// maxTransit is the part of smallestDelay that is not shown to be an offset.
+	maxTransit clock.Millis
 	// firstSeenAt and lastSeenAt are the first and last arrival of a record near smallestDelay, or 0.
 	firstSeenAt, lastSeenAt clock.Millis
 	newestTimestamp         clock.Millis
@@ -51,9 +55,16 @@ func (r *delayRun) addRecord(now, delay clock.Millis) {
 }
 
 // dateRecord returns the time on the edge's clock at which a record that arrives now was made. It returns false while
-// the smallest delay is unconfirmed.
-func (c *playerClock) dateRecord(now, timestamp clock.Millis) (measuredAt clock.Millis, dated bool) {
+// the smallest delay is unconfirmed. The record's token or state was issued at issuedAt.
+func (c *playerClock) dateRecord(now, timestamp, issuedAt clock.Millis) (measuredAt clock.Millis, dated bool) {
 	delay := now - timestamp
+	// The player's clock counts as right unless it dates the record before its token, or an earlier record has shown its offset.
+	var maxTransit clock.Millis
+	if c.firstSeenAt != 0 {
+		maxTransit = max(0, c.maxTransit+delay-c.smallestDelay)
+	} else if timestamp >= issuedAt-DelayTolerance {
+		maxTransit = max(0, delay)
+	}
 	if timestamp < c.newestTimestamp-DelayTolerance {
 		c.repeated.addRecord(now, delay)
 	} else {
@@ -62,14 +73,15 @@ func (c *playerClock) dateRecord(now, timestamp clock.Millis) (measuredAt clock.
 	}
 	switch {
 	case c.repeated.recordCount >= setBackRecordCount:
-		*c = playerClock{smallestDelay: delay, firstSeenAt: now - confirmationGap, lastSeenAt: now, newestTimestamp: timestamp}
+		*c = playerClock{smallestDelay: delay, maxTransit: c.maxTransit, firstSeenAt: now - confirmationGap, lastSeenAt: now, newestTimestamp: timestamp}
 	case delay < c.smallestDelay-DelayTolerance || now-c.lastSeenAt > RelearnTimeout:
-		*c = playerClock{smallestDelay: delay, firstSeenAt: now, lastSeenAt: now, newestTimestamp: timestamp}
+		*c = playerClock{smallestDelay: delay, maxTransit: maxTransit, firstSeenAt: now, lastSeenAt: now, newestTimestamp: timestamp}
 	case delay <= c.smallestDelay+DelayTolerance:
 		c.smallestDelay = min(c.smallestDelay, delay)
+		c.maxTransit = min(c.maxTransit, maxTransit)
 		c.lastSeenAt = now
 	}
-	return timestamp + c.smallestDelay - DelayTolerance, c.lastSeenAt-c.firstSeenAt >= confirmationGap
+	return timestamp + c.smallestDelay - max(c.maxTransit, DelayTolerance), c.lastSeenAt-c.firstSeenAt >= confirmationGap
 }
 
 // estimateHistory dates a player's throughput estimate, which it repeats in each poll until its next download.

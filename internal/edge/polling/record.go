@@ -86,7 +86,7 @@ func (h *Handler) handleRecord(now clock.Millis, record *Record) RecordOutcome {
 		return RecordIgnored
 	}
 	s.lastUsedAt = now
-	if record.Source == FromPlayer && !s.dateEvent(now, m) {
+	if record.Source == FromPlayer && !s.dateEvent(now, record.State.IssuedAt, m) {
 		return RecordStale
 	}
 	if !s.addRecorded(now, m, interval) {
@@ -101,10 +101,10 @@ func (h *Handler) handleRecord(now clock.Millis, record *Record) RecordOutcome {
 func (s *Session) isRenewedByGate(now clock.Millis) bool { return now-s.renewedAt <= Retention }
 
 // dateEvent converts the time of m to the edge's clock, and reports whether it is within the telemetry window.
-func (s *Session) dateEvent(now clock.Millis, m *Measurement) bool {
+func (s *Session) dateEvent(now, issuedAt clock.Millis, m *Measurement) bool {
 	isDated := true
 	if m.At != 0 {
-		m.At, isDated = s.playerClock.dateRecord(now, m.At)
+		m.At, isDated = s.playerClock.dateRecord(now, m.At, issuedAt)
 	} else {
 		// Players resend only records with a timestamp, so this one left the player after its last steering request.
 		m.At = min(s.echoed.PollDueAt, s.polledAt)
