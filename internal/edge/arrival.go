@@ -44,12 +44,15 @@ func (t *tokenTable) newArrivalLimit(pop topology.PopID, kbps uint32) arrivalLim
 
 // RecordPeerState implements polling.Core.
 func (e *Edge) RecordPeerState(now clock.Millis, state *playback.State) {
+	_, s := e.sessions.locate(state.GetKey())
+	if state.PreviousPath != topology.NoPop {
+		s.dispatch.AdoptMove(now, min(now, state.MovedAt+player.MaxProvenError), state.PreviousPath, state.Path)
+	}
 	// Each edge that a state passes makes MovedAt earlier, by less than the time between two polls. An unknown clock leaves no time.
 	isRecent := state.IssuedAt == 0 || now-state.MovedAt < 2*arrivalLength
 	if !isRecent || state.Path == topology.NoPop || state.Ceiling.Kbps == 0 {
 		return
 	}
-	_, s := e.sessions.locate(state.GetKey())
 	e.tokens.now = now
 	limit := e.tokens.newArrivalLimit(state.Path, min(state.Ceiling.Kbps, s.arrival.getMaxKbps(now)))
 	if state.IssuedAt != 0 {

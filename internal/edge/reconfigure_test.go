@@ -119,3 +119,37 @@ func TestResumptionAtAPeerKeepsItsArrivalCeiling(t *testing.T) {
 		t.Errorf("the ceiling is %d kbit/s after the admission window, expected 4500", kbps)
 	}
 }
+
+func TestNewTabKeepsItsArrivalCeiling(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.arrivalKbps = 730
+	f.advance(clock.Second)
+	first := f.join(player.Module)
+	second := *first
+	for range 5 {
+		for _, tab := range []*testViewer{first, &second} {
+			f.advance(clock.Second)
+			if kbps := tab.send(0, tab.buildPoll()); kbps > 730 {
+				t.Fatalf("tab %d has %d kbit/s within 10 s of an arrival at 730 kbit/s", tab.state.Tab, kbps)
+			}
+		}
+	}
+	if first.state.Tab == second.state.Tab {
+		t.Errorf("both tabs have the index %d", first.state.Tab)
+	}
+}
+
+func TestAdoptedSessionDoesNotReturnToItsPreviousPathWithin65Seconds(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.lease.Weights = []uint32{1000, 0, 0}
+	f.lease.CeilingsKbps = []uint32{4500, 730, 730}
+	v := f.join(player.Module)
+	v.play(0, 5)
+	v.state.ApplyDirective(roletest.AlphaPop, &player.Directive{IssuedAt: f.now, MoveTo: roletest.BravoPop})
+	if v.play(1, 30); v.state.Path != roletest.BravoPop {
+		t.Errorf("the session is back on PoP %d after %d ms", v.state.Path, v.state.MovedAt-roletest.Start)
+	}
+	if v.play(1, 30); v.state.Path != roletest.AlphaPop {
+		t.Error("the session has not returned to the better PoP after 2 minutes")
+	}
+}

@@ -69,6 +69,9 @@ type popState struct {
 	// newerLimit is the declared headroom in the settings newerVersion, which an edge has and this agent lacks.
 	newerLimit   amount
 	newerVersion uint64
+	// formerHolder is nil, or the PoP's other agent if that had this one's role before the settings roleVersion.
+	formerHolder *peer
+	roleVersion  uint64
 }
 
 // New returns an agent that assumes that a predecessor granted all headroom, unless it restores that one's state.
@@ -80,6 +83,7 @@ func New(env role.Environment) *Agent {
 
 // Reconfigure implements role.Core.
 func (a *Agent) Reconfigure(now clock.Millis, updated *settings.Settings) {
+	previous := a.env.Settings.Topology.Pops
 	a.env.Settings = updated
 	pops := make([]*popState, len(updated.Topology.Pops))
 	for index, pop := range updated.Topology.Pops {
@@ -96,6 +100,9 @@ func (a *Agent) Reconfigure(now clock.Millis, updated *settings.Settings) {
 			p = &popState{market: capacity.NewMarket(updated, id), gate: gate{sessions: map[uint64]admittedSession{}}, isDeclared: pop.IsDeclared}
 		}
 		p.reconfigure(now, id, updated)
+		if index < len(previous) {
+			a.trackRole(p, id, &previous[index])
+		}
 		pops[id] = p
 	}
 	a.pops = pops

@@ -59,7 +59,9 @@ func (a *Agent) sendHeartbeats(now clock.Millis) {
 	}
 	a.heartbeatSentAt = now
 	for _, other := range a.peers {
-		a.env.Send(other.id, &message.AgentHeartbeat{IsReachedByEdges: a.isReachedByEdges(now), Pops: a.listLeases(other.id)})
+		a.env.Send(other.id, &message.AgentHeartbeat{
+			IsReachedByEdges: a.isReachedByEdges(now), Pops: a.listLeases(other.id), SettingsVersion: a.env.Settings.Version,
+		})
 	}
 }
 
@@ -79,6 +81,7 @@ func (a *Agent) listLeases(peerID topology.NodeID) (pops []*message.PopLeases) {
 }
 
 func (a *Agent) recordHeartbeat(now clock.Millis, from *peer, heartbeat *message.AgentHeartbeat) {
+	from.settingsVersion = max(from.settingsVersion, heartbeat.SettingsVersion)
 	if !heartbeat.IsReachedByEdges {
 		from.lackedEdgesAt = now
 	}

@@ -40,6 +40,8 @@ type peer struct {
 	// newest tracks the peer's processes that edges reach, and lackedEdgesAt is the last heartbeat of one that none does.
 	newest        topology.NewestProcess
 	lackedEdgesAt clock.Millis
+	// settingsVersion is the highest that its heartbeats have had.
+	settingsVersion uint64
 }
 
 type receivedReport struct {

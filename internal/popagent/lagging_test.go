@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -92,4 +93,22 @@ func TestPopThatIsDeclaredAgainNeedsATakeover(t *testing.T) {
 			t.Errorf("%d tokens granted %d s after the change, expected none for 10 s, and then 50", count, second)
 		}
 	}
+}
+
+func TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows(t *testing.T) {
+	f := newHandoverFixture(t)
+	f.agent, f.outbox = f.startAgent("agent-2")
+	deployment := roletest.NewDeployment()
+	deployment.Nodes[6].Pops, deployment.Nodes[6].StandbyPops = []string{"cobalt-1"}, []string{"alpha-1"}
+	deployment.Nodes[7].Pops = []string{"alpha-1", "bravo-1"}
+	swapped := settings.NewInitial(deployment)
+	swapped.Version = 2
+	f.agent.Reconfigure(f.now, swapped)
+	f.reportFor(30, 100)
+	if f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
+		t.Error("admitted a viewer from a report that the former primary may take for its own")
+	}
+	f.agent.Receive(f.now, "agent-1", &message.AgentHeartbeat{SettingsVersion: 2})
+	f.reportFor(1, 100)
+	f.requireAdmissionBlock()
 }

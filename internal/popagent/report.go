@@ -80,7 +80,25 @@ func (a *Agent) recordAdvert(now clock.Millis, p *popState, report telemetry.Pop
 	}
 }
 
-// isAddressed reports whether a report of pop with useStandby gives its headroom to this agent.
+// isAddressed reports whether a report of pop with useStandby gives its headroom to this agent. A report names a role,
+// which the other agent takes for its own until it has the settings that gave it to this one.
 func (a *Agent) isAddressed(pop topology.PopID, useStandby bool) bool {
+	if p := a.pops[pop]; p.formerHolder != nil && p.formerHolder.settingsVersion < p.roleVersion {
+		return false
+	}
 	return useStandby == (a.env.Settings.Topology.Pops[pop].StandbyAgent == a.env.Self)
+}
+
+// trackRole notes whether the new settings give this agent the role that the other agent of the PoP had in previous.
+func (a *Agent) trackRole(p *popState, id topology.PopID, previous *topology.Pop) {
+	holder := previous.Agent
+	if a.env.Settings.Topology.Pops[id].StandbyAgent == a.env.Self {
+		holder = previous.StandbyAgent
+	}
+	switch other := a.findPeerID(id); {
+	case other != "" && other == holder:
+		p.formerHolder, p.roleVersion = a.openPeer(other), a.env.Settings.Version
+	case p.formerHolder != nil && p.formerHolder.id != other:
+		p.formerHolder = nil
+	}
 }

@@ -99,3 +99,11 @@ func (s *Session) changePath(now clock.Millis, from, to topology.PopID) {
 	s.segmentAt = 0
 	s.slowCount = 0
 }
+
+// AdoptMove records that another edge moved the session at movedAt, unless s has that move or a later one.
+func (s *Session) AdoptMove(now, movedAt clock.Millis, from, to topology.PopID) {
+	isKnown := s.flags&hasPreviousPop != 0 && s.previousPop == from && s.path == to
+	if !isKnown && now-movedAt < min(reversalDwell, s.movedAt.GetAge(now)) {
+		s.changePath(movedAt, from, to)
+	}
+}

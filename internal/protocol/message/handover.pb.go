@@ -241,6 +241,7 @@ type AgentHeartbeat struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	IsReachedByEdges bool                   `protobuf:"varint,2,opt,name=is_reached_by_edges,json=isReachedByEdges,proto3" json:"is_reached_by_edges,omitempty"`
 	Pops             []*PopLeases           `protobuf:"bytes,3,rep,name=pops,proto3" json:"pops,omitempty"`
+	SettingsVersion  uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -287,6 +288,13 @@ func (x *AgentHeartbeat) GetPops() []*PopLeases {
 		return x.Pops
 	}
 	return nil
+}
+
+func (x *AgentHeartbeat) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
 }
 
 // PopLeases lists the shares of one declared headroom that edges have recently leased to the sender.
@@ -1151,10 +1159,11 @@ const file_handover_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"[\n" +
 	"\x0fAgentClaimReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12&\n" +
-	"\x04pops\x18\x02 \x03(\v2\x12.steer.PopHandoverR\x04pops\"e\n" +
+	"\x04pops\x18\x02 \x03(\v2\x12.steer.PopHandoverR\x04pops\"\x90\x01\n" +
 	"\x0eAgentHeartbeat\x12-\n" +
 	"\x13is_reached_by_edges\x18\x02 \x01(\bR\x10isReachedByEdges\x12$\n" +
-	"\x04pops\x18\x03 \x03(\v2\x10.steer.PopLeasesR\x04pops\"K\n" +
+	"\x04pops\x18\x03 \x03(\v2\x10.steer.PopLeasesR\x04pops\x12)\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\"K\n" +
 	"\tPopLeases\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12,\n" +
 	"\x06leases\x18\x02 \x03(\v2\x14.steer.HeadroomLeaseR\x06leases\"\xd9\x02\n" +
