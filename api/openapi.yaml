@@ -154,7 +154,7 @@ paths:
           schema: {type: boolean}
       requestBody:
         required: true
-        description: One request per line (a LogRecord in the format steer), or the envelope of Amazon Data Firehose, optionally with Content-Encoding gzip. At most 64 MiB decompressed, and 64 KiB a line.
+        description: One request per line (a LogRecord in the format steer), or the envelope of Amazon Data Firehose, compressed with gzip or not. At most 64 MiB decompressed, and 1 MiB a line. A body with no line of the format gets 400.
         content: {application/jsonl: {}, application/json: {}, text/plain: {}}
       responses:
         "200":
@@ -403,7 +403,7 @@ components:
       required: [time, pop, token]
       properties:
         time: {description: "A Unix time in any unit from seconds to nanoseconds, or RFC 3339. A record that is over 8 s old is stale."}
-        bytes: {type: integer, description: "Counts as spend if the PoP is declared, even in a stale record."}
+        bytes: {type: integer, description: "Counts as spend if the PoP is declared, even in a stale record. Without it, such a PoP's record is used for steering, and reported as invalid."}
         pop: {type: string}
         token: {type: string}
         status: {type: integer, description: "404, 429 and 5xx count as errors of the path."}
@@ -417,7 +417,7 @@ components:
       properties:
         accepted: {type: integer}
         stale: {type: integer}
-        ignored: {type: integer, description: Records of sessions that poll another edge.}
+        ignored: {type: integer, description: "Records of sessions that poll another edge, or that do not belong to the PoP. Their bytes count."}
         invalid: {type: integer}
         first_error: {type: string}
         requestId: {type: string, description: Only for Amazon Data Firehose.}

@@ -272,7 +272,7 @@ func (c *contract) checkCDNEndpoints(token string) {
 	}
 	c.checkProviderScope(replaceBody(log, string(encoded)), http.StatusOK, http.StatusOK)
 	c.expectStatus(http.StatusBadRequest, replaceInTarget(log, "true", "yes"))
-	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(log, strings.Repeat("x", 70_000)))
+	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(log, strings.Repeat("x", 1<<20+1)))
 	c.expectSuccess(http.StatusOK, call{
 		method: http.MethodPost, target: "/v1/reports", contentType: "application/vnd.steer.packed.v1", credential: pki.LogStream, body: string(make([]byte, 58)),
 	})

@@ -11,7 +11,7 @@ const DefaultLogFormatName = "steer"
 
 // LogFieldNames are the values that steer reads from a log line.
 var LogFieldNames = [...]string{
-	"time", "date", "token", "url", "query", "cmcd", "pop", "host", "status", "bytes", "overhead_bytes", "kbps", "refusal",
+	"time", "date", "token", "url", "query", "cmcd", "pop", "host", "status", "bytes", "overhead_bytes", "kbps", "refusal", "request_id",
 }
 
 // LogFormat describes a CDN's access log. A line is a JSON object, or else a row of columns.
@@ -35,16 +35,19 @@ var builtInLogFormats = []LogFormat{
 		Columns: []string{"remote_addr", "-", "remote_user", "time_local", "request", "status", "body_bytes_sent"},
 	},
 	{
-		Name:    "cloudfront-realtime",
-		Fields:  map[string]string{"time": "timestamp", "url": "cs-uri-stem", "host": "cs-host", "status": "sc-status", "bytes": "sc-bytes"},
+		Name: "cloudfront-realtime",
+		Fields: map[string]string{
+			"time": "timestamp", "url": "cs-uri-stem", "host": "cs-host", "status": "sc-status", "bytes": "sc-bytes", "request_id": "x-edge-request-id",
+		},
 		Columns: []string{"timestamp", "sc-status", "sc-bytes", "cs-host", "cs-uri-stem", "x-edge-request-id"},
 	},
 	{Name: "cloudfront-standard", Fields: map[string]string{
 		"date": "date", "time": "time", "url": "cs-uri-stem", "query": "cs-uri-query", "host": "x-host-header", "status": "sc-status", "bytes": "sc-bytes",
+		"request_id": "x-edge-request-id",
 	}},
 	{Name: "akamai", Fields: map[string]string{
 		"time": "reqTimeSec", "url": "reqPath", "query": "queryStr", "cmcd": "cmcd", "host": "reqHost", "status": "statusCode",
-		"bytes": "bytes", "overhead_bytes": "overheadBytes",
+		"bytes": "bytes", "overhead_bytes": "overheadBytes", "request_id": "reqId",
 	}},
 }
 

@@ -28,7 +28,7 @@ type catalog struct {
 	spareElements [][]byte
 	// popNameByOrigin has an empty name for an origin that several PoPs share.
 	popNameByOrigin map[string][]byte
-	// popsByHost is keyed by the host of a base URL, with and without its port.
+	// popsByHost is keyed by the host of a base URL, with and without its port. It keeps the hosts of earlier settings.
 	popsByHost map[string][]topology.PopID
 	// channels is indexed by ChannelID.
 	channels []channelCatalog
@@ -42,7 +42,9 @@ func (s *Server) getCatalog() *catalog {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
 	if c := s.catalog.Load(); c.settings != s.options.GetSettings() {
-		s.catalog.Store(newCatalog(s.options.GetSettings(), s.options.Self, s.options.Databases))
+		updated := newCatalog(s.options.GetSettings(), s.options.Self, s.options.Databases)
+		updated.inheritHosts(c)
+		s.catalog.Store(updated)
 	}
 	return s.catalog.Load()
 }

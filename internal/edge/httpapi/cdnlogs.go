@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 	"kiwara.example/steer/internal/edge/polling"
@@ -31,10 +31,15 @@ import (
 const (
 	// maxLogBodyBytes applies after decompression.
 	maxLogBodyBytes = 64 << 20
-	maxLogLineBytes = 64 << 10
+	// maxLogLineBytes is far above the escaped text of the largest request that a server accepts.
+	maxLogLineBytes = 1 << 20
+	// logReadTimeout replaces the server's timeout, which is for small requests. It allows maxLogBodyBytes at 1 Mbit/s.
+	logReadTimeout = 10 * time.Minute
 	// logChunkLength is the number of records per entry into the core.
 	logChunkLength = 256
 )
+
+var errNewerSettings = errors.New("a line names a PoP that may be of newer settings")
 
 // logResult is the response to a batch of log lines.
 type logResult struct {
@@ -49,7 +54,9 @@ type logResult struct {
 // logBuffers is reused, because most requests are far shorter than it.
 type logBuffers struct {
 	records [logChunkLength]polling.Record
-	line    [maxLogLineBytes]byte
+	// lacksBytes is parallel to records.
+	lacksBytes [logChunkLength]bool
+	line       [64 << 10]byte
 }
 
 var spareLogBuffers = sync.Pool{New: func() any { return &logBuffers{} }}
@@ -61,12 +68,16 @@ type logBatch struct {
 	scope   pki.Scope
 	source  polling.RecordSource
 	// popName applies to the lines that name no PoP.
-	popName []byte
-	parser  *cdnlog.Parser
-	records []polling.Record
+	popName    []byte
+	parser     *cdnlog.Parser
+	records    []polling.Record
+	lacksBytes []bool
 	// linesByKey counts as spend only once the whole body is read, because the sender repeats a refused one.
-	linesByKey  map[linesample.Key][]linesample.Line
+	linesByKey map[linesample.Key][]linesample.Line
+	// countByHash has the number of times that each anonymous line has occurred.
+	countByHash map[uint64]uint64
 	result      logResult
+	parsedCount int
 	badKeyCount int
 	// staleBefore is the time before which a line counts only as spend. It is 0 until the first entry into the core.
 	staleBefore clock.Millis
@@ -79,6 +90,9 @@ func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request
 		refuse(writer, http.StatusBadRequest, err.Error())
 		return
 	}
+	// Only a test's recorder has no deadlines.
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(logReadTimeout))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(2 * logReadTimeout))
 	err = batch.readBody(writer, request)
 	addCount(s.metrics.records[polling.RecordAccepted], batch.result.Accepted)
 	addCount(s.metrics.records[polling.RecordStale], batch.result.Stale)
@@ -88,6 +102,8 @@ func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge || errors.Is(err, bufio.ErrTooLong) {
 		refuse(writer, http.StatusRequestEntityTooLarge,
 			fmt.Sprintf("a body may have at most %d bytes, and a line %d", maxLogBodyBytes, maxLogLineBytes))
+	} else if errors.Is(err, errNewerSettings) {
+		deferRequest(writer)
 	} else if err != nil {
 		refuse(writer, http.StatusBadRequest, "read the body: "+err.Error())
 	} else if requestID := request.Header.Get(firehoseRequestHeader); requestID != "" {
@@ -112,6 +128,7 @@ func (s *Server) newLogBatch(parameters url.Values, scope pki.Scope) (*logBatch,
 		return nil, fmt.Errorf("format %.100q is neither built in nor in the deployment's log_formats", formatName)
 	}
 	batch.linesByKey = map[linesample.Key][]linesample.Line{}
+	batch.countByHash = map[uint64]uint64{}
 	batch.parser = cdnlog.NewParser(format)
 	return batch, nil
 }
@@ -120,14 +137,17 @@ func (b *logBatch) readLines(body io.Reader) error {
 	buffers := spareLogBuffers.Get().(*logBuffers)
 	defer spareLogBuffers.Put(buffers)
 	b.records = buffers.records[:0]
+	b.lacksBytes = buffers.lacksBytes[:]
 	scanner := bufio.NewScanner(body)
 	scanner.Buffer(buffers.line[:], maxLogLineBytes)
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
-		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(cmcd.ByteOrderMark)))
+		line := b.parser.TrimLine(bytes.TrimPrefix(scanner.Bytes(), []byte(cmcd.ByteOrderMark)))
 		if len(line) == 0 || b.parser.ReadDirective(line) {
 			continue
 		}
-		if err := b.addLine(line); err != nil {
+		if err := b.addLine(line); errors.Is(err, errNewerSettings) {
+			return err
+		} else if err != nil {
 			b.result.Invalid++
 			if b.result.Invalid == 1 {
 				b.result.FirstError = fmt.Sprintf("line %d: %.200v", lineNumber, err)
@@ -141,39 +161,79 @@ func (b *logBatch) readLines(body io.Reader) error {
 	if err := scanner.Err(); err != nil {
 		return err
 	}
+	if b.parsedCount == 0 && b.result.Invalid > 0 {
+		return errors.New("no line is of the format; " + b.result.FirstError)
+	}
 	for key, lines := range b.linesByKey {
 		b.server.options.Do(func(now clock.Millis, edge Edge) { edge.CountLogLines(now, key, lines) })
 	}
 	return nil
 }
 
+// addLine counts the bytes of a line before it checks the session, because the provider bills them in any case.
 func (b *logBatch) addLine(line []byte) error {
-	hash := xxhash.Sum64(line)
 	var request cdnlog.Request
 	if err := b.parser.ParseLine(line, &request); err != nil {
 		return err
 	}
-	state, valid := b.server.tokens.Verify(request.Token)
-	if !valid || !b.catalog.hasIdentifiers(&state) {
-		return errors.New("token is not a valid playback token")
+	b.parsedCount++
+	if len(request.Token) == 0 {
+		return errors.New("the line has no playback token")
 	}
-	path, err := b.findPop(state.Cohort, &request)
+	state, isValid := b.server.tokens.Verify(request.Token)
+	isKnown := isValid && b.catalog.hasIdentifiers(&state)
+	path, isNamed, err := b.findPop(&state, isValid, &request)
+	if isValid && !isKnown && !isNamed {
+		return errNewerSettings
+	}
 	if err != nil {
 		return err
 	}
+	t := b.catalog.topology
 	if request.ByteCount > 0 {
-		key := linesample.Key{Window: b.catalog.topology.Windows.WindowAt(request.At), Pop: path}
-		b.linesByKey[key] = append(b.linesByKey[key], linesample.Line{Hash: hash, ByteCount: int64(request.ByteCount)})
+		key := linesample.Key{Window: t.Windows.WindowAt(request.At), Pop: path}
+		b.linesByKey[key] = append(b.linesByKey[key], linesample.Line{Hash: b.hashLine(line, &request), ByteCount: request.ByteCount})
 	}
-	if request.At < b.staleBefore {
-		b.result.Stale++
-		return nil
+	lacksBytes := request.LacksBytes && t.Pops[path].IsDeclared
+	switch {
+	case !isValid:
+		return errors.New("token is not a valid playback token")
+	case !isKnown || !isNamed || !slices.Contains(t.Regions[state.Cohort.Region()].Pops, path):
+		b.result.Ignored += countUnless(lacksBytes)
+	case request.At < b.staleBefore:
+		b.result.Stale += countUnless(lacksBytes)
+	default:
+		converted := polling.Record{State: state, Source: b.source, Measurement: b.readMeasurement(&state, &request)}
+		converted.Measurement.At = request.At
+		converted.Measurement.Path = path
+		b.lacksBytes[len(b.records)] = lacksBytes
+		b.records = append(b.records, converted)
 	}
-	converted := polling.Record{State: state, Source: b.source, Measurement: b.readMeasurement(&state, &request)}
-	converted.Measurement.At = request.At
-	converted.Measurement.Path = path
-	b.records = append(b.records, converted)
+	if lacksBytes {
+		return errors.New("the line of a declared PoP has no field for its bytes")
+	}
 	return nil
+}
+
+func countUnless(isInvalid bool) int {
+	if isInvalid {
+		return 0
+	}
+	return 1
+}
+
+// hashLine returns the identity of a line's request. Equal anonymous lines in one body are of different requests.
+func (b *logBatch) hashLine(line []byte, request *cdnlog.Request) uint64 {
+	hash := xxhash.Sum64(line)
+	if !request.IsAnonymous {
+		return hash
+	}
+	earlierCount := b.countByHash[hash]
+	b.countByHash[hash]++
+	if earlierCount == 0 {
+		return hash
+	}
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, hash), earlierCount))
 }
 
 func (b *logBatch) readMeasurement(state *playback.State, request *cdnlog.Request) polling.Measurement {
@@ -190,42 +250,17 @@ func (b *logBatch) readMeasurement(state *playback.State, request *cdnlog.Reques
 	return b.catalog.convertRecord(state, &record)
 }
 
-// findPop returns the PoP that request or the batch names, or else the one with the request's host. If several PoPs share
-// that host, it prefers the one in the region of cohort.
-func (b *logBatch) findPop(cohort topology.CohortID, request *cdnlog.Request) (topology.PopID, error) {
-	t := b.catalog.topology
-	name := request.Pop
-	if len(name) == 0 {
-		name = b.popName
-	}
-	path := b.catalog.findPathway(cohort, name)
-	if len(name) == 0 && len(request.Host) > 0 {
-		name = request.Host
-		pops, found := b.catalog.popsByHost[string(name)]
-		if !found {
-			pops = b.catalog.popsByHost[string(bytes.ToLower(name))]
-		}
-		for _, pop := range pops {
-			if t.Pops[pop].Region == cohort.Region() || path == topology.NoPop && slices.Contains(t.Regions[cohort.Region()].Pops, pop) {
-				path = pop
-			}
-		}
-	}
-	if path == topology.NoPop {
-		return path, fmt.Errorf("pop %q is not a PoP of the session's region", name)
-	}
-	return path, b.scope.Check(&t.Deployment.Pops[path])
-}
-
 // flushRecords runs inside Options.Do.
 func (b *logBatch) flushRecords(now clock.Millis, edge Edge) {
 	b.staleBefore = now - telemetry.MaxWindow
 	edge.HandleRecords(now, b.records)
 	for index := range b.records {
-		switch b.records[index].Outcome {
-		case polling.RecordAccepted:
+		switch outcome := b.records[index].Outcome; {
+		case b.lacksBytes[index]:
+			// The line has been counted as invalid.
+		case outcome == polling.RecordAccepted:
 			b.result.Accepted++
-		case polling.RecordIgnored:
+		case outcome == polling.RecordIgnored:
 			b.result.Ignored++
 		default:
 			b.result.Stale++

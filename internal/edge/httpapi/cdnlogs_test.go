@@ -81,9 +81,9 @@ func TestFirehoseEnvelopeMayHaveSpacesAndEscapes(t *testing.T) {
 	postEnvelope := func(body string) *httptest.ResponseRecorder {
 		return f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, body, firehoseRequestHeader, "1")
 	}
-	// The first record has two lines.
-	const body = `{ "records" : [ { "data" : "Pz8\/Cng\u003d" }, {"data":""}, {"data":"eA=="} ], "requestId" : "1" }`
-	expectEqual(t, "line count", decodeResponse[firehoseResult](t, postEnvelope(body), http.StatusOK).Invalid, 3)
+	// The first record has two lines. The last one is of the format, and has no token.
+	const body = `{ "records" : [ { "data" : "Pz8\/Cng\u003d" }, {"data":""}, {"data":"eA=="}, {"data":"eyJ0aW1lIjoxNzk5Mzc3MDAwfQ=="} ], "requestId" : "1" }`
+	expectEqual(t, "line count", decodeResponse[firehoseResult](t, postEnvelope(body), http.StatusOK).Invalid, 4)
 	for _, malformed := range []string{body[:30], `{"records":[{"data":"*"}]}`} {
 		expectEqual(t, "status of "+malformed, postEnvelope(malformed).Code, http.StatusBadRequest)
 	}

@@ -58,8 +58,8 @@ func FuzzCDNLog(f *testing.F) {
 		v := newFixture(t).startPlaying(popA)
 		response := httptest.NewRecorder()
 		v.server.handleCDNLogs(response, httptest.NewRequest(http.MethodPost, CDNLogsPath, strings.NewReader(strings.ReplaceAll(body, "TOKEN", v.token))), pki.Scope{})
-		if response.Code != http.StatusOK && response.Code != http.StatusRequestEntityTooLarge {
-			t.Errorf("status is %d, expected 200 or 413", response.Code)
+		if response.Code != http.StatusOK && response.Code != http.StatusBadRequest && response.Code != http.StatusRequestEntityTooLarge {
+			t.Errorf("status is %d, expected 200, 400 or 413", response.Code)
 		}
 		v.poll("")
 		checkReportBounds(t, v.edge)

@@ -121,7 +121,7 @@ func TestCDNLogCountsEachKindOfLine(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectEqual(t, "result", v.postLog("", compressed.String(), "Content-Encoding", "gzip"),
-		logResult{Accepted: 3, Stale: 1, Invalid: 3, FirstError: `line 3: pop "cdn-z" is not a PoP of the session's region`})
+		logResult{Accepted: 3, Stale: 1, Invalid: 3, FirstError: `line 3: pop "cdn-z" is not a PoP of the deployment`})
 	v.expectReport("", "path:cdn-a buffer_ms:3000 errors:1")
 
 	expectEqual(t, "status of a long line", v.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, strings.Repeat("x", maxLogLineBytes+1)).Code,

@@ -5,13 +5,14 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"strings"
+	"unicode"
 
 	"github.com/valyala/fastjson"
 
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // field is a position in config.LogFieldNames, counted from 1.
@@ -32,9 +33,10 @@ const (
 	overheadBytesField
 	kbpsField
 	refusalField
+	requestIDField
 )
 
-// values holds the text of each field of one line, whether the log quotes it or not.
+// values holds the text of each field of one line, whether the log quotes it or not. That of a missing field is nil.
 type values [len(config.LogFieldNames) + 1][]byte
 
 // member is the start of a JSON member, up to its colon.
@@ -49,6 +51,9 @@ type Parser struct {
 	columns     []field
 	// usedColumnCount is the number of columns up to the last one that has a field.
 	usedColumnCount int
+	// hasFixedColumns means that the format names the columns, so no line does.
+	hasFixedColumns bool
+	hasBytesField   bool
 	members         []member
 	separator       byte
 	json            fastjson.Parser
@@ -65,6 +70,8 @@ func NewParser(format config.LogFormat) *Parser {
 		}
 	}
 	p.setColumns(format.Columns)
+	p.hasFixedColumns = len(format.Columns) > 0
+	p.hasBytesField = format.Fields["bytes"] != ""
 	return p
 }
 
@@ -79,77 +86,56 @@ func (p *Parser) setColumns(names []string) {
 	}
 }
 
-// ReadDirective reports whether line is a comment, and applies it if it names the columns.
+// TrimLine removes the white space around line, except for the separators of empty columns.
+func (p *Parser) TrimLine(line []byte) []byte {
+	if trimmed := bytes.TrimSpace(line); len(trimmed) == len(line) || len(trimmed) == 0 || len(p.columns) == 0 {
+		return trimmed
+	}
+	return bytes.TrimFunc(line, func(character rune) bool { return unicode.IsSpace(character) && character != rune(p.separator) })
+}
+
+// ReadDirective reports whether line is a comment, and applies it if it names the columns. A row may also start with #.
 func (p *Parser) ReadDirective(line []byte) bool {
-	if names, found := bytes.CutPrefix(line, []byte("#Fields:")); found {
+	if line[0] != '#' || p.ParseLine(line, &Request{}) == nil {
+		return false
+	}
+	if names, found := bytes.CutPrefix(line, []byte("#Fields:")); found && !p.hasFixedColumns {
 		p.setColumns(strings.Fields(string(names)))
 	}
-	return line[0] == '#'
+	return true
 }
 
 // ParseLine reads a nonempty line into request, which is valid until line changes or the next one is read.
 func (p *Parser) ParseLine(line []byte, request *Request) (err error) {
 	p.values = values{}
-	if line[0] != '{' {
+	switch {
+	case len(p.columns) > 0:
 		err = p.splitColumns(line)
-	} else if !p.scanFlatObject(line) {
+	case line[0] != '{':
+		err = errors.New("expected a JSON object, because neither the format nor a #Fields line names any columns")
+	case !p.scanFlatObject(line):
 		err = p.parseObject(line)
 	}
 	if err != nil {
 		return err
 	}
-	p.values.convertTo(request)
+	if err := p.values.convertTo(request); err != nil {
+		return err
+	}
+	request.LacksBytes = p.hasBytesField && p.values[bytesField] == nil
 	request.At, err = p.times.parseTime(p.values[dateField], p.values[timeField])
+	request.IsAnonymous = len(p.values[requestIDField]) == 0 && request.At%clock.Second == 0 && bytes.IndexByte(p.values[timeField], '.') < 0
 	return err
 }
 
-// setValue treats a hyphen as absent, as all formats do.
+// setValue treats a hyphen as empty, as all formats do.
 func (p *Parser) setValue(f field, value []byte) {
-	if f != unusedField && string(value) != "-" {
+	if string(value) == "-" {
+		value = value[:0]
+	}
+	if f != unusedField {
 		p.values[f] = value
 	}
-}
-
-// splitColumns only counts the columns after the last used one, and ignores those after the last named one.
-func (p *Parser) splitColumns(line []byte) error {
-	if len(p.columns) == 0 {
-		return errors.New("expected a JSON object, because neither the format nor a #Fields line names any columns")
-	}
-	foundCount := 0
-	start := 0
-	for ; foundCount < p.usedColumnCount && start <= len(line); foundCount++ {
-		value, length := cutColumn(line[start:], p.separator)
-		p.setValue(p.columns[foundCount], value)
-		start += length + 1
-	}
-	if start <= len(line) {
-		foundCount += 1 + bytes.Count(line[start:], []byte{p.separator})
-	}
-	if foundCount < len(p.columns) {
-		return fmt.Errorf("found %d columns separated by %q, expected %d", foundCount, p.separator, len(p.columns))
-	}
-	return nil
-}
-
-// closingByOpening maps the characters that can enclose a column.
-var closingByOpening = [256]byte{'"': '"', '[': ']'}
-
-// cutColumn returns the first column of line, and its length with any quotation marks or brackets. Inside those, it may
-// contain the separator.
-func cutColumn(line []byte, separator byte) (value []byte, length int) {
-	if len(line) >= 2 && closingByOpening[line[0]] != 0 {
-		closing := closingByOpening[line[0]]
-		if index := bytes.Index(line[1:], []byte{closing, separator}); index >= 0 {
-			return line[1 : index+1], index + 2
-		}
-		if last := len(line) - 1; line[last] == closing {
-			return line[1:last], len(line)
-		}
-	}
-	if index := bytes.IndexByte(line, separator); index >= 0 {
-		return line[:index], index
-	}
-	return line, len(line)
 }
 
 // parseObject reads any JSON object.

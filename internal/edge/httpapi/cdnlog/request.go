@@ -11,6 +11,9 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// maxByteCount is above any response, and low enough that the sum of a body's lines does not overflow.
+const maxByteCount = 1 << 38
+
 // Request is what one log line says. An absent value is empty or 0.
 type Request struct {
 	At               clock.Millis
@@ -19,16 +22,29 @@ type Request struct {
 	CMCD []byte
 	// Status is also 0 if the player left before the response, or if a gate refused the request.
 	Status    uint32
-	ByteCount uint32
+	ByteCount int64
+	// LacksBytes means that the format has a field for the bytes, and the line does not.
+	LacksBytes bool
+	// IsAnonymous means that the line has no request identifier and a time in whole seconds, so other requests may have its text.
+	IsAnonymous bool
 	// ServedKbps is the nominal bitrate of the rendition that a gate served.
 	ServedKbps uint32
 }
 
-func (v *values) convertTo(r *Request) {
+func (v *values) convertTo(r *Request) error {
 	path, query := splitTarget(v[urlField])
 	*r = Request{
 		Token: v[tokenField], Pop: v[popField], Host: v[hostField], CMCD: v[cmcdField], ServedKbps: parseCount(v[kbpsField]),
-		ByteCount: parseCount(v[bytesField]) + parseCount(v[overheadBytesField]),
+	}
+	for _, text := range v[bytesField : overheadBytesField+1] {
+		if len(text) == 0 {
+			continue
+		}
+		byteCount, err := fastfloat.Parse(string(text))
+		if isInRange := byteCount >= 0 && byteCount <= maxByteCount; err != nil || !isInRange {
+			return fmt.Errorf("bytes %q is not a number from 0 to %d", text, int64(maxByteCount))
+		}
+		r.ByteCount += int64(byteCount)
 	}
 	if len(v[refusalField]) == 0 {
 		r.Status = parseCount(v[statusField])
@@ -42,6 +58,7 @@ func (v *values) convertTo(r *Request) {
 	if len(r.CMCD) == 0 {
 		r.CMCD = findCMCD(query)
 	}
+	return nil
 }
 
 // cutAt is bytes.Cut for one byte, at half its cost.
@@ -81,7 +98,7 @@ func findCMCD(query []byte) []byte {
 	return nil
 }
 
-// parseCount returns 0 for anything but a positive number. The sum of two results does not overflow.
+// parseCount returns 0 for anything but a positive number.
 func parseCount(text []byte) uint32 {
 	if len(text) == 0 {
 		return 0
@@ -127,7 +144,7 @@ func parseTime(date, text []byte) (clock.Millis, error) {
 		layout = time.DateTime
 		full = string(date) + " " + full
 	} else if bytes.IndexByte(text, '/') >= 0 {
-		layout = "02/Jan/2006:15:04:05 -0700"
+		layout = commonLogTimeLayout
 	}
 	instant, err := time.Parse(layout, full)
 	if err != nil {

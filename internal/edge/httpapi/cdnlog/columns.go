@@ -1,0 +1,178 @@
+package cdnlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A viewer controls the text of some columns, and can put separators, quotation marks and brackets there. A row is
+// therefore read only in a way that such text cannot alter, and is invalid if there is none.
+
+const commonLogTimeLayout = "02/Jan/2006:15:04:05 -0700"
+
+// escapeStyle is how a quoted column holds a quotation mark.
+type escapeStyle int
+
+const (
+	doubledQuotes escapeStyle = iota
+	backslashEscapes
+)
+
+// splitColumns sets p.values from a row.
+func (p *Parser) splitColumns(line []byte) error {
+	switch count := bytes.Count(line, []byte{p.separator}) + 1; {
+	case count < len(p.columns):
+		return p.newColumnCountError(count)
+	case count == len(p.columns):
+		p.splitAtEverySeparator(line)
+		return nil
+	}
+	if index, offset := p.findCommonLogTime(line); index > 0 {
+		// The column before the time is the user name, which has the rest.
+		for column, value := range bytes.SplitN(line[:offset-1], []byte{p.separator}, index) {
+			p.setValue(p.columns[column], value)
+		}
+		_, err := p.splitQuoted(line[offset:], index, backslashEscapes)
+		return err
+	}
+	isStrict, err := p.splitQuoted(line, 0, doubledQuotes)
+	if !bytes.Contains(line, []byte(`\"`)) {
+		return err
+	}
+	first := p.values
+	isOtherStrict, otherErr := p.splitQuoted(line, 0, backslashEscapes)
+	switch {
+	case err != nil || isOtherStrict && !isStrict:
+		return otherErr
+	case otherErr == nil && isOtherStrict == isStrict && !slices.EqualFunc(first[:], p.values[:], bytes.Equal):
+		return errors.New("the columns depend on whether a backslash escapes a quotation mark")
+	}
+	p.values = first
+	return nil
+}
+
+func (p *Parser) newColumnCountError(count int) error {
+	return fmt.Errorf("found %d columns separated by %q, expected %d", count, p.separator, len(p.columns))
+}
+
+// splitAtEverySeparator reads a row in which no column contains the separator.
+func (p *Parser) splitAtEverySeparator(line []byte) {
+	for _, f := range p.columns[:p.usedColumnCount] {
+		end := bytes.IndexByte(line, p.separator)
+		if end < 0 {
+			end = len(line)
+		}
+		value := line[:end]
+		if end >= 2 && (value[0] == '"' && value[end-1] == '"' || value[0] == '[' && value[end-1] == ']') {
+			value = value[1 : end-1]
+		}
+		p.setValue(f, value)
+		line = line[min(end+1, len(line)):]
+	}
+}
+
+// findCommonLogTime returns the column index and the offset of the time in a row of the Common Log Format, or else 0. Its user
+// name is not quoted, and may contain spaces and brackets. But its quotation marks are escaped, so it cannot contain the `] "`
+// that follows the time.
+func (p *Parser) findCommonLogTime(line []byte) (index, offset int) {
+	index = slices.Index(p.columns, timeField)
+	if p.separator != ' ' || index <= 0 || index+1 == len(p.columns) || p.columns[index+1] != urlField {
+		return 0, 0
+	}
+	end := bytes.Index(line, []byte(`] "`))
+	offset = bytes.LastIndex(line[:max(end, 0)], []byte(" [")) + 1
+	if offset == 0 || bytes.ContainsAny(line[offset:end], `]"`) || bytes.Contains(bytes.ReplaceAll(line[:offset], []byte(` "" `), nil), []byte(` "`)) {
+		return 0, 0
+	}
+	return index, offset
+}
+
+// splitQuoted reads the columns from firstIndex on. It ignores those after the last named one, unless a separator inside an
+// unquoted column can be their cause. isStrict means that there are none, and that no unquoted column has a quotation mark.
+func (p *Parser) splitQuoted(text []byte, firstIndex int, style escapeStyle) (isStrict bool, err error) {
+	isStrict = true
+	mayBeShifted := false
+	index := firstIndex
+	for start := 0; start <= len(text); index++ {
+		if index == len(p.columns) && !mayBeShifted {
+			return false, nil
+		}
+		f := unusedField
+		if index < len(p.columns) {
+			f = p.columns[index]
+		}
+		value, length := p.cutColumn(text[start:], f, style)
+		if length < 0 {
+			return false, fmt.Errorf("column %d has a quotation mark that does not enclose it", index+1)
+		}
+		if length == len(value) {
+			mayBeShifted = mayBeShifted || index+1 < p.usedColumnCount && p.mayContainSeparator(f)
+			isStrict = isStrict && bytes.IndexByte(value, '"') < 0
+		}
+		p.setValue(f, value)
+		start += length + 1
+	}
+	if index != len(p.columns) {
+		return false, p.newColumnCountError(index)
+	}
+	return isStrict, nil
+}
+
+// mayContainSeparator reports whether a viewer can put the separator into the value of f.
+func (p *Parser) mayContainSeparator(f field) bool {
+	switch f {
+	case unusedField, cmcdField:
+		return true
+	case urlField, queryField, hostField, tokenField:
+		return p.separator != ' ' && p.separator != '\t'
+	default:
+		return false
+	}
+}
+
+// cutColumn returns the first column of text, and its length with any quotation marks or brackets, or -1 if it is malformed.
+// Only a time may contain the separator inside brackets, because no log escapes those.
+func (p *Parser) cutColumn(text []byte, f field, style escapeStyle) (value []byte, length int) {
+	endsAt := func(length int) bool { return length == len(text) || text[length] == p.separator }
+	if bytes.HasPrefix(text, []byte(`"`)) {
+		if end := findClosingQuote(text, style); end > 0 && endsAt(end+1) {
+			return text[1:end], end + 1
+		}
+		return nil, -1
+	}
+	if bytes.HasPrefix(text, []byte("[")) {
+		if end := bytes.IndexByte(text, ']'); end > 0 && endsAt(end+1) && (!p.mayContainSeparator(f) || isCommonLogTime(text[1:end])) {
+			return text[1:end], end + 1
+		}
+	}
+	if end := bytes.IndexByte(text, p.separator); end >= 0 {
+		return text[:end], end
+	}
+	return text, len(text)
+}
+
+// findClosingQuote returns the offset of the quotation mark that closes the one at the start of text, or -1.
+func findClosingQuote(text []byte, style escapeStyle) int {
+	for offset := 1; ; offset++ {
+		length := bytes.IndexByte(text[offset:], '"')
+		if length < 0 {
+			return -1
+		}
+		offset += length
+		switch {
+		case style == backslashEscapes && (offset-len(bytes.TrimRight(text[:offset], `\`)))%2 == 1:
+		case style == doubledQuotes && bytes.HasPrefix(text[offset+1:], []byte(`"`)):
+			offset++
+		default:
+			return offset
+		}
+	}
+}
+
+func isCommonLogTime(text []byte) bool {
+	_, err := time.Parse(commonLogTimeLayout, string(text))
+	return err == nil
+}

@@ -1,0 +1,99 @@
+package cdnlog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+const (
+	trueTime      = 1_799_377_000 * clock.Second
+	trueByteCount = 5
+)
+
+func newColumnFormat(separator, columns string) config.LogFormat {
+	return config.LogFormat{
+		Separator: separator, Columns: strings.Fields(columns),
+		Fields: map[string]string{"time": "ts", "url": "uri", "status": "code", "bytes": "size"},
+	}
+}
+
+// generateViewerText returns text that resembles the columns of a row.
+func generateViewerText(random *rand.Rand, separator string) (text string) {
+	pieces := []string{
+		separator, separator, `"`, `\`, "[", "]", "#Fields:", "{", "x", "[1799377001]",
+		strings.Join([]string{"", "1799377001", "/s/forged/a", "200", "2000000000", ""}, separator),
+		strings.Join([]string{"", "200", "2000000000", ""}, separator),
+	}
+	for range random.IntN(6) {
+		text += pieces[random.IntN(len(pieces))]
+	}
+	return text
+}
+
+func TestViewerTextNeverShiftsColumns(t *testing.T) {
+	nginx, _ := (&config.Deployment{}).FindLogFormat("nginx")
+	combined := "192.0.2.7 - %s [" + trueTime.Time().Format(commonLogTimeLayout) + `] "GET /s/token/%s HTTP/1.1" 200 5 "%s" "%[1]s"`
+	const csv = `"%s",1799377000,"/s/token/%s",200,5,"%s"`
+	hexadecimal := strings.NewReplacer(`"`, `\x22`, `\`, `\x5C`, "\t", `\x09`)
+	backslashes := strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+	for name, test := range map[string]struct {
+		format  config.LogFormat
+		layout  string
+		escaper *strings.Replacer
+		// isAmbiguous means that two requests can have one text, so a line may be invalid.
+		isAmbiguous bool
+	}{
+		"nginx":                   {nginx, combined, hexadecimal, false},
+		"Apache":                  {nginx, combined, backslashes, false},
+		"combined as custom":      {newColumnFormat(" ", "client - user ts uri code size referer agent"), combined, hexadecimal, false},
+		"CSV":                     {newColumnFormat(",", "agent ts uri code size referer"), csv, strings.NewReplacer(`"`, `""`), false},
+		"CSV with backslashes":    {newColumnFormat(",", "agent ts uri code size referer"), csv, backslashes, false},
+		"tabs without quoting":    {newColumnFormat("\t", "agent ts uri code size referer"), "%s\t1799377000\t/s/token/%s\t200\t5\t%s", strings.NewReplacer("\t", "%09"), false},
+		"commas without quoting":  {newColumnFormat(",", "agent ts uri code size referer"), "%s,1799377000,/s/token/%s,200,5,%s", hexadecimal, true},
+		"spaces, unnamed columns": {newColumnFormat(" ", "user ts uri code size"), `%s 1799377000 "GET /s/token/%s" 200 5 "%s"`, hexadecimal, true},
+	} {
+		random := rand.New(rand.NewPCG(1, 2))
+		parser := NewParser(test.format)
+		for range 20_000 {
+			generate := func() string { return test.escaper.Replace(generateViewerText(random, test.format.Separator)) }
+			line := parser.TrimLine(fmt.Appendf(nil, test.layout, generate(), generate(), generate()))
+			var request Request
+			isDirective := parser.ReadDirective(line)
+			err := parser.ParseLine(line, &request)
+			isCorrect := err == nil && !isDirective && request.At == trueTime && request.ByteCount == trueByteCount && string(request.Token) == "token"
+			if !isCorrect && (err == nil || !test.isAmbiguous) {
+				t.Errorf("%s: line %s gives time %d, token %q, %d bytes and error %v", name, line, request.At, request.Token, request.ByteCount, err)
+				break
+			}
+		}
+	}
+}
+
+func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
+	for _, test := range []struct{ separator, columns, line, expected string }{
+		{"\t", "client ts uri size query", "\t1799377000\t/s/token/a\t5\t", "5"},
+		{"\t", "ts uri size", "1799377000\t/s/token/a\t5\tunnamed", "5"},
+		{"\t", "ts uri size", "1799377000\t/s/token/a\t3000000000", "3000000000"},
+		{"\t", "ts uri size", "1799377000\t/s/token/a\t-", "0"},
+		{"\t", "ts uri size", "1799377000\t/s/token/a\tHit", `bytes "Hit" is not a number from 0 to 274877906944`},
+		{"\t", "ts uri size", "1799377000\t/s/token/a\tNaN", `bytes "NaN" is not a number from 0 to 274877906944`},
+		{" ", "local ts uri size", "[08/Jan/2027:02:56:40 +0000] 1799377000 /s/token/a 5", "5"},
+		{",", "ts uri size", "1799377000,/s/token/a,2000000000,5", "found 4 columns separated by ',', expected 3"},
+	} {
+		parser := NewParser(newColumnFormat(test.separator, test.columns))
+		var request Request
+		err := parser.ParseLine(parser.TrimLine([]byte(test.line)), &request)
+		actual := fmt.Sprint(request.ByteCount)
+		if err != nil {
+			actual = err.Error()
+		}
+		if actual != test.expected {
+			t.Errorf("line %q gives %s, expected %s", test.line, actual, test.expected)
+		}
+	}
+}

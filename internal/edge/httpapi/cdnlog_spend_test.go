@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/runtime/pki"
+)
+
+// editDeployment gives the server of f other settings, in which each pair's first text is replaced by its second.
+func (f *fixture) editDeployment(pairs ...string) {
+	deployment, err := config.Parse("deployment.yaml", []byte(strings.NewReplacer(pairs...).Replace(testDeployment)))
+	require.NoError(f.t, err)
+	updated := settings.NewInitial(deployment)
+	f.server.options.GetSettings = func() *settings.Settings { return updated }
+}
+
+// deliverLog posts with the token of the provider alpha.
+func (f *fixture) deliverLog(delivery logtest.Delivery) *httptest.ResponseRecorder {
+	request := httptest.NewRequest(http.MethodPost, delivery.Target, bytes.NewReader(delivery.Body))
+	request.Header = delivery.Header
+	response := httptest.NewRecorder()
+	acceptDeliveryCredentials(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		f.server.handleCDNLogs(writer, request, pki.Scope{IsLimited: true, Provider: "alpha"})
+	}))(response, request)
+	return response
+}
+
+func (f *fixture) sumLoggedBytes(pop topology.PopID) int64 {
+	if total := f.edge.totalByPop[pop]; total != nil {
+		return total.SumBytes()
+	}
+	return 0
+}
+
+func compressGzip(t *testing.T, content []byte) []byte {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write(content)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	return compressed.Bytes()
+}
+
+func TestServedBytesCountWhateverTheSessionAndHost(t *testing.T) {
+	for name, edit := range map[string]func(*viewer, *logtest.Entry){
+		"default port":       func(_ *viewer, e *logtest.Entry) { e.Host = "B.example:443" },
+		"final dot":          func(_ *viewer, e *logtest.Entry) { e.Host = "b.example." },
+		"unverifiable token": func(_ *viewer, e *logtest.Entry) { e.Token = "retired" },
+		"3 GB":               func(_ *viewer, e *logtest.Entry) { e.ByteCount = 3_000_000_000 },
+		"long line":          func(_ *viewer, e *logtest.Entry) { e.CMCD = strings.Repeat(`"`, 32<<10) },
+		"changed base_url":   func(v *viewer, _ *logtest.Entry) { v.editDeployment("b.example", "new.example") },
+		"unknown host":       func(_ *viewer, e *logtest.Entry) { e.Host = "former.example" },
+		"other region": func(v *viewer, _ *logtest.Entry) {
+			v.editDeployment("{name: north}", "{name: north}, {name: south}", `north, base_url: "https://b`, `south, base_url: "https://b`, "[north]", "[north, south]")
+		},
+		"newer channel": func(v *viewer, e *logtest.Entry) {
+			state, _ := v.server.tokens.Verify([]byte(v.token))
+			state.Channel++
+			e.Token = string(v.server.tokens.AppendSigned(nil, &state))
+		},
+	} {
+		v := newFixture(t).startPlaying(popA)
+		entry := v.buildLogEntry(http.StatusOK, "")
+		entry.Host = "b.example"
+		edit(v, &entry)
+		expectEqual(t, "status with "+name, v.deliverLog(logtest.BuildDelivery("cloudfront-realtime", "", []logtest.Entry{entry})).Code, http.StatusOK)
+		expectEqual(t, "bytes with "+name, v.sumLoggedBytes(popB), int64(entry.ByteCount))
+	}
+}
+
+func TestLogOfAPopOfNewerSettingsIsDeferred(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	state, _ := v.server.tokens.Verify([]byte(v.token))
+	state.Path = popPremium + 1
+	entry := v.buildLogEntry(http.StatusOK, "")
+	entry.Host, entry.Token = "added.example", string(v.server.tokens.AppendSigned(nil, &state))
+	expectEqual(t, "status", v.deliverLog(logtest.BuildDelivery("akamai", "", []logtest.Entry{entry})).Code, http.StatusServiceUnavailable)
+}
+
+func TestEqualLinesAreDistinctRequestsOnlyWithoutAnIdentifier(t *testing.T) {
+	for _, format := range logtest.Formats {
+		v := newFixture(t).startPlaying(popA)
+		entry := v.buildLogEntry(http.StatusOK, "")
+		for range 2 {
+			v.deliverLog(logtest.BuildDelivery(format, "", []logtest.Entry{entry, entry, entry}))
+		}
+		expected := int64(entry.ByteCount)
+		if format == "nginx" {
+			expected *= 3
+		}
+		expectEqual(t, "bytes in format "+format, v.sumLoggedBytes(popA), expected)
+	}
+}
+
+func TestGzipFilesAndRecordsAreRead(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	entry := v.buildLogEntry(http.StatusOK, "")
+	file := logtest.BuildDelivery("cloudfront-standard", "", []logtest.Entry{entry})
+	file.Body = compressGzip(t, file.Body)
+	v.deliverLog(file)
+	records := logtest.BuildDelivery("cloudfront-realtime", "", []logtest.Entry{entry})
+	var envelope map[string]any
+	require.NoError(t, json.Unmarshal(records.Body, &envelope))
+	line := func(id int) map[string][]byte {
+		return map[string][]byte{"data": compressGzip(t, fmt.Appendf(nil, "%d\t200\t7\ta.example\t/s/%s/1.m4s\t%d", *v.now, v.token, id))}
+	}
+	envelope["records"] = []map[string][]byte{line(1), line(2)}
+	records.Body, _ = json.Marshal(envelope)
+	v.deliverLog(records)
+	expectEqual(t, "bytes", v.sumLoggedBytes(popA), int64(entry.ByteCount)+14)
+}
+
+func TestUnreadableBodyGetsAnErrorInFirehosesForm(t *testing.T) {
+	f := newFixture(t)
+	for body, cause := range map[string]string{
+		`{"records":[{"data":"KLUv/QRY"}]}`: "no line is of the format", "a line without an envelope": `no member "records"`, "\x1f\x8b": "unexpected EOF",
+	} {
+		response := f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, body, firehoseRequestHeader, "7")
+		if result := decodeResponse[firehoseError](t, response, http.StatusBadRequest); result.RequestID != "7" || !strings.Contains(result.ErrorMessage, cause) {
+			t.Errorf("body %q gives %+v, expected request 7 and the cause %q", body, result, cause)
+		}
+	}
+	response := f.sendAs(pki.Backend, http.MethodPost, CDNLogsPath, "", firehoseRequestHeader, "7")
+	expectEqual(t, "requestId", decodeResponse[firehoseError](t, response, http.StatusUnauthorized).RequestID, "7")
+}
+
+func TestLineOfADeclaredPopWithoutBytesSteersAndIsReported(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	v.editDeployment("{name: cdn-a,", "{name: cdn-a, capacity_kbps: 1000000, headroom: 100,")
+	line := fmt.Sprintf(`{"time":%d,"pop":"cdn-a","token":%q,"cmcd":"br=600"}`, *v.now, v.token)
+	expectEqual(t, "result", v.postLog("", line), logResult{Invalid: 1, FirstError: "line 1: the line of a declared PoP has no field for its bytes"})
+	v.expectReport("", "path:cdn-a bitrate_kbps:600")
+}
