@@ -1,6 +1,9 @@
 package deploy
 
 import (
+	"os"
+	"strconv"
+	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -14,5 +17,17 @@ func TestExampleHasAQuorumWithOneDeadAndOneRestartingReplica(t *testing.T) {
 	example := topology.New(deployment)
 	if count := min(len(example.ListNodes(config.RoleLedger)), len(example.Shards[0].Replicas)); count < 5 {
 		t.Errorf("a group has %d replicas, expected 5", count)
+	}
+}
+
+func TestPrometheusScrapesEveryNodeOfTheExample(t *testing.T) {
+	deployment, err := config.Load("example.yaml")
+	require.NoError(t, err)
+	content, err := os.ReadFile("prometheus/prometheus.yaml")
+	require.NoError(t, err)
+	for _, node := range deployment.Nodes {
+		if !strings.Contains(string(content), strconv.Quote(node.AdminAddress)) {
+			t.Errorf("prometheus.yaml lacks %s, the admin_address of %s", node.AdminAddress, node.Name)
+		}
 	}
 }

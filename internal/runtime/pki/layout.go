@@ -82,7 +82,7 @@ func ReadToken(directory string, credential Credential) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("read the %s token: %w", credential, err)
 	}
-	return strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff")), nil
+	return strings.TrimSpace(strings.TrimPrefix(string(data), byteOrderMark)), nil
 }
 
 // writeSecret replaces the file at path atomically, so that a reloading node never reads a partial file.

@@ -30,6 +30,9 @@ func generateValue() (secret value) {
 	return secret
 }
 
+// byteOrderMark starts a file that some editors have saved.
+const byteOrderMark = "\ufeff"
+
 // readValues parses a file with one hexadecimal value per line.
 func readValues(path string) ([]value, error) {
 	data, err := os.ReadFile(path)
@@ -37,7 +40,7 @@ func readValues(path string) ([]value, error) {
 		return nil, err
 	}
 	var values []value
-	for index, field := range strings.Fields(string(data)) {
+	for index, field := range strings.Fields(strings.TrimPrefix(string(data), byteOrderMark)) {
 		decoded, err := hex.DecodeString(field)
 		if err != nil || len(decoded) != len(value{}) {
 			return nil, fmt.Errorf("%s: entry %d is not %d hexadecimal digits", path, index+1, 2*len(value{}))
