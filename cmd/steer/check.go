@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +14,7 @@ type checkCommand struct {
 	Directory string `arg:"" type:"existingdir" help:"The --out directory of a run with --history; the records are in its history/."`
 }
 
-// Run prints the verdict as JSON, and fails if a promise was broken.
+// Run prints the verdict as JSON, and fails if a promise was broken or could not be checked.
 func (c *checkCommand) Run() error {
 	result, err := checker.CheckDirectory(filepath.Join(c.Directory, "history"))
 	if err != nil {
@@ -24,5 +25,5 @@ func (c *checkCommand) Run() error {
 	if err := encoder.Encode(result); err != nil {
 		return fmt.Errorf("print verdict: %w", err)
 	}
-	return result.Violations.Err()
+	return errors.Join(result.Violations.Err(), checker.RequireRecords(result.RecordCounts))
 }

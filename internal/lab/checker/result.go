@@ -1,10 +1,13 @@
 package checker
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"kiwara.example/steer/internal/lab/history"
 )
 
 // Kind names one of the checks.
@@ -75,8 +78,18 @@ type Result struct {
 	SpendRatio float64 `json:"spend_ratio"`
 	// UngatedExcessArrivals counts the undirected arrivals that found the last 10 s of their PoP full.
 	UngatedExcessArrivals int64 `json:"ungated_excess_arrivals"`
-	// RecordCounts is keyed by record type. A check with no records passes vacuously.
+	// RecordCounts is keyed by record type.
 	RecordCounts map[string]int `json:"record_counts"`
+}
+
+// RequireRecords returns an error if a promise could not be judged, because recordCounts has no record that it is about.
+func RequireRecords(recordCounts map[string]int) (err error) {
+	for _, required := range []history.Type{history.TypeBatch, history.TypeApply, history.TypeAudit, history.TypeAdvert, history.TypeBill} {
+		if recordCounts[string(required)] == 0 {
+			err = errors.Join(err, fmt.Errorf("the history has no %s record, so not every promise was checked", required))
+		}
+	}
+	return err
 }
 
 // AddViolation counts one violation of kind, described in the manner of fmt.Sprintf.

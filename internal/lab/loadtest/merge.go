@@ -39,12 +39,9 @@ type Result struct {
 
 // Err returns an error if a promise was broken, a reply was invalid, a node crashed, or the record is too incomplete to tell.
 func (r *Result) Err() error {
-	err := errors.Join(r.Report.Violations.Err(), r.Connections.Err())
+	err := errors.Join(r.Report.Violations.Err(), r.Connections.Err(), checker.RequireRecords(r.RecordCounts))
 	for _, crash := range r.Crashes {
 		err = errors.Join(err, fmt.Errorf("a node crashed: %s", crash))
-	}
-	if r.RecordCounts[string(history.TypeBatch)] == 0 {
-		err = errors.Join(err, errors.New("no edge applied any batch"))
 	}
 	if r.Report.PlantMissingProcesses > 0 {
 		err = errors.Join(err, fmt.Errorf("the results of %d plant processes are missing", r.Report.PlantMissingProcesses))

@@ -3,8 +3,10 @@ package restoredrill
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/history"
+	"kiwara.example/steer/internal/lab/recorder"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -17,6 +19,8 @@ type Loss struct {
 	applied []history.Record
 	// auditedSequences is by cohort.
 	auditedSequences map[string][]uint64
+	// backedUpSequences has the last sequence of each cohort in the logs that were backed up.
+	backedUpSequences map[string]uint64
 }
 
 // NewLoss returns a Loss with an empty history.
@@ -29,6 +33,16 @@ func (l *Loss) Append(record history.Record) {
 		l.applied = append(l.applied, record)
 	case history.TypeAudit:
 		l.auditedSequences[record.Cohort] = append(l.auditedSequences[record.Cohort], record.Sequence)
+	}
+}
+
+// SetBackups makes SubtractFrom excuse no decision that was in a log from which backups were taken.
+func (l *Loss) SetBackups(t *topology.Topology, backups Backups) {
+	backedUp := NewLoss()
+	recorder.ExportRun(backedUp, recorder.Run{Topology: t, Replicas: backups.sources})
+	l.backedUpSequences = map[string]uint64{}
+	for cohort, sequences := range backedUp.auditedSequences {
+		l.backedUpSequences[cohort] = slices.Max(sequences)
 	}
 }
 
@@ -47,7 +61,8 @@ func (l *Loss) SubtractFrom(violations checker.Violations, backupAt clock.Millis
 		}
 	}
 	for _, record := range l.applied {
-		if record.Sequence > lastRestored[record.Cohort] && record.Sequence < minSkippedSequence && clock.Millis(record.TimeMs) >= backupAt {
+		isAfterBackup := record.Sequence > max(lastRestored[record.Cohort], l.backedUpSequences[record.Cohort])
+		if isAfterBackup && record.Sequence < minSkippedSequence && clock.Millis(record.TimeMs) >= backupAt {
 			violations[checker.Durability]--
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/controller"
+	"kiwara.example/steer/internal/lab/recorder"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/ledger"
@@ -22,6 +23,8 @@ const backupDirectory = "/backup"
 type Backups struct {
 	disk  *disk.Disk
 	paths map[config.Role][]string
+	// sources are copies of the controllers' disks at the time of their backup.
+	sources []recorder.Replica
 }
 
 // BackUp runs steer backup on each of processes. It omits one whose log is absent or damaged.
@@ -32,6 +35,10 @@ func BackUp(processes []*cluster.Process) Backups {
 		destination := archive.Directory{FileSystem: backups.disk, Path: path.Join(backupDirectory, string(p.ID))}
 		if _, err := source.BackUp(destination); err == nil {
 			backups.paths[p.Role] = append(backups.paths[p.Role], destination.Path)
+			if p.Role == config.RoleController {
+				backups.sources = append(backups.sources,
+					recorder.Replica{Name: p.ID, Role: p.Role, FileSystem: p.GetDisk().Copy(), DataDirectory: cluster.DataDirectory})
+			}
 		}
 	}
 	return backups

@@ -76,6 +76,7 @@ func (r *run) restoreRoles(backups restoredrill.Backups, roles []config.Role) (s
 	}
 	r.coverage["operator: restored"]++
 	r.hasRestoredShards = slices.Contains(roles, config.RoleController)
+	r.loss.SetBackups(r.cluster.GetTopology(), backups)
 	for _, p := range replicas {
 		r.hasLostDisk[p] = true
 		r.hasForeignDisk[p] = false

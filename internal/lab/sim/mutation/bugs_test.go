@@ -87,6 +87,8 @@ var plantedBugs = []mutation{
 		{"storage/replica/recovery.go", " || !g.screenAnswer(from, answer)", ""}}},
 	{"restored ledger believes its backup's spend", checker.Budget, []edit{
 		{"ledger/rebuild.go", "m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())", "_ = meterBound"}}},
+	{"restore takes the shortest backup", checker.Durability, []edit{{"storage/replica/restore.go",
+		"ending.GetLastIndex() > source.ending.GetLastIndex()", "source.ending.GetLastIndex() == 0 || ending.GetLastIndex() > 0 && ending.GetLastIndex() < source.ending.GetLastIndex()"}}},
 	{"resumed shard continues its backup's sequences", checker.Durability, []edit{
 		{"protocol/lease/state.go", "sequenceFloor: max(s.batchNumber, skippedTo)", "sequenceFloor: s.batchNumber"}}},
 	{"ledger ignores settings that it has lost", oracle.Listing, []edit{
