@@ -61,8 +61,9 @@ func (e *Edge) sendUsage(now clock.Millis) {
 		delete(u.sampleByKey, sample.Key)
 		return true
 	})
-	if len(t.Channels) > 1 {
-		e.sendToLedgers(e.channels.takeUsage())
+	// The cost of a single channel is taken too, so that it is not sent once a second one is appended.
+	if usage := e.channels.takeUsage(); len(t.Channels) > 1 {
+		e.sendToLedgers(usage)
 	}
 	for index, sample := range u.samples {
 		isWhole := u.sentCount%(repeatPeriod*len(u.samples)) == repeatPeriod*index

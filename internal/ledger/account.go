@@ -110,6 +110,9 @@ func (list *accounts) applyFindings(model *spending.CostModel, round *message.Ro
 			a.granted = noSpend
 		}
 		a.liability = a.liability.SwitchAt(switchAt, a.granted.Max(spending.DecodeSchedule(grant.Committed)))
+		if round.DatesCommitmentsEarly {
+			a.liability = a.liability.Max(noSpend.SwitchAt(from, spending.DecodeSchedule(grant.Committed)))
+		}
 	}
 	for _, release := range round.Releases {
 		list.open(accountKey{topology.NodeID(release.Edge), release.Incarnation}, from).applyRelease(from, release)

@@ -28,12 +28,16 @@ func (w *world) readMeters() {
 	for id := range w.pops {
 		pop := &w.pops[id]
 		pop.delayed = append(pop.delayed, &message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(w.now), CumulativeBytes: pop.byteCount, MeterEpoch: pop.epoch})
-		for ; len(pop.delayed) > 0 && clock.Millis(pop.delayed[0].MeteredAtMs) <= w.now-w.meterDelay; pop.delayed = pop.delayed[1:] {
+		if pop.distortCounter != nil {
+			pop.delayed[len(pop.delayed)-1].CumulativeBytes = pop.distortCounter(pop.byteCount)
+		}
+		for ; len(pop.delayed) > 0 && clock.Millis(pop.delayed[0].MeteredAtMs) <= w.now-w.meterDelay-pop.extraDelay; pop.delayed = pop.delayed[1:] {
 			readings := &message.MeterReadings{}
 			if w.isMeterDelayHidden {
 				pop.delayed[0].MeteredAtMs = int64(w.now)
 			}
 			if !pop.isSilent {
+				pop.delayed[0].CapacityKbps = pop.capacityKbps
 				readings.Readings = pop.boundary.AppendReading(nil, t.Windows, pop.delayed[0])
 			}
 			w.sendToLedgers(t.Pops[id].Agent, readings)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -10,10 +11,15 @@ import (
 // coarseEstimateLength is the resolution of old estimates, which bounds their count while a meter is missing.
 const coarseEstimateLength = 10 * clock.Second
 
+// summaryPartCount is the number of parts into which a summary divides a long time.
+const summaryPartCount = 8
+
 // estimate is an upper bound of the money charged in [from, until).
 type estimate struct {
 	from, until clock.Millis
 	cost        money.Fractional
+	// used is the cost of the bitrates that sessions reported. silent is the part of cost in AllowanceRequest.SilentRates.
+	used, silent money.Fractional
 }
 
 // estimates is in ascending order of until.
@@ -21,7 +27,8 @@ type estimates []estimate
 
 // add appends next, merging it with the last estimate if both end in the same second.
 func (e estimates) add(next estimate) estimates {
-	if next.cost <= 0 {
+	// An edge rounds its charges, so a small one can be 0 in one request.
+	if next.cost <= 0 && next.used <= 0 && next.silent <= 0 {
 		return e
 	}
 	if last := len(e) - 1; last >= 0 && next.until/clock.Second <= e[last].until/clock.Second {
@@ -32,7 +39,7 @@ func (e estimates) add(next estimate) estimates {
 }
 
 func (e estimate) merge(other estimate) estimate {
-	return estimate{min(e.from, other.from), max(e.until, other.until), e.cost + other.cost}
+	return estimate{min(e.from, other.from), max(e.until, other.until), e.cost + other.cost, e.used + other.used, e.silent + other.silent}
 }
 
 // prune drops the estimates that end at or before dropUntil, and merges those that end before coarseUntil.
@@ -76,11 +83,59 @@ func (e estimates) computeMeanRate(from, until clock.Millis) money.Rate {
 }
 
 // interpolate returns the cost of [from, until), assuming that each estimate accrued evenly.
-func (e estimates) interpolate(from, until clock.Millis) (total money.Fractional) {
-	for _, next := range e {
+func (e estimates) interpolate(from, until clock.Millis) money.Fractional {
+	return e.sumFields(from, until).cost
+}
+
+// sumFields is interpolate for all the amounts of an estimate.
+func (e estimates) sumFields(from, until clock.Millis) (total estimate) {
+	for _, next := range slices.Backward(e) {
+		if next.until <= from {
+			break
+		}
 		if overlap := min(next.until, until) - max(next.from, from); overlap > 0 {
-			total += next.cost * money.Fractional(overlap) / money.Fractional(next.until-next.from)
+			share := money.Fractional(overlap) / money.Fractional(next.until-next.from)
+			total.cost += share * next.cost
+			total.used += share * next.used
+			total.silent += share * next.silent
 		}
 	}
 	return total
+}
+
+// summarize merges the estimates that end after from into a few. It merges none across boundary, so that the time after
+// boundary is charged no more than before.
+func (e estimates) summarize(from, boundary clock.Millis) (summary estimates) {
+	for _, next := range e {
+		if next.until <= from {
+			continue
+		}
+		if last := len(summary) - 1; last >= 0 && (summary[last].until <= boundary) == (next.until <= boundary) &&
+			next.until-summary[last].from <= max(coarseEstimateLength, (e[len(e)-1].until-summary[0].from)/summaryPartCount) {
+			summary[last] = summary[last].merge(next)
+		} else {
+			summary = append(summary, next)
+		}
+	}
+	return summary
+}
+
+func (e estimates) encode() (encoded []*message.Estimate) {
+	for _, next := range e {
+		encoded = append(encoded, &message.Estimate{
+			UntilMs: int64(next.until), LengthMs: int64(next.until - next.from), Micros: int64(next.cost.RoundUp()),
+			UsedMicros: int64(next.used.RoundUp()), SilentMicros: int64(next.silent.RoundUp()),
+		})
+	}
+	return encoded
+}
+
+func decodeEstimates(encoded []*message.Estimate) (decoded estimates) {
+	for _, next := range encoded {
+		decoded = append(decoded, estimate{
+			from: clock.Millis(next.UntilMs - next.LengthMs), until: clock.Millis(next.UntilMs), cost: money.Fractional(next.Micros),
+			used: money.Fractional(next.UsedMicros), silent: money.Fractional(next.SilentMicros),
+		})
+	}
+	return decoded
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -21,6 +22,8 @@ const (
 	// lagErrorRatio of it. minLagError equals five rounds in which the meter shows none of the reported use.
 	lagErrorRatio = 0.25
 	minLagError   = 5
+	// minCatchUpShare is the part of the reported use up to its stated time that a reading must show to end a lag.
+	minCatchUpShare = 0.8
 )
 
 // lagDetector finds a meter whose readings are older than their times say, by fitting them to the reported use. The
@@ -48,14 +51,22 @@ func (d *lagDetector) update(lag, until clock.Millis, meteredRate money.Rate, pe
 			best = index
 		}
 	}
-	switch present := d.errors[lag/lagStep]; {
-	case present >= minLagError && d.errors[best] < lagErrorRatio*present:
+	if present := d.errors[lag/lagStep]; present >= minLagError && d.errors[best] < lagErrorRatio*present {
 		return clock.Millis(best) * lagStep
-	case d.errors[0] <= present:
-		return 0
-	default:
-		return lag
 	}
+	return lag
+}
+
+// hasCaughtUp reports whether the first queued reading of id, which continues previous, also shows the bytes of its hidden lag.
+func (m *meter) hasCaughtUp(id topology.PopID, previous *message.MeterReading) bool {
+	pop := &m.pops[id]
+	next := pop.queue[0]
+	until := clock.Millis(next.MeteredAtMs)
+	price, _ := m.terms.findPriceAt(id, until)
+	cost := money.Fractional(price.CostOf(next.CumulativeBytes - previous.CumulativeBytes))
+	// The lag is known only to within a step.
+	used := pop.charges.sumFields(pop.getMeteredAt(), until+pop.lag-lagStep).used
+	return used > 0 && cost >= minCatchUpShare*used && cost > pop.charges.sumOverlapping(pop.getMeteredAt()-m.getLookback(), until+lagStep)
 }
 
 // setLag dates the PoP's readings lag before their stated times, from now on and for those that it holds.
@@ -68,6 +79,13 @@ func (p *popMeter) setLag(lag clock.Millis) {
 			readings[index] = backdateReading(reading, lag-p.lag)
 		}
 	}
+	for _, instant := range []*clock.Millis{&p.stall.since, &p.stall.stuckFrom} {
+		if *instant != 0 {
+			*instant -= lag - p.lag
+		}
+	}
+	// The next reading shows whether traffic is expected at the new time.
+	p.stall.trafficExpectedAt = 0
 	p.lag = lag
 }
 

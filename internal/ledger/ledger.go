@@ -113,12 +113,13 @@ func (l *Ledger) receiveRequest(now clock.Millis, from topology.NodeID, request 
 		l.proposeHalt(now, fmt.Sprintf("edge %s holds allowance version %d, and the log ends at version %d", from, request.Version, version))
 		return
 	}
+	l.leadership.meter.reconfigure(l.state)
 	l.leadership.recordRequest(key, request)
 }
 
 func isWellFormed(request *message.AllowanceRequest) bool {
 	return request.Incarnation != 0 && len(request.DemandRates) == spending.PeriodCount &&
-		len(request.ChargedMicros) == len(request.Pops) && len(request.UsedKbps) == len(request.Pops)
+		len(request.ChargedMicros) == len(request.Pops) && len(request.UsedKbps) == len(request.Pops) && len(request.SilentRates) == len(request.Pops)
 }
 
 // proposeHalt stops the rounds at once. A deposed leader that mistakes a successor's grant for a rollback cannot

@@ -1,14 +1,15 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
-	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -19,7 +20,6 @@ type logTotals map[linesample.Key]*logTotal
 type logTotal struct {
 	lines     linesample.Total
 	byteCount int64
-	cost      money.Micros
 }
 
 func (totals logTotals) mergeSample(now clock.Millis, t *topology.Topology, received *message.LogSample) {
@@ -33,67 +33,139 @@ func (totals logTotals) mergeSample(now clock.Millis, t *topology.Topology, rece
 	}
 	total := totals[key]
 	total.lines.MergeMessage(received)
-	// Bytes that were counted earlier keep their cost, so a change of price applies only to the new ones.
-	price := t.Pops[key.Pop].Price
-	byteCount := total.lines.SumBytes()
-	total.cost += price.CostOf(byteCount) - price.CostOf(total.byteCount)
-	total.byteCount = byteCount
+	total.byteCount = total.lines.SumBytes()
 }
 
-// recordLogs raises the logged spend of each window and provider to that of totals.
-func (m *meter) recordLogs(totals logTotals) {
+// recordLogs raises the logged bytes of each window and PoP to those of totals. Bytes that were counted earlier keep their
+// cost. A line has no time but its window, so the new ones get the last price of that window.
+func (m *meter) recordLogs(now clock.Millis, totals logTotals) {
 	t := m.model.Topology
-	sums := map[topology.BudgetWindow][]logTotal{}
-	for key, total := range totals {
-		if int(key.Pop) < len(t.Pops) {
-			sums[key.Window] = sliceutil.Extend(sums[key.Window], len(t.Deployment.Providers))
-			sum := &sums[key.Window][t.Pops[key.Pop].Provider]
-			sum.byteCount += total.byteCount
-			sum.cost += total.cost
+	for _, key := range slices.SortedFunc(maps.Keys(totals), func(a, b linesample.Key) int {
+		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Pop, b.Pop))
+	}) {
+		var countedBytes int64
+		if index, found := searchWindows(m.windows, key.Window); found {
+			countedBytes = findPopSpend(m.windows[index], key.Pop).GetLoggedBytes()
+		}
+		if byteCount := totals[key].byteCount; byteCount > countedBytes && int(key.Pop) < len(t.Pops) && key.IsOpen(now, t.Windows) {
+			price, _ := m.terms.findPriceAt(key.Pop, min(now, t.Windows.StartOf(key.Window+1)-1))
+			m.addPopSpend(key.Window, &message.PopSpend{
+				Pop: uint32(key.Pop), LoggedBytes: byteCount - countedBytes, LoggedMicros: int64(computeCost(price, countedBytes, byteCount)),
+			})
 		}
 	}
-	for window, providers := range sums {
-		spend := m.openWindow(window)
-		spend.LoggedBytes = sliceutil.Extend(spend.LoggedBytes, len(providers))
-		spend.LoggedMicros = sliceutil.Extend(spend.LoggedMicros, len(providers))
-		for provider, sum := range providers {
-			spend.LoggedBytes[provider] = max(spend.LoggedBytes[provider], sum.byteCount)
-			spend.LoggedMicros[provider] = max(spend.LoggedMicros[provider], int64(sum.cost))
+	for _, spend := range m.windows {
+		if window := topology.BudgetWindow(spend.Window); len(spend.DeclaredPops) > 0 && m.isClosedToLogs(window) {
+			m.openWindow(window).DeclaredPops = nil
 		}
 	}
 }
 
-// computeLoggedSpend returns the spend of window that the logs show beyond the meters, and its part that the charges of the
-// same providers already stand for.
+func (m *meter) isClosedToLogs(window topology.BudgetWindow) bool {
+	windows := m.model.Topology.Windows
+	return window < windows.WindowAt(m.checkpoint) && !linesample.Key{Window: window}.IsOpen(m.checkpoint, windows)
+}
+
+// findPopSpend returns nil if spend has no entry for pop.
+func findPopSpend(spend *message.WindowSpend, pop topology.PopID) *message.PopSpend {
+	if index := slices.IndexFunc(spend.DeclaredPops, func(entry *message.PopSpend) bool { return entry.Pop == uint32(pop) }); index >= 0 {
+		return spend.DeclaredPops[index]
+	}
+	return nil
+}
+
+// addPopSpend adds what a meter or the logs show to the spend of window. The two overlap, so a PoP counts with the higher.
+func (m *meter) addPopSpend(window topology.BudgetWindow, added *message.PopSpend) {
+	pop := &m.model.Topology.Pops[added.Pop]
+	spend := m.openWindow(window)
+	addToProvider := func(totals *[]int64, amount int64) {
+		*totals = sliceutil.Extend(*totals, pop.Provider+1)
+		(*totals)[pop.Provider] += amount
+	}
+	if added.LoggedBytes > 0 {
+		spend.LoggedBytes = listMaxima(spend.ProviderBytes, spend.LoggedBytes)
+		spend.LoggedMicros = listMaxima(spend.ProviderMicros, spend.LoggedMicros)
+	}
+	addToProvider(&spend.ProviderBytes, added.MeteredBytes)
+	addToProvider(&spend.ProviderMicros, added.MeteredMicros)
+	addedBytes, addedMicros := added.MeteredBytes, added.MeteredMicros
+	if pop.IsDeclared || added.LoggedBytes > 0 {
+		if m.isClosedToLogs(window) {
+			return
+		}
+		total := findPopSpend(spend, topology.PopID(added.Pop))
+		if total == nil {
+			total = &message.PopSpend{Pop: added.Pop}
+			spend.DeclaredPops = append(spend.DeclaredPops, total)
+		}
+		previousBytes, previousMicros := selectHigherSpend(total)
+		total.MeteredBytes += added.MeteredBytes
+		total.MeteredMicros += added.MeteredMicros
+		total.LoggedBytes += added.LoggedBytes
+		total.LoggedMicros += added.LoggedMicros
+		byteCount, micros := selectHigherSpend(total)
+		addedBytes, addedMicros = byteCount-previousBytes, micros-previousMicros
+	}
+	if len(spend.LoggedBytes) > 0 || added.LoggedBytes > 0 {
+		addToProvider(&spend.LoggedBytes, addedBytes)
+		addToProvider(&spend.LoggedMicros, addedMicros)
+	}
+}
+
+// selectHigherSpend returns the meter's figures unless the logs show more bytes. Only a meter prices each byte by its time.
+func selectHigherSpend(total *message.PopSpend) (byteCount, micros int64) {
+	if total.LoggedBytes > total.MeteredBytes {
+		return total.LoggedBytes, max(total.LoggedMicros, total.MeteredMicros)
+	}
+	return total.MeteredBytes, total.MeteredMicros
+}
+
+// computeLoggedSpend returns the spend of window that the logs show beyond the meters, and its part that charges already stand for.
 func (m *meter) computeLoggedSpend(window topology.BudgetWindow) (logged, charged money.Fractional) {
 	index, found := searchWindows(m.windows, window)
-	if !found {
+	if !found || len(m.windows[index].LoggedMicros) == 0 {
 		return 0, 0
 	}
 	spend := m.windows[index]
 	start := m.model.Topology.Windows.StartOf(window)
-	for provider, micros := range spend.LoggedMicros {
-		if provider < len(spend.ProviderMicros) {
-			micros = max(0, micros-spend.ProviderMicros[provider])
+	logged = money.Fractional(sumElements(listMaxima(spend.ProviderMicros, spend.LoggedMicros)) - sumElements(spend.ProviderMicros))
+	// unassigned is the logs that a state without declared_pops has recorded. The charges of any PoP may stand for them.
+	unassigned := logged
+	var otherCharges money.Fractional
+	for id := range m.pops {
+		pop := &m.pops[id]
+		var excess money.Fractional
+		if total := findPopSpend(spend, topology.PopID(id)); total != nil {
+			_, micros := selectHigherSpend(total)
+			excess = money.Fractional(micros - total.MeteredMicros)
 		}
-		var charges money.Fractional
-		for id := range m.pops {
-			if pop := &m.pops[id]; m.model.Topology.Pops[id].Provider == provider && pop.getMeteredAt() < m.checkpoint {
-				charges += pop.charges.sumOverlapping(max(start, pop.getMeteredAt())-m.getLookback(), spending.Forever)
-			}
-		}
-		logged += money.Fractional(micros)
-		charged += min(money.Fractional(micros), charges)
+		charges := m.sumUnmetered(pop.charges, start, pop.getMeteredAt())
+		charged += min(excess, charges)
+		otherCharges += max(0, charges-excess)
+		unassigned -= excess
 	}
-	return logged, charged
+	return logged, min(logged, charged+min(max(0, unassigned), otherCharges)+m.sumDisplaced(start))
+}
+
+func sumElements(values []int64) (sum int64) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
 }
 
 // recordUsage gives the meter totals, and the channels' costs since the previous round.
 func (l *leadership) recordUsage(now clock.Millis, totals logTotals) {
 	t := l.meter.model.Topology
-	l.meter.recordLogs(totals)
+	l.meter.recordLogs(now, totals)
 	if count := min(len(l.channelMicros), len(t.Channels)); count > 0 {
-		spend := l.meter.openWindow(t.Windows.WindowAt(now - checkpointDelay))
+		window := t.Windows.WindowAt(now - checkpointDelay)
+		spend := l.meter.openWindow(window)
+		first, _ := l.meter.terms.findRange(t.Windows.StartOf(window), now)
+		if s := &l.settlement; len(spend.ChannelMicros) == 0 && l.meter.terms[first].channelCount == 1 && len(s.budgets) > 0 && s.budgets[0].window == window {
+			// No edge reports the cost of a single channel, which is the window's spend so far.
+			spend.ChannelMicros = []int64{int64(s.spent - s.estimated + l.estimateUnmeteredSpend())}
+		}
 		spend.ChannelMicros = addElements(spend.ChannelMicros, l.channelMicros[:count])
 	}
 	l.channelMicros = nil

@@ -29,7 +29,10 @@ const (
 //
 // It is soft state. Some rounds commit a summary, from which the next leader continues.
 type meter struct {
-	model                          *spending.CostModel
+	model *spending.CostModel
+	terms termsHistory
+	// fallbacks is the result of listFallbacks.
+	fallbacks                      [][]topology.PopID
 	checkpoint, previousCheckpoint clock.Millis
 	pops                           []popMeter
 	// edges is in ascending order of key.
@@ -37,13 +40,20 @@ type meter struct {
 	windows []*message.WindowSpend
 	// firstChangedWindow is the oldest window that differs from the committed summary.
 	firstChangedWindow topology.BudgetWindow
+	// hasWithdrawnRefunds means that a meter has turned out later than it seemed, since the last settlement.
+	hasWithdrawnRefunds bool
 }
 
 type popMeter struct {
 	// readings are the newest applied readings that span ratePeriod. They share a counter.
 	readings []*message.MeterReading
 	queue    []*message.MeterReading
-	charges  estimates
+	// displaced is the charges of silent sessions that the readings have not shown.
+	charges, displaced estimates
+	// unshown is the recent charges beyond the readings, and undisplaced those of silent sessions, that are not in displaced.
+	unshown, undisplaced money.Fractional
+	// stall has since 0 if the counter rose at the last reading.
+	stall stall
 	// lag has been subtracted from the times of readings and queue.
 	lag clock.Millis
 	// advancedAt is the checkpoint at which a reading was last applied.
@@ -52,18 +62,26 @@ type popMeter struct {
 	implausibleAt clock.Millis
 }
 
-// getMeteredAt returns the time of the last applied reading, or 0.
-func (p *popMeter) getMeteredAt() clock.Millis {
+// getLastReading returns the last applied reading, or nil.
+func (p *popMeter) getLastReading() *message.MeterReading {
 	if len(p.readings) == 0 {
-		return 0
+		return nil
 	}
-	return clock.Millis(p.readings[len(p.readings)-1].MeteredAtMs)
+	return p.readings[len(p.readings)-1]
+}
+
+// getReadAt returns the time of the last applied reading, or 0.
+func (p *popMeter) getReadAt() clock.Millis { return clock.Millis(p.getLastReading().GetMeteredAtMs()) }
+
+// getMeteredAt returns the time up to which the readings show the PoP's bytes, or 0.
+func (p *popMeter) getMeteredAt() clock.Millis {
+	return cmp.Or(p.stall.stuckFrom, p.getReadAt())
 }
 
 // measureRate returns the mean spend rate of the readings, and their period, which is empty if there are under two.
 func (p *popMeter) measureRate(price money.Price) (rate money.Rate, from, until clock.Millis) {
 	if len(p.readings) < 2 {
-		return 0, p.getMeteredAt(), p.getMeteredAt()
+		return 0, p.getReadAt(), p.getReadAt()
 	}
 	first := p.readings[0]
 	last := p.readings[len(p.readings)-1]
@@ -71,9 +89,9 @@ func (p *popMeter) measureRate(price money.Price) (rate money.Rate, from, until 
 	return price.RateAt(1).Scale(kbps), clock.Millis(first.MeteredAtMs), clock.Millis(last.MeteredAtMs)
 }
 
-// measureReadingGap returns the time for which the PoP has delivered no new reading.
+// measureReadingGap returns the time for which the PoP has delivered no new reading, or only those of a stuck counter.
 func (p *popMeter) measureReadingGap(checkpoint clock.Millis) clock.Millis {
-	return max(0, checkpoint-max(p.advancedAt, p.getMeteredAt()))
+	return max(0, checkpoint-max(p.advancedAt, p.getReadAt())) + p.getReadAt() - p.getMeteredAt()
 }
 
 type edgeMeter struct {
@@ -87,20 +105,28 @@ type edgeMeter struct {
 	unattributed estimates
 }
 
-func newMeter(model *spending.CostModel, committed *message.MeterState) *meter {
+func newMeter(state *State) *meter {
+	committed := state.meter
 	m := &meter{checkpoint: clock.Millis(committed.CheckpointMs), firstChangedWindow: math.MaxInt64}
-	m.reconfigure(model)
-	for pop, encoded := range committed.Pops {
-		m.pops[pop].lag = clock.Millis(encoded.LagMs)
+	m.reconfigure(state)
+	for id, encoded := range committed.Pops {
+		pop := &m.pops[id]
+		pop.lag = clock.Millis(encoded.LagMs)
+		pop.stall = decodeStall(encoded.Stall)
 		if encoded.Reading != nil {
-			m.pops[pop].readings = []*message.MeterReading{encoded.Reading}
+			pop.readings = []*message.MeterReading{encoded.Reading}
 		}
-		until := m.checkpoint + checkpointDelay + clock.Second
-		m.pops[pop].charges = estimates{}.add(estimate{until: until, cost: money.Fractional(encoded.EstimateMicros)})
+		undated := estimate{until: m.checkpoint + checkpointDelay + clock.Second, cost: money.Fractional(encoded.EstimateMicros)}
+		pop.charges = decodeEstimates(encoded.Charges).add(undated)
+		pop.displaced = decodeEstimates(encoded.Displaced)
 	}
-	for _, encoded := range committed.Edges {
+	// The estimates of an edge's incarnations become one list.
+	byEnd := func(a, b *message.EdgeEstimate) int { return cmp.Compare(a.UntilMs, b.UntilMs) }
+	for _, encoded := range slices.SortedStableFunc(slices.Values(committed.Edges), byEnd) {
 		edge := m.openEdge(accountKey{edge: topology.NodeID(encoded.Edge)})
-		edge.unattributed = edge.unattributed.add(estimate{until: clock.Millis(encoded.UntilMs), cost: money.Fractional(encoded.Micros)})
+		edge.unattributed = append(edge.unattributed, estimate{
+			from: clock.Millis(encoded.FromMs), until: clock.Millis(encoded.UntilMs), cost: money.Fractional(encoded.Micros),
+		})
 	}
 	for _, spend := range committed.Windows {
 		m.windows = append(m.windows, proto.CloneOf(spend))
@@ -117,19 +143,21 @@ func (m *meter) markCommitted() {
 // encode summarizes m. The result is valid until the next advance.
 func (m *meter) encode() *message.MeterState {
 	encoded := &message.MeterState{KeepsHistory: true, CheckpointMs: int64(m.checkpoint), Pops: make([]*message.PopMeter, len(m.pops))}
+	windows := m.model.Topology.Windows
+	start := m.getWindowStart()
+	end := windows.StartOf(windows.WindowAt(m.checkpoint) + 1)
 	for id := range m.pops {
 		pop := &m.pops[id]
-		from := max(m.getWindowStart(), pop.getMeteredAt()) - m.getLookback()
-		encoded.Pops[id] = &message.PopMeter{LagMs: int64(pop.lag), EstimateMicros: int64(pop.charges.sumOverlapping(from, spending.Forever).RoundUp())}
-		if len(pop.readings) > 0 {
-			encoded.Pops[id].Reading = pop.readings[len(pop.readings)-1]
+		encoded.Pops[id] = &message.PopMeter{
+			Reading: pop.getLastReading(), LagMs: int64(pop.lag), Stall: pop.stall.encode(),
+			Charges:   pop.charges.summarize(min(pop.getReadAt(), max(start, pop.getMeteredAt()))-m.getLookback(), end-m.getLookback()).encode(),
+			Displaced: pop.displaced.summarize(m.findDisplacedFrom(topology.PopID(id), start), end).encode(),
 		}
 	}
 	for _, edge := range m.edges {
-		if count := len(edge.unattributed); count > 0 {
+		for _, part := range edge.unattributed.summarize(0, end-m.getLookback()) {
 			encoded.Edges = append(encoded.Edges, &message.EdgeEstimate{
-				Edge: string(edge.edge), UntilMs: int64(edge.unattributed[count-1].until),
-				Micros: int64(edge.unattributed.sumOverlapping(0, spending.Forever).RoundUp()),
+				Edge: string(edge.edge), FromMs: int64(part.from), UntilMs: int64(part.until), Micros: int64(part.cost.RoundUp()),
 			})
 		}
 	}
@@ -138,9 +166,13 @@ func (m *meter) encode() *message.MeterState {
 	return encoded
 }
 
-func (m *meter) reconfigure(model *spending.CostModel) {
-	m.model = model
-	m.pops = sliceutil.Extend(m.pops, len(model.Topology.Pops))
+func (m *meter) reconfigure(state *State) {
+	if m.model != state.model {
+		m.model = state.model
+		m.terms = state.terms
+		m.fallbacks = listFallbacks(m.model.Topology)
+		m.pops = sliceutil.Extend(m.pops, len(m.model.Topology.Pops))
+	}
 }
 
 // getLookback returns how long before a byte is sent its cost may have been charged.
@@ -174,13 +206,29 @@ func (m *meter) recordCharges(key accountKey, request *message.AllowanceRequest)
 		return
 	}
 	for index, pop := range request.Pops {
-		charged := request.ChargedMicros[index]
-		if position, found := slices.BinarySearch(baseline.Pops, pop); found {
-			charged -= baseline.ChargedMicros[position]
-		}
 		if int(pop) < len(m.pops) {
-			m.pops[pop].charges = m.pops[pop].charges.add(estimate{from: clock.Millis(baseline.SentAtMs), until: sentAt, cost: money.Fractional(charged)})
+			m.pops[pop].charges = m.pops[pop].charges.add(m.estimateCharges(baseline, request, index))
 		}
+	}
+}
+
+// estimateCharges returns the charges between two requests of an edge, on the PoP at index in request.
+func (m *meter) estimateCharges(baseline, request *message.AllowanceRequest, index int) estimate {
+	pop := topology.PopID(request.Pops[index])
+	from := clock.Millis(baseline.SentAtMs)
+	until := clock.Millis(request.SentAtMs)
+	charged := money.Fractional(request.ChargedMicros[index])
+	silentRate := money.Rate(request.SilentRates[index])
+	if position, found := slices.BinarySearch(baseline.Pops, uint32(pop)); found {
+		charged -= money.Fractional(baseline.ChargedMicros[position])
+		silentRate = max(silentRate, money.Rate(baseline.SilentRates[position]))
+	}
+	// An edge charges the old costs until it has the settings of a rise.
+	factor := money.Fractional(m.terms.computeRiseFactor(baseline.SettingsVersion, until))
+	price, _ := m.terms.findPriceAt(pop, until)
+	return estimate{
+		from: from, until: until, cost: factor * charged, silent: factor * silentRate.FractionalCostOver(until-from),
+		used: price.RateAt(request.UsedKbps[index]).FractionalCostOver(until - from),
 	}
 }
 
@@ -191,7 +239,7 @@ func (m *meter) recordReading(reading *message.MeterReading) {
 	index, found := slices.BinarySearchFunc(pop.queue, reading, func(a, b *message.MeterReading) int {
 		return cmp.Compare(a.MeteredAtMs, b.MeteredAtMs)
 	})
-	if !found && clock.Millis(reading.MeteredAtMs) > pop.getMeteredAt() && len(pop.queue) < maxQueuedReadingCount {
+	if !found && clock.Millis(reading.MeteredAtMs) > pop.getReadAt() && len(pop.queue) < maxQueuedReadingCount {
 		pop.queue = slices.Insert(pop.queue, index, reading)
 	}
 }
@@ -204,7 +252,7 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 	from := max(m.previousCheckpoint, keepFrom)
 	for _, a := range open {
 		edge := m.openEdge(a.accountKey)
-		edge.unattributed = edge.unattributed.add(estimate{from, checkpoint, a.getOwnLiability().Integrate(from, checkpoint)})
+		edge.unattributed = edge.unattributed.add(estimate{from: from, until: checkpoint, cost: a.getOwnLiability().Integrate(from, checkpoint)})
 		edge.unattributed = edge.unattributed.dropWithin(edge.attributedFrom, clock.Millis(edge.baseline.GetSentAtMs())-spending.Guard)
 	}
 	coarseUntil := checkpoint - m.getLookback() - ratePeriod
@@ -213,8 +261,13 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 		pop := &m.pops[id]
 		// The charges of a late meter's time are compared with its readings, also in the next window. Any meter may turn out late.
 		_, readFrom, _ := pop.measureRate(0)
-		dropUntil := max(min(keepFrom, checkpoint-spending.MaxMeterWait), min(readFrom, checkpoint-lagCount*lagStep)-m.getLookback())
+		dropUntil := max(min(keepFrom, checkpoint-spending.MaxMeterWait), min(readFrom, pop.getMeteredAt(), checkpoint-lagCount*lagStep)-m.getLookback())
 		pop.charges = pop.charges.prune(dropUntil, checkpoint-fineEstimateLength)
+	}
+	for id := range m.pops {
+		if pop := &m.pops[id]; len(pop.displaced) > 0 {
+			pop.displaced = pop.displaced.prune(m.findDisplacedFrom(topology.PopID(id), m.getWindowStart()), coarseUntil)
+		}
 	}
 	m.edges = slices.DeleteFunc(m.edges, func(edge *edgeMeter) bool {
 		if len(edge.unattributed) > 0 {
@@ -280,25 +333,38 @@ func (m *meter) mayUse(edge topology.NodeID, pop topology.PopID) bool {
 
 // computeSpend bounds the spend of window up to the checkpoint. estimated is the part that no meter confirms.
 func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated money.Fractional) {
+	// lagCharges is the part of estimated that only a hidden lag adds.
+	var lagCharges money.Fractional
 	if start := m.model.Topology.Windows.StartOf(window); m.checkpoint > start {
 		for id := range m.pops {
-			if meteredAt := m.pops[id].getMeteredAt(); meteredAt < m.checkpoint {
-				estimated += m.pops[id].charges.sumOverlapping(max(start, meteredAt)-m.getLookback(), spending.Forever)
+			pop := &m.pops[id]
+			charges := m.sumUnmetered(pop.charges, start, pop.getMeteredAt())
+			estimated += charges
+			if pop.lag > 0 {
+				lagCharges += charges - m.sumUnmetered(pop.charges, start, pop.getMeteredAt()+pop.lag)
 			}
 		}
 		for _, edge := range m.edges {
-			if len(edge.unattributed) == 0 {
-				continue
-			}
-			if meteredAt := m.findMeteredAt(edge.edge); meteredAt < m.checkpoint {
-				estimated += edge.unattributed.sumOverlapping(max(start, meteredAt)-m.getLookback(), spending.Forever)
+			if len(edge.unattributed) > 0 {
+				estimated += m.sumUnmetered(edge.unattributed, start, m.findMeteredAt(edge.edge))
 			}
 		}
+		estimated += m.sumDisplaced(start)
 	}
 	if index, found := searchWindows(m.windows, window); found {
+		// A hidden lag is an inference. The bound is the higher of those with and without it.
+		estimated += max(0, money.Fractional(m.windows[index].DisputedMicros)-lagCharges)
 		logged, charged := m.computeLoggedSpend(window)
 		estimated = max(0, estimated-charged)
 		return money.Fractional(m.windows[index].BoundMicros) + logged + estimated, estimated
 	}
 	return estimated, estimated
+}
+
+// sumUnmetered returns the part of charges that stands in for the readings after meteredAt, in the window that begins at start.
+func (m *meter) sumUnmetered(charges estimates, start, meteredAt clock.Millis) money.Fractional {
+	if meteredAt >= m.checkpoint {
+		return 0
+	}
+	return charges.sumOverlapping(max(start, meteredAt)-m.getLookback(), spending.Forever)
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/ledger/pacing"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
@@ -81,6 +82,14 @@ func (l *leadership) forecastLateCharges() (total money.Fractional) {
 		unmeteredFrom := max(start, meter.getMeteredAt())
 		finalLag := min(budget.until-start, l.forecastLag(meter.getMeteredAt(), meter.measureReadingGap(l.meter.checkpoint)))
 		total += max(0, pop.chargedRate-pop.usedRate).FractionalCostOver(finalLag - max(0, l.meter.checkpoint-unmeteredFrom))
+		if fallback := l.meter.findFallbackMeter(topology.PopID(id)); fallback != nil && len(meter.displaced) > 0 {
+			fallbackLag := min(budget.until-start, l.forecastLag(fallback.getMeteredAt(), fallback.measureReadingGap(l.meter.checkpoint)))
+			from := max(start, fallback.getMeteredAt(), meter.getMeteredAt()-clock.Minute)
+			if until := meter.getMeteredAt(); until > from {
+				addedLength := max(0, fallbackLag-finalLag) - (until - max(start, fallback.getMeteredAt()))
+				total += meter.displaced.computeMeanRate(from, until).FractionalCostOver(addedLength)
+			}
+		}
 	}
 	return total
 }

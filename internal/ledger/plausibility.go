@@ -34,20 +34,20 @@ func (m *meter) classifyReading(id topology.PopID, previous *message.MeterReadin
 	queue := m.pops[id].queue
 	reading := queue[0]
 	switch {
-	case len(queue) > 1 && isReset(reading, queue[1]) && !isReset(previous, queue[1]):
+	case len(queue) > 1 && m.isNewCounter(id, reading, queue[1]) && !m.isNewCounter(id, previous, queue[1]):
 		return dropReading
-	case !isReset(previous, reading) && (len(queue) > 1 || m.isExplainedByCharges(id, previous, reading)):
+	case !m.isNewCounter(id, previous, reading) && (len(queue) > 1 || m.isExplainedByCharges(id, previous, reading)):
 		return applyReading
 	case len(queue) == 1:
 		return awaitNextReading
-	case isReset(reading, queue[1]) || !isReset(previous, queue[1]):
+	case m.isNewCounter(id, reading, queue[1]) || !m.isNewCounter(id, previous, queue[1]):
 		return dropReading
 	case reading.MeterEpoch != previous.MeterEpoch:
 		return applyReading
 	case len(queue) == 2:
 		// Two outliers can continue from each other if the readings between them are lost.
 		return awaitNextReading
-	case !isReset(previous, queue[2]):
+	case !m.isNewCounter(id, previous, queue[2]):
 		return dropReading
 	default:
 		return applyReading
@@ -55,9 +55,33 @@ func (m *meter) classifyReading(id topology.PopID, previous *message.MeterReadin
 }
 
 func (m *meter) isExplainedByCharges(id topology.PopID, previous, next *message.MeterReading) bool {
-	charged := m.pops[id].charges.sumOverlapping(clock.Millis(previous.MeteredAtMs)-m.getLookback(), clock.Millis(next.MeteredAtMs))
-	cost := m.model.Topology.Pops[id].Price.CostOf(next.CumulativeBytes - previous.CumulativeBytes)
-	return money.Fractional(cost) <= plausibilityMargin*charged
+	from := m.pops[id].getMeteredAt()
+	until := clock.Millis(next.MeteredAtMs)
+	price, _ := m.terms.findPriceAt(id, until)
+	charged := m.pops[id].charges.sumOverlapping(from-m.getLookback(), until)
+	return money.Fractional(price.CostOf(next.CumulativeBytes-previous.CumulativeBytes)) <= plausibilityMargin*charged
+}
+
+// isNewCounter is isReset for two readings of id. An increment above the PoP's capacity must also be a backlog: that of the
+// time for which the counter has not risen, or that of maxCounterDelay at the PoP's recent charges.
+func (m *meter) isNewCounter(id topology.PopID, previous, next *message.MeterReading) bool {
+	pop := &m.pops[id]
+	byteCount := next.CumulativeBytes - previous.CumulativeBytes
+	var stallLength clock.Millis
+	if pop.stall.since != 0 && previous == pop.getLastReading() {
+		stallLength = pop.getReadAt() - pop.stall.since
+	}
+	if hasRestarted(previous, next) || byteCount < 0 {
+		return true
+	}
+	if couldHaveSent(previous, next, byteCount, stallLength) {
+		return false
+	}
+	if isReset(previous, next) || len(pop.charges) == 0 {
+		return true
+	}
+	chargedRate := pop.charges.computeMeanRate(pop.charges[0].from, max(m.checkpoint, pop.charges[0].from+clock.Second))
+	return m.model.Topology.Pops[id].Price.CostOf(byteCount) > chargedRate.CostOver(maxCounterDelay)
 }
 
 // isReset reports whether the difference of two readings is no measure of the bytes between them.
@@ -86,10 +110,13 @@ func computeMaxBytes(capacityKbps int64, duration clock.Millis) float64 {
 	return plausibilityMargin * float64(capacityKbps) * float64(duration) / 8
 }
 
-// listDoubtfulPops returns the PoPs with a recent reading that was dropped, or whose counter moved without a restart.
+// listDoubtfulPops returns the PoPs with a recent reading that was dropped, or whose counter moved without a restart or is stuck.
 func (m *meter) listDoubtfulPops() (pops []uint32) {
 	for id := range m.pops {
-		if m.checkpoint-m.pops[id].implausibleAt < doubtfulMeterMemory && m.pops[id].implausibleAt != 0 {
+		pop := &m.pops[id]
+		// A counter that is updated in batches stalls for a while.
+		isStuck := pop.stall.measureContradiction() > lagCount*lagStep
+		if isStuck || m.checkpoint-pop.implausibleAt < doubtfulMeterMemory && pop.implausibleAt != 0 {
 			pops = append(pops, uint32(id))
 		}
 	}

@@ -18,13 +18,8 @@ const maxStraddle = 3 * clock.Second
 func (m *meter) applyReadings(id topology.PopID) {
 	pop := &m.pops[id]
 	windows := m.model.Topology.Windows
-	for ; len(pop.queue) > 0 && pop.getMeteredAt() < m.checkpoint; pop.queue = pop.queue[1:] {
-		next := pop.queue[0]
-		from := pop.getMeteredAt()
-		until := clock.Millis(next.MeteredAtMs)
-		var previous *message.MeterReading
-		if from != 0 {
-			previous = pop.readings[len(pop.readings)-1]
+	for ; len(pop.queue) > 0 && pop.getReadAt() < m.checkpoint; pop.queue = pop.queue[1:] {
+		if previous := pop.getLastReading(); previous != nil {
 			action := m.classifyReading(id, previous)
 			if action == awaitNextReading {
 				break
@@ -33,39 +28,52 @@ func (m *meter) applyReadings(id topology.PopID) {
 				pop.implausibleAt = m.checkpoint
 				continue
 			}
+			if pop.lag > 0 && !m.isNewCounter(id, previous, pop.queue[0]) && m.hasCaughtUp(id, previous) {
+				pop.setLag(0)
+			}
 		}
-		isNewCounter := previous == nil || isReset(previous, next)
-		isLongStraddle := until-from > maxStraddle && windows.WindowAt(from) != windows.WindowAt(until-1)
+		previous := pop.getLastReading()
+		next := pop.queue[0]
+		from := pop.getMeteredAt()
+		until := clock.Millis(next.MeteredAtMs)
+		isNewCounter := previous == nil || m.isNewCounter(id, previous, next)
+		isStalled := !isNewCounter && next.CumulativeBytes == previous.CumulativeBytes
+		isLongStraddle := !isStalled && until-from > maxStraddle && windows.WindowAt(from) != windows.WindowAt(until-1)
 		if (isNewCounter || isLongStraddle) && until > m.checkpoint-clock.Second-spending.Guard {
 			// The estimates must cover the whole increment. That of the last second is an edge's whole liability if its
 			// request is late, and is not made final.
 			break
 		}
-		if isNewCounter {
+		switch {
+		case isStalled:
+			m.extendStall(id, until)
+		case isNewCounter:
+			isRestart := previous != nil && hasRestarted(previous, next)
+			m.endStall(id, nil)
 			pop.readings = nil
-			m.applyReset(id, previous, next)
-		} else {
-			m.applyIncrement(id, previous, next, isLongStraddle)
+			m.applyReset(id, from, next, isRestart)
+		default:
+			m.endStall(id, next)
+			m.applyIncrement(id, pop.getLastReading(), next, isLongStraddle)
 		}
 		pop.readings = append(pop.readings, next)
 		pop.advancedAt = m.checkpoint
 	}
-	for len(pop.readings) > 2 && clock.Millis(pop.readings[0].MeteredAtMs) < pop.getMeteredAt()-ratePeriod {
+	for len(pop.readings) > 2 && clock.Millis(pop.readings[0].MeteredAtMs) < pop.getReadAt()-ratePeriod {
 		pop.readings = pop.readings[1:]
 	}
 }
 
-// applyReset handles a PoP's first reading, for which previous is nil, and the first of a new counter. The bytes between
-// previous and the reset are on no counter, so their estimate becomes final.
-func (m *meter) applyReset(id topology.PopID, previous, next *message.MeterReading) {
-	from := clock.Millis(previous.GetMeteredAtMs())
+// applyReset handles a PoP's first reading, for which from is 0, and the first of a new counter. The bytes between
+// from and the reset are on no counter, so their estimate becomes final. isRestart means that next counts from 0.
+func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.MeterReading, isRestart bool) {
 	until := clock.Millis(next.MeteredAtMs)
 	estimated := m.finalizeEstimates(id, from, until, math.MaxInt64)
 	switch {
-	case previous == nil:
-	case hasRestarted(previous, next):
-		cost := m.model.Topology.Pops[id].Price.CostOf(next.CumulativeBytes)
-		m.recordProviderSpend(id, from, until, next.CumulativeBytes, cost)
+	case from == 0:
+	case isRestart:
+		cost := m.terms.findHighestPrice(id, from, until).CostOf(next.CumulativeBytes)
+		m.recordProviderSpend(id, from, until, 0, next.CumulativeBytes)
 		// Once the PoP's capacity has confirmed it, the new counter also shows what no edge was charged for.
 		window := m.model.Topology.Windows.WindowAt(m.checkpoint)
 		if next.CapacityKbps != 0 && from >= m.model.Topology.Windows.StartOf(window) {
@@ -77,20 +85,31 @@ func (m *meter) applyReset(id topology.PopID, previous, next *message.MeterReadi
 }
 
 func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterReading, isLongStraddle bool) {
-	price := m.model.Topology.Pops[id].Price
 	windows := m.model.Topology.Windows
 	from := clock.Millis(previous.MeteredAtMs)
 	until := clock.Millis(next.MeteredAtMs)
-	// The difference of two rounded totals does not accumulate rounding errors.
-	cost := price.CostOf(next.CumulativeBytes) - price.CostOf(previous.CumulativeBytes)
-	m.recordProviderSpend(id, from, until, next.CumulativeBytes-previous.CumulativeBytes, cost)
+	lag := m.pops[id].lag
+	cost := computeCost(m.terms.findHighestPrice(id, from, until+lag), previous.CumulativeBytes, next.CumulativeBytes)
+	m.recordProviderSpend(id, from, until, previous.CumulativeBytes, next.CumulativeBytes)
+	// windowCost is the part of cost that the checkpoint's window may have had.
+	windowCost := cost
 	if isLongStraddle {
-		m.finalizeEstimates(id, from, until, cost)
-		return
+		windowCost = m.finalizeEstimates(id, from, until, cost)
+	} else {
+		for window := windows.WindowAt(from); window <= windows.WindowAt(until-1); window++ {
+			m.openWindow(window).BoundMicros += int64(cost)
+		}
 	}
-	for window := windows.WindowAt(from); window <= windows.WindowAt(until-1); window++ {
-		m.openWindow(window).BoundMicros += int64(cost)
+	if stated := windows.WindowAt(until + lag - 1); stated > windows.WindowAt(until-1) {
+		m.openWindow(stated).DisputedMicros += int64(cost)
 	}
+	m.recordDisplaced(id, from, until, windowCost)
+}
+
+// computeCost returns the cost of the bytes between two counter values. The difference of two rounded totals does not
+// accumulate rounding errors.
+func computeCost(price money.Price, fromBytes, untilBytes int64) money.Micros {
+	return price.CostOf(untilBytes) - price.CostOf(fromBytes)
 }
 
 // finalizeEstimates adds the spend of id in [from, until) to the checkpoint's window: the estimates, or maxCost if that
@@ -108,6 +127,11 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 	for _, edge := range edges {
 		estimated += edge.unattributed.sumOverlapping(from, until)
 	}
+	for origin := range m.pops {
+		if slices.Contains(m.fallbacks[origin], id) {
+			estimated += m.pops[origin].displaced.sumOverlapping(from+m.getLookback(), until)
+		}
+	}
 	m.openWindow(window).BoundMicros += int64(min(estimated.RoundUp(), maxCost))
 	if estimated.RoundUp() < maxCost {
 		m.pops[id].charges = m.pops[id].charges.dropOverlapping(from, until)
@@ -118,29 +142,19 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 	return min(estimated.RoundUp(), maxCost)
 }
 
-// recordProviderSpend divides an increment of id among the windows of [from, until) by time.
-func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis, byteCount int64, cost money.Micros) {
+// recordProviderSpend divides the bytes between two counter values of id among the windows and prices of [from, until) by time.
+func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis, fromBytes, untilBytes int64) {
 	windows := m.model.Topology.Windows
-	provider := m.model.Topology.Pops[id].Provider
-	last := windows.WindowAt(until - 1)
-	for window := max(windows.WindowAt(from), last-retainedWindowCount); window <= last; window++ {
-		windowBytes := byteCount
-		windowCost := cost
-		if end := windows.StartOf(window + 1); end < until {
-			share := float64(end-from) / float64(until-from)
-			windowBytes = int64(share * float64(byteCount))
-			windowCost = money.Micros(share * float64(cost))
-			from = end
-		}
-		spend := m.openWindow(window)
-		for len(spend.ProviderBytes) <= provider {
-			spend.ProviderBytes = append(spend.ProviderBytes, 0)
-			spend.ProviderMicros = append(spend.ProviderMicros, 0)
-		}
-		spend.ProviderBytes[provider] += windowBytes
-		spend.ProviderMicros[provider] += int64(windowCost)
-		byteCount -= windowBytes
-		cost -= windowCost
+	for from < until {
+		window := max(windows.WindowAt(from), windows.WindowAt(until-1)-retainedWindowCount)
+		price, priceUntil := m.terms.findPriceAt(id, from)
+		end := min(until, priceUntil, windows.StartOf(window+1))
+		endBytes := untilBytes - int64(float64(until-end)/float64(until-from)*float64(untilBytes-fromBytes))
+		m.addPopSpend(window, &message.PopSpend{
+			Pop: uint32(id), MeteredBytes: endBytes - fromBytes, MeteredMicros: int64(computeCost(price, fromBytes, endBytes)),
+		})
+		from = end
+		fromBytes = endBytes
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
@@ -14,11 +16,11 @@ import (
 
 // rebuildAccounts returns the accounts of recovered, and the spend up to now. The current window's is the lower of two upper
 // bounds, that of the receipts and that of the meters. For a time that neither a reading nor a known liability covers, both
-// count the most that the PoPs can have sent. They count at most the cap, which the lost ledger did not exceed.
+// count the most that the PoPs can have sent. They count at most the cap, unless the meters or a receipt show more.
 func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.Millis) *message.RebuiltAccounts {
 	windows := recovered.model.Topology.Windows
 	window := windows.WindowAt(now - spending.Guard)
-	m := newMeter(recovered.model, recovered.meter)
+	m := newMeter(recovered)
 	windowStart := windows.StartOf(window)
 	// The liabilities bound the spend from coveredFrom on.
 	coveredFrom := now - maxRequestAge - checkpointDelay
@@ -32,27 +34,30 @@ func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.
 		receiptAt = windowStart
 		receiptBound = 0
 	}
+	receiptMicros := receiptBound
 
 	meteredUntil := now
 	meterBound := money.Fractional(m.openWindow(window).BoundMicros)
+	// knownMicros is the part of meterBound that readings show.
+	knownMicros := meterBound
 	readings := make([]*message.PopMeter, len(m.pops))
 	for id := range readings {
 		pop := topology.PopID(id)
-		chain := e.listReadings(recovered, pop)
+		chain := e.listReadings(m, pop)
 		cost, until, gap := m.replayReadings(pop, chain, windowStart)
 		meterBound += money.Fractional(cost)
+		knownMicros += money.Fractional(cost)
 		if until > windowStart || !m.model.Topology.Deployment.Pops[pop].Retired {
 			meteredUntil = min(meteredUntil, until)
 			meterBound += m.computeMaxCost(pop, chain, gap+max(0, coveredFrom-until))
 			receiptBound += m.computeMaxCost(pop, chain, now-receiptAt)
 		}
-		readings[id] = &message.PopMeter{}
+		readings[id] = &message.PopMeter{LagMs: int64(m.pops[id].lag)}
 		if len(chain) > 0 {
 			readings[id].Reading = chain[len(chain)-1]
 		}
 	}
-	limit, _ := recovered.GetSettings().GetCap(window)
-	bound := min(receiptBound, money.Fractional(limit))
+	bound := min(receiptBound, max(money.Fractional(recovered.terms.findHighestCap(windows, window)), knownMicros, receiptMicros))
 	if isComplete {
 		bound = recovered.computeSpentBound(now - spending.Guard)
 	}
@@ -63,6 +68,9 @@ func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.
 		rebuilt.Accounts = append(rebuilt.Accounts, a.encode())
 		meterBound += a.liability.Integrate(max(meteredUntil, coveredFrom), now)
 	}
+	if e.hasMisdatedMeter() {
+		meterBound = bound
+	}
 	m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())
 	m.checkpoint = findCheckpoint(windows, now)
 	rebuilt.Meter = m.encode()
@@ -72,16 +80,33 @@ func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.
 	return rebuilt
 }
 
+// hasMisdatedMeter reports whether the lost ledger knew a PoP to have sent bytes that its readings' times do not show.
+func (e *evidence) hasMisdatedMeter() bool {
+	for _, edge := range e.edges {
+		var receipt message.Receipt
+		if proto.Unmarshal(edge.request.Receipt, &receipt) == nil && receipt.HasMisdatedMeter {
+			return true
+		}
+	}
+	return false
+}
+
+// hasMisdatedMeter returns Receipt.HasMisdatedMeter. A short stall is normal for a PoP with few sessions.
+func hasMisdatedMeter(committed *message.MeterState) bool {
+	return slices.ContainsFunc(committed.Pops, func(pop *message.PopMeter) bool {
+		return pop.LagMs != 0 || decodeStall(pop.Stall).measureContradiction() > ratePeriod
+	})
+}
+
 // listReadings returns the last reading of pop in the log, and the later ones that its pop-agents have kept, oldest first.
-func (e *evidence) listReadings(state *State, pop topology.PopID) (chain []*message.MeterReading) {
-	var logged *message.MeterReading
-	if int(pop) < len(state.meter.Pops) && state.meter.Pops[pop].Reading != nil {
-		logged = state.meter.Pops[pop].Reading
+func (e *evidence) listReadings(m *meter, pop topology.PopID) (chain []*message.MeterReading) {
+	logged := m.pops[pop].getLastReading()
+	if logged != nil {
 		chain = append(chain, logged)
 	}
-	configured := &state.model.Topology.Pops[pop]
+	configured := &m.model.Topology.Pops[pop]
 	for _, reading := range slices.Concat(e.baselines[configured.Agent], e.baselines[configured.StandbyAgent]) {
-		if topology.PopID(reading.Pop) == pop && reading.MeteredAtMs > logged.GetMeteredAtMs() {
+		if reading = backdateReading(reading, m.pops[pop].lag); topology.PopID(reading.Pop) == pop && reading.MeteredAtMs > logged.GetMeteredAtMs() {
 			chain = append(chain, reading)
 		}
 	}
@@ -92,18 +117,25 @@ func (e *evidence) listReadings(state *State, pop topology.PopID) (chain []*mess
 // replayReadings adds the increments of chain to the providers' spend. It returns the cost of those that end after
 // windowStart, the time up to which they and the log cover that window, and the total length of the gaps before that time.
 func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading, windowStart clock.Millis) (windowCost money.Micros, until, gap clock.Millis) {
-	price := m.model.Topology.Pops[pop].Price
-	until = max(windowStart, m.pops[pop].getMeteredAt())
+	until = max(windowStart, m.pops[pop].getReadAt())
 	for index := 1; index < len(chain); index++ {
 		previous := chain[index-1]
 		next := chain[index]
-		if isReset(previous, next) {
+		from := clock.Millis(previous.MeteredAtMs)
+		restartedAt := clock.Millis(next.RestartedAtMs) - m.pops[pop].lag
+		if hasFallen := restartedAt >= from && restartedAt < clock.Millis(next.MeteredAtMs); hasFallen || isReset(previous, next) {
+			// The bytes before the restart are on no counter, so the whole time counts as a gap.
+			if hasFallen && couldHaveSent(previous, next, next.CumulativeBytes, 0) || hasRestarted(previous, next) {
+				if hasFallen {
+					from = restartedAt
+				}
+				m.recordProviderSpend(pop, from, clock.Millis(next.MeteredAtMs), 0, next.CumulativeBytes)
+			}
 			continue
 		}
-		cost := price.CostOf(next.CumulativeBytes) - price.CostOf(previous.CumulativeBytes)
-		m.recordProviderSpend(pop, clock.Millis(previous.MeteredAtMs), clock.Millis(next.MeteredAtMs), next.CumulativeBytes-previous.CumulativeBytes, cost)
+		m.recordProviderSpend(pop, from, clock.Millis(next.MeteredAtMs), previous.CumulativeBytes, next.CumulativeBytes)
 		if clock.Millis(next.MeteredAtMs) > windowStart {
-			windowCost += cost
+			windowCost += computeCost(m.terms.findHighestPrice(pop, from, clock.Millis(next.MeteredAtMs)), previous.CumulativeBytes, next.CumulativeBytes)
 			gap += max(0, clock.Millis(previous.MeteredAtMs)-until)
 			until = clock.Millis(next.MeteredAtMs)
 		}
@@ -121,5 +153,5 @@ func (m *meter) computeMaxCost(pop topology.PopID, chain []*message.MeterReading
 	if capacityKbps == 0 && duration > 0 {
 		return money.Fractional(math.Inf(1))
 	}
-	return money.Fractional(m.model.Topology.Pops[pop].Price) * money.Fractional(computeMaxBytes(capacityKbps, duration)/1e9)
+	return money.Fractional(m.terms.findHighestPrice(pop, m.pops[pop].getReadAt(), spending.Forever)) * money.Fractional(computeMaxBytes(capacityKbps, duration)/1e9)
 }

@@ -67,6 +67,7 @@ func (l *Ledger) recordEvidence(now clock.Millis, from topology.NodeID, payload 
 // encodeReceipt returns the receipt for an allowance of edge.
 func (s *State) encodeReceipt(edge topology.NodeID) []byte {
 	receipt := &message.Receipt{RoundAtMs: int64(s.roundAt), SpentBoundMicros: int64(s.spentBound), TargetKbps: s.targetKbps}
+	receipt.HasMisdatedMeter = hasMisdatedMeter(s.meter)
 	for _, a := range s.accounts {
 		if a.edge == edge {
 			receipt.Accounts = append(receipt.Accounts, a.encode())
@@ -117,7 +118,7 @@ func (l *Ledger) RequireRunning(now clock.Millis) error {
 // its receipt, or has left the deployment. The receipts then do not bound the window's spend.
 func (e *evidence) mergeReceipts(halted *State, now clock.Millis) (recovered *State, isComplete bool, err error) {
 	t := halted.model.Topology
-	recovered = &State{history: halted.history, model: halted.model, meter: halted.meter, targetKbps: halted.targetKbps}
+	recovered = &State{history: halted.history, terms: halted.terms, model: halted.model, meter: halted.meter, targetKbps: halted.targetKbps}
 	var unreachable, unaccounted []string
 	// No process without a receipt has issued a directive since unaccountedUntil.
 	var unaccountedUntil clock.Millis

@@ -50,7 +50,7 @@ type leadership struct {
 
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
 	return &leadership{
-		term: term, meter: newMeter(state.model, state.meter), pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
+		term: term, meter: newMeter(state), pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
 		requests: map[accountKey]*message.AllowanceRequest{},
 	}
 }
@@ -120,11 +120,11 @@ func (l *leadership) recordRequest(key accountKey, request *message.AllowanceReq
 
 // buildRound settles up to checkpoint, updates the spend price and computes the grants.
 func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*message.Round, error) {
-	l.meter.reconfigure(state.model)
+	l.meter.reconfigure(state)
 	l.meter.advance(checkpoint, state.accounts)
 	round := &message.Round{
 		BaseMs: int64(state.roundAt), SettingsVersion: state.history.GetCurrent().Version, AtMs: int64(now),
-		SpentBoundMicros: int64(l.settle(state, now)), DefersPrepaid: true,
+		SpentBoundMicros: int64(l.settle(state, now)), DefersPrepaid: true, DatesCommitmentsEarly: true,
 	}
 	round.Grants = l.collectRequests(state, now)
 	l.measureUsage(state, now)
@@ -174,10 +174,11 @@ func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
 	tokens := rate.FractionalCostOver(state.model.BucketDepth) - s.buffered
 	bound := max(metered, min(state.computeSpentBound(from), s.spent+tokens+sinceCheckpoint))
 	s.isRefunding = s.estimated == 0 || bound >= s.spent+tokens
-	if logged, charged := l.meter.computeLoggedSpend(state.model.Topology.Windows.WindowAt(from)); logged > charged {
-		// Some players have exceeded their charges, so the liabilities do not bound the spend.
+	if logged, charged := l.meter.computeLoggedSpend(state.model.Topology.Windows.WindowAt(from)); logged > charged || l.meter.hasWithdrawnRefunds {
+		// Some players have exceeded their charges, or an earlier bound was too low, so the liabilities do not bound the spend.
 		bound = max(bound, s.spent+tokens)
 	}
+	l.meter.hasWithdrawnRefunds = false
 	s.spent = max(metered, min(s.spent, bound-tokens))
 	s.estimated = s.spent - metered
 	s.budgets = listWindowBudgets(state.model, state.history.GetCurrent(), from, money.Fractional(bound.RoundUp()))

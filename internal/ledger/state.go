@@ -23,6 +23,7 @@ const retainedWindowCount = 1000
 // State is the ledger's replicated state machine.
 type State struct {
 	history settings.History
+	terms   termsHistory
 	// model is nil until the first version of the settings is applied.
 	model   *spending.CostModel
 	roundAt clock.Millis
@@ -81,6 +82,7 @@ func (s *State) installSettings(encoded *message.Settings, defersPrepaid bool) {
 	if replacedLimit, _ := cmp.Or(replaced, updated).GetCap(window); limit < replacedLimit {
 		s.capLoweredAt = clock.Millis(encoded.ChangedAtMs)
 	}
+	s.terms = s.terms.appendVersion(replaced, updated)
 	previous := s.model
 	from := s.roundAt - spending.Guard
 	s.model = spending.NewCostModel(updated.Topology)
@@ -177,6 +179,10 @@ func (s *State) Restore(data []byte) error {
 	}
 	if err := restored.history.Restore(snapshot.Settings); err != nil {
 		return fmt.Errorf("decode settings of ledger snapshot: %w", err)
+	}
+	var err error
+	if restored.terms, err = decodeTermsHistory(snapshot.Settings.GetVersions()); err != nil {
+		return err
 	}
 	if current := restored.history.GetCurrent(); current != nil {
 		restored.model = spending.NewCostModel(current.Topology)

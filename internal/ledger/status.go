@@ -58,17 +58,13 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	result.Ledger = ledger
 }
 
-// computeExcess returns how far the meters have exceeded the cap of window. It is 0 if the cap has been lowered since the
-// window's start.
+// computeExcess returns how far the meters and logs have exceeded the highest cap that window has had.
 func (l *Ledger) computeExcess(window topology.BudgetWindow) money.Micros {
 	index, found := searchWindows(l.ListSpend(), window)
-	if !found || l.state.capLoweredAt >= l.state.model.Topology.Windows.StartOf(window) {
+	if !found {
 		return 0
 	}
-	limit, _ := l.state.history.GetCurrent().GetCap(window)
-	var metered money.Micros
-	for _, micros := range l.ListSpend()[index].ProviderMicros {
-		metered += money.Micros(micros)
-	}
-	return max(0, metered-limit)
+	spend := l.ListSpend()[index]
+	limit := l.state.terms.findHighestCap(l.state.model.Topology.Windows, window)
+	return max(0, money.Micros(sumElements(listMaxima(spend.ProviderMicros, spend.LoggedMicros)))-limit)
 }

@@ -43,21 +43,25 @@ type usage struct {
 }
 
 type popUsage struct {
-	// usedTotals has the reported use up to each second before the checkpoint, back to usageHistoryLength. It is cumulative.
+	// usedTotals has the reported use up to each second before the checkpoint, back to usageHistoryLength. It is cumulative,
+	// and at a price of 1, so that a change of price does not look like one of the use.
 	usedTotals  []money.Fractional
+	price       money.Price
 	lagDetector lagDetector
+	// foundLag is the last lag that lagDetector has chosen.
+	foundLag clock.Millis
 	// usedRate and chargedRate are the means over the ratePeriod before the checkpoint.
 	usedRate, chargedRate money.Rate
 }
 
-// sumUse returns the reported use from the age fromAge to the lower untilAge. Before its history, the use is the oldest known.
+// sumUse returns the reported use from the age fromAge to the lower untilAge, at the current price. Before its history, the use is the oldest known.
 func (p *popUsage) sumUse(fromAge, untilAge clock.Millis) money.Fractional {
 	getTotal := func(age clock.Millis) money.Fractional {
 		position := float64(len(p.usedTotals)-1) - age.Seconds()
 		index := min(max(int(position), 0), len(p.usedTotals)-2)
 		return p.usedTotals[index] + (p.usedTotals[index+1]-p.usedTotals[index])*money.Fractional(position-float64(index))
 	}
-	return getTotal(untilAge) - getTotal(fromAge)
+	return (getTotal(untilAge) - getTotal(fromAge)) * money.Fractional(p.price)
 }
 
 // measureUsage follows the meter's advance.
@@ -127,11 +131,21 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 	getUsedRate := func(end clock.Millis) money.Rate {
 		return pop.sumUse(m.checkpoint-end+length, m.checkpoint-end).RateOver(length)
 	}
-	if from+meter.lag >= u.knownFrom {
-		meter.setLag(pop.lagDetector.update(meter.lag, until+meter.lag, meteredRate, m.model.PeakFactor, getUsedRate))
+	if meter.lag < pop.foundLag {
+		// The meter has caught up, so its earlier errors say nothing of its lag.
+		pop.lagDetector = lagDetector{}
+		pop.foundLag = 0
+	}
+	// A lag that an earlier leader has found stands until this one knows the use of the readings' time.
+	if from+min(meter.lag, pop.foundLag) >= u.knownFrom {
+		u.updateLag(m, id, meteredRate, from, until)
 	}
 	if from < u.knownFrom {
 		u.isComplete = false
+		return 0, 0
+	}
+	if meter.getMeteredAt() <= from {
+		// The counter is stuck.
 		return 0, 0
 	}
 	u.comparedFrom = min(u.comparedFrom, from)
@@ -141,6 +155,28 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 	usedRate := min(max(meteredRate, slices.Min(usedRates)), slices.Max(usedRates))
 	chargedRate := meter.charges.interpolate(from-tolerance, until+tolerance).RateOver(length)
 	return meteredRate - usedRate, meteredRate - max(chargedRate, usedRate.Scale(m.model.PeakFactor))
+}
+
+// updateLag compares meteredRate, which the readings of id show for [from, until), with the use at each lag.
+func (u *usage) updateLag(m *meter, id topology.PopID, meteredRate money.Rate, from, until clock.Millis) {
+	pop := &u.pops[id]
+	meter := &m.pops[id]
+	length := until - from
+	// Sessions play on through a gap in their reports, so a meter may show anything between the reported use and the charges.
+	getUsedRate := func(end clock.Millis) money.Rate {
+		usedRate := pop.sumUse(m.checkpoint-end+length, m.checkpoint-end).RateOver(length)
+		if meteredRate <= usedRate.Scale(m.model.PeakFactor) {
+			return usedRate
+		}
+		chargedRate := meter.charges.computeMeanRate(end-length, end)
+		unreachableRate := slices.Max(takeLastSeconds(u.unreachableRates, max(0, m.checkpoint-end+length)))
+		return min(meteredRate, max(usedRate, chargedRate)+unreachableRate)
+	}
+	if lag := pop.lagDetector.update(meter.lag, until+meter.lag, meteredRate, m.model.PeakFactor, getUsedRate); lag != meter.lag {
+		m.hasWithdrawnRefunds = m.hasWithdrawnRefunds || lag > meter.lag
+		pop.foundLag = lag
+		meter.setLag(lag)
+	}
 }
 
 // recordUse extends each PoP's reported use to the checkpoint, and returns the liability of the unreachable edges.
@@ -167,8 +203,9 @@ func (l *leadership) recordUse(state *State, now clock.Millis) (unreachableRate 
 			totals = []money.Fractional{0}
 		}
 		for range secondCount {
-			totals = append(totals, totals[len(totals)-1]+pops[id].Price.RateAt(kbps).FractionalCostOver(clock.Second))
+			totals = append(totals, totals[len(totals)-1]+money.Price(1).RateAt(kbps).FractionalCostOver(clock.Second))
 		}
+		u.pops[id].price = pops[id].Price
 		u.pops[id].usedTotals = takeLastSeconds(totals, usageHistoryLength)
 	}
 	return unreachableRate

@@ -88,7 +88,12 @@ type testPop struct {
 	isSilent     bool
 	arrivalTimes []clock.Millis
 	// delayed holds the readings of the last meterDelay.
-	delayed []*message.MeterReading
+	delayed      []*message.MeterReading
+	capacityKbps int64
+	// extraDelay adds to meterDelay.
+	extraDelay clock.Millis
+	// distortCounter, which may be nil, maps byteCount to the value of a reading.
+	distortCounter func(int64) int64
 }
 
 type packet struct {

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -35,11 +37,28 @@ func (b *meterBaseline) recordReading(windows topology.BudgetWindows, reading *m
 		if b.newest != nil && clock.Millis(b.newest.MeteredAtMs) <= start {
 			b.windowStart = b.newest
 		}
+		last := cmp.Or(b.newest, b.windowStart)
 		b.newest = b.candidate
 		b.windowStart = cmp.Or(b.windowStart, b.candidate)
+		restartedAtMs := last.GetRestartedAtMs()
+		if last != nil && last.MeteredAtMs < b.candidate.MeteredAtMs && !continuesCounter(last, b.candidate) {
+			// The new counter may pass the value of windowStart, which would hide the bytes before the restart.
+			restartedAtMs = last.MeteredAtMs
+		}
+		b.newest = markRestart(b.newest, restartedAtMs)
+		b.windowStart = markRestart(b.windowStart, restartedAtMs)
 	}
 	b.previous = b.candidate
 	b.candidate = reading
+}
+
+func markRestart(reading *message.MeterReading, restartedAtMs int64) *message.MeterReading {
+	if reading.RestartedAtMs == restartedAtMs {
+		return reading
+	}
+	marked := proto.CloneOf(reading)
+	marked.RestartedAtMs = restartedAtMs
+	return marked
 }
 
 func continuesCounter(earlier, later *message.MeterReading) bool {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -42,8 +42,8 @@ func (a *Agent) isClockConfirmed(now clock.Millis) bool {
 	if now-a.clockConfirmedAt <= telemetry.MaxValidFor {
 		return true
 	}
-	mustReport := func(pop topology.Pop) bool { return !pop.IsDeclared }
-	return now-max(a.clockContradictedAt, a.env.StartedAt) > telemetry.MaxValidFor && !slices.ContainsFunc(a.env.Settings.Topology.Pops, mustReport)
+	mustReport := func(pop config.Pop) bool { return pop.CapacityKbps == 0 && !pop.Retired }
+	return now-max(a.clockContradictedAt, a.env.StartedAt) > telemetry.MaxValidFor && !slices.ContainsFunc(a.env.Settings.Topology.Deployment.Pops, mustReport)
 }
 
 // isClockContradicted reports whether PoPs are reporting, and none has had a plausible timestamp for an admission window.

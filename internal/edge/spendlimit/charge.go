@@ -47,6 +47,8 @@ const (
 	isManifestCounted
 	// isBorrowed means that the floor is part of totals.borrowedRate.
 	isBorrowed
+	// isSilentCounted means that the floor is part of the silentRate of the session's PoP.
+	isSilentCounted
 	// isSilentViewer means that the session is part of totals.silentViewerCount.
 	isSilentViewer
 	// awaitsFunding means that the ledger has acknowledged no request that was sent after adoptedAt.

@@ -47,6 +47,8 @@ type popCharge struct {
 	charged           money.Fractional
 	// usedKbps is the mean billed bitrate of what the active sessions play.
 	usedKbps int64
+	// silentRate is the floors of the sessions that can fail over to a PoP without a gate, and would not report it.
+	silentRate money.Rate
 }
 
 func (p *popCharge) addRate(now clock.Millis, rate money.Rate) {
@@ -59,6 +61,8 @@ func (p *popCharge) addRate(now clock.Millis, rate money.Rate) {
 func (t *totals) setRates(now clock.Millis, c *SessionCharge, pop topology.PopID, rates periodRates) {
 	t.setKept(c, false)
 	t.setFloorFlag(c, isManifestCounted, c.flags&coversManifest != 0, &t.manifestRate)
+	t.setFloorFlag(c, isSilentCounted, false, &t.pops[c.pop].silentRate)
+	defer t.countSilent(c)
 	if rates == c.rates && pop == c.pop {
 		return
 	}
@@ -91,6 +95,12 @@ func (*totals) setFloorFlag(c *SessionCharge, flag chargeFlags, isSet bool, sum 
 		c.flags &^= flag
 		*sum -= c.rates[spending.PeriodFloor]
 	}
+}
+
+// countSilent updates the part of c in the silentRate of its PoP.
+func (t *totals) countSilent(c *SessionCharge) {
+	isSilent := c.flags&coversManifest != 0 && (c.usedKbps == 0 || c.flags&isPassive != 0)
+	t.setFloorFlag(c, isSilentCounted, isSilent, &t.pops[c.pop].silentRate)
 }
 
 func (t *totals) setBorrowed(c *SessionCharge, borrows bool) {
@@ -139,6 +149,7 @@ func (t *totals) setUse(c *SessionCharge, kbps uint32) {
 	t.viewerCount += int64(min(kbps, 1)) - int64(min(c.usedKbps, 1))
 	t.pops[c.pop].usedKbps += int64(kbps) - int64(c.usedKbps)
 	c.usedKbps = kbps
+	t.countSilent(c)
 }
 
 // GetUsedKbps returns the mean billed bitrate of the rung that the session is likely to play, or 0 if it is idle.

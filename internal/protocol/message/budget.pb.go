@@ -102,7 +102,7 @@ type AllowanceRequest struct {
 	Pops          []uint32 `protobuf:"varint,11,rep,packed,name=pops,proto3" json:"pops,omitempty"`
 	ChargedMicros []int64  `protobuf:"varint,12,rep,packed,name=charged_micros,json=chargedMicros,proto3" json:"charged_micros,omitempty"`
 	UsedKbps      []int64  `protobuf:"varint,26,rep,packed,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
-	// silent_rates is parallel to pops. It is the charges of the sessions that can fail over without a report.
+	// silent_rates is parallel to pops. It is the floors of the sessions that can fail over to a PoP without a gate, unreported.
 	SilentRates []int64 `protobuf:"varint,50,rep,packed,name=silent_rates,json=silentRates,proto3" json:"silent_rates,omitempty"`
 	// is_stopping gives up the reserves.
 	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
@@ -712,7 +712,10 @@ type MeterReading struct {
 	CumulativeBytes int64                  `protobuf:"varint,3,opt,name=cumulative_bytes,json=cumulativeBytes,proto3" json:"cumulative_bytes,omitempty"`
 	MeterEpoch      uint64                 `protobuf:"varint,4,opt,name=meter_epoch,json=meterEpoch,proto3" json:"meter_epoch,omitempty"`
 	// capacity_kbps is the highest capacity or load that the pop-agent knows of the PoP, or 0.
-	CapacityKbps  int64 `protobuf:"varint,20,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	CapacityKbps int64 `protobuf:"varint,20,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	// restarted_at_ms is set only in window_baselines. It is the time of the pop-agent's last reading before the counter last
+	// fell, and may be later than metered_at_ms.
+	RestartedAtMs int64 `protobuf:"varint,50,opt,name=restarted_at_ms,json=restartedAtMs,proto3" json:"restarted_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +781,13 @@ func (x *MeterReading) GetMeterEpoch() uint64 {
 func (x *MeterReading) GetCapacityKbps() int64 {
 	if x != nil {
 		return x.CapacityKbps
+	}
+	return 0
+}
+
+func (x *MeterReading) GetRestartedAtMs() int64 {
+	if x != nil {
+		return x.RestartedAtMs
 	}
 	return 0
 }
@@ -1130,14 +1140,15 @@ const file_budget_proto_rawDesc = "" +
 	"\areceipt\x18( \x01(\fR\areceipt\x12*\n" +
 	"\x0emanifest_limit\x18< \x01(\x03H\x00R\rmanifestLimit\x88\x01\x01\x121\n" +
 	"\aprepaid\x18= \x01(\v2\x17.steer.PrepaidAllowanceR\aprepaidB\x11\n" +
-	"\x0f_manifest_limitJ\x04\b\x06\x10\a\"\xb5\x01\n" +
+	"\x0f_manifest_limitJ\x04\b\x06\x10\a\"\xdd\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
 	"\x10cumulative_bytes\x18\x03 \x01(\x03R\x0fcumulativeBytes\x12\x1f\n" +
 	"\vmeter_epoch\x18\x04 \x01(\x04R\n" +
 	"meterEpoch\x12#\n" +
-	"\rcapacity_kbps\x18\x14 \x01(\x03R\fcapacityKbps\"\x86\x01\n" +
+	"\rcapacity_kbps\x18\x14 \x01(\x03R\fcapacityKbps\x12&\n" +
+	"\x0frestarted_at_ms\x182 \x01(\x03R\rrestartedAtMs\"\x86\x01\n" +
 	"\rMeterReadings\x12/\n" +
 	"\breadings\x18\x01 \x03(\v2\x13.steer.MeterReadingR\breadings\x12>\n" +
 	"\x10window_baselines\x18( \x03(\v2\x13.steer.MeterReadingR\x0fwindowBaselinesJ\x04\b\x02\x10\x03\"\xc9\x01\n" +

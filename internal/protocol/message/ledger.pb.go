@@ -233,6 +233,8 @@ type Round struct {
 	Releases  []*Release `protobuf:"bytes,8,rep,name=releases,proto3" json:"releases,omitempty"`
 	// uncharged_rate is the metered spend rate that no charge covers.
 	UnchargedRate int64 `protobuf:"varint,9,opt,name=uncharged_rate,json=unchargedRate,proto3" json:"uncharged_rate,omitempty"`
+	// dates_commitments_early makes a commitment above the liability count from the time at which the releases do.
+	DatesCommitmentsEarly bool `protobuf:"varint,40,opt,name=dates_commitments_early,json=datesCommitmentsEarly,proto3" json:"dates_commitments_early,omitempty"`
 	// prepaid has the changes of the edges' prepaid reservations.
 	Prepaid []*PrepaidChange `protobuf:"bytes,60,rep,name=prepaid,proto3" json:"prepaid,omitempty"`
 	// defers_prepaid means that only prepaid and releases change them. Earlier releases wrote rounds without it.
@@ -332,6 +334,13 @@ func (x *Round) GetUnchargedRate() int64 {
 		return x.UnchargedRate
 	}
 	return 0
+}
+
+func (x *Round) GetDatesCommitmentsEarly() bool {
+	if x != nil {
+		return x.DatesCommitmentsEarly
+	}
+	return false
 }
 
 func (x *Round) GetPrepaid() []*PrepaidChange {
@@ -1124,7 +1133,7 @@ type Estimate struct {
 	UntilMs  int64                  `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	LengthMs int64                  `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
 	Micros   int64                  `protobuf:"varint,3,opt,name=micros,proto3" json:"micros,omitempty"`
-	// used_micros is the cost of the bitrates that sessions reported. silent_micros is the part of micros of the other sessions.
+	// used_micros is the cost of the bitrates that sessions reported. silent_micros is the part of micros in silent_rates.
 	UsedMicros    int64 `protobuf:"varint,4,opt,name=used_micros,json=usedMicros,proto3" json:"used_micros,omitempty"`
 	SilentMicros  int64 `protobuf:"varint,5,opt,name=silent_micros,json=silentMicros,proto3" json:"silent_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1204,8 +1213,8 @@ type MeterStall struct {
 	PriorKbps int64 `protobuf:"varint,2,opt,name=prior_kbps,json=priorKbps,proto3" json:"prior_kbps,omitempty"`
 	// traffic_expected_at_ms is the time of the last reading that the edges' requests contradict, or 0.
 	TrafficExpectedAtMs int64 `protobuf:"varint,3,opt,name=traffic_expected_at_ms,json=trafficExpectedAtMs,proto3" json:"traffic_expected_at_ms,omitempty"`
-	// is_stuck means that the readings after since_ms count as missing.
-	IsStuck       bool `protobuf:"varint,4,opt,name=is_stuck,json=isStuck,proto3" json:"is_stuck,omitempty"`
+	// The readings after stuck_from_ms count as missing, unless it is 0.
+	StuckFromMs   int64 `protobuf:"varint,4,opt,name=stuck_from_ms,json=stuckFromMs,proto3" json:"stuck_from_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,11 +1270,11 @@ func (x *MeterStall) GetTrafficExpectedAtMs() int64 {
 	return 0
 }
 
-func (x *MeterStall) GetIsStuck() bool {
+func (x *MeterStall) GetStuckFromMs() int64 {
 	if x != nil {
-		return x.IsStuck
+		return x.StuckFromMs
 	}
-	return false
+	return 0
 }
 
 // EdgeEstimate is the money that an edge may have spent on unknown PoPs.
@@ -1970,7 +1979,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freeze\x12%\n" +
 	"\x0edefers_prepaid\x18< \x01(\bR\rdefersPrepaidB\b\n" +
 	"\x06change\"\r\n" +
-	"\vReadBarrier\"\xa6\x03\n" +
+	"\vReadBarrier\"\xde\x03\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
@@ -1981,7 +1990,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12*\n" +
 	"\breleases\x18\b \x03(\v2\x0e.steer.ReleaseR\breleases\x12%\n" +
-	"\x0euncharged_rate\x18\t \x01(\x03R\runchargedRate\x12.\n" +
+	"\x0euncharged_rate\x18\t \x01(\x03R\runchargedRate\x126\n" +
+	"\x17dates_commitments_early\x18( \x01(\bR\x15datesCommitmentsEarly\x12.\n" +
 	"\aprepaid\x18< \x03(\v2\x14.steer.PrepaidChangeR\aprepaid\x12%\n" +
 	"\x0edefers_prepaid\x18= \x01(\bR\rdefersPrepaid\"\xe7\x01\n" +
 	"\aRelease\x12\x12\n" +
@@ -2061,14 +2071,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x1f\n" +
 	"\vused_micros\x18\x04 \x01(\x03R\n" +
 	"usedMicros\x12#\n" +
-	"\rsilent_micros\x18\x05 \x01(\x03R\fsilentMicros\"\x96\x01\n" +
+	"\rsilent_micros\x18\x05 \x01(\x03R\fsilentMicros\"\x9f\x01\n" +
 	"\n" +
 	"MeterStall\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x1d\n" +
 	"\n" +
 	"prior_kbps\x18\x02 \x01(\x03R\tpriorKbps\x123\n" +
-	"\x16traffic_expected_at_ms\x18\x03 \x01(\x03R\x13trafficExpectedAtMs\x12\x19\n" +
-	"\bis_stuck\x18\x04 \x01(\bR\aisStuck\"n\n" +
+	"\x16traffic_expected_at_ms\x18\x03 \x01(\x03R\x13trafficExpectedAtMs\x12\"\n" +
+	"\rstuck_from_ms\x18\x04 \x01(\x03R\vstuckFromMs\"n\n" +
 	"\fEdgeEstimate\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x16\n" +

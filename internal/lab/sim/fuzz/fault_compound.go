@@ -44,6 +44,13 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{"two pop-agents under one name", agentRole, injectDuplicateAgent}, 0.08, 10 * clock.Second},
 	{faultType{"bad meter readings", agentRole, injectBadReadings}, 0.08, 5 * clock.Second},
 	{faultType{"two edges under one name", edgeRole, injectDuplicateEdge}, 0.08, 10 * clock.Second},
+	{faultType{"price change", []config.Role{config.RoleLedger}, injectPriceChange}, 0.1, 5 * clock.Second},
+	{faultType{"cap change", []config.Role{config.RoleLedger}, injectCapChange}, 0.1, 10 * clock.Second},
+	{faultType{"ladder change", []config.Role{config.RoleLedger}, injectLadderChange}, 0.06, 5 * clock.Second},
+	{faultType{"stuck meter", agentRole, injectStuckMeter}, 0.08, 10 * clock.Second},
+	{faultType{"hidden meter lag", agentRole, injectHiddenMeterLag}, 0.06, 16 * clock.Second},
+	{faultType{"gap in the players' reports", edgeRole, injectReportGap}, 0.05, 10 * clock.Second},
+	{faultType{passiveFailover, agentRole, injectPassiveFailover}, 0.1, 16 * clock.Second},
 }
 
 // lostTokenRequests is the fault type that comes with a surge of joiners, who use up the tokens.
@@ -120,6 +127,9 @@ func (p *Plan) BuildScenario() *scenario.Scenario {
 	for _, fault := range p.Faults {
 		if fault.name == gracefulStop && fault.Role == config.RoleEdge && fault.At+maxDrainTime > p.HealedAt {
 			built.Duration += maxDrainTime.Duration()
+		}
+		if fault.name == passiveFailover && built.Conditions != nil {
+			p.addPassiveFailover(&built, fault)
 		}
 		if fault.name == lostTokenRequests {
 			at := fault.At / 100 * 100

@@ -246,5 +246,5 @@ func (w *budgetWatcher) sumUnreachable() spending.Schedule {
 		schedule := spending.DecodeSchedule(last[0].GetSchedule()).Max(spending.DecodeSchedule(last[1].GetSchedule()))
 		total = total.Add(schedule.Max(spending.DecodeSchedule(w.commitments[incarnation])))
 	}
-	return total
+	return total.Scale(w.spend.bill.computeRiseFactor())
 }

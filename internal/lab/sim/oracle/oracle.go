@@ -24,10 +24,9 @@ const (
 
 // Oracle watches one simulation.
 type Oracle struct {
-	simulation   *engine.Simulation
-	topology     *topology.Topology
-	result       checker.Result
-	billedMicros int64
+	simulation *engine.Simulation
+	topology   *topology.Topology
+	result     checker.Result
 	// finalChecks run once the history is complete.
 	finalChecks []func()
 	cohorts     map[topology.CohortID]*cohortState
@@ -40,6 +39,7 @@ type Oracle struct {
 	grantors   map[edgePop]grantorSettings
 	shards     []shardState
 	budget     *budgetWatcher
+	spend      *spendWatcher
 }
 
 type shardState struct {
@@ -78,7 +78,7 @@ func Attach(simulation *engine.Simulation) *Oracle {
 	simulation.Cluster.AddInterceptor(o.observeMessage)
 	simulation.OnRecord = append(simulation.OnRecord, o.observeRecord)
 	simulation.OnReply = append(simulation.OnReply, o.checkDirectives, o.checkRepliedMoves)
-	simulation.OnRecord = append(simulation.OnRecord, o.sumBill)
+	o.spend = watchSpend(o)
 	simulation.OnPushes = append(simulation.OnPushes, o.checkPushes)
 	o.checkRaises()
 	return o

@@ -37,6 +37,8 @@ func (w *budgetWatcher) checkKeptCharges(edge *cluster.Process, request *message
 	if releasedRate == 0 {
 		return
 	}
+	// An adopter may have prices that the edge lacks.
+	releasedRate = releasedRate.Scale(1 / w.spend.bill.computeRiseFactor())
 	now := clock.Millis(request.SentAtMs)
 	var ownRate money.Rate
 	for _, g := range w.grants {

@@ -1,0 +1,167 @@
+package oracle
+
+import (
+	"reflect"
+	"slices"
+
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/history"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// bill prices each second's bytes of each PoP by the settings of that second.
+type bill struct {
+	initial *topology.Topology
+	popIDs  map[string]topology.PopID
+	// initialMicros is the cost at the initial prices, by scenario second and PoP.
+	initialMicros [][]int64
+	periods       []*settingsPeriod
+	// committed has, for each window, the most that the ledger had committed when a change of prices or caps took effect.
+	committed map[topology.BudgetWindow]money.Micros
+}
+
+// settingsPeriod is one version of the settings. It took effect at some time in the scenario seconds [earliest, latest].
+type settingsPeriod struct {
+	*settings.Settings
+	earliest, latest int
+	// isCommitmentKnown means that bill.committed includes this version.
+	isCommitmentKnown bool
+}
+
+func newBill(initial *topology.Topology) *bill {
+	b := &bill{initial: initial, popIDs: map[string]topology.PopID{}, committed: map[topology.BudgetWindow]money.Micros{}}
+	for id, pop := range initial.Pops {
+		b.popIDs[pop.Name] = topology.PopID(id)
+	}
+	b.periods = []*settingsPeriod{{Settings: settings.NewInitial(initial.Deployment), earliest: -1, latest: -1, isCommitmentKnown: true}}
+	return b
+}
+
+func (b *bill) addRecord(record history.Record) {
+	second := int(record.TimeMs / int64(clock.Second))
+	for len(b.initialMicros) <= second {
+		b.initialMicros = append(b.initialMicros, make([]int64, len(b.initial.Pops)))
+	}
+	b.initialMicros[second][b.popIDs[record.Pop]] += record.Micros
+}
+
+func (b *bill) hasChanges() bool { return len(b.periods) > 1 }
+
+// computeRiseFactor returns the product of the highest rise of any cost in each change so far. The ledger raises the liability of
+// an edge that lacks those settings by as much.
+func (b *bill) computeRiseFactor() float64 {
+	product := 1.0
+	for index := 1; index < len(b.periods); index++ {
+		product *= spending.NewCostModel(b.periods[index-1].Topology).ComputeCostRise(spending.NewCostModel(b.periods[index].Topology)).GetFactor()
+	}
+	return product
+}
+
+// widenChanges returns a copy of b in which each change may have taken effect in the seconds that findRange returns for it.
+func (b *bill) widenChanges(findRange func(second int) (before, after int)) *bill {
+	widened := *b
+	widened.periods = slices.Clone(b.periods)
+	for index := 1; index < len(b.periods); index++ {
+		period := *b.periods[index]
+		period.earliest, _ = findRange(period.earliest)
+		_, period.latest = findRange(period.latest)
+		widened.periods[index] = &period
+	}
+	return &widened
+}
+
+// getRoundingError bounds the difference between two sums of the same bytes' costs.
+func (b *bill) getRoundingError() float64 { return float64(2 * len(b.periods) * len(b.initial.Pops)) }
+
+// observeSettings runs each second. Only the prices and caps that leader has applied are in force.
+func (b *bill) observeSettings(now clock.Millis, leader *ledger.Ledger) {
+	windows := b.initial.Windows
+	last := b.periods[len(b.periods)-1]
+	second := int(now / clock.Second)
+	for _, encoded := range leader.GetHistory().Snapshot().Versions {
+		if encoded.Version > last.Version && encoded.DeploymentYaml != nil {
+			last = b.addVersion(encoded, second)
+		}
+	}
+	var status message.NodeStatus
+	leader.FillStatus(windows.Origin+now, &status)
+	if last.isCommitmentKnown || status.Ledger.CommittedMicros == 0 {
+		return
+	}
+	const horizonWindowCount = 8
+	for window := range topology.BudgetWindow(horizonWindowCount) {
+		window += windows.WindowAt(windows.Origin + now)
+		current, _ := leader.GetWindowStatus(window)
+		b.committed[window] = max(b.committed[window], current.Committed)
+	}
+	last.isCommitmentKnown = status.Ledger.RoundAtMs > int64(windows.Origin)+int64(last.latest)*int64(clock.Second)
+}
+
+// addVersion records a version that a leader has applied by second, and returns the last period.
+func (b *bill) addVersion(encoded *message.Settings, second int) *settingsPeriod {
+	last := b.periods[len(b.periods)-1]
+	decoded, err := settings.Decode(encoded)
+	if err != nil {
+		panic(err) // The ledger has decoded the same version.
+	}
+	if hasEqualTerms(last.Topology, decoded.Topology) {
+		last.Settings = decoded
+		return last
+	}
+	changedAt := int((clock.Millis(encoded.ChangedAtMs) - b.initial.Windows.Origin) / clock.Second)
+	next := &settingsPeriod{Settings: decoded, earliest: min(changedAt, second) - 1, latest: max(changedAt, second) + 1}
+	if encoded.PreviousVersion != 0 {
+		// A restore has lost the time of the change.
+		next.earliest = last.earliest
+	}
+	b.periods = append(b.periods, next)
+	return next
+}
+
+func hasEqualTerms(a, b *topology.Topology) bool {
+	return slices.EqualFunc(a.Pops, b.Pops, func(a, b topology.Pop) bool { return a.Price == b.Price }) &&
+		reflect.DeepEqual(a.Deployment.Budget, b.Deployment.Budget) && slices.Equal(a.Channels[0].Ladder, b.Channels[0].Ladder)
+}
+
+// listPeriods returns the versions that may have been in force in the seconds [from, until).
+func (b *bill) listPeriods(from, until int) (periods []*settingsPeriod) {
+	for index, period := range b.periods {
+		if period.earliest < until && (index == len(b.periods)-1 || b.periods[index+1].latest >= from) {
+			periods = append(periods, period)
+		}
+	}
+	return periods
+}
+
+// sumSeconds returns the bounds of the bill of the scenario seconds [from, until). They differ only around a change of price.
+func (b *bill) sumSeconds(from, until int) (lowest, highest float64) {
+	for second := max(0, from); second < min(until, len(b.initialMicros)); second++ {
+		periods := b.listPeriods(second, second+1)
+		for pop, micros := range b.initialMicros[second] {
+			lowestPrice, highestPrice := periods[0].Topology.Pops[pop].Price, money.Price(0)
+			for _, period := range periods {
+				lowestPrice = min(lowestPrice, period.Topology.Pops[pop].Price)
+				highestPrice = max(highestPrice, period.Topology.Pops[pop].Price)
+			}
+			lowest += float64(micros) * (float64(lowestPrice) / float64(b.initial.Pops[pop].Price))
+			highest += float64(micros) * (float64(highestPrice) / float64(b.initial.Pops[pop].Price))
+		}
+	}
+	return lowest, highest
+}
+
+// findLimit returns the most that window may bill: its last cap, or what was already committed when the settings changed.
+func (b *bill) findLimit(window topology.BudgetWindow) money.Micros {
+	end := int((b.initial.Windows.StartOf(window+1) - b.initial.Windows.Origin) / clock.Second)
+	limit := b.committed[window]
+	for _, period := range b.listPeriods(end-1, end) {
+		periodLimit, _ := period.GetCap(window)
+		limit = max(limit, periodLimit)
+	}
+	return limit
+}

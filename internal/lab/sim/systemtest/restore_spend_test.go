@@ -1,0 +1,116 @@
+package systemtest
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/history"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/restoredrill"
+	"kiwara.example/steer/internal/lab/sim/cluster"
+	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/lab/sim/scenario"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/protocol/telemetry"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/node"
+)
+
+func (s *system) commitDeploymentEdit(edit func(*config.Deployment)) {
+	s.Cluster.FindLeader(config.RoleLedger, 0).Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) {
+		leader := n.Core().(*ledger.Ledger)
+		draft, err := settings.NewDraft(leader.GetHistory().GetCurrent(), now, "operator", "test")
+		require.NoError(s.t, err)
+		edit(draft.Deployment)
+		encoded, _, err := draft.Build()
+		require.NoError(s.t, err)
+		require.NoError(s.t, leader.ProposeSettings(now, encoded))
+	}))
+}
+
+func TestRestoreCountsTheWholeBill(t *testing.T) {
+	const resetAt = 30 * second
+	for name, test := range map[string]struct {
+		// prepare runs after the backup.
+		prepare func(*system)
+		// priceFactor scales the plant's bill. minReportedShare is the part of the bill that is on the last counters.
+		priceFactor, minReportedShare float64
+	}{
+		"after a rise of prices": {func(s *system) {
+			s.commitDeploymentEdit(func(d *config.Deployment) {
+				for index := range d.Providers {
+					d.Providers[index].PricePerGB *= 2
+				}
+			})
+		}, 2, 0.9},
+		"after a restart of the counters without a new epoch": {func(s *system) {
+			bytesAtReset := map[topology.PopID]int64{}
+			s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
+				if s.Cluster.Now() < resetAt {
+					bytesAtReset[report.Pop] = report.CumulativeBytes
+				} else {
+					report.CumulativeBytes -= bytesAtReset[report.Pop]
+				}
+				return true
+			})
+		}, 1, 0.5},
+		"with stuck counters": {func(s *system) {
+			frozenBytes := map[topology.PopID]int64{}
+			s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
+				if s.Cluster.Now() < resetAt {
+					frozenBytes[report.Pop] = report.CumulativeBytes
+				}
+				report.CumulativeBytes = frozenBytes[report.Pop]
+				return true
+			})
+		}, 1, 0.2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			world := newScenario(110 * time.Second)
+			world.Audience.PeakViewers = 400
+			world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 1}
+			s := startSystem(t, world, engine.Options{})
+			var billedMicros float64
+			s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += test.priceFactor * float64(record.Micros) })
+			s.RunUntil(-5 * second)
+			backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
+			test.prepare(s)
+			s.scheduleFault(80*second, 5*second, (*cluster.Process).Kill, config.RoleLedger)
+			s.RunUntil(85 * second)
+			s.restoreAndResume(backups, config.RoleLedger)
+			s.RunUntil(100 * second)
+			expectedMicros := billedMicros
+			s.RunUntil(104 * second)
+			status, _ := s.getLedger().GetWindowStatus(0)
+			var reportedMicros int64
+			for _, period := range s.getLedger().ListSpendPeriods(0, math.MaxInt64) {
+				for _, micros := range period.ProviderMicros {
+					reportedMicros += micros
+				}
+			}
+			if float64(status.Spent) < expectedMicros || float64(reportedMicros) < test.minReportedShare*expectedMicros {
+				t.Errorf("the ledger counts %d micro-dollars and reports %d, and the bill is %.0f", status.Spent, reportedMicros, expectedMicros)
+			}
+			s.requirePromises()
+		})
+	}
+}
+
+func TestLedgerResumesAfterAnOutageWithoutPopReports(t *testing.T) {
+	t.Parallel()
+	world := newScenario(120 * time.Second)
+	world.Audience.PeakViewers = 200
+	s := startSystem(t, world, engine.Options{})
+	s.OnPopReport = append(s.OnPopReport, func(*telemetry.PopReport) bool { return s.Cluster.Now() < 10*second })
+	s.scheduleFault(90*second, 8*second, (*cluster.Process).Kill, config.RoleLedger)
+	s.RunUntil(110 * second)
+	if _, hasRound := s.getLedger().GetWindowStatus(0); !hasRound {
+		t.Error("the ledger has built no round in the 12 s since its restart")
+	}
+	s.requirePromises()
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// A counter that does not rise is no evidence of an idle PoP while the edges show traffic on it. Its readings then count as
+// missing, and its next increment covers the whole stall.
+
+// busySessionCount is the number of sessions at the top rung from which a PoP's traffic does not end by chance.
+const busySessionCount = 8
+
+// stall is a run of readings with one counter value. The fields are those of message.MeterStall.
+type stall struct {
+	since, trafficExpectedAt, stuckFrom clock.Millis
+	priorKbps                           int64
+}
+
+func decodeStall(encoded *message.MeterStall) stall {
+	return stall{
+		since: clock.Millis(encoded.GetSinceMs()), trafficExpectedAt: clock.Millis(encoded.GetTrafficExpectedAtMs()),
+		priorKbps: encoded.GetPriorKbps(), stuckFrom: clock.Millis(encoded.GetStuckFromMs()),
+	}
+}
+
+func (s stall) encode() *message.MeterStall {
+	if s.since == 0 {
+		return nil
+	}
+	return &message.MeterStall{SinceMs: int64(s.since), TrafficExpectedAtMs: int64(s.trafficExpectedAt), PriorKbps: s.priorKbps, StuckFromMs: int64(s.stuckFrom)}
+}
+
+// measureContradiction returns the time for which the edges have shown traffic that the counter lacks.
+func (s stall) measureContradiction() clock.Millis { return max(0, s.trafficExpectedAt-s.stuckFrom) }
+
+// getReportLinger returns how long after a session's last byte from a PoP its edge may still report it there.
+func (m *meter) getReportLinger() clock.Millis { return m.model.BucketDepth + 2*m.model.ReportInterval }
+
+// isStallConfirmed reports whether the edges have shown traffic on id for longer after its last byte than departed sessions explain.
+func (m *meter) isStallConfirmed(id topology.PopID) bool {
+	return m.pops[id].stall.measureContradiction() > m.getReportLinger()
+}
+
+// extendStall handles a reading at instant that repeats the last counter value of id.
+func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
+	pop := &m.pops[id]
+	s := &pop.stall
+	if s.since == 0 {
+		kbps, _, until := pop.measureRate(1)
+		*s = stall{since: until, priorKbps: int64(kbps)}
+	}
+	if m.isTrafficExpected(id, instant) {
+		s.trafficExpectedAt = instant
+		s.stuckFrom = pop.getMeteredAt()
+	} else if !m.isStallConfirmed(id) || s.trafficExpectedAt < m.getWindowStart()-m.getLookback() {
+		m.recordDisplaced(id, pop.getMeteredAt(), instant, 0)
+		*s = stall{since: s.since}
+	}
+}
+
+// isTrafficExpected reports whether the edges' requests contradict a counter of id that does not rise at instant.
+func (m *meter) isTrafficExpected(id topology.PopID, instant clock.Millis) bool {
+	pop := &m.pops[id]
+	from := instant - clock.Second
+	charged := pop.charges.sumFields(from, instant)
+	if charged.used > 0 {
+		return true
+	}
+	isReported := slices.ContainsFunc(m.edges, func(edge *edgeMeter) bool {
+		return clock.Millis(edge.baseline.GetSentAtMs()) >= instant && edge.attributedFrom <= from && m.mayUse(edge.edge, id)
+	})
+	if !isReported {
+		return pop.stall.priorKbps > 0 || pop.stall.stuckFrom != 0
+	}
+	// Passive players, and those that reach no edge, report no use.
+	ladder := m.model.Topology.Channels[0].Ladder
+	priorCost := m.model.Topology.Pops[id].Price.RateAt(pop.stall.priorKbps).FractionalCostOver(clock.Second)
+	return pop.stall.priorKbps >= busySessionCount*int64(ladder[len(ladder)-1]) && plausibilityMargin*charged.cost >= priorCost
+}
+
+// endStall precedes next, the first reading of id with a higher value, which is nil for a new counter. If the counter was stuck, the
+// readings of the stall are withdrawn.
+func (m *meter) endStall(id topology.PopID, next *message.MeterReading) {
+	pop := &m.pops[id]
+	if pop.stall.stuckFrom != 0 {
+		first := proto.CloneOf(pop.readings[len(pop.readings)-1])
+		first.MeteredAtMs = int64(pop.getMeteredAt())
+		if m.isStallConfirmed(id) && next != nil {
+			m.recordShortfall(id, first, next)
+		}
+		pop.readings = append(slices.DeleteFunc(pop.readings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= first.MeteredAtMs }), first)
+	}
+	pop.stall = stall{}
+}
+
+// recordShortfall keeps the charges of a stall whose bytes the counter has not made up for. They are either lost, or hidden
+// behind a lag that starts now.
+func (m *meter) recordShortfall(id topology.PopID, first, next *message.MeterReading) {
+	until := clock.Millis(next.MeteredAtMs)
+	from := clock.Millis(first.MeteredAtMs)
+	charges := m.pops[id].charges
+	cost := money.Fractional(m.terms.findHighestPrice(id, from, until).CostOf(next.CumulativeBytes - first.CumulativeBytes))
+	if used := charges.sumFields(from, until).used; cost*plausibilityMargin*money.Fractional(m.model.PeakFactor) < used {
+		m.pops[id].implausibleAt = m.checkpoint
+		shortfall := charges.sumOverlapping(max(from, m.getWindowStart()), until+spending.Guard) - cost
+		m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).DisputedMicros += int64(max(0, shortfall).RoundUp())
+	}
+}

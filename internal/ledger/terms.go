@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// termsRetention covers the longest budget window and the one before it.
+const termsRetention = 50 * clock.Hour
+
+// billingTerms are the prices and caps of one version of the settings.
+type billingTerms struct {
+	version uint64
+	from    clock.Millis
+	// prices is indexed by PoP.
+	prices       []money.Price
+	budget       config.Budget
+	channelCount int
+	// riseFactor is the most by which the cost of a grant has risen with this version.
+	riseFactor float64
+}
+
+// termsHistory values bytes and windows by the settings of their own time. It is in ascending order of version, and its first
+// element also holds for all earlier times. It is derived from the history of the settings, so no snapshot has it.
+type termsHistory []billingTerms
+
+// decodeTermsHistory returns the terms of the versions that were in force within termsRetention of the newest.
+func decodeTermsHistory(versions []*message.Settings) (history termsHistory, err error) {
+	versions = slices.DeleteFunc(slices.Clone(versions), func(version *message.Settings) bool { return version.DeploymentYaml == nil })
+	versions = slices.CompactFunc(versions, func(a, b *message.Settings) bool { return bytes.Equal(a.DeploymentYaml, b.DeploymentYaml) })
+	for len(versions) > 1 && versions[1].ChangedAtMs < versions[len(versions)-1].ChangedAtMs-int64(termsRetention) {
+		versions = versions[1:]
+	}
+	var previous *settings.Settings
+	for _, version := range versions {
+		decoded, err := settings.Decode(version)
+		if err != nil {
+			return nil, fmt.Errorf("decode the prices of settings version %d: %w", version.Version, err)
+		}
+		history = history.appendVersion(previous, decoded)
+		previous = decoded
+	}
+	return history, nil
+}
+
+// appendVersion returns a new history that ends with updated. previous is the version before it, or nil.
+func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsHistory {
+	encoded := updated.GetMessage()
+	next := billingTerms{version: encoded.Version, from: clock.Millis(encoded.ChangedAtMs), budget: updated.Topology.Deployment.Budget}
+	next.riseFactor = spending.NewCostModel(cmp.Or(previous, updated).Topology).ComputeCostRise(spending.NewCostModel(updated.Topology)).GetFactor()
+	next.channelCount = len(updated.Topology.Channels)
+	for _, pop := range updated.Topology.Pops {
+		next.prices = append(next.prices, pop.Price)
+	}
+	for len(h) > 1 && h[1].from < next.from-termsRetention {
+		h = h[1:]
+	}
+	h = slices.Clone(h)
+	if encoded.IsRecovered {
+		// The nodes have had these terms since the last change, and never those of the copies that a restore has made since.
+		next.from = min(next.from, clock.Millis(updated.GetRevision().Rank))
+		h = h[:max(min(1, len(h)), sort.Search(len(h), func(index int) bool { return h[index].from > next.from }))]
+	}
+	if len(h) > 0 {
+		last := &h[len(h)-1]
+		next.from = max(next.from, last.from)
+		if encoded.PreviousVersion != 0 {
+			// The log has lost the versions in between, so the time at which a price rose is unknown.
+			last.prices = slices.Clone(last.prices)
+			for pop := range min(len(last.prices), len(next.prices)) {
+				last.prices[pop] = max(last.prices[pop], next.prices[pop])
+			}
+		}
+	}
+	return append(h, next)
+}
+
+// findRange returns the indices [first, end) of the terms that were in force in [from, until), and at least at from.
+func (h termsHistory) findRange(from, until clock.Millis) (first, end int) {
+	first = len(h) - 1
+	for first > 0 && h[first].from > from {
+		first--
+	}
+	end = first + 1
+	for end < len(h) && h[end].from < until {
+		end++
+	}
+	return first, end
+}
+
+// getPrice returns the price of pop under the terms at index. A PoP that they lack has its first price.
+func (h termsHistory) getPrice(index int, pop topology.PopID) money.Price {
+	for int(pop) >= len(h[index].prices) {
+		index++
+	}
+	return h[index].prices[pop]
+}
+
+// findHighestPrice returns the highest price of pop in [from, until), on any PoP's clock.
+func (h termsHistory) findHighestPrice(pop topology.PopID, from, until clock.Millis) (highest money.Price) {
+	first, end := h.findRange(from-spending.Guard, until+spending.Guard)
+	for index := first; index < end; index++ {
+		highest = max(highest, h.getPrice(index, pop))
+	}
+	return highest
+}
+
+// findPriceAt returns the price of pop at instant, and the time of the next terms.
+func (h termsHistory) findPriceAt(pop topology.PopID, instant clock.Millis) (price money.Price, until clock.Millis) {
+	index, end := h.findRange(instant, instant)
+	if end == len(h) {
+		return h.getPrice(index, pop), spending.Forever
+	}
+	return h.getPrice(index, pop), h[end].from
+}
+
+// computeRiseFactor returns the most by which the costs before until exceed those of the settings with version.
+func (h termsHistory) computeRiseFactor(version uint64, until clock.Millis) float64 {
+	factor := 1.0
+	for index := len(h) - 1; index >= 0 && h[index].version > version; index-- {
+		if h[index].from < until+spending.Guard {
+			factor *= h[index].riseFactor
+		}
+	}
+	return factor
+}
+
+// findHighestCap returns the highest cap that window had while it lasted.
+func (h termsHistory) findHighestCap(windows topology.BudgetWindows, window topology.BudgetWindow) (highest money.Micros) {
+	start := windows.StartOf(window)
+	first, end := h.findRange(start, windows.StartOf(window+1))
+	for _, terms := range h[first:end] {
+		scheduled, _ := terms.budget.SplitSchedule(start.Time())
+		highest = max(highest, money.FromDollars(scheduled.CapDollars))
+	}
+	return highest
+}
