@@ -3,7 +3,6 @@ package audit
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -41,7 +40,8 @@ func NewWriter(log Log, machine StateMachine, logger *slog.Logger) *Writer {
 }
 
 // Load restores the state machine to its state at base, which is a block boundary, and continues the log from there.
-// It returns false if the log does not hold base. For the empty history it restores initialSnapshot.
+// It returns false if the log does not hold base. For the empty history it restores initialSnapshot. The tail stays
+// until the next Append.
 func (w *Writer) Load(base Position, initialSnapshot []byte) (bool, error) {
 	w.position = base
 	w.latestAt = 0
@@ -54,9 +54,6 @@ func (w *Writer) Load(base Position, initialSnapshot []byte) (bool, error) {
 			return false, err
 		}
 	} else if ok, err := w.replaySegment(base); !ok {
-		return false, err
-	}
-	if err := w.fileSystem.Remove(w.getTailPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
 	return true, w.openSegment(base.Index + 1)

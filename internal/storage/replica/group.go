@@ -72,10 +72,12 @@ type peer struct {
 func newGroup(h *Host, id GroupID) *group {
 	machine := h.newStateMachine(id)
 	log := h.store.ensureLog(id)
+	audited := audit.NewLog(h.env.FileSystem, h.env.DataDirectory, uint32(id))
+	log.commitAudited(audited)
 	g := &group{host: h, id: id, logger: h.env.Logger.With("group", id), log: log, membership: log.findMembership(log.commit),
 		peers: map[topology.NodeID]*peer{}, names: map[uint64]topology.NodeID{}, recovery: &recovery{},
 		generation: h.random.Uint64(), round: h.random.Uint64(), initialSnapshot: machine.Snapshot(),
-		audit: audit.NewWriter(audit.NewLog(h.env.FileSystem, h.env.DataDirectory, uint32(id)), machine, h.env.Logger)}
+		audit: audit.NewWriter(audited, machine, h.env.Logger)}
 	g.history.completeIndex = log.base.Index
 	g.storedCommit = log.commit
 	g.registerMembers()

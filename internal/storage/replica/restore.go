@@ -113,11 +113,7 @@ func (l *raftLog) restore(source RestoreSource, now clock.Millis) {
 	var entries []*raftpb.Entry
 	halt := Entry{Index: ending.GetLastIndex() + 1, Term: l.term, At: now, Data: source.halt}
 	for _, entry := range append(ending.Entries, halt) {
-		restored := &raftpb.Entry{Index: new(entry.Index), Term: new(entry.Term)}
-		if len(entry.Data) > 0 {
-			restored.Data = encodeProposal(entry.At, entry.Data)
-		}
-		entries = append(entries, restored)
+		entries = append(entries, buildRaftEntry(entry))
 	}
 	base := &message.LogBase{Index: ending.Base.Index, Term: ending.BaseTerm, AuditHash: ending.Base.Hash[:],
 		Membership: buildMembership(source.Group.Members)}
