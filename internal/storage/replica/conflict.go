@@ -50,6 +50,7 @@ func (g *group) hasPruned(index uint64) bool {
 	return index < g.log.base.Index && g.isPruned(index)
 }
 
+// isPruned lists the log's directory, so a catch-up calls it only at its start and end.
 func (g *group) isPruned(index uint64) bool {
 	firstRetained, err := g.audit.ReadFirstRetained()
 	return g.host.checkError(err) && index > 0 && index < firstRetained

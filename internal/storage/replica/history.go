@@ -43,10 +43,7 @@ func (g *group) ensureHistory(target audit.Position, source topology.NodeID) boo
 	if target.Index == 0 {
 		return true
 	}
-	if g.isPruned(target.Index) {
-		return false
-	}
-	if target != h.reached && target != h.target && !g.isCopyingHistory() {
+	if target != h.reached && target != h.target && !g.isCopyingHistory() && !g.isPruned(target.Index) {
 		h.target = target
 		h.cursor = target
 		h.download = nil

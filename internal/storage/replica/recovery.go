@@ -162,7 +162,7 @@ func (g *group) acceptAnswer(from topology.NodeID, answer *message.RecoveryAnswe
 // advanceRecovery takes each step that the answers allow.
 func (g *group) advanceRecovery() {
 	r := g.recovery
-	if r.copied != nil && g.isPruned(r.copied.State.Base.Index) {
+	if base := r.copied.GetState().GetBase().GetIndex(); base > 0 && base != g.history.target.Index && g.isPruned(base) {
 		// A later probe round finds a log with a newer base.
 		r.copied = nil
 	}
