@@ -131,3 +131,17 @@ func TestFailoverWithoutHeadroomOutlastsNoPlayer(t *testing.T) {
 		require.ExpectedFailure(t, "held-failover", violation)
 	})
 }
+
+func TestUnpaidGrantLimitsNoLaterOne(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		for _, flags := range []int64{AwaitsPayment, ForbidsRaise} {
+			grant := f.buildGrant(10_000)
+			grant.Flags = flags
+			if flags == AwaitsPayment {
+				grant.Steps[2].BucketKbps = 1
+			}
+			f.session.AcceptPush(grant, f.signGrant(grant), time.Now())
+		}
+		f.expectEqual("the floor's rate", f.session.state.Grant.Steps[2].BucketKbps, computeBucketKbps(0))
+	})
+}

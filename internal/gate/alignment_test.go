@@ -54,3 +54,14 @@ func TestCutReachesAPlayerBehindTheLiveEdge(t *testing.T) {
 		require.ExpectedFailure(t, "dvr-ceiling", violation)
 	})
 }
+
+func TestPlaylistOfAModuleIsNotRewritten(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.ceilingRung = 0
+		grant := f.buildGrant(10_000)
+		grant.Flags = EnforcedByPlayer
+		f.session.AcceptPush(grant, f.signGrant(grant), time.Now())
+		f.publishPlaylists(1, 2)
+		f.expectEqual("playlist", f.listURIs(), "[init.mp4 1.m4s 2.m4s]")
+	})
+}

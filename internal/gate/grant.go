@@ -26,6 +26,8 @@ const (
 	ForbidsRaise
 	// AwaitsPayment marks the grant for a PoP that costs more than the session has paid for. It admits no arrival.
 	AwaitsPayment
+	// EnforcedByPlayer marks the grant of a player that keeps to its ceiling itself.
+	EnforcedByPlayer
 )
 
 var encoding = base64.RawURLEncoding

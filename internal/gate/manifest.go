@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -81,7 +82,12 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 		return statusBadGateway, ""
 	}
 	state := e.lockState()
-	state.Listing.extend(playlist, state.selectAdvisedTrack(time.Now(), e.route.ladder).Kbps)
+	ceilingKbps := state.selectAdvisedTrack(time.Now(), e.route.ladder).Kbps
+	if state.Grant.Flags&EnforcedByPlayer != 0 {
+		// A module takes one rendition's playlist from several gates, which must all list the same URLs.
+		ceilingKbps = math.MaxInt32
+	}
+	state.Listing.extend(playlist, ceilingKbps)
 	switches := slices.Clone(state.Listing.Switches)
 	e.unlockState()
 

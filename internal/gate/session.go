@@ -146,7 +146,7 @@ func (s *sessionState) acceptGrant(grant Grant, text string, signedAt time.Time)
 	}
 	stepIndex := s.findStepIndex(now)
 	// The floor of a session that has failed over, or whose grant has run out, is no ceiling for this PoP.
-	hasCeiling := s.Grant.Steps[0].UntilMs > 0 && stepIndex < len(s.Grant.Steps)-1
+	hasCeiling := s.Grant.Steps[0].UntilMs > 0 && stepIndex < len(s.Grant.Steps)-1 && s.Grant.Flags&AwaitsPayment == 0
 	if grant.Flags&ForbidsRaise != 0 && hasCeiling {
 		grant.limitSteps(s.Grant.Steps[stepIndex:])
 	}
