@@ -127,6 +127,11 @@ func (p platform) GetSize(_ context.Context, uri string) (status int, size int64
 	return reply.Get("status").Int(), int64(reply.Get("size").Float())
 }
 
+func (p platform) MeasureSize(_ context.Context, uri string) (status int, size int64) {
+	reply := p.awaitCall("readFile", uri)
+	return reply.Get("status").Int(), int64(reply.Get("byteCount").Float())
+}
+
 func (p platform) Sleep(_ context.Context, duration time.Duration) error {
 	if isAborted := p.awaitCall("sleep", duration.Milliseconds()).Bool(); isAborted {
 		return context.Canceled

@@ -42,9 +42,17 @@ async function readReply(url, timeoutMs, options) {
   const timer = setTimeout(() => controller.abort(), timeoutMs);
   try {
     const response = await fetch(url, {...options, redirect: 'manual', signal: controller.signal});
-    return {status: response.status, size: Number(response.headers.get('Content-Length') ?? -1), body: await response.text()};
+    const content = await response.arrayBuffer();
+    return {
+      status: response.status,
+      size: Number(response.headers.get('Content-Length') ?? -1),
+      byteCount: content.byteLength,
+      get body() {
+        return new TextDecoder().decode(content);
+      },
+    };
   } catch {
-    return {status: 502, size: 0, body: ''};
+    return {status: 502, size: 0, byteCount: 0, body: ''};
   } finally {
     clearTimeout(timer);
   }

@@ -95,6 +95,10 @@ func (e *exchange) finishArrival(isAdmitted bool) {
 		state.Grant = Grant{Channel: e.route.stream.Channel, BucketMs: defaultBucketMs, Steps: [3]Step{2: floor}}
 	}
 	now := time.Now()
+	if now.Sub(state.SignedAt) > IdleTimeout && state.findStepIndex(now) == 1 {
+		// The session may have played elsewhere meanwhile, and the push that ended this grant may have been lost.
+		state.Grant.Steps[1].UntilMs = now.Sub(state.SignedAt).Milliseconds()
+	}
 	state.addToken(e.token)
 	state.ArrivedAt = now
 	state.LastRequestAt = now

@@ -19,7 +19,7 @@ const (
 	minEstimateAge = 250 * time.Millisecond
 	// defaultInitBytes is charged for an initialization segment of unknown length.
 	defaultInitBytes = 2048
-	// maxEstimates is the number of estimated charges that a session keeps for correction.
+	// maxEstimates is the number of estimated charges of a session at which its next request waits for a correction.
 	maxEstimates = 6
 )
 
@@ -55,21 +55,31 @@ func (e *exchange) computeCharge(track *Track, fileSize int64) (byteCount int64,
 func (e *exchange) recordEstimate(uri string, bits int64) {
 	state := e.lockState()
 	defer e.unlockState()
-	state.Estimates = append(state.Estimates[max(0, len(state.Estimates)+1-maxEstimates):], estimate{URI: uri, Bits: bits, At: time.Now()})
+	state.Estimates = append(slices.Clip(state.Estimates), estimate{URI: uri, Bits: bits, At: time.Now()})
 }
 
-// correctEstimates charges the true size of each estimated segment that is now complete. An MPD declares peak bitrates,
-// which exceed the bucket's rate.
+// correctEstimates charges the true size of each estimated segment that is now complete. An estimate is a peak bitrate,
+// which exceeds the bucket's rate. Some origins never state a length, so it reads the oldest beyond maxEstimates.
 func (e *exchange) correctEstimates(ctx context.Context) {
-	for _, pending := range e.copyState().Estimates {
-		if time.Since(pending.At) < minEstimateAge {
-			break
+	estimates := e.copyState().Estimates
+	for position, pending := range estimates {
+		isOverdue := len(estimates)-position >= maxEstimates
+		isRecent := time.Since(pending.At) < minEstimateAge
+		if isRecent && !isOverdue {
+			return
 		}
 		status, size := e.platform.GetSize(ctx, pending.URI)
+		if isUnknown := status == statusOK && size < 0; isUnknown && isOverdue {
+			status, size = e.platform.MeasureSize(ctx, pending.URI)
+		} else if isUnknown || isRecent {
+			return
+		}
 		state := e.lockState()
-		if index := slices.Index(state.Estimates, pending); index >= 0 && status == statusOK && size >= 0 {
+		if index := slices.Index(state.Estimates, pending); index >= 0 {
 			state.Estimates = slices.Concat(state.Estimates[:index], state.Estimates[index+1:])
-			state.MediaBucket.Bits += pending.Bits - 8*size
+			if status == statusOK {
+				state.MediaBucket.Bits += pending.Bits - 8*size
+			}
 		}
 		e.unlockState()
 	}

@@ -125,6 +125,10 @@ func (f *fixture) GetSize(_ context.Context, uri string) (int, int64) {
 	return statusOK, computeFileSize(uri)
 }
 
+func (*fixture) MeasureSize(_ context.Context, uri string) (int, int64) {
+	return statusOK, computeFileSize(uri)
+}
+
 // computeFileSize returns the size of a 2 s segment or a 200 ms part.
 func computeFileSize(uri string) int64 {
 	var kbps int64

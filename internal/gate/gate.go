@@ -48,6 +48,8 @@ type Platform interface {
 	ReadFile(ctx context.Context, uri string) (status int, body string)
 	// GetSize returns the length of uri, or -1 if the media root does not say.
 	GetSize(ctx context.Context, uri string) (status int, size int64)
+	// MeasureSize reads uri to its end, and returns its length.
+	MeasureSize(ctx context.Context, uri string) (status int, size int64)
 	// Sleep returns early, with an error, if the player has closed its connection.
 	Sleep(ctx context.Context, duration time.Duration) error
 }

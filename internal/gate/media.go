@@ -11,7 +11,7 @@ import (
 
 // A packager publishes the renditions of one segment up to publicationAttempts x publicationInterval apart.
 const (
-	publicationAttempts = 5
+	publicationAttempts = 20
 	publicationInterval = 100 * time.Millisecond
 )
 
@@ -25,9 +25,16 @@ func (e *exchange) serveMedia(ctx context.Context) Response {
 	overheadBits := e.chargeOverhead(ctx, 0)
 	candidates := e.listCandidates()
 	var paidBits int64
+	attemptCount := 0
 	for index := len(candidates) - 1; ; {
 		response, bits := e.describeFile(ctx, candidates[index])
+		isMissingSubstitute := response.Status == statusNotFound && candidates[index] != e.route.track
 		switch {
+		case isMissingSubstitute && index > 0:
+			index--
+		case isMissingSubstitute:
+			attemptCount++
+			candidates[0] = e.awaitSubstitute(ctx, candidates[0], attemptCount)
 		case e.takeTokens(overheadBits + bits - paidBits):
 			e.recordResponse(response, candidates[index], bits)
 			return response
@@ -51,7 +58,7 @@ func (e *exchange) describeFile(ctx context.Context, track *Track) (response Res
 	if track != e.route.track {
 		response.MediaURI = e.buildURI(fillPattern(track.Segments, e.numbers))
 	}
-	status, size := e.awaitSize(ctx, response.MediaURI, track != e.route.track)
+	status, size := e.platform.GetSize(ctx, response.MediaURI)
 	if status != statusOK {
 		return Response{Status: status}, 0
 	}
@@ -67,11 +74,9 @@ func (e *exchange) recordResponse(response Response, track *Track, bits int64) {
 	if response.MaxBytes < 0 {
 		e.recordEstimate(response.MediaURI, bits)
 	}
-	for rung := range e.route.ladder {
-		if e.isSubstitutable() && track == &e.route.ladder[rung] {
-			e.lockState().Substitution = substitution{Path: e.path, Rung: rung}
-			e.unlockState()
-		}
+	if e.isSubstitutable() {
+		e.lockState().Substitution = substitution{Path: e.path, Rung: e.route.findRungOf(track)}
+		e.unlockState()
 	}
 }
 
@@ -115,13 +120,18 @@ func (e *exchange) listCandidates() []*Track {
 	}
 }
 
-func (e *exchange) awaitSize(ctx context.Context, uri string, isSubstitute bool) (status int, size int64) {
-	for attempt := 1; ; attempt++ {
-		status, size = e.platform.GetSize(ctx, uri)
-		if status != statusNotFound || !isSubstitute || attempt == publicationAttempts || e.platform.Sleep(ctx, publicationInterval) != nil {
-			return status, size
+// awaitSubstitute returns the track to try after the segment of missing was not found attemptCount times. If its encoder is
+// too late, that is the next higher one, whose bytes the bucket still limits.
+func (e *exchange) awaitSubstitute(ctx context.Context, missing *Track, attemptCount int) *Track {
+	if attemptCount == 1 {
+		if status, _ := e.platform.GetSize(ctx, e.buildURI(e.path)); status != statusOK {
+			return e.route.track
 		}
 	}
+	if attemptCount < publicationAttempts && e.platform.Sleep(ctx, publicationInterval) == nil {
+		return missing
+	}
+	return &e.route.ladder[e.route.findRungOf(missing)+1]
 }
 
 // formatCMSD returns the ceiling for a player that the gate can reach in no other way. The others take a raise sooner

@@ -87,6 +87,14 @@ func (r *route) isManifest() bool { return r.kind == kindManifest || r.kind == k
 
 func (r *route) isMedia() bool { return r.kind == kindSegment || r.kind == kindPart }
 
+// findRungOf returns the index of track, which is an element of r.ladder.
+func (r *route) findRungOf(track *Track) (rung int) {
+	for &r.ladder[rung] != track {
+		rung++
+	}
+	return rung
+}
+
 // findRung returns the highest rung of ladder that ceilingKbps permits, or else the lowest.
 func findRung(ladder []Track, ceilingKbps int64) int {
 	rung := len(ladder) - 1

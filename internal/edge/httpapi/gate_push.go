@@ -158,12 +158,30 @@ func (s *Server) handleGatePushes(writer http.ResponseWriter, request *http.Requ
 		case <-request.Context().Done():
 			return
 		case <-heartbeats.C:
+			if !s.isStillAuthorized(request) {
+				return
+			}
 			text = append(text[:0], '\n')
 		case batch := <-stream:
 			text = s.appendGateBatch(text[:0], pop, batch)
 		}
 	}
 }
+
+// isStillAuthorized reports whether the token of a stream's request has not been retired since.
+func (s *Server) isStillAuthorized(request *http.Request) (isAuthorized bool) {
+	accept := func(http.ResponseWriter, *http.Request, pki.Scope) { isAuthorized = true }
+	s.options.Secrets.RequireProviderToken(accept, pki.Pop).ServeHTTP(discardedResponse{}, request)
+	return isAuthorized
+}
+
+type discardedResponse struct{}
+
+func (discardedResponse) Header() http.Header { return http.Header{} }
+
+func (discardedResponse) Write(data []byte) (int, error) { return len(data), nil }
+
+func (discardedResponse) WriteHeader(int) {}
 
 func (s *Server) appendGateBatch(text []byte, pop topology.PopID, batch gateBatch) []byte {
 	t := s.getCatalog().topology

@@ -21,15 +21,12 @@ func (s *Stream) DescribeChannel(name string) config.Channel {
 		channel.Player.MaxBuffer = 2 * segmentDuration
 	}
 	encoding := &channel.Encoding
-	for _, rendition := range s.Others {
-		if rendition.isAudio {
-			encoding.AudioKbps = max(encoding.AudioKbps, int(rendition.OwnKbps))
-		}
-	}
 	for _, rendition := range slices.Concat(s.Ladders...) {
-		meanKbps := int(cmp.Or(rendition.AverageKbps, rendition.BandwidthKbps)) - encoding.AudioKbps
+		audioKbps := s.findAudioKbps(rendition)
+		encoding.AudioKbps = max(encoding.AudioKbps, audioKbps)
+		meanKbps := int(cmp.Or(rendition.AverageKbps, rendition.BandwidthKbps)) - audioKbps
 		meanKbps = min(max(meanKbps, 1), int(rendition.MinBandwidthKbps))
-		peakRatio := float64(int(rendition.BandwidthKbps)-encoding.AudioKbps) / float64(meanKbps)
+		peakRatio := float64(int(rendition.BandwidthKbps)-audioKbps) / float64(meanKbps)
 		encoding.PeakRatio = max(encoding.PeakRatio, math.Ceil(100*peakRatio)/100)
 		channel.Renditions = append(channel.Renditions, config.Rendition{
 			Codec: s.nameLadder(rendition), Kbps: meanKbps,
@@ -41,6 +38,17 @@ func (s *Stream) DescribeChannel(name string) config.Channel {
 		encoding.PeakRatio = 0
 	}
 	return channel
+}
+
+// findAudioKbps returns the bitrate of the largest audio that is played with video.
+func (s *Stream) findAudioKbps(video Rendition) (kbps int) {
+	isUsed := func(group string) bool { return slices.Contains(video.audioGroups, group) }
+	for _, audio := range s.Others {
+		if audio.isAudio && (!s.IsHLS || slices.ContainsFunc(audio.audioGroups, isUsed)) {
+			kbps = max(kbps, int(audio.OwnKbps))
+		}
+	}
+	return kbps
 }
 
 // nameLadder returns the codec of rendition, or a longer name if that codec has several ladders.

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -149,4 +150,36 @@ func TestChannelPaysForThePlaylistsOfAPopWithoutAGate(t *testing.T) {
 		violation = fmt.Errorf("a viewer downloads %d kbit/s, and its grant pays for %d", billedKbps, paidKbps)
 	}
 	require.ExpectedFailure(t, "ungated-manifests", violation)
+}
+
+func TestChannelSubtractsEachVariantsOwnAudio(t *testing.T) {
+	root := newRoot(`#EXTM3U
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="0",URI="small.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="1",URI="large.m3u8"
+` + formatVariants(`,AUDIO="%d"`, "low.m3u8", "high.m3u8"))
+	for name, kbps := range map[string]int{"small": 64, "large": 256} {
+		root["ch1/20300601/"+name+"_9.m4s"] = &fstest.MapFile{Data: make([]byte, 250*kbps)}
+	}
+	if actual, expected := fmt.Sprint(readStream(t, root).DescribeChannel("sport").Renditions), "[{avc 236 [300]} {avc 644 [900]}]"; actual != expected {
+		t.Errorf("the renditions are %s, expected %s", actual, expected)
+	}
+}
+
+func TestSubstitutionNeedsOneTimescale(t *testing.T) {
+	box := func(name string, content []byte) []byte {
+		return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(8+len(content))), []byte(name), content)
+	}
+	for timescale, isAccepted := range map[uint32]bool{30_000: true, 60_000: false} {
+		root := newRoot(testMPD)
+		for name, value := range map[string]uint32{"300000": 30_000, "900000": timescale} {
+			header := append(binary.BigEndian.AppendUint32(make([]byte, 12), value), make([]byte, 8)...)
+			root["ch1/media/"+name+".mp4"] = &fstest.MapFile{Data: box("moov", box("trak", box("mdia", box("mdhd", header))))}
+		}
+		for _, name := range []string{"v1", "v2"} {
+			root["ch1/media/"+name+"/1.m4s"] = &fstest.MapFile{Data: box("mdat", []byte("\x00\x00\x00\x02\x67\x42"))}
+		}
+		if _, err := readStream(t, root).CheckSegments(); (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "timescale") {
+			t.Errorf("the error for the timescale %d is %v", timescale, err)
+		}
+	}
 }

@@ -74,6 +74,7 @@ func (s *Stream) readMultivariantPlaylist() (renditions []Rendition, err error) 
 		first := &renditions[index]
 		first.BandwidthKbps = max(first.BandwidthKbps, rendition.BandwidthKbps)
 		first.MinBandwidthKbps = min(first.MinBandwidthKbps, rendition.BandwidthKbps)
+		first.audioGroups = append(first.audioGroups, rendition.audioGroups...)
 		first.AverageKbps = max(first.AverageKbps, rendition.AverageKbps)
 	}
 	return renditions, s.readMediaPlaylists(renditions)
@@ -101,6 +102,7 @@ func (e playlistEntry) buildRendition(base string) (Rendition, error) {
 	path, err := resolvePath(base, e.uri)
 	rendition := Rendition{Group: e.GetValue("GROUP-ID"), Resolution: e.GetValue("RESOLUTION"), Track: gate.Track{Playlist: path}}
 	rendition.isAudio = e.GetValue("TYPE") == "AUDIO"
+	rendition.audioGroups = []string{rendition.Group}
 	rendition.isIFramesOnly = e.Name == iFrameTag
 	if err != nil || e.Name != variantTag {
 		return rendition, err
@@ -113,6 +115,7 @@ func (e playlistEntry) buildRendition(base string) (Rendition, error) {
 	rendition.BandwidthKbps = roundUpToKbps(bandwidth)
 	rendition.MinBandwidthKbps = rendition.BandwidthKbps
 	rendition.AverageKbps = roundUpToKbps(average)
+	rendition.audioGroups = []string{e.GetValue("AUDIO")}
 	rendition.Codec = findVideoCodec(e.GetValue("CODECS"))
 	if e.GetValue("CODECS") == "" || rendition.Resolution != "" {
 		rendition.Codec = cmp.Or(rendition.Codec, unknownCodec)
@@ -219,8 +222,10 @@ func (s *Stream) readMediaPlaylist(rendition *Rendition) (files playlistFiles, e
 	}
 	rendition.OwnKbps = cmp.Or(roundUpToKbps(int64(8*sampleBytes/segmentSeconds)), rendition.MinBandwidthKbps)
 	rendition.playlistKbps = roundUpToKbps(int64(8 * float64(len(text)) / cmp.Or(partSeconds, segmentSeconds)))
-	rendition.Track.SegmentBytes = computeBytes(rendition.OwnKbps, segmentSeconds)
-	rendition.Track.PartBytes = computeBytes(rendition.OwnKbps, partSeconds)
+	// The sample may show a still picture.
+	peakKbps := max(rendition.OwnKbps, rendition.MinBandwidthKbps)
+	rendition.Track.SegmentBytes = computeBytes(peakKbps, segmentSeconds)
+	rendition.Track.PartBytes = computeBytes(peakKbps, partSeconds)
 	s.IsLowLatency = s.IsLowLatency || partSeconds > 0
 	if rendition.Codec != "" {
 		s.recordSegmentDuration(segmentSeconds)

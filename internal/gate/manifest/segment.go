@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
+	"strings"
 )
 
 const (
@@ -21,30 +23,65 @@ const (
 func (s *Stream) CheckSegments() (hasParameterSets bool, err error) {
 	hasParameterSets = true
 	for _, ladder := range s.Ladders {
-		if slices.ContainsFunc(ladder, func(rendition Rendition) bool { return rendition.keyID != ladder[0].keyID }) {
-			return false, errors.New("the renditions are encrypted with different keys")
+		timescales := map[string]bool{}
+		for _, rendition := range ladder {
+			if rendition.keyID != ladder[0].keyID {
+				return false, errors.New("the renditions are encrypted with different keys")
+			}
 		}
-	}
-	for _, rendition := range slices.Concat(s.Ladders...) {
-		if rendition.hasByteRanges || rendition.Track.Parts != "" {
-			return false, errors.New("the stream has byte ranges or parts, which cannot be exchanged one by one")
+		hasOwnInits := true
+		for _, rendition := range ladder {
+			if rendition.hasByteRanges || rendition.Track.Parts != "" {
+				return false, errors.New("the stream has byte ranges or parts, which cannot be exchanged one by one")
+			}
+			data, err := s.readSample(rendition.samplePath)
+			if err != nil {
+				return false, err
+			}
+			hasOwnParameterSets, hasInit := inspectSegment(data, rendition.Codec)
+			if !hasOwnParameterSets && !hasInit {
+				return false, fmt.Errorf("%s is not self-contained: make the encoder repeat its parameter sets at every key frame "+
+					"(in ffmpeg, -x264-params repeat-headers=1 or -x265-params repeat-headers=1)", rendition.samplePath)
+			}
+			hasParameterSets = hasParameterSets && hasOwnParameterSets
+			hasOwnInits = hasOwnInits && hasInit
+			if initialization, err := s.readSample(rendition.Track.Init); err == nil {
+				timescales[fmt.Sprint(listTimescales(initialization))] = true
+			}
 		}
-		matches, err := fs.Glob(s.root, rendition.samplePath[1:])
-		if err != nil || len(matches) == 0 {
-			return false, fmt.Errorf("no file below the media root matches %s", rendition.samplePath)
+		if len(timescales) > 1 && !hasOwnInits {
+			return false, fmt.Errorf("the renditions have the different timescales %s, and a player reads a substitute with that of the requested one "+
+				"(in ffmpeg, give all the same video_track_timescale)", strings.Join(slices.Sorted(maps.Keys(timescales)), " and "))
 		}
-		data, err := s.readPrefix("/"+matches[(len(matches)-1)/2], inspectedBytes)
-		if err != nil {
-			return false, err
-		}
-		hasOwnParameterSets, hasInit := inspectSegment(data, rendition.Codec)
-		if !hasOwnParameterSets && !hasInit {
-			return false, fmt.Errorf("%s is not self-contained: make the encoder repeat its parameter sets at every key frame "+
-				"(in ffmpeg, -x264-params repeat-headers=1 or -x265-params repeat-headers=1)", rendition.samplePath)
-		}
-		hasParameterSets = hasParameterSets && hasOwnParameterSets
 	}
 	return hasParameterSets, nil
+}
+
+// readSample returns the start of a file that matches pattern.
+func (s *Stream) readSample(pattern string) ([]byte, error) {
+	matches, err := fs.Glob(s.root, strings.TrimPrefix(pattern, "/"))
+	if err != nil || len(matches) == 0 {
+		return nil, fmt.Errorf("no file below the media root matches %s", pattern)
+	}
+	return s.readPrefix("/"+matches[(len(matches)-1)/2], inspectedBytes)
+}
+
+// listTimescales returns the timescale of each track in the MP4 boxes of data.
+func listTimescales(data []byte) (timescales []uint32) {
+	for len(data) >= 8 {
+		size := max(8, int64(binary.BigEndian.Uint32(data)))
+		switch content := data[8:min(size, int64(len(data)))]; string(data[4:8]) {
+		case "moov", "trak", "mdia":
+			timescales = append(timescales, listTimescales(content)...)
+		case "mdhd":
+			if len(content) >= 24 {
+				// The version, the flags and two times precede it. The times have 64 bits in version 1.
+				timescales = append(timescales, binary.BigEndian.Uint32(content[12+8*min(content[0], 1):]))
+			}
+		}
+		data = skipBytes(data, size)
+	}
+	return timescales
 }
 
 // inspectSegment reads the start of an MPEG-TS or fragmented MP4 segment.

@@ -64,6 +64,8 @@ type Rendition struct {
 	samplePath    string
 	hasByteRanges bool
 	isAudio       bool
+	// audioGroups are the HLS audio groups that a video rendition uses, or to which an audio rendition belongs.
+	audioGroups []string
 	// isIFramesOnly means that the playlist lists key frames, which may be byte ranges of a video rendition's segments.
 	isIFramesOnly bool
 	// keyID identifies the key of an encrypted rendition.

@@ -38,6 +38,8 @@ type world struct {
 	pushes            chan string
 	grantRequestCount atomic.Int64
 	isAgentDown       atomic.Bool
+	// hooks maps paths to a func() that precedes their replies.
+	hooks sync.Map
 }
 
 func newWorld() *world { return &world{pushes: make(chan string)} }
@@ -64,6 +66,9 @@ func (w *world) signGrant(session string) string {
 }
 
 func (w *world) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if hook, found := w.hooks.Load(request.URL.Path); found {
+		hook.(func())()
+	}
 	session, isValid := strings.CutSuffix(request.FormValue("token"), "valid")
 	switch {
 	case !strings.HasPrefix(request.URL.Path, "/v1/"):

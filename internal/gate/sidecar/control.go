@@ -28,7 +28,7 @@ var errNoAnswer = errors.New("no node granted the request")
 type node struct {
 	baseURL string
 	logger  *slog.Logger
-	// isFailing puts the node last in the order of attempts. No node is ever skipped.
+	// isFailing puts the node last in the order of attempts.
 	isFailing atomic.Bool
 }
 
@@ -109,36 +109,81 @@ func (s *server) openReply(ctx context.Context, target *node, uri string, expect
 	return response, nil
 }
 
+// RequestGrant asks the edges that answer in turn, and then all failing ones at once, so that these cost one timeout.
 func (p platform) RequestGrant(ctx context.Context, query string) (signedGrant string, err error) {
-	if !p.session.HasGrant() {
-		select {
-		case p.server.unknownLookups <- struct{}{}:
-			defer func() { <-p.server.unknownLookups }()
-		case <-ctx.Done():
-			return "", ctx.Err()
-		}
+	// A renewal in the background has a context that never ends, and holds no request.
+	if ctx.Done() != nil {
+		p.onHold()
 	}
 	edges := slices.Clone(p.server.edges)
 	rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
+	edges = sortAttempts(edges, p.session.edge.Load())
 	err = errNoAnswer
-	for _, edge := range sortAttempts(edges, p.session.edge.Load()) {
-		status, body := p.server.callNode(ctx, edge, gate.GrantPath+"?"+query,
-			http.StatusOK, http.StatusForbidden, http.StatusMisdirectedRequest)
-		switch status {
+	for len(edges) > 0 {
+		count := 1
+		if edges[0].isFailing.Load() {
+			count = len(edges)
+		}
+		switch reply := p.askEdges(ctx, edges[:count], query); reply.status {
 		case http.StatusOK:
-			p.session.edge.Store(edge)
-			return body, nil
+			p.session.edge.Store(reply.edge)
+			return reply.body, nil
 		case http.StatusForbidden:
 			return "", gate.ErrInvalidToken
 		case http.StatusMisdirectedRequest:
 			err = gate.ErrMisdirected
 		}
+		edges = sortAttempts(edges[count:], nil)
 	}
 	return "", err
 }
 
+type edgeReply struct {
+	edge   *node
+	status int
+	body   string
+}
+
+// askEdges returns the first final reply of edges, or else a 421 if one gave that.
+func (p platform) askEdges(ctx context.Context, edges []*node, query string) (best edgeReply) {
+	switch {
+	case p.session.HasGrant():
+	case edges[0].isFailing.Load():
+		// No arrival queues for edges that are unlikely to answer.
+		select {
+		case p.server.failingLookups <- struct{}{}:
+			defer func() { <-p.server.failingLookups }()
+		default:
+			return best
+		}
+	default:
+		select {
+		case p.server.unknownLookups <- struct{}{}:
+			defer func() { <-p.server.unknownLookups }()
+		case <-ctx.Done():
+			return best
+		}
+	}
+	replies := make(chan edgeReply, len(edges))
+	for _, edge := range edges {
+		go func() {
+			status, body := p.server.callNode(ctx, edge, gate.GrantPath+"?"+query, http.StatusOK, http.StatusForbidden, http.StatusMisdirectedRequest)
+			replies <- edgeReply{edge, status, body}
+		}()
+	}
+	for range edges {
+		if reply := <-replies; reply.status == http.StatusMisdirectedRequest {
+			best = reply
+		} else if reply.status != 0 {
+			return reply
+		}
+	}
+	return best
+}
+
 // RequestAdmission asks every agent in turn, because only the active one admits and either may be active.
 func (p platform) RequestAdmission(ctx context.Context, query string) (hasBitrateLimit bool, err error) {
+	p.onHold()
 	for _, agent := range sortAttempts(p.server.agents, nil) {
 		status, _ := p.server.callNode(ctx, agent, gate.AdmissionPath+"?"+query,
 			http.StatusOK, http.StatusNoContent, http.StatusForbidden, http.StatusTooManyRequests)

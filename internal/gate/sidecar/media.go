@@ -47,6 +47,11 @@ func (m *mediaRoot) GetSize(_ context.Context, uri string) (status int, size int
 	return reply.status, reply.size
 }
 
+func (m *mediaRoot) MeasureSize(_ context.Context, uri string) (status int, size int64) {
+	reply := m.fetchShared(http.MethodGet, uri)
+	return reply.status, int64(len(reply.body))
+}
+
 func (m *mediaRoot) fetchShared(method, uri string) mediaReply {
 	reply, err, _ := m.requests.Do(method+uri, func() (any, error) { return m.fetch(method, uri) })
 	if err != nil {

@@ -48,22 +48,25 @@ type Options struct {
 }
 
 type server struct {
-	options        Options
-	gate           atomic.Pointer[gate.Gate]
-	sessions       sessionTable
-	media          *mediaRoot
-	client         *http.Client
-	edges, agents  []*node
-	unknownLookups chan struct{}
-	// loadedFiles holds the contents from which gate was built.
-	loadedFiles [][]byte
+	options       Options
+	gate          atomic.Pointer[gate.Gate]
+	sessions      sessionTable
+	media         *mediaRoot
+	client        *http.Client
+	edges, agents []*node
+	held          heldRequests
+	// unknownLookups and failingLookups are the slots for requests to the edges that answer, and to the others.
+	unknownLookups, failingLookups chan struct{}
+	// loadedMaps holds the contents from which the routes of gate were built.
+	loadedMaps [][]byte
 }
 
 // Run serves nginx on listener until ctx ends.
 func Run(ctx context.Context, listener net.Listener, options Options) (err error) {
 	defer listener.Close()
 	s := &server{
-		options: options, media: newMediaRoot(options.MediaURL), unknownLookups: make(chan struct{}, maxUnknownLookups),
+		options: options, media: newMediaRoot(options.MediaURL),
+		unknownLookups: make(chan struct{}, maxUnknownLookups), failingLookups: make(chan struct{}, maxUnknownLookups),
 		edges: newNodes(options.EdgeURLs, options.Logger), agents: newNodes(options.AgentURLs, options.Logger),
 	}
 	s.client, err = pki.NewHTTPClient(options.SecretsDirectory, pki.NewProviderCredential(options.Provider))
@@ -98,30 +101,34 @@ func Run(ctx context.Context, listener net.Listener, options Options) (err error
 	return s.sessions.save(options.StatePath)
 }
 
-// reloadFiles reads the stream maps and the provider's token. After an error the previous ones stay in force.
+// reloadFiles reads the stream maps and the provider's token. For each that has an error, the previous one stays in force.
 func (s *server) reloadFiles() error {
+	updated := gate.Gate{Pop: s.options.Pop, IsSelfRun: true}
+	if current := s.gate.Load(); current != nil {
+		updated = *current
+	}
 	token, err := pki.ReadToken(s.options.SecretsDirectory, pki.NewProviderCredential(s.options.Provider))
-	if err != nil {
-		return err
+	if err == nil {
+		updated.Key = gate.NewKey(token)
 	}
-	files := [][]byte{[]byte(token)}
-	for _, path := range s.options.StreamMapPaths {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
+	maps := make([][]byte, len(s.options.StreamMapPaths))
+	copy(maps, s.loadedMaps)
+	for index, path := range s.options.StreamMapPaths {
+		content, readErr := os.ReadFile(path)
+		if err = errors.Join(err, readErr); readErr == nil {
+			maps[index] = content
 		}
-		files = append(files, content)
 	}
-	if reflect.DeepEqual(files, s.loadedFiles) {
-		return nil
+	if !reflect.DeepEqual(maps, s.loadedMaps) && (s.loadedMaps != nil || err == nil) {
+		if routes, parseErr := gate.ParseRoutes(maps...); parseErr != nil {
+			err = errors.Join(err, fmt.Errorf("read %q: %w", s.options.StreamMapPaths, parseErr))
+		} else {
+			updated.Routes = routes
+			s.loadedMaps = maps
+		}
 	}
-	routes, err := gate.ParseRoutes(files[1:]...)
-	if err != nil {
-		return fmt.Errorf("read %q: %w", s.options.StreamMapPaths, err)
-	}
-	s.loadedFiles = files
-	s.gate.Store(&gate.Gate{Pop: s.options.Pop, Key: gate.NewKey(token), Routes: routes, IsSelfRun: true})
-	return nil
+	s.gate.Store(&updated)
+	return err
 }
 
 func (s *server) runMaintenance(ctx context.Context) {
@@ -134,13 +141,21 @@ func (s *server) runMaintenance(ctx context.Context) {
 }
 
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	current := s.sessions.findOrCreate(gate.FindSessionName(request.URL.Path))
 	joinValues := func(name string) string { return strings.Join(request.Header[name], ", ") }
-	response := s.gate.Load().Serve(request.Context(), platform{s.media, s, current}, &current.Session, gate.Request{
+	gateRequest := gate.Request{
 		Path: request.URL.Path, Query: request.URL.RawQuery, Range: joinValues("Range"), HasIfRange: request.Header["If-Range"] != nil,
 		AcceptEncoding: joinValues("Accept-Encoding"), EchoedBytes: len(joinValues("Origin")) + len(joinValues("Access-Control-Request-Headers")),
+	}
+	response, holdURI := s.held.decide(request, func(ctx context.Context, onHold func()) gate.Response {
+		current := s.sessions.findOrCreate(gate.FindSessionName(gateRequest.Path))
+		return s.gate.Load().Serve(ctx, platform{s.media, s, current, onHold}, &current.Session, gateRequest)
 	})
 	header := writer.Header()
+	if holdURI != "" {
+		header.Set("X-Accel-Redirect", holdURI)
+		writer.WriteHeader(http.StatusNoContent)
+		return
+	}
 	if response.MediaURI != "" {
 		header.Set("X-Accel-Redirect", "/_media"+response.MediaURI)
 		header.Set("Steer-Kbps", strconv.FormatInt(response.Kbps, 10))
@@ -167,9 +182,13 @@ type platform struct {
 	*mediaRoot
 	server  *server
 	session *session
+	onHold  func()
 }
 
-func (platform) Sleep(ctx context.Context, duration time.Duration) error { return sleep(ctx, duration) }
+func (p platform) Sleep(ctx context.Context, duration time.Duration) error {
+	p.onHold()
+	return sleep(ctx, duration)
+}
 
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
