@@ -36,6 +36,8 @@ type GatePush struct {
 	Channel topology.ChannelID
 	// IsRenewedByPlayer means that the gate need not renew the grant.
 	IsRenewedByPlayer bool
+	// IsEnforcedByPlayer means that the player has the module.
+	IsEnforcedByPlayer bool
 }
 
 // pushState is what the edge needs to decide for a session between its reports.
@@ -128,6 +130,7 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 	}
 	push := GatePush{Session: s.id, IssuedAt: now, Grant: directive.Ceiling, Pop: path, Channel: report.Channel}
 	push.IsRenewedByPlayer = report.Kind != player.Passive && report.Path != topology.NoPop
+	push.IsEnforcedByPlayer = report.Kind == player.Module
 	if path == directive.MoveTo {
 		push.MovedAt = now
 	}
@@ -176,7 +179,7 @@ func (e *Edge) queueGateRelease(last *gateState, next GatePush) {
 	if len(e.gatePushes) < maxPushCount {
 		until := min(last.ceilingUntil, next.IssuedAt+polling.MoveGrace)
 		e.gatePushes = append(e.gatePushes, GatePush{
-			Session: next.Session, IssuedAt: next.IssuedAt, Pop: last.pop, Channel: next.Channel,
+			Session: next.Session, IssuedAt: next.IssuedAt, Pop: last.pop, Channel: next.Channel, IsEnforcedByPlayer: next.IsEnforcedByPlayer,
 			Grant: player.Grant{
 				Kbps: last.kbps, CeilingUntil: until, ReducedUntil: until, IdleUntil: next.Grant.IdleUntil, Clock: next.Grant.Clock, ForbidsRaise: true,
 			},

@@ -127,6 +127,7 @@ func selectGateGrant(t *topology.Topology, poll *polling.Poll, pop topology.PopI
 	state := &poll.State
 	push := edge.GatePush{Session: state.Session, IssuedAt: state.IssuedAt, Grant: state.Ceiling, Pop: pop, Channel: state.Channel}
 	push.IsRenewedByPlayer = poll.Source != polling.FromGate
+	push.IsEnforcedByPlayer = state.Kind == player.Module
 	if state.Path == pop {
 		push.MovedAt = state.MovedAt
 	}
@@ -150,6 +151,9 @@ func buildGateGrant(t *topology.Topology, now clock.Millis, push edge.GatePush) 
 	}
 	if push.IsRenewedByPlayer {
 		grant.Flags = gate.RenewedByPlayer
+	}
+	if push.IsEnforcedByPlayer {
+		grant.Flags |= gate.EnforcedByPlayer
 	}
 	if push.Grant.ForbidsRaise {
 		grant.Flags |= gate.ForbidsRaise

@@ -171,5 +171,5 @@ func visitGatePush(c *codec, p *edge.GatePush) {
 	visitGrant(c, &p.Grant)
 	visitIntegers(c, &p.Pop)
 	visitIntegers(c, &p.Channel)
-	c.visitFlags(&p.IsRenewedByPlayer)
+	c.visitFlags(&p.IsRenewedByPlayer, &p.IsEnforcedByPlayer)
 }

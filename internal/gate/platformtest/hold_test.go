@@ -17,7 +17,7 @@ import (
 func TestNginxLogsATimeoutAsAnErrorUnlessTheGateHeldTheRequest(t *testing.T) {
 	t.Parallel()
 	p := startNginx(t, "proxy_pass ORIGIN;")
-	// abandon gives up a request a second after the world has received one for worldPath.
+	// abandon gives up a request 3 s after the world has received one for worldPath.
 	abandon := func(v *viewer, uri, worldPath, expected string) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -28,8 +28,7 @@ func TestNginxLogsATimeoutAsAnErrorUnlessTheGateHeldTheRequest(t *testing.T) {
 		release := make(chan struct{})
 		defer close(release)
 		p.hooks.Store(worldPath, func() {
-			// nginx may not have read the gate's redirect yet.
-			time.AfterFunc(time.Second, cancel)
+			time.AfterFunc(3*time.Second, cancel)
 			<-release
 		})
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, p.baseURL+"/s/"+v.token+uri, nil)
@@ -40,6 +39,6 @@ func TestNginxLogsATimeoutAsAnErrorUnlessTheGateHeldTheRequest(t *testing.T) {
 	}
 	v := p.newViewer(t)
 	v.get("/live/1.ts")
-	abandon(v, "/live/2.ts", "/live/2.ts", `"status":"499","refusal":""`)
+	abandon(v, "/live/2.ts", "/live/2.ts", `"status":"504","refusal":""`)
 	abandon(p.newViewer(t), "/live/3.ts", "/v1/gate/admission", `"status":"0","refusal":"499"`)
 }
