@@ -8,7 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
 )
 
 func TestManifestCommandWritesBothFiles(t *testing.T) {
@@ -28,5 +31,19 @@ func TestManifestCommandWritesBothFiles(t *testing.T) {
 	command.Output = "./in.mpd"
 	if err := command.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "overwrite") {
 		t.Errorf("the error for an output that equals the input is %v", err)
+	}
+}
+
+func TestManifestNeedsARegionIfPricesDiffer(t *testing.T) {
+	for price, isValid := range map[float64]bool{0.002: true, 0.008: false} {
+		deployment := roletest.NewDeployment()
+		deployment.Regions = append(deployment.Regions, config.Region{Name: "south", ShardCount: 1})
+		deployment.Pops = append(deployment.Pops, config.Pop{Name: "alpha-2", Provider: "alpha", Region: "south", PricePerGB: price})
+		for index := range deployment.Pops {
+			deployment.Pops[index].BaseURL = "https://pop.example/"
+		}
+		if _, err := (&manifestCommand{}).listPathways(topology.New(deployment)); (err == nil) != isValid {
+			t.Errorf("a price of %v in the second region gives the error %v, expected valid = %t", price, err, isValid)
+		}
 	}
 }

@@ -25,9 +25,11 @@ const (
 	// unreportedFloorFactor is the floor rate that is kept for each unit of unexplained spend at the peak segment size. The
 	// rest pays for retries.
 	unreportedFloorFactor = 1.5
-	// spareManifestShare is the part of the cap's rate that all edges together can give to manifests without asking,
-	// whatever their audience is.
-	spareManifestShare = 0.04
+	// Whatever their audience is, the edges can give spareFloorShare of spareManifestShare of the cap's rate to manifests
+	// without asking. The manifest floors of unreachable edges count against that share, which bounds what crashes strand.
+	spareManifestShare = 0.1
+	// arrivingManifestFactor is the number of report intervals for which an edge can admit its present arrivals.
+	arrivingManifestFactor = 3
 	// limitingFloorShare is the share of a later cap from which the floors leave too little for the edges' margins.
 	limitingFloorShare = 0.85
 	// manifestGrowthLength is how long the present growth of the audience is expected to go on.
@@ -56,7 +58,11 @@ func (s *settlement) computeSpareRates(request *message.AllowanceRequest) (ownRa
 
 // computeLastingLimit returns Allowance.LastingLimit. The demand includes the room for arrivals.
 func (s *settlement) computeLastingLimit(request *message.AllowanceRequest) money.Rate {
-	spareRate, _ := s.computeSpareRates(request)
+	spareRate, evenRate := s.computeSpareRates(request)
+	if request.Version == 0 {
+		// A first request has no demand from which the arrivals of the next second could be estimated.
+		spareRate = max(spareRate, evenRate)
+	}
 	return money.Rate(request.DemandRates[spending.PeriodGateCeiling]) + max(0, spareRate-money.Rate(request.ArrivalRate))
 }
 
@@ -67,8 +73,8 @@ func (s *settlement) computeManifestLimit(request *message.AllowanceRequest) mon
 	if request.IsStopping {
 		return rate
 	}
-	evenRate := max(0, s.getSustainableRate()-s.unreachableFloorRate).Scale(spareManifestShare) / money.Rate(max(1, s.demand.edgeCount))
-	return rate.Scale(1+spareFloorShare) + money.Rate(request.RefusedManifestRate+request.ArrivalRate) + evenRate
+	evenRate := max(0, s.getSustainableRate().Scale(spareManifestShare)-s.unreachableManifestRate) / money.Rate(max(1, s.demand.edgeCount))
+	return rate + (rate + evenRate).Scale(spareFloorShare) + arrivingManifestFactor*money.Rate(request.ArrivingManifestRate)
 }
 
 // computeIdleLength returns Allowance.IdleLengthMs.

@@ -40,13 +40,13 @@ func TestKilledEdgeKeepsOnlyItsManifestFloorsForTheURLLifetime(t *testing.T) {
 	options := newUngatedOptions(player.Standard, 100, 3000)
 	w := newWorld(t, options)
 	w.viewers = nil
-	for elapsed := 10.0; elapsed <= 20; elapsed += 10 {
+	for elapsed := 10.0; elapsed <= 600; elapsed += 10 {
 		w.runUntil(elapsed)
 		w.killEdges()
 		w.healFaults()
 	}
-	w.runUntil(180)
-	requireWithin(t, "floors of the dead edges / cap", float64(w.getStatus(10).LowestCap)/float64(w.getStatus(10).Cap), 0, 0.2)
+	w.runUntil(780)
+	requireWithin(t, "floors of the dead edges / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.12)
 }
 
 func TestPausedUngatedPlayersOfAKilledEdgeStayCharged(t *testing.T) {
@@ -134,6 +134,9 @@ func TestAddedPrepaidSeatsWaitForFreeMoney(t *testing.T) {
 	w := newFullWorld(t, player.Module)
 	w.changeSettings(func(d *config.Deployment) { d.Nodes[0].PrepaidSeats = 150 })
 	w.requireCommittedWithinCap(150)
+	if !w.edges[0].limiter.IsConfirmed(w.now) {
+		t.Fatal("the ledger has stopped its rounds")
+	}
 	w.stopLedger(w.ledgers[0])
 	w.startEdge(w.edges[0])
 	w.runUntil(480)
@@ -188,4 +191,18 @@ func TestRoundsResumeAfterALedgerOutageWithoutPopAgents(t *testing.T) {
 	if !w.edges[0].limiter.IsConfirmed(w.now) {
 		t.Error("the edge has no confirmed allowance 10 s after the ledger's restart")
 	}
+}
+
+// No edge can stop these players, so a floor below the retry rate would exceed the cap.
+func TestRetriesWithoutAGateStayWithinTheCap(t *testing.T) {
+	options := newUngatedOptions(player.Standard, 100, 600)
+	options.edit = func(d *config.Deployment) { d.Player.RetryInterval = 500 * time.Millisecond }
+	w := newWorld(t, options)
+	w.runUntil(50)
+	for _, v := range w.viewers {
+		v.maxKbps = 365
+	}
+	w.network = networkFailing
+	w.runUntil(120)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.4, 1)
 }

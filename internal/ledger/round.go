@@ -68,8 +68,8 @@ type settlement struct {
 	grantRequests []grantRequest
 	// fixed is the liabilities that this round's grants do not change.
 	fixed []spending.Schedule
-	// unreachableFloorRate is the floors of the unreachable edges.
-	unreachableFloorRate money.Rate
+	// unreachableFloorRate is the floors of the unreachable edges. unreachableManifestRate is the part that may cover manifests.
+	unreachableFloorRate, unreachableManifestRate money.Rate
 	// keptShare is the share of the expired floors that stays reserved.
 	keptShare float64
 	// prepaidRequests are the prepaid reservations of the edges that get a grant.
@@ -251,6 +251,7 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 	for _, a := range state.accounts {
 		if a.incarnation != 0 && now-a.acknowledgedAt > maxRequestAge && l.findFreshRequest(a, now) == nil {
 			s.unreachableFloorRate += a.liability.FinalRate()
+			s.unreachableManifestRate += min(a.liability.FinalRate(), a.manifestRate)
 		}
 	}
 	return grants

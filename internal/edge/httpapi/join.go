@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -86,6 +87,7 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 		refuse(writer, http.StatusBadRequest, err.Error())
 		return
 	}
+	limitCastManifest(c.topology, &state)
 	var pathways player.Pathways
 	if !s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
 		pathways, _ = edge.Join(now, &state)
@@ -135,6 +137,17 @@ func selectChannel(t *topology.Topology, request *SessionRequest, state *playbac
 	}
 	state.MaxKbps = uint16(ladder[ladder.FindRung(request.MaxKbps)])
 	return nil
+}
+
+// limitCastManifest ends a module's manifest at its device's highest rung if a standard PoP of its region has no gate.
+// Only that manifest limits a television to which the session is cast.
+func limitCastManifest(t *topology.Topology, state *playback.State) {
+	ladder := t.Channels[state.Channel].Ladder
+	rung := ladder.FindRung(uint32(t.Deployment.DeviceClasses[state.Cohort.Device()].MaxKbps))
+	isUngated := func(id topology.PopID) bool { return !t.Pops[id].Premium && t.Pops[id].Gate == "" }
+	if state.Kind == player.Module && rung < len(ladder)-1 && slices.ContainsFunc(t.Regions[state.Cohort.Region()].Pops, isUngated) {
+		state.MaxKbps = min(cmp.Or(state.MaxKbps, math.MaxUint16), uint16(ladder[rung]))
+	}
 }
 
 func parseSessionRequest(body []byte, sessionName string) (decoded SessionRequest, id uint64, err error) {

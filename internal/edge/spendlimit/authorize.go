@@ -50,6 +50,9 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 		// The player may yet take the earlier reply, and would then apply this grant to that reply's path.
 		return player.Grant{}, !isArrival
 	}
+	if !l.IsPathPaid(p.Report.Kind, p.Report.Path, p.Pop) {
+		return player.Grant{}, false
+	}
 	if c.flags&isIdle != 0 {
 		l.endIdle(now, c)
 	}
@@ -76,6 +79,9 @@ func (l *SpendLimiter) issueHighestGrant(now clock.Millis, c *SessionCharge, p *
 	demand := l.computeDemand(p, floorRate)
 	if !l.isDeferrable(p) {
 		l.arrivals.current.floorRate += max(0, floorRate-c.rates[spending.PeriodFloor])
+	}
+	if p.coversManifest && floorRate > c.rates[spending.PeriodFloor] {
+		l.arrivals.current.manifestRate += floorRate
 	}
 	if !l.canReserveFloor(c, p, floorRate) {
 		l.recordRefusal(c, p, demand)
@@ -138,7 +144,6 @@ func (l *SpendLimiter) canReserveFloor(c *SessionCharge, p *Proposal, floorRate 
 		return true
 	}
 	if !l.fitsManifestLimit(c, p, floorRate) {
-		l.arrivals.current.refusedManifestRate += floorRate
 		return false
 	}
 	if l.isDeferrable(p) && !l.hasSpareFloors(p) {

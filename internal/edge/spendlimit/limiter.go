@@ -82,6 +82,9 @@ type SpendLimiter struct {
 	joiners      joinerBudget
 	// droppedRates is what the charges will fall by once the grants that have lost their reduced step are echoed.
 	droppedRates recentSums[money.Rate]
+	// hasUnpaidFloors means that the floors exceeded the allowance at its installation, or when the fallbacks last became
+	// more expensive.
+	hasUnpaidFloors bool
 	// stoppingSince is the time of the first call of ReleaseReserves, or 0.
 	stoppingSince clock.Millis
 	// stoppingRoundCount counts the allowances that answer requests since then. The second confirms that the first is held.
@@ -143,6 +146,7 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 		l.returnFloors(expiredRate - l.totals.expiredRate)
 		l.prepaid.store(allowance.Prepaid)
 		l.refresh(now)
+		l.hasUnpaidFloors = l.exceedsFloorLimit()
 	}
 }
 

@@ -64,6 +64,22 @@ func (l *SpendLimiter) repriceCharges(now clock.Millis, previous *spending.CostM
 		l.totals.cumulativeExpiredRate += surcharge
 		l.totals.addExpired(now, pop, surcharge)
 	}
+	if r.rise.Fallback > 1 {
+		l.hasUnpaidFloors = l.exceedsFloorLimit()
+	}
+}
+
+// exceedsFloorLimit reports whether the floors exceed the allowance by more than the issuers of adopted sessions reserve.
+func (l *SpendLimiter) exceedsFloorLimit() bool {
+	borrowedRate := max(l.totals.borrowedRate, l.adoptions.getRecentRate(spending.PeriodFloor))
+	return l.totals.rates[spending.PeriodFloor]-l.totals.returnedRate-borrowedRate > l.periods[spending.PeriodFloor].rate
+}
+
+// IsPathPaid reports whether a player of kind may be sent or offered target from path. The floor of a player without the
+// module includes its fallbacks, but new settings can raise that beyond what the cap pays for.
+func (l *SpendLimiter) IsPathPaid(kind player.Kind, path, target topology.PopID) bool {
+	pops := l.model.Topology.Pops
+	return !l.hasUnpaidFloors || kind == player.Module || path == topology.NoPop || pops[target].Price <= pops[path].Price
 }
 
 // repriceCharge changes c by the costs of the PoPs that its session can reach. Its next echo makes the rates exact.

@@ -90,3 +90,20 @@ func TestJoinerIsNotChargedThePriceOfAnotherRegion(t *testing.T) {
 	f, _ = startSession(player.Standard, addCostlyRegion, addGates)
 	f.expectFloor(t, "behind a gate", gatedFloorKbps)
 }
+
+func TestCostlierFallbackIsOfferedOnlyOnceItIsPaid(t *testing.T) {
+	f, s := startSession(player.Standard)
+	f.grantKbps(2 * manifestKbps)
+	f.reconfigure(s, func(d *config.Deployment) {
+		d.Pops = append(d.Pops, config.Pop{Name: "bravo-2", Provider: "bravo", Region: "north", PricePerGB: 0.008})
+	})
+	const costlyPop = roletest.PremiumPop + 1
+	for _, allowedKbps := range []int64{2 * manifestKbps, 100 * manifestKbps} {
+		f.grantKbps(allowedKbps)
+		isOffered := f.IsPathPaid(player.Standard, roletest.AlphaPop, costlyPop)
+		f.proposeForOneMinute(s, spendlimit.Proposal{Pop: costlyPop})
+		if isPaid := allowedKbps >= 4*manifestKbps; isOffered != isPaid || (s.report.Path == costlyPop) != isPaid {
+			t.Errorf("with an allowance of %d kbit/s, the PoP is offered: %t, and the session is on PoP %d", allowedKbps, isOffered, s.report.Path)
+		}
+	}
+}

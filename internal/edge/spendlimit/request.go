@@ -17,8 +17,8 @@ type arrivals struct {
 	floorRate        money.Rate
 	refusedRates     periodRates
 	refusedJoinCount int64
-	// refusedManifestRate is the floors that did not fit Allowance.ManifestLimit.
-	refusedManifestRate money.Rate
+	// manifestRate is the floors that they have asked for to cover a manifest.
+	manifestRate money.Rate
 	// burstCost is the cost of the joiners' tokens, and of the arrivals that the burst bucket could not pay for.
 	burstCost money.Fractional
 }
@@ -87,7 +87,7 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 		BufferedMicros:        int64(l.totals.buffers.computeValue(now)),
 		LastingRate:           int64(l.totals.rates[spending.PeriodGateCeiling]),
 		ManifestRate:          int64(l.totals.manifestRate),
-		RefusedManifestRate:   int64(max(l.arrivals.current.refusedManifestRate, l.arrivals.previous.refusedManifestRate)),
+		ArrivingManifestRate:  int64(max(l.arrivals.current.manifestRate, l.arrivals.previous.manifestRate)),
 		SilentViewerCount:     l.totals.silentViewerCount,
 		BorrowedRate:          int64(l.totals.borrowedRate),
 		StoredPrepaidRate:     l.prepaid.getStoredRate(),

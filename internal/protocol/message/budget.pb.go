@@ -124,9 +124,10 @@ type AllowanceRequest struct {
 	ArrivalRate int64 `protobuf:"varint,33,opt,name=arrival_rate,json=arrivalRate,proto3" json:"arrival_rate,omitempty"`
 	// receipt echoes that of the acknowledged Allowance.
 	Receipt []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// manifest_rate is the floors that cover a manifest. refused_manifest_rate is those for which sessions wait.
-	ManifestRate        int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
-	RefusedManifestRate int64 `protobuf:"varint,61,opt,name=refused_manifest_rate,json=refusedManifestRate,proto3" json:"refused_manifest_rate,omitempty"`
+	// manifest_rate is the floors that cover a manifest. arriving_manifest_rate is those that sessions have asked for
+	// in the last report interval.
+	ManifestRate         int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	ArrivingManifestRate int64 `protobuf:"varint,61,opt,name=arriving_manifest_rate,json=arrivingManifestRate,proto3" json:"arriving_manifest_rate,omitempty"`
 	// silent_viewer_count is the passive sessions that do not report, and can still download without a gate.
 	SilentViewerCount int64 `protobuf:"varint,62,opt,name=silent_viewer_count,json=silentViewerCount,proto3" json:"silent_viewer_count,omitempty"`
 	// borrowed_rate is the floors of adopted sessions that their issuers reserve too, and that no adoption has yet.
@@ -358,9 +359,9 @@ func (x *AllowanceRequest) GetManifestRate() int64 {
 	return 0
 }
 
-func (x *AllowanceRequest) GetRefusedManifestRate() int64 {
+func (x *AllowanceRequest) GetArrivingManifestRate() int64 {
 	if x != nil {
-		return x.RefusedManifestRate
+		return x.ArrivingManifestRate
 	}
 	return 0
 }
@@ -1068,7 +1069,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xfd\t\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xff\t\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -1101,8 +1102,8 @@ const file_budget_proto_rawDesc = "" +
 	"\x0fbuffered_micros\x18  \x01(\x03R\x0ebufferedMicros\x12!\n" +
 	"\farrival_rate\x18! \x01(\x03R\varrivalRate\x12\x18\n" +
 	"\areceipt\x18( \x01(\fR\areceipt\x12#\n" +
-	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x122\n" +
-	"\x15refused_manifest_rate\x18= \x01(\x03R\x13refusedManifestRate\x12.\n" +
+	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x124\n" +
+	"\x16arriving_manifest_rate\x18= \x01(\x03R\x14arrivingManifestRate\x12.\n" +
 	"\x13silent_viewer_count\x18> \x01(\x03R\x11silentViewerCount\x12#\n" +
 	"\rborrowed_rate\x18? \x01(\x03R\fborrowedRate\x12.\n" +
 	"\x13stored_prepaid_rate\x18@ \x01(\x03R\x11storedPrepaidRate\x12%\n" +

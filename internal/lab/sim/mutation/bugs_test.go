@@ -34,7 +34,8 @@ var plantedBugs = []mutation{
 		{"edge/spendlimit/limiter.go", "return min(now+length, l.available.FindDropBelow(now-spending.Guard, rate)-spending.Guard)", "return now + length"}}},
 	{"missing meter reading counts as zero", checker.Budget, []edit{
 		{"ledger/round.go", "metered := s.spent - s.estimated", "s.spent -= s.estimated\nmetered := s.spent"}}},
-	{"prepaid reservations are used unless a peer objects", checker.Budget, []edit{
+	{"prepaid reservations are used again unless a peer objects", checker.Budget, []edit{
+		{"edge/spendlimit/prepaid.go", "		s.store(nil)\n", ""},
 		{"edge/prepaid.go", "return clock.Millis(other.report", "return other.report != nil && clock.Millis(other.report"}}},
 	{"paused player loses its floor reservation", checker.Budget, []edit{
 		{"edge/spendlimit/charge.go", "meteredUntil < c.expiresAt.Expand(now)+spending.Guard", "meteredUntil < c.issuedAt.Expand(now)"}}},
@@ -43,6 +44,8 @@ var plantedBugs = []mutation{
 		{"edge/spendlimit/expiry.go", "w.add(rate, int64(numeric", "w.add(0*rate, int64(numeric"}}},
 	{"unreachable edge reuses the money of adopted sessions", checker.Budget, []edit{
 		{"edge/spendlimit/transfer.go", "return isEarly && ", "return false && isEarly && "}}},
+	{"adoption is released three times", checker.Budget, []edit{
+		{"ledger/transfer.go", "	for _, adoption := range adoptions {", "	for _, adoption := range slices.Repeat(adoptions, 3) {"}}},
 	{"budget confirmation never expires", checker.Budget, []edit{neverUnconfirm}},
 
 	{"age is taken from arrival", checker.Freshness, []edit{

@@ -55,9 +55,11 @@ type edgeAccount struct {
 	// startedAt is the time of the incarnation's first message, and floorsCoveredAt that of the last request with no lack of floor reservations.
 	startedAt, floorsCoveredAt clock.Millis
 	// request and held are the edge's newest request and allowance, which may be an earlier incarnation's.
-	request      *message.AllowanceRequest
-	held         *message.Allowance
-	inFlight     []cluster.Message
+	request  *message.AllowanceRequest
+	held     *message.Allowance
+	inFlight []cluster.Message
+	// replaced has the last allowances before held.
+	replaced     []heldAllowance
 	requestCount int
 }
 
@@ -111,6 +113,9 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 		w.receipt = payload.Receipt
 		if last := w.granted[payload.Incarnation][1]; payload.Version > last.GetVersion() {
 			w.granted[payload.Incarnation] = [2]*message.Allowance{last, payload}
+			if payload.Version/int64(clock.Second)%int64(1+len(w.grants)/sessionsPerCheck) == 0 {
+				w.checkReleases(payload.Receipt)
+			}
 		}
 		if account := w.edges[m.To]; !m.IsLost && payload.Incarnation == account.incarnation {
 			account.inFlight = append(account.inFlight, *m)
@@ -133,6 +138,9 @@ func (a *edgeAccount) getSchedule(now clock.Millis) spending.Schedule {
 	a.inFlight = slices.DeleteFunc(a.inFlight, func(m cluster.Message) bool {
 		allowance := m.Payload.(*message.Allowance)
 		if m.DeliverAt < now && allowance.Version >= a.held.GetVersion() {
+			if allowance.Version > a.held.GetVersion() {
+				a.replaced = append(a.replaced[max(0, len(a.replaced)-maxReplacedCount):], heldAllowance{spending.DecodeSchedule(a.held.GetSchedule()), now})
+			}
 			a.held = allowance
 		}
 		return m.DeliverAt < now

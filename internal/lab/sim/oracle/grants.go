@@ -25,6 +25,8 @@ const sessionsPerCheck = 1000
 type sessionGrant struct {
 	player.Grant
 	issuedAt clock.Millis
+	// isRenewal means that the ceiling is above the floor, and that the previous grant had not paid for it.
+	isRenewal bool
 	// rates is the cost of each step.
 	rates [3]money.Rate
 	// issuers are the clocks of all grants of the session. highestRate until latestUntil covers those grants.
@@ -107,6 +109,11 @@ func (w *budgetWatcher) recordDirective(at clock.Millis, session uint64, id topo
 	if !slices.Contains(g.issuers, grant.Clock) {
 		g.issuers = append(g.issuers, grant.Clock)
 	}
+	if at > g.issuedAt || at == g.issuedAt && grant != g.Grant {
+		isPaid := rates[0] <= g.getRate(0, grant.CeilingUntil-1)
+		floorRate := w.topology.Pops[pop].Price.RateAt(spending.ComputeRetryKbps(channel))
+		g.isRenewal = !isPaid && rates[0] > floorRate && !grant.CoversManifest
+	}
 	if at >= g.issuedAt {
 		g.Grant = grant
 		g.issuedAt = at
@@ -133,6 +140,7 @@ func (w *budgetWatcher) checkGrantCosts(edge *cluster.Process, request *message.
 		w.recordGrants(exchange)
 	}
 	w.checkKeptCharges(edge, request)
+	w.checkRenewals(edge, request)
 	commitment := spending.DecodeSchedule(request.Commitment)
 	now := clock.Millis(request.SentAtMs)
 	clockID := player.NewClockID(request.Incarnation)

@@ -1,0 +1,15 @@
+# A cap for next month refused the viewers of today
+
+Found by an independent model-run test of the budget.
+
+**Symptom.** A low cap 30 days ahead admitted 54 of 200 viewers.
+
+**Cause.** A floor has no end, so it had to fit every scheduled cap.
+
+**Fix.** It has to fit those of the next 7 days, the longest lifetime of a token. `steer status` names a later cap for which joiners wait. A low cap in the next window still refuses them, because their floors reach it.
+
+**Rejected.** Not built: floors that end. The module, both gates and packed clients would have to stop a playing viewer, and deployed modules do not.
+
+**Cost.** Sessions that play for over 7 days can exceed the later cap: `endless_session_in_scheduled_cap`.
+
+**Test.** `TestScheduledCapLimitsOnlyJoinersThatCanReachIt`.
