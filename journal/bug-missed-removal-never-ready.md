@@ -7,7 +7,7 @@
 **Fix.** A replica without a leader that is outside the placement probes its peers. If one has committed a later membership without it, it recovers again, copies that log, and retires.
 
 **Failed attempt.** Only marking the replica as retired left its outdated log in place. Seed 117 of `TestRandomFaults` then moved the group back to its former members, two of which had
-lost their disks, and they continued from that log.
+lost their disks, and they continued from that log. That was [a bug of its own](bug-former-members-continue-old-log.md).
 
 **Cost.** One field in `RecoveryAnswer`. The removed replica copies the records that it missed.
 

@@ -104,7 +104,6 @@ func Start(options Options) (*Node, error) {
 		return nil, fmt.Errorf("the deployment has no node named %q", options.Self)
 	}
 	n.role = self.Role
-	n.initializePeers(options.Deployment)
 	err := n.openDataDirectory(options)
 	if err != nil {
 		return nil, err
@@ -119,6 +118,7 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.startedAt = env.StartedAt
+	n.initializePeers(options.Deployment)
 	n.applyFreeze()
 	return n, nil
 }

@@ -57,6 +57,16 @@ func (n *Node) updatePeers() {
 		outsiders = append(outsiders, n.fileLedgers...)
 	}
 	n.peers = n.settings.Topology.WithOutsiders(outsiders)
+	if n.replicas == nil {
+		return
+	}
+	var roleNodes []topology.NodeID
+	for _, node := range slices.Concat(n.settings.Topology.Deployment.Nodes, n.settings.ListDepartingNodes()) {
+		if node.Role == n.role {
+			roleNodes = append(roleNodes, topology.NodeID(node.Name))
+		}
+	}
+	n.replicas.SetRoleNodes(roleNodes)
 }
 
 // updateDiscovery starts and ends the use of the file's ledgers.

@@ -65,6 +65,8 @@ type cluster struct {
 	now    clock.Millis
 	groups []Group
 	nodes  []*testNode
+	// roleNodes is given to each host that starts.
+	roleNodes []topology.NodeID
 
 	packets                   []packet
 	delay, jitter             clock.Millis
@@ -161,6 +163,9 @@ func (c *cluster) start(names string) {
 		host, err := Open(env, c.groups, func(id GroupID) StateMachine {
 			return &checksumMachine{onApply: func(entry Entry, checksum uint64) { c.recordApply(name, id, entry, checksum) }}
 		})
+		if err == nil {
+			host.SetRoleNodes(c.roleNodes)
+		}
 		n.host = host
 		n.pausedUntil = 0
 		c.checkFailure(n, err)

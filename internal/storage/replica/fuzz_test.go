@@ -42,6 +42,7 @@ func newFaultInjector(t *testing.T, seed uint64) *faultInjector {
 		f.pool += "GH"
 		f.start("GH")
 	}
+	f.roleNodes = parseNames(f.pool)
 	f.allowsFailure = true
 	f.proposalInterval = []clock.Millis{50, 100, 500}[f.random.IntN(3)]
 	return f

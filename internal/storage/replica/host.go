@@ -40,6 +40,7 @@ type Host struct {
 
 	// placement has the desired members of every group of the role.
 	placement map[GroupID][]topology.NodeID
+	roleNodes []topology.NodeID
 	// groups is sorted by ID.
 	groups []*group
 	peers  map[topology.NodeID]hostPeer

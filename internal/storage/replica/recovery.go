@@ -19,7 +19,8 @@ const probeRoundTimeout = clock.Second
 //   - by n - quorum + 1 other voters that have finished their own recovery. They intersect every quorum that
 //     counted this replica.
 //   - or by all other voters, each with the same incarnation in two consecutive probe rounds. So there was one instant at
-//     which all of them ran, and at any instant only a minority has lost its disk.
+//     which all of them ran, and at any instant only a minority has lost its disk. former_members.go checks that they are
+//     still the voters.
 type recovery struct {
 	nonce     uint64
 	expiresAt clock.Millis
@@ -99,7 +100,7 @@ func (g *group) listVoterSets() [][]topology.NodeID {
 
 // listProbeTargets includes every peer that has written to this replica: a new member may know no other.
 func (g *group) listProbeTargets() []topology.NodeID {
-	targets := slices.Concat(g.listContacts(), slices.Concat(g.listVoterSets()...), listSortedKeys(g.peers))
+	targets := slices.Concat(g.listContacts(), slices.Concat(g.listVoterSets()...), listSortedKeys(g.peers), g.listPossibleSuccessors())
 	if g.log.bootstrapping {
 		targets = append(targets, g.host.listHosts()...)
 	}
@@ -107,7 +108,7 @@ func (g *group) listProbeTargets() []topology.NodeID {
 }
 
 func (g *group) listUnreachablePeers() []topology.NodeID {
-	return slices.DeleteFunc(g.listContacts(), func(name topology.NodeID) bool {
+	return slices.DeleteFunc(g.selectOthers(append(g.listContacts(), g.listPossibleSuccessors()...)), func(name topology.NodeID) bool {
 		return g.recovery.answers[name] != nil || g.recovery.previousAnswers[name] != nil
 	})
 }
@@ -244,7 +245,7 @@ func (g *group) isCovered(isPresent func(topology.NodeID) bool) bool {
 	for _, voters := range g.listVoterSets() {
 		others := g.selectOthers(g.selectAwaitedVoters(voters))
 		hasRecoveredPeers := sliceutil.CountMatches(others, g.recovery.hasRecoveredAnswer) >= computeWitnessCount(len(voters))
-		hasAllPeers := hasReachedPlacement && sliceutil.CountMatches(others, isPresent) == len(others)
+		hasAllPeers := hasReachedPlacement && sliceutil.CountMatches(others, isPresent) == len(others) && g.hasReachedSuccessors(len(voters))
 		if !hasRecoveredPeers && !hasAllPeers {
 			return false
 		}

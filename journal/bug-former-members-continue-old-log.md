@@ -1,0 +1,17 @@
+# Former members could continue a group from an outdated log
+
+**Found by** seed 117 of `TestRandomFaults`, after another fix had changed its timing. It was not shown on real processes.
+
+**How it showed.** A group moved from B, C and D to A, D and H, and B missed that. C and D then lost their disks, and the placement returned to B, C and D. All three answered each other, and
+continued from B's log, although only one of the real voters had lost its disk.
+
+**Cause.** A recovery from all voters guarded against an outdated set only by asking the desired members, which were that same set.
+
+**Fix.** Such a recovery asks every node of the role, and waits until fewer than a quorum are silent. One of the real voters that has kept its disk has then answered.
+
+**Failed attempt.** Waiting only if a voter had started empty costs less availability, but two old disks then did the same.
+
+**Cost.** After a restart of a majority of a group, it also waits while a quorum's worth of other controllers is down: two with three replicas, three with five. Most groups then have a dead member
+and wait anyway.
+
+**Test.** `TestFormerMembersOnOldOrEmptyDisksWaitForTheirSuccessors`.
