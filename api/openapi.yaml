@@ -158,12 +158,13 @@ paths:
         content: {application/jsonl: {}, application/json: {}, text/plain: {}}
       responses:
         "200":
-          description: The number of lines with each outcome.
+          description: The number of lines with each outcome. A majority of the ledgers have stored their spend. After a 503, send the same body again.
           content: {application/json: {schema: {$ref: "#/components/schemas/LogResult"}}}
         "400": {$ref: "#/components/responses/Problem"}
         "401": {$ref: "#/components/responses/InvalidCredential"}
         "403": {$ref: "#/components/responses/WrongCredential"}
         "413": {$ref: "#/components/responses/Problem"}
+        "503": {$ref: "#/components/responses/Problem"}
   /v1/reports:
     post:
       operationId: exchangePackedReports

@@ -9,7 +9,6 @@ import (
 	"kiwara.example/steer/internal/edge/dispatch"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/edge/spendlimit"
-	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -71,7 +70,6 @@ func New(env role.Environment, observer Observer) *Edge {
 		sessions:  newSessionTable(env.Incarnation),
 		forwarder: telemetry.NewForwarder(env),
 	}
-	e.usage.sampleByKey = map[linesample.Key]*logSample{}
 	e.channels.totals = make([]channelTotal, len(env.Settings.Topology.Channels))
 	e.Handler = polling.NewHandler(e)
 	e.statistics.reconfigure(env.Settings.Topology, env.StartedAt)
@@ -110,6 +108,8 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 		e.tokens.accept(now, from, m, e.dispatcher.RecordSignal)
 	case *message.Allowance:
 		e.limiter.Accept(now, m)
+	case *message.LogReceipt:
+		e.recordLogReceipt(from, m)
 	case *message.EdgeHealth:
 		e.peers.record(now, from, m)
 		e.clocks.recordProven(now, m.ObservedClocks...)

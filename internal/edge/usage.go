@@ -1,75 +1,71 @@
 package edge
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/linesample"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-const (
-	usageInterval = clock.Second
-	// Every repeatPeriod-th message has one whole sample, for a ledger that has restarted or missed a message.
-	repeatPeriod = 5
-)
+const usageInterval = clock.Second
 
 // usageReporter tells the ledgers what the logs of declared PoPs show, and what each channel costs.
 type usageReporter struct {
-	// samples has the values of sampleByKey in a deterministic order.
-	samples     []*logSample
-	sampleByKey map[linesample.Key]*logSample
-	sentAt      clock.Millis
-	sentCount   int
+	logs linesample.Publisher
+	// receiptSignal, unless nil, is closed at the next receipt.
+	receiptSignal chan struct{}
+	sentAt        clock.Millis
 }
 
-type logSample struct {
-	linesample.Key
-	linesample.Total
-}
-
-// CountLogLines counts as spend the lines of one request that have key.
-func (e *Edge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line) {
+// CountLogLines counts as spend the lines of one request that have key. It returns the version that AreLogLinesStored
+// takes, which is 0 if they do not count.
+func (e *Edge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line) (version uint64) {
 	t := e.env.Settings.Topology
 	// Any other PoP reports these bytes with its meter.
 	if !t.Pops[key.Pop].IsDeclared || !key.IsOpen(now, t.Windows) {
-		return
+		return 0
 	}
-	sample := e.usage.sampleByKey[key]
-	if sample == nil {
-		sample = &logSample{Key: key}
-		e.usage.sampleByKey[key] = sample
-		e.usage.samples = append(e.usage.samples, sample)
+	e.usage.logs.AddDelivery(key, lines)
+	return e.usage.logs.GetVersion()
+}
+
+// AreLogLinesStored reports whether a majority of the ledgers have stored the lines up to version. Otherwise it returns a
+// channel that is closed when that may have changed.
+func (e *Edge) AreLogLinesStored(now clock.Millis, version uint64) (isStored bool, changed <-chan struct{}) {
+	u := &e.usage
+	if u.logs.FindStoredVersion(e.env.Settings.Topology) >= version {
+		return true, nil
 	}
-	sample.AddDelivery(lines)
+	u.logs.SendChanges(now, &e.env)
+	if u.receiptSignal == nil {
+		u.receiptSignal = make(chan struct{})
+	}
+	return false, u.receiptSignal
+}
+
+func (e *Edge) recordLogReceipt(from topology.NodeID, receipt *message.LogReceipt) {
+	u := &e.usage
+	u.logs.RecordReceipt(&e.env, from, receipt)
+	if u.receiptSignal != nil {
+		close(u.receiptSignal)
+		u.receiptSignal = nil
+	}
 }
 
 func (e *Edge) sendUsage(now clock.Millis) {
 	u := &e.usage
 	t := e.env.Settings.Topology
+	u.logs.SendChanges(now, &e.env)
 	if now-u.sentAt < usageInterval {
 		return
 	}
 	u.sentAt = now
-	u.sentCount++
-	u.samples = slices.DeleteFunc(u.samples, func(sample *logSample) bool {
-		if sample.IsOpen(now, t.Windows) {
-			return false
-		}
-		delete(u.sampleByKey, sample.Key)
-		return true
-	})
 	// The cost of a single channel is taken too, so that it is not sent once a second one is appended.
 	if usage := e.channels.takeUsage(); len(t.Channels) > 1 {
 		e.sendToLedgers(usage)
-	}
-	for index, sample := range u.samples {
-		isWhole := u.sentCount%(repeatPeriod*len(u.samples)) == repeatPeriod*index
-		if encoded := sample.TakeMessage(sample.Key, isWhole); encoded != nil {
-			e.sendToLedgers(encoded)
-		}
 	}
 }
 

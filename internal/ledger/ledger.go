@@ -28,7 +28,7 @@ const (
 
 // Ledger is one replica of the ledger. Its leader commits a round each second, and replies only after the commit.
 type Ledger struct {
-	logs  logTotals
+	logs  *logStore
 	env   role.Environment
 	host  *replica.Host
 	state *State
@@ -53,8 +53,11 @@ func ListGroups(t *topology.Topology) []replica.Group {
 
 // New opens the replica's store.
 func New(env role.Environment) (*Ledger, error) {
-	l := &Ledger{logs: logTotals{}, env: env, state: NewState()}
+	l := &Ledger{env: env, state: NewState()}
 	var err error
+	if l.logs, err = openLogStore(&l.env); err != nil {
+		return nil, err
+	}
 	l.host, err = replica.Open(env, ListGroups(env.Settings.Topology), func(replica.GroupID) replica.StateMachine {
 		l.state = NewState()
 		return l.state
@@ -79,8 +82,10 @@ func (l *Ledger) Receive(now clock.Millis, from topology.NodeID, payload proto.M
 		l.receiveRequest(now, from, received)
 	case *message.MeterReadings:
 		l.receiveReadings(now, from, received)
-	case *message.LogSample:
-		l.logs.mergeSample(now, l.env.Settings.Topology, received)
+	case *message.LogChanges:
+		l.logs.receiveChanges(now, &l.env, from, received)
+	case *message.LogReceipt:
+		l.logs.RecordReceipt(&l.env, from, received)
 	case *message.ChannelUsage:
 		if l.leadership != nil {
 			l.leadership.channelMicros = addElements(l.leadership.channelMicros, received.Micros)
@@ -150,6 +155,7 @@ func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, reading
 // Tick implements role.Core.
 func (l *Ledger) Tick(now clock.Millis) {
 	l.host.Tick(now)
+	l.logs.SendChanges(now, &l.env)
 	term, leading := l.host.GetLeadership(Group)
 	switch {
 	case !leading:
@@ -186,7 +192,7 @@ func (l *Ledger) proposeRoundIfDue(now clock.Millis) {
 		leader.round != nil && now-clock.Millis(leader.round.AtMs) < proposalTimeout {
 		return
 	}
-	l.leadership.recordUsage(now, l.logs)
+	l.leadership.recordUsage(now, l.logs.SumBytes())
 	round, err := leader.buildRound(l.state, now, checkpoint)
 	if err != nil {
 		l.env.Logger.Error("round not proposed, because it would break the budget promise", "error", err)
@@ -242,6 +248,7 @@ func (l *Ledger) Flush(now clock.Millis) error {
 	if err := l.host.Flush(now); err != nil {
 		return err
 	}
+	l.logs.flush(now, &l.env)
 	if l.state.halt != nil && !l.wasHalted {
 		l.env.Logger.Error("ledger halted after a rollback", "reason", l.state.halt.Reason)
 	}
@@ -288,4 +295,8 @@ func (l *Ledger) Reconfigure(now clock.Millis, updated *settings.Settings) {
 }
 
 // Close implements role.Core.
-func (l *Ledger) Close() error { return l.host.Close() }
+func (l *Ledger) Close() error {
+	// No receipt depends on an unfinished write.
+	_ = l.logs.write.Wait()
+	return l.host.Close()
+}

@@ -15,26 +15,7 @@ import (
 
 // logTotals is what the CDN logs of declared PoPs show. Any line may be missing, so a total is a lower bound: it raises the
 // spend, and refunds no charge. Every replica keeps the totals, so a new leader counts no line again.
-type logTotals map[linesample.Key]*logTotal
-
-type logTotal struct {
-	lines     linesample.Total
-	byteCount int64
-}
-
-func (totals logTotals) mergeSample(now clock.Millis, t *topology.Topology, received *message.LogSample) {
-	maps.DeleteFunc(totals, func(key linesample.Key, _ *logTotal) bool { return !key.IsOpen(now, t.Windows) })
-	key := linesample.Key{Window: topology.BudgetWindow(received.Window), Pop: topology.PopID(received.Pop)}
-	if int(received.Pop) >= len(t.Pops) || !key.IsOpen(now, t.Windows) {
-		return
-	}
-	if totals[key] == nil {
-		totals[key] = &logTotal{}
-	}
-	total := totals[key]
-	total.lines.MergeMessage(received)
-	total.byteCount = total.lines.SumBytes()
-}
+type logTotals = map[linesample.Key]int64
 
 // recordLogs raises the logged bytes of each window and PoP to those of totals. Bytes that were counted earlier keep their
 // cost. A line has no time but its window, so the new ones get the last price of that window.
@@ -43,11 +24,12 @@ func (m *meter) recordLogs(now clock.Millis, totals logTotals) {
 	for _, key := range slices.SortedFunc(maps.Keys(totals), func(a, b linesample.Key) int {
 		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Pop, b.Pop))
 	}) {
+		isOpen := key.Window <= t.Windows.WindowAt(now+clock.MaxSkew) && !m.isClosedToLogs(key.Window)
 		var countedBytes int64
 		if index, found := searchWindows(m.windows, key.Window); found {
 			countedBytes = findPopSpend(m.windows[index], key.Pop).GetLoggedBytes()
 		}
-		if byteCount := totals[key].byteCount; byteCount > countedBytes && int(key.Pop) < len(t.Pops) && key.IsOpen(now, t.Windows) {
+		if byteCount := totals[key]; byteCount > countedBytes && int(key.Pop) < len(t.Pops) && isOpen {
 			price, _ := m.terms.findPriceAt(key.Pop, min(now, t.Windows.StartOf(key.Window+1)-1))
 			m.addPopSpend(key.Window, &message.PopSpend{
 				Pop: uint32(key.Pop), LoggedBytes: byteCount - countedBytes, LoggedMicros: int64(computeCost(price, countedBytes, byteCount)),
@@ -62,8 +44,7 @@ func (m *meter) recordLogs(now clock.Millis, totals logTotals) {
 }
 
 func (m *meter) isClosedToLogs(window topology.BudgetWindow) bool {
-	windows := m.model.Topology.Windows
-	return window < windows.WindowAt(m.checkpoint) && !linesample.Key{Window: window}.IsOpen(m.checkpoint, windows)
+	return window < linesample.FindFirstRetainedWindow(m.checkpoint, m.model.Topology.Windows)
 }
 
 // findPopSpend returns nil if spend has no entry for pop.

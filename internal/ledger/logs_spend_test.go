@@ -10,9 +10,11 @@ import (
 
 // sendLogLine reports one line of pop in the first window, which costs micros at the current price.
 func (w *world) sendLogLine(pop topology.PopID, hash uint64, micros float64) {
-	var total linesample.Total
-	total.AddDelivery([]linesample.Line{{Hash: hash, ByteCount: int64(micros / float64(w.model.Topology.Pops[pop].Price) * 1e9)}})
-	w.sendToLedgers(w.edges[0].name, total.TakeMessage(linesample.Key{Pop: pop}, true))
+	var set linesample.Set
+	set.AddDelivery(linesample.Key{Pop: pop}, []linesample.Line{{Hash: hash, ByteCount: int64(micros / float64(w.model.Topology.Pops[pop].Price) * 1e9)}})
+	changes := set.EncodeChanges(0)
+	changes.Incarnation = uint64(w.now) + hash
+	w.sendToLedgers(w.edges[0].name, changes)
 }
 
 func declarePopsOfOneProvider(d *config.Deployment) {

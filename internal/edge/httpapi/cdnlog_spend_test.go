@@ -15,6 +15,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -38,10 +39,7 @@ func (f *fixture) deliverLog(delivery logtest.Delivery) *httptest.ResponseRecord
 }
 
 func (f *fixture) sumLoggedBytes(pop topology.PopID) int64 {
-	if total := f.edge.totalByPop[pop]; total != nil {
-		return total.SumBytes()
-	}
-	return 0
+	return f.edge.logs.SumBytes()[linesample.Key{Pop: pop}]
 }
 
 func compressGzip(t *testing.T, content []byte) []byte {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ const (
 	maxLogLineBytes = 1 << 20
 	// logReadTimeout replaces the server's timeout, which is for small requests. It allows maxLogBodyBytes at 1 Mbit/s.
 	logReadTimeout = 10 * time.Minute
+	// logStoreTimeout is how long a request waits for the ledgers.
+	logStoreTimeout = 4 * time.Second
 	// logChunkLength is the number of records per entry into the core.
 	logChunkLength = 256
 )
@@ -74,6 +77,8 @@ type logBatch struct {
 	lacksBytes []bool
 	// linesByKey counts as spend only once the whole body is read, because the sender repeats a refused one.
 	linesByKey map[linesample.Key][]linesample.Line
+	// version is that of the edge's samples after linesByKey was added, or 0 if none of it counts.
+	version uint64
 	// countByHash has the number of times that each anonymous line has occurred.
 	countByHash map[uint64]uint64
 	result      logResult
@@ -106,6 +111,9 @@ func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request
 		deferRequest(writer)
 	} else if err != nil {
 		refuse(writer, http.StatusBadRequest, "read the body: "+err.Error())
+	} else if !batch.waitUntilStored(request.Context()) {
+		writer.Header().Set("Retry-After", "1")
+		refuse(writer, http.StatusServiceUnavailable, "no majority of the ledgers has stored the spend yet; send the same body again")
 	} else if requestID := request.Header.Get(firehoseRequestHeader); requestID != "" {
 		writeJSON(writer, http.StatusOK, firehoseResult{requestID, time.Now().UnixMilli(), batch.result})
 	} else {
@@ -165,9 +173,30 @@ func (b *logBatch) readLines(body io.Reader) error {
 		return errors.New("no line is of the format; " + b.result.FirstError)
 	}
 	for key, lines := range b.linesByKey {
-		b.server.options.Do(func(now clock.Millis, edge Edge) { edge.CountLogLines(now, key, lines) })
+		b.server.options.Do(func(now clock.Millis, edge Edge) { b.version = max(b.version, edge.CountLogLines(now, key, lines)) })
 	}
 	return nil
+}
+
+// waitUntilStored reports whether the batch's spend survives the loss of this edge and of a minority of the ledgers.
+func (b *logBatch) waitUntilStored(ctx context.Context) (isStored bool) {
+	if b.version == 0 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, logStoreTimeout)
+	defer cancel()
+	for {
+		var changed <-chan struct{}
+		b.server.options.Do(func(now clock.Millis, edge Edge) { isStored, changed = edge.AreLogLinesStored(now, b.version) })
+		if isStored {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // addLine counts the bytes of a line before it checks the session, because the provider bills them in any case.

@@ -66,7 +66,7 @@ type scriptedEdge struct {
 	reports, measurements []player.Report
 	lastRecord            polling.Record
 	lastLine              linesample.Line
-	totalByPop            map[topology.PopID]*linesample.Total
+	logs                  linesample.Set
 	// moveTo applies to the next report only.
 	moveTo                         topology.PopID
 	ceilingKbps                    uint32
@@ -101,10 +101,14 @@ func (e *scriptedEdge) HandleRecords(now clock.Millis, records []polling.Record)
 	e.Handler.HandleRecords(now, records)
 }
 
-func (e *scriptedEdge) CountLogLines(_ clock.Millis, key linesample.Key, lines []linesample.Line) {
+func (e *scriptedEdge) CountLogLines(_ clock.Millis, key linesample.Key, lines []linesample.Line) uint64 {
 	e.lastLine = lines[len(lines)-1]
-	e.totalByPop[key.Pop] = cmp.Or(e.totalByPop[key.Pop], &linesample.Total{})
-	e.totalByPop[key.Pop].AddDelivery(lines)
+	e.logs.AddDelivery(linesample.Key{Pop: key.Pop}, lines)
+	return e.logs.GetVersion()
+}
+
+func (e *scriptedEdge) AreLogLinesStored(clock.Millis, uint64) (bool, <-chan struct{}) {
+	return true, nil
 }
 
 func (e *scriptedEdge) GetClocks() *player.Clocks { return &e.clocks }
@@ -173,7 +177,6 @@ func startFixture(t testing.TB, now *clock.Millis, anonymous bool, sections ...s
 	current := loadSettings(t, sections...)
 	f.edge.Handler = polling.NewHandler(f.edge)
 	f.edge.topology = current.Topology
-	f.edge.totalByPop = map[topology.PopID]*linesample.Total{}
 	f.edge.sessions = map[uint64]*polling.Session{}
 	server := New(Options{
 		Self: "edge-1", GetSettings: func() *settings.Settings { return current }, Secrets: fixedSecrets{},

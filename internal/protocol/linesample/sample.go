@@ -23,6 +23,10 @@ const (
 	// A budget window takes lines for maxDelay after its end, or for maxWindowCount windows if that is shorter.
 	maxDelay       = 2 * clock.Hour
 	maxWindowCount = 16
+	// maxLead is how far a CDN's clock may be ahead. Its lines wait for their window.
+	maxLead = clock.Minute
+	// retention is how long a closed window's lines are kept, so that a ledger that leads only then still counts them.
+	retention = clock.Minute
 )
 
 // Key identifies the lines of one PoP in one budget window.
@@ -31,10 +35,18 @@ type Key struct {
 	Pop    topology.PopID
 }
 
-// IsOpen reports whether the lines of k count at now.
+// IsOpen reports whether an edge takes the lines of k at now.
 func (k Key) IsOpen(now clock.Millis, windows topology.BudgetWindows) bool {
-	current := windows.WindowAt(now + clock.MaxSkew)
-	return k.Window <= current && k.Window >= max(current-maxWindowCount, windows.WindowAt(now-maxDelay))
+	return k.Window <= windows.WindowAt(now+maxLead) && k.Window >= findFirstOpenWindow(now, windows)
+}
+
+func findFirstOpenWindow(now clock.Millis, windows topology.BudgetWindows) topology.BudgetWindow {
+	return max(windows.WindowAt(now+clock.MaxSkew)-maxWindowCount, windows.WindowAt(now-maxDelay))
+}
+
+// FindFirstRetainedWindow returns the oldest window whose lines a ledger counts at now.
+func FindFirstRetainedWindow(now clock.Millis, windows topology.BudgetWindows) topology.BudgetWindow {
+	return findFirstOpenWindow(now-retention, windows)
 }
 
 // Line is the hash of a log line's text, and the bytes that its request was sent.

@@ -26,22 +26,27 @@ func TestRepeatedDeliveriesSumExactlyAndOverlappingOnesClosely(t *testing.T) {
 		"all lines in other batches":   {slices.AppendSeq(slices.Clone(deliveries), slices.Chunk(lines, 700)), 0.033},
 		"lines repeated in a delivery": {[][]Line{slices.Concat(lines, lines)}, 0.033},
 	} {
-		var edges [3]Total
-		var ledger Total
+		var edges [3]Set
+		var ledger Set
+		var versions [len(edges)]uint64
+		transferChanges := func(index int) {
+			changes := edges[index].EncodeChanges(versions[index])
+			ledger.MergeChanges(changes)
+			versions[index] = changes.Version
+		}
 		for _, delivery := range test.deliveries {
-			edge := &edges[random.IntN(len(edges))]
-			edge.AddDelivery(delivery)
-			if sent := edge.TakeMessage(Key{}, false); sent != nil && random.IntN(10) > 0 {
-				ledger.MergeMessage(sent)
+			index := random.IntN(len(edges))
+			edges[index].AddDelivery(Key{}, delivery)
+			if random.IntN(10) > 0 {
+				transferChanges(index)
 			}
 		}
-		// The whole samples make up for the lost messages.
 		for index := range edges {
-			if sent := edges[index].TakeMessage(Key{}, true); sent != nil {
-				ledger.MergeMessage(sent)
+			for versions[index] < edges[index].GetVersion() {
+				transferChanges(index)
 			}
 		}
-		if actual := ledger.SumBytes(); math.Abs(float64(actual-byteCount)) > test.maxError*float64(byteCount) {
+		if actual := ledger.SumBytes()[Key{}]; math.Abs(float64(actual-byteCount)) > test.maxError*float64(byteCount) {
 			t.Errorf("%s: %d bytes, expected %d with a relative error of at most %v", name, actual, byteCount, test.maxError)
 		}
 	}

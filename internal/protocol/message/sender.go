@@ -9,7 +9,7 @@ import (
 // IsAuthorized reports whether a node of role sender may send payload to a node of role receiver.
 func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 	switch payload.(type) {
-	case *EdgeHeartbeat, *EdgeHealth, *EventBatch, *TokenRequests, *AllowanceRequest, *LogSample, *ChannelUsage:
+	case *EdgeHeartbeat, *EdgeHealth, *EventBatch, *TokenRequests, *AllowanceRequest, *ChannelUsage:
 		return sender == config.RoleEdge
 	case *Summary:
 		return sender == config.RoleAggregator
@@ -29,6 +29,10 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return receiver == config.RoleLedger || sender == config.RoleEdge || sender == config.RoleLedger
 	case *Freeze:
 		return sender == config.RoleLedger || sender == config.RoleEdge && receiver == config.RoleEdge
+	case *LogChanges:
+		return (sender == config.RoleEdge || sender == config.RoleLedger) && receiver == config.RoleLedger
+	case *LogReceipt:
+		return sender == config.RoleLedger
 	case *NodeStatus:
 		return receiver == config.RoleLedger
 	case *ReplicaBatch:

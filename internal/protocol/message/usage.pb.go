@@ -21,7 +21,130 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// LogSample goes from an edge to the ledgers. It has a part of the linesample.Total of one PoP and budget window.
+// LogChanges goes from an edge or a ledger to the ledgers. It has the changes of the sender's linesample.Set between two
+// versions. It is also a frame of a ledger's samples.log, with either samples, or a sender's incarnation and version.
+type LogChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	AfterVersion  uint64                 `protobuf:"varint,2,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Samples       []*LogSample           `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogChanges) Reset() {
+	*x = LogChanges{}
+	mi := &file_usage_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogChanges) ProtoMessage() {}
+
+func (x *LogChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogChanges.ProtoReflect.Descriptor instead.
+func (*LogChanges) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LogChanges) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LogChanges) GetAfterVersion() uint64 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
+func (x *LogChanges) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LogChanges) GetSamples() []*LogSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+// LogReceipt says that a ledger's disk has the changes of one incarnation up to version.
+type LogReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogReceipt) Reset() {
+	*x = LogReceipt{}
+	mi := &file_usage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogReceipt) ProtoMessage() {}
+
+func (x *LogReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogReceipt.ProtoReflect.Descriptor instead.
+func (*LogReceipt) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogReceipt) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LogReceipt) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// LogSample has a part of the linesample.Total of one PoP and budget window.
 type LogSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Window        int64                  `protobuf:"zigzag64,1,opt,name=window,proto3" json:"window,omitempty"`
@@ -35,7 +158,7 @@ type LogSample struct {
 
 func (x *LogSample) Reset() {
 	*x = LogSample{}
-	mi := &file_usage_proto_msgTypes[0]
+	mi := &file_usage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +170,7 @@ func (x *LogSample) String() string {
 func (*LogSample) ProtoMessage() {}
 
 func (x *LogSample) ProtoReflect() protoreflect.Message {
-	mi := &file_usage_proto_msgTypes[0]
+	mi := &file_usage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +183,7 @@ func (x *LogSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSample.ProtoReflect.Descriptor instead.
 func (*LogSample) Descriptor() ([]byte, []int) {
-	return file_usage_proto_rawDescGZIP(), []int{0}
+	return file_usage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogSample) GetWindow() int64 {
@@ -110,7 +233,7 @@ type LogLines struct {
 
 func (x *LogLines) Reset() {
 	*x = LogLines{}
-	mi := &file_usage_proto_msgTypes[1]
+	mi := &file_usage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +245,7 @@ func (x *LogLines) String() string {
 func (*LogLines) ProtoMessage() {}
 
 func (x *LogLines) ProtoReflect() protoreflect.Message {
-	mi := &file_usage_proto_msgTypes[1]
+	mi := &file_usage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +258,7 @@ func (x *LogLines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogLines.ProtoReflect.Descriptor instead.
 func (*LogLines) Descriptor() ([]byte, []int) {
-	return file_usage_proto_rawDescGZIP(), []int{1}
+	return file_usage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogLines) GetHashes() []uint64 {
@@ -170,7 +293,7 @@ type ChannelUsage struct {
 
 func (x *ChannelUsage) Reset() {
 	*x = ChannelUsage{}
-	mi := &file_usage_proto_msgTypes[2]
+	mi := &file_usage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +305,7 @@ func (x *ChannelUsage) String() string {
 func (*ChannelUsage) ProtoMessage() {}
 
 func (x *ChannelUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_usage_proto_msgTypes[2]
+	mi := &file_usage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +318,7 @@ func (x *ChannelUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelUsage.ProtoReflect.Descriptor instead.
 func (*ChannelUsage) Descriptor() ([]byte, []int) {
-	return file_usage_proto_rawDescGZIP(), []int{2}
+	return file_usage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChannelUsage) GetMicros() []int64 {
@@ -209,7 +332,17 @@ var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
 	"\n" +
-	"\vusage.proto\x12\x05steer\"\xae\x01\n" +
+	"\vusage.proto\x12\x05steer\"\x99\x01\n" +
+	"\n" +
+	"LogChanges\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12#\n" +
+	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12*\n" +
+	"\asamples\x18\x04 \x03(\v2\x10.steer.LogSampleR\asamples\"H\n" +
+	"\n" +
+	"LogReceipt\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xae\x01\n" +
 	"\tLogSample\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12\x10\n" +
 	"\x03pop\x18\x02 \x01(\rR\x03pop\x12%\n" +
@@ -241,20 +374,23 @@ func file_usage_proto_rawDescGZIP() []byte {
 	return file_usage_proto_rawDescData
 }
 
-var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_usage_proto_goTypes = []any{
-	(*LogSample)(nil),    // 0: steer.LogSample
-	(*LogLines)(nil),     // 1: steer.LogLines
-	(*ChannelUsage)(nil), // 2: steer.ChannelUsage
+	(*LogChanges)(nil),   // 0: steer.LogChanges
+	(*LogReceipt)(nil),   // 1: steer.LogReceipt
+	(*LogSample)(nil),    // 2: steer.LogSample
+	(*LogLines)(nil),     // 3: steer.LogLines
+	(*ChannelUsage)(nil), // 4: steer.ChannelUsage
 }
 var file_usage_proto_depIdxs = []int32{
-	1, // 0: steer.LogSample.lines:type_name -> steer.LogLines
-	1, // 1: steer.LogSample.deliveries:type_name -> steer.LogLines
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: steer.LogChanges.samples:type_name -> steer.LogSample
+	3, // 1: steer.LogSample.lines:type_name -> steer.LogLines
+	3, // 2: steer.LogSample.deliveries:type_name -> steer.LogLines
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_usage_proto_init() }
@@ -268,7 +404,7 @@ func file_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_usage_proto_rawDesc), len(file_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,161 @@
+package ledger
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/linesample"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
+	"kiwara.example/steer/internal/storage/durable"
+	"kiwara.example/steer/internal/storage/vfs"
+)
+
+const (
+	logStoreFile = "samples.log"
+	// The file is rewritten once it exceeds twice its rewritten size plus logStoreSlack.
+	logStoreSlack = 4 << 20
+	// logSourceTimeout is how long a silent source is remembered. It sends everything again if it returns later.
+	logSourceTimeout = 10 * clock.Minute
+	// logStoreRetryInterval follows a failed write.
+	logStoreRetryInterval = clock.Second
+)
+
+// logStore keeps the samples of the CDN logs on this replica's disk. They can have over 100 MB, so they are not in the
+// replicated state, whose snapshot is in every audit segment. Samples merge in any order, so they need no consensus: an edge
+// confirms a line once a majority has stored it, and the replicas publish what they have to each other.
+type logStore struct {
+	linesample.Publisher
+	// sources is keyed by incarnation.
+	sources map[uint64]*logSource
+	// write, unless nil, stores the changes up to writtenVersion and each source's writtenVersion.
+	write          *durable.Task
+	writtenVersion uint64
+	// fileSize is 0 if the next write must replace the file.
+	fileSize, rewrittenSize int
+	isDirty                 bool
+	retryAt                 clock.Millis
+}
+
+// logSource is how far the store has followed one process of an edge or ledger.
+type logSource struct {
+	node                                         topology.NodeID
+	receivedAt                                   clock.Millis
+	mergedVersion, writtenVersion, storedVersion uint64
+}
+
+// openLogStore reads the file up to any damage. The other replicas and the edges send the rest again.
+func openLogStore(env *role.Environment) (*logStore, error) {
+	s := &logStore{sources: map[uint64]*logSource{}}
+	content, err := durable.ReadFrames(env.FileSystem, filepath.Join(env.DataDirectory, logStoreFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.IsUnreadable(err) {
+		return nil, err
+	}
+	for {
+		var changes message.LogChanges
+		size, err := durable.ParseFrame(content, &changes)
+		if err != nil {
+			break
+		}
+		content = content[size:]
+		s.MergeChanges(&changes)
+		if changes.Incarnation != 0 {
+			s.sources[changes.Incarnation] = &logSource{receivedAt: env.StartedAt, mergedVersion: changes.Version}
+		}
+		// The previous process may have ended before its sync.
+		s.isDirty = true
+	}
+	return s, nil
+}
+
+func (s *logStore) receiveChanges(now clock.Millis, env *role.Environment, from topology.NodeID, changes *message.LogChanges) {
+	source := s.sources[changes.Incarnation]
+	if source == nil {
+		source = &logSource{}
+		s.sources[changes.Incarnation] = source
+	}
+	source.node, source.receivedAt = from, now
+	if changes.AfterVersion <= source.mergedVersion && changes.Version > source.mergedVersion {
+		s.MergeChanges(changes)
+		source.mergedVersion = changes.Version
+		s.isDirty = true
+	}
+	if source.storedVersion == source.mergedVersion {
+		env.Send(from, &message.LogReceipt{Incarnation: changes.Incarnation, Version: source.storedVersion})
+	}
+}
+
+// flush confirms a finished write, and starts the next. A failed write delays only the receipts.
+func (s *logStore) flush(now clock.Millis, env *role.Environment) {
+	if s.write != nil && s.write.IsDone() {
+		if err := s.write.Wait(); err != nil {
+			env.Logger.Error("log samples not stored", "error", err)
+			s.fileSize, s.isDirty, s.retryAt = 0, true, now+logStoreRetryInterval
+		} else {
+			s.sendReceipts(env)
+		}
+		s.write = nil
+	}
+	if s.write == nil && s.isDirty && now >= s.retryAt {
+		s.startWrite(now, env)
+	}
+}
+
+func (s *logStore) sendReceipts(env *role.Environment) {
+	for _, incarnation := range slices.Sorted(maps.Keys(s.sources)) {
+		source := s.sources[incarnation]
+		if source.storedVersion < source.writtenVersion && source.node != "" {
+			env.Send(source.node, &message.LogReceipt{Incarnation: incarnation, Version: source.writtenVersion})
+		}
+		source.storedVersion = source.writtenVersion
+	}
+}
+
+// startWrite puts the sources' versions after the samples, so that no valid prefix of the file claims more than it has.
+func (s *logStore) startWrite(now clock.Millis, env *role.Environment) {
+	maps.DeleteFunc(s.sources, func(_ uint64, source *logSource) bool { return now-source.receivedAt > logSourceTimeout })
+	if s.fileSize == 0 || s.fileSize > 2*s.rewrittenSize+logStoreSlack {
+		s.fileSize, s.writtenVersion = 0, 0
+	}
+	var frames []*message.LogChanges
+	for s.writtenVersion < s.GetVersion() {
+		frames = append(frames, s.EncodeChanges(s.writtenVersion))
+		s.writtenVersion = frames[len(frames)-1].Version
+	}
+	for _, incarnation := range slices.Sorted(maps.Keys(s.sources)) {
+		if source := s.sources[incarnation]; source.mergedVersion > source.writtenVersion || s.fileSize == 0 && source.mergedVersion > 0 {
+			frames = append(frames, &message.LogChanges{Incarnation: incarnation, Version: source.mergedVersion})
+			source.writtenVersion = source.mergedVersion
+		}
+	}
+	var content []byte
+	for _, frame := range frames {
+		content = durable.AppendFrame(content, frame)
+	}
+	offset := s.fileSize
+	s.fileSize += len(content)
+	if offset == 0 {
+		s.rewrittenSize = s.fileSize
+	}
+	s.isDirty = false
+	fileSystem, path := env.FileSystem, filepath.Join(env.DataDirectory, logStoreFile)
+	s.write = env.RunInBackground.Start(func() error { return writeFileAt(fileSystem, path, content, offset) })
+}
+
+// writeFileAt appends content to a file of the size offset, or replaces the file if that is 0.
+func writeFileAt(fileSystem vfs.FS, path string, content []byte, offset int) error {
+	if offset == 0 {
+		return durable.WriteFile(fileSystem, path, content)
+	}
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, int64(offset))
+	return errors.Join(err, file.Sync(), file.Close())
+}

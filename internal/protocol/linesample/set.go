@@ -1,0 +1,170 @@
+package linesample
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// maxChangeCount bounds one message to about 350 kB.
+const maxChangeCount = 2 * ExactCount
+
+// Set has the Total of each Key, and numbers its changes, so that another Set can follow it from any version. The zero value
+// is empty.
+type Set struct {
+	totals map[Key]*keyedTotal
+	// changes is in the order of the versions. It has every entry that a total still holds.
+	changes []change
+	version uint64
+	// compactedCount is the length of changes after the last compaction.
+	compactedCount int
+	// firstWindow is the oldest window that has not expired. It is valid if hasFirstWindow.
+	firstWindow    topology.BudgetWindow
+	hasFirstWindow bool
+}
+
+type keyedTotal struct {
+	Key
+	Total
+}
+
+type change struct {
+	version uint64
+	total   *keyedTotal
+	line    Line
+	kind    entryKind
+}
+
+// GetVersion returns the number of changes so far.
+func (s *Set) GetVersion() uint64 { return s.version }
+
+// SumBytes returns the bytes of each key.
+func (s *Set) SumBytes() map[Key]int64 {
+	byteCounts := make(map[Key]int64, len(s.totals))
+	for key, total := range s.totals {
+		byteCounts[key] = total.SumBytes()
+	}
+	return byteCounts
+}
+
+// AddDelivery adds the lines of one request.
+func (s *Set) AddDelivery(key Key, lines []Line) {
+	total := s.openTotal(key)
+	var delivery Line
+	for _, line := range lines {
+		delivery.Hash += line.Hash
+		delivery.ByteCount += line.ByteCount
+	}
+	for index, line := range lines {
+		// With the index, a line that is repeated inside the delivery is an overlap too.
+		line.Delivery = uint32(delivery.Hash) + uint32(index)
+		s.addEntry(total, lineEntry, line)
+	}
+	// The delivery is last, so that no follower counts it before it knows of an overlap.
+	s.addEntry(total, deliveryEntry, delivery)
+}
+
+func (s *Set) openTotal(key Key) *keyedTotal {
+	if s.totals == nil {
+		s.totals = map[Key]*keyedTotal{}
+	}
+	if s.totals[key] == nil {
+		s.totals[key] = &keyedTotal{Key: key}
+	}
+	return s.totals[key]
+}
+
+func (s *Set) addEntry(total *keyedTotal, kind entryKind, line Line) {
+	hadOverlap := total.lines.hasOverlap
+	if !total.addEntry(kind, line) {
+		return
+	}
+	if total.lines.hasOverlap != hadOverlap {
+		kind = overlapEntry
+	}
+	s.version++
+	s.changes = append(s.changes, change{s.version, total, line, kind})
+	if len(s.changes) > 2*s.compactedCount+maxChangeCount {
+		s.compact()
+	}
+}
+
+func (s *Set) compact() {
+	s.changes = slices.DeleteFunc(s.changes, func(c change) bool { return s.isExpired(c.total.Key) || !c.total.holdsEntry(c.kind, c.line) })
+	s.compactedCount = len(s.changes)
+}
+
+func (s *Set) isExpired(key Key) bool { return s.hasFirstWindow && key.Window < s.firstWindow }
+
+// DeleteExpired deletes the totals that no ledger counts any more.
+func (s *Set) DeleteExpired(now clock.Millis, windows topology.BudgetWindows) {
+	first := FindFirstRetainedWindow(now, windows)
+	if s.hasFirstWindow && first == s.firstWindow {
+		return
+	}
+	s.firstWindow, s.hasFirstWindow = first, true
+	maps.DeleteFunc(s.totals, func(key Key, _ *keyedTotal) bool { return s.isExpired(key) })
+	s.compact()
+}
+
+// EncodeChanges returns the first changes after afterVersion. Their version is below that of s if more follow.
+func (s *Set) EncodeChanges(afterVersion uint64) *message.LogChanges {
+	first, _ := slices.BinarySearchFunc(s.changes, afterVersion+1, func(c change, version uint64) int { return cmp.Compare(c.version, version) })
+	changes := s.changes[first:]
+	encoded := &message.LogChanges{AfterVersion: afterVersion, Version: s.version}
+	if len(changes) > maxChangeCount {
+		changes = changes[:maxChangeCount]
+		encoded.Version = changes[maxChangeCount-1].version
+	}
+	sampleByTotal := map[*keyedTotal]*message.LogSample{}
+	for _, c := range changes {
+		sample := sampleByTotal[c.total]
+		if sample == nil {
+			sample = &message.LogSample{
+				Window: int64(c.total.Window), Pop: uint32(c.total.Pop), Lines: &message.LogLines{}, Deliveries: &message.LogLines{}, HasOverlap: c.total.lines.hasOverlap,
+			}
+			sampleByTotal[c.total] = sample
+			encoded.Samples = append(encoded.Samples, sample)
+		}
+		switch c.kind {
+		case lineEntry:
+			appendLine(sample.Lines, c.line)
+		case deliveryEntry:
+			appendLine(sample.Deliveries, c.line)
+		case overlapEntry:
+		}
+	}
+	return encoded
+}
+
+func appendLine(encoded *message.LogLines, line Line) {
+	encoded.Hashes = append(encoded.Hashes, line.Hash)
+	encoded.ByteCounts = append(encoded.ByteCounts, line.ByteCount)
+	encoded.Deliveries = append(encoded.Deliveries, line.Delivery)
+}
+
+// MergeChanges adds the changes of another Set.
+func (s *Set) MergeChanges(received *message.LogChanges) {
+	for _, sample := range received.Samples {
+		key := Key{Window: topology.BudgetWindow(sample.Window), Pop: topology.PopID(sample.Pop)}
+		if s.isExpired(key) {
+			continue
+		}
+		total := s.openTotal(key)
+		if sample.HasOverlap {
+			s.addEntry(total, overlapEntry, Line{})
+		}
+		s.addEncoded(total, lineEntry, sample.Lines)
+		s.addEncoded(total, deliveryEntry, sample.Deliveries)
+	}
+}
+
+func (s *Set) addEncoded(total *keyedTotal, kind entryKind, encoded *message.LogLines) {
+	for index := range min(len(encoded.GetHashes()), len(encoded.GetByteCounts()), len(encoded.GetDeliveries())) {
+		s.addEntry(total, kind, Line{encoded.Hashes[index], encoded.ByteCounts[index], encoded.Deliveries[index]})
+	}
+}
