@@ -59,6 +59,8 @@ type popState struct {
 	// lastReport is the newest report with an advert, and meterReportedAt the time of the newest with a reading.
 	lastReport      telemetry.PopReport
 	meterReportedAt clock.Millis
+	// meteredAt is the time of that reading.
+	meteredAt clock.Millis
 	// peakCapacityKbps lets the ledger judge the readings.
 	peakCapacityKbps int64
 	// earlyReports are those accepted while the agent may still restore a snapshot.

@@ -14,12 +14,14 @@ const (
 	maxPendingReadingCount = 4096
 )
 
-// queueReading queues the meter reading of report for the ledger, unless a later report has been taken.
+// queueReading queues the meter reading of report for the ledger, unless a later report has been taken. Reports
+// with one time may have different readings, which the ledger sorts.
 func (a *Agent) queueReading(p *popState, report telemetry.PopReport) {
-	if report.MeteredAt == 0 || report.At <= p.meterReportedAt || len(a.pendingReadings) >= maxPendingReadingCount {
+	isNew := report.At > p.meterReportedAt || report.At == p.meterReportedAt && report.MeteredAt != p.meteredAt
+	if report.MeteredAt == 0 || !isNew || len(a.pendingReadings) >= maxPendingReadingCount {
 		return
 	}
-	p.meterReportedAt = report.At
+	p.meterReportedAt, p.meteredAt = report.At, report.MeteredAt
 	declaredKbps := int64(a.env.Settings.Topology.Deployment.Pops[report.Pop].CapacityKbps)
 	p.peakCapacityKbps = max(p.peakCapacityKbps, declaredKbps, report.CapacityKbps, report.LoadKbps, p.lastReport.CapacityKbps)
 	a.pendingReadings = p.boundary.AppendReading(a.pendingReadings, a.env.Settings.Topology.Windows, &message.MeterReading{

@@ -1,50 +1,39 @@
 package reporter
 
 import (
-	"bufio"
+	"compress/gzip"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
 const (
-	// maxLineBytes is the edges' limit for a line. nginx refuses a request with enough header bytes to reach it.
-	maxLineBytes = 64 << 10
 	// rotationTimeout is how long a renamed file must be idle before it is closed. nginx writes to it until it is signaled.
 	rotationTimeout = clock.Minute
+	// minRotationInterval is the longest time between two refreshes in which no file can have come and gone.
+	minRotationInterval = 10 * clock.Second
 )
 
-// logPosition is the end of the last whole line that was read from a file.
-type logPosition struct {
-	Inode  uint64 `json:"inode"`
-	Offset int64  `json:"offset"`
-}
-
-type logFile struct {
-	logPosition
-	file *os.File
-	// size is from the last refresh. activeAt is when the file last grew, or had the log's path.
-	size     int64
-	activeAt clock.Millis
-}
+// rotationSuffix matches what a rotation appends to the log's name: a number or a date.
+var rotationSuffix = regexp.MustCompile(`^[._-]\d`)
 
 // logFollower reads each line of a log once, across rotations and restarts.
 type logFollower struct {
 	path string
-	// files are the rotated files that may still grow, and then the current one.
+	// files are the current file, and the rotated ones that may still grow.
 	files []*logFile
-	// hasMissingFile means that openAt did not find one of its files.
-	hasMissingFile bool
+	// current is the file that had path at refreshedAt, or nil.
+	current     *logFile
+	refreshedAt clock.Millis
+	// newestFirstAt is the highest time of any known file's first line. A file with a higher one has not been read.
+	newestFirstAt clock.Millis
 }
-
-func getInode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
 // openFile returns the element of f.files for the file that has path now.
 func (f *logFollower) openFile(path string) (*logFile, error) {
@@ -68,16 +57,17 @@ func (f *logFollower) openAtEnd() error {
 	current, err := f.openFile(f.path)
 	if err == nil {
 		current.Offset = current.size
+		_, err = current.refresh()
 	}
 	return err
 }
 
 // openAt finds the files of positions, to whose names a rotation may have appended a suffix.
-func (f *logFollower) openAt(positions []logPosition) error {
+func (f *logFollower) openAt(positions []logPosition) (hasMissingFile bool, _ error) {
 	directory := filepath.Dir(f.path)
 	entries, err := os.ReadDir(directory)
 	if err != nil {
-		return err
+		return false, err
 	}
 	for _, position := range positions {
 		index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool {
@@ -85,16 +75,16 @@ func (f *logFollower) openAt(positions []logPosition) error {
 			return err == nil && getInode(info) == position.Inode && strings.HasPrefix(entry.Name(), filepath.Base(f.path))
 		})
 		if index < 0 {
-			f.hasMissingFile = true
+			hasMissingFile = true
 			continue
 		}
 		opened, err := f.openFile(filepath.Join(directory, entries[index].Name()))
 		if err != nil {
-			return err
+			return false, err
 		}
-		opened.Offset = position.Offset
+		opened.logPosition = position
 	}
-	return nil
+	return hasMissingFile, nil
 }
 
 // refresh follows a rotation or a truncation. It reports whether lines may have been lost since the previous call.
@@ -103,30 +93,114 @@ func (f *logFollower) refresh(now clock.Millis) (hasLostLines bool, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	hasLostLines = f.hasMissingFile
-	f.hasMissingFile = false
 	for _, open := range f.files {
-		info, err := open.file.Stat()
+		isChanged, err := open.refresh()
 		if err != nil {
 			return false, err
 		}
-		open.size = info.Size()
-		if open.size < open.Offset {
-			open.Offset = 0
-			hasLostLines = true
+		hasLostLines = hasLostLines || isChanged
+	}
+	// A file that was empty shows no sign of having been copied and truncated.
+	if hasLostLines || current == nil || current != f.current || current.Offset == 0 {
+		hasCompressedFile, err := f.openUnreadFiles()
+		if err != nil {
+			return false, err
 		}
-		// Until the current file has a line, nginx may not have reopened the log.
-		if open == current || current == nil || current.size == 0 {
+		// Whatever has removed the previous file may have removed later ones while this process was paused.
+		hasLostLines = hasLostLines || hasCompressedFile || f.current != nil && f.current.isDeleted && now-f.refreshedAt > minRotationInterval
+	}
+	f.current, f.refreshedAt = current, now
+	for _, open := range f.files {
+		f.newestFirstAt = max(f.newestFirstAt, open.firstAt)
+		if open == current || !f.isReopened() || open.activeAt == 0 {
 			open.activeAt = now
 		}
 	}
 	return hasLostLines, nil
 }
 
-// readLines passes each new whole line to handle, which must not retain it, and closes the idle rotated files.
-func (f *logFollower) readLines(now clock.Millis, handle func(line []byte)) error {
+// isReopened reports whether nginx writes to the current file.
+func (f *logFollower) isReopened() bool { return f.current != nil && f.current.size > 0 }
+
+// rotatedFile is a file in the log's directory that a rotation has left.
+type rotatedFile struct {
+	path    string
+	firstAt clock.Millis
+}
+
+func (f *logFollower) listRotatedFiles() (rotated []rotatedFile, err error) {
+	entries, err := os.ReadDir(filepath.Dir(f.path))
+	for _, entry := range entries {
+		if suffix, found := strings.CutPrefix(entry.Name(), filepath.Base(f.path)); found && rotationSuffix.MatchString(suffix) {
+			rotated = append(rotated, rotatedFile{f.path + suffix, readFirstTime(f.path + suffix)})
+		}
+	}
+	return rotated, err
+}
+
+// readFirstTime returns the time of a file's first line, or 0 if that cannot be read.
+func readFirstTime(path string) clock.Millis {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	var line []byte
+	if !isCompressed(path) {
+		line, _ = readFirstLine(file)
+	} else if content, err := gzip.NewReader(file); err == nil {
+		line, _ = readFirstLine(content)
+	}
+	return parseTime(line)
+}
+
+func isCompressed(path string) bool { return filepath.Ext(path) == ".gz" }
+
+// skipRotatedFiles marks every rotated file that exists as read.
+func (f *logFollower) skipRotatedFiles() error {
+	rotated, err := f.listRotatedFiles()
+	for _, file := range rotated {
+		f.newestFirstAt = max(f.newestFirstAt, file.firstAt)
+	}
+	return err
+}
+
+// openUnreadFiles opens the files that have had the log's path only between two refreshes, and reports any that is compressed.
+func (f *logFollower) openUnreadFiles() (hasCompressedFile bool, _ error) {
+	rotated, err := f.listRotatedFiles()
+	if err != nil {
+		return false, err
+	}
+	knownFirstAt := f.newestFirstAt
+	for _, file := range rotated {
+		if file.firstAt <= knownFirstAt || slices.ContainsFunc(f.files, func(open *logFile) bool { return open.firstAt == file.firstAt }) {
+			continue
+		}
+		f.newestFirstAt = max(f.newestFirstAt, file.firstAt)
+		if isCompressed(file.path) {
+			hasCompressedFile = true
+			continue
+		}
+		opened, err := f.openFile(file.path)
+		if err == nil {
+			_, err = opened.refresh()
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return hasCompressedFile, nil
+}
+
+// readLines passes each new whole line to handle, which must not retain it, and returns its time. It closes the idle rotated files.
+func (f *logFollower) readLines(now clock.Millis, handle func(line []byte) clock.Millis) error {
 	for _, open := range f.files {
-		if err := open.readLines(now, handle); err != nil {
+		err := open.advance(func(line []byte) bool {
+			open.LastAt = max(open.LastAt, handle(line))
+			open.activeAt = now
+			return true
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -140,26 +214,12 @@ func (f *logFollower) readLines(now clock.Millis, handle func(line []byte)) erro
 	return nil
 }
 
-// readLines passes a line above maxLineBytes in pieces, each of which is an invalid line.
-func (l *logFile) readLines(now clock.Millis, handle func(line []byte)) error {
-	reader := bufio.NewReaderSize(io.NewSectionReader(l.file, l.Offset, l.size-l.Offset), maxLineBytes)
-	for {
-		line, err := reader.ReadSlice('\n')
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
-			return err
-		}
-		handle(line)
-		l.Offset += int64(len(line))
-		l.activeAt = now
-	}
-}
-
+// listPositions omits a deleted file that is finished, whose absence after a restart would look like a loss.
 func (f *logFollower) listPositions() (positions []logPosition) {
 	for _, open := range f.files {
-		positions = append(positions, open.logPosition)
+		if !open.isDeleted || open.activeAt == f.refreshedAt {
+			positions = append(positions, open.logPosition)
+		}
 	}
 	return positions
 }

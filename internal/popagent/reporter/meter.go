@@ -1,6 +1,7 @@
 package reporter
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 const (
 	stateVersion = 1
+	bootIDPath   = "/proc/sys/kernel/random/boot_id"
 	// loadPeriod spans two segments, since viewers of a live stream download in bursts. loadStep is its resolution.
 	loadPeriod              = 4 * clock.Second
 	loadStep   clock.Millis = 100
@@ -28,12 +30,14 @@ const (
 // meter counts the bytes in the access log.
 //
 // Invariant: cumulativeBytes and the log's positions are saved together, so after a crash each line still counts once.
-// Whenever lines may have been lost, epoch changes, which makes the ledger estimate their bytes.
+// Whenever lines may have been lost, epoch changes, which makes the ledger estimate their bytes. A reading is saved before it
+// is reported, so a new epoch repeats no reported line.
 type meter struct {
 	log             *logFollower
 	statePath       string
 	logger          *slog.Logger
 	parser          fastjson.Parser
+	bootID          string
 	epoch           uint64
 	cumulativeBytes int64
 	// recentBytes holds the bytes of the last loadPeriod, by time / loadStep.
@@ -47,11 +51,17 @@ type savedState struct {
 	MeterEpoch      uint64        `json:"meter_epoch"`
 	CumulativeBytes int64         `json:"cumulative_bytes"`
 	Files           []logPosition `json:"files"`
+	// NewestFirstAt is that of the logFollower. Earlier releases saved neither it nor BootID.
+	NewestFirstAt *clock.Millis `json:"newest_first_at_ms"`
+	BootID        string        `json:"boot_id"`
 }
 
 // openMeter continues from the state file. Without one, it starts a new counter at the log's end.
 func openMeter(logPath, statePath string, logger *slog.Logger) (*meter, error) {
 	m := &meter{log: &logFollower{path: logPath}, statePath: statePath, logger: logger, recentBytes: map[clock.Millis]int64{}}
+	// Without it, a power loss is noticed only if it removes lines that were read.
+	bootID, _ := os.ReadFile(bootIDPath)
+	m.bootID = string(bytes.TrimSpace(bootID))
 	err := m.load()
 	if err == nil {
 		err = m.save()
@@ -67,7 +77,7 @@ func (m *meter) load() error {
 	content, err := os.ReadFile(m.statePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		m.restartCounter()
-		return m.log.openAtEnd()
+		return errors.Join(m.log.openAtEnd(), m.log.skipRotatedFiles())
 	}
 	if err != nil {
 		return err
@@ -78,15 +88,32 @@ func (m *meter) load() error {
 	}
 	m.epoch = saved.MeterEpoch
 	m.cumulativeBytes = saved.CumulativeBytes
-	return m.log.openAt(saved.Files)
-}
-
-func (m *meter) save() error {
-	content, err := json.Marshal(savedState{stateVersion, m.epoch, m.cumulativeBytes, m.log.listPositions()})
-	if err != nil {
+	if saved.NewestFirstAt != nil {
+		m.log.newestFirstAt = *saved.NewestFirstAt
+	} else if err := m.log.skipRotatedFiles(); err != nil {
 		return err
 	}
-	return durable.WriteFile(vfs.Default, m.statePath, content)
+	hasMissingFile, err := m.log.openAt(saved.Files)
+	// nginx does not sync its log, so the end of a boot may have removed lines.
+	if hasMissingFile || saved.BootID != "" && saved.BootID != m.bootID {
+		m.logger.Warn("a log file is missing or the machine has restarted; starting a new meter_epoch")
+		m.restartCounter()
+	}
+	return err
+}
+
+func (m *meter) save() error { return m.prepareSave()() }
+
+// prepareSave returns a function that saves the present state, and that another goroutine may call.
+func (m *meter) prepareSave() func() error {
+	state := savedState{stateVersion, m.epoch, m.cumulativeBytes, m.log.listPositions(), new(m.log.newestFirstAt), m.bootID}
+	return func() error {
+		content, err := json.Marshal(state)
+		if err != nil {
+			return err
+		}
+		return durable.WriteFile(vfs.Default, m.statePath, content)
+	}
 }
 
 func (m *meter) restartCounter() {
@@ -102,19 +129,20 @@ func (m *meter) read(now clock.Millis, ship func(lines []byte)) error {
 		return err
 	}
 	if hasLostLines {
-		m.logger.Warn("the access log was truncated or deleted before it was read; starting a new meter_epoch")
+		m.logger.Warn("the access log was truncated, compressed or deleted before it was read; starting a new meter_epoch")
 		m.restartCounter()
 	}
 	var batch []byte
-	err = m.log.readLines(now, func(line []byte) {
-		if now-m.countLine(now, line) > telemetry.MaxWindow {
-			return
+	err = m.log.readLines(now, func(line []byte) clock.Millis {
+		line, at := m.countLine(now, line)
+		if now-at <= telemetry.MaxWindow {
+			batch = append(batch, line...)
 		}
-		batch = append(batch, line...)
 		if len(batch) >= maxBatchBytes {
 			ship(batch)
 			batch = nil
 		}
+		return at
 	})
 	if len(batch) > 0 {
 		ship(batch)
@@ -122,37 +150,53 @@ func (m *meter) read(now clock.Millis, ship func(lines []byte)) error {
 	return err
 }
 
-// countLine returns the time of line, or 0 if it is invalid.
-func (m *meter) countLine(now clock.Millis, line []byte) clock.Millis {
-	at, byteCount, err := m.parseLine(line)
+// countLine returns the valid part of text and its time, which is 0 if there is none.
+func (m *meter) countLine(now clock.Millis, text []byte) ([]byte, clock.Millis) {
+	line, at, byteCount, err := parseLine(&m.parser, text)
 	if err != nil {
 		if now-m.warnedAt >= clock.Minute {
 			m.warnedAt = now
 			m.logger.Error("an access log line is not metered; use the log format of pop.conf", "error", err)
 		}
-		return 0
+		return nil, 0
 	}
 	m.cumulativeBytes += byteCount
 	if now-at <= loadPeriod {
 		m.recentBytes[min(at, now)/loadStep] += byteCount
 	}
-	return at
+	return line, at
 }
 
-func (m *meter) parseLine(line []byte) (at clock.Millis, byteCount int64, err error) {
-	record, err := m.parser.ParseBytes(line)
+// parseLine skips the start of a line that a power loss or a full disk has cut off, after which nginx appends the next one.
+func parseLine(parser *fastjson.Parser, text []byte) (line []byte, at clock.Millis, byteCount int64, err error) {
+	line = text
+	record, err := parser.ParseBytes(line)
+	if err != nil {
+		line = text[max(0, bytes.LastIndex(text, []byte(`{"time":`))):]
+		record, err = parser.ParseBytes(line)
+	}
 	if err != nil {
 		// The parser's message would quote the line, and its playback token.
-		return 0, 0, errors.New("the line is not JSON")
+		return nil, 0, 0, errors.New("the line is not JSON")
 	}
 	seconds := record.GetFloat64("time")
 	if sent := record.Get("bytes"); sent != nil && seconds > 0 {
 		byteCount, err = sent.Int64()
 		if err == nil && byteCount >= 0 {
-			return clock.Millis(1000 * seconds), byteCount, nil
+			return line, clock.Millis(1000 * seconds), byteCount, nil
 		}
 	}
-	return 0, 0, errors.New("the members time and bytes must be numbers that are not negative")
+	return nil, 0, 0, errors.New("the members time and bytes must be numbers that are not negative")
+}
+
+var spareParsers fastjson.ParserPool
+
+// parseTime returns 0 for an invalid line.
+func parseTime(text []byte) clock.Millis {
+	parser := spareParsers.Get()
+	defer spareParsers.Put(parser)
+	_, at, _, _ := parseLine(parser, text)
+	return at
 }
 
 // computeLoadKbps returns the mean over loadPeriod.

@@ -4,7 +4,6 @@ package reporter
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -19,7 +18,8 @@ import (
 const (
 	logInterval    = 250 * time.Millisecond
 	reportInterval = time.Second
-	saveInterval   = 5 * time.Second
+	// saveTimeout is how long a report waits for the disk. It then repeats the last saved reading.
+	saveTimeout = 200 * time.Millisecond
 	// advertLifetime covers several lost reports. A longer one would prolong a pop-agent's takeover.
 	advertLifetime = 10 * clock.Second
 	// targetUtilization is the share of its capacity up to which the PoP takes new viewers.
@@ -57,6 +57,16 @@ type reporter struct {
 	shippers     []*shipper
 	isNginxUp    atomic.Bool
 	lastAdvertAt clock.Millis
+	// saving delivers the reading that is being saved, and is nil if none is.
+	saving chan reading
+	saved  reading
+}
+
+// reading is the meter's value at one time.
+type reading struct {
+	at              clock.Millis
+	epoch           uint64
+	cumulativeBytes int64
 }
 
 // Run reports until ctx is done, or until the access log cannot be read.
@@ -84,13 +94,16 @@ func Run(ctx context.Context, options Options) error {
 	r.isNginxUp.Store(true)
 	r.probeNginx(ctx)
 	running.Go(func() { r.watchNginx(ctx) })
-	return errors.Join(r.runTimers(ctx), m.save())
+	err = r.runTimers(ctx)
+	if r.saving != nil {
+		<-r.saving
+	}
+	return err
 }
 
 func (r *reporter) runTimers(ctx context.Context) error {
 	logTicks := time.Tick(logInterval)
 	reportTicks := time.Tick(reportInterval)
-	saveTicks := time.Tick(saveInterval)
 	for {
 		var err error
 		select {
@@ -100,11 +113,6 @@ func (r *reporter) runTimers(ctx context.Context) error {
 			err = r.readLog(clock.FromTime(time.Now()))
 		case <-reportTicks:
 			err = r.sendReport(clock.FromTime(time.Now()))
-		case <-saveTicks:
-			if saveErr := r.meter.save(); saveErr != nil {
-				// The previous state stays valid, so a full disk must not stop the adverts.
-				r.Logger.Error("saving the meter failed", "error", saveErr)
-			}
 		}
 		if err != nil {
 			return err
@@ -124,9 +132,10 @@ func (r *reporter) sendReport(now clock.Millis) error {
 	if err := r.readLog(now); err != nil {
 		return err
 	}
+	r.saveReading(now)
 	report := telemetry.PopReport{
 		At: now, ValidFor: advertLifetime, LoadKbps: r.meter.computeLoadKbps(now),
-		CumulativeBytes: r.meter.cumulativeBytes, MeterEpoch: r.meter.epoch, MeteredAt: now,
+		CumulativeBytes: r.saved.cumulativeBytes, MeterEpoch: r.saved.epoch, MeteredAt: r.saved.at,
 	}
 	if r.lastAdvertAt < now {
 		report.PreviousAt = r.lastAdvertAt
@@ -143,6 +152,29 @@ func (r *reporter) sendReport(now clock.Millis) error {
 		agent.Enqueue(popreport.NamedReport{Name: r.Pop, Report: report})
 	}
 	return nil
+}
+
+// saveReading advances r.saved. Neither a slow nor a full disk stops the adverts.
+func (r *reporter) saveReading(now clock.Millis) {
+	timeout := time.After(saveTimeout)
+	for r.saved.at != now {
+		if r.saving == nil {
+			saving, save := make(chan reading, 1), r.meter.prepareSave()
+			r.saving = saving
+			go func(next reading) {
+				if err := save(); err != nil {
+					r.Logger.Error("saving the meter failed", "error", err)
+				}
+				saving <- next
+			}(reading{now, r.meter.epoch, r.meter.cumulativeBytes})
+		}
+		select {
+		case r.saved = <-r.saving:
+			r.saving = nil
+		case <-timeout:
+			return
+		}
+	}
 }
 
 func (r *reporter) watchNginx(ctx context.Context) {
