@@ -54,3 +54,31 @@ func TestLateLinesCountOnceAtWhicheverEdgesTheyArrive(t *testing.T) {
 		return strings.Contains(output, expected)
 	})
 }
+
+func TestLogIsConfirmedOnlyOnceItsSpendIsStored(t *testing.T) {
+	t.Parallel()
+	const lineBytes = 1000
+	c := startDeclaredCluster(t)
+	entry := logtest.Entry{At: time.Now().Add(-time.Minute), Host: popHost, Token: string(mintTokens(t, c)[0]), Path: "/1.m4s", ByteCount: lineBytes}
+	secret, err := pki.ReadToken(c.SecretsDirectory, pki.LogStream)
+	require.NoError(t, err)
+	isConfirmed := func(edge string, requestID int) bool {
+		entry.RequestID = requestID
+		reply, err := logtest.BuildDelivery("cloudfront-realtime", secret, []logtest.Entry{entry}).Post(http.DefaultClient, pki.BuildBaseURL(c.findNode(edge).PublicAddress))
+		require.NoError(t, err)
+		return !strings.Contains(string(reply), "errorMessage")
+	}
+	launchertest.WaitUntil(t, "the first line is confirmed", func() bool { return isConfirmed("edge-1", 1) })
+	c.GetProcess("edge-1").Kill()
+	c.GetProcess("ledger-1").Kill()
+	if isConfirmed("edge-2", 2) {
+		t.Error("a line was confirmed while no ledger ran")
+	}
+	require.NoError(t, c.Start("ledger-1"))
+	launchertest.WaitUntil(t, "the repeated line is confirmed", func() bool { return isConfirmed("edge-2", 2) })
+	expected := fmt.Sprintf(",alpha,standard,%d,", 2*lineBytes)
+	launchertest.WaitUntil(t, "steer spend prints "+expected, func() bool {
+		output, _ := launchertest.RunCommand(c.Cluster, "spend")
+		return strings.Contains(output, expected)
+	})
+}

@@ -10,11 +10,8 @@ import (
 
 // sendLogLine reports one line of pop in the first window, which costs micros at the current price.
 func (w *world) sendLogLine(pop topology.PopID, hash uint64, micros float64) {
-	var set linesample.Set
-	set.AddDelivery(linesample.Key{Pop: pop}, []linesample.Line{{Hash: hash, ByteCount: int64(micros / float64(w.model.Topology.Pops[pop].Price) * 1e9)}})
-	changes := set.EncodeChanges(0)
-	changes.Incarnation = uint64(w.now) + hash
-	w.sendToLedgers(w.edges[0].name, changes)
+	line := linesample.Line{Hash: hash, ByteCount: int64(micros / float64(w.model.Topology.Pops[pop].Price) * 1e9)}
+	w.sendLogDelivery(w.edges[0].name, linesample.Key{Pop: pop}, []linesample.Line{line})
 }
 
 func declarePopsOfOneProvider(d *config.Deployment) {

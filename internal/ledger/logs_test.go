@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -15,12 +16,18 @@ func (w *world) sendLogs(firstHash uint64, capShare float64) {
 	for index := range uint64(100) {
 		lines = append(lines, linesample.Line{Hash: firstHash + index, ByteCount: int64(byteCount / 100)})
 	}
-	var total linesample.Total
-	total.AddDelivery(lines)
-	sample := total.TakeMessage(linesample.Key{}, false)
 	for _, e := range w.edges {
-		w.sendToLedgers(e.name, sample)
+		w.sendLogDelivery(e.name, linesample.Key{}, lines)
 	}
+}
+
+// sendLogDelivery sends lines to each ledger once, as a new process of edge does.
+func (w *world) sendLogDelivery(edge topology.NodeID, key linesample.Key, lines []linesample.Line) {
+	var set linesample.Set
+	set.AddDelivery(key, lines)
+	changes := set.EncodeChanges(0)
+	changes.Incarnation = uint64(w.now) + lines[0].Hash
+	w.sendToLedgers(edge, changes)
 }
 
 func TestLogsOnlyRaiseTheSpendAndCountOnce(t *testing.T) {

@@ -53,6 +53,14 @@ func readFirstLine(source io.Reader) ([]byte, error) {
 	return line, err
 }
 
+// hashFirstLine returns 0 for no line.
+func hashFirstLine(line []byte) uint64 {
+	if line == nil {
+		return 0
+	}
+	return xxhash.Sum64(line)
+}
+
 // refresh moves Offset to the first uncounted line if the file no longer has the content that was read. It reports whether
 // that was so.
 func (l *logFile) refresh() (hasLostLines bool, err error) {
@@ -71,10 +79,7 @@ func (l *logFile) refresh() (hasLostLines bool, err error) {
 		return false, err
 	}
 	l.firstAt = parseTime(firstLine)
-	var firstLineHash uint64
-	if firstLine != nil {
-		firstLineHash = xxhash.Sum64(firstLine)
-	}
+	firstLineHash := hashFirstLine(firstLine)
 	switch {
 	case l.FirstLineHash != 0 && l.FirstLineHash != firstLineHash:
 		l.logPosition = logPosition{Inode: l.Inode}

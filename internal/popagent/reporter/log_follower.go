@@ -71,8 +71,15 @@ func (f *logFollower) openAt(positions []logPosition) (hasMissingFile bool, _ er
 	}
 	for _, position := range positions {
 		index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool {
-			info, err := os.Stat(filepath.Join(directory, entry.Name()))
-			return err == nil && getInode(info) == position.Inode && strings.HasPrefix(entry.Name(), filepath.Base(f.path))
+			path := filepath.Join(directory, entry.Name())
+			info, err := os.Stat(path)
+			if err != nil || getInode(info) != position.Inode || !strings.HasPrefix(entry.Name(), filepath.Base(f.path)) || isCompressed(path) {
+				return false
+			}
+			// Another file, even a copy of a known one, may have got the inode of a deleted file.
+			hash := hashFirstLine(peekFirstLine(path))
+			isKnown := slices.ContainsFunc(positions, func(other logPosition) bool { return other.FirstLineHash == hash })
+			return hash == position.FirstLineHash || position.FirstLineHash == 0 && !isKnown
 		})
 		if index < 0 {
 			hasMissingFile = true
@@ -132,26 +139,25 @@ func (f *logFollower) listRotatedFiles() (rotated []rotatedFile, err error) {
 	entries, err := os.ReadDir(filepath.Dir(f.path))
 	for _, entry := range entries {
 		if suffix, found := strings.CutPrefix(entry.Name(), filepath.Base(f.path)); found && rotationSuffix.MatchString(suffix) {
-			rotated = append(rotated, rotatedFile{f.path + suffix, readFirstTime(f.path + suffix)})
+			rotated = append(rotated, rotatedFile{f.path + suffix, parseTime(peekFirstLine(f.path + suffix))})
 		}
 	}
 	return rotated, err
 }
 
-// readFirstTime returns the time of a file's first line, or 0 if that cannot be read.
-func readFirstTime(path string) clock.Millis {
+// peekFirstLine returns the first line of the file at path, or nil if that cannot be read.
+func peekFirstLine(path string) (line []byte) {
 	file, err := os.Open(path)
 	if err != nil {
-		return 0
+		return nil
 	}
 	defer file.Close()
-	var line []byte
 	if !isCompressed(path) {
 		line, _ = readFirstLine(file)
 	} else if content, err := gzip.NewReader(file); err == nil {
 		line, _ = readFirstLine(content)
 	}
-	return parseTime(line)
+	return line
 }
 
 func isCompressed(path string) bool { return filepath.Ext(path) == ".gz" }
