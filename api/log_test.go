@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/playback"
+	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -26,6 +29,15 @@ func startDeclaredCluster(t testing.TB, environment ...string) *cluster {
 	deployment.Pops[0].CapacityKbps = 1e10
 	deployment.Pops[0].Headroom = 100_000
 	return &cluster{launchertest.StartCluster(t, launcher.Options{Environment: environment}, deployment), deployment}
+}
+
+// mintTokenOfNewerSettings returns the token of a session on a PoP that c lacks.
+func mintTokenOfNewerSettings(t *testing.T, c *cluster) string {
+	secrets, err := pki.OpenStore(c.SecretsDirectory, c.findNode(edgeName))
+	require.NoError(t, err)
+	state := playback.NewState(1, 0, clock.FromTime(time.Now())+clock.Hour)
+	state.Path = 1000
+	return string(playback.NewSigner(playback.Token, secrets.GetKeys).AppendSigned(nil, &state))
 }
 
 func TestLateLinesCountOnceAtWhicheverEdgesTheyArrive(t *testing.T) {
@@ -81,4 +93,28 @@ func TestLogIsConfirmedOnlyOnceItsSpendIsStored(t *testing.T) {
 		output, _ := launchertest.RunCommand(c.Cluster, "spend")
 		return strings.Contains(output, expected)
 	})
+}
+
+func TestLogMayTakeLongerThanTheServersReadTimeout(t *testing.T) {
+	t.Parallel()
+	c := startDeclaredCluster(t)
+	secret, err := pki.ReadToken(c.SecretsDirectory, pki.LogStream)
+	require.NoError(t, err)
+	entry := logtest.Entry{At: time.Now(), Host: popHost, Token: string(mintTokens(t, c)[0]), Path: "/1.m4s", ByteCount: 1000}
+	delivery := logtest.BuildDelivery("akamai", secret, []logtest.Entry{entry})
+	reader, writer := io.Pipe()
+	time.AfterFunc(32*time.Second, func() {
+		_, err := writer.Write(delivery.Body)
+		writer.CloseWithError(err)
+	})
+	body := io.MultiReader(strings.NewReader("\n"), reader)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, pki.BuildBaseURL(c.findNode(edgeName).PublicAddress)+delivery.Target, body)
+	require.NoError(t, err)
+	request.Header = delivery.Header
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if reply, _ := io.ReadAll(response.Body); !strings.Contains(string(reply), `"stale":1`) {
+		t.Errorf("status %d and reply %s, expected one stale line", response.StatusCode, reply)
+	}
 }

@@ -271,6 +271,9 @@ func (c *contract) checkCDNEndpoints(token string) {
 		c.t.Errorf("the result is %s, expected one accepted line", result)
 	}
 	c.checkProviderScope(replaceBody(log, string(encoded)), http.StatusOK, http.StatusOK)
+	line["pop"], line["token"] = "added", mintTokenOfNewerSettings(c.t, c.cluster)
+	encoded, _ = json.Marshal(line)
+	c.expectStatus(http.StatusServiceUnavailable, replaceBody(log, string(encoded)))
 	c.expectStatus(http.StatusBadRequest, replaceInTarget(log, "true", "yes"))
 	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(log, strings.Repeat("x", 1<<20+1)))
 	c.expectSuccess(http.StatusOK, call{
