@@ -20,8 +20,7 @@ A priority sample depends only on the set of distinct lines, so samples merge in
 edge owns a line. The price is an error beyond 8,192 lines, with a standard deviation of at most 1.1%. That is acceptable because logs refund nothing: the edges' charges
 keep the cap, and the logs matter to it only where they exceed those.
 
-Every ledger keeps the samples in memory, and the totals are committed. If a ledger and the edge that took a line both restart, that line leaves the sample, and the
-committed total stands still until the sample has overtaken it.
+At first every ledger kept the samples only in memory, which [lost confirmed lines](bug-confirmed-log-lines-lost.md).
 
 ## What failed
 

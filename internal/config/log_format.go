@@ -14,7 +14,7 @@ var LogFieldNames = [...]string{
 	"time", "date", "token", "url", "query", "cmcd", "pop", "host", "status", "bytes", "overhead_bytes", "kbps", "refusal", "request_id",
 }
 
-// LogFormat describes a CDN's access log. A line is a JSON object, or else a row of columns.
+// LogFormat describes a CDN's access log. A line is a row if the columns have names, and otherwise a JSON object.
 type LogFormat struct {
 	Name string `yaml:"name"`
 	// Fields maps members of LogFieldNames to the log's own names.

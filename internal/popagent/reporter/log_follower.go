@@ -109,12 +109,12 @@ func (f *logFollower) refresh(now clock.Millis) (hasLostLines bool, err error) {
 	}
 	// A file that was empty shows no sign of having been copied and truncated.
 	if hasLostLines || current == nil || current != f.current || current.Offset == 0 {
-		hasCompressedFile, err := f.openUnreadFiles()
+		hasUnreadableFile, err := f.openUnreadFiles()
 		if err != nil {
 			return false, err
 		}
 		// Whatever has removed the previous file may have removed later ones while this process was paused.
-		hasLostLines = hasLostLines || hasCompressedFile || f.current != nil && f.current.isDeleted && now-f.refreshedAt > minRotationInterval
+		hasLostLines = hasLostLines || hasUnreadableFile || f.current != nil && f.current.isDeleted && now-f.refreshedAt > minRotationInterval
 	}
 	f.current, f.refreshedAt = current, now
 	for _, open := range f.files {
@@ -171,8 +171,9 @@ func (f *logFollower) skipRotatedFiles() error {
 	return err
 }
 
-// openUnreadFiles opens the files that have had the log's path only between two refreshes, and reports any that is compressed.
-func (f *logFollower) openUnreadFiles() (hasCompressedFile bool, _ error) {
+// openUnreadFiles opens the files that have had the log's path only between two refreshes, and reports any that is compressed
+// or has just been renamed.
+func (f *logFollower) openUnreadFiles() (hasUnreadableFile bool, _ error) {
 	rotated, err := f.listRotatedFiles()
 	if err != nil {
 		return false, err
@@ -184,18 +185,26 @@ func (f *logFollower) openUnreadFiles() (hasCompressedFile bool, _ error) {
 		}
 		f.newestFirstAt = max(f.newestFirstAt, file.firstAt)
 		if isCompressed(file.path) {
-			hasCompressedFile = true
+			hasUnreadableFile = true
 			continue
 		}
+		openCount := len(f.files)
 		opened, err := f.openFile(file.path)
-		if err == nil {
+		if err == nil && len(f.files) > openCount {
 			_, err = opened.refresh()
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, err
 		}
+		if err != nil || opened.firstAt != file.firstAt {
+			hasUnreadableFile = true
+			for _, other := range f.files[openCount:] {
+				_ = other.file.Close()
+			}
+			f.files = f.files[:openCount]
+		}
 	}
-	return hasCompressedFile, nil
+	return hasUnreadableFile, nil
 }
 
 // readLines passes each new whole line to handle, which must not retain it, and returns its time. It closes the idle rotated files.
