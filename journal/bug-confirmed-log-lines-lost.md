@@ -20,6 +20,6 @@ A flush before a graceful stop would not cover a kill.
 | 5,000 | 12 ms | 18 ms |
 
 Between sites, add a round trip for each 16,384 changed entries. Without a majority of the ledgers, the logs of declared PoPs get 503, though their lines still steer. The message between the nodes has changed.
-No backup has the samples: after a restore, running edges send theirs again, and other lines add to an open window only beyond its restored sum.
+A backup has the samples too. Earlier releases stored none, so after an upgrade, lines add to an open window only beyond its earlier sum.
 
-**Test.** `TestConfirmedLinesCountOnceThroughTheLossOfEdgesAndLedgers`, `TestLogIsConfirmedOnlyOnceItsSpendIsStored`, `TestLineOfAWindowThatIsAboutToCloseCounts`.
+**Test.** `TestConfirmedLinesCountOnceThroughTheLossOfEdgesAndLedgers`, `TestLogIsConfirmedOnlyOnceItsSpendIsStored`, `TestLineOfAWindowThatIsAboutToCloseCounts`, `TestRestoreKeepsTheLogSamplesOfEveryBackup`.

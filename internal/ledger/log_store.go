@@ -12,12 +12,12 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
+	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
 const (
-	logStoreFile = "samples.log"
 	// The file is rewritten once it exceeds twice its rewritten size plus logStoreSlack.
 	logStoreSlack = 4 << 20
 	// logSourceTimeout is how long a silent source is remembered. It sends everything again if it returns later.
@@ -52,7 +52,7 @@ type logSource struct {
 // openLogStore reads the file up to any damage. The other replicas and the edges send the rest again.
 func openLogStore(env *role.Environment) (*logStore, error) {
 	s := &logStore{sources: map[uint64]*logSource{}}
-	content, err := durable.ReadFrames(env.FileSystem, filepath.Join(env.DataDirectory, logStoreFile))
+	content, err := durable.ReadFrames(env.FileSystem, filepath.Join(env.DataDirectory, datadir.LogSamplesFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.IsUnreadable(err) {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (s *logStore) startWrite(now clock.Millis, env *role.Environment) {
 		s.rewrittenSize = s.fileSize
 	}
 	s.isDirty = false
-	fileSystem, path := env.FileSystem, filepath.Join(env.DataDirectory, logStoreFile)
+	fileSystem, path := env.FileSystem, filepath.Join(env.DataDirectory, datadir.LogSamplesFile)
 	s.write = env.RunInBackground.Start(func() error { return writeFileAt(fileSystem, path, content, offset) })
 }
 

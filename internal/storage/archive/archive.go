@@ -139,7 +139,7 @@ func (d Directory) Prune(before clock.Millis) ([]Result, error) {
 	})
 }
 
-// BackUp copies every group's log and the node's identity to destination, which must have none, and verifies the copy.
+// BackUp copies every group's log, the log samples and the node's identity to destination, which must have none, and verifies the copy.
 func (d Directory) BackUp(destination Directory) ([]Result, error) {
 	if existing, err := audit.ListGroups(destination.FileSystem, destination.Path); err != nil || len(existing) > 0 {
 		return nil, errors.Join(err, fmt.Errorf("%s must be a new directory", destination.Path))
@@ -156,5 +156,30 @@ func (d Directory) BackUp(destination Directory) ([]Result, error) {
 	if err == nil && !slices.ContainsFunc(results, func(result Result) bool { return result.FirstIndex > 0 }) {
 		err = fmt.Errorf("%s holds no record yet; back up a replica that is ready", d.Path)
 	}
-	return results, err
+	if err != nil {
+		return results, err
+	}
+	// The samples are copied last, so that they have the lines of the copied sums.
+	return results, destination.mergeLogSamples(d.FileSystem, d.Path)
+}
+
+// mergeLogSamples gives d the log samples of the directories at paths. Without them, a restored ledger could not tell a new
+// line from one that its sums already have.
+func (d Directory) mergeLogSamples(source vfs.FS, paths ...string) error {
+	var merged []byte
+	for _, path := range paths {
+		content, err := durable.ReadFrames(source, filepath.Join(path, datadir.LogSamplesFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		// A running ledger may be appending the last frame.
+		for size, err := durable.ParseFrame(content, &emptypb.Empty{}); err == nil; size, err = durable.ParseFrame(content, &emptypb.Empty{}) {
+			merged = append(merged, content[:size]...)
+			content = content[size:]
+		}
+	}
+	if merged == nil {
+		return nil
+	}
+	return durable.WriteFile(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesFile), merged)
 }

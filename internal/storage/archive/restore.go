@@ -75,6 +75,9 @@ func (d Directory) Restore(options RestoreOptions) (result RestoreResult, err er
 		// The ledgers need each other's new addresses before they can commit the halt.
 		err = durable.WriteMessage(d.FileSystem, filepath.Join(d.Path, datadir.SettingsFile), result.Settings)
 	}
+	if err == nil {
+		err = d.mergeLogSamples(d.FileSystem, options.BackupPaths...)
+	}
 	if err != nil {
 		return result, err
 	}

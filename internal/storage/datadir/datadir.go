@@ -30,6 +30,9 @@ const (
 	PrepaidFile = "prepaid.pb"
 )
 
+// LogSamplesFile holds a ledger's samples of the CDN logs, as frames of message.LogChanges.
+const LogSamplesFile = "samples.log"
+
 // ErrForeign means that a data directory or a backup belongs to another deployment or node.
 var ErrForeign = errors.New("foreign directory")
 
