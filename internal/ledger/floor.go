@@ -140,7 +140,7 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 	}
 	unreachable := slices.DeleteFunc(slices.Clone(state.accounts), func(a *account) bool {
 		requestedAt := max(l.startedAt, clock.Millis(l.requests[a.accountKey].GetSentAtMs()))
-		return a.incarnation == 0 || now-requestedAt <= maxRequestAge
+		return a.incarnation == 0 || now-requestedAt <= maxRequestAge || findExpiredRate(a) == 0 || !l.canSeePlayers(state, a.edge, now)
 	})
 	expiredRate := s.demand.expiredRate
 	for _, a := range unreachable {
@@ -157,6 +157,14 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 		}
 	}
 	return releases
+}
+
+// canSeePlayers reports whether the players that poll edge would show, either in its requests or on the meters of its PoPs.
+// A removed edge has been stopped.
+func (l *leadership) canSeePlayers(state *State, edge topology.NodeID, now clock.Millis) bool {
+	t := state.model.Topology
+	return slices.ContainsFunc(state.accounts, func(a *account) bool { return a.edge == edge && l.findFreshRequest(a, now) != nil }) ||
+		!slices.ContainsFunc(t.ListEdgePops(edge), func(id topology.PopID) bool { return !l.usage.pops[id].isCompared && !t.Deployment.Pops[id].Retired })
 }
 
 // findMeteredUntil returns Allowance.MeteredUntilMs.

@@ -206,3 +206,33 @@ func TestRetriesWithoutAGateStayWithinTheCap(t *testing.T) {
 	w.runUntil(120)
 	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.4, 1)
 }
+
+func TestFloorsOfACutOffSiteStayReservedWithoutItsMeter(t *testing.T) {
+	t.Parallel()
+	for _, silentFrom := range []float64{130, 420} {
+		w := newFullWorld(t, player.Module)
+		w.isCut[w.edges[0].name] = true
+		// The other edge has the waiting joiners, and puts them on the PoP whose meter goes on.
+		for _, v := range w.viewers {
+			if v.path == topology.NoPop {
+				v.edgeIndex = 1
+			}
+		}
+		w.propose = func(v *viewer) (topology.PopID, int) { return topology.PopID(v.edgeIndex), 0 }
+		w.runUntil(silentFrom)
+		w.pops[roletest.AlphaPop].isSilent = true
+		w.runUntil(1080)
+		w.requireWithinCap()
+	}
+}
+
+func TestFloorsOfAKilledEdgeReturnWithoutAMeterOnceItRunsAgain(t *testing.T) {
+	t.Parallel()
+	w := newFullWorld(t, player.Module)
+	w.viewers = nil
+	w.killEdges()
+	w.healFaults()
+	w.pops[roletest.BravoPop].isSilent = true
+	w.runUntil(840)
+	requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
+}

@@ -52,6 +52,8 @@ type popUsage struct {
 	foundLag clock.Millis
 	// usedRate and chargedRate are the means over the ratePeriod before the checkpoint.
 	usedRate, chargedRate money.Rate
+	// isCompared means that the last round has compared the PoP's readings with its use.
+	isCompared bool
 }
 
 // sumUse returns the reported use from the age fromAge to the lower untilAge, at the current price. Before its history, the use is the oldest known.
@@ -125,6 +127,7 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 	meter := &m.pops[id]
 	meteredRate, from, until := meter.measureRate(m.model.Topology.Pops[id].Price)
 	length := until - from
+	pop.isCompared = false
 	if length == 0 || from < m.checkpoint-spending.MaxMeterWait || m.checkpoint-meter.advancedAt > 2*max(length, ratePeriod) {
 		return 0, 0
 	}
@@ -148,6 +151,7 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 		// The counter is stuck.
 		return 0, 0
 	}
+	pop.isCompared = true
 	u.comparedFrom = min(u.comparedFrom, from)
 	// A hidden lag is known only to within a step.
 	tolerance := min(meter.lag, lagStep)
