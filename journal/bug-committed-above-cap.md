@@ -10,6 +10,6 @@ Found by an independent model-run test of the budget.
 
 **Rejected.** Comparing only the final rates left 110%: the ledger grants the adopter its floors in later windows first.
 
-**Cost.** A freed floor is reused one or two rounds later. In the ledger's model the figure still reaches 1.0002 of the cap in single rounds, also with no fault; the cause was not found.
+**Cost.** A freed floor is reused one or two rounds later. The spend is rounded up to a micro-dollar in each round, so the figure can exceed the cap by that much.
 
 **Test.** `TestAdoptedFloorsAreCommittedOnce`.

@@ -17,12 +17,13 @@ func newUngatedOptions(kind player.Kind, viewerCount int, capKbps float64) world
 	return worldOptions{viewerCount: viewerCount, window: time.Minute, capKbps: capKbps, kinds: []player.Kind{kind}}
 }
 
-// requireCommittedWithinCap runs up to seconds after origin, and checks the status after each second.
+// requireCommittedWithinCap runs up to seconds after origin, and checks the status after each second. The spend and the
+// sum are each rounded up to a micro-dollar.
 func (w *world) requireCommittedWithinCap(seconds float64) {
 	w.t.Helper()
 	for elapsed := (w.now - origin).Seconds() + 1; elapsed <= seconds; elapsed++ {
 		w.runUntil(elapsed + 0.9 - float64(int(elapsed*10)%10)/10)
-		if status := w.getStatus(w.settings.Topology.Windows.WindowAt(w.now - clock.Second)); float64(status.Committed) > 1.001*float64(status.Cap) {
+		if status := w.getStatus(w.settings.Topology.Windows.WindowAt(w.now - clock.Second)); status.Committed > status.Cap+2 {
 			w.t.Fatalf("at %v s, the status commits %.3f of the cap", elapsed, float64(status.Committed)/float64(status.Cap))
 		}
 	}
