@@ -36,7 +36,7 @@ type Ledger struct {
 	leadership *leadership
 	// settingsProposedAt is the time at which the first version of the settings was last proposed.
 	settingsProposedAt clock.Millis
-	// readingsReceivedAt is when a pop-agent last sent readings. It does so only while its PoPs' clocks agree with its own.
+	// readingsReceivedAt is when a pop-agent whose clock agrees with those of its PoPs last sent readings.
 	readingsReceivedAt clock.Millis
 	// wasHalted is the state at the last Flush.
 	wasHalted bool
@@ -140,7 +140,9 @@ func (l *Ledger) proposeHalt(now clock.Millis, reason string) {
 }
 
 func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, readings *message.MeterReadings) {
-	l.readingsReceivedAt = now
+	if !readings.IsClockUnconfirmed {
+		l.readingsReceivedAt = now
+	}
 	if l.leadership == nil {
 		return
 	}

@@ -1,6 +1,8 @@
 package popagent
 
 import (
+	"slices"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -39,9 +41,14 @@ func (a *Agent) forwardReadings(now clock.Millis) {
 	}
 	readings := &message.MeterReadings{Readings: a.pendingReadings}
 	a.pendingReadings = nil
-	// With a wrong clock, the readings would be settled in the wrong budget window.
-	if !a.isClockConfirmed(now) {
-		return
+	// A wrong clock makes every reading look late. Only those of declared PoPs may be late by any time, and are repeated rarely.
+	if readings.IsClockUnconfirmed = !a.isClockConfirmed(now); readings.IsClockUnconfirmed {
+		readings.Readings = slices.DeleteFunc(readings.Readings, func(reading *message.MeterReading) bool {
+			return !a.env.Settings.Topology.Pops[reading.Pop].IsDeclared
+		})
+		if len(readings.Readings) == 0 {
+			return
+		}
 	}
 	a.meterSentAt = now
 	a.baselines.attach(a.env, readings)

@@ -15,8 +15,11 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) (t
 		return telemetry.AdvertAck{}, err
 	}
 	p := a.pops[report.Pop]
-	if err := a.recordTimestamp(now, p, report); err != nil {
-		return telemetry.AdvertAck{}, err
+	// A usage report may be delayed by any time, so a late one says nothing about the clocks.
+	if isLateUsage := p.isDeclared && report.IsMeterOnly && now-report.At > maxReportDelay; !isLateUsage {
+		if err := a.recordTimestamp(now, p, report); err != nil {
+			return telemetry.AdvertAck{}, err
+		}
 	}
 	a.queueReading(p, report)
 	if report.IsMeterOnly {

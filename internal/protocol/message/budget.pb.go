@@ -799,8 +799,10 @@ type MeterReadings struct {
 	Readings []*MeterReading        `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty"`
 	// window_baselines has the last reading of each PoP from before the current budget window, for a ledger that has lost its log.
 	WindowBaselines []*MeterReading `protobuf:"bytes,40,rep,name=window_baselines,json=windowBaselines,proto3" json:"window_baselines,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// is_clock_unconfirmed means that no report has confirmed the sender's clock, so the message confirms no ledger's.
+	IsClockUnconfirmed bool `protobuf:"varint,70,opt,name=is_clock_unconfirmed,json=isClockUnconfirmed,proto3" json:"is_clock_unconfirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MeterReadings) Reset() {
@@ -845,6 +847,13 @@ func (x *MeterReadings) GetWindowBaselines() []*MeterReading {
 		return x.WindowBaselines
 	}
 	return nil
+}
+
+func (x *MeterReadings) GetIsClockUnconfirmed() bool {
+	if x != nil {
+		return x.IsClockUnconfirmed
+	}
+	return false
 }
 
 // SpendBid is a shard's demand curve for money. The target bitrate is the reciprocal of the spend price: the bitrate
@@ -1149,10 +1158,11 @@ const file_budget_proto_rawDesc = "" +
 	"\vmeter_epoch\x18\x04 \x01(\x04R\n" +
 	"meterEpoch\x12#\n" +
 	"\rcapacity_kbps\x18\x14 \x01(\x03R\fcapacityKbps\x12&\n" +
-	"\x0frestarted_at_ms\x182 \x01(\x03R\rrestartedAtMs\"\x86\x01\n" +
+	"\x0frestarted_at_ms\x182 \x01(\x03R\rrestartedAtMs\"\xb8\x01\n" +
 	"\rMeterReadings\x12/\n" +
 	"\breadings\x18\x01 \x03(\v2\x13.steer.MeterReadingR\breadings\x12>\n" +
-	"\x10window_baselines\x18( \x03(\v2\x13.steer.MeterReadingR\x0fwindowBaselinesJ\x04\b\x02\x10\x03\"\xc9\x01\n" +
+	"\x10window_baselines\x18( \x03(\v2\x13.steer.MeterReadingR\x0fwindowBaselines\x120\n" +
+	"\x14is_clock_unconfirmed\x18F \x01(\bR\x12isClockUnconfirmedJ\x04\b\x02\x10\x03\"\xc9\x01\n" +
 	"\bSpendBid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12!\n" +

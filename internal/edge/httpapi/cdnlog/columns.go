@@ -29,6 +29,8 @@ func (p *Parser) splitColumns(line []byte) error {
 	case count == len(p.columns):
 		p.splitAtEverySeparator(line)
 		return nil
+	case bytes.IndexByte(line, '\r') >= 0:
+		return errors.New("the row has a carriage return; lines must end with a line feed")
 	}
 	if index, offset := p.findCommonLogTime(line); index > 0 {
 		// The column before the time is the user name, which has the rest.

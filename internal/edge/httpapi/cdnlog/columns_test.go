@@ -83,6 +83,7 @@ func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
 		{"\t", "ts uri size", "1799377000\t/s/token/a\tHit", `bytes "Hit" is not a number from 0 to 274877906944`},
 		{"\t", "ts uri size", "1799377000\t/s/token/a\tNaN", `bytes "NaN" is not a number from 0 to 274877906944`},
 		{" ", "local ts uri size", "[08/Jan/2027:02:56:40 +0000] 1799377000 /s/token/a 5", "5"},
+		{"\t", "ts uri size", "1799377000\t/s/token/a\t5\tx\r1799377000\t/s/token/b\t5\tx", "the row has a carriage return; lines must end with a line feed"},
 		{",", "ts uri size", "1799377000,/s/token/a,2000000000,5", "found 4 columns separated by ',', expected 3"},
 	} {
 		parser := NewParser(newColumnFormat(test.separator, test.columns))
