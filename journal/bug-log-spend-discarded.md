@@ -5,11 +5,13 @@ The same held for an unverifiable token and a channel of newer settings.
 
 **Cause.** One function validated the session and then counted the bytes.
 
-**Fix.** The bytes count first, for any PoP of the sender. Hosts are normalized, and an edge keeps those of earlier settings. An unknown host with a valid token counts for a PoP of the
-sender's provider, which covers an edge that has restarted. An unknown PoP with a token of newer settings gets 503.
+**Fix.** The bytes count first, for any PoP of the sender. Hosts are normalized, and the settings keep the last 1,024 replaced base URLs. An unknown host with a valid token counts for a PoP of the
+sender's provider. An unknown PoP with a token of newer settings gets 503.
 
 A line without any token is still not counted: a host may also serve other content, whose bytes would use up the cap.
 
-**Cost.** A request with a made-up token now counts, as it does on the provider's bill.
+**Failed attempt.** Keeping former hosts in the edge's memory lost them at its restart.
 
-**Test.** `TestServedBytesCountWhateverTheSessionAndHost`, `TestLogOfAPopOfNewerSettingsIsDeferred`.
+**Cost.** The settings have one more field. A request with a made-up token now counts, as it does on the provider's bill.
+
+**Test.** `TestServedBytesCountWhateverTheSessionAndHost`, `TestFormerHostCountsAtAnEdgeThatNeverHadIt`, `TestLogOfAPopOfNewerSettingsIsDeferred`.

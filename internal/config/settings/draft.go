@@ -135,6 +135,7 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 		d.next.Changes = append(d.next.Changes, difference.String())
 	}
 	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
+	d.next.FormerBaseUrls = d.listFormerBaseURLs()
 	d.next.DeploymentYaml = data
 	d.next.Overrides = d.overrides
 	if size := proto.Size(d.next); size > maxVersionBytes {

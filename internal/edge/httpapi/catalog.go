@@ -3,7 +3,6 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -28,7 +27,7 @@ type catalog struct {
 	spareElements [][]byte
 	// popNameByOrigin has an empty name for an origin that several PoPs share.
 	popNameByOrigin map[string][]byte
-	// popsByHost is keyed by the host of a base URL, with and without its port. It keeps the hosts of earlier settings.
+	// popsByHost is keyed by the host of a base URL, with and without its port. It has the former hosts too.
 	popsByHost map[string][]topology.PopID
 	// channels is indexed by ChannelID.
 	channels []channelCatalog
@@ -42,9 +41,7 @@ func (s *Server) getCatalog() *catalog {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
 	if c := s.catalog.Load(); c.settings != s.options.GetSettings() {
-		updated := newCatalog(s.options.GetSettings(), s.options.Self, s.options.Databases)
-		updated.inheritHosts(c)
-		s.catalog.Store(updated)
+		s.catalog.Store(newCatalog(s.options.GetSettings(), s.options.Self, s.options.Databases))
 	}
 	return s.catalog.Load()
 }
@@ -69,6 +66,7 @@ func newCatalog(current *settings.Settings, self topology.NodeID, databases *aud
 			c.spareElements[index] = append(c.addPathway(topology.PopID(index), pop.GetSpareName(), pop.SpareBaseURL), ',')
 		}
 	}
+	c.addFormerHosts()
 	for index := range t.Channels {
 		c.channels = append(c.channels, newChannelCatalog(&t.Channels[index]))
 	}
@@ -84,10 +82,8 @@ func (c *catalog) addPathway(pop topology.PopID, name, baseURL string) []byte {
 	} else {
 		c.popNameByOrigin[origin] = []byte(c.topology.Pops[pop].Name)
 	}
-	if parsed, err := url.Parse(origin); err == nil {
-		for _, host := range slices.Compact([]string{parsed.Host, parsed.Hostname()}) {
-			c.popsByHost[host] = append(c.popsByHost[host], pop)
-		}
+	for _, host := range listHosts(baseURL) {
+		c.popsByHost[host] = append(c.popsByHost[host], pop)
 	}
 	quoted, _ := json.Marshal(name)
 	return quoted

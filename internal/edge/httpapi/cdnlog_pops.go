@@ -3,7 +3,9 @@ package httpapi
 import (
 	"bytes"
 	"fmt"
+	"net/url"
 	"slices"
+	"strings"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
@@ -77,16 +79,25 @@ func (c *catalog) findPopsOfHost(host []byte) []topology.PopID {
 	return c.popsByHost[string(bytes.Trim(host, ".[]"))]
 }
 
-// inheritHosts keeps the hosts that only previous has, because late lines and earlier manifests still name them.
-func (c *catalog) inheritHosts(previous *catalog) {
-	for host, pops := range previous.popsByHost {
-		// The first version of the ledger's settings can have other PoPs than the file with which the edge started.
-		isSame := !slices.ContainsFunc(pops, func(pop topology.PopID) bool {
-			current, found := c.popByName[previous.topology.Pops[pop].Name]
-			return !found || current != pop
-		})
-		if isSame && c.popsByHost[host] == nil {
-			c.popsByHost[host] = pops
+// listHosts returns the host of baseURL with and without its port.
+func listHosts(baseURL string) []string {
+	parsed, err := url.Parse(strings.ToLower(string(cutOrigin([]byte(baseURL)))))
+	if err != nil {
+		return nil
+	}
+	return slices.Compact([]string{parsed.Host, parsed.Hostname()})
+}
+
+// addFormerHosts adds the hosts that late lines and earlier manifests still name, unless a PoP of the same region has had one since.
+func (c *catalog) addFormerHosts() {
+	for _, former := range slices.Backward(c.settings.GetMessage().GetFormerBaseUrls()) {
+		pop, found := c.popByName[former.Pop]
+		for _, host := range listHosts(former.Url) {
+			pops := c.popsByHost[host]
+			isReplaced := slices.ContainsFunc(pops, func(other topology.PopID) bool { return c.topology.Pops[other].Region == c.topology.Pops[pop].Region })
+			if found && !isReplaced {
+				c.popsByHost[host] = append(pops, pop)
+			}
 		}
 	}
 }

@@ -58,7 +58,6 @@ func TestServedBytesCountWhateverTheSessionAndHost(t *testing.T) {
 		"unverifiable token": func(_ *viewer, e *logtest.Entry) { e.Token = "retired" },
 		"3 GB":               func(_ *viewer, e *logtest.Entry) { e.ByteCount = 3_000_000_000 },
 		"long line":          func(_ *viewer, e *logtest.Entry) { e.CMCD = strings.Repeat(`"`, 32<<10) },
-		"changed base_url":   func(v *viewer, _ *logtest.Entry) { v.editDeployment("b.example", "new.example") },
 		"unknown host":       func(_ *viewer, e *logtest.Entry) { e.Host = "former.example" },
 		"other region": func(v *viewer, _ *logtest.Entry) {
 			v.editDeployment("{name: north}", "{name: north}, {name: south}", `north, base_url: "https://b`, `south, base_url: "https://b`, "[north]", "[north, south]")
@@ -76,6 +75,23 @@ func TestServedBytesCountWhateverTheSessionAndHost(t *testing.T) {
 		expectEqual(t, "status with "+name, v.deliverLog(logtest.BuildDelivery("cloudfront-realtime", "", []logtest.Entry{entry})).Code, http.StatusOK)
 		expectEqual(t, "bytes with "+name, v.sumLoggedBytes(popB), int64(entry.ByteCount))
 	}
+}
+
+func TestFormerHostCountsAtAnEdgeThatNeverHadIt(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	current := v.server.options.GetSettings()
+	for _, baseURL := range []string{"https://second.example/", "https://third.example/"} {
+		draft, err := settings.NewDraft(current, *v.now, "operator", "new host name")
+		require.NoError(t, err)
+		draft.Deployment.Pops[popPremium].BaseURL = baseURL
+		_, current, err = draft.Build()
+		require.NoError(t, err)
+	}
+	v.server.options.GetSettings = func() *settings.Settings { return current }
+	for _, host := range []string{"premium.example", "second.example", "third.example"} {
+		v.postLog("format=akamai", fmt.Sprintf(`{"reqTimeSec":%d,"reqHost":%q,"reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, host, v.token))
+	}
+	expectEqual(t, "bytes", v.sumLoggedBytes(popPremium), 21)
 }
 
 func TestLogOfAPopOfNewerSettingsIsDeferred(t *testing.T) {

@@ -105,6 +105,8 @@ type Settings struct {
 	IsRecovered bool `protobuf:"varint,42,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	// replaced_values are hashes of the fields and values that this and earlier versions replaced, oldest first.
 	ReplacedValues []uint64 `protobuf:"fixed64,43,rep,packed,name=replaced_values,json=replacedValues,proto3" json:"replaced_values,omitempty"`
+	// former_base_urls are those that this and earlier versions replaced, oldest first. Late log lines still name their hosts.
+	FormerBaseUrls []*FormerBaseURL `protobuf:"bytes,70,rep,name=former_base_urls,json=formerBaseUrls,proto3" json:"former_base_urls,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -258,6 +260,66 @@ func (x *Settings) GetReplacedValues() []uint64 {
 	return nil
 }
 
+func (x *Settings) GetFormerBaseUrls() []*FormerBaseURL {
+	if x != nil {
+		return x.FormerBaseUrls
+	}
+	return nil
+}
+
+// FormerBaseURL is an earlier base_url or spare_base_url of a PoP.
+type FormerBaseURL struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pop           string                 `protobuf:"bytes,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerBaseURL) Reset() {
+	*x = FormerBaseURL{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerBaseURL) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerBaseURL) ProtoMessage() {}
+
+func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerBaseURL.ProtoReflect.Descriptor instead.
+func (*FormerBaseURL) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerBaseURL) GetPop() string {
+	if x != nil {
+		return x.Pop
+	}
+	return ""
+}
+
+func (x *FormerBaseURL) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
 // Revision identifies the operator's last change that a settings version contains. A version that steer makes by itself
 // has a new number, but keeps the revision of its content.
 type Revision struct {
@@ -272,7 +334,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +346,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +359,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Revision) GetHistoryId() uint64 {
@@ -327,7 +389,7 @@ type DepartingNode struct {
 
 func (x *DepartingNode) Reset() {
 	*x = DepartingNode{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +401,7 @@ func (x *DepartingNode) String() string {
 func (*DepartingNode) ProtoMessage() {}
 
 func (x *DepartingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +414,7 @@ func (x *DepartingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
 func (*DepartingNode) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DepartingNode) GetName() string {
@@ -393,7 +455,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +467,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +480,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -452,7 +514,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +526,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +539,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Override) GetId() uint64 {
@@ -565,7 +627,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\x83\x05\n" +
+	"isRecovery\"\xc3\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -586,7 +648,11 @@ const file_operator_proto_rawDesc = "" +
 	"\x10previous_version\x18( \x01(\x04R\x0fpreviousVersion\x12+\n" +
 	"\brevision\x18) \x01(\v2\x0f.steer.RevisionR\brevision\x12!\n" +
 	"\fis_recovered\x18* \x01(\bR\visRecovered\x12'\n" +
-	"\x0freplaced_values\x18+ \x03(\x06R\x0ereplacedValues\"=\n" +
+	"\x0freplaced_values\x18+ \x03(\x06R\x0ereplacedValues\x12>\n" +
+	"\x10former_base_urls\x18F \x03(\v2\x14.steer.FormerBaseURLR\x0eformerBaseUrls\"3\n" +
+	"\rFormerBaseURL\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\tR\x03pop\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\"=\n" +
 	"\bRevision\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x12\n" +
@@ -624,25 +690,27 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
-	(*Revision)(nil),        // 2: steer.Revision
-	(*DepartingNode)(nil),   // 3: steer.DepartingNode
-	(*SettingsHistory)(nil), // 4: steer.SettingsHistory
-	(*Override)(nil),        // 5: steer.Override
+	(*FormerBaseURL)(nil),   // 2: steer.FormerBaseURL
+	(*Revision)(nil),        // 3: steer.Revision
+	(*DepartingNode)(nil),   // 4: steer.DepartingNode
+	(*SettingsHistory)(nil), // 5: steer.SettingsHistory
+	(*Override)(nil),        // 6: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	5, // 0: steer.Settings.overrides:type_name -> steer.Override
-	3, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
-	2, // 2: steer.Settings.revision:type_name -> steer.Revision
-	1, // 3: steer.SettingsHistory.versions:type_name -> steer.Settings
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 0: steer.Settings.overrides:type_name -> steer.Override
+	4, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	3, // 2: steer.Settings.revision:type_name -> steer.Revision
+	2, // 3: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
+	1, // 4: steer.SettingsHistory.versions:type_name -> steer.Settings
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -656,7 +724,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,24 @@
+package settings
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/protocol/message"
+)
+
+// maxFormerBaseURLCount allows several changes of every PoP.
+const maxFormerBaseURLCount = 1024
+
+// listFormerBaseURLs returns those of the base, and the ones that the draft replaces. PoPs are only ever appended.
+func (d *Draft) listFormerBaseURLs() []*message.FormerBaseURL {
+	former := slices.Clone(d.base.encoded.GetFormerBaseUrls())
+	for index, previous := range d.base.Topology.Deployment.Pops {
+		next := &d.Deployment.Pops[index]
+		for _, url := range []string{previous.BaseURL, previous.SpareBaseURL} {
+			if url != "" && url != next.BaseURL && url != next.SpareBaseURL {
+				former = append(former, &message.FormerBaseURL{Pop: previous.Name, Url: url})
+			}
+		}
+	}
+	return former[max(0, len(former)-maxFormerBaseURLCount):]
+}
