@@ -70,6 +70,14 @@ func TestSocketKeepsAHeldCeilingAtAShortReportInterval(t *testing.T) {
 	}
 }
 
+func TestShortestDirectiveHoldKeepsAHeldCeiling(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	deployment.Player.DirectiveHold = deployment.Player.ReportInterval + time.Second
+	if kbps := startHeldViewer(t, newRegionFixture(deployment), player.Module, raiseBlockers["freeze"]).play(0, 20); kbps != 2000 {
+		t.Errorf("the ceiling is %d kbit/s, expected 2000", kbps)
+	}
+}
+
 func TestSecondTabKeepsTheHeldCeilingOfTheFirst(t *testing.T) {
 	for name, block := range raiseBlockers {
 		f := newRegionFixture(newGatedDeployment())

@@ -74,11 +74,10 @@ func (e *Edge) TakeGatePushes() []GatePush {
 	return pushes
 }
 
-// isRenewalDue reports whether a ceiling on channel that ends at ceilingUntil could expire if the session's next report is
-// lost. A player reports once per TTL, which is whole seconds.
-func (e *Edge) isRenewalDue(now, ceilingUntil clock.Millis, channel topology.ChannelID) bool {
-	interval := max(e.getReportInterval(), clock.FromDuration(e.env.Settings.Topology.Channels[channel].Player.ReportInterval))
-	return ceilingUntil-now <= 2*numeric.RoundUp(interval, clock.Second)+player.ReplyTimeout
+// isRenewalDue reports whether a ceiling that ends at ceilingUntil could expire if the session's next report is lost.
+// A player reports once per TTL, which is whole seconds.
+func (e *Edge) isRenewalDue(now, ceilingUntil clock.Millis) bool {
+	return ceilingUntil-now <= 2*numeric.RoundUp(e.getReportInterval(), clock.Second)+player.ReplyTimeout
 }
 
 // mayHaveCrossedMove reports whether the player may have taken a pushed move since it sent report. A directive for the
@@ -105,7 +104,7 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 		// A renewal must also precede the time from which Grant.RungAfterReply counts the ceiling as expired.
 		ceilingUntil -= 2 * player.ReplyTimeout
 	}
-	return isUnchanged && isHeld && hasReducedStep && !e.isRenewalDue(now, ceilingUntil, report.Channel)
+	return isUnchanged && isHeld && hasReducedStep && !e.isRenewalDue(now, ceilingUntil)
 }
 
 // limitByPush keeps a session that may not rise at or below the last ceiling, which its report may not echo yet. A later
@@ -190,7 +189,7 @@ func (e *Edge) queueGateRelease(last *gateState, next GatePush) {
 
 // queueGatePush skips a grant that only extends a ceiling which the gate still has for long enough.
 func (e *Edge) queueGatePush(last *gateState, push GatePush) {
-	isKnown := push.MovedAt == 0 && push.Pop == last.pop && push.Grant.Kbps == last.kbps && !e.isRenewalDue(push.IssuedAt, last.ceilingUntil, push.Channel)
+	isKnown := push.MovedAt == 0 && push.Pop == last.pop && push.Grant.Kbps == last.kbps && !e.isRenewalDue(push.IssuedAt, last.ceilingUntil)
 	if !isKnown && len(e.gatePushes) < maxPushCount {
 		push.MovedAt = max(push.MovedAt, last.movedAt)
 		e.gatePushes = append(e.gatePushes, push)

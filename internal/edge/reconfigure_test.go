@@ -153,3 +153,19 @@ func TestAdoptedSessionDoesNotReturnToItsPreviousPathWithin65Seconds(t *testing.
 		t.Error("the session has not returned to the better PoP after 2 minutes")
 	}
 }
+
+func TestSocketThatOpensAfterAResumptionAtAPeerKeepsItsArrivalCeiling(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	v := f.join(player.Module)
+	v.play(0, 15)
+	opening := v.buildPoll()
+	f.arrivalKbps = 730
+	f.advance(clock.Second)
+	resuming := v.buildPoll()
+	resuming.Flags = player.Resuming
+	arrivalKbps := v.send(1, resuming)
+	opening.IsOpening, opening.HeldLimitKbps, opening.Pathway = true, arrivalKbps, v.state.Path
+	if kbps := max(v.send(0, opening), v.play(0, 4)); arrivalKbps > 730 || kbps > arrivalKbps {
+		t.Errorf("the ceiling reached %d kbit/s after an arrival at %d kbit/s, with tokens for 730 kbit/s", kbps, arrivalKbps)
+	}
+}

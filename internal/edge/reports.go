@@ -175,7 +175,10 @@ func (e *Edge) noteArrival(now clock.Millis, s *session, report *player.Report) 
 		return
 	}
 	ladder := e.getLadder(report)
-	kbps := cmp.Or(report.Held.Kbps, uint32(report.HeldLimitKbps), uint32(report.MaxKbps), ladder[len(ladder)-1])
+	kbps := cmp.Or(report.Held.Kbps, uint32(report.MaxKbps), ladder[len(ladder)-1])
+	if report.HeldLimitKbps != 0 {
+		kbps = min(kbps, uint32(report.HeldLimitKbps))
+	}
 	switch {
 	case report.Path == s.playback.directedPath:
 	case s.playback.path == topology.NoPop:

@@ -152,9 +152,8 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 		return h.renewForGate(now, p, s)
 	}
 	p.reconcileState(s, ladder)
-	if p.IsOpening && p.HeldLimitKbps == 0 && now-p.State.IssuedAt > interval && p.Measurement.Flags&player.HasBitrate != 0 {
-		// The module has polled during the handshake, and only its bitrate shows what another edge may have answered.
-		p.HeldLimitKbps = p.Measurement.BitrateKbps
+	if p.IsOpening {
+		h.limitOpeningSocket(now, p)
 	}
 	if !p.takeReportSlot(s, interval) {
 		return RateLimited
@@ -168,6 +167,21 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	p.isMoveRepeated = p.isMovePending() && h.core.RepeatMove(now, &p.State)
 	h.decide(now, p, s)
 	return Decided
+}
+
+// limitOpeningSocket allows for the polls that a module has sent to any edge since the state in its socket's URL. Their
+// replies may have lowered its ceiling, or admitted it again.
+func (h *Handler) limitOpeningSocket(now clock.Millis, p *Poll) {
+	if p.HeldLimitKbps == 0 && now-p.State.IssuedAt > player.ReplyTimeout && p.Measurement.Flags&player.HasBitrate != 0 {
+		// Only its bitrate shows the ceiling of a module that reports none.
+		p.HeldLimitKbps = p.Measurement.BitrateKbps
+	}
+	if p.Flags&player.Resuming == 0 {
+		arrival := p.State
+		arrival.Path, arrival.PreviousPath, arrival.MovedAt = p.findCurrentPath(), topology.NoPop, now
+		arrival.Ceiling.Kbps = min(arrival.Ceiling.Kbps, cmp.Or(p.HeldLimitKbps, arrival.Ceiling.Kbps))
+		h.core.RecordPeerState(now, &arrival)
+	}
 }
 
 // reuseAdmission clears player.Resuming if the arrival of p needs no new admission token: the last one still covers it, or

@@ -107,6 +107,8 @@ func NewCostModel(t *topology.Topology) *CostModel {
 		m.BucketDepth = max(m.BucketDepth, player.GetBucketDepth(channel))
 		m.PeakFactor = max(m.PeakFactor, float64(top.PeakBilledKbps)/float64(top.BilledKbps))
 	}
+	// An edge renews a ceiling only if that outlasts the reply to the next poll, which follows after whole seconds.
+	lifetime = max(lifetime, numeric.RoundUp(m.ReportInterval, clock.Second)+3*player.ReplyTimeout)
 	// In a short window, the reduced steps of an audience that has left would otherwise leave no money for a new one.
 	reducedLength := min(maxReducedLength, max(t.Windows.Length/2, lifetime+gateRenewalInterval))
 	m.PeriodLengths = [...]clock.Millis{lifetime, lifetime + gateRenewalInterval, reducedLength}
