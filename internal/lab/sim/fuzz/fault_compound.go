@@ -51,6 +51,9 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{"hidden meter lag", agentRole, injectHiddenMeterLag}, 0.06, 16 * clock.Second},
 	{faultType{"gap in the players' reports", edgeRole, injectReportGap}, 0.05, 10 * clock.Second},
 	{faultType{passiveFailover, agentRole, injectPassiveFailover}, 0.1, 16 * clock.Second},
+	{faultType{"random edge for each request", edgeRole, injectRandomEdges}, 0.1, 10 * clock.Second},
+	{faultType{"second tabs", edgeRole, injectSecondTabs}, 0.1, 10 * clock.Second},
+	{faultType{"delayed settings", config.Roles, injectDelayedSettings}, 0.08, 3 * clock.Second},
 }
 
 // lostTokenRequests is the fault type that comes with a surge of joiners, who use up the tokens.

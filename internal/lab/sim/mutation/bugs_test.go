@@ -46,6 +46,7 @@ var plantedBugs = []mutation{
 		{"edge/spendlimit/transfer.go", "return isEarly && ", "return false && isEarly && "}}},
 	{"adoption is released three times", checker.Budget, []edit{
 		{"ledger/transfer.go", "	for _, adoption := range adoptions {", "	for _, adoption := range slices.Repeat(adoptions, 3) {"}}},
+	{"edge raises ceilings without the ledger", checker.Budget, []edit{{"edge/dispatch/dispatcher.go", "return r.Fresh && r.BudgetConfirmed", "return r.Fresh"}}},
 	{"budget confirmation never expires", checker.Budget, []edit{neverUnconfirm}},
 
 	{"age is taken from arrival", checker.Freshness, []edit{
@@ -97,6 +98,7 @@ var plantedBugs = []mutation{
 	{"ledger ignores settings that it has lost", oracle.Listing, []edit{
 		{"ledger/settings_recovery.go", "now-l.settingsProposedAt < proposalTimeout", "true"}}},
 
+	{"frozen edge raises ceilings", oracle.Override, []edit{{"edge/reports.go", "current.freshUntil && !e.isFrozen", "current.freshUntil"}}},
 	{"edge takes settings only from a ledger", oracle.Override, []edit{
 		{"protocol/message/sender.go", "sender == config.RoleLedger || receiver == config.RoleEdge", "sender == config.RoleLedger"}}},
 
@@ -148,6 +150,10 @@ var removedGuards = []removedGuard{
 		"TestCeilingThatExpiresInFlight", "freshness: "},
 	{mutation{name: "leader renews a predecessor's leases", edits: []edit{{"controller/plan.go", "previous.GetEpoch() == l.term &&", "previous != nil &&"}}},
 		"TestLeaderDoesNotRenew", "freshness: "},
+	{mutation{name: "own grant outranks a peer's later one", edits: []edit{{"edge/push.go", "&& !isReplaced &&", "&& (isReplaced || true) &&"}}},
+		"TestCeilingsHoldWithout", "freshness: "},
+	{mutation{name: "held lease is the only list of paths", edits: []edit{{"edge/held_lease.go", "if isOmitted(pop) {", "if false {"}}},
+		"TestCohortThatWasHeld", "liveness: "},
 	{mutation{name: "old generations count", edits: []edit{{"storage/replica/host.go", "!isOvertaken || received.Generation", "true || received.Generation"}}},
 		"TestDelayedMessagesOfAnOldGeneration", "liveness: "},
 	{mutation{name: "rollback goes unnoticed", edits: []edit{{"controller/resume.go", "l.detectRollback(now, edge, position)", "_ = now"}}},

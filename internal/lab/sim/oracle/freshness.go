@@ -136,20 +136,29 @@ type issueTime struct {
 	issuedAt clock.Millis
 }
 
-// checkRaises checks that no player's ceiling rose by a directive that was issued while its cohort was stale.
+// issuance is the true time of a directive, and the ban that its edge was under.
+type issuance struct {
+	at      clock.Millis
+	edgeBan raiseBan
+}
+
+// checkRaises checks that no player's ceiling rose by a directive that was issued while its cohort was stale, or its edge was
+// frozen or without the ledger.
 func (o *Oracle) checkRaises() {
 	c := o.simulation.Cluster
+	o.sampleFreezes()
 	for _, raise := range o.simulation.Plant.TakeRaises() {
-		issuedAt, isKnown := o.issueTimes[issueTime{raise.Directive.Clock, raise.Directive.IssuedAt}]
+		issued, isKnown := o.issueTimes[issueTime{raise.Directive.Clock, raise.Directive.IssuedAt}]
 		if !isKnown {
-			issuedAt = c.Now()
+			issued.at = c.Now()
 		}
-		if cohort := o.cohorts[raise.Cohort]; o.isStale(cohort, issuedAt) {
-			o.result.AddViolation(checker.Freshness, "at %d ms, an edge raised a session of %s from %d to %d kbit/s; its newest measurement was from %d ms",
-				issuedAt, cohort.name, raise.BeforeKbps, raise.AfterKbps, cohort.measuredAt)
+		cohort := o.cohorts[raise.Cohort]
+		if ban := o.findBan(cohort, issued.at, issued.edgeBan); ban.kind != "" {
+			o.result.AddViolation(ban.kind, "at %d ms, an edge raised a session of %s from %d to %d kbit/s; %s",
+				issued.at, cohort.name, raise.BeforeKbps, raise.AfterKbps, ban.reason)
 		}
 	}
-	maps.DeleteFunc(o.issueTimes, func(_ issueTime, at clock.Millis) bool { return c.Now()-at > 2*player.ReplyTimeout })
+	maps.DeleteFunc(o.issueTimes, func(_ issueTime, issued issuance) bool { return c.Now()-issued.at > 2*player.ReplyTimeout })
 	c.Schedule(c.Now()+plant.StepMs, o.checkRaises)
 }
 
@@ -166,7 +175,7 @@ func (o *Oracle) checkDirectives(exchange *engine.Exchange) {
 	o.recordMeasurements(exchange)
 	for index := range exchange.Polls {
 		poll := &exchange.Polls[index]
-		o.issueTimes[issueTime{poll.State.Ceiling.Clock, poll.RepliedAt}] = exchange.HandledAt
+		o.issueTimes[issueTime{poll.State.Ceiling.Clock, poll.RepliedAt}] = issuance{exchange.HandledAt, o.findEdgeBan(exchange.Process, exchange.HandledAt)}
 	}
 	for index := range exchange.Reports {
 		report := &exchange.Reports[index]
@@ -204,9 +213,14 @@ func (o *Oracle) checkCeiling(key edgeSession, handledAt clock.Millis, directive
 	}
 	known := o.sessions[key]
 	o.sessions[key] = knownSession{known.cohort, kbps}
-	o.issueTimes[issueTime{directive.Clock, directive.IssuedAt}] = handledAt
-	if cohort := o.cohorts[known.cohort]; known.ceilingKbps != 0 && kbps > known.ceilingKbps && o.isStale(cohort, handledAt) {
-		o.result.AddViolation(checker.Freshness, "at %d ms, %s took a session of %s from %d to %d kbit/s; its newest measurement was from %d ms",
-			handledAt, key.edge, cohort.name, known.ceilingKbps, kbps, cohort.measuredAt)
+	edgeBan := o.findEdgeBan(key.edge, handledAt)
+	o.issueTimes[issueTime{directive.Clock, directive.IssuedAt}] = issuance{handledAt, edgeBan}
+	if known.ceilingKbps == 0 || kbps <= known.ceilingKbps {
+		return
+	}
+	cohort := o.cohorts[known.cohort]
+	if ban := o.findBan(cohort, handledAt, edgeBan); ban.kind != "" {
+		o.result.AddViolation(ban.kind, "at %d ms, %s took a session of %s from %d to %d kbit/s; %s",
+			handledAt, key.edge, cohort.name, known.ceilingKbps, kbps, ban.reason)
 	}
 }

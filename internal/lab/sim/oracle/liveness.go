@@ -35,6 +35,7 @@ const (
 // at least RecoveryTimeout longer, and under conditions also OfferTakeoverTime.
 func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
 	o.expectFreshDecisions(healedAt)
+	o.ExpectJoins(healedAt)
 	deadline := healedAt + recoveryTime
 	if o.simulation.Scenario.Conditions == nil {
 		o.expectTokens(deadline)

@@ -34,12 +34,13 @@ type Oracle struct {
 	cohortByName    map[string]*cohortState
 	cohortsByRegion [][]*cohortState
 	sessions        map[edgeSession]knownSession
-	// issueTimes has the true time of each directive that a player can still take.
-	issueTimes map[issueTime]clock.Millis
-	grantors   map[edgePop]grantorSettings
-	shards     []shardState
-	budget     *budgetWatcher
-	spend      *spendWatcher
+	// issueTimes has each directive that a player can still take.
+	issueTimes  map[issueTime]issuance
+	permissions map[topology.NodeID]*edgePermission
+	grantors    map[edgePop]grantorSettings
+	shards      []shardState
+	budget      *budgetWatcher
+	spend       *spendWatcher
 }
 
 type shardState struct {
@@ -60,7 +61,8 @@ func Attach(simulation *engine.Simulation) *Oracle {
 	o := &Oracle{
 		simulation: simulation, topology: t, result: checker.Result{Violations: checker.Violations{}},
 		cohorts: map[topology.CohortID]*cohortState{}, cohortByName: map[string]*cohortState{}, shards: make([]shardState, len(t.Shards)),
-		sessions: map[edgeSession]knownSession{}, issueTimes: map[issueTime]clock.Millis{}, grantors: map[edgePop]grantorSettings{},
+		sessions: map[edgeSession]knownSession{}, issueTimes: map[issueTime]issuance{}, grantors: map[edgePop]grantorSettings{},
+		permissions: map[topology.NodeID]*edgePermission{},
 	}
 	for range t.Regions {
 		o.cohortsByRegion = append(o.cohortsByRegion, make([]*cohortState, t.CohortsPerRegion()))
@@ -111,6 +113,8 @@ func (o *Oracle) observeMessage(m *cluster.Message) {
 		o.checkEventTimes(m.From, payload)
 	case *message.TokenGrants:
 		o.recordGrants(m, payload)
+	case *message.Allowance:
+		o.recordAllowance(m)
 	case *message.SpendPrice:
 		if shard := &o.shards[payload.Shard]; !m.IsLost {
 			shard.confirmations = append(shard.confirmations, confirmation{m.SentAt, m.DeliverAt})

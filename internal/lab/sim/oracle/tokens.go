@@ -89,7 +89,8 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 		case *message.TokenRequests:
 			for _, request := range payload.Requests {
 				// An edge asks both agents of a declared PoP, and takes tokens from one.
-				if !o.topology.Pops[request.Pop].IsDeclared || request.LeaseHolder != 0 {
+				isSimulated := int(request.Pop) < len(pops)
+				if isSimulated && (!o.topology.Pops[request.Pop].IsDeclared || request.LeaseHolder != 0) {
 					pops[request.Pop].byEdge[m.From] = &tokenCounts{used: request.UsedCount, limit: request.UsedCount}
 				}
 			}

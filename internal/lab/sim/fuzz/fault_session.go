@@ -1,0 +1,95 @@
+package fuzz
+
+import (
+	"fmt"
+	"slices"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/sim/cluster"
+	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/node"
+)
+
+// maxSecondTabCount bounds the floor reservations that second tabs leave behind.
+const maxSecondTabCount = 5
+
+func injectRandomEdges(r *run, g generator, _ []*cluster.Process) (string, func()) {
+	return "and all others", r.simulation.BalanceRequests(g.Rand)
+}
+
+// injectSecondTabs copies the states of a few standard players into tabs that poll and download nothing. The edge then gives
+// one of the two, which may be the simulated player, a session of its own.
+func injectSecondTabs(r *run, g generator, _ []*cluster.Process) (string, func()) {
+	isActive, tabCount := true, 0
+	var schedulePoll func(target *cluster.Process, tab []polling.Poll)
+	schedulePoll = func(target *cluster.Process, tab []polling.Poll) {
+		r.cluster.Schedule(r.cluster.Now()+g.drawTime(1500, 2500), func() {
+			if !isActive {
+				return
+			}
+			target.Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) {
+				tab[0] = polling.Poll{State: tab[0].State, Pathway: tab[0].State.Path, Measurement: polling.Measurement{Path: topology.NoPop}}
+				n.Core().(*edge.Edge).HandlePolls(now, tab)
+			}))
+			schedulePoll(target, tab)
+		})
+	}
+	r.simulation.OnReply = append(r.simulation.OnReply, func(exchange *engine.Exchange) {
+		for index := range exchange.Polls {
+			poll := &exchange.Polls[index]
+			if isActive && tabCount < maxSecondTabCount && poll.State.Kind == player.Standard && poll.Source == polling.FromReload && poll.IsAdmitted {
+				tabCount++
+				schedulePoll(exchange.Process, []polling.Poll{{State: poll.State}})
+			}
+		}
+	})
+	return "or another edge", func() { isActive = false }
+}
+
+// injectDelayedSettings appends a provider and a retired PoP of it, while no settings reach the targets.
+func injectDelayedSettings(r *run, _ generator, targets []*cluster.Process) (string, func()) {
+	isActive := true
+	r.cluster.AddInterceptor(func(m *cluster.Message) {
+		_, isSettings := m.Payload.(*message.Settings)
+		m.IsLost = m.IsLost || isSettings && isActive && slices.Contains(targets, m.To)
+	})
+	if leader := r.cluster.FindLeader(config.RoleLedger, 0); leader != nil {
+		leader.Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) {
+			if proposeProvider(now, n.Core().(*ledger.Ledger)) == nil {
+				r.coverage["operator: provider proposed"]++
+			}
+		}))
+	}
+	return "with a new provider", func() { isActive = false }
+}
+
+func proposeProvider(now clock.Millis, leader *ledger.Ledger) error {
+	current := leader.GetHistory().GetCurrent()
+	draft, err := settings.NewDraft(current, now, "fuzz", "fault simulation")
+	if err != nil {
+		return err
+	}
+	file := *current.Topology.Deployment
+	provider := file.Providers[0]
+	provider.Name = fmt.Sprint("provider", len(file.Providers))
+	pop := config.Pop{Name: provider.Name + "-1", Provider: provider.Name, Region: file.Regions[0].Name, Retired: true}
+	file.Providers = append(slices.Clip(file.Providers), provider)
+	file.Pops = append(slices.Clip(file.Pops), pop)
+	file.Nodes = slices.Clone(file.Nodes)
+	agent := &file.Nodes[slices.IndexFunc(file.Nodes, func(n config.Node) bool { return n.Role == config.RolePopAgent })]
+	agent.Pops = append(slices.Clip(agent.Pops), pop.Name)
+	draft.ApplyFile(&file)
+	encoded, _, err := draft.Build()
+	if err != nil {
+		return err
+	}
+	return leader.ProposeSettings(now, encoded)
+}
