@@ -48,6 +48,7 @@ func TestRunningCluster(t *testing.T) {
 		run  func(*operator)
 	}{
 		{"EveryEndpointRefusesTheWrongCredential", checkCredentials},
+		{"ProfilesNeedNoAdminToken", checkProfileAccess},
 		{"RepliesMatchTheirSchemas", checkSchemas},
 		{"BadRequestsAreRefused", checkBadRequests},
 		{"AlertsUseExportedMetrics", checkMetrics},

@@ -1,0 +1,28 @@
+package audience
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/maxmind/mmdbwriter/mmdbtype"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+)
+
+func TestSubdivisionCodeMatchesAFileThatHasOnlyNames(t *testing.T) {
+	deployment, err := loadDeployment(t, config.Audience{RegionByLocation: map[string]string{"CA-BC": "west"}})
+	require.NoError(t, err)
+	databases := &Databases{}
+	require.NoError(t, databases.Reload([]string{writeDatabase(t, map[string]mmdbtype.Map{"192.0.2.0/24": {
+		"country":      mmdbtype.Map{"iso_code": mmdbtype.String("CA")},
+		"subdivisions": mmdbtype.Slice{mmdbtype.Map{"names": mmdbtype.Map{"en": mmdbtype.String("British Columbia")}}},
+	}})}))
+	indexed := topology.New(deployment)
+	var violation error
+	if cohort := databases.NewResolver(indexed, []topology.RegionID{0, 1}).ResolveCohort(Viewer{Address: ParseAddress("192.0.2.1")}); cohort.Region() != 1 {
+		violation = fmt.Errorf("the viewer is in %s, expected the region west", indexed.FormatCohort(cohort))
+	}
+	require.ExpectedFailure(t, "subdivision-codes", violation)
+}

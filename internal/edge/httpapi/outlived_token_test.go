@@ -1,0 +1,30 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/playback"
+	"kiwara.example/steer/internal/runtime/pki"
+)
+
+func checkGrantStatus(v *viewer) error {
+	if status := v.requestGrant("cdn-b", "").Code; status != http.StatusOK {
+		return fmt.Errorf("the gate of the viewer's next PoP got the status %d", status)
+	}
+	return nil
+}
+
+func TestViewerWhoHasOutlivedItsTokenChangesItsGate(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	for expiresAt := *v.now + defaultLifetime; *v.now < expiresAt; *v.now += 100 * interval {
+		v.poll("")
+	}
+	require.NoError(t, checkGrantStatus(v))
+	require.ExpectedFailure(t, "outlived-token", checkGrantStatus(&viewer{fixture: v.startPeer(), token: v.token}))
+
+	v.server.tokens = playback.NewSigner(playback.Token, func(pki.KeyPurpose) []pki.Key { return []pki.Key{{ID: 2, Secret: fixedKeys[0].Secret}} })
+	require.ExpectedFailure(t, "retired-playback-key", checkGrantStatus(v))
+}

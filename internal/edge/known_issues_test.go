@@ -1,0 +1,79 @@
+package edge
+
+import (
+	"fmt"
+	"testing"
+
+	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+func TestCastOfAModuleSessionNeedsNoMoreMoneyThanItHas(t *testing.T) {
+	v := newRegionFixture(roletest.NewDeployment()).join(player.Module)
+	v.setCeiling(730, false)
+	v.play(0, 10)
+	reservedRate := v.edges[0].limiter.GetStatus().FloorRate
+	v.isLedgerDown = true
+	v.advance(6 * clock.Second)
+	// The television takes no ceiling, and has the module's manifest.
+	v.state.Kind = player.Standard
+	v.play(0, 1)
+	var violation error
+	if rate := v.edges[0].limiter.GetStatus().FloorRate; rate > reservedRate {
+		violation = fmt.Errorf("the session's floor rose from %d to %d with no way to refuse it", reservedRate, rate)
+	}
+	require.ExpectedFailure(t, "cast-of-a-module-session", violation)
+}
+
+func TestFirstGrantFallsByOneRungIfNoEdgeAnswers(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.setCeiling(4500, true)
+	f.advance(15 * clock.Second)
+	grant := f.join(player.Module).state.Ceiling
+	ladder := f.edges[0].GetTopology().Channels[0].Ladder
+	var violation error
+	if rung := grant.RungAt(ladder, f.now+20*clock.Second); rung < ladder.FindRung(grant.Kbps)-1 {
+		violation = fmt.Errorf("the ceiling fell from %d to %d kbit/s in 20 s", grant.Kbps, ladder[rung])
+	}
+	require.ExpectedFailure(t, "grant-without-a-reduced-step", violation)
+}
+
+func TestSessionThatNeverPlaysTakesNoHeadroom(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	v := f.join(player.Standard)
+	f.advance(5 * clock.Second)
+	var violation error
+	if usedCount := f.edges[0].tokens.pops[v.state.Path].usedCount; usedCount > 0 {
+		violation = fmt.Errorf("a session without a player counts as %d arrival", usedCount)
+	}
+	require.ExpectedFailure(t, "unused-sessions", violation)
+}
+
+func TestSharedTokenHasOneFloorReservation(t *testing.T) {
+	f := newRegionFixture(newGatedDeployment())
+	first := f.join(player.Standard)
+	first.play(0, 3)
+	reservedRate := f.edges[0].limiter.GetStatus().FloorRate
+	tabs := make([]testViewer, 2*polling.MaxTabCount)
+	for index := range tabs {
+		tabs[index] = *first
+	}
+	for range 30 {
+		for index := range tabs {
+			f.advance(50)
+			tabs[index].send(0, tabs[index].buildPoll())
+		}
+	}
+	rate := f.edges[0].limiter.GetStatus().FloorRate
+	if rate > polling.MaxTabCount*reservedRate {
+		t.Errorf("the tabs have %d floor reservations, expected at most %d", rate/reservedRate, polling.MaxTabCount)
+	}
+	var violation error
+	if rate > reservedRate {
+		violation = fmt.Errorf("one token has %d floor reservations", rate/reservedRate)
+	}
+	require.ExpectedFailure(t, "shared-token", violation)
+}

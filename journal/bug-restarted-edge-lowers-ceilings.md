@@ -1,0 +1,12 @@
+# A restarted edge took frozen ceilings to the lowest rung
+
+An independent model-run test of the edges killed an edge in a freeze.
+
+**Cause.** The edge answered before it knew its predecessor's clock, so valid grants counted as expired.
+
+**Fix.** The public address leaves connections waiting until a pop-agent and a peer have answered, for at most 2 s. Pop-agents now repeat the clocks that they
+know once a second, for edges that cannot reach each other.
+
+**Cost.** An edge without a peer that answers starts to serve 2 s later.
+
+**Tests.** `TestStartingEdgeDatesGrantsOnceItHasItsPeersClocks`.
