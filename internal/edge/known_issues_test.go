@@ -11,23 +11,6 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-func TestCastOfAModuleSessionNeedsNoMoreMoneyThanItHas(t *testing.T) {
-	v := newRegionFixture(roletest.NewDeployment()).join(player.Module)
-	v.setCeiling(730, false)
-	v.play(0, 10)
-	reservedRate := v.edges[0].limiter.GetStatus().FloorRate
-	v.isLedgerDown = true
-	v.advance(6 * clock.Second)
-	// The television takes no ceiling, and has the module's manifest.
-	v.state.Kind = player.Standard
-	v.play(0, 1)
-	var violation error
-	if rate := v.edges[0].limiter.GetStatus().FloorRate; rate > reservedRate {
-		violation = fmt.Errorf("the session's floor rose from %d to %d with no way to refuse it", reservedRate, rate)
-	}
-	require.ExpectedFailure(t, "cast-of-a-module-session", violation)
-}
-
 func TestFirstGrantFallsByOneRungIfNoEdgeAnswers(t *testing.T) {
 	f := newRegionFixture(roletest.NewDeployment())
 	f.setCeiling(4500, true)

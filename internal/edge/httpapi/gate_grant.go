@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge"
@@ -39,12 +40,15 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	s.gates.requestCount.Inc()
 	parameters := request.URL.Query()
 	state, isValid := s.tokens.Verify([]byte(parameters.Get("token")))
+	renewed, hasState := s.gates.states.Verify([]byte(parameters.Get("state")))
+	// A session that plays on outlives the key of its token, which its gate has had verified.
+	isPlaying := parameters.Get("renew") == "playing"
+	if hasState && (isValid || isPlaying) && strings.HasPrefix(parameters.Get("token"), fmt.Sprintf("%016x", renewed.Session)) {
+		state, isValid = renewed, true
+	}
 	if !isValid {
 		refuse(writer, http.StatusForbidden, unauthorizedProblem)
 		return
-	}
-	if renewed, isValid := s.gates.states.Verify([]byte(parameters.Get("state"))); isValid && renewed.Session == state.Session {
-		state = renewed
 	}
 	// A gate takes 421 for no answer, so every edge that knows the region refuses a PoP that it does not use.
 	if c.hasIdentifiers(&state) && !slices.Contains(c.topology.Regions[state.Cohort.Region()].Pops, pop) {
@@ -62,7 +66,6 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	}
 	var overheadUntil clock.Millis
 	isRenewal := parameters.Get("renew") != ""
-	isPlaying := parameters.Get("renew") == "playing"
 	polls := []polling.Poll{{State: state, Source: polling.FromGate, Pathway: pop, Measurement: polling.Measurement{Path: topology.NoPop}}}
 	poll := &polls[0]
 	isMisdirected := false

@@ -25,6 +25,9 @@ func TestViewerWhoHasOutlivedItsTokenChangesItsGate(t *testing.T) {
 	require.NoError(t, checkGrantStatus(v))
 	require.ExpectedFailure(t, "outlived-token", checkGrantStatus(&viewer{fixture: v.startPeer(), token: v.token}))
 
+	state := v.getGrant("cdn-a", "").State
 	v.server.tokens = playback.NewSigner(playback.Token, func(pki.KeyPurpose) []pki.Key { return []pki.Key{{ID: 2, Secret: fixedKeys[0].Secret}} })
+	expectEqual(t, "status of a playing session's renewal", v.requestGrant("cdn-a", "renew=playing&state="+state).Code, http.StatusOK)
+	expectEqual(t, "status of another request with that state", v.requestGrant("cdn-a", "state="+state).Code, http.StatusForbidden)
 	require.ExpectedFailure(t, "retired-playback-key", checkGrantStatus(v))
 }
