@@ -18,6 +18,11 @@ const REPLACEMENT_RATE_SHARE = 0.4;
 // A replacement, with the time to request it, must take less than this share of the time that remains.
 const REPLACEMENT_TIME_SHARE = 0.8;
 const REQUEST_DELAY_MS = 100;
+// A slow path has at most TCP's initial window in flight, and what it delivers in a long round trip.
+const INITIAL_WINDOW_BYTES = 14_600;
+const LONG_ROUND_TRIP_MS = 300;
+// A session samples every 100 ms. A longer interval means that the page could not run, and has yet to see its bytes.
+const MAX_SAMPLE_INTERVAL_MS = 300;
 
 /**
  * Returns the highest of bitrates within limitKbps, or else the lowest. That is Infinity if there are none.
@@ -32,7 +37,8 @@ export class Attempt {
   /** The attempt has fallen behind real time. It stays late. */
   isLate = false;
   #request;
-  #sentAt;
+  /** It excludes the time in which the page could not run. */
+  #startedAt;
   #initialBufferEndMs;
   #firstByteAgeMs = 0;
   #lastByteAgeMs = 0;
@@ -48,7 +54,8 @@ export class Attempt {
    */
   constructor(now, request, url, bufferEndMs) {
     this.#request = request;
-    this.#sentAt = now;
+    this.sentAt = now;
+    this.#startedAt = now;
     this.#initialBufferEndMs = bufferEndMs;
     this.transfer = request.send(url);
   }
@@ -62,6 +69,17 @@ export class Attempt {
   }
 
   /**
+   * Returns the bytes that the PoP may have sent, and that will not arrive if the attempt is cancelled now.
+   * @param {number} defaultSizeBytes The size if the request does not imply one.
+   * @param {boolean} isSlow Whether the path is known to be too slow to have the whole response in flight.
+   */
+  estimateBytesInFlight(defaultSizeBytes, isSlow) {
+    const remainingBytes = Math.max((this.#estimateSizeBits() / 8 || defaultSizeBytes) - this.loadedBytes, 0);
+    const windowBytes = INITIAL_WINDOW_BYTES + (this.loadedBytes * LONG_ROUND_TRIP_MS) / Math.max(this.ageMs, LONG_ROUND_TRIP_MS);
+    return isSlow || this.isLate ? Math.min(remainingBytes, windowBytes) : remainingBytes;
+  }
+
+  /**
    * Reads the transfer's progress, and returns the number of new bytes.
    * @param {number} now
    * @param {number} bufferEndMs
@@ -71,7 +89,10 @@ export class Attempt {
     if (this.loadedBytes === 0) {
       this.#firstByteAgeMs = this.ageMs;
     }
-    this.ageMs = now - this.#sentAt;
+    if (byteCount === 0) {
+      this.#startedAt = Math.max(this.#startedAt, now - this.ageMs - MAX_SAMPLE_INTERVAL_MS);
+    }
+    this.ageMs = now - this.#startedAt;
     this.loadedBytes += byteCount;
     if (byteCount > 0) {
       this.#lastByteAgeMs = this.ageMs;

@@ -9,10 +9,19 @@ const MIN_BACKOFF_MS = 1000;
 const MAX_BACKOFF_MS = 60000;
 const FORBIDDEN_STATUS = 403;
 
+/** @param {string} url */
+const removeQuery = (url) => url.split('?')[0];
+
 export class EdgeConnection {
   /** A poll has failed or the socket has timed out, and no edge has answered since. */
   isUnreachable = false;
+  /** @type {string[]} The pathways of the player's manifest. A directive names no other. */
+  pathways = [];
   #url;
+  /** @type {string[]} The steering URLs without their queries: the manifest's, and those of the peers that replies have named. */
+  #endpoints;
+  /** The parameter that admits the session if an edge cannot verify its state, as after a key rotation; or ''. */
+  #tokenParameter;
   #reporter;
   #intervalMs = INITIAL_INTERVAL_MS;
   #reportAt = 0;
@@ -35,6 +44,8 @@ export class EdgeConnection {
    */
   constructor(steeringUrl, reporter) {
     this.#url = steeringUrl;
+    this.#endpoints = [removeQuery(steeringUrl)];
+    this.#tokenParameter = /[?&](token=[^&]*)/.exec(steeringUrl)?.[1] ?? '';
     this.#reporter = reporter;
   }
 
@@ -77,7 +88,9 @@ export class EdgeConnection {
     const poll = new AbortController();
     this.#poll = poll;
     const elapsedMs = Math.max(Math.floor(sentAt - this.#takenAt), 0);
-    const {status, directive} = await fetchDirective(this.#url, elapsedMs, this.#reporter.takeReport(), poll);
+    const parameters = [this.#url.includes(this.#tokenParameter) ? '' : this.#tokenParameter, `pops=${this.pathways.map(encodeURIComponent).join(',')}`];
+    const url = `${this.#url}${this.#url.includes('?') ? '&' : '?'}${parameters.filter(Boolean).join('&')}`;
+    const {status, directive} = await fetchDirective(url, elapsedMs, this.#reporter.takeReport(), poll);
     if (this.#poll !== poll) {
       return;
     }
@@ -85,6 +98,9 @@ export class EdgeConnection {
     this.isUnreachable = !directive && status !== FORBIDDEN_STATUS;
     if (status === FORBIDDEN_STATUS) {
       this.#reporter.handleRefusal();
+    }
+    if (this.isUnreachable) {
+      this.#selectNextEndpoint();
     }
     if (!directive) {
       return;
@@ -108,6 +124,7 @@ export class EdgeConnection {
       this.#closeSocket();
     }
     this.#url = reloadUrl.href;
+    this.#endpoints = [...new Set([...this.#endpoints, removeQuery(this.#url)])];
     this.#takenAt = performance.now();
     this.#ceilingKbps = directive['X-CEILING-KBPS'] ?? 0;
     this.#reportAt += 1000 * directive.TTL - this.#intervalMs;
@@ -119,6 +136,11 @@ export class EdgeConnection {
       this.#openSocket();
     }
     this.#reporter.acceptDirective(directive, sentAt);
+  }
+
+  #selectNextEndpoint() {
+    const endpoint = removeQuery(this.#url);
+    this.#url = this.#endpoints[(this.#endpoints.indexOf(endpoint) + 1) % this.#endpoints.length] + this.#url.slice(endpoint.length);
   }
 
   #openSocket() {
@@ -162,16 +184,15 @@ export class EdgeConnection {
 
 /**
  * Makes one steering request. The result has no directive if the request failed.
- * @param {string} steeringUrl
+ * @param {string} steeringUrl It has a query.
  * @param {number} elapsedMs
  * @param {{pathway: string, cmcd: string}} report
  * @param {AbortController} controller
  * @returns {Promise<{status: number, directive?: import('./types.js').Directive}>}
  */
 async function fetchDirective(steeringUrl, elapsedMs, {pathway, cmcd}, controller) {
-  const separator = steeringUrl.includes('?') ? '&' : '?';
   const pathwayParameter = pathway && `&_HLS_pathway=${encodeURIComponent(pathway)}`;
-  const url = `${steeringUrl}${separator}module=1&elapsed=${elapsedMs}${pathwayParameter}&CMCD=${encodeURIComponent(cmcd)}`;
+  const url = `${steeringUrl}&module=1&elapsed=${elapsedMs}${pathwayParameter}&CMCD=${encodeURIComponent(cmcd)}`;
   const timer = setTimeout(() => controller.abort(), REPLY_TIMEOUT_MS);
   try {
     const response = await fetch(url, {signal: controller.signal});

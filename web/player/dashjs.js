@@ -1,23 +1,29 @@
 // The adapter for dash.js. It extends XHRLoader and FetchLoader, whose interface is internal to dash.js 5.
 
 import {isSteeringUrl, LOCAL_STEERING_REPLY} from './manifest.js';
-import {Session} from './session.js';
+import {reconfigureRouter, SessionRouter} from './router.js';
 
 const OVERDUE_MPD_MS = 4000;
+// The live window moves on during a viewer's seek to its start, which ends within this time.
+const MAX_SEEK_SECONDS = 4;
+const ACCESS_TOKEN_HEADER = 'common-access-token';
 
 /**
- * Steers a dash.js MediaPlayer. Call it before initialize. It stops when the stream is torn down.
+ * Steers a dash.js MediaPlayer. Call it before initialize. A further call sets the options of the next source.
  * @param {any} player A dashjs.MediaPlayerClass.
  * @param {HTMLMediaElement} video
  * @param {import('./types.js').Options} [options]
  */
 export function steerDashJs(player, video, options = {}) {
+  if (reconfigureRouter(player, video, options)) {
+    return;
+  }
   const configuredKbps = player.getSettings().streaming.abr.maxBitrate.video;
   let limitKbps = Infinity;
   // dash.js compares its limit with the video bitrate alone. The added bit/s covers rounding.
   const getVideoLimit = () => Math.min(Math.max(limitKbps - getAudioKbps(player), 0) + 0.001, configuredKbps > 0 ? configuredKbps : Infinity);
   const updateSettings = () => player.updateSettings({streaming: {abr: {maxBitrate: {video: getVideoLimit()}}}});
-  const session = new Session(video, options, {
+  const router = new SessionRouter(player, video, options, {
     listBitrates: () => listRepresentations(player).map(({bandwidth}) => bandwidth / 1000 + getAudioKbps(player)),
     applyLimit(kbps) {
       limitKbps = kbps;
@@ -37,15 +43,18 @@ export function steerDashJs(player, video, options = {}) {
   // A stalled dash.js seeks to the start of the live window. If its requests wait until the window has moved on, it
   // finds no segment there, and the seek never ends.
   function replaceExpiredSeek() {
-    if (video.seeking && findProcessor(player, 'video') && player.isDynamic() && video.currentTime < player.getDvrWindow().start) {
+    if (video.seeking && findProcessor(player, 'video') && player.isDynamic() && video.currentTime < player.getDvrWindow().start - MAX_SEEK_SECONDS) {
       player.seekToOriginalLive();
     }
   }
 
+  /** @type {LoaderContext['interceptRequest'] | undefined} */
+  let interceptRequest;
   /** @this {any} */
   function extendLoader() {
-    const loadInner = this.parent.load.bind(this.parent);
-    return {load: (/** @type {any} */ request, /** @type {any} */ response) => loadRequest({player, session, loadInner}, request, response)};
+    interceptRequest ??= takeOverInterceptors((name) => this.factory.getSingletonInstance(this.context, name));
+    const context = {player, router, interceptRequest, loadInner: this.parent.load.bind(this.parent)};
+    return {load: (/** @type {any} */ request, /** @type {any} */ response) => loadRequest(context, request, response)};
   }
   player.extend('XHRLoader', extendLoader, true);
   player.extend('FetchLoader', extendLoader, true);
@@ -55,7 +64,34 @@ export function steerDashJs(player, video, options = {}) {
   player.on('fragmentLoadingCompleted', () => Promise.resolve().then(replaceExpiredSeek));
   player.on('streamInitialized', updateSettings);
   suspendTimelineFallback(player);
-  player.on('streamTeardownComplete', () => session.reset());
+  player.on('streamTeardownComplete', () => router.reset());
+}
+
+/**
+ * Makes dash.js skip its request interceptors, and returns a function that applies them to one attempt. They may add
+ * the credentials of a host, so they must see the pathway's URL.
+ * @param {(name: string) => any} getSingleton
+ * @returns {LoaderContext['interceptRequest']}
+ */
+function takeOverInterceptors(getSingleton) {
+  const model = getSingleton('CustomParametersModel');
+  const {getRequestInterceptors} = model;
+  model.getRequestInterceptors = () => [];
+  return async (request, url) => {
+    const headers = {...request.headers};
+    delete headers[ACCESS_TOKEN_HEADER];
+    const accessToken = getSingleton('CommonAccessTokenController').getCommonAccessTokenForUrl(url);
+    if (accessToken) {
+      headers[ACCESS_TOKEN_HEADER] = accessToken;
+    }
+    // The CMCD interceptor reads and changes the URL and the headers of the segment.
+    const {request: segment} = request.customData;
+    let result = {...request, url, headers, customData: {request: Object.assign(Object.create(Object.getPrototypeOf(segment)), segment, {url, headers})}};
+    for (const intercept of getRequestInterceptors()) {
+      result = await intercept(result);
+    }
+    return result;
+  };
 }
 
 /**
@@ -122,7 +158,8 @@ function describeRequest(player, {type, mediaType, bandwidth, duration}) {
 /**
  * @typedef {object} LoaderContext
  * @property {any} player
- * @property {Session} session
+ * @property {SessionRouter} router
+ * @property {(request: any, url: string) => Promise<any>} interceptRequest Returns a copy of request for url.
  * @property {(request: any, response: any) => void} loadInner The load method of dash.js's own loader.
  */
 
@@ -131,7 +168,9 @@ function describeRequest(player, {type, mediaType, bandwidth, duration}) {
  * @param {any} request A CommonMediaRequest, whose customData has dash.js's handlers.
  * @param {any} response The CommonMediaResponse to fill in.
  */
-function loadRequest({player, session, loadInner}, request, response) {
+function loadRequest({player, router, interceptRequest, loadInner}, request, response) {
+  const playerUrl = new URL(request.url, document.baseURI).href;
+  const session = router.findSession(playerUrl);
   const {request: segment, onloadend, onprogress, onabort} = request.customData;
   let hasEnded = false;
   /** @param {object} result */
@@ -165,7 +204,7 @@ function loadRequest({player, session, loadInner}, request, response) {
       cancel() {
         if (isActive) {
           isActive = false;
-          customData.abort();
+          customData.abort?.();
         }
       },
     };
@@ -187,23 +226,28 @@ function loadRequest({player, session, loadInner}, request, response) {
       if (result.status >= 200 && result.status < 300 && (result.data || request.method !== 'GET')) {
         session.completeAttempt(download);
         if (segment.type === 'MPD') {
-          session.readManifest(result.data, result.url || url);
+          router.readManifest(result.data, playerUrl, url, result.url || url);
+          router.selectManifest(playerUrl);
         }
         finishRequest(result);
       } else if (!session.failAttempt(download, result.status)) {
         finishRequest(result);
       }
     };
-    // dash.js finds a request's resource timing by its URL.
-    request.url = url;
-    loadInner({...request, customData}, result);
+    interceptRequest(request, url).then((intercepted) => {
+      if (isActive) {
+        // dash.js finds a request's resource timing by its URL.
+        request.url = intercepted.url;
+        loadInner({...intercepted, customData}, result);
+      }
+    }, customData.onloadend);
     return transfer;
   }
 
   /** @type {import('./download.js').Download} */
   const download = session.startDownload({
     ...describeRequest(player, segment),
-    url: request.url,
+    url: playerUrl,
     isEncoderPaced: segment.type === 'MediaSegment' && segment.availabilityTimeComplete === false,
     send: sendAttempt,
     abandon() {

@@ -3,7 +3,15 @@
 const RETRY_DELAY_MS = 500;
 // A 4xx status that persists is about the resource, such as an expired segment. Only the player can resolve that.
 const MAX_CLIENT_ERROR_COUNT = 3;
+// These can also be about the PoP, as after a wrong signing key or firewall rule, so they leave time for a move.
+const REFUSAL_STATUSES = [401, 403];
 const TRANSIENT_CLIENT_STATUSES = [408, 429];
+// The retries of a resource that fails while others are served, or that is refused. Playback can do without the type 'other'.
+const MAX_RESOURCE_ERROR_COUNT = 20;
+const MAX_OTHER_ERROR_COUNT = 10;
+const RECENT_SUCCESS_MS = 3000;
+// After about a minute of error statuses, the page learns of the outage.
+const MAX_STATUS_ERROR_COUNT = 120;
 
 export class Download {
   /** @type {import('./attempt.js').Attempt | undefined} The attempt in flight. */
@@ -14,6 +22,8 @@ export class Download {
   /** Whether isFailing has been true for any attempt. */
   hasFailed = false;
   #clientErrorCount = 0;
+  #resourceErrorCount = 0;
+  #statusErrorCount = 0;
 
   /**
    * @param {import('./types.js').PlayerRequest} request
@@ -26,6 +36,11 @@ export class Download {
 
   get isMedia() {
     return ['init', 'video', 'audio'].includes(this.request.type);
+  }
+
+  /** Whether the token bucket pays for the bytes. */
+  get isCharged() {
+    return Boolean(this.resource) && this.request.type !== 'manifest';
   }
 
   /** Whether the attempt's rate is that of the path, and not that of an encoder or of a small file's round trips. */
@@ -47,14 +62,20 @@ export class Download {
    * Sets the time of the next attempt after a failure with status. It returns false if the player must get the error.
    * @param {number} now
    * @param {number} status 0 for a network error or a timeout.
+   * @param {number} completedAt The time at which the session last completed a download from a pathway.
    */
-  scheduleRetry(now, status) {
-    const isClientError = status >= 400 && status < 500 && !TRANSIENT_CLIENT_STATUSES.includes(status);
-    if (!this.resource || (isClientError && this.request.type === 'other')) {
+  scheduleRetry(now, status, completedAt) {
+    const isOther = this.request.type === 'other';
+    const isRefusal = REFUSAL_STATUSES.includes(status);
+    const isClientError = status >= 400 && status < 500 && !isRefusal && !TRANSIENT_CLIENT_STATUSES.includes(status);
+    if (!this.resource || (isClientError && isOther)) {
       return false;
     }
     this.#clientErrorCount += Number(isClientError);
+    this.#resourceErrorCount += Number(isRefusal || now - completedAt < RECENT_SUCCESS_MS || (isOther && status > 0));
+    this.#statusErrorCount += Number(status > 0);
     this.retryAt = now + RETRY_DELAY_MS;
-    return this.#clientErrorCount < MAX_CLIENT_ERROR_COUNT;
+    return this.#clientErrorCount < MAX_CLIENT_ERROR_COUNT && this.#statusErrorCount < MAX_STATUS_ERROR_COUNT &&
+      this.#resourceErrorCount <= (isOther ? MAX_OTHER_ERROR_COUNT : MAX_RESOURCE_ERROR_COUNT);
   }
 }

@@ -70,6 +70,11 @@ export class Grant {
     this.advance(now);
   }
 
+  /** @param {number} durationMs */
+  shortenSteps(durationMs) {
+    this.#steps.forEach((step) => (step.until -= durationMs));
+  }
+
   /** Ends all steps above the floor. */
   fallToFloor() {
     this.#steps = this.#steps.slice(-1);

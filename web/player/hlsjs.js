@@ -1,21 +1,24 @@
 // The adapter for hls.js.
 
 import {isSteeringUrl, LOCAL_STEERING_REPLY} from './manifest.js';
-import {Session} from './session.js';
+import {reconfigureRouter, SessionRouter} from './router.js';
 
 /** @typedef {import('hls.js').default} Hls */
 
 const MANIFEST_CONTEXT_TYPES = ['manifest', 'level', 'audioTrack'];
 
 /**
- * Steers an hls.js instance. Call it before loadSource. It stops when the instance is destroyed.
+ * Steers an hls.js instance. Call it before loadSource. A further call sets the options of the next source.
  * @param {Hls} hls
  * @param {HTMLMediaElement} video
  * @param {import('./types.js').Options} [options]
  */
 export function steerHlsJs(hls, video, options = {}) {
+  if (reconfigureRouter(hls, video, options)) {
+    return;
+  }
   let limitKbps = Infinity;
-  const session = new Session(video, options, {
+  const router = new SessionRouter(hls, video, options, {
     listBitrates: () => (hls.autoLevelEnabled ? listCompatibleLevels(hls, hls.levels[hls.loadLevel]).map((level) => level.bitrate / 1000) : []),
     applyLimit: (kbps) => (limitKbps = kbps),
   });
@@ -32,9 +35,9 @@ export function steerHlsJs(hls, video, options = {}) {
   /** @type {any} */
   const config = hls.config;
   for (const option of ['loader', 'pLoader', 'fLoader']) {
-    config[option] &&= wrapLoader(config[option], hls, session);
+    config[option] &&= wrapLoader(config[option], hls, router);
   }
-  hls.on(getEvents(hls).DESTROYING, () => session.reset());
+  hls.on(getEvents(hls).DESTROYING, () => router.reset());
 }
 
 /** @param {Hls} hls */
@@ -68,13 +71,14 @@ function limitLevel(hls, index, limitKbps) {
 /**
  * @param {Hls} hls
  * @param {any} context A loader context.
+ * @param {boolean} isInterstitial
  * @returns {Pick<import('./types.js').PlayerRequest, 'type' | 'bitrateKbps' | 'durationMs'>}
  */
-function describeRequest(hls, {type, frag, part, keyInfo}) {
+function describeRequest(hls, {type, frag, part, keyInfo}, isInterstitial) {
   if (!frag || keyInfo || frag.type === 'subtitle') {
     return {type: MANIFEST_CONTEXT_TYPES.includes(type) ? 'manifest' : 'other', bitrateKbps: 0, durationMs: 0};
   }
-  if (frag.sn === 'initSegment') {
+  if (frag.sn === 'initSegment' || isInterstitial) {
     return {type: 'init', bitrateKbps: 0, durationMs: 0};
   }
   const durationMs = 1000 * (part ?? frag).duration;
@@ -88,25 +92,24 @@ function describeRequest(hls, {type, frag, part, keyInfo}) {
  * Returns a loader class that makes each attempt with a new InnerLoader.
  * @param {any} InnerLoader
  * @param {Hls} hls
- * @param {Session} session
+ * @param {SessionRouter} router
  */
-const wrapLoader = (InnerLoader, hls, session) => class {
+const wrapLoader = (InnerLoader, hls, router) => class {
   /** @type {any} */
   context = null;
   /** @type {any} */
   #callbacks;
   /** @type {import('./download.js').Download | undefined} */
   #download;
+  #session = router.current;
+  #config;
   #inner;
   #innerStats;
 
   /** @param {any} config */
   constructor(config) {
     this.#inner = new InnerLoader(config);
-    // The players of interstitials inherit the configuration, and are not steered.
-    if (config !== hls.config) {
-      return this.#inner;
-    }
+    this.#config = config;
     // hls.js keeps a reference to stats, which must follow the current attempt.
     this.#innerStats = this.#inner.stats;
     this.stats = {...this.#innerStats};
@@ -118,6 +121,11 @@ const wrapLoader = (InnerLoader, hls, session) => class {
         },
       });
     }
+  }
+
+  /** The players of interstitials inherit the loader. Their requests are steered only if they go to a pathway. */
+  get #isInterstitial() {
+    return this.#config !== hls.config;
   }
 
   /**
@@ -133,13 +141,15 @@ const wrapLoader = (InnerLoader, hls, session) => class {
       Promise.resolve().then(() => this.#callbacks?.onSuccess({url: context.url, data: LOCAL_STEERING_REPLY}, this.stats, context, null));
       return;
     }
-    if (context.type === 'manifest') {
-      session.reset();
+    if (context.type === 'manifest' && !this.#isInterstitial) {
+      router.reset();
     }
-    this.#download = session.startDownload({
-      ...describeRequest(hls, context),
+    this.#session = router.findSession(context.url);
+    this.#download = this.#session.startDownload({
+      ...describeRequest(hls, context, this.#isInterstitial),
       url: context.url,
       isEncoderPaced: false,
+      isPart: Boolean(context.part),
       send: (url) => this.#sendAttempt(url, loaderConfig),
       abandon: () => this.#abandon(),
       refuse: () => callbacks.onError({code: 403, text: 'the session has expired'}, context, null, this.stats),
@@ -148,7 +158,7 @@ const wrapLoader = (InnerLoader, hls, session) => class {
 
   abort() {
     if (this.#download && !this.stats.loading.end) {
-      session.cancelDownload(this.#download);
+      this.#session.cancelDownload(this.#download);
       this.stats.aborted = true;
     }
     this.#callbacks?.onAbort?.(this.stats, this.context, null);
@@ -157,7 +167,7 @@ const wrapLoader = (InnerLoader, hls, session) => class {
   destroy() {
     this.#callbacks = undefined;
     if (this.#download) {
-      session.cancelDownload(this.#download);
+      this.#session.cancelDownload(this.#download);
     }
     this.#destroyInner();
   }
@@ -179,7 +189,7 @@ const wrapLoader = (InnerLoader, hls, session) => class {
   #abandon() {
     const {frag, part} = this.context;
     this.abort();
-    if (frag.type === 'main') {
+    if (frag.type === 'main' && !this.#isInterstitial) {
       hls.trigger(getEvents(hls).FRAG_LOAD_EMERGENCY_ABORTED, {frag, part, stats: this.stats});
     }
   }
@@ -192,9 +202,11 @@ const wrapLoader = (InnerLoader, hls, session) => class {
   #sendAttempt(url, loaderConfig) {
     const {context, stats} = this;
     const callbacks = this.#callbacks;
+    const session = this.#session;
+    const isInterstitial = this.#isInterstitial;
     const download = /** @type {import('./download.js').Download} */ (this.#download);
     this.#destroyInner();
-    this.#inner = new InnerLoader(hls.config);
+    this.#inner = new InnerLoader(this.#config);
     this.#innerStats = this.#inner.stats;
     const transfer = {progress: this.#innerStats, hasDeliveredData: false, cancel: () => this.#destroyInner()};
     // The session retries the requests on a pathway, so it must see each failure.
@@ -203,8 +215,11 @@ const wrapLoader = (InnerLoader, hls, session) => class {
     const innerCallbacks = {
       onSuccess(response, _stats, _context, networkDetails) {
         session.completeAttempt(download);
-        if (context.type === 'manifest') {
-          session.readManifest(String(response.data), response.url || url);
+        if (typeof response.data === 'string') {
+          router.readManifest(response.data, context.url, url, response.url || url);
+        }
+        if (context.type === 'manifest' && !isInterstitial) {
+          router.selectManifest(context.url);
         }
         callbacks.onSuccess(response, stats, context, networkDetails);
       },

@@ -9,6 +9,8 @@ export class BitrateLimiter {
   /** @type {import('./grant.js').Grant | undefined} Undefined while the playback is not steered. */
   grant;
   appliedKbps = Infinity;
+  /** False while the player has not loaded this session, and its variants are those of another. */
+  #isEnabled = false;
   /** The limit on video requests since an abandonment. */
   #replacementKbps = Infinity;
   #adapter;
@@ -21,20 +23,29 @@ export class BitrateLimiter {
   constructor(adapter, initialKbps) {
     this.#adapter = adapter;
     this.#initialKbps = initialKbps;
-    this.applyLimit();
   }
 
   get ceilingKbps() {
     return this.grant?.ceilingKbps ?? this.#initialKbps;
   }
 
-  reset() {
-    this.grant = undefined;
+  enable() {
+    this.#isEnabled = true;
     this.#replacementKbps = Infinity;
+    // The player has the limit of another session.
+    this.appliedKbps = NaN;
+    this.applyLimit();
+  }
+
+  disable() {
+    this.#isEnabled = false;
   }
 
   /** Gives the player its limit, if that has changed. */
   applyLimit() {
+    if (!this.#isEnabled) {
+      return;
+    }
     const bitrates = this.#adapter.listBitrates();
     const lowestKbps = bitrates.length > 0 ? Math.min(...bitrates) : 0;
     this.grant?.recordLowestBitrate(lowestKbps);
@@ -52,6 +63,9 @@ export class BitrateLimiter {
    * @param {number} bufferMs
    */
   lowerLimit(download, bufferMs) {
+    if (!this.#isEnabled) {
+      return false;
+    }
     const bitrates = this.#adapter.listBitrates();
     const kbps = download.attempt
       ? download.attempt.findReplacement(bitrates, this.ceilingKbps, bufferMs)

@@ -47,7 +47,7 @@ function readAttribute(tag, name) {
  * @param {string} playlist
  * @param {string} playlistUrl
  */
-function substituteVariables(playlist, playlistUrl) {
+export function substituteVariables(playlist, playlistUrl) {
   const values = new Map();
   for (const tag of playlist.match(/^#EXT-X-DEFINE:.*/gm) ?? []) {
     const parameter = readAttribute(tag, 'QUERYPARAM');

@@ -3,16 +3,12 @@
 import {Attempt} from './attempt.js';
 import {Download} from './download.js';
 import {BitrateLimiter} from './limiter.js';
-import {parseSteeringSignals} from './manifest.js';
-import {Pathways} from './pathways.js';
 import {LOW_BUFFER_MS, Playback} from './playback.js';
 import {Measurements} from './report.js';
 import {Steering} from './steering.js';
 
 const UPDATE_INTERVAL_MS = 100;
 const PARTIAL_CONTENT_STATUS = 206;
-// The gate's refusals are no fault of the path.
-const REFUSAL_STATUSES = [401, 403];
 
 export class Session {
   /** @type {Set<Download>} In the order of their start. */
@@ -22,6 +18,13 @@ export class Session {
   #measurements = new Measurements();
   /** @type {import('./pathways.js').Resource | undefined} The last segment that was downloaded from a pathway. */
   #lastSegment;
+  /** @type {Map<string, number>} The size of the last completed download of each type. */
+  #sizesByType = new Map();
+  /** @type {Map<string, number>} The time of the first request of each type that has failed since the last success or move. */
+  #failingSinceByType = new Map();
+  #completedAt = -Infinity;
+  /** The player has not loaded this session, or has unloaded it. */
+  #isInBackground = true;
   #notifiedCeilingKbps = Infinity;
   #isLowLatency = false;
   #wasStalled = false;
@@ -43,22 +46,68 @@ export class Session {
     this.#limiter = new BitrateLimiter(adapter, options.ceilingKbps || Infinity);
   }
 
+  get #isPaused() {
+    return this.#isInBackground || this.#video.paused;
+  }
+
   /**
-   * Reads a manifest before the player does. The first one that names a steer edge starts the steering.
-   * @param {string} text
+   * Starts the steering, or updates its pathways.
+   * @param {import('./manifest.js').SteeringSignals} signals
+   * @param {string[]} manifestUrls Before and after redirects.
+   */
+  readSignals(signals, manifestUrls) {
+    if (this.#steering) {
+      this.#steering.replacePathways(signals);
+      return;
+    }
+    this.#steering = new Steering(performance.now(), signals, manifestUrls, this.#options.ceilingKbps ?? 0, {
+      takeCmcd: (isResuming) => this.#takeCmcd(isResuming),
+      onDirective: (hasMoved) => this.#handleDirective(hasMoved),
+    });
+    this.#limiter.grant = this.#steering.grant;
+  }
+
+  /**
+   * @param {string} requestUrl
+   * @param {string} responseUrl
+   */
+  recordRedirect(requestUrl, responseUrl) {
+    this.#steering?.pathways.recordRedirect(requestUrl, responseUrl);
+  }
+
+  /** @param {string} url */
+  findResource(url) {
+    return this.#steering?.pathways.findResource(url);
+  }
+
+  /**
+   * Returns url on the present pathway.
    * @param {string} url
    */
-  readManifest(text, url) {
-    const signals = parseSteeringSignals(text, url);
-    if (signals && this.#steering) {
-      this.#steering.pathways = new Pathways(signals.alternatives);
-    } else if (signals) {
-      this.#steering = new Steering(performance.now(), signals, url, this.#options.ceilingKbps ?? 0, {
-        takeCmcd: (isResuming) => this.#measurements.takeCmcd(performance.now(), this.#playback, this.#selectReportedAttempt(), isResuming),
-        onDirective: (hasMoved) => this.#handleDirective(hasMoved),
-      });
-      this.#limiter.grant = this.#steering.grant;
-    }
+  routeUrl(url) {
+    return this.findResource(url)?.getUrl(this.#steering?.pathway ?? '') ?? url;
+  }
+
+  /**
+   * Lets the session limit the player, and report on video.
+   * @param {HTMLMediaElement} video
+   * @param {import('./types.js').Options} options
+   */
+  enterForeground(video, options) {
+    this.#isInBackground = false;
+    this.#video = video;
+    this.#options = options;
+    this.#playback = new Playback(video);
+    this.#notifiedCeilingKbps = Infinity;
+    this.#limiter.enable();
+  }
+
+  /** Leaves the player to another session. This one then runs only while it has downloads. */
+  enterBackground() {
+    this.#isInBackground = true;
+    this.#playback.restoreRate();
+    this.#limiter.disable();
+    this.#stopIfUnused();
   }
 
   /**
@@ -66,9 +115,9 @@ export class Session {
    * @param {import('./types.js').PlayerRequest} request
    */
   startDownload(request) {
-    const download = new Download(request, this.#steering?.pathways.findResource(request.url));
+    const download = new Download(request, this.findResource(request.url));
     this.#downloads.add(download);
-    this.#isLowLatency ||= request.isEncoderPaced;
+    this.#isLowLatency ||= request.isEncoderPaced || Boolean(request.isPart);
     this.#timer ||= window.setInterval(() => this.#update(), UPDATE_INTERVAL_MS);
     this.#scheduleUpdate();
     return download;
@@ -79,9 +128,12 @@ export class Session {
    * @param {Download} download
    */
   cancelDownload(download) {
-    this.#sampleProgress(performance.now(), download);
-    download.cancelAttempt();
+    this.#cancelAttempt(performance.now(), download, false);
     this.#downloads.delete(download);
+  }
+
+  cancelDownloads() {
+    this.#downloads.forEach((download) => this.cancelDownload(download));
   }
 
   /** @param {Download} download */
@@ -89,8 +141,12 @@ export class Session {
     const now = performance.now();
     this.#sampleProgress(now, download);
     this.#recordDownload(now, download, true);
-    if (download.isMedia && download.resource) {
-      this.#lastSegment = download.resource;
+    this.#recordAnswer(download);
+    if (download.resource) {
+      this.#completedAt = now;
+      this.#sizesByType.set(download.request.type, download.attempt?.loadedBytes ?? 0);
+      this.#failingSinceByType.delete(download.request.type);
+      this.#lastSegment = download.isMedia ? download.resource : this.#lastSegment;
     }
     if (download.request.type === 'video') {
       this.#limiter.raiseLimit(download, this.#playback.bufferMs);
@@ -109,33 +165,33 @@ export class Session {
   failAttempt(download, status) {
     const now = performance.now();
     this.#sampleProgress(now, download);
-    if (download.resource && download.request.type !== 'other' && !REFUSAL_STATUSES.includes(status)) {
+    if (status > 0) {
+      this.#recordAnswer(download);
+    }
+    if (download.resource && download.request.type !== 'other') {
       this.#measurements.errorCount++;
       this.#steering?.connection.requestUrgentReport();
       this.#scheduleUpdate();
     }
-    if (this.#steering?.isRefused || !download.scheduleRetry(now, status)) {
+    if (this.#steering?.isRefused || !download.scheduleRetry(now, status, this.#completedAt)) {
       this.#downloads.delete(download);
       download.attempt = undefined;
       return false;
     }
-    this.#restartDownload(now, download);
+    if (download.attempt?.transfer.hasDeliveredData) {
+      this.#abandonDownload(download, true);
+    } else {
+      download.cancelAttempt();
+    }
     return true;
   }
 
-  /** Ends the current playback. The player may then load another. */
-  reset() {
-    clearInterval(this.#timer);
-    this.#timer = 0;
-    this.#downloads.forEach((download) => this.cancelDownload(download));
-    this.#steering?.connection.suspend();
-    this.#steering = undefined;
-    this.#lastSegment = undefined;
-    this.#playback.restoreRate();
-    this.#playback = new Playback(this.#video);
-    this.#measurements = new Measurements();
-    this.#limiter.reset();
-    this.#isLowLatency = false;
+  #stopIfUnused() {
+    if (this.#isInBackground && this.#downloads.size === 0) {
+      clearInterval(this.#timer);
+      this.#timer = 0;
+      this.#steering?.connection.suspend();
+    }
   }
 
   #scheduleUpdate() {
@@ -144,11 +200,13 @@ export class Session {
 
   #update() {
     const now = performance.now();
-    this.#steering?.advance(now, this.#video.paused || !this.#lastSegment);
+    this.#steering?.advance(now, this.#isPaused || !this.#lastSegment);
     const failing = [...this.#downloads].find((download) => download.resource && download.request.type !== 'other' && download.isFailing);
     if (failing) {
       failing.hasFailed = true;
-      this.#steering?.considerFailover(now, failing.requestedAt);
+      const failingSince = this.#failingSinceByType.get(failing.request.type) ?? failing.requestedAt;
+      this.#failingSinceByType.set(failing.request.type, failingSince);
+      this.#steering?.considerFailover(now, failingSince);
     }
     this.#limiter.applyLimit();
     for (const download of [...this.#downloads]) {
@@ -156,6 +214,13 @@ export class Session {
       if (this.#downloads.has(download)) {
         this.#superviseDownload(now, download);
       }
+    }
+    if (this.#isInBackground) {
+      if (this.#steering?.isWaiting || [...this.#downloads].some(({isMedia}) => isMedia)) {
+        this.#steering?.sendDueReport(now);
+      }
+      this.#stopIfUnused();
+      return;
     }
     const isStalled = this.#playback.state === 'r';
     if (isStalled && !this.#wasStalled) {
@@ -181,8 +246,8 @@ export class Session {
     const steering = download.resource && this.#steering;
     this.#sampleProgress(now, download);
     // A player whose playlist fails requests no media, and is not idle.
-    const isStarved = this.#lastSegment ? !this.#video.paused && this.#playback.bufferMs < LOW_BUFFER_MS : download.hasFailed;
-    if (steering && !steering.requestAccess(now, download.isMedia || download.request.isProbe || isStarved)) {
+    const isStarved = this.#lastSegment ? !this.#isPaused && this.#playback.bufferMs < LOW_BUFFER_MS : download.hasFailed;
+    if (steering && !steering.requestAccess(now, download.isMedia || isStarved)) {
       if (steering.isRefused) {
         this.cancelDownload(download);
         download.request.refuse();
@@ -194,7 +259,12 @@ export class Session {
       return;
     }
     const isAffordable = !steering || !download.isMedia || steering.grant.canAfford(bitrateKbps * durationMs, type === 'video' ? this.#sumPendingBits() : 0);
-    if (!download.attempt && now >= download.retryAt && isAffordable) {
+    const isDue = !download.attempt && now >= download.retryAt && isAffordable;
+    const isUnanswered = download.attempt?.loadedBytes === 0;
+    if (steering && download.isMedia && (isDue || isUnanswered) && steering.requireAdmission(now, isDue && download.retryAt > 0)) {
+      download.hasFailed ||= isUnanswered;
+      this.#cancelAttempt(now, download, true);
+    } else if (isDue) {
       const routedUrl = download.resource?.getUrl(steering?.pathway ?? '') ?? url;
       download.attempt = new Attempt(now, download.request, routedUrl, this.#playback.bufferEndMs);
       this.#measurements.bitrateKbps = bitrateKbps || this.#measurements.bitrateKbps;
@@ -210,11 +280,12 @@ export class Session {
     if (!this.#limiter.lowerLimit(download, this.#playback.bufferMs)) {
       return false;
     }
-    if (download.request.bitrateKbps <= this.#limiter.ceilingKbps) {
+    const isSlow = download.request.bitrateKbps <= this.#limiter.ceilingKbps;
+    if (isSlow) {
       this.#recordDownload(now, download, false);
       this.#steering?.connection.requestUrgentReport();
     }
-    this.#abandonDownload(download);
+    this.#abandonDownload(download, isSlow);
     return true;
   }
 
@@ -223,25 +294,47 @@ export class Session {
     return [...this.#downloads].reduce((sum, {attempt, request}) => sum + (attempt && request.type === 'video' ? attempt.remainingBits : 0), 0);
   }
 
-  /** @param {Download} download */
-  #abandonDownload(download) {
-    if (this.#downloads.has(download)) {
-      this.cancelDownload(download);
+  /**
+   * @param {Download} download
+   * @param {boolean} isSlow
+   */
+  #abandonDownload(download, isSlow) {
+    if (this.#downloads.delete(download)) {
+      this.#cancelAttempt(performance.now(), download, isSlow);
       download.request.abandon();
     }
   }
 
   /**
    * Ends the attempt in flight, so that the session or else the player requests the resource again.
-   * @param {number} now
    * @param {Download} download
    */
-  #restartDownload(now, download) {
+  #restartDownload(download) {
     if (download.attempt?.transfer.hasDeliveredData) {
-      this.#abandonDownload(download);
+      this.#abandonDownload(download, false);
     } else {
-      this.#sampleProgress(now, download);
-      download.cancelAttempt();
+      this.#cancelAttempt(performance.now(), download, false);
+    }
+  }
+
+  /**
+   * Ends the attempt in flight, and charges the token bucket for what the PoP may have sent: it bills that too.
+   * @param {number} now
+   * @param {Download} download
+   * @param {boolean} isSlow
+   */
+  #cancelAttempt(now, download, isSlow) {
+    this.#sampleProgress(now, download);
+    if (download.attempt && download.isCharged) {
+      this.#steering?.grant.charge(download.attempt.estimateBytesInFlight(this.#sizesByType.get(download.request.type) ?? 0, isSlow));
+    }
+    download.cancelAttempt();
+  }
+
+  /** @param {Download} download */
+  #recordAnswer({attempt, resource, isMedia}) {
+    if (attempt && resource && isMedia) {
+      this.#steering?.recordAnswer(attempt.sentAt);
     }
   }
 
@@ -250,14 +343,16 @@ export class Session {
    * @param {number} now
    * @param {Download} download
    */
-  #sampleProgress(now, {attempt, resource, isMedia}) {
+  #sampleProgress(now, download) {
+    const {attempt, resource} = download;
     if (!attempt) {
       return;
     }
     const wasLate = attempt.isLate;
     const byteCount = attempt.sampleProgress(now, this.#playback.bufferEndMs);
-    if (resource && isMedia) {
+    if (byteCount > 0 && download.isCharged) {
       this.#steering?.grant.charge(byteCount);
+      this.#recordAnswer(download);
     }
     if (resource && attempt.isLate && !wasLate) {
       this.#steering?.connection.requestUrgentReport();
@@ -275,6 +370,15 @@ export class Session {
     }
   }
 
+  /** @param {boolean} isResuming */
+  #takeCmcd(isResuming) {
+    // The edge admits a player to another PoP than the one that has failed it.
+    if (isResuming && [...this.#downloads].some(({hasFailed}) => hasFailed)) {
+      this.#measurements.errorCount ||= 1;
+    }
+    return this.#measurements.takeCmcd(performance.now(), this.#playback, this.#selectReportedAttempt(), isResuming);
+  }
+
   /** Returns the attempt that says most about the path: a late video request, another late one, or a video request. */
   #selectReportedAttempt() {
     const inFlight = [...this.#downloads].filter((download) => download.attempt && download.resource);
@@ -287,10 +391,11 @@ export class Session {
     if (hasMoved) {
       this.#arriveAtPathway();
       for (const download of [...this.#downloads].filter(({resource}) => resource)) {
-        this.#restartDownload(performance.now(), download);
+        this.#restartDownload(download);
         download.retryAt = 0;
       }
       this.#measurements.clearPathway();
+      this.#failingSinceByType.clear();
     }
     this.#notifyChange();
     this.#scheduleUpdate();
@@ -302,21 +407,30 @@ export class Session {
    */
   #arriveAtPathway() {
     const needsMedia = [...this.#downloads].some(({isMedia, resource}) => isMedia && resource);
-    if (this.#steering && this.#lastSegment && !needsMedia && !this.#video.paused) {
-      requestFirstByte(this.#lastSegment.getUrl(this.#steering.pathway));
+    const steering = this.#steering;
+    if (steering && this.#lastSegment && !needsMedia && !this.#isPaused) {
+      const sentAt = performance.now();
+      requestFirstByte(this.#lastSegment.getUrl(steering.pathway), () => steering.recordAnswer(sentAt));
     }
   }
 
   #notifyChange() {
+    if (this.#isInBackground) {
+      return;
+    }
     this.#notifiedCeilingKbps = this.#limiter.ceilingKbps;
     this.#options.onChange?.({pathway: this.#steering?.pathway ?? '', ceilingKbps: this.#limiter.ceilingKbps || this.#limiter.appliedKbps});
   }
 }
 
-/** @param {string} url */
-async function requestFirstByte(url) {
+/**
+ * @param {string} url
+ * @param {() => void} onAnswer
+ */
+async function requestFirstByte(url, onAnswer) {
   try {
     const response = await fetch(url, {headers: {Range: 'bytes=0-0'}, cache: 'no-store'});
+    onAnswer();
     if (response.status !== PARTIAL_CONTENT_STATUS) {
       await response.body?.cancel();
     }

@@ -1,30 +1,38 @@
 // The adapter for Shaka Player.
 
 import {EncoderWait} from './encoder-wait.js';
-import {isSteeringUrl, LOCAL_STEERING_REPLY} from './manifest.js';
-import {Session} from './session.js';
+import {isSteeringUrl, LOCAL_STEERING_REPLY, substituteVariables} from './manifest.js';
+import {reconfigureRouter, SessionRouter} from './router.js';
+
+/** @typedef {import('./session.js').Session} Session */
 
 // Values of shaka.net.NetworkingEngine.RequestType and shaka.util.Error. A bundled page has no global shaka.
 const REQUEST_TYPES = {manifest: 0, segment: 1, key: 6, contentSteering: 8};
+// INIT_SEGMENT and MEDIA_SEGMENT of AdvancedRequestType.
+const SEGMENT_CONTEXT_TYPES = [0, 1];
 const BAD_HTTP_STATUS_ERROR = {severity: 1, category: 1, code: 1001};
 const OPERATION_ABORTED_ERROR = {severity: 2, category: 7, code: 7001};
 const SCHEME = 'steer';
 
 /** @type {WeakMap<object, Function>} The scheme plugin of each steered request. */
 const plugins = new WeakMap();
+const steeredEngines = new WeakSet();
 
 /**
- * Steers a Shaka Player, for HLS or DASH. Call it before load. It stops when the player unloads.
+ * Steers a Shaka Player, for HLS or DASH. Call it before load. A further call sets the options of the next load.
  * @param {any} player A shaka.Player.
  * @param {HTMLMediaElement} video
  * @param {import('./types.js').Options} [options]
  */
 export function steerShaka(player, video, options = {}) {
+  if (reconfigureRouter(player, video, options)) {
+    return;
+  }
   const {restrictions: {maxBandwidth: configuredBandwidth}, droppedFrames} = player.getConfiguration().abr;
   /** @type {{videoId: number, bandwidth: number}[]} The variants with the current audio. */
   let variants = [];
   let isAdaptive = true;
-  const session = new Session(video, options, {
+  const router = new SessionRouter(player, video, options, {
     listBitrates: () => (isAdaptive ? variants.map(({bandwidth}) => bandwidth / 1000) : []),
     applyLimit: (kbps) => player.configure('abr.restrictions.maxBandwidth', Math.min(Math.round(1000 * kbps), configuredBandwidth)),
   });
@@ -37,32 +45,94 @@ export function steerShaka(player, video, options = {}) {
   });
   player.addEventListener('unloading', () => {
     variants = [];
-    session.reset();
+    router.deselectSession();
   });
+  const selectLoadedManifest = () => player.getAssetUri() && router.selectManifest(resolveUrl(player.getAssetUri()));
+  player.addEventListener('loading', selectLoadedManifest);
 
-  const engine = player.getNetworkingEngine();
-  engine.registerResponseFilter((/** @type {number} */ type, /** @type {any} */ response) => {
-    if (type === REQUEST_TYPES.manifest) {
-      session.readManifest(new TextDecoder().decode(response.data), response.uri);
+  steerEngine(player, router, selectLoadedManifest, (session, type, request, context) => {
+    if (context?.stream && !context.isPreload) {
+      router.selectSession(session);
     }
+    isAdaptive = player.getConfiguration().abr.enabled;
+    variants = listVariants(player);
+    return describeRequest(type, request, context, session === router.current ? variants : []);
   });
+  const adManager = player.getAdManager();
+  adManager?.addEventListener('ad-cue-points-changed', () => {
+    steerEngine(adManager.getInterstitialPlayer(), router, () => {}, (_session, type, request, context) =>
+      describeRequest(type, request, {type: context?.type}, []));
+  });
+}
+
+/** @param {string} url */
+const resolveUrl = (url) => new URL(url, document.baseURI).href;
+
+/**
+ * Hands the requests of player to the sessions of router, unless it does so already.
+ * @param {any} player
+ * @param {SessionRouter} router
+ * @param {() => void} onManifest Called after router has read a manifest.
+ * @param {(session: Session, type: number, request: any, context: any) => Description} describe
+ */
+function steerEngine(player, router, onManifest, describe) {
+  const engine = player.getNetworkingEngine();
+  if (steeredEngines.has(engine)) {
+    return;
+  }
+  steeredEngines.add(engine);
   const sendRequest = engine.request.bind(engine);
   engine.constructor.registerScheme(SCHEME, (/** @type {any[]} */ ...values) => plugins.get(values[1])?.(...values));
   engine.request = (/** @type {number} */ type, /** @type {any} */ request, /** @type {any} */ context) => {
-    const {uris} = request;
     if (!Object.values(REQUEST_TYPES).includes(type)) {
       return sendRequest(type, request, context);
     }
-    const configuration = player.getConfiguration();
-    isAdaptive = configuration.abr.enabled;
-    variants = listVariants(player);
-    const description = describeRequest(type, request, context, variants);
-    plugins.set(request, createPlugin({session, Engine: engine.constructor, networking: configuration.networking, description}));
-    // The engine selects the plugin at once, and runs the request filters later. Those see the real URIs, and the
-    // page's other players keep the plugins of http and https.
-    request.uris = [`${SCHEME}:request`];
-    const operation = sendRequest(type, request, context);
-    request.uris = [...uris];
+    const playerUrl = resolveUrl(request.uris[0]);
+    const session = router.findSession(playerUrl);
+    const unfiltered = {...request, headers: {...request.headers}};
+    const firstUrl = session.routeUrl(playerUrl);
+    let requestUrl = firstUrl;
+
+    /** @type {(target: any, url: string, plugin: Function) => any} */
+    const sendToPlugin = (target, url, plugin) => {
+      plugins.set(target, plugin);
+      // The engine selects the plugin at once, and runs the request filters later. Those see the real URIs, and the
+      // page's other players keep the plugins of http and https.
+      target.uris = [url.replace(/^[^:]*/, SCHEME)];
+      const operation = sendRequest(type, target, context);
+      target.uris = [url, ...unfiltered.uris.slice(1)];
+      return operation;
+    };
+
+    /** @type {PluginContext['filterRequest']} */
+    const filterRequest = (url) => new Promise((resolve, reject) => {
+      requestUrl = url;
+      if (url === firstUrl) {
+        resolve(request);
+        return;
+      }
+      // The filters may add the credentials of a host. Only a request runs them, so this one ends before it is sent.
+      sendToPlugin({...unfiltered}, url, (/** @type {string} */ _uri, /** @type {any} */ filtered) => {
+        resolve(filtered);
+        return {promise: Promise.reject({...OPERATION_ABORTED_ERROR, data: []}), abort: async () => {}};
+      }).promise.catch(reject);
+    });
+
+    const description = {...describe(session, type, request, context), url: playerUrl};
+    const {networking} = player.getConfiguration();
+    const operation = sendToPlugin(request, firstUrl, createPlugin({session, Engine: engine.constructor, networking, description, filterRequest}));
+    if (type === REQUEST_TYPES.manifest) {
+      // This precedes the parser's own handler. A response filter would be lost to clearAllResponseFilters.
+      operation.promise.then((/** @type {any} */ response) => {
+        const text = new TextDecoder().decode(response.data);
+        router.readManifest(text, playerUrl, requestUrl, response.uri);
+        onManifest();
+        // Shaka Player replaces no variable in EXT-X-CONTENT-STEERING, or in the URIs of pathways.
+        if (text.includes('#EXT-X-CONTENT-STEERING') && text.includes('#EXT-X-DEFINE')) {
+          response.data = new TextEncoder().encode(substituteVariables(text, response.uri)).buffer;
+        }
+      }, () => {});
+    }
     return operation;
   };
 }
@@ -79,13 +149,14 @@ function listVariants(player) {
 }
 
 /**
- * @typedef {Pick<import('./types.js').PlayerRequest, 'type' | 'bitrateKbps' | 'durationMs' | 'isEncoderPaced' | 'isProbe'>} Description
+ * @typedef {Pick<import('./types.js').PlayerRequest, 'type' | 'bitrateKbps' | 'durationMs' | 'isEncoderPaced' | 'isPart'>} Description
  *
  * @typedef {object} PluginContext
  * @property {Session} session
  * @property {any} Engine The class shaka.net.NetworkingEngine.
  * @property {object} networking The player's networking configuration.
- * @property {Description} description
+ * @property {Description & {url: string}} description
+ * @property {(url: string) => Promise<any>} filterRequest Returns the request for url, after the page's filters.
  */
 
 /**
@@ -97,12 +168,13 @@ function listVariants(player) {
  */
 function describeRequest(type, request, context, variants) {
   const mediaType = context?.stream?.type;
-  if (type !== REQUEST_TYPES.segment || (mediaType !== 'video' && mediaType !== 'audio')) {
-    const isProbe = type === REQUEST_TYPES.segment && !mediaType;
-    return {type: type === REQUEST_TYPES.manifest ? 'manifest' : 'other', bitrateKbps: 0, durationMs: 0, isEncoderPaced: false, isProbe};
+  // A manifest parser requests segments without their stream, to read codecs or times.
+  const isMedia = type === REQUEST_TYPES.segment && (mediaType ? ['video', 'audio'].includes(mediaType) : SEGMENT_CONTEXT_TYPES.includes(context?.type));
+  if (!isMedia) {
+    return {type: type === REQUEST_TYPES.manifest ? 'manifest' : 'other', bitrateKbps: 0, durationMs: 0, isEncoderPaced: false};
   }
   const {segment, stream} = context;
-  if (!segment) {
+  if (!segment || !stream) {
     return {type: 'init', bitrateKbps: 0, durationMs: 0, isEncoderPaced: false};
   }
   const bandwidths = variants.filter(({videoId}) => videoId === stream.id).map(({bandwidth}) => bandwidth);
@@ -111,6 +183,7 @@ function describeRequest(type, request, context, variants) {
     bitrateKbps: bandwidths.length > 0 ? Math.min(...bandwidths) / 1000 : 0,
     durationMs: 1000 * (segment.getEndTime() - segment.getStartTime()),
     isEncoderPaced: Boolean(request.streamDataCallback),
+    isPart: segment.isPartial(),
   };
 }
 
@@ -120,7 +193,7 @@ function describeRequest(type, request, context, variants) {
  * @param {PluginContext} context
  * @returns {(uri: string, request: any, type: number, onProgress: Function, onHeaders: Function) => object}
  */
-const createPlugin = ({session, Engine, networking, description}) => (uri, request, type, onProgress, onHeaders) => {
+const createPlugin = ({session, Engine, networking, description, filterRequest}) => (uri, request, type, onProgress, onHeaders) => {
   if (isSteeringUrl(uri)) {
     const data = new TextEncoder().encode(JSON.stringify(LOCAL_STEERING_REPLY));
     return {promise: Promise.resolve({uri, originalUri: uri, originalRequest: request, status: 200, headers: {}, data}), abort: async () => {}};
@@ -152,10 +225,12 @@ const createPlugin = ({session, Engine, networking, description}) => (uri, reque
       },
     );
     engine.configure(networking);
-    const operation = engine.request(type, {
-      ...request,
-      uris: [url],
-      retryParameters: {...request.retryParameters, maxAttempts: 1},
+    /** @type {any} */
+    let operation;
+    const sendFiltered = (/** @type {any} */ filtered) => (operation = engine.request(type, {
+      ...filtered,
+      uris: filtered.uris.slice(0, 1),
+      retryParameters: {...filtered.retryParameters, maxAttempts: 1},
       async streamDataCallback(/** @type {Uint8Array} */ chunk) {
         progress.loaded += chunk.byteLength;
         if (isActive && request.streamDataCallback) {
@@ -164,16 +239,16 @@ const createPlugin = ({session, Engine, networking, description}) => (uri, reque
           await request.streamDataCallback(chunk);
         }
       },
-    });
+    }));
     const transfer = {
       progress,
       hasDeliveredData: false,
       cancel() {
         isActive = false;
-        operation.abort();
+        operation?.abort();
       },
     };
-    operation.promise.then((/** @type {any} */ response) => {
+    filterRequest(url).then((filtered) => isActive && sendFiltered(filtered).promise).then((/** @type {any} */ response) => {
       if (isActive) {
         progress.loaded = response.data.byteLength;
         session.completeAttempt(download);
@@ -191,7 +266,6 @@ const createPlugin = ({session, Engine, networking, description}) => (uri, reque
   /** @type {import('./download.js').Download} */
   const download = session.startDownload({
     ...description,
-    url: uri,
     send: sendAttempt,
     abandon: abortRequest,
     refuse: () => rejectRequest({...BAD_HTTP_STATUS_ERROR, data: [uri, 403, '', {}, type]}),

@@ -8,8 +8,12 @@ import {Pathways} from './pathways.js';
 const IDLE_TIMEOUT_MS = 14000;
 // A request that was waiting uses its admission within this time.
 const ADMISSION_USE_MS = 200;
-// While no edge answers, the player leaves a pathway on which a request has been failing for this long.
+// An admission token covers a request for this long.
+const ADMISSION_LIFETIME_MS = 1000;
+// While no edge directs moves, the player leaves a pathway on which requests have been failing for this long.
 const FAILOVER_TIMEOUT_MS = 2000;
+// performance.now() can stop while the device sleeps. Date.now() then gains at least this much on it.
+const MIN_SLEEP_MS = 2000;
 
 /**
  * @typedef {object} SteeringListener
@@ -26,6 +30,7 @@ const FAILOVER_TIMEOUT_MS = 2000;
  *
  * A session with a playback token starts idle, because the page may start it long after the session API's admission.
  * A player that is paused before it uses a move becomes idle at once.
+ * An active player resumes too if no PoP has answered a media request for 14 s, or if it did not reach a new PoP in time.
  * While no edge answers, a player resumes on a pathway whose gate admits it.
  * No request is sent while joining or resuming, and no report while idle.
  * @implements {Reporter}
@@ -37,7 +42,14 @@ export class Steering {
   #state;
   /** The time of a move or admission that no media request has followed yet. */
   #unusedAdmissionAt = Infinity;
-  /** @type {string[]} The pathways whose gates admit the player without an edge. */
+  /** The time of a move or admission after which the PoP has answered no media request yet. */
+  #unansweredAdmissionAt = Infinity;
+  /** The time of the last admission, or at which the last media request was sent that a PoP answered. */
+  #answeredAt = -Infinity;
+  #wallClockOffsetMs = Date.now() - performance.now();
+  /** @type {import('./types.js').Directive['X-MODE']} */
+  #mode;
+  /** @type {string[]} The pathways whose gates admit the player without an edge. In shadow mode, all listed ones. */
   #fallbacks = [];
   #movedAt = -Infinity;
   /** It doubles with each failover, because a gate that reaches no edge may hold an arrival for several seconds. */
@@ -49,23 +61,41 @@ export class Steering {
   /**
    * @param {number} now
    * @param {import('./manifest.js').SteeringSignals} signals
-   * @param {string} manifestUrl
+   * @param {string[]} manifestUrls Before and after redirects.
    * @param {number} initialKbps
    * @param {SteeringListener} listener
    */
-  constructor(now, signals, manifestUrl, initialKbps, listener) {
+  constructor(now, signals, manifestUrls, initialKbps, listener) {
     this.grant = new Grant(now, initialKbps);
     this.pathways = new Pathways(signals.alternatives);
     /** @type {EdgeConnection} */
     this.connection = new EdgeConnection(signals.steeringUrl, this);
+    this.connection.pathways = this.pathways.names;
     this.#listener = listener;
     this.#mediaActiveAt = now;
     this.#pathwayActiveAt = now;
     // The session API has sent a session with a token to the PoP that serves its manifest.
     const hasToken = new URL(signals.steeringUrl).searchParams.has('token');
-    this.pathway = hasToken ? (this.pathways.findResource(manifestUrl)?.pathway ?? '') : '';
+    this.pathway = hasToken ? (manifestUrls.map((url) => this.pathways.findResource(url)).find(Boolean)?.pathway ?? '') : '';
     const waitingState = hasToken ? 'resuming' : 'joining';
     this.#state = this.pathway ? 'idle' : waitingState;
+  }
+
+  get isWaiting() {
+    return this.#state === 'joining' || this.#state === 'resuming';
+  }
+
+  /**
+   * Takes the pathways of a manifest that the player has read again.
+   * @param {import('./manifest.js').SteeringSignals} signals
+   */
+  replacePathways(signals) {
+    this.pathways.replaceAlternatives(signals.alternatives);
+    if (String(this.pathways.names) !== String(this.connection.pathways)) {
+      this.connection.pathways = this.pathways.names;
+      // Only a poll tells the edge.
+      this.connection.suspend();
+    }
   }
 
   /**
@@ -74,15 +104,14 @@ export class Steering {
    * @param {boolean} isPaused Also true before the first segment.
    */
   advance(now, isPaused) {
+    this.#subtractSleep(now);
     this.grant.advance(now);
     // A paused player would arrive long after its admission token has expired.
     const hasLapsed = isPaused && now > this.#unusedAdmissionAt + ADMISSION_USE_MS;
     if (this.#state !== 'idle' && (hasLapsed || now - this.#mediaActiveAt >= IDLE_TIMEOUT_MS)) {
-      this.#unusedAdmissionAt = Infinity;
-      this.#state = 'idle';
-      this.connection.suspend();
+      this.#endAdmission('idle');
     }
-    if (this.#state === 'resuming' && this.connection.isUnreachable && this.#fallbacks.length > 0 && now < this.grant.idleUntil) {
+    if (this.#state === 'resuming' && this.connection.isUnreachable && this.#fallbacks.length > 0 && (now < this.grant.idleUntil || this.#mode === 'shadow')) {
       this.#arriveUnasked(now, this.#fallbacks[0]);
     }
   }
@@ -104,7 +133,7 @@ export class Steering {
     if (this.#state === 'idle' && (needsMedia || now - this.#pathwayActiveAt >= IDLE_TIMEOUT_MS)) {
       this.#state = 'resuming';
     }
-    const isWaiting = this.#isWaiting();
+    const {isWaiting} = this;
     this.#pathwayActiveAt = now;
     if (needsMedia || isWaiting) {
       this.#mediaActiveAt = now;
@@ -116,16 +145,47 @@ export class Steering {
   }
 
   /**
-   * Moves to the next fallback if no edge can be asked.
+   * Asks for admission again if a media request that is about to be sent, or has no answer yet, would be an arrival that no
+   * admission token covers. It reports whether the player must now wait.
    * @param {number} now
-   * @param {number} requestedAt The time at which the player made a request that is now failing.
+   * @param {boolean} isRetry
    */
-  considerFailover(now, requestedAt) {
-    const next = this.#fallbacks[(this.#fallbacks.indexOf(this.pathway) + 1) % this.#fallbacks.length] ?? this.pathway;
-    const isDue = now >= Math.max(requestedAt + FAILOVER_TIMEOUT_MS, this.#movedAt + this.#minDwellMs);
-    if (this.#state === 'active' && this.connection.isUnreachable && isDue && next !== this.pathway) {
+  requireAdmission(now, isRetry) {
+    const hasLapsed = isRetry && now > this.#unansweredAdmissionAt + ADMISSION_LIFETIME_MS && !this.#fallbacks.includes(this.pathway);
+    if (this.#state === 'active' && (hasLapsed || now - this.#answeredAt >= IDLE_TIMEOUT_MS)) {
+      this.#endAdmission('resuming');
+    }
+    return this.isWaiting;
+  }
+
+  /**
+   * Notes that a PoP has answered a media request.
+   * @param {number} sentAt
+   */
+  recordAnswer(sentAt) {
+    this.#answeredAt = Math.max(this.#answeredAt, sentAt);
+    if (sentAt >= this.#unansweredAdmissionAt) {
+      this.#unansweredAdmissionAt = Infinity;
+    }
+  }
+
+  /**
+   * Leaves a failing pathway if no edge would direct the player away from it.
+   * @param {number} now
+   * @param {number} failingSince
+   */
+  considerFailover(now, failingSince) {
+    if (this.#state !== 'active' || now < Math.max(failingSince + FAILOVER_TIMEOUT_MS, this.#movedAt + this.#minDwellMs)) {
+      return;
+    }
+    // A directive lists the present pathway first, so only the manifest's order reaches every fallback.
+    const candidates = this.pathways.names.filter((name) => name === this.pathway || this.#fallbacks.includes(name));
+    const next = candidates[(candidates.indexOf(this.pathway) + 1) % candidates.length] ?? this.pathway;
+    if ((this.connection.isUnreachable || this.#mode === 'shadow') && next !== this.pathway) {
       this.#minDwellMs = Math.min(2 * this.#minDwellMs, IDLE_TIMEOUT_MS);
       this.#arriveUnasked(now, next);
+    } else if (this.#mode === 'undirected' && !this.connection.isUnreachable && this.pathways.names.length > 1) {
+      this.#endAdmission('resuming');
     }
   }
 
@@ -135,8 +195,8 @@ export class Steering {
 
   /** @param {import('./types.js').Directive} directive */
   isArrival(directive) {
-    if (this.#isWaiting()) {
-      return Boolean(directive['X-ADMITTED']);
+    if (this.isWaiting) {
+      return Boolean(directive['X-ADMITTED']) && this.pathways.has(directive['PATHWAY-PRIORITY'][0]);
     }
     return this.#selectPathway(directive) !== this.pathway;
   }
@@ -148,7 +208,9 @@ export class Steering {
   acceptDirective(directive, sentAt) {
     const isArrival = this.isArrival(directive);
     this.isRefused = false;
-    this.#fallbacks = (directive['X-FALLBACKS'] ?? []).filter((pathway) => this.pathways.has(pathway));
+    this.#mode = directive['X-MODE'];
+    const fallbacks = directive[this.#mode === 'shadow' ? 'PATHWAY-PRIORITY' : 'X-FALLBACKS'] ?? [];
+    this.#fallbacks = fallbacks.filter((pathway) => this.pathways.has(pathway));
     this.#minDwellMs = FAILOVER_TIMEOUT_MS;
     if (directive['X-GRANT']) {
       this.grant.renew(performance.now(), sentAt, directive['X-GRANT'], directive['X-BUCKET-MS']);
@@ -157,9 +219,15 @@ export class Steering {
       this.#state = 'active';
       this.#movedAt = performance.now();
       this.#unusedAdmissionAt = this.#movedAt;
+      this.#unansweredAdmissionAt = this.#movedAt;
+      this.#answeredAt = this.#movedAt;
       this.pathway = this.#selectPathway(directive);
     }
-    this.#listener.onDirective(isArrival);
+    if (this.#mode === 'shadow' && this.#state === 'resuming' && this.#fallbacks.length > 0) {
+      this.#arriveUnasked(performance.now(), this.pathway || this.#fallbacks[0]);
+    } else {
+      this.#listener.onDirective(isArrival);
+    }
   }
 
   handleRefusal() {
@@ -167,7 +235,7 @@ export class Steering {
   }
 
   /**
-   * Leaves the admission to the gate of pathway, where only the floor is paid for.
+   * Leaves the admission to the gate of pathway, or goes without one in shadow mode. Only the floor is paid for there.
    * @param {number} now
    * @param {string} pathway
    */
@@ -175,14 +243,33 @@ export class Steering {
     this.#state = 'active';
     this.pathway = pathway;
     this.#movedAt = now;
+    this.#answeredAt = now;
     this.grant.fallToFloor();
     // The reply to an earlier report would name the previous pathway, and be taken for a move back.
     this.connection.suspend();
     this.#listener.onDirective(true);
   }
 
-  #isWaiting() {
-    return this.#state === 'joining' || this.#state === 'resuming';
+  /** @param {'idle' | 'resuming'} state */
+  #endAdmission(state) {
+    this.#state = state;
+    this.#unusedAdmissionAt = Infinity;
+    // The reply to an earlier report would be taken for an admission.
+    this.connection.suspend();
+  }
+
+  /**
+   * Counts the time for which the device has slept as time without a download.
+   * @param {number} now
+   */
+  #subtractSleep(now) {
+    const sleepMs = Date.now() - now - this.#wallClockOffsetMs;
+    this.#wallClockOffsetMs += sleepMs;
+    if (sleepMs >= MIN_SLEEP_MS) {
+      this.#answeredAt -= sleepMs;
+      this.#unansweredAdmissionAt -= sleepMs;
+      this.grant.shortenSteps(sleepMs);
+    }
   }
 
   /**

@@ -24,7 +24,10 @@ export interface Adapter {
 /** A request of a player, and the means to carry it out with the player's own loader. */
 export interface PlayerRequest {
   url: string;
-  /** 'other' is anything that playback can do without, or that is not media: subtitles, keys, thumbnails. */
+  /**
+   * 'init' is media with no rendition to choose: also a segment that a manifest parser or an interstitial's player reads.
+   * 'other' is anything that playback can do without, or that is not media: subtitles, keys, thumbnails.
+   */
   type: 'manifest' | 'init' | 'video' | 'audio' | 'other';
   /** The variant's bitrate for a video segment, or else 0. */
   bitrateKbps: number;
@@ -32,8 +35,8 @@ export interface PlayerRequest {
   durationMs: number;
   /** The segment is still being encoded, so it arrives no faster than it plays. */
   isEncoderPaced: boolean;
-  /** Whether a manifest parser requests a segment to read its codecs or times, as Shaka Player's does for HLS. */
-  isProbe?: boolean;
+  /** The request is for a part of a low-latency HLS segment. */
+  isPart?: boolean;
   /** Starts an attempt. The adapter reports its end with Session.completeAttempt or Session.failAttempt. */
   send(url: string): Transfer;
   /** Ends the request as aborted, so that the player makes it again. */
@@ -64,9 +67,11 @@ export interface Directive {
   'RELOAD-URI': string;
   'PATHWAY-PRIORITY': string[];
   'X-GRANT'?: GrantStep[];
+  'X-CEILING-KBPS'?: number;
   'X-BUCKET-MS': number;
   'X-ADMITTED'?: boolean;
   'X-FALLBACKS'?: string[];
+  'X-MODE'?: 'undirected' | 'shadow';
   'X-SEQUENCE': number;
   'X-REPORT': number;
   'X-DEADLINE-MS'?: number;

@@ -1,13 +1,14 @@
 // A simulated page for the module's unit tests: a clock, an edge, a video element and a player's loader.
 
-import {Session} from '../player/session.js';
+import {SessionRouter} from '../player/router.js';
 
 export const BITRATES_KBPS = [500, 1000, 2000];
 export const MANIFEST_URL = 'https://alpha.example/s/T/live/master.m3u8';
+const SEGMENT_URL = 'https://alpha.example/s/T/live/segment.m4s';
 const STEP_MS = 50;
 
 /** @param {string} steeringUrl */
-const buildPlaylist = (steeringUrl) => `#EXTM3U
+export const buildPlaylist = (steeringUrl) => `#EXTM3U
 #EXT-X-CONTENT-STEERING:SERVER-URI="${steeringUrl}",PATHWAY-ID="alpha"
 #EXT-X-STREAM-INF:BANDWIDTH=500000,PATHWAY-ID="alpha"
 media_0.m3u8
@@ -30,6 +31,8 @@ export const buildDirective = (members) => ({
 
 export class Environment {
   now = 0;
+  /** The time for which the device has slept, during which performance.now() stood still. */
+  sleptMs = 0;
   bufferSeconds = 8;
   limitKbps = Infinity;
   /** @type {{url: URL, cmcd: string, reply: (body: object, status?: number) => Promise<void>}[]} */
@@ -50,12 +53,14 @@ export class Environment {
     this.#timers = context.mock.timers;
     this.#timers.enable({apis: ['setTimeout', 'setInterval']});
     context.mock.method(performance, 'now', () => this.now);
+    context.mock.method(Date, 'now', () => this.now + this.sleptMs);
     context.mock.method(globalThis, 'fetch', (/** @type {string} */ url, /** @type {any} */ options) =>
       options.headers?.Range ? this.rangeUrls.push(url) : this.#recordPoll(url, options.signal));
     Object.assign(globalThis, {window: globalThis, WebSocket: createSocketClass(this)});
-    this.session = new Session(this.video, {ceilingKbps: 2000}, {listBitrates: () => BITRATES_KBPS, applyLimit: (kbps) => (this.limitKbps = kbps)});
-    this.session.readManifest(buildPlaylist(steeringUrl), MANIFEST_URL);
-    context.after(() => this.session.reset());
+    this.router = new SessionRouter({}, this.video, {ceilingKbps: 2000}, {listBitrates: () => BITRATES_KBPS, applyLimit: (kbps) => (this.limitKbps = kbps)});
+    this.router.readManifest(buildPlaylist(steeringUrl), MANIFEST_URL, MANIFEST_URL, MANIFEST_URL);
+    this.router.selectManifest(MANIFEST_URL);
+    context.after(() => this.router.reset());
   }
 
   /** @param {number} durationMs */
@@ -73,19 +78,21 @@ export class Environment {
    * @param {Partial<import('../player/types.js').PlayerRequest>} [properties]
    */
   async startRequest(properties) {
+    const session = this.router.findSession(properties?.url ?? SEGMENT_URL);
     const request = {
       /** @type {(import('../player/types.js').Transfer & {url: string, isCancelled: boolean})[]} */
       transfers: [],
       outcome: '',
       complete: (/** @type {number} */ byteCount) => {
         request.transfers[request.transfers.length - 1].progress.loaded = byteCount;
-        this.session.completeAttempt(download);
+        session.completeAttempt(download);
       },
-      fail: (/** @type {number} */ status) => this.session.failAttempt(download, status),
+      fail: (/** @type {number} */ status) => session.failAttempt(download, status),
+      cancel: () => session.cancelDownload(download),
     };
     /** @type {import('../player/download.js').Download} */
-    const download = this.session.startDownload({
-      url: 'https://alpha.example/s/T/live/segment.m4s', type: 'video', bitrateKbps: 2000, durationMs: 2000, isEncoderPaced: false,
+    const download = session.startDownload({
+      url: SEGMENT_URL, type: 'video', bitrateKbps: 2000, durationMs: 2000, isEncoderPaced: false,
       send(url) {
         const transfer = {url, progress: {loaded: 0, total: 0}, hasDeliveredData: false, isCancelled: false, cancel: () => (transfer.isCancelled = true)};
         request.transfers.push(transfer);

@@ -6,12 +6,15 @@ import {Environment, startSteeredSession} from './environment.js';
 
 test('the steps of a grant count from the request, and the floor never ends', async (context) => {
   const page = new Environment(context);
-  await page.startRequest({bitrateKbps: 500});
+  let request = await page.startRequest({bitrateKbps: 500});
   await page.advance(900);
   await page.answerPoll({'X-ADMITTED': true});
-  for (const [timeMs, expectedKbps] of [[9900, 2000], [10_000, 1000], [12_900, 1000], [13_000, 500], [70_000, 500]]) {
+  const floorSteps = [13_000, 25_000, 37_000, 49_000, 61_000, 70_000].map((timeMs) => [timeMs, 500]);
+  for (const [timeMs, expectedKbps] of [[9900, 2000], [10_000, 1000], [12_900, 1000], ...floorSteps]) {
+    request.complete(1000);
     await page.advance(timeMs - page.now);
     assert.equal(page.limitKbps, expectedKbps, `limit at ${timeMs} ms`);
+    request = await page.startRequest({bitrateKbps: 500});
   }
   assert.equal((await page.startRequest({bitrateKbps: 500})).transfers.length, 1);
 });

@@ -1,0 +1,119 @@
+// Gives each request of a player to its session. A player can have several: it preloads the next channel while it plays
+// one, or returns to a channel after an advertisement without reading its manifest again.
+
+import {parseSteeringSignals} from './manifest.js';
+import {Session} from './session.js';
+
+// A page can import the module from more than one edge.
+const ROUTER_KEY = Symbol.for('com.kiwara.steer.router');
+
+/**
+ * Gives video and options to the router of player, and reports whether player has one.
+ * @param {any} player
+ * @param {HTMLMediaElement} video
+ * @param {import('./types.js').Options} options
+ */
+export function reconfigureRouter(player, video, options) {
+  player[ROUTER_KEY]?.configure(video, options);
+  return ROUTER_KEY in player;
+}
+
+export class SessionRouter {
+  /** @type {Map<string, Session>} By steering URL. A session keeps its token bucket if the player loads it again. */
+  #sessions = new Map();
+  /** @type {Map<string, Session>} */
+  #sessionsByManifestUrl = new Map();
+  /** The session of what the player has loaded. Only this one limits the player. */
+  #current;
+  #video;
+  #options;
+  #adapter;
+
+  /**
+   * @param {any} player
+   * @param {HTMLMediaElement} video
+   * @param {import('./types.js').Options} options
+   * @param {import('./types.js').Adapter} adapter
+   */
+  constructor(player, video, options, adapter) {
+    this.#video = video;
+    this.#options = options;
+    this.#adapter = adapter;
+    this.#current = this.#createSession();
+    this.#current.enterForeground(video, options);
+    player[ROUTER_KEY] = this;
+  }
+
+  get current() {
+    return this.#current;
+  }
+
+  /**
+   * Sets the element and the options of the next load.
+   * @param {HTMLMediaElement} video
+   * @param {import('./types.js').Options} options
+   */
+  configure(video, options) {
+    this.#video = video;
+    this.#options = options;
+  }
+
+  /** @param {string} url */
+  findSession(url) {
+    if (this.#current.findResource(url)) {
+      return this.#current;
+    }
+    return [...this.#sessions.values()].find((session) => session.findResource(url)?.hasToken) ?? this.#current;
+  }
+
+  /**
+   * Reads a manifest or a media playlist before the player does.
+   * @param {string} text
+   * @param {string} playerUrl The URL that the player requested.
+   * @param {string} requestUrl That URL on the pathway to which the request went.
+   * @param {string} responseUrl The URL after redirects.
+   */
+  readManifest(text, playerUrl, requestUrl, responseUrl) {
+    const signals = parseSteeringSignals(text, responseUrl);
+    let session = this.findSession(requestUrl);
+    if (signals) {
+      session = this.#sessions.get(signals.steeringUrl) ?? this.#createSession();
+      session.readSignals(signals, [requestUrl, responseUrl]);
+      this.#sessions.set(signals.steeringUrl, session);
+      this.#sessionsByManifestUrl.set(playerUrl, session);
+    }
+    session.recordRedirect(requestUrl, responseUrl);
+  }
+
+  /**
+   * Makes the session of the manifest at playerUrl the current one, if that manifest has been read and names a steer edge.
+   * @param {string} playerUrl
+   */
+  selectManifest(playerUrl) {
+    this.selectSession(this.#sessionsByManifestUrl.get(playerUrl) ?? this.#current);
+  }
+
+  /** @param {Session} session */
+  selectSession(session) {
+    if (session !== this.#current) {
+      this.#current.enterBackground();
+      this.#current = session;
+      session.enterForeground(this.#video, this.#options);
+    }
+  }
+
+  /** Notes that the player has unloaded. Its sessions still steer any request with their tokens. */
+  deselectSession() {
+    this.selectSession(this.#createSession());
+  }
+
+  /** Ends all downloads, for a player that keeps none across loads. */
+  reset() {
+    [this.#current, ...this.#sessions.values()].forEach((session) => session.cancelDownloads());
+    this.deselectSession();
+  }
+
+  #createSession() {
+    return new Session(this.#video, this.#options, this.#adapter);
+  }
+}
