@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/dispatch"
@@ -50,7 +51,8 @@ func (e *Edge) overrule(now clock.Millis, s *session, request *dispatch.Request,
 }
 
 // selectDefaultPop draws a PoP of the default lease by weight, and takes the next allowed one that has a token.
-// That is a premium one only if the overrides leave no other.
+// That is a premium one only if the overrides leave no other. A player that resumes after errors starts at the PoP after
+// its own, which is its only way to leave that.
 func (e *Edge) selectDefaultPop(now clock.Millis, request *dispatch.Request) topology.PopID {
 	current := e.env.Settings
 	pops := request.Lease.Pops
@@ -58,10 +60,13 @@ func (e *Edge) selectDefaultPop(now clock.Millis, request *dispatch.Request) top
 	for remaining := uint32(request.Dither * lease.TotalWeight); remaining >= request.Lease.Weights[first]; first++ {
 		remaining -= request.Lease.Weights[first]
 	}
+	if index := slices.Index(pops, uint32(request.ResumedPop)); index >= 0 && request.Report.ErrorCount > 0 {
+		first = index + 1
+	}
 	allowsStandardPop := e.dispatcher.AllowsStandardPop(now, request.Report.Cohort)
 	for offset := range pops {
 		pop := topology.PopID(pops[(first+offset)%len(pops)])
-		if current.Topology.Pops[pop].Premium && allowsStandardPop || !current.IsPopAllowed(now, request.Report.Cohort, pop) {
+		if current.Topology.Pops[pop].Premium && allowsStandardPop || request.ManifestPops.Excludes(pop) || !current.IsPopAllowed(now, request.Report.Cohort, pop) {
 			continue
 		}
 		if e.tokens.HasToken(pop) {

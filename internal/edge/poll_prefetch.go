@@ -15,6 +15,9 @@ func (e *Edge) HandlePolls(now clock.Millis, polls []polling.Poll) {
 	for chunk := range slices.Chunk(polls, prefetchCount) {
 		e.prefetchPolledSessions(chunk)
 		e.Handler.HandlePolls(now, chunk)
+		for index := range chunk {
+			chunk[index].IsUndirected = e.isFrozen || !e.env.Settings.IsSteered(chunk[index].State.GetKey())
+		}
 	}
 }
 

@@ -43,6 +43,8 @@ type Request struct {
 	IsReview bool
 	// ResumedPop is the last path of a resuming player, whose Report has none, or else topology.NoPop.
 	ResumedPop topology.PopID
+	// ManifestPops is nil, or limits the paths to which the session can move.
+	ManifestPops *player.PopSet
 }
 
 // MayRaise reports whether the session's ceiling or cost may rise. Fresh is false in a freeze.

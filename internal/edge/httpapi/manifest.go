@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -44,6 +45,7 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 	body = appendMember(body, `{"VERSION":1,"TTL":`, p.TTL/clock.Second)
 	body = s.appendReloadURI(append(body, `,"RELOAD-URI":"`...), c, target, p)
 	body = append(body, `","PATHWAY-PRIORITY":[`...)
+	p.Pathways.RemoveFallbacksOutside(&target.manifestPops)
 	body = c.appendPriority(body, p, target.used)
 	body = appendMember(body[:len(body)-1], `],"X-CEILING-KBPS":`, channel.limitsKbps[rung])
 	body = appendMember(body, `,"X-CEILING-HOLD-MS":`, lifetime)
@@ -52,6 +54,11 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 		body = appendGrant(body, channel, p.State.Ceiling, origin)
 		body = strconv.AppendBool(append(body, `,"X-ADMITTED":`...), p.IsAdmitted)
 		body = c.appendFallbacks(body, p)
+		if c.topology.Deployment.Steering.Mode == config.ModeShadow {
+			body = append(body, `,"X-MODE":"shadow"`...)
+		} else if p.IsUndirected {
+			body = append(body, `,"X-MODE":"undirected"`...)
+		}
 	}
 	if p.ArrivalTimeout > 0 {
 		body = appendMember(body, `,"X-DEADLINE-MS":`, p.ArrivalTimeout)

@@ -28,6 +28,8 @@ type query struct {
 	elapsed []byte
 	// pathways and throughputs are parallel comma-separated lists.
 	pathways, throughputs []byte
+	// pops is the comma-separated list of the pathways in the player's manifest.
+	pops []byte
 	// isHLS means that the request has _HLS_pathway.
 	isHLS bool
 	// record is the request's own CMCD, from the query and the headers.
@@ -69,6 +71,8 @@ func (q *query) findParameter(name []byte) *[]byte {
 		return &q.module
 	case "elapsed":
 		return &q.elapsed
+	case "pops":
+		return &q.pops
 	case "region":
 		return &q.region
 	case "isp":

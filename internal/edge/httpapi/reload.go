@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"bytes"
 	"net/http"
 	"strings"
 
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/player"
 )
 
 // maxProxyParameterBytes bounds the parameters that a RELOAD-URI repeats for a proxy.
@@ -17,6 +19,9 @@ type reloadTarget struct {
 	// proxyParameters are those that only a trusted proxy reads, such as a CDN's signature. Each starts with "&".
 	proxyParameters string
 	isProxied       bool
+	// popsParameter repeats the request's pops, which manifestPops holds. It is empty or starts with "&".
+	popsParameter string
+	manifestPops  player.PopSet
 	// used is the pathway that the request names.
 	used pathway
 	// hasNewerSettings means that the request's state names a channel, cohort or PoP that this edge's settings lack.
@@ -35,6 +40,21 @@ func (c *catalog) findReloadTarget(request *http.Request) reloadTarget {
 		}
 	}
 	return target
+}
+
+// readManifestPops takes the value of the parameter pops. It repeats only the names that this edge knows, which need no
+// escaping, and each PoP once.
+func (t *reloadTarget) readManifestPops(c *catalog, names []byte) {
+	var parameter []byte
+	for name := range bytes.SplitSeq(names, []byte(",")) {
+		if pop, isKnown := c.popByName[string(name)]; isKnown && (parameter == nil || t.manifestPops.Excludes(pop)) {
+			t.manifestPops.Add(pop)
+			parameter = append(append(parameter, ','), name...)
+		}
+	}
+	if parameter != nil {
+		t.popsParameter = "&pops=" + string(parameter[1:])
+	}
 }
 
 // isProxyParameter reports whether parameter is neither steer's nor a player's, and needs no escaping in JSON.
@@ -61,5 +81,5 @@ func (s *Server) appendReloadURI(body []byte, c *catalog, target reloadTarget, p
 		}
 	}
 	body = s.reloads.AppendSigned(append(body, SteerPath+"?state="...), &p.State)
-	return append(body, target.proxyParameters...)
+	return append(append(body, target.popsParameter...), target.proxyParameters...)
 }

@@ -42,6 +42,8 @@ type socket struct {
 	sent     [3]playback.State
 	sequence uint32
 	sentTTL  clock.Millis
+	// isUndirected is that of the last directive.
+	isUndirected bool
 	// reportNumber is that of the newest report, which the core handled at reportedAt. The player sent it earlier, so a
 	// duration that counts from there ends no later on the player than on the edge.
 	reportNumber uint32
@@ -131,6 +133,7 @@ func (h *loopHandler) convertReport(s *socket, report *socketReport) polling.Pol
 		State: s.held, Source: s.source, Pathway: c.findPathway(s.held.Cohort, report.pathway), Route: s.route,
 		Measurement: c.convertRecord(&s.held, &report.record), ElapsedMs: report.elapsedMs,
 		Flags: player.AcceptsPush | convertResuming(&report.record), IsOpening: report.sequence == 0,
+		ManifestPops: s.target.manifestPops,
 	}
 	if report.record.CeilingKbps != 0 {
 		channel := &c.channels[s.held.Channel]
@@ -159,7 +162,7 @@ func (h *loopHandler) answerReport(s *socket, p *polling.Poll, shouldClose bool)
 	s.reportedAt = p.RepliedAt
 	sentAge := p.RepliedAt - s.getSent(s.sequence).IssuedAt
 	// A new TTL is no news: in an overload it differs at each report, and a reply costs more than a report.
-	hasNews := p.UsePeer || !p.IsAdmitted || sentAge >= keepAliveInterval
+	hasNews := p.UsePeer || p.IsUndirected != s.isUndirected || !p.IsAdmitted || sentAge >= keepAliveInterval
 	// A reply without a directive repeats the held state, and would undo a directive that the report has crossed.
 	mayHaveCrossed := s.held.IssuedAt < s.getSent(s.sequence).IssuedAt && sentAge <= 2*player.ReplyTimeout
 	if p.HasDirective || hasNews && !mayHaveCrossed {
@@ -174,6 +177,7 @@ func (h *loopHandler) sendDirective(s *socket, p *polling.Poll) {
 	s.sequence++
 	*s.getSent(s.sequence) = p.State
 	s.sentTTL = p.TTL
+	s.isUndirected = p.IsUndirected
 	body := h.server.appendMembers(h.buffer[:0], s.target, p, s.reportedAt)
 	body = appendMember(body, `,"X-SEQUENCE":`, s.sequence)
 	body = appendMember(body, `,"X-REPORT":`, s.reportNumber)
@@ -225,7 +229,7 @@ func (h *loopHandler) sendPushes(pushes []edge.Push) {
 			continue
 		}
 		state.ApplyDirective(push.Path, &push.Directive)
-		reply := polling.Reply{RepliedAt: push.Directive.IssuedAt, TTL: s.sentTTL, Pathways: push.Pathways, IsAdmitted: true}
+		reply := polling.Reply{RepliedAt: push.Directive.IssuedAt, TTL: s.sentTTL, Pathways: push.Pathways, IsAdmitted: true, IsUndirected: s.isUndirected}
 		h.sendDirective(s, &polling.Poll{State: state, Reply: reply})
 	}
 }

@@ -49,6 +49,8 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 		return reloadTarget{}, false
 	}
 	target = c.findReloadTarget(request)
+	target.readManifestPops(c, q.pops)
+	p.ManifestPops = target.manifestPops
 	if string(q.module) == "1" {
 		p.State.Kind = player.Module
 	}

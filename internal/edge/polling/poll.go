@@ -78,6 +78,8 @@ type Poll struct {
 	IsOpening bool
 	// HeldLimitKbps is 0, or the nominal ceiling of a directive that the player may have taken since State.
 	HeldLimitKbps uint32
+	// ManifestPops limits the paths to which the player can be directed.
+	ManifestPops player.PopSet
 	Reply
 	// issuer is the clock of State before its times were converted.
 	issuer player.ClockID
@@ -99,6 +101,8 @@ type Reply struct {
 	// IsAdmitted is false while a joiner or a resuming player must wait.
 	IsAdmitted bool
 	UsePeer    bool
+	// IsUndirected means that the edge will not move the session, which is frozen or unsteered.
+	IsUndirected bool
 }
 
 // HandlePolls answers polls in place. The caller must deliver each reply.
@@ -160,6 +164,7 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	}
 	s.echoed = p.State
 	s.polledAt = now
+	s.ManifestPops = p.ManifestPops
 	if p.Flags&player.AcceptsPush != 0 {
 		s.tabs.route = p.Route
 	}

@@ -42,6 +42,8 @@ type Session struct {
 	echoed      playback.State
 	playerClock playerClock
 	estimate    estimateHistory
+	// ManifestPops is that of the player's last poll.
+	ManifestPops player.PopSet
 }
 
 // IsExpired reports whether the edge may forget the session.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -92,7 +93,16 @@ func (p *Publisher) writeManifest(stream *Stream) error {
 	if p.Steering.TokenFromQuery && !stream.IsHLS {
 		return fmt.Errorf("%s is an MPD, and only an HLS playlist can take the token from its query", stream.Path)
 	}
-	for path, content := range stream.BuildManifests(p.Steering, p.Channel) {
+	steering := p.Steering
+	if stream.IsHLS {
+		// A player reads a multivariant playlist once, so it cannot follow a directive to a PoP that is appended later.
+		var names []string
+		for _, pathway := range steering.Pathways {
+			names = append(names, pathway.Name)
+		}
+		steering.ServerURL += "&pops=" + strings.Join(names, ",")
+	}
+	for path, content := range stream.BuildManifests(steering, p.Channel) {
 		if err := replaceFile(filepath.Join(p.rootDirectory, path), content); err != nil {
 			return err
 		}

@@ -23,5 +23,12 @@ func (p *Pathways) Add(pop topology.PopID) {
 	}
 }
 
+// RemoveFallbacksOutside removes the PoPs after the first that set lacks.
+func (p *Pathways) RemoveFallbacksOutside(set *PopSet) {
+	if p.count > 1 {
+		p.count = 1 + uint8(len(slices.DeleteFunc(p.pops[1:p.count], set.Excludes)))
+	}
+}
+
 // List returns the PoPs in order. The result aliases p.
 func (p *Pathways) List() []topology.PopID { return p.pops[:p.count] }
