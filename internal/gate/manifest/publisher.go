@@ -94,7 +94,7 @@ func (p *Publisher) writeManifest(stream *Stream) error {
 		return fmt.Errorf("%s is an MPD, and only an HLS playlist can take the token from its query", stream.Path)
 	}
 	steering := p.Steering
-	if stream.IsHLS {
+	if stream.IsHLS && strings.Contains(steering.ServerURL, "?") {
 		// A player reads a multivariant playlist once, so it cannot follow a directive to a PoP that is appended later.
 		var names []string
 		for _, pathway := range steering.Pathways {
