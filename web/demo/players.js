@@ -7,6 +7,7 @@
  * @property {boolean} [withoutModule] Use only the player's own options, as a service that adds no code would.
  * @property {(status: import('../player/types.js').Status) => void} [onChange]
  * @property {object} [configuration] Further options for hls.js, dash.js or Shaka Player.
+ * @property {(player: any) => void} [onCreate] Called with hls.js, dash.js or Shaka Player before it loads.
  * @property {(description: string) => void} [onRefusal] Called after each failed request for a session.
  * @property {(description: string) => void} onFatalError
  *
@@ -75,6 +76,7 @@ async function startHlsJs(video, playback, settings, steer) {
     options.cmcd = {version: 2, eventTargets: [{url: buildCollectorUrl(playback), events: ['t', 'ps'], interval: 2}]};
   }
   const hls = new Hls({...options, ...settings.configuration});
+  settings.onCreate?.(hls);
   steer?.steerHlsJs(hls, video, buildOptions(playback, settings));
   hls.on(Hls.Events.ERROR, (_, error) => error.fatal && settings.onFatalError(error.details));
   hls.attachMedia(video);
@@ -98,6 +100,7 @@ async function startDashJs(video, playback, settings, steer) {
   });
   player.updateSettings({streaming: {cmsd: {enabled: !steer, abr: {applyMb: true}}}});
   player.updateSettings(settings.configuration ?? {});
+  settings.onCreate?.(player);
   if (steer) {
     steer.steerDashJs(player, video, buildOptions(playback, settings));
   } else if (playback.edge_url) {
@@ -134,6 +137,7 @@ async function startShaka(video, playback, settings, steer) {
     streaming: {bufferingGoal: BUFFER_SECONDS, lowLatencyMode: playback.low_latency, retryParameters},
   });
   player.configure(settings.configuration ?? {});
+  settings.onCreate?.(player);
   if (steer) {
     steer.steerShaka(player, video, buildOptions(playback, settings));
   } else {
@@ -189,7 +193,7 @@ const kinds = {
  * @param {Settings} settings
  * @returns {Promise<Playback>}
  */
-async function requestPlayback({region = '', withoutModule, onRefusal}) {
+export async function requestPlayback({region = '', withoutModule, onRefusal}) {
   const session = [...crypto.getRandomValues(new Uint8Array(8))].map((byte) => byte.toString(16).padStart(2, '0')).join('');
   const body = new URLSearchParams({region, session, player: withoutModule ? 'standard' : 'module'});
   for (;;) {

@@ -2,6 +2,7 @@
 
 import {measureBuffer, PlaybackMeter} from '../demo/meter.js';
 import {startPlayer} from '../demo/players.js';
+import {actions, signRequests} from './actions.js';
 import {variations} from './variations.js';
 
 const SAMPLE_INTERVAL_MS = 200;
@@ -18,6 +19,13 @@ async function runSession() {
   const session = startPlayer(video, {
     ...specification,
     configuration,
+    onCreate(player) {
+      Object.assign(window, {player, runAction: (/** @type {string} */ name) =>
+        actions[name]({player, video, settings: specification, playerStatus}).catch((error) => playerStatus.fatalErrors.push(`${name}: ${error.code ?? error}`))});
+      if (specification.variation === 'signed requests') {
+        signRequests(player, specification.kind);
+      }
+    },
     onChange(updated) {
       console.log(`${updated.pathway} at ${updated.ceilingKbps} kbit/s, with ${measureBuffer(video).toFixed(1)} s of buffer`);
       if (updated.pathway !== pathway) {
@@ -54,13 +62,14 @@ function samplePlayback() {
 function listFetches() {
   const entries = /** @type {PerformanceResourceTiming[]} */ (performance.getEntriesByType('resource'));
   return entries.map((entry) => {
-    const {hostname, pathname} = new URL(entry.name);
+    const {hostname, host, pathname, searchParams} = new URL(entry.name);
     return {
       host: hostname,
       file: pathname.split('/').pop(),
       startedAtMs: Math.round(performance.timeOrigin + entry.startTime),
       durationMs: Math.round(entry.duration),
       status: entry.responseStatus,
+      hasWrongSignature: searchParams.getAll('signed_host').some((value) => value !== host),
     };
   });
 }

@@ -23,7 +23,7 @@ type Specification struct {
 	WithoutModule bool   `json:"withoutModule"`
 	// Restarts means that the page starts a new session after a fatal error.
 	Restarts bool `json:"restarts"`
-	// Variation is a key of variations in web/test/variations.js, or "".
+	// Variation is a key of variations in web/test/variations.js, "signed requests", or "".
 	Variation string `json:"variation"`
 }
 
@@ -68,6 +68,8 @@ type Fetch struct {
 	DurationMs  int64
 	// Status is 0 if the request failed or was aborted.
 	Status int
+	// HasWrongSignature means that the variation "signed requests" has signed the URL for another host.
+	HasWrongSignature bool
 }
 
 // GetStartTime returns StartedAtMs as a time.

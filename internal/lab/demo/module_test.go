@@ -79,7 +79,6 @@ func TestModuleAsksForAdmissionAfterAPause(t *testing.T) {
 
 func TestModuleStartsLateOnAnotherOrigin(t *testing.T) {
 	t.Parallel()
-	const overrideDelay = 2 * time.Second
 	h := startService(t, []string{"r1"})
 	undo := h.addOverride(admin.OverrideRequest{Kind: "forbid", Provider: Providers[1]})
 	time.Sleep(overrideDelay)

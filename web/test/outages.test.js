@@ -1,0 +1,147 @@
+// Tests the module's admission after gaps, and that it plays on where a player without it would.
+
+import assert from 'node:assert/strict';
+import {test} from 'node:test';
+import {Environment, startSteeredSession} from './environment.js';
+
+/** @typedef {Awaited<ReturnType<Environment['startRequest']>>} Request */
+
+const PLAYLIST = /** @type {const} */ ({type: 'manifest', bitrateKbps: 0, durationMs: 0});
+
+/**
+ * Fails each attempt of request with status for durationMs, and reports whether the module still retries it.
+ * @param {Environment} page
+ * @param {Request} request
+ * @param {number} status
+ * @param {number} durationMs
+ * @param {() => Promise<unknown>} [runStep]
+ */
+async function failAttempts(page, request, status, durationMs, runStep) {
+  for (const end = page.now + durationMs; page.now < end; await page.advance(500)) {
+    if (!request.transfers.at(-1)?.isCancelled && !request.fail(status)) {
+      return false;
+    }
+    await runStep?.();
+  }
+  return true;
+}
+
+/**
+ * Asserts that request sends nothing more until an edge admits the player.
+ * @param {Environment} page
+ * @param {Request} request
+ */
+async function assertAdmissionPrecedes(page, request) {
+  const pollCount = page.polls.length;
+  while (page.polls.length === pollCount && page.now < 60_000) {
+    await page.advance(100);
+  }
+  assert.ok(request.transfers.every(({isCancelled}) => isCancelled), 'a transfer is in flight');
+  assert.match(page.polls[pollCount].cmcd, /kiwara-rs/);
+  await page.answerPoll({'X-ADMITTED': true});
+  assert.equal(request.transfers.at(-1)?.isCancelled, false);
+}
+
+test('a player that was offline for 15 s asks for admission', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await failAttempts(page, request, 0, 15_000);
+  await assertAdmissionPrecedes(page, request);
+});
+
+test('a request that has had no answer for 15 s waits for admission', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await page.advance(15_000);
+  await assertAdmissionPrecedes(page, request);
+});
+
+test('a player that got only playlists for 15 s asks for admission', async (context) => {
+  const page = await startSteeredSession(context);
+  page.bufferSeconds = 0;
+  while (page.now < 15_000) {
+    (await page.startRequest(PLAYLIST)).complete(100);
+    await page.advance(1000);
+  }
+  await assertAdmissionPrecedes(page, await page.startRequest({bitrateKbps: 500}));
+});
+
+test('a player whose device has slept asks for admission, at the floor', async (context) => {
+  const page = await startSteeredSession(context);
+  page.sleptMs = 60_000;
+  const request = await page.startRequest({bitrateKbps: 500});
+  assert.equal(page.limitKbps, 500);
+  await assertAdmissionPrecedes(page, request);
+});
+
+test('a move to a PoP that cannot be reached does not cover a late retry', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await page.advance(1000);
+  await page.answerPoll({'PATHWAY-PRIORITY': ['bravo']});
+  await failAttempts(page, request, 0, 2000);
+  await assertAdmissionPrecedes(page, request);
+});
+
+test('a poll lists the pathways of the manifest, and an admission to another is none', async (context) => {
+  const page = new Environment(context);
+  const request = await page.startRequest();
+  assert.equal(page.polls[0].url.searchParams.get('pops'), 'alpha,bravo');
+  await page.answerPoll({'X-ADMITTED': true, 'PATHWAY-PRIORITY': ['cobalt', 'alpha']});
+  assert.equal(request.transfers.length, 0);
+});
+
+test('a 403 is reported, and retried until a move', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  assert.ok(await failAttempts(page, request, 403, 3000));
+  assert.match(page.polls[1].cmcd, /ec=/);
+  assert.equal(await failAttempts(page, request, 403, 8000), false);
+});
+
+for (const {type, status, othersSucceed, expectedMs} of /** @type {const} */ ([
+  {type: 'other', status: 502, othersSucceed: false, expectedMs: 5000},
+  {type: 'other', status: 0, othersSucceed: true, expectedMs: 5000},
+  {type: 'audio', status: 502, othersSucceed: true, expectedMs: 10_000},
+  {type: 'audio', status: 502, othersSucceed: false, expectedMs: 59_500},
+])) {
+  test(`status ${status} of type ${type} goes to the player after ${expectedMs} ms (other requests succeed: ${othersSucceed})`, async (context) => {
+    const page = await startSteeredSession(context);
+    const request = await page.startRequest({type, bitrateKbps: 0});
+    const isRetried = await failAttempts(page, request, status, 70_000, async () => othersSucceed && (await page.startRequest(PLAYLIST)).complete(100));
+    assert.deepEqual([isRetried, page.now], [false, expectedMs]);
+  });
+}
+
+test('in shadow mode a player leaves a failing PoP unasked', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await failAttempts(page, request, 502, 2500, () => page.answerPoll({'X-MODE': 'shadow'}));
+  assert.match(request.transfers.at(-1)?.url ?? '', /^https:\/\/bravo/);
+});
+
+test('in shadow mode a player without an admission plays', async (context) => {
+  const page = new Environment(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await page.answerPoll({'X-MODE': 'shadow', 'X-ADMITTED': false});
+  assert.equal(request.transfers.length, 1);
+});
+
+test('an undirected player whose PoP fails asks for admission, and reports the errors', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await failAttempts(page, request, 502, 3000, () => page.answerPoll({'X-MODE': 'undirected'}));
+  await assertAdmissionPrecedes(page, request);
+  assert.match(page.polls.at(-1)?.cmcd ?? '', /ec=/);
+});
+
+test("a player whose edge does not answer returns to the manifest's, with its state and its token", async (context) => {
+  const page = await startSteeredSession(context);
+  await page.advance(2000);
+  await page.answerPoll({'RELOAD-URI': 'https://peer.example/v1/steer?state=2'});
+  await page.advance(2000);
+  await page.polls[2].reply({}, 503);
+  await page.advance(2000);
+  const describePoll = (/** @type {{url: URL}} */ {url}) => [url.host, url.searchParams.get('state'), url.searchParams.get('token')];
+  assert.deepEqual(page.polls.slice(2).map(describePoll), [['peer.example', '2', 'T'], ['edge.example', '2', 'T']]);
+});
