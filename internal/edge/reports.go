@@ -135,6 +135,10 @@ func (e *Edge) prepareRequest(now clock.Millis, s *session, report *player.Repor
 	}
 	request.IsReview = false
 	request.ResumedPop = topology.NoPop
+	request.ManifestPops = nil
+	if extended := e.extensions.find(s); extended != nil {
+		request.ManifestPops = &extended.polling.ManifestPops
+	}
 	return request
 }
 

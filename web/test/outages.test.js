@@ -116,7 +116,8 @@ for (const {type, status, othersSucceed, expectedMs} of /** @type {const} */ ([
 test('in shadow mode a player leaves a failing PoP unasked', async (context) => {
   const page = await startSteeredSession(context);
   const request = await page.startRequest({bitrateKbps: 500});
-  await failAttempts(page, request, 502, 2500, () => page.answerPoll({'X-MODE': 'shadow'}));
+  await failAttempts(page, request, 502, 2000, () => page.answerPoll({'X-MODE': 'shadow'}));
+  await page.advance(200);
   assert.match(request.transfers.at(-1)?.url ?? '', /^https:\/\/bravo/);
 });
 

@@ -208,7 +208,7 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 	pop := topology.PopID(c.Lease.Pops[index])
 	view := &d.pops[pop]
 	switch {
-	case pop == report.Path || !d.settings.IsPopAllowed(c.now, report.Cohort, pop):
+	case pop == report.Path || !d.isReachable(c, pop):
 		return false
 	case kind == moveJoin:
 		mayBePremium := c.Fresh || !d.AllowsStandardPop(c.now, report.Cohort)
@@ -236,10 +236,15 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 	}
 }
 
+// isReachable reports whether the session's manifest has pop, and the overrides allow it.
+func (d *Dispatcher) isReachable(c *decision, pop topology.PopID) bool {
+	return !c.ManifestPops.Excludes(pop) && d.settings.IsPopAllowed(c.now, c.Report.Cohort, pop)
+}
+
 // hasWorkingPath reports whether the lease has an allowed path that is not failing.
 func (d *Dispatcher) hasWorkingPath(c *decision, mayBePremium bool) bool {
 	return slices.ContainsFunc(c.Lease.Pops, func(pop uint32) bool {
-		return !d.pops[pop].isFailing && (mayBePremium || !d.pops[pop].Premium) && d.settings.IsPopAllowed(c.now, c.Report.Cohort, topology.PopID(pop))
+		return !d.pops[pop].isFailing && (mayBePremium || !d.pops[pop].Premium) && d.isReachable(c, topology.PopID(pop))
 	})
 }
 
@@ -247,8 +252,7 @@ func (d *Dispatcher) hasWorkingPath(c *decision, mayBePremium bool) bool {
 func (d *Dispatcher) hasOtherProvider(c *decision) bool {
 	return slices.ContainsFunc(c.Lease.Pops, func(pop uint32) bool {
 		view := &d.pops[pop]
-		return view.Provider != d.pops[c.Report.Path].Provider && !view.isFailing && !view.Premium &&
-			d.settings.IsPopAllowed(c.now, c.Report.Cohort, topology.PopID(pop))
+		return view.Provider != d.pops[c.Report.Path].Provider && !view.isFailing && !view.Premium && d.isReachable(c, topology.PopID(pop))
 	})
 }
 
