@@ -25,6 +25,7 @@ paths:
         - {name: _DASH_pathway, in: query, description: "A comma-separated list, quoted or not.", schema: {type: string}}
         - {name: _DASH_throughput, in: query, description: "A parallel list, in bit/s.", schema: {type: string}}
         - {name: module, in: query, description: "1 if the player enforces X-GRANT, which the reply then has.", schema: {type: string}}
+        - {name: pops, in: query, description: "The comma-separated pathways of the player's manifest. RELOAD-URI repeats them, and the player is directed to no other.", schema: {type: string}}
         - {name: elapsed, in: query, description: "With module, the ms since the player took the reply that state is from. It dates the CMCD.", schema: {type: integer, minimum: 0}}
         - {name: session, in: query, description: Names an anonymous session. The default is the CMCD sid., schema: {type: string}}
         - {name: region, in: query, description: The region of an anonymous session., schema: {type: string}}
@@ -366,6 +367,12 @@ components:
           type: array
           items: {type: string}
           description: The pathways that a module player may take, at the grant's last step, while it reaches no edge.
+        X-MODE:
+          type: string
+          enum: [undirected, shadow]
+          description: >-
+            Present if the edge will direct no move of a module player. If undirected, the player leaves a failing PoP by resuming with an error in its CMCD.
+            In shadow mode it may take any listed pathway unasked, at the grant's last step.
         X-SEQUENCE: {type: integer, description: On a WebSocket. Discard a directive whose sequence is not above the last one taken.}
         X-REPORT: {type: integer, description: On a WebSocket. The report from whose sending all durations count.}
         X-DEADLINE-MS: {type: integer, default: 1000, description: Discard a directive that arrives later.}

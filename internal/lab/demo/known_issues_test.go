@@ -3,10 +3,16 @@
 package demo
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/browser"
 	"kiwara.example/steer/internal/lab/require"
@@ -53,4 +59,84 @@ func TestStockShakaLeavesItsOnlyDASHPathway(t *testing.T) {
 	require.NoError(t, h.FindOrigin(Providers[0]+"-r1").SetCondition(Stopped))
 	undo()
 	require.ExpectedFailure(t, "shaka-single-pathway", h.compareWithControl(15*segmentSeconds*time.Second))
+}
+
+func TestStockVideoJsExcludesEveryVariantOfAPathwayThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	h := startService(t, []string{"r1"})
+	undo := h.startPlayersOnFirstProvider([]browser.Specification{{Kind: "video.js", Region: "r1", WithoutModule: true}})
+	h.waitForPlayback(segmentSeconds * time.Second)
+	// This removes the page's workaround, and gives a variant the expired exclusion that an error leaves.
+	h.runScript(`const player = videojs.getPlayer(video);
+		player.off('contentsteeringloadcomplete');
+		window.variants = player.tech(true).vhs.playlists.main.playlists.filter((variant) => variant.excludeUntil !== Infinity);
+		variants[0].excludeUntil = Date.now() - 1`)
+	undo()
+	h.addOverride(admin.OverrideRequest{Kind: "forbid", Provider: Providers[0]})
+	checkExclusion := func(index int) error {
+		return h.players[0].RunScript(fmt.Sprintf("if (variants[%d].excludeUntil !== Infinity) throw new Error('the variant is not excluded')", index))
+	}
+	h.waitForPlayers(phaseTimeout, "excludes a variant that had no error", func(int) bool { return checkExclusion(1) == nil })
+	require.ExpectedFailure(t, "videojs-expired-exclusion", checkExclusion(0))
+}
+
+// queryPlaylist has the form of the output of steer manifest --token-from-query.
+const queryPlaylist = `#EXTM3U
+#EXT-X-VERSION:11
+#EXT-X-DEFINE:QUERYPARAM="token"
+#EXT-X-DEFINE:QUERYPARAM="pathway"
+#EXT-X-CONTENT-STEERING:SERVER-URI="/v1/steer?token={$token}",PATHWAY-ID="{$pathway}"
+#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS="avc1.42c01f",PATHWAY-ID="alpha"
+/alpha/s/{$token}/media.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS="avc1.42c01f",PATHWAY-ID="bravo"
+/bravo/s/{$token}/media.m3u8
+`
+
+func TestPlayersTakeTheTokenFromTheQuery(t *testing.T) {
+	t.Parallel()
+	chromium := startBrowser(t)
+	checkFirstRequest := func(library, statements string) error {
+		paths := make(chan string, 1)
+		mux := http.NewServeMux()
+		mux.Handle("/node_modules/", http.FileServer(http.Dir(webDirectory)))
+		mux.HandleFunc("/player.js", func(writer http.ResponseWriter, request *http.Request) {
+			http.ServeFile(writer, request, filepath.Join(webDirectory, "player.js"))
+		})
+		mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = fmt.Fprintf(writer, `<!doctype html><video id="video" muted autoplay></video><script src="/node_modules/%s"></script>
+				<script type="module">import * as steer from '/player.js'; const url = '/bravo/s/T/stream.m3u8?token=T&pathway=bravo'; %s</script>`, library, statements)
+		})
+		mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "/stream.m3u8") {
+				_, _ = writer.Write([]byte(queryPlaylist))
+				return
+			}
+			if strings.HasSuffix(request.URL.Path, "/media.m3u8") {
+				select {
+				case paths <- request.URL.Path:
+				default:
+				}
+			}
+			http.NotFound(writer, request)
+		})
+		server := httptest.NewServer(mux)
+		defer server.Close()
+		_, err := chromium.OpenPage(library, server.URL)
+		require.NoError(t, err)
+		select {
+		case path := <-paths:
+			if expected := "/bravo/s/T/media.m3u8"; path != expected {
+				return fmt.Errorf("%s requested %s, expected %s", library, path, expected)
+			}
+		case <-time.After(phaseTimeout):
+			t.Fatalf("%s requested no media playlist in %v", library, phaseTimeout)
+		}
+		return nil
+	}
+	const shakaLibrary, createShaka = "shaka-player/dist/shaka-player.compiled.js", "shaka.polyfill.installAll(); const player = new shaka.Player(); await player.attach(video);"
+	require.NoError(t, checkFirstRequest("hls.js/dist/hls.min.js", "const hls = new Hls(); hls.attachMedia(video); hls.loadSource(url)"))
+	require.NoError(t, checkFirstRequest(shakaLibrary, createShaka+"steer.steerShaka(player, video); player.load(url)"))
+	require.ExpectedFailure(t, "token-from-query", errors.Join(
+		checkFirstRequest(shakaLibrary, createShaka+"player.load(url)"),
+		checkFirstRequest("video.js/dist/video.min.js", "videojs(video, {html5: {vhs: {overrideNative: true}}}).src({src: url, type: 'application/x-mpegURL'})")))
 }

@@ -1,0 +1,13 @@
+# A page without processor time made its PoP look slow
+
+Found by the project's testbed, on contended cores.
+
+**Symptom.** Stalls were 10 to 27 times those without steering.
+
+**Cause.** A request's age included the time in which the page could not run, and so could not see its bytes.
+
+**Fix.** A sample without new bytes adds at most 300 ms to the age. This covers a blocked page. The module cannot tell a starved network process from a slow path, and the testbed was not run again.
+
+**Cost.** In a tab whose timers run once a second, a hung request is found later.
+
+**Test.** `web/test/sessions.test.js`.
