@@ -5,7 +5,7 @@ import {reconfigureRouter, SessionRouter} from './router.js';
 
 const OVERDUE_MPD_MS = 4000;
 // The live window moves on during a viewer's seek to its start, which ends within this time.
-const MAX_SEEK_SECONDS = 4;
+const MAX_SEEK_MS = 4000;
 const ACCESS_TOKEN_HEADER = 'common-access-token';
 
 /**
@@ -42,8 +42,10 @@ export function steerDashJs(player, video, options = {}) {
 
   // A stalled dash.js seeks to the start of the live window. If its requests wait until the window has moved on, it
   // finds no segment there, and the seek never ends.
+  let seekingSince = Infinity;
   function replaceExpiredSeek() {
-    if (video.seeking && findProcessor(player, 'video') && player.isDynamic() && video.currentTime < player.getDvrWindow().start - MAX_SEEK_SECONDS) {
+    const isOverdue = video.seeking && performance.now() - seekingSince >= MAX_SEEK_MS;
+    if (isOverdue && findProcessor(player, 'video') && player.isDynamic() && video.currentTime < player.getDvrWindow().start) {
       player.seekToOriginalLive();
     }
   }
@@ -60,6 +62,8 @@ export function steerDashJs(player, video, options = {}) {
   player.extend('FetchLoader', extendLoader, true);
   // dash.js must handle the event first: during a switch, it would not request the segment again.
   player.on('fragmentLoadingAbandoned', () => Promise.resolve().then(enforceLimit));
+  player.on('playbackSeeking', () => (seekingSince = Math.min(seekingSince, performance.now())));
+  player.on('playbackSeeked', () => (seekingSince = Infinity));
   player.on('manifestLoaded', replaceExpiredSeek);
   player.on('fragmentLoadingCompleted', () => Promise.resolve().then(replaceExpiredSeek));
   player.on('streamInitialized', updateSettings);

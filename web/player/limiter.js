@@ -34,7 +34,6 @@ export class BitrateLimiter {
     this.#replacementKbps = Infinity;
     // The player has the limit of another session.
     this.appliedKbps = NaN;
-    this.applyLimit();
   }
 
   disable() {

@@ -41,6 +41,7 @@ export class SessionRouter {
     this.#adapter = adapter;
     this.#current = this.#createSession();
     this.#current.enterForeground(video, options);
+    this.#current.applyLimit();
     player[ROUTER_KEY] = this;
   }
 
@@ -96,21 +97,28 @@ export class SessionRouter {
   /** @param {Session} session */
   selectSession(session) {
     if (session !== this.#current) {
-      this.#current.enterBackground();
-      this.#current = session;
-      session.enterForeground(this.#video, this.#options);
+      this.#replaceCurrent(session);
+      session.applyLimit();
     }
   }
 
   /** Notes that the player has unloaded. Its sessions still steer any request with their tokens. */
   deselectSession() {
-    this.selectSession(this.#createSession());
+    // The limit waits for the next request, because Shaka Player fails if it is configured while it saves its manifest.
+    this.#replaceCurrent(this.#createSession());
   }
 
   /** Ends all downloads, for a player that keeps none across loads. */
   reset() {
     [this.#current, ...this.#sessions.values()].forEach((session) => session.cancelDownloads());
     this.deselectSession();
+  }
+
+  /** @param {Session} session */
+  #replaceCurrent(session) {
+    this.#current.enterBackground();
+    this.#current = session;
+    session.enterForeground(this.#video, this.#options);
   }
 
   #createSession() {

@@ -8,6 +8,8 @@ import {Measurements} from './report.js';
 import {Steering} from './steering.js';
 
 const UPDATE_INTERVAL_MS = 100;
+// A session in the background keeps its connection for this long after a media request, as between an interstitial's segments.
+const BACKGROUND_REPORTING_MS = 10_000;
 const PARTIAL_CONTENT_STATUS = 206;
 
 export class Session {
@@ -23,8 +25,11 @@ export class Session {
   /** @type {Map<string, number>} The time of the first request of each type that has failed since the last success or move. */
   #failingSinceByType = new Map();
   #completedAt = -Infinity;
+  /** Whether a media request has been sent since the last admission or move. */
+  #hasRequestedMedia = false;
   /** The player has not loaded this session, or has unloaded it. */
   #isInBackground = true;
+  #backgroundReportingUntil = 0;
   #notifiedCeilingKbps = Infinity;
   #isLowLatency = false;
   #wasStalled = false;
@@ -102,6 +107,10 @@ export class Session {
     this.#limiter.enable();
   }
 
+  applyLimit() {
+    this.#limiter.applyLimit();
+  }
+
   /** Leaves the player to another session. This one then runs only while it has downloads. */
   enterBackground() {
     this.#isInBackground = true;
@@ -117,6 +126,9 @@ export class Session {
   startDownload(request) {
     const download = new Download(request, this.findResource(request.url));
     this.#downloads.add(download);
+    if (this.#isInBackground && download.isMedia) {
+      this.#backgroundReportingUntil = download.requestedAt + BACKGROUND_REPORTING_MS;
+    }
     this.#isLowLatency ||= request.isEncoderPaced || Boolean(request.isPart);
     this.#timer ||= window.setInterval(() => this.#update(), UPDATE_INTERVAL_MS);
     this.#scheduleUpdate();
@@ -133,6 +145,7 @@ export class Session {
   }
 
   cancelDownloads() {
+    this.#backgroundReportingUntil = 0;
     this.#downloads.forEach((download) => this.cancelDownload(download));
   }
 
@@ -187,7 +200,7 @@ export class Session {
   }
 
   #stopIfUnused() {
-    if (this.#isInBackground && this.#downloads.size === 0) {
+    if (this.#isInBackground && this.#downloads.size === 0 && performance.now() >= this.#backgroundReportingUntil) {
       clearInterval(this.#timer);
       this.#timer = 0;
       this.#steering?.connection.suspend();
@@ -216,7 +229,7 @@ export class Session {
       }
     }
     if (this.#isInBackground) {
-      if (this.#steering?.isWaiting || [...this.#downloads].some(({isMedia}) => isMedia)) {
+      if (this.#steering?.isWaiting || now < this.#backgroundReportingUntil || [...this.#downloads].some(({isMedia}) => isMedia)) {
         this.#steering?.sendDueReport(now);
       }
       this.#stopIfUnused();
@@ -261,12 +274,14 @@ export class Session {
     const isAffordable = !steering || !download.isMedia || steering.grant.canAfford(bitrateKbps * durationMs, type === 'video' ? this.#sumPendingBits() : 0);
     const isDue = !download.attempt && now >= download.retryAt && isAffordable;
     const isUnanswered = download.attempt?.loadedBytes === 0;
-    if (steering && download.isMedia && (isDue || isUnanswered) && steering.requireAdmission(now, isDue && download.retryAt > 0)) {
+    const mayArrive = isDue && (download.retryAt > 0 || !this.#hasRequestedMedia);
+    if (steering && download.isMedia && (isDue || isUnanswered) && steering.requireAdmission(now, mayArrive)) {
       download.hasFailed ||= isUnanswered;
       this.#cancelAttempt(now, download, true);
     } else if (isDue) {
       const routedUrl = download.resource?.getUrl(steering?.pathway ?? '') ?? url;
       download.attempt = new Attempt(now, download.request, routedUrl, this.#playback.bufferEndMs);
+      this.#hasRequestedMedia ||= Boolean(steering) && download.isMedia;
       this.#measurements.bitrateKbps = bitrateKbps || this.#measurements.bitrateKbps;
     }
   }
@@ -396,6 +411,7 @@ export class Session {
       }
       this.#measurements.clearPathway();
       this.#failingSinceByType.clear();
+      this.#hasRequestedMedia = false;
     }
     this.#notifyChange();
     this.#scheduleUpdate();

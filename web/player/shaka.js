@@ -32,9 +32,17 @@ export function steerShaka(player, video, options = {}) {
   /** @type {{videoId: number, bandwidth: number}[]} The variants with the current audio. */
   let variants = [];
   let isAdaptive = true;
+  let limitKbps = Infinity;
+  /** The HLS parser reads three segments of the first variant, which a new token bucket pays for only at the lowest. */
+  let isParsingHls = false;
+  const configureLimit = () =>
+    player.configure('abr.restrictions.maxBandwidth', isParsingHls ? 1 : Math.min(Math.round(1000 * limitKbps), configuredBandwidth));
   const router = new SessionRouter(player, video, options, {
     listBitrates: () => (isAdaptive ? variants.map(({bandwidth}) => bandwidth / 1000) : []),
-    applyLimit: (kbps) => player.configure('abr.restrictions.maxBandwidth', Math.min(Math.round(1000 * kbps), configuredBandwidth)),
+    applyLimit(kbps) {
+      limitKbps = kbps;
+      configureLimit();
+    },
   });
   // Shaka Player disables a variant that drops frames. Without its lowest one, it would play above the ceiling.
   player.addEventListener('adaptation', (/** @type {any} */ {newTrack}) => {
@@ -45,10 +53,21 @@ export function steerShaka(player, video, options = {}) {
   });
   player.addEventListener('unloading', () => {
     variants = [];
+    isParsingHls = false;
     router.deselectSession();
   });
   const selectLoadedManifest = () => player.getAssetUri() && router.selectManifest(resolveUrl(player.getAssetUri()));
-  player.addEventListener('loading', selectLoadedManifest);
+  player.addEventListener('loading', () => {
+    const previous = router.current;
+    selectLoadedManifest();
+    // A load chooses its first variant by a copy of the configuration, which it makes before it reads the manifest.
+    isParsingHls = router.current === previous && /\.m3u8?($|\?)/i.test(player.getAssetUri());
+    configureLimit();
+  });
+  player.addEventListener('loaded', () => {
+    isParsingHls = false;
+    configureLimit();
+  });
 
   steerEngine(player, router, selectLoadedManifest, (session, type, request, context) => {
     if (context?.stream && !context.isPreload) {

@@ -148,10 +148,10 @@ export class Steering {
    * Asks for admission again if a media request that is about to be sent, or has no answer yet, would be an arrival that no
    * admission token covers. It reports whether the player must now wait.
    * @param {number} now
-   * @param {boolean} isRetry
+   * @param {boolean} mayArrive Whether the request is a retry, or the first since the last admission.
    */
-  requireAdmission(now, isRetry) {
-    const hasLapsed = isRetry && now > this.#unansweredAdmissionAt + ADMISSION_LIFETIME_MS && !this.#fallbacks.includes(this.pathway);
+  requireAdmission(now, mayArrive) {
+    const hasLapsed = mayArrive && now > this.#unansweredAdmissionAt + ADMISSION_LIFETIME_MS && !this.#fallbacks.includes(this.pathway);
     if (this.#state === 'active' && (hasLapsed || now - this.#answeredAt >= IDLE_TIMEOUT_MS)) {
       this.#endAdmission('resuming');
     }

@@ -83,6 +83,18 @@ test('a move to a PoP that cannot be reached does not cover a late retry', async
   await assertAdmissionPrecedes(page, request);
 });
 
+test('a move during an outage of the playlists does not cover a later segment', async (context) => {
+  const page = await startSteeredSession(context);
+  page.bufferSeconds = 0;
+  await page.startRequest(PLAYLIST);
+  await page.advance(1000);
+  context.mock.method(globalThis, 'fetch', () => Promise.reject(new TypeError('offline')), {times: 1});
+  await page.answerPoll({'PATHWAY-PRIORITY': ['bravo']});
+  await page.advance(3000);
+  assert.equal((await page.startRequest({bitrateKbps: 500})).transfers.length, 0);
+  assert.match(page.polls.at(-1)?.cmcd ?? '', /kiwara-rs/);
+});
+
 test('a poll lists the pathways of the manifest, and an admission to another is none', async (context) => {
   const page = new Environment(context);
   const request = await page.startRequest();

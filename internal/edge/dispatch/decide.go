@@ -18,6 +18,8 @@ const (
 	failoverMemory = 20 * clock.Second
 	// maxFailoverCount bounds the backoff of repeated urgent moves.
 	maxFailoverCount = suspectFailoverCount + 5
+	// maxStalledBackoff bounds it further for a module player whose path cannot carry the lowest rung.
+	maxStalledBackoff = 12 * clock.Second
 	// A session looks for another path after minSlowCount consecutive slow downloads, or after maxSlowCount if others of
 	// its ISP show that the path is intact.
 	minSlowCount = 2
@@ -222,6 +224,10 @@ func (d *Dispatcher) computeBackoff(c *decision) clock.Millis {
 	if c.Report.ErrorCount >= 2 {
 		// Requests that fail faster than a timeout are not the fault of a slow last mile, and a module never leaves unasked.
 		return min(settlingTime<<excessCount, plannedDwell)
+	}
+	if c.Report.Kind == player.Module && c.isStalling() && float32(c.Report.BufferMs) < c.channel.segmentMs {
+		// Only a move shows that another path has recovered, and this player cannot play where it is.
+		return min(settlingTime<<excessCount, maxStalledBackoff)
 	}
 	return settlingTime << excessCount
 }

@@ -80,14 +80,15 @@ func TestDashJsSeeksToTheStartOfTheLiveWindow(t *testing.T) {
 	h := startService(t, []string{"r1"})
 	h.startPlayers([]browser.Specification{{Kind: "dash.js", Region: "r1"}})
 	h.waitForPlayback(2 * segmentSeconds * time.Second)
-	// The element is still seeking when the window has moved past its position, and a manifest arrives.
+	// The window moves past the position of a seek that waits for its segment, and a manifest arrives.
 	h.runScript(`let seekCount = 0;
 		player.seekToOriginalLive = () => seekCount++;
-		const start = player.getDvrWindow().start;
-		Object.defineProperty(video, 'seeking', {value: true});
-		for (const [seconds, expectedCount] of [[1, 0], [10, 1]]) {
-			Object.defineProperty(video, 'currentTime', {value: start - seconds, configurable: true});
+		Object.defineProperties(video, {seeking: {value: true}, currentTime: {value: player.getDvrWindow().start - 1}});
+		const startedAt = performance.now();
+		player.trigger('playbackSeeking', {seekTime: video.currentTime});
+		for (const [elapsedMs, expectedCount] of [[1000, 0], [10000, 1]]) {
+			performance.now = () => startedAt + elapsedMs;
 			player.trigger('manifestLoaded', {});
-			if (seekCount !== expectedCount) throw new Error(seekCount + ' seeks to the live edge at ' + seconds + ' s before the window');
+			if (seekCount !== expectedCount) throw new Error(seekCount + ' seeks to the live edge after ' + elapsedMs + ' ms');
 		}`)
 }
