@@ -6,7 +6,8 @@ Found by independent model-run tests of real players and of the connectors.
 
 **Cause.** A waiting or failing request, and a starved player's playlist reload, counted as a download.
 
-**Fix.** The module dates the last media request that a PoP answered, and asks for admission 14 s later. A retry at a new PoP that has never answered needs a new admission after 1 s. Sleep counts, by `Date.now()`.
+**Fix.** The module dates the last media request that a PoP answered, and asks for admission 14 s later. A retry, or a first request, at a new PoP that has never answered needs a new admission after 1 s.
+Covering only retries failed: in an outage of both PoPs, moves for a failing playlist kept Shaka Player admitted, and 4 arrived for a headroom of 2. Sleep counts, by `Date.now()`.
 
 **Cost.** In an outage of all PoPs, players retry only as fast as admission tokens permit.
 

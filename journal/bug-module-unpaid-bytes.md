@@ -8,6 +8,7 @@ Found by an independent model-run test of real players, and the project's own li
 
 **Fix.** A cancelled attempt is charged for the rest of its response, or on a path known to be slow for what can be in flight. A first version charged a slow path as much again as it had
 delivered, which held the limit down after an abandonment. Parser reads, subtitles and keys on a pathway are charged. The ratio is now 0.72.
+Three reads of the top variant emptied a new bucket, so Shaka Player now loads an HLS playlist with the lowest.
 
 **Cost.** After rapid seeks a viewer waits for the bucket; not measured.
 

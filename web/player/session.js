@@ -267,12 +267,11 @@ export class Session {
       }
       return;
     }
-    const {type, url, bitrateKbps, durationMs} = download.request;
+    const {type, url, bitrateKbps} = download.request;
     if (type === 'video' && this.#lowerRendition(now, download)) {
       return;
     }
-    const isAffordable = !steering || !download.isMedia || steering.grant.canAfford(bitrateKbps * durationMs, type === 'video' ? this.#sumPendingBits() : 0);
-    const isDue = !download.attempt && now >= download.retryAt && isAffordable;
+    const isDue = !download.attempt && now >= download.retryAt && this.#canAfford(download);
     const isUnanswered = download.attempt?.loadedBytes === 0;
     const mayArrive = isDue && (download.retryAt > 0 || !this.#hasRequestedMedia);
     if (steering && download.isMedia && (isDue || isUnanswered) && steering.requireAdmission(now, mayArrive)) {
@@ -302,6 +301,12 @@ export class Session {
     }
     this.#abandonDownload(download, isSlow);
     return true;
+  }
+
+  /** @param {Download} download */
+  #canAfford({resource, isMedia, request: {type, bitrateKbps, durationMs}}) {
+    const grant = resource && isMedia && this.#steering?.grant;
+    return !grant || grant.canAfford(bitrateKbps * durationMs, type === 'video' ? this.#sumPendingBits() : 0);
   }
 
   /** Returns the bits that the video requests in flight have yet to take from the token bucket. */
@@ -404,11 +409,11 @@ export class Session {
   /** @param {boolean} hasMoved */
   #handleDirective(hasMoved) {
     if (hasMoved) {
-      this.#arriveAtPathway();
       for (const download of [...this.#downloads].filter(({resource}) => resource)) {
         this.#restartDownload(download);
         download.retryAt = 0;
       }
+      this.#arriveAtPathway();
       this.#measurements.clearPathway();
       this.#failingSinceByType.clear();
       this.#hasRequestedMedia = false;
@@ -422,7 +427,7 @@ export class Session {
    * arrival now, and the player's next request can be a whole segment later. This also opens the connection for it.
    */
   #arriveAtPathway() {
-    const needsMedia = [...this.#downloads].some(({isMedia, resource}) => isMedia && resource);
+    const needsMedia = [...this.#downloads].some((download) => download.isMedia && download.resource && this.#canAfford(download));
     const steering = this.#steering;
     if (steering && this.#lastSegment && !needsMedia && !this.#isPaused) {
       const sentAt = performance.now();
