@@ -12,6 +12,9 @@ const REQUEST_TYPES = {manifest: 0, segment: 1, key: 6, contentSteering: 8};
 const SEGMENT_CONTEXT_TYPES = [0, 1];
 const BAD_HTTP_STATUS_ERROR = {severity: 1, category: 1, code: 1001};
 const OPERATION_ABORTED_ERROR = {severity: 2, category: 7, code: 7001};
+// The HLS parser reads up to three segments of each new variant. A new token bucket pays for those and a first buffer only
+// at the lowest.
+const HLS_STARTUP_REQUEST_COUNT = 4;
 const SCHEME = 'steer';
 
 /** @type {WeakMap<object, Function>} The scheme plugin of each steered request. */
@@ -33,10 +36,10 @@ export function steerShaka(player, video, options = {}) {
   let variants = [];
   let isAdaptive = true;
   let limitKbps = Infinity;
-  /** The HLS parser reads three segments of the first variant, which a new token bucket pays for only at the lowest. */
-  let isParsingHls = false;
+  /** The number of video requests until the player may leave the lowest variant. */
+  let startupCount = 0;
   const configureLimit = () =>
-    player.configure('abr.restrictions.maxBandwidth', isParsingHls ? 1 : Math.min(Math.round(1000 * limitKbps), configuredBandwidth));
+    player.configure('abr.restrictions.maxBandwidth', startupCount > 0 ? 1 : Math.min(Math.round(1000 * limitKbps), configuredBandwidth));
   const router = new SessionRouter(player, video, options, {
     listBitrates: () => (isAdaptive ? variants.map(({bandwidth}) => bandwidth / 1000) : []),
     applyLimit(kbps) {
@@ -53,7 +56,7 @@ export function steerShaka(player, video, options = {}) {
   });
   player.addEventListener('unloading', () => {
     variants = [];
-    isParsingHls = false;
+    startupCount = 0;
     router.deselectSession();
   });
   const selectLoadedManifest = () => player.getAssetUri() && router.selectManifest(resolveUrl(player.getAssetUri()));
@@ -61,17 +64,17 @@ export function steerShaka(player, video, options = {}) {
     const previous = router.current;
     selectLoadedManifest();
     // A load chooses its first variant by a copy of the configuration, which it makes before it reads the manifest.
-    isParsingHls = router.current === previous && /\.m3u8?($|\?)/i.test(player.getAssetUri());
+    startupCount = router.current === previous && /\.m3u8?($|\?)/i.test(player.getAssetUri()) ? HLS_STARTUP_REQUEST_COUNT : 0;
     configureLimit();
   });
-  player.addEventListener('loaded', () => {
-    isParsingHls = false;
-    configureLimit();
-  });
+  player.addEventListener('loaded', configureLimit);
 
   steerEngine(player, router, selectLoadedManifest, (session, type, request, context) => {
     if (context?.stream && !context.isPreload) {
       router.selectSession(session);
+    }
+    if (startupCount > 0 && context?.segment && context.stream?.type === 'video' && --startupCount === 0) {
+      Promise.resolve().then(configureLimit);
     }
     isAdaptive = player.getConfiguration().abr.enabled;
     variants = listVariants(player);
