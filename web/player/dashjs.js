@@ -6,6 +6,8 @@ import {reconfigureRouter, SessionRouter} from './router.js';
 const OVERDUE_MPD_MS = 4000;
 // The live window moves on during a viewer's seek to its start, which ends within this time.
 const MAX_SEEK_MS = 4000;
+// Chromium itself stops after 3 s without video.
+const MAX_UNDERFLOW_SECONDS = 4;
 const ACCESS_TOKEN_HEADER = 'common-access-token';
 
 /**
@@ -50,6 +52,16 @@ export function steerDashJs(player, video, options = {}) {
     }
   }
 
+  // If late video keeps arriving, Chromium plays on by the audio. dash.js then requests video ever further behind, and none
+  // once that has left the live window. A seek makes it continue at the position.
+  function recoverFromVideoUnderflow() {
+    const {buffered, currentTime} = video;
+    const isPlaying = !video.paused && !video.seeking && video.readyState >= video.HAVE_FUTURE_DATA;
+    if (isPlaying && (buffered.length === 0 || buffered.end(buffered.length - 1) < currentTime - MAX_UNDERFLOW_SECONDS)) {
+      video.currentTime = currentTime;
+    }
+  }
+
   /** @type {LoaderContext['interceptRequest'] | undefined} */
   let interceptRequest;
   /** @this {any} */
@@ -66,6 +78,7 @@ export function steerDashJs(player, video, options = {}) {
   player.on('playbackSeeked', () => (seekingSince = Infinity));
   player.on('manifestLoaded', replaceExpiredSeek);
   player.on('fragmentLoadingCompleted', () => Promise.resolve().then(replaceExpiredSeek));
+  player.on('fragmentLoadingCompleted', () => Promise.resolve().then(recoverFromVideoUnderflow));
   player.on('streamInitialized', updateSettings);
   suspendTimelineFallback(player);
   player.on('streamTeardownComplete', () => router.reset());
