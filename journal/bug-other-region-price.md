@@ -6,8 +6,8 @@ Found by an independent model-run test of the budget.
 
 **Cause.** The fallback price was the highest of all regions.
 
-**Fix.** It is that of the region and its neighbors. `steer manifest` needs `--region` where that is lower than the price of all PoPs.
+**Fix.** It is that of the region and its neighbors. Without `--region`, `steer manifest` omits an ungated PoP that costs more than that.
 
 **Cost.** Such a deployment needs one manifest for each region.
 
-**Test.** `TestJoinerIsNotChargedThePriceOfAnotherRegion`, `TestManifestNeedsARegionIfPricesDiffer`.
+**Test.** `TestJoinerIsNotChargedThePriceOfAnotherRegion`, `TestManifestForAllRegionsOmitsAnUngatedPopThatOneDoesNotPayFor`.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -99,8 +100,8 @@ func (c *manifestCommand) listPathways(t *topology.Topology) ([]manifest.Pathway
 		for _, pop := range t.Regions[index].Pops {
 			pops = append(pops, t.Deployment.Pops[pop])
 		}
-	} else if region, found := spending.NewCostModel(t).FindCheaperRegion(); found {
-		return nil, fmt.Errorf("--region is required, because the viewers of region %q are not charged for the prices or the missing gates of other regions' PoPs", region)
+	} else if pops = omitUnpaidPops(t, pops); len(manifest.ListPathways(pops)) == 0 {
+		return nil, errors.New("--region is required, because no PoP is paid for by the viewers of every region")
 	}
 	for _, pop := range pops {
 		id, _ := t.FindPop(pop.Name)
@@ -122,6 +123,19 @@ func (c *manifestCommand) listPathways(t *topology.Topology) ([]manifest.Pathway
 	}
 	pops = slices.SortedStableFunc(slices.Values(pops), func(a, b config.Pop) int { return rankPop(a) - rankPop(b) })
 	return manifest.ListPathways(pops), nil
+}
+
+// omitUnpaidPops returns pops without those for which the viewers of some region are not charged, and names these.
+func omitUnpaidPops(t *topology.Topology, pops []config.Pop) []config.Pop {
+	model := spending.NewCostModel(t)
+	return slices.DeleteFunc(slices.Clone(pops), func(pop config.Pop) bool {
+		id, _ := t.FindPop(pop.Name)
+		region, found := model.FindCheaperRegion(id)
+		if found && !pop.Retired {
+			fmt.Printf("PoP %q is left out, because it has no gate and the viewers of region %q are not charged for it. Use --region to list it.\n", pop.Name, region)
+		}
+		return found
+	})
 }
 
 func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, publisher *manifest.Publisher) {

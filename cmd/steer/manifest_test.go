@@ -5,13 +5,14 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/gate/manifest"
 	"kiwara.example/steer/internal/lab/require"
-	"kiwara.example/steer/internal/lab/roletest"
 )
 
 func TestManifestCommandWritesBothFiles(t *testing.T) {
@@ -34,16 +35,19 @@ func TestManifestCommandWritesBothFiles(t *testing.T) {
 	}
 }
 
-func TestManifestNeedsARegionIfPricesDiffer(t *testing.T) {
-	for price, isValid := range map[float64]bool{0.002: true, 0.008: false} {
-		deployment := roletest.NewDeployment()
-		deployment.Regions = append(deployment.Regions, config.Region{Name: "south", ShardCount: 1})
-		deployment.Pops = append(deployment.Pops, config.Pop{Name: "alpha-2", Provider: "alpha", Region: "south", PricePerGB: price})
-		for index := range deployment.Pops {
-			deployment.Pops[index].BaseURL = "https://pop.example/"
-		}
-		if _, err := (&manifestCommand{}).listPathways(topology.New(deployment)); (err == nil) != isValid {
-			t.Errorf("a price of %v in the second region gives the error %v, expected valid = %t", price, err, isValid)
+func TestManifestForAllRegionsOmitsAnUngatedPopThatOneDoesNotPayFor(t *testing.T) {
+	deployment, err := config.Load("../../deploy/example.yaml")
+	require.NoError(t, err)
+	for _, gate := range []config.Gate{"", config.GateSelfRun} {
+		topo := topology.New(deployment)
+		topo.Pops[0].Gate = gate
+		topo.Pops[0].Price *= 2
+		topo.Regions[1].Pops = slices.DeleteFunc(topo.Regions[1].Pops, func(pop topology.PopID) bool { return pop == 0 })
+		pathways, err := (&manifestCommand{}).listPathways(topo)
+		require.NoError(t, err)
+		isListed := slices.ContainsFunc(pathways, func(pathway manifest.Pathway) bool { return pathway.Name == topo.Pops[0].Name })
+		if isListed != (gate != "") {
+			t.Errorf("the pathways with the gate %q are %v", gate, pathways)
 		}
 	}
 }

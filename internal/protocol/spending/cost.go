@@ -146,10 +146,13 @@ func (m *CostModel) HasUngatedFallback(report *player.Report) bool {
 	return report.Kind == player.Standard && m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice > 0
 }
 
-// FindCheaperRegion returns the name of a region whose floors do not pay for a manifest that lists every PoP.
-func (m *CostModel) FindCheaperRegion() (name string, found bool) {
+// FindCheaperRegion returns the name of a region whose floors do not pay for a manifest that lists pop. A gate refuses the
+// viewers of the regions that do not use it.
+func (m *CostModel) FindCheaperRegion(pop topology.PopID) (name string, found bool) {
+	var needed FallbackPrices
+	needed.addPop(m.Topology, pop)
 	for id, prices := range m.RegionPrices {
-		if prices != m.FallbackPrices {
+		if prices.UngatedFallbackPrice < needed.UngatedFallbackPrice {
 			return m.Topology.Regions[id].Name, true
 		}
 	}
