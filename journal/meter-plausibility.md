@@ -34,4 +34,4 @@ one, where no capacity was known. The value now counts only if a capacity confir
 
 ## Not covered
 
-A counter that is stuck looks like a PoP that sends nothing. A jump that lasts, and is within 5 minutes at twice the capacity, is billed, because a counter that is updated in batches looks the same.
+Stuck counters and lasting jumps were first left out; see [bug-stuck-meter.md](bug-stuck-meter.md).

@@ -33,7 +33,7 @@ groups:
         expr: max(last_over_time(steer_findings{kind="meter_doubtful"}[15s])) > 0
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: "A PoP's byte counter fell or jumped implausibly."}
+        annotations: {summary: "A PoP's byte counter fell, jumped or is stuck."}
       - alert: SteerBudgetAtRisk
         expr: max(last_over_time(steer_budget_forecast_dollars[15s])) > 1.02 * max(last_over_time(steer_budget_target_dollars[15s]))
         for: 5m

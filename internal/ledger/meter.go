@@ -60,6 +60,8 @@ type popMeter struct {
 	advancedAt clock.Millis
 	// implausibleAt is the checkpoint at which a reading was last found implausible, or 0.
 	implausibleAt clock.Millis
+	// fellBehindAt is the checkpoint at which a stall last ended without most of its bytes, or 0.
+	fellBehindAt clock.Millis
 }
 
 // getLastReading returns the last applied reading, or nil.

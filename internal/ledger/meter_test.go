@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -210,9 +211,7 @@ func TestLateReadingsKeepThePriceOfTheirTime(t *testing.T) {
 			w.runUntil(100)
 			for _, l := range w.ledgers {
 				// A snapshot has no prices but those of its settings.
-				if err := l.core.GetState().Restore(l.core.GetState().Snapshot()); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, l.core.GetState().Restore(l.core.GetState().Snapshot()))
 			}
 			w.restartLeader()
 			w.runUntil(250)
@@ -304,5 +303,73 @@ func TestClosedWindowKeepsItsScheduledCap(t *testing.T) {
 	w.runUntil(135)
 	if excess := w.getLedgerStatus().ExcessMicros; excess != 0 {
 		t.Errorf("the excess is %d micro-dollars, expected 0", excess)
+	}
+}
+
+func TestCounterThatIsUpdatedInBatchesKeepsTheCap(t *testing.T) {
+	for _, period := range []clock.Millis{15, 60, 100} {
+		for _, delay := range []clock.Millis{0, 20} {
+			for _, phase := range []clock.Millis{0, 35} {
+				t.Run(fmt.Sprintf("every %d s from %d s, %d s late", period, phase, delay), func(t *testing.T) {
+					t.Parallel()
+					w := newWorld(t, meterOptions)
+					w.delayMeters(delay*clock.Second, true)
+					for id := range w.pops {
+						var shownBytes int64
+						w.pops[id].distortCounter = func(byteCount int64) int64 {
+							if (w.now-origin-phase*clock.Second)%(period*clock.Second) == 0 {
+								shownBytes = byteCount
+							}
+							return shownBytes
+						}
+					}
+					w.runUntil(540)
+					for window := range topology.BudgetWindow(3) {
+						requireWithin(t, "spend ratio", w.computeSpendRatio(window), 0.8, 1)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestEdgeThatIsCutOffWithItsMetersKeepsItsFloors(t *testing.T) {
+	options := newFieldOptions(30*time.Second, 1.6*peakFloorKbps)
+	options.viewerCount = 40
+	options.kinds = []player.Kind{player.Module}
+	w := newWorld(t, options)
+	w.runUntil(20)
+	w.isCut[w.edges[0].name] = true
+	for id := range w.pops {
+		w.pops[id].isSilent = true
+	}
+	w.addViewers(100)
+	for _, v := range w.viewers[options.viewerCount:] {
+		v.edgeIndex = 1
+	}
+	w.sizeFactor = peakRatio
+	w.runUntil(600)
+	w.requireWithinCap()
+}
+
+func TestCounterThatWrapsKeepsTheCap(t *testing.T) {
+	const bytesPerSecond = 50 * 2500 * 125
+	for _, wrapSeconds := range []float64{0.9, 2.5, 10} {
+		t.Run(fmt.Sprint("every ", wrapSeconds, " s"), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, meterOptions)
+			w.pops[0].distortCounter = func(byteCount int64) int64 { return byteCount % int64(wrapSeconds*bytesPerSecond) }
+			w.runUntil(370)
+			for window := range topology.BudgetWindow(2) {
+				requireWithin(t, "spend ratio", w.computeSpendRatio(window), 0.5, 1)
+			}
+			if wrapSeconds < 1 {
+				var violation error
+				if ratio := w.sumReportedSpend(1) / w.bills[1]; ratio < 0.99 {
+					violation = fmt.Errorf("the reported spend is %.3f of the bill", ratio)
+				}
+				require.ExpectedFailure(t, "wrapping_counter_understates_spend", violation)
+			}
+		})
 	}
 }

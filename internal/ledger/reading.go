@@ -143,7 +143,10 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 }
 
 // recordProviderSpend divides the bytes between two counter values of id among the windows and prices of [from, until) by time.
+// It restores the readings' stated times, since a hidden lag is only an inference.
 func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis, fromBytes, untilBytes int64) {
+	from += m.pops[id].lag
+	until += m.pops[id].lag
 	windows := m.model.Topology.Windows
 	for from < until {
 		window := max(windows.WindowAt(from), windows.WindowAt(until-1)-retainedWindowCount)

@@ -15,8 +15,12 @@ import (
 // A counter that does not rise is no evidence of an idle PoP while the edges show traffic on it. Its readings then count as
 // missing, and its next increment covers the whole stall.
 
-// busySessionCount is the number of sessions at the top rung from which a PoP's traffic does not end by chance.
-const busySessionCount = 8
+const (
+	// busySessionCount is the number of sessions at the top rung from which a PoP's traffic does not end by chance.
+	busySessionCount = 8
+	// minShortfallMargin is the factor by which the reported use may exceed the bytes of segments of one size.
+	minShortfallMargin = 1.1
+)
 
 // stall is a run of readings with one counter value. The fields are those of message.MeterStall.
 type stall struct {
@@ -93,7 +97,8 @@ func (m *meter) endStall(id topology.PopID, next *message.MeterReading) {
 	if pop.stall.stuckFrom != 0 {
 		first := proto.CloneOf(pop.readings[len(pop.readings)-1])
 		first.MeteredAtMs = int64(pop.getMeteredAt())
-		if m.isStallConfirmed(id) && next != nil {
+		// A token bucket holds three segments, so a session that plays downloads more often.
+		if next != nil && pop.stall.measureContradiction() > m.model.BucketDepth/3+clock.Second {
 			m.recordShortfall(id, first, next)
 		}
 		pop.readings = append(slices.DeleteFunc(pop.readings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= first.MeteredAtMs }), first)
@@ -108,9 +113,19 @@ func (m *meter) recordShortfall(id topology.PopID, first, next *message.MeterRea
 	from := clock.Millis(first.MeteredAtMs)
 	charges := m.pops[id].charges
 	cost := money.Fractional(m.terms.findHighestPrice(id, from, until).CostOf(next.CumulativeBytes - first.CumulativeBytes))
-	if used := charges.sumFields(from, until).used; cost*plausibilityMargin*money.Fractional(m.model.PeakFactor) < used {
-		m.pops[id].implausibleAt = m.checkpoint
-		shortfall := charges.sumOverlapping(max(from, m.getWindowStart()), until+spending.Guard) - cost
-		m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).DisputedMicros += int64(max(0, shortfall).RoundUp())
+	used := charges.sumFields(from, until).used
+	margin := money.Fractional(max(minShortfallMargin, m.model.PeakFactor))
+	if cost*margin >= used {
+		return
 	}
+	shortfall := charges.sumOverlapping(from, until+spending.Guard) - cost
+	if cost*margin*plausibilityMargin < used && m.isStallConfirmed(id) {
+		m.pops[id].implausibleAt = m.checkpoint
+		m.pops[id].fellBehindAt = m.checkpoint
+		// Unless the use has been steady, the lag detector takes this for a lag, whose charges also cover the token buckets.
+		shortfall = min(shortfall, used*money.Fractional(m.model.PeakFactor)-cost)
+	}
+	// Only the bytes of the checkpoint's window can be missing from it.
+	shortfall = min(shortfall, charges.sumOverlapping(m.getWindowStart(), until+spending.Guard))
+	m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).DisputedMicros += int64(max(0, shortfall).RoundUp())
 }

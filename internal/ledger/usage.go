@@ -48,6 +48,9 @@ type popUsage struct {
 	usedTotals  []money.Fractional
 	price       money.Price
 	lagDetector lagDetector
+	// stalledDetector replaces lagDetector from stalledAt on, while the counter is stuck. It is nil otherwise.
+	stalledDetector *lagDetector
+	stalledAt       clock.Millis
 	// foundLag is the last lag that lagDetector has chosen.
 	foundLag clock.Millis
 	// usedRate and chargedRate are the means over the ratePeriod before the checkpoint.
@@ -176,6 +179,19 @@ func (u *usage) updateLag(m *meter, id topology.PopID, meteredRate money.Rate, f
 		unreachableRate := slices.Max(takeLastSeconds(u.unreachableRates, max(0, m.checkpoint-end+length)))
 		return min(meteredRate, max(usedRate, chargedRate)+unreachableRate)
 	}
+	// A stall is evidence of a lag only if the counter does not make up for it, as one that is updated in batches does.
+	if meter.stall.stuckFrom != 0 {
+		if pop.stalledDetector == nil {
+			pop.stalledDetector = new(pop.lagDetector)
+			pop.stalledAt = m.checkpoint
+		}
+		pop.stalledDetector.update(meter.lag, until+meter.lag, meteredRate, m.model.PeakFactor, getUsedRate)
+		return
+	}
+	if pop.stalledDetector != nil && meter.fellBehindAt > pop.stalledAt {
+		pop.lagDetector = *pop.stalledDetector
+	}
+	pop.stalledDetector = nil
 	if lag := pop.lagDetector.update(meter.lag, until+meter.lag, meteredRate, m.model.PeakFactor, getUsedRate); lag != meter.lag {
 		m.hasWithdrawnRefunds = m.hasWithdrawnRefunds || lag > meter.lag
 		pop.foundLag = lag

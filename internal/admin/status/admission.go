@@ -46,7 +46,7 @@ func (d *diagnosis) checkMeters() {
 			names = append(names, d.cluster.Pops[id].Name)
 		}
 	}
-	d.addForAll(Warning, kindMeterDoubtful, "", "Byte counters fell or jumped implausibly, and the edges' charges stood in for them", names)
+	d.addForAll(Warning, kindMeterDoubtful, "", "Byte counters fell, jumped or were stuck, and the edges' charges stood in for them", names)
 }
 
 // checkJoiners names the cause for which many joiners wait, or for which an edge admits none of its few.

@@ -49,6 +49,10 @@ func (l *SpendLimiter) repriceCharges(now clock.Millis, previous *spending.CostM
 	if r.mayLower && r.rise.GetFactor() == 1 && l.model.ComputeCostRise(previous).GetFactor() == 1 {
 		return
 	}
+	if r.mayLower {
+		// The issuers of adopted grants lower their charges too, and the surplus of a credit would pay for other sessions.
+		l.totals.scaleCredits(1 / l.model.ComputeCostRise(previous).GetFactor())
+	}
 	// The ledger raises the liability by this factor until it has a commitment at the new costs.
 	l.bound = l.bound.Scale(r.rise.GetFactor())
 	if l.totals.rates[spending.PeriodFloor] == 0 {

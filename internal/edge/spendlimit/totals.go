@@ -136,6 +136,14 @@ func (t *totals) addCredit(rate money.Rate, until clock.Millis) {
 	t.credits.addCredit(rate, until)
 }
 
+// scaleCredits multiplies the credits by factor, which is at most 1.
+func (t *totals) scaleCredits(factor float64) {
+	for second := t.credits.second + 1; second <= t.credits.lastSecond; second++ {
+		rate := t.credits.slots[second%expirySlotCount]
+		t.addCredit(rate-rate.Scale(factor), clock.Millis(second)*clock.Second)
+	}
+}
+
 // addForfeited adds sign x rates to forfeitedRates, in all periods but the floor's.
 func (t *totals) addForfeited(rates periodRates, sign money.Rate) {
 	for period := range spending.PeriodFloor {

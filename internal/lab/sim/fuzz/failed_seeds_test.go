@@ -155,6 +155,12 @@ var failedPlans = slices.Concat(
 	// An edge reused the charge of a transferred session that returned with a grant from an unknown clock.
 	listPlans(85543),
 	listReducedPlan(85543, 0, 123),
+	// A lag that was inferred for a true meter moved its bytes to another window of steer spend.
+	listPlans(127, 195, 214),
+	// A counter resumed after 7 s without the bytes of that time.
+	listReducedPlan(2390, 128),
+	// After a price cut, the credits of adopted grants paid for other sessions.
+	listReducedPlan(9, 115, 123, 124),
 )
 
 // listPlans returns the plans that "steer fuzz" runs for seeds.

@@ -59,22 +59,42 @@ func proposeEdit(now clock.Millis, leader *ledger.Ledger, edit func(*config.Depl
 	return err == nil && leader.ProposeSettings(now, encoded) == nil
 }
 
-// injectPriceChange raises the prices of some providers, and cuts them again.
+// injectPriceChange raises the prices of some providers, and cuts them again. The readings may be withheld until all faults
+// end, and the edges may miss the rise.
 func injectPriceChange(r *run, g generator, _ []*cluster.Process) (string, func()) {
 	initial := r.cluster.GetTopology().Deployment.Providers
 	factors := make([]float64, len(initial))
 	for index := range factors {
 		factors[index] = selectOne(g, 1, 1.5, 2, 3)
 	}
-	return fmt.Sprint("by the factors ", factors), r.changeDeployment(func(d *config.Deployment) {
-		for index, factor := range factors {
-			d.Providers[index].PricePerGB = factor * initial[index].PricePerGB
+	c := r.cluster
+	detail := fmt.Sprint("by the factors ", factors)
+	s := &faultSequence{cluster: c}
+	var riseDelay clock.Millis
+	if g.drawChance(0.7) {
+		_, undo := selectOne(g, injectLateMeter, injectLateMeter, injectLateMeter, injectMeterOutage)(r, g, c.ListProcesses(agentRole...))
+		c.Schedule(r.plan.HealedAt, undo)
+		riseDelay = g.drawTime(0, 10*clock.Second)
+		detail += fmt.Sprintf(" after %d ms, with late readings", riseDelay)
+	}
+	if g.drawChance(0.3) {
+		s.addStep(riseDelay, g.drawTime(8*clock.Second, 25*clock.Second), func() func() {
+			return c.Partition(c.ListProcesses(config.RoleEdge), c.ListProcesses(storageRoles...))
+		})
+		detail += ", with the edges cut off"
+	}
+	setPrices := func(isRaised bool) func(*config.Deployment) {
+		return func(d *config.Deployment) {
+			for index, factor := range factors {
+				d.Providers[index].PricePerGB = initial[index].PricePerGB
+				if isRaised {
+					d.Providers[index].PricePerGB *= factor
+				}
+			}
 		}
-	}, func(d *config.Deployment) {
-		for index := range factors {
-			d.Providers[index].PricePerGB = initial[index].PricePerGB
-		}
-	})
+	}
+	s.addStep(riseDelay, 0, func() func() { return r.changeDeployment(setPrices(true), setPrices(false)) })
+	return detail, s.end
 }
 
 // injectCapChange lowers the cap, at once or from one of the next windows on.
@@ -133,9 +153,14 @@ func injectHiddenMeterLag(r *run, g generator, targets []*cluster.Process) (stri
 	return fmt.Sprintf("by %d ms", delay), r.delayCounters(targets, delay)
 }
 
-// injectReportGap lets no player reach an edge.
+// injectReportGap lets no player reach an edge. A new ledger leader takes over first, which has not seen the audience arrive.
 func injectReportGap(r *run, g generator, _ []*cluster.Process) (string, func()) {
-	return "and all others", r.refuseRequests(g, r.cluster.ListProcesses(config.RoleEdge), 1)
+	s := &faultSequence{cluster: r.cluster}
+	if leader := r.cluster.FindLeader(config.RoleLedger, 0); leader != nil {
+		s.addStep(0, clock.Second, leader.Terminate)
+	}
+	s.addStep(7*clock.Second, 0, func() func() { return r.refuseRequests(g, r.cluster.ListProcesses(config.RoleEdge), 1) })
+	return "and all others, 7 s after a restart of the ledger's leader", s.end
 }
 
 // injectPassiveFailover withholds the readings of all providers but the first, which addPassiveFailover takes down.

@@ -34,6 +34,14 @@ var plantedBugs = []mutation{
 		{"edge/spendlimit/limiter.go", "return min(now+length, l.available.FindDropBelow(now-spending.Guard, rate)-spending.Guard)", "return now + length"}}},
 	{"missing meter reading counts as zero", checker.Budget, []edit{
 		{"ledger/round.go", "metered := s.spent - s.estimated", "s.spent -= s.estimated\nmetered := s.spent"}}},
+	{"stuck counter is an idle PoP", checker.Budget, []edit{{"ledger/stall.go", "if m.isTrafficExpected(id, instant) {", "if false {"}}},
+	{"reported spend gets the current price", oracle.Liveness, []edit{
+		{"ledger/reading.go", "m.terms.findPriceAt(id, from)", "m.model.Topology.Pops[id].Price, spending.Forever"}}},
+	{"gap in the reports is a meter lag", oracle.Liveness, []edit{
+		{"ledger/usage.go", "max(usedRate, chargedRate)+unreachableRate", "usedRate+0*(chargedRate+unreachableRate)"},
+		{"ledger/reading.go", "from += m.pops[id].lag", ""}, {"ledger/reading.go", "until += m.pops[id].lag", ""}}},
+	{"new leader forgets the charges of a late meter", checker.Budget, []edit{
+		{"ledger/meter.go", "decodeEstimates(encoded.Charges).add(undated)", "estimates{}.add(undated)"}}},
 	{"prepaid reservations are used again unless a peer objects", checker.Budget, []edit{
 		{"edge/spendlimit/prepaid.go", "		s.store(nil)\n", ""},
 		{"edge/prepaid.go", "return clock.Millis(other.report", "return other.report != nil && clock.Millis(other.report"}}},

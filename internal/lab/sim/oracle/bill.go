@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"math"
 	"reflect"
 	"slices"
 
@@ -128,29 +129,33 @@ func hasEqualTerms(a, b *topology.Topology) bool {
 		reflect.DeepEqual(a.Deployment.Budget, b.Deployment.Budget) && slices.Equal(a.Channels[0].Ladder, b.Channels[0].Ladder)
 }
 
-// listPeriods returns the versions that may have been in force in the seconds [from, until).
-func (b *bill) listPeriods(from, until int) (periods []*settingsPeriod) {
-	for index, period := range b.periods {
-		if period.earliest < until && (index == len(b.periods)-1 || b.periods[index+1].latest >= from) {
-			periods = append(periods, period)
-		}
-	}
-	return periods
+// mayBeInForce reports whether the period at index may have been in force in second.
+func (b *bill) mayBeInForce(index, second int) bool {
+	return b.periods[index].earliest <= second && (index == len(b.periods)-1 || b.periods[index+1].latest >= second)
 }
 
-// sumSeconds returns the bounds of the bill of the scenario seconds [from, until). They differ only around a change of price.
-func (b *bill) sumSeconds(from, until int) (lowest, highest float64) {
+// sumLowest returns the least that all PoPs have billed in the scenario seconds [from, until).
+func (b *bill) sumLowest(from, until int) (lowest float64) {
+	for pop := range topology.PopID(len(b.initial.Pops)) {
+		popLowest, _ := b.sumPopSeconds(pop, from, until)
+		lowest += popLowest
+	}
+	return lowest
+}
+
+// sumPopSeconds returns the bounds of the bill of pop in [from, until). They differ only around a change of price.
+func (b *bill) sumPopSeconds(pop topology.PopID, from, until int) (lowest, highest float64) {
+	initialPrice := float64(b.initial.Pops[pop].Price)
 	for second := max(0, from); second < min(until, len(b.initialMicros)); second++ {
-		periods := b.listPeriods(second, second+1)
-		for pop, micros := range b.initialMicros[second] {
-			lowestPrice, highestPrice := periods[0].Topology.Pops[pop].Price, money.Price(0)
-			for _, period := range periods {
-				lowestPrice = min(lowestPrice, period.Topology.Pops[pop].Price)
-				highestPrice = max(highestPrice, period.Topology.Pops[pop].Price)
+		lowestPrice, highestPrice := math.Inf(1), 0.0
+		for index, period := range b.periods {
+			if b.mayBeInForce(index, second) {
+				lowestPrice = min(lowestPrice, float64(period.Topology.Pops[pop].Price))
+				highestPrice = max(highestPrice, float64(period.Topology.Pops[pop].Price))
 			}
-			lowest += float64(micros) * (float64(lowestPrice) / float64(b.initial.Pops[pop].Price))
-			highest += float64(micros) * (float64(highestPrice) / float64(b.initial.Pops[pop].Price))
 		}
+		lowest += float64(b.initialMicros[second][pop]) * (lowestPrice / initialPrice)
+		highest += float64(b.initialMicros[second][pop]) * (highestPrice / initialPrice)
 	}
 	return lowest, highest
 }
@@ -159,9 +164,10 @@ func (b *bill) sumSeconds(from, until int) (lowest, highest float64) {
 func (b *bill) findLimit(window topology.BudgetWindow) money.Micros {
 	end := int((b.initial.Windows.StartOf(window+1) - b.initial.Windows.Origin) / clock.Second)
 	limit := b.committed[window]
-	for _, period := range b.listPeriods(end-1, end) {
-		periodLimit, _ := period.GetCap(window)
-		limit = max(limit, periodLimit)
+	for index, period := range b.periods {
+		if periodLimit, _ := period.GetCap(window); b.mayBeInForce(index, end-1) {
+			limit = max(limit, periodLimit)
+		}
 	}
 	return limit
 }

@@ -2,9 +2,11 @@ package oracle
 
 import (
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/checker"
@@ -16,8 +18,8 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// meterCommitSeconds is how much of its work a ledger leader may lose.
-const meterCommitSeconds = 12
+// maxReadingDelay is the longest delay at which no later reading can overtake one.
+const maxReadingDelay = 150
 
 // spendWatcher compares the independent bill with the cap, with the ledger's bound in each round, and with the reported spend.
 type spendWatcher struct {
@@ -26,12 +28,11 @@ type spendWatcher struct {
 	// bounds has the ledger's bound in each round that reached an edge.
 	bounds      []spendBound
 	lastVersion int64
-	// isSettled has, for each scenario second, whether one leader had applied all meters then and for meterCommitSeconds after.
-	isSettled []bool
-	term      uint64
-	// counters has the last reading of each PoP. hasLostBytes means that a counter has fallen, jumped or restarted.
-	counters     map[uint32]*message.MeterReading
-	hasLostBytes bool
+	// readings is indexed by PoP.
+	readings []readingLog
+	// leader is the process that led, and built rounds, at the last whole second. It is nil if none did.
+	leader *cluster.Process
+	term   uint64
 }
 
 // spendBound is the ledger's claim about the seconds [fromSecond, untilSecond).
@@ -41,7 +42,7 @@ type spendBound struct {
 }
 
 func watchSpend(o *Oracle) *spendWatcher {
-	w := &spendWatcher{Oracle: o, bill: newBill(o.topology), counters: map[uint32]*message.MeterReading{}}
+	w := &spendWatcher{Oracle: o, bill: newBill(o.topology), readings: make([]readingLog, len(o.topology.Pops))}
 	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) {
 		if record.Type == history.TypeBill {
 			w.bill.addRecord(record)
@@ -64,32 +65,42 @@ func (w *spendWatcher) findLeader() *ledger.Ledger {
 func (w *spendWatcher) observeLeader() {
 	c := w.simulation.Cluster
 	c.Schedule(c.Now()+clock.Second, w.observeLeader)
-	w.isSettled = append(w.isSettled, false)
-	leader := w.findLeader()
-	if leader == nil || leader.GetHistory().GetCurrent() == nil {
+	now := w.topology.Windows.Origin + c.Now()
+	status := &message.NodeStatus{}
+	if leader := w.findLeader(); leader != nil && leader.GetHistory().GetCurrent() != nil {
+		w.bill.observeSettings(c.Now(), leader)
+		leader.FillStatus(now, status)
+	}
+	roundAge := now - clock.Millis(status.Ledger.GetRoundAtMs())
+	isSteady := status.Ledger.GetTerm() == w.term && status.Ledger.GetCommittedMicros() > 0 && max(roundAge, -roundAge) <= 2*clock.Second
+	w.term = status.Ledger.GetTerm()
+	w.leader = c.FindLeader(config.RoleLedger, 0)
+	if isSteady {
+		// The errors of a rise and of a later cut could cancel by the end of the run.
+		if w.bill.hasChanges() && c.Now()%(3*clock.Second) == 0 {
+			w.checkRecordedSpend()
+		}
 		return
 	}
-	w.bill.observeSettings(c.Now(), leader)
-	now := w.topology.Windows.Origin + c.Now()
-	var status message.NodeStatus
-	leader.FillStatus(now, &status)
-	if status.Ledger.Term != w.term {
-		w.term = status.Ledger.Term
-		clear(w.isSettled[max(0, len(w.isSettled)-meterCommitSeconds):])
+	w.leader = nil
+	lostFrom := c.Now() - meterCommitLength
+	if status.Ledger.GetHaltReason() != "" {
+		lostFrom = math.MinInt64
 	}
-	// The first seconds of a window have no estimate.
-	isRecent := max(now-clock.Millis(status.Ledger.RoundAtMs), clock.Millis(status.Ledger.RoundAtMs)-now) <= clock.Second
-	w.isSettled[len(w.isSettled)-1] = isRecent && status.Ledger.CommittedMicros > 0 && status.Ledger.EstimatedMicros == 0 &&
-		c.Now()%w.topology.Windows.Length > 3*clock.Second
+	for pop := range w.readings {
+		w.readings[pop].dropSince(lostFrom)
+	}
 }
 
 func (w *spendWatcher) observeMessage(m *cluster.Message) {
 	switch payload := m.Payload.(type) {
 	case *message.MeterReadings:
 		for _, reading := range payload.Readings {
-			if last := w.counters[reading.Pop]; reading.MeteredAtMs > last.GetMeteredAtMs() {
-				w.hasLostBytes = w.hasLostBytes || last != nil && (reading.MeterEpoch != last.MeterEpoch || reading.CumulativeBytes < last.CumulativeBytes)
-				w.counters[reading.Pop] = reading
+			log := &w.readings[reading.Pop]
+			log.sent = append(log.sent, reading)
+			second := int((clock.Millis(reading.MeteredAtMs) - w.topology.Windows.Origin) / clock.Second)
+			if m.To == w.leader && !m.IsLost && m.DeliverAt-m.SentAt <= maxReadingDelay && second >= 0 {
+				log.delivered = append(log.delivered, deliveredReading{second, m.DeliverAt})
 			}
 		}
 	case *message.Allowance:
@@ -110,7 +121,7 @@ func (w *spendWatcher) observeMessage(m *cluster.Message) {
 // checkBounds checks that no round has counted less than the PoPs had billed. Pacing hides most such errors from the cap.
 func (w *spendWatcher) checkBounds() {
 	for _, bound := range w.bounds {
-		if lowest, _ := w.bill.sumSeconds(bound.fromSecond, bound.untilSecond); float64(bound.micros) < lowest {
+		if lowest := w.bill.sumLowest(bound.fromSecond, bound.untilSecond); float64(bound.micros) < lowest {
 			w.result.AddViolation(checker.Budget, "the ledger's bound for the seconds from %d to %d is %d micro-dollars, and the PoPs billed %.0f",
 				bound.fromSecond, bound.untilSecond, bound.micros, lowest)
 			return
@@ -121,56 +132,72 @@ func (w *spendWatcher) checkBounds() {
 // checkCaps is the checker's test of each window, at the prices and caps that operators have set since the start.
 func (w *spendWatcher) checkCaps() {
 	length := int(w.topology.Windows.Length / clock.Second)
-	for window := range len(w.isSettled)/length + 1 {
+	for window := range len(w.bill.initialMicros)/length + 1 {
 		limit := w.bill.findLimit(topology.BudgetWindow(window))
-		if lowest, _ := w.bill.sumSeconds(window*length, (window+1)*length); lowest > float64(limit) && w.bill.hasChanges() {
+		if lowest := w.bill.sumLowest(window*length, (window+1)*length); lowest > float64(limit) && w.bill.hasChanges() {
 			w.result.AddViolation(checker.Budget, "window %d has billed %.0f micro-dollars, and its limit is %d", window, lowest, limit)
 		}
 	}
 }
 
-// checkRecordedSpend checks what steer spend shows. Any excess over the bill is money that the viewers cannot use. The ledger
-// divides an increment among windows and prices by time, so a window's bounds reach to the nearest times at which all meters were settled.
+// checkRecordedSpend checks what steer spend shows, in each window and in all. Any excess over the bill is money that the viewers
+// cannot use.
 func (w *spendWatcher) checkRecordedSpend() {
 	leader := w.findLeader()
 	if leader == nil {
 		return
 	}
 	now := w.simulation.Cluster.Now()
-	billed := w.bill.widenChanges(w.findSettledSeconds)
-	getSecond := func(unixMs int64) int { return int((clock.Millis(unixMs) - w.topology.Windows.Origin) / clock.Second) }
-	var totalMicros float64
-	for _, period := range leader.ListSpendPeriods(0, math.MaxInt64) {
-		var recorded float64
-		for _, micros := range period.ProviderMicros {
-			recorded += float64(micros)
-		}
-		totalMicros += recorded
-		beforeStart, afterStart := w.findSettledSeconds(getSecond(period.FromMs))
-		beforeEnd, afterEnd := w.findSettledSeconds(getSecond(period.UntilMs))
-		lowest, _ := billed.sumSeconds(afterStart, beforeEnd)
-		_, highest := billed.sumSeconds(beforeStart, afterEnd)
-		if recorded > highest+billed.getRoundingError() || recorded < lowest-billed.getRoundingError() && !w.hasLostBytes {
-			w.result.AddViolation(Liveness, "at %d ms, the ledger has recorded %.0f micro-dollars from %d ms, and the PoPs have billed %.0f to %.0f",
-				now, recorded, clock.Millis(period.FromMs)-w.topology.Windows.Origin, lowest, highest)
+	applied := slices.Clone(w.readings)
+	for pop := range applied {
+		applied[pop].delivered = nil
+		if applied[pop].isTruthful(w.bill, topology.PopID(pop)) {
+			applied[pop].delivered = slices.Clone(w.readings[pop].delivered)
+			// The newest readings are still in the leader's queue.
+			applied[pop].dropSince(now - 4*clock.Second)
+			applied[pop].dropNewest()
 		}
 	}
-	if _, highest := billed.sumSeconds(0, math.MaxInt); totalMicros > highest+billed.getRoundingError()*float64(min(1, len(billed.periods)-1)) {
-		w.result.AddViolation(Liveness, "at %d ms, the ledger has recorded %.0f micro-dollars, and the PoPs have billed %.0f", now, totalMicros, highest)
+	check := func(provider int, recorded int64, fromSecond, untilSecond int, tolerance float64) {
+		lowest, highest := w.sumReadSeconds(applied, provider, fromSecond, untilSecond)
+		if float64(recorded) > highest+tolerance || float64(recorded) < lowest-w.bill.getRoundingError() {
+			w.result.AddViolation(Liveness, "at %d ms, the ledger has recorded %d micro-dollars of %s for the seconds from %d to %d, and its PoPs have billed %.0f to %.0f",
+				now, recorded, w.topology.Deployment.Providers[provider].Name, fromSecond, untilSecond, lowest, highest)
+		}
+	}
+	getSecond := func(unixMs int64) int { return int((clock.Millis(unixMs) - w.topology.Windows.Origin) / clock.Second) }
+	// At constant prices, the rounding errors of the increments cancel in the total.
+	var tolerance float64
+	if w.bill.hasChanges() {
+		tolerance = w.bill.getRoundingError()
+	}
+	periods := leader.ListSpendPeriods(0, math.MaxInt64)
+	for provider := range w.topology.Deployment.Providers {
+		var totalMicros int64
+		for _, period := range periods {
+			recorded := sliceutil.Extend(period.ProviderMicros, provider+1)[provider]
+			totalMicros += recorded
+			check(provider, recorded, getSecond(period.FromMs), getSecond(period.UntilMs), w.bill.getRoundingError())
+		}
+		check(provider, totalMicros, 0, int(now/clock.Second), tolerance)
 	}
 }
 
-// findSettledSeconds returns the last scenario second before second up to which the meters were settled, and the
-// first after it.
-func (w *spendWatcher) findSettledSeconds(second int) (before, after int) {
-	const checkpointSeconds = 3
-	before = min(second, len(w.isSettled)-1)
-	for before > 0 && !w.isSettled[before] {
-		before--
+// sumReadSeconds returns the bounds of what the readings of provider show of the scenario seconds [from, until).
+func (w *spendWatcher) sumReadSeconds(readings []readingLog, provider, from, until int) (lowest, highest float64) {
+	for id := range readings {
+		pop := topology.PopID(id)
+		if w.topology.Pops[pop].Provider != provider {
+			continue
+		}
+		log := &readings[id]
+		billed := w.bill.widenChanges(log.findNeighbors)
+		beforeStart, afterStart := log.findNeighbors(from)
+		beforeEnd, afterEnd := log.findNeighbors(until)
+		popLowest, _ := billed.sumPopSeconds(pop, afterStart, beforeEnd)
+		_, popHighest := billed.sumPopSeconds(pop, beforeStart, afterEnd)
+		lowest += popLowest
+		highest += popHighest
 	}
-	after = max(0, second)
-	for after < len(w.isSettled) && !w.isSettled[after] {
-		after++
-	}
-	return before - checkpointSeconds, after + 1
+	return lowest, highest
 }

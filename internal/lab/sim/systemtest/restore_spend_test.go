@@ -114,3 +114,28 @@ func TestLedgerResumesAfterAnOutageWithoutPopReports(t *testing.T) {
 	}
 	s.requirePromises()
 }
+
+func TestRestoreCountsSpendAboveTheCurrentCap(t *testing.T) {
+	t.Parallel()
+	world := newScenario(280 * time.Second)
+	world.Audience.PeakViewers = 200
+	world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 1}
+	s := startSystem(t, world, engine.Options{})
+	var billedMicros int64
+	s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += record.Micros })
+	s.RunUntil(-5 * second)
+	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
+	s.RunUntil(80 * second)
+	s.commitDeploymentEdit(func(d *config.Deployment) { d.Budget.CapDollars /= 8 })
+	s.scheduleFault(85*second, 5*second, (*cluster.Process).Kill, config.RoleLedger)
+	s.RunUntil(86 * second)
+	s.Cluster.ListProcesses(config.RoleEdge)[0].Kill()()
+	s.RunUntil(90 * second)
+	s.restoreAndResume(backups, config.RoleLedger)
+	expectedMicros := billedMicros
+	s.RunUntil(s.Cluster.Now() + 5*second)
+	if status, _ := s.getLedger().GetWindowStatus(0); int64(status.Spent) < expectedMicros || status.Spent <= status.Cap {
+		t.Errorf("the ledger counts %d micro-dollars under a cap of %d, and the bill is %d", status.Spent, status.Cap, expectedMicros)
+	}
+	require.NoError(t, s.Cluster.Close())
+}

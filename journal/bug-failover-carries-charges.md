@@ -1,0 +1,11 @@
+# A change of leader carried a window's charges into the next
+
+**Found by** an independent model-run test of the budget. With a CDN that has no meter, the next window spent 51 to 72% of its cap.
+
+**Cause.** The log had one sum for each PoP, which the next leader restored as one interval across the boundary.
+
+**Fix.** The log has a few dated intervals, split at the boundary. The same case now spends 93%.
+
+**Cost.** A few more numbers for each PoP every 10 s. Without meters, a change of leader still costs about 10 s of spend, for which the liabilities count.
+
+**Test.** `TestChangeOfLeaderCarriesNoChargesIntoTheNextWindow`.
