@@ -58,6 +58,15 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	return comparison.CheckPromises()
 }
 
+// formatVariant returns the name of the file at path without its extension, or the whole path if another file has that name too.
+func (c *compareCommand) formatVariant(path string) string {
+	getStem := func(file string) string { return strings.TrimSuffix(filepath.Base(file), filepath.Ext(file)) }
+	if slices.ContainsFunc(c.Scenarios, func(other string) bool { return other != path && getStem(other) == getStem(path) }) {
+		return path
+	}
+	return getStem(path)
+}
+
 func (c *compareCommand) loadCandidates() ([]*compare.Candidate, error) {
 	var candidates []*compare.Candidate
 	// One scale for all scenarios keeps the ratios between their audiences.
@@ -74,7 +83,8 @@ func (c *compareCommand) loadCandidates() ([]*compare.Candidate, error) {
 		for _, policy := range c.Policies {
 			candidate := &compare.Candidate{Label: policy, Scenario: new(*loaded)}
 			if len(c.Scenarios) > 1 {
-				candidate.Label = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)) + " " + policy
+				candidate.Variant = c.formatVariant(path)
+				candidate.Label = candidate.Variant + " " + policy
 			}
 			if err := (&scenarioOverrides{Policy: policy, Viewers: viewers, Seed: c.Seed}).apply(candidate.Scenario); err != nil {
 				return nil, err

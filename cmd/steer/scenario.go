@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/controller/planner"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 )
@@ -42,6 +44,9 @@ func (o *scenarioOverrides) apply(s *scenario.Scenario) error {
 	}
 	if err := s.Validate(); err != nil || s.Policy.Name == scenario.PolicyStatic {
 		return err
+	}
+	if err := planner.ValidatePolicy(config.Policy{Name: s.Policy.Name}); err != nil {
+		return fmt.Errorf("%w, %s", err, scenario.PolicyStatic)
 	}
 	return planner.ValidatePolicy(s.Policy)
 }

@@ -21,6 +21,8 @@ const maxConcurrentViewers = 8_000_000
 type Candidate struct {
 	Label    string             `json:"label"`
 	Scenario *scenario.Scenario `json:"-"`
+	// Variant names the scenario's file if there are several. The candidates of one variant are adjacent.
+	Variant string `json:"-"`
 	// Reports has one element per seed, at the scenario's own cap.
 	Reports []*report.Report `json:"reports"`
 	// Sweep is parallel to Comparison.CapRatios.

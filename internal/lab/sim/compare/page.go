@@ -51,13 +51,38 @@ var timelines = []struct {
 // pageView is the input of the template "page".
 type pageView struct {
 	Scenario              *scenario.Scenario
-	CapDollars            float64
+	Variants              []variantView
 	HasConditions         bool
 	Verdict               *verdict
-	Incidents             []string
 	Table, SweepTable     [][]string
 	Savings               []string
 	Timeline, SweepFigure figureView
+}
+
+// variantView describes one scenario file.
+type variantView struct {
+	Name       string
+	Scenario   *scenario.Scenario
+	CapDollars float64
+	Incidents  []string
+}
+
+func (c *Comparison) listVariants() (variants []variantView) {
+	for _, candidate := range slices.CompactFunc(slices.Clone(c.Candidates), func(a, b *Candidate) bool { return a.Variant == b.Variant }) {
+		variant := variantView{Name: candidate.Variant, Scenario: candidate.Scenario, CapDollars: candidate.Scenario.ComputeCap().Dollars()}
+		for _, incident := range listIncidents(candidate.Scenario) {
+			variant.Incidents = append(variant.Incidents, incident.description)
+		}
+		variants = append(variants, variant)
+	}
+	return variants
+}
+
+// listSharedIncidents returns the incidents that every candidate has.
+func (c *Comparison) listSharedIncidents() []span {
+	return slices.DeleteFunc(listIncidents(c.Candidates[0].Scenario), func(incident span) bool {
+		return slices.ContainsFunc(c.Candidates, func(other *Candidate) bool { return !slices.Contains(listIncidents(other.Scenario), incident) })
+	})
 }
 
 // WriteFiles writes compare.html, compare.json and timeline.svg to directory, and caps.svg after a sweep. It
@@ -70,11 +95,8 @@ func (c *Comparison) WriteFiles(directory string) error {
 		labels = append(labels, candidate.Label)
 	}
 	page := pageView{
-		Scenario: s, CapDollars: s.ComputeCap().Dollars(), HasConditions: c.hasConditions(),
+		Scenario: s, Variants: c.listVariants(), HasConditions: c.hasConditions(),
 		Verdict: c.buildVerdict(), Table: c.buildTable(), Timeline: layOutFigure(labels, charts),
-	}
-	for _, incident := range listIncidents(s) {
-		page.Incidents = append(page.Incidents, incident.description)
 	}
 	sweepPath := filepath.Join(directory, "caps.svg")
 	err := os.RemoveAll(sweepPath)
@@ -99,11 +121,11 @@ func writeTemplate(path, name string, view any) error {
 	return os.WriteFile(path, text.Bytes(), 0o644)
 }
 
-// buildTimelines plots the first seed of each candidate, over the incidents of the first candidate.
+// buildTimelines plots the first seed of each candidate, over the incidents that they share.
 func (c *Comparison) buildTimelines() []chart {
 	var charts []chart
 	for _, timeline := range timelines {
-		plot := chart{title: timeline.title, height: 190, spans: listIncidents(c.Candidates[0].Scenario)}
+		plot := chart{title: timeline.title, height: 190, spans: c.listSharedIncidents()}
 		secondCount := 0
 		for _, candidate := range c.Candidates {
 			series := candidate.Reports[0].Series

@@ -25,6 +25,9 @@ var (
 	bitrateMetric = metric{"Mean bitrate, kbit/s", "%.0f", true, func(r *report.Report) float64 { return r.MeanBitrateKbps }}
 	spendMetric   = metric{"Spend, of the cap", "%.1f%%", false, func(r *report.Report) float64 { return 100 * r.SpendRatio }}
 
+	projectedSpendMetric = metric{"Spend at this rate for a whole window, of the cap", "%.1f%%", false, func(r *report.Report) float64 {
+		return 100 * max(r.SpendRatio, r.ProjectedSpendRatio)
+	}}
 	violationMetric = metric{"Violations", "%.0f", false, func(r *report.Report) float64 { return float64(r.Violations.Sum()) }}
 
 	metrics = []metric{
@@ -53,10 +56,14 @@ func (c *Comparison) hasConditions() bool {
 
 // listMetrics returns the rows of the table. With conditions, those include each class of player that every run has.
 func (c *Comparison) listMetrics() []metric {
-	if !c.hasConditions() {
-		return metrics
+	listed := slices.Clone(metrics)
+	if slices.ContainsFunc(c.Candidates, func(candidate *Candidate) bool { return candidate.Reports[0].ProjectedSpendRatio > 0 }) {
+		listed = slices.Insert(listed, 1+slices.IndexFunc(listed, func(m metric) bool { return m.label == spendMetric.label }), projectedSpendMetric)
 	}
-	listed := slices.Concat(metrics, fieldMetrics)
+	if !c.hasConditions() {
+		return listed
+	}
+	listed = append(listed, fieldMetrics...)
 	for _, class := range slices.Sorted(maps.Keys(c.Candidates[0].Reports[0].Players)) {
 		lacksClass := func(r *report.Report) bool { return r.Players[class] == report.ClassFigures{} }
 		if slices.ContainsFunc(c.Candidates, func(candidate *Candidate) bool { return slices.ContainsFunc(candidate.Reports, lacksClass) }) {

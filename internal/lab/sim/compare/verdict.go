@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"kiwara.example/steer/internal/lab/sim/scenario"
 )
 
 // tiedQoEMargin is the difference in QoE that the table's three decimals do not show.
@@ -24,9 +26,13 @@ func (c *Comparison) buildVerdict() *verdict {
 	ranked := slices.SortedStableFunc(slices.Values(c.Candidates), func(a, b *Candidate) int {
 		return cmp.Compare(qoeMetric.computeMean(b.Reports), qoeMetric.computeMean(a.Reports))
 	})
+	overspending := slices.DeleteFunc(slices.Clone(ranked), func(candidate *Candidate) bool { return !candidate.isOverspending() })
+	if len(overspending) < len(ranked) {
+		ranked = slices.DeleteFunc(ranked, (*Candidate).isOverspending)
+	}
 	best := ranked[0]
 	result := &verdict{Headline: best.Label + " has the highest quality of experience (QoE)."}
-	if computeQoEMargin(best, ranked[1]) < tiedQoEMargin {
+	if len(ranked) > 1 && computeQoEMargin(best, ranked[1]) < tiedQoEMargin {
 		result.Headline = fmt.Sprintf("%s and %s tie for the highest quality of experience (QoE).", best.Label, ranked[1].Label)
 	}
 	if violationMetric.computeMean(best.Reports) > 0 {
@@ -35,7 +41,16 @@ func (c *Comparison) buildVerdict() *verdict {
 	for _, other := range ranked[1:] {
 		result.Margins = append(result.Margins, describeMargin(best, other))
 	}
+	for _, other := range overspending {
+		result.Margins = append(result.Margins, fmt.Sprintf("%s does not compete within the cap: it spends at a rate of %.0f%% of it.",
+			other.Label, projectedSpendMetric.computeMean(other.Reports)))
+	}
 	return result
+}
+
+// isOverspending reports whether the candidate's QoE rests on spend above the cap. Only the static policy can keep such a rate.
+func (c *Candidate) isOverspending() bool {
+	return c.Reports[0].Policy == scenario.PolicyStatic && projectedSpendMetric.computeMean(c.Reports) > 100
 }
 
 func computeQoEMargin(best, other *Candidate) float64 {

@@ -24,7 +24,7 @@ func runBestStatic(ctx context.Context, s *scenario.Scenario, options Options) (
 	}
 	var best *report.Report
 	for _, kbps := range slices.Backward(s.LadderKbps) {
-		isWithinCap := best != nil && best.SpendRatio <= 1
+		isWithinCap := best != nil && best.IsWithinCap()
 		if isWithinCap && best.QoE >= computeHighestQoE(s, kbps) {
 			break
 		}
@@ -32,7 +32,7 @@ func runBestStatic(ctx context.Context, s *scenario.Scenario, options Options) (
 		if err != nil {
 			return nil, err
 		}
-		if !isWithinCap || result.SpendRatio <= 1 && result.QoE > best.QoE {
+		if !isWithinCap || result.IsWithinCap() && result.QoE > best.QoE {
 			best = result
 		}
 	}

@@ -34,6 +34,9 @@ type Report struct {
 	CostPerViewerHour     float64 `json:"cost_per_viewer_hour"`
 	PremiumByteRatio      float64 `json:"premium_byte_ratio"`
 
+	// ProjectedSpendRatio is SpendRatio at the window's end at the run's mean rate. It is 0 unless the run is shorter than a window.
+	ProjectedSpendRatio float64 `json:"projected_spend_ratio,omitempty"`
+
 	// ExcessStallRatio is StallRatio less that of the reference run. The runner sets it.
 	ExcessStallRatio          float64 `json:"excess_stall_ratio"`
 	StartupSecondsP99         float64 `json:"startup_seconds_p99"`
@@ -87,6 +90,10 @@ func Build(s *scenario.Scenario, tally *Tally) *Report {
 	for _, sample := range series {
 		spendRatio = max(spendRatio, sample.SpendRatio)
 	}
+	var projectedSpendRatio float64
+	if s.Duration < s.Budget.Window {
+		projectedSpendRatio = spendRatio * s.Budget.Window.Seconds() / s.Duration.Seconds()
+	}
 	return &Report{
 		Scenario: s.Name, Policy: s.Policy.Name, Seed: s.Seed, Viewers: s.Audience.PeakViewers,
 		StallRatio:            playback.ComputeStallRatio(),
@@ -97,6 +104,7 @@ func Build(s *scenario.Scenario, tally *Tally) *Report {
 		MovesPerViewerHour:    numeric.DivideOrZero(float64(playback.MoveCount), convertToHours(playback.ViewerSteps)),
 		ReversalRatio:         numeric.DivideOrZero(playback.ReversalCount, playback.MoveCount),
 		SpendRatio:            spendRatio,
+		ProjectedSpendRatio:   projectedSpendRatio,
 		CostPerViewerHour:     numeric.DivideOrZero(totalBill.Dollars(), convertToHours(allViewerSteps)),
 		PremiumByteRatio:      numeric.DivideOrZero(delivery.PremiumBytes, delivery.Bytes),
 		Series:                series,
@@ -108,6 +116,9 @@ func Build(s *scenario.Scenario, tally *Tally) *Report {
 		StaticTopKbps:             int(s.Policy.Parameters[scenario.StaticTopParameter]),
 	}
 }
+
+// IsWithinCap reports whether the run has met its cap and, if it is shorter than a window, spends at a rate that will.
+func (r *Report) IsWithinCap() bool { return max(r.SpendRatio, r.ProjectedSpendRatio) <= 1 }
 
 func convertToHours(steps int64) float64 { return float64(steps) * scenario.Step.Hours() }
 
