@@ -110,7 +110,8 @@ async function togglePause() {
     meter.suspend();
     video.pause();
   } else {
-    await video.play();
+    // A video without a source starts once it has one, and a pause before then rejects this promise.
+    await video.play().catch(() => undefined);
   }
 }
 
@@ -122,7 +123,6 @@ function restartPlayer() {
   clearTimeout(restartTimer);
   currentPlayer = currentPlayer.then(async (previous) => {
     await previous?.destroy();
-    setPaused(false);
     const started = await startPlayer(video, {
       kind: findElement('#kind').value,
       onChange: showStatus,
@@ -142,7 +142,10 @@ function restartAfterError(description) {
   restartTimer = window.setTimeout(restartPlayer, RESTART_DELAY_MS);
 }
 
+// A player starts the video by itself, also if the viewer paused it while it waited for admission.
+video.addEventListener('play', () => isPausedByViewer && video.pause());
 findElement('#kind').addEventListener('change', () => {
+  setPaused(false);
   meter.suspend();
   video.pause();
   restartPlayer();

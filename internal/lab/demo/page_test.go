@@ -76,7 +76,8 @@ func TestDemoPage(t *testing.T) {
 	ctx, err := startBrowser(t).OpenPage("demo", url)
 	require.NoError(t, err)
 	p := demoPage{t: t, ctx: ctx}
-	p.runScript("window.select = (selector) => document.querySelector(selector); window.readText = (selector) => select(selector).innerText")
+	const helpers = "window.select = (selector) => document.querySelector(selector); window.readText = (selector) => select(selector).innerText"
+	p.runScript(helpers)
 
 	t.Log("a player starts after dash.js, and after a failed session request")
 	p.waitUntil("readText('#pathway').endsWith('-local')")
@@ -92,6 +93,15 @@ func TestDemoPage(t *testing.T) {
 	p.runScript("select('#pause').click()")
 	p.waitUntil("!select('video').paused")
 
+	t.Log("a pause during the wait for admission holds")
+	p.runScript(`const {fetch: admit} = window;
+		window.fetch = (url, options) => url !== '/playback' ? admit(url, options) : (window.fetch = admit, select('#pause').click(), admit(url, options));
+		select('#events').replaceChildren(); select('#kind').dispatchEvent(new Event('change'))`)
+	p.waitUntil("readText('#events').includes('New session') && select('video').readyState >= HTMLMediaElement.HAVE_FUTURE_DATA")
+	p.waitUntil("select('video').paused && readText('#pause') === 'Play'")
+	p.runScript("select('#pause').click()")
+	p.waitUntil("!select('video').paused && select('video').played.length > 0")
+
 	t.Log("a total outage counts as stalled, and the path is the origin that serves")
 	p.runScript("document.querySelectorAll('button[value=stopped]').forEach((button) => button.click())")
 	p.waitUntil("parseFloat(readText('#stalled')) > 3")
@@ -100,6 +110,12 @@ func TestDemoPage(t *testing.T) {
 	p.waitUntil("readText('#pathway') === restored && parseFloat(readText('#buffer')) > 2")
 	p.selectPlayer("shaka-hls")
 	p.waitUntil("parseFloat(readText('#stalled')) > 3")
+
+	t.Log("after Back, the menu names the player that runs")
+	p.runScript("addEventListener('unload', () => {}); location.href = '/origins'")
+	require.NoError(t, chromedp.Do(ctx, chromedp.WaitReady(chromedp.CSS("pre")), chromedp.NavigateBack()))
+	p.runScript(helpers)
+	p.waitUntil("readText('#events').includes('New session') && (select('#kind').value === 'hls.js') === !window.shaka")
 
 	t.Log("the page shows that the demo has stopped, and a second run can use the same directory")
 	stop()
