@@ -80,14 +80,14 @@ components:
           format: double
           type: number
         forecast_dollars:
-          description: The expected spend at the window's end.
+          description: The expected bill at the window's end. It is below spent_dollars if the meters are expected to confirm less than that.
           format: double
           type: number
         is_cap_pending:
           description: The cap was lowered below committed_dollars.
           type: boolean
         leader:
-          description: Empty if the ledger has no leader.
+          description: Empty if no leader reports to this ledger.
           type: string
         level_kbps:
           description: The bitrate that the spend price allows on the cheapest provider.
@@ -640,7 +640,7 @@ components:
             - array
             - "null"
         device_max_kbps:
-          description: The highest bitrate of the cohort's device class, which also bounds every ceiling.
+          description: The highest bitrate of the cohort's device class at renewed_at.
           format: int32
           minimum: 0
           type: integer
@@ -890,7 +890,7 @@ components:
           $ref: "#/components/schemas/ViewerImpact"
           description: Absent if the audience before the incident is unknown.
         observed_seconds:
-          description: The sum, over its seconds, of the share of the nodes that reported.
+          description: The sum, over the seconds that confirmed it, of the share of the nodes that reported.
           format: double
           type: number
         severity:
@@ -1193,6 +1193,7 @@ components:
       additionalProperties: false
       properties:
         ceiling_kbps:
+          description: The ceiling in the lease.
           format: int32
           minimum: 0
           type: integer
@@ -1200,6 +1201,11 @@ components:
           description: The share of its viewers that are expected to leave each second.
           format: double
           type: number
+        effective_ceiling_kbps:
+          description: The lowest of ceiling_kbps, the device class's highest bitrate and the PoP's capacity price.
+          format: int32
+          minimum: 0
+          type: integer
         pop:
           type: string
         share:
@@ -1211,6 +1217,7 @@ components:
         - share
         - departure_rate
         - ceiling_kbps
+        - effective_ceiling_kbps
       type: object
     PendingCap:
       additionalProperties: false
@@ -1278,6 +1285,7 @@ components:
           format: double
           type: number
         load_kbps:
+          description: Absent if the deployment declares the PoP's capacity, since such a PoP reports no load.
           format: int64
           type: integer
         mean_bitrate_kbps:

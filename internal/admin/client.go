@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -73,7 +74,7 @@ func (c *Client) selectLedger(ctx context.Context) (endpoint, error) {
 		failures = append(failures, result.err)
 	}
 	if unready == nil {
-		return endpoint{}, fmt.Errorf("no ledger answers on its admin_address:\n%w", errors.Join(failures...))
+		return endpoint{}, newUnreachableError(failures)
 	}
 	return *unready, nil
 }
@@ -89,9 +90,45 @@ func callLedger[T any](ctx context.Context, c *Client, method, pathAndQuery stri
 	return output, err
 }
 
-// GetStatus returns the state of the deployment.
+// GetStatus returns the state of the deployment. Each ledger builds its view at another instant of the second, so only
+// the newest view is never older than the result of an earlier call. That of a ready ledger is preferred.
 func (c *Client) GetStatus(ctx context.Context) (*status.Cluster, error) {
-	return callLedger[*status.Cluster](ctx, c, http.MethodGet, pathStatus, nil)
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	views := make([]*status.Cluster, len(c.ledgers))
+	errs := make([]error, len(c.ledgers))
+	var group sync.WaitGroup
+	for index, ledger := range c.ledgers {
+		group.Go(func() {
+			view := &status.Cluster{}
+			if errs[index] = ledger.call(ctx, http.MethodGet, pathStatus, nil, view); errs[index] == nil {
+				views[index] = view
+				time.AfterFunc(readyTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	if views = slices.DeleteFunc(views, func(view *status.Cluster) bool { return view == nil }); len(views) > 0 {
+		return selectNewestView(views), nil
+	}
+	if problem, hasAnswered := errors.AsType[*huma.ErrorModel](errors.Join(errs...)); hasAnswered {
+		return nil, problem
+	}
+	return nil, newUnreachableError(errs)
+}
+
+func selectNewestView(views []*status.Cluster) *status.Cluster {
+	ready := slices.DeleteFunc(slices.Clone(views), func(view *status.Cluster) bool {
+		return !slices.ContainsFunc(view.Nodes, func(node status.Node) bool { return node.Name == view.Source && isReadyNode(node) })
+	})
+	if len(ready) > 0 {
+		views = ready
+	}
+	return slices.MaxFunc(views, func(a, b *status.Cluster) int { return a.Time.Compare(b.Time) })
+}
+
+func newUnreachableError(failures []error) error {
+	return fmt.Errorf("no ledger answers on its admin_address:\n%w", errors.Join(failures...))
 }
 
 // GetDecisions explains a cohort's decisions.

@@ -27,8 +27,9 @@ type statusHistory struct {
 
 // historyRecords is the content of message.StatusHistory.RecordsJson.
 type historyRecords struct {
-	Incidents   []incident.Incident `json:"incidents"`
-	Comparisons []status.Comparison `json:"comparisons"`
+	Incidents   []incident.Incident     `json:"incidents"`
+	Comparisons []status.Comparison     `json:"comparisons"`
+	LostPeaks   []*message.CapacityPeak `json:"lost_peaks,omitempty"`
 }
 
 func (h *statusHistory) observe(snapshot *status.Snapshot) *view {
@@ -52,11 +53,12 @@ func (h *statusHistory) listIncidents(isSelected func(*incident.Incident) bool) 
 	return h.incidents.ListIncidents(isSelected)
 }
 
-// encodeRecords returns the JSON of the comparisons, and of the incidents that have changed since from.
+// encodeRecords returns the JSON of the comparisons, of the lost capacity peaks, and of the incidents that have changed since from.
 func (h *statusHistory) encodeRecords(from clock.Millis) ([]byte, error) {
 	records := historyRecords{Incidents: h.listIncidents(func(i *incident.Incident) bool { return clock.FromTime(i.UpdatedAt) >= from })}
 	h.mutex.Lock()
 	records.Comparisons = h.monitor.ListComparisons()
+	records.LostPeaks = h.monitor.ListLostPeaks()
 	h.mutex.Unlock()
 	return json.Marshal(records)
 }
@@ -82,6 +84,7 @@ func (h *statusHistory) merge(now clock.Millis, part *message.StatusHistory) err
 	defer h.mutex.Unlock()
 	h.timeline.Merge(part.Frames)
 	h.monitor.MergeComparisons(records.Comparisons)
+	h.monitor.MergeLostPeaks(records.LostPeaks)
 	h.monitor.RestoreFindings(now.Time(), h.incidents.Merge(records.Incidents))
 	return nil
 }

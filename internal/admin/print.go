@@ -139,8 +139,7 @@ func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 		}
 		used := slices.DeleteFunc(slices.Clone(decision.Paths), func(path explain.Path) bool { return path.Share == 0 && path.DepartureRate == 0 })
 		printTable(output, "  PATH\tSHARE OF ARRIVALS\tLEAVING\tCEILING", used, func(path explain.Path) string {
-			ceilingKbps := min(path.CeilingKbps, explanation.DeviceMaxKbps)
-			return fmt.Sprintf("  %s\t%.1f%%\t%.1f%%/s\t%d kbit/s", path.Pop, 100*path.Share, 100*path.DepartureRate, ceilingKbps)
+			return fmt.Sprintf("  %s\t%.1f%%\t%.1f%%/s\t%d kbit/s", path.Pop, 100*path.Share, 100*path.DepartureRate, path.EffectiveCeilingKbps)
 		})
 		if count := len(decision.Paths) - len(used); count > 0 {
 			fmt.Fprintf(output, "  Paths that are only fallbacks: %d; --json lists them\n", count)

@@ -83,11 +83,15 @@ func printSummary(output io.Writer, cluster *status.Cluster) {
 	fmt.Fprintf(output, "Status    %s from %s; settings version %d; mode %s\n", formatTime(cluster.Time), cluster.Source, cluster.SettingsVersion, mode)
 	printAudience(output, cluster)
 	printSpend(output, cluster)
+	leader := cmp.Or(cluster.Budget.Leader, "unknown")
+	if cluster.IsLedgerLeaderless() {
+		leader = "none"
+	}
 	fmt.Fprintf(output, "Cluster   %d/%d PoPs healthy%s, %d/%d nodes ready, %d/%d shards led%s; ledger leader: %s\n",
 		sliceutil.CountMatches(cluster.Pops, isHealthyPop), len(cluster.Pops),
 		formatUnknownCount(cluster.Pops, func(pop status.Pop) bool { return pop.Health == status.PopUnknown }),
 		sliceutil.CountMatches(cluster.Nodes, isReadyNode), len(cluster.Nodes), sliceutil.CountMatches(cluster.Shards, isLedShard), len(cluster.Shards),
-		formatUnknownCount(cluster.Shards, func(shard status.Shard) bool { return !shard.Coverage.IsCurrent() }), cmp.Or(cluster.Budget.Leader, "none"))
+		formatUnknownCount(cluster.Shards, func(shard status.Shard) bool { return !shard.Coverage.IsCurrent() }), leader)
 }
 
 func formatUnknownCount[T any](items []T, isUnknown func(T) bool) string {
@@ -133,7 +137,7 @@ func printSpend(output io.Writer, cluster *status.Cluster) {
 	fmt.Fprintf(output, "Spend     %s of a cap of %s (target %s); forecast %s at %s; next window's cap %s\n",
 		spent, status.FormatDollars(budget.CapDollars), status.FormatDollars(budget.TargetDollars),
 		forecast, budget.WindowEnd.Format(time.TimeOnly), status.FormatDollars(budget.NextCapDollars))
-	if budget.Coverage.IsCurrent() && budget.EstimatedDollars > budget.SpentDollars/10 {
+	if budget.Coverage.IsCurrent() && (budget.EstimatedDollars > budget.SpentDollars/10 || budget.ForecastDollars < budget.SpentDollars) {
 		fmt.Fprintf(output, "          (%s of that is unconfirmed: the most that can have been spent while PoP meters or edges were silent, "+
 			"as at start-up)\n", status.FormatDollars(budget.EstimatedDollars))
 	}
@@ -200,7 +204,11 @@ func (p StatusPrinter) printPops(output io.Writer, pops []status.Pop) {
 		})
 	}
 	printSelection(p, output, header, pops, isHealthyPop, func(pop status.Pop) string {
-		reported := fmt.Sprintf("%d\t%d\t%d\t%d", pop.LoadKbps/1000, pop.CapacityKbps/1000, pop.EstimatedCapacityKbps/1000, pop.Headroom)
+		load := "-"
+		if pop.LoadKbps != nil {
+			load = fmt.Sprint(*pop.LoadKbps / 1000)
+		}
+		reported := fmt.Sprintf("%s\t%d\t%d\t%d", load, pop.CapacityKbps/1000, pop.EstimatedCapacityKbps/1000, pop.Headroom)
 		if !pop.HasCurrentReport() {
 			reported = "-\t-\t-\t-"
 		}

@@ -1,8 +1,8 @@
 // Describes figures that are incomplete, old or unknown.
 
-import {formatDuration} from './format.js';
+import {formatDuration, formatNumber} from './format.js';
 
-/** @import {Coverage} from './types.js' */
+/** @import {Audience, Coverage} from './types.js' */
 
 /** @param {Coverage} coverage */
 export const isCurrent = (coverage) => coverage.state === 'live' || coverage.state === 'partial';
@@ -10,6 +10,9 @@ export const isCurrent = (coverage) => coverage.state === 'live' || coverage.sta
 /** @param {Coverage} coverage @param {string} now */
 export const describeAge = (coverage, now) =>
   coverage.as_of ? `no data for ${formatDuration(Date.parse(now) - Date.parse(coverage.as_of))}` : 'no data yet';
+
+/** Marks a count that lacks the viewers of some edges. @param {Audience} audience */
+export const formatViewerCount = ({viewer_count: count, coverage}) => formatNumber(count) + (coverage.state === 'partial' ? '+' : '');
 
 /**
  * Returns liveText, or else what the figures about viewers lack.

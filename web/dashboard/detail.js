@@ -1,7 +1,7 @@
 // The side panel for one PoP, provider, region, ISP or cohort.
 
 import {fetchJSON} from './api.js';
-import {describeAudience, isCurrent} from './coverage.js';
+import {describeAudience, formatViewerCount, isCurrent} from './coverage.js';
 import {createElement, renderNote, renderTable} from './dom.js';
 import {renderGroupFigures} from './figures.js';
 import {formatBitrate, formatNumber, formatPercent, formatRate, formatTime} from './format.js';
@@ -14,6 +14,9 @@ import {fetchHistory} from './series.js';
 /** @import {Breakdown, Cluster, Decision, Detail, DetailKind, Explanation, Incident, Pop, Route} from './types.js' */
 
 const DECISION_COUNT = 10;
+
+/** @param {string} name */
+const escapeGlob = (name) => name.replace(/[*?[\\]/g, '\\$&');
 
 /** @param {string} text */
 const renderHeading = (text) => createElement('h3', {}, text);
@@ -31,7 +34,7 @@ function renderTotal({total, silent_edges: silentEdges}) {
   if (!isCurrent(total.coverage)) {
     return createElement('p', {class: 'warning'}, `The audience is unknown.${omitted}`);
   }
-  return createElement('p', {}, `${formatNumber(total.viewer_count)} viewers at ${formatBitrate(total.mean_bitrate_kbps)}, ` +
+  return createElement('p', {}, `${formatViewerCount(total)} viewers at ${formatBitrate(total.mean_bitrate_kbps)}, ` +
     `${formatPercent(total.stall_ratio)} stalled.${omitted}`);
 }
 
@@ -48,14 +51,14 @@ const renderPopFigures = (pop) => renderTable(['Figure', 'Value'], [
 
 /** @param {Pop[]} pops */
 const renderPopStates = (pops) => renderTable(['PoP', 'State', 'Viewers', 'Stalled'],
-  pops.map((pop) => [renderLink('pop', pop.name), getPopState(pop), formatNumber(pop.viewer_count), formatPercent(pop.stall_ratio, 1)]), 'No PoP.', 2);
+  pops.map((pop) => [renderLink('pop', pop.name), getPopState(pop), formatViewerCount(pop), formatPercent(pop.stall_ratio, 1)]), 'No PoP.', 2);
 
 /** @param {Breakdown} breakdown */
 const renderCohorts = (breakdown) => [renderHeading('Worst cohorts now'), renderTotal(breakdown),
   renderGroups('cohort', breakdown.cohorts, describeAudience(breakdown.total.coverage, 'There are no viewers.'))];
 
-/** @param {Decision} decision @param {number} deviceMaxKbps */
-function renderDecision(decision, deviceMaxKbps) {
+/** @param {Decision} decision */
+function renderDecision(decision) {
   const telemetry = decision.is_hold ? 'held without fresh telemetry' : `telemetry up to ${formatNumber(decision.telemetry_age_ms / 1000, 1)} s old`;
   const paths = decision.paths.filter((path) => path.share > 0 || path.departure_rate > 0);
   return createElement('article', {},
@@ -63,7 +66,7 @@ function renderDecision(decision, deviceMaxKbps) {
     renderNote(`epoch ${decision.epoch}, ${telemetry}`),
     createElement('ul', {}, ...decision.reasons.map((reason) => createElement('li', {}, reason))),
     renderTable(['Path', 'Arrivals', 'Leaving', 'Ceiling'], paths.map((path) => [renderLink('pop', path.pop),
-      formatPercent(path.share, 1), `${formatPercent(path.departure_rate, 1)}/s`, formatBitrate(Math.min(path.ceiling_kbps, deviceMaxKbps))]), ''),
+      formatPercent(path.share, 1), `${formatPercent(path.departure_rate, 1)}/s`, formatBitrate(path.effective_ceiling_kbps)]), ''),
     renderNote(`${decision.paths.length - paths.length} more paths are fallbacks only.`));
 }
 
@@ -77,7 +80,7 @@ async function loadCohort(cohort, atMs) {
   const decisions = explanation instanceof Error ? [renderError(explanation)] : [
     renderNote(`Shard ${explanation.shard} last renewed the first one at ${formatTime(explanation.renewed_at)}. Beyond the rates under Leaving, ` +
       'an edge moves a single viewer whose download is late or fails to another of the paths, and a player may fail over by itself.'),
-    ...explanation.decisions.map((decision) => renderDecision(decision, explanation.device_max_kbps)),
+    ...explanation.decisions.map(renderDecision),
   ];
   return [renderHeading('Viewers now'), renderTotal(breakdown),
     renderGroups('pop', breakdown.pops, describeAudience(breakdown.total.coverage, 'The cohort has no viewers.')),
@@ -87,7 +90,7 @@ async function loadCohort(cohort, atMs) {
 /** Returns the present state of a PoP, provider, region or ISP. @param {Cluster} cluster @param {Detail} detail */
 async function loadPresentState(cluster, {kind, name}) {
   const pops = cluster.pops.filter((pop) => name === (kind === 'provider' ? pop.provider : kind === 'region' ? pop.region : pop.name));
-  const glob = name.replace(/[*?[\\]/g, '\\$&');
+  const glob = escapeGlob(name);
   switch (kind) {
     case 'pop':
       return [renderHeading('State now'), ...pops.map(renderPopFigures), ...renderCohorts(await fetchJSON('v1/audience', {pop: name}))];
@@ -117,6 +120,10 @@ export async function loadDetail(route, cluster, incidents) {
   try {
     if (kind === 'cohort') {
       return renderDetail(name, ...await loadCohort(name, route.atMs));
+    }
+    if (kind === 'isp' && name.includes('/') && !cluster.isps.includes(name)) {
+      // The history has no series for an ISP within one region.
+      return renderDetail(name, ...renderCohorts(await fetchJSON('v1/audience', {cohorts: `${escapeGlob(name)}/*`})));
     }
     if (!listSearchTargets(cluster).some((target) => target.name === name)) {
       throw new Error('No PoP, provider, region or ISP has this name. A cohort is written as region/isp/device.');

@@ -18,14 +18,22 @@ export function createElement(tag, attributes, ...children) {
   return element;
 }
 
+/** @param {Node | undefined} node */
+const getKey = (node) => node instanceof HTMLElement ? node.dataset.key : undefined;
+
 /**
  * Makes the children of parent equal to children. It keeps the elements that it can, so that focus, selection and a
- * click in progress survive an update.
+ * click in progress survive an update. A child with the attribute data-key continues only the element with the same key.
  * @param {Element} parent
  * @param {Node[]} children
  */
 export function updateChildren(parent, children) {
   children.forEach((next, index) => {
+    const key = getKey(next);
+    if (key !== undefined && key !== getKey(parent.childNodes[index])) {
+      const earlier = [...parent.childNodes].slice(index).find((child) => getKey(child) === key);
+      parent.insertBefore(earlier ?? next.cloneNode(), parent.childNodes[index] ?? null);
+    }
     const current = parent.childNodes[index];
     if (!current) {
       parent.append(next);

@@ -30,7 +30,7 @@ function renderSpend({budget, time}, samples) {
   const nextCap = budget.next_cap_dollars === budget.cap_dollars ? '' : `, next cap ${formatDollars(budget.next_cap_dollars)}`;
   const {spent_dollars: spent = 0, estimated_dollars: estimated = 0, forecast_dollars: forecast = 0} = budget;
   const isKnown = isCurrent(budget.coverage);
-  const unconfirmed = estimated > spent / 10 ? `, ${formatDollars(estimated)} unconfirmed` : '';
+  const unconfirmed = estimated > spent / 10 || forecast < spent && estimated > 0 ? `, ${formatDollars(estimated)} unconfirmed` : '';
   const lastKnown = budget.coverage.state === 'stale' ? `last ${formatDollars(spent)}, ` : '';
   const outlook = isKnown ? `forecast ${formatDollars(forecast)} (${formatPercent(forecast / budget.cap_dollars, 0)} of the cap)` :
     lastKnown + describeAge(budget.coverage, time);

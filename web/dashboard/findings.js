@@ -17,7 +17,7 @@ function renderMemberName(cluster, {name, region}) {
   if (cluster.pops.some((pop) => pop.name === name)) {
     return renderLink('pop', name);
   }
-  return name === region ? renderLink('region', name) : createElement('span', {}, `${region}/`, renderLink('isp', name.slice(region.length + 1)));
+  return name === region ? renderLink('region', name) : renderLink('isp', name);
 }
 
 /** @param {Cluster} cluster @param {Member} member */
@@ -32,9 +32,9 @@ const describeOpenDuration = (cluster, since, unconfirmedSince) =>
   `open for ${formatDuration(Date.parse(cluster.time) - Date.parse(since))}${unconfirmedSince ? `; no data since ${formatTime(unconfirmedSince)}` : ''}`;
 
 /** @param {Cluster} cluster @param {Finding} finding */
-function renderFinding(cluster, {subject, text, severity, since, unconfirmed_since: unconfirmedSince, members = []}) {
+function renderFinding(cluster, {kind, subject, text, severity, since, unconfirmed_since: unconfirmedSince, members = []}) {
   const isPop = cluster.pops.some((pop) => pop.name === subject) && text.startsWith(subject);
-  return createElement('li', {class: severity}, isPop && renderLink('pop', subject), text.slice(isPop ? subject.length : 0),
+  return createElement('li', {class: severity, 'data-key': `${kind}/${subject}`}, isPop && renderLink('pop', subject), text.slice(isPop ? subject.length : 0),
     renderNote(`${severity}, since ${formatTime(since)}, ${describeOpenDuration(cluster, since, unconfirmedSince)}`),
     members.length > 1 && renderDisclosure(`All ${members.length}`,
       renderTable(['Name', 'From', 'Until'], members.map((member) => buildMemberRow(cluster, member)), '')));
@@ -67,7 +67,9 @@ function renderIncident(cluster, incident) {
   const progress = incident.ended_at ? `ended after ${formatDuration(Date.parse(incident.ended_at) - startMs)}` :
     describeOpenDuration(cluster, incident.started_at, incident.unconfirmed_since);
   const date = formatDate(startMs) === formatDate(cluster.time) ? '' : `${formatDate(startMs)} `;
-  return createElement('li', {class: incident.ended_at ? 'resolved' : incident.severity},
+  // The start moves by a moment when a ledger adopts another's record.
+  const key = `${incident.category}/${Math.round(startMs / 60_000)}`;
+  return createElement('li', {class: incident.ended_at ? 'resolved' : incident.severity, 'data-key': key},
     createElement('a', {href: buildHash({atMs: startMs + INCIDENT_LINK_DELAY_MS})}, date + formatTime(startMs)), ` ${incident.summary}`,
     renderNote(`${progress}. ${describeImpact(incident.impact)}`),
     renderDisclosure('Its findings',

@@ -27,12 +27,13 @@ let lastErrorText = '';
 /** The element that had the focus when the side panel opened. @type {HTMLElement | null} */
 let detailOpener = null;
 
-/** @param {boolean} isSignedIn */
-function showSignIn(isSignedIn) {
+/** @param {boolean} isSignedIn @param {string} errorText Shown if a token has been entered. */
+function showSignIn(isSignedIn, errorText = '') {
   const wasHidden = getElement('login').hidden;
   document.body.classList.toggle('signed-out', !isSignedIn);
   getElement('login').hidden = isSignedIn;
   getElement('login-error').hidden = !hasToken();
+  getElement('login-error').textContent = errorText;
   if (wasHidden && !isSignedIn) {
     getElement('token').focus();
   }
@@ -64,7 +65,9 @@ async function refreshOverview() {
   } catch (error) {
     lastErrorText = ` (${/** @type {Error} */ (error).message})`;
     if (error instanceof AuthenticationError) {
-      showSignIn(false);
+      showSignIn(false, 'The ledger did not accept that token.');
+    } else if (!getElement('login').hidden) {
+      showSignIn(false, `The ledger does not answer${lastErrorText}. The page keeps trying. Every ledger serves it on its admin address.`);
     }
   }
   updateStaleness();

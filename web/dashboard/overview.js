@@ -1,5 +1,5 @@
 import {renderChannels} from './channels.js';
-import {describeAudience, isCurrent} from './coverage.js';
+import {describeAudience, formatViewerCount, isCurrent} from './coverage.js';
 import {createElement, renderNote, renderPanel, renderTable} from './dom.js';
 import {renderLiveFigures, renderPastFigures} from './figures.js';
 import {renderFindings, renderIncidents} from './findings.js';
@@ -15,14 +15,14 @@ const MAX_COMPARISON_COUNT = 3;
 /** @param {'pop' | 'cohort'} kind @param {Group[]} groups @param {string} emptyText */
 export function renderGroups(kind, groups, emptyText) {
   return renderTable([kind === 'pop' ? 'PoP' : 'Cohort', 'Viewers', 'Stalled', 'Bitrate'], groups.map((group) => [
-    renderLink(kind, group.name), formatNumber(group.viewer_count), formatPercent(group.stall_ratio, 1), formatBitrate(group.mean_bitrate_kbps),
+    renderLink(kind, group.name), formatViewerCount(group), formatPercent(group.stall_ratio, 1), formatBitrate(group.mean_bitrate_kbps),
   ]), emptyText);
 }
 
 /** @param {Cluster['moves']} moves @param {Coverage} coverage */
 export function renderMoves(moves, coverage) {
   return renderTable(['From', 'To', 'Viewers/s'],
-    moves.map((move) => [renderLink('pop', move.from), renderLink('pop', move.to), formatNumber(move.per_second)]),
+    moves.map((move) => [renderLink('pop', move.from), renderLink('pop', move.to), formatNumber(move.per_second) + (coverage.state === 'partial' ? '+' : '')]),
     describeAudience(coverage, 'No viewer is moving.'), 2);
 }
 

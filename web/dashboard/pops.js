@@ -1,8 +1,9 @@
 // The grid of PoPs: one card per region, one bar per PoP.
 
+import {formatViewerCount} from './coverage.js';
 import {createElement, renderPanel} from './dom.js';
 import {HIGH_STALL_RATIO} from './figures.js';
-import {formatBitrate, formatNumber, formatPercent} from './format.js';
+import {formatBitrate, formatPercent} from './format.js';
 import {buildHash, renderLink} from './route.js';
 
 /** @import {Cluster, Group, Pop} from './types.js' */
@@ -10,26 +11,27 @@ import {buildHash, renderLink} from './route.js';
 const BUSY_LOAD_RATIO = 0.97;
 const STATES = ['healthy', 'busy', 'degraded', 'silent', 'drained', 'unknown'];
 
-/** @param {Pop} pop */
-const getLoadRatio = (pop) => pop.capacity_kbps ? (pop.load_kbps ?? 0) / pop.capacity_kbps : 0;
+/** Returns undefined if the load is unknown. @param {Pop} pop */
+const getLoadRatio = (pop) => pop.capacity_kbps && pop.load_kbps !== undefined ? pop.load_kbps / pop.capacity_kbps : undefined;
 
 /** @param {Pop} pop */
 export function getPopState(pop) {
   if (pop.is_drained) {
-    return 'drained';
+    return pop.health === 'healthy' ? 'drained' : `${pop.health}, drained`;
   }
-  return pop.health === 'healthy' && getLoadRatio(pop) >= BUSY_LOAD_RATIO ? 'busy' : pop.health;
+  return pop.health === 'healthy' && (getLoadRatio(pop) ?? 0) >= BUSY_LOAD_RATIO ? 'busy' : pop.health;
 }
 
 /** @param {Pop} pop */
 function renderPop(pop) {
-  const isCurrent = pop.health === 'healthy' || pop.health === 'degraded';
-  const height = isCurrent ? Math.min(100, Math.round(100 * getLoadRatio(pop))) : 0;
-  const load = isCurrent ? `${formatPercent(getLoadRatio(pop), 0)} of ${formatBitrate(pop.capacity_kbps)}` : 'load unknown';
-  const label = `${pop.name}: ${getPopState(pop)}, ${load}, ${formatNumber(pop.viewer_count)} viewers`;
+  const loadRatio = getLoadRatio(pop);
+  const height = Math.min(100, Math.round(100 * (loadRatio ?? 0)));
+  const load = loadRatio === undefined ? 'load unknown' : `${formatPercent(loadRatio, 0)} of ${formatBitrate(pop.capacity_kbps)}`;
+  const className = `pop ${getPopState(pop).replace(',', '')}${loadRatio === undefined ? ' load-unknown' : ''}`;
+  const label = `${pop.name}: ${getPopState(pop)}, ${load}, ${formatViewerCount(pop)} viewers`;
   const href = buildHash({detail: {kind: 'pop', name: pop.name}});
   // The keyboard reaches a PoP through its region, which saves a tab stop for each.
-  return createElement('a', {class: `pop ${getPopState(pop)}`, href, tabindex: -1, title: label, 'aria-label': label},
+  return createElement('a', {class: className, href, tabindex: -1, title: label, 'aria-label': label},
     createElement('svg', {viewBox: '0 0 1 100', preserveAspectRatio: 'none'}, createElement('rect', {y: 100 - height, width: 1, height})),
     createElement('span', {class: pop.is_premium ? 'premium' : ''}, [...pop.provider][0]));
 }
@@ -51,5 +53,5 @@ export function renderPops(cluster) {
     createElement('div', {class: 'regions'},
       ...cluster.regions.map((region) => renderRegion(region, cluster.pops.filter((pop) => pop.region === region.name)))),
     createElement('p', {class: 'legend'}, ...STATES.map((state) => createElement('span', {class: state}, state)),
-      createElement('i', {}, 'Letter: provider, underlined if premium.')));
+      createElement('i', {}, 'Letter: provider, underlined if premium. Hatched: load unknown.')));
 }

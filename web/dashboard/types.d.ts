@@ -95,6 +95,7 @@ export interface Member {
 }
 
 export interface Finding {
+  kind: string;
   severity: string;
   subject: string;
   text: string;
@@ -114,6 +115,7 @@ export interface Effects {
 }
 
 export interface Incident {
+  category: string;
   severity: string;
   summary: string;
   started_at: string;
@@ -172,13 +174,12 @@ export interface Decision {
   issued_at?: string;
   is_hold: boolean;
   telemetry_age_ms: number;
-  paths: {pop: string; share: number; departure_rate: number; ceiling_kbps: number}[];
+  paths: {pop: string; share: number; departure_rate: number; effective_ceiling_kbps: number}[];
   reasons: string[];
 }
 
 export interface Explanation {
   shard: number;
-  device_max_kbps: number;
   renewed_at: string;
   decisions: Decision[];
 }

@@ -2,6 +2,7 @@
 package explain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,7 +28,7 @@ var ErrNoDecision = errors.New("the audit log has no decision")
 type Explanation struct {
 	Cohort        string     `json:"cohort"`
 	Shard         uint32     `json:"shard"`
-	DeviceMaxKbps uint32     `json:"device_max_kbps" doc:"The highest bitrate of the cohort's device class, which also bounds every ceiling."`
+	DeviceMaxKbps uint32     `json:"device_max_kbps" doc:"The highest bitrate of the cohort's device class at renewed_at."`
 	RenewedAt     time.Time  `json:"renewed_at" doc:"The time of the last batch, which renewed the first decision."`
 	Decisions     []Decision `json:"decisions" doc:"The decision in force, then those of the five minutes before, newest first."`
 }
@@ -47,10 +48,11 @@ type Decision struct {
 
 // Path is one PoP of a decision.
 type Path struct {
-	Pop           string  `json:"pop"`
-	Share         float64 `json:"share" doc:"The share of joins and moves that it gets; 0 for a fallback."`
-	DepartureRate float64 `json:"departure_rate" doc:"The share of its viewers that are expected to leave each second."`
-	CeilingKbps   uint32  `json:"ceiling_kbps"`
+	Pop                  string  `json:"pop"`
+	Share                float64 `json:"share" doc:"The share of joins and moves that it gets; 0 for a fallback."`
+	DepartureRate        float64 `json:"departure_rate" doc:"The share of its viewers that are expected to leave each second."`
+	CeilingKbps          uint32  `json:"ceiling_kbps" doc:"The ceiling in the lease."`
+	EffectiveCeilingKbps uint32  `json:"effective_ceiling_kbps" doc:"The lowest of ceiling_kbps, the device class's highest bitrate and the PoP's capacity price."`
 }
 
 // Query selects the newest Count decisions for Cohort at the time At.
@@ -86,8 +88,11 @@ func Read(fileSystem vfs.FS, dataDirectory string, t *topology.Topology, query Q
 		return nil, errors.New("the decision names a PoP that the deployment lacks; use the output of steer settings show as the deployment file")
 	}
 	explanation := &Explanation{Cohort: t.FormatCohort(query.Cohort), Shard: uint32(shard), RenewedAt: recent.renewedAt.Time()}
-	explanation.DeviceMaxKbps = uint32(t.Deployment.DeviceClasses[query.Cohort.Device()].MaxKbps)
+	// Only a log without that figure, such as one of holds alone, takes it from the present settings.
+	explanation.DeviceMaxKbps = cmp.Or(recent.deviceMaxKbps, uint32(t.Deployment.DeviceClasses[query.Cohort.Device()].MaxKbps))
+	issues[len(issues)-1].deviceMaxKbps = explanation.DeviceMaxKbps
 	for _, issued := range slices.Backward(issues[max(0, len(issues)-query.Count):]) {
+		issued.deviceMaxKbps = cmp.Or(issued.deviceMaxKbps, explanation.DeviceMaxKbps)
 		explanation.Decisions = append(explanation.Decisions, issued.describe(t))
 	}
 	return explanation, nil
@@ -123,12 +128,31 @@ func findIssue(log audit.Log, current *message.Lease, latest clock.Millis) (issu
 type issue struct {
 	lease  *message.Lease
 	record *message.ShardRecord
+	// deviceMaxKbps is the highest bitrate that the cohort's device class had then.
+	deviceMaxKbps uint32
+}
+
+// computeCeiling returns the ceiling that binds the viewers on the path at index of the lease, and its limit. A lease
+// holds neither the device class's bound nor the PoP's capacity price, which the edges apply themselves.
+func (i issue) computeCeiling(index int) (kbps uint32, limit message.Limit) {
+	kbps, limit = i.lease.CeilingsKbps[index], i.lease.Explanation.GetLimit()
+	if i.deviceMaxKbps <= kbps {
+		kbps, limit = i.deviceMaxKbps, message.Limit_LIMIT_DEVICE
+	}
+	if targetKbps := findPopFigures(i.record.GetFigures(), i.lease.Pops[index]).GetTargetKbps(); targetKbps > 0 && targetKbps < kbps {
+		kbps, limit = targetKbps, message.Limit_LIMIT_CAPACITY
+	}
+	return kbps, limit
 }
 
 func (i issue) describe(t *topology.Topology) Decision {
+	limit := i.lease.Explanation.GetLimit()
+	if best := slices.Index(i.lease.Pops, i.lease.Explanation.GetBestPop()); best >= 0 {
+		_, limit = i.computeCeiling(best)
+	}
 	decision := Decision{
 		Epoch: i.lease.Epoch, Sequence: i.lease.Sequence, Digest: lease.ComputeDigest(i.lease), IsHold: i.lease.Hold,
-		IsBudgetConfirmed: i.record.GetBudgetConfirmed(), Reasons: listReasons(t, i.lease, i.record.GetFigures()),
+		IsBudgetConfirmed: i.record.GetBudgetConfirmed(), Reasons: listReasons(t, i.lease, i.record.GetFigures(), limit),
 	}
 	if i.record != nil {
 		decision.IssuedAt = clock.Millis(i.record.IssuedAtMs).Time()
@@ -138,6 +162,7 @@ func (i issue) describe(t *topology.Topology) Decision {
 	}
 	for index, pop := range i.lease.Pops {
 		path := Path{Pop: t.Pops[pop].Name, Share: float64(i.lease.Weights[index]) / lease.TotalWeight, CeilingKbps: i.lease.CeilingsKbps[index]}
+		path.EffectiveCeilingKbps, _ = i.computeCeiling(index)
 		if departures := i.lease.Hints.GetDeparturePpm(); index < len(departures) {
 			path.DepartureRate = float64(departures[index]) / 1e6
 		}
@@ -153,6 +178,8 @@ type cohortReplay struct {
 	state     *lease.State
 	issues    []issue
 	renewedAt clock.Millis
+	// deviceMaxKbps is that of the cohort in the last plan, or 0.
+	deviceMaxKbps uint32
 	// startedAt is the time of the first entry, which dates the restored snapshot.
 	startedAt clock.Millis
 }
@@ -200,8 +227,11 @@ func (r *cohortReplay) Apply(entry audit.Entry) {
 	issued, accepted := r.state.Apply(entry.Term, record)
 	if accepted {
 		r.renewedAt = entry.At
+		if maxima := record.Figures.GetDeviceMaxKbps(); r.cohort.Device() < len(maxima) {
+			r.deviceMaxKbps = maxima[r.cohort.Device()]
+		}
 	}
 	for _, l := range issued {
-		r.issues = append(r.issues, issue{l, record})
+		r.issues = append(r.issues, issue{l, record, r.deviceMaxKbps})
 	}
 }

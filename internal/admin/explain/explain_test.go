@@ -87,7 +87,7 @@ func TestReadFindsTheDecisionInForceAndItsRecord(t *testing.T) {
 		explanation, err := read(c.cohort, getRecordTime(c.atIndex)+999, 1)
 		require.NoError(t, err)
 		if d := explanation.Decisions[0]; len(explanation.Decisions) != 1 || d.Sequence != uint64(c.sequence) || d.Epoch != term ||
-			!d.IssuedAt.Equal(getRecordTime(c.issueIndex).Time()) || d.Paths[0] != (Path{"alpha-1", 0.75, 0, uint32(c.issueIndex)}) ||
+			!d.IssuedAt.Equal(getRecordTime(c.issueIndex).Time()) || d.Paths[0] != (Path{"alpha-1", 0.75, 0, uint32(c.issueIndex), min(uint32(c.issueIndex), explanation.DeviceMaxKbps)}) ||
 			d.TelemetryAgeMs != 2500 || !explanation.RenewedAt.Equal(getRecordTime(min(c.atIndex, 6000)).Time()) {
 			t.Errorf("%+v: %+v", c, explanation)
 		}

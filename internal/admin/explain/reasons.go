@@ -30,8 +30,8 @@ var limitTexts = map[message.Limit]string{
 	message.Limit_LIMIT_BUDGET_UNCONFIRMED: "the previous ceiling, because the budget is unconfirmed",
 }
 
-// listReasons describes why l was issued. figures may be nil.
-func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFigures) []string {
+// listReasons describes why l was issued. figures may be nil. limit sets the ceiling of the best path.
+func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFigures, limit message.Limit) []string {
 	why := l.Explanation
 	if l.Hold || why == nil {
 		return []string{"Reason: the cohort had no fresh reports, so it keeps its paths, and no ceiling or cost rises."}
@@ -40,7 +40,7 @@ func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFi
 	reasons := []string{
 		fmt.Sprintf("Reason: %s. The cohort had about %d viewers.",
 			strings.Replace(reasonTexts[why.Reason], "POP", t.Pops[why.SubjectPop].Name, 1), why.ViewerCount),
-		fmt.Sprintf("Best path: %s. Its ceiling is bound by %s.", best, limitTexts[why.Limit]),
+		fmt.Sprintf("Best path: %s. Its ceiling is bound by %s.", best, limitTexts[limit]),
 	}
 	if why.RunnerUpPop == why.BestPop {
 		reasons = append(reasons, "Runner-up: none; no other path accepts viewers.")
@@ -59,15 +59,20 @@ func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFi
 	}
 	var prices, futures []string
 	for _, pop := range slices.Compact(pops) {
-		var known *message.PopFigures
-		if index := slices.IndexFunc(figures.Pops, func(f *message.PopFigures) bool { return f.Pop == pop }); index >= 0 {
-			known = figures.Pops[index]
-		}
+		known := findPopFigures(figures, pop)
 		prices = append(prices, describeCapacityPrice(t.Pops[pop].Name, known))
 		futures = append(futures, describeFutures(t.Pops[pop].Name, known)...)
 	}
 	reasons = append(reasons, "Capacity prices: "+strings.Join(prices, "; ")+".")
 	return append(reasons, futures...)
+}
+
+// findPopFigures returns nil if figures, which may be nil, omit pop.
+func findPopFigures(figures *message.PlanFigures, pop uint32) *message.PopFigures {
+	if index := slices.IndexFunc(figures.GetPops(), func(f *message.PopFigures) bool { return f.Pop == pop }); index >= 0 {
+		return figures.Pops[index]
+	}
+	return nil
 }
 
 func describeCapacityPrice(name string, known *message.PopFigures) string {

@@ -72,8 +72,8 @@ func (i *Incident) countAffected(deployment *config.Deployment, baseline *messag
 	scope := rules[i.Cause].scope
 	if scope == timeline.ScopeISP {
 		var count int64
-		for _, entry := range i.Entries {
-			count += entry.ViewerCount
+		for _, name := range i.listFailedNames() {
+			count += i.Entries[slices.IndexFunc(i.Entries, func(entry Entry) bool { return entry.Name == name })].ViewerCount
 		}
 		return &count
 	}

@@ -23,16 +23,18 @@ type Incident struct {
 	EndedAt          time.Time          `json:"ended_at,omitzero" doc:"Absent while the incident lasts."`
 	UnconfirmedSince time.Time          `json:"unconfirmed_since,omitzero" doc:"Present if the incident stays open because its sources stopped reporting."`
 	UpdatedAt        time.Time          `json:"updated_at"`
-	ObservedSeconds  float64            `json:"observed_seconds" doc:"The sum, over its seconds, of the share of the nodes that reported."`
+	ObservedSeconds  float64            `json:"observed_seconds" doc:"The sum, over the seconds that confirmed it, of the share of the nodes that reported."`
 	Impact           *ViewerImpact      `json:"impact,omitempty" doc:"Absent if the audience before the incident is unknown."`
 	Entries          []Entry            `json:"entries"`
 }
 
-// Entry is one finding, or one member of a finding.
+// Entry is one finding, or one member of a finding. A relapse is another entry.
 type Entry struct {
 	Kind    status.FindingKind `json:"kind"`
 	Subject string             `json:"subject,omitempty"`
 	status.Member
+	// recoveringSince is that of the finding, when it was last observed.
+	recoveringSince time.Time
 }
 
 type entryKey struct {
@@ -78,25 +80,45 @@ func (i *Incident) coversRegion(region string) bool {
 // listFailedNames returns the names of what has failed or, if that is unknown, of what shows the main symptom.
 func (i *Incident) listFailedNames() []string {
 	return i.listDistinct(func(entry Entry) string {
-		// The viewers who leave a failed PoP briefly congest its neighbors.
-		isBrief := cmp.Or(entry.ResolvedAt, i.UpdatedAt).Sub(entry.Since) < minVolatileDuration
-		isSideEffect := isBrief && rules[entry.Kind].isVolatile && !rules[i.Cause].isVolatile
-		if isSideEffect || rules[entry.Kind].isSymptom && entry.Kind != i.Cause {
+		if i.isSideEffect(entry) || rules[entry.Kind].isSymptom && entry.Kind != i.Cause {
 			return ""
 		}
 		return entry.Name
 	})
 }
 
+func (i *Incident) measureDuration(entry Entry) time.Duration {
+	return cmp.Or(entry.ResolvedAt, entry.recoveringSince, i.UpdatedAt).Sub(entry.Since)
+}
+
+// isSideEffect reports whether entry is a brief congestion beside a longer fault, such as the viewers who leave a failed
+// PoP cause at its neighbors.
+func (i *Incident) isSideEffect(entry Entry) bool {
+	rule, duration := rules[entry.Kind], i.measureDuration(entry)
+	return rule.isVolatile && duration < minVolatileDuration && slices.ContainsFunc(i.Entries, func(other Entry) bool {
+		isLonger := i.measureDuration(other) >= max(2*duration, minVolatileDuration)
+		switch otherRule := rules[other.Kind]; {
+		case otherRule.isSymptom:
+			return false
+		case !otherRule.isVolatile:
+			return isLonger || other.Kind == i.Cause
+		default:
+			return isLonger && (rule.isEstimate || !entry.ResolvedAt.IsZero() && entry.Since.Sub(other.Since) > minVolatileDuration)
+		}
+	})
+}
+
 // findCause returns the kind whose entries have lasted longest in total. It is a symptom only if all kinds are.
-func (i *Incident) findCause(now time.Time) status.FindingKind {
+func (i *Incident) findCause() status.FindingKind {
 	candidates := slices.DeleteFunc(slices.Clone(i.Entries), func(entry Entry) bool { return rules[entry.Kind].isSymptom })
 	if len(candidates) == 0 {
 		candidates = i.Entries
 	}
 	durations := map[status.FindingKind]time.Duration{}
 	for _, entry := range candidates {
-		durations[entry.Kind] += cmp.Or(entry.ResolvedAt, now).Sub(entry.Since)
+		if !i.isSideEffect(entry) {
+			durations[entry.Kind] += i.measureDuration(entry)
+		}
 	}
 	return slices.MaxFunc(candidates, func(a, b Entry) int { return cmp.Compare(durations[a.Kind], durations[b.Kind]) }).Kind
 }

@@ -1,13 +1,15 @@
 package incident
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 
 	"kiwara.example/steer/internal/admin/status"
 )
 
-// minObservedLead is the number of seconds by which a record must be better observed to replace another. Ledgers
+// minObservedLead is the number of seconds by which a record must be better observed to replace an open one, or to reopen one. Ledgers
 // sample at different instants, so a smaller lead means nothing.
 const minObservedLead = 2
 
@@ -17,9 +19,7 @@ func (t *Tracker) Merge(records []Incident) (open []status.Finding) {
 	// Records from one source are distinct incidents, so they are not compared with each other.
 	var adopted []*Incident
 	for _, record := range records {
-		isAsWellObserved := func(own *Incident) bool {
-			return record.isSameIncident(own) && record.ObservedSeconds < own.ObservedSeconds+minObservedLead
-		}
+		isAsWellObserved := func(own *Incident) bool { return record.isSameIncident(own) && !record.supersedes(own) }
 		if slices.ContainsFunc(t.incidents, isAsWellObserved) {
 			continue
 		}
@@ -30,6 +30,21 @@ func (t *Tracker) Merge(records []Incident) (open []status.Finding) {
 	t.incidents = append(t.incidents, adopted...)
 	t.sortIncidents()
 	return open
+}
+
+// supersedes reports whether i should replace own, which describes the same incident. Ended records have a total order,
+// so that all ledgers keep the same one.
+func (i *Incident) supersedes(own *Incident) bool {
+	switch lead := i.ObservedSeconds - own.ObservedSeconds; {
+	case i.IsOpen():
+		return lead >= minObservedLead
+	case own.IsOpen():
+		return lead > -minObservedLead
+	default:
+		encoded, _ := json.Marshal(i)
+		ownEncoded, _ := json.Marshal(own)
+		return cmp.Or(cmp.Compare(lead, 0), i.UpdatedAt.Compare(own.UpdatedAt), bytes.Compare(encoded, ownEncoded)) > 0
+	}
 }
 
 func (i *Incident) isSameIncident(other *Incident) bool {

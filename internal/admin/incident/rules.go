@@ -15,6 +15,7 @@ const (
 	categoryControlPlane = "control_plane"
 	categoryTelemetry    = "telemetry"
 	categoryBudget       = "budget"
+	categoryDisks        = "disks"
 )
 
 // measurementLag is the time that players need to download a segment of 2 s, and to report it.
@@ -31,6 +32,8 @@ type rule struct {
 	lag time.Duration
 	// isVolatile marks an estimate that a brief congestion also upsets.
 	isVolatile bool
+	// isEstimate marks a volatile finding that outlasts the departure of the viewers, so that a brief one was no fault.
+	isEstimate bool
 	// minDuration replaces defaultMinDuration.
 	minDuration time.Duration
 }
@@ -40,7 +43,7 @@ var rules = map[status.FindingKind]rule{
 	"pop_silent":        {category: categoryPops, scope: timeline.ScopePop},
 	"pop_failing":       {category: categoryPops, scope: timeline.ScopePop, isVolatile: true},
 	"pop_capacity_lost": {category: categoryPops, scope: timeline.ScopePop},
-	"pop_underdelivers": {category: categoryPops, scope: timeline.ScopePop, isVolatile: true, lag: measurementLag},
+	"pop_underdelivers": {category: categoryPops, scope: timeline.ScopePop, isVolatile: true, isEstimate: true, lag: measurementLag},
 
 	"peering":   {category: categoryPeering, scope: timeline.ScopeISP, lag: measurementLag},
 	"last_mile": {category: "last_mile", scope: timeline.ScopeISP, lag: measurementLag},
@@ -51,11 +54,12 @@ var rules = map[status.FindingKind]rule{
 	"node_silent":        {category: categoryControlPlane, minDuration: nodestatus.MaxAge.Duration()},
 	"node_restarting":    {category: categoryControlPlane},
 	"halted":             {category: categoryControlPlane},
-	"disk_slow":          {category: categoryControlPlane},
 	"ledger_leaderless":  {category: categoryControlPlane, isSymptom: true},
 	"shard_leaderless":   {category: categoryControlPlane, isSymptom: true},
 	"budget_unconfirmed": {category: categoryControlPlane, isSymptom: true},
 	"status_unknown":     {category: categoryControlPlane, isSymptom: true},
+
+	"disk_slow": {category: categoryDisks},
 
 	"cap_pending":        {category: categoryBudget},
 	"cap_exceeded":       {category: categoryBudget},

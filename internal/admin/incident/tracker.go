@@ -17,7 +17,7 @@ const (
 	// defaultMinDuration is how long a finding must last to count. Elections and restarts take less.
 	defaultMinDuration = 6 * time.Second
 	// minVolatileDuration is how long a volatile finding must last to start an incident without stalls or another finding.
-	minVolatileDuration = 30 * time.Second
+	minVolatileDuration = status.MinVolatileDuration
 	// groupingWindow is the time within which findings are related, and within which a relapse continues an incident.
 	groupingWindow = time.Minute
 )
@@ -26,8 +26,42 @@ const (
 type Tracker struct {
 	// incidents is sorted by start, newest first.
 	incidents []*Incident
-	// observedSince has the first of the consecutive views that have each open entry. Its own start may be earlier.
-	observedSince map[entryKey]time.Time
+	// runs has the latest run of each entry that was confirmed within groupingWindow.
+	runs map[entryKey]run
+	// observedAt is the time of the previous view.
+	observedAt time.Time
+}
+
+// run is a series of consecutive views that confirm an entry.
+type run struct {
+	first, last time.Time
+	// startedAt is the entry's own start, which may precede first, unless that belongs to an earlier run.
+	startedAt time.Time
+}
+
+// updateRuns extends or starts the run of each confirmed observation.
+func (t *Tracker) updateRuns(now time.Time, observations []observation) {
+	runs := map[entryKey]run{}
+	for key, earlier := range t.runs {
+		if now.Sub(earlier.last) <= groupingWindow {
+			runs[key] = earlier
+		}
+	}
+	for _, observed := range observations {
+		if !observed.finding.UnconfirmedSince.IsZero() {
+			continue
+		}
+		current := runs[observed.entry.getKey()]
+		if current.last.IsZero() || !current.last.Equal(t.observedAt) {
+			current.first, current.startedAt = now, now
+			if observed.entry.Since.After(current.last) {
+				current.startedAt = observed.entry.Since
+			}
+		}
+		current.last = now
+		runs[observed.entry.getKey()] = current
+	}
+	t.runs, t.observedAt = runs, now
 }
 
 // observation is an open entry, with the finding that it is part of.
@@ -45,14 +79,16 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 	observations := map[*Incident][]observation{}
 	current := listObservations(cluster)
 	countByCategory := map[string]int{}
-	observedSince := map[entryKey]time.Time{}
 	for _, observed := range current {
-		countByCategory[findCategory(layout, &observed.entry)]++
-		observedSince[observed.entry.getKey()] = cmp.Or(t.observedSince[observed.entry.getKey()], now)
+		// A fault that already has its incident confirms no later finding.
+		if observed.finding.UnconfirmedSince.IsZero() && t.findOpenIncident(observed.entry.getKey()) == nil {
+			countByCategory[findCategory(layout, &observed.entry)]++
+		}
 	}
-	t.observedSince = observedSince
+	t.updateRuns(now, current)
 	for _, observed := range current {
 		incident := t.findOpenIncident(observed.entry.getKey())
+		observed.entry.recoveringSince = observed.finding.RecoveringSince
 		// Only current data starts or reopens an incident.
 		if incident == nil && isInService && observed.finding.UnconfirmedSince.IsZero() {
 			category := findCategory(layout, &observed.entry)
@@ -94,7 +130,7 @@ func listObservations(cluster *status.Cluster) []observation {
 			members = []status.Member{{Since: finding.Since}}
 		}
 		for _, member := range members {
-			observed := observation{Entry{finding.Kind, finding.Subject, member}, finding}
+			observed := observation{Entry{Kind: finding.Kind, Subject: finding.Subject, Member: member}, finding}
 			switch {
 			case !member.ResolvedAt.IsZero():
 			case rule.isSymptom:
@@ -109,7 +145,7 @@ func listObservations(cluster *status.Cluster) []observation {
 
 func (t *Tracker) findOpenIncident(key entryKey) *Incident {
 	for _, incident := range t.incidents {
-		if incident.IsOpen() && incident.findEntry(key) != nil {
+		if entry := incident.findEntry(key); incident.IsOpen() && entry != nil && entry.ResolvedAt.IsZero() {
 			return incident
 		}
 	}
@@ -117,39 +153,54 @@ func (t *Tracker) findOpenIncident(key entryKey) *Incident {
 }
 
 // assignIncident returns the incident to which entry belongs, which may be new, or nil if entry does not count.
-// relatedCount is the number of open entries of category.
+// relatedCount is the number of entries of category that have no incident. It dates an entry that joins an incident by its present run.
 func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, relatedCount int) *Incident {
-	var related *Incident
+	rule, current := rules[entry.Kind], t.runs[entry.getKey()]
+	requiredDuration := minVolatileDuration
+	if relatedCount >= status.MinCorrelatedCount {
+		requiredDuration = defaultMinDuration
+	}
+	minDuration := cmp.Or(rule.minDuration, defaultMinDuration)
+	hasLasted := now.Sub(current.startedAt) >= minDuration
+	standsAlone := !rule.isVolatile || now.Sub(current.first) >= requiredDuration
+	joining := *entry
+	joining.Since = current.startedAt
+	related, isRelapse := t.findRelatedIncident(category, &joining)
+	switch {
+	case related == nil && standsAlone && now.Sub(entry.Since) >= minDuration:
+		related = &Incident{StartedAt: entry.Since, Severity: status.Notice}
+		t.incidents = slices.Insert(t.incidents, 0, related)
+	// Only a finding that would start an incident changes one that has ended.
+	case related != nil && (hasLasted && standsAlone || related.IsOpen() && (hasLasted || isRelapse)):
+		*entry = joining
+	default:
+		return nil
+	}
+	related.Category = cmp.Or(related.Category, category)
+	return related
+}
+
+// findRelatedIncident returns the incident that entry continues as a relapse, or else one that it is related to, or nil.
+func (t *Tracker) findRelatedIncident(category string, entry *Entry) (related *Incident, isRelapse bool) {
 	for _, incident := range t.incidents {
 		if !incident.Overlaps(entry.Since.Add(-groupingWindow), time.Time{}) {
 			continue
 		}
 		// A symptom alone does not reopen an incident that has a cause.
-		canReopen := !rules[entry.Kind].isSymptom || rules[incident.Cause].isSymptom
-		hasSameSubject := category == incident.Category && entry.Name != "" && incident.hasName(entry.Name)
-		if canReopen && (hasSameSubject || incident.findEntry(entry.getKey()) != nil) {
-			return incident
+		canReopen := !rules[entry.Kind].isSymptom || rules[incident.Cause].isSymptom || incident.IsOpen()
+		isContinued := func(earlier Entry) bool {
+			hasSameSubject := category == incident.Category && entry.Name != "" && earlier.Name == entry.Name
+			isRecent := earlier.ResolvedAt.IsZero() || entry.Since.Sub(earlier.ResolvedAt) <= groupingWindow
+			return (hasSameSubject || earlier.getKey() == entry.getKey()) && isRecent && !incident.isSideEffect(earlier)
+		}
+		if canReopen && slices.ContainsFunc(incident.Entries, isContinued) {
+			return incident, true
 		}
 		if related == nil && incident.isRelated(category, entry) {
 			related = incident
 		}
 	}
-	if now.Sub(entry.Since) < cmp.Or(rules[entry.Kind].minDuration, defaultMinDuration) {
-		return nil
-	}
-	if related == nil {
-		requiredDuration := minVolatileDuration
-		if relatedCount >= status.MinCorrelatedCount {
-			requiredDuration = defaultMinDuration
-		}
-		if rules[entry.Kind].isVolatile && now.Sub(t.observedSince[entry.getKey()]) < requiredDuration {
-			return nil
-		}
-		related = &Incident{StartedAt: entry.Since, Severity: status.Notice}
-		t.incidents = slices.Insert(t.incidents, 0, related)
-	}
-	related.Category = cmp.Or(related.Category, category)
-	return related
+	return related, false
 }
 
 func (i *Incident) isRelated(category string, entry *Entry) bool {
@@ -171,17 +222,21 @@ func (i *Incident) isRelated(category string, entry *Entry) bool {
 	}
 }
 
+// findEntry returns the last entry with key, or nil.
 func (i *Incident) findEntry(key entryKey) *Entry {
-	if index := slices.IndexFunc(i.Entries, func(entry Entry) bool { return entry.getKey() == key }); index >= 0 {
-		return &i.Entries[index]
+	for index := range slices.Backward(i.Entries) {
+		if i.Entries[index].getKey() == key {
+			return &i.Entries[index]
+		}
 	}
 	return nil
 }
 
-// addEntry adds entry, or reopens it.
+// addEntry adds entry, or continues the last one with its key if that has not ended for defaultMinDuration.
 func (i *Incident) addEntry(entry Entry) {
-	if earlier := i.findEntry(entry.getKey()); earlier != nil {
+	if earlier := i.findEntry(entry.getKey()); earlier != nil && (earlier.ResolvedAt.IsZero() || entry.Since.Sub(earlier.ResolvedAt) < defaultMinDuration) {
 		earlier.ResolvedAt = time.Time{}
+		earlier.recoveringSince = entry.recoveringSince
 		return
 	}
 	i.Entries = append(i.Entries, entry)
@@ -198,25 +253,31 @@ func (i *Incident) update(cluster *status.Cluster, observations []observation) {
 	}
 	for index := range i.Entries {
 		if entry := &i.Entries[index]; !isObserved[entry.getKey()] {
-			entry.ResolvedAt = cmp.Or(entry.ResolvedAt, i.UpdatedAt)
+			entry.ResolvedAt = cmp.Or(entry.ResolvedAt, entry.recoveringSince, i.UpdatedAt)
 		}
 	}
+	i.UpdatedAt = cluster.Time
 	i.UnconfirmedSince = time.Time{}
 	if len(observations) == 0 {
-		i.EndedAt = i.UpdatedAt
+		i.EndedAt = slices.MaxFunc(i.Entries, func(a, b Entry) int { return a.ResolvedAt.Compare(b.ResolvedAt) }).ResolvedAt
 		return
 	}
 	i.EndedAt = time.Time{}
-	i.ObservedSeconds += cluster.ComputeReportingShare()
-	i.Cause = i.findCause(cluster.Time)
-	if !slices.ContainsFunc(observations, func(observed observation) bool { return observed.finding.UnconfirmedSince.IsZero() }) {
+	i.Cause = i.findCause()
+	if slices.ContainsFunc(observations, func(observed observation) bool { return observed.finding.UnconfirmedSince.IsZero() }) {
+		i.ObservedSeconds += cluster.ComputeReportingShare()
+	} else {
 		i.UnconfirmedSince = observations[0].finding.UnconfirmedSince
 	}
 	for _, observed := range observations {
 		i.Severity = status.SelectMoreSevere(i.Severity, observed.finding.Severity)
 	}
-	if index := slices.IndexFunc(observations, func(observed observation) bool { return observed.entry.Kind == i.Cause }); index >= 0 {
-		i.Summary = observations[index].finding.Summarize(i.listFailedNames())
+	names := i.listFailedNames()
+	isCause := func(observed observation) bool {
+		return observed.entry.Kind == i.Cause && (observed.entry.Name == "" || slices.Contains(names, observed.entry.Name))
+	}
+	if index := slices.IndexFunc(observations, isCause); index >= 0 {
+		i.Summary = observations[index].finding.Summarize(names)
 	}
 }
 

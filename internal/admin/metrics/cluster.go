@@ -101,6 +101,8 @@ func writePop(w Writer, pop status.Pop) {
 	}
 	w.WriteGauge("pop_capacity_bytes_per_second", "The capacity that the PoP reports.", convertKbps(pop.CapacityKbps))
 	w.WriteGauge("pop_estimated_capacity_bytes_per_second", "The capacity that the viewers' measurements imply.", convertKbps(pop.EstimatedCapacityKbps))
-	w.WriteGauge("pop_load_bytes_per_second", "The load that the PoP reports.", convertKbps(pop.LoadKbps))
+	if pop.LoadKbps != nil {
+		w.WriteGauge("pop_load_bytes_per_second", "The load that the PoP reports.", convertKbps(*pop.LoadKbps))
+	}
 	w.WriteGauge("pop_headroom_viewers", "The new viewers that the PoP accepts in 10 s.", float64(pop.Headroom))
 }

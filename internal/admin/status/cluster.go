@@ -129,9 +129,9 @@ type Budget struct {
 	EstimatedDollars float64   `json:"estimated_dollars" required:"false" doc:"The part of spent_dollars that no meter confirms."`
 	CommittedDollars float64   `json:"committed_dollars" required:"false" doc:"The most that the window can cost without another grant."`
 	LowestCapDollars float64   `json:"lowest_cap_dollars" required:"false" doc:"The lowest cap that the window can still meet."`
-	ForecastDollars  float64   `json:"forecast_dollars" required:"false" doc:"The expected spend at the window's end."`
+	ForecastDollars  float64   `json:"forecast_dollars" required:"false" doc:"The expected bill at the window's end. It is below spent_dollars if the meters are expected to confirm less than that."`
 	TargetKbps       float64   `json:"level_kbps" required:"false" doc:"The bitrate that the spend price allows on the cheapest provider."`
-	Leader           string    `json:"leader" doc:"Empty if the ledger has no leader."`
+	Leader           string    `json:"leader" doc:"Empty if no leader reports to this ledger."`
 }
 
 // PopHealth classifies a PoP.
@@ -160,7 +160,7 @@ type Pop struct {
 	ReportedAt            time.Time `json:"reported_at,omitzero"`
 	CapacityKbps          int64     `json:"capacity_kbps" required:"false"`
 	EstimatedCapacityKbps int64     `json:"estimated_capacity_kbps" required:"false" doc:"The capacity that the viewers' measurements imply."`
-	LoadKbps              int64     `json:"load_kbps" required:"false"`
+	LoadKbps              *int64    `json:"load_kbps,omitempty" doc:"Absent if the deployment declares the PoP's capacity, since such a PoP reports no load."`
 	Headroom              int64     `json:"headroom" required:"false"`
 	TargetKbps            float64   `json:"level_kbps" required:"false" doc:"The congestion price, as the bitrate at which demand fits; 0 if all demand fits."`
 	DeparturesPerSecond   float64   `json:"departures_per_second" required:"false" doc:"Viewers that move or fail over to another PoP."`
@@ -169,6 +169,10 @@ type Pop struct {
 	failingCount, progressCount float64
 	availableKbps               int64
 	advertProblem               string
+	isRetired                   bool
+	// agentStartedAt identifies the pop-agent process that the figures come from.
+	agentStartedAt time.Time
+	reportValidity time.Duration
 }
 
 // Move is a flow of viewers.

@@ -96,7 +96,7 @@ func (s *Snapshot) measureSpendCoverage(leader topology.NodeID) Coverage {
 	coverage := s.measureCoverage(slices.Concat(t.ListNodes(config.RoleEdge), t.ListNodes(config.RolePopAgent)))
 	ledger := s.Statuses[cmp.Or(leader, s.Self)].GetLedger()
 	roundAt := clock.Millis(ledger.GetRoundAtMs())
-	window := t.Windows.WindowAt(s.Now)
+	window := s.findBudgetWindow(leader)
 	isStale := leader == "" || s.Now-roundAt > nodestatus.MaxAge
 	switch {
 	case roundAt == 0 || topology.BudgetWindow(ledger.GetWindow()) != window || isStale && t.Windows.WindowAt(roundAt) != window:
@@ -166,6 +166,16 @@ func listUnknown(cluster *Cluster) map[evidence][]string {
 		unknown[evidenceSpend] = []string{"the ledger has settled nothing recently"}
 	}
 	return unknown
+}
+
+// hasLostEvidence reports whether the sources of the open finding f, or of its member with name, have stopped reporting
+// since f was last observed. unknown is the result of listUnknown.
+func (f *Finding) hasLostEvidence(cluster *Cluster, unknown map[evidence][]string, name string) bool {
+	source := evidenceByKind[f.Kind]
+	if index := slices.IndexFunc(cluster.Pops, func(pop Pop) bool { return pop.Name == name }); source == evidencePops && index >= 0 {
+		return cluster.Pops[index].Health == PopUnknown && !cluster.Pops[index].isRetired
+	}
+	return slices.ContainsFunc(unknown[source], func(part string) bool { return !slices.Contains(f.unknownNames, part) })
 }
 
 // checkCoverage reports what is unknown, so that a view without data never looks healthy.

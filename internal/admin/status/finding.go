@@ -2,7 +2,6 @@ package status
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"kiwara.example/steer/internal/config"
@@ -88,8 +87,11 @@ type Finding struct {
 	UnconfirmedSince time.Time   `json:"unconfirmed_since,omitzero" doc:"Present if the finding stays open because its sources stopped reporting."`
 	Members          []Member    `json:"members,omitempty" doc:"All that the finding is or was about, each with its own times."`
 
-	// unknownCount is the number of unknown parts of the finding's evidence when it was last observed.
-	unknownCount int
+	// RecoveringSince is set while an unconfirmed finding awaits enough evidence of a recovery. It is then the finding's end.
+	RecoveringSince time.Time `json:"-"`
+
+	// unknownNames are the unknown parts of the finding's evidence when it was last observed.
+	unknownNames []string
 	// magnitude compares observations of one finding; higher is worse. A resolved finding shows worstText.
 	magnitude float64
 	worstText string
@@ -124,7 +126,7 @@ func (m *Monitor) diagnose(snapshot *Snapshot, cluster *Cluster) []Finding {
 	m.congestion.recordTargets(snapshot.Settings.Topology, cluster.Pops)
 	d.isCongested = m.congestion.isCongested
 	d.checkCoverage()
-	d.checkPops(snapshot.indexCapacityPeaks())
+	d.checkPops(m.updateCapacityPeaks(snapshot))
 	d.checkISPs()
 	m.links = d.links
 	d.checkAdverts()
@@ -144,7 +146,17 @@ func (m *Monitor) diagnose(snapshot *Snapshot, cluster *Cluster) []Finding {
 
 // isOpen reports whether the previous view had an open finding of kind about subject.
 func (d *diagnosis) isOpen(kind FindingKind, subject string) bool {
-	return slices.ContainsFunc(d.earlierFindings, func(f Finding) bool { return f.Kind == kind && f.Subject == subject && f.ResolvedAt.IsZero() })
+	return d.findOpenFinding(kind, subject) != nil
+}
+
+// findOpenFinding returns the previous view's open finding of kind about subject, or nil.
+func (d *diagnosis) findOpenFinding(kind FindingKind, subject string) *Finding {
+	for index := range d.earlierFindings {
+		if f := &d.earlierFindings[index]; f.Kind == kind && f.Subject == subject && f.ResolvedAt.IsZero() {
+			return f
+		}
+	}
+	return nil
 }
 
 func (d *diagnosis) add(severity Severity, kind FindingKind, subject, format string, arguments ...any) {

@@ -32,10 +32,10 @@ func (d *diagnosis) checkTelemetry() {
 	slices.SortStableFunc(regions, func(a, b Group) int { return cmp.Compare(b.UnmeasuredShare, a.UnmeasuredShare) })
 	var names []string
 	for _, region := range regions {
-		names = append(names, fmt.Sprintf("%.0f%% of %s", 100*region.UnmeasuredShare, region.Name))
+		names = append(names, fmt.Sprintf("%.0f%% of the viewers of %s", 100*region.UnmeasuredShare, region.Name))
 	}
 	d.addWithLabels(d.cluster.Audience.UnmeasuredShare, Warning, kindTelemetryLost, "",
-		"Viewers' measurements are missing or late, so their stalls may go unseen", listRegionMembers(regions), names)
+		"Several measurements in a row are missing or late, so stalls may go unseen", listRegionMembers(regions), names)
 }
 
 func listRegionMembers(regions []Group) (members []Member) {

@@ -2,8 +2,10 @@ package status
 
 import (
 	"fmt"
+	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
@@ -17,9 +19,24 @@ func FormatDollars(dollars float64) string {
 	return fmt.Sprintf("$%.2f", dollars)
 }
 
+// mayHaveUnreachableLeader reports whether the ledger may have a leader whose status this ledger does not get: one that
+// confirms a shard's budget or, if no shard tells, one among a silent majority.
+func (d *diagnosis) mayHaveUnreachableLeader() bool {
+	if slices.ContainsFunc(d.cluster.Shards, func(shard Shard) bool { return shard.Leader != "" }) {
+		return slices.ContainsFunc(d.cluster.Shards, func(shard Shard) bool { return shard.IsBudgetConfirmed })
+	}
+	ledgers := d.Settings.Topology.ListNodes(config.RoleLedger)
+	return 2*sliceutil.CountMatches(ledgers, func(id topology.NodeID) bool { return d.getLiveStatus(id) == nil }) > len(ledgers)
+}
+
+// IsLedgerLeaderless reports whether the ledger is known to have no leader.
+func (c *Cluster) IsLedgerLeaderless() bool {
+	return slices.ContainsFunc(c.Findings, func(f Finding) bool { return f.Kind == kindLedgerLeaderless && f.ResolvedAt.IsZero() })
+}
+
 func (d *diagnosis) checkLedger() {
 	budget := d.cluster.Budget
-	if budget.Leader == "" {
+	if budget.Leader == "" && !d.mayHaveUnreachableLeader() {
 		d.add(Critical, kindLedgerLeaderless, "", "The ledger has no leader: no ceiling rises, and settings cannot change")
 	}
 	for _, id := range d.Settings.Topology.ListNodes(config.RoleLedger) {

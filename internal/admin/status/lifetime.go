@@ -73,7 +73,7 @@ func (f *Finding) isContinuedBy(next *Finding, now time.Time) bool {
 }
 
 // continueFrom gives a finding that was just observed the past of earlier. hasLostEvidence keeps vanished members open.
-func (f *Finding) continueFrom(earlier *Finding, now time.Time, hasLostEvidence bool) {
+func (f *Finding) continueFrom(earlier *Finding, now time.Time, hasLostEvidence func(name string) bool) {
 	f.Since = earlier.Since
 	if earlier.magnitude > f.magnitude {
 		f.magnitude = earlier.magnitude
@@ -86,8 +86,8 @@ func (f *Finding) continueFrom(earlier *Finding, now time.Time, hasLostEvidence 
 			if isContinued(member.ResolvedAt, now) && current.Since.Equal(now) {
 				current.Since = member.Since
 			}
-		case member.ResolvedAt.IsZero() && hasLostEvidence:
-			f.unknownCount = earlier.unknownCount
+		case member.ResolvedAt.IsZero() && hasLostEvidence(member.Name):
+			f.unknownNames = earlier.unknownNames
 			f.Members = append(f.Members, member)
 		default:
 			member.ResolvedAt = cmp.Or(member.ResolvedAt, now)
@@ -129,26 +129,29 @@ func (m *Monitor) updateFindings(cluster *Cluster, open []Finding) {
 	for index := range open {
 		finding := &open[index]
 		finding.Since = now
-		finding.unknownCount = len(unknown[evidenceByKind[finding.Kind]])
+		finding.unknownNames = unknown[evidenceByKind[finding.Kind]]
 		for index := range finding.Members {
 			finding.Members[index].Since = cmp.Or(finding.Members[index].Since, now)
 		}
 	}
 	var resolved []Finding
 	for _, earlier := range m.findings {
-		hasLostEvidence := earlier.ResolvedAt.IsZero() &&
-			(len(unknown[evidenceByKind[earlier.Kind]]) > earlier.unknownCount || now.Sub(earlier.restoredAt) < confirmationTimeout)
+		hasLostEvidence := func(name string) bool {
+			return earlier.ResolvedAt.IsZero() && (earlier.hasLostEvidence(cluster, unknown, name) || now.Sub(earlier.restoredAt) < confirmationTimeout)
+		}
 		if index := slices.IndexFunc(open, earlier.hasSameKey); index >= 0 && earlier.isContinuedBy(&open[index], now) {
 			open[index].continueFrom(&earlier, now, hasLostEvidence)
 			continue
 		}
-		if hasLostEvidence {
+		isUnconfirmed := func(member Member) bool { return member.ResolvedAt.IsZero() && hasLostEvidence(member.Name) }
+		if len(earlier.Members) == 0 && hasLostEvidence("") || slices.ContainsFunc(earlier.Members, isUnconfirmed) {
 			earlier.UnconfirmedSince = cmp.Or(earlier.UnconfirmedSince, now)
+			earlier.RecoveringSince = time.Time{}
 			open = append(open, earlier)
 			continue
 		}
 		if earlier.ResolvedAt.IsZero() {
-			earlier.resolve(now)
+			earlier.resolve(cmp.Or(earlier.RecoveringSince, now))
 		}
 		// A finding that lasted less than nodestatus.MaxAge is usually caused by an election, and an unready node by a restart.
 		isRoutine := earlier.ResolvedAt.Sub(earlier.Since) <= nodestatus.MaxAge.Duration() || earlier.Kind == kindNodeUnready

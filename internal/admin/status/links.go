@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 )
@@ -21,6 +22,8 @@ const (
 	minExcess          = 0.3
 	minExcessViewers   = 10
 	minTroubledSeconds = 3
+	// Beside MinCorrelatedCount links of its provider that have just failed, minCorrelatedExcessViewers suffice.
+	minCorrelatedExcessViewers = 3
 	// Beside an impaired last mile in its region, another needs only minRegionalExcess, as an ISP with faster lines shows.
 	minRegionalExcess = 0.15
 	// Peering needs minPeeringExcess, because viewers who have moved to a slower provider also count as troubled.
@@ -53,8 +56,10 @@ type impairment struct {
 	// isTentative keeps a confirmed impairment out of the findings, and lets one intact sample end it.
 	isTentative bool
 	// excessSum and otherExcessSum are those of a suspected link and of the ISP's other links, over the troubled seconds that sampled both.
-	excessSum, otherExcessSum      float64
-	troubledSeconds, intactSeconds int
+	excessSum, otherExcessSum float64
+	troubledSeconds           int
+	// intactSeconds counts a second with fewer than minSampleViewers in proportion.
+	intactSeconds float64
 }
 
 // linkTracker holds the impairments between two views.
@@ -100,16 +105,25 @@ func computeTypicalShares(isps []*message.IspLinks, providerCount int) []float64
 }
 
 // checkRepair ends the confirmed impairment key once its samples have been intact for requiredSeconds.
-func (t *linkTracker) checkRepair(key impairmentKey, sample linkSample, requiredSeconds int) {
+func (t *linkTracker) checkRepair(key impairmentKey, sample linkSample, requiredSeconds float64) {
 	state := (*t)[key]
 	if sample.computeExcess() >= maxIntactExcess {
 		state.intactSeconds = 0
-	} else if sample.viewers >= minSampleViewers {
-		state.intactSeconds++
+	} else {
+		state.intactSeconds += min(1, sample.viewers/minSampleViewers)
 	}
-	if state.intactSeconds >= requiredSeconds || state.isTentative && state.intactSeconds > 0 {
+	if state.intactSeconds >= requiredSeconds || state.isTentative && state.intactSeconds >= 1 {
 		delete(*t, key)
 	}
+}
+
+// hasEnoughViewers reports whether the excess of sample, which is of a link to provider, is too large to be chance.
+func (t *linkTracker) hasEnoughViewers(provider string, now time.Time, sample linkSample) bool {
+	if sample.excessViewers < minCorrelatedExcessViewers {
+		return false
+	}
+	isRecent := func(member Member) bool { return now.Sub(member.Since) < relapseWindow }
+	return sample.excessViewers >= minExcessViewers || sliceutil.CountMatches(t.listMembers(provider), isRecent) >= MinCorrelatedCount
 }
 
 // checkOnset confirms an impairment of the link key, or of the last mile if the ISP's other links are in trouble too.
@@ -118,7 +132,7 @@ func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, other
 	if t.hasImpairment(member.Region, "") {
 		requiredExcess = minRegionalExcess
 	}
-	if sample.computeExcess() < requiredExcess || sample.excessViewers < minExcessViewers {
+	if sample.computeExcess() < requiredExcess || !t.hasEnoughViewers(key.provider, member.Since, sample) {
 		delete(*t, key)
 		return
 	}

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -36,10 +37,11 @@ func newSample(cluster *Cluster) Sample {
 // Monitor adds what needs memory to a series of snapshots: the timeline, the start and end of findings, and the
 // canary comparison. The zero value is ready to use. It is not safe for concurrent use.
 type Monitor struct {
-	timeline []Sample
-	findings []Finding
-	links    linkTracker
-	starts   startHistory
+	timeline  []Sample
+	findings  []Finding
+	links     linkTracker
+	starts    startHistory
+	lostPeaks []*message.CapacityPeak
 
 	popTrends, regionTrends trends
 	congestion              congestionDetector

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -46,11 +47,25 @@ func MergeCapacityPeaks(now clock.Millis, statuses []*message.NodeStatus) []*mes
 	return peaks
 }
 
-// indexCapacityPeaks returns the peak capacities that this ledger knows, by PoP index.
-func (s *Snapshot) indexCapacityPeaks() map[int]*message.CapacityPeak {
+// updateCapacityPeaks returns the peak capacities that this ledger knows, by PoP index.
+func (m *Monitor) updateCapacityPeaks(s *Snapshot) map[int]*message.CapacityPeak {
+	peaks := MergeCapacityPeaks(s.Now, slices.AppendSeq([]*message.NodeStatus{{CapacityPeaks: m.lostPeaks}}, maps.Values(s.Statuses)))
+	m.lostPeaks = nil
 	peakByPop := map[int]*message.CapacityPeak{}
-	for _, peak := range MergeCapacityPeaks(s.Now, slices.Collect(maps.Values(s.Statuses))) {
+	for _, peak := range peaks {
 		peakByPop[int(peak.Pop)] = peak
+		if s.Now-clock.Millis(peak.IntactAtMs) > nodestatus.MaxAge {
+			m.lostPeaks = append(m.lostPeaks, peak)
+		}
 	}
 	return peakByPop
+}
+
+// ListLostPeaks returns the peaks of the PoPs that have not reported half of theirs lately. No report could rebuild
+// those after a restart of all nodes. The caller must not modify them.
+func (m *Monitor) ListLostPeaks() []*message.CapacityPeak { return m.lostPeaks }
+
+// MergeLostPeaks adds the result of ListLostPeaks of a peer or an earlier process.
+func (m *Monitor) MergeLostPeaks(peaks []*message.CapacityPeak) {
+	m.lostPeaks = slices.Concat(m.lostPeaks, peaks)
 }

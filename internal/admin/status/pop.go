@@ -1,8 +1,6 @@
 package status
 
 import (
-	"cmp"
-
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/message"
 )
@@ -32,15 +30,25 @@ const (
 
 func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 	silentByProvider := map[string][]Member{}
+	plannedByProvider := map[string][]Member{}
 	countByProvider := map[string]int{}
 	for index := range d.cluster.Pops {
 		pop := &d.cluster.Pops[index]
 		countByProvider[pop.Provider]++
-		if pop.Health == PopSilent && !pop.IsDrained {
-			silentByProvider[pop.Provider] = append(silentByProvider[pop.Provider], Member{Name: pop.Name, Region: pop.Region, Since: pop.ReportedAt})
+		switch member := (Member{Name: pop.Name, Region: pop.Region, Since: pop.ReportedAt}); {
+		case pop.Health != PopSilent || pop.isRetired:
+		case pop.IsDrained && !d.wasSilentInService(pop):
+			plannedByProvider[pop.Provider] = append(plannedByProvider[pop.Provider], member)
+		default:
+			silentByProvider[pop.Provider] = append(silentByProvider[pop.Provider], member)
 		}
 		if pop.Health == PopHealthy && d.checkReportingPop(pop, peakByPop[index]) {
 			pop.Health = PopDegraded
+		}
+		for _, kind := range []FindingKind{kindPopFailing, kindPopUnderdelivers} {
+			if d.keepUnprovenFinding(kind, pop) && pop.Health == PopHealthy {
+				pop.Health = PopDegraded
+			}
 		}
 	}
 	for _, provider := range d.Settings.Topology.Deployment.Providers {
@@ -48,8 +56,20 @@ func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 			headline := "PoPs of " + provider.Name + " are not reporting, and admit no viewer"
 			d.addWithMagnitude(float64(len(silent)), Critical, kindPopSilent, provider.Name, "%d of %d %s: %s",
 				len(silent), countByProvider[provider.Name], headline, config.FormatNames(listNames(silent))).setMembers(headline, silent...)
+		} else {
+			d.addForMembers(Notice, kindPopSilent, provider.Name, "Drained PoPs of "+provider.Name+" are not reporting", plannedByProvider[provider.Name])
 		}
 	}
+}
+
+// wasSilentInService reports whether pop fell silent before it was drained. A drain repairs nothing, so that finding stays.
+func (d *diagnosis) wasSilentInService(pop *Pop) bool {
+	earlier := d.findOpenFinding(kindPopSilent, pop.Provider)
+	if earlier == nil || earlier.Severity == Notice {
+		return false
+	}
+	member := earlier.findMember(pop.Name)
+	return member != nil && member.ResolvedAt.IsZero()
 }
 
 // checkReportingPop adds the finding about pop, if it has one. peak may be nil.
@@ -61,7 +81,7 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 	// A finding stays open after its evidence has ended, because steering moves the viewers who provide it off the PoP.
 	isProbed := pop.ViewerCount >= minActiveViewers && float64(pop.ViewerCount)*pop.MeanBitrateKbps >= minProbedShare*float64(pop.EstimatedCapacityKbps)
 	if pop.EstimatedCapacityKbps > 0 && (isProbed && !recent.isSurging || d.isOpen(kindPopUnderdelivers, pop.Name)) {
-		ofReported = computeRemainingRatio(pop.EstimatedCapacityKbps, cmp.Or(pop.availableKbps, pop.CapacityKbps))
+		ofReported = pop.computeDeliveredRatio()
 	}
 	// A reported loss of capacity explains why requests fail, and a lost report makes a request look overdue.
 	isMeasured := !recent.isSurging && pop.UnmeasuredShare < highUnmeasuredShare

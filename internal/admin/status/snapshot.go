@@ -180,7 +180,10 @@ func (s *Snapshot) FindLedgerLeader() topology.NodeID {
 }
 
 // computeFinalEstimate returns the settled spend that no meter will confirm, such as that before a PoP's first reading.
-func (s *Snapshot) computeFinalEstimate() money.Micros {
+func (s *Snapshot) computeFinalEstimate(window topology.BudgetWindow) money.Micros {
+	if topology.BudgetWindow(s.Spend.GetWindow()) != window {
+		return 0
+	}
 	micros := s.Spend.GetBoundMicros()
 	for _, metered := range s.Spend.GetProviderMicros() {
 		micros -= metered
@@ -188,10 +191,15 @@ func (s *Snapshot) computeFinalEstimate() money.Micros {
 	return money.Micros(max(micros, 0))
 }
 
+// findBudgetWindow returns the window that the status of leader describes. Around a boundary, that is not the one of s.Now.
+func (s *Snapshot) findBudgetWindow(leader topology.NodeID) topology.BudgetWindow {
+	return s.Settings.Topology.Windows.WindowAt(cmp.Or(clock.Millis(s.Statuses[cmp.Or(leader, s.Self)].GetCreatedAtMs()), s.Now))
+}
+
 func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 	windows := s.Settings.Topology.Windows
 	leader := s.FindLedgerLeader()
-	window := windows.WindowAt(s.Now)
+	window := s.findBudgetWindow(leader)
 	limit, target := s.Settings.GetCap(window)
 	nextLimit, _ := s.Settings.GetCap(window + 1)
 	end := windows.StartOf(window + 1)
@@ -205,10 +213,10 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 		WindowStart: windows.StartOf(window).Time(), WindowEnd: end.Time(), Leader: string(leader),
 		CapDollars: limit.Dollars(), TargetDollars: target.Dollars(), NextCapDollars: nextLimit.Dollars(),
 		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: ledger.GetIsCapPending(),
-		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate()).Dollars(),
+		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate(window)).Dollars(),
 		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), TargetKbps: ledger.GetTargetKbps(),
 		// Without a leader's forecast, the current rate is extrapolated.
-		ForecastDollars: max(spent, cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(end-s.Now))).Dollars(),
+		ForecastDollars: cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(max(0, end-s.Now))).Dollars(),
 	}
 }
 
@@ -222,7 +230,7 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 		pops[id] = Pop{
 			Group: Group{configured.Name, NewAudience(audiences[uint32(id)])}, Provider: configured.Provider,
 			Region: configured.Region, IsPremium: t.Pops[id].Premium, Health: PopUnknown,
-			IsDrained: configured.Retired || slices.ContainsFunc(s.Settings.Overrides, isDrainOfPop),
+			IsDrained: configured.Retired || slices.ContainsFunc(s.Settings.Overrides, isDrainOfPop), isRetired: configured.Retired,
 		}
 	}
 	for _, agent := range t.ListNodes(config.RolePopAgent) {
@@ -236,7 +244,11 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 			pop.TargetKbps = reported.TargetKbps
 			pop.CapacityKbps = reported.CapacityKbps
 			pop.EstimatedCapacityKbps = reported.EstimatedCapacityKbps
-			pop.LoadKbps = reported.LoadKbps
+			if !t.Pops[reported.Pop].IsDeclared {
+				pop.LoadKbps = new(reported.LoadKbps)
+			}
+			pop.agentStartedAt = toTime(s.Statuses[agent].StartedAtMs)
+			pop.reportValidity = clock.Millis(reported.ValidForMs).Duration()
 			pop.Headroom = reported.Headroom
 			if clock.Millis(s.Statuses[agent].CreatedAtMs-reported.ReportedAtMs) > max(nodestatus.MaxAge, clock.Millis(reported.ValidForMs)) {
 				pop.Health = PopSilent

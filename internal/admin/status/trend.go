@@ -17,7 +17,7 @@ const (
 	elevatedFailingShare = 0.015
 	// An estimate falls while each is under fallingRatio of the previous one.
 	fallingRatio = 0.99
-	// firstReportDelay is the time in which a pop-agent that was paused gets a report of each PoP.
+	// firstReportDelay is the time in which a pop-agent that was paused or is new gets a report of each PoP.
 	firstReportDelay = 3 * time.Second
 )
 
@@ -33,8 +33,12 @@ type trend struct {
 	elevatedSince               time.Time
 	estimatedKbps               int64
 	fallingSince                time.Time
-	// unknownAt is the last time at which no pop-agent reported on the PoP.
-	unknownAt time.Time
+	// unknownAt is the last time at which no pop-agent reported on the PoP, or another process began to.
+	unknownAt, agentStartedAt time.Time
+	// reportTimeout is how long a new pop-agent may lack a report of the PoP, or 0 if the PoP has never reported.
+	reportTimeout time.Duration
+	// unprovenAt is the last time at which the estimate was critically low, or steering did not test it.
+	unprovenAt time.Time
 }
 
 // trends is keyed by name.
@@ -56,9 +60,13 @@ func (t *trend) recordAudience(audience Audience) {
 
 // recordHealth keeps the health of pop unknown until its pop-agent can have received a report.
 func (t *trend) recordHealth(now time.Time, pop *Pop) {
-	if pop.Health == PopUnknown {
+	if pop.Health == PopUnknown || !pop.agentStartedAt.Equal(t.agentStartedAt) {
 		t.unknownAt = now
-	} else if pop.Health == PopSilent && !pop.ReportedAt.IsZero() && now.Sub(t.unknownAt) < firstReportDelay {
+	}
+	t.agentStartedAt = pop.agentStartedAt
+	if pop.Health == PopHealthy {
+		t.reportTimeout = max(firstReportDelay, pop.reportValidity)
+	} else if now.Sub(t.unknownAt) < t.reportTimeout || !pop.ReportedAt.IsZero() && now.Sub(t.unknownAt) < firstReportDelay {
 		pop.Health = PopUnknown
 	}
 }
@@ -97,6 +105,9 @@ func (m *Monitor) updateTrends(cluster *Cluster) {
 		current.recordHealth(cluster.Time, pop)
 		current.recordRequests(cluster.Time, pop)
 		current.recordEstimate(cluster.Time, pop.EstimatedCapacityKbps)
+		if !isEstimateIntact(cluster, pop) {
+			current.unprovenAt = cluster.Time
+		}
 		m.popTrends[pop.Name] = current
 	}
 }

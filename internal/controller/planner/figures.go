@@ -28,6 +28,9 @@ func roundToUint32(value float64) uint32 {
 
 func (s *shardState) buildFigures() *message.PlanFigures {
 	figures := &message.PlanFigures{LevelKbps: uint32(s.TargetKbps)}
+	for _, device := range s.topology.Deployment.DeviceClasses {
+		figures.DeviceMaxKbps = append(figures.DeviceMaxKbps, uint32(device.MaxKbps))
+	}
 	if errors := s.forecastErrors; s.parameters.Name == policy.MPC {
 		figures.ForecastErrors = &message.ForecastErrors{
 			Viewers: float32(errors.viewers), SegmentSize: float32(errors.segmentSize), Capacity: float32(errors.capacity),

@@ -597,8 +597,10 @@ type PlanFigures struct {
 	// pops omits the PoPs of other regions that have no viewers.
 	Pops           []*PopFigures   `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
 	ForecastErrors *ForecastErrors `protobuf:"bytes,4,opt,name=forecast_errors,json=forecastErrors,proto3" json:"forecast_errors,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// device_max_kbps has the highest bitrate of each device class in the settings of the plan.
+	DeviceMaxKbps []uint32 `protobuf:"varint,5,rep,packed,name=device_max_kbps,json=deviceMaxKbps,proto3" json:"device_max_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanFigures) Reset() {
@@ -648,6 +650,13 @@ func (x *PlanFigures) GetPops() []*PopFigures {
 func (x *PlanFigures) GetForecastErrors() *ForecastErrors {
 	if x != nil {
 		return x.ForecastErrors
+	}
+	return nil
+}
+
+func (x *PlanFigures) GetDeviceMaxKbps() []uint32 {
+	if x != nil {
+		return x.DeviceMaxKbps
 	}
 	return nil
 }
@@ -1782,12 +1791,13 @@ const file_planning_proto_rawDesc = "" +
 	"\x0eForecastErrors\x12\x18\n" +
 	"\aviewers\x18\x01 \x01(\x02R\aviewers\x12!\n" +
 	"\fsegment_size\x18\x02 \x01(\x02R\vsegmentSize\x12\x1a\n" +
-	"\bcapacity\x18\x03 \x01(\x02R\bcapacity\"\x99\x01\n" +
+	"\bcapacity\x18\x03 \x01(\x02R\bcapacity\"\xc1\x01\n" +
 	"\vPlanFigures\x12\x1d\n" +
 	"\n" +
 	"level_kbps\x18\x01 \x01(\rR\tlevelKbps\x12%\n" +
 	"\x04pops\x18\x02 \x03(\v2\x11.steer.PopFiguresR\x04pops\x12>\n" +
-	"\x0fforecast_errors\x18\x04 \x01(\v2\x15.steer.ForecastErrorsR\x0eforecastErrorsJ\x04\b\x03\x10\x04\"\xcb\x01\n" +
+	"\x0fforecast_errors\x18\x04 \x01(\v2\x15.steer.ForecastErrorsR\x0eforecastErrors\x12&\n" +
+	"\x0fdevice_max_kbps\x18\x05 \x03(\rR\rdeviceMaxKbpsJ\x04\b\x03\x10\x04\"\xcb\x01\n" +
 	"\n" +
 	"EventBatch\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x17\n" +

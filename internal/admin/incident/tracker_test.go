@@ -1,0 +1,107 @@
+package incident
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/admin/status"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+)
+
+// trackerFixture gives a tracker one view a second, with the findings that the test names.
+type trackerFixture struct {
+	Tracker
+	now      time.Time
+	topology *topology.Topology
+}
+
+func newTrackerFixture(t *testing.T) *trackerFixture {
+	deployment, err := config.Load("../../config/testdata/deployment.yaml")
+	require.NoError(t, err)
+	return &trackerFixture{now: time.Unix(1_900_000_000, 0).UTC(), topology: topology.New(deployment)}
+}
+
+// newFinding returns a finding that starts now. A test that passes it again after a pause makes a relapse, as a monitor does.
+func (f *trackerFixture) newFinding(kind status.FindingKind, names ...string) status.Finding {
+	finding := status.Finding{Kind: kind, Severity: status.Critical, Subject: names[0], Text: string(kind) + " " + names[0], Since: f.now}
+	for _, name := range names {
+		finding.Members = append(finding.Members, status.Member{Name: name, Since: f.now})
+	}
+	return finding
+}
+
+func (f *trackerFixture) advanceSeconds(count int, findings ...status.Finding) []Incident {
+	for range count {
+		f.Observe(&status.Cluster{Time: f.now, Findings: findings, Audience: status.Audience{ViewerCount: 100}, Nodes: []status.Node{{}}}, f.topology, nil)
+		f.now = f.now.Add(time.Second)
+	}
+	return f.ListIncidents(func(*Incident) bool { return true })
+}
+
+func TestBriefRelapsesOfAHealthyPopAreNotBlamed(t *testing.T) {
+	for _, cause := range []status.FindingKind{"pop_capacity_lost", "pop_underdelivers"} {
+		f := newTrackerFixture(t)
+		fault := f.newFinding(cause, "alpha-north")
+		f.advanceSeconds(35, fault)
+		congestion := f.newFinding("pop_underdelivers", "alpha-south")
+		for range 10 {
+			f.advanceSeconds(8, congestion, fault)
+			f.advanceSeconds(40, fault)
+		}
+		incidents := f.advanceSeconds(8, congestion, fault)
+		if len(incidents) != 1 || incidents[0].Cause != cause || incidents[0].Summary != fault.Text ||
+			!slices.Equal(incidents[0].listFailedNames(), []string{"alpha-north"}) {
+			t.Errorf("incidents %+v, expected one about %q", incidents, fault.Text)
+		}
+	}
+}
+
+func TestLossOfControllersIsNotFiledUnderSlowDisks(t *testing.T) {
+	f := newTrackerFixture(t)
+	disks := f.newFinding("disk_slow", "controller-1", "ledger-1", "ledger-2")
+	f.advanceSeconds(200, disks)
+	loss := f.newFinding("node_silent", "controller-1", "controller-2", "controller-3")
+	if newest := f.advanceSeconds(30, loss, disks)[0]; newest.Cause != loss.Kind || !newest.StartedAt.Equal(loss.Since) {
+		t.Errorf("the newest incident is %+v, expected %s since %v", newest, loss.Kind, loss.Since)
+	}
+}
+
+func TestOnlyARelapseThatCountsChangesAnEndedIncident(t *testing.T) {
+	for kind, briefSeconds := range map[status.FindingKind]int{"pop_underdelivers": 20, "pop_capacity_lost": 2} {
+		f := newTrackerFixture(t)
+		fault := f.newFinding("pop_capacity_lost", "alpha-north")
+		f.advanceSeconds(40, fault)
+		expected := f.advanceSeconds(10)
+		relapse := f.newFinding(kind, "alpha-north")
+		if kind == fault.Kind {
+			relapse = fault
+		}
+		f.advanceSeconds(briefSeconds, relapse)
+		actual := f.advanceSeconds(5)
+		expected[0].UpdatedAt = actual[0].UpdatedAt
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s for %d s changed %+v to %+v", kind, briefSeconds, expected, actual)
+		}
+		if incidents := f.advanceSeconds(40, relapse); len(incidents) != 1 || !incidents[0].IsOpen() {
+			t.Errorf("after %s for 40 s: incidents %+v, expected the same one open", kind, incidents)
+		}
+	}
+}
+
+func TestLedgersKeepTheSameRecordOfAnEndedIncident(t *testing.T) {
+	first, second := newTrackerFixture(t), newTrackerFixture(t)
+	second.now = second.now.Add(400 * time.Millisecond)
+	for _, f := range []*trackerFixture{first, second} {
+		f.advanceSeconds(40, f.newFinding("pop_capacity_lost", "alpha-north"))
+	}
+	firstRecords, secondRecords := first.advanceSeconds(70), second.advanceSeconds(70)
+	first.Merge(secondRecords)
+	second.Merge(firstRecords)
+	if a, b := first.advanceSeconds(1), second.advanceSeconds(1); !reflect.DeepEqual(a, b) {
+		t.Errorf("the ledgers have %+v and %+v", a, b)
+	}
+}

@@ -1,0 +1,158 @@
+package status
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// popFixture is a fixture whose first PoP has 300 viewers.
+type popFixture struct {
+	*fixture
+	report *message.PopStatus
+	isDown bool
+}
+
+func newPopFixture(t *testing.T) *popFixture {
+	f := &popFixture{fixture: newFixture(t), report: &message.PopStatus{CapacityKbps: 1_000_000, EstimatedCapacityKbps: 1_000_000}}
+	for _, edge := range f.Settings.Topology.ListNodes(config.RoleEdge) {
+		f.Statuses[edge].Edge = &message.EdgeStatus{}
+	}
+	counts := []*message.Headcount{{ViewerCount: 300, BitrateSumKbps: 300_000}}
+	f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{Regions: counts, Pops: counts}
+	f.getFirstStatus(config.RolePopAgent).Pops = []*message.PopStatus{f.report}
+	f.playSeconds(10)
+	return f
+}
+
+func (f *popFixture) playSeconds(count int) (cluster *Cluster) {
+	for range count {
+		if !f.isDown {
+			f.report.ReportedAtMs = int64(f.Now)
+		}
+		cluster = f.advanceSeconds(1)
+	}
+	return cluster
+}
+
+func (f *popFixture) drainPop(t *testing.T) {
+	override, err := settings.NewOverride(f.Settings.Topology, &message.Override{
+		Kind: settings.KindDrain, Cohorts: settings.AllCohorts, Pops: []string{f.Settings.Topology.Pops[0].Name}, ExpiresAtMs: int64(f.Now + clock.Hour),
+	})
+	require.NoError(t, err)
+	f.Settings.Overrides = append(f.Settings.Overrides, override)
+}
+
+func requireOpenSeverity(t *testing.T, cluster *Cluster, kind FindingKind, expected Severity) {
+	t.Helper()
+	var actual Severity
+	if findings := listFindings(cluster, kind); len(findings) > 0 && findings[0].ResolvedAt.IsZero() {
+		actual = findings[0].Severity
+	}
+	if actual != expected || expected != "" && cluster.Pops[0].Health == PopHealthy {
+		t.Fatalf("%s has the severity %q, expected %q; the PoP is %s", kind, actual, expected, cluster.Pops[0].Health)
+	}
+}
+
+func TestDrainDoesNotResolveAnOutage(t *testing.T) {
+	f := newPopFixture(t)
+	f.isDown = true
+	f.playSeconds(20)
+	f.drainPop(t)
+	requireOpenSeverity(t, f.playSeconds(300), kindPopSilent, Critical)
+	f.isDown = false
+	requireOpenSeverity(t, f.playSeconds(1), kindPopSilent, "")
+
+	t.Log("a PoP that stops while it is drained, as for maintenance, gets a notice")
+	f.playSeconds(120)
+	f.isDown = true
+	requireOpenSeverity(t, f.playSeconds(20), kindPopSilent, Notice)
+}
+
+func TestUntestedEstimateDoesNotResolveABrownout(t *testing.T) {
+	f := newPopFixture(t)
+	f.report.EstimatedCapacityKbps = 200_000
+	f.playSeconds(60)
+	f.getFirstStatus(config.RolePopAgent).StartedAtMs = int64(f.Now)
+	f.report.EstimatedCapacityKbps = 1_000_000
+	requireOpenSeverity(t, f.playSeconds(30), kindPopUnderdelivers, Critical)
+	f.drainPop(t)
+	drained := f.playSeconds(300)
+	requireOpenSeverity(t, drained, kindPopUnderdelivers, Critical)
+	f.Settings.Overrides = nil
+	if finding := listFindings(f.playSeconds(50), kindPopUnderdelivers)[0]; !finding.ResolvedAt.Equal(drained.Time) {
+		t.Errorf("finding %+v, expected it resolved since %v", finding, drained.Time)
+	}
+}
+
+func TestLostCapacityOutlastsARestartOfAllNodes(t *testing.T) {
+	f := newPopFixture(t)
+	f.getFirstStatus(config.RolePopAgent).CapacityPeaks = []*message.CapacityPeak{{Kbps: f.report.CapacityKbps, AtMs: int64(f.Now)}}
+	f.report.CapacityKbps, f.report.EstimatedCapacityKbps = 150_000, 150_000
+	f.playSeconds(20)
+	saved := f.monitor.ListLostPeaks()
+	f.monitor = Monitor{}
+	f.monitor.MergeLostPeaks(saved)
+	f.getFirstStatus(config.RolePopAgent).CapacityPeaks = nil
+	requireOpenSeverity(t, f.playSeconds(60), kindPopCapacityLost, Critical)
+}
+
+func TestLoadOfADeclaredPopIsAbsent(t *testing.T) {
+	for _, isDeclared := range []bool{false, true} {
+		f := newPopFixture(t)
+		f.Settings.Topology.Pops[0].IsDeclared = isDeclared
+		data, err := json.Marshal(f.playSeconds(1))
+		require.NoError(t, err)
+		if hasLoad := strings.Contains(string(data), `"load_kbps"`); hasLoad == isDeclared {
+			t.Errorf("declared: %v, has load_kbps: %v", isDeclared, hasLoad)
+		}
+	}
+}
+
+func TestCutOffLedgerDoesNotClaimThatThereIsNoLeader(t *testing.T) {
+	f := newFixture(t)
+	shard := &message.ShardStatus{Leading: true}
+	f.getFirstStatus(config.RoleController).Shards = []*message.ShardStatus{shard}
+	for _, id := range f.Settings.Topology.ListNodes(config.RoleLedger) {
+		f.isSilent[id] = id != f.Self
+	}
+	if !f.advanceSeconds(10).IsLedgerLeaderless() {
+		t.Error("no finding although the other ledgers are silent and no budget is confirmed")
+	}
+	shard.BudgetConfirmed = true
+	if f.advanceSeconds(1).IsLedgerLeaderless() {
+		t.Error("a finding although a leader confirms a budget")
+	}
+	for id := range f.Statuses {
+		f.isSilent[id] = id != f.Self
+	}
+	if f.advanceSeconds(10).IsLedgerLeaderless() {
+		t.Error("a finding although the ledger hears from no node")
+	}
+}
+
+func TestForecastExcludesUnconfirmedChargesUpToTheWindowBoundary(t *testing.T) {
+	f := newFixture(t)
+	windows := f.Settings.Topology.Windows
+	window := windows.WindowAt(f.Now)
+	f.Now = windows.StartOf(window+1) - 1500
+	f.getFirstStatus(config.RoleLedger).Ledger = &message.LedgerStatus{
+		Leading: true, Window: int64(window), RoundAtMs: int64(f.Now), SpentMicros: 10_000_000, EstimatedMicros: 3_000_000, ForecastMicros: 8_000_000,
+	}
+	views := []*Cluster{f.advanceSeconds(1)}
+	// The leader's status of the new window has not arrived yet.
+	f.isSilent[f.Settings.Topology.ListNodes(config.RoleLedger)[0]] = true
+	for _, view := range append(views, f.advanceSeconds(1)) {
+		isSpendUnknown := slices.ContainsFunc(listFindings(view, kindStatusUnknown), func(f Finding) bool { return f.Subject == "spend" })
+		if budget := view.Budget; isSpendUnknown || budget.SpentDollars != 10 || budget.ForecastDollars != 8 || !budget.WindowStart.Equal(windows.StartOf(window).Time()) {
+			t.Errorf("at %v: budget %+v, expected $10 spent and a forecast of $8", view.Time, budget)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+# Incidents blamed healthy PoPs and slow disks
+
+**Found by** a model-run trial of the dashboard. In virtual time, a healthy PoP got its own incident from a finding of 8 s.
+
+**Cause.** A relapse reopened its entry with the first start, so a few brief findings looked like one long fault. Three PoPs of a provider confirmed any later finding of that provider,
+even minutes into their own incident. The summary could be the text of another PoP's finding. Slow disks shared the category of silent nodes, and outweighed them by their number.
+
+**Fix.** A relapse is a new entry with its own start. A brief estimate beside a longer fault names nobody. Only findings without an incident confirm each other. Disks have their own category.
+
+**Cost.** A second PoP of a running incident is named up to 30 s late. Slow disks and the elections that they cause are two incidents.
+
+**Tests.** `internal/admin/incident/tracker_test.go` and `node_faults_test.go`.
