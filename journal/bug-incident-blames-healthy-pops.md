@@ -6,6 +6,7 @@
 even minutes into their own incident. The summary could be the text of another PoP's finding. Slow disks shared the category of silent nodes, and outweighed them by their number.
 
 **Fix.** A relapse is a new entry with its own start. A brief estimate beside a longer fault names nobody. Only findings without an incident confirm each other. Disks have their own category.
+Seeds 3 and 4 of the new test dated a brownout 20 s late, because it showed as `pop_failing` in between. Both kinds now count toward the same 30 s.
 
 **Cost.** A second PoP of a running incident is named up to 30 s late. Slow disks and the elections that they cause are two incidents.
 

@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A load of 0 on a busy PoP | A PoP with a declared capacity reports none. | The figure and its metric are absent, and the bar is hatched. |
+| A load of 0 on a busy PoP | A PoP with a declared capacity reports none. | The figure and its metric are absent, and the bar is dotted. |
 | A partial count looked complete | Only the regions had a mark. | Every count of viewers has it. |
 | The forecast equaled an inflated spend | It was raised to the spend, which includes unconfirmed charges. | It is the leader's forecast. |
 | "The current spend is unknown" for 1 s at each boundary | The view took its window from its own clock, and the leader's status was older. | It shows the window of that status. |

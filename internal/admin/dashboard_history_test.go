@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -132,12 +133,13 @@ func TestDashboardHistory(t *testing.T) {
 		return len(incidents) >= 2 && len(history.listFrames(clock.FromTime(incidents[0].StartedAt))) > 0
 	})
 	ledgers := []string{"ledger-1", "ledger-2", "ledger-3"}
+	// The load test restarts a node 1 s after its exit, so the files are changed before that.
 	for _, name := range ledgers {
-		o.cluster.GetProcess(name).Kill()
+		o.cluster.GetProcess(name).Signal(syscall.SIGSTOP)
 	}
 	extendHistory(t, o.cluster.GetDataDirectory("ledger-2"))
 	for _, name := range ledgers {
-		require.NoError(t, o.cluster.Start(name))
+		o.cluster.GetProcess(name).Kill()
 	}
 	o.waitForStatus("the lost capacity", hasFinding("pop_capacity_lost"))
 	launchertest.WaitUntil(t, "ledger-1 has the history of ledger-2", func() bool {

@@ -9,6 +9,8 @@ import {findSample} from './series.js';
 /** @import {Cluster, Period, Sample} from './types.js' */
 
 export const HIGH_STALL_RATIO = 0.01;
+/** A sample this close to the start of a budget window may have the spend of the previous one. */
+const WINDOW_LAG_MS = 4000;
 
 const STALLS = /** @type {const} */ ({id: 'stalls', title: 'Stalled', field: 'stall_ratio', format: formatPercent, minScale: 0.002});
 const BITRATE = /** @type {const} */ ({id: 'bitrate', title: 'Mean bitrate', field: 'mean_bitrate_kbps', format: formatBitrate, minScale: 1});
@@ -37,7 +39,7 @@ function renderSpend({budget, time}, samples) {
   return renderPanel('spend', `Spend in this window${unconfirmed}`,
     renderValue(isKnown ? `${formatDollars(spent)} of ${formatDollars(budget.cap_dollars)}` : 'unknown', budget.is_cap_pending || !isKnown ? 'warning' : ''),
     renderNote(outlook + nextCap),
-    ...renderChart(listRuns(samples, SPEND.field, period, scale), period, `cap ${formatDollars(budget.cap_dollars)}`,
+    ...renderChart(listRuns(samples.filter((sample) => sample.time_ms > period.startMs + WINDOW_LAG_MS), SPEND.field, period, scale), period, `cap ${formatDollars(budget.cap_dollars)}`,
       isKnown && renderLine('forecast', [[projectTime(period, Date.parse(time)), spent / scale], [1, forecast / scale]]),
       renderLimit('target', budget.target_dollars), renderLimit('cap', budget.cap_dollars)));
 }

@@ -53,5 +53,5 @@ export function renderPops(cluster) {
     createElement('div', {class: 'regions'},
       ...cluster.regions.map((region) => renderRegion(region, cluster.pops.filter((pop) => pop.region === region.name)))),
     createElement('p', {class: 'legend'}, ...STATES.map((state) => createElement('span', {class: state}, state)),
-      createElement('i', {}, 'Letter: provider, underlined if premium. Hatched: load unknown.')));
+      createElement('i', {}, 'Letter: provider, underlined if premium. Dotted: load unknown.')));
 }

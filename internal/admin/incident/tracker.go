@@ -32,38 +32,6 @@ type Tracker struct {
 	observedAt time.Time
 }
 
-// run is a series of consecutive views that confirm an entry.
-type run struct {
-	first, last time.Time
-	// startedAt is the entry's own start, which may precede first, unless that belongs to an earlier run.
-	startedAt time.Time
-}
-
-// updateRuns extends or starts the run of each confirmed observation.
-func (t *Tracker) updateRuns(now time.Time, observations []observation) {
-	runs := map[entryKey]run{}
-	for key, earlier := range t.runs {
-		if now.Sub(earlier.last) <= groupingWindow {
-			runs[key] = earlier
-		}
-	}
-	for _, observed := range observations {
-		if !observed.finding.UnconfirmedSince.IsZero() {
-			continue
-		}
-		current := runs[observed.entry.getKey()]
-		if current.last.IsZero() || !current.last.Equal(t.observedAt) {
-			current.first, current.startedAt = now, now
-			if observed.entry.Since.After(current.last) {
-				current.startedAt = observed.entry.Since
-			}
-		}
-		current.last = now
-		runs[observed.entry.getKey()] = current
-	}
-	t.runs, t.observedAt = runs, now
-}
-
 // observation is an open entry, with the finding that it is part of.
 type observation struct {
 	entry   Entry
@@ -155,7 +123,7 @@ func (t *Tracker) findOpenIncident(key entryKey) *Incident {
 // assignIncident returns the incident to which entry belongs, which may be new, or nil if entry does not count.
 // relatedCount is the number of entries of category that have no incident. It dates an entry that joins an incident by its present run.
 func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, relatedCount int) *Incident {
-	rule, current := rules[entry.Kind], t.runs[entry.getKey()]
+	rule, current := rules[entry.Kind], t.runs[entry.getRunKey()]
 	requiredDuration := minVolatileDuration
 	if relatedCount >= status.MinCorrelatedCount {
 		requiredDuration = defaultMinDuration
@@ -164,11 +132,13 @@ func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, r
 	hasLasted := now.Sub(current.startedAt) >= minDuration
 	standsAlone := !rule.isVolatile || now.Sub(current.first) >= requiredDuration
 	joining := *entry
-	joining.Since = current.startedAt
+	if entry.Since.Before(current.startedAt) {
+		joining.Since = current.startedAt
+	}
 	related, isRelapse := t.findRelatedIncident(category, &joining)
 	switch {
 	case related == nil && standsAlone && now.Sub(entry.Since) >= minDuration:
-		related = &Incident{StartedAt: entry.Since, Severity: status.Notice}
+		related = &Incident{StartedAt: current.startedAt, Severity: status.Notice}
 		t.incidents = slices.Insert(t.incidents, 0, related)
 	// Only a finding that would start an incident changes one that has ended.
 	case related != nil && (hasLasted && standsAlone || related.IsOpen() && (hasLasted || isRelapse)):

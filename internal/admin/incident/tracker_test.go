@@ -62,7 +62,7 @@ func TestBriefRelapsesOfAHealthyPopAreNotBlamed(t *testing.T) {
 
 func TestLossOfControllersIsNotFiledUnderSlowDisks(t *testing.T) {
 	f := newTrackerFixture(t)
-	disks := f.newFinding("disk_slow", "controller-1", "ledger-1", "ledger-2")
+	disks := f.newFinding("disk_slow", "controller-1", "controller-2", "controller-3", "ledger-1")
 	f.advanceSeconds(200, disks)
 	loss := f.newFinding("node_silent", "controller-1", "controller-2", "controller-3")
 	if newest := f.advanceSeconds(30, loss, disks)[0]; newest.Cause != loss.Kind || !newest.StartedAt.Equal(loss.Since) {
