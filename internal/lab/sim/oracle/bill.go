@@ -58,7 +58,13 @@ func (b *bill) hasChanges() bool { return len(b.periods) > 1 }
 func (b *bill) computeRiseFactor() float64 {
 	product := 1.0
 	for index := 1; index < len(b.periods); index++ {
-		product *= spending.NewCostModel(b.periods[index-1].Topology).ComputeCostRise(spending.NewCostModel(b.periods[index].Topology)).GetFactor()
+		next := b.periods[index].Topology
+		// A restore can lose a version that appended PoPs. The backup's version precedes that one.
+		base := index - 1
+		for len(b.periods[base].Topology.Pops) > len(next.Pops) {
+			base--
+		}
+		product *= spending.NewCostModel(b.periods[base].Topology).ComputeCostRise(spending.NewCostModel(next)).GetFactor()
 	}
 	return product
 }
