@@ -6,7 +6,7 @@ Found by an independent model-run test of the demo.
 
 **Cause.** Failovers that do not help back off to 96 s, and only a move shows that a path has recovered.
 
-**Fix.** The backoff is at most 12 s for a module with under a segment of buffer, on a path that cannot carry the lowest rung.
+**Fix.** The backoff is at most 12 s for a module with under a segment of buffer, on a path that cannot carry the lowest rung. The four players then took 5 to 7 s.
 
 **Cost.** A viewer whose own link is that slow spends an admission token every 12 s.
 

@@ -92,3 +92,14 @@ func TestDashJsSeeksToTheStartOfTheLiveWindow(t *testing.T) {
 			if (seekCount !== expectedCount) throw new Error(seekCount + ' seeks to the live edge after ' + elapsedMs + ' ms');
 		}`)
 }
+
+func TestDashJsSeeksAfterPlaybackHasRunAheadOfItsVideo(t *testing.T) {
+	t.Parallel()
+	h := startService(t, []string{"r1"})
+	h.startPlayers([]browser.Specification{{Kind: "dash.js", Region: "r1"}})
+	h.waitForPlayback(2 * segmentSeconds * time.Second)
+	// Chromium reaches this state only after a minute of video that arrives late.
+	h.runScript(`video.addEventListener('seeking', () => (window.hasSought = true));
+		Object.defineProperty(video, 'buffered', {value: document.createElement('video').buffered})`)
+	h.waitForPlayers(phaseTimeout, "seeks", func(player int) bool { return h.players[player].RunScript("hasSought") == nil })
+}
