@@ -91,18 +91,7 @@ func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
 	options.window = 10 * time.Minute
 	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = options.viewerCount }
 	w := newWorld(t, options)
-	restored := w.ledgers[0]
-	oldDisk := restored.disk.CopyAfterPowerLoss(0)
-	w.runUntil(30)
-	w.setPausedShare(1)
-	w.stopLedger(restored)
-	restored.disk = oldDisk
-	w.startLedger(restored)
-	w.runUntil(40)
-	w.killEdges()
-	w.healFaults()
-	w.runUntil(200)
-	require.NoError(t, w.proposeResume(restored.core))
+	w.restoreLedgerDuringPause()
 	w.runUntil(610)
 	w.countAdmitted()
 	w.setPausedShare(0)

@@ -108,6 +108,18 @@ func TestRestoreKeepsTheFloorsOfARestartedEdgesPausedPlayers(t *testing.T) {
 	options.kinds = []player.Kind{player.Standard}
 	w := newWorld(t, options)
 	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+	w.restoreLedgerDuringPause()
+	w.runUntil(600)
+	w.countAdmitted()
+	w.killEdges()
+	w.setPausedShare(0)
+	w.sizeFactor = peakRatio
+	w.runUntil(1200)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.7, 1)
+}
+
+// restoreLedgerDuringPause pauses all players, rolls the ledger back, restarts the edges, and resumes the ledger at 200 s.
+func (w *world) restoreLedgerDuringPause() {
 	restored := w.ledgers[0]
 	oldDisk := restored.disk.CopyAfterPowerLoss(0)
 	w.runUntil(30)
@@ -119,12 +131,5 @@ func TestRestoreKeepsTheFloorsOfARestartedEdgesPausedPlayers(t *testing.T) {
 	w.killEdges()
 	w.healFaults()
 	w.runUntil(200)
-	require.NoError(t, w.proposeResume(restored.core))
-	w.runUntil(600)
-	w.countAdmitted()
-	w.killEdges()
-	w.setPausedShare(0)
-	w.sizeFactor = peakRatio
-	w.runUntil(1200)
-	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.7, 1)
+	require.NoError(w.t, w.proposeResume(restored.core))
 }

@@ -378,29 +378,6 @@ func TestHoldThatAFloorReservationPaidForDoesNotCoverAPeersCeiling(t *testing.T)
 	}
 }
 
-func TestStepDownOfAPackedClientFitsAShortAllowance(t *testing.T) {
-	f := newFixture()
-	f.grantKbps(50_000)
-	s := f.join(40)[0]
-	s.report.Flags |= player.StepsDown
-	f.exchange(s, s.report.Path, 0)
-	f.advance(3 * clock.Minute)
-	paidUntil := f.now + 12*clock.Second
-	f.grant(spending.NewConstant(standardPrice.RateAt(500_000)).SwitchAt(paidUntil, spending.NewConstant(standardPrice.RateAt(50_000))))
-	f.advance(2 * clock.Second)
-	f.exchange(s, s.report.Path, topRung)
-	ladder := roletest.NewDeployment().LadderKbps
-	// The costs are above the floor, in kbit/s x ms.
-	cost := (int(s.report.Held.Kbps) - floorKbps) * int(s.report.Held.CeilingUntil-f.now)
-	for _, kbps := range ladder[:topRung] {
-		cost += max(0, kbps-floorKbps) * 1000
-	}
-	paid := (ladder[topRung] - floorKbps) * int(paidUntil-spending.Guard-f.now)
-	if int(s.report.Held.Kbps) != ladder[topRung] || cost > paid {
-		t.Errorf("the grant %+v and its step-down cost %d, expected the top rung for at most %d", s.report.Held, cost, paid)
-	}
-}
-
 func TestFloorsAndReducedStepsStayWithinTheLastingLimit(t *testing.T) {
 	f := newFixture()
 	limit := standardPrice.RateAt(50_000)

@@ -70,6 +70,8 @@ func (w *budgetWatcher) checkReleases(encoded []byte) {
 		if account.AcknowledgedVersion == 0 || now-clock.Millis(account.AcknowledgedAtMs) <= unreachableAge {
 			continue
 		}
+		// An adopted grant stays in its issuer's liability, whichever edge has the session.
+		own := spending.DecodeSchedule(account.Liability).Subtract(spending.DecodeSchedule(account.Credited))
 		for _, delay := range probeDelays {
 			var rate money.Rate
 			for _, g := range w.grants {
@@ -77,7 +79,7 @@ func (w *budgetWatcher) checkReleases(encoded []byte) {
 					rate += g.getRate(now, now+delay)
 				}
 			}
-			if limit := spending.DecodeSchedule(account.Liability).RateAt(now + delay); rate > limit {
+			if limit := own.RateAt(now + delay); rate > limit {
 				w.result.AddViolation(checker.Budget, "at %d ms, the sessions that only an unreachable process of %s has served cost %d after %d ms, and its liability is %d",
 					w.simulation.Cluster.Now(), account.Edge, rate, delay, limit)
 			}
