@@ -53,6 +53,7 @@ func (m *meter) applyReadings(id topology.PopID) {
 			pop.readings = nil
 			m.applyReset(id, from, next, isRestart)
 		default:
+			m.recordProviderSpend(id, m.findIncrementStart(id, next), until, previous.CumulativeBytes, next.CumulativeBytes)
 			m.endStall(id, next)
 			m.applyIncrement(id, pop.getLastReading(), next, isLongStraddle)
 		}
@@ -90,7 +91,6 @@ func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterR
 	until := clock.Millis(next.MeteredAtMs)
 	lag := m.pops[id].lag
 	cost := computeCost(m.terms.findHighestPrice(id, from, until+lag), previous.CumulativeBytes, next.CumulativeBytes)
-	m.recordProviderSpend(id, from, until, previous.CumulativeBytes, next.CumulativeBytes)
 	// windowCost is the part of cost that the checkpoint's window may have had.
 	windowCost := cost
 	if isLongStraddle {

@@ -90,6 +90,23 @@ func (m *meter) isTrafficExpected(id topology.PopID, instant clock.Millis) bool 
 	return pop.stall.priorKbps >= busySessionCount*int64(ladder[len(ladder)-1]) && plausibilityMargin*charged.cost >= priorCost
 }
 
+// findIncrementStart returns the time from which the bytes up to next were most likely sent. That is the start of a stall only
+// if they are its backlog. Otherwise the PoP was idle, as its readings say.
+func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading) clock.Millis {
+	pop := &m.pops[id]
+	if pop.stall.stuckFrom == 0 {
+		return pop.getReadAt()
+	}
+	until := clock.Millis(next.MeteredAtMs)
+	price, _ := m.terms.findPriceAt(id, until)
+	cost := money.Fractional(price.CostOf(next.CumulativeBytes - pop.getLastReading().CumulativeBytes))
+	backlog := max(pop.charges.sumFields(pop.stall.stuckFrom, until).used, price.RateAt(pop.stall.priorKbps).FractionalCostOver(until-pop.stall.stuckFrom))
+	if plausibilityMargin*cost >= backlog && cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until) {
+		return pop.stall.stuckFrom
+	}
+	return pop.getReadAt()
+}
+
 // endStall precedes next, the first reading of id with a higher value, which is nil for a new counter. If the counter was stuck, the
 // readings of the stall are withdrawn.
 func (m *meter) endStall(id topology.PopID, next *message.MeterReading) {

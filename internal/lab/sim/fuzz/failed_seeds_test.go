@@ -79,7 +79,8 @@ var failedPlans = slices.Concat(
 	// A late log line hid a fresh estimate from the aggregators.
 	listPlans(30102),
 	// The oracle expected a decision from measurements that no edge can date.
-	listPlans(19470, 200343),
+	listPlans(200343),
+	listReducedPlan(19470, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 104, 118),
 	// The oracle expected tokens that refused moves had used, or whose periodic advert was overdue.
 	listPlans(41326, 48544),
 	// A simulated PoP did not count an arrival that its gate had delayed by over a window.
@@ -157,6 +158,8 @@ var failedPlans = slices.Concat(
 	listReducedPlan(85543, 0, 123),
 	// A lag that was inferred for a true meter moved its bytes to another window of steer spend.
 	listPlans(127, 195, 214),
+	// The first bytes of a PoP that had been down were spread over its outage.
+	listReducedPlan(1409, 105, 130),
 	// A counter resumed after 7 s without the bytes of that time.
 	listReducedPlan(2390, 128),
 	// After a price cut, the credits of adopted grants paid for other sessions.

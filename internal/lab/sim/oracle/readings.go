@@ -18,6 +18,8 @@ type readingLog struct {
 	delivered []deliveredReading
 	// sent has all readings. If one is false, the ledger's figures for the PoP are estimates.
 	sent []*message.MeterReading
+	// newestMs is the latest time in sent.
+	newestMs int64
 }
 
 type deliveredReading struct {

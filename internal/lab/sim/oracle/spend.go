@@ -99,7 +99,9 @@ func (w *spendWatcher) observeMessage(m *cluster.Message) {
 			log := &w.readings[reading.Pop]
 			log.sent = append(log.sent, reading)
 			second := int((clock.Millis(reading.MeteredAtMs) - w.topology.Windows.Origin) / clock.Second)
-			if m.To == w.leader && !m.IsLost && m.DeliverAt-m.SentAt <= maxReadingDelay && second >= 0 {
+			// The ledger ignores a reading that follows a later one, as a standby's can.
+			log.newestMs = max(log.newestMs, reading.MeteredAtMs)
+			if m.To == w.leader && reading.MeteredAtMs == log.newestMs && !m.IsLost && m.DeliverAt-m.SentAt <= maxReadingDelay && second >= 0 {
 				log.delivered = append(log.delivered, deliveredReading{second, m.DeliverAt})
 			}
 		}
@@ -158,28 +160,28 @@ func (w *spendWatcher) checkRecordedSpend() {
 			applied[pop].dropNewest()
 		}
 	}
-	check := func(provider int, recorded int64, fromSecond, untilSecond int, tolerance float64) {
+	check := func(provider int, recorded int64, fromSecond, untilSecond int) {
 		lowest, highest := w.sumReadSeconds(applied, provider, fromSecond, untilSecond)
-		if float64(recorded) > highest+tolerance || float64(recorded) < lowest-w.bill.getRoundingError() {
+		if float64(recorded) > highest+w.bill.getRoundingError() || float64(recorded) < lowest-w.bill.getRoundingError() {
 			w.result.AddViolation(Liveness, "at %d ms, the ledger has recorded %d micro-dollars of %s for the seconds from %d to %d, and its PoPs have billed %.0f to %.0f",
 				now, recorded, w.topology.Deployment.Providers[provider].Name, fromSecond, untilSecond, lowest, highest)
 		}
 	}
 	getSecond := func(unixMs int64) int { return int((clock.Millis(unixMs) - w.topology.Windows.Origin) / clock.Second) }
-	// At constant prices, the rounding errors of the increments cancel in the total.
-	var tolerance float64
-	if w.bill.hasChanges() {
-		tolerance = w.bill.getRoundingError()
-	}
+	var recordedMicros int64
 	periods := leader.ListSpendPeriods(0, math.MaxInt64)
 	for provider := range w.topology.Deployment.Providers {
 		var totalMicros int64
 		for _, period := range periods {
 			recorded := sliceutil.Extend(period.ProviderMicros, provider+1)[provider]
 			totalMicros += recorded
-			check(provider, recorded, getSecond(period.FromMs), getSecond(period.UntilMs), w.bill.getRoundingError())
+			check(provider, recorded, getSecond(period.FromMs), getSecond(period.UntilMs))
 		}
-		check(provider, totalMicros, 0, int(now/clock.Second), tolerance)
+		check(provider, totalMicros, 0, int(now/clock.Second))
+		recordedMicros += totalMicros
+	}
+	if billedMicros := w.bill.sumLowest(0, math.MaxInt); !w.bill.hasChanges() && float64(recordedMicros) > billedMicros {
+		w.result.AddViolation(Liveness, "at %d ms, the ledger has recorded %d micro-dollars, and the PoPs have billed %.0f", now, recordedMicros, billedMicros)
 	}
 }
 
