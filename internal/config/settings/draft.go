@@ -117,7 +117,12 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	if err := d.Deployment.Validate(); err != nil {
 		return nil, nil, err
 	}
-	if err := d.Deployment.ValidateChange(previous); err != nil {
+	continued := *previous
+	if d.next.PreviousVersion != 0 {
+		// In the skipped versions, a node may have been removed, and its name used again.
+		continued.Nodes = nil
+	}
+	if err := d.Deployment.ValidateChange(&continued); err != nil {
 		return nil, nil, err
 	}
 	data, err := d.Deployment.Marshal()

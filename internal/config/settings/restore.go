@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -41,28 +42,28 @@ func (s *Settings) LacksRevision(revision *message.Revision) bool {
 // it reaches even a node that cannot name its own number, because it lacks the ledger's new addresses.
 func (s *Settings) BuildRestored(file *config.Deployment, now clock.Millis) (*message.Settings, error) {
 	reason := fmt.Sprintf("restored from a backup of version %d", s.Version)
-	return s.buildCopy(file, max(s.Version+1, uint64(now/clock.Second)), now, reason)
+	return s.buildCopy(NewInitial(file), max(s.Version+1, uint64(now/clock.Second)), now, reason)
 }
 
 // BuildReissued returns the content of s as a version that supersedes lostVersion, which a node has and the ledger lacks.
 func (s *Settings) BuildReissued(lostVersion uint64, now clock.Millis) (*message.Settings, error) {
-	return s.buildCopy(s.Topology.Deployment, lostVersion+1, now, fmt.Sprintf("replaces a version %d that a node had and the ledger lacks", lostVersion))
+	return s.buildCopy(s, lostVersion+1, now, fmt.Sprintf("replaces a version %d that a node had and the ledger lacks", lostVersion))
 }
 
 // BuildMerged returns what a node with s installs in place of restored, which has a higher number but lacks the revision
 // of s. The node thus reaches the ledger's new addresses, and obeys s until the ledger has recovered it.
 func (s *Settings) BuildMerged(restored *Settings) (*message.Settings, error) {
-	return s.buildCopy(restored.Topology.Deployment, restored.Version, clock.Millis(restored.encoded.ChangedAtMs), restored.encoded.Reason)
+	return s.buildCopy(restored, restored.Version, clock.Millis(restored.encoded.ChangedAtMs), restored.encoded.Reason)
 }
 
 // BuildRecovered returns the version that follows s, with the content of held, which the log has lost. If keepsNodes is set,
 // it has the nodes of s.
 func (s *Settings) BuildRecovered(held *Settings, keepsNodes bool, now clock.Millis) (*message.Settings, error) {
-	file := held.Topology.Deployment
+	placement := held
 	if keepsNodes {
-		file = s.Topology.Deployment
+		placement = s
 	}
-	encoded, err := held.buildCopy(file, max(s.Version, held.Version)+1, now, "recovered from a node that had kept changes that the ledger's log lacks")
+	encoded, err := held.buildCopy(placement, max(s.Version, held.Version)+1, now, "recovered from a node that had kept changes that the ledger's log lacks")
 	if err != nil {
 		return nil, err
 	}
@@ -97,8 +98,8 @@ func (s *Settings) listChanges(previous *Settings) (changes []string, err error)
 	return changes, err
 }
 
-// buildCopy returns the revision of s under the number version, with the nodes and the appended entries of file.
-func (s *Settings) buildCopy(file *config.Deployment, version uint64, now clock.Millis, reason string) (*message.Settings, error) {
+// buildCopy returns the revision of s under the number version, with the nodes and the appended entries of placement.
+func (s *Settings) buildCopy(placement *Settings, version uint64, now clock.Millis, reason string) (*message.Settings, error) {
 	draft, err := NewDraft(s, now, systemAuthor, reason)
 	if err != nil {
 		return nil, err
@@ -107,13 +108,29 @@ func (s *Settings) buildCopy(file *config.Deployment, version uint64, now clock.
 	draft.next.PreviousVersion = s.Version
 	draft.next.Revision = s.GetRevision()
 	copied := draft.Deployment
+	file := placement.Topology.Deployment
 	if len(file.Regions) >= len(copied.Regions) && len(file.Pops) >= len(copied.Pops) {
-		copied.Nodes = file.Nodes
+		copied.Nodes = slices.Clone(file.Nodes)
 	} else {
 		// The edges and pop-agents of an outdated file would leave the later regions and PoPs unserved.
 		servesClients := func(node config.Node) bool { return node.Role == config.RoleEdge || node.Role == config.RolePopAgent }
 		copied.Nodes = append(slices.DeleteFunc(slices.Clone(file.Nodes), servesClients),
 			slices.DeleteFunc(copied.Nodes, func(node config.Node) bool { return !servesClients(node) })...)
+	}
+	// The cap of s may not pay for the file's seats.
+	for index, node := range copied.Nodes {
+		copied.Nodes[index].PrepaidSeats = 0
+		if own := s.Topology.FindNode(topology.NodeID(node.Name)); own != nil && own.Role == node.Role {
+			copied.Nodes[index].PrepaidSeats = own.PrepaidSeats
+		}
+	}
+	// A restored ledger has only the voters of placement, and a name with another role has left its groups.
+	for _, node := range slices.Concat(s.ListDepartingNodes(), s.Topology.Deployment.Nodes) {
+		id := topology.NodeID(node.Name)
+		placed := placement.Topology.FindNode(id)
+		if node.Role == config.RoleLedger && placement.FindReplicaNode(id) == nil || placed != nil && placed.Role != node.Role {
+			draft.departedNames = append(draft.departedNames, node.Name)
+		}
 	}
 	copied.ReplicaCount = file.ReplicaCount
 	copied.AppendNewEntries(file)

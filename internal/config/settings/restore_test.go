@@ -3,6 +3,7 @@ package settings_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -59,5 +60,23 @@ func TestRestoreEndsAnOverrideThatLeavesANewCohortNoPop(t *testing.T) {
 	require.NoError(t, err)
 	if len(restored.Overrides) != 1 || restored.Overrides[0].Kind != settings.KindLimit {
 		t.Errorf("the restore has the overrides %v, expected only the limit", restored.Overrides)
+	}
+}
+
+func TestRestoreKeepsItsSeatsAndReadmitsNoFormerNode(t *testing.T) {
+	backup := newFileHistory(t).GetCurrent()
+	file := roletest.NewDeployment()
+	for index, node := range file.Nodes {
+		file.Nodes[index].PrepaidSeats *= 1000
+		if node.Role == config.RoleLedger || node.Name == "controller-1" {
+			file.Nodes[index].Name += "0"
+		}
+	}
+	file.Nodes = append(file.Nodes, config.Node{Name: "controller-1", Role: config.RoleAggregator})
+	restored, err := backup.BuildRestored(file, roletest.Start)
+	require.NoError(t, err)
+	isSeatChange := func(change string) bool { return strings.Contains(change, "prepaid_seats") }
+	if len(restored.DepartingNodes) > 0 || slices.ContainsFunc(restored.Changes, isSeatChange) {
+		t.Errorf("the restore has the departing nodes %v and the changes %q", restored.DepartingNodes, restored.Changes)
 	}
 }

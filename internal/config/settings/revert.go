@@ -38,7 +38,7 @@ func (d *Draft) RequireNoRevert(versions []*message.Settings, seenNumber uint64)
 	}
 	isRevert := d.matchReplacedValues(versions)
 	if seenNumber != 0 {
-		if isRevert, err = d.matchUnseenFields(findSeenVersion(versions, seenNumber)); err != nil {
+		if isRevert, err = d.matchUnseenFields(versions, findSeenVersion(versions, seenNumber)); err != nil {
 			return err
 		}
 	}
@@ -54,18 +54,22 @@ func (d *Draft) RequireNoRevert(versions []*message.Settings, seenNumber uint64)
 	return nil
 }
 
-// findSeenVersion returns the newest of versions up to number, or nil if number is outside their range.
+// findSeenVersion returns the one of versions that has the deployment of version number. It returns nil if number is outside
+// their range, or among those that a restore skipped.
 func findSeenVersion(versions []*message.Settings, number uint64) *message.Settings {
-	for _, version := range slices.Backward(versions) {
-		if version.Version <= number && number <= versions[len(versions)-1].Version {
-			return FindVersion(versions, version.Version)
-		}
+	index := slices.IndexFunc(versions, func(version *message.Settings) bool { return version.Version >= number })
+	switch {
+	case index >= 0 && versions[index].Version == number:
+		return FindVersion(versions, number)
+	case index > 0 && versions[index].PreviousVersion == 0:
+		return FindVersion(versions, versions[index-1].Version)
+	default:
+		return nil
 	}
-	return nil
 }
 
 // matchUnseenFields returns a test for the fields that have changed since seen. If seen is nil, any field may have.
-func (d *Draft) matchUnseenFields(seen *message.Settings) (func(config.Difference) bool, error) {
+func (d *Draft) matchUnseenFields(versions []*message.Settings, seen *message.Settings) (func(config.Difference) bool, error) {
 	if seen == nil {
 		return func(config.Difference) bool { return true }, nil
 	}
@@ -73,10 +77,18 @@ func (d *Draft) matchUnseenFields(seen *message.Settings) (func(config.Differenc
 	if err != nil {
 		return nil, err
 	}
-	unseen, err := d.listDifferences(deployment, d.base.Topology.Deployment)
-	return func(difference config.Difference) bool {
-		return slices.ContainsFunc(unseen, func(other config.Difference) bool { return difference.Overlaps(other.String()) })
-	}, err
+	// The comparison shows a scheduled cap that has come into force, and the descriptions a change that was undone.
+	differences, err := d.listDifferences(deployment, d.base.Topology.Deployment)
+	var unseen []string
+	for _, difference := range differences {
+		unseen = append(unseen, difference.String())
+	}
+	for _, version := range versions {
+		if version.Version > seen.Version {
+			unseen = append(unseen, version.Changes...)
+		}
+	}
+	return func(difference config.Difference) bool { return slices.ContainsFunc(unseen, difference.Overlaps) }, err
 }
 
 // matchReplacedValues returns a test for the values that a version, or a scheduled cap that is now in force, has replaced.

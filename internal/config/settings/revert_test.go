@@ -140,3 +140,21 @@ func TestFileThatAdoptsTheRunningCapMakesAVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestFileDoesNotRepeatAnEditThatWasRolledBack(t *testing.T) {
+	h := newFileHistory(t)
+	first := h.GetCurrentMessage()
+	mistype := func(d *config.Deployment) { d.Providers[0].PricePerGB /= 10 }
+	require.NoError(t, h.applyFile(1, mistype))
+	require.NoError(t, h.commit(func(draft *settings.Draft) error { return draft.RollBack(first) }))
+	requireRevertError(t, 1, h.applyFile(1, mistype))
+}
+
+func TestFileOfAVersionThatARestoreSkippedIsRefused(t *testing.T) {
+	h := newFileHistory(t)
+	restored, err := h.GetCurrent().BuildRestored(roletest.NewDeployment(), h.now)
+	require.NoError(t, err)
+	_, err = h.Apply(restored)
+	require.NoError(t, err)
+	requireRevertError(t, 2, h.applyFile(2, func(d *config.Deployment) { d.Budget.CapDollars *= 2 }))
+}

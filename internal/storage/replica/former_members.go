@@ -22,7 +22,7 @@ func (g *group) listPossibleSuccessors() []topology.NodeID {
 		answer := cmp.Or(g.recovery.answers[voter], g.recovery.previousAnswers[voter])
 		return answer != nil && !answer.Recovered
 	}
-	if g.log.getLastIndex() == 0 || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
+	if g.log.getLastIndex() == 0 || g.recovery.isRestored || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
 		return nil
 	}
 	return g.selectOthers(g.host.roleNodes)

@@ -32,6 +32,8 @@ type recovery struct {
 	source topology.NodeID
 	// copied is a newer log. It replaces the replica's own once the audit log holds its base.
 	copied *message.RecoveryAnswer
+	// isRestored is set if the replica has had a restored log, whose voters the operator chose.
+	isRestored bool
 }
 
 func (g *group) describeLog() *message.RecoveryAnswer {
@@ -124,7 +126,8 @@ func (g *group) tickRecovery() {
 
 func (g *group) startProbeRound() {
 	*g.recovery = recovery{nonce: g.host.random.Uint64(), expiresAt: g.host.uptime + probeRoundTimeout, copied: g.recovery.copied,
-		answers: map[topology.NodeID]*message.RecoveryAnswer{}, previousAnswers: g.recovery.answers,
+		isRestored: g.recovery.isRestored || g.log.restoredAt != 0,
+		answers:    map[topology.NodeID]*message.RecoveryAnswer{}, previousAnswers: g.recovery.answers,
 		conflicts: map[topology.NodeID]*message.RecoveryAnswer{}, unverified: map[topology.NodeID]*message.RecoveryAnswer{}}
 	g.sendProbes()
 }

@@ -75,3 +75,16 @@ func TestRestoreIntoARunningGroupChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredGroupDoesNotWaitForFormerMembers(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.commitEntries(20)
+	backup := c.backUp("A")
+	c.kill("ABC")
+	c.packets = nil
+	c.roleNodes = parseNames("ABCXY")
+	for _, name := range parseNames("ABC") {
+		c.restore(name, backup)
+	}
+	c.waitUntil("a leader", 5*clock.Second, func() bool { return c.findLeader(0) != "" })
+}
