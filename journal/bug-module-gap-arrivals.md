@@ -8,6 +8,7 @@ Found by independent model-run tests of real players and of the connectors.
 
 **Fix.** The module dates the last media request that a PoP answered, and asks for admission 14 s later. A retry, or a first request, at a new PoP that has never answered needs a new admission after 1 s.
 Covering only retries failed: in an outage of both PoPs, moves for a failing playlist kept Shaka Player admitted, and 4 arrived for a headroom of 2. Sleep counts, by `Date.now()`.
+Resuming players then waited for a dead PoP without headroom, which counted as working, while a recovered one counted as failing. They now probe the failing one.
 
 **Cost.** In an outage of all PoPs, players retry only as fast as admission tokens permit.
 

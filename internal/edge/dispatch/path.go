@@ -212,7 +212,7 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 		return false
 	case kind == moveJoin:
 		mayBePremium := c.Fresh || !d.AllowsStandardPop(c.now, report.Cohort)
-		needsProbe := c.now-max(view.probedAt, view.failingSince) >= joinProbeInterval
+		needsProbe := c.now-max(view.probedAt, view.failingSince) >= joinProbeInterval || d.isProbingResumption(c, view)
 		return (mayBePremium || !view.Premium) && (!view.isFailing || needsProbe || !d.hasWorkingPath(c, mayBePremium))
 	case view.Premium && !c.Fresh && !d.pops[report.Path].Premium:
 		return false
@@ -234,6 +234,18 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 		// An override or a failure may leave the previous path as the only one.
 		return (!view.isFailing || kind == moveProbe) && (!c.isReversal(pop) || kind == moveFailover || kind == moveDrain)
 	}
+}
+
+// isProbingResumption reports whether a player that resumes after errors should try view, which is failing. A dead PoP that
+// admits nobody shows no errors, and counts as working while a recovered one waits for traffic.
+func (d *Dispatcher) isProbingResumption(c *decision, view *popView) bool {
+	if c.Report.Flags&player.Resuming == 0 || c.Report.ErrorCount == 0 || c.now-view.probedAt < outageProbeInterval {
+		return false
+	}
+	return !slices.ContainsFunc(c.Lease.Pops, func(id uint32) bool {
+		pop := topology.PopID(id)
+		return !d.pops[pop].isFailing && !d.pops[pop].Premium && d.isReachable(c, pop) && d.tokens.GetMaxArrivalKbps(pop) >= c.channel.ladder[0]
+	})
 }
 
 // isReachable reports whether the session's manifest has pop, and the overrides allow it.
