@@ -186,12 +186,13 @@ export class Session {
       this.#steering?.connection.requestUrgentReport();
       this.#scheduleUpdate();
     }
-    if (this.#steering?.isRefused || !download.scheduleRetry(now, status, this.#completedAt)) {
+    const isRetried = !this.#steering?.isRefused && download.scheduleRetry(now, status, this.#completedAt);
+    if (!isRetried && !download.mayHaveExpired(now, status)) {
       this.#downloads.delete(download);
       download.attempt = undefined;
       return false;
     }
-    if (download.attempt?.transfer.hasDeliveredData) {
+    if (!isRetried || download.attempt?.transfer.hasDeliveredData) {
       this.#abandonDownload(download, true);
     } else {
       download.cancelAttempt();

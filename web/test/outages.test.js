@@ -125,6 +125,13 @@ for (const {type, status, othersSucceed, expectedMs} of /** @type {const} */ ([
   });
 }
 
+test('a segment that has expired during an outage is abandoned, with no error', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await failAttempts(page, request, 502, 30_000);
+  assert.deepEqual([await failAttempts(page, request, 404, 1500), request.outcome], [true, 'abandoned']);
+});
+
 test('in shadow mode a player leaves a failing PoP unasked', async (context) => {
   const page = await startSteeredSession(context);
   const request = await page.startRequest({bitrateKbps: 500});
