@@ -60,6 +60,7 @@ paths:
       responses:
         "101": {description: The connection is now a WebSocket.}
         "400": {description: The request is no WebSocket handshake., content: {text/plain: {}}}
+        "503": {$ref: "#/components/responses/Declined"}
         "403": {$ref: "#/components/responses/InvalidPlaybackToken"}
         "414": {$ref: "#/components/responses/Problem"}
   /v1/cmcd:
@@ -80,7 +81,7 @@ paths:
           application/cmcd: {}
           application/json: {}
       responses:
-        "204": {description: "The request was taken, even if its records were dropped."}
+        "204": {description: "The request was taken, even if its records were dropped, as those of an expired token may be."}
         "403": {$ref: "#/components/responses/InvalidPlaybackToken"}
         "413": {$ref: "#/components/responses/Problem"}
         "503": {$ref: "#/components/responses/Declined"}
@@ -337,7 +338,7 @@ components:
     InvalidCredential: {description: The bearer token is missing or invalid., content: {text/plain: {}}}
     WrongCredential: {description: The bearer token is of another kind., content: {text/plain: {}}}
     InvalidPlaybackToken: {description: "The playback token is missing, invalid or expired.", content: {text/plain: {}}}
-    Declined: {description: "The request has Steer-May-Decline, and the edge is starting, draining or cut off.", content: {text/plain: {}}}
+    Declined: {description: "The request has Steer-May-Decline, and the edge is starting, draining or cut off. Or the edge's settings are older than the session's, and it cannot answer; retry after Retry-After.", content: {text/plain: {}}}
   schemas:
     SessionID: {type: string, pattern: "^[0-9a-f]{16}$"}
     SteeringManifest:

@@ -1,6 +1,7 @@
 package popagent
 
 import (
+	"errors"
 	"testing"
 
 	"kiwara.example/steer/internal/config/settings"
@@ -98,12 +99,7 @@ func TestPopThatIsDeclaredAgainNeedsATakeover(t *testing.T) {
 func TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows(t *testing.T) {
 	f := newHandoverFixture(t)
 	f.agent, f.outbox = f.startAgent("agent-2")
-	deployment := roletest.NewDeployment()
-	deployment.Nodes[6].Pops, deployment.Nodes[6].StandbyPops = []string{"cobalt-1"}, []string{"alpha-1"}
-	deployment.Nodes[7].Pops = []string{"alpha-1", "bravo-1"}
-	swapped := settings.NewInitial(deployment)
-	swapped.Version = 2
-	f.agent.Reconfigure(f.now, swapped)
+	f.agent.Reconfigure(f.now, newSwappedSettings())
 	f.reportFor(30, 100)
 	if f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
 		t.Error("admitted a viewer from a report that the former primary may take for its own")
@@ -111,4 +107,27 @@ func TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows(t *testing.T) 
 	f.agent.Receive(f.now, "agent-1", &message.AgentHeartbeat{SettingsVersion: 2})
 	f.reportFor(1, 100)
 	f.requireAdmissionBlock()
+}
+
+// newSwappedSettings returns the version after newStandbySettings, in which the agents of alpha-1 have exchanged their roles.
+func newSwappedSettings() *settings.Settings {
+	deployment := roletest.NewDeployment()
+	deployment.Nodes[6].Pops, deployment.Nodes[6].StandbyPops = []string{"cobalt-1"}, []string{"alpha-1"}
+	deployment.Nodes[7].Pops = []string{"alpha-1", "bravo-1"}
+	swapped := settings.NewInitial(deployment)
+	swapped.Version = 2
+	return swapped
+}
+
+func TestNewPrimaryThatRestartsStillWaitsUntilTheOtherAgentKnows(t *testing.T) {
+	f := newFixture(t)
+	env, _ := roletest.NewEnvironment("agent-2", 2)
+	env.Settings = newSwappedSettings()
+	f.agent = New(env)
+	f.reportFor(30, 100)
+	var violation error
+	if f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
+		violation = errors.New("admitted a viewer from a report that the former primary may take for its own")
+	}
+	require.ExpectedFailure(t, "restart-after-exchanged-roles", violation)
 }
