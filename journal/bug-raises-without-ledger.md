@@ -10,5 +10,8 @@ freeze.
 
 **Cost.** A cut during a ledger outage lasts until its end; `TestQualityHoldsWithoutTheLedger` still passes. Sockets get a renewal every 4 s meanwhile.
 
+That includes the cut at the end of a budget window. In `field/budget-partition` at 4,000 viewers, another model-run test measured 2,303 kbit/s and 75% of the cap
+after this change, and 2,759 kbit/s and 87% on a8c4d8d.
+
 **Tests.** `TestCeilingNeitherRisesNorFallsWhileItMayNotRise`, `TestPlayerThatTakesNoCeilingMovesToNoCostlierPopWithoutALedger`,
 `TestLossOfTheLedgerCutsNoSessionOnAPremiumPop`.

@@ -7,6 +7,9 @@ An independent model-run test of the edges killed an edge in a freeze.
 **Fix.** The public address leaves connections waiting until a pop-agent and a peer have answered, for at most 2 s. Pop-agents now repeat the clocks that they
 know once a second, for edges that cannot reach each other.
 
+A load run then showed a second cut: the adoptions exceeded the prepaid allowance, and the throttle lowered sessions that polled again before the ledger
+had answered. An edge with only that allowance now leaves a recent grant alone while no ceiling may rise.
+
 **Cost.** An edge without a peer that answers starts to serve 2 s later.
 
-**Tests.** `TestStartingEdgeDatesGrantsOnceItHasItsPeersClocks`.
+**Tests.** `TestStartingEdgeDatesGrantsOnceItHasItsPeersClocks`, `TestEdgeWithOnlyItsPrepaidAllowanceCutsNoRecentGrantForAdoptions`.

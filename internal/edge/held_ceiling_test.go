@@ -227,3 +227,23 @@ func TestLossOfTheLedgerCutsNoSessionOnAPremiumPop(t *testing.T) {
 		t.Errorf("the ceiling is %d kbit/s, expected 2000", kbps)
 	}
 }
+
+func TestEdgeWithOnlyItsPrepaidAllowanceCutsNoRecentGrantForAdoptions(t *testing.T) {
+	f := newFixture(1)
+	f.edge.Receive(f.now, "edge-2", &message.EdgeHealth{Clock: 7})
+	f.advance(clock.Second)
+	reports := make([]player.Report, 2000)
+	for index := range reports {
+		report := &reports[index]
+		*report = f.buildPlayingReport(uint64(index))
+		report.Held = player.Grant{Kbps: 3000, CeilingUntil: f.now - 4*clock.Second, ReducedUntil: f.now + clock.Minute, IdleUntil: f.now + clock.Hour, Clock: 7}
+		first := f.exchange(*report)
+		report.Held, report.HeldIssuedAt, report.ElapsedMs = first.Ceiling, first.IssuedAt, 500
+	}
+	f.advance(clock.Second / 2)
+	for _, report := range reports[:100] {
+		if kbps := f.exchange(report).Ceiling.Kbps; report.Held.Kbps != 2000 || kbps != 0 && kbps != 2000 {
+			t.Fatalf("the first grant has %d kbit/s and the second %d, expected no cut from 2000", report.Held.Kbps, kbps)
+		}
+	}
+}

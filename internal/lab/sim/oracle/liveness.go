@@ -77,7 +77,10 @@ func (o *Oracle) expectFreshDecisions(healedAt clock.Millis) {
 		}
 	})
 	reportInterval := clock.FromDuration(o.simulation.Scenario.Player.ReportInterval)
-	watcher := &measurementWatcher{Oracle: o, healedAt: healedAt, from: healedAt + reportInterval, sentAt: map[uint64]clock.Millis{}, isMeasured: map[topology.CohortID]bool{}}
+	watcher := &measurementWatcher{
+		Oracle: o, healedAt: healedAt, from: healedAt + reportInterval,
+		sentAt: map[uint64]clock.Millis{}, estimatesKbps: map[uint64]uint32{}, isMeasured: map[topology.CohortID]bool{},
+	}
 	watcher.onFirst = func(id topology.CohortID, sentAt clock.Millis) {
 		deadline := healedAt + o.getDecisionTimeout()
 		if o.simulation.Scenario.Conditions != nil || sentAt > healedAt+2*reportInterval {

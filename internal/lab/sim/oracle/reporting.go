@@ -16,9 +16,11 @@ type measurementWatcher struct {
 	// healedAt is the end of the last fault, and from the earliest time of a measurement that counts.
 	healedAt, from clock.Millis
 	// sentAt has the last message of each session since healedAt.
-	sentAt     map[uint64]clock.Millis
-	isMeasured map[topology.CohortID]bool
-	onFirst    func(cohort topology.CohortID, sentAt clock.Millis)
+	sentAt map[uint64]clock.Millis
+	// estimatesKbps has each session's last throughput estimate.
+	estimatesKbps map[uint64]uint32
+	isMeasured    map[topology.CohortID]bool
+	onFirst       func(cohort topology.CohortID, sentAt clock.Millis)
 }
 
 func (w *measurementWatcher) observeRequest(exchange *engine.Exchange) {
@@ -34,7 +36,12 @@ func (w *measurementWatcher) observeRequest(exchange *engine.Exchange) {
 	}
 	for index := range exchange.Polls {
 		poll := &exchange.Polls[index]
-		isMeasured := poll.Measurement.Flags&player.HasBuffer != 0 || hasEstimateOfOnePath(origin+exchange.SentAt, poll)
+		// A repeated estimate is no new measurement: its player may have paused long ago.
+		isNewEstimate := poll.EstimateKbps != w.estimatesKbps[poll.State.Session]
+		if poll.Source != polling.FromGate {
+			w.estimatesKbps[poll.State.Session] = poll.EstimateKbps
+		}
+		isMeasured := poll.Measurement.Flags&player.HasBuffer != 0 || isNewEstimate && hasEstimateOfOnePath(origin+exchange.SentAt, poll)
 		if poll.Source != polling.FromGate && w.canDate(poll.State.Session, exchange.SentAt) && isMeasured {
 			w.recordMeasurement(poll.State.Cohort, exchange.SentAt)
 		}
