@@ -7,6 +7,7 @@ even minutes into their own incident. The summary could be the text of another P
 
 **Fix.** A relapse is a new entry with its own start. A brief estimate beside a longer fault names nobody. Only findings without an incident confirm each other. Disks have their own category.
 Seeds 3 and 4 of the new test dated a brownout 20 s late, because it showed as `pop_failing` in between. Both kinds now count toward the same 30 s.
+A first version also hid the true brownouts of `frozen-reports`, whose estimates stay low for only 10 to 27 s at a time. So three findings that begin together are always named.
 
 **Cost.** A second PoP of a running incident is named up to 30 s late. Slow disks and the elections that they cause are two incidents.
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/admin/status"
+	"kiwara.example/steer/internal/base/sliceutil"
 )
 
 // Incident is a group of related findings.
@@ -103,9 +104,16 @@ func (i *Incident) isSideEffect(entry Entry) bool {
 		case !otherRule.isVolatile:
 			return isLonger || other.Kind == i.Cause
 		default:
-			return isLonger && (rule.isEstimate || !entry.ResolvedAt.IsZero() && entry.Since.Sub(other.Since) > minVolatileDuration)
+			return isLonger && !i.isCorrelated(entry) && (rule.isEstimate || !entry.ResolvedAt.IsZero() && entry.Since.Sub(other.Since) > 2*defaultMinDuration)
 		}
 	})
+}
+
+// isCorrelated reports whether entry began together with enough others of its kind for them to confirm each other.
+func (i *Incident) isCorrelated(entry Entry) bool {
+	return sliceutil.CountMatches(i.Entries, func(other Entry) bool {
+		return other.Kind == entry.Kind && other.Since.Sub(entry.Since).Abs() <= defaultMinDuration
+	}) >= status.MinCorrelatedCount
 }
 
 // findCause returns the kind whose entries have lasted longest in total. It is a symptom only if all kinds are.

@@ -1,10 +1,18 @@
 package incident
 
-import "time"
+import (
+	"time"
+
+	"kiwara.example/steer/internal/admin/status"
+)
+
+// maxKindChangeGap is the time in which viewers return to a PoP whose requests failed, and lower its estimate again.
+const maxKindChangeGap = 15 * time.Second
 
 // run is a series of consecutive views that confirm an entry.
 type run struct {
 	first, last time.Time
+	kind        status.FindingKind
 	// startedAt is the entry's own start, which may precede first, unless that belongs to an earlier run.
 	startedAt time.Time
 }
@@ -30,13 +38,14 @@ func (t *Tracker) updateRuns(now time.Time, observations []observation) {
 			continue
 		}
 		current := runs[observed.entry.getRunKey()]
-		if current.last.IsZero() || !current.last.Equal(t.observedAt) {
+		isChangeOfKind := observed.entry.Kind != current.kind && now.Sub(current.last) < maxKindChangeGap
+		if current.last.IsZero() || !current.last.Equal(t.observedAt) && !isChangeOfKind {
 			current.first, current.startedAt = now, now
 			if observed.entry.Since.After(current.last) {
 				current.startedAt = observed.entry.Since
 			}
 		}
-		current.last = now
+		current.last, current.kind = now, observed.entry.Kind
 		runs[observed.entry.getRunKey()] = current
 	}
 	t.runs, t.observedAt = runs, now

@@ -160,8 +160,7 @@ func (t *Tracker) findRelatedIncident(category string, entry *Entry) (related *I
 		canReopen := !rules[entry.Kind].isSymptom || rules[incident.Cause].isSymptom || incident.IsOpen()
 		isContinued := func(earlier Entry) bool {
 			hasSameSubject := category == incident.Category && entry.Name != "" && earlier.Name == entry.Name
-			isRecent := earlier.ResolvedAt.IsZero() || entry.Since.Sub(earlier.ResolvedAt) <= groupingWindow
-			return (hasSameSubject || earlier.getKey() == entry.getKey()) && isRecent && !incident.isSideEffect(earlier)
+			return (hasSameSubject || earlier.getKey() == entry.getKey()) && !incident.isSideEffect(earlier)
 		}
 		if canReopen && slices.ContainsFunc(incident.Entries, isContinued) {
 			return incident, true

@@ -60,6 +60,20 @@ func TestBriefRelapsesOfAHealthyPopAreNotBlamed(t *testing.T) {
 	}
 }
 
+func TestPopsThatUnderdeliverTogetherStayNamedBesideALongerFault(t *testing.T) {
+	f := newTrackerFixture(t)
+	f.topology.Deployment.Pops[1].Provider, f.topology.Deployment.Pops[2].Provider = "alpha", "alpha"
+	var findings []status.Finding
+	for _, pop := range f.topology.Pops[:3] {
+		findings = append(findings, f.newFinding("pop_underdelivers", pop.Name))
+	}
+	f.advanceSeconds(25, findings...)
+	f.advanceSeconds(200, findings[0])
+	if incidents := f.advanceSeconds(10, findings...); len(incidents) != 1 || len(incidents[0].listFailedNames()) != 3 {
+		t.Errorf("incidents %+v, expected one about 3 PoPs", incidents)
+	}
+}
+
 func TestLossOfControllersIsNotFiledUnderSlowDisks(t *testing.T) {
 	f := newTrackerFixture(t)
 	disks := f.newFinding("disk_slow", "controller-1", "controller-2", "controller-3", "ledger-1")
