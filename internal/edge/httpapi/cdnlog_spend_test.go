@@ -94,6 +94,19 @@ func TestFormerHostCountsAtAnEdgeThatNeverHadIt(t *testing.T) {
 	expectEqual(t, "bytes", v.sumLoggedBytes(popPremium), 21)
 }
 
+func TestEqualLinesInTwoBodiesAreDistinctRequests(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	first, second := v.buildLogEntry(http.StatusOK, ""), v.buildLogEntry(http.StatusOK, "")
+	second.RequestID++
+	v.deliverLog(logtest.BuildDelivery("nginx", "", []logtest.Entry{first}))
+	v.deliverLog(logtest.BuildDelivery("nginx", "", []logtest.Entry{second}))
+	var violation error
+	if actual := v.sumLoggedBytes(popA); actual != int64(first.ByteCount+second.ByteCount) {
+		violation = fmt.Errorf("two requests of %d bytes count as %d", first.ByteCount, actual)
+	}
+	require.ExpectedFailure(t, "equal-lines-in-two-posts", violation)
+}
+
 func TestLogOfAPopOfNewerSettingsIsDeferred(t *testing.T) {
 	v := newFixture(t).startPlaying(popA)
 	state, _ := v.server.tokens.Verify([]byte(v.token))
