@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -118,4 +119,17 @@ func TestLedgersKeepTheSameRecordOfAnEndedIncident(t *testing.T) {
 	if a, b := first.advanceSeconds(1), second.advanceSeconds(1); !reflect.DeepEqual(a, b) {
 		t.Errorf("the ledgers have %+v and %+v", a, b)
 	}
+}
+
+func TestFailureOfAllProvidersAtOnceIsOneIncident(t *testing.T) {
+	f := newTrackerFixture(t)
+	var findings []status.Finding
+	for _, pop := range f.topology.Pops {
+		findings = append(findings, f.newFinding("pop_failing", pop.Name))
+	}
+	var violation error
+	if incidents := f.advanceSeconds(40, findings...); len(incidents) != 1 {
+		violation = fmt.Errorf("%d incidents, expected 1", len(incidents))
+	}
+	require.ExpectedFailure(t, "incidents-by-provider", violation)
 }
