@@ -6,7 +6,8 @@ Found by an independent model-run test of the demo.
 
 **Cause.** The module had held a segment request through the outage. The segment had expired, and its 404 went to the player.
 
-**Fix.** A segment request that is over 10 s old and ends with 404 or 410 is abandoned, so the player chooses again. The 404 of a new request still reaches it.
+**Fix.** A segment request that is over 10 s old and ends with 404 or 410 is abandoned, so the player chooses again. That alone failed in 2 runs of 3, because Shaka Player
+repeats an abandoned prefetch. The same now applies to any missing segment in the next 5 s.
 
 **Cost.** None.
 

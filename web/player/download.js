@@ -6,7 +6,6 @@ const MAX_CLIENT_ERROR_COUNT = 3;
 // These can also be about the PoP, as after a wrong signing key or firewall rule, so they leave time for a move.
 const REFUSAL_STATUSES = [401, 403];
 const MISSING_STATUSES = [404, 410];
-const MIN_EXPIRY_AGE_MS = 10_000;
 const TRANSIENT_CLIENT_STATUSES = [408, 429];
 // The retries of a resource that fails while others are served, or that is refused. Playback can do without the type 'other'.
 const MAX_RESOURCE_ERROR_COUNT = 20;
@@ -55,13 +54,9 @@ export class Download {
     return Boolean(this.attempt?.isHung) || (this.retryAt > 0 && !this.attempt?.loadedBytes);
   }
 
-  /**
-   * Reports whether status may only mean that the segment has left the live window while its request waited.
-   * @param {number} now
-   * @param {number} status
-   */
-  mayHaveExpired(now, status) {
-    return ['video', 'audio'].includes(this.request.type) && MISSING_STATUSES.includes(status) && now - this.requestedAt >= MIN_EXPIRY_AGE_MS;
+  /** @param {number} status */
+  isMissingSegment(status) {
+    return ['video', 'audio'].includes(this.request.type) && MISSING_STATUSES.includes(status);
   }
 
   cancelAttempt() {

@@ -10,6 +10,10 @@ import {Steering} from './steering.js';
 const UPDATE_INTERVAL_MS = 100;
 // A session in the background keeps its connection for this long after a media request, as between an interstitial's segments.
 const BACKGROUND_REPORTING_MS = 10_000;
+// A segment can leave the live window while its request waits this long. Its error is then kept from the player, as are those
+// of the next seconds: Shaka Player repeats an abandoned prefetch before it chooses another segment.
+const MIN_EXPIRY_AGE_MS = 10_000;
+const EXPIRY_RECOVERY_MS = 5000;
 const PARTIAL_CONTENT_STATUS = 206;
 
 export class Session {
@@ -25,6 +29,7 @@ export class Session {
   /** @type {Map<string, number>} The time of the first request of each type that has failed since the last success or move. */
   #failingSinceByType = new Map();
   #completedAt = -Infinity;
+  #expiredAt = -Infinity;
   /** Whether a media request has been sent since the last admission or move. */
   #hasRequestedMedia = false;
   /** The player has not loaded this session, or has unloaded it. */
@@ -187,7 +192,11 @@ export class Session {
       this.#scheduleUpdate();
     }
     const isRetried = !this.#steering?.isRefused && download.scheduleRetry(now, status, this.#completedAt);
-    if (!isRetried && !download.mayHaveExpired(now, status)) {
+    if (download.isMissingSegment(status) && now - download.requestedAt >= MIN_EXPIRY_AGE_MS) {
+      this.#expiredAt = now;
+    }
+    const mayHaveExpired = download.isMissingSegment(status) && now - this.#expiredAt < EXPIRY_RECOVERY_MS;
+    if (!isRetried && !mayHaveExpired) {
       this.#downloads.delete(download);
       download.attempt = undefined;
       return false;

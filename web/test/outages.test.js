@@ -130,6 +130,9 @@ test('a segment that has expired during an outage is abandoned, with no error', 
   const request = await page.startRequest({bitrateKbps: 500});
   await failAttempts(page, request, 502, 30_000);
   assert.deepEqual([await failAttempts(page, request, 404, 1500), request.outcome], [true, 'abandoned']);
+  assert.ok(await failAttempts(page, await page.startRequest({bitrateKbps: 500}), 404, 1500), 'a repetition at once');
+  await page.advance(5000);
+  assert.equal(await failAttempts(page, await page.startRequest({bitrateKbps: 500}), 404, 1500), false);
 });
 
 test('in shadow mode a player leaves a failing PoP unasked', async (context) => {
