@@ -11,6 +11,9 @@ checked as one change of the backup's.
 **Fix.** A restored replica asks no other nodes, since the operator chose its voters and its log halts. The backup's former ledgers are not departing. Seats stay as the settings
 have them, and roles are not compared across skipped versions.
 
+A removed ledger that still ran also split the history in 4 of 11 restores. A restored replica that had copied another voter's log no longer knew that it was restored, and then
+copied the removed ledger's longer log. It now remembers that until its recovery ends.
+
 **Cost.** An edge that only the file has gets no seats until the file is applied.
 
-**Tests.** `TestRestoreKeepsItsSeatsAndReadmitsNoFormerNode`, `TestRestoredGroupDoesNotWaitForFormerMembers`.
+**Tests.** `TestRestoreKeepsItsSeatsAndReadmitsNoFormerNode`, `TestRestoredGroupDoesNotWaitForFormerMembers`, `TestRestoredGroupCopiesNoLogOfAFormerMember`.

@@ -112,6 +112,10 @@ func (s *server) resumeLedger(ctx context.Context, request ResumeRequest) (isRes
 		err = s.waitForLedger(ctx, (*ledger.Ledger).RequireRunning)
 		s.host.Do(func(_ clock.Millis, n *node.Node) { isResumed = getLedger(n).GetHalt() == nil })
 	}
+	// A leader that has just lost its quorum would pass the checks above.
+	if err == nil {
+		err = s.confirmLeadership(ctx)
+	}
 	if err != nil {
 		err = fmt.Errorf("ledger: %w", err)
 	}

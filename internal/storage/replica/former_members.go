@@ -22,7 +22,8 @@ func (g *group) listPossibleSuccessors() []topology.NodeID {
 		answer := cmp.Or(g.recovery.answers[voter], g.recovery.previousAnswers[voter])
 		return answer != nil && !answer.Recovered
 	}
-	if g.log.getLastIndex() == 0 || g.recovery.isRestored || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
+	// The operator chose the voters of a restored log.
+	if g.log.getLastIndex() == 0 || g.recovery.restoredAt != 0 || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
 		return nil
 	}
 	return g.selectOthers(g.host.roleNodes)

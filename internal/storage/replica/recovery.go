@@ -32,8 +32,8 @@ type recovery struct {
 	source topology.NodeID
 	// copied is a newer log. It replaces the replica's own once the audit log holds its base.
 	copied *message.RecoveryAnswer
-	// isRestored is set if the replica has had a restored log, whose voters the operator chose.
-	isRestored bool
+	// restoredAt is that of a restored log that the replica has had, even if it has since copied a voter's continuation of it.
+	restoredAt clock.Millis
 }
 
 func (g *group) describeLog() *message.RecoveryAnswer {
@@ -126,7 +126,7 @@ func (g *group) tickRecovery() {
 
 func (g *group) startProbeRound() {
 	*g.recovery = recovery{nonce: g.host.random.Uint64(), expiresAt: g.host.uptime + probeRoundTimeout, copied: g.recovery.copied,
-		isRestored: g.recovery.isRestored || g.log.restoredAt != 0,
+		restoredAt: max(g.recovery.restoredAt, g.log.restoredAt),
 		answers:    map[topology.NodeID]*message.RecoveryAnswer{}, previousAnswers: g.recovery.answers,
 		conflicts: map[topology.NodeID]*message.RecoveryAnswer{}, unverified: map[topology.NodeID]*message.RecoveryAnswer{}}
 	g.sendProbes()

@@ -123,5 +123,6 @@ func (l *raftLog) restore(source RestoreSource, now clock.Millis) {
 // isSurvivor reports whether this replica is restored, and answer is from one that has kept its log instead. Unless a
 // quorum has, that log may lack committed entries, as a backup does, but it has no halt.
 func (g *group) isSurvivor(answer *message.RecoveryAnswer) bool {
-	return answer.State.RestoredAtMs == 0 && answer.LastIndex > 0 && answer.State.ContinuedRestoreMs < int64(g.log.restoredAt)
+	restoredAt := max(g.log.restoredAt, g.recovery.restoredAt)
+	return answer.State.RestoredAtMs == 0 && answer.LastIndex > 0 && answer.State.ContinuedRestoreMs < int64(restoredAt)
 }

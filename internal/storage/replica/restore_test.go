@@ -88,3 +88,26 @@ func TestRestoredGroupDoesNotWaitForFormerMembers(t *testing.T) {
 	}
 	c.waitUntil("a leader", 5*clock.Second, func() bool { return c.findLeader(0) != "" })
 }
+
+func TestRestoredGroupCopiesNoLogOfAFormerMember(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.commitEntries(20)
+	backup := c.backUp("A")
+	c.commitEntries(5)
+	formerLog := c.getReplica("A").describeLog()
+	c.kill("ABC")
+	c.packets = nil
+	for _, name := range parseNames("ABC") {
+		c.restore(name, backup)
+	}
+	// B has copied the log of a voter that finished its recovery, and has not finished its own.
+	g := c.getReplica("B")
+	g.startProbeRound()
+	continued := g.describeLog()
+	continued.State.RestoredAtMs = 0
+	continued.Entries = g.log.encodeEntries(g.log.base.Index + 1)
+	g.adoptLog(continued)
+	if g.screenAnswer("X", formerLog) {
+		t.Error("the restored replica may copy a log that lacks the halt")
+	}
+}
