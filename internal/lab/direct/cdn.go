@@ -139,7 +139,7 @@ func (c *Client) takeGatePush(text string, pop topology.PopID) error {
 	return nil
 }
 
-// shipLog does not retry, because the lines would be stale.
+// shipLog does not retry, because the lines would be stale. They count no bytes, since the simulated PoPs have meters.
 func (c *Client) shipLog(target *edgeTarget, records []polling.Record) {
 	var lines []byte
 	for index := range records {
@@ -149,7 +149,7 @@ func (c *Client) shipLog(target *edgeTarget, records []polling.Record) {
 			status = http.StatusServiceUnavailable
 		}
 		lines = c.tokens.AppendSigned(append(lines, `{"token":"`...), &records[index].State)
-		lines = fmt.Appendf(lines, `","time":%.3f,"pop":%q,"status":%d,"cmcd":"%s"}`+"\n",
+		lines = fmt.Appendf(lines, `","time":%.3f,"pop":%q,"status":%d,"bytes":0,"cmcd":"%s"}`+"\n",
 			float64(m.At)/1000, c.Topology.Pops[m.Path].Name, status, url.PathEscape(string(client.FormatCMCD(m))))
 	}
 	_, body, err := c.callEdge(target, c.logShipper, target.baseURL+httpapi.CDNLogsPath, lines, http.StatusOK)

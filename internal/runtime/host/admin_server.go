@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -105,8 +106,13 @@ func (t *connectionTable) unlinkConnection(connection net.Conn) {
 }
 
 func (h *Host) mountProfiler() {
+	credentials := []pki.Credential{pki.Admin}
+	// An edge need not see the admin token, and the token that it does see reads no other role's memory.
+	if h.Self.Role == config.RoleEdge {
+		credentials = append(credentials, pki.NodeAPI)
+	}
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		h.Admin.Handle("GET /debug/pprof/"+path, h.Secrets.RequireToken(handler, pki.NodeAPI, pki.Admin))
+		h.Admin.Handle("GET /debug/pprof/"+path, h.Secrets.RequireToken(handler, credentials...))
 	}
 }
 
