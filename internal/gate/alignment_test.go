@@ -65,3 +65,22 @@ func TestPlaylistOfAModuleIsNotRewritten(t *testing.T) {
 		f.expectEqual("playlist", f.listURIs(), "[init.mp4 1.m4s 2.m4s]")
 	})
 }
+
+func TestPlaylistStaysRewrittenWhileAnEncoderLags(t *testing.T) {
+	for _, lateKbps := range []int64{300, 1500} {
+		// The second sequence exceeds the window of 5 segments.
+		for _, lags := range [][]int{{3, 4, 0}, {0, 3, 8, 0}} {
+			runGate(t, false, func(f *fixture) {
+				f.ceilingRung = 0
+				for step, lag := range lags {
+					last := 20 + 10*step
+					f.publishPlaylists(last-4, last)
+					f.publishPlaylist(lateKbps, last-4-lag, last-lag)
+					uris := f.listURIs()
+					f.expectEqual(fmt.Sprintf("lowest rendition's URIs in %v", uris), strings.Count(fmt.Sprint(uris), "../300/"), len(uris))
+					f.expectEqual("the playlist has segments", len(uris) > 0, lag < 5)
+				}
+			})
+		}
+	}
+}

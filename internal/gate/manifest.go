@@ -20,6 +20,8 @@ type listing struct {
 	Switches []ceilingSwitch
 	// NextSequence is the media sequence number of the first segment that no playlist has listed.
 	NextSequence int64
+	// EqualNumbering has the pairs of a requested and a lower rung whose playlists have had equal numbers.
+	EqualNumbering [][2]int
 }
 
 type ceilingSwitch struct{ FirstSequence, CeilingKbps int64 }
@@ -108,7 +110,7 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 			if lowerStatus != statusOK || err != nil {
 				return statusBadGateway, ""
 			}
-			if !lowerPlaylists[rung].AlignWith(playlist) {
+			if !e.alignPlaylist(lowerPlaylists[rung], rung, playlist) {
 				// Nothing says which segments are the same, so only the bucket limits the player.
 				return statusOK, body
 			}
@@ -130,4 +132,19 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 		playlist.AdvanceWindow(lower)
 	}
 	return statusOK, playlist.Format()
+}
+
+// alignPlaylist gives lower, the playlist of rung, the numbering of requested, and reports whether it could. Numbers that
+// were equal once still are, however far an encoder lags.
+func (e *exchange) alignPlaylist(lower *hls.MediaPlaylist, rung int, requested *hls.MediaPlaylist) bool {
+	firstSequence := lower.FirstSequence
+	isAligned := lower.AlignWith(requested)
+	state := e.lockState()
+	defer e.unlockState()
+	pair := [2]int{e.route.rung, rung}
+	wasEqual := slices.Contains(state.Listing.EqualNumbering, pair)
+	if isAligned && !wasEqual && lower.FirstSequence == firstSequence {
+		state.Listing.EqualNumbering = append(state.Listing.EqualNumbering, pair)
+	}
+	return isAligned || wasEqual
 }

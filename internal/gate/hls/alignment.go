@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// maxPublicationLag is the number of segments by which a packager's playlists of one stream can differ at one instant.
+// maxPublicationLag is the number of segments by which two playlists with equal numbering may differ without an overlap.
 const maxPublicationLag = 2
 
 // dateLayouts are the forms of EXT-X-PROGRAM-DATE-TIME. ffmpeg writes the second.
@@ -53,7 +53,8 @@ func (p *MediaPlaylist) findOffset(other *MediaPlaylist) (offset int64, found bo
 		}
 	}
 	lag := p.GetEndSequence() - other.GetEndSequence()
-	return 0, max(lag, -lag) <= maxPublicationLag || p.FirstSequence == other.FirstSequence
+	overlaps := max(p.FirstSequence, other.FirstSequence) <= min(p.GetEndSequence(), other.GetEndSequence())
+	return 0, overlaps || max(lag, -lag) <= maxPublicationLag
 }
 
 // AlignWith renumbers the segments of p so that each has the media sequence number of the same instant in other, a playlist
