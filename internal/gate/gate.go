@@ -161,6 +161,10 @@ func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, r
 	} else if err != nil {
 		return refuseArrival()
 	}
+	if channel := e.getChannel(); channel != e.route.stream.Channel {
+		// A new session had no channel by which to choose among the routes of a shared file.
+		e.route, e.numbers = g.Routes.findRoute(e.path, channel)
+	}
 	if e.getChannel() != e.route.stream.Channel {
 		return refuse(statusForbidden, "the playback token is for another channel")
 	}

@@ -81,6 +81,9 @@ type route struct {
 	// ladder is nil unless track is video, and then ladder[rung] is track.
 	ladder []Track
 	rung   int
+	// digitCount is the number of literal digits in the pattern.
+	digitCount int
+	isKey      bool
 }
 
 func (r *route) isManifest() bool { return r.kind == kindManifest || r.kind == kindPlaylist }
@@ -106,7 +109,8 @@ func findRung(ladder []Track, ceilingKbps int64) int {
 
 // Routes is the index of one or more stream maps.
 type Routes struct {
-	// byShape is keyed by getShape, so a look-up tries only the patterns that differ in their numbers.
+	// byShape is keyed by getShape, so a look-up tries only the patterns that differ in their numbers. Those with more
+	// literal digits come first, because s_1*.ts also matches the files of s_10*.ts.
 	byShape map[string][]route
 }
 
@@ -158,7 +162,7 @@ func (r *Routes) addStream(stream *Stream) error {
 		err = errors.Join(err, r.addTrack(route{stream: stream, track: &stream.Others[index]}))
 	}
 	for _, pattern := range stream.Keys {
-		err = errors.Join(err, r.addTrack(route{stream: stream, track: &Track{Init: pattern}}))
+		err = errors.Join(err, r.addTrack(route{stream: stream, track: &Track{Init: pattern}, isKey: true}))
 	}
 	return err
 }
@@ -180,13 +184,16 @@ func (r *Routes) addPattern(pattern string, target route) (err error) {
 	}
 	target.pattern, err = regexp.Compile("^" + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\`+Wildcard, `([0-9]+)`) + "$")
 	shape := getShape(pattern)
+	target.digitCount = len(pattern) - len(shape) - strings.Count(pattern, Wildcard)
 	isNumbered := !target.isManifest() && strings.Contains(pattern, Wildcard)
 	for _, other := range r.byShape[shape] {
-		if err == nil && other.stream.Channel != target.stream.Channel && other.pattern.String() == target.pattern.String() && isNumbered {
+		isExclusive := isNumbered && (!target.isKey || !other.isKey)
+		if err == nil && other.stream.Channel != target.stream.Channel && other.pattern.String() == target.pattern.String() && isExclusive {
 			return fmt.Errorf("the channels %q and %q both have the files %q; correct the pattern of one", other.stream.Channel, target.stream.Channel, pattern)
 		}
 	}
 	r.byShape[shape] = append(r.byShape[shape], target)
+	slices.SortStableFunc(r.byShape[shape], func(a, b route) int { return b.digitCount - a.digitCount })
 	return err
 }
 

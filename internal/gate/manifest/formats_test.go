@@ -68,7 +68,7 @@ func TestStreamMapHasTheKeysOfThePop(t *testing.T) {
 		t.Errorf("the error for a substitution is %v", err)
 	}
 	expectInOrder(t, stream.BuildManifest(Steering{Path: "/steered/ch1.m3u8"}), `URI="../ch1/session.key"`)
-	for uri, expected := range map[string]string{"/keys/8.key": "not relative", "keys/f3a.key": "differ in more than decimal numbers"} {
+	for uri, expected := range map[string]string{"/keys/8.key": "<nil>", "keys/f3a.key": "differ in more than decimal numbers"} {
 		addPlaylist(root, "a.m3u8", formatKey("keys/7.key"), "a7.ts", formatKey(uri), "a8.ts")
 		if err := readStream(t, root).keyErr; !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("the error for %s is %v, expected %q", uri, err, expected)
@@ -180,6 +180,22 @@ func TestSubstitutionNeedsOneTimescale(t *testing.T) {
 		}
 		if _, err := readStream(t, root).CheckSegments(); (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "timescale") {
 			t.Errorf("the error for the timescale %d is %v", timescale, err)
+		}
+	}
+}
+
+func TestRenditionWhoseNameExtendsAnotherIsRefusedIfTheirFilesAreAmbiguous(t *testing.T) {
+	for _, test := range []struct {
+		higherName, numberFormat string
+		isAmbiguous              bool
+	}{{"s_10", "%d", false}, {"s_11", "%d", true}, {"s_10", "%03d", true}} {
+		root := newRoot("#EXTM3U\n" + formatVariants("", "s_1.m3u8", test.higherName+".m3u8"))
+		for _, name := range []string{"s_1", test.higherName} {
+			addPlaylist(root, name+".m3u8", fmt.Sprintf(name+test.numberFormat+".ts", 0), fmt.Sprintf(name+test.numberFormat+".ts", 1))
+		}
+		_, err := Read(root, "ch1/in")
+		if (err != nil) != test.isAmbiguous || err != nil && !strings.Contains(err.Error(), "cannot tell") {
+			t.Errorf("%+v gives the error %v", test, err)
 		}
 	}
 }

@@ -15,10 +15,10 @@ import (
 // sessionTags are the tags of a multivariant playlist that name a file which is no rendition.
 var sessionTags = []string{"#EXT-X-SESSION-KEY", "#EXT-X-SESSION-DATA"}
 
-// findPopURI returns the URI of the tag in line, unless that is on another host or holds its own data.
+// findPopURI returns the URI of the tag in line, if it is relative. Only such a URI keeps the playback token, and so reaches the gate.
 func findPopURI(line string) string {
 	uri := hls.ParseTag(line).GetValue("URI")
-	if reference, err := url.Parse(uri); err != nil || reference.IsAbs() || reference.Host != "" {
+	if reference, err := url.Parse(uri); err != nil || reference.IsAbs() || strings.HasPrefix(uri, "/") {
 		return ""
 	}
 	return uri
@@ -54,7 +54,7 @@ func (s *Stream) rebaseSessionTag(line, steeredPath string) string {
 	tag := hls.ParseTag(line)
 	uri := findPopURI(line)
 	directory, _ := filepath.Rel(path.Dir(steeredPath), path.Dir(s.Path))
-	if !slices.Contains(sessionTags, tag.Name) || uri == "" || strings.HasPrefix(uri, "/") || directory == "." {
+	if !slices.Contains(sessionTags, tag.Name) || uri == "" || directory == "." {
 		return line
 	}
 	return tag.WithString("URI", filepath.ToSlash(directory)+"/"+uri).String()

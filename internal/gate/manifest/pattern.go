@@ -73,6 +73,24 @@ func selectPrefixes(manifestPath string, renditions []Rendition, pathsByRenditio
 	return prefixes
 }
 
+// checkPrefixes refuses a rendition whose prefix extends another's by digits with which a number of that one can start.
+// Only a padded number starts with 0, so s_1 and s_10 are distinct, and s_1 and s_11 are not.
+func checkPrefixes(prefixes []string, pathsByRendition [][]string) error {
+	for index, prefix := range prefixes {
+		for otherIndex, other := range prefixes {
+			digits, isExtension := strings.CutPrefix(other, prefix)
+			if !isExtension || digits == "" || numberPattern.FindString(digits) != digits || len(pathsByRendition[otherIndex]) == 0 {
+				continue
+			}
+			isPadded := regexp.MustCompile("^" + regexp.QuoteMeta(prefix) + "0[0-9]").MatchString
+			if paths := pathsByRendition[index]; len(paths) > 0 && digits[0] != '0' || slices.ContainsFunc(paths, isPadded) {
+				return fmt.Errorf("the gate cannot tell the files of %q from those of %q; put a separator before the segment number", prefix, other)
+			}
+		}
+	}
+	return nil
+}
+
 // mergePaths returns the template of paths, with a wildcard for each number that varies.
 func mergePaths(prefix string, paths []string) (template, error) {
 	first := splitNumbers(prefix, paths[0])
@@ -95,6 +113,9 @@ func mergePaths(prefix string, paths []string) (template, error) {
 // do the parts of a date. The others identify the rendition.
 func inferPatterns(manifestPath string, renditions []Rendition, pathsByRendition [][]string) (patterns []string, err error) {
 	prefixes := selectPrefixes(manifestPath, renditions, pathsByRendition)
+	if err := checkPrefixes(prefixes, pathsByRendition); err != nil {
+		return nil, err
+	}
 	templates := map[int]template{}
 	for rendition, paths := range pathsByRendition {
 		if len(paths) == 0 {

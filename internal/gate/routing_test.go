@@ -1,0 +1,42 @@
+package gate
+
+import (
+	"fmt"
+	"testing"
+
+	"kiwara.example/steer/internal/lab/require"
+)
+
+func newTestStream(channel string, segmentPatterns ...string) Stream {
+	stream := Stream{Channel: channel, Manifest: "/" + channel + ".m3u8", Ladders: make([][]Track, 1), Keys: []string{"/keys/key*.key"}}
+	for index, pattern := range segmentPatterns {
+		stream.Ladders[0] = append(stream.Ladders[0], Track{Kbps: int64(index + 1), BandwidthKbps: 300, Segments: pattern})
+	}
+	return stream
+}
+
+func TestChannelsMayShareAKeyPatternButNoSegmentPattern(t *testing.T) {
+	routes, err := parseStreams(newTestStream("news", "/news/*.ts"), newTestStream("default", "/sport/*.ts"))
+	require.NoError(t, err)
+	runGate(t, false, func(f *fixture) {
+		f.gate.Routes = routes
+		f.expectEqual("the session's first file", f.get("/keys/key2.key").MediaURI, "/keys/key2.key")
+		f.expectEqual("status of the other channel's segment", f.get("/news/1.ts").Status, statusForbidden)
+	})
+	if _, err := parseStreams(newTestStream("news", "/*.ts"), newTestStream("sport", "/*.ts")); err == nil {
+		t.Error("two channels with one segment pattern were accepted")
+	}
+}
+
+func TestPatternWithMoreDigitsHasPrecedence(t *testing.T) {
+	routes, err := parseStreams(newTestStream("default", "/stream_400*.ts", "/stream_4000*.ts"))
+	require.NoError(t, err)
+	for path, expected := range map[string]string{
+		"/stream_4000.ts": "0 [0]", "/stream_40010.ts": "0 [10]", "/stream_40000.ts": "1 [0]", "/stream_400010.ts": "1 [10]",
+	} {
+		found, numbers := routes.findRoute(path, "default")
+		if actual := fmt.Sprint(found.rung, numbers); actual != expected {
+			t.Errorf("the rung and numbers of %s are %s, expected %s", path, actual, expected)
+		}
+	}
+}
