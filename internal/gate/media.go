@@ -75,15 +75,38 @@ func (e *exchange) recordResponse(response Response, track *Track, bits int64) {
 		e.recordEstimate(response.MediaURI, bits)
 	}
 	if e.isSubstitutable() {
-		e.lockState().Substitution = substitution{Path: e.path, Rung: e.route.findRungOf(track)}
+		e.recordSubstitution(e.lockState(), e.route.findRungOf(track))
 		e.unlockState()
 	}
 }
 
-// substitution is the last video segment that a session requested, and the rung that it got.
+// maxEarlierSubstitutions exceeds the number of segments that a player downloads at once.
+const maxEarlierSubstitutions = 15
+
+// substitution is a video segment that a session requested, and the rung that it got.
 type substitution struct {
 	Path string
 	Rung int
+	// LacksStart means that the session has not requested the segment's first byte.
+	LacksStart bool
+}
+
+func (s *sessionState) findSubstitution(path string) (substitution, bool) {
+	for _, recent := range slices.Concat(s.EarlierSubstitutions, []substitution{s.Substitution}) {
+		if recent.Path == path {
+			return recent, true
+		}
+	}
+	return substitution{}, false
+}
+
+func (e *exchange) recordSubstitution(state *sessionState, rung int) {
+	previous, found := state.findSubstitution(e.path)
+	others := slices.DeleteFunc(slices.Concat(state.EarlierSubstitutions, []substitution{state.Substitution}), func(recent substitution) bool {
+		return recent.Path == e.path || recent.Path == ""
+	})
+	state.EarlierSubstitutions = others[max(0, len(others)-maxEarlierSubstitutions):]
+	state.Substitution = substitution{Path: e.path, Rung: rung, LacksStart: !e.isFromStart() && (!found || previous.LacksStart)}
 }
 
 func (e *exchange) isSubstitutable() bool {
@@ -104,20 +127,25 @@ func (e *exchange) listCandidates() []*Track {
 		state.FirstSegmentAt = now
 	}
 	var candidates []*Track
-	switch ladder := e.route.ladder; {
-	case e.isFromStart() && now.Sub(state.FirstSegmentAt) < firstBurstTime:
-		return []*Track{&ladder[0]}
-	case e.isFromStart():
-		for rung := range 1 + min(e.route.rung, findRung(ladder, state.getCeilingKbps(now))) {
+	ladder := e.route.ladder
+	topRung := min(e.route.rung, findRung(ladder, state.getCeilingKbps(now)))
+	switch recent, found := state.findSubstitution(e.path); {
+	case found && (!e.isFromStart() || recent.LacksStart && e.span != wholeFile):
+		// All ranges of a download must be of the same file.
+		return []*Track{&ladder[min(e.route.rung, recent.Rung)]}
+	case !e.isFromStart():
+	case now.Sub(state.FirstSegmentAt) < firstBurstTime:
+		topRung = 0
+	default:
+		for rung := range topRung {
 			candidates = append(candidates, &ladder[rung])
 		}
-		return candidates
-	case e.path == state.Substitution.Path:
-		// A player that resumes a download must get the rest of the same file.
-		return []*Track{&ladder[min(e.route.rung, state.Substitution.Rung)]}
-	default:
-		return []*Track{&ladder[min(e.route.rung, findRung(ladder, state.getCeilingKbps(now)))]}
 	}
+	if e.span != wholeFile {
+		// Another range of the segment may arrive before this one is answered.
+		e.recordSubstitution(state, topRung)
+	}
+	return append(candidates, &ladder[topRung])
 }
 
 // awaitSubstitute returns the track to try after the segment of missing was not found attemptCount times. If its encoder is

@@ -68,10 +68,12 @@ type sessionState struct {
 	Overhead       overhead
 
 	// NeedsGrace means that the session plays a stream without substitution.
-	NeedsGrace   bool
-	Estimates    []estimate
-	Substitution substitution
-	Listing      listing
+	NeedsGrace bool
+	Estimates  []estimate
+	// Substitution is the latest one. EarlierSubstitutions are of other paths, oldest first.
+	Substitution         substitution
+	EarlierSubstitutions []substitution
+	Listing              listing
 }
 
 // MarshalJSON implements json.Marshaler.
