@@ -3,7 +3,9 @@ package sidecar
 import (
 	"context"
 	"crypto/rand"
+	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -49,7 +51,16 @@ func (h *heldRequests) decide(request *http.Request, serve serveFunc) (response 
 	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
 	pending := decision{response: make(chan gate.Response, 1), cancel: cancel}
 	held := make(chan struct{})
-	go func() { pending.response <- serve(ctx, sync.OnceFunc(func() { close(held) })) }()
+	go func() {
+		// net/http recovers only the goroutine of its handler.
+		defer func() {
+			if cause := recover(); cause != nil {
+				slog.Error("a request panicked", "cause", cause, "stack", string(debug.Stack()))
+				pending.response <- gate.Response{Status: http.StatusInternalServerError}
+			}
+		}()
+		pending.response <- serve(ctx, sync.OnceFunc(func() { close(held) }))
+	}()
 	select {
 	case response = <-pending.response:
 	case <-request.Context().Done():
