@@ -59,3 +59,11 @@ func TestEdgeOfAnotherRegionRefusesAPopThatTheTokensRegionDoesNotUse(t *testing.
 	region.Pops = []topology.PopID{popA}
 	expectEqual(t, "status for another PoP", v.requestGrant("cdn-b", "").Code, http.StatusForbidden)
 }
+
+func TestOverheadIsPaidAfterTheKeyOfATokenIsRetired(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	state := v.getGrant("cdn-b", "").State
+	v.token = v.token[:16] + "of-a-retired-key"
+	expectEqual(t, "status", v.requestGrant("cdn-b", "overhead_kbps=40&state="+state).Code, http.StatusOK)
+	expectEqual(t, "status without the state", v.requestGrant("cdn-b", "overhead_kbps=40").Code, http.StatusForbidden)
+}
