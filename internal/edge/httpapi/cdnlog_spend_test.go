@@ -170,3 +170,10 @@ func TestLineOfADeclaredPopWithoutBytesSteersAndIsReported(t *testing.T) {
 	expectEqual(t, "result", v.postLog("", line), logResult{Invalid: 1, FirstError: "line 1: the line of a declared PoP has no field for its bytes"})
 	v.expectReport("", "path:cdn-a bitrate_kbps:600")
 }
+
+func TestValidationRequestOfDataStreamSucceeds(t *testing.T) {
+	f := newFixture(t)
+	for body, expected := range map[string]int{`{"access_validation":true}`: http.StatusOK, `{"other":true}`: http.StatusBadRequest} {
+		expectEqual(t, "status for "+body, f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath+"?format=akamai", body).Code, expected)
+	}
+}

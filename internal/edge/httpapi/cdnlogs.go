@@ -155,7 +155,7 @@ func (b *logBatch) readLines(body io.Reader) error {
 		}
 		if err := b.addLine(line); errors.Is(err, errNewerSettings) {
 			return err
-		} else if err != nil {
+		} else if err != nil && !isValidationRequest(line) {
 			b.result.Invalid++
 			if b.result.Invalid == 1 {
 				b.result.FirstError = fmt.Sprintf("line %d: %.200v", lineNumber, err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/segmentio/asm/base64"
+	"github.com/valyala/fastjson"
 )
 
 // firehoseRequestHeader marks a request of Amazon Data Firehose, which delivers CloudFront's logs.
@@ -78,6 +79,9 @@ func acceptDeliveryCredentials(next http.Handler) http.HandlerFunc {
 		next.ServeHTTP(writer, request)
 	}
 }
+
+// isValidationRequest reports whether line is the body with which DataStream tests an endpoint before it saves it.
+func isValidationRequest(line []byte) bool { return fastjson.GetBool(line, "access_validation") }
 
 // readBody reads the lines of request.
 func (b *logBatch) readBody(writer http.ResponseWriter, request *http.Request) error {

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/valyala/fastjson/fastfloat"
 )
 
 // A viewer controls the text of some columns, and can put separators, quotation marks and brackets there. A row is
@@ -93,13 +96,16 @@ func (p *Parser) findCommonLogTime(line []byte) (index, offset int) {
 }
 
 // splitQuoted reads the columns from firstIndex on. It ignores those after the last named one, unless a separator inside an
-// unquoted column can be their cause. isStrict means that there are none, and that no unquoted column has a quotation mark.
+// unquoted column can be their cause, and the row then has another reading. isStrict means that there are none, and that no unquoted
+// column has a quotation mark.
 func (p *Parser) splitQuoted(text []byte, firstIndex int, style escapeStyle) (isStrict bool, err error) {
 	isStrict = true
 	mayBeShifted := false
 	index := firstIndex
+	// The tail is the columns after the last one that can shift a used column.
+	tailIndex, tailStart := 0, 0
 	for start := 0; start <= len(text); index++ {
-		if index == len(p.columns) && !mayBeShifted {
+		if index == len(p.columns) && (!mayBeShifted || !p.hasOtherTail(text, tailIndex-firstIndex, p.columns[tailIndex:], tailStart, style)) {
 			return false, nil
 		}
 		f := unusedField
@@ -116,11 +122,63 @@ func (p *Parser) splitQuoted(text []byte, firstIndex int, style escapeStyle) (is
 		}
 		p.setValue(f, value)
 		start += length + 1
+		if index+1 < p.usedColumnCount && p.mayContainSeparator(f) {
+			tailIndex, tailStart = index+1, start
+		}
 	}
 	if index != len(p.columns) {
 		return false, p.newColumnCountError(index)
 	}
 	return isStrict, nil
+}
+
+// hasOtherTail reports whether the columns of tail can start at another offset of text than tailStart, after at least
+// precedingCount separators. If a viewer has shifted them, the true ones do.
+func (p *Parser) hasOtherTail(text []byte, precedingCount int, tail []field, tailStart int, style escapeStyle) bool {
+	for offset, character := range text {
+		if character != p.separator {
+			continue
+		}
+		precedingCount--
+		if precedingCount <= 0 && offset+1 != tailStart && p.canStartWith(text[offset+1:], tail, style) {
+			return true
+		}
+	}
+	return false
+}
+
+// canStartWith reports whether a server can have written the start of text as columns.
+func (p *Parser) canStartWith(text []byte, columns []field, style escapeStyle) bool {
+	for index, f := range columns {
+		value, length := p.cutColumn(text, f, style)
+		if length < 0 {
+			return true
+		}
+		if !isPlausibleValue(f, value) || length == len(text) && index+1 < len(columns) {
+			return false
+		}
+		text = text[min(length+1, len(text)):]
+	}
+	return true
+}
+
+// isPlausibleValue reports whether a server can log value for f.
+func isPlausibleValue(f field, value []byte) bool {
+	if len(value) == 0 || string(value) == "-" {
+		return true
+	}
+	number, err := fastfloat.Parse(string(value))
+	isInteger := err == nil && number == math.Trunc(number)
+	switch f {
+	case statusField:
+		return isInteger && number < 1000
+	case bytesField, overheadBytesField:
+		return isInteger
+	case urlField:
+		return err != nil
+	default:
+		return true
+	}
 }
 
 // mayContainSeparator reports whether a viewer can put the separator into the value of f.
@@ -146,7 +204,8 @@ func (p *Parser) cutColumn(text []byte, f field, style escapeStyle) (value []byt
 		return nil, -1
 	}
 	if bytes.HasPrefix(text, []byte("[")) {
-		if end := bytes.IndexByte(text, ']'); end > 0 && endsAt(end+1) && (!p.mayContainSeparator(f) || isCommonLogTime(text[1:end])) {
+		if end := bytes.IndexByte(text, ']'); end > 0 && endsAt(end+1) &&
+			(!p.mayContainSeparator(f) && bytes.IndexByte(text[:end], p.separator) < 0 || isCommonLogTime(text[1:end])) {
 			return text[1:end], end + 1
 		}
 	}

@@ -55,6 +55,8 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 		"CSV with backslashes":    {newColumnFormat(",", "agent ts uri code size referer"), csv, backslashes, false},
 		"tabs without quoting":    {newColumnFormat("\t", "agent ts uri code size referer"), "%s\t1799377000\t/s/token/%s\t200\t5\t%s", strings.NewReplacer("\t", "%09"), false},
 		"commas without quoting":  {newColumnFormat(",", "agent ts uri code size referer"), "%s,1799377000,/s/token/%s,200,5,%s", hexadecimal, true},
+		"commas, unnamed columns": {newColumnFormat(",", "agent ts uri code size"), "%s,1799377000,/s/token/%s,200,5,0.042,%s", hexadecimal, true},
+		"tabs, final separator":   {newColumnFormat("\t", "ts agent uri code size"), "1799377000\t%s\t/s/token/%.0s\t200\t5\t%.0s", hexadecimal, false},
 		"spaces, unnamed columns": {newColumnFormat(" ", "user ts uri code size"), `%s 1799377000 "GET /s/token/%s" 200 5 "%s"`, hexadecimal, true},
 	} {
 		random := rand.New(rand.NewPCG(1, 2))
@@ -84,6 +86,10 @@ func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
 		{"\t", "ts uri size", "1799377000\t/s/token/a\tNaN", `bytes "NaN" is not a number from 0 to 274877906944`},
 		{" ", "local ts uri size", "[08/Jan/2027:02:56:40 +0000] 1799377000 /s/token/a 5", "5"},
 		{"\t", "ts uri size", "1799377000\t/s/token/a\t5\tx\r1799377000\t/s/token/b\t5\tx", "the row has a carriage return; lines must end with a line feed"},
+		{",", "ts client uri code size", "1799377000,::1,/s/token/a,200,1000,0.042,HIT", "1000"},
+		{",", "ts client uri code size", "1799377000,::1,/s/token/a,200,1000,42", "1000"},
+		{"\t", "ts client uri code size", "1799377000\t::1\t/s/token/a\t404\t153\t", "153"},
+		{",", "ts uri code size", "1799377000,/s/token/a,200,2000000000,200,5,0.042", "found 7 columns separated by ',', expected 4"},
 		{",", "ts uri size", "1799377000,/s/token/a,2000000000,5", "found 4 columns separated by ',', expected 3"},
 	} {
 		parser := NewParser(newColumnFormat(test.separator, test.columns))
