@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// minCompressedBytes exempts the playlist of an ordinary live window, for which compression would save little.
-const minCompressedBytes = 4096
+// minCompressedBytes exempts a playlist of a few segments, for which compression would save little.
+const minCompressedBytes = 1024
 
 // gzipCoding matches an Accept-Encoding header that has gzip with a weight above 0.
 var gzipCoding = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(;\s*q=[0.]*[1-9][0-9.]*\s*)?(,|$)`)
