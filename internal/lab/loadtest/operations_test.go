@@ -209,7 +209,8 @@ func replaceNodes(o operation) {
 	o.waitForTime(stop.At + stop.For + settleTime)
 	launchertest.WaitUntil(o, "the added edge has the newest settings and players", func() bool {
 		report := o.Cluster.GetProcess(edge).GetReport()
-		return report != nil && report.Status.SettingsVersion == 4 && report.Status.ReportCount > 0
+		// The first version, the three changes, and the completed removal of controller-1.
+		return report != nil && report.Status.SettingsVersion == 5 && report.Status.ReportCount > 0
 	})
 	client, err := admin.NewClient(&grown, o.Local.Run.GetSecretsDirectory(), pki.ReadOnly)
 	require.NoError(o, err)

@@ -109,7 +109,7 @@ func (o operation) performDrill() {
 		o.runCommand(fmt.Sprintf("backup data/%s backup/%[1]s", node.Name))
 		backups[node.Role] += " backup/" + node.Name
 	}
-	o.runCommand("limit r01/isp001/tablet 730 --reason lost")
+	o.runCommand("limit r01/isp001/tablet 730 --reason later")
 
 	o.waitForTime(drillLossAt + time.Second)
 	for _, node := range replicas {
@@ -139,7 +139,7 @@ func (o operation) performDrill() {
 		require.NoError(o, json.Unmarshal([]byte(o.runCommand("status --json")), &current))
 		return !slices.ContainsFunc(current.Nodes, func(node status.Node) bool { return node.SettingsVersion != current.SettingsVersion })
 	})
-	if listed := o.runCommand("overrides"); !strings.Contains(listed, "No override") {
-		o.Errorf("an override from after the backup is listed: %s", listed)
+	if listed := o.runCommand("overrides"); !strings.Contains(listed, "limit r01/isp001/tablet to 730") {
+		o.Errorf("the override from after the backup is lost: %s", listed)
 	}
 }
