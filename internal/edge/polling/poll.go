@@ -155,10 +155,11 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	if p.Source == FromGate {
 		return h.renewForGate(now, p, s)
 	}
-	p.reconcileState(s, ladder)
+	// A cut that only this edge knows of is no arrival, so reconcileState must not lower the socket's arrival limit.
 	if p.IsOpening {
 		h.limitOpeningSocket(now, p)
 	}
+	p.reconcileState(s, ladder)
 	if !p.takeReportSlot(s, interval) {
 		return RateLimited
 	}
