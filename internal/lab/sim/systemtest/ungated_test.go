@@ -62,6 +62,11 @@ func TestOneUngatedProviderDoesNotShortenTheManifestsOfPassivePlayers(t *testing
 			t.Errorf("%s players have %.0f kbit/s, expected at least %v of the modules' %.0f", kind, kbps, minShare, moduleKbps)
 		}
 	}
+	var violation error
+	if kbps := result.Players["standard"].MeanBitrateKbps; kbps < 0.7*moduleKbps {
+		violation = fmt.Errorf("standard players have %.0f kbit/s, expected at least 0.7 of the modules' %.0f", kbps, moduleKbps)
+	}
+	require.ExpectedFailure(t, "ungated_fallback_bitrate", violation)
 }
 
 func TestViewersLeaveTheOnlyGatedProviderWhenItFails(t *testing.T) {
