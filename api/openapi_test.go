@@ -232,6 +232,7 @@ func (c *contract) checkPlayerEndpoints(token string) (declinable []call) {
 	c.expectSuccess(http.StatusSwitchingProtocols, socket)
 	c.expectStatus(http.StatusForbidden, replaceInTarget(socket, token, "x"))
 	c.expectStatus(http.StatusRequestURITooLong, replaceInTarget(socket, token, strings.Repeat("x", 9000)))
+	c.expectStatus(http.StatusServiceUnavailable, replaceInTarget(socket, token, mintTokenOfNewerSettings(c.t, c.cluster)))
 	c.expectSuccess(http.StatusNoContent, event)
 	c.expectStatus(http.StatusForbidden, replaceInTarget(event, token, "x"))
 	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(event, strings.Repeat("\n", 70_000)))
