@@ -122,8 +122,8 @@ func (w *world) deliverFundedSessions() {
 }
 
 // newFullWorld has a cap that the floors of its players fill.
-func newFullWorld(t *testing.T, kind player.Kind) *world {
-	options := newUngatedOptions(kind, 400, 250)
+func newFullWorld(t *testing.T) *world {
+	options := newUngatedOptions(player.Module, 400, 250)
 	options.window = 2 * time.Minute
 	w := newWorld(t, options)
 	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
@@ -132,7 +132,7 @@ func newFullWorld(t *testing.T, kind player.Kind) *world {
 }
 
 func TestAddedPrepaidSeatsWaitForFreeMoney(t *testing.T) {
-	w := newFullWorld(t, player.Module)
+	w := newFullWorld(t)
 	w.changeSettings(func(d *config.Deployment) { d.Nodes[0].PrepaidSeats = 150 })
 	w.requireCommittedWithinCap(150)
 	if !w.edges[0].limiter.IsConfirmed(w.now) {
@@ -211,7 +211,7 @@ func TestRetriesWithoutAGateStayWithinTheCap(t *testing.T) {
 func TestFloorsOfACutOffSiteStayReservedWithoutItsMeter(t *testing.T) {
 	t.Parallel()
 	for _, silentFrom := range []float64{130, 420} {
-		w := newFullWorld(t, player.Module)
+		w := newFullWorld(t)
 		w.isCut[w.edges[0].name] = true
 		// The other edge has the waiting joiners, and puts them on the PoP whose meter goes on.
 		for _, v := range w.viewers {
@@ -229,7 +229,7 @@ func TestFloorsOfACutOffSiteStayReservedWithoutItsMeter(t *testing.T) {
 
 func TestFloorsOfAKilledEdgeReturnWithoutAMeterOnceItRunsAgain(t *testing.T) {
 	t.Parallel()
-	w := newFullWorld(t, player.Module)
+	w := newFullWorld(t)
 	w.viewers = nil
 	w.killEdges()
 	w.healFaults()
