@@ -53,6 +53,10 @@ func FuzzCollector(f *testing.F) {
 }
 
 func FuzzCDNLog(f *testing.F) {
+	const billedLine = `{"time":1799377008,"pop":"cdn-a","token":"TOKEN","status":"200","bytes":1000}` + "\n"
+	f.Add(billedLine)
+	f.Add(billedLine + "not a log line")
+	f.Add("not a log line")
 	f.Add(`{"time":1799377008,"pop":"cdn-a","token":"TOKEN","status":"200","cmcd":"bl%3D1,br=(5;v),sid=\"a\""}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		v := newFixture(t).startPlaying(popA)
@@ -60,6 +64,9 @@ func FuzzCDNLog(f *testing.F) {
 		v.server.handleCDNLogs(response, httptest.NewRequest(http.MethodPost, CDNLogsPath, strings.NewReader(strings.ReplaceAll(body, "TOKEN", v.token))), pki.Scope{})
 		if response.Code != http.StatusOK && response.Code != http.StatusBadRequest && response.Code != http.StatusRequestEntityTooLarge {
 			t.Errorf("status is %d, expected 200, 400 or 413", response.Code)
+		}
+		if response.Code != http.StatusOK && v.edge.logs.GetVersion() != 0 {
+			t.Errorf("status is %d, but the body counted as spend: %+v", response.Code, v.edge.lastLine)
 		}
 		v.poll("")
 		checkReportBounds(t, v.edge)

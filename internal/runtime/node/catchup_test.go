@@ -98,3 +98,32 @@ func TestEdgeTakesNoTokensBeforeTheSettingsThatTheirAgentHas(t *testing.T) {
 		t.Errorf("%.2f of the joins went to a drained PoP", share)
 	}
 }
+
+func TestEdgeWithoutAnyFileLearnsOverridesAndAdmitsNobodyWithoutALedger(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, churningWorld, engine.Options{})
+	tr.addOverride(newDrain("alpha-*"), clock.Hour)
+	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
+	edges := tr.Cluster.ListProcesses(config.RoleEdge)
+	restart := cluster.InjectEach(edges, func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) })
+	tr.runFor(clock.Minute)
+	restart()
+	var requestCount, joinCount int
+	tr.measureShare(25*clock.Second, func(sent player.Report, received player.Directive) bool {
+		if sent.Path == topology.NoPop {
+			requestCount++
+			if received.MoveTo != topology.NoPop {
+				joinCount++
+			}
+		}
+		return false
+	})
+	if requestCount == 0 || joinCount > 0 {
+		t.Errorf("%d of %d join requests were admitted, expected requests and no admission", joinCount, requestCount)
+	}
+	for _, edge := range edges {
+		if version := edge.GetNode().Settings().Version; version != 2 {
+			t.Errorf("%s has settings version %d, expected 2", edge, version)
+		}
+	}
+}

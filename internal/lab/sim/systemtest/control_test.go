@@ -33,13 +33,15 @@ func newFieldIncident(event scenario.Event) *scenario.Scenario {
 	return s
 }
 
+var comparedIncidents = map[string]scenario.Event{
+	"outage":              {Type: scenario.EventPopDown, Pops: "alpha-*"},
+	"unreported brownout": {Type: scenario.EventPopCapacity, Pops: "bravo-*", Factor: new(0.15), Silent: true},
+	"peering":             {Type: scenario.EventPeering, Cohorts: "*/isp001/*", Pops: "alpha-*", Factor: new(0.1), ErrorRate: 0.2},
+}
+
 func TestPredictivePolicyHasAQuarterOfTheStallsOfNoSteering(t *testing.T) {
 	t.Parallel()
-	for name, event := range map[string]scenario.Event{
-		"outage":              {Type: scenario.EventPopDown, Pops: "alpha-*"},
-		"unreported brownout": {Type: scenario.EventPopCapacity, Pops: "bravo-*", Factor: new(0.15), Silent: true},
-		"peering":             {Type: scenario.EventPeering, Cohorts: "*/isp001/*", Pops: "alpha-*", Factor: new(0.1), ErrorRate: 0.2},
-	} {
+	for name, event := range comparedIncidents {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newFieldIncident(event)
@@ -70,13 +72,19 @@ func requireHalfTheStallsOfBothBaselines(t *testing.T, s *scenario.Scenario) {
 	}
 }
 
-func TestPredictivePolicyHalvesTheStallsOfBothBaselinesInAnIdealPeeringFailure(t *testing.T) {
+func TestPredictivePolicyHalvesTheStallsOfBothBaselinesInTheIdealWorld(t *testing.T) {
 	t.Parallel()
-	s := newScenario(100 * time.Second)
-	s.Warmup = 30 * time.Second
-	s.Budget.Window = 10 * time.Minute
-	s.Events = []scenario.Event{{At: 45 * time.Second, Type: scenario.EventPeering, Cohorts: "*/isp001/*", Pops: "alpha-*", Factor: new(0.1), ErrorRate: 0.2}}
-	requireHalfTheStallsOfBothBaselines(t, s)
+	for name, event := range comparedIncidents {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(100 * time.Second)
+			s.Warmup = 30 * time.Second
+			s.Budget.Window = 10 * time.Minute
+			event.At = 45 * time.Second
+			s.Events = []scenario.Event{event}
+			requireHalfTheStallsOfBothBaselines(t, s)
+		})
+	}
 }
 
 func TestSurplusCapacityAbsorbsAnOutageWithoutAPremiumTier(t *testing.T) {
