@@ -3,9 +3,13 @@
 package fuzz
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"kiwara.example/steer/internal/lab/require"
 )
 
 // failedPlans are the plans that have ever failed. journal/fault-simulation.md describes the bugs.
@@ -166,10 +170,17 @@ var failedPlans = slices.Concat(
 	listReducedPlan(9, 115, 123, 124),
 )
 
-// listPlans returns the plans that "steer fuzz" runs for seeds.
+// firstBillingIndex is the Index of the price change. It and the later fault types can replace the players and the meters of a plan.
+const firstBillingIndex = 124
+
+// listPlans returns the plans that "steer fuzz" runs for seeds, and each also without the faults from firstBillingIndex on.
 func listPlans(seeds ...uint64) (plans []*Plan) {
 	for _, seed := range seeds {
 		plans = append(plans, NewPlan(seed))
+		indexes := NewPlan(seed).listFaultIndexes()
+		if slices.Max(indexes) >= firstBillingIndex {
+			plans = append(plans, NewPlan(seed).KeepFaults(slices.DeleteFunc(indexes, func(index int) bool { return index >= firstBillingIndex })))
+		}
 	}
 	return plans
 }
@@ -207,4 +218,17 @@ func TestSeedsThatOnceFailedPass(t *testing.T) {
 			}
 		})
 	}
+}
+
+// In this plan both edges restart while the floors of their passive players take 98% of the cap.
+func TestEdgesGetMoneyAfterARestartWithPassivePlayers(t *testing.T) {
+	t.Parallel()
+	outcome := runPlan(t, NewPlan(19470))
+	var violation error
+	if outcome.Violations.Sum() == 1 && strings.Contains(outcome.Examples[0], "the edges hold") {
+		violation = errors.New(outcome.Examples[0])
+	} else if outcome.HasFailed() {
+		t.Fatal(outcome.Describe())
+	}
+	require.ExpectedFailure(t, "killed_edge_reservation", violation)
 }
