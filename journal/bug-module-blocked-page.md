@@ -10,4 +10,4 @@ Found by the project's testbed, on contended cores.
 
 **Cost.** In a tab whose timers run once a second, a hung request is found later.
 
-**Test.** `web/test/sessions.test.js`.
+**Test.** `web/test/sessions.test.js`. `TestModuleKeepsADownloadWhileAllRequestsAreDelayed` shows the open part.

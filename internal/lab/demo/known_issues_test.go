@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -49,6 +50,19 @@ func TestModuleStartsWhileNoEdgeAnswers(t *testing.T) {
 	}
 	h.runScript("startPlayback()")
 	require.ExpectedFailure(t, "module-without-edge", h.compareWithControl(2*segmentSeconds*time.Second))
+}
+
+func TestModuleKeepsADownloadWhileAllRequestsAreDelayed(t *testing.T) {
+	t.Parallel()
+	output, err := exec.Command("node", "--no-warnings", filepath.Join(webDirectory, "test", "delayed-network.js")).CombinedOutput()
+	var violation error
+	switch outcome := strings.TrimSpace(string(output)); {
+	case err == nil && outcome == "abandoned":
+		violation = errors.New("the module abandoned a download after 1.5 s in which no edge answered either, with a buffer of 8 s")
+	case err != nil || outcome != "kept":
+		t.Fatalf("the script printed %q with the error %v, expected kept or abandoned", outcome, err)
+	}
+	require.ExpectedFailure(t, "starved-network-process", violation)
 }
 
 func TestStockShakaLeavesItsOnlyDASHPathway(t *testing.T) {
