@@ -8,6 +8,8 @@ const MIN_URGENT_INTERVAL_MS = 500;
 const MIN_BACKOFF_MS = 1000;
 const MAX_BACKOFF_MS = 60000;
 const FORBIDDEN_STATUS = 403;
+// An edge takes a query of 8 KiB. A longer list of pathways would leave no room for the other parameters, and is omitted.
+const MAX_POPS_LENGTH = 6144;
 
 /** @param {string} url */
 const removeQuery = (url) => url.split('?')[0];
@@ -49,6 +51,11 @@ export class EdgeConnection {
     this.#reporter = reporter;
   }
 
+  /** @param {string} steeringUrl Its edge gets the polls if the others fail. */
+  addEndpoint(steeringUrl) {
+    this.#endpoints = [...new Set([...this.#endpoints, removeQuery(steeringUrl)])];
+  }
+
   /** Makes the next report due as soon as the rate limit permits. */
   requestUrgentReport() {
     this.#hasUrgentReport = true;
@@ -88,8 +95,13 @@ export class EdgeConnection {
     const poll = new AbortController();
     this.#poll = poll;
     const elapsedMs = Math.max(Math.floor(sentAt - this.#takenAt), 0);
-    const parameters = [this.#url.includes(this.#tokenParameter) ? '' : this.#tokenParameter, `pops=${this.pathways.map(encodeURIComponent).join(',')}`];
-    const url = `${this.#url}${this.#url.includes('?') ? '&' : '?'}${parameters.filter(Boolean).join('&')}`;
+    const pops = this.pathways.map(encodeURIComponent).join(',');
+    const parameters = [
+      ...new URL(this.#url).search.slice(1).split('&').filter((parameter) => !parameter.startsWith('pops=')),
+      this.#url.includes(this.#tokenParameter) ? '' : this.#tokenParameter,
+      pops.length > MAX_POPS_LENGTH ? '' : `pops=${pops}`,
+    ];
+    const url = `${removeQuery(this.#url)}?${parameters.filter(Boolean).join('&')}`;
     const {status, directive} = await fetchDirective(url, elapsedMs, this.#reporter.takeReport(), poll);
     if (this.#poll !== poll) {
       return;
@@ -124,7 +136,7 @@ export class EdgeConnection {
       this.#closeSocket();
     }
     this.#url = reloadUrl.href;
-    this.#endpoints = [...new Set([...this.#endpoints, removeQuery(this.#url)])];
+    this.addEndpoint(this.#url);
     this.#takenAt = performance.now();
     this.#ceilingKbps = directive['X-CEILING-KBPS'] ?? 0;
     this.#reportAt += 1000 * directive.TTL - this.#intervalMs;

@@ -19,7 +19,7 @@ export function reconfigureRouter(player, video, options) {
 }
 
 export class SessionRouter {
-  /** @type {Map<string, Session>} By steering URL. A session keeps its token bucket if the player loads it again. */
+  /** @type {Map<string, Session>} By playback token, or else by steering URL. A session keeps its token bucket if the player loads it again. */
   #sessions = new Map();
   /** @type {Map<string, Session>} */
   #sessionsByManifestUrl = new Map();
@@ -78,9 +78,10 @@ export class SessionRouter {
     const signals = parseSteeringSignals(text, responseUrl);
     let session = this.findSession(requestUrl);
     if (signals) {
-      session = this.#sessions.get(signals.steeringUrl) ?? this.#createSession();
+      const key = new URL(signals.steeringUrl).searchParams.get('token') || signals.steeringUrl;
+      session = this.#sessions.get(key) ?? this.#createSession();
       session.readSignals(signals, [requestUrl, responseUrl]);
-      this.#sessions.set(signals.steeringUrl, session);
+      this.#sessions.set(key, session);
       this.#sessionsByManifestUrl.set(playerUrl, session);
     }
     session.recordRedirect(requestUrl, responseUrl);

@@ -163,7 +163,9 @@ export class Session {
     if (download.resource) {
       this.#completedAt = now;
       this.#sizesByType.set(download.request.type, download.attempt?.loadedBytes ?? 0);
-      this.#failingSinceByType.delete(download.request.type);
+      if (this.#failingSinceByType.delete(download.request.type) || download.isMedia) {
+        this.#steering?.cancelFailover();
+      }
       this.#lastSegment = download.isMedia ? download.resource : this.#lastSegment;
     }
     if (download.request.type === 'video') {

@@ -51,6 +51,8 @@ export class Steering {
   #mode;
   /** @type {string[]} The pathways whose gates admit the player without an edge. In shadow mode, all listed ones. */
   #fallbacks = [];
+  /** An active player asks for an admission, which moves it off its failing PoP. It retries that PoP meanwhile. */
+  #isRequestingFailover = false;
   #movedAt = -Infinity;
   /** It doubles with each failover, because a gate that reaches no edge may hold an arrival for several seconds. */
   #minDwellMs = FAILOVER_TIMEOUT_MS;
@@ -86,10 +88,11 @@ export class Steering {
   }
 
   /**
-   * Takes the pathways of a manifest that the player has read again.
+   * Takes the pathways and the edge of a manifest that the player has read again.
    * @param {import('./manifest.js').SteeringSignals} signals
    */
   replacePathways(signals) {
+    this.connection.addEndpoint(signals.steeringUrl);
     this.pathways.replaceAlternatives(signals.alternatives);
     if (String(this.pathways.names) !== String(this.connection.pathways)) {
       this.connection.pathways = this.pathways.names;
@@ -184,18 +187,25 @@ export class Steering {
     if ((this.connection.isUnreachable || this.#mode === 'shadow') && next !== this.pathway) {
       this.#minDwellMs = Math.min(2 * this.#minDwellMs, IDLE_TIMEOUT_MS);
       this.#arriveUnasked(now, next);
-    } else if (this.#mode === 'undirected' && !this.connection.isUnreachable && this.pathways.names.length > 1) {
-      this.#endAdmission('resuming');
+    } else if (this.#mode === 'undirected' && !this.connection.isUnreachable && this.pathways.names.length > 1 && !this.#isRequestingFailover) {
+      this.#isRequestingFailover = true;
+      // The reply to an earlier report would be taken for an admission.
+      this.connection.suspend();
     }
   }
 
+  /** Notes that the pathway works again. */
+  cancelFailover() {
+    this.#isRequestingFailover = false;
+  }
+
   takeReport() {
-    return {pathway: this.pathway, cmcd: this.#listener.takeCmcd(this.#state === 'resuming')};
+    return {pathway: this.pathway, cmcd: this.#listener.takeCmcd(this.#state === 'resuming' || this.#isRequestingFailover)};
   }
 
   /** @param {import('./types.js').Directive} directive */
   isArrival(directive) {
-    if (this.isWaiting) {
+    if (this.isWaiting || this.#isRequestingFailover) {
       return Boolean(directive['X-ADMITTED']) && this.pathways.has(directive['PATHWAY-PRIORITY'][0]);
     }
     return this.#selectPathway(directive) !== this.pathway;
@@ -209,6 +219,7 @@ export class Steering {
     const isArrival = this.isArrival(directive);
     this.isRefused = false;
     this.#mode = directive['X-MODE'];
+    this.#isRequestingFailover &&= !isArrival && this.#mode === 'undirected';
     const fallbacks = directive[this.#mode === 'shadow' ? 'PATHWAY-PRIORITY' : 'X-FALLBACKS'] ?? [];
     this.#fallbacks = fallbacks.filter((pathway) => this.pathways.has(pathway));
     this.#minDwellMs = FAILOVER_TIMEOUT_MS;
@@ -241,6 +252,7 @@ export class Steering {
    */
   #arriveUnasked(now, pathway) {
     this.#state = 'active';
+    this.#isRequestingFailover = false;
     this.pathway = pathway;
     this.#movedAt = now;
     this.#answeredAt = now;
@@ -253,6 +265,7 @@ export class Steering {
   /** @param {'idle' | 'resuming'} state */
   #endAdmission(state) {
     this.#state = state;
+    this.#isRequestingFailover = false;
     this.#unusedAdmissionAt = Infinity;
     // The reply to an earlier report would be taken for an admission.
     this.connection.suspend();

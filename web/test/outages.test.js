@@ -2,7 +2,7 @@
 
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
-import {Environment, startSteeredSession} from './environment.js';
+import {buildPlaylist, Environment, MANIFEST_URL, startSteeredSession} from './environment.js';
 
 /** @typedef {Awaited<ReturnType<Environment['startRequest']>>} Request */
 
@@ -154,9 +154,51 @@ test('an undirected player whose PoP fails asks for admission, and reports the e
   const page = await startSteeredSession(context);
   const request = await page.startRequest({bitrateKbps: 500});
   await failAttempts(page, request, 502, 3000, () => page.answerPoll({'X-MODE': 'undirected'}));
-  await assertAdmissionPrecedes(page, request);
-  assert.match(page.polls.at(-1)?.cmcd ?? '', /ec=/);
+  request.fail(502);
+  await page.advance(500);
+  assert.match(page.polls.at(-1)?.cmcd ?? '', /ec=.*kiwara-rs/);
+  assert.ok(request.transfers.every(({url}) => url.startsWith('https://alpha')), 'a transfer precedes its admission');
+  await page.answerPoll({'X-MODE': 'undirected', 'X-ADMITTED': true, 'PATHWAY-PRIORITY': ['bravo']});
+  assert.deepEqual(request.transfers.filter(({isCancelled}) => !isCancelled).map(({url}) => new URL(url).host), ['bravo.example']);
+  await page.advance(2000);
+  assert.doesNotMatch(page.polls.at(-1)?.cmcd ?? '', /kiwara-rs/);
 });
+
+test('an undirected player that gets no admission retries its PoP, and plays on when that recovers', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  const refuseAdmission = () => page.answerPoll({'X-MODE': 'undirected', 'X-ADMITTED': false});
+  await failAttempts(page, request, 503, 3500, refuseAdmission);
+  assert.equal(request.transfers.length, 8);
+  request.complete(1000);
+  await refuseAdmission();
+  await page.advance(2000);
+  assert.doesNotMatch(page.polls.at(-1)?.cmcd ?? '', /kiwara-rs/);
+  assert.equal((await page.startRequest({bitrateKbps: 500})).transfers.length, 1);
+});
+
+test('an undirected player that was offline for 15 s sends nothing before its admission', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await failAttempts(page, request, 0, 15_000, () => page.answerPoll({'X-MODE': 'undirected', 'X-ADMITTED': false}));
+  await assertAdmissionPrecedes(page, request);
+});
+
+for (const {popCount, expectedListCount} of [{popCount: 140, expectedListCount: 1}, {popCount: 500, expectedListCount: 0}]) {
+  test(`the poll of a manifest with ${popCount} PoPs is within the edge's query limit`, async (context) => {
+    const names = Array.from({length: popCount}, (_, index) => `alpha-ap-southeast-2-sydney${index}`);
+    const page = new Environment(context);
+    const variants = names.map((name) => `#EXT-X-STREAM-INF:BANDWIDTH=500000,PATHWAY-ID="${name}"\nhttps://${name}.example/s/T/live/media_0.m3u8\n`);
+    page.router.readManifest(buildPlaylist('https://edge.example/v1/steer?token=T') + variants.join(''), MANIFEST_URL, MANIFEST_URL, MANIFEST_URL);
+    await page.startRequest();
+    await page.answerPoll({'RELOAD-URI': `https://edge.example/v1/steer?state=1&pops=${names}&signature=a%2Cb`});
+    await page.advance(2000);
+    const {search, searchParams} = page.polls[1].url;
+    assert.ok(search.length <= 8192, `the query has ${search.length} bytes`);
+    assert.equal(searchParams.getAll('pops').length, expectedListCount);
+    assert.match(search, /^\?state=1&signature=a%2Cb&/);
+  });
+}
 
 test("a player whose edge does not answer returns to the manifest's, with its state and its token", async (context) => {
   const page = await startSteeredSession(context);

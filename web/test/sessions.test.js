@@ -83,3 +83,14 @@ test('a request is not late for the time in which the page could not run', async
   await page.advance(100);
   assert.deepEqual([request.outcome, page.polls.length], ['', 1]);
 });
+
+test('a manifest that is republished with another steering URL keeps its session', async (context) => {
+  const page = await startSteeredSession(context);
+  page.router.readManifest(buildPlaylist('https://renamed.example/v1/steer?token=T'), MANIFEST_URL, MANIFEST_URL, MANIFEST_URL);
+  page.router.selectManifest(MANIFEST_URL);
+  assert.equal((await page.startRequest({bitrateKbps: 500})).transfers.length, 1);
+  await page.advance(1000);
+  await page.polls[1].reply({}, 503);
+  await page.advance(2000);
+  assert.deepEqual(page.polls.slice(1, 3).map(({url}) => [url.host, url.searchParams.get('state')]), [['edge.example', '1'], ['renamed.example', '1']]);
+});

@@ -14,6 +14,9 @@ import (
 	"kiwara.example/steer/internal/gate"
 )
 
+// maxPopsBytes is the longest value of the parameter pops that leaves room for the others in an edge's query limit of 8 KiB.
+const maxPopsBytes = 6 << 10
+
 // ListPathways returns the pathways of the PoPs that are not retired, spare ones too.
 func ListPathways(pops []config.Pop) (pathways []Pathway) {
 	for _, pop := range pops {
@@ -100,7 +103,9 @@ func (p *Publisher) writeManifest(stream *Stream) error {
 		for _, pathway := range steering.Pathways {
 			names = append(names, pathway.Name)
 		}
-		steering.ServerURL += "&pops=" + strings.Join(names, ",")
+		if list := strings.Join(names, ","); len(list) <= maxPopsBytes {
+			steering.ServerURL += "&pops=" + list
+		}
 	}
 	for path, content := range stream.BuildManifests(steering, p.Channel) {
 		if err := replaceFile(filepath.Join(p.rootDirectory, path), content); err != nil {
