@@ -46,6 +46,7 @@ func (l *leadership) collectPrepaid(state *State, grants []*message.Grant) (chan
 		case state.model.Topology.FindNode(a.edge) == nil:
 			*change = message.PrepaidChange{Edge: change.Edge, IsAbandoned: true}
 		}
+		targetRate = state.accounts.limitPrepaidTarget(change, targetRate)
 		needsGrant := index >= 0 && targetRate > 0 && (change.Version == 0 || money.Rate(change.Rate) < targetRate)
 		if needsGrant {
 			l.settlement.prepaidRequests = append(l.settlement.prepaidRequests, prepaidRequest{change: change, targetRate: targetRate})
@@ -55,6 +56,19 @@ func (l *leadership) collectPrepaid(state *State, grants []*message.Grant) (chan
 		}
 	}
 	return changes
+}
+
+// limitPrepaidTarget lowers seatRate, the cost of the configured seats of change's edge, so that those and its abandoned
+// ones cost at most twice as much. Otherwise each start on an empty disk would take more of the cap from the joiners.
+func (list accounts) limitPrepaidTarget(change *message.PrepaidChange, seatRate money.Rate) money.Rate {
+	freeRate := 2 * seatRate
+	for _, a := range list {
+		// An abandoned account has never had a grant. Nor has that of a restore, which counts as one set of seats.
+		if string(a.edge) == change.Edge && (a.incarnation != 0 && a.version == 0 || a.incarnation == 0 && change.IsAbandoned) {
+			freeRate -= min(seatRate, a.liability.FinalRate())
+		}
+	}
+	return min(seatRate, max(0, freeRate))
 }
 
 // applyPrepaidEvidence lowers change by what the processes of its edge among grants have on their disks.
