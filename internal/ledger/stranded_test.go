@@ -46,7 +46,7 @@ func TestEmptyDisksReserveAtMostTwiceThePrepaidSeats(t *testing.T) {
 
 func TestIdlePopReleasesTheFloorsOfADeadEdge(t *testing.T) {
 	t.Parallel()
-	w := newFullWorld(t, player.Module)
+	w := newFullWorld(t)
 	w.killEdges()
 	w.viewers = nil
 	w.runUntil(840)
