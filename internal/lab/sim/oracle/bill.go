@@ -30,6 +30,8 @@ type bill struct {
 type settingsPeriod struct {
 	*settings.Settings
 	earliest, latest int
+	// firstVersion introduced the prices and caps. Settings is the last version that has them.
+	firstVersion uint64
 	// isCommitmentKnown means that bill.committed includes this version.
 	isCommitmentKnown bool
 }
@@ -53,11 +55,14 @@ func (b *bill) addRecord(record history.Record) {
 
 func (b *bill) hasChanges() bool { return len(b.periods) > 1 }
 
-// computeRiseFactor returns the product of the highest rise of any cost in each change so far. The ledger raises the liability of
-// an edge that lacks those settings by as much.
-func (b *bill) computeRiseFactor() float64 {
+// computeRiseFactor returns the product of the highest rise of any cost in each change after settingsVersion. The ledger raises
+// the liability of an edge that has that version by as much.
+func (b *bill) computeRiseFactor(settingsVersion uint64) float64 {
 	product := 1.0
 	for index := 1; index < len(b.periods); index++ {
+		if b.periods[index].firstVersion <= settingsVersion {
+			continue
+		}
 		next := b.periods[index].Topology
 		// A restore can lose a version that appended PoPs. The backup's version precedes that one.
 		base := index - 1
@@ -121,7 +126,7 @@ func (b *bill) addVersion(encoded *message.Settings, second int) *settingsPeriod
 		return last
 	}
 	changedAt := int((clock.Millis(encoded.ChangedAtMs) - b.initial.Windows.Origin) / clock.Second)
-	next := &settingsPeriod{Settings: decoded, earliest: min(changedAt, second) - 1, latest: max(changedAt, second) + 1}
+	next := &settingsPeriod{Settings: decoded, firstVersion: decoded.Version, earliest: min(changedAt, second) - 1, latest: max(changedAt, second) + 1}
 	if encoded.PreviousVersion != 0 {
 		// A restore has lost the time of the change.
 		next.earliest = last.earliest

@@ -37,12 +37,20 @@ type budgetWatcher struct {
 	granted map[uint64][2]*message.Allowance
 	// commitments has the last one of each incarnation.
 	commitments map[uint64]*message.Schedule
+	// settingsVersions is by incarnation.
+	settingsVersions map[uint64]reportedVersion
 	// firstPrepaidUsers has the first incarnation of each edge that admitted a session without an allowance.
 	firstPrepaidUsers map[topology.NodeID]uint64
 	// prepaidUntilMs has the SentAtMs of each incarnation's last request with a Version of 0.
 	prepaidUntilMs map[uint64]int64
 	// receipt is that of the newest allowance.
 	receipt []byte
+}
+
+// reportedVersion is the settings version in an edge's requests since sinceMs, and the last one that a round has counted.
+type reportedVersion struct {
+	newest, acknowledged uint64
+	sinceMs              int64
 }
 
 type adoptionKey struct {
@@ -69,7 +77,7 @@ func watchBudget(o *Oracle) *budgetWatcher {
 		edges:  map[*cluster.Process]*edgeAccount{},
 		grants: map[uint64]*sessionGrant{}, transferred: map[player.ClockID]map[adoptionKey]*message.Adoption{},
 		granted: map[uint64][2]*message.Allowance{}, commitments: map[uint64]*message.Schedule{},
-		firstPrepaidUsers: map[topology.NodeID]uint64{}, prepaidUntilMs: map[uint64]int64{},
+		firstPrepaidUsers: map[topology.NodeID]uint64{}, prepaidUntilMs: map[uint64]int64{}, settingsVersions: map[uint64]reportedVersion{},
 	}
 	c := o.simulation.Cluster
 	for _, edge := range c.ListProcesses(config.RoleEdge) {
@@ -104,6 +112,9 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 		}
 		account.request = payload
 		w.commitments[payload.Incarnation] = payload.Commitment
+		if reported := w.settingsVersions[payload.Incarnation]; payload.SettingsVersion > reported.newest {
+			w.settingsVersions[payload.Incarnation] = reportedVersion{payload.SettingsVersion, reported.acknowledged, payload.SentAtMs}
+		}
 		if payload.Version == 0 {
 			w.prepaidUntilMs[payload.Incarnation] = payload.SentAtMs
 		}
@@ -111,6 +122,10 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 		w.recordFloorCoverage(m.From, m.SentAt)
 	case *message.Allowance:
 		w.receipt = payload.Receipt
+		if reported := w.settingsVersions[payload.Incarnation]; payload.AcknowledgedAtMs >= reported.sinceMs {
+			reported.acknowledged = reported.newest
+			w.settingsVersions[payload.Incarnation] = reported
+		}
 		if last := w.granted[payload.Incarnation][1]; payload.Version > last.GetVersion() {
 			w.granted[payload.Incarnation] = [2]*message.Allowance{last, payload}
 			if payload.Version/int64(clock.Second)%int64(1+len(w.grants)/sessionsPerCheck) == 0 {
@@ -252,7 +267,8 @@ func (w *budgetWatcher) sumUnreachable() spending.Schedule {
 	total := spending.NewConstant(0)
 	for incarnation, last := range earlier {
 		schedule := spending.DecodeSchedule(last[0].GetSchedule()).Max(spending.DecodeSchedule(last[1].GetSchedule()))
-		total = total.Add(schedule.Max(spending.DecodeSchedule(w.commitments[incarnation])))
+		factor := w.spend.bill.computeRiseFactor(w.settingsVersions[incarnation].acknowledged)
+		total = total.Add(schedule.Max(spending.DecodeSchedule(w.commitments[incarnation])).Scale(factor))
 	}
-	return total.Scale(w.spend.bill.computeRiseFactor())
+	return total
 }

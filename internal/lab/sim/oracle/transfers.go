@@ -38,7 +38,7 @@ func (w *budgetWatcher) checkKeptCharges(edge *cluster.Process, request *message
 		return
 	}
 	// An adopter may have prices that the edge lacks.
-	releasedRate = releasedRate.Scale(1 / w.spend.bill.computeRiseFactor())
+	releasedRate = releasedRate.Scale(1 / w.spend.bill.computeRiseFactor(request.SettingsVersion))
 	now := clock.Millis(request.SentAtMs)
 	var ownRate money.Rate
 	for _, g := range w.grants {
