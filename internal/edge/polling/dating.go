@@ -93,8 +93,12 @@ type estimateHistory struct {
 
 // recordPoll returns the time in ms from the last change of the estimate of p to p.Measurement.At.
 func (h *estimateHistory) recordPoll(p *Poll) (unchangedMs uint16) {
+	if p.Source == FromGate {
+		// A gate does not know the player's estimate.
+		return 0
+	}
 	at := p.Measurement.At
-	if value := cmp.Or(p.EstimateDigest, p.EstimateKbps); value != h.value {
+	if value := cmp.Or(p.EstimateDigest, p.EstimateKbps); value != 0 && value != h.value {
 		h.value = value
 		// The estimate changed after the last poll here, and describes a path only since the player's arrival there.
 		h.changedAt = min(at, max(h.seenAt, p.State.MovedAt)+p.TTL)

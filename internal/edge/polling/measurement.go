@@ -30,6 +30,8 @@ type Measurement struct {
 	ErrorCount                      uint32
 	// spanMs is the time from At to the newest part that was merged in.
 	spanMs uint16
+	// unchangedMs is the time before At since which a repeated estimate has had its value.
+	unchangedMs uint16
 	// Path is topology.NoPop if the source does not name one.
 	Path  topology.PopID
 	Flags player.ReportFlags
@@ -91,9 +93,15 @@ func (m *Measurement) merge(newer *Measurement) {
 	}
 	m.Flags |= newer.Flags
 	m.ErrorCount = min(m.ErrorCount+newer.ErrorCount, math.MaxUint8)
-	newestAt := max(m.At+clock.Millis(m.spanMs), newer.At+clock.Millis(newer.spanMs))
+	newestAt := max(m.findNewestAt(), newer.findNewestAt())
 	m.At = min(m.At, newer.At)
-	m.spanMs = uint16(min(newestAt-m.At, math.MaxUint16))
+	m.spanMs = uint16(min(max(newestAt-m.At, 0), math.MaxUint16))
+	m.unchangedMs = 0
+}
+
+// findNewestAt returns the time of the newest value in m that is not a repeat.
+func (m *Measurement) findNewestAt() clock.Millis {
+	return m.At + clock.Millis(m.spanMs) - clock.Millis(m.unchangedMs)
 }
 
 // addMeasurement keeps m for the session's next report.

@@ -357,6 +357,9 @@ func (p *Poll) collectMeasurements(s *Session, path topology.PopID) (unchangedMs
 	if p.EstimateKbps > 0 && describesPath && !hasOwnSource && !hasRecentThroughput {
 		unchangedMs = estimateAge
 		m.ThroughputKbps = p.EstimateKbps
+		if m.isEmpty() {
+			m.unchangedMs = estimateAge
+		}
 		m.Flags |= player.HasThroughput
 	}
 	s.addMeasurement(p.RepliedAt, m)

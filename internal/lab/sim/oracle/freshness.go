@@ -1,12 +1,14 @@
 package oracle
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"path"
 	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -36,10 +38,17 @@ type cohortState struct {
 	measuredAt clock.Millis
 	// measuredAtByEdge is the same for each edge.
 	measuredAtByEdge map[topology.NodeID]clock.Millis
+	// estimates has the last throughput estimate of each standard player's session at each edge.
+	estimates map[edgeSession]datedEstimate
+}
+
+type datedEstimate struct {
+	value     uint32
+	changedAt clock.Millis
 }
 
 func newCohortState(name string, events []scenario.Event) *cohortState {
-	state := &cohortState{name: name, measuredAt: never, measuredAtByEdge: map[topology.NodeID]clock.Millis{}}
+	state := &cohortState{name: name, measuredAt: never, measuredAtByEdge: map[topology.NodeID]clock.Millis{}, estimates: map[edgeSession]datedEstimate{}}
 	for index := range events {
 		if isMatch, _ := path.Match(events[index].Cohorts, name); isMatch && events[index].Delay > 0 {
 			state.delayEvents = append(state.delayEvents, &events[index])
@@ -60,8 +69,8 @@ func (o *Oracle) recordMeasurements(exchange *engine.Exchange) {
 	for index := range exchange.Polls {
 		switch poll := &exchange.Polls[index]; {
 		case poll.EstimateKbps > 0 && poll.State.Kind == player.Standard:
-			// A standard player's estimate has no time but that of its poll.
-			o.cohorts[poll.State.Cohort].recordMeasurement(exchange.Process, exchange.SentAt)
+			cohort := o.cohorts[poll.State.Cohort]
+			cohort.recordMeasurement(exchange.Process, cohort.dateStandardPoll(exchange, poll))
 		case poll.EstimateKbps > 0 || poll.Measurement.Flags != 0:
 			o.cohorts[poll.State.Cohort].recordPlayerMeasurement(exchange)
 		}
@@ -76,6 +85,23 @@ func (o *Oracle) recordMeasurements(exchange *engine.Exchange) {
 		edge := exchange.Process
 		cohort.measuredAtByEdge[edge.ID] = max(cohort.measuredAtByEdge[edge.ID], min(exchange.HandledAt, loggedAt-edge.GetClockError()))
 	}
+}
+
+// dateStandardPoll returns the time of the newest measurement in poll. An estimate has no time but that of the first poll
+// that carried it to the edge.
+func (c *cohortState) dateStandardPoll(exchange *engine.Exchange, poll *polling.Poll) clock.Millis {
+	sentAt := exchange.SentAt
+	key := edgeSession{exchange.Process, poll.State.Session}
+	estimate := c.estimates[key]
+	if value := cmp.Or(poll.EstimateDigest, poll.EstimateKbps); value != estimate.value {
+		estimate = datedEstimate{value, max(estimate.changedAt, sentAt)}
+		c.estimates[key] = estimate
+	}
+	// The edge has copied the estimate into poll.Measurement.
+	if poll.Measurement.Flags&^player.HasThroughput != 0 {
+		return sentAt
+	}
+	return estimate.changedAt
 }
 
 func (c *cohortState) recordPlayerMeasurement(exchange *engine.Exchange) {

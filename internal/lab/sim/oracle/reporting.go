@@ -38,7 +38,7 @@ func (w *measurementWatcher) observeRequest(exchange *engine.Exchange) {
 		poll := &exchange.Polls[index]
 		// A repeated estimate is no new measurement: its player may have paused long ago.
 		isNewEstimate := poll.EstimateKbps != w.estimatesKbps[poll.State.Session]
-		if poll.Source != polling.FromGate {
+		if poll.EstimateKbps > 0 {
 			w.estimatesKbps[poll.State.Session] = poll.EstimateKbps
 		}
 		isMeasured := poll.Measurement.Flags&player.HasBuffer != 0 || isNewEstimate && hasEstimateOfOnePath(origin+exchange.SentAt, poll)
