@@ -52,17 +52,28 @@ func TestModuleStartsWhileNoEdgeAnswers(t *testing.T) {
 	require.ExpectedFailure(t, "module-without-edge", h.compareWithControl(2*segmentSeconds*time.Second))
 }
 
+// checkModuleOutcome runs scriptName of web/test, which prints either outcome, and returns an error for faultyOutcome.
+func checkModuleOutcome(t *testing.T, scriptName, expectedOutcome, faultyOutcome string) error {
+	t.Helper()
+	output, err := exec.Command("node", "--no-warnings", filepath.Join(webDirectory, "test", scriptName)).CombinedOutput()
+	outcome := string(output)
+	if err != nil || outcome != expectedOutcome && outcome != faultyOutcome {
+		t.Fatalf("%s printed %q with the error %v, expected %q or %q", scriptName, outcome, err, expectedOutcome, faultyOutcome)
+	}
+	if outcome == faultyOutcome {
+		return fmt.Errorf("the outcome of %s is %q, expected %q", scriptName, outcome, expectedOutcome)
+	}
+	return nil
+}
+
 func TestModuleKeepsADownloadWhileAllRequestsAreDelayed(t *testing.T) {
 	t.Parallel()
-	output, err := exec.Command("node", "--no-warnings", filepath.Join(webDirectory, "test", "delayed-network.js")).CombinedOutput()
-	var violation error
-	switch outcome := strings.TrimSpace(string(output)); {
-	case err == nil && outcome == "abandoned":
-		violation = errors.New("the module abandoned a download after 1.5 s in which no edge answered either, with a buffer of 8 s")
-	case err != nil || outcome != "kept":
-		t.Fatalf("the script printed %q with the error %v, expected kept or abandoned", outcome, err)
-	}
-	require.ExpectedFailure(t, "starved-network-process", violation)
+	require.ExpectedFailure(t, "starved-network-process", checkModuleOutcome(t, "delayed-network.js", "kept", "abandoned"))
+}
+
+func TestModulePlaysOnAfterAFailedMoveWhileNoEdgeAnswers(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "failed-move-without-edge", checkModuleOutcome(t, "move-without-edge.js", "requesting", "stalled"))
 }
 
 func TestStockShakaLeavesItsOnlyDASHPathway(t *testing.T) {
