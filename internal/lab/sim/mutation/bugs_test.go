@@ -107,7 +107,8 @@ var plantedBugs = []mutation{
 		{"ledger/settings_recovery.go", "now-l.settingsProposedAt < proposalTimeout", "true"}}},
 
 	{"frozen edge raises ceilings", oracle.Override, []edit{{"edge/reports.go", "current.freshUntil && !e.isFrozen", "current.freshUntil"}}},
-	{"edge takes settings only from a ledger", oracle.Override, []edit{
+	{"edge takes settings only from a ledger, and tokens from any pop-agent", oracle.Override, []edit{
+		{"runtime/node/catchup.go", "return !isGrant ||", "return true || !isGrant ||"},
 		{"protocol/message/sender.go", "sender == config.RoleLedger || receiver == config.RoleEdge", "sender == config.RoleLedger"}}},
 
 	{"restarted edge gets no allowance", oracle.Liveness, []edit{
@@ -144,8 +145,8 @@ var removedGuards = []removedGuard{
 	{mutation{name: "silent PoP is bounded by the edges' allowances", edits: []edit{
 		{"ledger/meter.go", "dropWithin(edge.attributedFrom,", "dropWithin(spending.Forever,"}}},
 		"TestHazard11", "estimates for the silent PoPs"},
-	{mutation{name: "dead edge keeps its money", edits: []edit{
-		{"ledger/round.go", forgetUnreachableEdges.old, "s.fixed = append(s.fixed, spending.NewConstant(a.granted.RateAt(a.acknowledgedAt)))"}}},
+	{mutation{name: "dead edge keeps 60% of its money", edits: []edit{
+		{"ledger/round.go", forgetUnreachableEdges.old, "s.fixed = append(s.fixed, liability.Max(spending.NewConstant(a.granted.RateAt(a.acknowledgedAt).Scale(0.6))))"}}},
 		"TestHazard12", "the lowest mean bitrate"},
 	{mutation{name: "inactivity of a player frees its floor reservation", edits: []edit{{"ledger/floor.go", "unreportedFloorFactor = 1.5", "unreportedFloorFactor = 0"}}},
 		"TestPlayersThatReachNoEdge", "budget: the PoPs billed"},
@@ -156,7 +157,10 @@ var removedGuards = []removedGuard{
 		"TestClusterThatRestartsWithASlowClock", "freshness: "},
 	{mutation{name: "held ceiling ignores the time in flight", edits: []edit{{"protocol/player/grant.go", "now+2*ReplyTimeout", "now+ReplyTimeout/2"}}},
 		"TestCeilingThatExpiresInFlight", "freshness: "},
-	{mutation{name: "leader renews a predecessor's leases", edits: []edit{{"controller/plan.go", "previous.GetEpoch() == l.term &&", "previous != nil &&"}}},
+	{mutation{name: "leader renews a predecessor's leases", edits: []edit{
+		{"controller/plan.go", "previous.GetEpoch() == l.term &&", "previous != nil &&"},
+		// A shard without telemetry has no confirmed budget either, which by itself prevents a raise.
+		{"edge/reports.go", "current.budgetConfirmed && e.limiter", "e.limiter"}}},
 		"TestLeaderDoesNotRenew", "freshness: "},
 	{mutation{name: "own grant outranks a peer's later one", edits: []edit{{"edge/push.go", "&& !isReplaced &&", "&& (isReplaced || true) &&"}}},
 		"TestCeilingsHoldWithout", "freshness: "},
