@@ -373,7 +373,8 @@ components:
           enum: [undirected, shadow]
           description: >-
             Present if the edge will direct no move of a module player. If undirected, the player leaves a failing PoP by resuming with an error in its CMCD.
-            In shadow mode it may take any listed pathway unasked, at the grant's last step.
+            In shadow mode it may take any listed pathway unasked, at the grant's last step, and resume unasked until that step's until_ms.
+            The edge sends undirected instead if a listed pathway costs more than the grant pays for.
         X-SEQUENCE: {type: integer, description: On a WebSocket. Discard a directive whose sequence is not above the last one taken.}
         X-REPORT: {type: integer, description: On a WebSocket. The report from whose sending all durations count.}
         X-DEADLINE-MS: {type: integer, default: 1000, description: Discard a directive that arrives later.}

@@ -114,7 +114,7 @@ export class Steering {
     if (this.#state !== 'idle' && (hasLapsed || now - this.#mediaActiveAt >= IDLE_TIMEOUT_MS)) {
       this.#endAdmission('idle');
     }
-    if (this.#state === 'resuming' && this.connection.isUnreachable && this.#fallbacks.length > 0 && (now < this.grant.idleUntil || this.#mode === 'shadow')) {
+    if (this.#state === 'resuming' && this.connection.isUnreachable && this.#fallbacks.length > 0 && now < this.grant.idleUntil) {
       this.#arriveUnasked(now, this.#fallbacks[0]);
     }
   }
@@ -234,7 +234,7 @@ export class Steering {
       this.#answeredAt = this.#movedAt;
       this.pathway = this.#selectPathway(directive);
     }
-    if (this.#mode === 'shadow' && this.#state === 'resuming' && this.#fallbacks.length > 0) {
+    if (this.#mode === 'shadow' && this.#state === 'resuming' && this.#fallbacks.length > 0 && performance.now() < this.grant.idleUntil) {
       this.#arriveUnasked(performance.now(), this.pathway || this.#fallbacks[0]);
     } else {
       this.#listener.onDirective(isArrival);

@@ -210,3 +210,18 @@ test("a player whose edge does not answer returns to the manifest's, with its st
   const describePoll = (/** @type {{url: URL}} */ {url}) => [url.host, url.searchParams.get('state'), url.searchParams.get('token')];
   assert.deepEqual(page.polls.slice(2).map(describePoll), [['peer.example', '2', 'T'], ['edge.example', '2', 'T']]);
 });
+
+for (const isEdgeReachable of [true, false]) {
+  test(`in shadow mode a player whose floor has expired waits for admission, ${isEdgeReachable ? 'with' : 'without'} an edge`, async (context) => {
+    const page = await startSteeredSession(context);
+    await page.advance(2100);
+    await page.answerPoll({'X-MODE': 'shadow'});
+    await page.advance(90_000);
+    const request = await page.startRequest({bitrateKbps: 500});
+    if (isEdgeReachable) {
+      await page.answerPoll({'X-MODE': 'shadow', 'X-ADMITTED': false, 'X-GRANT': [{kbps: 500, bucket_kbps: 500, until_ms: 0}]});
+    }
+    await page.advance(isEdgeReachable ? 100 : 10_000);
+    assert.equal(request.transfers.length, 0);
+  });
+}

@@ -54,7 +54,7 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 		body = appendGrant(body, channel, p.State.Ceiling, origin)
 		body = strconv.AppendBool(append(body, `,"X-ADMITTED":`...), p.IsAdmitted)
 		body = c.appendFallbacks(body, p)
-		if c.topology.Deployment.Steering.Mode == config.ModeShadow {
+		if c.topology.Deployment.Steering.Mode == config.ModeShadow && c.arePathwaysPaid(p) {
 			body = append(body, `,"X-MODE":"shadow"`...)
 		} else if p.IsUndirected {
 			body = append(body, `,"X-MODE":"undirected"`...)

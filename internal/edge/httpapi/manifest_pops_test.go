@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"kiwara.example/steer/internal/config/topology"
 )
 
 func TestReplyListsAndRepeatsOnlyThePopsOfTheManifest(t *testing.T) {
@@ -23,4 +25,14 @@ func TestModuleLearnsOfShadowMode(t *testing.T) {
 	v := startFixture(t, new(startTime), false, "steering: {mode: shadow}").startPlaying(popA)
 	reply := decodeResponse[map[string]any](t, v.send(http.MethodGet, v.reloadURI+"&module=1", ""), http.StatusOK)
 	expectEqual(t, "X-MODE", reply["X-MODE"], "shadow")
+}
+
+func TestModuleInShadowModeAsksBeforeItTakesACostlierPop(t *testing.T) {
+	f := startFixture(t, new(startTime), false, "steering: {mode: shadow}")
+	f.edge.topology.Pops[popB].Price *= 2
+	for pop, expectsShadow := range map[topology.PopID]bool{popA: false, popB: true} {
+		v := f.startPlaying(pop)
+		reply := decodeResponse[map[string]any](t, v.send(http.MethodGet, v.reloadURI+"&module=1", ""), http.StatusOK)
+		expectEqual(t, "whether X-MODE is shadow", reply["X-MODE"] == "shadow", expectsShadow)
+	}
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"slices"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -67,4 +68,10 @@ func (c *catalog) appendFallbacks(body []byte, p *polling.Poll) []byte {
 		}
 	}
 	return append(bytes.TrimSuffix(body, []byte(",")), ']')
+}
+
+// arePathwaysPaid reports whether the floor of the module player of p pays for each listed pathway.
+func (c *catalog) arePathwaysPaid(p *polling.Poll) bool {
+	pops, paidPop := c.topology.Pops, p.State.PricedPath
+	return paidPop != topology.NoPop && !slices.ContainsFunc(p.Pathways.List(), func(id topology.PopID) bool { return pops[id].Price > pops[paidPop].Price })
 }
