@@ -12,6 +12,7 @@
 package pki
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -91,7 +92,13 @@ func writeSecret(path string, data []byte) error {
 		return err
 	}
 	temporaryPath := path + ".new"
-	if err := os.WriteFile(temporaryPath, data, 0o600); err != nil {
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	// Without the sync, a power loss can replace the only copy of a secret with an empty file.
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(temporaryPath, path)

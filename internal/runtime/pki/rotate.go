@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -54,9 +56,9 @@ func ListSecrets(directory string) ([]string, error) {
 type rotation struct {
 	// activePath is the file whose name, with nextSuffix, holds the added secret.
 	activePath string
-	// add makes nodes accept a new secret, and returns the content of its file.
-	add func() ([]byte, error)
-	// activate runs while the file with nextSuffix exists, and removes it.
+	// add writes the file with nextSuffix, and then makes nodes accept its secret.
+	add func() error
+	// activate runs while the file with nextSuffix exists, and removes it last.
 	activate func() error
 	// retire keeps only the newest secret.
 	retire func() error
@@ -65,7 +67,7 @@ type rotation struct {
 }
 
 // Rotate performs step for the named secret, and refuses a step that is out of order. nodes get new certificates
-// when a new authority is activated.
+// when a new authority is activated. An interrupted step can be repeated.
 func Rotate(directory, secret string, step RotationStep, nodes []config.Node) error {
 	names, err := ListSecrets(directory)
 	if err != nil {
@@ -91,11 +93,7 @@ func Rotate(directory, secret string, step RotationStep, nodes []config.Node) er
 	}
 	switch step {
 	case StepAdd:
-		content, err := r.add()
-		if err != nil {
-			return err
-		}
-		return writeSecret(r.activePath+nextSuffix, content)
+		return r.add()
 	case StepActivate:
 		return r.activate()
 	default:
@@ -104,14 +102,13 @@ func Rotate(directory, secret string, step RotationStep, nodes []config.Node) er
 }
 
 func (r rotation) findNextStep() (RotationStep, error) {
+	if count, err := r.countAccepted(); err != nil || count <= 1 {
+		return StepAdd, err
+	}
 	if _, err := os.Stat(r.activePath + nextSuffix); err == nil {
 		return StepActivate, nil
 	}
-	count, err := r.countAccepted()
-	if count > 1 {
-		return StepRetire, err
-	}
-	return StepAdd, err
+	return StepRetire, nil
 }
 
 func newAuthorityRotation(directory string, nodes []config.Node) rotation {
@@ -119,14 +116,16 @@ func newAuthorityRotation(directory string, nodes []config.Node) rotation {
 	trustedPath := filepath.Join(directory, trustedFile)
 	return rotation{
 		activePath: activePath,
-		add: func() ([]byte, error) {
+		add: func() error {
 			trusted, readErr := os.ReadFile(trustedPath)
 			certificate, key, err := generateAuthority()
-			err = errors.Join(readErr, err)
-			if err != nil {
-				return nil, err
+			if err = errors.Join(readErr, err); err != nil {
+				return err
 			}
-			return slices.Concat(certificate, key), writeSecret(trustedPath, slices.Concat(trusted, certificate))
+			if err := writeSecret(activePath+nextSuffix, slices.Concat(certificate, key)); err != nil {
+				return err
+			}
+			return writeSecret(trustedPath, slices.Concat(trusted, certificate))
 		},
 		activate: func() error {
 			if err := copyDeploymentID(activePath, activePath+nextSuffix); err != nil {
@@ -155,7 +154,10 @@ func newAuthorityRotation(directory string, nodes []config.Node) rotation {
 }
 
 // newValueRotation rotates a list of accepted values. The added value is last until it is activated, and then first.
-func newValueRotation(listPath, activePath string, generate func() ([]byte, value), finishActivation func() error) rotation {
+// isAdded reports whether a value is the one for which generate returned content.
+func newValueRotation(listPath, activePath string, generate func() ([]byte, value), isAdded func(content []byte, v value) bool,
+	finishActivation func() error,
+) rotation {
 	editList := func(edit func([]value) []value) error {
 		values, err := readValues(listPath)
 		if err != nil {
@@ -165,12 +167,25 @@ func newValueRotation(listPath, activePath string, generate func() ([]byte, valu
 	}
 	return rotation{
 		activePath: activePath,
-		add: func() ([]byte, error) {
+		add: func() error {
 			content, added := generate()
-			return content, editList(func(values []value) []value { return append(values, added) })
+			if err := writeSecret(activePath+nextSuffix, content); err != nil {
+				return err
+			}
+			return editList(func(values []value) []value { return append(values, added) })
 		},
 		activate: func() error {
-			if err := editList(func(values []value) []value { slices.Reverse(values); return values }); err != nil {
+			content, err := os.ReadFile(activePath + nextSuffix)
+			if err != nil {
+				return err
+			}
+			err = editList(func(values []value) []value {
+				if !isAdded(content, values[0]) {
+					slices.Reverse(values)
+				}
+				return values
+			})
+			if err != nil {
 				return err
 			}
 			return finishActivation()
@@ -186,12 +201,18 @@ func newValueRotation(listPath, activePath string, generate func() ([]byte, valu
 func newTokenRotation(directory string, credential Credential) rotation {
 	tokenPath := buildTokenPath(directory, credential)
 	return newValueRotation(buildAcceptedPath(directory, credential), tokenPath, generateToken,
+		func(token []byte, digest value) bool { return sha256.Sum256(bytes.TrimSpace(token)) == digest },
 		func() error { return os.Rename(tokenPath+nextSuffix, tokenPath) })
 }
 
-// newKeyRotation uses an empty file to mark the added key, which is in the list itself.
+// newKeyRotation marks the added key, which is in the list itself, with a file of its ID. Earlier releases left that file empty.
 func newKeyRotation(directory string, purpose KeyPurpose) rotation {
 	keyPath := buildKeyPath(directory, purpose)
-	return newValueRotation(keyPath, keyPath, func() ([]byte, value) { return nil, generateValue() },
+	formatID := func(key value) []byte { return fmt.Appendf(nil, "%08x\n", newKey(key).ID) }
+	generate := func() ([]byte, value) {
+		key := generateValue()
+		return formatID(key), key
+	}
+	return newValueRotation(keyPath, keyPath, generate, func(id []byte, key value) bool { return bytes.Equal(id, formatID(key)) },
 		func() error { return os.Remove(keyPath + nextSuffix) })
 }

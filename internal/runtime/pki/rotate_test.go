@@ -1,0 +1,97 @@
+package pki
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"kiwara.example/steer/internal/lab/require"
+)
+
+// interruptStep performs step, and then reverts the files at paths, as if the command had been killed before it changed them.
+func interruptStep(t *testing.T, directory, secret string, step RotationStep, paths ...string) {
+	contentByPath := map[string][]byte{}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		contentByPath[path] = content
+	}
+	require.NoError(t, Rotate(directory, secret, step, testNodes))
+	for path, content := range contentByPath {
+		require.NoError(t, writeSecret(path, content))
+	}
+}
+
+func TestRepeatedActivationOfATokenKeepsTheNewOneAccepted(t *testing.T) {
+	directory := createDirectory(t)
+	tokenPath := buildTokenPath(directory, Pop)
+	oldToken := readToken(t, directory, Pop)
+	require.NoError(t, Rotate(directory, string(Pop), StepAdd, nil))
+	interruptStep(t, directory, string(Pop), StepActivate, tokenPath, tokenPath+nextSuffix)
+	require.NoError(t, Rotate(directory, string(Pop), StepActivate, nil))
+	require.NoError(t, Rotate(directory, string(Pop), StepRetire, nil))
+	store := openStore(t, directory, edgeNode)
+	if !isAcceptedAtScopedEndpoint(store, readToken(t, directory, Pop), "alpha") || isAcceptedAtScopedEndpoint(store, oldToken, "alpha") {
+		t.Error("expected only the new token to be accepted")
+	}
+}
+
+func TestRepeatedActivationOfAKeyRetiresTheOldOne(t *testing.T) {
+	directory := createDirectory(t)
+	oldKey := openStore(t, directory, edgeNode).GetKeys(PlaybackKey)[0]
+	require.NoError(t, Rotate(directory, string(PlaybackKey), StepAdd, nil))
+	interruptStep(t, directory, string(PlaybackKey), StepActivate, buildKeyPath(directory, PlaybackKey)+nextSuffix)
+	require.NoError(t, Rotate(directory, string(PlaybackKey), StepActivate, nil))
+	require.NoError(t, Rotate(directory, string(PlaybackKey), StepRetire, nil))
+	if keys := openStore(t, directory, edgeNode).GetKeys(PlaybackKey); len(keys) != 1 || keys[0].ID == oldKey.ID {
+		t.Error("expected only the new key")
+	}
+}
+
+func TestKeyThatAnEarlierReleaseAddedIsActivated(t *testing.T) {
+	directory := createDirectory(t)
+	require.NoError(t, Rotate(directory, string(PlaybackKey), StepAdd, nil))
+	require.NoError(t, writeSecret(buildKeyPath(directory, PlaybackKey)+nextSuffix, nil))
+	added := openStore(t, directory, edgeNode).GetKeys(PlaybackKey)[1]
+	require.NoError(t, Rotate(directory, string(PlaybackKey), StepActivate, nil))
+	if keys := openStore(t, directory, edgeNode).GetKeys(PlaybackKey); len(keys) != 2 || keys[0].ID != added.ID {
+		t.Error("expected the added key to sign, and the old one to verify")
+	}
+}
+
+func TestEachFailedWriteOfARotationStepCanBeRepeated(t *testing.T) {
+	for secret, names := range map[string][]string{
+		AuthoritySecret:     {trustedFile, authorityFile + nextSuffix, "nodes/" + edgeNode.Name + ".pem"},
+		string(Pop):         {"accepted/pop", "tokens/pop" + nextSuffix},
+		string(PlaybackKey): {"keys/playback", "keys/playback" + nextSuffix},
+	} {
+		for _, name := range names {
+			t.Run(name, func(t *testing.T) {
+				directory := createDirectory(t)
+				oldStore := openStore(t, directory, edgeNode)
+				oldToken := readToken(t, directory, Pop)
+				// A directory at the path of the temporary file makes the write fail.
+				temporaryPath := filepath.Join(directory, name+".new")
+				for _, step := range RotationSteps {
+					require.NoError(t, os.Mkdir(temporaryPath, 0o700))
+					err := Rotate(directory, secret, step, testNodes)
+					require.NoError(t, os.Remove(temporaryPath))
+					if err != nil {
+						require.NoError(t, Rotate(directory, secret, step, testNodes))
+					}
+				}
+				store := openStore(t, directory, edgeNode)
+				require.NoError(t, connectStores(store, store))
+				isOldAccepted := map[string]bool{
+					AuthoritySecret:     connectStores(oldStore, store) == nil,
+					string(Pop):         isAcceptedAtScopedEndpoint(store, oldToken, "alpha"),
+					string(PlaybackKey): slices.ContainsFunc(store.GetKeys(PlaybackKey), func(key Key) bool { return key.ID == oldStore.GetKeys(PlaybackKey)[0].ID }),
+				}[secret]
+				if isOldAccepted || !isAcceptedAtScopedEndpoint(store, readToken(t, directory, Pop), "alpha") {
+					t.Error("expected only the new secret to be accepted")
+				}
+			})
+		}
+	}
+}
