@@ -129,7 +129,7 @@ func (q *DecisionQuery) Convert(t *topology.Topology, now clock.Millis) (explain
 }
 
 // getDecisions asks the shard's replicas in turn, those known to be current first.
-func (s *server) getDecisions(ctx context.Context, query *DecisionQuery) (explanation *explain.Explanation, err error) {
+func (s *server) getDecisions(ctx context.Context, query *DecisionQuery) (*explain.Explanation, error) {
 	t := s.host.GetSettings().Topology
 	converted, err := query.Convert(t, 0)
 	if err != nil {
@@ -142,17 +142,35 @@ func (s *server) getDecisions(ctx context.Context, query *DecisionQuery) (explan
 			return slices.Index(shards[shard].CurrentReplicas, string(b)) - slices.Index(shards[shard].CurrentReplicas, string(a))
 		})
 	}
+	return fetchDecisions(ctx, s.listEndpoints(t, replicas...), shard, query)
+}
+
+// fetchDecisions returns the first answer of replicas. Each has pruned its own log, so a decision is absent only if all lack it.
+func fetchDecisions(ctx context.Context, replicas []endpoint, shard topology.ShardID, query *DecisionQuery) (explanation *explain.Explanation, err error) {
 	var failures []error
-	for _, replica := range s.listEndpoints(t, replicas...) {
+	var notFoundErr error
+	for _, replica := range replicas {
 		callContext, cancel := context.WithTimeout(ctx, peerTimeout)
 		err = replica.call(callContext, http.MethodGet, pathNodeDecisions+query.encode(), nil, &explanation)
 		cancel()
-		if problem, isProblem := errors.AsType[*huma.ErrorModel](err); err == nil || isProblem && problem.Status == http.StatusNotFound {
-			return explanation, err
+		if err == nil {
+			return explanation, nil
 		}
-		failures = append(failures, err)
+		if problem, isProblem := errors.AsType[*huma.ErrorModel](err); isProblem && problem.Status == http.StatusNotFound {
+			notFoundErr = cmp.Or(notFoundErr, err)
+		} else {
+			failures = append(failures, err)
+		}
 	}
-	return nil, huma.Error502BadGateway(fmt.Sprintf("no replica of shard %d answered: %v", shard, errors.Join(failures...)))
+	switch {
+	case len(failures) == 0:
+		return nil, notFoundErr
+	case notFoundErr != nil:
+		return nil, huma.Error502BadGateway(fmt.Sprintf("on %d of the %d replicas of shard %d, %v. The others did not answer: %v",
+			len(replicas)-len(failures), len(replicas), shard, notFoundErr, errors.Join(failures...)))
+	default:
+		return nil, huma.Error502BadGateway(fmt.Sprintf("no replica of shard %d answered: %v", shard, errors.Join(failures...)))
+	}
 }
 
 func (s *server) getNodeDecisions(_ context.Context, query *DecisionQuery) (*explain.Explanation, error) {
