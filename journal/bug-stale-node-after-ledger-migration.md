@@ -6,6 +6,6 @@
 
 **Fix.** From 2 s after its start, it also takes settings from the file's ledgers, until a majority of its stored settings' ledgers has shown its own version.
 
-**Cost.** A node that starts with an outdated file, and reaches no such majority, would take settings from a removed ledger that the file lists.
+**Cost.** A node that starts with an outdated file, and reaches no such majority, took settings from a removed ledger that the file lists, until [a later fix](bug-outdated-file-readmits-ledger.md).
 
 **Test.** `TestNodeThatMissedTheReplacementOfAllLedgersRejoinsWithTheCurrentFile`.

@@ -140,6 +140,7 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 		d.next.Changes = append(d.next.Changes, difference.String())
 	}
 	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
+	d.next.RemovedLedgers = d.listRemovedLedgers()
 	d.next.FormerBaseUrls = d.listFormerBaseURLs()
 	d.next.DeploymentYaml = data
 	d.next.Overrides = d.overrides

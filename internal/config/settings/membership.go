@@ -14,6 +14,9 @@ import (
 // The deployment says where replicas should be. A Raft group follows it later, and needs its old voters until then. So a
 // removed controller or ledger stays in the settings as a departing node, until a version of steer's own drops it.
 
+// maxRemovedLedgerCount bounds the names of removed ledgers that a version keeps.
+const maxRemovedLedgerCount = 1024
+
 // Group is a Raft group.
 type Group struct {
 	Role config.Role
@@ -51,6 +54,25 @@ func (s *Settings) FindReplicaNode(id topology.NodeID) *topology.Node {
 		return node
 	}
 	return nil
+}
+
+// IsRemovedLedger reports whether a ledger named name has left the deployment, and has not been added again.
+func (s *Settings) IsRemovedLedger(name string) bool {
+	return slices.Contains(s.encoded.GetRemovedLedgers(), name)
+}
+
+// listRemovedLedgers returns those of the base and the ones whose removal the draft completes, less the draft's ledgers.
+func (d *Draft) listRemovedLedgers() []string {
+	names := slices.Clone(d.base.encoded.GetRemovedLedgers())
+	for _, node := range slices.Concat(d.base.ListDepartingNodes(), d.base.Topology.Deployment.Nodes) {
+		if node.Role == config.RoleLedger && slices.Contains(d.departedNames, node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(d.Deployment.Nodes, func(node config.Node) bool { return node.Name == name && node.Role == config.RoleLedger })
+	})
+	return names[max(0, len(names)-maxRemovedLedgerCount):]
 }
 
 func isReplicated(role config.Role) bool {

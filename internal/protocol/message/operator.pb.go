@@ -94,6 +94,8 @@ type Settings struct {
 	DepartingNodes []*DepartingNode `protobuf:"bytes,10,rep,name=departing_nodes,json=departingNodes,proto3" json:"departing_nodes,omitempty"`
 	// equivalent_version is set if this version differs only in departing_nodes from those since that one.
 	EquivalentVersion uint64 `protobuf:"varint,11,opt,name=equivalent_version,json=equivalentVersion,proto3" json:"equivalent_version,omitempty"`
+	// removed_ledgers are the names of the ledgers whose removal is complete, oldest first. An outdated file still lists them.
+	RemovedLedgers []string `protobuf:"bytes,12,rep,name=removed_ledgers,json=removedLedgers,proto3" json:"removed_ledgers,omitempty"`
 	// credential and source_address are those of the request that made the version. author is only what it declared.
 	Credential    string `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
 	SourceAddress string `protobuf:"bytes,21,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
@@ -216,6 +218,13 @@ func (x *Settings) GetEquivalentVersion() uint64 {
 		return x.EquivalentVersion
 	}
 	return 0
+}
+
+func (x *Settings) GetRemovedLedgers() []string {
+	if x != nil {
+		return x.RemovedLedgers
+	}
+	return nil
 }
 
 func (x *Settings) GetCredential() string {
@@ -627,7 +636,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\xc3\x05\n" +
+	"isRecovery\"\xec\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -640,7 +649,8 @@ const file_operator_proto_rawDesc = "" +
 	"\rfile_steering\x18\t \x01(\tR\ffileSteering\x12=\n" +
 	"\x0fdeparting_nodes\x18\n" +
 	" \x03(\v2\x14.steer.DepartingNodeR\x0edepartingNodes\x12-\n" +
-	"\x12equivalent_version\x18\v \x01(\x04R\x11equivalentVersion\x12\x1e\n" +
+	"\x12equivalent_version\x18\v \x01(\x04R\x11equivalentVersion\x12'\n" +
+	"\x0fremoved_ledgers\x18\f \x03(\tR\x0eremovedLedgers\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\tR\n" +
 	"credential\x12%\n" +

@@ -6,11 +6,15 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/link"
+	"kiwara.example/steer/internal/runtime/node"
 )
 
 // beginReplacement applies the replacement of oldName, and does not start newName.
@@ -137,5 +141,27 @@ func TestRestartedEdgesFindALeaderOutsideThePlacement(t *testing.T) {
 	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleEdge), (*cluster.Process).Kill)()
 	if count := watch.countIssuingShards(tr); count != len(tr.topology.Shards) {
 		t.Errorf("%d of %d shards issue", count, len(tr.topology.Shards))
+	}
+}
+
+func TestOutdatedFileDoesNotReadmitARemovedLedger(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	removed := o.Cluster.FindProcess("ledger-3")
+	o.replaceNode(removed.ID, newNodeName)
+	o.requireRecovery()
+	o.stopNode(o.Cluster.FindProcess("ledger-1"))
+	o.stopNode(o.Cluster.FindProcess("ledger-2"))
+	// The edge's file still lists the removed ledger, and no majority of the others confirms its settings.
+	edge := o.Cluster.FindProcess("edge-1")
+	edge.Kill()()
+	o.runFor(5 * clock.Second)
+	version := edge.GetNode().Settings().Version
+	forged := proto.CloneOf(edge.GetNode().Settings().GetMessage())
+	forged.Version++
+	edge.Submit(cluster.CallFunc(func(_ clock.Millis, n *node.Node) { n.Receive(removed.ID, link.Envelope{Payload: forged}) }))
+	o.runFor(clock.Second)
+	if edge.GetNode().GetPeers().FindPeer(removed.ID) != nil || edge.GetNode().Settings().Version != version {
+		t.Errorf("the edge accepts the removed ledger, and has version %d, expected %d", edge.GetNode().Settings().Version, version)
 	}
 }

@@ -17,6 +17,7 @@ import (
 //   - A departing controller or ledger replicates with the nodes of its role, and asks the ledgers for the settings.
 //   - The ledgers of the deployment file may send settings from ledgerTimeout after the start, until a majority of the
 //     stored settings' ledgers has shown the same version. All of those may have been replaced while the node was down.
+//     A ledger that the settings know as removed is never an outsider.
 type peerSet struct {
 	peers *topology.Topology
 	// fileLedgers is nil once the settings are known to be current. They are outsiders while isDiscovering is set.
@@ -53,8 +54,10 @@ func (n *Node) updatePeers() {
 	outsiders := slices.DeleteFunc(n.settings.ListDepartingNodes(), func(node config.Node) bool {
 		return n.role != node.Role && n.role != config.RoleLedger
 	})
-	if n.isDiscovering {
-		outsiders = append(outsiders, n.fileLedgers...)
+	for _, ledger := range n.fileLedgers {
+		if n.isDiscovering && !n.settings.IsRemovedLedger(ledger.Name) {
+			outsiders = append(outsiders, ledger)
+		}
 	}
 	n.peers = n.settings.Topology.WithOutsiders(outsiders)
 	if n.replicas == nil {
