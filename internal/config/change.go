@@ -1,6 +1,9 @@
 package config
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // ValidateChange returns an error if a running deployment cannot go from previous to d. Both must be valid.
 //
@@ -45,19 +48,23 @@ func (d *Deployment) ValidateChange(previous *Deployment) error {
 	return root.validator.Err()
 }
 
-// AppendNewEntries adds the entries that extended appends to the lists that ValidateChange requires to only grow.
+// AppendNewEntries adds the entries of extended whose names d lacks, in the lists that ValidateChange requires to only grow.
 func (d *Deployment) AppendNewEntries(extended *Deployment) {
-	d.ISPs = appendNewEntries(d.ISPs, extended.ISPs)
-	d.Providers = appendNewEntries(d.Providers, extended.Providers)
-	d.Regions = appendNewEntries(d.Regions, extended.Regions)
-	d.Pops = appendNewEntries(d.Pops, extended.Pops)
-	d.DeviceClasses = appendNewEntries(d.DeviceClasses, extended.DeviceClasses)
-	addedChannelCount := max(0, len(extended.ListChannels())-len(d.ListChannels()))
-	d.Channels = append(d.Channels, extended.Channels[max(0, len(extended.Channels)-addedChannelCount):]...)
+	d.ISPs = appendNewEntries(d.ISPs, extended.ISPs, func(name string) string { return name })
+	d.Providers = appendNewEntries(d.Providers, extended.Providers, func(p Provider) string { return p.Name })
+	d.Regions = appendNewEntries(d.Regions, extended.Regions, func(r Region) string { return r.Name })
+	d.Pops = appendNewEntries(d.Pops, extended.Pops, func(p Pop) string { return p.Name })
+	d.DeviceClasses = appendNewEntries(d.DeviceClasses, extended.DeviceClasses, func(c DeviceClass) string { return c.Name })
+	channels := d.ListChannels()
+	d.Channels = append(d.Channels, appendNewEntries(channels, extended.Channels, func(c Channel) string { return c.Name })[len(channels):]...)
 }
 
-func appendNewEntries[T any](entries, extended []T) []T {
-	return append(entries, extended[min(len(entries), len(extended)):]...)
+func appendNewEntries[T any](entries, extended []T, getName func(T) string) []T {
+	hasName := map[string]bool{}
+	for _, entry := range entries {
+		hasName[getName(entry)] = true
+	}
+	return append(entries, slices.DeleteFunc(slices.Clone(extended), func(entry T) bool { return hasName[getName(entry)] })...)
 }
 
 func requireAppendOnly[T any](list field, previous, next []T, formatIdentity func(T) string) {

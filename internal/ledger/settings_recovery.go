@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -78,9 +79,21 @@ func (l *Ledger) RecoverSettings(now clock.Millis, encoded *message.Settings) {
 		return
 	}
 	l.proposeReplacement(now, "recovering settings that the log lacks", held.Version, func() (*message.Settings, error) {
-		isRestored := l.state.halt.GetSettings() != nil
-		return current.BuildRecovered(held, isRestored, now)
+		backup, err := l.decodeBackupSettings()
+		if err != nil {
+			return nil, err
+		}
+		return current.BuildRecovered(held, backup, now)
 	})
+}
+
+// decodeBackupSettings returns the last version in the backup, or nil unless the ledger has been halted since its restore.
+func (l *Ledger) decodeBackupSettings() (*settings.Settings, error) {
+	restored := l.state.halt.GetSettings()
+	if restored == nil {
+		return nil, nil
+	}
+	return settings.Decode(cmp.Or(settings.FindVersion(l.state.history.Snapshot().Versions, restored.PreviousVersion), restored))
 }
 
 func (l *Ledger) proposeReplacement(now clock.Millis, logMessage string, lostVersion uint64, build func() (*message.Settings, error)) {

@@ -56,12 +56,16 @@ func (s *Settings) BuildMerged(restored *Settings) (*message.Settings, error) {
 	return s.buildCopy(restored, restored.Version, clock.Millis(restored.encoded.ChangedAtMs), restored.encoded.Reason)
 }
 
-// BuildRecovered returns the version that follows s, with the content of held, which the log has lost. If keepsNodes is set,
-// it has the nodes of s.
-func (s *Settings) BuildRecovered(held *Settings, keepsNodes bool, now clock.Millis) (*message.Settings, error) {
+// BuildRecovered returns the version that follows s, with the content of held, which the log has lost. backup is nil unless
+// the ledger has been halted since a restore of that version. The result then has the nodes of s. No allowance has used the
+// entries that only the restore's file had, so they move behind those of held.
+func (s *Settings) BuildRecovered(held, backup *Settings, now clock.Millis) (*message.Settings, error) {
 	placement := held
-	if keepsNodes {
+	continued := *s.Topology.Deployment
+	if backup != nil {
 		placement = s
+		continued = *backup.Topology.Deployment
+		continued.Nodes = nil
 	}
 	encoded, err := held.buildCopy(placement, max(s.Version, held.Version)+1, now, "recovered from a node that had kept changes that the ledger's log lacks")
 	if err != nil {
@@ -73,7 +77,7 @@ func (s *Settings) BuildRecovered(held *Settings, keepsNodes bool, now clock.Mil
 	if err != nil {
 		return nil, err
 	}
-	if err := recovered.Topology.Deployment.ValidateChange(s.Topology.Deployment); err != nil {
+	if err := recovered.Topology.Deployment.ValidateChange(&continued); err != nil {
 		return nil, err
 	}
 	encoded.Changes, err = recovered.listChanges(s)
@@ -109,13 +113,11 @@ func (s *Settings) buildCopy(placement *Settings, version uint64, now clock.Mill
 	draft.next.Revision = s.GetRevision()
 	copied := draft.Deployment
 	file := placement.Topology.Deployment
-	if len(file.Regions) >= len(copied.Regions) && len(file.Pops) >= len(copied.Pops) {
+	copied.AppendNewEntries(file)
+	if len(file.Regions) == len(copied.Regions) && len(file.Pops) == len(copied.Pops) {
 		copied.Nodes = slices.Clone(file.Nodes)
 	} else {
-		// The edges and pop-agents of an outdated file would leave the later regions and PoPs unserved.
-		servesClients := func(node config.Node) bool { return node.Role == config.RoleEdge || node.Role == config.RolePopAgent }
-		copied.Nodes = append(slices.DeleteFunc(slices.Clone(file.Nodes), servesClients),
-			slices.DeleteFunc(copied.Nodes, func(node config.Node) bool { return !servesClients(node) })...)
+		copied.Nodes = s.mergeNodes(copied.Nodes, file.Nodes)
 	}
 	// The cap of s may not pay for the file's seats.
 	for index, node := range copied.Nodes {
@@ -133,13 +135,40 @@ func (s *Settings) buildCopy(placement *Settings, version uint64, now clock.Mill
 		}
 	}
 	copied.ReplicaCount = file.ReplicaCount
-	copied.AppendNewEntries(file)
 	if err := copied.Validate(); err != nil {
 		return nil, err
 	}
 	draft.dropBlockingOverrides()
 	encoded, _, err := draft.Build()
 	return encoded, err
+}
+
+// mergeNodes combines the nodes of s with those of an outdated file, whose edges and pop-agents would leave the later regions
+// and PoPs of s unserved. So those get only the regions and PoPs that s lacks.
+func (s *Settings) mergeNodes(ownNodes, fileNodes []config.Node) []config.Node {
+	own := s.Topology.Deployment
+	hasRegion := func(name string) bool {
+		return slices.ContainsFunc(own.Regions, func(region config.Region) bool { return region.Name == name })
+	}
+	hasPop := func(name string) bool {
+		return slices.ContainsFunc(own.Pops, func(pop config.Pop) bool { return pop.Name == name })
+	}
+	servesClients := func(node config.Node) bool { return node.Role == config.RoleEdge || node.Role == config.RolePopAgent }
+	merged := append(slices.DeleteFunc(slices.Clone(fileNodes), servesClients),
+		slices.DeleteFunc(ownNodes, func(node config.Node) bool { return !servesClients(node) })...)
+	for _, node := range fileNodes {
+		node.Regions = slices.DeleteFunc(slices.Clone(node.Regions), hasRegion)
+		node.Pops = slices.DeleteFunc(slices.Clone(node.Pops), hasPop)
+		node.StandbyPops = slices.DeleteFunc(slices.Clone(node.StandbyPops), hasPop)
+		if index := slices.IndexFunc(merged, func(other config.Node) bool { return other.Name == node.Name }); index >= 0 {
+			merged[index].Regions = slices.Concat(merged[index].Regions, node.Regions)
+			merged[index].Pops = slices.Concat(merged[index].Pops, node.Pops)
+			merged[index].StandbyPops = slices.Concat(merged[index].StandbyPops, node.StandbyPops)
+		} else if len(node.Regions)+len(node.Pops)+len(node.StandbyPops) > 0 {
+			merged = append(merged, node)
+		}
+	}
+	return merged
 }
 
 // dropBlockingOverrides ends each override that, with the earlier ones, leaves a cohort no PoP. An appended entry can cause

@@ -7,6 +7,7 @@ import (
 	"path"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/controller"
 	"kiwara.example/steer/internal/lab/recorder"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -47,7 +48,11 @@ func BackUp(processes []*cluster.Process) Backups {
 // Restore kills processes, and gives each a new disk on which it has run steer restore. They stay down until start is
 // called. After an error, nothing has changed.
 func (b Backups) Restore(c *cluster.Cluster, processes []*cluster.Process) (start func(), err error) {
-	t := c.GetTopology()
+	return b.RestoreWithFile(c, processes, c.GetTopology())
+}
+
+// RestoreWithFile is Restore with a deployment file whose topology is t.
+func (b Backups) RestoreWithFile(c *cluster.Cluster, processes []*cluster.Process, t *topology.Topology) (start func(), err error) {
 	restored := map[*cluster.Process]*disk.Disk{}
 	for _, p := range processes {
 		restored[p] = b.disk.Copy()

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/restoredrill"
@@ -15,6 +17,7 @@ import (
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/node"
 )
 
 func (tr *trial) getLedger() *ledger.Ledger {
@@ -144,5 +147,59 @@ func TestLedgerPassesOnAFreezeThatOnlyAnotherRegionHas(t *testing.T) {
 		if !p.GetNode().GetFreeze().GetFrozen() {
 			t.Errorf("%s is not frozen", p)
 		}
+	}
+}
+
+func TestConfirmedEntriesKeepTheirIndicesIfTheFileOfARestoreAppendsOthers(t *testing.T) {
+	appendISPs := func(names ...string) func(*config.Deployment) {
+		return func(d *config.Deployment) { d.ISPs = append(d.ISPs, names...) }
+	}
+	appendRegions := func(names ...string) func(*config.Deployment) {
+		return func(d *config.Deployment) {
+			for _, name := range names {
+				d.Regions = append(d.Regions, config.Region{Name: name, ShardCount: 1})
+				d.Pops = append(d.Pops, config.Pop{Name: name, Provider: d.Providers[0].Name, Region: name, CapacityKbps: 100_000, Headroom: 10})
+				findConfigured(d, "edge-1").Regions = append(findConfigured(d, "edge-1").Regions, name)
+				findConfigured(d, "pop-agent-1").Pops = append(findConfigured(d, "pop-agent-1").Pops, name)
+			}
+		}
+	}
+	for name, c := range map[string]struct{ editSettings, editFile, editExpected func(*config.Deployment) }{
+		"another ISP":   {appendISPs("x"), appendISPs("y"), appendISPs("x", "y")},
+		"another order": {appendISPs("x"), appendISPs("y", "x"), appendISPs("x", "y")},
+		"other regions": {appendRegions("x"), appendRegions("y", "z"), appendRegions("x", "y", "z")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := startOperatorTrial(t, 3)
+			buildEdited := func(edit func(*config.Deployment)) *config.Deployment {
+				draft, err := settings.NewDraft(o.confirmed, 0, "ana", "test")
+				require.NoError(t, err)
+				edit(draft.Deployment)
+				return draft.Deployment
+			}
+			file, expected := buildEdited(c.editFile), buildEdited(c.editExpected)
+			ledgers := o.Cluster.ListProcesses(config.RoleLedger)
+			backups := restoredrill.BackUp(ledgers)
+			o.apply(c.editSettings)
+			o.runFor(10 * clock.Second)
+			start, err := backups.RestoreWithFile(o.Cluster, ledgers, topology.New(file))
+			require.NoError(t, err)
+			start()
+			o.waitUntil("all nodes are ready, and nothing is halted", func() error {
+				o.repeatResume(2*clock.Second, func() {})
+				return errors.Join(o.checkReadiness(), o.checkHalts())
+			})
+			require.NoError(t, o.getLedger().RequireCurrentSettings(o.topology.Windows.Origin+o.Cluster.Now()))
+			for _, p := range o.Cluster.ListProcesses() {
+				installed := p.GetNode().Settings().Topology.Deployment
+				require.NoError(t, errors.Join(installed.ValidateChange(expected), expected.ValidateChange(installed)))
+			}
+			for _, exit := range o.Cluster.ListExits() {
+				if !slices.Contains(ledgers, exit.Process) || !errors.Is(exit.Err, node.ErrSettingsReset) {
+					t.Errorf("%s exited: %v", exit.Process, exit.Err)
+				}
+			}
+		})
 	}
 }
