@@ -67,6 +67,28 @@ func TestGapInReportsIsNoMeterLag(t *testing.T) {
 	}
 }
 
+// Paused players count as use while they report, so every short lag has an error.
+func TestUnreachableEdgeExplainsOnlyTheBytesOfItsOwnTime(t *testing.T) {
+	for _, pauseSeconds := range []float64{90, 130} {
+		options := meterOptions
+		options.window = 4 * time.Minute
+		w := newWorld(t, options)
+		w.viewers = nil
+		w.runUntil(40)
+		w.addViewers(options.viewerCount)
+		w.runUntil(43)
+		w.isCut[w.edges[0].name], w.isCut[w.edges[1].name] = true, true
+		w.runUntil(51)
+		clear(w.isCut)
+		w.runUntil(pauseSeconds)
+		for _, v := range w.viewers[:90] {
+			v.retryAt = w.now + 30*clock.Second
+		}
+		w.runUntil(240)
+		requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
+	}
+}
+
 // The counters stand still while the players stall, and a candidate lag that reaches back before the audience explains that.
 func TestFalseMeterLagKeepsTheCap(t *testing.T) {
 	w := newWorld(t, meterOptions)

@@ -176,7 +176,7 @@ func (u *usage) updateLag(m *meter, id topology.PopID, meteredRate money.Rate, f
 			return usedRate
 		}
 		chargedRate := meter.charges.computeMeanRate(end-length, end)
-		unreachableRate := slices.Max(takeLastSeconds(u.unreachableRates, max(0, m.checkpoint-end+length)))
+		unreachableRate := u.findUnreachableRate(m.checkpoint-end+length, m.checkpoint-end)
 		return min(meteredRate, max(usedRate, chargedRate)+unreachableRate)
 	}
 	// A stall is evidence of a lag only if the counter does not make up for it, as one that is updated in batches does.
@@ -197,6 +197,14 @@ func (u *usage) updateLag(m *meter, id topology.PopID, meteredRate money.Rate, f
 		pop.foundLag = lag
 		meter.setLag(lag)
 	}
+}
+
+// findUnreachableRate returns the highest liability of the unreachable edges from the age fromAge to the lower untilAge. An edge
+// counts as unreachable only maxRequestAge after its last request.
+func (u *usage) findUnreachableRate(fromAge, untilAge clock.Millis) money.Rate {
+	rates := takeLastSeconds(u.unreachableRates, max(0, fromAge))
+	laterCount := int(max(0, untilAge-maxRequestAge) / clock.Second)
+	return slices.Max(rates[:max(1, len(rates)-laterCount)])
 }
 
 // recordUse extends each PoP's reported use to the checkpoint, and returns the liability of the unreachable edges.
