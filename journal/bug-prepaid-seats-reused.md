@@ -10,6 +10,6 @@ Found by an independent model-run test of the budget.
 
 **Rejected.** On paper: a mark of use on the disk fails with an empty disk, and peers as the only witnesses admit nobody when all edges restart.
 
-**Cost.** An edge that has never reached the ledger, or has lost its disk, admits nobody without it. There is a new file, `prepaid.pb`, and new fields in requests, allowances and rounds. An old copy of the disk can still repeat the seats: `prepaid_seats_on_old_disk`.
+**Cost.** An edge that has never reached the ledger, or has lost its disk, admits nobody without it. There is a new file, `prepaid.pb`, and new fields in requests, allowances and rounds. An old copy of the disk needed [another fix](bug-prepaid-seats-on-old-disk.md).
 
 **Test.** `TestPrepaidAllowanceAdmitsSilentPlayersOnce`, `TestPrepaidSeatsThatAnUnknownProcessMayHaveUsedStayReserved`.

@@ -277,6 +277,8 @@ func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidFloorReservations(t *testi
 			}
 			for second := range uint64(10) {
 				f.advance(clock.Second)
+				// The peer knows only this process's claim, so only its count of the sessions limits the joins.
+				peer.edge.peers.prepaidClaims = f.edge.peers.prepaidClaims
 				peer.advance(clock.Second)
 				for _, sent := range roletest.Take[*message.EdgeHealth](peer.outbox) {
 					if !c.isPeerLost || incarnation == 0 {

@@ -45,8 +45,10 @@ type peerTracker struct {
 	// hasWrongClock is the last argument of SetWrongClock.
 	hasWrongClock bool
 	handover      handover
-	// isPrepaidFree is set once the edge has claimed its stored prepaid allowance.
+	// isPrepaidFree is set once all peers have confirmed the edge's claim of its stored prepaid allowance.
 	isPrepaidFree bool
+	// prepaidClaims is EdgeHealth.PrepaidClaims. Sent messages share it, so a change replaces it.
+	prepaidClaims []*message.PrepaidClaim
 	// unfundedCount is the number of the peers' processes that may have used prepaid floors since recordFunding.
 	unfundedCount int
 	// fundedSessions is what the peers have named since the last sweep.
@@ -100,6 +102,9 @@ func (p *peerTracker) record(now clock.Millis, from topology.NodeID, report *mes
 		}
 		p.peers[index] = peer{id: from, report: report, receivedAt: now}
 		p.fundedSessions = append(p.fundedSessions, report.GetFundedSessions()...)
+		for _, claim := range report.GetPrepaidClaims() {
+			p.mergeClaim(claim)
+		}
 	}
 }
 
@@ -118,7 +123,7 @@ func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.S
 		}
 	}
 	p.recordFunding(now, limiter)
-	p.isPrepaidFree = p.isPrepaidFree || p.areAllFloorsReserved(now) && limiter.ClaimPrepaid()
+	p.isPrepaidFree = p.isPrepaidFree || p.claimPrepaid(now, limiter, uint32(clocks.Own))
 	trackSince(&p.worseSince, now, isWorse)
 	trackSince(&p.isolatedSince, now, isIsolated)
 	if now-p.sentAt >= healthInterval {
@@ -128,6 +133,7 @@ func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.S
 			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining, ReservedAtMs: int64(p.findReservedAt(now, limiter)),
 			Clock: uint32(clocks.Own), ObservedClocks: clocks.observed.ListClocks(),
 			UsedPrepaidVersion: limiter.GetUsedPrepaidVersion(), FundedSessions: p.selectFundedSessions(now, limiter),
+			PrepaidClaims: p.prepaidClaims,
 		})
 	}
 }

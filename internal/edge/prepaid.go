@@ -3,7 +3,10 @@ package edge
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/edge/spendlimit"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -52,4 +55,40 @@ func (p *peerTracker) findReservedAt(now clock.Millis, limiter *spendlimit.Spend
 func (p *peerTracker) areAllFloorsReserved(now clock.Millis) bool {
 	since := max(p.getCountedAt(), now-cutOffTimeout)
 	return now >= since && !slices.ContainsFunc(p.peers, func(other peer) bool { return clock.Millis(other.report.GetReservedAtMs()) < since })
+}
+
+// claimPrepaid advances the claim of the stored prepaid allowance, and reports whether the process of ownClock may use it.
+// The peers remember the claims, because a disk that is an old copy does not.
+func (p *peerTracker) claimPrepaid(now clock.Millis, limiter *spendlimit.SpendLimiter, ownClock uint32) bool {
+	self := string(p.env.Self)
+	for _, claim := range p.prepaidClaims {
+		if claim.Edge == self && claim.Clock != ownClock {
+			limiter.DiscardPrepaid(claim.Version)
+		}
+	}
+	if !p.areAllFloorsReserved(now) || !limiter.ClaimPrepaid() {
+		return false
+	}
+	own := &message.PrepaidClaim{Edge: self, Version: limiter.GetUsedPrepaidVersion(), Clock: ownClock}
+	p.mergeClaim(own)
+	return !slices.ContainsFunc(p.peers, func(other peer) bool {
+		return !slices.ContainsFunc(other.report.GetPrepaidClaims(), func(claim *message.PrepaidClaim) bool { return proto.Equal(claim, own) })
+	})
+}
+
+// mergeClaim keeps the highest claimed version of each edge. The next update sends a change at once.
+func (p *peerTracker) mergeClaim(claim *message.PrepaidClaim) {
+	claims := slices.Clone(p.prepaidClaims)
+	switch index := slices.IndexFunc(claims, func(known *message.PrepaidClaim) bool { return known.Edge == claim.Edge }); {
+	case index < 0:
+		claims = append(claims, claim)
+	case claim.Version > claims[index].Version:
+		claims[index] = claim
+	case claim.Version == claims[index].Version && claim.Clock != claims[index].Clock && claims[index].Clock != 0:
+		claims[index] = &message.PrepaidClaim{Edge: claim.Edge, Version: claim.Version}
+	default:
+		return
+	}
+	p.prepaidClaims = claims
+	p.sentAt = 0
 }

@@ -13,14 +13,26 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// countPrepaidJoins starts an edge without a ledger on storage. Its peer confirms every floor, and no admitted player reports.
-func countPrepaidJoins(incarnation uint64, storage *disk.Disk) (count int) {
+// newWitness returns the state of a new process of edge-2.
+func newWitness() *peerTracker {
+	env, _ := roletest.NewEnvironment("edge-2", 99)
+	return newPeerTracker(env)
+}
+
+// countPrepaidJoins starts an edge without a ledger on storage. Its peer witness confirms every floor, and no admitted player reports.
+func countPrepaidJoins(incarnation uint64, storage *disk.Disk, witness *peerTracker) (count int, lastRequest *message.AllowanceRequest) {
 	env, outbox := roletest.NewEnvironment("edge-1", incarnation)
 	env.FileSystem = storage
 	f := &fixture{now: roletest.Start, edge: New(env, nil), outbox: outbox}
 	for second := range uint64(15) {
 		f.advance(clock.Second)
-		f.edge.Receive(f.now, "edge-2", &message.EdgeHealth{ReservedAtMs: int64(f.now)})
+		for _, sent := range roletest.Take[*message.AllowanceRequest](outbox) {
+			lastRequest = sent.Payload
+		}
+		for _, sent := range roletest.Take[*message.EdgeHealth](outbox) {
+			witness.record(f.now, "edge-1", sent.Payload)
+		}
+		f.edge.Receive(f.now, "edge-2", &message.EdgeHealth{ReservedAtMs: int64(f.now), PrepaidClaims: witness.prepaidClaims})
 		f.grantTokens(roletest.AlphaPop, 1e9)
 		for index := range uint64(100) {
 			if f.exchange(player.Report{Session: second<<32 | index, Path: topology.NoPop, Kind: player.Passive}).MoveTo != topology.NoPop {
@@ -28,7 +40,7 @@ func countPrepaidJoins(incarnation uint64, storage *disk.Disk) (count int) {
 			}
 		}
 	}
-	return count
+	return count, lastRequest
 }
 
 func newPrepaidDisk() *disk.Disk {
@@ -38,21 +50,35 @@ func newPrepaidDisk() *disk.Disk {
 
 func TestPrepaidAllowanceAdmitsSilentPlayersOnce(t *testing.T) {
 	storage := newPrepaidDisk()
-	if count := countPrepaidJoins(1, storage); count == 0 {
+	if count, _ := countPrepaidJoins(1, storage, newWitness()); count == 0 {
 		t.Error("the first process admits nobody")
 	}
 	for name, later := range map[string]*disk.Disk{"after a power loss": storage.CopyAfterPowerLoss(0), "with an empty disk": disk.New()} {
-		if count := countPrepaidJoins(2, later); count != 0 {
+		if count, _ := countPrepaidJoins(2, later, newWitness()); count != 0 {
 			t.Errorf("the next process admits %d joiners %s, expected 0", count, name)
 		}
 	}
 }
 
 func TestOldCopyOfADiskDoesNotRepeatThePrepaidAllowance(t *testing.T) {
+	storage, witness := newPrepaidDisk(), newWitness()
+	old := storage.CopyAfterPowerLoss(0)
+	first, firstRequest := countPrepaidJoins(1, storage, witness)
+	second, secondRequest := countPrepaidJoins(2, old, witness)
+	if first == 0 || second > 0 {
+		t.Errorf("two processes admit %d and %d joiners on one prepaid allowance, expected only the first to admit any", first, second)
+	}
+	if firstRequest.LackedPrepaid || !secondRequest.LackedPrepaid {
+		t.Errorf("LackedPrepaid is %t and %t, expected it only of the second process", firstRequest.LackedPrepaid, secondRequest.LackedPrepaid)
+	}
+}
+
+func TestOldCopyOfADiskDoesNotRepeatThePrepaidAllowanceAfterAllPeersRestarted(t *testing.T) {
 	storage := newPrepaidDisk()
 	old := storage.CopyAfterPowerLoss(0)
+	first, _ := countPrepaidJoins(1, storage, newWitness())
 	var violation error
-	if first, second := countPrepaidJoins(1, storage), countPrepaidJoins(2, old); second > 0 {
+	if second, _ := countPrepaidJoins(2, old, newWitness()); second > 0 {
 		violation = fmt.Errorf("two processes admit %d and %d joiners on one prepaid allowance", first, second)
 	}
 	require.ExpectedFailure(t, "prepaid_seats_on_old_disk", violation)

@@ -89,6 +89,14 @@ func (l *SpendLimiter) ClaimPrepaid() (isClaimed bool) {
 	return s.isWritten()
 }
 
+// DiscardPrepaid follows the news that another process has claimed the prepaid allowance of claimedVersion. A stored one that
+// is no newer then counts as not found.
+func (l *SpendLimiter) DiscardPrepaid(claimedVersion int64) {
+	if s := &l.prepaid; s.found.Version != 0 && s.found.Version <= claimedVersion {
+		s.found = &message.PrepaidAllowance{}
+	}
+}
+
 // GetUsedPrepaidVersion returns EdgeHealth.UsedPrepaidVersion.
 func (l *SpendLimiter) GetUsedPrepaidVersion() int64 { return l.prepaid.usedVersion }
 

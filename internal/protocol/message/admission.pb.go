@@ -574,8 +574,10 @@ type EdgeHealth struct {
 	// used_prepaid_version is that of the PrepaidAllowance on which the edge admits sessions, or 0.
 	UsedPrepaidVersion int64             `protobuf:"varint,60,opt,name=used_prepaid_version,json=usedPrepaidVersion,proto3" json:"used_prepaid_version,omitempty"`
 	FundedSessions     []*FundedSessions `protobuf:"bytes,61,rep,name=funded_sessions,json=fundedSessions,proto3" json:"funded_sessions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// prepaid_claims has the newest claim of each edge that the sender knows of.
+	PrepaidClaims []*PrepaidClaim `protobuf:"bytes,70,rep,name=prepaid_claims,json=prepaidClaims,proto3" json:"prepaid_claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeHealth) Reset() {
@@ -678,6 +680,75 @@ func (x *EdgeHealth) GetFundedSessions() []*FundedSessions {
 	return nil
 }
 
+func (x *EdgeHealth) GetPrepaidClaims() []*PrepaidClaim {
+	if x != nil {
+		return x.PrepaidClaims
+	}
+	return nil
+}
+
+// PrepaidClaim names the process that may use one PrepaidAllowance of an edge.
+type PrepaidClaim struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Edge    string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Version int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// clock is that of the process, or 0 if several have claimed the version.
+	Clock         uint32 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepaidClaim) Reset() {
+	*x = PrepaidClaim{}
+	mi := &file_admission_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepaidClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepaidClaim) ProtoMessage() {}
+
+func (x *PrepaidClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_admission_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepaidClaim.ProtoReflect.Descriptor instead.
+func (*PrepaidClaim) Descriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PrepaidClaim) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *PrepaidClaim) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PrepaidClaim) GetClock() uint32 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
 // FundedSessions names adopted sessions to their issuer, once the ledger has recorded the adopter's commitment for them.
 type FundedSessions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -694,7 +765,7 @@ type FundedSessions struct {
 
 func (x *FundedSessions) Reset() {
 	*x = FundedSessions{}
-	mi := &file_admission_proto_msgTypes[6]
+	mi := &file_admission_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +777,7 @@ func (x *FundedSessions) String() string {
 func (*FundedSessions) ProtoMessage() {}
 
 func (x *FundedSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_admission_proto_msgTypes[6]
+	mi := &file_admission_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +790,7 @@ func (x *FundedSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundedSessions.ProtoReflect.Descriptor instead.
 func (*FundedSessions) Descriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{6}
+	return file_admission_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FundedSessions) GetClock() uint32 {
@@ -811,7 +882,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x11agent_incarnation\x18\x04 \x01(\x06R\x10agentIncarnation\x12$\n" +
 	"\x0eagent_start_ms\x18\x05 \x01(\x03R\fagentStartMs\x126\n" +
 	"\fnewest_peers\x18\x06 \x03(\v2\x13.steer.AgentProcessR\vnewestPeers\x12'\n" +
-	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\x96\x03\n" +
+	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\xd2\x03\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -827,7 +898,12 @@ const file_admission_proto_rawDesc = "" +
 	"\x05clock\x18\x14 \x01(\rR\x05clock\x12'\n" +
 	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocks\x120\n" +
 	"\x14used_prepaid_version\x18< \x01(\x03R\x12usedPrepaidVersion\x12>\n" +
-	"\x0ffunded_sessions\x18= \x03(\v2\x15.steer.FundedSessionsR\x0efundedSessionsJ\x04\b\x04\x10\x05J\x04\b\a\x10\v\"\x97\x01\n" +
+	"\x0ffunded_sessions\x18= \x03(\v2\x15.steer.FundedSessionsR\x0efundedSessions\x12:\n" +
+	"\x0eprepaid_claims\x18F \x03(\v2\x13.steer.PrepaidClaimR\rprepaidClaimsJ\x04\b\x04\x10\x05J\x04\b\a\x10\v\"R\n" +
+	"\fPrepaidClaim\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
+	"\x05clock\x18\x03 \x01(\rR\x05clock\"\x97\x01\n" +
 	"\x0eFundedSessions\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
 	"\x11allowance_version\x18\x02 \x01(\x03R\x10allowanceVersion\x12&\n" +
@@ -846,7 +922,7 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_admission_proto_goTypes = []any{
 	(*TokenRequest)(nil),   // 0: steer.TokenRequest
 	(*AgentProcess)(nil),   // 1: steer.AgentProcess
@@ -854,23 +930,25 @@ var file_admission_proto_goTypes = []any{
 	(*TokenGrant)(nil),     // 3: steer.TokenGrant
 	(*TokenGrants)(nil),    // 4: steer.TokenGrants
 	(*EdgeHealth)(nil),     // 5: steer.EdgeHealth
-	(*FundedSessions)(nil), // 6: steer.FundedSessions
-	(*PopObservation)(nil), // 7: steer.PopObservation
-	(*PopSignal)(nil),      // 8: steer.PopSignal
+	(*PrepaidClaim)(nil),   // 6: steer.PrepaidClaim
+	(*FundedSessions)(nil), // 7: steer.FundedSessions
+	(*PopObservation)(nil), // 8: steer.PopObservation
+	(*PopSignal)(nil),      // 9: steer.PopSignal
 }
 var file_admission_proto_depIdxs = []int32{
-	7, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
+	8, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
 	0, // 1: steer.TokenRequests.requests:type_name -> steer.TokenRequest
 	1, // 2: steer.TokenRequests.reached_agents:type_name -> steer.AgentProcess
-	8, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
+	9, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
 	3, // 4: steer.TokenGrants.grants:type_name -> steer.TokenGrant
 	1, // 5: steer.TokenGrants.newest_peers:type_name -> steer.AgentProcess
-	6, // 6: steer.EdgeHealth.funded_sessions:type_name -> steer.FundedSessions
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 6: steer.EdgeHealth.funded_sessions:type_name -> steer.FundedSessions
+	6, // 7: steer.EdgeHealth.prepaid_claims:type_name -> steer.PrepaidClaim
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -885,7 +963,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,8 @@ var plantedBugs = []mutation{
 		{"ledger/meter.go", "decodeEstimates(encoded.Charges).add(undated)", "estimates{}.add(undated)"}}},
 	{"prepaid reservations are used again unless a peer objects", checker.Budget, []edit{
 		{"edge/spendlimit/prepaid.go", "		s.store(nil)\n", ""},
+		{"edge/peers.go", "p.mergeClaim(claim)", "_ = claim"},
+		{"edge/prepaid.go", "return !slices.ContainsFunc(other.report.GetPrepaidClaims()", "return false && !slices.ContainsFunc(other.report.GetPrepaidClaims()"},
 		{"edge/prepaid.go", "return clock.Millis(other.report", "return other.report != nil && clock.Millis(other.report"}}},
 	{"paused player loses its floor reservation", checker.Budget, []edit{
 		{"edge/spendlimit/charge.go", "meteredUntil < c.expiresAt.Expand(now)+spending.Guard", "meteredUntil < c.issuedAt.Expand(now)"}}},
