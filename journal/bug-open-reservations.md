@@ -8,5 +8,3 @@ Found by model-run tests and reviews of the budget. Each is a known issue with a
 | `killed_edge_reservation` | 362 of 500 floors are usable after all edges were down for a minute | The ledger gets the same messages from a killed edge and from one that is cut off and admits players. Releasing in the first case releases in the second. |
 | `late_ledger_outage_bitrate` | The bitrate falls to 68% if the ledger is lost 25 s before the end | Only the ledger sees the refunds, so an edge must assume that its whole allowance was spent. Holding more back would leave that money unspent in every window. No fix was tried. |
 | `ungated_retry_reservation` | Each such player reserves five times its floor | Tried: reserving only the manifest's peak. Players whose requests fail at the last byte then bill 243% of the cap, against 80% with the retry rate (`TestRetriesWithoutAGateStayWithinTheCap`). A longer `player.retry_interval` lowers it. |
-
-`paused_manifests_after_restore` also stays. Reserving the 93% that manifests can take would refuse all joiners for a URL lifetime after such a restore.

@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -86,15 +87,35 @@ func TestUnlistedPremiumPathwayStaysWithinTheCap(t *testing.T) {
 	require.ExpectedFailure(t, "unlisted_premium_pathway", checkRange("spend ratio", w.computeSpendRatio(1), 0, 1))
 }
 
-func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
+// runRestoreWithPausedManifests returns the spend ratio of the window in which players without a gate resume after a restore.
+// Each edge restarts on the result of selectDisk, where old is a copy from before the audience.
+func runRestoreWithPausedManifests(t *testing.T, selectDisk func(current, old *disk.Disk) *disk.Disk) (spendRatio float64) {
 	options := newUngatedOptions(player.Standard, 50, 5000)
 	options.window = 10 * time.Minute
 	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = options.viewerCount }
 	w := newWorld(t, options)
+	oldDisks := []*disk.Disk{w.edges[0].disk.Copy(), w.edges[1].disk.Copy()}
+	w.afterStep = func() {
+		if w.now == origin+39*clock.Second {
+			for index, e := range w.edges {
+				e.disk = selectDisk(e.disk, oldDisks[index])
+			}
+		}
+	}
 	w.restoreLedgerDuringPause()
 	w.runUntil(610)
 	w.countAdmitted()
 	w.setPausedShare(0)
 	w.runUntil(1200)
-	require.ExpectedFailure(t, "paused_manifests_after_restore", checkRange("spend ratio", w.computeSpendRatio(1), 0, 1))
+	return w.computeSpendRatio(1)
+}
+
+func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
+	requireWithin(t, "spend ratio", runRestoreWithPausedManifests(t, func(current, _ *disk.Disk) *disk.Disk { return current }), 0.5, 1)
+	requireWithin(t, "spend ratio with empty disks", runRestoreWithPausedManifests(t, func(_, _ *disk.Disk) *disk.Disk { return disk.New() }), 0.5, 1)
+}
+
+func TestRestoreKeepsTheManifestFloorsIfAllEdgesHaveOldDisks(t *testing.T) {
+	spendRatio := runRestoreWithPausedManifests(t, func(_, old *disk.Disk) *disk.Disk { return old })
+	require.ExpectedFailure(t, "paused_manifests_after_restore", checkRange("spend ratio", spendRatio, 0, 1))
 }

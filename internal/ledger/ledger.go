@@ -273,6 +273,7 @@ func (l *Ledger) Flush(now clock.Millis) error {
 func (l *Ledger) sendReplies(now clock.Millis) {
 	s := &l.leadership.settlement
 	floorShare := s.computeFloorShare()
+	floorBound := l.leadership.buildFloorBound(l.state, now)
 	viewerCount := s.forecastViewerCount(l.GetPacing().MeanViewerCount)
 	for _, a := range l.state.accounts {
 		if request := l.leadership.findRecentRequest(a.accountKey, now); request != nil {
@@ -282,7 +283,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 				CapRate: int64(s.getSustainableRate()), FloorShare: floorShare, ViewerCount: viewerCount,
 				LastingLimit:   int64(min(a.lasting.FinalRate(), s.computeLastingLimit(request))),
 				MeteredUntilMs: int64(l.leadership.findMeteredUntil(a.edge)), Receipt: l.state.encodeReceipt(a.edge),
-				ManifestLimit: new(int64(a.manifestLimit)), Prepaid: l.state.buildPrepaidAllowance(a.edge),
+				ManifestLimit: new(int64(a.manifestLimit)), Prepaid: l.state.buildPrepaidAllowance(a.edge), FloorBound: floorBound,
 				ReleasedRate: request.CumulativeExpiredRate - int64(float64(request.ExpiredRate)*s.keptShare),
 			})
 		}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
@@ -175,16 +176,55 @@ func (s *State) buildUnfundedAccount(edge topology.NodeID, request *message.Allo
 	return newAccount(accountKey{edge: edge}, 0, prepaid.Max(spending.DecodeSchedule(request.Commitment)))
 }
 
+// buildFloorBound returns Allowance.FloorBound. Its rates are rounded up, so that the edges seldom write it.
+func (l *leadership) buildFloorBound(state *State, now clock.Millis) *message.FloorBound {
+	const stepCount = 128
+	var manifestRate, idleRate money.Rate
+	for _, a := range state.accounts {
+		if a.incarnation == 0 {
+			continue
+		}
+		if state.model.MediaURLLifetime > 0 {
+			manifestRate += min(a.liability.FinalRate(), a.manifestRate)
+		}
+		if request := l.findRecentRequest(a.accountKey, now); request != nil {
+			idleRate += money.Rate(request.IdleRate)
+		} else {
+			idleRate += a.liability.FinalRate()
+		}
+	}
+	step := max(1, l.settlement.getSustainableRate()/stepCount)
+	return &message.FloorBound{ManifestRate: int64(numeric.RoundUp(manifestRate, step)), IdleRate: int64(numeric.RoundUp(idleRate, step))}
+}
+
 // buildIdleAccount returns an account for the paused players of the processes that ended by endedAt without a receipt.
-// Those got a long idle time only while all floors were within scarceFloorShare.
+// The edges' FloorBound has those that cover a manifest, and those that paused before the loss of the ledger. The others got a
+// long idle time only while all floors were within scarceFloorShare.
 func (e *evidence) buildIdleAccount(halted *State, edge topology.NodeID, endedAt clock.Millis) *account {
 	windows := halted.model.Topology.Windows
 	limit, _ := halted.GetSettings().GetCap(windows.WindowAt(endedAt))
-	floors := spending.NewConstant(limit.RateOver(windows.Length + halted.model.BucketDepth).Scale(scarceFloorShare))
-	for _, running := range e.edges {
-		floors = floors.Subtract(spending.NewConstant(spending.DecodeSchedule(running.request.Commitment).FinalRate()))
+	capRate := limit.RateOver(windows.Length + halted.model.BucketDepth)
+	var runningRate money.Rate
+	var running, stored message.FloorBound
+	hasBound := false
+	for _, reported := range e.edges {
+		request := reported.request
+		runningRate += spending.DecodeSchedule(request.Commitment).FinalRate()
+		running.ManifestRate += request.ManifestRate
+		running.IdleRate += request.IdleRate
+		hasBound = hasBound || request.FloorBound != nil
+		stored.ManifestRate = max(stored.ManifestRate, request.FloorBound.GetManifestRate())
+		stored.IdleRate = max(stored.IdleRate, request.FloorBound.GetIdleRate())
 	}
-	a := newAccount(accountKey{edge, uint64(endedAt)}, 0, floors)
+	manifestRate := money.Rate(max(0, stored.ManifestRate-running.ManifestRate))
+	if !hasBound && halted.model.MediaURLLifetime > 0 {
+		manifestRate = capRate
+	}
+	storedRate := min(manifestRate+money.Rate(max(0, stored.IdleRate-running.IdleRate)), capRate-runningRate)
+	assumedRate := max(0, capRate.Scale(scarceFloorShare)-runningRate)
+	a := newAccount(accountKey{edge, uint64(endedAt)}, 0, spending.NewConstant(max(storedRate, assumedRate)))
+	// assumedRate may cover manifests too, in case the edges' disks are old copies.
+	a.manifestRate = max(manifestRate, assumedRate)
 	a.validUntil = endedAt + findMaxIdleLength(windows.Length)
 	return a
 }

@@ -118,6 +118,46 @@ func TestRestoreKeepsTheFloorsOfARestartedEdgesPausedPlayers(t *testing.T) {
 	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.7, 1)
 }
 
+func TestRestoreKeepsTheFloorsOfPausedPlayersBesideALaterAudience(t *testing.T) {
+	options := newFieldOptions(10*time.Minute, 4*peakFloorKbps)
+	options.viewerCount = 30
+	options.kinds = []player.Kind{player.Standard}
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+	restored := w.ledgers[0]
+	oldDisk := restored.disk.CopyAfterPowerLoss(0)
+	w.runUntil(30)
+	w.setPausedShare(1)
+	w.addViewers(60)
+	w.runUntil(90)
+	w.stopLedger(restored)
+	restored.disk = oldDisk
+	w.startLedger(restored)
+	w.runUntil(100)
+	w.killEdges()
+	w.healFaults()
+	w.runUntil(260)
+	require.NoError(t, w.proposeResume(restored.core))
+	w.runUntil(600)
+	w.countAdmitted()
+	w.killEdges()
+	w.setPausedShare(0)
+	w.sizeFactor = peakRatio
+	w.runUntil(1200)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.6, 1)
+}
+
+func TestRestoreAfterAGracefulStopOfAllEdgesAdmitsJoiners(t *testing.T) {
+	w := newWorld(t, newUngatedOptions(player.Module, 50, 3000))
+	w.runUntil(20)
+	for _, e := range w.edges {
+		e.limiter.ReleaseReserves(w.now)
+	}
+	w.restoreLedgerDuringPause()
+	w.runUntil(250)
+	requireWithin(t, "viewers on a cap for 410 floors", w.countAdmitted(), 150, 410)
+}
+
 // restoreLedgerDuringPause pauses all players, rolls the ledger back, restarts the edges, and resumes the ledger at 200 s.
 func (w *world) restoreLedgerDuringPause() {
 	restored := w.ledgers[0]

@@ -75,6 +75,7 @@ type SpendLimiter struct {
 	fundedSessions []*message.FundedSessions
 	returns        []floorReturn
 	prepaid        prepaidStore
+	floorBound     floorBoundStore
 	// prepaidPeers has the peers' processes that have admitted sessions on a prepaid allowance.
 	prepaidPeers map[player.ClockID]prepaidPeer
 	arrivals     recentSums[arrivals]
@@ -107,6 +108,7 @@ func NewSpendLimiter(env role.Environment) *SpendLimiter {
 		prepaidPeers: map[player.ClockID]prepaidPeer{}, throttle: newThrottle(), refreshedAt: env.StartedAt, answeredAt: env.StartedAt - spending.ConfirmationTimeout - 1,
 	}
 	l.prepaid = openPrepaidStore(env)
+	l.floorBound = openFloorBoundStore(env)
 	l.Reconfigure(env.StartedAt, env.Settings, nil)
 	return l
 }
@@ -145,6 +147,7 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 		l.totals.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate))
 		l.returnFloors(expiredRate - l.totals.expiredRate)
 		l.prepaid.store(allowance.Prepaid)
+		l.floorBound.store(allowance.FloorBound)
 		l.refresh(now)
 		l.hasUnpaidFloors = l.exceedsFloorLimit()
 	}

@@ -92,6 +92,8 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 		BorrowedRate:          int64(l.totals.borrowedRate),
 		StoredPrepaidRate:     l.prepaid.getStoredRate(),
 		LackedPrepaid:         l.prepaid.found.Version == 0,
+		FloorBound:            l.floorBound.newest,
+		IdleRate:              int64(l.totals.idleRate),
 	}
 	refusedRates := l.arrivals.current.refusedRates.max(l.arrivals.previous.refusedRates)
 	for period := range spending.PeriodFloor {

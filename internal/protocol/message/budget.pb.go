@@ -136,6 +136,10 @@ type AllowanceRequest struct {
 	StoredPrepaidRate int64 `protobuf:"varint,64,opt,name=stored_prepaid_rate,json=storedPrepaidRate,proto3" json:"stored_prepaid_rate,omitempty"`
 	// lacked_prepaid means that the incarnation found no PrepaidAllowance at its start, so a predecessor may have used it.
 	LackedPrepaid bool `protobuf:"varint,65,opt,name=lacked_prepaid,json=lackedPrepaid,proto3" json:"lacked_prepaid,omitempty"`
+	// floor_bound is that of the last Allowance, or else the one that the incarnation found on its disk.
+	FloorBound *FloorBound `protobuf:"bytes,70,opt,name=floor_bound,json=floorBound,proto3" json:"floor_bound,omitempty"`
+	// idle_rate is the floors of the sessions that no longer report, and can resume.
+	IdleRate      int64 `protobuf:"varint,71,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +398,20 @@ func (x *AllowanceRequest) GetLackedPrepaid() bool {
 	return false
 }
 
+func (x *AllowanceRequest) GetFloorBound() *FloorBound {
+	if x != nil {
+		return x.FloorBound
+	}
+	return nil
+}
+
+func (x *AllowanceRequest) GetIdleRate() int64 {
+	if x != nil {
+		return x.IdleRate
+	}
+	return 0
+}
+
 // Adoption sums sessions that held a grant of the incarnation with clock, and have since echoed one of the sender.
 type Adoption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -559,6 +577,7 @@ type Allowance struct {
 	ManifestLimit *int64 `protobuf:"varint,60,opt,name=manifest_limit,json=manifestLimit,proto3,oneof" json:"manifest_limit,omitempty"`
 	// prepaid is absent unless the ledger reserves prepaid seats that no process has used.
 	Prepaid       *PrepaidAllowance `protobuf:"bytes,61,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
+	FloorBound    *FloorBound       `protobuf:"bytes,70,opt,name=floor_bound,json=floorBound,proto3" json:"floor_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +724,68 @@ func (x *Allowance) GetPrepaid() *PrepaidAllowance {
 	return nil
 }
 
+func (x *Allowance) GetFloorBound() *FloorBound {
+	if x != nil {
+		return x.FloorBound
+	}
+	return nil
+}
+
+// FloorBound sums the floors of all edges that a paused player can use long after the process that reserved them has ended.
+// Each edge stores it for a restore of the ledger.
+type FloorBound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// manifest_rate bounds the floors that cover a manifest, and idle_rate those of the sessions that no longer report.
+	ManifestRate  int64 `protobuf:"varint,1,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	IdleRate      int64 `protobuf:"varint,2,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FloorBound) Reset() {
+	*x = FloorBound{}
+	mi := &file_budget_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloorBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloorBound) ProtoMessage() {}
+
+func (x *FloorBound) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloorBound.ProtoReflect.Descriptor instead.
+func (*FloorBound) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FloorBound) GetManifestRate() int64 {
+	if x != nil {
+		return x.ManifestRate
+	}
+	return 0
+}
+
+func (x *FloorBound) GetIdleRate() int64 {
+	if x != nil {
+		return x.IdleRate
+	}
+	return 0
+}
+
 // MeterReading is a PoP's cumulative byte counter.
 type MeterReading struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +804,7 @@ type MeterReading struct {
 
 func (x *MeterReading) Reset() {
 	*x = MeterReading{}
-	mi := &file_budget_proto_msgTypes[4]
+	mi := &file_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +816,7 @@ func (x *MeterReading) String() string {
 func (*MeterReading) ProtoMessage() {}
 
 func (x *MeterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[4]
+	mi := &file_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +829,7 @@ func (x *MeterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReading.ProtoReflect.Descriptor instead.
 func (*MeterReading) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{4}
+	return file_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MeterReading) GetPop() uint32 {
@@ -807,7 +888,7 @@ type MeterReadings struct {
 
 func (x *MeterReadings) Reset() {
 	*x = MeterReadings{}
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +900,7 @@ func (x *MeterReadings) String() string {
 func (*MeterReadings) ProtoMessage() {}
 
 func (x *MeterReadings) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +913,7 @@ func (x *MeterReadings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReadings.ProtoReflect.Descriptor instead.
 func (*MeterReadings) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{5}
+	return file_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MeterReadings) GetReadings() []*MeterReading {
@@ -876,7 +957,7 @@ type SpendBid struct {
 
 func (x *SpendBid) Reset() {
 	*x = SpendBid{}
-	mi := &file_budget_proto_msgTypes[6]
+	mi := &file_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +969,7 @@ func (x *SpendBid) String() string {
 func (*SpendBid) ProtoMessage() {}
 
 func (x *SpendBid) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[6]
+	mi := &file_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +982,7 @@ func (x *SpendBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendBid.ProtoReflect.Descriptor instead.
 func (*SpendBid) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{6}
+	return file_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SpendBid) GetShard() uint32 {
@@ -960,7 +1041,7 @@ type SpendPrice struct {
 
 func (x *SpendPrice) Reset() {
 	*x = SpendPrice{}
-	mi := &file_budget_proto_msgTypes[7]
+	mi := &file_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1053,7 @@ func (x *SpendPrice) String() string {
 func (*SpendPrice) ProtoMessage() {}
 
 func (x *SpendPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[7]
+	mi := &file_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1066,7 @@ func (x *SpendPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPrice.ProtoReflect.Descriptor instead.
 func (*SpendPrice) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{7}
+	return file_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpendPrice) GetShard() uint32 {
@@ -1029,7 +1110,7 @@ type PrepaidAllowance struct {
 
 func (x *PrepaidAllowance) Reset() {
 	*x = PrepaidAllowance{}
-	mi := &file_budget_proto_msgTypes[8]
+	mi := &file_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1122,7 @@ func (x *PrepaidAllowance) String() string {
 func (*PrepaidAllowance) ProtoMessage() {}
 
 func (x *PrepaidAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[8]
+	mi := &file_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1135,7 @@ func (x *PrepaidAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepaidAllowance.ProtoReflect.Descriptor instead.
 func (*PrepaidAllowance) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{8}
+	return file_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrepaidAllowance) GetVersion() int64 {
@@ -1078,7 +1159,8 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xff\t\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xd0\n" +
+	"\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -1116,7 +1198,10 @@ const file_budget_proto_rawDesc = "" +
 	"\x13silent_viewer_count\x18> \x01(\x03R\x11silentViewerCount\x12#\n" +
 	"\rborrowed_rate\x18? \x01(\x03R\fborrowedRate\x12.\n" +
 	"\x13stored_prepaid_rate\x18@ \x01(\x03R\x11storedPrepaidRate\x12%\n" +
-	"\x0elacked_prepaid\x18A \x01(\bR\rlackedPrepaidJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"\x9d\x03\n" +
+	"\x0elacked_prepaid\x18A \x01(\bR\rlackedPrepaid\x122\n" +
+	"\vfloor_bound\x18F \x01(\v2\x11.steer.FloorBoundR\n" +
+	"floorBound\x12\x1b\n" +
+	"\tidle_rate\x18G \x01(\x03R\bidleRateJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"\x9d\x03\n" +
 	"\bAdoption\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1129,7 +1214,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\x12#\n" +
 	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x12!\n" +
 	"\fprepaid_edge\x18= \x01(\tR\vprepaidEdge\x12'\n" +
-	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\"\xf2\x04\n" +
+	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\"\xa6\x05\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
@@ -1149,8 +1234,14 @@ const file_budget_proto_rawDesc = "" +
 	"\rlasting_limit\x18\x14 \x01(\x03R\flastingLimit\x12\x18\n" +
 	"\areceipt\x18( \x01(\fR\areceipt\x12*\n" +
 	"\x0emanifest_limit\x18< \x01(\x03H\x00R\rmanifestLimit\x88\x01\x01\x121\n" +
-	"\aprepaid\x18= \x01(\v2\x17.steer.PrepaidAllowanceR\aprepaidB\x11\n" +
-	"\x0f_manifest_limitJ\x04\b\x06\x10\a\"\xdd\x01\n" +
+	"\aprepaid\x18= \x01(\v2\x17.steer.PrepaidAllowanceR\aprepaid\x122\n" +
+	"\vfloor_bound\x18F \x01(\v2\x11.steer.FloorBoundR\n" +
+	"floorBoundB\x11\n" +
+	"\x0f_manifest_limitJ\x04\b\x06\x10\a\"N\n" +
+	"\n" +
+	"FloorBound\x12#\n" +
+	"\rmanifest_rate\x18\x01 \x01(\x03R\fmanifestRate\x12\x1b\n" +
+	"\tidle_rate\x18\x02 \x01(\x03R\bidleRate\"\xdd\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
@@ -1195,33 +1286,36 @@ func file_budget_proto_rawDescGZIP() []byte {
 	return file_budget_proto_rawDescData
 }
 
-var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_budget_proto_goTypes = []any{
 	(*Schedule)(nil),         // 0: steer.Schedule
 	(*AllowanceRequest)(nil), // 1: steer.AllowanceRequest
 	(*Adoption)(nil),         // 2: steer.Adoption
 	(*Allowance)(nil),        // 3: steer.Allowance
-	(*MeterReading)(nil),     // 4: steer.MeterReading
-	(*MeterReadings)(nil),    // 5: steer.MeterReadings
-	(*SpendBid)(nil),         // 6: steer.SpendBid
-	(*SpendPrice)(nil),       // 7: steer.SpendPrice
-	(*PrepaidAllowance)(nil), // 8: steer.PrepaidAllowance
+	(*FloorBound)(nil),       // 4: steer.FloorBound
+	(*MeterReading)(nil),     // 5: steer.MeterReading
+	(*MeterReadings)(nil),    // 6: steer.MeterReadings
+	(*SpendBid)(nil),         // 7: steer.SpendBid
+	(*SpendPrice)(nil),       // 8: steer.SpendPrice
+	(*PrepaidAllowance)(nil), // 9: steer.PrepaidAllowance
 }
 var file_budget_proto_depIdxs = []int32{
-	0, // 0: steer.AllowanceRequest.commitment:type_name -> steer.Schedule
-	0, // 1: steer.AllowanceRequest.expiring:type_name -> steer.Schedule
-	2, // 2: steer.AllowanceRequest.adoptions:type_name -> steer.Adoption
-	0, // 3: steer.AllowanceRequest.credits:type_name -> steer.Schedule
-	0, // 4: steer.Adoption.credit:type_name -> steer.Schedule
-	0, // 5: steer.Allowance.schedule:type_name -> steer.Schedule
-	8, // 6: steer.Allowance.prepaid:type_name -> steer.PrepaidAllowance
-	4, // 7: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	4, // 8: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: steer.AllowanceRequest.commitment:type_name -> steer.Schedule
+	0,  // 1: steer.AllowanceRequest.expiring:type_name -> steer.Schedule
+	2,  // 2: steer.AllowanceRequest.adoptions:type_name -> steer.Adoption
+	0,  // 3: steer.AllowanceRequest.credits:type_name -> steer.Schedule
+	4,  // 4: steer.AllowanceRequest.floor_bound:type_name -> steer.FloorBound
+	0,  // 5: steer.Adoption.credit:type_name -> steer.Schedule
+	0,  // 6: steer.Allowance.schedule:type_name -> steer.Schedule
+	9,  // 7: steer.Allowance.prepaid:type_name -> steer.PrepaidAllowance
+	4,  // 8: steer.Allowance.floor_bound:type_name -> steer.FloorBound
+	5,  // 9: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	5,  // 10: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }
@@ -1236,7 +1330,7 @@ func file_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_budget_proto_rawDesc), len(file_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,8 @@ const (
 	PositionsFile = "positions.pb"
 	// PrepaidFile has an edge's unused prepaid allowance.
 	PrepaidFile = "prepaid.pb"
+	// FloorBoundFile has the message.FloorBound of an edge's last allowance.
+	FloorBoundFile = "floor-bound.pb"
 )
 
 // LogSamplesFile holds a ledger's samples of the CDN logs, as frames of message.LogChanges.
