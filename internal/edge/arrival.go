@@ -48,6 +48,10 @@ func (e *Edge) RecordPeerState(now clock.Millis, state *playback.State) {
 	if state.PreviousPath != topology.NoPop {
 		s.dispatch.AdoptMove(now, min(now, state.MovedAt+player.MaxProvenError), state.PreviousPath, state.Path)
 	}
+	if state.IssuedAt > s.reportedAt {
+		// This edge may only have assumed an arrival, so its limit must not undo a later raise by a peer.
+		s.arrival.kbps = max(s.arrival.kbps, state.Ceiling.Kbps)
+	}
 	// Each edge that a state passes makes MovedAt earlier, by less than the time between two polls. An unknown clock leaves no time.
 	isRecent := state.IssuedAt == 0 || now-state.MovedAt < 2*arrivalLength
 	if !isRecent || state.Path == topology.NoPop || state.Ceiling.Kbps == 0 {

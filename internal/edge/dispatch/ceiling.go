@@ -106,7 +106,7 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 		return rung
 	case report.Flags&player.Starting != 0 && (f.rateKbps == 0 || !c.isReversible), !c.isReversible && !isBufferShort:
 		return rung
-	case c.isPathFailing || c.isStalling() || report.Kind != player.Passive && c.IsReview && c.session.reportedAt.GetAge(c.now) >= d.getUnreachableAge(c):
+	case c.isPathFailing || c.isStalling() || c.IsReview && c.isCutWhenOverdue() && c.session.reportedAt.GetAge(c.now) >= d.getUnreachableAge(c):
 		// The next request follows a timeout or an outage of the last mile, with almost no buffer.
 		return 0
 	case f.rateKbps == 0 && isBufferShort:

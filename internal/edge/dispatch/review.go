@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -28,6 +29,12 @@ func (d *Dispatcher) TakeAlertedPops() (alerted []topology.PopID) {
 func (d *Dispatcher) getUnreachableAge(c *decision) clock.Millis {
 	overdueMs := float32(d.parameters.UnreachableIntervals) * max(d.intervalMs, float32(c.session.gapMs), float32(clock.Second))
 	return clock.Millis(max(overdueMs, harmlessOutageShare*c.channel.requestBufferMs))
+}
+
+// isCutWhenOverdue reports whether an overdue report lowers the session's ceiling. A module that polls would not learn of the
+// cut, and its next grant would need money for steps that it still holds.
+func (c *decision) isCutWhenOverdue() bool {
+	return c.Report.Kind == player.Standard || c.Report.Kind == player.Module && c.Report.Flags&player.AcceptsPush != 0
 }
 
 // scheduleReview returns the time at which the session's next report is overdue, or 0 if that has passed.
