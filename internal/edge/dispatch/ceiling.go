@@ -42,13 +42,7 @@ func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps u
 	}
 	if !c.isReversible && float32(c.now-c.region.blockedAt) <= d.intervalMs {
 		// No planner makes headroom for the blocked sessions, so all others give up one rung of what they play.
-		if c.session.targetRung > 0 {
-			rung = min(rung, int(c.session.targetRung)-1)
-		}
-		if c.session.usualKbps > 0 {
-			rung = min(rung, ladder.FindRung(convertToKbps(policy.ReachShare*c.session.usualKbps)))
-		}
-		rung = max(rung-1, 0)
+		rung = max(min(rung, c.findPlayedRung())-1, 0)
 	}
 	if !c.BudgetConfirmed && view.Price > t.LowestPrice && view.Premium && pop != c.Report.Path {
 		// An arrival may cost what its lease would allow it on the cheapest path.
@@ -56,6 +50,24 @@ func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps u
 		rung = min(rung, ladder.FindRung(uint32(int64(t.LowestPrice.RateAt(int64(cheapestKbps)))/int64(view.Price))))
 	}
 	return rung
+}
+
+// findPlayedRung returns the rung that the session played before its region's failovers were blocked. Its bitrate alone would
+// cost it another rung at each edge, and its target and usual rate alone can be far below that bitrate.
+func (c *decision) findPlayedRung() int {
+	s := c.session
+	ladder := c.channel.ladder
+	if s.playedRung == 0 {
+		s.playedRung = uint8(ladder.FindRung(uint32(s.presence.kbps)) + 1)
+	}
+	rung := len(ladder) - 1
+	if s.targetRung > 0 {
+		rung = min(rung, int(s.targetRung)-1)
+	}
+	if s.usualKbps > 0 {
+		rung = min(rung, ladder.FindRung(convertToKbps(policy.ReachShare*s.usualKbps)))
+	}
+	return max(rung, int(s.playedRung)-1)
 }
 
 // selectTargetRung returns the rung that the target of pop gives the session. The session keeps its last one while a
@@ -97,7 +109,7 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 	m := c.channel
 	isBufferShort := f.nextBufferMs < m.requestBufferMs/2
 	switch {
-	case report.Kind != player.Module && c.isp.links[view.Provider].isImpaired(c.now):
+	case report.Kind != player.Module && c.isp.links[view.Provider].isImpaired(c.now) && (c.isReversible || isBufferShort):
 		return 0
 	case view.classes[report.Kind] == telemetry.ClassFixed && (report.Kind == player.Passive || !view.isFailing):
 		return rung

@@ -118,6 +118,9 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 	}
 	// A default lease says nothing of its shard's budget.
 	c.isReversible = float32(now-c.region.freshAt) <= d.intervalMs && (r.BudgetConfirmed || r.Lease.Sequence == 0)
+	if c.isReversible {
+		s.playedRung = 0
+	}
 	proposal := Proposal{MoveTo: topology.NoPop}
 	kind := moveJoin
 	if report.Path != topology.NoPop {

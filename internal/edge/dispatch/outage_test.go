@@ -144,3 +144,38 @@ func TestOverdueSegmentOnASaturatedPopIsNoEvidenceOfAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockedFailoversCostOtherSessionsOneRungWithoutFreshData(t *testing.T) {
+	for name, s := range map[string]*Session{"outdated target": {targetRung: 1}, "slow link": {usualKbps: 3000, sampleCount: seedSampleCount}} {
+		f := newFixture(policy.MPC)
+		f.request.Fresh = false
+		report := buildPlaying(bravo, 5000)
+		ladder := f.channels[0].ladder
+		for range 5 {
+			f.regions[0].blockedAt = f.now
+			rung := f.handle(s, report).StayRung
+			if rung != topRung-1 {
+				t.Fatalf("%s: rung %d after a report of %d kbit/s, expected %d", name, rung, report.BitrateKbps, topRung-1)
+			}
+			report.BitrateKbps = ladder[rung]
+			f.advance(2 * clock.Second)
+		}
+	}
+}
+
+func TestImpairedLinkCutsNoStandardPlayerWithAFullBufferWithoutFreshData(t *testing.T) {
+	for bufferMs, expectedRung := range map[uint32]int{7000: topRung, 1000: 0} {
+		f := newFixture(policy.MPC)
+		f.addGates()
+		f.request.Fresh = false
+		report := buildPlaying(alpha, 20_000)
+		report.Kind, report.BufferMs = player.Standard, bufferMs
+		peering := &f.getISP(0).links[f.pops[alpha].Provider]
+		for range 100 {
+			peering.addSample(f.now, 1, 1)
+		}
+		if rung := f.handle(&Session{}, report).StayRung; !peering.isImpaired(f.now) || rung != expectedRung {
+			t.Errorf("rung %d with a buffer of %d ms and isImpaired = %t, expected %d and true", rung, bufferMs, peering.isImpaired(f.now), expectedRung)
+		}
+	}
+}

@@ -51,6 +51,8 @@ type Session struct {
 	path, previousPop topology.PopID
 	// targetRung is 1 + the rung that the PoP's target last gave the session, or 0.
 	targetRung uint8
+	// playedRung is 1 + the rung that the session played when it first had to give one up for blocked failovers, or 0.
+	playedRung uint8
 	flags      sessionFlags
 	// isKeyAverage is true if segmentKey is the player's own throughput estimate.
 	isKeyAverage bool
