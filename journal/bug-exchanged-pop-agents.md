@@ -4,9 +4,14 @@ An independent model-run test of the core saw 100 joins in 10 s for a headroom o
 
 **Cause.** A report names a role. Two agents on different settings both took it for their own.
 
-**Fix.** An agent takes over the other's role only once that one's heartbeat shows the new settings. It does not store that wait, so a restart during the same
-partition ends it.
+**Fix.** An agent takes over the other's role only once that one's heartbeat shows the new settings. At first only the running process knew of that wait, so a restart during the same
+partition ended it. Now the settings name each such change for as long as both agents share the PoP, and the agent stores the versions that its peers have confirmed. A lost or old file only makes it wait.
 
-**Cost.** After an exchange with a dead agent, the PoP admits nobody until that agent returns or is taken from the PoP. One more field in the heartbeat.
+**Rejected.** Storing the wait on the agent's disk: an empty disk would end it.
 
-**Tests.** `TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows`.
+**Cost.** After an exchange with a dead agent, the PoP admits nobody until that agent returns or is taken from the PoP. The same holds if, at any time after an exchange, one agent loses its disk while the other is dead.
+One more field in the heartbeat and in the settings, and the file `peers.pb`.
+
+**Limit.** An agent on an empty disk that reaches no node with the settings has only its deployment file. It cannot tell an exchange from a first start with a dead standby, in which it must grant.
+
+**Tests.** `TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows`, `TestNewPrimaryThatRestartsStillWaitsUntilTheOtherAgentKnows`.

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
+	"kiwara.example/steer/internal/storage/durable"
 )
 
 const (
@@ -42,6 +43,9 @@ type Agent struct {
 	peers                     []*peer
 	// stoppedAt is the time of the first call of HandOver, or 0.
 	stoppedAt clock.Millis
+	// hasUnstoredPeerVersion is set if a peer's settings version has risen since the start of peersWrite.
+	hasUnstoredPeerVersion bool
+	peersWrite             *durable.Task
 }
 
 type popState struct {
@@ -71,21 +75,20 @@ type popState struct {
 	// newerLimit is the declared headroom in the settings newerVersion, which an edge has and this agent lacks.
 	newerLimit   amount
 	newerVersion uint64
-	// formerHolder is nil, or the PoP's other agent if that had this one's role before the settings roleVersion.
-	formerHolder *peer
-	roleVersion  uint64
+	// roleChange is nil unless the PoP's other agent has had this one's role.
+	roleChange *message.AgentRoleChange
 }
 
 // New returns an agent that assumes that a predecessor granted all headroom, unless it restores that one's state.
 func New(env role.Environment) *Agent {
 	a := &Agent{edgeClocks: player.ClockProofs{}, env: env}
 	a.Reconfigure(env.StartedAt, env.Settings)
+	a.loadPeerVersions()
 	return a
 }
 
 // Reconfigure implements role.Core.
 func (a *Agent) Reconfigure(now clock.Millis, updated *settings.Settings) {
-	previous := a.env.Settings.Topology.Pops
 	a.env.Settings = updated
 	pops := make([]*popState, len(updated.Topology.Pops))
 	for index, pop := range updated.Topology.Pops {
@@ -102,9 +105,7 @@ func (a *Agent) Reconfigure(now clock.Millis, updated *settings.Settings) {
 			p = &popState{market: capacity.NewMarket(updated, id), gate: gate{sessions: map[uint64]admittedSession{}}, isDeclared: pop.IsDeclared}
 		}
 		p.reconfigure(now, id, updated)
-		if index < len(previous) {
-			a.trackRole(p, id, &previous[index])
-		}
+		p.roleChange = updated.FindRoleChange(id, a.env.Self)
 		pops[id] = p
 	}
 	a.pops = pops
@@ -259,6 +260,7 @@ func (a *Agent) clearBids(now clock.Millis, controller topology.NodeID, bids *me
 func (a *Agent) Tick(now clock.Millis) {
 	a.sendClaims(now)
 	a.sendHeartbeats(now)
+	a.storePeerVersions()
 	a.forwardReadings(now)
 	for _, p := range a.pops {
 		if p != nil {

@@ -81,7 +81,10 @@ func (a *Agent) listLeases(peerID topology.NodeID) (pops []*message.PopLeases) {
 }
 
 func (a *Agent) recordHeartbeat(now clock.Millis, from *peer, heartbeat *message.AgentHeartbeat) {
-	from.settingsVersion = max(from.settingsVersion, heartbeat.SettingsVersion)
+	if heartbeat.SettingsVersion > from.settingsVersion {
+		from.settingsVersion = heartbeat.SettingsVersion
+		a.hasUnstoredPeerVersion = true
+	}
 	if !heartbeat.IsReachedByEdges {
 		from.lackedEdgesAt = now
 	}

@@ -99,7 +99,7 @@ func TestPopThatIsDeclaredAgainNeedsATakeover(t *testing.T) {
 func TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows(t *testing.T) {
 	f := newHandoverFixture(t)
 	f.agent, f.outbox = f.startAgent("agent-2")
-	f.agent.Reconfigure(f.now, newSwappedSettings())
+	f.agent.Reconfigure(f.now, newSwappedSettings(t))
 	f.reportFor(30, 100)
 	if f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
 		t.Error("admitted a viewer from a report that the former primary may take for its own")
@@ -110,24 +110,52 @@ func TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows(t *testing.T) 
 }
 
 // newSwappedSettings returns the version after newStandbySettings, in which the agents of alpha-1 have exchanged their roles.
-func newSwappedSettings() *settings.Settings {
-	deployment := roletest.NewDeployment()
-	deployment.Nodes[6].Pops, deployment.Nodes[6].StandbyPops = []string{"cobalt-1"}, []string{"alpha-1"}
-	deployment.Nodes[7].Pops = []string{"alpha-1", "bravo-1"}
-	swapped := settings.NewInitial(deployment)
-	swapped.Version = 2
+func newSwappedSettings(t *testing.T) *settings.Settings {
+	base := newStandbySettings()
+	base.Version = 1
+	draft, err := settings.NewDraft(base, roletest.Start, "test", "exchange")
+	require.NoError(t, err)
+	nodes := draft.Deployment.Nodes
+	nodes[6].Pops, nodes[6].StandbyPops = []string{"cobalt-1"}, []string{"alpha-1"}
+	nodes[7].Pops, nodes[7].StandbyPops = []string{"alpha-1", "bravo-1"}, nil
+	_, swapped, err := draft.Build()
+	require.NoError(t, err)
 	return swapped
 }
 
 func TestNewPrimaryThatRestartsStillWaitsUntilTheOtherAgentKnows(t *testing.T) {
+	draft, err := settings.NewDraft(newSwappedSettings(t), roletest.Start, "test", "a later change")
+	require.NoError(t, err)
+	draft.Deployment.Budget.CapDollars *= 2
 	f := newFixture(t)
 	env, _ := roletest.NewEnvironment("agent-2", 2)
-	env.Settings = newSwappedSettings()
+	_, env.Settings, err = draft.Build()
+	require.NoError(t, err)
+	isAdmittingAfterStart := func() bool {
+		env.StartedAt = f.now
+		f.agent = New(env)
+		f.reportFor(30, 100)
+		return f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false)
+	}
+	if isAdmittingAfterStart() {
+		t.Error("admitted a viewer from a report that the former primary may take for its own")
+	}
+	f.agent.Receive(f.now, "agent-1", &message.AgentHeartbeat{SettingsVersion: 2})
+	f.agent.Tick(f.now)
+	if !isAdmittingAfterStart() {
+		t.Error("admitted no viewer after a restart, although the former primary had confirmed the exchange")
+	}
+}
+
+func TestNewPrimaryWithOnlyItsDeploymentFileWaitsUntilTheOtherAgentKnows(t *testing.T) {
+	f := newFixture(t)
+	env, _ := roletest.NewEnvironment("agent-2", 2)
+	env.Settings = settings.NewInitial(newSwappedSettings(t).Topology.Deployment)
 	f.agent = New(env)
 	f.reportFor(30, 100)
 	var violation error
 	if f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
 		violation = errors.New("admitted a viewer from a report that the former primary may take for its own")
 	}
-	require.ExpectedFailure(t, "restart-after-exchanged-roles", violation)
+	require.ExpectedFailure(t, "empty-disk-after-exchanged-roles", violation)
 }

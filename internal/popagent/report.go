@@ -3,7 +3,6 @@ package popagent
 import (
 	"fmt"
 
-	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -80,28 +79,5 @@ func (a *Agent) recordAdvert(now clock.Millis, p *popState, report telemetry.Pop
 	case report.At > advertised.lastReportAt:
 		// The other agent may grant this headroom, so the next report for this agent starts a takeover.
 		*advertised = adverts{}
-	}
-}
-
-// isAddressed reports whether a report of pop with useStandby gives its headroom to this agent. A report names a role,
-// which the other agent takes for its own until it has the settings that gave it to this one.
-func (a *Agent) isAddressed(pop topology.PopID, useStandby bool) bool {
-	if p := a.pops[pop]; p.formerHolder != nil && p.formerHolder.settingsVersion < p.roleVersion {
-		return false
-	}
-	return useStandby == (a.env.Settings.Topology.Pops[pop].StandbyAgent == a.env.Self)
-}
-
-// trackRole notes whether the new settings give this agent the role that the other agent of the PoP had in previous.
-func (a *Agent) trackRole(p *popState, id topology.PopID, previous *topology.Pop) {
-	holder := previous.Agent
-	if a.env.Settings.Topology.Pops[id].StandbyAgent == a.env.Self {
-		holder = previous.StandbyAgent
-	}
-	switch other := a.findPeerID(id); {
-	case other != "" && other == holder:
-		p.formerHolder, p.roleVersion = a.openPeer(other), a.env.Settings.Version
-	case p.formerHolder != nil && p.formerHolder.id != other:
-		p.formerHolder = nil
 	}
 }

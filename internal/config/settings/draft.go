@@ -142,6 +142,7 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
 	d.next.RemovedLedgers = d.listRemovedLedgers()
 	d.next.FormerBaseUrls = d.listFormerBaseURLs()
+	d.next.AgentRoleChanges = d.listRoleChanges()
 	d.next.DeploymentYaml = data
 	d.next.Overrides = d.overrides
 	if size := proto.Size(d.next); size > maxVersionBytes {

@@ -297,6 +297,104 @@ func (x *AgentHeartbeat) GetSettingsVersion() uint64 {
 	return 0
 }
 
+// AgentPeers is a pop-agent's file of what its peers' heartbeats have shown.
+type AgentPeers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peers         []*AgentPeer           `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentPeers) Reset() {
+	*x = AgentPeers{}
+	mi := &file_handover_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentPeers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentPeers) ProtoMessage() {}
+
+func (x *AgentPeers) ProtoReflect() protoreflect.Message {
+	mi := &file_handover_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentPeers.ProtoReflect.Descriptor instead.
+func (*AgentPeers) Descriptor() ([]byte, []int) {
+	return file_handover_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AgentPeers) GetPeers() []*AgentPeer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+// AgentPeer has the highest settings version in the heartbeats of agent.
+type AgentPeer struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Agent           string                 `protobuf:"bytes,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	SettingsVersion uint64                 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AgentPeer) Reset() {
+	*x = AgentPeer{}
+	mi := &file_handover_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentPeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentPeer) ProtoMessage() {}
+
+func (x *AgentPeer) ProtoReflect() protoreflect.Message {
+	mi := &file_handover_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentPeer.ProtoReflect.Descriptor instead.
+func (*AgentPeer) Descriptor() ([]byte, []int) {
+	return file_handover_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AgentPeer) GetAgent() string {
+	if x != nil {
+		return x.Agent
+	}
+	return ""
+}
+
+func (x *AgentPeer) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
 // PopLeases lists the shares of one declared headroom that edges have recently leased to the sender.
 type PopLeases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +406,7 @@ type PopLeases struct {
 
 func (x *PopLeases) Reset() {
 	*x = PopLeases{}
-	mi := &file_handover_proto_msgTypes[5]
+	mi := &file_handover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +418,7 @@ func (x *PopLeases) String() string {
 func (*PopLeases) ProtoMessage() {}
 
 func (x *PopLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[5]
+	mi := &file_handover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +431,7 @@ func (x *PopLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopLeases.ProtoReflect.Descriptor instead.
 func (*PopLeases) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{5}
+	return file_handover_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PopLeases) GetPop() uint32 {
@@ -368,7 +466,7 @@ type PopHandover struct {
 
 func (x *PopHandover) Reset() {
 	*x = PopHandover{}
-	mi := &file_handover_proto_msgTypes[6]
+	mi := &file_handover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +478,7 @@ func (x *PopHandover) String() string {
 func (*PopHandover) ProtoMessage() {}
 
 func (x *PopHandover) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[6]
+	mi := &file_handover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +491,7 @@ func (x *PopHandover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopHandover.ProtoReflect.Descriptor instead.
 func (*PopHandover) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{6}
+	return file_handover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PopHandover) GetPop() uint32 {
@@ -463,7 +561,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_handover_proto_msgTypes[7]
+	mi := &file_handover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +573,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[7]
+	mi := &file_handover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +586,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{7}
+	return file_handover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Arrivals) GetCount() int64 {
@@ -516,7 +614,7 @@ type AdvertAcknowledgement struct {
 
 func (x *AdvertAcknowledgement) Reset() {
 	*x = AdvertAcknowledgement{}
-	mi := &file_handover_proto_msgTypes[8]
+	mi := &file_handover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +626,7 @@ func (x *AdvertAcknowledgement) String() string {
 func (*AdvertAcknowledgement) ProtoMessage() {}
 
 func (x *AdvertAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[8]
+	mi := &file_handover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +639,7 @@ func (x *AdvertAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvertAcknowledgement.ProtoReflect.Descriptor instead.
 func (*AdvertAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{8}
+	return file_handover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdvertAcknowledgement) GetReportAtMs() int64 {
@@ -575,7 +673,7 @@ type Adverts struct {
 
 func (x *Adverts) Reset() {
 	*x = Adverts{}
-	mi := &file_handover_proto_msgTypes[9]
+	mi := &file_handover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +685,7 @@ func (x *Adverts) String() string {
 func (*Adverts) ProtoMessage() {}
 
 func (x *Adverts) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[9]
+	mi := &file_handover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +698,7 @@ func (x *Adverts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adverts.ProtoReflect.Descriptor instead.
 func (*Adverts) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{9}
+	return file_handover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Adverts) GetSpans() []*AdvertSpan {
@@ -671,7 +769,7 @@ type AdvertSpan struct {
 
 func (x *AdvertSpan) Reset() {
 	*x = AdvertSpan{}
-	mi := &file_handover_proto_msgTypes[10]
+	mi := &file_handover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +781,7 @@ func (x *AdvertSpan) String() string {
 func (*AdvertSpan) ProtoMessage() {}
 
 func (x *AdvertSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[10]
+	mi := &file_handover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +794,7 @@ func (x *AdvertSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvertSpan.ProtoReflect.Descriptor instead.
 func (*AdvertSpan) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{10}
+	return file_handover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdvertSpan) GetFirstStartMs() int64 {
@@ -734,7 +832,7 @@ type HeadroomLease struct {
 
 func (x *HeadroomLease) Reset() {
 	*x = HeadroomLease{}
-	mi := &file_handover_proto_msgTypes[11]
+	mi := &file_handover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +844,7 @@ func (x *HeadroomLease) String() string {
 func (*HeadroomLease) ProtoMessage() {}
 
 func (x *HeadroomLease) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[11]
+	mi := &file_handover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +857,7 @@ func (x *HeadroomLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadroomLease.ProtoReflect.Descriptor instead.
 func (*HeadroomLease) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{11}
+	return file_handover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeadroomLease) GetEdge() string {
@@ -808,7 +906,7 @@ type WindowCount struct {
 
 func (x *WindowCount) Reset() {
 	*x = WindowCount{}
-	mi := &file_handover_proto_msgTypes[12]
+	mi := &file_handover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +918,7 @@ func (x *WindowCount) String() string {
 func (*WindowCount) ProtoMessage() {}
 
 func (x *WindowCount) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[12]
+	mi := &file_handover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +931,7 @@ func (x *WindowCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowCount.ProtoReflect.Descriptor instead.
 func (*WindowCount) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{12}
+	return file_handover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WindowCount) GetBucketIndex() int64 {
@@ -865,7 +963,7 @@ type TokenAccount struct {
 
 func (x *TokenAccount) Reset() {
 	*x = TokenAccount{}
-	mi := &file_handover_proto_msgTypes[13]
+	mi := &file_handover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +975,7 @@ func (x *TokenAccount) String() string {
 func (*TokenAccount) ProtoMessage() {}
 
 func (x *TokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[13]
+	mi := &file_handover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +988,7 @@ func (x *TokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccount.ProtoReflect.Descriptor instead.
 func (*TokenAccount) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{13}
+	return file_handover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TokenAccount) GetEdgeIncarnation() uint64 {
@@ -947,7 +1045,7 @@ type IssuedGrant struct {
 
 func (x *IssuedGrant) Reset() {
 	*x = IssuedGrant{}
-	mi := &file_handover_proto_msgTypes[14]
+	mi := &file_handover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1057,7 @@ func (x *IssuedGrant) String() string {
 func (*IssuedGrant) ProtoMessage() {}
 
 func (x *IssuedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[14]
+	mi := &file_handover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1070,7 @@ func (x *IssuedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedGrant.ProtoReflect.Descriptor instead.
 func (*IssuedGrant) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{14}
+	return file_handover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IssuedGrant) GetRequestMs() int64 {
@@ -1011,7 +1109,7 @@ type MarketState struct {
 
 func (x *MarketState) Reset() {
 	*x = MarketState{}
-	mi := &file_handover_proto_msgTypes[15]
+	mi := &file_handover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1121,7 @@ func (x *MarketState) String() string {
 func (*MarketState) ProtoMessage() {}
 
 func (x *MarketState) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[15]
+	mi := &file_handover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1134,7 @@ func (x *MarketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketState.ProtoReflect.Descriptor instead.
 func (*MarketState) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{15}
+	return file_handover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarketState) GetFailingAtMs() int64 {
@@ -1093,7 +1191,7 @@ type ShardBid struct {
 
 func (x *ShardBid) Reset() {
 	*x = ShardBid{}
-	mi := &file_handover_proto_msgTypes[16]
+	mi := &file_handover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1203,7 @@ func (x *ShardBid) String() string {
 func (*ShardBid) ProtoMessage() {}
 
 func (x *ShardBid) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[16]
+	mi := &file_handover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1216,7 @@ func (x *ShardBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBid.ProtoReflect.Descriptor instead.
 func (*ShardBid) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{16}
+	return file_handover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardBid) GetShard() uint32 {
@@ -1163,7 +1261,13 @@ const file_handover_proto_rawDesc = "" +
 	"\x0eAgentHeartbeat\x12-\n" +
 	"\x13is_reached_by_edges\x18\x02 \x01(\bR\x10isReachedByEdges\x12$\n" +
 	"\x04pops\x18\x03 \x03(\v2\x10.steer.PopLeasesR\x04pops\x12)\n" +
-	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\"K\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\"4\n" +
+	"\n" +
+	"AgentPeers\x12&\n" +
+	"\x05peers\x18\x01 \x03(\v2\x10.steer.AgentPeerR\x05peers\"L\n" +
+	"\tAgentPeer\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\tR\x05agent\x12)\n" +
+	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"K\n" +
 	"\tPopLeases\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12,\n" +
 	"\x06leases\x18\x02 \x03(\v2\x14.steer.HeadroomLeaseR\x06leases\"\xd9\x02\n" +
@@ -1252,53 +1356,56 @@ func file_handover_proto_rawDescGZIP() []byte {
 	return file_handover_proto_rawDescData
 }
 
-var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_handover_proto_goTypes = []any{
 	(*AgentSnapshot)(nil),         // 0: steer.AgentSnapshot
 	(*AgentReceipt)(nil),          // 1: steer.AgentReceipt
 	(*AgentClaim)(nil),            // 2: steer.AgentClaim
 	(*AgentClaimReply)(nil),       // 3: steer.AgentClaimReply
 	(*AgentHeartbeat)(nil),        // 4: steer.AgentHeartbeat
-	(*PopLeases)(nil),             // 5: steer.PopLeases
-	(*PopHandover)(nil),           // 6: steer.PopHandover
-	(*Arrivals)(nil),              // 7: steer.Arrivals
-	(*AdvertAcknowledgement)(nil), // 8: steer.AdvertAcknowledgement
-	(*Adverts)(nil),               // 9: steer.Adverts
-	(*AdvertSpan)(nil),            // 10: steer.AdvertSpan
-	(*HeadroomLease)(nil),         // 11: steer.HeadroomLease
-	(*WindowCount)(nil),           // 12: steer.WindowCount
-	(*TokenAccount)(nil),          // 13: steer.TokenAccount
-	(*IssuedGrant)(nil),           // 14: steer.IssuedGrant
-	(*MarketState)(nil),           // 15: steer.MarketState
-	(*ShardBid)(nil),              // 16: steer.ShardBid
-	(*CapacityBid)(nil),           // 17: steer.CapacityBid
+	(*AgentPeers)(nil),            // 5: steer.AgentPeers
+	(*AgentPeer)(nil),             // 6: steer.AgentPeer
+	(*PopLeases)(nil),             // 7: steer.PopLeases
+	(*PopHandover)(nil),           // 8: steer.PopHandover
+	(*Arrivals)(nil),              // 9: steer.Arrivals
+	(*AdvertAcknowledgement)(nil), // 10: steer.AdvertAcknowledgement
+	(*Adverts)(nil),               // 11: steer.Adverts
+	(*AdvertSpan)(nil),            // 12: steer.AdvertSpan
+	(*HeadroomLease)(nil),         // 13: steer.HeadroomLease
+	(*WindowCount)(nil),           // 14: steer.WindowCount
+	(*TokenAccount)(nil),          // 15: steer.TokenAccount
+	(*IssuedGrant)(nil),           // 16: steer.IssuedGrant
+	(*MarketState)(nil),           // 17: steer.MarketState
+	(*ShardBid)(nil),              // 18: steer.ShardBid
+	(*CapacityBid)(nil),           // 19: steer.CapacityBid
 }
 var file_handover_proto_depIdxs = []int32{
-	6,  // 0: steer.AgentSnapshot.pops:type_name -> steer.PopHandover
-	6,  // 1: steer.AgentClaimReply.pops:type_name -> steer.PopHandover
-	5,  // 2: steer.AgentHeartbeat.pops:type_name -> steer.PopLeases
-	11, // 3: steer.PopLeases.leases:type_name -> steer.HeadroomLease
-	12, // 4: steer.PopHandover.used:type_name -> steer.WindowCount
-	12, // 5: steer.PopHandover.arrivals:type_name -> steer.WindowCount
-	13, // 6: steer.PopHandover.accounts:type_name -> steer.TokenAccount
-	15, // 7: steer.PopHandover.market:type_name -> steer.MarketState
-	9,  // 8: steer.PopHandover.adverts:type_name -> steer.Adverts
-	11, // 9: steer.PopHandover.leases:type_name -> steer.HeadroomLease
-	10, // 10: steer.Adverts.spans:type_name -> steer.AdvertSpan
-	8,  // 11: steer.Adverts.acknowledgements:type_name -> steer.AdvertAcknowledgement
-	7,  // 12: steer.AdvertSpan.limit:type_name -> steer.Arrivals
-	7,  // 13: steer.WindowCount.total:type_name -> steer.Arrivals
-	14, // 14: steer.TokenAccount.grants:type_name -> steer.IssuedGrant
-	7,  // 15: steer.TokenAccount.used:type_name -> steer.Arrivals
-	7,  // 16: steer.TokenAccount.undirected:type_name -> steer.Arrivals
-	7,  // 17: steer.IssuedGrant.used_limit:type_name -> steer.Arrivals
-	16, // 18: steer.MarketState.bids:type_name -> steer.ShardBid
-	17, // 19: steer.ShardBid.bid:type_name -> steer.CapacityBid
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 0: steer.AgentSnapshot.pops:type_name -> steer.PopHandover
+	8,  // 1: steer.AgentClaimReply.pops:type_name -> steer.PopHandover
+	7,  // 2: steer.AgentHeartbeat.pops:type_name -> steer.PopLeases
+	6,  // 3: steer.AgentPeers.peers:type_name -> steer.AgentPeer
+	13, // 4: steer.PopLeases.leases:type_name -> steer.HeadroomLease
+	14, // 5: steer.PopHandover.used:type_name -> steer.WindowCount
+	14, // 6: steer.PopHandover.arrivals:type_name -> steer.WindowCount
+	15, // 7: steer.PopHandover.accounts:type_name -> steer.TokenAccount
+	17, // 8: steer.PopHandover.market:type_name -> steer.MarketState
+	11, // 9: steer.PopHandover.adverts:type_name -> steer.Adverts
+	13, // 10: steer.PopHandover.leases:type_name -> steer.HeadroomLease
+	12, // 11: steer.Adverts.spans:type_name -> steer.AdvertSpan
+	10, // 12: steer.Adverts.acknowledgements:type_name -> steer.AdvertAcknowledgement
+	9,  // 13: steer.AdvertSpan.limit:type_name -> steer.Arrivals
+	9,  // 14: steer.WindowCount.total:type_name -> steer.Arrivals
+	16, // 15: steer.TokenAccount.grants:type_name -> steer.IssuedGrant
+	9,  // 16: steer.TokenAccount.used:type_name -> steer.Arrivals
+	9,  // 17: steer.TokenAccount.undirected:type_name -> steer.Arrivals
+	9,  // 18: steer.IssuedGrant.used_limit:type_name -> steer.Arrivals
+	18, // 19: steer.MarketState.bids:type_name -> steer.ShardBid
+	19, // 20: steer.ShardBid.bid:type_name -> steer.CapacityBid
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_handover_proto_init() }
@@ -1313,7 +1420,7 @@ func file_handover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_handover_proto_rawDesc), len(file_handover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,8 +109,10 @@ type Settings struct {
 	ReplacedValues []uint64 `protobuf:"fixed64,43,rep,packed,name=replaced_values,json=replacedValues,proto3" json:"replaced_values,omitempty"`
 	// former_base_urls are those that this and earlier versions replaced, oldest first. Late log lines still name their hosts.
 	FormerBaseUrls []*FormerBaseURL `protobuf:"bytes,70,rep,name=former_base_urls,json=formerBaseUrls,proto3" json:"former_base_urls,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// agent_role_changes has at most one entry for each PoP and pop-agent.
+	AgentRoleChanges []*AgentRoleChange `protobuf:"bytes,85,rep,name=agent_role_changes,json=agentRoleChanges,proto3" json:"agent_role_changes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -276,6 +278,82 @@ func (x *Settings) GetFormerBaseUrls() []*FormerBaseURL {
 	return nil
 }
 
+func (x *Settings) GetAgentRoleChanges() []*AgentRoleChange {
+	if x != nil {
+		return x.AgentRoleChanges
+	}
+	return nil
+}
+
+// AgentRoleChange says that version made agent the primary or the standby of pop, in place of former_holder, which is its other one.
+type AgentRoleChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pop           uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	Agent         string                 `protobuf:"bytes,2,opt,name=agent,proto3" json:"agent,omitempty"`
+	FormerHolder  string                 `protobuf:"bytes,3,opt,name=former_holder,json=formerHolder,proto3" json:"former_holder,omitempty"`
+	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentRoleChange) Reset() {
+	*x = AgentRoleChange{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentRoleChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentRoleChange) ProtoMessage() {}
+
+func (x *AgentRoleChange) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentRoleChange.ProtoReflect.Descriptor instead.
+func (*AgentRoleChange) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AgentRoleChange) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *AgentRoleChange) GetAgent() string {
+	if x != nil {
+		return x.Agent
+	}
+	return ""
+}
+
+func (x *AgentRoleChange) GetFormerHolder() string {
+	if x != nil {
+		return x.FormerHolder
+	}
+	return ""
+}
+
+func (x *AgentRoleChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // FormerBaseURL is an earlier base_url or spare_base_url of a PoP.
 type FormerBaseURL struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +365,7 @@ type FormerBaseURL struct {
 
 func (x *FormerBaseURL) Reset() {
 	*x = FormerBaseURL{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +377,7 @@ func (x *FormerBaseURL) String() string {
 func (*FormerBaseURL) ProtoMessage() {}
 
 func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +390,7 @@ func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerBaseURL.ProtoReflect.Descriptor instead.
 func (*FormerBaseURL) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FormerBaseURL) GetPop() string {
@@ -343,7 +421,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +433,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +446,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Revision) GetHistoryId() uint64 {
@@ -398,7 +476,7 @@ type DepartingNode struct {
 
 func (x *DepartingNode) Reset() {
 	*x = DepartingNode{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +488,7 @@ func (x *DepartingNode) String() string {
 func (*DepartingNode) ProtoMessage() {}
 
 func (x *DepartingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +501,7 @@ func (x *DepartingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
 func (*DepartingNode) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DepartingNode) GetName() string {
@@ -464,7 +542,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +554,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +567,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -523,7 +601,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +613,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +626,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{6}
+	return file_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Override) GetId() uint64 {
@@ -636,7 +714,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\xec\x05\n" +
+	"isRecovery\"\xb2\x06\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -659,7 +737,13 @@ const file_operator_proto_rawDesc = "" +
 	"\brevision\x18) \x01(\v2\x0f.steer.RevisionR\brevision\x12!\n" +
 	"\fis_recovered\x18* \x01(\bR\visRecovered\x12'\n" +
 	"\x0freplaced_values\x18+ \x03(\x06R\x0ereplacedValues\x12>\n" +
-	"\x10former_base_urls\x18F \x03(\v2\x14.steer.FormerBaseURLR\x0eformerBaseUrls\"3\n" +
+	"\x10former_base_urls\x18F \x03(\v2\x14.steer.FormerBaseURLR\x0eformerBaseUrls\x12D\n" +
+	"\x12agent_role_changes\x18U \x03(\v2\x16.steer.AgentRoleChangeR\x10agentRoleChanges\"x\n" +
+	"\x0fAgentRoleChange\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x14\n" +
+	"\x05agent\x18\x02 \x01(\tR\x05agent\x12#\n" +
+	"\rformer_holder\x18\x03 \x01(\tR\fformerHolder\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"3\n" +
 	"\rFormerBaseURL\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\tR\x03pop\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"=\n" +
@@ -700,27 +784,29 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
-	(*FormerBaseURL)(nil),   // 2: steer.FormerBaseURL
-	(*Revision)(nil),        // 3: steer.Revision
-	(*DepartingNode)(nil),   // 4: steer.DepartingNode
-	(*SettingsHistory)(nil), // 5: steer.SettingsHistory
-	(*Override)(nil),        // 6: steer.Override
+	(*AgentRoleChange)(nil), // 2: steer.AgentRoleChange
+	(*FormerBaseURL)(nil),   // 3: steer.FormerBaseURL
+	(*Revision)(nil),        // 4: steer.Revision
+	(*DepartingNode)(nil),   // 5: steer.DepartingNode
+	(*SettingsHistory)(nil), // 6: steer.SettingsHistory
+	(*Override)(nil),        // 7: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	6, // 0: steer.Settings.overrides:type_name -> steer.Override
-	4, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
-	3, // 2: steer.Settings.revision:type_name -> steer.Revision
-	2, // 3: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
-	1, // 4: steer.SettingsHistory.versions:type_name -> steer.Settings
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 0: steer.Settings.overrides:type_name -> steer.Override
+	5, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	4, // 2: steer.Settings.revision:type_name -> steer.Revision
+	3, // 3: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
+	2, // 4: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
+	1, // 5: steer.SettingsHistory.versions:type_name -> steer.Settings
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -734,7 +820,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

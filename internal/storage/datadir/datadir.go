@@ -24,6 +24,8 @@ const (
 	FreezeFile   = "freeze.pb"
 	// MetersFile holds a pop-agent's readings from the start of the budget window.
 	MetersFile = "meters.pb"
+	// PeersFile holds the settings versions that a pop-agent's peers have confirmed.
+	PeersFile = "peers.pb"
 	// PositionsFile holds the epoch and batch number that an edge has applied of each shard.
 	PositionsFile = "positions.pb"
 	// PrepaidFile has an edge's unused prepaid allowance.
