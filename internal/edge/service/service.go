@@ -68,6 +68,9 @@ func Mount(h *host.Host, options Options) {
 
 	_ = s.reloadDatabases() // The edge serves without a missing file, and the next reload reports it.
 	h.AddReloader("MMDB files", s.reloadDatabases)
+	h.AddReloader("subdivision codes", func() error {
+		return s.databases.CheckLocations(h.GetSettings().Topology.Deployment.Audience.RegionByLocation)
+	})
 	h.AddTickHook(s.finishTick)
 	h.AddTask(s.regulateReportRate)
 	h.Registry.MustRegister(metrics.Collector(s.writeMetrics))

@@ -28,6 +28,8 @@ type database struct {
 	path   string
 	info   fs.FileInfo
 	reader *maxminddb.Reader
+	// hasOnlyNames means that the file names subdivisions without their codes.
+	hasOnlyNames bool
 }
 
 func (d *Databases) listLoaded() []*database {
@@ -87,7 +89,7 @@ func loadDatabase(path string, current *database) (*database, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &database{path, info, reader}, checkLayout(reader)
+	return &database{path, info, reader, lacksSubdivisionCodes(reader)}, checkLayout(reader)
 }
 
 func checkLayout(reader *maxminddb.Reader) error {

@@ -2,6 +2,7 @@ package audience
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/maxmind/mmdbwriter/mmdbtype"
@@ -19,6 +20,10 @@ func TestSubdivisionCodeMatchesAFileThatHasOnlyNames(t *testing.T) {
 		"country":      mmdbtype.Map{"iso_code": mmdbtype.String("CA")},
 		"subdivisions": mmdbtype.Slice{mmdbtype.Map{"names": mmdbtype.Map{"en": mmdbtype.String("British Columbia")}}},
 	}})}))
+	if err := databases.CheckLocations(deployment.Audience.RegionByLocation); err == nil || !strings.Contains(err.Error(), `"CA-BC"`) {
+		t.Errorf("CheckLocations = %v, expected an error that names CA-BC", err)
+	}
+	require.NoError(t, databases.CheckLocations(map[string]string{"CA": "west", "CA-British Columbia": "west", "IN-Goa": "west"}))
 	indexed := topology.New(deployment)
 	var violation error
 	if cohort := databases.NewResolver(indexed, []topology.RegionID{0, 1}).ResolveCohort(Viewer{Address: ParseAddress("192.0.2.1")}); cohort.Region() != 1 {
