@@ -32,9 +32,11 @@ func TestEventsThatAreAlwaysLateAreNotFresh(t *testing.T) {
 	expectEqual(t, "use of a late stream", isLateStreamUsed(t, 0, false), false)
 	expectEqual(t, "use of a stream that becomes late", isLateStreamUsed(t, 0, true), false)
 	expectEqual(t, "use of a stream that becomes late, with a wrong clock", isLateStreamUsed(t, -clock.Hour, true), false)
-	var violation error
-	if isLateStreamUsed(t, -clock.Hour, false) {
-		violation = errors.New("events that were 30 s old counted as fresh")
+	for _, clockOffset := range []clock.Millis{-clock.Hour, clock.Hour} {
+		var violation error
+		if isLateStreamUsed(t, clockOffset, false) {
+			violation = errors.New("events that were 30 s old counted as fresh")
+		}
+		require.ExpectedFailure(t, "late-events-of-a-wrong-clock", violation)
 	}
-	require.ExpectedFailure(t, "late-events-of-a-wrong-clock", violation)
 }
