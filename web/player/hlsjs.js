@@ -102,6 +102,7 @@ const wrapLoader = (InnerLoader, hls, router) => class {
   /** @type {import('./download.js').Download | undefined} */
   #download;
   #session = router.current;
+  #hasDeliveredData = false;
   #config;
   #inner;
   #innerStats;
@@ -189,7 +190,15 @@ const wrapLoader = (InnerLoader, hls, router) => class {
   #abandon() {
     const {frag, part} = this.context;
     this.abort();
-    if (frag.type === 'main' && !this.#isInterstitial) {
+    if (this.#isInterstitial) {
+      return;
+    }
+    if (this.#hasDeliveredData) {
+      // A chunk that hls.js finishes parsing after the abort makes it wait forever for the rest. stopLoad discards that chunk.
+      const position = hls.media?.currentTime || hls.startPosition;
+      hls.stopLoad();
+      hls.startLoad(position);
+    } else if (frag.type === 'main') {
       hls.trigger(getEvents(hls).FRAG_LOAD_EMERGENCY_ABORTED, {frag, part, stats: this.stats});
     }
   }
@@ -236,7 +245,7 @@ const wrapLoader = (InnerLoader, hls, router) => class {
     };
     if (callbacks.onProgress) {
       innerCallbacks.onProgress = (_stats, _context, data, networkDetails) => {
-        transfer.hasDeliveredData = true;
+        transfer.hasDeliveredData = this.#hasDeliveredData = true;
         callbacks.onProgress(stats, context, data, networkDetails);
       };
     }

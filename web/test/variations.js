@@ -66,9 +66,46 @@ function removeNewerLibrary() {
   additions.forEach(([owner, names]) => names.forEach((name) => delete owner[name]));
 }
 
+/** Breaks off the first large segment, and makes hls.js's parser answer for its first part just after that failure. */
+function breakSegmentDuringParsing() {
+  // hls.js parses chunks of at least 128 KiB.
+  const CHUNK_BYTES = 200_000;
+  const ERROR_DELAY_MS = 100;
+  /** @type {(() => void)[] | undefined} */
+  let heldReplies;
+  const {addEventListener} = Worker.prototype;
+  Worker.prototype.addEventListener = function (/** @type {string} */ type, /** @type {any} */ listener) {
+    addEventListener.call(this, type, (event) => (heldReplies ? heldReplies.push(() => listener(event)) : listener(event)));
+  };
+  const {fetch} = window;
+  window.fetch = async (...parameters) => {
+    const response = await fetch(...parameters);
+    const body = new Uint8Array(await response.clone().arrayBuffer());
+    if (body.length <= CHUNK_BYTES || window.fetch === fetch) {
+      return response;
+    }
+    window.fetch = fetch;
+    heldReplies = [];
+    return new Response(new ReadableStream({
+      start(controller) {
+        controller.enqueue(body.slice(0, CHUNK_BYTES));
+        setTimeout(() => {
+          setTimeout(() => {
+            heldReplies?.forEach((deliver) => deliver());
+            heldReplies = undefined;
+          }, 0);
+          controller.error(new TypeError('network error'));
+        }, ERROR_DELAY_MS);
+      },
+    }), response);
+  };
+  return {progressive: true};
+}
+
 /** @type {Record<string, (() => object | void) | undefined>} */
 export const variations = {
   'progressive': () => ({progressive: true}),
+  'broken segment': breakSegmentDuringParsing,
   'capped to player size': () => ({capLevelToPlayerSize: true}),
   'unordered ladder': buildUnorderedLadder,
   'credentials': () => ({xhrSetup: (/** @type {XMLHttpRequest} */ xhr) => void (xhr.withCredentials = true)}),

@@ -37,6 +37,13 @@ func TestModuleLeavesAFaultyOriginWithoutAStall(t *testing.T) {
 	}
 }
 
+func TestHlsJsPlaysOnAfterItHasParsedAPartOfAnAbandonedSegment(t *testing.T) {
+	t.Parallel()
+	h := startIsolatedPlayers(t, Stream{}, []browser.Specification{{Kind: "hls.js", Variation: "broken segment"}})
+	h.waitForBitrate(slices.Max(LadderKbps))
+	h.waitForPlayback(10 * segmentSeconds * time.Second)
+}
+
 // BenchmarkFailover reports the longest time of any player from its first late request to one on another origin.
 func BenchmarkFailover(b *testing.B) {
 	h := startIsolatedPlayers(b, Stream{}, listModulePlayers(browser.Specification{}))
