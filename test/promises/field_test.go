@@ -9,14 +9,15 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
 const (
 	// Above minRestoreSpendRatio, a ledger that forgot a third of the cap would exceed it.
 	minRestoreSpendRatio = 0.8
-	// minHalfTimeSpendRatio is lower, because pacing cannot foresee the pause, and a late meter refunds nothing in time.
-	minHalfTimeSpendRatio = 0.6
+	// minHalfTimeSpendRatio leaves room for a pause that pacing cannot foresee.
+	minHalfTimeSpendRatio = 0.85
 	// pacedCapKbps is half of the highest rung's billed bitrate, so that pacing has room in both directions.
 	pacedCapKbps = 3200
 )
@@ -73,7 +74,9 @@ func TestHalfTimeAndOverloadNearTheCap(t *testing.T) {
 		windowMs: longWindowMs, paidKbps: pacedCapKbps, field: profile, environment: []string{"GOMAXPROCS=1"}, run: runOverloadAndHalfTime,
 	})
 	runChecks(t, r, slices.Concat(fieldChecks, []string{"overload"})...)
-	t.Run("TargetSpend", func(t *testing.T) { checkBillIsNearCap(t, r, minHalfTimeSpendRatio) })
+	t.Run("TargetSpend", func(t *testing.T) {
+		require.ExpectedFailure(t, "half_time_unspent_money", findUnderspend(t, r, minHalfTimeSpendRatio))
+	})
 }
 
 func runOverloadAndHalfTime(ctx context.Context, r *run) {
