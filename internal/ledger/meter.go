@@ -52,6 +52,10 @@ type popMeter struct {
 	charges, displaced estimates
 	// unshown is the recent charges beyond the readings, and undisplaced those of silent sessions, that are not in displaced.
 	unshown, undisplaced money.Fractional
+	// surplus is the metered cost beyond the charges and token buckets of the PoP's own sessions.
+	surplus estimates
+	// burstCost is the recent cost beyond the charges that those buckets may have paid. They held at most maxBurstCost.
+	burstCost, maxBurstCost money.Fractional
 	// stall has since 0 if the counter rose at the last reading.
 	stall stall
 	// lag has been subtracted from the times of readings and queue.
@@ -121,6 +125,7 @@ func newMeter(state *State) *meter {
 		undated := estimate{until: m.checkpoint + checkpointDelay + clock.Second, cost: money.Fractional(encoded.EstimateMicros)}
 		pop.charges = decodeEstimates(encoded.Charges).add(undated)
 		pop.displaced = decodeEstimates(encoded.Displaced)
+		pop.surplus = decodeEstimates(encoded.Surplus)
 	}
 	// The estimates of an edge's incarnations become one list.
 	byEnd := func(a, b *message.EdgeEstimate) int { return cmp.Compare(a.UntilMs, b.UntilMs) }
@@ -154,6 +159,7 @@ func (m *meter) encode() *message.MeterState {
 			Reading: pop.getLastReading(), LagMs: int64(pop.lag), Stall: pop.stall.encode(),
 			Charges:   pop.charges.summarize(min(pop.getReadAt(), max(start, pop.getMeteredAt()))-m.getLookback(), end-m.getLookback()).encode(),
 			Displaced: pop.displaced.summarize(m.findDisplacedFrom(topology.PopID(id), start), end).encode(),
+			Surplus:   pop.surplus.summarize(start, end).encode(),
 		}
 	}
 	for _, edge := range m.edges {
@@ -270,6 +276,9 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 		if pop := &m.pops[id]; len(pop.displaced) > 0 {
 			pop.displaced = pop.displaced.prune(m.findDisplacedFrom(topology.PopID(id), m.getWindowStart()), coarseUntil)
 		}
+		if pop := &m.pops[id]; len(pop.surplus) > 0 {
+			pop.surplus = pop.surplus.prune(m.findSurplusFrom(topology.PopID(id), m.getWindowStart()), coarseUntil)
+		}
 	}
 	m.edges = slices.DeleteFunc(m.edges, func(edge *edgeMeter) bool {
 		if len(edge.unattributed) > 0 {
@@ -351,7 +360,7 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 				estimated += m.sumUnmetered(edge.unattributed, start, m.findMeteredAt(edge.edge))
 			}
 		}
-		estimated += m.sumDisplaced(start)
+		estimated += m.sumDisplaced(start) - m.sumMovedCharges(start)
 	}
 	if index, found := searchWindows(m.windows, window); found {
 		// A hidden lag is an inference. The bound is the higher of those with and without it.

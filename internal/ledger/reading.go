@@ -49,6 +49,7 @@ func (m *meter) applyReadings(id topology.PopID) {
 			m.extendStall(id, until)
 		case isNewCounter:
 			isRestart := previous != nil && hasRestarted(previous, next)
+			m.deductMovedCharges(id, until)
 			m.endStall(id, nil)
 			pop.readings = nil
 			m.applyReset(id, from, next, isRestart)
@@ -96,6 +97,7 @@ func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterR
 	if isLongStraddle {
 		windowCost = m.finalizeEstimates(id, from, until, cost)
 	} else {
+		m.recordSurplus(id, from, until, cost)
 		for window := windows.WindowAt(from); window <= windows.WindowAt(until-1); window++ {
 			m.openWindow(window).BoundMicros += int64(cost)
 		}

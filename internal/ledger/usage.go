@@ -90,6 +90,10 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 		popUnexplainedRate, popExcessRate := u.compareReadings(l.meter, topology.PopID(id))
 		unexplainedRate += popUnexplainedRate
 		excessRate += popExcessRate
+		if !pop.isCompared && meter.hasStopped(checkpoint) {
+			// The silent sessions of this PoP are charged, and may be the excess of its fallbacks.
+			excessRate -= meter.charges.sumFields(checkpoint-ratePeriod, checkpoint).silent.RateOver(ratePeriod)
+		}
 		if meter.getMeteredAt() >= checkpoint-ratePeriod {
 			currentRate += popUnexplainedRate
 		} else {

@@ -1050,7 +1050,9 @@ type PopMeter struct {
 	// displaced is the charges of the PoP's silent sessions that its meter has not shown, and that a fallback's meter may.
 	Displaced []*Estimate `protobuf:"bytes,5,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	// stall is absent if the counter rose at reading.
-	Stall         *MeterStall `protobuf:"bytes,6,opt,name=stall,proto3" json:"stall,omitempty"`
+	Stall *MeterStall `protobuf:"bytes,6,opt,name=stall,proto3" json:"stall,omitempty"`
+	// surplus is the metered cost that the PoP's own charges do not explain, and that the charges of another PoP include.
+	Surplus       []*Estimate `protobuf:"bytes,7,rep,name=surplus,proto3" json:"surplus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1125,13 @@ func (x *PopMeter) GetDisplaced() []*Estimate {
 func (x *PopMeter) GetStall() *MeterStall {
 	if x != nil {
 		return x.Stall
+	}
+	return nil
+}
+
+func (x *PopMeter) GetSurplus() []*Estimate {
+	if x != nil {
+		return x.Surplus
 	}
 	return nil
 }
@@ -2057,14 +2066,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04pops\x18\x02 \x03(\v2\x0f.steer.PopMeterR\x04pops\x12)\n" +
 	"\x05edges\x18\x03 \x03(\v2\x13.steer.EdgeEstimateR\x05edges\x12,\n" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
-	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\xfc\x01\n" +
+	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\xa7\x02\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12'\n" +
 	"\x0festimate_micros\x18\x02 \x01(\x03R\x0eestimateMicros\x12\x15\n" +
 	"\x06lag_ms\x18\x03 \x01(\x03R\x05lagMs\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12-\n" +
 	"\tdisplaced\x18\x05 \x03(\v2\x0f.steer.EstimateR\tdisplaced\x12'\n" +
-	"\x05stall\x18\x06 \x01(\v2\x11.steer.MeterStallR\x05stall\"\xa0\x01\n" +
+	"\x05stall\x18\x06 \x01(\v2\x11.steer.MeterStallR\x05stall\x12)\n" +
+	"\asurplus\x18\a \x03(\v2\x0f.steer.EstimateR\asurplus\"\xa0\x01\n" +
 	"\bEstimate\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\x12\x16\n" +
@@ -2213,22 +2223,23 @@ var file_ledger_proto_depIdxs = []int32{
 	12, // 25: steer.PopMeter.charges:type_name -> steer.Estimate
 	12, // 26: steer.PopMeter.displaced:type_name -> steer.Estimate
 	13, // 27: steer.PopMeter.stall:type_name -> steer.MeterStall
-	16, // 28: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	23, // 29: steer.Account.granted:type_name -> steer.Schedule
-	23, // 30: steer.Account.liability:type_name -> steer.Schedule
-	23, // 31: steer.Account.inherited:type_name -> steer.Schedule
-	23, // 32: steer.Account.lasting:type_name -> steer.Schedule
-	23, // 33: steer.Account.credited:type_name -> steer.Schedule
-	25, // 34: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	18, // 35: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	10, // 36: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	6,  // 37: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	17, // 38: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	12, // 28: steer.PopMeter.surplus:type_name -> steer.Estimate
+	16, // 29: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	23, // 30: steer.Account.granted:type_name -> steer.Schedule
+	23, // 31: steer.Account.liability:type_name -> steer.Schedule
+	23, // 32: steer.Account.inherited:type_name -> steer.Schedule
+	23, // 33: steer.Account.lasting:type_name -> steer.Schedule
+	23, // 34: steer.Account.credited:type_name -> steer.Schedule
+	25, // 35: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	18, // 36: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	10, // 37: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	6,  // 38: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	17, // 39: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
