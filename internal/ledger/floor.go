@@ -140,15 +140,21 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 	}
 	unreachable := slices.DeleteFunc(slices.Clone(state.accounts), func(a *account) bool {
 		requestedAt := max(l.startedAt, clock.Millis(l.requests[a.accountKey].GetSentAtMs()))
-		return a.incarnation == 0 || now-requestedAt <= maxRequestAge || findExpiredRate(a) == 0 || !l.canSeePlayers(state, a.edge, now)
+		return a.incarnation == 0 || now-requestedAt <= maxRequestAge || findExpiredRate(a) == 0 || !l.canSeePlayers(state, a, now)
 	})
-	expiredRate := s.demand.expiredRate
+	var expiredRate money.Rate
+	for _, a := range state.accounts {
+		if request := l.findFreshRequest(a, now); request != nil {
+			meteredRate, _ := l.splitExpiredRate(request)
+			expiredRate += meteredRate
+		}
+	}
 	for _, a := range unreachable {
 		expiredRate += findExpiredRate(a)
 	}
 	s.keptShare = 1
 	if u := &l.usage; u.isComplete && len(u.unexplainedRates) == recentRoundCount {
-		unexplainedRate := max(0, slices.Max(u.unexplainedRates), u.meanUnexplainedRate)
+		unexplainedRate := max(0, slices.Max(u.unexplainedRates), u.meanUnexplainedRate) + l.sumLastRates(state, unreachable)
 		s.keptShare = min(1, unreportedFloorFactor*state.model.PeakFactor*numeric.DivideOrZero(unexplainedRate, expiredRate))
 	}
 	for _, a := range unreachable {
@@ -159,12 +165,49 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 	return releases
 }
 
-// canSeePlayers reports whether the players that poll edge would show, either in its requests or on the meters of its PoPs.
-// A removed edge has been stopped.
-func (l *leadership) canSeePlayers(state *State, edge topology.NodeID, now clock.Millis) bool {
+// splitExpiredRate returns the expired floors of request that the readings can release, and the PoPs of the others.
+func (l *leadership) splitExpiredRate(request *message.AllowanceRequest) (meteredRate money.Rate, unmeteredPops []uint32) {
+	meteredRate = money.Rate(request.ExpiredRate)
+	for index, pop := range request.Pops {
+		if int(pop) < len(l.usage.pops) && l.hasFailedMeter(topology.PopID(pop)) {
+			meteredRate -= money.Rate(request.ExpiredRates[index])
+			unmeteredPops = append(unmeteredPops, pop)
+		}
+	}
+	return meteredRate, unmeteredPops
+}
+
+// hasFailedMeter reports whether id is in service and has had readings, but none now would show its players.
+func (l *leadership) hasFailedMeter(id topology.PopID) bool {
+	pop := &l.usage.pops[id]
+	meter := &l.meter.pops[id]
+	if pop.isCompared || meter.getReadAt() == 0 || l.meter.model.Topology.Deployment.Pops[id].Retired {
+		return false
+	}
+	// Only a report can contradict a constant counter here. The expired floors are charged on the PoP, and would do so for good.
+	isIdle := meter.stall.stuckFrom != 0 && pop.usedRate == 0 && meter.getReadAt() >= l.meter.checkpoint-spending.MaxMeterWait
+	return !isIdle
+}
+
+// canSeePlayers reports whether the players of the unreachable a would show, either in the requests of its edge or on the meters
+// of its PoPs. A removed edge has been stopped.
+func (l *leadership) canSeePlayers(state *State, a *account, now clock.Millis) bool {
 	t := state.model.Topology
-	return slices.ContainsFunc(state.accounts, func(a *account) bool { return a.edge == edge && l.findFreshRequest(a, now) != nil }) ||
-		!slices.ContainsFunc(t.ListEdgePops(edge), func(id topology.PopID) bool { return !l.usage.pops[id].isCompared && !t.Deployment.Pops[id].Retired })
+	return slices.ContainsFunc(state.accounts, func(peer *account) bool { return peer.edge == a.edge && l.findFreshRequest(peer, now) != nil }) ||
+		!slices.ContainsFunc(t.ListEdgePops(a.edge), func(id topology.PopID) bool {
+			return !l.usage.pops[id].isCompared && !t.Deployment.Pops[id].Retired && !l.meter.isBoundedByLastRate(id, a)
+		})
+}
+
+// sumLastRates returns the spend rate that the stalled counters of the PoPs of unreachable had when they last rose.
+func (l *leadership) sumLastRates(state *State, unreachable []*account) (total money.Rate) {
+	for index, pop := range state.model.Topology.Pops {
+		id := topology.PopID(index)
+		if slices.ContainsFunc(unreachable, func(a *account) bool { return l.meter.mayUse(a.edge, id) && l.meter.isBoundedByLastRate(id, a) }) {
+			total += pop.Price.RateAt(l.meter.pops[id].stall.priorKbps)
+		}
+	}
+	return total
 }
 
 // findMeteredUntil returns Allowance.MeteredUntilMs.

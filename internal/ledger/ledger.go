@@ -124,7 +124,8 @@ func (l *Ledger) receiveRequest(now clock.Millis, from topology.NodeID, request 
 
 func isWellFormed(request *message.AllowanceRequest) bool {
 	return request.Incarnation != 0 && len(request.DemandRates) == spending.PeriodCount &&
-		len(request.ChargedMicros) == len(request.Pops) && len(request.UsedKbps) == len(request.Pops) && len(request.SilentRates) == len(request.Pops)
+		len(request.ChargedMicros) == len(request.Pops) && len(request.UsedKbps) == len(request.Pops) &&
+		len(request.SilentRates) == len(request.Pops) && len(request.ExpiredRates) == len(request.Pops)
 }
 
 // proposeHalt stops the rounds at once. A deposed leader that mistakes a successor's grant for a rollback cannot
@@ -277,6 +278,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 	viewerCount := s.forecastViewerCount(l.GetPacing().MeanViewerCount)
 	for _, a := range l.state.accounts {
 		if request := l.leadership.findRecentRequest(a.accountKey, now); request != nil {
+			meteredRate, unmeteredPops := l.leadership.splitExpiredRate(request)
 			l.env.Send(a.edge, &message.Allowance{
 				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
 				ValidUntilMs: int64(a.validUntil), IdleLengthMs: int64(s.computeIdleLength()), AcknowledgedAtMs: int64(a.acknowledgedAt),
@@ -284,7 +286,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 				LastingLimit:   int64(min(a.lasting.FinalRate(), s.computeLastingLimit(request))),
 				MeteredUntilMs: int64(l.leadership.findMeteredUntil(a.edge)), Receipt: l.state.encodeReceipt(a.edge),
 				ManifestLimit: new(int64(a.manifestLimit)), Prepaid: l.state.buildPrepaidAllowance(a.edge), FloorBound: floorBound,
-				ReleasedRate: request.CumulativeExpiredRate - int64(float64(request.ExpiredRate)*s.keptShare),
+				ReleasedRate: request.CumulativeExpiredRate - int64(float64(meteredRate)*s.keptShare), UnmeteredPops: unmeteredPops,
 			})
 		}
 	}

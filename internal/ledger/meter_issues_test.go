@@ -1,8 +1,11 @@
 package ledger_test
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -55,23 +58,73 @@ func TestSilentModulesThatFailOverToALateMeterStayCharged(t *testing.T) {
 		v.path = roletest.BravoPop
 	}
 	w.runUntil(150)
-	require.ExpectedFailure(t, "silent_module_failover", checkRange("counted spend / bill", float64(w.getStatus(0).Spent)/w.sumBills(0, 147), 1, math.Inf(1)))
+	requireWithin(t, "counted spend / bill", float64(w.getStatus(0).Spent)/w.sumBills(0, 147), 1, math.Inf(1))
 }
 
-func TestRunningEdgeKeepsTheFloorsOfSilentPlayersWithoutTheirMeter(t *testing.T) {
-	t.Parallel()
-	w := newFullWorld(t)
+// runSilentPlayers cuts the players of a full world off from the edges, offers their money to joiners on another PoP, and returns
+// the highest spend ratio. The meter of those players stops at stopSeconds.
+func runSilentPlayers(w *world, stopSeconds float64, stopMeter func(*world)) (highestRatio float64) {
 	for _, v := range w.viewers {
 		v.reachesNoEdge = v.path == roletest.AlphaPop
 	}
-	w.pops[roletest.AlphaPop].isSilent = true
 	w.propose = func(*viewer) (topology.PopID, int) { return roletest.BravoPop, 0 }
-	w.runUntil(300)
-	w.requireWithinCap()
+	w.runUntil(stopSeconds)
+	stopMeter(w)
 	w.runUntil(1080)
-	var highestRatio float64
 	for window := range topology.BudgetWindow(len(w.bills)) {
 		highestRatio = max(highestRatio, w.computeSpendRatio(window))
 	}
-	require.ExpectedFailure(t, "silent_meter_timeout", checkRange("highest spend ratio", highestRatio, 0, 1))
+	return highestRatio
+}
+
+func TestRunningEdgeKeepsTheFloorsOfSilentPlayersWithoutTheirMeter(t *testing.T) {
+	for name, stopMeter := range map[string]func(*world){
+		"silent": func(w *world) { w.pops[roletest.AlphaPop].isSilent = true },
+		"stuck": func(w *world) {
+			w.freezeCounter(roletest.AlphaPop)
+			// One player reports again, which contradicts the counter.
+			reporter := w.viewers[slices.IndexFunc(w.viewers, func(v *viewer) bool { return v.reachesNoEdge })]
+			reporter.reachesNoEdge = false
+			w.propose = func(v *viewer) (topology.PopID, int) {
+				if v == reporter {
+					return roletest.AlphaPop, 0
+				}
+				return roletest.BravoPop, 0
+			}
+		},
+	} {
+		// The floors have expired by the second time.
+		for _, stopSeconds := range []float64{130, 300} {
+			t.Run(fmt.Sprint(name, " from ", stopSeconds, " s"), func(t *testing.T) {
+				t.Parallel()
+				requireWithin(t, "highest spend ratio", runSilentPlayers(newFullWorld(t), stopSeconds, stopMeter), 0, 1)
+			})
+		}
+	}
+}
+
+func TestFloorsOfDepartedPlayersWaitOnlyForTheirOwnMeter(t *testing.T) {
+	t.Parallel()
+	for _, silentPop := range []topology.PopID{roletest.AlphaPop, roletest.BravoPop} {
+		w := newFullWorld(t)
+		w.viewers = nil
+		w.pops[silentPop].isSilent = true
+		w.runUntil(600)
+		if silentPop == roletest.AlphaPop {
+			w.pops[silentPop].isSilent = false
+			w.runUntil(630)
+		}
+		requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
+	}
+}
+
+func TestSilentPlayersOnAPopThatNeverHadAMeterKeepTheirFloors(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Module, 400, 250)
+	options.window = 2 * time.Minute
+	options.arePopsSilent = true
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+	w.runUntil(130)
+	require.ExpectedFailure(t, "silent_meter_timeout", checkRange("highest spend ratio", runSilentPlayers(w, 130, func(*world) {}), 0, 1))
 }

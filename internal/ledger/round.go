@@ -80,8 +80,8 @@ type settlement struct {
 
 // demand is the sum of the requests of the reachable edges.
 type demand struct {
-	rates                                   [spending.PeriodCount]money.Rate
-	chargedRate, expiredRate, unsteeredRate money.Rate
+	rates                      [spending.PeriodCount]money.Rate
+	chargedRate, unsteeredRate money.Rate
 	// floorRate is the cost of the floors that are already reserved.
 	floorRate money.Rate
 	// expiringRate is the cost of the idle sessions' ceilings, without the sessions that peers have adopted.
@@ -230,7 +230,6 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 		}
 		d.edgeCount++
 		d.chargedRate += money.Rate(request.ChargedRate)
-		d.expiredRate += money.Rate(request.ExpiredRate)
 		d.unsteeredRate += money.Rate(request.UnsteeredRate)
 		d.floorRate += spending.DecodeSchedule(request.Commitment).FinalRate()
 		d.expiringRate += spending.DecodeSchedule(request.Expiring).RateAt(now)

@@ -85,9 +85,21 @@ func (m *meter) isTrafficExpected(id topology.PopID, instant clock.Millis) bool 
 		return pop.stall.priorKbps > 0 || pop.stall.stuckFrom != 0
 	}
 	// Passive players, and those that reach no edge, report no use.
-	ladder := m.model.Topology.Channels[0].Ladder
 	priorCost := m.model.Topology.Pops[id].Price.RateAt(pop.stall.priorKbps).FractionalCostOver(clock.Second)
-	return pop.stall.priorKbps >= busySessionCount*int64(ladder[len(ladder)-1]) && plausibilityMargin*charged.cost >= priorCost
+	return m.wasBusy(id) && plausibilityMargin*charged.cost >= priorCost
+}
+
+// wasBusy reports whether id had too much traffic before its stall for that to end by chance.
+func (m *meter) wasBusy(id topology.PopID) bool {
+	ladder := m.model.Topology.Channels[0].Ladder
+	return m.pops[id].stall.priorKbps >= busySessionCount*int64(ladder[len(ladder)-1])
+}
+
+// isBoundedByLastRate reports whether the rate of id before its stall bounds what the players of the unreachable a spend there, even
+// if the counter is stuck. That needs a counter that rose after a could last admit a player, or that ran down after its last request.
+func (m *meter) isBoundedByLastRate(id topology.PopID, a *account) bool {
+	s := m.pops[id].stall
+	return s.stuckFrom != 0 && (s.since > a.validUntil+spending.Guard || s.since > a.acknowledgedAt+spending.Guard && !m.wasBusy(id))
 }
 
 // findIncrementStart returns the time from which the bytes up to next were most likely sent. That is the start of a stall only

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -53,6 +54,39 @@ func TestIdlePopReleasesTheFloorsOfADeadEdge(t *testing.T) {
 	w.runUntil(840)
 	status := w.getStatus(20)
 	require.ExpectedFailure(t, "dead_edge_idle_pop", checkRange("floors / cap", float64(status.LowestCap)/float64(status.Cap), 0, 0.2))
+}
+
+func TestCounterThatRunsDownReleasesTheFloorsOfADeadEdge(t *testing.T) {
+	for _, fromSeconds := range []float64{130, 450} {
+		t.Run(fmt.Sprint("from ", fromSeconds, " s"), func(t *testing.T) {
+			t.Parallel()
+			w := newFullWorld(t)
+			w.killEdges()
+			for seconds := fromSeconds; len(w.viewers) > 0; seconds++ {
+				w.runUntil(seconds)
+				w.viewers = w.viewers[min(4, len(w.viewers)):]
+			}
+			w.runUntil(1080)
+			requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
+		})
+	}
+}
+
+func TestStuckCounterKeepsTheFloorsOfADeadEdge(t *testing.T) {
+	for _, stuckSeconds := range []float64{130, 140, 600} {
+		for _, playerCount := range []int{60, 400} {
+			t.Run(fmt.Sprint(playerCount, " players from ", stuckSeconds, " s"), func(t *testing.T) {
+				t.Parallel()
+				w := newFullWorld(t)
+				w.killEdges()
+				w.viewers = w.viewers[:playerCount]
+				w.runUntil(stuckSeconds)
+				w.freezeCounter(roletest.AlphaPop)
+				w.runUntil(960)
+				requireWithin(t, "floors / bill", float64(w.getStatus(20).LowestCap)/w.bills[7], 1, math.Inf(1))
+			})
+		}
+	}
 }
 
 // newPassiveWorld has 100 passive players on the first PoP, which have stopped reporting.

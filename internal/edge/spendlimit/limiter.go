@@ -144,7 +144,7 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 		}
 		l.finishReturns()
 		expiredRate := l.totals.expiredRate
-		l.totals.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate))
+		l.totals.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate), allowance.UnmeteredPops)
 		l.returnFloors(expiredRate - l.totals.expiredRate)
 		l.prepaid.store(allowance.Prepaid)
 		l.floorBound.store(allowance.FloorBound)

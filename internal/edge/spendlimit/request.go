@@ -114,7 +114,8 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 			request.Pops = append(request.Pops, uint32(pop))
 			request.ChargedMicros = append(request.ChargedMicros, int64(charge.charged.RoundUp()))
 			request.UsedKbps = append(request.UsedKbps, charge.usedKbps)
-			request.SilentRates = append(request.SilentRates, int64(charge.silentRate))
+			request.SilentRates = append(request.SilentRates, int64(charge.silentRate+charge.expiredRate))
+			request.ExpiredRates = append(request.ExpiredRates, int64(charge.expiredRate))
 		}
 	}
 	return request

@@ -1,6 +1,8 @@
 package spendlimit
 
 import (
+	"slices"
+
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
@@ -47,7 +49,7 @@ type popCharge struct {
 	charged           money.Fractional
 	// usedKbps is the mean billed bitrate of what the active sessions play.
 	usedKbps int64
-	// silentRate is the floors of the sessions that can fail over to a PoP without a gate, and would not report it.
+	// silentRate is the floors of the sessions that would not report a failover. It excludes expiredRate.
 	silentRate money.Rate
 }
 
@@ -99,7 +101,7 @@ func (*totals) setFloorFlag(c *SessionCharge, flag chargeFlags, isSet bool, sum 
 
 // countSilent updates the part of c in the silentRate of its PoP.
 func (t *totals) countSilent(c *SessionCharge) {
-	isSilent := c.flags&coversManifest != 0 && (c.usedKbps == 0 || c.flags&isPassive != 0)
+	isSilent := c.usedKbps == 0 || c.flags&(coversManifest|isPassive) == coversManifest|isPassive
 	t.setFloorFlag(c, isSilentCounted, isSilent, &t.pops[c.pop].silentRate)
 }
 
@@ -173,14 +175,22 @@ func (t *totals) addExpired(now clock.Millis, pop topology.PopID, rate money.Rat
 	}
 }
 
-// releaseExpired lowers expiredRate to keptRate, on each PoP in proportion.
-func (t *totals) releaseExpired(now clock.Millis, keptRate money.Rate) {
-	if keptRate >= t.expiredRate {
+// releaseExpired keeps the expired floors on unmeteredPops, and lowers the others to keptRate, on each PoP in proportion.
+func (t *totals) releaseExpired(now clock.Millis, keptRate money.Rate, unmeteredPops []uint32) {
+	meteredRate := t.expiredRate
+	for _, pop := range unmeteredPops {
+		if int(pop) < len(t.pops) {
+			meteredRate -= t.pops[pop].expiredRate
+		}
+	}
+	if keptRate >= meteredRate {
 		return
 	}
-	releasedShare := numeric.DivideOrZero(t.expiredRate-keptRate, t.expiredRate)
+	releasedShare := numeric.DivideOrZero(meteredRate-keptRate, meteredRate)
 	for pop := range t.pops {
-		t.addExpired(now, topology.PopID(pop), -t.pops[pop].expiredRate.Scale(releasedShare))
+		if !slices.Contains(unmeteredPops, uint32(pop)) {
+			t.addExpired(now, topology.PopID(pop), -t.pops[pop].expiredRate.Scale(releasedShare))
+		}
 	}
 }
 

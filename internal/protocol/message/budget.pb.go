@@ -102,8 +102,10 @@ type AllowanceRequest struct {
 	Pops          []uint32 `protobuf:"varint,11,rep,packed,name=pops,proto3" json:"pops,omitempty"`
 	ChargedMicros []int64  `protobuf:"varint,12,rep,packed,name=charged_micros,json=chargedMicros,proto3" json:"charged_micros,omitempty"`
 	UsedKbps      []int64  `protobuf:"varint,26,rep,packed,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
-	// silent_rates is parallel to pops. It is the floors of the sessions that can fail over to a PoP without a gate, unreported.
+	// silent_rates is parallel to pops. It is the floors of the sessions that would not report a failover.
 	SilentRates []int64 `protobuf:"varint,50,rep,packed,name=silent_rates,json=silentRates,proto3" json:"silent_rates,omitempty"`
+	// expired_rates is parallel to pops, and divides expired_rate.
+	ExpiredRates []int64 `protobuf:"varint,51,rep,packed,name=expired_rates,json=expiredRates,proto3" json:"expired_rates,omitempty"`
 	// is_stopping gives up the reserves.
 	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// cumulative_expired_rate is the sum of all floor reservations that have expired. expired_rate is its unreleased part.
@@ -275,6 +277,13 @@ func (x *AllowanceRequest) GetUsedKbps() []int64 {
 func (x *AllowanceRequest) GetSilentRates() []int64 {
 	if x != nil {
 		return x.SilentRates
+	}
+	return nil
+}
+
+func (x *AllowanceRequest) GetExpiredRates() []int64 {
+	if x != nil {
+		return x.ExpiredRates
 	}
 	return nil
 }
@@ -556,8 +565,10 @@ type Allowance struct {
 	// acknowledged_at_ms is sent_at_ms of the last request whose adoptions a committed Round has counted.
 	AcknowledgedAtMs int64     `protobuf:"varint,12,opt,name=acknowledged_at_ms,json=acknowledgedAtMs,proto3" json:"acknowledged_at_ms,omitempty"`
 	Schedule         *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// released_rate is the part of cumulative_expired_rate that the meters show to be unused.
+	// released_rate is the part of cumulative_expired_rate that the meters show to be unused, plus the expired floors on unmetered_pops.
 	ReleasedRate int64 `protobuf:"varint,5,opt,name=released_rate,json=releasedRate,proto3" json:"released_rate,omitempty"`
+	// unmetered_pops have a meter without usable readings. The edge keeps all expired floors on them.
+	UnmeteredPops []uint32 `protobuf:"varint,50,rep,packed,name=unmetered_pops,json=unmeteredPops,proto3" json:"unmetered_pops,omitempty"`
 	// valid_until_ms ends the allowance, and every idle session's floor reservation under it.
 	ValidUntilMs int64 `protobuf:"varint,7,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
 	// idle_length_ms is how long a session keeps its floor reservation without a download.
@@ -652,6 +663,13 @@ func (x *Allowance) GetReleasedRate() int64 {
 		return x.ReleasedRate
 	}
 	return 0
+}
+
+func (x *Allowance) GetUnmeteredPops() []uint32 {
+	if x != nil {
+		return x.UnmeteredPops
+	}
+	return nil
 }
 
 func (x *Allowance) GetValidUntilMs() int64 {
@@ -1159,7 +1177,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xd0\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xf5\n" +
 	"\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
@@ -1180,7 +1198,8 @@ const file_budget_proto_rawDesc = "" +
 	"\x04pops\x18\v \x03(\rR\x04pops\x12%\n" +
 	"\x0echarged_micros\x18\f \x03(\x03R\rchargedMicros\x12\x1b\n" +
 	"\tused_kbps\x18\x1a \x03(\x03R\busedKbps\x12!\n" +
-	"\fsilent_rates\x182 \x03(\x03R\vsilentRates\x12\x1f\n" +
+	"\fsilent_rates\x182 \x03(\x03R\vsilentRates\x12#\n" +
+	"\rexpired_rates\x183 \x03(\x03R\fexpiredRates\x12\x1f\n" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
 	"isStopping\x126\n" +
 	"\x17cumulative_expired_rate\x18\x10 \x01(\x03R\x15cumulativeExpiredRate\x12!\n" +
@@ -1214,7 +1233,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\x12#\n" +
 	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x12!\n" +
 	"\fprepaid_edge\x18= \x01(\tR\vprepaidEdge\x12'\n" +
-	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\"\xa6\x05\n" +
+	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\"\xcd\x05\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
@@ -1222,7 +1241,8 @@ const file_budget_proto_rawDesc = "" +
 	"request_ms\x18\x03 \x01(\x03R\trequestMs\x12,\n" +
 	"\x12acknowledged_at_ms\x18\f \x01(\x03R\x10acknowledgedAtMs\x12+\n" +
 	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12#\n" +
-	"\rreleased_rate\x18\x05 \x01(\x03R\freleasedRate\x12$\n" +
+	"\rreleased_rate\x18\x05 \x01(\x03R\freleasedRate\x12%\n" +
+	"\x0eunmetered_pops\x182 \x03(\rR\runmeteredPops\x12$\n" +
 	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\x12$\n" +
 	"\x0eidle_length_ms\x18\b \x01(\x03R\fidleLengthMs\x12(\n" +
 	"\x10metered_until_ms\x18\t \x01(\x03R\x0emeteredUntilMs\x12\x19\n" +
