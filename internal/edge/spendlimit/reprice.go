@@ -94,6 +94,10 @@ func (l *SpendLimiter) repriceCharge(now clock.Millis, c *SessionCharge, r *repr
 		defer l.startIdle(now, c)
 	}
 	floorRate := l.repriceFloor(now, c, r)
+	if l.hasMissedRound(now) {
+		// The ledger may have released the floor to an adopter at its previous price.
+		l.returnFloors(max(0, c.rates[spending.PeriodFloor]-floorRate))
+	}
 	factor := max(r.rise.Pops[c.pop], r.rise.Pops[c.grantPop]) * r.rise.Channels[c.profile.channel]
 	rates := newFloorRates(floorRate)
 	for period, rate := range c.rates {

@@ -83,7 +83,9 @@ var failedPlans = slices.Concat(
 	// A late log line hid a fresh estimate from the aggregators.
 	listPlans(30102),
 	// The oracle expected a decision from measurements that no edge can date.
-	listPlans(200343),
+	listPlans(200343, 3665),
+	// A price cut freed floors that the ledger had already released to their adopters.
+	listPlans(3294),
 	listReducedPlan(19470, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 104, 118),
 	// The oracle expected tokens that refused moves had used, or whose periodic advert was overdue.
 	listPlans(41326, 48544),
