@@ -125,7 +125,7 @@ func (m *meter) computeLoggedSpend(window topology.BudgetWindow) (logged, charge
 		otherCharges += max(0, charges-excess)
 		unassigned -= excess
 	}
-	return logged, min(logged, charged+min(max(0, unassigned), otherCharges)+m.sumDisplaced(start))
+	return logged, min(logged, charged+min(max(0, unassigned), otherCharges)+m.sumDisplaced(start)+m.sumUnattributed(start))
 }
 
 func sumElements(values []int64) (sum int64) {

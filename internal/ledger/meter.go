@@ -355,12 +355,7 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 				lagCharges += charges - m.sumUnmetered(pop.charges, start, pop.getMeteredAt()+pop.lag)
 			}
 		}
-		for _, edge := range m.edges {
-			if len(edge.unattributed) > 0 {
-				estimated += m.sumUnmetered(edge.unattributed, start, m.findMeteredAt(edge.edge))
-			}
-		}
-		estimated += m.sumDisplaced(start) - m.sumMovedCharges(start)
+		estimated += m.sumUnattributed(start) + m.sumDisplaced(start) - m.sumMovedCharges(start)
 	}
 	if index, found := searchWindows(m.windows, window); found {
 		// A hidden lag is an inference. The bound is the higher of those with and without it.
@@ -370,6 +365,16 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 		return money.Fractional(m.windows[index].BoundMicros) + logged + estimated, estimated
 	}
 	return estimated, estimated
+}
+
+// sumUnattributed returns the liabilities that stand in for both charges and readings, in the window that begins at start.
+func (m *meter) sumUnattributed(start clock.Millis) (total money.Fractional) {
+	for _, edge := range m.edges {
+		if len(edge.unattributed) > 0 {
+			total += m.sumUnmetered(edge.unattributed, start, m.findMeteredAt(edge.edge))
+		}
+	}
+	return total
 }
 
 // sumUnmetered returns the part of charges that stands in for the readings after meteredAt, in the window that begins at start.

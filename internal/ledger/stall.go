@@ -26,12 +26,14 @@ const (
 type stall struct {
 	since, trafficExpectedAt, stuckFrom clock.Millis
 	priorKbps                           int64
+	priorChargedRate, lowestChargedRate money.Rate
 }
 
 func decodeStall(encoded *message.MeterStall) stall {
 	return stall{
 		since: clock.Millis(encoded.GetSinceMs()), trafficExpectedAt: clock.Millis(encoded.GetTrafficExpectedAtMs()),
 		priorKbps: encoded.GetPriorKbps(), stuckFrom: clock.Millis(encoded.GetStuckFromMs()),
+		priorChargedRate: money.Rate(encoded.GetPriorChargedRate()), lowestChargedRate: money.Rate(encoded.GetLowestChargedRate()),
 	}
 }
 
@@ -39,7 +41,10 @@ func (s stall) encode() *message.MeterStall {
 	if s.since == 0 {
 		return nil
 	}
-	return &message.MeterStall{SinceMs: int64(s.since), TrafficExpectedAtMs: int64(s.trafficExpectedAt), PriorKbps: s.priorKbps, StuckFromMs: int64(s.stuckFrom)}
+	return &message.MeterStall{
+		SinceMs: int64(s.since), TrafficExpectedAtMs: int64(s.trafficExpectedAt), PriorKbps: s.priorKbps, StuckFromMs: int64(s.stuckFrom),
+		PriorChargedRate: int64(s.priorChargedRate), LowestChargedRate: int64(s.lowestChargedRate),
+	}
 }
 
 // measureContradiction returns the time for which the edges have shown traffic that the counter lacks.
@@ -59,14 +64,18 @@ func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
 	s := &pop.stall
 	if s.since == 0 {
 		kbps, _, until := pop.measureRate(1)
-		*s = stall{since: until, priorKbps: int64(kbps)}
+		chargedRate := pop.charges.computeMeanRate(until-ratePeriod, until)
+		*s = stall{since: until, priorKbps: int64(kbps), priorChargedRate: chargedRate, lowestChargedRate: chargedRate}
+	}
+	if m.isReported(id, instant) {
+		s.lowestChargedRate = min(s.lowestChargedRate, pop.charges.computeMeanRate(instant-ratePeriod, instant))
 	}
 	if m.isTrafficExpected(id, instant) {
 		s.trafficExpectedAt = instant
 		s.stuckFrom = pop.getMeteredAt()
 	} else if !m.isStallConfirmed(id) || s.trafficExpectedAt < m.getWindowStart()-m.getLookback() {
 		m.recordDisplaced(id, pop.getMeteredAt(), instant, 0)
-		*s = stall{since: s.since}
+		*s = stall{since: s.since, lowestChargedRate: s.lowestChargedRate}
 	}
 }
 
@@ -78,28 +87,50 @@ func (m *meter) isTrafficExpected(id topology.PopID, instant clock.Millis) bool 
 	if charged.used > 0 {
 		return true
 	}
-	isReported := slices.ContainsFunc(m.edges, func(edge *edgeMeter) bool {
-		return clock.Millis(edge.baseline.GetSentAtMs()) >= instant && edge.attributedFrom <= from && m.mayUse(edge.edge, id)
-	})
-	if !isReported {
+	if !m.isReported(id, instant) {
 		return pop.stall.priorKbps > 0 || pop.stall.stuckFrom != 0
 	}
-	// Passive players, and those that reach no edge, report no use.
-	priorCost := m.model.Topology.Pops[id].Price.RateAt(pop.stall.priorKbps).FractionalCostOver(clock.Second)
-	return m.wasBusy(id) && plausibilityMargin*charged.cost >= priorCost
+	// Passive players, and those that reach no edge, report no use. Their joins show only in the charges.
+	price := m.model.Topology.Pops[id].Price
+	busyRate := price.RateAt(m.getBusyKbps())
+	chargedRate := charged.cost.RateOver(clock.Second)
+	if min(chargedRate-pop.stall.lowestChargedRate, charged.silent.RateOver(clock.Second)) >= busyRate {
+		return true
+	}
+	// What the PoP sent beyond its charges belongs to the sessions of unreachable processes. The rest of it was a backlog.
+	priorRate := min(price.RateAt(pop.stall.priorKbps), pop.stall.priorChargedRate+m.sumUnattributedRates(id, instant))
+	return priorRate >= busyRate && plausibilityMargin*(chargedRate+max(0, priorRate-pop.stall.priorChargedRate)) >= priorRate
 }
 
-// wasBusy reports whether id had too much traffic before its stall for that to end by chance.
-func (m *meter) wasBusy(id topology.PopID) bool {
+// isReported reports whether the charges of id in the second before instant are those of at least one edge.
+func (m *meter) isReported(id topology.PopID, instant clock.Millis) bool {
+	return slices.ContainsFunc(m.edges, func(edge *edgeMeter) bool {
+		return clock.Millis(edge.baseline.GetSentAtMs()) >= instant && edge.attributedFrom <= instant-clock.Second && m.mayUse(edge.edge, id)
+	})
+}
+
+// sumUnattributedRates returns the liabilities, just before instant, of the unreachable processes whose sessions may use id.
+func (m *meter) sumUnattributedRates(id topology.PopID, instant clock.Millis) (total money.Rate) {
+	until := min(instant, m.checkpoint)
+	for _, edge := range m.edges {
+		if edge.incarnation != 0 && len(edge.unattributed) > 0 && m.mayUse(edge.edge, id) {
+			total += edge.unattributed.computeMeanRate(until-clock.Second, until)
+		}
+	}
+	return total
+}
+
+// getBusyKbps returns the bitrate from which a PoP's traffic does not end by chance.
+func (m *meter) getBusyKbps() int64 {
 	ladder := m.model.Topology.Channels[0].Ladder
-	return m.pops[id].stall.priorKbps >= busySessionCount*int64(ladder[len(ladder)-1])
+	return busySessionCount * int64(ladder[len(ladder)-1])
 }
 
 // isBoundedByLastRate reports whether the rate of id before its stall bounds what the players of the unreachable a spend there, even
 // if the counter is stuck. That needs a counter that rose after a could last admit a player, or that ran down after its last request.
 func (m *meter) isBoundedByLastRate(id topology.PopID, a *account) bool {
 	s := m.pops[id].stall
-	return s.stuckFrom != 0 && (s.since > a.validUntil+spending.Guard || s.since > a.acknowledgedAt+spending.Guard && !m.wasBusy(id))
+	return s.stuckFrom != 0 && (s.since > a.validUntil+spending.Guard || s.since > a.acknowledgedAt+spending.Guard && s.priorKbps < m.getBusyKbps())
 }
 
 // findIncrementStart returns the time from which the bytes up to next were most likely sent. That is the start of a stall only

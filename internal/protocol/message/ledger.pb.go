@@ -1223,9 +1223,12 @@ type MeterStall struct {
 	// traffic_expected_at_ms is the time of the last reading that the edges' requests contradict, or 0.
 	TrafficExpectedAtMs int64 `protobuf:"varint,3,opt,name=traffic_expected_at_ms,json=trafficExpectedAtMs,proto3" json:"traffic_expected_at_ms,omitempty"`
 	// The readings after stuck_from_ms count as missing, unless it is 0.
-	StuckFromMs   int64 `protobuf:"varint,4,opt,name=stuck_from_ms,json=stuckFromMs,proto3" json:"stuck_from_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StuckFromMs int64 `protobuf:"varint,4,opt,name=stuck_from_ms,json=stuckFromMs,proto3" json:"stuck_from_ms,omitempty"`
+	// prior_charged_rate is the PoP's charges just before since_ms, and lowest_charged_rate their minimum from then on.
+	PriorChargedRate  int64 `protobuf:"varint,5,opt,name=prior_charged_rate,json=priorChargedRate,proto3" json:"prior_charged_rate,omitempty"`
+	LowestChargedRate int64 `protobuf:"varint,6,opt,name=lowest_charged_rate,json=lowestChargedRate,proto3" json:"lowest_charged_rate,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MeterStall) Reset() {
@@ -1282,6 +1285,20 @@ func (x *MeterStall) GetTrafficExpectedAtMs() int64 {
 func (x *MeterStall) GetStuckFromMs() int64 {
 	if x != nil {
 		return x.StuckFromMs
+	}
+	return 0
+}
+
+func (x *MeterStall) GetPriorChargedRate() int64 {
+	if x != nil {
+		return x.PriorChargedRate
+	}
+	return 0
+}
+
+func (x *MeterStall) GetLowestChargedRate() int64 {
+	if x != nil {
+		return x.LowestChargedRate
 	}
 	return 0
 }
@@ -2081,14 +2098,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x1f\n" +
 	"\vused_micros\x18\x04 \x01(\x03R\n" +
 	"usedMicros\x12#\n" +
-	"\rsilent_micros\x18\x05 \x01(\x03R\fsilentMicros\"\x9f\x01\n" +
+	"\rsilent_micros\x18\x05 \x01(\x03R\fsilentMicros\"\xfd\x01\n" +
 	"\n" +
 	"MeterStall\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x1d\n" +
 	"\n" +
 	"prior_kbps\x18\x02 \x01(\x03R\tpriorKbps\x123\n" +
 	"\x16traffic_expected_at_ms\x18\x03 \x01(\x03R\x13trafficExpectedAtMs\x12\"\n" +
-	"\rstuck_from_ms\x18\x04 \x01(\x03R\vstuckFromMs\"n\n" +
+	"\rstuck_from_ms\x18\x04 \x01(\x03R\vstuckFromMs\x12,\n" +
+	"\x12prior_charged_rate\x18\x05 \x01(\x03R\x10priorChargedRate\x12.\n" +
+	"\x13lowest_charged_rate\x18\x06 \x01(\x03R\x11lowestChargedRate\"n\n" +
 	"\fEdgeEstimate\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x16\n" +

@@ -1,0 +1,95 @@
+package ledger_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// newEmptyPassiveWorld has no viewers. Its joiners are passive, get the first PoP, and never report.
+func newEmptyPassiveWorld(t *testing.T, arePopsSilent bool) *world {
+	options := newUngatedOptions(player.Passive, 100, 8000)
+	options.window = 4 * time.Minute
+	options.arePopsSilent = arePopsSilent
+	w := newWorld(t, options)
+	w.viewers = nil
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+	w.afterStep = func() {
+		for _, v := range w.viewers {
+			v.reachesNoEdge = v.path != topology.NoPop
+		}
+	}
+	w.runUntil(10)
+	return w
+}
+
+func (w *world) restartEdgesInTurn() {
+	for _, e := range w.edges {
+		e.limiter.ReleaseReserves(w.now)
+		w.runUntil((w.now - origin).Seconds() + 5)
+		w.startEdge(e)
+	}
+}
+
+// findLowestCountedShare runs from fromSecond to untilSecond of window 0, and returns the lowest ratio of the counted spend to the bill.
+func (w *world) findLowestCountedShare(fromSecond, untilSecond int) float64 {
+	lowest := math.Inf(1)
+	for second := fromSecond; second < untilSecond; second++ {
+		w.runUntil(float64(second))
+		lowest = min(lowest, float64(w.getStatus(0).Spent)/w.sumBills(0, second-3))
+	}
+	return lowest
+}
+
+func TestPassiveJoinersContradictACounterThatIsUpdatedInBatches(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	var shownBytes int64
+	w.pops[roletest.AlphaPop].distortCounter = func(byteCount int64) int64 {
+		if (w.now-origin)%clock.Minute == 0 {
+			shownBytes = byteCount
+		}
+		return shownBytes
+	}
+	w.addViewers(100)
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(30, 240), 1, 1.2)
+}
+
+func TestPassivePlayersOfRestartedEdgesContradictAStuckCounter(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.addViewers(100)
+	w.runUntil(40)
+	w.restartEdgesInTurn()
+	w.runUntil(70)
+	w.freezeCounter(roletest.AlphaPop)
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(75, 240), 1, 1.5)
+}
+
+func TestFewPassivePlayersContradictAStuckCounter(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.addViewers(6)
+	w.runUntil(40)
+	w.freezeCounter(roletest.AlphaPop)
+	require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("counted spend / bill", w.findLowestCountedShare(45, 240), 1, 2))
+}
+
+func TestLogsOfTheSessionsOfRestartedEdgesCountOnce(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, true)
+	w.addViewers(60)
+	w.runUntil(40)
+	w.restartEdgesInTurn()
+	w.runUntil(200)
+	before := w.getStatus(0).Spent
+	w.sendLogLine(roletest.AlphaPop, 1, w.bills[0])
+	w.runUntil(205)
+	requireWithin(t, "counted spend / that before the logs", float64(w.getStatus(0).Spent)/float64(before), 1, 1.1)
+}
