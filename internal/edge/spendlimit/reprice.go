@@ -94,7 +94,7 @@ func (l *SpendLimiter) repriceCharge(now clock.Millis, c *SessionCharge, r *repr
 		defer l.startIdle(now, c)
 	}
 	floorRate := l.repriceFloor(now, c, r)
-	if l.hasMissedRound(now) {
+	if l.hasMissedRound(now) && l.mayBeTransferred(now, c) {
 		// The ledger may have released the floor to an adopter at its previous price.
 		l.returnFloors(max(0, c.rates[spending.PeriodFloor]-floorRate))
 	}

@@ -78,6 +78,10 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 	if c.flags&wasAdoptedBorrowed != 0 {
 		return
 	}
+	if !l.model.Topology.Pops[c.adoptedPop].Premium {
+		// The prices may have changed since the adoption.
+		c.adoptedPop = l.model.CheapestPop
+	}
 	// A release rounds a bitrate of an earlier ladder down.
 	ladder := l.model.Topology.Channels[report.Channel].Ladder
 	grant := player.Grant{Kbps: ladder[ladder.FindRung(uint32(c.adoptedKbps))], ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: c.flags&wasAdoptedCovering != 0}

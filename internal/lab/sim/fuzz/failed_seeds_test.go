@@ -86,6 +86,10 @@ var failedPlans = slices.Concat(
 	listPlans(200343, 3665),
 	// A price cut freed floors that the ledger had already released to their adopters.
 	listPlans(3294),
+	// An adoption was released at the price of a PoP that was no longer the cheapest.
+	listPlans(147),
+	// The oracle expected the ledger to apply the readings of a pop-agent with a wrong clock.
+	listPlans(5276),
 	listReducedPlan(19470, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 104, 118),
 	// The oracle expected tokens that refused moves had used, or whose periodic advert was overdue.
 	listPlans(41326, 48544),

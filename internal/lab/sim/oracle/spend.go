@@ -101,7 +101,9 @@ func (w *spendWatcher) observeMessage(m *cluster.Message) {
 			second := int((clock.Millis(reading.MeteredAtMs) - w.topology.Windows.Origin) / clock.Second)
 			// The ledger ignores a reading that follows a later one, as a standby's can.
 			log.newestMs = max(log.newestMs, reading.MeteredAtMs)
-			if m.To == w.leader && reading.MeteredAtMs == log.newestMs && !m.IsLost && m.DeliverAt-m.SentAt <= maxReadingDelay && second >= 0 {
+			// A node drops the messages of a peer whose clock is wrong.
+			offset := m.From.GetClockError() - m.To.GetClockError()
+			if m.To == w.leader && max(offset, -offset) <= clock.MaxSkew && reading.MeteredAtMs == log.newestMs && !m.IsLost && m.DeliverAt-m.SentAt <= maxReadingDelay && second >= 0 {
 				log.delivered = append(log.delivered, deliveredReading{second, m.DeliverAt})
 			}
 		}
