@@ -7,8 +7,8 @@
 **Fix.** Edges report the floors of the silent sessions that have a pathway without a gate. What their PoP's meter does not show of those stays counted until the
 region's other standard PoPs are metered.
 
-**Failed attempts.** Counting every silent session cost 2.5% of the cap beside one dead PoP, for viewers who had left. So a silent module that fails over at its
-floor to a PoP with a late meter is still not covered. A minimum per second lost up to a fifth to noise, so remainders carry over. A first version skipped constant
+**Failed attempts.** Counting every silent session cost 2.5% of the cap beside one dead PoP, for viewers who had left. It was
+[adopted later](bug-silent-module-failover.md) all the same. A minimum per second lost up to a fifth to noise, so remainders carry over. A first version skipped constant
 readings, and still billed 101.6%.
 
 **Cost.** See [the costs of all these fixes](meter-costs.md). New fields in `AllowanceRequest` and `PopMeter`.

@@ -9,7 +9,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// A session that does not report can fail over to a PoP without a gate, and stays charged on the PoP that it has left. That PoP's meter alone therefore
+// A session that does not report can fail over, and stays charged on the PoP that it has left. That PoP's meter alone therefore
 // refunds none of its charge: the charge is displaced, and stands until the meters of the fallbacks cover the same time.
 
 // recordDisplaced follows an increment of id that has cost in [from, until).
