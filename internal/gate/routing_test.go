@@ -40,3 +40,38 @@ func TestPatternWithMoreDigitsHasPrecedence(t *testing.T) {
 		}
 	}
 }
+
+func TestTokenReadsNoSegmentOfAChannelWhoseNameExtendsItsOwn(t *testing.T) {
+	routes, err := parseStreams(newTestStream("default", "/ch1*.ts"), newTestStream("ten", "/ch10*.ts"))
+	require.NoError(t, err)
+	runGate(t, false, func(f *fixture) {
+		f.gate.Routes = routes
+		for _, path := range []string{"/ch10.ts", "/ch110.ts"} {
+			f.expectEqual("the file of "+path, f.get("%s", path).MediaURI, path)
+		}
+		f.expectEqual("status of the other channel's segment", f.get("/ch105.ts").Status, statusForbidden)
+	})
+}
+
+func TestChannelsWhosePatternsMatchOneFileAreRefused(t *testing.T) {
+	for patterns, isAmbiguous := range map[[2]string]bool{
+		{"/ch1*.ts", "/ch11*.ts"}:      true,
+		{"/ch*.ts", "/ch0*.ts"}:        true,
+		{"/*_*.ts", "/*_400.ts"}:       true,
+		{"/1_*.ts", "/*_2.ts"}:         true,
+		{"/1*.ts", "/*2.ts"}:           true,
+		{"/1*_*.ts", "/10*_4.ts"}:      false,
+		{"/ch1*.ts", "/ch2*.ts"}:       false,
+		{"/ch1_*.ts", "/ch11_*.ts"}:    false,
+		{"/ch_*.ts", "/ch1_*.ts"}:      false,
+		{"/*_300_*.ts", "/*_400_*.ts"}: false,
+		{"/*1.ts", "/*2.ts"}:           false,
+	} {
+		for first := range patterns {
+			_, err := parseStreams(newTestStream("news", patterns[first]), newTestStream("sport", patterns[1-first]))
+			if (err != nil) != isAmbiguous {
+				t.Errorf("the patterns %q and %q give the error %v, expected one: %t", patterns[first], patterns[1-first], err, isAmbiguous)
+			}
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -75,9 +76,11 @@ const (
 // route is the meaning of one path pattern.
 type route struct {
 	pattern *regexp.Regexp
-	kind    fileKind
-	stream  *Stream
-	track   *Track
+	// patternText is the pattern as the stream map has it.
+	patternText string
+	kind        fileKind
+	stream      *Stream
+	track       *Track
 	// ladder is nil unless track is video, and then ladder[rung] is track.
 	ladder []Track
 	rung   int
@@ -89,6 +92,15 @@ type route struct {
 func (r *route) isManifest() bool { return r.kind == kindManifest || r.kind == kindPlaylist }
 
 func (r *route) isMedia() bool { return r.kind == kindSegment || r.kind == kindPart }
+
+// isNumbered reports whether r is a series of files.
+func (r *route) isNumbered() bool {
+	return !r.isManifest() && strings.Contains(r.patternText, Wildcard)
+}
+
+func (r *route) canShareFile(other *route) bool {
+	return r.isKey && other.isKey || r.patternText == other.patternText
+}
 
 // findRungOf returns the index of track, which is an element of r.ladder.
 func (r *route) findRungOf(track *Track) (rung int) {
@@ -185,11 +197,12 @@ func (r *Routes) addPattern(pattern string, target route) (err error) {
 	target.pattern, err = regexp.Compile("^" + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\`+Wildcard, `([0-9]+)`) + "$")
 	shape := getShape(pattern)
 	target.digitCount = len(pattern) - len(shape) - strings.Count(pattern, Wildcard)
-	isNumbered := !target.isManifest() && strings.Contains(pattern, Wildcard)
+	target.patternText = pattern
 	for _, other := range r.byShape[shape] {
-		isExclusive := isNumbered && (!target.isKey || !other.isKey)
-		if err == nil && other.stream.Channel != target.stream.Channel && other.pattern.String() == target.pattern.String() && isExclusive {
-			return fmt.Errorf("the channels %q and %q both have the files %q; correct the pattern of one", other.stream.Channel, target.stream.Channel, pattern)
+		isExclusive := target.isNumbered() && other.isNumbered() && (!target.isKey || !other.isKey)
+		if other.stream.Channel != target.stream.Channel && isExclusive && areAmbiguous(other.patternText, pattern) {
+			return fmt.Errorf("the channels %q and %q both have the files that match %q and %q; correct the pattern of one, or rename its files",
+				other.stream.Channel, target.stream.Channel, other.patternText, pattern)
 		}
 	}
 	r.byShape[shape] = append(r.byShape[shape], target)
@@ -207,13 +220,47 @@ func getShape(path string) string {
 	}, path)
 }
 
-// findRoute returns the route of path and the values of its wildcards, or nil. Channels can share a file, such as a key, so
-// it prefers a route of channel.
+// areAmbiguous reports whether a file can belong to both of two patterns of equal shape. It compares the runs of digits and
+// wildcards between their other characters.
+func areAmbiguous(first, second string) bool {
+	const runCharacters = "0123456789" + Wildcard
+	for first != "" || second != "" {
+		firstRest, secondRest := strings.TrimLeft(first, runCharacters), strings.TrimLeft(second, runCharacters)
+		if !canMatchOneNumber(first[:len(first)-len(firstRest)], second[:len(second)-len(secondRest)]) {
+			return false
+		}
+		first, second = firstRest[min(1, len(firstRest)):], secondRest[min(1, len(secondRest)):]
+	}
+	return true
+}
+
+// canMatchOneNumber compares two runs of digits and wildcards. 1* and 10* are distinct, because the second has precedence
+// and no unpadded number starts with 0.
+func canMatchOneNumber(first, second string) bool {
+	firstParts, secondParts := strings.Split(first, Wildcard), strings.Split(second, Wildcard)
+	if len(firstParts) == 1 || len(secondParts) == 1 {
+		isMatch := func(run, number string) bool {
+			matches, _ := path.Match(strings.ReplaceAll(run, Wildcard, "?*"), number)
+			return matches
+		}
+		return isMatch(first, second) || isMatch(second, first)
+	}
+	if len(firstParts[0]) > len(secondParts[0]) {
+		firstParts, secondParts = secondParts, firstParts
+	}
+	addedDigits, isExtension := strings.CutPrefix(secondParts[0], firstParts[0])
+	firstEnd, secondEnd := firstParts[len(firstParts)-1], secondParts[len(secondParts)-1]
+	return isExtension && (firstParts[0] == "" || !strings.HasPrefix(addedDigits, "0")) &&
+		(strings.HasSuffix(firstEnd, secondEnd) || strings.HasSuffix(secondEnd, firstEnd))
+}
+
+// findRoute returns the route of path and the values of its wildcards, or nil. A file belongs to the first pattern that
+// matches. Only if channels share it, as a key or under equal patterns, is a route of channel preferred.
 func (r *Routes) findRoute(path, channel string) (found *route, numbers []string) {
 	candidates := r.byShape[getShape(path)]
 	for index := range candidates {
 		candidate := &candidates[index]
-		if found != nil && candidate.stream.Channel != channel {
+		if found != nil && (candidate.stream.Channel != channel || !found.canShareFile(candidate)) {
 			continue
 		}
 		if match := candidate.pattern.FindStringSubmatch(path); match != nil {

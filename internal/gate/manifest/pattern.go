@@ -2,12 +2,14 @@ package manifest
 
 import (
 	"fmt"
+	"io/fs"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
 
 	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/gate/hls"
 )
 
 var (
@@ -84,11 +86,58 @@ func checkPrefixes(prefixes []string, pathsByRendition [][]string) error {
 			}
 			isPadded := regexp.MustCompile("^" + regexp.QuoteMeta(prefix) + "0[0-9]").MatchString
 			if paths := pathsByRendition[index]; len(paths) > 0 && digits[0] != '0' || slices.ContainsFunc(paths, isPadded) {
-				return fmt.Errorf("the gate cannot tell the files of %q from those of %q; put a separator before the segment number", prefix, other)
+				return newPrefixError(prefix, other)
 			}
 		}
 	}
 	return nil
+}
+
+func newPrefixError(prefix, other string) error {
+	return fmt.Errorf("the gate cannot tell the files of %q from those of %q; put a separator before the segment number", prefix, other)
+}
+
+// checkOtherPlaylists refuses a rendition whose pattern, such as ch1*.ts, overlaps the files of another stream's playlist
+// in its directory, such as ch10.m3u8. A gate may lack that stream's map, and would serve them to this channel's tokens.
+func (s *Stream) checkOtherPlaylists() error {
+	renditions := slices.Concat(slices.Concat(s.Ladders...), s.Others)
+	for _, rendition := range renditions {
+		extension := path.Ext(rendition.Track.Playlist)
+		stem := strings.TrimSuffix(rendition.Track.Playlist, extension)
+		if stem == "" || !strings.HasPrefix(rendition.Track.Segments, stem+gate.Wildcard) {
+			continue
+		}
+		entries, err := fs.ReadDir(s.root, path.Join(".", path.Dir(stem)))
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			otherPath := path.Join(path.Dir(stem), entry.Name())
+			otherStem, isPlaylist := strings.CutSuffix(otherPath, extension)
+			isOwn := func(own Rendition) bool { return own.Track.Playlist == otherPath }
+			if isPlaylist && differByFinalDigits(stem, otherStem) && !slices.ContainsFunc(renditions, isOwn) && s.hasUnseparatedNumbers(otherPath, otherStem) {
+				return newPrefixError(stem, otherStem)
+			}
+		}
+	}
+	return nil
+}
+
+// differByFinalDigits reports whether one of first and second is the other with more digits.
+func differByFinalDigits(first, second string) bool {
+	digits, isExtension := strings.CutPrefix(max(first, second), min(first, second))
+	return isExtension && digits != "" && numberPattern.FindString(digits) == digits
+}
+
+// hasUnseparatedNumbers reports whether the playlist at playlistPath has a segment whose path is stem and then a digit.
+func (s *Stream) hasUnseparatedNumbers(playlistPath, stem string) bool {
+	text, _ := s.readText(playlistPath)
+	playlist, err := hls.ParseMediaPlaylist(playlistPath, text)
+	if err != nil || len(playlist.Segments) == 0 || !strings.Contains(text, "#EXTINF") {
+		return false
+	}
+	segmentPath, _ := resolvePath(playlistPath, playlist.Segments[0].URI)
+	return regexp.MustCompile("^" + regexp.QuoteMeta(stem) + "[0-9]").MatchString(segmentPath)
 }
 
 // mergePaths returns the template of paths, with a wildcard for each number that varies.

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -62,7 +63,7 @@ func (p *Publisher) PublishAll(streamMapPath string) (*Stream, gate.Stream, erro
 	}
 	entry, err := stream.BuildMapEntry(p.Steering, p.Channel)
 	if err == nil && streamMapPath != "" {
-		err = stream.keyErr
+		err = cmp.Or(stream.keyErr, stream.checkOtherPlaylists())
 	}
 	if err == nil && streamMapPath != "" {
 		err = WriteStreamMap(streamMapPath, entry)

@@ -31,3 +31,25 @@ func TestPlaylistListsItsPopsOnlyWithinTheQueryLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamMapIsRefusedIfItsPatternMatchesTheFilesOfAnotherPlaylist(t *testing.T) {
+	for _, test := range []struct {
+		name, otherName, separator string
+		isRefused                  bool
+	}{
+		{"ch1", "ch10", "", true}, {"ch11", "ch1", "", true}, {"ch1", "ch10", "_", false}, {"ch1", "ch2", "", false},
+	} {
+		root := newRoot("#EXTM3U\n" + formatVariants("", test.name+".m3u8"))
+		for _, name := range []string{test.name, test.otherName} {
+			addPlaylist(root, name+".m3u8", name+test.separator+"7.ts", name+test.separator+"8.ts")
+		}
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, root))
+		publisher, err := NewPublisher(directory, "ch1/in", newChannel(0, 300), Steering{Path: "ch1/steered"})
+		require.NoError(t, err)
+		_, _, err = publisher.PublishAll(filepath.Join(directory, "streams.json"))
+		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "cannot tell") {
+			t.Errorf("%+v gives the error %v", test, err)
+		}
+	}
+}
