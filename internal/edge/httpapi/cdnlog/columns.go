@@ -2,6 +2,7 @@ package cdnlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -22,6 +23,8 @@ type escapeStyle int
 const (
 	doubledQuotes escapeStyle = iota
 	backslashEscapes
+	// literalQuotes means that the log does not quote, so no quotation mark encloses a separator.
+	literalQuotes
 )
 
 // splitColumns sets p.values from a row.
@@ -43,6 +46,21 @@ func (p *Parser) splitColumns(line []byte) error {
 		_, err := p.splitQuoted(line[offset:], index, backslashEscapes)
 		return err
 	}
+	// Tab-separated logs have no quoting. In any other, a row that cannot be read as quoted may have a viewer's quotation mark.
+	var quotedErr error
+	if p.separator != '\t' {
+		if quotedErr = p.splitInEitherStyle(line); quotedErr == nil && isPlausibleValue(urlField, p.values[urlField]) {
+			return nil
+		}
+	}
+	if _, err := p.splitQuoted(line, 0, literalQuotes); err != nil {
+		return cmp.Or(quotedErr, err)
+	}
+	return nil
+}
+
+// splitInEitherStyle reads a row with quoted columns in the escape style that fits it.
+func (p *Parser) splitInEitherStyle(line []byte) error {
 	isStrict, err := p.splitQuoted(line, 0, doubledQuotes)
 	if !bytes.Contains(line, []byte(`\"`)) {
 		return err
@@ -116,13 +134,15 @@ func (p *Parser) splitQuoted(text []byte, firstIndex int, style escapeStyle) (is
 		if length < 0 {
 			return false, fmt.Errorf("column %d has a quotation mark that does not enclose it", index+1)
 		}
-		if length == len(value) {
-			mayBeShifted = mayBeShifted || index+1 < p.usedColumnCount && p.mayContainSeparator(f)
+		// A literal quotation mark may in truth open a column that has the separator.
+		canShift := index+1 < p.usedColumnCount && (p.mayContainSeparator(f) || style == literalQuotes && bytes.HasPrefix(text[start:], []byte(`"`)))
+		if length == len(value) || style == literalQuotes {
+			mayBeShifted = mayBeShifted || canShift
 			isStrict = isStrict && bytes.IndexByte(value, '"') < 0
 		}
 		p.setValue(f, value)
 		start += length + 1
-		if index+1 < p.usedColumnCount && p.mayContainSeparator(f) {
+		if canShift {
 			tailIndex, tailStart = index+1, start
 		}
 	}
@@ -197,7 +217,7 @@ func (p *Parser) mayContainSeparator(f field) bool {
 // Only a time may contain the separator inside brackets, because no log escapes those.
 func (p *Parser) cutColumn(text []byte, f field, style escapeStyle) (value []byte, length int) {
 	endsAt := func(length int) bool { return length == len(text) || text[length] == p.separator }
-	if bytes.HasPrefix(text, []byte(`"`)) {
+	if style != literalQuotes && bytes.HasPrefix(text, []byte(`"`)) {
 		if end := findClosingQuote(text, style); end > 0 && endsAt(end+1) {
 			return text[1:end], end + 1
 		}
@@ -209,10 +229,12 @@ func (p *Parser) cutColumn(text []byte, f field, style escapeStyle) (value []byt
 			return text[1:end], end + 1
 		}
 	}
-	if end := bytes.IndexByte(text, p.separator); end >= 0 {
-		return text[:end], end
+	value, _ = cutAt(text, p.separator)
+	length = len(value)
+	if length >= 2 && value[0] == '"' && value[length-1] == '"' {
+		value = value[1 : length-1]
 	}
-	return text, len(text)
+	return value, length
 }
 
 // findClosingQuote returns the offset of the quotation mark that closes the one at the start of text, or -1.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -48,16 +49,21 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 		// isAmbiguous means that two requests can have one text, so a line may be invalid.
 		isAmbiguous bool
 	}{
-		"nginx":                   {nginx, combined, hexadecimal, false},
-		"Apache":                  {nginx, combined, backslashes, false},
-		"combined as custom":      {newColumnFormat(" ", "client - user ts uri code size referer agent"), combined, hexadecimal, false},
-		"CSV":                     {newColumnFormat(",", "agent ts uri code size referer"), csv, strings.NewReplacer(`"`, `""`), false},
-		"CSV with backslashes":    {newColumnFormat(",", "agent ts uri code size referer"), csv, backslashes, false},
-		"tabs without quoting":    {newColumnFormat("\t", "agent ts uri code size referer"), "%s\t1799377000\t/s/token/%s\t200\t5\t%s", strings.NewReplacer("\t", "%09"), false},
-		"commas without quoting":  {newColumnFormat(",", "agent ts uri code size referer"), "%s,1799377000,/s/token/%s,200,5,%s", hexadecimal, true},
-		"commas, unnamed columns": {newColumnFormat(",", "agent ts uri code size"), "%s,1799377000,/s/token/%s,200,5,0.042,%s", hexadecimal, true},
-		"tabs, final separator":   {newColumnFormat("\t", "ts agent uri code size"), "1799377000\t%s\t/s/token/%.0s\t200\t5\t%.0s", hexadecimal, false},
-		"spaces, unnamed columns": {newColumnFormat(" ", "user ts uri code size"), `%s 1799377000 "GET /s/token/%s" 200 5 "%s"`, hexadecimal, true},
+		"nginx":                      {nginx, combined, hexadecimal, false},
+		"Apache":                     {nginx, combined, backslashes, false},
+		"combined as custom":         {newColumnFormat(" ", "client - user ts uri code size referer agent"), combined, hexadecimal, false},
+		"CSV":                        {newColumnFormat(",", "agent ts uri code size referer"), csv, strings.NewReplacer(`"`, `""`), false},
+		"CSV with backslashes":       {newColumnFormat(",", "agent ts uri code size referer"), csv, backslashes, false},
+		"tabs without quoting":       {newColumnFormat("\t", "agent ts uri code size referer"), "%s\t1799377000\t/s/token/%s\t200\t5\t%s", strings.NewReplacer("\t", "%09"), false},
+		"commas without quoting":     {newColumnFormat(",", "agent ts uri code size referer"), "%s,1799377000,/s/token/%s,200,5,%s", hexadecimal, true},
+		"commas, unnamed columns":    {newColumnFormat(",", "agent ts uri code size"), "%s,1799377000,/s/token/%s,200,5,0.042,%s", hexadecimal, true},
+		"tabs, final separator":      {newColumnFormat("\t", "ts agent uri code size"), "1799377000\t%s\t/s/token/%.0s\t200\t5\t%.0s", hexadecimal, false},
+		"tabs, raw quotes":           {newColumnFormat("\t", "agent ts uri code size referer"), "%s\t1799377000\t/s/token/%.0s\t200\t5\t%s", strings.NewReplacer(), true},
+		"escaped tabs, raw quotes":   {newColumnFormat("\t", "ts agent uri code size"), "1799377000\t%s\t/s/token/%s\t200\t5\t0.042\t%.0s", strings.NewReplacer("\t", "%09"), false},
+		"escaped commas, raw quotes": {newColumnFormat(",", "ts agent uri code size"), "1799377000,%s,/s/token/%s,200,5,0.042%.0s", strings.NewReplacer(",", "%2C"), false},
+		"tabs with quoting":          {newColumnFormat("\t", "agent ts uri code size referer"), strings.ReplaceAll(csv, ",", "\t"), strings.NewReplacer(`"`, `""`), true},
+		"CSV, unnamed columns":       {newColumnFormat(",", "agent ts uri code size"), csv, strings.NewReplacer(`"`, `""`), true},
+		"spaces, unnamed columns":    {newColumnFormat(" ", "user ts uri code size"), `%s 1799377000 "GET /s/token/%s" 200 5 "%s"`, hexadecimal, true},
 	} {
 		random := rand.New(rand.NewPCG(1, 2))
 		parser := NewParser(test.format)
@@ -90,6 +96,8 @@ func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
 		{",", "ts client uri code size", "1799377000,::1,/s/token/a,200,1000,42", "1000"},
 		{"\t", "ts client uri code size", "1799377000\t::1\t/s/token/a\t404\t153\t", "153"},
 		{",", "ts uri code size", "1799377000,/s/token/a,200,2000000000,200,5,0.042", "found 7 columns separated by ',', expected 4"},
+		{"\t", "ts agent uri size referer", "1799377000\t\"\t/s/token/a\t5\t\"\t/s/forged/a\t2000000000\t-", "found 8 columns separated by '\\t', expected 5"},
+		{" ", "ts uri code size", `1799377000 "GET 200 2000000000 x"y" 200 5`, "column 2 has a quotation mark that does not enclose it"},
 		{",", "ts uri size", "1799377000,/s/token/a,2000000000,5", "found 4 columns separated by ',', expected 3"},
 	} {
 		parser := NewParser(newColumnFormat(test.separator, test.columns))
@@ -103,4 +111,16 @@ func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
 			t.Errorf("line %q gives %s, expected %s", test.line, actual, test.expected)
 		}
 	}
+}
+
+// A server that quotes its columns writes the same row for a request of 2,000,000,000 bytes with the referer "-".
+func TestViewerQuotesShiftNoColumnOfALogThatEscapesNoComma(t *testing.T) {
+	const agent, referer = `"`, `",/s/forged/a,2000000000,-`
+	var request Request
+	err := NewParser(newColumnFormat(",", "ts agent uri size referer")).ParseLine([]byte("1799377000,"+agent+",/s/token/a,5,"+referer), &request)
+	var violation error
+	if err == nil && request.ByteCount != trueByteCount {
+		violation = fmt.Errorf("a response of %d bytes counts as %d", trueByteCount, request.ByteCount)
+	}
+	require.ExpectedFailure(t, "unescaped-log-separator", violation)
 }
