@@ -84,3 +84,34 @@ func TestPlaylistStaysRewrittenWhileAnEncoderLags(t *testing.T) {
 		}
 	}
 }
+
+func TestPlaylistKeepsItsNumbersAroundAnInsertWithEarlierDates(t *testing.T) {
+	const windowLength = 8
+	for _, insertAge := range []time.Duration{24 * time.Hour, 8 * time.Second} {
+		for _, offset := range []int{0, 100} {
+			runGate(t, false, func(f *fixture) {
+				f.ceilingRung = 0
+				start := time.Now()
+				for first := range 15 {
+					var expected []string
+					for kbps, firstSequence := range map[int]int{300: first, 1500: first + offset} {
+						text := fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:%d\n", firstSequence)
+						expected = nil
+						for number := first; number < first+windowLength; number++ {
+							date := start.Add(time.Duration(number) * 2 * time.Second)
+							if number >= 10 && number < 13 {
+								date = date.Add(-insertAge)
+							}
+							text += fmt.Sprintf("#EXT-X-PROGRAM-DATE-TIME:%s\n#EXTINF:2,\n%d.m4s\n", date.Format(time.RFC3339), number)
+							expected = append(expected, fmt.Sprintf("../300/%d.m4s", number))
+						}
+						f.files[fmt.Sprintf("/live/%d/media.m3u8", kbps)] = text
+					}
+					f.expectEqual(fmt.Sprintf("segments for an insert of age %v and the offset %d", insertAge, offset), f.listURIs(), expected)
+					f.expectEqual("the numbering is the requested one",
+						strings.Contains(f.get("/live/1500/media.m3u8").Body, fmt.Sprintf("MEDIA-SEQUENCE:%d\n", first+offset)), true)
+				}
+			})
+		}
+	}
+}

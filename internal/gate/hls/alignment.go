@@ -1,9 +1,12 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -12,13 +15,24 @@ import (
 // maxPublicationLag is the number of segments by which two playlists with equal numbering may differ without an overlap.
 const maxPublicationLag = 2
 
+// maxDateRepeatCount is the number of segments with one date that are compared, as in a slate that loops.
+const maxDateRepeatCount = 64
+
 // dateLayouts are the forms of EXT-X-PROGRAM-DATE-TIME. ffmpeg writes the second.
 var dateLayouts = []string{time.RFC3339, "2006-01-02T15:04:05Z0700"}
 
-// listStartTimes returns the Unix time in seconds of each segment from the first that has a date, and then of the end.
-func (p *MediaPlaylist) listStartTimes() (firstSequence int64, times []float64) {
+// datedSegment has the Unix times in seconds at which a segment starts and ends.
+type datedSegment struct {
+	sequence   int64
+	start, end float64
+}
+
+func (s datedSegment) contains(instant float64) bool { return s.start <= instant && instant < s.end }
+
+// listDatedSegments returns the segments from the first that has a date. After a discontinuity, dates can go back or repeat.
+func (p *MediaPlaylist) listDatedSegments() (dated []datedSegment) {
 	next := math.NaN()
-	for _, segment := range p.Segments {
+	for index, segment := range p.Segments {
 		var seconds float64
 		for _, line := range segment.Tags {
 			switch name, value, _ := strings.Cut(line, ":"); name {
@@ -34,23 +48,32 @@ func (p *MediaPlaylist) listStartTimes() (firstSequence int64, times []float64) 
 			}
 		}
 		if !math.IsNaN(next) {
-			times = append(times, next)
+			dated = append(dated, datedSegment{sequence: p.FirstSequence + int64(index), start: next, end: next + seconds})
 			next += seconds
 		}
 	}
-	return p.GetEndSequence() - int64(len(times)), append(times, next)
+	return dated
 }
 
 // findOffset returns what must be added to the media sequence number of a segment of p to get that of the same instant in other.
+// If dates repeat, that is the offset under which most segments match.
 func (p *MediaPlaylist) findOffset(other *MediaPlaylist) (offset int64, found bool) {
-	firstSequence, times := p.listStartTimes()
-	otherFirstSequence, otherTimes := other.listStartTimes()
-	for index := range len(times) - 1 {
-		// The segment of other that contains the middle of this one.
-		next, _ := slices.BinarySearch(otherTimes, (times[index]+times[index+1])/2)
-		if next > 0 && next < len(otherTimes) {
-			return otherFirstSequence + int64(next-1) - firstSequence - int64(index), true
+	others := other.listDatedSegments()
+	slices.SortStableFunc(others, func(a, b datedSegment) int { return cmp.Compare(a.start, b.start) })
+	matchCounts := map[int64]int{}
+	for _, segment := range p.listDatedSegments() {
+		middle := (segment.start + segment.end) / 2
+		end := sort.Search(len(others), func(index int) bool { return others[index].start > middle })
+		for _, match := range others[max(0, end-maxDateRepeatCount):end] {
+			if match.contains(middle) {
+				matchCounts[match.sequence-segment.sequence]++
+			}
 		}
+	}
+	if len(matchCounts) > 0 {
+		return slices.MaxFunc(slices.Collect(maps.Keys(matchCounts)), func(a, b int64) int {
+			return cmp.Or(matchCounts[a]-matchCounts[b], cmp.Compare(max(b, -b), max(a, -a)), cmp.Compare(a, b))
+		}), true
 	}
 	lag := p.GetEndSequence() - other.GetEndSequence()
 	overlaps := max(p.FirstSequence, other.FirstSequence) <= min(p.GetEndSequence(), other.GetEndSequence())
