@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"kiwara.example/steer/internal/lab/require"
 )
@@ -196,6 +197,34 @@ func TestRenditionWhoseNameExtendsAnotherIsRefusedIfTheirFilesAreAmbiguous(t *te
 		_, err := Read(root, "ch1/in")
 		if (err != nil) != test.isAmbiguous || err != nil && !strings.Contains(err.Error(), "cannot tell") {
 			t.Errorf("%+v gives the error %v", test, err)
+		}
+	}
+}
+
+func TestOneLongSegmentDoesNotRaiseTheUsualSize(t *testing.T) {
+	buildPlaylistRoot := func(durations ...float64) fstest.MapFS {
+		root := newRoot("#EXTM3U\n" + formatVariants("", "a.m3u8"))
+		text := "#EXTM3U\n"
+		for number, seconds := range durations {
+			text += fmt.Sprintf("#EXTINF:%g,\na_%d.ts\n", seconds, number)
+		}
+		root["ch1/a.m3u8"].Data = []byte(text)
+		return root
+	}
+	timeline := strings.Replace(testMPD, `duration="2000" media="$RepresentationID$/$Number%05d$.m4s" initialization="$Bandwidth$.mp4"/>`,
+		`media="$RepresentationID$/$Time$.m4s"><SegmentTimeline><S d="10000"/><S d="2000" r="3"/><S d="9000"/></SegmentTimeline></SegmentTemplate>`, 1)
+	for index, test := range []struct {
+		root            fstest.MapFS
+		expectedSeconds float64
+	}{
+		{buildPlaylistRoot(10, 2, 2), 2}, {buildPlaylistRoot(10, 2), 2}, {buildPlaylistRoot(2, 0.04), 2}, {buildPlaylistRoot(6, 6, 1), 6}, {newRoot(timeline), 2},
+	} {
+		channel := newChannel(256, 300, 900)
+		channel.Player.SegmentDuration = 2 * time.Second
+		entry, err := readStream(t, test.root).BuildMapEntry(testSteering, channel)
+		require.NoError(t, err)
+		if actual, expected := entry.Ladders[0][0].SegmentBytes, computeBytes(300, test.expectedSeconds); actual != expected {
+			t.Errorf("case %d has segment_bytes %d, expected %d", index, actual, expected)
 		}
 	}
 }

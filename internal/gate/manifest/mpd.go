@@ -146,6 +146,21 @@ func (r representation) getSegmentSeconds() float64 {
 	return duration / cmp.Or(parseLeadingNumber(templates.getValue("timescale")), 1)
 }
 
+// listTimelineSeconds returns the duration of each segment of the SegmentTimeline, with at most maxRepeatCount repeats of one.
+func (r representation) listTimelineSeconds() (durations []float64) {
+	const maxRepeatCount = 100
+	templates := r.selectChildren("SegmentTemplate")
+	for _, entry := range templates.selectChildren("SegmentTimeline/S") {
+		seconds := parseLeadingNumber(entry.SelectAttrValue("d", "")) / cmp.Or(parseLeadingNumber(templates.getValue("timescale")), 1)
+		repeatCount, _ := strconv.Atoi(entry.SelectAttrValue("r", ""))
+		if repeatCount < 0 || repeatCount > maxRepeatCount {
+			repeatCount = maxRepeatCount
+		}
+		durations = append(durations, slices.Repeat([]float64{seconds}, 1+repeatCount)...)
+	}
+	return durations
+}
+
 func (r representation) buildRendition(base string) (rendition Rendition, err error) {
 	bandwidth, err := strconv.ParseInt(r.getValue("bandwidth"), 10, 40)
 	if err != nil || bandwidth < 0 {
@@ -165,6 +180,7 @@ func (r representation) buildRendition(base string) (rendition Rendition, err er
 	}
 	rendition.OwnKbps = roundUpToKbps(bandwidth)
 	rendition.Track.SegmentBytes = computeBytes(rendition.OwnKbps, r.getSegmentSeconds())
+	rendition.segmentSeconds = r.listTimelineSeconds()
 	rendition.Track.Segments, err = resolvePath(base, r.expandTemplate(templates.getValue("media"), bandwidth))
 	rendition.samplePath = rendition.Track.Segments
 	if initialization := templates.getValue("initialization"); initialization != "" && err == nil {

@@ -202,6 +202,9 @@ func (s *Stream) readMediaPlaylist(rendition *Rendition) (files playlistFiles, e
 			}
 		}
 		segmentSeconds = max(segmentSeconds, seconds)
+		if seconds > 0 {
+			rendition.segmentSeconds = append(rendition.segmentSeconds, seconds)
+		}
 		// A segment before a splice or at the end can be much shorter than the others.
 		if segment.URI != "" && err == nil && seconds >= 0.9*segmentSeconds {
 			rendition.samplePath = files.segments[len(files.segments)-1]

@@ -123,7 +123,7 @@ func (s *Stream) BuildMapEntry(steering Steering, channel *topology.Channel) (ga
 		}
 	}
 	for _, rendition := range s.Others {
-		entry.Others = append(entry.Others, rendition.Track)
+		entry.Others = append(entry.Others, rendition.buildTrack(channel.Player.SegmentDuration))
 	}
 	entry.Keys = s.keys
 	entry.ManifestKbps = max(minManifestKbps, manifestRateFactor*s.ComputeReloadKbps(steering))
@@ -142,7 +142,7 @@ func (s *Stream) BuildMapEntry(steering Steering, channel *topology.Channel) (ga
 // gets a bitrate above the ladder, which no ceiling permits.
 func assignCeilings(ladder []Rendition, channel *topology.Channel) (tracks []gate.Track) {
 	for index, rendition := range ladder {
-		track := rendition.Track
+		track := rendition.buildTrack(channel.Player.SegmentDuration)
 		track.BandwidthKbps = rendition.BandwidthKbps
 		track.Kbps = rendition.BandwidthKbps
 		rung := slices.IndexFunc(channel.Renditions, func(r topology.Rendition) bool { return int64(r.BandwidthKbps) >= rendition.BandwidthKbps })

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
@@ -72,6 +73,20 @@ type Rendition struct {
 	keyID string
 	// playlistKbps is the bitrate at which a player reloads the media playlist.
 	playlistKbps int64
+	// segmentSeconds has the duration of each listed segment. Track.SegmentBytes is for the longest.
+	segmentSeconds []float64
+}
+
+// buildTrack returns r.Track with the size of a usual segment: one of the median duration, or of expectedDuration if that
+// is longer. The gate charges this for any file that is much smaller, which one long segment would make of all others.
+func (r Rendition) buildTrack(expectedDuration time.Duration) gate.Track {
+	track := r.Track
+	if sorted := slices.Sorted(slices.Values(r.segmentSeconds)); len(sorted) > 0 && sorted[len(sorted)-1] > 0 {
+		longest := sorted[len(sorted)-1]
+		usual := min(longest, max(sorted[(len(sorted)-1)/2], expectedDuration.Seconds()))
+		track.SegmentBytes = int64(math.Round(float64(track.SegmentBytes) * usual / longest))
+	}
+	return track
 }
 
 // Read reads the manifest at path below root, and the media playlists that it names.
