@@ -368,6 +368,11 @@ components:
           type: array
           items: {type: string}
           description: The pathways that a module player may take, at the grant's last step, while it reaches no edge.
+        X-PREVIOUS:
+          type: string
+          description: >-
+            The pathway from which a module player was just moved, if that costs no more. If neither the new one nor an edge answers, the player may go on
+            there at the grant's last step, until 15 s after its last download.
         X-MODE:
           type: string
           enum: [undirected, shadow]

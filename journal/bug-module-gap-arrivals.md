@@ -10,7 +10,7 @@ Found by independent model-run tests of real players and of the connectors.
 Covering only retries failed: in an outage of both PoPs, moves for a failing playlist kept Shaka Player admitted, and 4 arrived for a headroom of 2. Sleep counts, by `Date.now()`.
 Resuming players then waited for a dead PoP without headroom, which counted as working, while a recovered one counted as failing. They now probe the failing one.
 
-**Cost.** In an outage of all PoPs, players retry only as fast as admission tokens permit. If the edges also die just after a move, a player without a gate stalls until one returns
-(`TestModulePlaysOnAfterAFailedMoveWhileNoEdgeAnswers`). A late retry could exceed the new PoP's headroom, and a return to a dearer previous PoP the cap.
+**Cost.** In an outage of all PoPs, players retry only as fast as admission tokens permit. If the edges also die just after a move, a player without a gate
+[can stall](bug-failed-move-without-edge.md).
 
 **Test.** `web/test/outages.test.js`. The test of a grant's steps now downloads throughout, since it had relied on a request that hung for 70 s.

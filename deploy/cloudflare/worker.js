@@ -82,7 +82,7 @@ export class Session extends DurableObject {
 
   async fetch(request) {
     if (this.pendingRequestCount >= MAX_PENDING_REQUESTS) {
-      return Response.json({Status: 429, ContentType: 'text/plain', Body: `the session has ${MAX_PENDING_REQUESTS} pending requests\n`});
+      return Response.json({Status: 429, IsRefusal: true, ContentType: 'text/plain', Body: `the session has ${MAX_PENDING_REQUESTS} pending requests\n`});
     }
     const url = new URL(request.url);
     const platform = {
@@ -158,7 +158,8 @@ async function buildResponse(request, env) {
     return new Response(body, {encodeBody: 'manual', headers: {'Content-Type': decision.ContentType, 'Content-Encoding': 'gzip'}});
   }
   if (!decision.MediaURI) {
-    return new Response(decision.Body || null, {status: decision.Status, headers: {'Content-Type': decision.ContentType}});
+    const refusal = decision.IsRefusal ? {'Steer-Refusal': 'true'} : {};
+    return new Response(decision.Body || null, {status: decision.Status, headers: {'Content-Type': decision.ContentType, ...refusal}});
   }
   const headers = request.headers.has('If-Range') ? [] : [...request.headers].filter(([name]) => name === 'range');
   const media = await fetch(env.ORIGIN + decision.MediaURI, {headers, redirect: 'manual'});
@@ -185,7 +186,7 @@ export default {
       'Access-Control-Allow-Origin': request.headers.get('Origin') ?? '*',
       'Access-Control-Allow-Credentials': 'true',
       'Access-Control-Allow-Headers': request.headers.get('Access-Control-Request-Headers') ?? '*',
-      'Access-Control-Expose-Headers': 'CMSD-Dynamic, Content-Range, Date',
+      'Access-Control-Expose-Headers': 'CMSD-Dynamic, Content-Range, Date, Steer-Refusal',
       'Access-Control-Max-Age': '86400',
       'Timing-Allow-Origin': '*',
       'Cache-Control': 'no-store',

@@ -10,6 +10,9 @@ const MAX_SEEK_MS = 4000;
 const MAX_UNDERFLOW_SECONDS = 4;
 const ACCESS_TOKEN_HEADER = 'common-access-token';
 
+/** The FragmentRequest objects that have passed the module. */
+const routedSegments = new WeakSet();
+
 /**
  * Steers a dash.js MediaPlayer. Call it before initialize. A further call sets the options of the next source.
  * @param {any} player A dashjs.MediaPlayerClass.
@@ -79,6 +82,11 @@ export function steerDashJs(player, video, options = {}) {
   player.on('manifestLoaded', replaceExpiredSeek);
   player.on('fragmentLoadingCompleted', () => Promise.resolve().then(replaceExpiredSeek));
   player.on('fragmentLoadingCompleted', () => Promise.resolve().then(recoverFromVideoUnderflow));
+  player.on('fragmentLoadingCompleted', (/** @type {any} */ {request, response}) => {
+    if (response && request?.url) {
+      router.checkAttachment(request.url, routedSegments.has(request) ? '' : 'call steerDashJs before initialize, and extend no loader of dash.js');
+    }
+  });
   player.on('streamInitialized', updateSettings);
   suspendTimelineFallback(player);
   player.on('streamTeardownComplete', () => router.reset());
@@ -189,6 +197,7 @@ function loadRequest({player, router, interceptRequest, loadInner}, request, res
   const playerUrl = new URL(request.url, document.baseURI).href;
   const session = router.findSession(playerUrl);
   const {request: segment, onloadend, onprogress, onabort} = request.customData;
+  routedSegments.add(segment);
   let hasEnded = false;
   /** @param {object} result */
   const finishRequest = (result) => {
@@ -247,7 +256,7 @@ function loadRequest({player, router, interceptRequest, loadInner}, request, res
           router.selectManifest(playerUrl);
         }
         finishRequest(result);
-      } else if (!session.failAttempt(download, result.status)) {
+      } else if (!session.failAttempt(download, result.status, (name) => result.headers?.[name])) {
         finishRequest(result);
       }
     };

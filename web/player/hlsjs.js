@@ -7,6 +7,9 @@ import {reconfigureRouter, SessionRouter} from './router.js';
 
 const MANIFEST_CONTEXT_TYPES = ['manifest', 'level', 'audioTrack'];
 
+/** The fragments that have been requested through the module. */
+const routedFragments = new WeakSet();
+
 /**
  * Steers an hls.js instance. Call it before loadSource. A further call sets the options of the next source.
  * @param {Hls} hls
@@ -37,6 +40,9 @@ export function steerHlsJs(hls, video, options = {}) {
   for (const option of ['loader', 'pLoader', 'fLoader']) {
     config[option] &&= wrapLoader(config[option], hls, router);
   }
+  hls.on(getEvents(hls).FRAG_LOADED, (_event, {frag}) => {
+    router.checkAttachment(frag.url, routedFragments.has(frag) ? '' : 'call steerHlsJs before loadSource, and replace no loader after it');
+  });
   hls.on(getEvents(hls).DESTROYING, () => router.reset());
 }
 
@@ -87,6 +93,13 @@ function describeRequest(hls, {type, frag, part, keyInfo}, isInterstitial) {
   }
   return {type: 'video', bitrateKbps: (hls.levels[frag.level]?.bitrate ?? 0) / 1000, durationMs};
 }
+
+/**
+ * The getResponseHeader of hls.js's own loader returns only numbers.
+ * @param {any} networkDetails An XMLHttpRequest or a Response.
+ * @param {string} name
+ */
+const readHeader = (networkDetails, name) => networkDetails?.getResponseHeader?.(name) ?? networkDetails?.headers?.get?.(name);
 
 /**
  * Returns a loader class that makes each attempt with a new InnerLoader.
@@ -144,6 +157,9 @@ const wrapLoader = (InnerLoader, hls, router) => class {
     }
     if (context.type === 'manifest' && !this.#isInterstitial) {
       router.reset();
+    }
+    if (context.frag) {
+      routedFragments.add(context.frag);
     }
     this.#session = router.findSession(context.url);
     this.#download = this.#session.startDownload({
@@ -233,7 +249,7 @@ const wrapLoader = (InnerLoader, hls, router) => class {
         callbacks.onSuccess(response, stats, context, networkDetails);
       },
       onError(error, _context, networkDetails) {
-        if (!session.failAttempt(download, error.code)) {
+        if (!session.failAttempt(download, error.code, (name) => readHeader(networkDetails, name))) {
           callbacks.onError(error, context, networkDetails, stats);
         }
       },

@@ -18,11 +18,21 @@ export function reconfigureRouter(player, video, options) {
   return ROUTER_KEY in player;
 }
 
+/**
+ * Returns the session identifier at the start of the playback token in url, or undefined.
+ * @param {string} url
+ */
+const findSessionId = (url) => /^[^?]*?\/s\/([0-9a-f]{16})[\w-]+\//.exec(url)?.[1];
+
 export class SessionRouter {
   /** @type {Map<string, Session>} By playback token, or else by steering URL. A session keeps its token bucket if the player loads it again. */
   #sessions = new Map();
   /** @type {Map<string, Session>} */
   #sessionsByManifestUrl = new Map();
+  /** @type {Set<string | undefined>} The sessions of the multivariant playlists and MPDs that have been read. */
+  #readSessionIds = new Set();
+  /** @type {Set<string>} */
+  #reportedSessionIds = new Set();
   /** The session of what the player has loaded. Only this one limits the player. */
   #current;
   #video;
@@ -77,6 +87,9 @@ export class SessionRouter {
   readManifest(text, playerUrl, requestUrl, responseUrl) {
     const signals = parseSteeringSignals(text, responseUrl);
     let session = this.findSession(requestUrl);
+    if (/#EXT-X-STREAM-INF|<MPD/.test(text)) {
+      this.#readSessionIds.add(findSessionId(responseUrl));
+    }
     if (signals) {
       const key = new URL(signals.steeringUrl).searchParams.get('token') || signals.steeringUrl;
       session = this.#sessions.get(key) ?? this.#createSession();
@@ -85,6 +98,32 @@ export class SessionRouter {
       this.#sessionsByManifestUrl.set(playerUrl, session);
     }
     session.recordRedirect(requestUrl, responseUrl);
+  }
+
+  /**
+   * Reports an error to the page, once for each session, if the player's download from url has a playback token and is not steered.
+   * @param {string} url
+   * @param {string} [bypassCause] Why the request has not passed the module. Empty if it has.
+   */
+  checkAttachment(url, bypassCause) {
+    const id = findSessionId(url);
+    if (!id || this.#reportedSessionIds.has(id)) {
+      return;
+    }
+    const hasManifest = this.#readSessionIds.has(id) || this.findSession(url).findResource(url);
+    const cause = hasManifest ? bypassCause : bypassCause || 'it has not read the manifest; call the adapter before the player loads that';
+    if (cause) {
+      this.#reportedSessionIds.add(id);
+      const error = new Error(`the steer module does not control the session ${id}: ${cause}`);
+      const {onError} = this.#options;
+      // The player must not see an exception.
+      setTimeout(() => {
+        if (!onError) {
+          throw error;
+        }
+        onError(error);
+      }, 0);
+    }
   }
 
   /**

@@ -15,6 +15,8 @@ const BACKGROUND_REPORTING_MS = 10_000;
 const MIN_EXPIRY_AGE_MS = 10_000;
 const EXPIRY_RECOVERY_MS = 5000;
 const PARTIAL_CONTENT_STATUS = 206;
+const TOO_MANY_REQUESTS_STATUS = 429;
+const REFUSAL_HEADER = 'steer-refusal';
 
 export class Session {
   /** @type {Set<Download>} In the order of their start. */
@@ -181,14 +183,17 @@ export class Session {
    * Handles a failed attempt. It returns false if the adapter must give the error to the player.
    * @param {Download} download
    * @param {number} status 0 for a network error or a timeout.
+   * @param {(name: string) => unknown} [getHeader] Returns the response header with a name in lower case.
    */
-  failAttempt(download, status) {
+  failAttempt(download, status, getHeader) {
     const now = performance.now();
     this.#sampleProgress(now, download);
     if (status > 0) {
       this.#recordAnswer(download);
     }
-    if (download.resource && download.request.type !== 'other') {
+    // A gate's 429 is about this session's bytes, and a CDN's own is about the path.
+    const isOverGrant = status === TOO_MANY_REQUESTS_STATUS && Boolean(getHeader?.(REFUSAL_HEADER));
+    if (download.resource && download.request.type !== 'other' && !isOverGrant) {
       this.#measurements.errorCount++;
       this.#steering?.connection.requestUrgentReport();
       this.#scheduleUpdate();

@@ -16,6 +16,8 @@ const OPERATION_ABORTED_ERROR = {severity: 2, category: 7, code: 7001};
 // at the lowest.
 const HLS_STARTUP_REQUEST_COUNT = 4;
 const SCHEME = 'steer';
+// SRC_EQUALS of shaka.Player.LoadMode.
+const SRC_EQUALS_LOAD_MODE = 3;
 
 /** @type {WeakMap<object, Function>} The scheme plugin of each steered request. */
 const plugins = new WeakMap();
@@ -68,6 +70,10 @@ export function steerShaka(player, video, options = {}) {
     configureLimit();
   });
   player.addEventListener('loaded', configureLimit);
+  const checkLoadMode = () =>
+    player.getLoadMode() === SRC_EQUALS_LOAD_MODE && router.checkAttachment(player.getAssetUri() ?? '', 'the browser plays it without Media Source Extensions');
+  player.addEventListener('loaded', checkLoadMode);
+  checkLoadMode();
 
   steerEngine(player, router, selectLoadedManifest, (session, type, request, context) => {
     if (context?.stream && !context.isPreload) {
@@ -111,6 +117,9 @@ function steerEngine(player, router, onManifest, describe) {
     }
     const playerUrl = resolveUrl(request.uris[0]);
     const session = router.findSession(playerUrl);
+    if (type === REQUEST_TYPES.segment) {
+      router.checkAttachment(playerUrl);
+    }
     const unfiltered = {...request, headers: {...request.headers}};
     const firstUrl = session.routeUrl(playerUrl);
     let requestUrl = firstUrl;
@@ -134,7 +143,7 @@ function steerEngine(player, router, onManifest, describe) {
         return;
       }
       // The filters may add the credentials of a host. Only a request runs them, so this one ends before it is sent.
-      sendToPlugin({...unfiltered}, url, (/** @type {string} */ _uri, /** @type {any} */ filtered) => {
+      sendToPlugin({...unfiltered, headers: {...unfiltered.headers}}, url, (/** @type {string} */ _uri, /** @type {any} */ filtered) => {
         resolve(filtered);
         return {promise: Promise.reject({...OPERATION_ABORTED_ERROR, data: []}), abort: async () => {}};
       }).promise.catch(reject);
@@ -277,7 +286,8 @@ const createPlugin = ({session, Engine, networking, description, filterRequest})
         resolveRequest({...response, originalRequest: request});
       }
     }, (/** @type {any} */ error) => {
-      if (isActive && !session.failAttempt(download, error.code === BAD_HTTP_STATUS_ERROR.code ? error.data[1] : 0)) {
+      const status = error.code === BAD_HTTP_STATUS_ERROR.code ? error.data[1] : 0;
+      if (isActive && !session.failAttempt(download, status, (name) => error.data[3]?.[name])) {
         // The player's engine retries a recoverable error without this plugin, so a steered request's stays critical.
         rejectRequest(download.resource ? error : Object.assign(error, {severity: BAD_HTTP_STATUS_ERROR.severity}));
       }

@@ -31,7 +31,7 @@ const MIN_SLEEP_MS = 2000;
  * A session with a playback token starts idle, because the page may start it long after the session API's admission.
  * A player that is paused before it uses a move becomes idle at once.
  * An active player resumes too if no PoP has answered a media request for 14 s, or if it did not reach a new PoP in time.
- * While no edge answers, a player resumes on a pathway whose gate admits it.
+ * While no edge answers, a player resumes on a pathway whose gate admits it, or on the one that it has just left.
  * No request is sent while joining or resuming, and no report while idle.
  * @implements {Reporter}
  */
@@ -51,6 +51,8 @@ export class Steering {
   #mode;
   /** @type {string[]} The pathways whose gates admit the player without an edge. In shadow mode, all listed ones. */
   #fallbacks = [];
+  /** @type {{pathway: string, answeredAt: number} | undefined} The pathway before a move, until the new one answers. It costs no more. */
+  #previous;
   /** An active player asks for an admission, which moves it off its failing PoP. It retries that PoP meanwhile. */
   #isRequestingFailover = false;
   #movedAt = -Infinity;
@@ -114,8 +116,15 @@ export class Steering {
     if (this.#state !== 'idle' && (hasLapsed || now - this.#mediaActiveAt >= IDLE_TIMEOUT_MS)) {
       this.#endAdmission('idle');
     }
-    if (this.#state === 'resuming' && this.connection.isUnreachable && this.#fallbacks.length > 0 && now < this.grant.idleUntil) {
+    if (this.#state !== 'resuming' || !this.connection.isUnreachable || now >= this.grant.idleUntil) {
+      return;
+    }
+    if (this.#fallbacks.length > 0) {
       this.#arriveUnasked(now, this.#fallbacks[0]);
+    } else if (this.#previous && now - this.#previous.answeredAt < IDLE_TIMEOUT_MS) {
+      // That PoP still counts the player, so this is no arrival.
+      this.#unansweredAdmissionAt = Infinity;
+      this.#arriveUnasked(now, this.#previous.pathway, this.#previous.answeredAt);
     }
   }
 
@@ -169,6 +178,7 @@ export class Steering {
     this.#answeredAt = Math.max(this.#answeredAt, sentAt);
     if (sentAt >= this.#unansweredAdmissionAt) {
       this.#unansweredAdmissionAt = Infinity;
+      this.#previous = undefined;
     }
   }
 
@@ -226,6 +236,10 @@ export class Steering {
     if (directive['X-GRANT']) {
       this.grant.renew(performance.now(), sentAt, directive['X-GRANT'], directive['X-BUCKET-MS']);
     }
+    if (isArrival && this.#selectPathway(directive) !== this.pathway) {
+      const mayReturn = directive['X-PREVIOUS'] === this.pathway && this.#unansweredAdmissionAt === Infinity;
+      this.#previous = mayReturn ? {pathway: this.pathway, answeredAt: this.#answeredAt} : undefined;
+    }
     if (isArrival) {
       this.#state = 'active';
       this.#movedAt = performance.now();
@@ -249,13 +263,15 @@ export class Steering {
    * Leaves the admission to the gate of pathway, or goes without one in shadow mode. Only the floor is paid for there.
    * @param {number} now
    * @param {string} pathway
+   * @param {number} [answeredAt] The time from which the PoP counts the player as idle.
    */
-  #arriveUnasked(now, pathway) {
+  #arriveUnasked(now, pathway, answeredAt = now) {
     this.#state = 'active';
     this.#isRequestingFailover = false;
     this.pathway = pathway;
     this.#movedAt = now;
-    this.#answeredAt = now;
+    this.#answeredAt = answeredAt;
+    this.#previous = undefined;
     this.grant.fallToFloor();
     // The reply to an earlier report would name the previous pathway, and be taken for a move back.
     this.connection.suspend();
@@ -281,6 +297,7 @@ export class Steering {
     if (sleepMs >= MIN_SLEEP_MS) {
       this.#answeredAt -= sleepMs;
       this.#unansweredAdmissionAt -= sleepMs;
+      this.#previous = undefined;
       this.grant.shortenSteps(sleepMs);
     }
   }

@@ -3,6 +3,8 @@ export interface Options {
   ceilingKbps?: number;
   /** Called after each steering reply and each step of the ceiling. */
   onChange?: (status: Status) => void;
+  /** Called if the player downloads a session's media without the module. By default, the error is thrown as an uncaught one. */
+  onError?: (error: Error) => void;
   /** False keeps the playback rate at 1 on a low buffer. */
   slowPlayback?: boolean;
 }
@@ -71,6 +73,7 @@ export interface Directive {
   'X-BUCKET-MS': number;
   'X-ADMITTED'?: boolean;
   'X-FALLBACKS'?: string[];
+  'X-PREVIOUS'?: string;
   'X-MODE'?: 'undirected' | 'shadow';
   'X-SEQUENCE': number;
   'X-REPORT': number;

@@ -60,6 +60,10 @@ export const actions = {
     page.player.getNetworkingEngine().clearAllResponseFilters();
     await page.player.load((await createSession(page)).url);
   },
+  async 'late adapter call'({player, video, settings}) {
+    const steer = await import(`${(await requestPlayback(settings)).edge_url}/v1/player.js`);
+    steer[{'hls.js': 'steerHlsJs', 'dash.js': 'steerDashJs'}[settings.kind] ?? 'steerShaka'](player, video);
+  },
   async 'second adapter call'(page) {
     const {player, video, settings} = page;
     const {playback, url} = await createSession(page);

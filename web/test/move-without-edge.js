@@ -1,4 +1,5 @@
 // Prints whether the module still requests a segment after a move to a PoP that fails for 3 s, if no edge answers after that move.
+// The move has no X-PREVIOUS, as if the previous PoP cost more.
 
 import {stdout} from 'node:process';
 import {mock} from 'node:test';

@@ -225,3 +225,42 @@ for (const isEdgeReachable of [true, false]) {
     assert.equal(request.transfers.length, 0);
   });
 }
+
+/**
+ * Moves a player to bravo, which answers nothing for 3 s, and ends all edges. It returns the request that is under way.
+ * @param {Environment} page
+ * @param {object} members Those of the move.
+ */
+async function failMoveWithoutEdge(page, members) {
+  const request = await page.startRequest({bitrateKbps: 500});
+  await page.advance(1000);
+  await page.answerPoll({'PATHWAY-PRIORITY': ['bravo', 'alpha'], ...members});
+  await failAttempts(page, request, 0, 3000, () => page.polls[page.polls.length - 1].reply({}, 503));
+  return request;
+}
+
+test('after a failed move with no edge, a player plays on at its previous PoP, at the floor', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await failMoveWithoutEdge(page, {'X-PREVIOUS': 'alpha'});
+  await page.advance(500);
+  assert.deepEqual(request.transfers.filter(({isCancelled}) => !isCancelled).map(({url}) => new URL(url).host), ['alpha.example']);
+  assert.equal(page.limitKbps, 500);
+  request.complete(1000);
+  await page.advance(9000);
+  assert.equal((await page.startRequest({bitrateKbps: 500})).transfers.length, 1);
+});
+
+test('a player that has returned to its previous PoP stops when that would count it as an arrival', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await failMoveWithoutEdge(page, {'X-PREVIOUS': 'alpha'});
+  await failAttempts(page, request, 0, 10_000);
+  const {length} = request.transfers;
+  await failAttempts(page, request, 0, 5000);
+  assert.equal(request.transfers.length, length);
+});
+
+test('a player does not return to a previous PoP that the move has not named', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await failMoveWithoutEdge(page, {});
+  assert.ok(request.transfers.slice(1).every(({url}) => url.startsWith('https://bravo')));
+});

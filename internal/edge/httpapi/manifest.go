@@ -53,7 +53,7 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 	if p.State.Kind == player.Module {
 		body = appendGrant(body, channel, p.State.Ceiling, origin)
 		body = strconv.AppendBool(append(body, `,"X-ADMITTED":`...), p.IsAdmitted)
-		body = c.appendFallbacks(body, p)
+		body = c.appendPrevious(c.appendFallbacks(body, p), p)
 		if c.topology.Deployment.Steering.Mode == config.ModeShadow && c.arePathwaysPaid(p) {
 			body = append(body, `,"X-MODE":"shadow"`...)
 		} else if p.IsUndirected {

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/promise"
 )
 
 // pathway is a PoP under its own name, or under that of its spare host name.
@@ -54,6 +55,17 @@ func (c *catalog) appendPriority(body []byte, p *polling.Poll, used pathway) []b
 	appendPathways(true, pops[1:])
 	freeCount = reservedCount
 	appendPathways(!used.isSpare, pops[:1])
+	return body
+}
+
+// appendPrevious appends the pathway from which a module player has just been moved, unless its floor costs more there.
+func (c *catalog) appendPrevious(body []byte, p *polling.Poll) []byte {
+	pops := c.topology.Pops
+	previous, listed := p.State.PreviousPath, p.Pathways.List()
+	hasMoved := p.RepliedAt-p.State.MovedAt < promise.IdleTimeoutMs && int(previous) < len(pops) && len(listed) > 0 && previous != listed[0]
+	if hasMoved && pops[previous].Price <= pops[listed[0]].Price {
+		body = append(append(body, `,"X-PREVIOUS":`...), c.quotedPopNames[previous]...)
+	}
 	return body
 }
 

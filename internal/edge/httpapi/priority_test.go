@@ -43,3 +43,13 @@ func TestModuleFallbacksHaveAnAdmissionGateAndNoHigherPrice(t *testing.T) {
 	pops[popB].Price++
 	expectFallbacks(`["cdn-a"]`)
 }
+
+func TestMoveNamesThePreviousPathwayUnlessThatCostsMore(t *testing.T) {
+	current := newFixture(t).server.getCatalog()
+	var poll polling.Poll
+	poll.Pathways.Add(popB)
+	poll.State.PreviousPath = popA
+	expectEqual(t, "member", string(current.appendPrevious(nil, &poll)), `,"X-PREVIOUS":"cdn-a"`)
+	current.topology.Pops[popA].Price++
+	expectEqual(t, "member for a costlier PoP", string(current.appendPrevious(nil, &poll)), "")
+}

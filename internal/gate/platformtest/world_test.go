@@ -217,7 +217,10 @@ func (p *pop) checkCommonBehavior(t *testing.T) {
 		t.Errorf("%d grant requests, expected at most the first and one renewal", count)
 	}
 	v.token = v.session + "forged"
-	v.expectEqual("status with a forged token", v.get("/live/300/1.m4s").status, http.StatusForbidden)
+	refusal := v.get("/live/300/1.m4s")
+	v.expectEqual("status with a forged token", refusal.status, http.StatusForbidden)
+	v.expectEqual("mark of a refusal", refusal.header.Get("Steer-Refusal"), "true")
+	v.expectEqual("a page can read that mark", strings.Contains(refusal.header.Get("Access-Control-Expose-Headers"), "Steer-Refusal"), true)
 	p.checkGreedyClient(t)
 }
 

@@ -4,6 +4,8 @@ package demo
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -57,6 +59,63 @@ func TestModuleStaysAttachedThroughNewLoads(t *testing.T) {
 			t.Errorf("after the action %q, %v has the fatal errors %q", actions[player], specifications[player], status.FatalErrors)
 		}
 	}
+}
+
+// Shaka Player with DASH is left out, because the module takes it over at the next MPD.
+func TestModuleReportsThatItWasAddedTooLate(t *testing.T) {
+	t.Parallel()
+	h := startService(t, []string{"r1"})
+	var specifications []browser.Specification
+	for _, kind := range []string{"hls.js", "dash.js", "shaka-hls"} {
+		specifications = append(specifications, browser.Specification{Kind: kind, Region: "r1", WithoutModule: true})
+	}
+	h.startPlayers(specifications)
+	h.waitForPlayback(segmentSeconds * time.Second)
+	h.runScript(`addEventListener('error', ({message}) => message.includes('does not control') && (window.hasModuleError = true));
+		runAction('late adapter call')`)
+	h.waitForPlayers(phaseTimeout, "gets an error from the module", func(player int) bool { return h.players[player].RunScript("hasModuleError") == nil })
+}
+
+func TestModuleReportsThe429OfACDNButNotThatOfAGate(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.Header().Set("Access-Control-Expose-Headers", "Steer-Refusal")
+		if request.URL.Path == "/gate" {
+			writer.Header().Set("Steer-Refusal", "true")
+		}
+		writer.WriteHeader(http.StatusTooManyRequests)
+	}))
+	defer server.Close()
+	h := startService(t, []string{"r1"})
+	h.startPlayers(listModulePlayers(browser.Specification{Region: "r1"}))
+	h.waitForPlayback(segmentSeconds * time.Second)
+	// The next request for a segment goes to refusalUrl. A report with an error sets hasReportedError.
+	h.runScript(`const inspect = (text) => /(^|,|\s)ec=/.test(decodeURIComponent(text).replace('CMCD=', ',')) && (window.hasReportedError = true);
+		const redirect = (url) => {
+			inspect(String(url));
+			const target = /\.m4s/.test(url) && window.refusalUrl;
+			window.segmentCount += /\.m4s/.test(url);
+			window.refusalUrl = target ? '' : window.refusalUrl;
+			return target || url;
+		};
+		const {fetch} = window, {open} = XMLHttpRequest.prototype, {send} = WebSocket.prototype;
+		window.fetch = (url, options) => url instanceof Request ? fetch(new Request(redirect(url.url), url), options) : fetch(redirect(url), options);
+		XMLHttpRequest.prototype.open = function (method, url) { open.call(this, method, redirect(url), true); };
+		window.shaka?.net.NetworkingEngine.registerScheme('http', (url, ...rest) => shaka.net.HttpFetchPlugin.parse(redirect(url), ...rest), 3, true);
+		WebSocket.prototype.send = function (text) { inspect(text); send.call(this, text); }`)
+	waitForCondition := func(description, expression string) {
+		h.waitForPlayers(phaseTimeout, description, func(player int) bool { return h.players[player].RunScript("if (!("+expression+")) throw 0") == nil })
+	}
+	// Another request can fail meanwhile, so one refusal without a report is enough.
+	for range 3 {
+		h.runScript(fmt.Sprintf("Object.assign(window, {segmentCount: 0, hasReportedError: false, refusalUrl: %q})", server.URL+"/gate"))
+		waitForCondition("plays on after the gate's 429", "segmentCount >= 4")
+		h.runScript("window.hasOmittedRefusal ||= !hasReportedError")
+	}
+	h.runScript(`if (!hasOmittedRefusal) throw new Error("each 429 of the gate was reported as an error")`)
+	h.runScript(fmt.Sprintf("Object.assign(window, {hasReportedError: false, refusalUrl: %q})", server.URL+"/cdn"))
+	waitForCondition("reports the CDN's 429", "window.hasReportedError")
 }
 
 func TestRequestFiltersSeeThePathwayOfEachAttempt(t *testing.T) {

@@ -1,0 +1,54 @@
+// Tests the adapter for Shaka Player against a model of its networking engine.
+
+import assert from 'node:assert/strict';
+import {test} from 'node:test';
+import {steerShaka} from '../player/shaka.js';
+import {buildPlaylist, Environment, MANIFEST_URL} from './environment.js';
+
+const PLAYLIST = buildPlaylist('https://edge.example/v1/steer?token=T') +
+  '#EXT-X-STREAM-INF:BANDWIDTH=500000,PATHWAY-ID="charlie"\nhttps://charlie.example/s/T/live/media_0.m3u8\n';
+
+/**
+ * Returns an engine class that adds each request for a segment to sent, and never answers it.
+ * @param {any[]} sent
+ */
+function createEngineClass(sent) {
+  /** @type {Record<string, Function>} */
+  const plugins = {
+    https(/** @type {string} */ uri, /** @type {any} */ request) {
+      return uri === MANIFEST_URL ? {promise: Promise.resolve({uri, data: new TextEncoder().encode(PLAYLIST)})} : {promise: new Promise(() => sent.push(request))};
+    },
+  };
+  return class {
+    static registerScheme = (/** @type {string} */ scheme, /** @type {Function} */ plugin) => (plugins[scheme] = plugin);
+    /** @type {Function | undefined} */
+    filter;
+
+    configure() {}
+
+    request(/** @type {number} */ type, /** @type {any} */ request) {
+      const plugin = plugins[request.uris[0].split(':')[0]];
+      return {promise: Promise.resolve().then(() => this.filter?.(request)).then(() => plugin(request.uris[0], request, type).promise), abort() {}};
+    }
+  };
+}
+
+test('a header that a filter has set for one PoP goes to no other', async (context) => {
+  const page = new Environment(context);
+  Object.assign(globalThis, {document: {baseURI: MANIFEST_URL}});
+  /** @type {any[]} */
+  const sent = [];
+  const engine = new (createEngineClass(sent))();
+  engine.filter = (/** @type {any} */ {headers, uris}) => (headers[new URL(uris[0]).host] = 'key');
+  steerShaka({
+    getConfiguration: () => ({abr: {restrictions: {maxBandwidth: Infinity}}}), getNetworkingEngine: () => engine, getAssetUri: () => MANIFEST_URL,
+    getVariantTracks: () => [], getLoadMode: () => 0, getAdManager() {}, configure() {}, addEventListener() {},
+  }, page.video);
+  await engine.request(0, {uris: [MANIFEST_URL], headers: {}}).promise;
+  /** @type {any} */ (engine).request(1, {uris: ['https://alpha.example/s/T/live/init.mp4'], headers: {}}, {type: 0});
+  for (const pathway of ['alpha', 'bravo', 'charlie']) {
+    await page.advance(pathway === 'alpha' ? 0 : 1500);
+    await page.answerPoll({'X-ADMITTED': true, 'PATHWAY-PRIORITY': [pathway]});
+  }
+  assert.deepEqual(sent.map(({headers}) => Object.keys(headers)), [['alpha.example'], ['bravo.example'], ['charlie.example']]);
+});
