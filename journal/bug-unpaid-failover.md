@@ -9,7 +9,8 @@ segments pass, at the rate that the reservation pays for, because Shaka Player t
 compares the price with that of the token's first PoP, which may no longer be the session's.
 
 Open: one token at several gates gets the floor from each until a renewal has forked it. While no edge answers, gates cannot tell that from a
-failover, which must be served. [gate.md](gate.md) has the options.
+failover, which must be served: a gate gets the same requests in both cases, and nothing from the other gate. So it must stall the failover or serve the second
+client, unless a floor is reserved for each gate beforehand. [gate.md](gate.md) has the options.
 
 **Cost.** Such a failover waits for the player's next poll, or 0.5 s for a passive player. Without an edge it is refused.
 
