@@ -41,6 +41,9 @@ func TestPatternsOfCommonNames(t *testing.T) {
 		{"sport-2_R.m3u8", "media/sport-2_R_N.ts", "media/sport-2_R_*.ts"},
 		{"vR/index.m3u8", "203006011200-N.ts", "vR/*-*.ts"},
 		{"vR.m3u8", "2030/06/01/R-N.ts", "*/*/*/R-*.ts"},
+		{"vR/match_20300601.m3u8", "match_20300601_N.ts", "vR/match_*_*.ts"},
+		{"vR/match_2030-06-01.m3u8", "match_2030-06-01_N.ts", "vR/match_*-*-*_*.ts"},
+		{"match_20300601/vR.m3u8", "match_20300601_R_N.ts", "match_20300601/match_*_R_*.ts"},
 		{"vR.m3u8", "vR_190000000R_N.ts", "vR_*_*.ts"},
 	} {
 		fill := func(text string, rendition, number int) string {
@@ -225,6 +228,19 @@ func TestOneLongSegmentDoesNotRaiseTheUsualSize(t *testing.T) {
 		require.NoError(t, err)
 		if actual, expected := entry.Ladders[0][0].SegmentBytes, computeBytes(300, test.expectedSeconds); actual != expected {
 			t.Errorf("case %d has segment_bytes %d, expected %d", index, actual, expected)
+		}
+	}
+}
+
+func TestSubstitutionNeedsEqualNumbersInAllNames(t *testing.T) {
+	for highPrefix, isAccepted := range map[string]bool{"1799472000_": true, "1799472003_": false} {
+		root := newRoot("#EXTM3U\n" + formatVariants("", "low/a.m3u8", "high/a.m3u8"))
+		for directory, prefix := range map[string]string{"low/": "1799472000_", "high/": highPrefix} {
+			addPlaylist(root, directory+"a.m3u8", prefix+"7.m4s", prefix+"8.m4s")
+			root["ch1/"+directory+prefix+"8.m4s"] = &fstest.MapFile{Data: []byte("\x00\x00\x00\x0emdat\x00\x00\x00\x02\x67\x42")}
+		}
+		if _, err := readStream(t, root).CheckSegments(); (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "numbers") {
+			t.Errorf("the error for the prefix %s is %v", highPrefix, err)
 		}
 	}
 }

@@ -16,6 +16,8 @@ var (
 	numberPattern = regexp.MustCompile(`[0-9]+`)
 	// timestampPattern matches a number that starts with a date, and a Unix time in seconds or milliseconds.
 	timestampPattern = regexp.MustCompile(`^(20[0-9]{2}(0[1-9]|1[0-2])[0-3][0-9]+|[12][0-9]{9}([0-9]{3})?)$`)
+	// datePattern matches a date, with or without separators, and the digits that follow it.
+	datePattern = regexp.MustCompile(`20[0-9]{2}[-_./]?(0[1-9]|1[0-2])[-_./]?[0-3][0-9]+`)
 	// labelPattern matches the word before a number.
 	labelPattern = regexp.MustCompile(`[A-Za-z]+[-_]?$`)
 )
@@ -43,15 +45,18 @@ func (t template) hasNumber(other template, index int) bool {
 }
 
 // formatPattern replaces each number for which isVariable holds with a wildcard. It keeps a number that one of namePaths
-// also has, after the same word or the same start, because that names the channel or the rendition.
+// also has, after the same word or the same start, because that names the channel or the rendition. A date is kept only
+// in their directories: elsewhere it changes at midnight.
 func (t template) formatPattern(isVariable func(index int) bool, namePaths ...string) string {
 	pattern := t.literals[0]
 	for index, number := range t.numbers {
-		name := "^" + regexp.QuoteMeta(pattern)
-		if label := labelPattern.FindString(t.literals[index]); label != "" {
-			name = label
+		label := labelPattern.FindString(t.literals[index])
+		hasStart := regexp.MustCompile("^" + regexp.QuoteMeta(pattern+number) + "([^0-9]|$)").MatchString
+		hasLabel := regexp.MustCompile(regexp.QuoteMeta(label+number) + "([^0-9]|$)").MatchString
+		isName := func(namePath string) bool {
+			directory, file := path.Split(namePath)
+			return hasStart(directory+datePattern.ReplaceAllString(file, "/")) || label != "" && hasLabel(datePattern.ReplaceAllString(namePath, "/"))
 		}
-		isName := regexp.MustCompile(name + regexp.QuoteMeta(number) + "([^0-9]|$)").MatchString
 		if isVariable(index) && !slices.ContainsFunc(namePaths, isName) {
 			number = gate.Wildcard
 		}

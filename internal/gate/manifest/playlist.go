@@ -159,6 +159,7 @@ func (s *Stream) readMediaPlaylists(renditions []Rendition) error {
 		track.Init = initPatterns[index]
 		track.Segments = segmentPatterns[index]
 		track.Parts = partPatterns[index]
+		renditions[index].segmentPaths = segments[index]
 	}
 	return nil
 }

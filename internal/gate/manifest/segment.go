@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
+
+	"kiwara.example/steer/internal/gate"
 )
 
 const (
@@ -34,6 +37,9 @@ func (s *Stream) CheckSegments() (hasParameterSets bool, err error) {
 			if rendition.hasByteRanges || rendition.Track.Parts != "" {
 				return false, errors.New("the stream has byte ranges or parts, which cannot be exchanged one by one")
 			}
+			if err := checkSharedNumbers(ladder[0], rendition); err != nil {
+				return false, err
+			}
 			data, err := s.readSample(rendition.samplePath)
 			if err != nil {
 				return false, err
@@ -55,6 +61,30 @@ func (s *Stream) CheckSegments() (hasParameterSets bool, err error) {
 		}
 	}
 	return hasParameterSets, nil
+}
+
+// checkSharedNumbers returns an error unless two playlists list a segment with the same values of their patterns' wildcards,
+// by which the gate finds a substitute.
+func checkSharedNumbers(first, second Rendition) error {
+	listNumbers := func(rendition Rendition) (numbers []string) {
+		pattern := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(rendition.Track.Segments), `\`+gate.Wildcard, "([0-9]+)") + "$")
+		for _, segmentPath := range rendition.segmentPaths {
+			if match := pattern.FindStringSubmatch(segmentPath); match != nil {
+				numbers = append(numbers, strings.Join(match[1:], " "))
+			}
+		}
+		return slices.Sorted(slices.Values(numbers))
+	}
+	firstNumbers := listNumbers(first)
+	isShared := func(numbers string) bool {
+		_, found := slices.BinarySearch(firstNumbers, numbers)
+		return found
+	}
+	if len(firstNumbers) == 0 || slices.ContainsFunc(listNumbers(second), isShared) {
+		return nil
+	}
+	return fmt.Errorf("%s and %s list no segment with the same numbers in its name, such as a start time, so the gate would find no substitute",
+		first.Track.Playlist, second.Track.Playlist)
 }
 
 // readSample returns the start of a file that matches pattern.

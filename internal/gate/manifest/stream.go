@@ -73,6 +73,8 @@ type Rendition struct {
 	keyID string
 	// playlistKbps is the bitrate at which a player reloads the media playlist.
 	playlistKbps int64
+	// segmentPaths are the segments that the media playlist lists.
+	segmentPaths []string
 	// segmentSeconds has the duration of each listed segment. Track.SegmentBytes is for the longest.
 	segmentSeconds []float64
 }
