@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 // therefore read only in a way that such text cannot alter, and is invalid if there is none.
 
 const commonLogTimeLayout = "02/Jan/2006:15:04:05 -0700"
+
+// requestLineEndPattern matches the last word of a quoted request line.
+var requestLineEndPattern = regexp.MustCompile(`^HTTP/[0-9.]+"$`)
 
 // escapeStyle is how a quoted column holds a quotation mark.
 type escapeStyle int
@@ -102,7 +106,7 @@ func (p *Parser) splitAtEverySeparator(line []byte) {
 // that follows the time.
 func (p *Parser) findCommonLogTime(line []byte) (index, offset int) {
 	index = slices.Index(p.columns, timeField)
-	if p.separator != ' ' || index <= 0 || index+1 == len(p.columns) || p.columns[index+1] != urlField {
+	if p.separator != ' ' || line[0] == '"' || index <= 0 || index+1 == len(p.columns) || p.columns[index+1] != urlField {
 		return 0, 0
 	}
 	end := bytes.Index(line, []byte(`] "`))
@@ -155,31 +159,39 @@ func (p *Parser) splitQuoted(text []byte, firstIndex int, style escapeStyle) (is
 // hasOtherTail reports whether the columns of tail can start at another offset of text than tailStart, after at least
 // precedingCount separators. If a viewer has shifted them, the true ones do.
 func (p *Parser) hasOtherTail(text []byte, precedingCount int, tail []field, tailStart int, style escapeStyle) bool {
+	styles := []escapeStyle{style}
+	if style == literalQuotes {
+		// The log may quote after all.
+		styles = []escapeStyle{literalQuotes, doubledQuotes, backslashEscapes}
+	}
 	for offset, character := range text {
 		if character != p.separator {
 			continue
 		}
 		precedingCount--
-		if precedingCount <= 0 && offset+1 != tailStart && p.canStartWith(text[offset+1:], tail, style) {
-			return true
+		if precedingCount > 0 || offset+1 == tailStart {
+			continue
+		}
+		for _, otherStyle := range styles {
+			// A column that is malformed in the only style that is tried may be valid in another.
+			if canStart, isMalformed := p.canStartWith(text[offset+1:], tail, otherStyle); canStart || isMalformed && len(styles) == 1 {
+				return true
+			}
 		}
 	}
 	return false
 }
 
 // canStartWith reports whether a server can have written the start of text as columns.
-func (p *Parser) canStartWith(text []byte, columns []field, style escapeStyle) bool {
+func (p *Parser) canStartWith(text []byte, columns []field, style escapeStyle) (canStart, isMalformed bool) {
 	for index, f := range columns {
 		value, length := p.cutColumn(text, f, style)
-		if length < 0 {
-			return true
-		}
-		if !isPlausibleValue(f, value) || length == len(text) && index+1 < len(columns) {
-			return false
+		if length < 0 || !isPlausibleValue(f, value) || length == len(text) && index+1 < len(columns) {
+			return false, length < 0
 		}
 		text = text[min(length+1, len(text)):]
 	}
-	return true
+	return true, false
 }
 
 // isPlausibleValue reports whether a server can log value for f.
@@ -194,8 +206,12 @@ func isPlausibleValue(f field, value []byte) bool {
 		return isInteger && number < 1000
 	case bytesField, overheadBytesField:
 		return isInteger
+	case timeField:
+		_, err := parseTime(nil, value)
+		_, timeOfDayErr := time.Parse(time.TimeOnly, string(value))
+		return err == nil || timeOfDayErr == nil
 	case urlField:
-		return err != nil
+		return err != nil && !requestLineEndPattern.Match(value)
 	default:
 		return true
 	}

@@ -82,6 +82,27 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 	}
 }
 
+func TestOrdinaryRowsWithQuotedColumnsAreRead(t *testing.T) {
+	const request = `"GET /s/token/a HTTP/1.1" 200 5`
+	const unnamed = ` "-" "Mozilla/5.0 (X11)"`
+	timestamp := "[" + trueTime.Time().Format(commonLogTimeLayout) + "] "
+	for columns, line := range map[string]string{
+		"addresses site ts uri code size": `"192.0.2.1, 192.0.2.2" east ` + timestamp + request,
+		"site client ts uri code size":    `"east" 192.0.2.1 ` + timestamp + request + unnamed,
+		"site - user ts uri code size":    `east "-" "-" ` + timestamp + request + unnamed,
+		"client - user ts uri code size":  `192.0.2.1 "-" "-" ` + timestamp + request + unnamed,
+		"ts client site uri code size":    timestamp + "192.0.2.1 east " + request + unnamed,
+	} {
+		format := newColumnFormat(" ", columns)
+		format.Fields["pop"] = "site"
+		var request Request
+		err := NewParser(format).ParseLine([]byte(line), &request)
+		if err != nil || request.ByteCount != trueByteCount || string(request.Pop) != "east" && strings.Contains(columns, "site") {
+			t.Errorf("line %s gives the PoP %q, %d bytes and error %v", line, request.Pop, request.ByteCount, err)
+		}
+	}
+}
+
 func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
 	for _, test := range []struct{ separator, columns, line, expected string }{
 		{"\t", "client ts uri size query", "\t1799377000\t/s/token/a\t5\t", "5"},
