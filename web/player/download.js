@@ -3,8 +3,9 @@
 const RETRY_DELAY_MS = 500;
 // A 4xx status that persists is about the resource, such as an expired segment. Only the player can resolve that.
 const MAX_CLIENT_ERROR_COUNT = 3;
-// These can also be about the PoP, as after a wrong signing key or firewall rule, so they leave time for a move.
-const REFUSAL_STATUSES = [401, 403];
+// These can also be about the PoP, as after a wrong signing key or firewall rule, so they leave time for a move, unless another
+// request succeeds meanwhile.
+export const REFUSAL_STATUSES = [401, 403];
 const MISSING_STATUSES = [404, 410];
 const TRANSIENT_CLIENT_STATUSES = [408, 429];
 // The retries of a resource that fails while others are served, or that is refused. Playback can do without the type 'other'.
@@ -69,10 +70,12 @@ export class Download {
    * @param {number} now
    * @param {number} status 0 for a network error or a timeout.
    * @param {number} completedAt The time at which the session last completed a download from a pathway.
+   * @param {number} refusedSince The time of the first refusal of this type of request since its last success.
    */
-  scheduleRetry(now, status, completedAt) {
+  scheduleRetry(now, status, completedAt, refusedSince) {
     const isOther = this.request.type === 'other';
-    const isRefusal = REFUSAL_STATUSES.includes(status);
+    // An origin such as S3 answers 403 for a missing file.
+    const isRefusal = REFUSAL_STATUSES.includes(status) && completedAt <= refusedSince;
     const isClientError = status >= 400 && status < 500 && !isRefusal && !TRANSIENT_CLIENT_STATUSES.includes(status);
     if (!this.resource || (isClientError && isOther)) {
       return false;

@@ -35,6 +35,7 @@ export function steerHlsJs(hls, video, options = {}) {
       },
     });
   }
+  limitLevelsAfterErrors(hls, () => limitKbps);
   /** @type {any} */
   const config = hls.config;
   for (const option of ['loader', 'pLoader', 'fLoader']) {
@@ -72,6 +73,33 @@ function limitLevel(hls, index, limitKbps) {
   const candidates = listCompatibleLevels(hls, levels[index]).sort((first, second) => second.bitrate - first.bitrate);
   const best = candidates.find((level) => level.bitrate / 1000 <= limitKbps && levels.indexOf(level) < index);
   return levels.indexOf(best ?? candidates[candidates.length - 1]);
+}
+
+/**
+ * Lowers maxAutoLevel to the limit while hls.js handles an error. It skips a missing segment only after each level up to
+ * that has failed, and would wait without end for one that the limit never lets it try.
+ * @param {Hls} hls
+ * @param {() => number} getLimitKbps
+ */
+function limitLevelsAfterErrors(hls, getLimitKbps) {
+  const prototype = Object.getPrototypeOf(hls);
+  const trigger = hls.trigger.bind(hls);
+  let isHandlingError = false;
+  Object.defineProperty(hls, 'maxAutoLevel', {
+    get() {
+      const index = Reflect.get(prototype, 'maxAutoLevel', hls);
+      return isHandlingError ? limitLevel(hls, index, getLimitKbps()) : index;
+    },
+  });
+  hls.trigger = (event, data) => {
+    const wasHandlingError = isHandlingError;
+    isHandlingError = event === getEvents(hls).ERROR;
+    try {
+      return trigger(event, data);
+    } finally {
+      isHandlingError = wasHandlingError;
+    }
+  };
 }
 
 /**

@@ -1,7 +1,7 @@
 // Supervises a player's requests: it starts, retries, moves and abandons them.
 
 import {Attempt} from './attempt.js';
-import {Download} from './download.js';
+import {Download, REFUSAL_STATUSES} from './download.js';
 import {BitrateLimiter} from './limiter.js';
 import {LOW_BUFFER_MS, Playback} from './playback.js';
 import {Measurements} from './report.js';
@@ -30,6 +30,8 @@ export class Session {
   #sizesByType = new Map();
   /** @type {Map<string, number>} The time of the first request of each type that has failed since the last success or move. */
   #failingSinceByType = new Map();
+  /** @type {Map<string, number>} The time of the first refusal of each type since its last success. */
+  #refusedSinceByType = new Map();
   #completedAt = -Infinity;
   #expiredAt = -Infinity;
   /** Whether a media request has been sent since the last admission or move. */
@@ -164,6 +166,7 @@ export class Session {
     this.#recordAnswer(download);
     if (download.resource) {
       this.#completedAt = now;
+      this.#refusedSinceByType.delete(download.request.type);
       this.#sizesByType.set(download.request.type, download.attempt?.loadedBytes ?? 0);
       if (this.#failingSinceByType.delete(download.request.type) || download.isMedia) {
         this.#steering?.cancelFailover();
@@ -198,7 +201,11 @@ export class Session {
       this.#steering?.connection.requestUrgentReport();
       this.#scheduleUpdate();
     }
-    const isRetried = !this.#steering?.isRefused && download.scheduleRetry(now, status, this.#completedAt);
+    const refusedSince = this.#refusedSinceByType.get(download.request.type) ?? Infinity;
+    if (download.resource && REFUSAL_STATUSES.includes(status)) {
+      this.#refusedSinceByType.set(download.request.type, Math.min(refusedSince, now));
+    }
+    const isRetried = !this.#steering?.isRefused && download.scheduleRetry(now, status, this.#completedAt, refusedSince);
     if (download.isMissingSegment(status) && now - download.requestedAt >= MIN_EXPIRY_AGE_MS) {
       this.#expiredAt = now;
     }

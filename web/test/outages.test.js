@@ -264,3 +264,11 @@ test('a player does not return to a previous PoP that the move has not named', a
   const request = await failMoveWithoutEdge(page, {});
   assert.ok(request.transfers.slice(1).every(({url}) => url.startsWith('https://bravo')));
 });
+
+test('a 403 goes to the player like a 404 once other requests have succeeded after it', async (context) => {
+  const page = await startSteeredSession(context);
+  const completePlaylist = async () => (await page.startRequest(PLAYLIST)).complete(100);
+  const isRetried = await failAttempts(page, await page.startRequest({bitrateKbps: 500}), 403, 10_000, completePlaylist);
+  assert.deepEqual([isRetried, page.now], [false, 2000]);
+  assert.equal(await failAttempts(page, await page.startRequest({bitrateKbps: 500}), 403, 1500), false, "the player's own retry");
+});

@@ -3,6 +3,7 @@
 package demo
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -112,4 +113,26 @@ func (h *harness) listRequestedRungs(player int, since time.Time) (rungs []int) 
 		}
 	}
 	return rungs
+}
+
+func TestHlsJsSkipsAMissingSegmentBelowItsTopRendition(t *testing.T) {
+	t.Parallel()
+	// Each level and pathway gets three attempts. A player that does not skip the segment makes three each second until that expires.
+	const maxAttemptCount = 18
+	h := startService(t, []string{"r1"})
+	h.addOverride(admin.OverrideRequest{Kind: "limit", CeilingKbps: uint32(LadderKbps[0])})
+	time.Sleep(overrideDelay)
+	h.startPlayers([]browser.Specification{{Kind: "hls.js", Region: "r1"}})
+	h.waitForPlayback(segmentSeconds * time.Second)
+	h.runScript(`window.attemptCount = 0;
+		const {open} = XMLHttpRequest.prototype;
+		let missingName;
+		XMLHttpRequest.prototype.open = function (method, url) {
+			missingName ??= /segment-0-\d+\.m4s/.exec(url)?.[0];
+			const isMissing = missingName && url.includes(missingName);
+			window.attemptCount += isMissing ? 1 : 0;
+			open.call(this, method, isMissing ? url.replace(missingName, 'missing.m4s') : url, true);
+		}`)
+	h.waitForPlayback(8 * segmentSeconds * time.Second)
+	h.runScript(fmt.Sprintf("if (attemptCount === 0 || attemptCount > %d) throw new Error(attemptCount + ' attempts for the missing segment')", maxAttemptCount))
 }
