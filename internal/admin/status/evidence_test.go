@@ -156,3 +156,17 @@ func TestForecastExcludesUnconfirmedChargesUpToTheWindowBoundary(t *testing.T) {
 		}
 	}
 }
+
+func TestLedgerThatMissedAnOutageOfADrainedPopAdoptsItsSeverity(t *testing.T) {
+	f := newPopFixture(t)
+	f.isDown = true
+	f.playSeconds(20)
+	f.drainPop(t)
+	peerFinding := listFindings(f.playSeconds(20), kindPopSilent)[0]
+	f.monitor = Monitor{}
+	cluster := f.playSeconds(20)
+	requireOpenSeverity(t, cluster, kindPopSilent, Notice)
+	peerFinding.UnconfirmedSince = cluster.Time
+	f.monitor.RestoreFindings(cluster.Time, []Finding{peerFinding})
+	requireOpenSeverity(t, f.playSeconds(60), kindPopSilent, Critical)
+}

@@ -184,6 +184,10 @@ func (m *Monitor) RestoreFindings(now time.Time, findings []Finding) {
 		}
 		own := &m.findings[index]
 		own.Since = restored.Since
+		// The monitor has missed that a PoP fell silent before its drain. Its other members are silent as planned.
+		if own.Kind == kindPopSilent && own.Severity == Notice {
+			own.Severity, own.Members = restored.Severity, nil
+		}
 		own.Members = slices.DeleteFunc(slices.Clone(own.Members), func(member Member) bool { return restored.findMember(member.Name) != nil })
 		own.Members = append(own.Members, restored.Members...)
 	}
