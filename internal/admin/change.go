@@ -41,10 +41,21 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 	}
 	var base *settings.Settings
 	var now clock.Millis
+	var unreportedEdges []string
+	var staleErr error
 	s.host.Do(func(instant clock.Millis, n *node.Node) {
 		now = instant
 		base = getLedger(n).GetHistory().GetCurrent()
+		unreportedEdges = getLedger(n).ListUnreportedEdges(now)
+		// An edge may have reported since the wait.
+		staleErr = getLedger(n).RequireCurrentSettings(now)
 	})
+	if staleErr != nil {
+		return nil, huma.Error503ServiceUnavailable("nothing was changed, because " + staleErr.Error())
+	}
+	if len(unreportedEdges) > 0 {
+		edit = restrictToNodes(edit, unreportedEdges)
+	}
 	if change.IfVersion != 0 && !base.IsEquivalentTo(change.IfVersion) {
 		return nil, huma.Error409Conflict(fmt.Sprintf("nothing was changed, because the newest settings version is %d, not %d; check the settings history",
 			base.Version, change.IfVersion))
@@ -80,6 +91,20 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 			"source_address", encoded.SourceAddress, "reason", change.Reason, "changes", encoded.Changes)
 	}
 	return result, nil
+}
+
+// restrictToNodes keeps edit from replacing the settings that unreportedEdges may hold. The operator can still remove those edges.
+func restrictToNodes(edit func(*settings.Draft) error, unreportedEdges []string) func(*settings.Draft) error {
+	return func(draft *settings.Draft) error {
+		if err := edit(draft); err != nil {
+			return err
+		}
+		if isKept, err := draft.KeepRevision(); err != nil || isKept {
+			return err
+		}
+		return fmt.Errorf("nothing was changed, because the ledger is halted, and unreachable edges may hold settings that it has lost: %s; "+
+			"start them, or remove them by changing only the nodes in the output of steer settings show", config.FormatNames(unreportedEdges))
+	}
 }
 
 func buildVersion(ctx context.Context, base *settings.Settings, now clock.Millis, change Change, edit func(*settings.Draft) error,

@@ -31,6 +31,7 @@ func TestProceduresOnRealCluster(t *testing.T) {
 		{"LedgersRestartDuringAReplacement", checkLedgerReplacement},
 		{"ControllersAreRestoredToNewAddresses", checkControllerMove},
 		{"TheAuthorityRotatesUnderFaults", checkRotation},
+		{"AChangeAfterARestoreKeepsTheSettingsOfStoppedNodes", checkChangeAfterRestore},
 	} {
 		if !t.Run(step.name, func(t *testing.T) { step.run(&operator{t, o.cluster, o.deployment}) }) {
 			return
@@ -139,6 +140,45 @@ func checkControllerMove(o *operator) {
 	}
 	o.run("resume --reason test --timeout 60s")
 	o.waitForReplicas()
+}
+
+func checkChangeAfterRestore(o *operator) {
+	backup := filepath.Join(o.t.TempDir(), "backup")
+	o.run("backup " + o.cluster.GetDataDirectory("ledger-1") + " " + backup)
+	o.waitForCommand("drain", "alpha-north", "--reason", "test")
+	version := uint64(findFileOrigin(o.run("settings show")))
+	o.waitForStatus("the drain on every node", func(c *status.Cluster) bool {
+		return !slices.ContainsFunc(c.Nodes, func(n status.Node) bool { return n.SettingsVersion < version })
+	})
+	require.NoError(o.t, o.cluster.Terminate(config.Roles...))
+	for _, node := range o.deployment.Nodes {
+		if node.Role == config.RoleLedger {
+			require.NoError(o.t, os.RemoveAll(o.cluster.GetDataDirectory(node.Name)))
+			o.run(fmt.Sprintf("restore --name %s --data %s %s", node.Name, o.cluster.GetDataDirectory(node.Name), backup))
+			require.NoError(o.t, o.cluster.Start(node.Name))
+		}
+	}
+	launchertest.WaitUntil(o.t, "a limit is refused", func() bool {
+		output, err := o.tryCommand("limit", "*/*/mobile", "1100", "--reason", "test")
+		if err == nil {
+			o.t.Fatalf("a limit was committed before any edge had reported:\n%s", output)
+		}
+		return strings.Contains(output, "edge-1, edge-2")
+	})
+	shown, err := config.Parse("shown", []byte(o.run("settings show")))
+	require.NoError(o.t, err)
+	o.deployment = shown
+	o.findNode("edge-1").Site = "moved"
+	o.applyDeployment("nodes.edge-1.site")
+	for _, node := range o.deployment.Nodes {
+		if node.Role != config.RoleLedger {
+			require.NoError(o.t, o.cluster.Start(node.Name))
+		}
+	}
+	o.waitForReplicas()
+	o.waitForCommand("limit", "*/*/mobile", "1100", "--reason", "test")
+	o.run("overrides", "drain alpha-north", "limit */*/mobile")
+	o.run("settings show", "site: moved")
 }
 
 // checkRotation kills, restarts or pauses a seeded choice of nodes at each step, so that they miss it.

@@ -128,6 +128,19 @@ func (l *Ledger) RequireCurrentSettings(now clock.Millis) error {
 	return nil
 }
 
+// ListUnreportedEdges returns, while the ledger is halted, the edges that may hold settings that its log has lost.
+func (l *Ledger) ListUnreportedEdges(now clock.Millis) (names []string) {
+	if l.state.halt == nil {
+		return nil
+	}
+	for _, edge := range l.state.GetSettings().Topology.ListNodes(config.RoleEdge) {
+		if l.findRecentStatus(now, edge) == nil {
+			names = append(names, string(edge))
+		}
+	}
+	return names
+}
+
 // requireEdgesWithSettings also requires that every edge has the log's newest settings.
 func (l *Ledger) requireEdgesWithSettings(now clock.Millis) error {
 	if err := l.RequireCurrentSettings(now); err != nil {

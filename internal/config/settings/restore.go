@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -35,6 +36,25 @@ func (s *Settings) GetRevision() *message.Revision {
 func (s *Settings) LacksRevision(revision *message.Revision) bool {
 	own := s.GetRevision()
 	return revision.GetHistoryId() == own.HistoryId && revision.GetRank() > own.Rank
+}
+
+// KeepRevision makes the draft yield to any later revision that a node holds. It reports false, and does nothing, if the
+// draft changes more than the nodes, which is all that survives the recovery of that revision.
+func (d *Draft) KeepRevision() (bool, error) {
+	others := *d.Deployment
+	base := d.base.Topology.Deployment
+	others.Nodes, others.ReplicaCount = base.Nodes, base.ReplicaCount
+	differences, err := d.listDifferences(base, &others)
+	changesSeats := slices.ContainsFunc(d.Deployment.Nodes, func(node config.Node) bool {
+		own := d.base.Topology.FindNode(topology.NodeID(node.Name))
+		return own != nil && own.PrepaidSeats != node.PrepaidSeats
+	})
+	changesOverrides := slices.ContainsFunc(d.next.Changes, func(change string) bool { return strings.HasPrefix(change, "override ") })
+	if err != nil || len(differences) > 0 || changesOverrides || changesSeats {
+		return false, err
+	}
+	d.next.Revision = d.base.GetRevision()
+	return true, nil
 }
 
 // BuildRestored returns the version that follows s, the last one in a backup. It has the nodes of file, and the entries
