@@ -12,6 +12,6 @@ continued from B's log, although only one of the real voters had lost its disk.
 **Failed attempt.** Waiting only if a voter had started empty costs less availability, but two old disks then did the same.
 
 **Cost.** After a restart of a majority of a group, it also waits while a quorum's worth of other controllers is down: two with three replicas, three with five. Most groups then have a dead member
-and wait anyway.
+and wait anyway. That guess was [wrong](bug-dead-non-members-stop-shard.md).
 
 **Test.** `TestFormerMembersOnOldOrEmptyDisksWaitForTheirSuccessors`.

@@ -141,6 +141,7 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	}
 	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
 	d.next.RemovedLedgers = d.listRemovedLedgers()
+	d.next.FormerHosts = d.listFormerHosts()
 	d.next.FormerBaseUrls = d.listFormerBaseURLs()
 	d.next.AgentRoleChanges = d.listRoleChanges()
 	d.next.DeploymentYaml = data

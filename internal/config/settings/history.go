@@ -62,6 +62,8 @@ func appendVersion(versions []*message.Settings, next *message.Settings) []*mess
 			all[index].Overrides = nil
 			all[index].FileCap = ""
 			all[index].ReplacedValues = nil
+			all[index].RemovedLedgers = nil
+			all[index].FormerHosts = nil
 		}
 	}
 	deploymentIndices = deploymentIndices[max(0, len(deploymentIndices)-retainedVersionCount):]

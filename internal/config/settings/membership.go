@@ -75,6 +75,40 @@ func (d *Draft) listRemovedLedgers() []string {
 	return names[max(0, len(names)-maxRemovedLedgerCount):]
 }
 
+// ListPossibleVoters returns, by shard, the controllers on which s or an earlier version has placed it.
+func (s *Settings) ListPossibleVoters() [][]topology.NodeID {
+	voters := make([][]topology.NodeID, len(s.Topology.Shards))
+	for id, shard := range s.Topology.Shards {
+		voters[id] = slices.Clone(shard.Replicas)
+	}
+	for _, hosts := range s.encoded.GetFormerHosts() {
+		for _, name := range hosts.Names {
+			if int(hosts.Shard) < len(voters) {
+				voters[hosts.Shard] = append(voters[hosts.Shard], topology.NodeID(name))
+			}
+		}
+	}
+	return voters
+}
+
+// listFormerHosts returns the possible voters of the base that the draft's placement lacks. It follows addDepartingNodes.
+func (d *Draft) listFormerHosts() (former []*message.FormerHosts) {
+	next := topology.New(d.Deployment)
+	for id, voters := range d.base.ListPossibleVoters() {
+		hosts := &message.FormerHosts{Shard: uint32(id)}
+		for _, voter := range voters {
+			isDeparting := slices.ContainsFunc(d.next.DepartingNodes, func(node *message.DepartingNode) bool { return node.Name == string(voter) })
+			if !slices.Contains(next.Shards[id].Replicas, voter) && (isDeparting || next.FindNode(voter) != nil) {
+				hosts.Names = append(hosts.Names, string(voter))
+			}
+		}
+		if len(hosts.Names) > 0 {
+			former = append(former, hosts)
+		}
+	}
+	return former
+}
+
 func isReplicated(role config.Role) bool {
 	return role == config.RoleController || role == config.RoleLedger
 }

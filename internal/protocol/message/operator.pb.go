@@ -96,6 +96,8 @@ type Settings struct {
 	EquivalentVersion uint64 `protobuf:"varint,11,opt,name=equivalent_version,json=equivalentVersion,proto3" json:"equivalent_version,omitempty"`
 	// removed_ledgers are the names of the ledgers whose removal is complete, oldest first. An outdated file still lists them.
 	RemovedLedgers []string `protobuf:"bytes,12,rep,name=removed_ledgers,json=removedLedgers,proto3" json:"removed_ledgers,omitempty"`
+	// former_hosts has an entry for each shard that an earlier version placed on other controllers.
+	FormerHosts []*FormerHosts `protobuf:"bytes,13,rep,name=former_hosts,json=formerHosts,proto3" json:"former_hosts,omitempty"`
 	// credential and source_address are those of the request that made the version. author is only what it declared.
 	Credential    string `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
 	SourceAddress string `protobuf:"bytes,21,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
@@ -225,6 +227,13 @@ func (x *Settings) GetEquivalentVersion() uint64 {
 func (x *Settings) GetRemovedLedgers() []string {
 	if x != nil {
 		return x.RemovedLedgers
+	}
+	return nil
+}
+
+func (x *Settings) GetFormerHosts() []*FormerHosts {
+	if x != nil {
+		return x.FormerHosts
 	}
 	return nil
 }
@@ -463,6 +472,59 @@ func (x *Revision) GetRank() int64 {
 	return 0
 }
 
+// FormerHosts are the controllers that a shard has left in the placement, and whose removal is not complete.
+type FormerHosts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerHosts) Reset() {
+	*x = FormerHosts{}
+	mi := &file_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerHosts) ProtoMessage() {}
+
+func (x *FormerHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerHosts.ProtoReflect.Descriptor instead.
+func (*FormerHosts) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FormerHosts) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FormerHosts) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // DepartingNode is a removed controller or ledger. It may replicate until its groups have committed its removal.
 type DepartingNode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +538,7 @@ type DepartingNode struct {
 
 func (x *DepartingNode) Reset() {
 	*x = DepartingNode{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +550,7 @@ func (x *DepartingNode) String() string {
 func (*DepartingNode) ProtoMessage() {}
 
 func (x *DepartingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +563,7 @@ func (x *DepartingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
 func (*DepartingNode) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DepartingNode) GetName() string {
@@ -542,7 +604,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +616,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +629,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{6}
+	return file_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -601,7 +663,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +675,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +688,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{7}
+	return file_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Override) GetId() uint64 {
@@ -714,7 +776,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\xb2\x06\n" +
+	"isRecovery\"\xe9\x06\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -728,7 +790,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fdeparting_nodes\x18\n" +
 	" \x03(\v2\x14.steer.DepartingNodeR\x0edepartingNodes\x12-\n" +
 	"\x12equivalent_version\x18\v \x01(\x04R\x11equivalentVersion\x12'\n" +
-	"\x0fremoved_ledgers\x18\f \x03(\tR\x0eremovedLedgers\x12\x1e\n" +
+	"\x0fremoved_ledgers\x18\f \x03(\tR\x0eremovedLedgers\x125\n" +
+	"\fformer_hosts\x18\r \x03(\v2\x12.steer.FormerHostsR\vformerHosts\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\tR\n" +
 	"credential\x12%\n" +
@@ -750,7 +813,10 @@ const file_operator_proto_rawDesc = "" +
 	"\bRevision\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\x03R\x04rank\"v\n" +
+	"\x04rank\x18\x02 \x01(\x03R\x04rank\"9\n" +
+	"\vFormerHosts\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"v\n" +
 	"\rDepartingNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -784,29 +850,31 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
 	(*AgentRoleChange)(nil), // 2: steer.AgentRoleChange
 	(*FormerBaseURL)(nil),   // 3: steer.FormerBaseURL
 	(*Revision)(nil),        // 4: steer.Revision
-	(*DepartingNode)(nil),   // 5: steer.DepartingNode
-	(*SettingsHistory)(nil), // 6: steer.SettingsHistory
-	(*Override)(nil),        // 7: steer.Override
+	(*FormerHosts)(nil),     // 5: steer.FormerHosts
+	(*DepartingNode)(nil),   // 6: steer.DepartingNode
+	(*SettingsHistory)(nil), // 7: steer.SettingsHistory
+	(*Override)(nil),        // 8: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	7, // 0: steer.Settings.overrides:type_name -> steer.Override
-	5, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
-	4, // 2: steer.Settings.revision:type_name -> steer.Revision
-	3, // 3: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
-	2, // 4: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
-	1, // 5: steer.SettingsHistory.versions:type_name -> steer.Settings
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 0: steer.Settings.overrides:type_name -> steer.Override
+	6, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	5, // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
+	4, // 3: steer.Settings.revision:type_name -> steer.Revision
+	3, // 4: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
+	2, // 5: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
+	1, // 6: steer.SettingsHistory.versions:type_name -> steer.Settings
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -820,7 +888,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -165,3 +165,63 @@ func TestOutdatedFileDoesNotReadmitARemovedLedger(t *testing.T) {
 		t.Errorf("the edge accepts the removed ledger, and has version %d, expected %d", edge.GetNode().Settings().Version, version)
 	}
 }
+
+// addControllersUntil adds one controller after another, until isDone returns true.
+func (o *operatorTrial) addControllersUntil(isDone func() bool) {
+	for number := 0; !isDone(); number++ {
+		name := fmt.Sprint("new-", number)
+		o.apply(func(d *config.Deployment) {
+			d.Nodes = append(d.Nodes, config.Node{Name: name, Role: config.RoleController, Site: d.Nodes[number%3].Site})
+		})
+		o.startNode(topology.NodeID(name))
+		o.runFor(10 * clock.Second)
+	}
+}
+
+// restartTwoReplicas stops deadNames, restarts a majority of shard 0, and reports whether that has a leader 10 s later.
+func (o *operatorTrial) restartTwoReplicas(deadNames []topology.NodeID) bool {
+	for _, name := range deadNames {
+		o.stopNode(o.Cluster.FindProcess(name))
+	}
+	for _, name := range o.confirmed.Topology.Shards[0].Replicas[:2] {
+		o.Cluster.FindProcess(name).Kill()()
+	}
+	o.runFor(10 * clock.Second)
+	return o.Cluster.FindLeader(config.RoleController, 0) != nil
+}
+
+func TestShardRecoversThoughControllersThatNeverHostedItAreDead(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	var hosts, others []topology.NodeID
+	o.addControllersUntil(func() bool {
+		hosts = append(hosts, o.confirmed.Topology.Shards[0].Replicas...)
+		others = slices.DeleteFunc(slices.Clone(o.confirmed.Topology.ListNodes(config.RoleController)), func(id topology.NodeID) bool { return slices.Contains(hosts, id) })
+		return len(others) == 2
+	})
+	if !o.restartTwoReplicas(others) {
+		t.Errorf("shard 0 has no leader while %v are dead", others)
+	}
+}
+
+func TestShardWaitsForDeadFormerHostsUntilTheyAreRemoved(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	var hosts, former []topology.NodeID
+	o.addControllersUntil(func() bool {
+		replicas := o.confirmed.Topology.Shards[0].Replicas
+		hosts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts, replicas))))
+		former = slices.DeleteFunc(slices.Clone(hosts), func(id topology.NodeID) bool { return slices.Contains(replicas, id) })
+		return len(former) >= 2
+	})
+	if o.restartTwoReplicas(former[:2]) {
+		t.Fatalf("shard 0 has recovered without %v, which may be its voters", former[:2])
+	}
+	for _, name := range former[:2] {
+		o.apply(func(d *config.Deployment) { removeConfigured(d, name) })
+		o.runFor(10 * clock.Second)
+	}
+	if o.Cluster.FindLeader(config.RoleController, 0) == nil {
+		t.Errorf("shard 0 has no leader after the removal of %v", former[:2])
+	}
+}

@@ -63,13 +63,18 @@ func (n *Node) updatePeers() {
 	if n.replicas == nil {
 		return
 	}
-	var roleNodes []topology.NodeID
-	for _, node := range slices.Concat(n.settings.Topology.Deployment.Nodes, n.settings.ListDepartingNodes()) {
+	var departingNodes []topology.NodeID
+	for _, node := range n.settings.ListDepartingNodes() {
 		if node.Role == n.role {
-			roleNodes = append(roleNodes, topology.NodeID(node.Name))
+			departingNodes = append(departingNodes, topology.NodeID(node.Name))
 		}
 	}
-	n.replicas.SetRoleNodes(roleNodes)
+	n.replicas.SetRoleNodes(slices.Concat(n.settings.Topology.ListNodes(n.role), departingNodes))
+	n.replicas.SetDepartingNodes(departingNodes)
+	// Stored settings may be as old as the logs beside them, and lack a placement.
+	if n.role == config.RoleController && n.fileLedgers == nil {
+		n.replicas.SetPossibleVoters(n.settings.ListPossibleVoters())
+	}
 }
 
 // updateDiscovery starts and ends the use of the file's ledgers.
@@ -84,7 +89,7 @@ func (n *Node) updateDiscovery() {
 	if n.settings.Version != 0 && 2*agreeingCount > len(ledgers) {
 		n.fileLedgers = nil
 	}
-	if isDiscovering := n.fileLedgers != nil && n.now-n.startedAt >= ledgerTimeout; isDiscovering != n.isDiscovering {
+	if isDiscovering := n.fileLedgers != nil && n.now-n.startedAt >= ledgerTimeout; isDiscovering != n.isDiscovering || n.fileLedgers == nil {
 		n.isDiscovering = isDiscovering
 		n.updatePeers()
 	}

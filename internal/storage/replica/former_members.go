@@ -10,10 +10,16 @@ import (
 
 // The voters of an outdated log may all answer, and none know that the group has moved on: one missed its removal, and the
 // others have lost their disks since. A quorum of the present voters has kept its disks, so one of them has answered once
-// fewer than a quorum of all the role's nodes are silent. A recovery that counts a recovering voter waits for that.
+// fewer than a quorum of all possible voters are silent. A recovery that counts a recovering voter waits for that.
 
 // SetRoleNodes lists all nodes that may be members of a group, including those outside the placement.
 func (h *Host) SetRoleNodes(names []topology.NodeID) { h.roleNodes = names }
+
+// SetDepartingNodes lists the role's nodes that the operator has removed, which are a minority of any group's voters.
+func (h *Host) SetDepartingNodes(names []topology.NodeID) { h.departingNodes = names }
+
+// SetPossibleVoters lists, by group, every node of any placement that the group has had. nil means that they are unknown.
+func (h *Host) SetPossibleVoters(names [][]topology.NodeID) { h.possibleVoters = names }
 
 // listPossibleSuccessors returns the nodes to ask whether the group has left the voters of this replica's log, or nil
 // unless the recovery depends on that.
@@ -29,8 +35,18 @@ func (g *group) listPossibleSuccessors() []topology.NodeID {
 	return g.selectOthers(g.host.roleNodes)
 }
 
-// hasReachedSuccessors reports whether the silent ones among listPossibleSuccessors are too few for a quorum of voterCount.
+// listAwaitedSuccessors returns those of listPossibleSuccessors that may be voters, and have not answered.
+func (g *group) listAwaitedSuccessors() []topology.NodeID {
+	return slices.DeleteFunc(g.listPossibleSuccessors(), func(name topology.NodeID) bool {
+		isExcluded := int(g.id) < len(g.host.possibleVoters) && !slices.Contains(g.host.possibleVoters[g.id], name)
+		return isExcluded || g.recovery.hasAnswer(name)
+	})
+}
+
+// hasReachedSuccessors reports whether listAwaitedSuccessors cannot be a quorum of voterCount.
 func (g *group) hasReachedSuccessors(voterCount int) bool {
-	nodes := g.listPossibleSuccessors()
-	return len(nodes)-sliceutil.CountMatches(nodes, g.recovery.hasAnswer) < computeQuorum(voterCount)
+	silent := g.listAwaitedSuccessors()
+	departingCount := sliceutil.CountMatches(silent, func(name topology.NodeID) bool { return slices.Contains(g.host.departingNodes, name) })
+	quorum := computeQuorum(voterCount)
+	return len(silent)-departingCount+min(departingCount, voterCount-quorum) < quorum
 }

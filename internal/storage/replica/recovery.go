@@ -110,7 +110,7 @@ func (g *group) listProbeTargets() []topology.NodeID {
 }
 
 func (g *group) listUnreachablePeers() []topology.NodeID {
-	return slices.DeleteFunc(g.selectOthers(append(g.listContacts(), g.listPossibleSuccessors()...)), func(name topology.NodeID) bool {
+	return slices.DeleteFunc(g.selectOthers(append(g.listContacts(), g.listAwaitedSuccessors()...)), func(name topology.NodeID) bool {
 		return g.recovery.answers[name] != nil || g.recovery.previousAnswers[name] != nil
 	})
 }
