@@ -119,7 +119,8 @@ func (l *Ledger) RequireRunning(now clock.Millis) error {
 // its receipt, or has left the deployment. The receipts then do not bound the window's spend.
 func (e *evidence) mergeReceipts(halted *State, now clock.Millis) (recovered *State, isComplete bool, err error) {
 	t := halted.model.Topology
-	recovered = &State{history: halted.history, terms: halted.terms, model: halted.model, meter: halted.meter, targetKbps: halted.targetKbps}
+	recovered = &State{history: halted.history, model: halted.model, meter: halted.meter, targetKbps: halted.targetKbps}
+	recovered.terms = halted.terms.raisePrices(halted.history.GetCurrentMessage().FormerPrices)
 	var unreachable, unaccounted []string
 	// No process without a receipt has issued a directive since unaccountedUntil.
 	var unaccountedUntil clock.Millis

@@ -16,8 +16,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// termsRetention covers the longest budget window and the one before it.
-const termsRetention = 50 * clock.Hour
+const termsRetention = settings.PriceRetention
 
 // billingTerms are the prices and caps of one version of the settings.
 type billingTerms struct {
@@ -84,6 +83,33 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 		}
 	}
 	return append(h, next)
+}
+
+// raisePrices returns a history in which no price is below the one that former has for its time. The log may have lost the
+// versions with those prices.
+func (h termsHistory) raisePrices(former []*message.FormerPrices) termsHistory {
+	h = slices.Clone(h)
+	first := 0
+	for _, replaced := range former {
+		until := clock.Millis(replaced.UntilMs)
+		last, _ := h.findRange(until, until)
+		later := h[last]
+		later.from = until
+		h[last].from = min(h[last].from, until)
+		h = slices.Insert(h, last+1, later)
+		for index := first; index <= last; index++ {
+			prices := make([]money.Price, max(len(h[index].prices), len(replaced.MicrosPerGb)))
+			for pop := range prices {
+				prices[pop] = h.getPrice(index, topology.PopID(pop))
+			}
+			for pop, price := range replaced.MicrosPerGb {
+				prices[pop] = max(prices[pop], money.Price(price))
+			}
+			h[index].prices = prices
+		}
+		first = last + 1
+	}
+	return h
 }
 
 // findRange returns the indices [first, end) of the terms that were in force in [from, until), and at least at from.

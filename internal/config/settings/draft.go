@@ -141,7 +141,9 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	}
 	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
 	d.next.RemovedLedgers = d.listRemovedLedgers()
-	d.next.FormerHosts = d.listFormerHosts()
+	nextTopology := topology.New(d.Deployment)
+	d.next.FormerHosts = d.listFormerHosts(nextTopology)
+	d.next.FormerPrices = d.listFormerPrices(nextTopology)
 	d.next.FormerBaseUrls = d.listFormerBaseURLs()
 	d.next.AgentRoleChanges = d.listRoleChanges()
 	d.next.DeploymentYaml = data

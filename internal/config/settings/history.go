@@ -64,6 +64,7 @@ func appendVersion(versions []*message.Settings, next *message.Settings) []*mess
 			all[index].ReplacedValues = nil
 			all[index].RemovedLedgers = nil
 			all[index].FormerHosts = nil
+			all[index].FormerPrices = nil
 		}
 	}
 	deploymentIndices = deploymentIndices[max(0, len(deploymentIndices)-retainedVersionCount):]

@@ -91,9 +91,8 @@ func (s *Settings) ListPossibleVoters() [][]topology.NodeID {
 	return voters
 }
 
-// listFormerHosts returns the possible voters of the base that the draft's placement lacks. It follows addDepartingNodes.
-func (d *Draft) listFormerHosts() (former []*message.FormerHosts) {
-	next := topology.New(d.Deployment)
+// listFormerHosts returns the possible voters of the base that the placement of next lacks. It follows addDepartingNodes.
+func (d *Draft) listFormerHosts(next *topology.Topology) (former []*message.FormerHosts) {
 	for id, voters := range d.base.ListPossibleVoters() {
 		hosts := &message.FormerHosts{Shard: uint32(id)}
 		for _, voter := range voters {

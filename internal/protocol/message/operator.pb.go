@@ -98,6 +98,8 @@ type Settings struct {
 	RemovedLedgers []string `protobuf:"bytes,12,rep,name=removed_ledgers,json=removedLedgers,proto3" json:"removed_ledgers,omitempty"`
 	// former_hosts has an entry for each shard that an earlier version placed on other controllers.
 	FormerHosts []*FormerHosts `protobuf:"bytes,13,rep,name=former_hosts,json=formerHosts,proto3" json:"former_hosts,omitempty"`
+	// former_prices are those that this and recent versions replaced, oldest first. A restored log may lack those versions.
+	FormerPrices []*FormerPrices `protobuf:"bytes,14,rep,name=former_prices,json=formerPrices,proto3" json:"former_prices,omitempty"`
 	// credential and source_address are those of the request that made the version. author is only what it declared.
 	Credential    string `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
 	SourceAddress string `protobuf:"bytes,21,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
@@ -234,6 +236,13 @@ func (x *Settings) GetRemovedLedgers() []string {
 func (x *Settings) GetFormerHosts() []*FormerHosts {
 	if x != nil {
 		return x.FormerHosts
+	}
+	return nil
+}
+
+func (x *Settings) GetFormerPrices() []*FormerPrices {
+	if x != nil {
+		return x.FormerPrices
 	}
 	return nil
 }
@@ -472,6 +481,60 @@ func (x *Revision) GetRank() int64 {
 	return 0
 }
 
+// FormerPrices are the highest prices from the end of the previous entry up to until_ms.
+type FormerPrices struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	UntilMs int64                  `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// micros_per_gb is indexed by PoP.
+	MicrosPerGb   []int64 `protobuf:"varint,2,rep,packed,name=micros_per_gb,json=microsPerGb,proto3" json:"micros_per_gb,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerPrices) Reset() {
+	*x = FormerPrices{}
+	mi := &file_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerPrices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerPrices) ProtoMessage() {}
+
+func (x *FormerPrices) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerPrices.ProtoReflect.Descriptor instead.
+func (*FormerPrices) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FormerPrices) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *FormerPrices) GetMicrosPerGb() []int64 {
+	if x != nil {
+		return x.MicrosPerGb
+	}
+	return nil
+}
+
 // FormerHosts are the controllers that a shard has left in the placement, and whose removal is not complete.
 type FormerHosts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -483,7 +546,7 @@ type FormerHosts struct {
 
 func (x *FormerHosts) Reset() {
 	*x = FormerHosts{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +558,7 @@ func (x *FormerHosts) String() string {
 func (*FormerHosts) ProtoMessage() {}
 
 func (x *FormerHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +571,7 @@ func (x *FormerHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHosts.ProtoReflect.Descriptor instead.
 func (*FormerHosts) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FormerHosts) GetShard() uint32 {
@@ -538,7 +601,7 @@ type DepartingNode struct {
 
 func (x *DepartingNode) Reset() {
 	*x = DepartingNode{}
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +613,7 @@ func (x *DepartingNode) String() string {
 func (*DepartingNode) ProtoMessage() {}
 
 func (x *DepartingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +626,7 @@ func (x *DepartingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
 func (*DepartingNode) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{6}
+	return file_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DepartingNode) GetName() string {
@@ -604,7 +667,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +679,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +692,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{7}
+	return file_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -663,7 +726,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +738,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +751,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{8}
+	return file_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Override) GetId() uint64 {
@@ -776,7 +839,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\xe9\x06\n" +
+	"isRecovery\"\xa3\a\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -791,7 +854,8 @@ const file_operator_proto_rawDesc = "" +
 	" \x03(\v2\x14.steer.DepartingNodeR\x0edepartingNodes\x12-\n" +
 	"\x12equivalent_version\x18\v \x01(\x04R\x11equivalentVersion\x12'\n" +
 	"\x0fremoved_ledgers\x18\f \x03(\tR\x0eremovedLedgers\x125\n" +
-	"\fformer_hosts\x18\r \x03(\v2\x12.steer.FormerHostsR\vformerHosts\x12\x1e\n" +
+	"\fformer_hosts\x18\r \x03(\v2\x12.steer.FormerHostsR\vformerHosts\x128\n" +
+	"\rformer_prices\x18\x0e \x03(\v2\x13.steer.FormerPricesR\fformerPrices\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\tR\n" +
 	"credential\x12%\n" +
@@ -813,7 +877,10 @@ const file_operator_proto_rawDesc = "" +
 	"\bRevision\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\x03R\x04rank\"9\n" +
+	"\x04rank\x18\x02 \x01(\x03R\x04rank\"M\n" +
+	"\fFormerPrices\x12\x19\n" +
+	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\"\n" +
+	"\rmicros_per_gb\x18\x02 \x03(\x03R\vmicrosPerGb\"9\n" +
 	"\vFormerHosts\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"v\n" +
@@ -850,31 +917,33 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
 	(*AgentRoleChange)(nil), // 2: steer.AgentRoleChange
 	(*FormerBaseURL)(nil),   // 3: steer.FormerBaseURL
 	(*Revision)(nil),        // 4: steer.Revision
-	(*FormerHosts)(nil),     // 5: steer.FormerHosts
-	(*DepartingNode)(nil),   // 6: steer.DepartingNode
-	(*SettingsHistory)(nil), // 7: steer.SettingsHistory
-	(*Override)(nil),        // 8: steer.Override
+	(*FormerPrices)(nil),    // 5: steer.FormerPrices
+	(*FormerHosts)(nil),     // 6: steer.FormerHosts
+	(*DepartingNode)(nil),   // 7: steer.DepartingNode
+	(*SettingsHistory)(nil), // 8: steer.SettingsHistory
+	(*Override)(nil),        // 9: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	8, // 0: steer.Settings.overrides:type_name -> steer.Override
-	6, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
-	5, // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
-	4, // 3: steer.Settings.revision:type_name -> steer.Revision
-	3, // 4: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
-	2, // 5: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
-	1, // 6: steer.SettingsHistory.versions:type_name -> steer.Settings
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 0: steer.Settings.overrides:type_name -> steer.Override
+	7, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	6, // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
+	5, // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
+	4, // 4: steer.Settings.revision:type_name -> steer.Revision
+	3, // 5: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
+	2, // 6: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
+	1, // 7: steer.SettingsHistory.versions:type_name -> steer.Settings
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -888,7 +957,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,3 +139,48 @@ func TestRestoreCountsSpendAboveTheCurrentCap(t *testing.T) {
 	}
 	require.NoError(t, s.Cluster.Close())
 }
+
+func TestRestoreCountsAPriceThatOnlyLostVersionsHad(t *testing.T) {
+	t.Parallel()
+	const cutAt = 60 * second
+	world := newScenario(110 * time.Second)
+	world.Audience.PeakViewers = 400
+	world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 4}
+	s := startSystem(t, world, engine.Options{})
+	var billedMicros int64
+	s.OnRecord = append(s.OnRecord, func(record history.Record) {
+		billedMicros += record.Micros
+		if s.Cluster.Now() < cutAt {
+			billedMicros += 3 * record.Micros
+		}
+	})
+	scalePrices := func(factor float64) {
+		s.commitDeploymentEdit(func(d *config.Deployment) {
+			for index := range d.Providers {
+				d.Providers[index].PricePerGB *= factor
+			}
+		})
+	}
+	s.RunUntil(-5 * second)
+	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
+	scalePrices(4)
+	s.RunUntil(cutAt)
+	scalePrices(0.25)
+	s.scheduleFault(80*second, 5*second, (*cluster.Process).Kill, config.RoleLedger)
+	s.RunUntil(85 * second)
+	s.restoreAndResume(backups, config.RoleLedger)
+	s.RunUntil(100 * second)
+	expectedMicros := billedMicros
+	s.RunUntil(104 * second)
+	status, _ := s.getLedger().GetWindowStatus(0)
+	var reportedMicros int64
+	for _, period := range s.getLedger().ListSpendPeriods(0, math.MaxInt64) {
+		for _, micros := range period.ProviderMicros {
+			reportedMicros += micros
+		}
+	}
+	if int64(status.Spent) < expectedMicros || math.Abs(float64(reportedMicros)/float64(expectedMicros)-1) > 0.2 {
+		t.Errorf("the ledger counts %d micro-dollars and reports %d, and the bill is %d", status.Spent, reportedMicros, expectedMicros)
+	}
+	s.requirePromises()
+}
