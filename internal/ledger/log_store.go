@@ -24,6 +24,8 @@ const (
 	logSourceTimeout = 10 * clock.Minute
 	// logStoreRetryInterval follows a failed write.
 	logStoreRetryInterval = clock.Second
+	// maxFramesPerFlush spreads the encoding of a rewrite over many flushes. In one, it would outlast an election timeout.
+	maxFramesPerFlush = 8
 )
 
 // logStore keeps the samples of the CDN logs on this replica's disk. They can have over 100 MB, so they are not in the
@@ -36,6 +38,10 @@ type logStore struct {
 	// write, unless nil, stores the changes up to writtenVersion and each source's writtenVersion.
 	write          *durable.Task
 	writtenVersion uint64
+	// writtenSize is set by write, and may be read once that is done.
+	writtenSize int
+	// frames are the part of the next write that has been encoded.
+	frames []*message.LogChanges
 	// fileSize is 0 if the next write must replace the file.
 	fileSize, rewrittenSize int
 	isDirty                 bool
@@ -97,6 +103,10 @@ func (s *logStore) flush(now clock.Millis, env *role.Environment) {
 			env.Logger.Error("log samples not stored", "error", err)
 			s.fileSize, s.isDirty, s.retryAt = 0, true, now+logStoreRetryInterval
 		} else {
+			if s.fileSize == 0 {
+				s.rewrittenSize = s.writtenSize
+			}
+			s.fileSize += s.writtenSize
 			s.sendReceipts(env)
 		}
 		s.write = nil
@@ -119,32 +129,35 @@ func (s *logStore) sendReceipts(env *role.Environment) {
 // startWrite puts the sources' versions after the samples, so that no valid prefix of the file claims more than it has.
 func (s *logStore) startWrite(now clock.Millis, env *role.Environment) {
 	maps.DeleteFunc(s.sources, func(_ uint64, source *logSource) bool { return now-source.receivedAt > logSourceTimeout })
-	if s.fileSize == 0 || s.fileSize > 2*s.rewrittenSize+logStoreSlack {
+	if s.frames == nil && (s.fileSize == 0 || s.fileSize > 2*s.rewrittenSize+logStoreSlack) {
 		s.fileSize, s.writtenVersion = 0, 0
 	}
-	var frames []*message.LogChanges
-	for s.writtenVersion < s.GetVersion() {
-		frames = append(frames, s.EncodeChanges(s.writtenVersion))
-		s.writtenVersion = frames[len(frames)-1].Version
+	for frameCount := 0; s.writtenVersion < s.GetVersion(); frameCount++ {
+		if frameCount == maxFramesPerFlush {
+			return
+		}
+		s.frames = append(s.frames, s.EncodeChanges(s.writtenVersion))
+		s.writtenVersion = s.frames[len(s.frames)-1].Version
 	}
+	frames := s.frames
+	s.frames = nil
 	for _, incarnation := range slices.Sorted(maps.Keys(s.sources)) {
 		if source := s.sources[incarnation]; source.mergedVersion > source.writtenVersion || s.fileSize == 0 && source.mergedVersion > 0 {
 			frames = append(frames, &message.LogChanges{Incarnation: incarnation, Version: source.mergedVersion})
 			source.writtenVersion = source.mergedVersion
 		}
 	}
-	var content []byte
-	for _, frame := range frames {
-		content = durable.AppendFrame(content, frame)
-	}
 	offset := s.fileSize
-	s.fileSize += len(content)
-	if offset == 0 {
-		s.rewrittenSize = s.fileSize
-	}
 	s.isDirty = false
 	fileSystem, path := env.FileSystem, filepath.Join(env.DataDirectory, datadir.LogSamplesFile)
-	s.write = env.RunInBackground.Start(func() error { return writeFileAt(fileSystem, path, content, offset) })
+	s.write = env.RunInBackground.Start(func() error {
+		var content []byte
+		for _, frame := range frames {
+			content = durable.AppendFrame(content, frame)
+		}
+		s.writtenSize = len(content)
+		return writeFileAt(fileSystem, path, content, offset)
+	})
 }
 
 // writeFileAt appends content to a file of the size offset, or replaces the file if that is 0.

@@ -1,9 +1,9 @@
 package linesample
 
 import (
-	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -13,12 +13,14 @@ import (
 // maxChangeCount bounds one message to about 350 kB.
 const maxChangeCount = 2 * ExactCount
 
+const pageLength = 1024
+
 // Set has the Total of each Key, and numbers its changes, so that another Set can follow it from any version. The zero value
 // is empty.
 type Set struct {
 	totals map[Key]*keyedTotal
 	// changes is in the order of the versions. It has every entry that a total still holds.
-	changes []change
+	changes changeList
 	version uint64
 	// compactedCount is the length of changes after the last compaction.
 	compactedCount int
@@ -37,6 +39,38 @@ type change struct {
 	total   *keyedTotal
 	line    Line
 	kind    entryKind
+}
+
+// changeList grows by pages, because copying millions of changes would pause the node beyond an election timeout.
+type changeList struct {
+	pages  [][]change
+	length int
+}
+
+func (l *changeList) getChange(index int) *change { return &l.pages[index/pageLength][index%pageLength] }
+
+func (l *changeList) appendChange(c change) {
+	if l.length == len(l.pages)*pageLength {
+		l.pages = append(l.pages, make([]change, pageLength))
+	}
+	*l.getChange(l.length) = c
+	l.length++
+}
+
+func (l *changeList) deleteChanges(isDeleted func(*change) bool) {
+	keptCount := 0
+	for index := range l.length {
+		if c := l.getChange(index); !isDeleted(c) {
+			*l.getChange(keptCount) = *c
+			keptCount++
+		}
+	}
+	l.length = keptCount
+	pageCount := (keptCount + pageLength - 1) / pageLength
+	l.pages = slices.Delete(l.pages, pageCount, len(l.pages))
+	if offset := keptCount % pageLength; offset > 0 {
+		clear(l.pages[pageCount-1][offset:])
+	}
 }
 
 // GetVersion returns the number of changes so far.
@@ -87,15 +121,15 @@ func (s *Set) addEntry(total *keyedTotal, kind entryKind, line Line) {
 		kind = overlapEntry
 	}
 	s.version++
-	s.changes = append(s.changes, change{s.version, total, line, kind})
-	if len(s.changes) > 2*s.compactedCount+maxChangeCount {
+	s.changes.appendChange(change{s.version, total, line, kind})
+	if s.changes.length > 2*s.compactedCount+maxChangeCount {
 		s.compact()
 	}
 }
 
 func (s *Set) compact() {
-	s.changes = slices.DeleteFunc(s.changes, func(c change) bool { return s.isExpired(c.total.Key) || !c.total.holdsEntry(c.kind, c.line) })
-	s.compactedCount = len(s.changes)
+	s.changes.deleteChanges(func(c *change) bool { return s.isExpired(c.total.Key) || !c.total.holdsEntry(c.kind, c.line) })
+	s.compactedCount = s.changes.length
 }
 
 func (s *Set) isExpired(key Key) bool { return s.hasFirstWindow && key.Window < s.firstWindow }
@@ -113,15 +147,15 @@ func (s *Set) DeleteExpired(now clock.Millis, windows topology.BudgetWindows) {
 
 // EncodeChanges returns the first changes after afterVersion. Their version is below that of s if more follow.
 func (s *Set) EncodeChanges(afterVersion uint64) *message.LogChanges {
-	first, _ := slices.BinarySearchFunc(s.changes, afterVersion+1, func(c change, version uint64) int { return cmp.Compare(c.version, version) })
-	changes := s.changes[first:]
+	first := sort.Search(s.changes.length, func(index int) bool { return s.changes.getChange(index).version > afterVersion })
+	end := min(s.changes.length, first+maxChangeCount)
 	encoded := &message.LogChanges{AfterVersion: afterVersion, Version: s.version}
-	if len(changes) > maxChangeCount {
-		changes = changes[:maxChangeCount]
-		encoded.Version = changes[maxChangeCount-1].version
+	if end < s.changes.length {
+		encoded.Version = s.changes.getChange(end - 1).version
 	}
 	sampleByTotal := map[*keyedTotal]*message.LogSample{}
-	for _, c := range changes {
+	for index := first; index < end; index++ {
+		c := s.changes.getChange(index)
 		sample := sampleByTotal[c.total]
 		if sample == nil {
 			sample = &message.LogSample{
