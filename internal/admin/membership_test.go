@@ -30,7 +30,7 @@ func TestProceduresOnRealCluster(t *testing.T) {
 		{"AddressesOfAMajorityDoNotChange", checkAddressChanges},
 		{"LedgersRestartDuringAReplacement", checkLedgerReplacement},
 		{"ControllersAreRestoredToNewAddresses", checkControllerMove},
-		{"TheAuthorityRotatesUnderFaults", checkRotation},
+		{"EverySecretRotatesUnderFaults", checkRotation},
 		{"AChangeAfterARestoreKeepsTheSettingsOfStoppedNodes", checkChangeAfterRestore},
 	} {
 		if !t.Run(step.name, func(t *testing.T) { step.run(&operator{t, o.cluster, o.deployment}) }) {
@@ -184,6 +184,8 @@ func checkChangeAfterRestore(o *operator) {
 // checkRotation kills, restarts or pauses a seeded choice of nodes at each step, so that they miss it.
 func checkRotation(o *operator) {
 	random := rand.New(rand.NewPCG(1, 1))
+	secrets, err := pki.ListSecrets(o.cluster.SecretsDirectory)
+	require.NoError(o.t, err)
 	for _, step := range pki.RotationSteps {
 		var undos []func()
 		for kind, index := range random.Perm(len(o.deployment.Nodes))[:3] {
@@ -201,7 +203,9 @@ func checkRotation(o *operator) {
 			}
 			undos = append(undos, undo)
 		}
-		o.run(fmt.Sprint("rotate authority ", step))
+		for _, secret := range secrets {
+			o.run(fmt.Sprint("rotate ", secret, " ", step))
+		}
 		time.Sleep(2 * pki.ReloadInterval)
 		for _, undo := range undos {
 			undo()

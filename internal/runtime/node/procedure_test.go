@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/restoredrill"
 	"kiwara.example/steer/internal/lab/sim/cluster"
+	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
@@ -105,8 +106,26 @@ func (o *operatorTrial) extendLedgerLog() {
 	}
 }
 
+// extendShardLogs runs until the log of each shard has four segments, of which a prune keeps three.
+func (o *operatorTrial) extendShardLogs() { o.runFor(19 * clock.Minute) }
+
+func listBackupSteps(o *operatorTrial, nodeRole config.Role) (steps []func()) {
+	for _, p := range o.Cluster.ListProcesses(nodeRole) {
+		steps = append(steps, func() {
+			source := archive.Directory{FileSystem: p.GetDisk(), Path: cluster.DataDirectory}
+			_, err := source.BackUp(archive.Directory{FileSystem: disk.New(), Path: "/backup"})
+			require.NoError(o, err)
+		})
+	}
+	return steps
+}
+
 func listPruneSteps(o *operatorTrial, nodeRole config.Role) (steps []func()) {
-	o.extendLedgerLog()
+	if nodeRole == config.RoleLedger {
+		o.extendLedgerLog()
+	} else {
+		o.extendShardLogs()
+	}
 	for _, p := range o.Cluster.ListProcesses(nodeRole) {
 		steps = append(steps, func() {
 			results, err := archive.Directory{FileSystem: p.GetDisk(), Path: cluster.DataDirectory}.Prune(o.topology.Windows.Origin + o.Cluster.Now())
@@ -185,7 +204,8 @@ func TestProceduresSurviveAFaultAtEachStep(t *testing.T) {
 		"replace":    {listReplacementSteps, config.Roles},
 		"remove":     {listRemovalSteps, config.Roles},
 		"add region": {listRegionSteps, []config.Role{config.RoleController}},
-		"prune":      {listPruneSteps, []config.Role{config.RoleLedger}},
+		"prune":      {listPruneSteps, replicatedRoles},
+		"back up":    {listBackupSteps, replicatedRoles},
 		"repair":     {listRepairSteps, replicatedRoles},
 		"restore":    {listRestoreSteps, replicatedRoles},
 	}
