@@ -19,7 +19,7 @@ A flush before a graceful stop would not cover a kill.
 | 10 | 0.9 ms | 4.2 ms |
 | 5,000 | 12 ms | 18 ms |
 
-With 140 declared PoPs and three full windows, in one run of the set alone, it took 517 MB of memory and 97 MB of file. Encoding it for a rewrite took 0.5 s, and its slowest addition 1.3 s.
+With 140 declared PoPs and three full windows, in one run of the set alone, it took 517 MB of memory and 97 MB of file. Encoding it for a rewrite took 0.5 s, and its slowest addition 1.3 s. [Those pauses are gone](bug-log-samples-pause-ledger.md).
 
 Between sites, add a round trip for each 16,384 changed entries. Without a majority of the ledgers, the logs of declared PoPs get 503, though their lines still steer. The message between the nodes has changed.
 A backup has the samples too. Earlier releases stored none, so a line from before an upgrade [counts again if it is repeated](bug-log-repeat-after-upgrade.md).

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,9 +128,31 @@ func TestFailureOfAllProvidersAtOnceIsOneIncident(t *testing.T) {
 	for _, pop := range f.topology.Pops {
 		findings = append(findings, f.newFinding("pop_failing", pop.Name))
 	}
+	if incidents := f.advanceSeconds(40, findings...); len(incidents) != 1 || !strings.Contains(incidents[0].Summary, "all providers") {
+		t.Errorf("incidents %+v, expected one about all providers", incidents)
+	}
+}
+
+func TestFailuresOfProvidersAtDifferentTimesAreSeparateIncidents(t *testing.T) {
+	f := newTrackerFixture(t)
+	var findings []status.Finding
+	var incidents []Incident
+	for _, name := range []string{"alpha-north", "bravo-north", "cobalt-north"} {
+		findings = append(findings, f.newFinding("pop_failing", name))
+		incidents = f.advanceSeconds(35, findings...)
+	}
+	if len(incidents) != 3 {
+		t.Errorf("incidents %+v, expected 3", incidents)
+	}
+}
+
+func TestTwoFaultsOfOneProviderAreTwoIncidents(t *testing.T) {
+	f := newTrackerFixture(t)
+	loss := f.newFinding("pop_capacity_lost", "alpha-north")
+	f.advanceSeconds(30, loss)
 	var violation error
-	if incidents := f.advanceSeconds(40, findings...); len(incidents) != 1 {
-		violation = fmt.Errorf("%d incidents, expected 1", len(incidents))
+	if incidents := f.advanceSeconds(40, loss, f.newFinding("pop_silent", "alpha-south")); len(incidents) != 2 {
+		violation = fmt.Errorf("%d incidents, expected 2", len(incidents))
 	}
 	require.ExpectedFailure(t, "incidents-by-provider", violation)
 }

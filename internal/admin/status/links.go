@@ -141,11 +141,12 @@ func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, other
 	}
 	state := (*t)[key]
 	state.troubledSeconds++
-	if others.viewers >= minSampleViewers {
+	hasOthers := others.viewers >= minSampleViewers || others.excessViewers >= minCorrelatedExcessViewers
+	if hasOthers {
 		state.excessSum += sample.computeExcess()
 		state.otherExcessSum += others.computeExcess()
 	}
-	isLastMile := others.viewers >= minSampleViewers && maxLastMileContrast*state.otherExcessSum >= state.excessSum
+	isLastMile := hasOthers && maxLastMileContrast*state.otherExcessSum >= state.excessSum
 	state.isConfirmed = state.troubledSeconds >= minTroubledSeconds && (isLastMile || sample.computeExcess() >= minPeeringExcess)
 	if state.isConfirmed && isLastMile {
 		state.isTentative = false

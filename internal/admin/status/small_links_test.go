@@ -48,7 +48,15 @@ func TestSmallLinkCountsBesideOtherFailedLinksOfItsProvider(t *testing.T) {
 
 func TestLastMileOfASmallISPIsNotCalledPeering(t *testing.T) {
 	f := newFixture(t)
-	f.setLinks([4]uint32{20, 4, 20, 4})
+	f.setLinks([4]uint32{20, 3, 20, 3})
+	if cluster := f.advanceSeconds(10); len(listFindings(cluster, kindPeering)) > 0 || len(listFindings(cluster, kindLastMile)) != 1 {
+		t.Errorf("findings %+v, expected one of the last mile", cluster.Findings)
+	}
+}
+
+func TestLastMileOfAnISPWithOneProviderIsNotCalledPeering(t *testing.T) {
+	f := newFixture(t)
+	f.setLinks([4]uint32{20, 0, 20, 0})
 	var violation error
 	if findings := listFindings(f.advanceSeconds(10), kindPeering); len(findings) > 0 {
 		violation = fmt.Errorf("all viewers of the ISP are slow, but the finding is %q", findings[0].Text)
