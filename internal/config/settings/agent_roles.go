@@ -16,8 +16,8 @@ func (s *Settings) FindRoleChange(pop topology.PopID, agent topology.NodeID) *me
 }
 
 // listRoleChanges returns those that the draft makes, and those of the base whose two pop-agents still share their PoP.
-func (d *Draft) listRoleChanges() (changes []*message.AgentRoleChange) {
-	nextPops := topology.New(d.Deployment).Pops
+func (d *Draft) listRoleChanges(next *topology.Topology) (changes []*message.AgentRoleChange) {
+	nextPops := next.Pops
 	for index, previous := range d.base.Topology.Pops {
 		holders := [...]topology.NodeID{previous.Agent, previous.StandbyAgent}
 		agents := [...]topology.NodeID{nextPops[index].Agent, nextPops[index].StandbyAgent}

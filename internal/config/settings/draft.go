@@ -145,7 +145,7 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	d.next.FormerHosts = d.listFormerHosts(nextTopology)
 	d.next.FormerPrices = d.listFormerPrices(nextTopology)
 	d.next.FormerBaseUrls = d.listFormerBaseURLs()
-	d.next.AgentRoleChanges = d.listRoleChanges()
+	d.next.AgentRoleChanges = d.listRoleChanges(nextTopology)
 	d.next.DeploymentYaml = data
 	d.next.Overrides = d.overrides
 	if size := proto.Size(d.next); size > maxVersionBytes {
