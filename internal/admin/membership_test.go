@@ -146,7 +146,7 @@ func checkChangeAfterRestore(o *operator) {
 	backup := filepath.Join(o.t.TempDir(), "backup")
 	o.run("backup " + o.cluster.GetDataDirectory("ledger-1") + " " + backup)
 	o.waitForCommand("drain", "alpha-north", "--reason", "test")
-	version := uint64(findFileOrigin(o.run("settings show")))
+	version := findFileOrigin(o.run("settings show"))
 	o.waitForStatus("the drain on every node", func(c *status.Cluster) bool {
 		return !slices.ContainsFunc(c.Nodes, func(n status.Node) bool { return n.SettingsVersion < version })
 	})

@@ -47,7 +47,9 @@ type changeList struct {
 	length int
 }
 
-func (l *changeList) getChange(index int) *change { return &l.pages[index/pageLength][index%pageLength] }
+func (l *changeList) getChange(index int) *change {
+	return &l.pages[index/pageLength][index%pageLength]
+}
 
 func (l *changeList) appendChange(c change) {
 	if l.length == len(l.pages)*pageLength {
