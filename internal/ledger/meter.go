@@ -31,6 +31,8 @@ const (
 type meter struct {
 	model *spending.CostModel
 	terms termsHistory
+	// closedPaths are those of all terms.
+	closedPaths []closedPath
 	// fallbacks is the result of listFallbacks.
 	fallbacks                      [][]topology.PopID
 	checkpoint, previousCheckpoint clock.Millis
@@ -178,6 +180,10 @@ func (m *meter) reconfigure(state *State) {
 	if m.model != state.model {
 		m.model = state.model
 		m.terms = state.terms
+		m.closedPaths = nil
+		for _, terms := range m.terms {
+			m.closedPaths = append(m.closedPaths, terms.closedPaths...)
+		}
 		m.fallbacks = listFallbacks(m.model.Topology)
 		m.pops = sliceutil.Extend(m.pops, len(m.model.Topology.Pops))
 	}
@@ -282,7 +288,7 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 	}
 	m.edges = slices.DeleteFunc(m.edges, func(edge *edgeMeter) bool {
 		if len(edge.unattributed) > 0 {
-			edge.unattributed = edge.unattributed.prune(max(keepFrom, m.findMeteredAt(edge.edge)-m.getLookback()), coarseUntil)
+			edge.unattributed = edge.unattributed.prune(max(keepFrom, m.findRefundedUntil(edge.edge)-m.getLookback()), coarseUntil)
 		}
 		return len(edge.unattributed) == 0 && open.find(edge.accountKey) == nil && clock.Millis(edge.baseline.GetSentAtMs()) < coarseUntil
 	})
@@ -313,6 +319,18 @@ func (m *meter) findMeteredAt(edge topology.NodeID) clock.Millis {
 	for id := range m.pops {
 		if at := m.pops[id].getMeteredAt(); at < meteredAt && m.isInService(edge, topology.PopID(id)) {
 			meteredAt = at
+		}
+	}
+	return meteredAt
+}
+
+// findRefundedUntil returns the time up to which readings replace the liabilities of edge. It is findMeteredAt, also for the
+// PoPs that are out of service and can still have passive players.
+func (m *meter) findRefundedUntil(edge topology.NodeID) clock.Millis {
+	meteredAt := m.findMeteredAt(edge)
+	for _, path := range m.closedPaths {
+		if path.edge == edge && path.until > m.getWindowStart() {
+			meteredAt = min(meteredAt, m.pops[path.pop].getMeteredAt())
 		}
 	}
 	return meteredAt
@@ -371,7 +389,7 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 func (m *meter) sumUnattributed(start clock.Millis) (total money.Fractional) {
 	for _, edge := range m.edges {
 		if len(edge.unattributed) > 0 {
-			total += m.sumUnmetered(edge.unattributed, start, m.findMeteredAt(edge.edge))
+			total += m.sumUnmetered(edge.unattributed, start, m.findRefundedUntil(edge.edge))
 		}
 	}
 	return total

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
@@ -92,4 +93,18 @@ func TestLogsOfTheSessionsOfRestartedEdgesCountOnce(t *testing.T) {
 	w.sendLogLine(roletest.AlphaPop, 1, w.bills[0])
 	w.runUntil(205)
 	requireWithin(t, "counted spend / that before the logs", float64(w.getStatus(0).Spent)/float64(before), 1, 1.1)
+}
+
+func TestPassivePlayersOfRestartedEdgesStayChargedOnARetiredPop(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.pops[roletest.AlphaPop].isSilent = true
+	w.addViewers(60)
+	w.runUntil(40)
+	w.restartEdgesInTurn()
+	w.changeSettings(func(d *config.Deployment) { d.Pops[roletest.AlphaPop].Retired = true })
+	w.runUntil(100)
+	leader := w.findLeader().core
+	require.NoError(t, leader.GetState().Restore(leader.GetState().Snapshot()))
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(101, 240), 1, 2)
 }

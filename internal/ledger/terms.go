@@ -28,6 +28,30 @@ type billingTerms struct {
 	channelCount int
 	// riseFactor is the most by which the cost of a grant has risen with this version.
 	riseFactor float64
+	// closedPaths are those that this version has taken out of service.
+	closedPaths []closedPath
+}
+
+// closedPath is a PoP without a gate that an edge no longer uses. The passive players on it cannot be moved, and may play on until until.
+type closedPath struct {
+	edge  topology.NodeID
+	pop   topology.PopID
+	until clock.Millis
+}
+
+// listClosedPaths returns the paths that updated closes at changedAt.
+func listClosedPaths(previous, updated *topology.Topology, changedAt clock.Millis) (closed []closedPath) {
+	until := changedAt + clock.FromDuration(previous.Deployment.Budget.GetMediaURLLifetime())
+	for _, edge := range previous.ListNodes(config.RoleEdge) {
+		keptPops := updated.ListEdgePops(edge)
+		for _, pop := range previous.ListEdgePops(edge) {
+			isClosed := updated.Deployment.Pops[pop].Retired || !slices.Contains(keptPops, pop)
+			if isClosed && previous.Pops[pop].Gate == "" && !previous.Deployment.Pops[pop].Retired {
+				closed = append(closed, closedPath{edge, pop, until})
+			}
+		}
+	}
+	return closed
 }
 
 // termsHistory values bytes and windows by the settings of their own time. It is in ascending order of version, and its first
@@ -59,6 +83,9 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 	next := billingTerms{version: encoded.Version, from: clock.Millis(encoded.ChangedAtMs), budget: updated.Topology.Deployment.Budget}
 	next.riseFactor = spending.NewCostModel(cmp.Or(previous, updated).Topology).ComputeCostRise(spending.NewCostModel(updated.Topology)).GetFactor()
 	next.channelCount = len(updated.Topology.Channels)
+	if previous != nil {
+		next.closedPaths = listClosedPaths(previous.Topology, updated.Topology, next.from)
+	}
 	for _, pop := range updated.Topology.Pops {
 		next.prices = append(next.prices, pop.Price)
 	}
