@@ -47,6 +47,9 @@ type account struct {
 	credited spending.Schedule
 	// manifestRate bounds the floors that cover a manifest. manifestLimit is the limit of those in granted.
 	manifestRate, manifestLimit money.Rate
+	// riseFactor is how far the settings after unscaledVersion have scaled the account since its last grant. Both are 0 if none has.
+	riseFactor      float64
+	unscaledVersion uint64
 }
 
 // unknownManifestRate is the manifestRate of an account whose floors may all cover a manifest.
@@ -103,6 +106,7 @@ func (list *accounts) applyFindings(model *spending.CostModel, round *message.Ro
 		a := list.open(accountKey{topology.NodeID(grant.Edge), grant.Incarnation}, from)
 		a.acknowledgedAt = clock.Millis(grant.AcknowledgedAtMs)
 		a.acknowledgedVersion = a.version
+		a.riseFactor, a.unscaledVersion = 0, 0
 		a.credited = a.credited.SwitchAt(from, spending.DecodeSchedule(grant.Credits))
 		// The times in a message are on the edge's clock.
 		switchAt := max(from, a.acknowledgedAt+spending.Guard)
@@ -116,6 +120,11 @@ func (list *accounts) applyFindings(model *spending.CostModel, round *message.Ro
 	}
 	for _, release := range round.Releases {
 		list.open(accountKey{topology.NodeID(release.Edge), release.Incarnation}, from).applyRelease(from, release)
+	}
+	for _, key := range round.RevertedRises {
+		if a := list.find(accountKey{topology.NodeID(key.Edge), key.Incarnation}); a != nil && a.riseFactor != 0 {
+			a.revertRise(clock.Millis(round.AtMs) + spending.Guard)
+		}
 	}
 	uncharged := list.open(unchargedKey, 0)
 	uncharged.liability = uncharged.liability.SwitchAt(from, spending.NewConstant(money.Rate(round.UnchargedRate)))
@@ -157,6 +166,20 @@ func (a *account) scale(from clock.Millis, factor float64) {
 	if a.manifestRate != unknownManifestRate {
 		a.manifestRate = a.manifestRate.Scale(factor)
 	}
+}
+
+// revertRise undoes riseFactor from from on. The credits of releases were never scaled.
+func (a *account) revertRise(from clock.Millis) {
+	unscale := func(rate, credit money.Rate) money.Rate {
+		credit = min(max(0, credit), rate)
+		return credit + money.Rate(math.Ceil(float64(rate-credit)/a.riseFactor))
+	}
+	a.liability = a.liability.SwitchAt(from, a.liability.Combine(a.credited, unscale))
+	a.lasting = a.lasting.Combine(noSpend, unscale)
+	if a.manifestRate != unknownManifestRate {
+		a.manifestRate = unscale(a.manifestRate, 0)
+	}
+	a.riseFactor, a.unscaledVersion = 0, 0
 }
 
 // setManifestRates takes a nil rate from the records and snapshots of earlier releases, which have no such bound.
@@ -205,7 +228,7 @@ func (a *account) encode() *message.Account {
 		AcknowledgedAtMs: int64(a.acknowledgedAt), ValidUntilMs: int64(a.validUntil),
 		Granted: a.granted.Encode(), Liability: a.liability.Encode(),
 		AcknowledgedVersion: a.acknowledgedVersion, Lasting: a.lasting.Encode(), Credited: a.credited.Encode(),
-		ManifestLimit: int64(a.manifestLimit),
+		ManifestLimit: int64(a.manifestLimit), RiseFactor: a.riseFactor, UnscaledVersion: a.unscaledVersion,
 	}
 	if a.manifestRate != unknownManifestRate {
 		encoded.ManifestRate = new(int64(a.manifestRate))
@@ -220,6 +243,7 @@ func decodeAccount(encoded *message.Account) *account {
 		validUntil: clock.Millis(encoded.ValidUntilMs), granted: spending.DecodeSchedule(encoded.Granted),
 		liability:           spending.DecodeSchedule(encoded.Liability).Add(spending.DecodeSchedule(encoded.Inherited)),
 		acknowledgedVersion: encoded.AcknowledgedVersion, credited: spending.DecodeSchedule(encoded.Credited),
+		riseFactor: encoded.RiseFactor, unscaledVersion: encoded.UnscaledVersion,
 	}
 	a.setLasting(encoded.Lasting)
 	a.setManifestRates(encoded.ManifestRate, encoded.ManifestLimit)

@@ -38,10 +38,10 @@ func (w *world) restartEdgesInTurn() {
 	}
 }
 
-// findLowestCountedShare runs from fromSecond to untilSecond of window 0, and returns the lowest ratio of the counted spend to the bill.
-func (w *world) findLowestCountedShare(fromSecond, untilSecond int) float64 {
+// findLowestCountedShare runs from fromSecond to the end of the 240 s of window 0, and returns the lowest ratio of the counted spend to the bill.
+func (w *world) findLowestCountedShare(fromSecond int) float64 {
 	lowest := math.Inf(1)
-	for second := fromSecond; second < untilSecond; second++ {
+	for second := fromSecond; second < 240; second++ {
 		w.runUntil(float64(second))
 		lowest = min(lowest, float64(w.getStatus(0).Spent)/w.sumBills(0, second-3))
 	}
@@ -59,7 +59,7 @@ func TestPassiveJoinersContradictACounterThatIsUpdatedInBatches(t *testing.T) {
 		return shownBytes
 	}
 	w.addViewers(100)
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(30, 240), 1, 1.2)
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(30), 1, 1.2)
 }
 
 func TestPassivePlayersOfRestartedEdgesContradictAStuckCounter(t *testing.T) {
@@ -70,7 +70,7 @@ func TestPassivePlayersOfRestartedEdgesContradictAStuckCounter(t *testing.T) {
 	w.restartEdgesInTurn()
 	w.runUntil(70)
 	w.freezeCounter(roletest.AlphaPop)
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(75, 240), 1, 1.5)
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(75), 1, 1.5)
 }
 
 func TestFewPassivePlayersContradictAStuckCounter(t *testing.T) {
@@ -79,7 +79,7 @@ func TestFewPassivePlayersContradictAStuckCounter(t *testing.T) {
 	w.addViewers(6)
 	w.runUntil(40)
 	w.freezeCounter(roletest.AlphaPop)
-	require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("counted spend / bill", w.findLowestCountedShare(45, 240), 1, 2))
+	require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("counted spend / bill", w.findLowestCountedShare(45), 1, 2))
 }
 
 func TestLogsOfTheSessionsOfRestartedEdgesCountOnce(t *testing.T) {
@@ -106,5 +106,50 @@ func TestPassivePlayersOfRestartedEdgesStayChargedOnARetiredPop(t *testing.T) {
 	w.runUntil(100)
 	leader := w.findLeader().core
 	require.NoError(t, leader.GetState().Restore(leader.GetState().Snapshot()))
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(101, 240), 1, 2)
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(101), 1, 2)
+}
+
+func TestRollbackOfAPriceRiseRestoresTheFloorsOfAStoppedEdge(t *testing.T) {
+	for name, test := range map[string]struct {
+		factors         []float64
+		lowest, highest float64
+	}{
+		"rollback":            {[]float64{3, 1}, 0.99, 1.01},
+		"two rollbacks":       {[]float64{3, 1, 2, 1}, 0.99, 1.01},
+		"partial rollback":    {[]float64{3, 2}, 2, 3.01},
+		"rollback of a cut":   {[]float64{3, 0.5, 1}, 1, 2.01},
+		"rise without an end": {[]float64{3}, 2.9, 3.01},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newEmptyPassiveWorld(t, false)
+			w.addViewers(60)
+			w.runUntil(40)
+			w.restartEdgesInTurn()
+			w.runUntil(60)
+			before := w.getStatus(20).LowestCap
+			price := w.settings.Topology.Deployment.Providers[0].PricePerGB
+			for index, factor := range test.factors {
+				w.changeSettings(func(d *config.Deployment) { d.Providers[0].PricePerGB = factor * price })
+				w.runUntil(float64(65 + 5*index))
+				state := w.findLeader().core.GetState()
+				require.NoError(t, state.Restore(state.Snapshot()))
+			}
+			w.runUntil(100)
+			requireWithin(t, "floors / floors before the rise", float64(w.getStatus(20).LowestCap)/float64(before), test.lowest, test.highest)
+		})
+	}
+}
+
+func TestRiseOfAnUnusedPriceLeavesTheFloorsOfAStoppedEdge(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.addViewers(60)
+	w.runUntil(40)
+	w.restartEdgesInTurn()
+	w.runUntil(60)
+	before := w.getStatus(20).LowestCap
+	w.changeSettings(func(d *config.Deployment) { d.Providers[2].PricePerGB *= 3 })
+	w.runUntil(100)
+	require.ExpectedFailure(t, "price_rise_after_restart", checkRange("floors / floors before the rise", float64(w.getStatus(20).LowestCap)/float64(before), 0, 1.1))
 }

@@ -130,6 +130,11 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	l.measureUsage(state, now)
 	round.UnchargedRate = int64(l.usage.unchargedRate)
 	round.Releases = append(l.releaseFloors(state, now), l.releaseAdopted(state.accounts, round.Grants)...)
+	for _, a := range state.accounts {
+		if a.riseFactor != 0 && state.terms.isRolledBack(a.unscaledVersion) {
+			round.RevertedRises = append(round.RevertedRises, &message.AccountKey{Edge: string(a.edge), Incarnation: a.incarnation})
+		}
+	}
 	round.Prepaid = l.collectPrepaid(state, round.Grants)
 	l.pace(state, now)
 	round.LevelKbps = l.pacer.GetLastTarget()

@@ -53,7 +53,7 @@ func (s *State) Apply(entry replica.Entry) {
 	}
 	switch change := record.Change.(type) {
 	case *message.LedgerRecord_Settings:
-		s.installSettings(change.Settings, record.DefersPrepaid)
+		s.installSettings(change.Settings, record.DefersPrepaid, record.RecordsRises)
 	case *message.LedgerRecord_Round:
 		s.applyRound(change.Round)
 	case *message.LedgerRecord_Freeze:
@@ -66,9 +66,9 @@ func (s *State) Apply(entry replica.Entry) {
 }
 
 // applySettings installs the settings of a halt. The resume replaces all accounts.
-func (s *State) applySettings(encoded *message.Settings) { s.installSettings(encoded, false) }
+func (s *State) applySettings(encoded *message.Settings) { s.installSettings(encoded, false, false) }
 
-func (s *State) installSettings(encoded *message.Settings, defersPrepaid bool) {
+func (s *State) installSettings(encoded *message.Settings, defersPrepaid, recordsRises bool) {
 	replaced := s.history.GetCurrent()
 	updated, err := s.history.Apply(encoded)
 	if err != nil {
@@ -94,6 +94,10 @@ func (s *State) installSettings(encoded *message.Settings, defersPrepaid bool) {
 	if factor > 1 {
 		for _, a := range s.accounts {
 			a.scale(from, factor)
+			if recordsRises && a.incarnation != 0 {
+				a.riseFactor = max(1, a.riseFactor) * factor
+				a.unscaledVersion = cmp.Or(a.unscaledVersion, replaced.Version)
+			}
 		}
 	}
 	for _, edge := range updated.Topology.ListNodes(config.RoleEdge) {

@@ -28,6 +28,8 @@ type billingTerms struct {
 	channelCount int
 	// riseFactor is the most by which the cost of a grant has risen with this version.
 	riseFactor float64
+	// keepsDelivery means that no cost but the prices differs from the previous version, and that the log lacks none in between.
+	keepsDelivery bool
 	// closedPaths are those that this version has taken out of service.
 	closedPaths []closedPath
 }
@@ -84,6 +86,9 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 	next.riseFactor = spending.NewCostModel(cmp.Or(previous, updated).Topology).ComputeCostRise(spending.NewCostModel(updated.Topology)).GetFactor()
 	next.channelCount = len(updated.Topology.Channels)
 	if previous != nil {
+		hasSameTier := func(a, b topology.Pop) bool { return a.Premium == b.Premium }
+		next.keepsDelivery = !encoded.IsRecovered && encoded.PreviousVersion == 0 && slices.EqualFunc(previous.Topology.Pops, updated.Topology.Pops, hasSameTier) &&
+			spending.NewCostModel(previous.Topology).HasSameDelivery(spending.NewCostModel(updated.Topology))
 		next.closedPaths = listClosedPaths(previous.Topology, updated.Topology, next.from)
 	}
 	for _, pop := range updated.Topology.Pops {
@@ -187,6 +192,23 @@ func (h termsHistory) computeRiseFactor(version uint64, until clock.Millis) floa
 		}
 	}
 	return factor
+}
+
+// isRolledBack reports whether no grant costs more under the last terms than under those of version, or of any later one.
+func (h termsHistory) isRolledBack(version uint64) bool {
+	isAtMost := func(a, b money.Price) bool { return a <= b }
+	for _, terms := range slices.Backward(h) {
+		if !slices.EqualFunc(h[len(h)-1].prices, terms.prices, isAtMost) {
+			return false
+		}
+		if terms.version <= version {
+			return true
+		}
+		if !terms.keepsDelivery {
+			return false
+		}
+	}
+	return false
 }
 
 // findHighestCap returns the highest cap that window had while it lasted.

@@ -36,6 +36,8 @@ type LedgerRecord struct {
 	// defers_prepaid means that settings leave the prepaid reservations to the rounds, and scale the liabilities by the
 	// rise of every cost of a grant. Earlier releases wrote records without it.
 	DefersPrepaid bool `protobuf:"varint,60,opt,name=defers_prepaid,json=defersPrepaid,proto3" json:"defers_prepaid,omitempty"`
+	// records_rises makes each account remember how far settings have scaled it. Earlier releases wrote records without it.
+	RecordsRises  bool `protobuf:"varint,50,opt,name=records_rises,json=recordsRises,proto3" json:"records_rises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *LedgerRecord) GetDefersPrepaid() bool {
 	return false
 }
 
+func (x *LedgerRecord) GetRecordsRises() bool {
+	if x != nil {
+		return x.RecordsRises
+	}
+	return false
+}
+
 type isLedgerRecord_Change interface {
 	isLedgerRecord_Change()
 }
@@ -179,6 +188,59 @@ func (*LedgerRecord_ReadBarrier) isLedgerRecord_Change() {}
 
 func (*LedgerRecord_Freeze) isLedgerRecord_Change() {}
 
+// AccountKey names an edge incarnation.
+type AccountKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountKey) Reset() {
+	*x = AccountKey{}
+	mi := &file_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountKey) ProtoMessage() {}
+
+func (x *AccountKey) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountKey.ProtoReflect.Descriptor instead.
+func (*AccountKey) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AccountKey) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *AccountKey) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // ReadBarrier changes nothing. Its commit proves that its proposer still led, and so had every acknowledged change.
 type ReadBarrier struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +250,7 @@ type ReadBarrier struct {
 
 func (x *ReadBarrier) Reset() {
 	*x = ReadBarrier{}
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +262,7 @@ func (x *ReadBarrier) String() string {
 func (*ReadBarrier) ProtoMessage() {}
 
 func (x *ReadBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +275,7 @@ func (x *ReadBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBarrier.ProtoReflect.Descriptor instead.
 func (*ReadBarrier) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 // Round is one settlement and its grants. It is dropped unless base_ms and settings_version match the state.
@@ -235,6 +297,8 @@ type Round struct {
 	UnchargedRate int64 `protobuf:"varint,9,opt,name=uncharged_rate,json=unchargedRate,proto3" json:"uncharged_rate,omitempty"`
 	// dates_commitments_early makes a commitment above the liability count from the time at which the releases do.
 	DatesCommitmentsEarly bool `protobuf:"varint,40,opt,name=dates_commitments_early,json=datesCommitmentsEarly,proto3" json:"dates_commitments_early,omitempty"`
+	// reverted_rises names the accounts whose rise_factor is undone, after the releases.
+	RevertedRises []*AccountKey `protobuf:"bytes,50,rep,name=reverted_rises,json=revertedRises,proto3" json:"reverted_rises,omitempty"`
 	// prepaid has the changes of the edges' prepaid reservations.
 	Prepaid []*PrepaidChange `protobuf:"bytes,60,rep,name=prepaid,proto3" json:"prepaid,omitempty"`
 	// defers_prepaid means that only prepaid and releases change them. Earlier releases wrote rounds without it.
@@ -245,7 +309,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +321,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +334,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Round) GetBaseMs() int64 {
@@ -343,6 +407,13 @@ func (x *Round) GetDatesCommitmentsEarly() bool {
 	return false
 }
 
+func (x *Round) GetRevertedRises() []*AccountKey {
+	if x != nil {
+		return x.RevertedRises
+	}
+	return nil
+}
+
 func (x *Round) GetPrepaid() []*PrepaidChange {
 	if x != nil {
 		return x.Prepaid
@@ -375,7 +446,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +458,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +471,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Release) GetEdge() string {
@@ -478,7 +549,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +561,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +574,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetEdge() string {
@@ -595,7 +666,7 @@ type Commitment struct {
 
 func (x *Commitment) Reset() {
 	*x = Commitment{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +678,7 @@ func (x *Commitment) String() string {
 func (*Commitment) ProtoMessage() {}
 
 func (x *Commitment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +691,7 @@ func (x *Commitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commitment.ProtoReflect.Descriptor instead.
 func (*Commitment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Commitment) GetRate() int64 {
@@ -659,7 +730,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +742,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +755,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Halt) GetTerm() uint64 {
@@ -732,7 +803,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +815,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +828,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resume) GetAtMs() int64 {
@@ -817,7 +888,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +900,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +913,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetRoundAtMs() int64 {
@@ -895,7 +966,7 @@ type RebuiltAccounts struct {
 
 func (x *RebuiltAccounts) Reset() {
 	*x = RebuiltAccounts{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +978,7 @@ func (x *RebuiltAccounts) String() string {
 func (*RebuiltAccounts) ProtoMessage() {}
 
 func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +991,7 @@ func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltAccounts.ProtoReflect.Descriptor instead.
 func (*RebuiltAccounts) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RebuiltAccounts) GetSpentBoundMicros() int64 {
@@ -975,7 +1046,7 @@ type MeterState struct {
 
 func (x *MeterState) Reset() {
 	*x = MeterState{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1058,7 @@ func (x *MeterState) String() string {
 func (*MeterState) ProtoMessage() {}
 
 func (x *MeterState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1071,7 @@ func (x *MeterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterState.ProtoReflect.Descriptor instead.
 func (*MeterState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MeterState) GetCheckpointMs() int64 {
@@ -1059,7 +1130,7 @@ type PopMeter struct {
 
 func (x *PopMeter) Reset() {
 	*x = PopMeter{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1142,7 @@ func (x *PopMeter) String() string {
 func (*PopMeter) ProtoMessage() {}
 
 func (x *PopMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1155,7 @@ func (x *PopMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopMeter.ProtoReflect.Descriptor instead.
 func (*PopMeter) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PopMeter) GetReading() *MeterReading {
@@ -1151,7 +1222,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1234,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1247,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Estimate) GetUntilMs() int64 {
@@ -1233,7 +1304,7 @@ type MeterStall struct {
 
 func (x *MeterStall) Reset() {
 	*x = MeterStall{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1316,7 @@ func (x *MeterStall) String() string {
 func (*MeterStall) ProtoMessage() {}
 
 func (x *MeterStall) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1329,7 @@ func (x *MeterStall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterStall.ProtoReflect.Descriptor instead.
 func (*MeterStall) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MeterStall) GetSinceMs() int64 {
@@ -1316,7 +1387,7 @@ type EdgeEstimate struct {
 
 func (x *EdgeEstimate) Reset() {
 	*x = EdgeEstimate{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1399,7 @@ func (x *EdgeEstimate) String() string {
 func (*EdgeEstimate) ProtoMessage() {}
 
 func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1412,7 @@ func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeEstimate.ProtoReflect.Descriptor instead.
 func (*EdgeEstimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EdgeEstimate) GetEdge() string {
@@ -1397,7 +1468,7 @@ type WindowSpend struct {
 
 func (x *WindowSpend) Reset() {
 	*x = WindowSpend{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1480,7 @@ func (x *WindowSpend) String() string {
 func (*WindowSpend) ProtoMessage() {}
 
 func (x *WindowSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1493,7 @@ func (x *WindowSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSpend.ProtoReflect.Descriptor instead.
 func (*WindowSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WindowSpend) GetWindow() int64 {
@@ -1502,7 +1573,7 @@ type PopSpend struct {
 
 func (x *PopSpend) Reset() {
 	*x = PopSpend{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1585,7 @@ func (x *PopSpend) String() string {
 func (*PopSpend) ProtoMessage() {}
 
 func (x *PopSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1598,7 @@ func (x *PopSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopSpend.ProtoReflect.Descriptor instead.
 func (*PopSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PopSpend) GetPop() uint32 {
@@ -1580,7 +1651,7 @@ type SpendPeriod struct {
 
 func (x *SpendPeriod) Reset() {
 	*x = SpendPeriod{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1663,7 @@ func (x *SpendPeriod) String() string {
 func (*SpendPeriod) ProtoMessage() {}
 
 func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1676,7 @@ func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPeriod.ProtoReflect.Descriptor instead.
 func (*SpendPeriod) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SpendPeriod) GetFromMs() int64 {
@@ -1659,6 +1730,9 @@ type Account struct {
 	AcknowledgedVersion int64     `protobuf:"varint,10,opt,name=acknowledged_version,json=acknowledgedVersion,proto3" json:"acknowledged_version,omitempty"`
 	Lasting             *Schedule `protobuf:"bytes,11,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	Credited            *Schedule `protobuf:"bytes,12,opt,name=credited,proto3" json:"credited,omitempty"`
+	// rise_factor is how far the settings after unscaled_version have scaled the account since its last Grant, or 0.
+	RiseFactor      float64 `protobuf:"fixed64,50,opt,name=rise_factor,json=riseFactor,proto3" json:"rise_factor,omitempty"`
+	UnscaledVersion uint64  `protobuf:"varint,51,opt,name=unscaled_version,json=unscaledVersion,proto3" json:"unscaled_version,omitempty"`
 	// These are those of the last Grant, less the releases.
 	ManifestRate  *int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3,oneof" json:"manifest_rate,omitempty"`
 	ManifestLimit int64  `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
@@ -1668,7 +1742,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1754,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1767,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Account) GetEdge() string {
@@ -1780,6 +1854,20 @@ func (x *Account) GetCredited() *Schedule {
 	return nil
 }
 
+func (x *Account) GetRiseFactor() float64 {
+	if x != nil {
+		return x.RiseFactor
+	}
+	return 0
+}
+
+func (x *Account) GetUnscaledVersion() uint64 {
+	if x != nil {
+		return x.UnscaledVersion
+	}
+	return 0
+}
+
 func (x *Account) GetManifestRate() int64 {
 	if x != nil && x.ManifestRate != nil {
 		return *x.ManifestRate
@@ -1815,7 +1903,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1915,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1928,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -1935,7 +2023,7 @@ type PrepaidChange struct {
 
 func (x *PrepaidChange) Reset() {
 	*x = PrepaidChange{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2035,7 @@ func (x *PrepaidChange) String() string {
 func (*PrepaidChange) ProtoMessage() {}
 
 func (x *PrepaidChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2048,7 @@ func (x *PrepaidChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepaidChange.ProtoReflect.Descriptor instead.
 func (*PrepaidChange) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PrepaidChange) GetEdge() string {
@@ -1995,7 +2083,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\xc2\x02\n" +
+	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\xe7\x02\n" +
 	"\fLedgerRecord\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x0f.steer.SettingsH\x00R\bsettings\x12$\n" +
 	"\x05round\x18\x02 \x01(\v2\f.steer.RoundH\x00R\x05round\x12!\n" +
@@ -2003,9 +2091,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06resume\x18\x04 \x01(\v2\r.steer.ResumeH\x00R\x06resume\x127\n" +
 	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrier\x12'\n" +
 	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freeze\x12%\n" +
-	"\x0edefers_prepaid\x18< \x01(\bR\rdefersPrepaidB\b\n" +
-	"\x06change\"\r\n" +
-	"\vReadBarrier\"\xde\x03\n" +
+	"\x0edefers_prepaid\x18< \x01(\bR\rdefersPrepaid\x12#\n" +
+	"\rrecords_rises\x182 \x01(\bR\frecordsRisesB\b\n" +
+	"\x06change\"B\n" +
+	"\n" +
+	"AccountKey\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\r\n" +
+	"\vReadBarrier\"\x98\x04\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
@@ -2017,7 +2110,8 @@ const file_ledger_proto_rawDesc = "" +
 	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12*\n" +
 	"\breleases\x18\b \x03(\v2\x0e.steer.ReleaseR\breleases\x12%\n" +
 	"\x0euncharged_rate\x18\t \x01(\x03R\runchargedRate\x126\n" +
-	"\x17dates_commitments_early\x18( \x01(\bR\x15datesCommitmentsEarly\x12.\n" +
+	"\x17dates_commitments_early\x18( \x01(\bR\x15datesCommitmentsEarly\x128\n" +
+	"\x0ereverted_rises\x182 \x03(\v2\x11.steer.AccountKeyR\rrevertedRises\x12.\n" +
 	"\aprepaid\x18< \x03(\v2\x14.steer.PrepaidChangeR\aprepaid\x12%\n" +
 	"\x0edefers_prepaid\x18= \x01(\bR\rdefersPrepaid\"\xe7\x01\n" +
 	"\aRelease\x12\x12\n" +
@@ -2134,7 +2228,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
 	"\x0eprovider_bytes\x18\x03 \x03(\x03R\rproviderBytes\x12'\n" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12%\n" +
-	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xc6\x04\n" +
+	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\x92\x05\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -2149,7 +2243,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x14acknowledged_version\x18\n" +
 	" \x01(\x03R\x13acknowledgedVersion\x12)\n" +
 	"\alasting\x18\v \x01(\v2\x0f.steer.ScheduleR\alasting\x12+\n" +
-	"\bcredited\x18\f \x01(\v2\x0f.steer.ScheduleR\bcredited\x12(\n" +
+	"\bcredited\x18\f \x01(\v2\x0f.steer.ScheduleR\bcredited\x12\x1f\n" +
+	"\vrise_factor\x182 \x01(\x01R\n" +
+	"riseFactor\x12)\n" +
+	"\x10unscaled_version\x183 \x01(\x04R\x0funscaledVersion\x12(\n" +
 	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
 	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimitB\x10\n" +
 	"\x0e_manifest_rate\"\xdf\x03\n" +
@@ -2184,81 +2281,83 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),    // 0: steer.LedgerRecord
-	(*ReadBarrier)(nil),     // 1: steer.ReadBarrier
-	(*Round)(nil),           // 2: steer.Round
-	(*Release)(nil),         // 3: steer.Release
-	(*Grant)(nil),           // 4: steer.Grant
-	(*Commitment)(nil),      // 5: steer.Commitment
-	(*Halt)(nil),            // 6: steer.Halt
-	(*Resume)(nil),          // 7: steer.Resume
-	(*Receipt)(nil),         // 8: steer.Receipt
-	(*RebuiltAccounts)(nil), // 9: steer.RebuiltAccounts
-	(*MeterState)(nil),      // 10: steer.MeterState
-	(*PopMeter)(nil),        // 11: steer.PopMeter
-	(*Estimate)(nil),        // 12: steer.Estimate
-	(*MeterStall)(nil),      // 13: steer.MeterStall
-	(*EdgeEstimate)(nil),    // 14: steer.EdgeEstimate
-	(*WindowSpend)(nil),     // 15: steer.WindowSpend
-	(*PopSpend)(nil),        // 16: steer.PopSpend
-	(*SpendPeriod)(nil),     // 17: steer.SpendPeriod
-	(*Account)(nil),         // 18: steer.Account
-	(*LedgerSnapshot)(nil),  // 19: steer.LedgerSnapshot
-	(*PrepaidChange)(nil),   // 20: steer.PrepaidChange
-	(*Settings)(nil),        // 21: steer.Settings
-	(*Freeze)(nil),          // 22: steer.Freeze
-	(*Schedule)(nil),        // 23: steer.Schedule
-	(*MeterReading)(nil),    // 24: steer.MeterReading
-	(*SettingsHistory)(nil), // 25: steer.SettingsHistory
+	(*AccountKey)(nil),      // 1: steer.AccountKey
+	(*ReadBarrier)(nil),     // 2: steer.ReadBarrier
+	(*Round)(nil),           // 3: steer.Round
+	(*Release)(nil),         // 4: steer.Release
+	(*Grant)(nil),           // 5: steer.Grant
+	(*Commitment)(nil),      // 6: steer.Commitment
+	(*Halt)(nil),            // 7: steer.Halt
+	(*Resume)(nil),          // 8: steer.Resume
+	(*Receipt)(nil),         // 9: steer.Receipt
+	(*RebuiltAccounts)(nil), // 10: steer.RebuiltAccounts
+	(*MeterState)(nil),      // 11: steer.MeterState
+	(*PopMeter)(nil),        // 12: steer.PopMeter
+	(*Estimate)(nil),        // 13: steer.Estimate
+	(*MeterStall)(nil),      // 14: steer.MeterStall
+	(*EdgeEstimate)(nil),    // 15: steer.EdgeEstimate
+	(*WindowSpend)(nil),     // 16: steer.WindowSpend
+	(*PopSpend)(nil),        // 17: steer.PopSpend
+	(*SpendPeriod)(nil),     // 18: steer.SpendPeriod
+	(*Account)(nil),         // 19: steer.Account
+	(*LedgerSnapshot)(nil),  // 20: steer.LedgerSnapshot
+	(*PrepaidChange)(nil),   // 21: steer.PrepaidChange
+	(*Settings)(nil),        // 22: steer.Settings
+	(*Freeze)(nil),          // 23: steer.Freeze
+	(*Schedule)(nil),        // 24: steer.Schedule
+	(*MeterReading)(nil),    // 25: steer.MeterReading
+	(*SettingsHistory)(nil), // 26: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	21, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
-	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
-	6,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
-	7,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
-	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	22, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
-	4,  // 6: steer.Round.grants:type_name -> steer.Grant
-	10, // 7: steer.Round.meter:type_name -> steer.MeterState
-	3,  // 8: steer.Round.releases:type_name -> steer.Release
-	20, // 9: steer.Round.prepaid:type_name -> steer.PrepaidChange
-	23, // 10: steer.Release.credit:type_name -> steer.Schedule
-	5,  // 11: steer.Grant.commitment:type_name -> steer.Commitment
-	23, // 12: steer.Grant.schedule:type_name -> steer.Schedule
-	23, // 13: steer.Grant.committed:type_name -> steer.Schedule
-	23, // 14: steer.Grant.lasting:type_name -> steer.Schedule
-	23, // 15: steer.Grant.credits:type_name -> steer.Schedule
-	21, // 16: steer.Halt.settings:type_name -> steer.Settings
-	9,  // 17: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	18, // 18: steer.Receipt.accounts:type_name -> steer.Account
-	18, // 19: steer.RebuiltAccounts.accounts:type_name -> steer.Account
-	10, // 20: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	11, // 21: steer.MeterState.pops:type_name -> steer.PopMeter
-	14, // 22: steer.MeterState.edges:type_name -> steer.EdgeEstimate
-	15, // 23: steer.MeterState.windows:type_name -> steer.WindowSpend
-	24, // 24: steer.PopMeter.reading:type_name -> steer.MeterReading
-	12, // 25: steer.PopMeter.charges:type_name -> steer.Estimate
-	12, // 26: steer.PopMeter.displaced:type_name -> steer.Estimate
-	13, // 27: steer.PopMeter.stall:type_name -> steer.MeterStall
-	12, // 28: steer.PopMeter.surplus:type_name -> steer.Estimate
-	16, // 29: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	23, // 30: steer.Account.granted:type_name -> steer.Schedule
-	23, // 31: steer.Account.liability:type_name -> steer.Schedule
-	23, // 32: steer.Account.inherited:type_name -> steer.Schedule
-	23, // 33: steer.Account.lasting:type_name -> steer.Schedule
-	23, // 34: steer.Account.credited:type_name -> steer.Schedule
-	25, // 35: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	18, // 36: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	10, // 37: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	6,  // 38: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	17, // 39: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	22, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	3,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
+	7,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
+	8,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
+	2,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
+	23, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	5,  // 6: steer.Round.grants:type_name -> steer.Grant
+	11, // 7: steer.Round.meter:type_name -> steer.MeterState
+	4,  // 8: steer.Round.releases:type_name -> steer.Release
+	1,  // 9: steer.Round.reverted_rises:type_name -> steer.AccountKey
+	21, // 10: steer.Round.prepaid:type_name -> steer.PrepaidChange
+	24, // 11: steer.Release.credit:type_name -> steer.Schedule
+	6,  // 12: steer.Grant.commitment:type_name -> steer.Commitment
+	24, // 13: steer.Grant.schedule:type_name -> steer.Schedule
+	24, // 14: steer.Grant.committed:type_name -> steer.Schedule
+	24, // 15: steer.Grant.lasting:type_name -> steer.Schedule
+	24, // 16: steer.Grant.credits:type_name -> steer.Schedule
+	22, // 17: steer.Halt.settings:type_name -> steer.Settings
+	10, // 18: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
+	19, // 19: steer.Receipt.accounts:type_name -> steer.Account
+	19, // 20: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	11, // 21: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
+	12, // 22: steer.MeterState.pops:type_name -> steer.PopMeter
+	15, // 23: steer.MeterState.edges:type_name -> steer.EdgeEstimate
+	16, // 24: steer.MeterState.windows:type_name -> steer.WindowSpend
+	25, // 25: steer.PopMeter.reading:type_name -> steer.MeterReading
+	13, // 26: steer.PopMeter.charges:type_name -> steer.Estimate
+	13, // 27: steer.PopMeter.displaced:type_name -> steer.Estimate
+	14, // 28: steer.PopMeter.stall:type_name -> steer.MeterStall
+	13, // 29: steer.PopMeter.surplus:type_name -> steer.Estimate
+	17, // 30: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	24, // 31: steer.Account.granted:type_name -> steer.Schedule
+	24, // 32: steer.Account.liability:type_name -> steer.Schedule
+	24, // 33: steer.Account.inherited:type_name -> steer.Schedule
+	24, // 34: steer.Account.lasting:type_name -> steer.Schedule
+	24, // 35: steer.Account.credited:type_name -> steer.Schedule
+	26, // 36: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	19, // 37: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	11, // 38: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	7,  // 39: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	18, // 40: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2277,15 +2376,15 @@ func file_ledger_proto_init() {
 		(*LedgerRecord_ReadBarrier)(nil),
 		(*LedgerRecord_Freeze)(nil),
 	}
-	file_ledger_proto_msgTypes[4].OneofWrappers = []any{}
-	file_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[5].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
