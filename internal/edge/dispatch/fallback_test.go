@@ -77,3 +77,16 @@ func TestStandardPlayerFailsOverToAPopThatItMayHaveBanned(t *testing.T) {
 		t.Errorf("moved to %d, expected the only other standard PoP", to)
 	}
 }
+
+func TestStandardPlayerStartsOnAPremiumPopOnlyBehindAGate(t *testing.T) {
+	for _, hasGates := range []bool{false, true} {
+		f := newFixture(policy.MPC)
+		if hasGates {
+			f.addGates()
+		}
+		f.fakeTokens.isExhausted = [3]bool{alpha: true, bravo: true}
+		if to := f.handle(&Session{}, buildPoll(topology.NoPop, 20_000)).MoveTo; (to == premium) != hasGates {
+			t.Errorf("with gates %t, the joiner starts on PoP %d", hasGates, to)
+		}
+	}
+}
