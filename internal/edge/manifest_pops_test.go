@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -44,4 +46,57 @@ func TestFrozenModuleThatResumesAfterErrorsGetsAnotherPop(t *testing.T) {
 	if p := &polls[0]; !p.IsUndirected || !p.IsAdmitted || p.State.Path == v.state.Path {
 		t.Errorf("the reply %+v has path %d, expected an undirected admission to another", p.Reply, p.State.Path)
 	}
+}
+
+// computeFloorRise returns the factor by which a standard player's floor rises after edit.
+// Its manifest lists the earlier PoPs, and pollCount is the number of its polls after the change.
+func computeFloorRise(t *testing.T, mayBeDASH bool, pollCount int, edit func(*config.Deployment)) float64 {
+	deployment := newGatedDeployment()
+	v := newRegionFixture(deployment).join(player.Standard)
+	sendPolls := func(count int) {
+		for range count {
+			v.advance(2 * clock.Second)
+			p := v.buildPoll()
+			p.MayBeDASH = mayBeDASH
+			for id := range deployment.Pops {
+				p.ManifestPops.Add(topology.PopID(id))
+			}
+			v.send(0, p)
+		}
+	}
+	sendPolls(3)
+	before := v.edges[0].limiter.GetStatus().FloorRate
+	(&fixture{now: v.now, edge: v.edges[0]}).changeSettings(t, func(d *config.Deployment) {
+		*d = *newGatedDeployment()
+		edit(d)
+	})
+	sendPolls(pollCount)
+	return float64(v.edges[0].limiter.GetStatus().FloorRate) / float64(before)
+}
+
+func appendUngatedPop(d *config.Deployment) {
+	d.Providers = append(d.Providers, config.Provider{Name: "delta", Tier: config.TierStandard, PricePerGB: d.Providers[0].PricePerGB})
+	d.Pops = append(d.Pops, config.Pop{Name: "delta-1", Provider: "delta", Region: "north"})
+	agent := &d.Nodes[len(d.Nodes)-1]
+	agent.Pops = append(agent.Pops, "delta-1")
+}
+
+func TestAppendedPopWithoutAGateRaisesNoFloorOfAPlaylistThatLacksIt(t *testing.T) {
+	for _, pollCount := range []int{0, 10} {
+		if factor := computeFloorRise(t, false, pollCount, appendUngatedPop); factor != 1 {
+			t.Errorf("after %d polls, the floor has risen by a factor of %.1f, expected 1", pollCount, factor)
+		}
+		removeGate := func(d *config.Deployment) { d.Providers[1].Gate = "" }
+		if factor := computeFloorRise(t, false, pollCount, removeGate); factor < 10 {
+			t.Errorf("%d polls after a listed PoP lost its gate, the floor has risen by a factor of %.1f, expected at least 10", pollCount, factor)
+		}
+	}
+}
+
+func TestAppendedPopWithoutAGateRaisesNoFloorOfAnMPD(t *testing.T) {
+	var violation error
+	if factor := computeFloorRise(t, true, 10, appendUngatedPop); factor != 1 {
+		violation = fmt.Errorf("the floor has risen by a factor of %.1f, for which the ledger has reserved nothing", factor)
+	}
+	require.ExpectedFailure(t, "ungated_pop_added_under_dash", violation)
 }

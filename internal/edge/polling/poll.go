@@ -2,6 +2,7 @@ package polling
 
 import (
 	"cmp"
+	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
@@ -289,6 +290,9 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	if path != topology.NoPop && now-p.State.MovedAt < MoveGrace {
 		report.Flags |= player.RecentlyDirected
 	}
+	if p.hasGatedPlaylist(h.core.GetTopology()) {
+		report.Flags |= player.HasGatedPlaylist
+	}
 	report.Route = p.Route
 	if p.State.Ceiling != s.issued.Ceiling {
 		report.Issuer = p.issuer
@@ -311,6 +315,19 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	p.IsAdmitted = directive.MoveTo != topology.NoPop || path != topology.NoPop && p.Flags&player.Resuming == 0
 	p.TTL = max(p.TTL, numeric.RoundUp(clock.Millis(directive.ReportAfterMs), clock.Second))
 	p.UsePeer = directive.RedirectToPeer
+}
+
+// hasGatedPlaylist returns player.HasGatedPlaylist. A player reloads an MPD, which can gain PoPs. A grant that has once covered
+// the manifest goes on doing so.
+func (p *Poll) hasGatedPlaylist(t *topology.Topology) bool {
+	grant := &p.State.Ceiling
+	// Only a known manifest excludes topology.NoPop.
+	if p.State.Kind != player.Standard || p.MayBeDASH || grant.Kbps == 0 || grant.CoversManifest || !p.ManifestPops.Excludes(topology.NoPop) {
+		return false
+	}
+	return !slices.ContainsFunc(t.Regions[p.State.Cohort.Region()].Pops, func(id topology.PopID) bool {
+		return t.Pops[id].Gate == "" && !t.Pops[id].Premium && !p.ManifestPops.Excludes(id)
+	})
 }
 
 // isMovePending reports whether the state has a move within MoveGrace, and the request still names the previous path.

@@ -13,23 +13,20 @@ import (
 // playerProfile is the part of a session's last report on which its floor depends. A session that does not report is
 // priced from it under new settings.
 type playerProfile struct {
-	cohort    topology.CohortID
-	channel   topology.ChannelID
-	maxKbps   uint16
-	kind      player.Kind
-	hasBucket bool
+	cohort  topology.CohortID
+	channel topology.ChannelID
+	maxKbps uint16
+	kind    player.Kind
+	// flags has only player.NoBucket and player.HasGatedPlaylist.
+	flags player.ReportFlags
 }
 
 func newPlayerProfile(report *player.Report) playerProfile {
-	return playerProfile{report.Cohort, report.Channel, report.MaxKbps, report.Kind, report.Flags&player.NoBucket == 0}
+	return playerProfile{report.Cohort, report.Channel, report.MaxKbps, report.Kind, report.Flags & (player.NoBucket | player.HasGatedPlaylist)}
 }
 
 func (p playerProfile) buildReport() player.Report {
-	report := player.Report{Cohort: p.cohort, Channel: p.channel, MaxKbps: p.maxKbps, Kind: p.kind}
-	if !p.hasBucket {
-		report.Flags = player.NoBucket
-	}
-	return report
+	return player.Report{Cohort: p.cohort, Channel: p.channel, MaxKbps: p.maxKbps, Kind: p.kind, Flags: p.flags}
 }
 
 // repricing is a change from the previous cost model to that of the SpendLimiter.
@@ -110,6 +107,9 @@ func (l *SpendLimiter) repriceCharge(now clock.Millis, c *SessionCharge, r *repr
 
 // repriceFloor returns the new floor of c, and makes it cover the manifest if a pathway of the session may lack a gate now.
 func (l *SpendLimiter) repriceFloor(now clock.Millis, c *SessionCharge, r *repricing) money.Rate {
+	if r.rise.LostGate > 1 {
+		c.profile.flags &^= player.HasGatedPlaylist
+	}
 	report := c.profile.buildReport()
 	computeFloorRate := func(model *spending.CostModel) money.Rate {
 		isCovering := c.flags&coversManifest != 0

@@ -66,6 +66,8 @@ const (
 	StepsDown
 	// RecentlyDirected means that an edge, perhaps another one, sent the player to a path a few seconds ago.
 	RecentlyDirected
+	// HasGatedPlaylist marks a Standard player whose HLS playlist lists no standard PoP without a gate.
+	HasGatedPlaylist
 )
 
 // Report is one player's state.

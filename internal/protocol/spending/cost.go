@@ -141,9 +141,9 @@ func (m *CostModel) IsUnbounded(kind player.Kind, pop topology.PopID) bool {
 }
 
 // HasUngatedFallback reports whether the player of report can take a standard PoP without a gate, whatever the replies
-// list. The manifest of a standard player names every PoP of its region.
+// list. The manifest of a standard player names every PoP of its region, unless it is known to be older than those.
 func (m *CostModel) HasUngatedFallback(report *player.Report) bool {
-	return report.Kind == player.Standard && m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice > 0
+	return report.Kind == player.Standard && report.Flags&player.HasGatedPlaylist == 0 && m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice > 0
 }
 
 // FindCheaperRegion returns the name of a region whose floors do not pay for a manifest that lists pop. A gate refuses the

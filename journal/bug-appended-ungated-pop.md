@@ -1,0 +1,14 @@
+# Appending a PoP without a gate refused every joiner
+
+Found by an independent model-run test of the budget's fixes.
+
+**Symptom.** 60 standard players were behind gates when a standard PoP without one was appended. Then 195% of the cap was committed, and 0 of 10 joiners were admitted. a8c4d8d admitted all.
+
+**Cause.** Since [unlisted pathways are paid for](bug-unlisted-pathway.md), a standard player reserves its manifest while its region has such a PoP. These had the whole ladder, and playlists that lacked the PoP.
+
+**Fix.** A poll over HLS names its playlist's PoPs. If none is a standard one without a gate, the session keeps its gated floor. The loss of a gate still raises it.
+
+**What stays.** A player reloads its MPD, so it gets the PoP once `steer manifest` lists it, and dash.js takes it unasked. Its floor has to rise, or that spend is unreserved as before: `ungated_pop_added_under_dash`.
+The same holds for a playlist without `pops`. Nothing can shorten a manifest that a player already has.
+
+**Test.** `TestAppendedPopWithoutAGateRaisesNoFloorOfAPlaylistThatLacksIt`.
