@@ -8,7 +8,9 @@ Found by an independent model-run test of the budget.
 
 **Fix.** Only in part: where a standard PoP has no gate, a module's manifest ends at its device's highest rung. The same run now bills 93%.
 
-**Rejected.** On paper: no reply can stop a player on such a PoP, so a full fix has to reserve every module's manifest, which gives up what the module gains.
+**Failed attempt.** Such a PoP asks nobody, and the television sends it the module's URLs, so only reserving every module's manifest is safe. A prototype charged modules as standard players.
+With 50 casts the ledger's model then billed 79% of the cap, but admitted 36 of 100 viewers. In `TestOneUngatedProviderDoesNotShortenTheManifestsOfPassivePlayers`, which has no cast, it
+refused 73% of the joins in place of none, and passive players fell from about 4,300 to 1,127 kbit/s. It was not kept.
 
 **Cost.** A cast is limited to the sender's rungs there. Enough casts still exceed the cap: `cast_without_gate`.
 

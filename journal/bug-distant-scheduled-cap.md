@@ -10,6 +10,9 @@ Found by an independent model-run test of the budget.
 
 **Rejected.** Not built: floors that end. The module, both gates and packed clients would have to stop a playing viewer, and deployed modules do not.
 
+**Failed attempt.** Without the limit of 7 days, long sessions fit the later cap, but the first bug returns: 44 of 200 viewers are admitted. While a floor has no end,
+no rule for admission passes both tests: at its join, a session that will play for a month looks like one that will leave.
+
 **Cost.** Sessions that play for over 7 days can exceed the later cap: `endless_session_in_scheduled_cap`.
 
 **Test.** `TestScheduledCapLimitsOnlyJoinersThatCanReachIt`.
