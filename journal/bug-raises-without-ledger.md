@@ -19,5 +19,18 @@ pay for about 700 kbit/s. Ceilings used to return to 2,300 kbit/s in the next wi
 makes the cut smaller: 2,265 kbit/s and 75.2% before the tier of short outages, and 2,466 kbit/s and 82.0% before the second steps. Neither was kept. Both
 leave the second window below half of the earlier bitrate, and the latter takes money from the steps that viewers need when all edges are lost.
 
+The tier before the second steps was then tried at four sizes. It moves money from a short outage to a long one, and the ledger cannot know which is coming.
+`TestHazard32RestoreSpendsNoMoneyTwice` has an outage of 24 s, and requires 90% of the bitrate. Only 0.4 passes it, barely and for little gain, so none was kept.
+
+| Share of the ceilings | kbit/s in the long outage's second window, of about 3,650 | Lowest bitrate with the short outage, in two cases |
+|---|---|---|
+| None | 1,017 | 98%, 91% |
+| 0.4 | 1,237 | 94%, 91% |
+| 0.5 | 1,824 | 68%, 69% |
+| 0.6 | 2,071 | 75%, 75% |
+| 0.7 | 2,158 | Not run; the bitrate after the long outage missed its limit |
+
+With 0.6, the loss of all edges 160 s before a window's end also left 36% of the bitrate in the worst 10 s, against 46%.
+
 **Tests.** `TestCeilingNeitherRisesNorFallsWhileItMayNotRise`, `TestPlayerThatTakesNoCeilingMovesToNoCostlierPopWithoutALedger`,
 `TestLossOfTheLedgerCutsNoSessionOnAPremiumPop`, `TestLedgerOutageAcrossWindowsKeepsTheBitrate`.

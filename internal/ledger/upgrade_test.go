@@ -38,6 +38,8 @@ func TestUpgradeReturnsTheFloorsOfTheOldEdgesModules(t *testing.T) {
 	countAdmittedLater := func(isUpgrade bool) float64 {
 		w := newWorld(t, newUngatedOptions(player.Module, 50, 3000))
 		w.runUntil(30)
+		w.killEdges()
+		w.runUntil(35)
 		var snapshot message.LedgerSnapshot
 		require.NoError(t, proto.Unmarshal(w.ledgers[0].core.GetState().Snapshot(), &snapshot))
 		for _, account := range snapshot.Accounts {
@@ -45,7 +47,6 @@ func TestUpgradeReturnsTheFloorsOfTheOldEdgesModules(t *testing.T) {
 				account.ManifestRate = nil
 			}
 		}
-		w.killEdges()
 		require.NoError(t, w.ledgers[0].core.GetState().Restore(message.Encode(&snapshot)))
 		w.healFaults()
 		w.setPausedShare(1)
