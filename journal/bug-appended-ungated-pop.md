@@ -7,6 +7,7 @@ Found by an independent model-run test of the budget's fixes.
 **Cause.** Since [unlisted pathways are paid for](bug-unlisted-pathway.md), a standard player reserves its manifest while its region has such a PoP. These had the whole ladder, and playlists that lacked the PoP.
 
 **Fix.** A poll over HLS names its playlist's PoPs. If none is a standard one without a gate, the session keeps its gated floor. The loss of a gate still raises it.
+With `pops` in the players' first URL, as `steer manifest` writes it, the same run now commits 57% and admits all 10.
 
 **What stays.** A player reloads its MPD, so it gets the PoP once `steer manifest` lists it, and dash.js takes it unasked. Its floor has to rise, or that spend is unreserved as before: `ungated_pop_added_under_dash`.
 The same holds for a playlist without `pops`. Nothing can shorten a manifest that a player already has.

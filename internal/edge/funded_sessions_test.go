@@ -1,9 +1,11 @@
 package edge
 
 import (
+	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
@@ -91,4 +93,21 @@ func TestSessionThatAlternatesBetweenEdgesKeepsAFloor(t *testing.T) {
 			t.Errorf("with %d polls at each edge, the last edge has no floor for the paused session", pollCount)
 		}
 	}
+}
+
+func TestSessionThatAlternatesBetweenEdgesHasOneFloor(t *testing.T) {
+	const turnCount = 60
+	p := newEdgePair()
+	doubleCount := 0
+	for turn := range turnCount {
+		p.poll(turn%2, 1, true)
+		if p.edges[0].edge.limiter.GetStatus().FloorRate > 0 && p.edges[1].edge.limiter.GetStatus().FloorRate > 0 {
+			doubleCount++
+		}
+	}
+	var violation error
+	if doubleCount > turnCount/2 {
+		violation = fmt.Errorf("both edges reserve the floor after %d of %d polls", doubleCount, turnCount)
+	}
+	require.ExpectedFailure(t, "alternating_polls_reserve_twice", violation)
 }
