@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -66,4 +67,19 @@ func TestOverheadIsPaidAfterTheKeyOfATokenIsRetired(t *testing.T) {
 	v.token = v.token[:16] + "of-a-retired-key"
 	expectEqual(t, "status", v.requestGrant("cdn-b", "overhead_kbps=40&state="+state).Code, http.StatusOK)
 	expectEqual(t, "status without the state", v.requestGrant("cdn-b", "overhead_kbps=40").Code, http.StatusForbidden)
+}
+
+func TestPollThatAlsoListsTheDirectedPathPaysForAFailoverToACostlierGate(t *testing.T) {
+	for _, list := range []string{"cdn-a,cdn-premium", "cdn-premium,cdn-a"} {
+		v := newFixture(t).startPlaying(popA)
+		for index := range v.edge.topology.Pops {
+			v.edge.topology.Pops[index].Gate = config.GateSelfRun
+		}
+		v.edge.ceilingKbps = 200
+		v.poll("_DASH_pathway=" + list)
+		expectEqual(t, "refusal after the list "+list, v.getGrant("cdn-premium", "").Flags&gate.AwaitsPayment, 0)
+		v.edge.moveTo = popA
+		v.poll("_DASH_pathway=cdn-premium")
+		v.expectReport("_DASH_pathway="+list, "path:cdn-a")
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -78,7 +79,7 @@ func convertResuming(record *cmcd.Record) player.ReportFlags {
 }
 
 // selectReportedPath reads the pathway parameters. dash.js lists all pathways used since its last request, in no
-// reliable order, so the directed path takes precedence and otherwise the last known one.
+// reliable order, so a failover that awaits payment takes precedence, then the directed path, and otherwise the last known one.
 func selectReportedPath(p *polling.Poll, c *catalog, q *query) pathway {
 	p.Pathway = topology.NoPop
 	isSpare := false
@@ -87,17 +88,29 @@ func selectReportedPath(p *polling.Poll, c *catalog, q *query) pathway {
 		var throughput []byte
 		throughput, throughputs, _ = bytes.Cut(throughputs, []byte(","))
 		name = bytes.Trim(name, `" `)
-		if pop := c.findPathway(p.State.Cohort, name); pop != topology.NoPop {
+		pop := c.findPathway(p.State.Cohort, name)
+		if pop == topology.NoPop {
+			continue
+		}
+		awaitsPayment := isUnpaidFailover(c.topology, &p.State, pop)
+		if awaitsPayment || p.Pathway == topology.NoPop || p.Pathway != p.State.Path {
 			isSpare = string(name) != c.topology.Pops[pop].Name
 			p.Pathway = pop
 			p.EstimateKbps = parseEstimate(throughput)
 			p.EstimateDigest = crc32.ChecksumIEEE(throughput)
-			if pop == p.State.Path {
-				break
-			}
+		}
+		if awaitsPayment {
+			break
 		}
 	}
 	return pathway{pop: p.Pathway, isSpare: isSpare}
+}
+
+// isUnpaidFailover reports whether the gate of pop holds the player of state until an edge has charged it there. A player that
+// has just been moved away from pop may still list it.
+func isUnpaidFailover(t *topology.Topology, state *playback.State, pop topology.PopID) bool {
+	isLeaving := pop == state.PreviousPath && state.IssuedAt-state.MovedAt < polling.MoveGrace
+	return t.Pops[pop].Gate != "" && state.IsUnpaidAt(t, pop) && !isLeaving
 }
 
 // parseEstimate converts a throughput parameter from bit/s to kbit/s. It returns 0 for anything but a measurement.
