@@ -62,11 +62,18 @@ export function steerShaka(player, video, options = {}) {
     router.deselectSession();
   });
   const selectLoadedManifest = () => player.getAssetUri() && router.selectManifest(resolveUrl(player.getAssetUri()));
+  // A load of a URL parses the manifest, also that of a known session. One of a PreloadManager does not.
+  let isLoadingUrl = false;
+  const load = player.load.bind(player);
+  player.load = (/** @type {any[]} */ ...values) => {
+    isLoadingUrl = typeof values[0] === 'string';
+    return load(...values);
+  };
   player.addEventListener('loading', () => {
     const previous = router.current;
     selectLoadedManifest();
     // A load chooses its first variant by a copy of the configuration, which it makes before it reads the manifest.
-    startupCount = router.current === previous && /\.m3u8?($|\?)/i.test(player.getAssetUri()) ? HLS_STARTUP_REQUEST_COUNT : 0;
+    startupCount = (isLoadingUrl || router.current === previous) && /\.m3u8?($|\?)/i.test(player.getAssetUri()) ? HLS_STARTUP_REQUEST_COUNT : 0;
     configureLimit();
   });
   player.addEventListener('loaded', configureLimit);

@@ -42,7 +42,7 @@ test('a header that a filter has set for one PoP goes to no other', async (conte
   engine.filter = (/** @type {any} */ {headers, uris}) => (headers[new URL(uris[0]).host] = 'key');
   steerShaka({
     getConfiguration: () => ({abr: {restrictions: {maxBandwidth: Infinity}}}), getNetworkingEngine: () => engine, getAssetUri: () => MANIFEST_URL,
-    getVariantTracks: () => [], getLoadMode: () => 0, getAdManager() {}, configure() {}, addEventListener() {},
+    getVariantTracks: () => [], getLoadMode: () => 0, getAdManager() {}, load() {}, configure() {}, addEventListener() {},
   }, page.video);
   await engine.request(0, {uris: [MANIFEST_URL], headers: {}}).promise;
   /** @type {any} */ (engine).request(1, {uris: ['https://alpha.example/s/T/live/init.mp4'], headers: {}}, {type: 0});
@@ -52,3 +52,24 @@ test('a header that a filter has set for one PoP goes to no other', async (conte
   }
   assert.deepEqual(sent.map(({headers}) => Object.keys(headers)), [['alpha.example'], ['bravo.example'], ['charlie.example']]);
 });
+
+for (const {source, expectedBandwidth} of [{source: MANIFEST_URL, expectedBandwidth: 1}, {source: {}, expectedBandwidth: 2_000_000}]) {
+  test(`a second load of a session from a source of type ${typeof source} starts with a limit of ${expectedBandwidth} bit/s`, async (context) => {
+    const page = new Environment(context);
+    Object.assign(globalThis, {document: {baseURI: MANIFEST_URL}});
+    const engine = new (createEngineClass([]))();
+    const events = new EventTarget();
+    let maxBandwidth = Infinity;
+    /** @type {any} */
+    const player = {
+      getConfiguration: () => ({abr: {restrictions: {maxBandwidth: Infinity}}}), getNetworkingEngine: () => engine, getAssetUri: () => MANIFEST_URL,
+      getVariantTracks: () => [], getLoadMode: () => 0, getAdManager() {}, addEventListener: events.addEventListener.bind(events),
+      configure: (/** @type {string} */ _key, /** @type {number} */ value) => (maxBandwidth = value),
+      load: () => ['unloading', 'loading'].forEach((type) => events.dispatchEvent(new Event(type))),
+    };
+    steerShaka(player, page.video, {ceilingKbps: 2000});
+    await engine.request(0, {uris: [MANIFEST_URL], headers: {}}).promise;
+    player.load(source);
+    assert.equal(maxBandwidth, expectedBandwidth);
+  });
+}
