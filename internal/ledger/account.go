@@ -47,6 +47,8 @@ type account struct {
 	credited spending.Schedule
 	// manifestRate bounds the floors that cover a manifest. manifestLimit is the limit of those in granted.
 	manifestRate, manifestLimit money.Rate
+	// urlsExpireAt is the latest expiry of its media URLs, under the lifetimes that were in force at its grants. 0 is unknown.
+	urlsExpireAt clock.Millis
 	// riseFactor is how far the settings after unscaledVersion have scaled the account since its last grant. Both are 0 if none has.
 	riseFactor      float64
 	unscaledVersion uint64
@@ -206,6 +208,7 @@ func (list accounts) applyGrants(round *message.Round) {
 		a := list.find(accountKey{topology.NodeID(grant.Edge), grant.Incarnation})
 		a.version = round.AtMs
 		a.validUntil = max(a.validUntil, clock.Millis(grant.ValidUntilMs))
+		a.urlsExpireAt = max(a.urlsExpireAt, clock.Millis(grant.UrlsExpireAtMs))
 		a.granted = spending.DecodeSchedule(grant.Schedule)
 		a.liability = a.liability.Max(noSpend.SwitchAt(from, a.granted))
 		a.setLasting(grant.Lasting)
@@ -228,7 +231,7 @@ func (a *account) encode() *message.Account {
 		AcknowledgedAtMs: int64(a.acknowledgedAt), ValidUntilMs: int64(a.validUntil),
 		Granted: a.granted.Encode(), Liability: a.liability.Encode(),
 		AcknowledgedVersion: a.acknowledgedVersion, Lasting: a.lasting.Encode(), Credited: a.credited.Encode(),
-		ManifestLimit: int64(a.manifestLimit), RiseFactor: a.riseFactor, UnscaledVersion: a.unscaledVersion,
+		ManifestLimit: int64(a.manifestLimit), UrlsExpireAtMs: int64(a.urlsExpireAt), RiseFactor: a.riseFactor, UnscaledVersion: a.unscaledVersion,
 	}
 	if a.manifestRate != unknownManifestRate {
 		encoded.ManifestRate = new(int64(a.manifestRate))
@@ -245,6 +248,7 @@ func decodeAccount(encoded *message.Account) *account {
 		acknowledgedVersion: encoded.AcknowledgedVersion, credited: spending.DecodeSchedule(encoded.Credited),
 		riseFactor: encoded.RiseFactor, unscaledVersion: encoded.UnscaledVersion,
 	}
+	a.urlsExpireAt = clock.Millis(encoded.UrlsExpireAtMs)
 	a.setLasting(encoded.Lasting)
 	a.setManifestRates(encoded.ManifestRate, encoded.ManifestLimit)
 	return a

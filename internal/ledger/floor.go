@@ -132,7 +132,7 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 		switch {
 		case len(a.liability.DropBefore(now)) > 1 || expiredLength < 0:
 			return 0
-		case expiredLength < state.model.MediaURLLifetime:
+		case state.model.MediaURLLifetime > 0 && expiredLength < max(state.model.MediaURLLifetime, a.urlsExpireAt-a.validUntil):
 			return max(0, a.liability.FinalRate()-a.manifestRate)
 		default:
 			return a.liability.FinalRate()

@@ -64,6 +64,19 @@ func TestPausedUngatedPlayersOfAKilledEdgeStayCharged(t *testing.T) {
 	w.requireWithinCap()
 }
 
+func TestLoweredURLLifetimeDoesNotReleaseTheManifestsOfAKilledEdge(t *testing.T) {
+	w := newWorld(t, newUngatedOptions(player.Standard, 50, 6000))
+	w.runUntil(30)
+	w.setPausedShare(1)
+	w.killEdges()
+	w.healFaults()
+	w.runUntil(300)
+	before := w.getStatus(20).LowestCap
+	w.changeSettings(func(d *config.Deployment) { d.Budget.MediaURLLifetime = 30 * time.Second })
+	w.runUntil(420)
+	requireWithin(t, "floors / those before the change", float64(w.getStatus(20).LowestCap)/float64(before), 0.95, 1.05)
+}
+
 func TestSilentPassivePlayersCountAsAudience(t *testing.T) {
 	options := newUngatedOptions(player.Passive, 100, 3000)
 	options.window = time.Hour

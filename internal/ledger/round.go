@@ -298,6 +298,7 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		if r.getsReserves {
 			r.grant.ValidUntilMs = int64(now + max(findAllowanceLength(model), s.computeIdleLength()+renewalMargin))
 		}
+		r.grant.UrlsExpireAtMs = r.grant.ValidUntilMs + int64(model.MediaURLLifetime)
 		s.grantRequests = append(s.grantRequests, r)
 	}
 }

@@ -543,8 +543,10 @@ type Grant struct {
 	ManifestRate *int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3,oneof" json:"manifest_rate,omitempty"`
 	// manifest_limit is that of the Allowance.
 	ManifestLimit int64 `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// urls_expire_at_ms is the latest expiry of the media URLs of the sessions that this grant admits.
+	UrlsExpireAtMs int64 `protobuf:"varint,90,opt,name=urls_expire_at_ms,json=urlsExpireAtMs,proto3" json:"urls_expire_at_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -650,6 +652,13 @@ func (x *Grant) GetManifestRate() int64 {
 func (x *Grant) GetManifestLimit() int64 {
 	if x != nil {
 		return x.ManifestLimit
+	}
+	return 0
+}
+
+func (x *Grant) GetUrlsExpireAtMs() int64 {
+	if x != nil {
+		return x.UrlsExpireAtMs
 	}
 	return 0
 }
@@ -1736,8 +1745,10 @@ type Account struct {
 	// These are those of the last Grant, less the releases.
 	ManifestRate  *int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3,oneof" json:"manifest_rate,omitempty"`
 	ManifestLimit int64  `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// urls_expire_at_ms is the highest of any Grant.
+	UrlsExpireAtMs int64 `protobuf:"varint,90,opt,name=urls_expire_at_ms,json=urlsExpireAtMs,proto3" json:"urls_expire_at_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1878,6 +1889,13 @@ func (x *Account) GetManifestRate() int64 {
 func (x *Account) GetManifestLimit() int64 {
 	if x != nil {
 		return x.ManifestLimit
+	}
+	return 0
+}
+
+func (x *Account) GetUrlsExpireAtMs() int64 {
+	if x != nil {
+		return x.UrlsExpireAtMs
 	}
 	return 0
 }
@@ -2121,7 +2139,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fceiling_rate\x18\x04 \x01(\x03R\vceilingRate\x12!\n" +
 	"\flasting_rate\x18\x05 \x01(\x03R\vlastingRate\x12'\n" +
 	"\x06credit\x18\x06 \x01(\v2\x0f.steer.ScheduleR\x06credit\x12#\n" +
-	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\"\xd9\x03\n" +
+	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\"\x84\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
@@ -2135,7 +2153,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\alasting\x18\b \x01(\v2\x0f.steer.ScheduleR\alasting\x12)\n" +
 	"\acredits\x18\t \x01(\v2\x0f.steer.ScheduleR\acredits\x12(\n" +
 	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
-	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimitB\x10\n" +
+	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimit\x12)\n" +
+	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMsB\x10\n" +
 	"\x0e_manifest_rate\"c\n" +
 	"\n" +
 	"Commitment\x12\x12\n" +
@@ -2228,7 +2247,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
 	"\x0eprovider_bytes\x18\x03 \x03(\x03R\rproviderBytes\x12'\n" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12%\n" +
-	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\x92\x05\n" +
+	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xbd\x05\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -2248,7 +2267,8 @@ const file_ledger_proto_rawDesc = "" +
 	"riseFactor\x12)\n" +
 	"\x10unscaled_version\x183 \x01(\x04R\x0funscaledVersion\x12(\n" +
 	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
-	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimitB\x10\n" +
+	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimit\x12)\n" +
+	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMsB\x10\n" +
 	"\x0e_manifest_rate\"\xdf\x03\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
