@@ -18,7 +18,7 @@ If a PoP has no gate and no edge has the file, it reserves the whole cap. The ru
 | 45% of the cap beside the running floors, plus the stored manifests | 18% |
 | The stored sums, as now | 101% |
 
-**Cost.** A new file, and new fields in allowances and requests. After the loss of every edge's disk, joiners wait for the URL lifetime, 24 h by default. The file is written after the allowance is
+**Cost.** A new file, and new fields in allowances and requests. After the loss of every edge's disk, joiners wait for the URL lifetime, 24 h by default. Seed 2425 shows that, as the expected failure `restore_without_edge_disks`. The file is written after the allowance is
 accepted, so a kill can lose one round's growth.
 
 **What stays.** An old copy of the file looks like the newest one of a smaller audience. If every edge has such a copy, nothing else records the paused players, and only the first

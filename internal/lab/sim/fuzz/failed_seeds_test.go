@@ -226,15 +226,26 @@ func TestSeedsThatOnceFailedPass(t *testing.T) {
 	}
 }
 
+// findUnusedMoney returns the violation of a plan in which the edges get too little money. Any other violation fails t.
+func findUnusedMoney(t *testing.T, plan *Plan) error {
+	outcome := runPlan(t, plan)
+	if outcome.Violations.Sum() == 1 && strings.Contains(outcome.Examples[0], "the edges hold") {
+		return errors.New(outcome.Examples[0])
+	}
+	if outcome.HasFailed() {
+		t.Fatal(outcome.Describe())
+	}
+	return nil
+}
+
 // In this plan both edges restart while the floors of their passive players take 98% of the cap.
 func TestEdgesGetMoneyAfterARestartWithPassivePlayers(t *testing.T) {
 	t.Parallel()
-	outcome := runPlan(t, NewPlan(19470))
-	var violation error
-	if outcome.Violations.Sum() == 1 && strings.Contains(outcome.Examples[0], "the edges hold") {
-		violation = errors.New(outcome.Examples[0])
-	} else if outcome.HasFailed() {
-		t.Fatal(outcome.Describe())
-	}
-	require.ExpectedFailure(t, "killed_edge_reservation", violation)
+	require.ExpectedFailure(t, "killed_edge_reservation", findUnusedMoney(t, NewPlan(19470)))
+}
+
+// In this plan both edges lose their directories during a restore, and a PoP has no gate.
+func TestEdgesGetMoneyAfterARestoreWithoutTheirDisks(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "restore_without_edge_disks", findUnusedMoney(t, NewPlan(2425)))
 }
