@@ -109,12 +109,12 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 	m := c.channel
 	isBufferShort := f.nextBufferMs < m.requestBufferMs/2
 	switch {
+	case !c.Fresh && !c.Measured:
+		// The session's buffer and rate are inferred from old data, and its cohort could not undo a cut.
+		return rung
 	case report.Kind != player.Module && c.isp.links[view.Provider].isImpaired(c.now) && (c.isReversible || isBufferShort):
 		return 0
 	case view.classes[report.Kind] == telemetry.ClassFixed && (report.Kind == player.Passive || !view.isFailing):
-		return rung
-	case !c.Fresh && !c.Measured && !c.isPathFailing:
-		// The session's buffer and rate are inferred from old data.
 		return rung
 	case report.Flags&player.Starting != 0 && (f.rateKbps == 0 || !c.isReversible), !c.isReversible && !isBufferShort:
 		return rung

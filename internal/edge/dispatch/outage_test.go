@@ -179,3 +179,17 @@ func TestImpairedLinkCutsNoStandardPlayerWithAFullBufferWithoutFreshData(t *test
 		}
 	}
 }
+
+func TestDeadPopCutsNoStayingSessionOfASilentCohort(t *testing.T) {
+	for _, kind := range []player.Kind{player.Module, player.Standard} {
+		f := newFixture(policy.MPC)
+		f.addGates()
+		f.signalFailure(clock.Second, alpha)
+		// Another cohort keeps the region fresh.
+		f.handle(&Session{}, buildPlaying(bravo, 20_000))
+		f.request.Fresh, f.request.Measured = false, false
+		if rung := f.handle(&Session{}, player.Report{Kind: kind, Path: alpha}).StayRung; rung != topRung {
+			t.Errorf("kind %d: rung %d, expected %d", kind, rung, topRung)
+		}
+	}
+}
