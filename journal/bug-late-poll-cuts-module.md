@@ -15,7 +15,7 @@ the cut last:
 |---|---|---|---|
 | Before | 1 | 0.851 | 12 |
 | The arrival limit | 3 | 0.980 to 0.991 | 3 to 7 |
-| Also the late poll | 2 | 1.003 to 1.005 | 1 to 4 |
+| Also the late poll | 3 | 1.002 to 1.005 | 1 to 4 |
 
 **Cost.** A gate that substitutes renditions no longer lowers a polling module while its last mile is down. A module with a socket still gets that cut.
 
