@@ -15,4 +15,12 @@ and the nodes merge it as they do a restored one.
 **Cost.** A halted ledger refuses other changes until every edge reports or is removed. `steer freeze` still works. Settings that only a stopped node of another role holds are
 still lost to a change, as are those that a rolled-back ledger changes before any node has shown it the rollback.
 
-**Test.** `AChangeAfterARestoreKeepsTheSettingsOfStoppedNodes` in `TestProceduresOnRealCluster`.
+**Still open** as `change-before-stopped-node-reports`. In a simulation, only a stopped aggregator held a confirmed limit. The ledger recovered it at that node's start, even after the resume, but a drain
+before that start discarded it.
+
+**Attempt.** We made the restriction and the resume wait for every node. The ledger was then still halted after 150 s, so one dead aggregator keeps all viewers without allowances until it is started or removed.
+The other tests of `internal/runtime/node` passed; those with real processes were not run. We did not keep it, and it does not help a rolled-back ledger that has not halted yet.
+Merging the lost changes into the later version would need no wait, but a node stores no base for that merge. That was not built.
+
+**Tests.** `AChangeAfterARestoreKeepsTheSettingsOfStoppedNodes` in `TestProceduresOnRealCluster`, `TestSettingsOfAStoppedAggregatorSurviveARestore`.
+`TestSettingsOfAStoppedAggregatorSurviveAChangeAfterARestore` is the expected failure.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -202,4 +203,47 @@ func TestConfirmedEntriesKeepTheirIndicesIfTheFileOfARestoreAppendsOthers(t *tes
 			}
 		})
 	}
+}
+
+// runRestoreWithStoppedHolder loses a confirmed limit on every node but an aggregator, which is stopped during the restore and
+// the resume. It then calls changeSettings, starts the aggregator, and returns an error for each node that lacks the limit.
+func runRestoreWithStoppedHolder(t *testing.T, changeSettings func(*trial)) error {
+	tr, _ := startStorageTrial(t, "5m")
+	holder := tr.Cluster.ListProcesses(config.RoleAggregator)[0]
+	ledgers := tr.Cluster.ListProcesses(config.RoleLedger)
+	restore := tr.backUp(ledgers)
+	startOthers := cluster.InjectEach(slices.DeleteFunc(tr.Cluster.ListProcesses(), func(p *cluster.Process) bool {
+		return p == holder || p.Role == config.RoleLedger
+	}), (*cluster.Process).Kill)
+	tr.addOverride(newLimit(1100), clock.Hour)
+	if count := len(holder.GetNode().Settings().Overrides); count != 1 {
+		t.Fatalf("%s has %d overrides, expected 1", holder, count)
+	}
+	startHolder := holder.Kill()
+	restore()
+	startOthers()
+	tr.repeatResume(150*clock.Second, func() {})
+	now := tr.topology.Windows.Origin + tr.Cluster.Now()
+	require.NoError(t, errors.Join(tr.getLedger().RequireRunning(now), tr.getLedger().RequireCurrentSettings(now)))
+	changeSettings(tr)
+	startHolder()
+	tr.runFor(10 * clock.Second)
+	var errs []error
+	for _, p := range tr.Cluster.ListProcesses() {
+		if !slices.ContainsFunc(p.GetNode().Settings().Overrides, func(o *settings.Override) bool { return o.Kind == settings.KindLimit }) {
+			errs = append(errs, fmt.Errorf("%s lacks the confirmed limit", p))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func TestSettingsOfAStoppedAggregatorSurviveARestore(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, runRestoreWithStoppedHolder(t, func(*trial) {}))
+}
+
+func TestSettingsOfAStoppedAggregatorSurviveAChangeAfterARestore(t *testing.T) {
+	t.Parallel()
+	violation := runRestoreWithStoppedHolder(t, func(tr *trial) { tr.addOverride(newDrain("alpha-*"), clock.Hour) })
+	require.ExpectedFailure(t, "change-before-stopped-node-reports", violation)
 }

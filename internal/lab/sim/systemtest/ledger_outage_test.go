@@ -9,6 +9,8 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/lab/sim/scenario"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // The allowances are lowest at the end of the first window, and pay for more in the second, where no ceiling may rise.
@@ -35,4 +37,38 @@ func TestLedgerOutageAcrossWindowsKeepsTheBitrate(t *testing.T) {
 		violation = fmt.Errorf("the bitrate is %.0f kbit/s in the second window of the outage, expected at least 85%% of %.0f", during, before)
 	}
 	require.ExpectedFailure(t, "ledger_outage_across_windows", violation)
+}
+
+// The ledger's last target bitrate rests on bids from before the aggregators' pause, so it becomes too old for a plan before the
+// budget counts as unconfirmed. The longer pause also turns all leases into holds.
+func TestLossOfTheLedgerKeepsTheCeilingsOnAPremiumPop(t *testing.T) {
+	for _, pauseDuration := range []clock.Millis{5 * second, 9 * second} {
+		t.Run(fmt.Sprintf("pause=%dms", pauseDuration), func(t *testing.T) {
+			t.Parallel()
+			world := newScenario(80 * time.Second)
+			world.Audience.PeakViewers = 300
+			world.Budget = scenario.Budget{Window: time.Hour, CapRatio: 100}
+			var standardPops []string
+			for index := range world.Topology.Providers {
+				provider := &world.Topology.Providers[index]
+				provider.CapacityRatio *= 20
+				if provider.Tier != config.TierPremium {
+					standardPops = append(standardPops, provider.Name+"-*")
+				}
+			}
+			world.Events = []scenario.Event{{Type: scenario.EventTelemetryLoss, Cohorts: "*/*/mobile", Fraction: 1, At: 30 * time.Second, For: time.Hour}}
+			s := startSystem(t, world, engine.Options{})
+			s.scheduleDrain(second, clock.Hour, standardPops...)
+			s.scheduleFault(60*second-pauseDuration, pauseDuration, (*cluster.Process).Pause, config.RoleAggregator)
+			s.scheduleFault(60*second, 0, (*cluster.Process).Kill, config.RoleLedger)
+			s.oracle.ExpectHeldCeilings()
+			result := s.requirePromises()
+			before, after := computeMean(result, 45, 60, getBitrate), computeMean(result, 70, 80, getBitrate)
+			var violation error
+			if after < 0.9*before {
+				violation = fmt.Errorf("the bitrate is %.0f kbit/s without the ledger, expected at least 90%% of %.0f", after, before)
+			}
+			require.ExpectedFailure(t, "expired_target_cuts_premium", violation)
+		})
+	}
 }
