@@ -8,12 +8,12 @@ Found by an independent model-run test of the budget.
 
 **Fix.** A standard player pays for its manifest while any standard PoP of its region has no gate. That deletes the taking and giving up of such fallbacks. The same run now bills 50%.
 
-**Cost.** With two gated providers and one without a gate, standard players get 3,051 kbit/s where modules get 5,392; they had at least 70% of the modules' bitrate: `ungated_fallback_bitrate`. A cap that pays only gated floors now refuses 100% of the joins after the first 30 s, where a8c4d8d refused at most 1%: `ungated_retry_reservation`. Shipped scenarios have no such standard provider. A premium PoP without a gate stays unpaid, since its retry rate alone is 20 times a standard floor.
+**Cost.** With two gated providers and one without a gate, standard players get 3,051 kbit/s where modules get 5,392; they had at least 70% of the modules' bitrate: `ungated_fallback_bitrate`. A cap that pays only gated floors now refuses 100% of the joins after the first 30 s, where a8c4d8d refused at most 1%: `ungated_retry_reservation`. Shipped scenarios have no such standard provider. A premium PoP without a gate stays unpaid, since its retry rate alone is 20 times a standard floor: `unlisted_premium_pathway`.
 
-**The premium PoP.** `steer manifest` leaves it out of an MPD, and names the rest in `pops`. A join does not say its format, so no standard player starts there.
-DASH sessions, also with the module, lose that PoP, and are not sent to one that is appended later. hls.js takes an unlisted pathway only before its first steering reply:
-`unlisted_premium_pathway`. All sessions share a playlist, so ending that too would leave no steered player that can use such a PoP, and that was not done.
-Tests: `TestMPDOmitsAPremiumPopWithoutAGate`, `TestStandardPlayerStartsOnAPremiumPopOnlyBehindAGate`.
+**Failed attempt for the premium PoP.** `steer manifest` left it out of an MPD. A join does not say its format, so no standard player could start there. Two independent model-run tests
+then killed or filled the only standard PoP: 0 of 10 standard joiners were admitted, where 10 of 10 had been, and a dash.js with the module stalled for good, since it reads the same MPD.
+hls.js could still take the PoP before its first steering reply. The change was reverted.
+Test: `TestStandardJoinersPlayOnAnUngatedPremiumPopIfNoStandardOneCanTakeThem`.
 
 **The bitrate.** Giving joiners on gated PoPs the longest manifest that their share pays for changed 3,051 to 3,063 kbit/s, and was not kept. The floors already take 89 to 90% of the cap
 in that test. Even all of it would give about 63% of the modules' bitrate, so 70% needs floors that do not pay for the manifest's peak.

@@ -91,10 +91,6 @@ func (c *manifestCommand) buildPublisher() (*manifest.Publisher, error) {
 
 func (c *manifestCommand) listPathways(t *topology.Topology) ([]manifest.Pathway, error) {
 	pops := t.Deployment.Pops
-	isStandard := func(pop config.Pop) bool {
-		id, _ := t.FindPop(pop.Name)
-		return !pop.Retired && !t.Pops[id].Premium
-	}
 	if c.Region != "" {
 		index := slices.IndexFunc(t.Deployment.Regions, func(region config.Region) bool { return region.Name == c.Region })
 		if index < 0 {
@@ -104,8 +100,8 @@ func (c *manifestCommand) listPathways(t *topology.Topology) ([]manifest.Pathway
 		for _, pop := range t.Regions[index].Pops {
 			pops = append(pops, t.Deployment.Pops[pop])
 		}
-	} else if pops = omitUnpaidPops(t, pops); !slices.ContainsFunc(pops, isStandard) {
-		return nil, errors.New("--region is required, because no standard PoP is paid for by the viewers of every region")
+	} else if pops = omitUnpaidPops(t, pops); len(manifest.ListPathways(pops)) == 0 {
+		return nil, errors.New("--region is required, because no PoP is paid for by the viewers of every region")
 	}
 	for _, pop := range pops {
 		id, _ := t.FindPop(pop.Name)
@@ -126,15 +122,7 @@ func (c *manifestCommand) listPathways(t *topology.Topology) ([]manifest.Pathway
 		}
 	}
 	pops = slices.SortedStableFunc(slices.Values(pops), func(a, b config.Pop) int { return rankPop(a) - rankPop(b) })
-	var pathways []manifest.Pathway
-	for _, pop := range pops {
-		id, _ := t.FindPop(pop.Name)
-		for _, pathway := range manifest.ListPathways([]config.Pop{pop}) {
-			pathway.IsUngatedPremium = t.Pops[id].Premium && t.Pops[id].Gate == ""
-			pathways = append(pathways, pathway)
-		}
-	}
-	return pathways, nil
+	return manifest.ListPathways(pops), nil
 }
 
 // omitUnpaidPops returns pops without those for which the viewers of some region are not charged, and names these.
@@ -165,9 +153,6 @@ func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, p
 	}
 	_ = table.Flush()
 	fmt.Fprintf(output, "\nWrote %s with %d pathways.\n", entry.Manifest, len(publisher.Steering.Pathways))
-	for _, pathway := range publisher.OmittedPathways {
-		fmt.Fprintf(output, "Pathway %q is left out, because it is premium and has no gate, and dash.js would take it unasked.\n", pathway.Name)
-	}
 	if latency := stream.SelectLatency(publisher.Steering); latency > 0 && stream.IsHLS {
 		fmt.Fprintf(output, "The gate asks players for a latency of %v. For PoPs without it, make the packager write HOLD-BACK=%g.\n", latency, latency.Seconds())
 	} else if latency > 0 {

@@ -51,24 +51,3 @@ func TestManifestForAllRegionsOmitsAnUngatedPopThatOneDoesNotPayFor(t *testing.T
 		}
 	}
 }
-
-// publishExample returns the steered form of the file "in" for deploy/example.yaml, whose premium provider cobalt has no gate.
-func publishExample(t *testing.T, files map[string]string) string {
-	root := t.TempDir()
-	for name, content := range files {
-		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(content), 0o644))
-	}
-	command := manifestCommand{Input: "in", Output: "out", Deployment: "../../deploy/example.yaml", Root: root, SteeringURL: &url.URL{Scheme: "https", Host: "steer.example"}}
-	require.NoError(t, command.Run(t.Context()))
-	content, err := os.ReadFile(filepath.Join(root, "out"))
-	require.NoError(t, err)
-	return string(content)
-}
-
-func TestMPDOmitsAPremiumPopWithoutAGate(t *testing.T) {
-	mpd := publishExample(t, map[string]string{"in": `<MPD type="dynamic"><Period><AdaptationSet contentType="video">
-		<SegmentTemplate media="$Number$.m4s" duration="2"/><Representation bandwidth="300000"/></AdaptationSet></Period></MPD>`})
-	if strings.Contains(mpd, "cobalt") || !strings.Contains(mpd, "&amp;pops=alpha-east,bravo-east,alpha-west,bravo-west<") {
-		t.Errorf("expected only the standard PoPs, also in the steering URL:\n%s", mpd)
-	}
-}

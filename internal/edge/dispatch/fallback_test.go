@@ -78,15 +78,10 @@ func TestStandardPlayerFailsOverToAPopThatItMayHaveBanned(t *testing.T) {
 	}
 }
 
-func TestStandardPlayerStartsOnAPremiumPopOnlyBehindAGate(t *testing.T) {
-	for _, hasGates := range []bool{false, true} {
-		f := newFixture(policy.MPC)
-		if hasGates {
-			f.addGates()
-		}
-		f.fakeTokens.isExhausted = [3]bool{alpha: true, bravo: true}
-		if to := f.handle(&Session{}, buildPoll(topology.NoPop, 20_000)).MoveTo; (to == premium) != hasGates {
-			t.Errorf("with gates %t, the joiner starts on PoP %d", hasGates, to)
-		}
+func TestStandardPlayerStartsOnAnUngatedPremiumPopIfTheOthersHaveNoHeadroom(t *testing.T) {
+	f := newFixture(policy.MPC)
+	f.fakeTokens.isExhausted = [3]bool{alpha: true, bravo: true}
+	if to := f.handle(&Session{}, buildPoll(topology.NoPop, 20_000)).MoveTo; to != premium {
+		t.Errorf("the joiner starts on PoP %d, expected %d", to, premium)
 	}
 }

@@ -211,8 +211,7 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 	case pop == report.Path || !d.isReachable(c, pop):
 		return false
 	case kind == moveJoin:
-		// The MPD of a standard player lacks the premium PoPs without a gate, and its join does not say if it has an MPD.
-		mayBePremium := c.Fresh && (report.Kind != player.Standard || view.Gate != "" || !view.Premium) || !d.AllowsStandardPop(c.now, report.Cohort)
+		mayBePremium := c.Fresh || !d.AllowsStandardPop(c.now, report.Cohort)
 		needsProbe := c.now-max(view.probedAt, view.failingSince) >= joinProbeInterval || d.isProbingResumption(c, view)
 		return (mayBePremium || !view.Premium) && (!view.isFailing || needsProbe || !d.hasWorkingPath(c, mayBePremium))
 	case view.Premium && !c.Fresh && !d.pops[report.Path].Premium:

@@ -35,8 +35,6 @@ func ListPathways(pops []config.Pop) (pathways []Pathway) {
 type Publisher struct {
 	Channel  *topology.Channel
 	Steering Steering
-	// OmittedPathways are those that PublishAll has removed from Steering.
-	OmittedPathways []Pathway
 
 	rootDirectory string
 	inputPath     string
@@ -63,9 +61,6 @@ func (p *Publisher) PublishAll(streamMapPath string) (*Stream, gate.Stream, erro
 	if err != nil {
 		return nil, gate.Stream{}, err
 	}
-	if !stream.IsHLS {
-		p.omitUngatedPremium()
-	}
 	entry, err := stream.BuildMapEntry(p.Steering, p.Channel)
 	if err == nil && streamMapPath != "" {
 		err = cmp.Or(stream.keyErr, stream.checkOtherPlaylists())
@@ -78,20 +73,6 @@ func (p *Publisher) PublishAll(streamMapPath string) (*Stream, gate.Stream, erro
 	}
 	p.Steering.published = slices.Concat(entry.Ladders...)
 	return stream, entry, p.writeManifest(stream)
-}
-
-// omitUngatedPremium moves such pathways to OmittedPathways. dash.js takes any pathway of an MPD while those of the steering
-// reply fail, and no floor pays for that price.
-func (p *Publisher) omitUngatedPremium() {
-	var listed []Pathway
-	for _, pathway := range p.Steering.Pathways {
-		if pathway.IsUngatedPremium {
-			p.OmittedPathways = append(p.OmittedPathways, pathway)
-		} else {
-			listed = append(listed, pathway)
-		}
-	}
-	p.Steering.Pathways = listed
 }
 
 // RefreshManifest writes the steered manifest from the current input. After an error, the previous one stays in place.
@@ -117,9 +98,8 @@ func (p *Publisher) writeManifest(stream *Stream) error {
 		return fmt.Errorf("%s is an MPD, and only an HLS playlist can take the token from its query", stream.Path)
 	}
 	steering := p.Steering
-	if (stream.IsHLS || len(p.OmittedPathways) > 0) && strings.Contains(steering.ServerURL, "?") {
-		// A player cannot follow a directive to an omitted PoP. It reads a multivariant playlist once, so that lacks the PoPs that are
-		// appended later.
+	if stream.IsHLS && strings.Contains(steering.ServerURL, "?") {
+		// A player reads a multivariant playlist once, so it cannot follow a directive to a PoP that is appended later.
 		var names []string
 		for _, pathway := range steering.Pathways {
 			names = append(names, pathway.Name)

@@ -20,11 +20,7 @@ const (
 )
 
 // Pathway is one way to reach the media root.
-type Pathway struct {
-	Name, BaseURL string
-	// IsUngatedPremium means that a session pays for the pathway only once an edge has directed it there.
-	IsUngatedPremium bool
-}
+type Pathway struct{ Name, BaseURL string }
 
 // buildURL returns the URL on p of uri, which the file at base names.
 func (p Pathway) buildURL(base, uri string) string {

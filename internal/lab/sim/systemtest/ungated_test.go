@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/report"
@@ -92,4 +94,36 @@ func TestNoJoinIsRefusedForTheCostOfAnUngatedFallback(t *testing.T) {
 		violation = fmt.Errorf("refused_join_ratio is %.3f, expected at most 0.01", result.RefusedJoinRatio)
 	}
 	require.ExpectedFailure(t, "ungated_retry_reservation", violation)
+}
+
+func TestStandardJoinersPlayOnAnUngatedPremiumPopIfNoStandardOneCanTakeThem(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(*scenario.Scenario){
+		"dead": func(s *scenario.Scenario) {
+			s.Events = []scenario.Event{{Type: scenario.EventPopDown, Pops: "alpha-*", At: 30 * time.Second}}
+		},
+		"full": func(s *scenario.Scenario) { s.Topology.Providers[0].CapacityRatio = 0.02 },
+	} {
+		s := newUngatedScenario(scenario.IntegrationManaged, scenario.IntegrationBasic)
+		s.Conditions.PlayerShares = scenario.PlayerShares{Module: 0.2, Standard: 0.8}
+		s.Topology.Providers[1].Tier = config.TierPremium
+		s.Topology.Providers[1].CapacityRatio = 3
+		s.Budget.CapRatio = 20
+		edit(s)
+		system := startSystem(t, s, engine.Options{})
+		pops := s.ListPops()
+		premiumJoinCount := 0
+		system.OnReply = append(system.OnReply, func(exchange *engine.Exchange) {
+			for _, poll := range exchange.Joins {
+				if path := poll.State.Path; poll.State.Kind == player.Standard && path != topology.NoPop && pops[path].Provider == 1 {
+					premiumJoinCount++
+				}
+			}
+		})
+		result := system.requirePromises()
+		if stallRatio := computeMean(result, 120, 150, getStallRatio); premiumJoinCount < 30 || result.RefusedJoinRatio > 0.01 || stallRatio > 0.01 {
+			t.Errorf("%s: %d standard players joined on the premium PoPs, expected at least 30; refused_join_ratio is %.3f and the stall ratio %.4f, expected at most 0.01",
+				name, premiumJoinCount, result.RefusedJoinRatio, stallRatio)
+		}
+	}
 }
