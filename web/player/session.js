@@ -14,6 +14,7 @@ const BACKGROUND_REPORTING_MS = 10_000;
 // of the next seconds: Shaka Player repeats an abandoned prefetch before it chooses another segment.
 const MIN_EXPIRY_AGE_MS = 10_000;
 const EXPIRY_RECOVERY_MS = 5000;
+const ALL_TRACKS_REFUSAL_TIMEOUT_MS = 10_000;
 const PARTIAL_CONTENT_STATUS = 206;
 const TOO_MANY_REQUESTS_STATUS = 429;
 const REFUSAL_HEADER = 'steer-refusal';
@@ -205,7 +206,10 @@ export class Session {
     if (download.resource && REFUSAL_STATUSES.includes(status)) {
       this.#refusedSinceByType.set(download.request.type, Math.min(refusedSince, now));
     }
-    const isRetried = !this.#steering?.isRefused && download.scheduleRetry(now, status, this.#completedAt, refusedSince);
+    // While video and audio are both refused, a playlist's success does not show that just one file is missing.
+    const areAllTracksRefused = download.isMedia && ['video', 'audio'].every((type) => this.#refusedSinceByType.has(type)) &&
+      now - refusedSince < ALL_TRACKS_REFUSAL_TIMEOUT_MS;
+    const isRetried = !this.#steering?.isRefused && download.scheduleRetry(now, status, this.#completedAt, areAllTracksRefused ? Infinity : refusedSince);
     if (download.isMissingSegment(status) && now - download.requestedAt >= MIN_EXPIRY_AGE_MS) {
       this.#expiredAt = now;
     }

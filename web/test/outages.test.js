@@ -272,3 +272,12 @@ test('a 403 goes to the player like a 404 once other requests have succeeded aft
   assert.deepEqual([isRetried, page.now], [false, 2000]);
   assert.equal(await failAttempts(page, await page.startRequest({bitrateKbps: 500}), 403, 1500), false, "the player's own retry");
 });
+
+test('a 403 for both video and audio is retried for 10 s although playlists are served', async (context) => {
+  const page = await startSteeredSession(context);
+  const completePlaylist = async () => (await page.startRequest(PLAYLIST)).complete(100);
+  (await page.startRequest({type: 'audio'})).fail(403);
+  const isRetried = await failAttempts(page, await page.startRequest({bitrateKbps: 500}), 403, 20_000, completePlaylist);
+  assert.deepEqual([isRetried, page.now], [false, 10_000]);
+  assert.equal(await failAttempts(page, await page.startRequest({bitrateKbps: 500}), 403, 1500), false, "the player's own retry");
+});
