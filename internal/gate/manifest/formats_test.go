@@ -44,6 +44,8 @@ func TestPatternsOfCommonNames(t *testing.T) {
 		{"vR/match_20300601.m3u8", "match_20300601_N.ts", "vR/match_*_*.ts"},
 		{"vR/match_2030-06-01.m3u8", "match_2030-06-01_N.ts", "vR/match_*-*-*_*.ts"},
 		{"match_20300601/vR.m3u8", "match_20300601_R_N.ts", "match_20300601/match_*_R_*.ts"},
+		{"match_203006011400_R.m3u8", "match_203006011400_R_N.ts", "match_203006011400_R_*.ts"},
+		{"vR/match_2030060114.m3u8", "match_2030060114_N.ts", "vR/match_*_*.ts"},
 		{"vR.m3u8", "vR_190000000R_N.ts", "vR_*_*.ts"},
 	} {
 		fill := func(text string, rendition, number int) string {

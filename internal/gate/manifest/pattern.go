@@ -18,6 +18,8 @@ var (
 	timestampPattern = regexp.MustCompile(`^(20[0-9]{2}(0[1-9]|1[0-2])[0-3][0-9]+|[12][0-9]{9}([0-9]{3})?)$`)
 	// datePattern matches a date, with or without separators, and the digits that follow it.
 	datePattern = regexp.MustCompile(`20[0-9]{2}[-_./]?(0[1-9]|1[0-2])[-_./]?[0-3][0-9]+`)
+	// startTimePattern matches a date with at least the hour and the minute.
+	startTimePattern = regexp.MustCompile(`^20[0-9]{10,}$`)
 	// labelPattern matches the word before a number.
 	labelPattern = regexp.MustCompile(`[A-Za-z]+[-_]?$`)
 )
@@ -46,7 +48,7 @@ func (t template) hasNumber(other template, index int) bool {
 
 // formatPattern replaces each number for which isVariable holds with a wildcard. It keeps a number that one of namePaths
 // also has, after the same word or the same start, because that names the channel or the rendition. A date is kept only
-// in their directories: elsewhere it changes at midnight.
+// in their directories: elsewhere it changes at midnight, unless it is a start time that precedes the segment's own number.
 func (t template) formatPattern(isVariable func(index int) bool, namePaths ...string) string {
 	pattern := t.literals[0]
 	for index, number := range t.numbers {
@@ -54,6 +56,9 @@ func (t template) formatPattern(isVariable func(index int) bool, namePaths ...st
 		hasStart := regexp.MustCompile("^" + regexp.QuoteMeta(pattern+number) + "([^0-9]|$)").MatchString
 		hasLabel := regexp.MustCompile(regexp.QuoteMeta(label+number) + "([^0-9]|$)").MatchString
 		isName := func(namePath string) bool {
+			if startTimePattern.MatchString(number) && index+1 < len(t.numbers) && hasStart(namePath) {
+				return true
+			}
 			directory, file := path.Split(namePath)
 			return hasStart(directory+datePattern.ReplaceAllString(file, "/")) || label != "" && hasLabel(datePattern.ReplaceAllString(namePath, "/"))
 		}
