@@ -9,6 +9,8 @@ end of a request line for a URL.
 **Fix.** A row that starts with a quotation mark is read as quoted. A second reading needs a valid time, and a URL other than `HTTP/1.1"`. That alone let the seeded test forge rows, which the spurious
 readings had hidden: a row that is read with [literal marks](bug-log-literal-quotes.md) must also have no second reading with quoted columns.
 
-**Cost.** Not measured.
+A second such test found that this refused tab-separated rows with quoted and unnamed last columns. A column whose last character closes its quotation mark in both escape styles now shifts no other.
+
+**Cost.** Of that test's 378 layouts, 279 are read. The others have unnamed last columns, and a second reading.
 
 **Tests.** `TestOrdinaryRowsWithQuotedColumnsAreRead`, `TestViewerTextNeverShiftsColumns`.

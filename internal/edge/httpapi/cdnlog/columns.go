@@ -139,7 +139,7 @@ func (p *Parser) splitQuoted(text []byte, firstIndex int, style escapeStyle) (is
 			return false, fmt.Errorf("column %d has a quotation mark that does not enclose it", index+1)
 		}
 		// A literal quotation mark may in truth open a column that has the separator.
-		canShift := index+1 < p.usedColumnCount && (p.mayContainSeparator(f) || style == literalQuotes && bytes.HasPrefix(text[start:], []byte(`"`)))
+		canShift := index+1 < p.usedColumnCount && (p.mayContainSeparator(f) || style == literalQuotes && hasUnclosedQuote(text[start:start+length]))
 		if length == len(value) || style == literalQuotes {
 			mayBeShifted = mayBeShifted || canShift
 			isStrict = isStrict && bytes.IndexByte(value, '"') < 0
@@ -251,6 +251,12 @@ func (p *Parser) cutColumn(text []byte, f field, style escapeStyle) (value []byt
 		value = value[1 : length-1]
 	}
 	return value, length
+}
+
+// hasUnclosedQuote reports whether column starts with a quotation mark that its last character does not close in both escape styles.
+func hasUnclosedQuote(column []byte) bool {
+	last := len(column) - 1
+	return bytes.HasPrefix(column, []byte(`"`)) && (findClosingQuote(column, doubledQuotes) != last || findClosingQuote(column, backslashEscapes) != last)
 }
 
 // findClosingQuote returns the offset of the quotation mark that closes the one at the start of text, or -1.
