@@ -91,6 +91,7 @@ function breakSegmentDuringParsing() {
         controller.enqueue(body.slice(0, CHUNK_BYTES));
         setTimeout(() => {
           setTimeout(() => {
+            Object.assign(window, {delayedReplyCount: heldReplies?.length});
             heldReplies?.forEach((deliver) => deliver());
             heldReplies = undefined;
           }, 0);

@@ -107,13 +107,12 @@ func TestModuleReportsThe429OfACDNButNotThatOfAGate(t *testing.T) {
 	waitForCondition := func(description, expression string) {
 		h.waitForPlayers(phaseTimeout, description, func(player int) bool { return h.players[player].RunScript("if (!("+expression+")) throw 0") == nil })
 	}
-	// Another request can fail meanwhile, so one refusal without a report is enough.
-	for range 3 {
-		h.runScript(fmt.Sprintf("Object.assign(window, {segmentCount: 0, hasReportedError: false, refusalUrl: %q})", server.URL+"/gate"))
-		waitForCondition("plays on after the gate's 429", "segmentCount >= 4")
-		h.runScript("window.hasOmittedRefusal ||= !hasReportedError")
-	}
-	h.runScript(`if (!hasOmittedRefusal) throw new Error("each 429 of the gate was reported as an error")`)
+	// Another request can fail meanwhile, so each player repeats the gate's 429 until one has no report.
+	startRound := fmt.Sprintf("Object.assign(window, {segmentCount: 0, hasReportedError: false, refusalUrl: %q})", server.URL+"/gate")
+	h.runScript(startRound)
+	h.waitForPlayers(2*phaseTimeout, "plays on after a 429 of the gate, and reports no error", func(player int) bool {
+		return h.players[player].RunScript("if (segmentCount < 4) throw 0; if (hasReportedError) { "+startRound+"; throw 0 }") == nil
+	})
 	h.runScript(fmt.Sprintf("Object.assign(window, {hasReportedError: false, refusalUrl: %q})", server.URL+"/cdn"))
 	waitForCondition("reports the CDN's 429", "window.hasReportedError")
 }

@@ -41,6 +41,7 @@ func TestHlsJsPlaysOnAfterItHasParsedAPartOfAnAbandonedSegment(t *testing.T) {
 	t.Parallel()
 	h := startIsolatedPlayers(t, Stream{}, []browser.Specification{{Kind: "hls.js", Variation: "broken segment"}})
 	h.waitForBitrate(slices.Max(LadderKbps))
+	h.waitForPlayers(phaseTimeout, "has had its broken segment", func(player int) bool { return h.players[player].RunScript("delayedReplyCount") == nil })
 	h.waitForPlayback(10 * segmentSeconds * time.Second)
 }
 

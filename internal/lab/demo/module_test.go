@@ -121,9 +121,12 @@ func TestHlsJsSkipsAMissingSegmentBelowItsTopRendition(t *testing.T) {
 	const maxAttemptCount = 18
 	h := startService(t, []string{"r1"})
 	h.addOverride(admin.OverrideRequest{Kind: "limit", CeilingKbps: uint32(LadderKbps[0])})
-	time.Sleep(overrideDelay)
 	h.startPlayers([]browser.Specification{{Kind: "hls.js", Region: "r1"}})
 	h.waitForPlayback(segmentSeconds * time.Second)
+	h.waitForPlayers(phaseTimeout, "requests 3 segments of the lowest rung in a row", func(player int) bool {
+		rungs := h.listRequestedRungs(player, time.Time{})
+		return len(rungs) >= 3 && slices.Max(rungs[len(rungs)-3:]) == 0
+	})
 	h.runScript(`window.attemptCount = 0;
 		const {open} = XMLHttpRequest.prototype;
 		let missingName;
