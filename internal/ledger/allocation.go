@@ -59,6 +59,9 @@ func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudge
 		schedule := actual.grants[index].Min(r.held.Max(growthLimit)).DropBefore(budgets[0].from)
 		r.grant.Schedule = schedule.Encode()
 		r.grant.Lasting = r.computeLasting(schedule).Encode()
+		// An edge adds no manifest beyond its floors' allowance, and a higher limit would stay reserved after its death.
+		r.grant.ManifestLimit = int64(min(r.manifestLimit, max(money.Rate(r.request.ManifestRate), schedule.FinalRate())))
+		r.grant.ManifestRate = new(max(r.grant.ManifestLimit, int64(r.heldManifestLimit)))
 	}
 }
 

@@ -100,6 +100,8 @@ type grantRequest struct {
 	getsReserves, getsEvenShare bool
 	// spareRate is the floors for joins and moves that no request has reported yet.
 	spareRate, lastingLimit money.Rate
+	// manifestLimit applies as far as the granted floors reach. heldManifestLimit is that of the acknowledged allowance.
+	manifestLimit, heldManifestLimit money.Rate
 	// liability is the account's liability after the acknowledgement. minLiability is what it would be after also
 	// acknowledging an empty allowance and cutting every active session. held is the acknowledged allowance.
 	liability, minLiability, held spending.Schedule
@@ -292,8 +294,8 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		ownRate, evenRate := s.computeSpareRates(r.request)
 		r.spareRate = money.Rate(r.request.ArrivalRate) + max(ownRate, evenRate)
 		r.lastingLimit = s.computeLastingLimit(r.request)
-		r.grant.ManifestLimit = int64(s.computeManifestLimit(r.request))
-		r.grant.ManifestRate = new(max(r.grant.ManifestLimit, int64(a.manifestLimit)))
+		r.manifestLimit = s.computeManifestLimit(r.request)
+		r.heldManifestLimit = a.manifestLimit
 		r.grant.ValidUntilMs = int64(now + crashLoopLength)
 		if r.getsReserves {
 			r.grant.ValidUntilMs = int64(now + max(findAllowanceLength(model), s.computeIdleLength()+renewalMargin))
