@@ -18,6 +18,8 @@ const (
 	minRestoreSpendRatio = 0.8
 	// minHalfTimeSpendRatio leaves room for a pause that pacing cannot foresee.
 	minHalfTimeSpendRatio = 0.85
+	// Under lowestHalfTimeSpendRatio, more money is unspent than the known issue half_time_unspent_money explains.
+	lowestHalfTimeSpendRatio = 0.5
 	// pacedCapKbps is half of the highest rung's billed bitrate, so that pacing has room in both directions.
 	pacedCapKbps = 3200
 )
@@ -75,6 +77,7 @@ func TestHalfTimeAndOverloadNearTheCap(t *testing.T) {
 	})
 	runChecks(t, r, slices.Concat(fieldChecks, []string{"overload"})...)
 	t.Run("TargetSpend", func(t *testing.T) {
+		checkBillIsNearCap(t, r, lowestHalfTimeSpendRatio)
 		require.ExpectedFailure(t, "half_time_unspent_money", findUnderspend(t, r, minHalfTimeSpendRatio))
 	})
 }
