@@ -9,7 +9,7 @@ third of the cap until its media URLs had expired, although the peers paid for t
 beyond the latter.
 
 **Fix.** The limit is at most the granted floors, or the manifests that the edge has already issued. The edge enforces the limit itself, so the bound needs no new assumption.
-In four runs, a join and a raise had followed 77 to 88 s after all nodes were ready, against 83 to 103 s in seven earlier runs that passed.
+Seven runs then recovered 72 to 103 s after all nodes were ready, against 83 to 103 s in seven earlier runs that passed. None had the late kill of the failed runs.
 
 **Not fixed.** The ledger does not store an adoption from a running edge, so it cannot release it if that edge dies before returning the floor. That is part of `killed_edge_reservation`.
 
