@@ -8,4 +8,7 @@
 
 **Cost.** If such a PoP sends no readings, a dead edge's liability is not refunded in that time, as before the retirement.
 
-**Test.** `TestPassivePlayersOfRestartedEdgesStayChargedOnARetiredPop`.
+An independent model-run test of the fix measured 76% of the cap in the window of a rolling restart, against 96%. It also found that unused prepaid seats were held back, with no fault: 78% against 95%.
+Those are now exempt. That misses the passive players of a process that used its seats and died before it reached the ledger.
+
+**Tests.** `TestPassivePlayersOfRestartedEdgesStayChargedOnARetiredPop`, `TestRetiredPopDelaysNoRefundOfUnusedPrepaidSeats`.

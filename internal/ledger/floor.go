@@ -184,6 +184,10 @@ func (l *leadership) hasFailedMeter(id topology.PopID) bool {
 	if pop.isCompared || meter.getReadAt() == 0 || l.meter.model.Topology.Deployment.Pops[id].Retired {
 		return false
 	}
+	// A meter that is merely slow would never show them in time, and each departed player would keep its floor for good.
+	if _, from, until := meter.measureRate(1); meter.stall.stuckFrom == 0 && meter.isDelivering(l.meter.checkpoint, until-from) {
+		return false
+	}
 	// Only a report can contradict a constant counter here. The expired floors are charged on the PoP, and would do so for good.
 	isIdle := meter.stall.stuckFrom != 0 && pop.usedRate == 0 && meter.getReadAt() >= l.meter.checkpoint-spending.MaxMeterWait
 	return !isIdle

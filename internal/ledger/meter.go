@@ -97,6 +97,11 @@ func (p *popMeter) measureRate(price money.Price) (rate money.Rate, from, until 
 	return price.RateAt(1).Scale(kbps), clock.Millis(first.MeteredAtMs), clock.Millis(last.MeteredAtMs)
 }
 
+// isDelivering reports whether readings still arrive at checkpoint, if the last ones cover periodLength.
+func (p *popMeter) isDelivering(checkpoint, periodLength clock.Millis) bool {
+	return checkpoint-p.advancedAt <= 2*max(periodLength, ratePeriod)
+}
+
 // measureReadingGap returns the time for which the PoP has delivered no new reading, or only those of a stuck counter.
 func (p *popMeter) measureReadingGap(checkpoint clock.Millis) clock.Millis {
 	return max(0, checkpoint-max(p.advancedAt, p.getReadAt())) + p.getReadAt() - p.getMeteredAt()
@@ -288,7 +293,7 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 	}
 	m.edges = slices.DeleteFunc(m.edges, func(edge *edgeMeter) bool {
 		if len(edge.unattributed) > 0 {
-			edge.unattributed = edge.unattributed.prune(max(keepFrom, m.findRefundedUntil(edge.edge)-m.getLookback()), coarseUntil)
+			edge.unattributed = edge.unattributed.prune(max(keepFrom, m.findRefundedUntil(edge.accountKey)-m.getLookback()), coarseUntil)
 		}
 		return len(edge.unattributed) == 0 && open.find(edge.accountKey) == nil && clock.Millis(edge.baseline.GetSentAtMs()) < coarseUntil
 	})
@@ -324,12 +329,12 @@ func (m *meter) findMeteredAt(edge topology.NodeID) clock.Millis {
 	return meteredAt
 }
 
-// findRefundedUntil returns the time up to which readings replace the liabilities of edge. It is findMeteredAt, also for the
-// PoPs that are out of service and can still have passive players.
-func (m *meter) findRefundedUntil(edge topology.NodeID) clock.Millis {
-	meteredAt := m.findMeteredAt(edge)
+// findRefundedUntil returns the time up to which readings replace the liabilities of key. It is findMeteredAt, also for the
+// PoPs that are out of service and can still have passive players. Prepaid seats that no process has claimed have none.
+func (m *meter) findRefundedUntil(key accountKey) clock.Millis {
+	meteredAt := m.findMeteredAt(key.edge)
 	for _, path := range m.closedPaths {
-		if path.edge == edge && path.until > m.getWindowStart() {
+		if key.incarnation != 0 && path.edge == key.edge && path.until > m.getWindowStart() {
 			meteredAt = min(meteredAt, m.pops[path.pop].getMeteredAt())
 		}
 	}
@@ -389,7 +394,7 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 func (m *meter) sumUnattributed(start clock.Millis) (total money.Fractional) {
 	for _, edge := range m.edges {
 		if len(edge.unattributed) > 0 {
-			total += m.sumUnmetered(edge.unattributed, start, m.findRefundedUntil(edge.edge))
+			total += m.sumUnmetered(edge.unattributed, start, m.findRefundedUntil(edge.accountKey))
 		}
 	}
 	return total

@@ -128,3 +128,33 @@ func TestSilentPlayersOnAPopThatNeverHadAMeterKeepTheirFloors(t *testing.T) {
 	w.runUntil(130)
 	require.ExpectedFailure(t, "silent_meter_timeout", checkRange("highest spend ratio", runSilentPlayers(w, 130, func(*world) {}), 0, 1))
 }
+
+func TestSlowMeterReleasesTheFloorsOfDepartedPlayers(t *testing.T) {
+	t.Parallel()
+	w := newFullWorld(t)
+	w.pops[roletest.AlphaPop].extraDelay = 310 * clock.Second
+	w.viewers = nil
+	w.runUntil(900)
+	requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
+}
+
+func TestRetiredPopDelaysNoRefundOfUnusedPrepaidSeats(t *testing.T) {
+	t.Parallel()
+	options := meterOptions
+	options.edit = func(d *config.Deployment) {
+		for index := range d.Nodes {
+			if d.Nodes[index].Role == config.RoleEdge {
+				d.Nodes[index].PrepaidSeats = 50
+			}
+		}
+	}
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) {
+		return roletest.BravoPop, len(w.model.Topology.Channels[0].Ladder) - 1
+	}
+	w.runUntil(5)
+	w.changeSettings(func(d *config.Deployment) { d.Pops[roletest.AlphaPop].Retired = true })
+	w.pops[roletest.AlphaPop].isSilent = true
+	w.runUntil(360)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.9, 1)
+}

@@ -135,7 +135,7 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 	meteredRate, from, until := meter.measureRate(m.model.Topology.Pops[id].Price)
 	length := until - from
 	pop.isCompared = false
-	if length == 0 || from < m.checkpoint-spending.MaxMeterWait || m.checkpoint-meter.advancedAt > 2*max(length, ratePeriod) {
+	if length == 0 || from < m.checkpoint-spending.MaxMeterWait || !meter.isDelivering(m.checkpoint, length) {
 		return 0, 0
 	}
 	getUsedRate := func(end clock.Millis) money.Rate {
