@@ -21,7 +21,12 @@ If a PoP has no gate and no edge has the file, it reserves the whole cap. The ru
 **Cost.** A new file, and new fields in allowances and requests. After the loss of every edge's disk, joiners wait for the URL lifetime, 24 h by default. Seed 2425 shows that, as the expected failure `restore_without_edge_disks`. The file is written after the allowance is
 accepted, so a kill can lose one round's growth.
 
+**A regression.** An independent model-run test of the operator's tools started an edge that had been stopped since a larger audience. Its file outranked the current one,
+and 0 of 12 joiners played after the resume. Each bound now has the minute of its round, and the newest supersedes those of edges without a receipt. That costs each edge one write
+per minute. Using only the bounds of edges with a receipt was rejected: such an edge may have been cut off while the audience grew. A rolled-back ledger that funds a restarted edge
+before it halts also issues a newest bound, which then supersedes those of the other restarted edges.
+
 **What stays.** An old copy of the file looks like the newest one of a smaller audience. If every edge has such a copy, nothing else records the paused players, and only the first
 attempt would be safe: `paused_manifests_after_restore`.
 
-**Tests.** `TestRestoreKeepsTheManifestFloorsOfARestartedEdge`, `TestRestoreKeepsTheFloorsOfPausedPlayersBesideALaterAudience`.
+**Tests.** `TestRestoreKeepsTheManifestFloorsOfARestartedEdge`, `TestRestoreKeepsTheFloorsOfPausedPlayersBesideALaterAudience`, `TestResumeIgnoresOnlyASupersededFloorBound`.

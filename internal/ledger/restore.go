@@ -177,7 +177,7 @@ func (s *State) buildUnfundedAccount(edge topology.NodeID, request *message.Allo
 	return newAccount(accountKey{edge: edge}, 0, prepaid.Max(spending.DecodeSchedule(request.Commitment)))
 }
 
-// buildFloorBound returns Allowance.FloorBound. Its rates are rounded up, so that the edges seldom write it.
+// buildFloorBound returns Allowance.FloorBound. Its rates and its time are rounded up, so that the edges seldom write it.
 func (l *leadership) buildFloorBound(state *State, now clock.Millis) *message.FloorBound {
 	const stepCount = 128
 	var manifestRate, idleRate money.Rate
@@ -195,7 +195,25 @@ func (l *leadership) buildFloorBound(state *State, now clock.Millis) *message.Fl
 		}
 	}
 	step := max(1, l.settlement.getSustainableRate()/stepCount)
-	return &message.FloorBound{ManifestRate: int64(numeric.RoundUp(manifestRate, step)), IdleRate: int64(numeric.RoundUp(idleRate, step))}
+	return &message.FloorBound{
+		ManifestRate: int64(numeric.RoundUp(manifestRate, step)), IdleRate: int64(numeric.RoundUp(idleRate, step)),
+		IssuedByMs: int64(numeric.RoundUp(state.roundAt, clock.Minute)),
+	}
+}
+
+// mergeFloorBounds returns the highest rates of the edges' bounds, or nil if no edge has one. Each bound sums all edges, so a
+// later one supersedes a stored one. That of an edge with a receipt always counts: the later one may be from a rolled-back log.
+func (e *evidence) mergeFloorBounds() (merged *message.FloorBound) {
+	var newestMs int64
+	for _, reported := range e.edges {
+		newestMs = max(newestMs, reported.request.FloorBound.GetIssuedByMs())
+	}
+	for _, reported := range e.edges {
+		if bound := reported.request.FloorBound; bound != nil && (bound.IssuedByMs == newestMs || len(reported.request.Receipt) > 0) {
+			merged = &message.FloorBound{ManifestRate: max(merged.GetManifestRate(), bound.ManifestRate), IdleRate: max(merged.GetIdleRate(), bound.IdleRate)}
+		}
+	}
+	return merged
 }
 
 // buildIdleAccount returns an account for the paused players of the processes that ended by endedAt without a receipt.
@@ -206,22 +224,19 @@ func (e *evidence) buildIdleAccount(halted *State, edge topology.NodeID, endedAt
 	limit, _ := halted.GetSettings().GetCap(windows.WindowAt(endedAt))
 	capRate := limit.RateOver(windows.Length + halted.model.BucketDepth)
 	var runningRate money.Rate
-	var running, stored message.FloorBound
-	hasBound := false
+	var running message.FloorBound
 	for _, reported := range e.edges {
 		request := reported.request
 		runningRate += spending.DecodeSchedule(request.Commitment).FinalRate()
 		running.ManifestRate += request.ManifestRate
 		running.IdleRate += request.IdleRate
-		hasBound = hasBound || request.FloorBound != nil
-		stored.ManifestRate = max(stored.ManifestRate, request.FloorBound.GetManifestRate())
-		stored.IdleRate = max(stored.IdleRate, request.FloorBound.GetIdleRate())
 	}
-	manifestRate := money.Rate(max(0, stored.ManifestRate-running.ManifestRate))
-	if !hasBound && halted.model.MediaURLLifetime > 0 {
+	stored := e.mergeFloorBounds()
+	manifestRate := money.Rate(max(0, stored.GetManifestRate()-running.ManifestRate))
+	if stored == nil && halted.model.MediaURLLifetime > 0 {
 		manifestRate = capRate
 	}
-	storedRate := min(manifestRate+money.Rate(max(0, stored.IdleRate-running.IdleRate)), capRate-runningRate)
+	storedRate := min(manifestRate+money.Rate(max(0, stored.GetIdleRate()-running.IdleRate)), capRate-runningRate)
 	assumedRate := max(0, capRate.Scale(scarceFloorShare)-runningRate)
 	a := newAccount(accountKey{edge, uint64(endedAt)}, 0, spending.NewConstant(max(storedRate, assumedRate)))
 	// assumedRate may cover manifests too, in case the edges' disks are old copies.

@@ -754,8 +754,10 @@ func (x *Allowance) GetFloorBound() *FloorBound {
 type FloorBound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// manifest_rate bounds the floors that cover a manifest, and idle_rate those of the sessions that no longer report.
-	ManifestRate  int64 `protobuf:"varint,1,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
-	IdleRate      int64 `protobuf:"varint,2,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
+	ManifestRate int64 `protobuf:"varint,1,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	IdleRate     int64 `protobuf:"varint,2,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
+	// issued_by_ms is the time of its round, rounded up to a minute.
+	IssuedByMs    int64 `protobuf:"varint,3,opt,name=issued_by_ms,json=issuedByMs,proto3" json:"issued_by_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +802,13 @@ func (x *FloorBound) GetManifestRate() int64 {
 func (x *FloorBound) GetIdleRate() int64 {
 	if x != nil {
 		return x.IdleRate
+	}
+	return 0
+}
+
+func (x *FloorBound) GetIssuedByMs() int64 {
+	if x != nil {
+		return x.IssuedByMs
 	}
 	return 0
 }
@@ -1257,11 +1266,13 @@ const file_budget_proto_rawDesc = "" +
 	"\aprepaid\x18= \x01(\v2\x17.steer.PrepaidAllowanceR\aprepaid\x122\n" +
 	"\vfloor_bound\x18F \x01(\v2\x11.steer.FloorBoundR\n" +
 	"floorBoundB\x11\n" +
-	"\x0f_manifest_limitJ\x04\b\x06\x10\a\"N\n" +
+	"\x0f_manifest_limitJ\x04\b\x06\x10\a\"p\n" +
 	"\n" +
 	"FloorBound\x12#\n" +
 	"\rmanifest_rate\x18\x01 \x01(\x03R\fmanifestRate\x12\x1b\n" +
-	"\tidle_rate\x18\x02 \x01(\x03R\bidleRate\"\xdd\x01\n" +
+	"\tidle_rate\x18\x02 \x01(\x03R\bidleRate\x12 \n" +
+	"\fissued_by_ms\x18\x03 \x01(\x03R\n" +
+	"issuedByMs\"\xdd\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
