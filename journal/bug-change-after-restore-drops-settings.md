@@ -22,5 +22,8 @@ before that start discarded it.
 The other tests of `internal/runtime/node` passed; those with real processes were not run. We did not keep it, and it does not help a rolled-back ledger that has not halted yet.
 Merging the lost changes into the later version would need no wait, but a node stores no base for that merge. That was not built.
 
+**Also open.** If the restore's file lacks a later PoP or region, the recovered version takes its edges from the held settings, and so undoes a removal: `edge-removal-during-halt`.
+The removed edge may be the only one of a later region, and a version without it would be invalid, which would block the recovery.
+
 **Tests.** `AChangeAfterARestoreKeepsTheSettingsOfStoppedNodes` in `TestProceduresOnRealCluster`, `TestSettingsOfAStoppedAggregatorSurviveARestore`.
 `TestSettingsOfAStoppedAggregatorSurviveAChangeAfterARestore` is the expected failure.

@@ -80,3 +80,60 @@ func TestRestoreKeepsItsSeatsAndReadmitsNoFormerNode(t *testing.T) {
 		t.Errorf("the restore has the departing nodes %v and the changes %q", restored.DepartingNodes, restored.Changes)
 	}
 }
+
+func TestRestoreRefusesTheNameOfARemovedLedger(t *testing.T) {
+	file := roletest.NewDeployment()
+	for index, node := range file.Nodes {
+		if node.Role == config.RoleLedger {
+			file.Nodes[index].Name += "0"
+		}
+	}
+	encoded, err := newFileHistory(t).GetCurrent().BuildRestored(file, roletest.Start)
+	require.NoError(t, err)
+	backup, err := settings.Decode(encoded)
+	require.NoError(t, err)
+	if _, err := backup.BuildRestored(roletest.NewDeployment(), roletest.Start); err == nil || !strings.Contains(err.Error(), "ledger-1 was removed") {
+		t.Errorf("a restore under the former names gives %v, expected a refusal of ledger-1", err)
+	}
+	_, err = backup.BuildRestored(file, roletest.Start)
+	require.NoError(t, err)
+}
+
+func TestRecoveryKeepsTheRemovalOfAnEdgeDuringAHalt(t *testing.T) {
+	h := newFileHistory(t)
+	backup := h.GetCurrent()
+	require.NoError(t, h.applyFile(0, func(file *config.Deployment) {
+		pop := file.Pops[0]
+		pop.Name = "later"
+		file.Pops = append(file.Pops, pop)
+		file.Nodes = append(file.Nodes, config.Node{Name: "pop-agent-9", Role: config.RolePopAgent, Pops: []string{pop.Name}})
+	}))
+	draft, err := settings.NewDraft(backup, h.now, "ana", "dead edge")
+	require.NoError(t, err)
+	draft.Deployment.Nodes = slices.DeleteFunc(draft.Deployment.Nodes, func(node config.Node) bool { return node.Name == "edge-2" })
+	_, halted, err := draft.Build()
+	require.NoError(t, err)
+	recovered, err := halted.BuildRecovered(h.GetCurrent(), backup, h.now)
+	require.NoError(t, err)
+	if slices.ContainsFunc(recovered.Changes, func(change string) bool { return strings.Contains(change, "nodes.edge-2") }) {
+		err = errors.New("the recovered version adds edge-2 again")
+	}
+	require.ExpectedFailure(t, "edge-removal-during-halt", err)
+}
+
+func TestNodesAcceptARestoreFromBeforeTheRemovalOfItsLedgers(t *testing.T) {
+	backup := newFileHistory(t).GetCurrent()
+	file := roletest.NewDeployment()
+	file.Nodes[slices.IndexFunc(file.Nodes, func(node config.Node) bool { return node.Name == "ledger-1" })].Name = "ledger-4"
+	encoded, err := backup.BuildRestored(file, roletest.Start)
+	require.NoError(t, err)
+	held, err := settings.Decode(encoded)
+	require.NoError(t, err)
+	if _, err = backup.BuildRestored(roletest.NewDeployment(), roletest.Start+clock.Hour); err != nil {
+		t.Fatal(err)
+	}
+	if held.IsRemovedLedger("ledger-1") {
+		err = errors.New("the restore accepts ledger-1, whose settings the nodes ignore")
+	}
+	require.ExpectedFailure(t, "restore-under-removed-names", err)
+}

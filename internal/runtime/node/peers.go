@@ -46,6 +46,11 @@ func (n *Node) GetPeers() *topology.Topology { return n.peers }
 
 func (n *Node) initializePeers(file *config.Deployment) {
 	n.fileLedgers = slices.DeleteFunc(slices.Clone(file.Nodes), func(node config.Node) bool { return node.Role != config.RoleLedger })
+	for _, ledger := range n.fileLedgers {
+		if n.settings.IsRemovedLedger(ledger.Name) {
+			n.logger.Warn("the deployment file lists a removed ledger, whose settings are ignored", "ledger", ledger.Name)
+		}
+	}
 	n.ledgerVersions = map[topology.NodeID]uint64{}
 	n.updatePeers()
 }
