@@ -205,3 +205,17 @@ func TestNoBatchIsProposedBehindAPendingOne(t *testing.T) {
 		t.Errorf("batch %d follows batch %d", after, before)
 	}
 }
+
+func TestNewLeaderWithoutASummaryHoldsItsPredecessorsLeases(t *testing.T) {
+	f := newFixture(t)
+	f.run(6 * clock.Second)
+	l := f.controller.leaders[0]
+	if record := l.buildRecord(f.now, nil); record.TelemetryOldestMs == 0 || len(record.Changes) != 0 {
+		t.Fatalf("record = %v, expected a renewal in the leader's own term", record)
+	}
+	// The telemetry looks as fresh to a successor, but its time is on another clock.
+	l.term++
+	if record := l.buildRecord(f.now, nil); record.TelemetryOldestMs != 0 || len(record.Changes) != len(f.reportCounts) {
+		t.Errorf("record = %v, expected %d holds with no telemetry", record, len(f.reportCounts))
+	}
+}

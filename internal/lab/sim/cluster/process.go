@@ -49,6 +49,7 @@ type Process struct {
 	outbox             []Message
 	records            history.Buffer
 	log                *processLog
+	startedAt          clock.Millis
 	exitErr            error
 	killCount          int
 	terminateCount     int
@@ -113,6 +114,9 @@ func (p *Process) GetNode() *node.Node { return p.node }
 // GetDisk returns the process's current disk. A restart replaces it.
 func (p *Process) GetDisk() *disk.Disk { return p.disk }
 
+// GetStartTime returns the simulation time of the last start.
+func (p *Process) GetStartTime() clock.Millis { return p.startedAt }
+
 // Submit queues call for the process's next run.
 func (p *Process) Submit(call Call) { p.selectReceiver(nil).enqueue(input{call: call}) }
 
@@ -135,6 +139,7 @@ func (p *Process) start() (err error) {
 	}
 	options.Monotonic, options.SystemTime = p.clock.read(c.now, c.topology.Windows.Origin)
 	p.tickAt = c.now
+	p.startedAt = c.now
 	p.node, err = node.Start(options)
 	return err
 }

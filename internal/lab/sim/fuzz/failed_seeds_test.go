@@ -229,7 +229,7 @@ func TestSeedsThatOnceFailedPass(t *testing.T) {
 // findUnusedMoney returns the violation of a plan in which the edges get too little money. Any other violation fails t.
 func findUnusedMoney(t *testing.T, plan *Plan) error {
 	outcome := runPlan(t, plan)
-	if outcome.Violations.Sum() == 1 && strings.Contains(outcome.Examples[0], "the edges hold") {
+	if outcome.Violations.Sum() == 1 && strings.Contains(outcome.Examples[0], "and could use") {
 		return errors.New(outcome.Examples[0])
 	}
 	if outcome.HasFailed() {

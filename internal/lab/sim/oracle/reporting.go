@@ -58,8 +58,13 @@ func (w *measurementWatcher) observeRequest(exchange *engine.Exchange) {
 // canDate records a message of session, and reports whether it can echo a recent reply of a correct clock. Any other
 // cannot be told from one that has queued for long. An edge that a fault made exit answers nothing until its restart.
 func (w *measurementWatcher) canDate(session uint64, sentAt clock.Millis) bool {
-	// A message at healedAt itself precedes the restarts of that instant.
-	answeredFrom := w.healedAt + 1
+	answeredFrom := w.healedAt
+	for _, process := range w.simulation.Cluster.ListProcesses(config.RoleEdge) {
+		// A message at healedAt itself precedes the starts of that instant.
+		if process.GetStartTime() == w.healedAt {
+			answeredFrom = w.healedAt + 1
+		}
+	}
 	for _, exit := range w.simulation.Cluster.ListExits() {
 		if exit.Process.Role == config.RoleEdge {
 			answeredFrom = max(answeredFrom, min(exit.At+cluster.RestartDelay+cluster.Quantum, w.from))
