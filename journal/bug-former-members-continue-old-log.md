@@ -14,4 +14,12 @@ continued from B's log, although only one of the real voters had lost its disk.
 **Cost.** After a restart of a majority of a group, it also waits while a quorum's worth of other controllers is down: two with three replicas, three with five. Most groups then have a dead member
 and wait anyway. That guess was [wrong](bug-dead-non-members-stop-shard.md).
 
-**Test.** `TestFormerMembersOnOldOrEmptyDisksWaitForTheirSuccessors`.
+**A twin.** An independent model-run test of the operator's tools started three former hosts on old directories while the ledgers were paused. Their settings were as old as their
+logs and lacked the new voters, so they awaited nobody. Until the ledgers confirm its settings, a controller now also awaits those of its deployment file. A file as old as the
+disk still hides them. A file that lists a quorum's worth of removed controllers delays a recovery until the ledgers answer.
+
+**What stays.** The same test removed both silent voters of the waiting shard, and the old log continued: `removal-of-a-leaderless-majority`. The ledger does not know a leaderless
+shard's voters, and the removal of dead former hosts is what ends such a wait. With the new voters left running, a rolled-back controller also exited with Raft's panic
+`need non-empty snapshot`, as on a8c4d8d. That is not diagnosed.
+
+**Tests.** `TestFormerMembersOnOldOrEmptyDisksWaitForTheirSuccessors`, `TestFormerHostsWithOldSettingsWaitForTheControllersOfTheirFile`.

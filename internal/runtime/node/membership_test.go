@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/cluster"
+	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/link"
@@ -223,5 +224,29 @@ func TestShardWaitsForDeadFormerHostsUntilTheyAreRemoved(t *testing.T) {
 	}
 	if o.Cluster.FindLeader(config.RoleController, 0) == nil {
 		t.Errorf("shard 0 has no leader after the removal of %v", former[:2])
+	}
+}
+
+func TestFormerHostsWithOldSettingsWaitForTheControllersOfTheirFile(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	oldDisks := map[topology.NodeID]*disk.Disk{}
+	for _, p := range o.Cluster.ListProcesses(config.RoleController) {
+		oldDisks[p.ID] = p.GetDisk().Copy()
+	}
+	o.addControllersUntil(func() bool {
+		return len(slices.DeleteFunc(slices.Clone(o.confirmed.Topology.Shards[0].Replicas), func(id topology.NodeID) bool { return oldDisks[id] != nil })) >= 2
+	})
+	for _, p := range o.Cluster.ListProcesses(config.RoleController, config.RoleLedger) {
+		if oldDisks[p.ID] == nil {
+			o.stopNode(p)
+		} else {
+			p.SetDeployment(o.confirmed.Topology.Deployment)
+			p.KillWithDisk(oldDisks[p.ID])()
+		}
+	}
+	o.runFor(10 * clock.Second)
+	if leader := o.Cluster.FindLeader(config.RoleController, 0); leader != nil {
+		t.Errorf("%s leads shard 0 from a log that precedes its move to %v", leader, o.confirmed.Topology.Shards[0].Replicas)
 	}
 }

@@ -23,6 +23,8 @@ type peerSet struct {
 	// fileLedgers is nil once the settings are known to be current. They are outsiders while isDiscovering is set.
 	fileLedgers   []config.Node
 	isDiscovering bool
+	// fileControllers may have been added after the stored settings.
+	fileControllers []topology.NodeID
 	// ledgerVersions holds the settings version in each ledger's last header.
 	ledgerVersions map[topology.NodeID]uint64
 }
@@ -51,6 +53,11 @@ func (n *Node) initializePeers(file *config.Deployment) {
 			n.logger.Warn("the deployment file lists a removed ledger, whose settings are ignored", "ledger", ledger.Name)
 		}
 	}
+	for _, node := range file.Nodes {
+		if node.Role == config.RoleController {
+			n.fileControllers = append(n.fileControllers, topology.NodeID(node.Name))
+		}
+	}
 	n.ledgerVersions = map[topology.NodeID]uint64{}
 	n.updatePeers()
 }
@@ -74,7 +81,13 @@ func (n *Node) updatePeers() {
 			departingNodes = append(departingNodes, topology.NodeID(node.Name))
 		}
 	}
-	n.replicas.SetRoleNodes(slices.Concat(n.settings.Topology.ListNodes(n.role), departingNodes))
+	roleNodes := slices.Concat(n.settings.Topology.ListNodes(n.role), departingNodes)
+	for _, name := range n.fileControllers {
+		if n.role == config.RoleController && n.fileLedgers != nil && !slices.Contains(roleNodes, name) {
+			roleNodes = append(roleNodes, name)
+		}
+	}
+	n.replicas.SetRoleNodes(roleNodes)
 	n.replicas.SetDepartingNodes(departingNodes)
 	// Stored settings may be as old as the logs beside them, and lack a placement.
 	if n.role == config.RoleController && n.fileLedgers == nil {

@@ -114,6 +114,9 @@ func (p *Process) GetNode() *node.Node { return p.node }
 // GetDisk returns the process's current disk. A restart replaces it.
 func (p *Process) GetDisk() *disk.Disk { return p.disk }
 
+// SetDeployment replaces the deployment file, which the process reads at its next start.
+func (p *Process) SetDeployment(deployment *config.Deployment) { p.deployment = deployment }
+
 // GetStartTime returns the simulation time of the last start.
 func (p *Process) GetStartTime() clock.Millis { return p.startedAt }
 
