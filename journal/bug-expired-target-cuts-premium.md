@@ -8,6 +8,8 @@
 rung. So a PoP at four times the price got a target of 1950 kbit/s. The edges applied it, and could not undo the cut without the ledger. In a simulation with all viewers on premium PoPs, a pause of the aggregators for
 5 to 7 s before the loss took the mean bitrate from 5325 to 2075 kbit/s.
 
-**State.** Open, as `expired_target_cuts_premium`. Inferring the target from the costlier paths' ceilings too passes the test, but changes the first plans of other simulations, which have not all been rerun.
+**Fix.** The planner infers the lowest target that explains the ceilings of all paths, each times its price ratio. The simulation then keeps 99% of the bitrate.
 
-**Test.** `TestLossOfTheLedgerKeepsTheCeilingsOnAPremiumPop`.
+**Tried.** Without the ceilings of holds, a pause of 8 or 9 s, after which all leases are holds, still cost 15%. Holds now count if there is no other lease.
+
+**Tests.** `TestLossOfTheLedgerKeepsTheCeilingsOnAPremiumPop`, `TestPopTargetsOutlastTheLedgersTarget`.

@@ -257,3 +257,18 @@ func BenchmarkPlan(b *testing.B) {
 		})
 	}
 }
+
+func TestPopTargetsOutlastTheLedgersTarget(t *testing.T) {
+	for _, targetKbps := range []float64{800, 4000, 12_000} {
+		h := newSteadyHarness(t, policy.MPC)
+		h.input.TargetKbps = targetKbps
+		before, _ := h.plan(30)
+		h.input.TargetKbps = 0
+		after, _ := h.plan(5)
+		for index, figures := range after.Figures.Pops {
+			if expected := float64(before.Figures.Pops[index].TargetKbps); math.Abs(float64(figures.TargetKbps)-expected) > 0.02*expected {
+				t.Errorf("after a target of %.0f kbit/s, PoP %d has %d, expected %.0f", targetKbps, figures.Pop, figures.TargetKbps, expected)
+			}
+		}
+	}
+}

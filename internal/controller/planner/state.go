@@ -171,7 +171,8 @@ func (s *shardState) update(input Input) {
 	s.buildDemandCurves()
 }
 
-// inferTarget returns the ledger's target bitrate, or else the highest ceiling of the current leases, or the top rung if there is none.
+// inferTarget returns the ledger's target bitrate, or else the lowest one that explains the ceilings of the current leases, or the
+// top rung if there is none.
 func (s *shardState) inferTarget() float64 {
 	if s.TargetKbps > 0 {
 		return s.TargetKbps
@@ -182,7 +183,22 @@ func (s *shardState) inferTarget() float64 {
 			highest = max(highest, lease.FindMaxCeiling(current))
 		}
 	}
-	return cmp.Or(float64(highest), s.topKbps)
+	targetKbps := cmp.Or(float64(highest), s.topKbps)
+	// The top rung or a limit can clamp the cheapest path's ceiling, so only a costlier path's shows a higher target. A hold's
+	// ceilings may be old, and count only if all leases are holds.
+	for _, current := range s.Leases {
+		for position, pop := range current.GetPops() {
+			index := s.findPath(pop)
+			if current.Hold && highest > 0 || index < 0 {
+				continue
+			}
+			priceRatio, ceilingKbps := s.paths[index].priceRatio, float64(current.CeilingsKbps[position])
+			if ceilingKbps > max(targetKbps/priceRatio+ceilingStepKbps, s.lowestKbps) {
+				targetKbps = ceilingKbps * priceRatio
+			}
+		}
+	}
+	return targetKbps
 }
 
 func (s *shardState) poolCells() {

@@ -64,11 +64,9 @@ func TestLossOfTheLedgerKeepsTheCeilingsOnAPremiumPop(t *testing.T) {
 			s.oracle.ExpectHeldCeilings()
 			result := s.requirePromises()
 			before, after := computeMean(result, 45, 60, getBitrate), computeMean(result, 70, 80, getBitrate)
-			var violation error
 			if after < 0.9*before {
-				violation = fmt.Errorf("the bitrate is %.0f kbit/s without the ledger, expected at least 90%% of %.0f", after, before)
+				t.Errorf("the bitrate is %.0f kbit/s without the ledger, expected at least 90%% of %.0f", after, before)
 			}
-			require.ExpectedFailure(t, "expired_target_cuts_premium", violation)
 		})
 	}
 }
