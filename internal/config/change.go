@@ -67,6 +67,24 @@ func appendNewEntries[T any](entries, extended []T, getName func(T) string) []T 
 	return append(entries, slices.DeleteFunc(slices.Clone(extended), func(entry T) bool { return hasName[getName(entry)] })...)
 }
 
+// SortEntries gives the lists of AppendNewEntries the order of the names in reference.
+func (d *Deployment) SortEntries(reference *Deployment) {
+	sortEntries(d.ISPs, reference.ISPs, func(name string) string { return name })
+	sortEntries(d.Providers, reference.Providers, func(p Provider) string { return p.Name })
+	sortEntries(d.Regions, reference.Regions, func(r Region) string { return r.Name })
+	sortEntries(d.Pops, reference.Pops, func(p Pop) string { return p.Name })
+	sortEntries(d.DeviceClasses, reference.DeviceClasses, func(c DeviceClass) string { return c.Name })
+	sortEntries(d.Channels, reference.ListChannels(), func(c Channel) string { return c.Name })
+}
+
+func sortEntries[T any](entries, reference []T, getName func(T) string) {
+	indexByName := map[string]int{}
+	for index, entry := range reference {
+		indexByName[getName(entry)] = index
+	}
+	slices.SortStableFunc(entries, func(a, b T) int { return cmp.Compare(indexByName[getName(a)], indexByName[getName(b)]) })
+}
+
 func requireAppendOnly[T any](list field, previous, next []T, formatIdentity func(T) string) {
 	for index, entry := range previous {
 		expected := formatIdentity(entry)

@@ -74,11 +74,14 @@ func (d *Draft) RollBack(earlier *message.Settings) error {
 		return err
 	}
 	current := d.Deployment
-	for _, pop := range current.Pops[len(restored.Pops):] {
-		pop.Retired = pop.Retired || slices.ContainsFunc(restored.Regions, func(r config.Region) bool { return r.Name == pop.Region })
-		restored.Pops = append(restored.Pops, pop)
-	}
+	earlierRegions, earlierPopCount := restored.Regions, len(restored.Pops)
 	restored.AppendNewEntries(current)
+	for index := earlierPopCount; index < len(restored.Pops); index++ {
+		pop := &restored.Pops[index]
+		pop.Retired = pop.Retired || slices.ContainsFunc(earlierRegions, func(r config.Region) bool { return r.Name == pop.Region })
+	}
+	// BuildRecovered may have changed the indexes since earlier.
+	restored.SortEntries(current)
 	restored.Nodes = current.Nodes
 	restored.ReplicaCount = current.ReplicaCount
 	restored.Budget.Realignments = current.Budget.Realignments
