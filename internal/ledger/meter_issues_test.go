@@ -118,6 +118,26 @@ func TestFloorsOfDepartedPlayersWaitOnlyForTheirOwnMeter(t *testing.T) {
 	}
 }
 
+func TestJoinersReplaceDepartedPlayersBehindAStoppedMeter(t *testing.T) {
+	t.Parallel()
+	replaceAudience := func(isSilent bool) error {
+		options := newUngatedOptions(player.Module, 100, 2000)
+		options.window = 2 * time.Minute
+		w := newWorld(t, options)
+		w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+		w.runUntil(300)
+		w.pops[roletest.AlphaPop].isSilent = isSilent
+		for seconds := 600.0; seconds <= 1800; seconds += 300 {
+			w.viewers = nil
+			w.addViewers(options.viewerCount)
+			w.runUntil(seconds)
+		}
+		return checkRange("playing viewers of the sixth audience", float64(w.countPlaying()), 100, 100)
+	}
+	require.NoError(t, replaceAudience(false))
+	require.ExpectedFailure(t, "stopped_meter_keeps_floors", replaceAudience(true))
+}
+
 func TestSilentPlayersOnAPopThatNeverHadAMeterKeepTheirFloors(t *testing.T) {
 	t.Parallel()
 	options := newUngatedOptions(player.Module, 400, 250)

@@ -238,7 +238,8 @@ func findUnusedMoney(t *testing.T, plan *Plan) error {
 	return nil
 }
 
-// In this plan both edges restart while the floors of their passive players take 98% of the cap.
+// In this plan both edges restart while the floors of their passive players take 97% of the cap. The oracle excuses
+// those, but not the prepaid seats, which take two thirds of the rest.
 func TestEdgesGetMoneyAfterARestartWithPassivePlayers(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "killed_edge_reservation", findUnusedMoney(t, NewPlan(19470)))

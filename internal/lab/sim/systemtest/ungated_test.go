@@ -127,3 +127,45 @@ func TestStandardJoinersPlayOnAnUngatedPremiumPopIfNoStandardOneCanTakeThem(t *t
 		}
 	}
 }
+
+// A passive player reports only through its PoP, so the outage also ends its cohort's telemetry.
+func TestPassiveJoinersGetAPremiumPopIfAllStandardOnesAreDead(t *testing.T) {
+	t.Parallel()
+	for _, hasFrozenReports := range []bool{false, true} {
+		s := newUngatedScenario(scenario.IntegrationBasic, scenario.IntegrationBasic)
+		s.Conditions.PlayerShares = scenario.PlayerShares{Passive: 1}
+		s.Audience.PeakViewers = 600
+		s.Audience.MeanSession = 3 * time.Minute
+		s.Topology.Providers[0].CapacityRatio = 3
+		s.Topology.Providers[1].CapacityRatio = 3
+		s.Topology.Providers[1].Tier = config.TierPremium
+		s.Budget.CapRatio = 20
+		s.Events = []scenario.Event{{Type: scenario.EventPopDown, Pops: "alpha-*", At: 30 * time.Second}}
+		if hasFrozenReports {
+			s.Events = append(s.Events, scenario.Event{Type: scenario.EventFrozenReports, Pops: "alpha-*", At: 29 * time.Second})
+		}
+		system := startSystem(t, s, engine.Options{})
+		system.RunUntil(60 * second)
+		pops := s.ListPops()
+		var refusedCount, deadPopCount, premiumCount int
+		system.OnReply = append(system.OnReply, func(exchange *engine.Exchange) {
+			for _, poll := range exchange.Joins {
+				switch path := poll.State.Path; {
+				case path == topology.NoPop:
+					refusedCount++
+				case pops[path].Provider == 0:
+					deadPopCount++
+				default:
+					premiumCount++
+				}
+			}
+		})
+		system.requirePromises()
+		var violation error
+		if premiumCount < refusedCount+deadPopCount {
+			violation = fmt.Errorf("hasFrozenReports=%t: %d joins were refused, %d got a dead PoP and %d a premium one",
+				hasFrozenReports, refusedCount, deadPopCount, premiumCount)
+		}
+		require.ExpectedFailure(t, "no-premium-without-telemetry", violation)
+	}
+}
