@@ -19,6 +19,9 @@ const (
 	// maxGrowthFactor bounds the growth of the audience that manifests leave room for, since a region's expected_viewers
 	// may be that of a larger event with a higher cap.
 	maxGrowthFactor = 4
+	// minForecastViewerCount is the least audience to which maxGrowthFactor applies. A smaller one can grow by that factor within
+	// the seconds by which the forecast lags.
+	minForecastViewerCount = 25
 	// A burst of joiners is estimated as burstMargin times the joiners counted in burstLength.
 	burstLength = clock.Second / 4
 	burstMargin = 1.5
@@ -46,7 +49,7 @@ func (l *SpendLimiter) computeViewerRate(now clock.Millis) float64 {
 	edgeCount := len(l.model.Topology.ListNodes(config.RoleEdge))
 	burstCount := max(0, max(counts.current, counts.previous)-1) * float64(edgeCount) * float64(l.model.ReportInterval/burstLength)
 	viewerCount := l.accepted.ViewerCount + burstMargin*burstCount
-	viewerCount = min(cmp.Or(float64(l.model.ExpectedViewerCount), viewerCount), maxGrowthFactor*viewerCount)
+	viewerCount = min(cmp.Or(float64(l.model.ExpectedViewerCount), viewerCount), maxGrowthFactor*max(viewerCount, minForecastViewerCount))
 	return float64(l.accepted.CapRate) / max(1, viewerCount, l.accepted.ViewerCount)
 }
 

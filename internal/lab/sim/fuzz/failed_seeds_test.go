@@ -238,11 +238,10 @@ func findUnusedMoney(t *testing.T, plan *Plan) error {
 	return nil
 }
 
-// In this plan both edges restart while the floors of their passive players take 97% of the cap. The oracle excuses
-// those, but not the prepaid seats, which take two thirds of the rest.
+// In this plan both edges restart while the floors of their passive players take most of the cap.
 func TestEdgesGetMoneyAfterARestartWithPassivePlayers(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "killed_edge_reservation", findUnusedMoney(t, NewPlan(19470)))
+	require.NoError(t, findUnusedMoney(t, NewPlan(19470)))
 }
 
 // In this plan both edges lose their directories during a restore, and a PoP has no gate.
