@@ -14,4 +14,6 @@ controllers. Removed nodes count as at most a minority, since a change that remo
 **Cost.** One field in the settings. Placements from before the upgrade are unknown, so for them the rule is that of a8c4d8d. Without a majority of the ledgers, a restarted replica waits as before.
 Two dead former hosts stop a restarted shard of three until they start or are removed. While a shard has no leader, a removal is checked against its placement, not its voters.
 
-**Tests.** `TestShardRecoversThoughControllersThatNeverHostedItAreDead`, `TestShardWaitsForDeadFormerHostsUntilTheyAreRemoved`.
+**Partly undone.** Counting removed nodes as a minority [lost decisions](bug-removal-of-a-leaderless-majority.md).
+
+**Tests.** `TestShardRecoversThoughControllersThatNeverHostedItAreDead`, `TestShardWaitsForDeadFormerHostsUntilOneStartsOnAnEmptyDisk`.

@@ -18,8 +18,7 @@ and wait anyway. That guess was [wrong](bug-dead-non-members-stop-shard.md).
 logs and lacked the new voters, so they awaited nobody. Until the ledgers confirm its settings, a controller now also awaits those of its deployment file. A file as old as the
 disk still hides them. A file that lists a quorum's worth of removed controllers delays a recovery until the ledgers answer.
 
-**What stays.** The same test removed both silent voters of the waiting shard, and the old log continued: `removal-of-a-leaderless-majority`. The ledger does not know a leaderless
-shard's voters, and the removal of dead former hosts is what ends such a wait. With the new voters left running, a rolled-back controller also exited with Raft's panic
-`need non-empty snapshot`, as on a8c4d8d. That is not diagnosed.
+**Fixed later.** The same test [removed both silent voters](bug-removal-of-a-leaderless-majority.md) of the waiting shard, and the old log continued. With the new voters left running, a
+rolled-back controller [panicked](bug-rolled-back-leader-panics.md). That fix replaced the wait for the file's controllers with one for the ledgers.
 
 **Tests.** `TestFormerMembersOnOldOrEmptyDisksWaitForTheirSuccessors`, `TestFormerHostsWithOldSettingsWaitForTheControllersOfTheirFile`.

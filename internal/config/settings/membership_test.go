@@ -72,17 +72,6 @@ func TestSecondReplacementIsCheckedAgainstTheCommittedVoters(t *testing.T) {
 	}
 }
 
-func TestLeaderlessShardKeepsAMajorityOfItsVotersThroughTwoRemovals(t *testing.T) {
-	history := newHistory(t)
-	require.NoError(t, renameNode(history, "controller-3", "controller-4"))
-	// Without a leader, the shards' voters are unknown, and their placement takes their role.
-	var err error
-	if renameNode(history, "controller-2", "controller-5") == nil {
-		err = fmt.Errorf("%d of 3 voters are departing", len(history.GetCurrent().ListDepartingNodes()))
-	}
-	require.ExpectedFailure(t, "removal-of-a-leaderless-majority", err)
-}
-
 func TestEveryStorableDeploymentCanBeChanged(t *testing.T) {
 	for _, test := range []struct {
 		prefixCount int

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -205,7 +206,7 @@ func TestShardRecoversThoughControllersThatNeverHostedItAreDead(t *testing.T) {
 	}
 }
 
-func TestShardWaitsForDeadFormerHostsUntilTheyAreRemoved(t *testing.T) {
+func TestShardWaitsForDeadFormerHostsUntilOneStartsOnAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
 	var hosts, former []topology.NodeID
@@ -215,15 +216,25 @@ func TestShardWaitsForDeadFormerHostsUntilTheyAreRemoved(t *testing.T) {
 		former = slices.DeleteFunc(slices.Clone(hosts), func(id topology.NodeID) bool { return slices.Contains(replicas, id) })
 		return len(former) >= 2
 	})
-	if o.restartTwoReplicas(former[:2]) {
+	file := o.confirmed.Topology.Deployment
+	start := o.stopNode(o.Cluster.FindProcess(former[0]))
+	if o.restartTwoReplicas(former[1:2]) {
 		t.Fatalf("shard 0 has recovered without %v, which may be its voters", former[:2])
 	}
 	for _, name := range former[:2] {
 		o.apply(func(d *config.Deployment) { removeConfigured(d, name) })
 		o.runFor(10 * clock.Second)
 	}
+	if o.Cluster.FindLeader(config.RoleController, 0) != nil {
+		t.Fatalf("shard 0 has recovered after the removal of %v, which may be its voters", former[:2])
+	}
+	replacement := o.Cluster.FindProcess(former[0])
+	replacement.SetDeployment(file)
+	start()
+	replacement.KillWithDisk(disk.New())()
+	o.runFor(10 * clock.Second)
 	if o.Cluster.FindLeader(config.RoleController, 0) == nil {
-		t.Errorf("shard 0 has no leader after the removal of %v", former[:2])
+		t.Errorf("shard 0 has no leader after the start of %s", replacement)
 	}
 }
 
@@ -249,4 +260,55 @@ func TestFormerHostsWithOldSettingsWaitForTheControllersOfTheirFile(t *testing.T
 	if leader := o.Cluster.FindLeader(config.RoleController, 0); leader != nil {
 		t.Errorf("%s leads shard 0 from a log that precedes its move to %v", leader, o.confirmed.Topology.Shards[0].Replicas)
 	}
+}
+
+// moveShardMajority adds controllers until two of them host each shard. It returns all added ones, and a function that restarts the
+// others on their disks and deployment files from before the move.
+func (o *operatorTrial) moveShardMajority() (added []*cluster.Process, rollBack func()) {
+	original := o.Cluster.ListProcesses(config.RoleController)
+	rollBack = copyDisks(original)
+	o.addControllersUntil(func() bool {
+		added = slices.DeleteFunc(o.Cluster.ListProcesses(config.RoleController), func(p *cluster.Process) bool { return slices.Contains(original, p) })
+		return !slices.ContainsFunc(o.confirmed.Topology.Shards, func(shard topology.Shard) bool {
+			return sliceutil.CountMatches(added, func(p *cluster.Process) bool { return slices.Contains(shard.Replicas, p.ID) }) < 2
+		})
+	})
+	o.recordCommits()
+	return added, rollBack
+}
+
+func TestFormerHostsOnOldDisksWaitForRemovedVoters(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	added, rollBack := o.moveShardMajority()
+	file := o.confirmed.Topology.Deployment
+	startAdded := cluster.InjectEach(added, o.stopNode)
+	o.runFor(10 * clock.Second)
+	for _, p := range added {
+		o.apply(func(d *config.Deployment) { removeConfigured(d, p.ID) })
+	}
+	for _, p := range o.Cluster.ListProcesses(config.RoleController) {
+		p.SetDeployment(file)
+	}
+	rollBack()
+	o.runFor(10 * clock.Second)
+	if leader := o.Cluster.FindLeader(config.RoleController, 0); leader != nil {
+		t.Fatalf("%s leads shard 0 from a log that precedes its move to %v", leader, added)
+	}
+	startAdded()
+	o.requireRecovery()
+}
+
+func TestFormerHostsWithOldSettingsAndOldFilesKeepTheLogOfRunningVoters(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	added, rollBack := o.moveShardMajority()
+	startLedgers := cluster.InjectEach(o.Cluster.ListProcesses(config.RoleLedger), o.stopNode)
+	rollBack()
+	o.runFor(10 * clock.Second)
+	if leader := o.Cluster.FindLeader(config.RoleController, 0); !slices.Contains(added, leader) {
+		t.Fatalf("the leader of shard 0 is %v, expected one of %v", leader, added)
+	}
+	startLedgers()
+	o.requireRecovery()
 }

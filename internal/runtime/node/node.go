@@ -171,6 +171,7 @@ func (n *Node) Tick() {
 	if n.now-n.polledAt >= pollInterval {
 		n.polledAt = n.now
 		n.pollSettings()
+		n.requestLedgerVersions()
 		n.updateCoreClockStatus()
 		n.publishReportLag()
 	}

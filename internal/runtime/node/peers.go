@@ -23,8 +23,6 @@ type peerSet struct {
 	// fileLedgers is nil once the settings are known to be current. They are outsiders while isDiscovering is set.
 	fileLedgers   []config.Node
 	isDiscovering bool
-	// fileControllers may have been added after the stored settings.
-	fileControllers []topology.NodeID
 	// ledgerVersions holds the settings version in each ledger's last header.
 	ledgerVersions map[topology.NodeID]uint64
 }
@@ -53,11 +51,6 @@ func (n *Node) initializePeers(file *config.Deployment) {
 			n.logger.Warn("the deployment file lists a removed ledger, whose settings are ignored", "ledger", ledger.Name)
 		}
 	}
-	for _, node := range file.Nodes {
-		if node.Role == config.RoleController {
-			n.fileControllers = append(n.fileControllers, topology.NodeID(node.Name))
-		}
-	}
 	n.ledgerVersions = map[topology.NodeID]uint64{}
 	n.updatePeers()
 }
@@ -81,16 +74,14 @@ func (n *Node) updatePeers() {
 			departingNodes = append(departingNodes, topology.NodeID(node.Name))
 		}
 	}
-	roleNodes := slices.Concat(n.settings.Topology.ListNodes(n.role), departingNodes)
-	for _, name := range n.fileControllers {
-		if n.role == config.RoleController && n.fileLedgers != nil && !slices.Contains(roleNodes, name) {
-			roleNodes = append(roleNodes, name)
-		}
-	}
-	n.replicas.SetRoleNodes(roleNodes)
-	n.replicas.SetDepartingNodes(departingNodes)
-	// Stored settings may be as old as the logs beside them, and lack a placement.
-	if n.role == config.RoleController && n.fileLedgers == nil {
+	n.replicas.SetRoleNodes(slices.Concat(n.settings.Topology.ListNodes(n.role), departingNodes))
+	switch {
+	case n.role != config.RoleController:
+	case n.fileLedgers != nil:
+		// Stored settings may be as old as the logs beside them, and lack a placement.
+		n.replicas.SetAwaitedLedgers(n.settings.Topology.ListNodes(config.RoleLedger))
+	default:
+		n.replicas.SetAwaitedLedgers(nil)
 		n.replicas.SetPossibleVoters(n.settings.ListPossibleVoters())
 	}
 }
@@ -110,6 +101,19 @@ func (n *Node) updateDiscovery() {
 	if isDiscovering := n.fileLedgers != nil && n.now-n.startedAt >= ledgerTimeout; isDiscovering != n.isDiscovering || n.fileLedgers == nil {
 		n.isDiscovering = isDiscovering
 		n.updatePeers()
+	}
+}
+
+// requestLedgerVersions asks for the headers that a controller's recovery waits for. An idle link carries one only every 10 s.
+func (n *Node) requestLedgerVersions() {
+	if n.role != config.RoleController || n.fileLedgers == nil || !n.isRecovering() {
+		return
+	}
+	for _, id := range n.settings.Topology.ListNodes(config.RoleLedger) {
+		// The link's own handshake fetches the first header.
+		if version, hasHeader := n.ledgerVersions[id]; hasHeader && version != n.settings.Version {
+			n.links.RequestClock(n.now, id)
+		}
 	}
 }
 

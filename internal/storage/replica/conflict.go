@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -58,6 +60,33 @@ func (g *group) isPruned(index uint64) bool {
 
 func (g *group) isConflicting(answer *message.RecoveryAnswer) bool {
 	return answer.HasConflict || g.hasConflict(answer.State.Commit, answer.CommitHash)
+}
+
+func isAcknowledgement(response *raftpb.Message) bool {
+	return response.GetType() == raftpb.MsgAppResp && !response.GetReject()
+}
+
+// setAcknowledgedTerm puts the term of the acknowledged entry into LogTerm, which Raft uses only in a rejection.
+func (g *group) setAcknowledgedTerm(response *raftpb.Message) {
+	if term, err := g.log.Term(response.GetIndex()); err == nil && isAcknowledgement(response) {
+		response.LogTerm = &term
+	}
+}
+
+// verifyAcknowledgement reports whether Raft may see response. A follower acknowledges its commit index without a comparison,
+// so one that has kept running in an abandoned history acknowledges an entry that its leader lacks. It is told to recover again.
+// An earlier release sends no LogTerm.
+func (g *group) verifyAcknowledgement(from topology.NodeID, response *raftpb.Message) bool {
+	if !g.isLeader() || !isAcknowledgement(response) || response.GetTerm() != g.log.term || response.GetIndex() < g.log.base.Index {
+		return true
+	}
+	if term, err := g.log.Term(response.GetIndex()); err == nil && (response.GetLogTerm() == 0 || response.GetLogTerm() == term) {
+		return true
+	}
+	answer := g.describeLog()
+	answer.HasConflict = true
+	g.send(from, &message.GroupMessage{Body: &message.GroupMessage_Answer{Answer: answer}})
+	return false
 }
 
 // screenAnswer reports whether the recovery may copy and count answer.
@@ -119,6 +148,7 @@ func (g *group) discardLog() {
 	g.log.restoredAt = 0
 	g.membership = nil
 	g.loaded = false
+	g.blockEnds = nil
 	g.storedCommit = 0
 	g.history = history{}
 	g.recovery = &recovery{}

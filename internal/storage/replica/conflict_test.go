@@ -115,3 +115,38 @@ func TestRestoredMajorityDoesNotContinueASurvivorWithoutAHalt(t *testing.T) {
 		t.Errorf("halts at %v, expected one after the survivor's entry %d", indexes, lastIndex)
 	}
 }
+
+// The group moves from ABC to ADE. A, B and C then start on disks from before the move, and D on an empty one, while E is cut
+// off. A majority has lost its disks, so the earlier log continues, and its leader adds E again.
+func TestRunningVoterOfAnAbandonedHistoryRejoins(t *testing.T) {
+	for _, test := range []struct{ abandonedCount, continuedCount int }{{20, 1}, {600, 1}, {600, 100}, {1, 20}, {5, 600}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := newRunningCluster(t, "ABC")
+			c.roleNodes = parseNames("ABCDE")
+			c.commitEntries(3)
+			oldDisks := []*disk.Disk{c.getNode("A").disk.Copy(), c.getNode("B").disk.Copy(), c.getNode("C").disk.Copy(), disk.New()}
+			c.setGroups("ADE")
+			c.start("DE")
+			c.waitForConvergence(20 * clock.Second)
+			c.commitEntries(test.abandonedCount)
+			c.run(6 * clock.Second)
+
+			c.isolate("E")
+			c.kill("ABCD")
+			c.setGroups("ABD")
+			clear(c.checksums)
+			clear(c.lastApplied)
+			for index, name := range parseNames("ABCD") {
+				c.restartWithDisk(name, oldDisks[index])
+			}
+			c.waitForConvergence(20 * clock.Second)
+			c.commitEntries(test.continuedCount)
+			c.run(6 * clock.Second)
+
+			c.intercept = nil
+			c.setGroups("ADE")
+			c.waitForConvergence(20 * clock.Second)
+			c.healAndVerify()
+		})
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 )
 
@@ -15,8 +14,8 @@ import (
 // SetRoleNodes lists all nodes that may be members of a group, including those outside the placement.
 func (h *Host) SetRoleNodes(names []topology.NodeID) { h.roleNodes = names }
 
-// SetDepartingNodes lists the role's nodes that the operator has removed, which are a minority of any group's voters.
-func (h *Host) SetDepartingNodes(names []topology.NodeID) { h.departingNodes = names }
+// SetAwaitedLedgers lists the ledgers until their majority has confirmed the settings, which may otherwise lack any number of voters.
+func (h *Host) SetAwaitedLedgers(names []topology.NodeID) { h.awaitedLedgers = names }
 
 // SetPossibleVoters lists, by group, every node of any placement that the group has had. nil means that they are unknown.
 func (h *Host) SetPossibleVoters(names [][]topology.NodeID) { h.possibleVoters = names }
@@ -43,10 +42,16 @@ func (g *group) listAwaitedSuccessors() []topology.NodeID {
 	})
 }
 
-// hasReachedSuccessors reports whether listAwaitedSuccessors cannot be a quorum of voterCount.
+// listAwaitedLedgers returns the value of SetAwaitedLedgers if the recovery depends on listPossibleSuccessors.
+func (g *group) listAwaitedLedgers() []topology.NodeID {
+	if len(g.listPossibleSuccessors()) == 0 {
+		return nil
+	}
+	return g.host.awaitedLedgers
+}
+
+// hasReachedSuccessors reports whether the silent nodes cannot be a quorum of voterCount. A node that the operator has
+// removed counts like any other, because it votes until the group has committed its removal.
 func (g *group) hasReachedSuccessors(voterCount int) bool {
-	silent := g.listAwaitedSuccessors()
-	departingCount := sliceutil.CountMatches(silent, func(name topology.NodeID) bool { return slices.Contains(g.host.departingNodes, name) })
-	quorum := computeQuorum(voterCount)
-	return len(silent)-departingCount+min(departingCount, voterCount-quorum) < quorum
+	return len(g.listAwaitedLedgers()) == 0 && len(g.listAwaitedSuccessors()) < computeQuorum(voterCount)
 }

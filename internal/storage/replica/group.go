@@ -41,7 +41,7 @@ type group struct {
 	raft     *raft.RawNode
 	election election
 	deferred []deferredResponse
-	// storedCommit is the commit index that the store had at the start.
+	// storedCommit is the commit index that the store had at the start, or that the log had when a leader reported a conflict.
 	storedCommit uint64
 	// recoverySyncNumber is that of the store's sync that makes the result of the recovery durable.
 	recoverySyncNumber uint64
@@ -150,9 +150,14 @@ func (g *group) receive(from topology.NodeID, received *message.GroupMessage) {
 	case *message.GroupMessage_Probe:
 		g.answerProbe(from, body.Probe)
 	case *message.GroupMessage_Answer:
-		if g.recovery != nil {
+		switch {
+		case g.recovery != nil:
 			g.acceptAnswer(from, body.Answer)
-		} else {
+		case body.Answer.HasConflict && from == g.election.leader:
+			g.logger.Warn("its leader has another history", "leader", from)
+			g.storedCommit = g.log.commit
+			g.restartRecovery()
+		default:
 			g.checkRemoval(body.Answer)
 		}
 	case *message.GroupMessage_SegmentRequest:

@@ -40,7 +40,7 @@ type Host struct {
 
 	// placement has the desired members of every group of the role.
 	placement                 map[GroupID][]topology.NodeID
-	roleNodes, departingNodes []topology.NodeID
+	roleNodes, awaitedLedgers []topology.NodeID
 	// possibleVoters is indexed by group. A group without an entry may have any of roleNodes as a voter.
 	possibleVoters [][]topology.NodeID
 	// groups is sorted by ID.

@@ -55,7 +55,7 @@ func (g *group) stepRaft(from topology.NodeID, received *message.GroupMessage) {
 	g.recordResponse(g.getPeer(from))
 	switch incoming.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgVoteResp:
-		if !g.isCurrentRound(received) {
+		if !g.isCurrentRound(received) || !g.verifyAcknowledgement(from, incoming) {
 			return
 		}
 	case raftpb.MsgSnap:
@@ -133,6 +133,7 @@ func (g *group) routeResponses(responses []*raftpb.Message, requester topology.N
 		if raft.IsLocalMsgTarget(response.GetFrom()) {
 			_ = g.raft.Step(response) // It cannot fail.
 		} else {
+			g.setAcknowledgedTerm(response)
 			g.deferred = append(g.deferred, deferredResponse{g.getSyncNumber(), response, requester, requestRound})
 		}
 	}

@@ -110,7 +110,7 @@ func (g *group) listProbeTargets() []topology.NodeID {
 }
 
 func (g *group) listUnreachablePeers() []topology.NodeID {
-	return slices.DeleteFunc(g.selectOthers(append(g.listContacts(), g.listAwaitedSuccessors()...)), func(name topology.NodeID) bool {
+	return slices.DeleteFunc(g.selectOthers(slices.Concat(g.listContacts(), g.listAwaitedSuccessors(), g.listAwaitedLedgers())), func(name topology.NodeID) bool {
 		return g.recovery.answers[name] != nil || g.recovery.previousAnswers[name] != nil
 	})
 }
@@ -258,6 +258,14 @@ func (g *group) isCovered(isPresent func(topology.NodeID) bool) bool {
 
 // computeWitnessCount returns the size of the smallest set that intersects every quorum.
 func computeWitnessCount(voterCount int) int { return voterCount - computeQuorum(voterCount) + 1 }
+
+// restartRecovery stops Raft until the replica has recovered again.
+func (g *group) restartRecovery() {
+	g.raft = nil
+	g.deferred = nil
+	g.election = election{}
+	g.recovery = &recovery{}
+}
 
 // finishRecovery gives up the replica's vote in every term that a peer has seen, and starts Raft.
 func (g *group) finishRecovery() {

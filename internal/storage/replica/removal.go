@@ -22,10 +22,7 @@ func (g *group) checkRemoval(answer *message.RecoveryAnswer) {
 	isRemoved := answer.GetState().GetCommit() > g.log.commit && !slices.Contains(listMembers(answer.Membership), g.host.env.Self)
 	if isRemoved && answer.Recovered && !g.isDesired() && !g.isConflicting(answer) {
 		g.logger.Info("learned of its removal from a peer")
-		g.raft = nil
-		g.deferred = nil
-		g.election = election{}
-		g.recovery = &recovery{}
+		g.restartRecovery()
 	}
 }
 
