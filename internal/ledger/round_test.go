@@ -87,6 +87,8 @@ func recordInputs(leader *leadership, state *State, now clock.Millis) {
 			request.Pops = append(request.Pops, uint32(pop))
 			request.ChargedMicros = append(request.ChargedMicros, seconds*5000)
 			request.UsedKbps = append(request.UsedKbps, 2e7)
+			request.SilentRates = append(request.SilentRates, 0)
+			request.ExpiredRates = append(request.ExpiredRates, 0)
 		}
 		leader.recordRequest(a.accountKey, request)
 	}
