@@ -13,9 +13,6 @@ While video and audio are both refused, the module now retries for 10 s again: t
 
 **Failed attempt.** Letting only other media end the retries stalled players for 5 to 17 s on one missing video segment, in place of at most 1 s.
 
-**Open.** That test also answered 404 for one rendition's playlist: 6 of 13 players failed fatally, and 1 of 3 with a8c4d8d. Its traces suggest that the module's retries deliver the error
-after hls.js has left that level. No fix has been tried, and no test covers it.
-
 **Cost.** A segment that is missing with 403 in both video and audio stalls for 7 to 8 s, in place of at most 1 s. If a PoP refuses only one track's segments and the edge's move takes over a second, the player sees an error, as it does without the module.
 
 **Tests.** `TestHlsJsSkipsAMissingSegmentBelowItsTopRendition`, `web/test/outages.test.js`.

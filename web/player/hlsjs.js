@@ -10,6 +10,10 @@ const MANIFEST_CONTEXT_TYPES = ['manifest', 'level', 'audioTrack'];
 /** The fragments that have been requested through the module. */
 const routedFragments = new WeakSet();
 
+const LEVEL_EXCLUSION_MS = 30_000;
+/** @type {WeakMap<import('hls.js').Level, number>} The time until which the limit avoids a level whose playlist has failed. */
+const excludedUntilByLevel = new WeakMap();
+
 /**
  * Steers an hls.js instance. Call it before loadSource. A further call sets the options of the next source.
  * @param {Hls} hls
@@ -59,8 +63,8 @@ const listCompatibleLevels = (hls, current) =>
   hls.levels.filter((level) => !current || (level.codecSet === current.codecSet && level.videoRange === current.videoRange));
 
 /**
- * Returns index if its level is within limitKbps, or else the best lower index whose level is, or else that of the
- * lowest bitrate. hls.js has rejected the higher indexes, and would stay on one after the limit rose.
+ * Returns index if its level is within limitKbps, or else the best lower index whose level is within it and not excluded, or
+ * else that of the lowest bitrate. hls.js has rejected the higher indexes, and would stay on one after the limit rose.
  * @param {Hls} hls
  * @param {number} index
  * @param {number} limitKbps
@@ -71,13 +75,15 @@ function limitLevel(hls, index, limitKbps) {
     return index;
   }
   const candidates = listCompatibleLevels(hls, levels[index]).sort((first, second) => second.bitrate - first.bitrate);
-  const best = candidates.find((level) => level.bitrate / 1000 <= limitKbps && levels.indexOf(level) < index);
+  const best = candidates.find((level) => level.bitrate / 1000 <= limitKbps && levels.indexOf(level) < index &&
+    performance.now() >= (excludedUntilByLevel.get(level) ?? 0));
   return levels.indexOf(best ?? candidates[candidates.length - 1]);
 }
 
 /**
  * Lowers maxAutoLevel to the limit while hls.js handles an error. It skips a missing segment only after each level up to
- * that has failed, and would wait without end for one that the limit never lets it try.
+ * that has failed, and would wait without end for one that the limit never lets it try. The error of a level's playlist
+ * excludes that level instead: it is fatal if hls.js has no other level to try.
  * @param {Hls} hls
  * @param {() => number} getLimitKbps
  */
@@ -93,7 +99,13 @@ function limitLevelsAfterErrors(hls, getLimitKbps) {
   });
   hls.trigger = (event, data) => {
     const wasHandlingError = isHandlingError;
-    isHandlingError = event === getEvents(hls).ERROR;
+    const isError = event === getEvents(hls).ERROR;
+    const context = isError ? /** @type {any} */ (data).context : undefined;
+    const failedLevel = context?.type === 'level' && hls.levels[context.level];
+    if (failedLevel) {
+      excludedUntilByLevel.set(failedLevel, performance.now() + LEVEL_EXCLUSION_MS);
+    }
+    isHandlingError = isError && !failedLevel;
     try {
       return trigger(event, data);
     } finally {

@@ -139,3 +139,29 @@ func TestHlsJsSkipsAMissingSegmentBelowItsTopRendition(t *testing.T) {
 	h.waitForPlayback(8 * segmentSeconds * time.Second)
 	h.runScript(fmt.Sprintf("if (attemptCount === 0 || attemptCount > %d) throw new Error(attemptCount + ' attempts for the missing segment')", maxAttemptCount))
 }
+
+func TestHlsJsLeavesARenditionWithAMissingPlaylist(t *testing.T) {
+	t.Parallel()
+	for rung := 1; rung < len(LadderKbps); rung++ {
+		t.Run(fmt.Sprint("ceiling at rung ", rung), func(t *testing.T) {
+			t.Parallel()
+			h := startService(t, []string{"r1"})
+			h.addOverride(admin.OverrideRequest{Kind: "limit", CeilingKbps: uint32(LadderKbps[rung])})
+			undo := h.addOverride(admin.OverrideRequest{Kind: "limit", CeilingKbps: uint32(LadderKbps[0])})
+			time.Sleep(overrideDelay)
+			h.startPlayers([]browser.Specification{{Kind: "hls.js", Region: "r1"}, {Kind: "hls.js", Region: "r1", Variation: "old library"}})
+			h.waitForPlayback(segmentSeconds * time.Second)
+			h.runScript(fmt.Sprintf(`const {open} = XMLHttpRequest.prototype;
+				XMLHttpRequest.prototype.open = function (method, url) {
+					open.call(this, method, url.replace(%q, 'missing.m3u8'), true);
+				}`, formatPlaylistName(rung)))
+			undo()
+			h.waitForPlayers(phaseTimeout, "requests the missing playlist", func(player int) bool {
+				return slices.ContainsFunc(h.listFetches(player, time.Time{}), func(fetch browser.Fetch) bool { return fetch.File == "missing.m3u8" })
+			})
+			before := h.listStatuses()
+			h.waitForPlayback(10 * segmentSeconds * time.Second)
+			h.checkUninterrupted(before)
+		})
+	}
+}
