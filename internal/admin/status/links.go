@@ -147,6 +147,10 @@ func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, other
 		state.otherExcessSum += others.computeExcess()
 	}
 	isLastMile := hasOthers && maxLastMileContrast*state.otherExcessSum >= state.excessSum
+	if isLastMile && others.excessViewers < minCorrelatedExcessViewers {
+		// A viewer who has just left this link still counts as troubled on its next one.
+		return
+	}
 	state.isConfirmed = state.troubledSeconds >= minTroubledSeconds && (isLastMile || sample.computeExcess() >= minPeeringExcess)
 	if state.isConfirmed && isLastMile {
 		state.isTentative = false

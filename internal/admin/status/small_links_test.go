@@ -54,6 +54,14 @@ func TestLastMileOfASmallISPIsNotCalledPeering(t *testing.T) {
 	}
 }
 
+func TestOneSlowViewerOnAnotherLinkIsNoEvidenceOfTheLastMile(t *testing.T) {
+	f := newFixture(t)
+	f.setLinks([4]uint32{1438, 5, 595, 1})
+	if findings := listFindings(f.advanceSeconds(10), kindLastMile); len(findings) > 0 {
+		t.Errorf("findings %+v, expected none", findings)
+	}
+}
+
 func TestLastMileOfAnISPWithOneProviderIsNotCalledPeering(t *testing.T) {
 	f := newFixture(t)
 	f.setLinks([4]uint32{20, 0, 20, 0})
