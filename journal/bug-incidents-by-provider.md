@@ -1,13 +1,12 @@
-# Incidents are grouped by provider, not by root cause (partly open)
+# Incidents are grouped by provider, not by root cause (open)
 
 **Found by** a model-run comparison of the incidents with post-mortem scenarios. A stall of the origin gave one incident for each provider.
 
-**Fix.** If requests to every provider begin to fail within 6 s of each other, that is one incident of the category `pops`. `origin-stall` at 15,000 viewers now gives one for each of its
-two stalls, with the affected viewers within 1%.
+**Failed attempt.** Requests to every provider that began to fail within 6 s of each other formed one incident, which was right for both stalls of `origin-stall`. On real processes, an independent
+model-run test of the dashboard then got three or four overlapping incidents, with PoPs counted twice, in 3 of 6 outages. A little-used provider's finding comes seconds late, so findings on either
+side of the limit got different categories, and the ledgers chose differently. That was worse, so the change is undone.
 
-**Still open.** Two faults of one provider within a minute give one incident. No rule on the findings can separate them: `frozen-reports` is one congestion that lowers some PoPs' capacity
-and stops others 30 s later, and two unrelated faults at those times give the same reports. The incidents also stay apart if one provider has no viewers, and so no finding, or if the PoPs fall silent.
+**Two faults of one provider** within a minute give one incident. No rule on the findings can separate them: `frozen-reports` is one congestion that lowers some PoPs' capacity
+and stops others 30 s later, and two unrelated faults at those times give the same reports.
 
-**Cost.** Independent failures of all providers within 6 s are merged.
-
-**Tests.** `TestFailureOfAllProvidersAtOnceIsOneIncident`. `TestTwoFaultsOfOneProviderAreTwoIncidents` is the expected failure.
+**Tests.** `TestStaggeredFailureOfAllProvidersGivesAtMostOneIncidentForEach`. `TestFailureOfAllProvidersAtOnceIsOneIncident` and `TestTwoFaultsOfOneProviderAreTwoIncidents` are the expected failures.

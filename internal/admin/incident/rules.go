@@ -70,30 +70,9 @@ var rules = map[status.FindingKind]rule{
 	"joiners_waiting": {isSymptom: true},
 }
 
-// isFailingAtAllProviders reports whether the requests to every one of several providers began to fail together with
-// those of entry, as when the origin fails.
-func isFailingAtAllProviders(t *topology.Topology, entry *Entry, observations []observation) bool {
-	if entry.Kind != "pop_failing" {
-		return false
-	}
-	isFailing := map[int]bool{}
-	for _, observed := range observations {
-		if other := observed.entry; other.Kind == entry.Kind && other.Since.Sub(entry.Since).Abs() <= defaultMinDuration {
-			if pop, found := t.FindPop(other.Name); found {
-				isFailing[t.Pops[pop].Provider] = true
-			}
-		}
-	}
-	return len(isFailing) > 1 && len(isFailing) == len(t.Deployment.Providers)
-}
-
-// findCategory returns the category of entry, which is among observations. Those of PoPs and peering name the provider,
-// unless all fail at once.
-func findCategory(t *topology.Topology, entry *Entry, observations []observation) string {
+// findCategory returns the category of entry. Those of PoPs and peering name the provider.
+func findCategory(t *topology.Topology, entry *Entry) string {
 	category := rules[entry.Kind].category
-	if isFailingAtAllProviders(t, entry, observations) {
-		return category
-	}
 	if category == categoryPeering {
 		return category + "/" + entry.Subject
 	}

@@ -7,7 +7,6 @@ import (
 
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/admin/timeline"
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 )
@@ -51,7 +50,7 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 	for _, observed := range current {
 		// A fault that already has its incident confirms no later finding.
 		if observed.finding.UnconfirmedSince.IsZero() && t.findOpenIncident(observed.entry.getKey()) == nil {
-			countByCategory[findCategory(layout, &observed.entry, current)]++
+			countByCategory[findCategory(layout, &observed.entry)]++
 		}
 	}
 	t.updateRuns(now, current)
@@ -60,7 +59,7 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 		observed.entry.recoveringSince = observed.finding.RecoveringSince
 		// Only current data starts or reopens an incident.
 		if incident == nil && isInService && observed.finding.UnconfirmedSince.IsZero() {
-			category := findCategory(layout, &observed.entry, current)
+			category := findCategory(layout, &observed.entry)
 			incident = t.assignIncident(now, &observed.entry, category, countByCategory[category])
 		}
 		if incident != nil {
@@ -248,9 +247,6 @@ func (i *Incident) update(cluster *status.Cluster, observations []observation) {
 	}
 	if index := slices.IndexFunc(observations, isCause); index >= 0 {
 		i.Summary = observations[index].finding.Summarize(names)
-		if i.Category == categoryPops && i.Cause == "pop_failing" {
-			i.Summary = "Requests to PoPs of all providers fail: " + config.FormatNames(names)
-		}
 	}
 }
 

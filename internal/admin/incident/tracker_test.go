@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -128,8 +127,22 @@ func TestFailureOfAllProvidersAtOnceIsOneIncident(t *testing.T) {
 	for _, pop := range f.topology.Pops {
 		findings = append(findings, f.newFinding("pop_failing", pop.Name))
 	}
-	if incidents := f.advanceSeconds(40, findings...); len(incidents) != 1 || !strings.Contains(incidents[0].Summary, "all providers") {
-		t.Errorf("incidents %+v, expected one about all providers", incidents)
+	var violation error
+	if incidents := f.advanceSeconds(40, findings...); len(incidents) != 1 {
+		violation = fmt.Errorf("%d incidents, expected 1", len(incidents))
+	}
+	require.ExpectedFailure(t, "incidents-by-provider", violation)
+}
+
+func TestStaggeredFailureOfAllProvidersGivesAtMostOneIncidentForEach(t *testing.T) {
+	f := newTrackerFixture(t)
+	var findings []status.Finding
+	for _, name := range []string{"alpha-north", "bravo-north", "alpha-south", "cobalt-north"} {
+		findings = append(findings, f.newFinding("pop_failing", name))
+		f.advanceSeconds(4, findings...)
+	}
+	if incidents := f.advanceSeconds(40, findings...); len(incidents) == 0 || len(incidents) > 3 {
+		t.Errorf("%d incidents, expected 1 to 3", len(incidents))
 	}
 }
 
