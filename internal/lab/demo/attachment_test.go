@@ -107,11 +107,11 @@ func TestModuleReportsThe429OfACDNButNotThatOfAGate(t *testing.T) {
 	waitForCondition := func(description, expression string) {
 		h.waitForPlayers(phaseTimeout, description, func(player int) bool { return h.players[player].RunScript("if (!("+expression+")) throw 0") == nil })
 	}
-	// Another request can fail meanwhile, so each player repeats the gate's 429 until one has no report.
+	// Another request can fail meanwhile, so each player repeats the gate's 429 until one has no report, in at most 6 rounds.
 	startRound := fmt.Sprintf("Object.assign(window, {segmentCount: 0, hasReportedError: false, refusalUrl: %q})", server.URL+"/gate")
-	h.runScript(startRound)
+	h.runScript("window.roundCount = 1; " + startRound)
 	h.waitForPlayers(2*phaseTimeout, "plays on after a 429 of the gate, and reports no error", func(player int) bool {
-		return h.players[player].RunScript("if (segmentCount < 4) throw 0; if (hasReportedError) { "+startRound+"; throw 0 }") == nil
+		return h.players[player].RunScript("if (segmentCount < 4) throw 0; if (hasReportedError) { if (roundCount++ < 6) "+startRound+"; throw 0 }") == nil
 	})
 	h.runScript(fmt.Sprintf("Object.assign(window, {hasReportedError: false, refusalUrl: %q})", server.URL+"/cdn"))
 	waitForCondition("reports the CDN's 429", "window.hasReportedError")
