@@ -27,7 +27,8 @@ export function steerDashJs(player, video, options = {}) {
   let limitKbps = Infinity;
   // dash.js compares its limit with the video bitrate alone. The added bit/s covers rounding.
   const getVideoLimit = () => Math.min(Math.max(limitKbps - getAudioKbps(player), 0) + 0.001, configuredKbps > 0 ? configuredKbps : Infinity);
-  const updateSettings = () => player.updateSettings({streaming: {abr: {maxBitrate: {video: getVideoLimit()}}}});
+  // A fast switch replaces buffered segments. That empties the token bucket, and the lower limit causes the next switch.
+  const updateSettings = () => player.updateSettings({streaming: {abr: {maxBitrate: {video: getVideoLimit()}}, buffer: {fastSwitchEnabled: false}}});
   const router = new SessionRouter(player, video, options, {
     listBitrates: () => listRepresentations(player).map(({bandwidth}) => bandwidth / 1000 + getAudioKbps(player)),
     applyLimit(kbps) {

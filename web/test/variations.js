@@ -117,5 +117,6 @@ export const variations = {
   'Shaka with CMSD': () => ({abr: {switchInterval: 0.5}}),
   'dash.js with CMSD': () => ({streaming: {abr: {rules: {switchHistoryRule: {active: false}}}}}),
   'dash.js without CMSD': () => ({streaming: {cmsd: {enabled: false}}}),
+  'fast switch': () => ({streaming: {buffer: {fastSwitchEnabled: true}}}),
   'no WebSocket': () => void Reflect.deleteProperty(window, 'WebSocket'),
 };

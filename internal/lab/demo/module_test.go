@@ -165,3 +165,26 @@ func TestHlsJsLeavesARenditionWithAMissingPlaylist(t *testing.T) {
 		})
 	}
 }
+
+func TestDashJsWithFastSwitchDownloadsEachSegmentOnce(t *testing.T) {
+	t.Parallel()
+	h := startService(t, []string{"r1"})
+	h.addOverride(admin.OverrideRequest{Kind: "limit", CeilingKbps: uint32(LadderKbps[1])})
+	undo := h.addOverride(admin.OverrideRequest{Kind: "limit", CeilingKbps: uint32(LadderKbps[0])})
+	time.Sleep(overrideDelay)
+	h.startPlayers([]browser.Specification{{Kind: "dash.js", Region: "r1", Variation: "fast switch"}})
+	h.waitForPlayback(4 * segmentSeconds * time.Second)
+	undo()
+	h.waitForBitrate(LadderKbps[1])
+	h.waitForPlayback(6 * segmentSeconds * time.Second)
+	var numbers []int
+	for _, fetch := range h.listFetches(0, time.Time{}) {
+		if track, number, isSegment := parseSegmentName(fetch.File); isSegment && track < len(LadderKbps) {
+			numbers = append(numbers, number)
+		}
+	}
+	// The module may abandon one download.
+	if distinctCount := len(slices.Compact(slices.Sorted(slices.Values(numbers)))); len(numbers) > distinctCount+1 {
+		t.Errorf("requested the video segments %v, expected each once", numbers)
+	}
+}
