@@ -2,11 +2,15 @@ package httpapi
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -81,5 +85,27 @@ func TestPollThatAlsoListsTheDirectedPathPaysForAFailoverToACostlierGate(t *test
 		v.edge.moveTo = popA
 		v.poll("_DASH_pathway=cdn-premium")
 		v.expectReport("_DASH_pathway="+list, "path:cdn-a")
+	}
+}
+
+func TestPaymentForAFailoverDirectsNoPlayerToADrainedPop(t *testing.T) {
+	encoded, err := loadSettings(t).BuildFirstVersion(startTime)
+	require.NoError(t, err)
+	encoded.Overrides = []*message.Override{{
+		Kind: settings.KindDrain, Cohorts: settings.AllCohorts, Pops: []string{"cdn-premium"}, ExpiresAtMs: int64(startTime + clock.Hour),
+	}}
+	drained, err := settings.Decode(encoded)
+	require.NoError(t, err)
+	drained.Topology.Pops[popPremium].Gate = config.GateSelfRun
+	for _, list := range []string{"cdn-a,cdn-premium,cdn-a", "cdn-premium,cdn-a"} {
+		f := newFixture(t)
+		f.edge.topology = drained.Topology
+		f.server.options.GetSettings = func() *settings.Settings { return drained }
+		v := f.startPlaying(popA)
+		for range 3 {
+			expectEqual(t, "pathways after the list "+list, strings.Join(v.poll("_DASH_pathway="+list).Pathways, ","), "cdn-a,cdn-b")
+		}
+		expectEqual(t, "refusal of the held request", v.getGrant("cdn-premium", "").Flags&gate.AwaitsPayment, 0)
+		v.expectReport("_DASH_pathway=cdn-a", "path:cdn-a")
 	}
 }

@@ -29,6 +29,8 @@ func (s *Server) writeReply(writer http.ResponseWriter, buffer []byte, target re
 	if cookie := s.formatGrantCookie(s.getCatalog().topology, p); cookie != "" {
 		header.Set("Set-Cookie", cookie)
 	}
+	// The cookie is for the path that the core has charged, so that only one gate has the ceiling.
+	s.keepDirectedPath(target, p)
 	buffer = append(s.appendMembers(buffer, target, p, p.RepliedAt), '}')
 	_, _ = writer.Write(buffer)
 	return buffer

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
@@ -26,6 +27,9 @@ type reloadTarget struct {
 	used pathway
 	// hasNewerSettings means that the request's state names a channel, cohort or PoP that this edge's settings lack.
 	hasNewerSettings bool
+	// hasUnpaidFailover means that the gate of used awaits payment, and that the player also still uses directedPop.
+	hasUnpaidFailover bool
+	directedPop       topology.PopID
 }
 
 func (c *catalog) findReloadTarget(request *http.Request) reloadTarget {

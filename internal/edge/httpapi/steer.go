@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -60,6 +61,12 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 		return target, true
 	}
 	target.used = selectReportedPath(p, c, &q)
+	if p.Pathway != topology.NoPop && isUnpaidFailover(c.topology, &p.State, p.Pathway) {
+		target.directedPop = p.State.Path
+		target.hasUnpaidFailover = slices.ContainsFunc(bytes.Split(q.pathways, []byte(",")), func(name []byte) bool {
+			return c.findPathway(p.State.Cohort, bytes.Trim(name, `" `)) == p.State.Path
+		})
+	}
 	p.MayBeDASH = !q.isHLS
 	p.Flags = convertResuming(&q.record)
 	p.Measurement = c.convertRecord(&p.State, &q.record)
@@ -111,6 +118,23 @@ func selectReportedPath(p *polling.Poll, c *catalog, q *query) pathway {
 func isUnpaidFailover(t *topology.Topology, state *playback.State, pop topology.PopID) bool {
 	isLeaving := pop == state.PreviousPath && state.IssuedAt-state.MovedAt < polling.MoveGrace
 	return t.Pops[pop].Gate != "" && state.IsUnpaidAt(t, pop) && !isLeaving
+}
+
+// keepDirectedPath keeps the payment for a failover from directing the player of p to a PoP that an override excludes. That
+// PoP's gate serves the requests that it holds, and the reply names target.directedPop again if the core lists it as a fallback.
+func (s *Server) keepDirectedPath(target reloadTarget, p *polling.Poll) {
+	if !target.hasUnpaidFailover || p.State.Path != target.used.pop {
+		return
+	}
+	listed := slices.Clone(p.Pathways.List())
+	if !slices.Contains(listed, target.directedPop) || s.options.GetSettings().IsPopAllowed(p.RepliedAt, p.State.Cohort, p.State.Path) {
+		return
+	}
+	p.State.Path, p.Pathways = target.directedPop, player.Pathways{}
+	p.Pathways.Add(target.directedPop)
+	for _, pop := range listed[1:] {
+		p.Pathways.Add(pop)
+	}
 }
 
 // parseEstimate converts a throughput parameter from bit/s to kbit/s. It returns 0 for anything but a measurement.
