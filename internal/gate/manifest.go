@@ -22,6 +22,30 @@ type listing struct {
 	NextSequence int64
 	// EqualNumbering has the pairs of a requested and a lower rung whose playlists have had equal numbers.
 	EqualNumbering [][2]int
+	// Lags is keyed by the path of each playlist that was unreadable or behind the requested one when it was last read.
+	Lags map[string]playlistLag `json:",omitempty"`
+	Gaps []playlistGap          `json:",omitempty"`
+}
+
+// playlistLag has the time since which a playlist has ended at EndSequence, in its own numbering.
+type playlistLag struct {
+	EndSequence int64
+	Since       time.Time
+}
+
+// playlistGap is a range of segments that were listed from another rendition, because the playlist at Path lacked them.
+type playlistGap struct {
+	Path                       string
+	FirstSequence, EndSequence int64
+}
+
+// lowerRendition is a rendition below the requested one.
+type lowerRendition struct {
+	path string
+	// playlist has the requested playlist's numbering, or is nil if it is unusable.
+	playlist *hls.MediaPlaylist
+	// hasStopped means that the gate no longer waits for the segments that playlist lacks.
+	hasStopped bool
 }
 
 type ceilingSwitch struct{ FirstSequence, CeilingKbps int64 }
@@ -41,6 +65,35 @@ func (l *listing) extend(playlist *hls.MediaPlaylist, ceilingKbps int64) {
 	for len(l.Switches) > 1 && l.Switches[1].FirstSequence < playlist.FirstSequence-windowLength {
 		l.Switches = l.Switches[1:]
 	}
+	l.Gaps = slices.DeleteFunc(l.Gaps, func(gap playlistGap) bool { return gap.EndSequence < playlist.FirstSequence-windowLength })
+}
+
+// recordLag returns the time for which the playlist at path has not advanced. endSequence is negative if it is unreadable.
+func (l *listing) recordLag(path string, endSequence int64) time.Duration {
+	if l.Lags == nil {
+		l.Lags = map[string]playlistLag{}
+	}
+	if lag, found := l.Lags[path]; !found || endSequence >= 0 && endSequence != lag.EndSequence {
+		l.Lags[path] = playlistLag{EndSequence: endSequence, Since: time.Now()}
+	}
+	return time.Since(l.Lags[path].Since)
+}
+
+// skipSegment reports whether the segment at sequence must come from another rendition than lower. If so, it does in every
+// later playlist, even after the encoder of lower has resumed.
+func (l *listing) skipSegment(lower *lowerRendition, sequence int64) bool {
+	index := slices.IndexFunc(l.Gaps, func(gap playlistGap) bool {
+		return gap.Path == lower.path && gap.FirstSequence <= sequence && sequence < gap.EndSequence
+	})
+	if index >= 0 || !lower.hasStopped || lower.playlist != nil && sequence < lower.playlist.GetEndSequence() {
+		return index >= 0
+	}
+	if index = slices.IndexFunc(l.Gaps, func(gap playlistGap) bool { return gap.Path == lower.path && gap.EndSequence == sequence }); index >= 0 {
+		l.Gaps[index].EndSequence++
+	} else {
+		l.Gaps = append(l.Gaps, playlistGap{Path: lower.path, FirstSequence: sequence, EndSequence: sequence + 1})
+	}
+	return true
 }
 
 func (e *exchange) serveManifest(ctx context.Context) Response {
@@ -93,29 +146,39 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 	switches := slices.Clone(state.Listing.Switches)
 	e.unlockState()
 
-	lowerPlaylists := map[int]*hls.MediaPlaylist{}
+	requested := *playlist
+	requested.Segments = slices.Clone(playlist.Segments)
+	// RFC 8216 requires a new segment within 1.5 target durations.
+	stopTimeout := max(publicationAttempts*publicationInterval, time.Duration(1.5*hls.FindTargetSeconds(body)*float64(time.Second)))
+	renditions := map[int]*lowerRendition{}
 	for index := range playlist.Segments {
 		sequence := playlist.FirstSequence + int64(index)
 		for len(switches) > 1 && switches[1].FirstSequence <= sequence {
 			switches = switches[1:]
 		}
-		rung := findRung(e.route.ladder, switches[0].CeilingKbps)
-		if rung >= e.route.rung {
-			continue
-		}
-		if lowerPlaylists[rung] == nil {
-			path := e.route.ladder[rung].Playlist
-			lowerStatus, lowerBody := e.platform.ReadFile(ctx, e.buildURI(path))
-			lowerPlaylists[rung], err = hls.ParseMediaPlaylist(path, lowerBody)
-			if lowerStatus != statusOK || err != nil {
-				return statusBadGateway, ""
+		var source *lowerRendition
+		for _, rung := range listSourceRungs(findRung(e.route.ladder, switches[0].CeilingKbps), e.route.rung) {
+			if renditions[rung] == nil {
+				renditions[rung] = e.readLowerRendition(ctx, rung, &requested, stopTimeout)
 			}
-			if !e.alignPlaylist(lowerPlaylists[rung], rung, playlist) {
+			if renditions[rung] == nil {
 				// Nothing says which segments are the same, so only the bucket limits the player.
 				return statusOK, body
 			}
+			isSkipped := e.lockState().Listing.skipSegment(renditions[rung], sequence)
+			e.unlockState()
+			if !isSkipped {
+				source = renditions[rung]
+				break
+			}
 		}
-		lower := lowerPlaylists[rung]
+		if source == nil {
+			continue
+		}
+		lower := source.playlist
+		if lower == nil {
+			return statusBadGateway, ""
+		}
 		if sequence >= lower.GetEndSequence() {
 			// The packager has yet to publish the lower rendition's segment.
 			playlist.Truncate(index)
@@ -125,13 +188,53 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 			playlist.Segments[index] = lower.Segments[sequence-lower.FirstSequence]
 		}
 	}
-	if len(lowerPlaylists) == 0 {
+	if len(renditions) == 0 {
 		return statusOK, body
 	}
-	for _, lower := range lowerPlaylists {
-		playlist.AdvanceWindow(lower)
+	for _, lower := range renditions {
+		if lower.playlist != nil {
+			playlist.AdvanceWindow(lower.playlist)
+		}
 	}
 	return statusOK, playlist.Format()
+}
+
+// listSourceRungs returns the rungs whose segments may replace those of requestedRung, in order of preference: from
+// ceilingRung down, and then up. The bucket still limits the bytes of a rung above the ceiling.
+func listSourceRungs(ceilingRung, requestedRung int) (rungs []int) {
+	if ceilingRung >= requestedRung {
+		return nil
+	}
+	for rung := range requestedRung {
+		rungs = append(rungs, rung)
+	}
+	slices.Reverse(rungs[:ceilingRung+1])
+	return rungs
+}
+
+// readLowerRendition reads the playlist of rung. That has stopped if it has ended, or has lagged requested for stopTimeout
+// without a new segment. The result is nil if the playlist cannot be aligned with requested, and has not lagged before.
+func (e *exchange) readLowerRendition(ctx context.Context, rung int, requested *hls.MediaPlaylist, stopTimeout time.Duration) *lowerRendition {
+	lower := &lowerRendition{path: e.route.ladder[rung].Playlist}
+	status, body := e.platform.ReadFile(ctx, e.buildURI(lower.path))
+	endSequence := int64(-1)
+	if playlist, err := hls.ParseMediaPlaylist(lower.path, body); status == statusOK && err == nil {
+		endSequence, lower.hasStopped = playlist.GetEndSequence(), playlist.HasEnded()
+		if e.alignPlaylist(playlist, rung, requested) {
+			lower.playlist = playlist
+		}
+	}
+	listed := &e.lockState().Listing
+	defer e.unlockState()
+	switch lag, hasLagged := listed.Lags[lower.path]; {
+	case lower.playlist == nil && endSequence >= 0 && (!hasLagged || lag.EndSequence != endSequence):
+		return nil
+	case lower.playlist != nil && lower.playlist.GetEndSequence() >= requested.GetEndSequence():
+		delete(listed.Lags, lower.path)
+	case listed.recordLag(lower.path, endSequence) >= stopTimeout:
+		lower.hasStopped = true
+	}
+	return lower
 }
 
 // alignPlaylist gives lower, the playlist of rung, the numbering of requested, and reports whether it could. Numbers that

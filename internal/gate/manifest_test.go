@@ -65,3 +65,52 @@ func TestArrivalFillsItsBufferFromALowerRendition(t *testing.T) {
 		f.expectEqual("playlist", f.listURIs(), "[../700/init.mp4 ../700/1.m4s ../700/2.m4s init.mp4 3.m4s]")
 	})
 }
+
+func TestPlaylistContinuesWithAnotherRenditionAfterAnEncoderStops(t *testing.T) {
+	for stoppedRung, expected := range []string{
+		"../300/init.mp4 ../300/1.m4s ../700/init.mp4 ../700/2.m4s ../700/3.m4s",
+		"../700/init.mp4 ../700/1.m4s ../300/init.mp4 ../300/2.m4s ../300/3.m4s",
+	} {
+		runGate(t, false, func(f *fixture) {
+			stoppedKbps := ladderKbps[stoppedRung]
+			f.ceilingRung = stoppedRung
+			f.get("/live/64/0.m4s")
+			time.Sleep(admissionWindow)
+			for last := 1; last <= 3; last++ {
+				time.Sleep(3 * time.Second)
+				f.publishPlaylists(1, last)
+				f.publishPlaylist(stoppedKbps, 1, 1)
+				f.listURIs()
+			}
+			f.expectEqual("playlist after the timeout", strings.Join(f.listURIs(), " "), expected)
+			f.publishPlaylists(1, 4)
+			f.expectEqual("playlist after the encoder resumed", strings.Join(f.listURIs(), " "), fmt.Sprintf("%s ../%d/init.mp4 ../%[2]d/4.m4s", expected, stoppedKbps))
+			f.publishPlaylists(100, 101)
+			f.listURIs()
+			f.expectEqual("remembered gaps and lags", len(f.session.state.Listing.Gaps)+len(f.session.state.Listing.Lags), 0)
+		})
+	}
+}
+
+func TestPlaylistContinuesAfterALowerPlaylistIsDeleted(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.publishPlaylists(1, 1)
+		delete(f.files, "/live/700/media.m3u8")
+		f.expectEqual("status before the timeout", f.get("/live/1500/media.m3u8").Status, statusBadGateway)
+		time.Sleep(3 * time.Second)
+		f.expectEqual("playlist", f.listURIs(), "[../300/init.mp4 ../300/1.m4s]")
+	})
+}
+
+func TestPlaylistEndsAlthoughTheLowerRenditionsAreShorter(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.ceilingRung = 0
+		f.publishPlaylists(1, 1)
+		f.publishPlaylist(1500, 1, 2)
+		for path := range f.files {
+			f.files[path] += "#EXT-X-ENDLIST\r\n"
+		}
+		f.expectEqual("playlist", f.listURIs(), "[../300/init.mp4 ../300/1.m4s init.mp4 2.m4s]")
+		f.expectEqual("the playlist has ended", strings.HasSuffix(f.get("/live/1500/media.m3u8").Body, "#EXT-X-ENDLIST\n"), true)
+	})
+}

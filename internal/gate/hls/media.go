@@ -117,6 +117,9 @@ func completeByteRange(value string, previousEnd int64) (line string, end int64,
 // GetEndSequence returns the media sequence number after the last of Segments.
 func (p *MediaPlaylist) GetEndSequence() int64 { return p.FirstSequence + int64(len(p.Segments)) }
 
+// HasEnded reports whether the playlist has EXT-X-ENDLIST.
+func (p *MediaPlaylist) HasEnded() bool { return slices.Contains(p.footer, "#EXT-X-ENDLIST") }
+
 // Truncate keeps the first segmentCount segments, and leaves the playlist open.
 func (p *MediaPlaylist) Truncate(segmentCount int) {
 	p.Segments = p.Segments[:segmentCount]
