@@ -41,6 +41,18 @@ func (c *manifestCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	delay, err := publisher.ComputeNamingDelay(time.Now())
+	if err != nil {
+		return err
+	}
+	if delay > 0 && c.StreamMap != "" {
+		fmt.Printf("The segments' names have the present minute. Waiting %v to see whether it changes.\n", delay.Round(time.Second))
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	stream, entry, err := publisher.PublishAll(c.StreamMap)
 	if err != nil {
 		return err

@@ -49,7 +49,10 @@ func (s *Stream) readMPD() (renditions []Rendition, err error) {
 				isListed[rendition.Track.Segments] = true
 				rendition.ladderKey = fmt.Sprint(periodIndex, "/", rendition.ladderKey, "/", rendition.Codec)
 				renditions = append(renditions, rendition)
+			} else if init := rendition.Track.Init; init != "" && !isListed[init] {
+				renditions = append(renditions, Rendition{Track: gate.Track{Init: init}})
 			}
+			isListed[rendition.Track.Init] = true
 		}
 	}
 	return renditions, nil

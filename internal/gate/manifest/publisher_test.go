@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"kiwara.example/steer/internal/lab/require"
 )
@@ -50,6 +51,57 @@ func TestStreamMapIsRefusedIfItsPatternMatchesTheFilesOfAnotherPlaylist(t *testi
 		_, _, err = publisher.PublishAll(filepath.Join(directory, "streams.json"))
 		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "cannot tell") {
 			t.Errorf("%+v gives the error %v", test, err)
+		}
+	}
+}
+
+func TestStreamMapFollowsThePeriodsOfAnMPD(t *testing.T) {
+	directory := t.TempDir()
+	mapPath := filepath.Join(directory, "streams.json")
+	// Each period is given as the path of its initialization segment.
+	writePeriods := func(initPaths ...string) {
+		text := `<MPD type="dynamic">`
+		for _, path := range initPaths {
+			text += fmt.Sprintf(`<Period><AdaptationSet contentType="video"><SegmentTemplate initialization="%s" media="%s/$Number$.m4s" duration="2"/>
+				<Representation bandwidth="300000"/></AdaptationSet></Period>`, path, filepath.Dir(path))
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "in"), []byte(text+"</MPD>"), 0o644))
+	}
+	writePeriods("a/init")
+	publisher, err := NewPublisher(directory, "in", newChannel(0, 300), Steering{Path: "steered"})
+	require.NoError(t, err)
+	_, _, err = publisher.PublishAll(mapPath)
+	require.NoError(t, err)
+	for _, step := range []struct{ periods, expected string }{
+		{"a/init b/init", "a/* b/*"}, {"c/init", "a/* b/* c/*"}, {"c/init c/other", "c/* c/other"},
+	} {
+		writePeriods(strings.Fields(step.periods)...)
+		warning, err := publisher.RefreshManifest()
+		require.NoError(t, err)
+		content, err := os.ReadFile(mapPath)
+		require.NoError(t, err)
+		for _, pattern := range []string{"a/*", "b/*", "c/*", "c/other"} {
+			if isMapped := strings.Contains(string(content), `"/`+pattern); isMapped != strings.Contains(step.expected, pattern) || warning != "" {
+				t.Errorf("with the periods %s, the map has %s: %t, and the warning is %q", step.periods, pattern, isMapped, warning)
+			}
+		}
+	}
+}
+
+func TestStreamMapAwaitsTheEndOfAMinuteThatIsInTheNames(t *testing.T) {
+	root := newRoot("#EXTM3U\n" + formatVariants("", "match_203006011400.m3u8"))
+	addPlaylist(root, "match_203006011400.m3u8", "match_203006011400_7.ts", "match_203006011400_8.ts")
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, root))
+	publisher, err := NewPublisher(directory, "ch1/in", newChannel(0, 300), Steering{Path: "ch1/steered"})
+	require.NoError(t, err)
+	localZone := time.FixedZone("", 2*3600)
+	for _, packagerZone := range []*time.Location{localZone, time.UTC} {
+		for second, expected := range map[int]time.Duration{-600: 0, 8: 57 * time.Second, 62: 3 * time.Second, 65: 0} {
+			delay, err := publisher.ComputeNamingDelay(time.Date(2030, 6, 1, 14, 0, second, 0, packagerZone).In(localZone))
+			if err != nil || delay != expected {
+				t.Errorf("%d s after the start, the delay is %v with the error %v, expected %v", second, delay, err, expected)
+			}
 		}
 	}
 }
