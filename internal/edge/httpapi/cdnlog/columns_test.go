@@ -148,3 +148,13 @@ func TestViewerQuotesShiftNoColumnOfALogThatEscapesNoComma(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "unescaped-log-separator", violation)
 }
+
+// A log that escapes no tab has the same row for a response of 5 bytes, if the viewer sends the host 1000 and puts the columns
+// from "Mozilla/5.0" to the first 200 into its user agent. To read the row as 1,000 bytes would let that viewer forge it.
+func TestRowIsReadIfItsUnnamedColumnsResembleTheNamedOnes(t *testing.T) {
+	format := newColumnFormat("\t", "ts agent authority uri code size")
+	format.Fields["host"] = "authority"
+	line := strings.ReplaceAll(`1799377000 "Mozilla/5.0" "b.example" "/s/token/a" 200 1000 "https://referer.example/" 200 5`, " ", "\t")
+	var request Request
+	require.ExpectedFailure(t, "ambiguous-unnamed-columns", NewParser(format).ParseLine([]byte(line), &request))
+}
