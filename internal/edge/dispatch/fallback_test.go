@@ -78,10 +78,15 @@ func TestStandardPlayerFailsOverToAPopThatItMayHaveBanned(t *testing.T) {
 	}
 }
 
-func TestStandardPlayerStartsOnAnUngatedPremiumPopIfTheOthersHaveNoHeadroom(t *testing.T) {
-	f := newFixture(policy.MPC)
-	f.fakeTokens.isExhausted = [3]bool{alpha: true, bravo: true}
-	if to := f.handle(&Session{}, buildPoll(topology.NoPop, 20_000)).MoveTo; to != premium {
-		t.Errorf("the joiner starts on PoP %d, expected %d", to, premium)
+func TestStandardPlayerStartsOnAPremiumPopIfTheOthersHaveNoHeadroom(t *testing.T) {
+	for _, hasGates := range []bool{false, true} {
+		f := newFixture(policy.MPC)
+		if hasGates {
+			f.addGates()
+		}
+		f.fakeTokens.isExhausted = [3]bool{alpha: true, bravo: true}
+		if to := f.handle(&Session{}, buildPoll(topology.NoPop, 20_000)).MoveTo; to != premium {
+			t.Errorf("with gates %t, the joiner starts on PoP %d, expected %d", hasGates, to, premium)
+		}
 	}
 }
