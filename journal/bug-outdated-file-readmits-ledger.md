@@ -13,8 +13,8 @@
 **Cost.** One field in the settings. Removals by an earlier release are not listed. A node with an empty directory has only its file. A node that missed both the return of
 a removed name and the replacement of all ledgers that it knows waits until another ledger leads, or needs an empty directory.
 
-**A regression.** An independent model-run test of the operator's tools restored under the names of removed ledgers, and no node followed. `steer restore` now refuses a name that
-its backup knows as removed. A backup from before the removal cannot know, and a node cannot tell that restore from the removed ledger itself. It logs the name at its start:
+**A regression.** An independent model-run test of the operator's tools restored under the names of removed ledgers, and no node followed. A refusal in `steer restore` was
+[undone](bug-restore-refuses-readded-ledger.md). A backup cannot know the later changes, and a node cannot tell that restore from the removed ledger itself. It logs the name at its start:
 `restore-under-removed-names`.
 
-**Tests.** `TestOutdatedFileDoesNotReadmitARemovedLedger`, `TestRestoreRefusesTheNameOfARemovedLedger`.
+**Test.** `TestOutdatedFileDoesNotReadmitARemovedLedger`.

@@ -61,11 +61,6 @@ func (d *Draft) KeepRevision() (bool, error) {
 // that file appends to the lists, since their identifiers may be in use. Its number is the Unix time in seconds, so that
 // it reaches even a node that cannot name its own number, because it lacks the ledger's new addresses.
 func (s *Settings) BuildRestored(file *config.Deployment, now clock.Millis) (*message.Settings, error) {
-	for _, node := range file.Nodes {
-		if node.Role == config.RoleLedger && s.IsRemovedLedger(node.Name) {
-			return nil, fmt.Errorf("ledger %s was removed, so the other nodes would take no settings from it; give it an unused name", node.Name)
-		}
-	}
 	reason := fmt.Sprintf("restored from a backup of version %d", s.Version)
 	return s.buildCopy(NewInitial(file), max(s.Version+1, uint64(now/clock.Second)), now, reason)
 }

@@ -81,7 +81,8 @@ func TestRestoreKeepsItsSeatsAndReadmitsNoFormerNode(t *testing.T) {
 	}
 }
 
-func TestRestoreRefusesTheNameOfARemovedLedger(t *testing.T) {
+// A backup cannot show that a name was added again after it.
+func TestRestoreAcceptsALedgerThatItsBackupListsAsRemoved(t *testing.T) {
 	file := roletest.NewDeployment()
 	for index, node := range file.Nodes {
 		if node.Role == config.RoleLedger {
@@ -92,8 +93,10 @@ func TestRestoreRefusesTheNameOfARemovedLedger(t *testing.T) {
 	require.NoError(t, err)
 	backup, err := settings.Decode(encoded)
 	require.NoError(t, err)
-	if _, err := backup.BuildRestored(roletest.NewDeployment(), roletest.Start); err == nil || !strings.Contains(err.Error(), "ledger-1 was removed") {
-		t.Errorf("a restore under the former names gives %v, expected a refusal of ledger-1", err)
+	restored, err := backup.BuildRestored(roletest.NewDeployment(), roletest.Start)
+	require.NoError(t, err)
+	if !backup.IsRemovedLedger("ledger-1") || !slices.Equal(restored.RemovedLedgers, []string{"ledger-10"}) {
+		t.Errorf("RemovedLedgers is %v in the backup and %v after the restore, expected [ledger-1] and [ledger-10]", encoded.RemovedLedgers, restored.RemovedLedgers)
 	}
 	_, err = backup.BuildRestored(file, roletest.Start)
 	require.NoError(t, err)
