@@ -247,3 +247,19 @@ func TestEdgeWithOnlyItsPrepaidAllowanceCutsNoRecentGrantForAdoptions(t *testing
 		}
 	}
 }
+
+func TestFailoverLowersAHeldCeilingByOneRung(t *testing.T) {
+	for _, name := range []string{"no telemetry", "no ledger"} {
+		for _, kind := range []player.Kind{player.Module, player.Standard} {
+			v := startHeldViewer(t, newRegionFixture(newGatedDeployment()), kind, raiseBlockers[name])
+			v.play(0, 5)
+			source := v.state.Path
+			v.failingPops = []topology.PopID{source}
+			ladder := v.edges[0].GetTopology().Channels[0].Ladder
+			expectedKbps := ladder[ladder.FindRung(2000)-1]
+			if kbps := v.play(0, 10); kbps != expectedKbps || v.state.Path == source {
+				t.Errorf("%s, kind %d: %d kbit/s on PoP %d after the failure of PoP %d, expected %d", name, kind, kbps, v.state.Path, source, expectedKbps)
+			}
+		}
+	}
+}

@@ -22,10 +22,8 @@ const (
 	// moveRateShare is the share of its download rate that a session is assumed to keep at worst on another path.
 	moveRateShare = 0.5
 	// failoverRungRatio bounds the first bitrate after a failover, relative to the lowest rung.
-	failoverRungRatio = 2
-	// irreversibleArrivalDivisor divides the bitrate of a session that fails over while its ceiling cannot rise again.
-	irreversibleArrivalDivisor = 3
-	maxFirstSegmentBits        = 1e6
+	failoverRungRatio   = 2
+	maxFirstSegmentBits = 1e6
 	// headroomDivisor bounds the share of a PoP's spare kbit/s that one join or escape takes, so that some are left for
 	// the next.
 	headroomDivisor = 12
@@ -176,7 +174,8 @@ func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind)
 			rung = min(rung, m.findRung(maxFirstSegmentBits))
 		}
 	case kind == moveFailover && !c.isReversible:
-		rung = min(rung, m.ladder.FindRung(max(report.BitrateKbps, report.Held.Kbps)/irreversibleArrivalDivisor))
+		// The ceiling cannot rise again, so it falls by only one rung.
+		rung = min(rung, max(m.ladder.FindRung(max(report.BitrateKbps, report.Held.Kbps))-1, 0))
 	case kind == moveProbe:
 		rung = 0
 	case kind == moveFailover || c.isReversible && c.Measured && report.ErrorCount > 0:
