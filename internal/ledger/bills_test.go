@@ -36,7 +36,7 @@ func (w *world) readMeters() {
 			if w.isMeterDelayHidden {
 				pop.delayed[0].MeteredAtMs = int64(w.now)
 			}
-			if !pop.isSilent {
+			if !pop.isSilent && (w.now-origin)%max(clock.Second, pop.readingInterval) == 0 {
 				pop.delayed[0].CapacityKbps = pop.capacityKbps
 				readings.Readings = pop.boundary.AppendReading(nil, t.Windows, pop.delayed[0])
 			}

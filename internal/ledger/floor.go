@@ -127,8 +127,9 @@ func (s *settlement) forecastViewerCount(meanViewerCount float64) float64 {
 // stay reserved as far as any recent reading could be their spend.
 func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*message.Release) {
 	s := &l.settlement
+	comparedUntil, uncomparedRate := l.findUncomparedFloors()
 	findExpiredRate := func(a *account) money.Rate {
-		expiredLength := l.findMeteredUntil(a.edge) - a.validUntil - spending.Guard
+		expiredLength := min(l.findMeteredUntil(a.edge), comparedUntil) - a.validUntil - spending.Guard
 		switch {
 		case len(a.liability.DropBefore(now)) > 1 || expiredLength < 0:
 			return 0
@@ -155,7 +156,8 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 	s.keptShare = 1
 	if u := &l.usage; u.isComplete && len(u.unexplainedRates) == recentRoundCount {
 		unexplainedRate := max(0, slices.Max(u.unexplainedRates), u.meanUnexplainedRate) + l.sumLastRates(state, unreachable)
-		s.keptShare = min(1, unreportedFloorFactor*state.model.PeakFactor*numeric.DivideOrZero(unexplainedRate, expiredRate))
+		keptRate := unexplainedRate.Scale(unreportedFloorFactor*state.model.PeakFactor) + uncomparedRate
+		s.keptShare = min(1, numeric.DivideOrZero(keptRate, expiredRate))
 	}
 	for _, a := range unreachable {
 		if rate := findExpiredRate(a) - findExpiredRate(a).Scale(s.keptShare); rate > 0 {
@@ -163,6 +165,22 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 		}
 	}
 	return releases
+}
+
+// findUncomparedFloors returns the time up to which the slow meters show the players of expired floors, and the floors that edges
+// have expired beyond that time, after MaxMeterWait.
+func (l *leadership) findUncomparedFloors() (comparedUntil clock.Millis, uncomparedRate money.Rate) {
+	from := spending.Forever
+	for _, pop := range l.usage.pops {
+		if pop.oldReadingsFrom != 0 {
+			from = min(from, pop.oldReadingsFrom)
+		}
+	}
+	if from == spending.Forever {
+		return from, 0
+	}
+	totals := takeLastSeconds(l.usage.expiredTotals, l.meter.checkpoint-spending.MaxMeterWait-from)
+	return from + ratePeriod, l.meter.cumulativeExpiredRate - totals[0]
 }
 
 // splitExpiredRate returns the expired floors of request that the readings can release, and the PoPs of the others.
@@ -181,11 +199,7 @@ func (l *leadership) splitExpiredRate(request *message.AllowanceRequest) (metere
 func (l *leadership) hasFailedMeter(id topology.PopID) bool {
 	pop := &l.usage.pops[id]
 	meter := &l.meter.pops[id]
-	if pop.isCompared || meter.getReadAt() == 0 || l.meter.model.Topology.Deployment.Pops[id].Retired {
-		return false
-	}
-	// A meter that is merely slow would never show them in time, and each departed player would keep its floor for good.
-	if _, from, until := meter.measureRate(1); meter.stall.stuckFrom == 0 && meter.isDelivering(l.meter.checkpoint, until-from) {
+	if pop.isCompared || pop.oldReadingsFrom != 0 || meter.getReadAt() == 0 || l.meter.model.Topology.Deployment.Pops[id].Retired {
 		return false
 	}
 	// Only a report can contradict a constant counter here. The expired floors are charged on the PoP, and would do so for good.
@@ -214,7 +228,14 @@ func (l *leadership) sumLastRates(state *State, unreachable []*account) (total m
 	return total
 }
 
-// findMeteredUntil returns Allowance.MeteredUntilMs.
+// findMeteredUntil returns Allowance.MeteredUntilMs. The mean rate of a long period between two readings understates a player that
+// stopped reporting within it, so only its first ratePeriod counts.
 func (l *leadership) findMeteredUntil(edge topology.NodeID) clock.Millis {
-	return max(l.meter.findMeteredAt(edge), l.meter.checkpoint-spending.MaxMeterWait)
+	meteredUntil := l.meter.findMeteredAt(edge)
+	for id := range l.meter.pops {
+		if _, from, _ := l.meter.pops[id].measureRate(1); from+ratePeriod < meteredUntil && l.meter.isInService(edge, topology.PopID(id)) {
+			meteredUntil = from + ratePeriod
+		}
+	}
+	return max(meteredUntil, l.meter.checkpoint-spending.MaxMeterWait)
 }

@@ -17,6 +17,8 @@ const (
 	// smoothingRoundCount is the time constant that averages out the sizes of the segments.
 	smoothingRoundCount = 180
 	usageHistoryLength  = spending.MaxMeterWait + ratePeriod
+	// maxReadingAge is the age up to which the start of a period between two readings can release floors.
+	maxReadingAge = 20 * clock.Minute
 )
 
 // usage compares the meters with what the reachable edges report of the same time. The difference is the spend of players
@@ -26,12 +28,14 @@ type usage struct {
 	pops []popUsage
 	// knownFrom is the time since which this leader has built rounds without a gap.
 	knownFrom clock.Millis
-	// unexplainedRates and excessRates have one element for each recent round. The first is the metered rate less the
-	// reported use. The second is less all that the charges or the largest segments can explain.
+	// unexplainedRates and excessRates have one element for each recent round. The first sums each PoP's metered rate beyond
+	// its reported use. The second is the metered rate less all that the charges or the largest segments can explain.
 	unexplainedRates, excessRates []money.Rate
 	meanUnexplainedRate           money.Rate
 	// unreachableRates has the liability of the unreachable edges in each round, back to usageHistoryLength.
 	unreachableRates []money.Rate
+	// expiredTotals has meter.cumulativeExpiredRate in each round, back to maxReadingAge.
+	expiredTotals []money.Rate
 	// comparedFrom is the time of the oldest reading that the last round compared.
 	comparedFrom clock.Millis
 	// spendRate is the current spend rate at the mean size of the segments.
@@ -57,6 +61,8 @@ type popUsage struct {
 	usedRate, chargedRate money.Rate
 	// isCompared means that the last round has compared the PoP's readings with its use.
 	isCompared bool
+	// oldReadingsFrom is the start of the period that compareOldReadings has compared in the last round, or 0.
+	oldReadingsFrom clock.Millis
 }
 
 // sumUse returns the reported use from the age fromAge to the lower untilAge, at the current price. Before its history, the use is the oldest known.
@@ -77,8 +83,12 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 		u.knownFrom = now
 	}
 	u.unreachableRates = append(takeLastSeconds(u.unreachableRates, usageHistoryLength), l.recordUse(state, now))
+	if u.expiredTotals == nil {
+		u.expiredTotals = []money.Rate{0}
+	}
+	u.expiredTotals = append(takeLastSeconds(u.expiredTotals, maxReadingAge), l.meter.cumulativeExpiredRate)
 	u.comparedFrom = checkpoint
-	var usedRate, chargedRate, unexplainedRate, currentRate, excessRate money.Rate
+	var usedRate, chargedRate, unexplainedRate, unreportedRate, currentRate, excessRate money.Rate
 	u.isComplete = true
 	for id := range u.pops {
 		pop := &u.pops[id]
@@ -89,6 +99,8 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 		chargedRate += pop.chargedRate
 		popUnexplainedRate, popExcessRate := u.compareReadings(l.meter, topology.PopID(id))
 		unexplainedRate += popUnexplainedRate
+		// Use that is overstated on one PoP explains no bytes of another.
+		unreportedRate += max(0, popUnexplainedRate, u.compareOldReadings(l.meter, topology.PopID(id)))
 		excessRate += popExcessRate
 		if !pop.isCompared && meter.hasStopped(checkpoint) {
 			// The silent sessions of this PoP are charged, and may be the excess of its fallbacks.
@@ -105,7 +117,7 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 	u.meanUnexplainedRate += (unexplainedRate - u.meanUnexplainedRate) / smoothingRoundCount
 	u.spendRate = max(0, usedRate+min(max(u.meanUnexplainedRate, currentRate-noiseRate), max(0, currentRate+noiseRate)))
 	if checkpoint-ratePeriod >= u.knownFrom {
-		u.unexplainedRates = appendRecent(u.unexplainedRates, unexplainedRate)
+		u.unexplainedRates = appendRecent(u.unexplainedRates, unreportedRate)
 		unreachableRate := slices.Max(takeLastSeconds(u.unreachableRates, checkpoint-u.comparedFrom))
 		u.excessRates = appendRecent(u.excessRates, max(excessRate, u.spendRate-chargedRate)-unreachableRate)
 	}
@@ -166,6 +178,21 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 	usedRate := min(max(meteredRate, slices.Min(usedRates)), slices.Max(usedRates))
 	chargedRate := meter.charges.interpolate(from-tolerance, until+tolerance).RateOver(length)
 	return meteredRate - usedRate, meteredRate - max(chargedRate, usedRate.Scale(m.model.PeakFactor))
+}
+
+// compareOldReadings returns the metered rate of id less its reported use, if its meter delivers readings that are too old for
+// compareReadings. Use that is no longer known counts as 0.
+func (u *usage) compareOldReadings(m *meter, id topology.PopID) money.Rate {
+	meter := &m.pops[id]
+	_, from, until := meter.measureRate(1)
+	u.pops[id].oldReadingsFrom = 0
+	age := m.checkpoint - from
+	if from == until || age <= spending.MaxMeterWait || age > maxReadingAge || meter.stall.stuckFrom != 0 || !meter.isDelivering(m.checkpoint, until-from) {
+		return 0
+	}
+	u.pops[id].oldReadingsFrom = from
+	meteredRate, _, _ := meter.measureRate(m.terms.findHighestPrice(id, from, m.checkpoint))
+	return meteredRate - meter.charges.sumFields(from, until).used.RateOver(until-from)
 }
 
 // updateLag compares meteredRate, which the readings of id show for [from, until), with the use at each lag.

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"cmp"
+	"math"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/spendlimit"
@@ -53,6 +54,8 @@ type viewer struct {
 	// A player that has paused for player.IdleTimeout isResuming until an edge admits it.
 	hasBucket, isPaused, isResuming bool
 	downloadedAt                    clock.Millis
+	// A player that pollsWhilePaused downloads nothing. Its reports say so only if reportsPause is set.
+	pollsWhilePaused, reportsPause bool
 }
 
 func (v *viewer) getChannel(w *world) *topology.Channel { return &w.model.Topology.Channels[v.channel] }
@@ -68,6 +71,9 @@ func (v *viewer) buildReport(now, segment clock.Millis) player.Report {
 	report.Channel = v.channel
 	report.MaxKbps = v.maxKbps
 	report.Issuer = v.held.Clock
+	if v.pollsWhilePaused && v.reportsPause {
+		report.UnchangedMs = math.MaxUint16
+	}
 	if !v.hasBucket {
 		report.Flags |= player.NoBucket
 	}
@@ -128,7 +134,7 @@ func (v *viewer) isLockedOut(w *world) bool {
 
 // advance plays and downloads for one step, and returns the bytes that the viewer's PoP sent.
 func (v *viewer) advance(w *world) (byteCount int64) {
-	if v.path == topology.NoPop || v.isPaused || v.isResuming && v.isLockedOut(w) {
+	if v.path == topology.NoPop || v.isPaused || v.pollsWhilePaused || v.isResuming && v.isLockedOut(w) {
 		return 0
 	}
 	v.isResuming = false

@@ -92,6 +92,8 @@ type testPop struct {
 	capacityKbps int64
 	// extraDelay adds to meterDelay.
 	extraDelay clock.Millis
+	// readingInterval is the time between two readings, or 0 for one second.
+	readingInterval clock.Millis
 	// distortCounter, which may be nil, maps byteCount to the value of a reading.
 	distortCounter func(int64) int64
 }

@@ -57,6 +57,8 @@ const (
 	wasAdoptedBorrowed
 	// isFundedByPeer means that the session has left for a peer, whose floor the allowances from fundedVersion on count.
 	isFundedByPeer
+	// isPaused means that the last report with a bitrate or a buffer was that of a paused player.
+	isPaused
 )
 
 // SessionCharge is the most that one session can spend under the grants that it may hold. The zero value is no charge.

@@ -1,6 +1,7 @@
 package spendlimit_test
 
 import (
+	"math"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -46,5 +47,22 @@ func TestAdoptedGrantNeedsOnlyAFloorOfTheAllowance(t *testing.T) {
 	}
 	if kbps := f.play([]*session{s}, topRung, 50); kbps != 365 {
 		t.Errorf("the ceiling is %.0f kbit/s after the peer's grant has ended, expected 365", kbps)
+	}
+}
+
+func TestPausedPlayerHasNoUseUntilItsNextMeasurement(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100_000)
+	s := &session{report: player.Report{Kind: player.Standard, Path: roletest.AlphaPop, BitrateKbps: 365}}
+	for index, c := range []struct {
+		flags       player.ReportFlags
+		unchangedMs uint16
+		isPaused    bool
+	}{{player.HasThroughput, math.MaxUint16, false}, {player.HasBitrate, math.MaxUint16, true}, {player.HasThroughput, 0, true}, {player.HasBitrate, 0, false}} {
+		s.report.Flags, s.report.UnchangedMs = c.flags, c.unchangedMs
+		f.play([]*session{s}, 0, 2)
+		if kbps := s.charge.GetUsedKbps(); (kbps < 365) != c.isPaused {
+			t.Errorf("the use after report %d is %d kbit/s, with isPaused = %v", index, kbps, c.isPaused)
+		}
 	}
 }

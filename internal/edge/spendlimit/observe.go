@@ -1,11 +1,16 @@
 package spendlimit
 
 import (
+	"math"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
+
+// pausedKbps is the use of a paused player. It is positive, because the player still counts as a viewer.
+const pausedKbps = 1
 
 // Observe is the first call for every report, whose times are on this edge's clock. measured says that the report's
 // measurements are usable.
@@ -40,7 +45,7 @@ func (l *SpendLimiter) Observe(now clock.Millis, c *SessionCharge, report *playe
 	}
 	// The issuer of an adopted session's grant counts it as a viewer until about its next report.
 	if previousFloorRate > 0 || c.issuer == 0 || report.Kind == player.Passive {
-		l.totals.setUse(c, l.estimateUse(now, report))
+		l.totals.setUse(c, l.estimateUse(now, c, report))
 	}
 	// The issuer of an adopted grant may still count the session's buffer.
 	isCountedByPeer := c.adoptedKbps != 0 && now < c.adoptedCeilingUntil.Expand(now) || l.isForeign(report)
@@ -91,6 +96,13 @@ func (l *SpendLimiter) activate(now clock.Millis, c *SessionCharge, report *play
 	c.flags &^= isInactive | isPassive | hasUnpaidFailures | isFundedByPeer
 	if report.Kind == player.Passive {
 		c.flags |= isPassive
+	}
+	// The measurements of a paused player have the maximum age. Its later polls may have none.
+	if report.Flags&(player.HasBitrate|player.HasBuffer) != 0 {
+		c.flags &^= isPaused
+		if report.UnchangedMs == math.MaxUint16 {
+			c.flags |= isPaused
+		}
 	}
 }
 
@@ -160,7 +172,10 @@ func (l *SpendLimiter) lowerCharge(now clock.Millis, c *SessionCharge, report *p
 }
 
 // estimateUse returns the mean billed bitrate of the rung that the player of report is likely to play.
-func (l *SpendLimiter) estimateUse(now clock.Millis, report *player.Report) uint32 {
+func (l *SpendLimiter) estimateUse(now clock.Millis, c *SessionCharge, report *player.Report) uint32 {
+	if c.flags&isPaused != 0 {
+		return pausedKbps
+	}
 	channel := &l.model.Topology.Channels[report.Channel]
 	if report.Kind == player.Module && report.Flags&player.HasBitrate != 0 {
 		return channel.Renditions[channel.Ladder.FindRung(report.BitrateKbps)].BilledKbps

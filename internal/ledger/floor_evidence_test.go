@@ -1,0 +1,119 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+func TestPeriodicMeterKeepsTheFloorsOfSilentPlayers(t *testing.T) {
+	for _, intervalSeconds := range []float64{60, 180, 300, 420} {
+		for _, offsetSeconds := range []float64{10, intervalSeconds / 2, intervalSeconds - 22} {
+			t.Run(fmt.Sprint("interval ", intervalSeconds, " s, offset ", offsetSeconds, " s"), func(t *testing.T) {
+				t.Parallel()
+				options := newUngatedOptions(player.Module, 60, 620)
+				options.window = 3 * time.Minute
+				w := newWorld(t, options)
+				w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+				w.runUntil(intervalSeconds)
+				w.pops[roletest.AlphaPop].readingInterval = clock.Millis(intervalSeconds) * clock.Second
+				w.runUntil(intervalSeconds + offsetSeconds)
+				for _, v := range w.viewers {
+					v.reachesNoEdge = true
+				}
+				w.addViewers(100)
+				w.runUntil(3*intervalSeconds + 400)
+				w.requireWithinCap()
+			})
+		}
+	}
+}
+
+func TestPeriodicMeterReleasesTheFloorsOfDepartedPlayers(t *testing.T) {
+	for _, intervalSeconds := range []float64{60, 180, 300, 420} {
+		t.Run(fmt.Sprint("interval ", intervalSeconds, " s"), func(t *testing.T) {
+			t.Parallel()
+			w := newFullWorld(t)
+			w.pops[roletest.AlphaPop].readingInterval = clock.Millis(intervalSeconds) * clock.Second
+			w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.path == topology.NoPop })[:10]
+			w.runUntil(3*intervalSeconds + 200)
+			requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
+		})
+	}
+}
+
+// runInterruption cuts 90 modules off from the edges, and interrupts 9 of 10 standard players on reportingPop for a minute while
+// joiners wait. It returns the highest spend ratio.
+func runInterruption(t *testing.T, reportingPop topology.PopID, setInterrupted func(v *viewer, isInterrupted bool)) float64 {
+	const reportingCount = 10
+	options := newUngatedOptions(player.Standard, reportingCount, 10_000)
+	options.window = 2 * time.Minute
+	w := newWorld(t, options)
+	w.propose = func(v *viewer) (topology.PopID, int) {
+		if v.id <= reportingCount {
+			return reportingPop, len(v.getChannel(w).Ladder) - 1
+		}
+		return roletest.AlphaPop, 0
+	}
+	w.runUntil(60)
+	w.kinds = []player.Kind{player.Module}
+	w.addViewers(90)
+	w.runUntil(130)
+	for _, v := range w.viewers[reportingCount:] {
+		v.reachesNoEdge = true
+	}
+	w.runUntil(150)
+	for _, v := range w.viewers[1:reportingCount] {
+		setInterrupted(v, true)
+	}
+	w.runUntil(190)
+	w.addViewers(300)
+	w.runUntil(220)
+	for _, v := range w.viewers[1:reportingCount] {
+		setInterrupted(v, false)
+	}
+	w.runUntil(480)
+	return max(w.computeSpendRatio(2), w.computeSpendRatio(3))
+}
+
+func TestReportedPausesHideNoSilentPlayers(t *testing.T) {
+	t.Parallel()
+	ratio := runInterruption(t, roletest.AlphaPop, func(v *viewer, isPaused bool) { v.pollsWhilePaused, v.reportsPause = isPaused, true })
+	requireWithin(t, "highest spend ratio", ratio, 0, 1)
+}
+
+func TestUnreportedPausesHideNoSilentPlayers(t *testing.T) {
+	t.Parallel()
+	setPaused := func(v *viewer, isPaused bool) { v.pollsWhilePaused = isPaused }
+	requireWithin(t, "highest spend ratio with pauses on another PoP", runInterruption(t, roletest.BravoPop, setPaused), 0, 1)
+	require.ExpectedFailure(t, "overstated_use_releases_floors", checkRange("highest spend ratio", runInterruption(t, roletest.AlphaPop, setPaused), 0, 1))
+}
+
+func TestJoinersReplaceDepartedPlayersBesidePassivePlayers(t *testing.T) {
+	t.Parallel()
+	replaceAudience := func(kind player.Kind) error {
+		options := newUngatedOptions(kind, 10, 10_000)
+		options.window = 2 * time.Minute
+		w := newWorld(t, options)
+		w.runUntil(60)
+		for _, v := range w.viewers {
+			v.reachesNoEdge = kind == player.Passive
+		}
+		w.kinds = []player.Kind{player.Module}
+		for seconds := 120.0; seconds <= 420; seconds += 60 {
+			w.viewers = w.viewers[:options.viewerCount]
+			w.addViewers(50)
+			w.runUntil(seconds)
+		}
+		return checkRange("playing viewers with the sixth audience", float64(w.countPlaying()), 60, 60)
+	}
+	require.NoError(t, replaceAudience(player.Standard))
+	require.ExpectedFailure(t, "passive_spend_keeps_floors", replaceAudience(player.Passive))
+}
