@@ -25,6 +25,8 @@ type listing struct {
 	// Lags is keyed by the path of each playlist that was unreadable or behind the requested one when it was last read.
 	Lags map[string]playlistLag `json:",omitempty"`
 	Gaps []playlistGap          `json:",omitempty"`
+	// EndSequenceByPath has the sequence number after the last segment that was listed from each lower playlist.
+	EndSequenceByPath map[string]int64 `json:",omitempty"`
 }
 
 // playlistLag has the time since which a playlist has ended at EndSequence, in its own numbering.
@@ -80,13 +82,24 @@ func (l *listing) recordLag(path string, endSequence int64) time.Duration {
 }
 
 // skipSegment reports whether the segment at sequence must come from another rendition than lower. If so, it does in every
-// later playlist, even after the encoder of lower has resumed.
+// later playlist, even after the encoder of lower has resumed. A segment that was listed from lower is never skipped.
 func (l *listing) skipSegment(lower *lowerRendition, sequence int64) bool {
 	index := slices.IndexFunc(l.Gaps, func(gap playlistGap) bool {
 		return gap.Path == lower.path && gap.FirstSequence <= sequence && sequence < gap.EndSequence
 	})
-	if index >= 0 || !lower.hasStopped || lower.playlist != nil && sequence < lower.playlist.GetEndSequence() {
-		return index >= 0
+	switch {
+	case index >= 0:
+		return true
+	case sequence < l.EndSequenceByPath[lower.path]:
+		return false
+	case lower.playlist != nil && sequence < lower.playlist.GetEndSequence():
+		if l.EndSequenceByPath == nil {
+			l.EndSequenceByPath = map[string]int64{}
+		}
+		l.EndSequenceByPath[lower.path] = sequence + 1
+		return false
+	case !lower.hasStopped:
+		return false
 	}
 	if index = slices.IndexFunc(l.Gaps, func(gap playlistGap) bool { return gap.Path == lower.path && gap.EndSequence == sequence }); index >= 0 {
 		l.Gaps[index].EndSequence++

@@ -114,3 +114,24 @@ func TestPlaylistEndsAlthoughTheLowerRenditionsAreShorter(t *testing.T) {
 		f.expectEqual("the playlist has ended", strings.HasSuffix(f.get("/live/1500/media.m3u8").Body, "#EXT-X-ENDLIST\n"), true)
 	})
 }
+
+func TestListedSegmentKeepsItsURLWhileItsPlaylistIsMissing(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.ceilingRung = 1
+		f.get("/live/64/0.m4s")
+		time.Sleep(admissionWindow)
+		f.publishPlaylists(1, 2)
+		f.publishPlaylist(700, 1, 1)
+		f.expectEqual("playlist before the timeout", f.listURIs(), "[../700/init.mp4 ../700/1.m4s]")
+		time.Sleep(3 * time.Second)
+		delete(f.files, "/live/700/media.m3u8")
+		f.expectEqual("status while the playlist is missing", f.get("/live/1500/media.m3u8").Status, statusBadGateway)
+		f.publishPlaylists(1, 2)
+		f.expectEqual("playlist after the encoder resumed", f.listURIs(), "[../700/init.mp4 ../700/1.m4s ../700/2.m4s]")
+		f.publishPlaylists(3, 3)
+		delete(f.files, "/live/700/media.m3u8")
+		f.listURIs()
+		time.Sleep(3 * time.Second)
+		f.expectEqual("playlist after the listed segments left the window", f.listURIs(), "[../300/init.mp4 ../300/3.m4s]")
+	})
+}

@@ -105,3 +105,30 @@ func TestStreamMapAwaitsTheEndOfAMinuteThatIsInTheNames(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamMapGainsAValidPeriodAfterAnUnusableOne(t *testing.T) {
+	directory := t.TempDir()
+	mapPath := filepath.Join(directory, "streams.json")
+	text := `<MPD type="dynamic">`
+	appendPeriod := func(name string, kbps int) {
+		text += fmt.Sprintf(`<Period><AdaptationSet contentType="video"><SegmentTemplate initialization="%s/init" media="%[1]s/$Number$.m4s" duration="2"/>
+			<Representation bandwidth="%d000"/></AdaptationSet></Period>`, name, kbps)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "in"), []byte(text+"</MPD>"), 0o644))
+	}
+	appendPeriod("first", 300)
+	publisher, err := NewPublisher(directory, "in", newChannel(0, 300, 1200), Steering{Path: "steered"})
+	require.NoError(t, err)
+	_, _, err = publisher.PublishAll(mapPath)
+	require.NoError(t, err)
+	appendPeriod("advertisement", 1200)
+	appendPeriod("second", 300)
+	warning, err := publisher.RefreshManifest()
+	require.NoError(t, err)
+	content, err := os.ReadFile(mapPath)
+	require.NoError(t, err)
+	var violation error
+	if !strings.Contains(string(content), `"/second/*`) {
+		violation = fmt.Errorf("the stream map lacks /second/*, and the warning is %q", warning)
+	}
+	require.ExpectedFailure(t, "unusable-period", violation)
+}
