@@ -62,6 +62,8 @@ type fieldPlayer struct {
 	errorCount                    int
 	// reportRequests asks for a report before the TTL has passed.
 	reportRequests chan struct{}
+	// moves signals that an edge has sent a module to another path.
+	moves chan struct{}
 }
 
 func (p *fieldPlayer) requestReport() {
@@ -78,7 +80,7 @@ func (w *world) runFieldViewer(ctx context.Context, backend *http.Client, random
 	defer client.CloseIdleConnections()
 	for sleepFor(ctx, random.Int64N(reportIntervalMs)) {
 		kinds := w.record.Field.PlayerKinds
-		p := &fieldPlayer{viewer: v, kind: kinds[random.IntN(len(kinds))], client: client, reportRequests: make(chan struct{}, 1)}
+		p := &fieldPlayer{viewer: v, kind: kinds[random.IntN(len(kinds))], client: client, reportRequests: make(chan struct{}, 1), moves: make(chan struct{})}
 		for !w.joinSession(ctx, backend, p, random) {
 			if !sleepFor(ctx, 1000) {
 				return
@@ -163,6 +165,8 @@ func (w *world) playSession(ctx context.Context, p *fieldPlayer, random *rand.Ra
 	failoverMs := drawTimeMs(meanFailoverGapMs)
 	pausesAtHalfTime := random.IntN(5) != 0
 	var bufferedUntilMs, pauseEndMs int64
+	var downloads sync.WaitGroup
+	defer downloads.Wait()
 	for waitMs := int64(0); sleepFor(ctx, waitMs) && w.getTimeMs() < endMs; {
 		w.Lock()
 		nowMs := w.getTimeMs()
@@ -188,7 +192,17 @@ func (w *world) playSession(ctx context.Context, p *fieldPlayer, random *rand.Ra
 		if isIdle {
 			continue
 		}
-		switch w.downloadSegment(ctx, p) {
+		results := make(chan int, 1)
+		downloads.Go(func() { results <- w.downloadSegment(ctx, p) })
+		var status int
+		select {
+		case status = <-results:
+		case <-p.moves:
+			// A module arrives at once. The request on its previous path continues, so that the record has the gate's answer.
+			waitMs = 0
+			continue
+		}
+		switch status {
 		case http.StatusOK:
 			waitMs = 0
 			if !isBufferFull {

@@ -113,7 +113,8 @@ func (w *world) takeFieldReply(p *fieldPlayer, e *exchange, reply steeringReply,
 	}
 	pathways := findPops(reply.Pathways)
 	isAdmission := e.IsResuming && p.isResuming && reply.IsAdmitted
-	if pathways[0] != p.path || isAdmission {
+	isMove := pathways[0] != p.path
+	if isMove || isAdmission {
 		e.MoveTo = pathways[0]
 		// A standard player that has failed over also returns to a first pathway that it has itself named, or had before.
 		e.IsUndirected = p.kind == standardPlayer && (pathways[0] == e.Path || pathways[0] == p.pathways[0])
@@ -137,6 +138,12 @@ func (w *world) takeFieldReply(p *fieldPlayer, e *exchange, reply steeringReply,
 	if e.MoveTo != noPop {
 		p.isUndirected = e.IsUndirected
 		p.hasUnusedMove = true
+	}
+	if isMove && p.kind == modulePlayer {
+		select {
+		case p.moves <- struct{}{}:
+		default:
+		}
 	}
 	p.pathways = pathways
 	p.expiresMs = sentMs + mediaURLLifetimeMs
