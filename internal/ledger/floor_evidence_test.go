@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
@@ -116,4 +117,68 @@ func TestJoinersReplaceDepartedPlayersBesidePassivePlayers(t *testing.T) {
 	}
 	require.NoError(t, replaceAudience(player.Standard))
 	require.ExpectedFailure(t, "passive_spend_keeps_floors", replaceAudience(player.Passive))
+}
+
+func TestRestartedEdgeKeepsFloorsWithoutComparedReadings(t *testing.T) {
+	for name, injectFault := range map[string]func(w *world){
+		"new leader":    func(w *world) { w.stopLedger(w.findLeader()) },
+		"stopped meter": func(w *world) { w.pops[roletest.AlphaPop].isSilent = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := newUngatedOptions(player.Module, 60, 620)
+			options.window, options.ledgerCount = 2*time.Minute, 3
+			w := newWorld(t, options)
+			w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+			w.runUntil(60)
+			w.pops[roletest.AlphaPop].readingInterval = clock.Minute
+			for _, v := range w.viewers {
+				v.reachesNoEdge = true
+			}
+			w.killEdges()
+			w.healFaults()
+			w.addViewers(70)
+			w.runUntil(490)
+			injectFault(w)
+			w.runUntil(840)
+			ratio := max(w.computeSpendRatio(4), w.computeSpendRatio(5), w.computeSpendRatio(6))
+			require.ExpectedFailure(t, "restarted_edge_releases_floors", checkRange("highest spend ratio", ratio, 0, 1))
+		})
+	}
+}
+
+// newSlowRegionWorld has a cap of about 100 floors. The viewers of edge 0 use AlphaPop. Those of edge 1 are in another region
+// and use BravoPop, which has a reading every 300 s.
+func newSlowRegionWorld(t *testing.T) *world {
+	options := newUngatedOptions(player.Module, 10, 3720)
+	options.window = 3 * time.Minute
+	options.edit = func(d *config.Deployment) {
+		d.Regions = append(d.Regions, d.Regions[0])
+		d.Regions[1].Name, d.Pops[roletest.BravoPop].Region, d.Nodes[1].Regions = "south", "south", []string{"south"}
+	}
+	w := newWorld(t, options)
+	w.propose = func(v *viewer) (topology.PopID, int) { return topology.PopID(v.edgeIndex), 0 }
+	w.runUntil(300)
+	w.pops[roletest.BravoPop].readingInterval = 300 * clock.Second
+	return w
+}
+
+func (w *world) addViewersAtEdge(count, edgeIndex int) {
+	w.addViewers(count)
+	for _, v := range w.viewers[len(w.viewers)-count:] {
+		v.edgeIndex = edgeIndex
+	}
+}
+
+func TestSlowMeterKeepsNoFloorsOfAnotherRegion(t *testing.T) {
+	t.Parallel()
+	w := newSlowRegionWorld(t)
+	lowestCount := 40
+	for seconds := 360.0; seconds <= 1200; seconds += 60 {
+		w.viewers = w.viewers[:10]
+		w.addViewersAtEdge(30, 0)
+		w.runUntil(seconds)
+		lowestCount = min(lowestCount, w.countPlaying())
+	}
+	require.ExpectedFailure(t, "slow_meter_keeps_other_floors", checkRange("lowest count of playing viewers", float64(lowestCount), 40, 40))
 }
