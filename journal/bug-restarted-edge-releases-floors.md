@@ -6,6 +6,12 @@
 
 **Cause.** `canSeePlayers` needed no readings once the edge ran again. A new leader restores one reading, which shows no rate, so no spend was unexplained. A stopped meter has the same effect.
 
-**Open** as `restarted_edge_releases_floors`.
+**Fix.** The floors of an edge's earlier process stay reserved while `hasFailedMeter` holds for one of its PoPs, as those of a running process do.
 
-**Test.** `TestRestartedEdgeKeepsFloorsWithoutComparedReadings`.
+**Cost.** The ledger does not know the PoPs of those floors, so one stopped meter keeps all that no adoption has returned, until it returns or its PoP is retired.
+
+**Failed attempt.** Waiting for every stopped meter fails `TestFloorsOfAKilledEdgeReturnWithoutAMeterOnceItRunsAgain`: an unused PoP then keeps all floors. So a PoP that was idle up to the process's last request keeps none.
+
+**Still open** as `idle_meter_releases_floors`: a process that is cut off together with such a meter can put players on its PoP afterwards.
+
+**Tests.** `TestRestartedEdgeKeepsFloorsWithoutComparedReadings`, `TestRestartedEdgeKeepsFloorsOnAPopThatWasIdle`.

@@ -207,14 +207,15 @@ func (l *leadership) hasFailedMeter(id topology.PopID) bool {
 	return !isIdle
 }
 
-// canSeePlayers reports whether the players of the unreachable a would show, either in the requests of its edge or on the meters
-// of its PoPs. A removed edge has been stopped.
+// canSeePlayers reports whether the players of the unreachable a would show on the meters of its PoPs. If its edge runs again, those
+// that have not returned to it are like the players of its own expired floors. A removed edge has been stopped.
 func (l *leadership) canSeePlayers(state *State, a *account, now clock.Millis) bool {
 	t := state.model.Topology
-	return slices.ContainsFunc(state.accounts, func(peer *account) bool { return peer.edge == a.edge && l.findFreshRequest(peer, now) != nil }) ||
-		!slices.ContainsFunc(t.ListEdgePops(a.edge), func(id topology.PopID) bool {
-			return !l.usage.pops[id].isCompared && !t.Deployment.Pops[id].Retired && !l.meter.isBoundedByLastRate(id, a)
-		})
+	isRunning := slices.ContainsFunc(state.accounts, func(peer *account) bool { return peer.edge == a.edge && l.findFreshRequest(peer, now) != nil })
+	return !slices.ContainsFunc(t.ListEdgePops(a.edge), func(id topology.PopID) bool {
+		isMetered := l.usage.pops[id].isCompared || isRunning && (!l.hasFailedMeter(id) || l.meter.isIdleUntil(id, a.acknowledgedAt-maxRequestAge))
+		return !isMetered && !t.Deployment.Pops[id].Retired && !l.meter.isBoundedByLastRate(id, a)
+	})
 }
 
 // sumLastRates returns the spend rate that the stalled counters of the PoPs of unreachable had when they last rose.

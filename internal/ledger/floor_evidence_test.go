@@ -142,9 +142,30 @@ func TestRestartedEdgeKeepsFloorsWithoutComparedReadings(t *testing.T) {
 			injectFault(w)
 			w.runUntil(840)
 			ratio := max(w.computeSpendRatio(4), w.computeSpendRatio(5), w.computeSpendRatio(6))
-			require.ExpectedFailure(t, "restarted_edge_releases_floors", checkRange("highest spend ratio", ratio, 0, 1))
+			requireWithin(t, "highest spend ratio", ratio, 0, 1)
 		})
 	}
+}
+
+func TestRestartedEdgeKeepsFloorsOnAPopThatWasIdle(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Module, 60, 620)
+	options.window = 2 * time.Minute
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+	w.runUntil(60)
+	w.isCut["edge-1"], w.isCut["edge-2"], w.pops[roletest.BravoPop].isSilent = true, true, true
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.BravoPop, 0 }
+	w.runUntil(90)
+	for _, v := range w.viewers {
+		v.reachesNoEdge = true
+	}
+	w.killEdges()
+	w.healFaults()
+	w.pops[roletest.BravoPop].isSilent = true
+	w.addViewers(70)
+	w.runUntil(960)
+	require.ExpectedFailure(t, "idle_meter_releases_floors", checkRange("spend ratio", w.computeSpendRatio(7), 0, 1))
 }
 
 // newSlowRegionWorld has a cap of about 100 floors. The viewers of edge 0 use AlphaPop. Those of edge 1 are in another region

@@ -133,6 +133,12 @@ func (m *meter) isBoundedByLastRate(id topology.PopID, a *account) bool {
 	return s.stuckFrom != 0 && (s.since > a.validUntil+spending.Guard || s.since > a.acknowledgedAt+spending.Guard && s.priorKbps < m.getBusyKbps())
 }
 
+// isIdleUntil reports whether the readings of id reach instant, and end with a constant counter that no request contradicts.
+func (m *meter) isIdleUntil(id topology.PopID, instant clock.Millis) bool {
+	pop := &m.pops[id]
+	return pop.stall.since != 0 && pop.stall.stuckFrom == 0 && pop.getReadAt() >= instant
+}
+
 // findIncrementStart returns the time from which the bytes up to next were most likely sent. That is the start of a stall only
 // if they are its backlog. Otherwise the PoP was idle, as its readings say.
 func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading) clock.Millis {
