@@ -6,6 +6,6 @@
 
 **Cause.** `findUncomparedFloors` applied the oldest period of all PoPs to the expired floors of all edges.
 
-**Open** as `slow_meter_keeps_other_floors`.
+**Fix.** The ledger sums the expired floors by edge. They wait only for the slow meters of the PoPs that the edge may use, or to which it has a closed path.
 
-**Test.** `TestSlowMeterKeepsNoFloorsOfAnotherRegion`.
+**Tests.** `TestSlowMeterKeepsNoFloorsOfAnotherRegion`, `TestSlowMeterKeepsTheFloorsOfItsOwnRegion`.

@@ -127,9 +127,12 @@ func (s *settlement) forecastViewerCount(meanViewerCount float64) float64 {
 // stay reserved as far as any recent reading could be their spend.
 func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*message.Release) {
 	s := &l.settlement
-	comparedUntil, uncomparedRate := l.findUncomparedFloors()
 	findExpiredRate := func(a *account) money.Rate {
-		expiredLength := min(l.findMeteredUntil(a.edge), comparedUntil) - a.validUntil - spending.Guard
+		meteredUntil := l.findMeteredUntil(a.edge)
+		if from := l.findOldReadingsFrom(a.edge); from != 0 {
+			meteredUntil = min(meteredUntil, from+ratePeriod)
+		}
+		expiredLength := meteredUntil - a.validUntil - spending.Guard
 		switch {
 		case len(a.liability.DropBefore(now)) > 1 || expiredLength < 0:
 			return 0
@@ -156,7 +159,7 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 	s.keptShare = 1
 	if u := &l.usage; u.isComplete && len(u.unexplainedRates) == recentRoundCount {
 		unexplainedRate := max(0, slices.Max(u.unexplainedRates), u.meanUnexplainedRate) + l.sumLastRates(state, unreachable)
-		keptRate := unexplainedRate.Scale(unreportedFloorFactor*state.model.PeakFactor) + uncomparedRate
+		keptRate := unexplainedRate.Scale(unreportedFloorFactor*state.model.PeakFactor) + l.sumUncomparedFloors()
 		s.keptShare = min(1, numeric.DivideOrZero(keptRate, expiredRate))
 	}
 	for _, a := range unreachable {
@@ -167,20 +170,25 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 	return releases
 }
 
-// findUncomparedFloors returns the time up to which the slow meters show the players of expired floors, and the floors that edges
-// have expired beyond that time, after MaxMeterWait.
-func (l *leadership) findUncomparedFloors() (comparedUntil clock.Millis, uncomparedRate money.Rate) {
-	from := spending.Forever
-	for _, pop := range l.usage.pops {
-		if pop.oldReadingsFrom != 0 {
-			from = min(from, pop.oldReadingsFrom)
+// findOldReadingsFrom returns the earliest oldReadingsFrom of the PoPs on which the players of edge may play, or 0.
+func (l *leadership) findOldReadingsFrom(edge topology.NodeID) (from clock.Millis) {
+	for _, id := range l.usage.slowPops {
+		isClosedPath := func(path closedPath) bool { return path.edge == edge && path.pop == id }
+		if at := l.usage.pops[id].oldReadingsFrom; (from == 0 || at < from) && (l.meter.mayUse(edge, id) || slices.ContainsFunc(l.meter.closedPaths, isClosedPath)) {
+			from = at
 		}
 	}
-	if from == spending.Forever {
-		return from, 0
+	return from
+}
+
+// sumUncomparedFloors returns the floors that edges have expired after MaxMeterWait, and whose players their slow meters do not show yet.
+func (l *leadership) sumUncomparedFloors() (total money.Rate) {
+	for edge, totals := range l.usage.expiredTotals {
+		if from := l.findOldReadingsFrom(edge); from != 0 {
+			total += l.meter.cumulativeExpiredRates[edge] - takeLastSeconds(totals, l.meter.checkpoint-spending.MaxMeterWait-from)[0]
+		}
 	}
-	totals := takeLastSeconds(l.usage.expiredTotals, l.meter.checkpoint-spending.MaxMeterWait-from)
-	return from + ratePeriod, l.meter.cumulativeExpiredRate - totals[0]
+	return total
 }
 
 // splitExpiredRate returns the expired floors of request that the readings can release, and the PoPs of the others.

@@ -201,5 +201,22 @@ func TestSlowMeterKeepsNoFloorsOfAnotherRegion(t *testing.T) {
 		w.runUntil(seconds)
 		lowestCount = min(lowestCount, w.countPlaying())
 	}
-	require.ExpectedFailure(t, "slow_meter_keeps_other_floors", checkRange("lowest count of playing viewers", float64(lowestCount), 40, 40))
+	requireWithin(t, "lowest count of playing viewers", float64(lowestCount), 40, 40)
+}
+
+func TestSlowMeterKeepsTheFloorsOfItsOwnRegion(t *testing.T) {
+	for _, offsetSeconds := range []float64{10, 150, 278} {
+		t.Run(fmt.Sprint("offset ", offsetSeconds, " s"), func(t *testing.T) {
+			t.Parallel()
+			w := newSlowRegionWorld(t)
+			w.addViewersAtEdge(55, 1)
+			w.runUntil(600 + offsetSeconds)
+			for _, v := range w.viewers[10:] {
+				v.reachesNoEdge = true
+			}
+			w.addViewersAtEdge(100, 0)
+			w.runUntil(1800)
+			w.requireWithinCap()
+		})
+	}
 }

@@ -44,8 +44,8 @@ type meter struct {
 	firstChangedWindow topology.BudgetWindow
 	// hasWithdrawnRefunds means that a meter has turned out later than it seemed, since the last settlement.
 	hasWithdrawnRefunds bool
-	// cumulativeExpiredRate sums the expired floors of which this leader has learned.
-	cumulativeExpiredRate money.Rate
+	// cumulativeExpiredRates sums, for each edge, the expired floors of which this leader has learned.
+	cumulativeExpiredRates map[topology.NodeID]money.Rate
 }
 
 type popMeter struct {
@@ -123,6 +123,7 @@ type edgeMeter struct {
 func newMeter(state *State) *meter {
 	committed := state.meter
 	m := &meter{checkpoint: clock.Millis(committed.CheckpointMs), firstChangedWindow: math.MaxInt64}
+	m.cumulativeExpiredRates = map[topology.NodeID]money.Rate{}
 	m.reconfigure(state)
 	for id, encoded := range committed.Pops {
 		pop := &m.pops[id]
@@ -220,14 +221,14 @@ func (m *meter) recordCharges(key accountKey, request *message.AllowanceRequest)
 	edge.recentRequests = append(edge.recentRequests[max(0, len(edge.recentRequests)-int(maxRequestAge/spending.RequestInterval)):], request)
 	sentAt := clock.Millis(request.SentAtMs)
 	if baseline == nil {
-		m.cumulativeExpiredRate += money.Rate(request.ExpiredRate)
+		m.cumulativeExpiredRates[key.edge] += money.Rate(request.ExpiredRate)
 		// An incarnation without an allowance has had no liability of its own.
 		if request.Version != 0 {
 			edge.attributedFrom = sentAt + spending.Guard
 		}
 		return
 	}
-	m.cumulativeExpiredRate += money.Rate(max(0, request.CumulativeExpiredRate-baseline.CumulativeExpiredRate))
+	m.cumulativeExpiredRates[key.edge] += money.Rate(max(0, request.CumulativeExpiredRate-baseline.CumulativeExpiredRate))
 	for index, pop := range request.Pops {
 		if int(pop) < len(m.pops) {
 			m.pops[pop].charges = m.pops[pop].charges.add(m.estimateCharges(baseline, request, index))

@@ -34,8 +34,10 @@ type usage struct {
 	meanUnexplainedRate           money.Rate
 	// unreachableRates has the liability of the unreachable edges in each round, back to usageHistoryLength.
 	unreachableRates []money.Rate
-	// expiredTotals has meter.cumulativeExpiredRate in each round, back to maxReadingAge.
-	expiredTotals []money.Rate
+	// expiredTotals has meter.cumulativeExpiredRates in each round, back to maxReadingAge.
+	expiredTotals map[topology.NodeID][]money.Rate
+	// slowPops are the PoPs with an oldReadingsFrom.
+	slowPops []topology.PopID
 	// comparedFrom is the time of the oldest reading that the last round compared.
 	comparedFrom clock.Millis
 	// spendRate is the current spend rate at the mean size of the segments.
@@ -84,9 +86,15 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 	}
 	u.unreachableRates = append(takeLastSeconds(u.unreachableRates, usageHistoryLength), l.recordUse(state, now))
 	if u.expiredTotals == nil {
-		u.expiredTotals = []money.Rate{0}
+		u.expiredTotals = map[topology.NodeID][]money.Rate{}
 	}
-	u.expiredTotals = append(takeLastSeconds(u.expiredTotals, maxReadingAge), l.meter.cumulativeExpiredRate)
+	for edge, rate := range l.meter.cumulativeExpiredRates {
+		if u.expiredTotals[edge] == nil {
+			u.expiredTotals[edge] = []money.Rate{0}
+		}
+		u.expiredTotals[edge] = append(takeLastSeconds(u.expiredTotals[edge], maxReadingAge), rate)
+	}
+	u.slowPops = u.slowPops[:0]
 	u.comparedFrom = checkpoint
 	var usedRate, chargedRate, unexplainedRate, unreportedRate, currentRate, excessRate money.Rate
 	u.isComplete = true
@@ -191,6 +199,7 @@ func (u *usage) compareOldReadings(m *meter, id topology.PopID) money.Rate {
 		return 0
 	}
 	u.pops[id].oldReadingsFrom = from
+	u.slowPops = append(u.slowPops, id)
 	meteredRate, _, _ := meter.measureRate(m.terms.findHighestPrice(id, from, m.checkpoint))
 	return meteredRate - meter.charges.sumFields(from, until).used.RateOver(until-from)
 }
