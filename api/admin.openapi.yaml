@@ -2001,7 +2001,8 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
       security:
-        - node-api: []
+        - read-only: []
+        - admin: []
       summary: Read one controller's audit log
   /v1/node/effects:
     post:
@@ -2140,7 +2141,7 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
       security:
-        - node-api: []
+        - admin: []
       summary: Resume the shards that one controller leads
   /v1/overrides:
     get:

@@ -13,6 +13,9 @@ const forwardedForHeader = "Steer-Forwarded-For"
 
 type callerKey struct{}
 
+// authorizationKey is the context key of the caller's Authorization header.
+type authorizationKey struct{}
+
 // identifyCaller describes the sender of an authenticated request. Any sender can claim to forward, so the address of
 // the connection is always included.
 func (s *server) identifyCaller(request *http.Request) status.Caller {

@@ -85,7 +85,7 @@ func checkCredentials(o *operator) {
 		expectedByToken := map[string]int{"": http.StatusUnauthorized, "wrong": http.StatusUnauthorized}
 		for _, credential := range pki.Credentials {
 			isAccepted := credential == pki.Admin || credential == pki.ReadOnly && operation.Method == http.MethodGet
-			if strings.HasPrefix(operation.Path, "/v1/node/") {
+			if strings.HasPrefix(operation.Path, "/v1/node/") && operation.Path != pathNodeResume && operation.Path != pathNodeDecisions {
 				isAccepted = credential == pki.NodeAPI
 			}
 			if !isAccepted {

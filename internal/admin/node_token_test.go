@@ -1,12 +1,10 @@
 package admin
 
 import (
-	"fmt"
 	"net/http"
 	"reflect"
 	"testing"
 
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -18,9 +16,7 @@ func checkProfileAccess(o *operator) {
 
 func TestTokenThatAnEdgeReceivesResumesNoGroup(t *testing.T) {
 	paths := describeAPI().Paths
-	var violation error
 	if security := paths[pathNodeFreeze].Put.Security; reflect.DeepEqual(security, paths[pathNodeResume].Post.Security) {
-		violation = fmt.Errorf("%s and %s both take %v", pathNodeFreeze, pathNodeResume, security)
+		t.Errorf("%s and %s both take %v", pathNodeFreeze, pathNodeResume, security)
 	}
-	require.ExpectedFailure(t, "node-api-token-at-edges", violation)
 }

@@ -126,12 +126,25 @@ func (t nodeAPITransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return t.next.RoundTrip(request)
 }
 
+// callerTransport presents the token of the operation in whose context a request is made.
+type callerTransport struct{ next http.RoundTripper }
+
+func (t callerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	authorization, _ := request.Context().Value(authorizationKey{}).(string)
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", authorization)
+	return t.next.RoundTrip(request)
+}
+
 // listEndpoints returns the endpoints of the nodes ids of t, for their /v1/node/ operations.
 func (s *server) listEndpoints(t *topology.Topology, ids ...topology.NodeID) []endpoint {
 	endpoints := make([]endpoint, len(ids))
 	for index, id := range ids {
 		node := t.FindNode(id).Node
-		transport := nodeAPITransport{s.host.Secrets, s.getTransport(node)}
+		var transport http.RoundTripper = nodeAPITransport{s.host.Secrets, s.getTransport(node)}
+		if node.Role == config.RoleController {
+			transport = callerTransport{s.getTransport(node)}
+		}
 		endpoints[index] = endpoint{node, &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}
 	}
 	return endpoints

@@ -68,7 +68,8 @@ func (s *server) requireToken(credentials []pki.Credential) func(huma.Context, f
 		request, writer := humago.Unwrap(ctx)
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		serve := func(http.ResponseWriter, *http.Request) {
-			next(huma.WithValue(ctx, callerKey{}, s.identifyCaller(request)))
+			identified := huma.WithValue(ctx, callerKey{}, s.identifyCaller(request))
+			next(huma.WithValue(identified, authorizationKey{}, request.Header.Get("Authorization")))
 		}
 		s.host.Secrets.RequireToken(http.HandlerFunc(serve), credentials...).ServeHTTP(writer, request)
 	}

@@ -28,7 +28,7 @@ const (
 	Admin Credential = "admin"
 	// ReadOnly may use the admin API's queries, the dashboard and the metrics.
 	ReadOnly Credential = "read-only"
-	// NodeAPI may use the /v1/node/ operations, such as the freeze. It exists so that no edge ever sees an Admin token.
+	// NodeAPI may use the /v1/node/ operations of edges and ledgers, such as the freeze. It exists so that no edge ever sees an Admin token.
 	NodeAPI Credential = "node-api"
 	// Pop may send PoP reports and call the gate for any PoP. A provider gets NewProviderCredential instead.
 	Pop Credential = "pop"
