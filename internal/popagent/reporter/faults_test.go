@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -221,5 +222,28 @@ func TestReportedReadingSurvivesACrash(t *testing.T) {
 	f.startMeter()
 	if r.saved.cumulativeBytes != f.servedBytes || f.cumulativeBytes != f.servedBytes {
 		t.Errorf("%d bytes were reported and %d saved, expected %d", r.saved.cumulativeBytes, f.cumulativeBytes, f.servedBytes)
+	}
+}
+
+func TestFailedSaveLetsNoReportedLineCountAgain(t *testing.T) {
+	for _, isRemovable := range []bool{true, false} {
+		f := newFaultFixture(t, 1)
+		r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+		temporaryPath := f.statePath + ".tmp"
+		require.NoError(t, os.Mkdir(temporaryPath, 0o700))
+		if !isRemovable {
+			f.statePath = filepath.Join(f.logPath, "unreachable")
+		}
+		f.serveRequests()
+		require.NoError(t, r.sendReport(f.now))
+		for r.saving != nil {
+			require.NoError(t, r.sendReport(f.now))
+		}
+		require.NoError(t, os.Remove(temporaryPath))
+		f.crash()
+		f.readLog()
+		if r.saved.cumulativeBytes+f.cumulativeBytes != f.servedBytes || isRemovable && f.cumulativeBytes != 0 {
+			t.Errorf("isRemovable %t: of %d bytes, %d were reported, and %d were read after a restart", isRemovable, f.servedBytes, r.saved.cumulativeBytes, f.cumulativeBytes)
+		}
 	}
 }

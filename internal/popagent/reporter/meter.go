@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 
 	"github.com/valyala/fastjson"
 
@@ -114,6 +115,14 @@ func (m *meter) prepareSave() func() error {
 		}
 		return durable.WriteFile(vfs.Default, m.statePath, content)
 	}
+}
+
+// removeState durably removes the state file, after which a restart counts from the log's end. Another goroutine may call it.
+func (m *meter) removeState() error {
+	if err := os.Remove(m.statePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(m.statePath))
 }
 
 func (m *meter) restartCounter() {

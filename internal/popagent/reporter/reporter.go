@@ -4,6 +4,7 @@ package reporter
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -161,16 +162,25 @@ func (r *reporter) saveReading(now clock.Millis) {
 		if r.saving == nil {
 			saving, save := make(chan reading, 1), r.meter.prepareSave()
 			r.saving = saving
-			go func(next reading) {
+			go func(previous, next reading) {
 				if err := save(); err != nil {
-					r.Logger.Error("saving the meter failed", "error", err)
+					// A restart from the outdated file could count the reported lines again, in a new epoch.
+					removalErr := r.meter.removeState()
+					r.Logger.Error("saving the meter failed", "error", errors.Join(err, removalErr))
+					if removalErr != nil {
+						next = previous
+					}
 				}
 				saving <- next
-			}(reading{now, r.meter.epoch, r.meter.cumulativeBytes})
+			}(r.saved, reading{now, r.meter.epoch, r.meter.cumulativeBytes})
 		}
 		select {
-		case r.saved = <-r.saving:
+		case next := <-r.saving:
 			r.saving = nil
+			if next == r.saved {
+				return
+			}
+			r.saved = next
 		case <-timeout:
 			return
 		}
