@@ -177,3 +177,10 @@ func TestValidationRequestOfDataStreamSucceeds(t *testing.T) {
 		expectEqual(t, "status for "+body, f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath+"?format=akamai", body).Code, expected)
 	}
 }
+
+func TestValidationRequestOfLogpushSucceeds(t *testing.T) {
+	f := newFixture(t)
+	for body, expected := range map[string]int{`{"content":"tests"}`: http.StatusOK, `{"content":"other"}`: http.StatusBadRequest} {
+		expectEqual(t, "status for "+body, f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, body).Code, expected)
+	}
+}

@@ -80,8 +80,10 @@ func acceptDeliveryCredentials(next http.Handler) http.HandlerFunc {
 	}
 }
 
-// isValidationRequest reports whether line is the body with which DataStream tests an endpoint before it saves it.
-func isValidationRequest(line []byte) bool { return fastjson.GetBool(line, "access_validation") }
+// isValidationRequest reports whether line is the body with which DataStream or Logpush tests an endpoint before it saves it.
+func isValidationRequest(line []byte) bool {
+	return fastjson.GetBool(line, "access_validation") || fastjson.GetString(line, "content") == "tests"
+}
 
 // readBody reads the lines of request.
 func (b *logBatch) readBody(writer http.ResponseWriter, request *http.Request) error {
