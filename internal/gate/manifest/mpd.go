@@ -44,10 +44,11 @@ func (s *Stream) readMPD() (renditions []Rendition, err error) {
 		if err != nil {
 			return nil, err
 		}
+		sharedKeys := findSharedLadders(renditions, periodRenditions)
 		for _, rendition := range periodRenditions {
 			if !isListed[rendition.Track.Segments] {
 				isListed[rendition.Track.Segments] = true
-				rendition.ladderKey = fmt.Sprint(periodIndex, "/", rendition.ladderKey, "/", rendition.Codec)
+				rendition.ladderKey = cmp.Or(sharedKeys[rendition.ladderKey], fmt.Sprint(periodIndex, "/", rendition.ladderKey))
 				renditions = append(renditions, rendition)
 			} else if init := rendition.Track.Init; init != "" && !isListed[init] {
 				renditions = append(renditions, Rendition{Track: gate.Track{Init: init}})
@@ -58,6 +59,18 @@ func (s *Stream) readMPD() (renditions []Rendition, err error) {
 	return renditions, nil
 }
 
+// findSharedLadders maps the ladderKey of each ladder of period to that of a ladder of earlier with which it shares a rendition.
+func findSharedLadders(earlier, period []Rendition) map[string]string {
+	keys := map[string]string{}
+	for _, rendition := range period {
+		if index := slices.IndexFunc(earlier, func(other Rendition) bool { return other.Track.Segments == rendition.Track.Segments }); index >= 0 {
+			keys[rendition.ladderKey] = earlier[index].ladderKey
+		}
+	}
+	return keys
+}
+
+// readPeriod returns one rendition for each Representation element, in their order.
 func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err error) {
 	var minAudioKbps, maxAudioKbps int64
 	sets := period.SelectElements("AdaptationSet")
@@ -71,7 +84,6 @@ func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err 
 				return nil, fmt.Errorf("representation %q: %w", element.SelectAttrValue("id", ""), err)
 			}
 			rendition.Group = getSetID(set, setIndex)
-			rendition.ladderKey = switchingGroups[rendition.Group]
 			rendition.keyID = strings.ToLower(levels.selectChildren("ContentProtection").getValue("default_KID"))
 			switch contentType, _, _ := strings.Cut(cmp.Or(levels.getValue("contentType"), levels.getValue("mimeType")), "/"); {
 			case contentType == "audio":
@@ -83,6 +95,7 @@ func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err 
 				rendition.Resolution = strings.Trim(levels.getValue("width")+"x"+levels.getValue("height"), "x")
 				s.recordSegmentDuration(levels.getSegmentSeconds())
 			}
+			rendition.ladderKey = switchingGroups[rendition.Group] + "/" + rendition.Codec
 			renditions = append(renditions, rendition)
 		}
 	}
@@ -207,19 +220,30 @@ func (r representation) expandTemplate(text string, bandwidth int64) string {
 	})
 }
 
+// omitRenditions removes the renditions of omitted from period, except for the lowest of each of its ladders.
+func (s *Stream) omitRenditions(period *etree.Element, omitted []gate.Track) {
+	renditions, _ := s.readPeriod(period)
+	for index, element := range period.FindElements("AdaptationSet/Representation") {
+		rendition := renditions[index]
+		isLower := func(other Rendition) bool {
+			return other.ladderKey == rendition.ladderKey && other.BandwidthKbps < rendition.BandwidthKbps
+		}
+		isOmitted := slices.ContainsFunc(omitted, func(track gate.Track) bool { return track.Segments == rendition.Track.Segments })
+		if set := element.Parent(); isOmitted && slices.ContainsFunc(renditions, isLower) {
+			set.RemoveChild(element)
+			if set.SelectElement("Representation") == nil {
+				period.RemoveChild(set)
+			}
+		}
+	}
+}
+
 // steerMPD replaces the MPD's own locations with one BaseURL and one Location for each pathway.
 func (s *Stream) steerMPD(steering Steering) []byte {
 	document, _ := parseMPD(s.text)
 	mpd := document.Root()
-	for _, element := range mpd.FindElements("Period/AdaptationSet/Representation") {
-		set := element.Parent()
-		rendition, _ := representation{element, set, set.Parent(), mpd}.buildRendition(s.Path)
-		if slices.ContainsFunc(steering.omitted, func(track gate.Track) bool { return track.Segments == rendition.Track.Segments }) {
-			set.RemoveChild(element)
-			if set.SelectElement("Representation") == nil {
-				set.Parent().RemoveChild(set)
-			}
-		}
+	for _, period := range mpd.SelectElements("Period") {
+		s.omitRenditions(period, steering.omitted)
 	}
 	base := "./"
 	if element := mpd.SelectElement("BaseURL"); element != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -42,6 +43,12 @@ type Publisher struct {
 	streamMapPath string
 	// mapped is the entry of the input as it was when the stream map was last written.
 	mapped gate.Stream
+	// previous is the value that mapped had before the input last gained a path.
+	previous gate.Stream
+	// floorLadder is the last ladder that had a rendition for the lowest rung.
+	floorLadder []gate.Track
+	// unchecked has the ladders of mapped in which the gate may not substitute, because their segments have not passed the check.
+	unchecked gate.Stream
 }
 
 // NewPublisher returns the publisher of inputPath. That and steering.Path are relative to rootDirectory.
@@ -98,64 +105,99 @@ func (p *Publisher) PublishAll(streamMapPath string) (*Stream, gate.Stream, erro
 		return nil, entry, err
 	}
 	p.Steering.published = slices.Concat(entry.Ladders...)
-	p.streamMapPath, p.mapped = streamMapPath, entry
+	p.streamMapPath, p.mapped, p.floorLadder = streamMapPath, entry, entry.Ladders[0]
 	return stream, entry, p.writeManifest(stream)
 }
 
 // RefreshManifest writes the steered manifest from the current input. After an error, the previous one stays in place.
-// warning names a rendition whose bandwidth has outgrown its rung, or says why the stream map lacks a new period.
+// warning has a line for each rendition whose bandwidth has outgrown its rung, and for each problem of a new period.
 func (p *Publisher) RefreshManifest() (warning string, err error) {
 	stream, err := Read(os.DirFS(p.rootDirectory), p.inputPath)
 	if err != nil {
 		return "", err
 	}
+	var problems []error
 	for _, ladder := range stream.Ladders {
 		for _, track := range assignCeilings(ladder, p.Channel) {
 			if kbps := p.Steering.findPublished(track).Kbps; track.Kbps > kbps {
-				warning = fmt.Sprintf("%s keeps the rung %d, which no longer pays for its declared bandwidth; correct the channel in the deployment file",
-					track.Segments, kbps)
+				problems = append(problems, fmt.Errorf("%s keeps the rung %d, which no longer pays for its declared bandwidth; correct the channel in the deployment file",
+					track.Segments, kbps))
 			}
 		}
 	}
-	if err := p.refreshStreamMap(stream); err != nil {
-		// A period can be announced before it has segments, and the present one must play on meanwhile.
-		warning = "The stream map lacks the MPD's new paths: " + err.Error()
+	// The other periods must play on, so no problem stops the publication.
+	if problem := errors.Join(append(problems, stream.checkFloors(p.Channel), p.refreshStreamMap(stream))...); problem != nil {
+		warning = problem.Error()
 	}
 	return warning, p.writeManifest(stream)
 }
 
-// refreshStreamMap rewrites the stream's tracks in the stream map if an MPD has new paths. The tracks of the previous
-// rewrite stay, because players may still request a period that has just been removed.
+// refreshStreamMap rewrites the stream's tracks in the stream map if an MPD has new paths or unchecked segments. The tracks
+// from before the last new path stay, because players may still request a period that has just been removed.
 func (p *Publisher) refreshStreamMap(stream *Stream) error {
 	isNew := func(rendition Rendition) bool { return !hasTrack(p.mapped, rendition.Track) }
-	if p.streamMapPath == "" || stream.IsHLS || !slices.ContainsFunc(slices.Concat(slices.Concat(stream.Ladders...), stream.Others), isNew) {
+	hasNewPaths := slices.ContainsFunc(slices.Concat(slices.Concat(stream.Ladders...), stream.Others), isNew)
+	if p.streamMapPath == "" || stream.IsHLS || !hasNewPaths && len(p.unchecked.Ladders) == 0 {
 		return nil
 	}
-	entry, err := stream.BuildMapEntry(p.Steering, p.Channel)
-	if err != nil {
-		return err
+	if hasNewPaths {
+		p.previous = p.mapped
 	}
+	entry := stream.buildUncheckedEntry(p.Steering, p.Channel)
 	for _, ladder := range entry.Ladders {
 		for rung, track := range ladder {
 			ladder[rung].Kbps = p.Steering.findPublished(track).Kbps
 		}
+		slices.SortStableFunc(ladder, func(a, b gate.Track) int { return cmp.Compare(a.Kbps, b.Kbps) })
 	}
-	merged := entry
-	for _, ladder := range p.mapped.Ladders {
-		if slices.ContainsFunc(ladder, func(track gate.Track) bool { return !hasTrack(entry, track) }) {
-			merged.Ladders = append(merged.Ladders, ladder)
-		}
-	}
-	for _, track := range p.mapped.Others {
-		if !hasTrack(entry, track) {
-			merged.Others = append(merged.Others, track)
-		}
-	}
+	unchecked, checkErr := p.splitUncheckedLadders(stream, &entry)
+	merged := p.mergePreviousTracks(entry)
 	if err := WriteStreamMap(p.streamMapPath, merged); err != nil {
-		return err
+		return fmt.Errorf("the stream map lacks the MPD's new paths: %w", err)
 	}
-	p.mapped, p.Steering.published = entry, slices.Concat(merged.Ladders...)
-	return nil
+	p.mapped, p.unchecked, p.floorLadder, p.Steering.published = entry, unchecked, merged.Ladders[0], slices.Concat(merged.Ladders...)
+	return checkErr
+}
+
+// splitUncheckedLadders gives each rendition of entry a ladder of its own, so that the gate serves it as requested, if
+// its ladder is to be substituted and has not passed CheckSegments. A period can be announced before it has segments.
+func (p *Publisher) splitUncheckedLadders(stream *Stream, entry *gate.Stream) (unchecked gate.Stream, err error) {
+	needsCheck := func(track gate.Track) bool { return !hasTrack(p.mapped, track) || hasTrack(p.unchecked, track) }
+	var ladders [][]gate.Track
+	for index, ladder := range entry.Ladders {
+		chunkLength := len(ladder)
+		if entry.Substitute && slices.ContainsFunc(ladder, needsCheck) {
+			single := Stream{root: stream.root, Ladders: stream.Ladders[index : index+1]}
+			if _, checkErr := single.CheckSegments(); checkErr != nil {
+				err = errors.Join(err, fmt.Errorf("the gate does not substitute in the period of %s: %w", ladder[0].Segments, checkErr))
+				unchecked.Ladders = append(unchecked.Ladders, ladder)
+				chunkLength = 1
+			}
+		}
+		ladders = slices.AppendSeq(ladders, slices.Chunk(ladder, chunkLength))
+	}
+	entry.Ladders = ladders
+	return unchecked, err
+}
+
+// mergePreviousTracks returns entry with the tracks of p.previous that it lacks.
+func (p *Publisher) mergePreviousTracks(entry gate.Stream) gate.Stream {
+	if entry.Ladders[0][0].BandwidthKbps > int64(p.Channel.Renditions[0].BandwidthKbps) {
+		// A gate that no edge answers takes a session's rate from the first rendition.
+		entry.Ladders = slices.Concat([][]gate.Track{p.floorLadder}, entry.Ladders)
+	}
+	isMissing := func(track gate.Track) bool { return !hasTrack(entry, track) }
+	for _, ladder := range p.previous.Ladders {
+		if slices.ContainsFunc(ladder, isMissing) {
+			entry.Ladders = append(entry.Ladders, ladder)
+		}
+	}
+	for _, track := range p.previous.Others {
+		if isMissing(track) {
+			entry.Others = append(entry.Others, track)
+		}
+	}
+	return entry
 }
 
 // hasTrack reports whether entry has a track with the paths of track, which is from an MPD.

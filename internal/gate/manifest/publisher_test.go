@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/lab/require"
 )
 
@@ -126,9 +128,120 @@ func TestStreamMapGainsAValidPeriodAfterAnUnusableOne(t *testing.T) {
 	require.NoError(t, err)
 	content, err := os.ReadFile(mapPath)
 	require.NoError(t, err)
-	var violation error
-	if !strings.Contains(string(content), `"/second/*`) {
-		violation = fmt.Errorf("the stream map lacks /second/*, and the warning is %q", warning)
+	expectInOrder(t, content, `"/second/*`, `"/advertisement/*`)
+	expectInOrder(t, []byte(warning), "needs 1200 kbit/s")
+}
+
+// watchFixture publishes an MPD for a channel with the rungs 300, 1200 and 3000.
+type watchFixture struct {
+	*testing.T
+	publisher *Publisher
+	directory string
+}
+
+func newWatchFixture(t *testing.T, steering Steering, periods ...string) *watchFixture {
+	f := &watchFixture{T: t, directory: t.TempDir()}
+	f.writePeriods(periods...)
+	f.writeSegments(strings.Fields(strings.Join(periods, " "))...)
+	var err error
+	f.publisher, err = NewPublisher(f.directory, "in", newChannel(0, 300, 1200, 3000), steering)
+	require.NoError(t, err)
+	_, _, err = f.publisher.PublishAll(filepath.Join(f.directory, "streams.json"))
+	require.NoError(t, err)
+	return f
+}
+
+// writePeriods takes each period as a list of NAME:KBPS, one for each rendition.
+func (f *watchFixture) writePeriods(periods ...string) {
+	text := `<MPD type="dynamic">`
+	for _, period := range periods {
+		text += `<Period><AdaptationSet contentType="video"><SegmentTemplate media="$RepresentationID$-$Number$.m4s" duration="2"/>`
+		for rendition := range strings.FieldsSeq(period) {
+			name, kbps, _ := strings.Cut(rendition, ":")
+			text += fmt.Sprintf(`<Representation id="%s" bandwidth="%s000"/>`, name, kbps)
+		}
+		text += "</AdaptationSet></Period>"
 	}
-	require.ExpectedFailure(t, "unusable-period", violation)
+	require.NoError(f, os.WriteFile(filepath.Join(f.directory, "in"), []byte(text+"</MPD>"), 0o644))
+}
+
+// writeSegments writes a self-contained segment for each of renditions.
+func (f *watchFixture) writeSegments(renditions ...string) {
+	for _, rendition := range renditions {
+		name, _, _ := strings.Cut(rendition, ":")
+		require.NoError(f, os.WriteFile(filepath.Join(f.directory, name+"-1.m4s"), []byte("\x00\x00\x00\x08moov"), 0o644))
+	}
+}
+
+func (f *watchFixture) refreshPeriods(periods ...string) (warning string) {
+	f.writePeriods(periods...)
+	warning, err := f.publisher.RefreshManifest()
+	require.NoError(f, err)
+	return warning
+}
+
+func (f *watchFixture) readFile(name string) []byte {
+	content, err := os.ReadFile(filepath.Join(f.directory, name))
+	require.NoError(f, err)
+	return content
+}
+
+func (f *watchFixture) expectMappedLadders(expected string) {
+	f.Helper()
+	var streamMap gate.StreamMap
+	require.NoError(f, json.Unmarshal(f.readFile("streams.json"), &streamMap))
+	var ladders [][]string
+	for _, ladder := range streamMap.Streams[0].Ladders {
+		var names []string
+		for _, track := range ladder {
+			names = append(names, strings.TrimSuffix(track.Segments[1:], "-*.m4s"))
+		}
+		ladders = append(ladders, names)
+	}
+	if actual := fmt.Sprint(ladders); actual != expected {
+		f.Errorf("the stream map has the ladders %s, expected %s", actual, expected)
+	}
+}
+
+func TestPeriodIsSubstitutedOnlyOnceItsSegmentsAreChecked(t *testing.T) {
+	periods := []string{"a:300 b:1200", "c:300 d:1200"}
+	f := newWatchFixture(t, Steering{Path: "steered", Substitute: true}, periods[0])
+	expectInOrder(t, []byte(f.refreshPeriods(periods...)), "no file below the media root matches /c-*.m4s")
+	f.expectMappedLadders("[[a b] [c] [d]]")
+	f.writeSegments("c", "d")
+	require.NoError(t, os.Remove(filepath.Join(f.directory, "a-1.m4s")))
+	if warning := f.refreshPeriods(periods...); warning != "" {
+		t.Errorf("the warning is %q, expected none", warning)
+	}
+	f.expectMappedLadders("[[a b] [c d]]")
+}
+
+// A gate without an edge takes its floor from the first rendition of the stream map.
+func TestStreamMapStartsWithARenditionOfTheLowestRung(t *testing.T) {
+	f := newWatchFixture(t, Steering{Path: "steered"}, "a:300")
+	for _, period := range []string{"b:1200", "c:1200", "d:1200"} {
+		f.refreshPeriods(period)
+	}
+	f.expectMappedLadders("[[a] [d] [c]]")
+}
+
+func TestManifestOfARungIsLimitedInPeriodsThatShareRenditions(t *testing.T) {
+	f := newWatchFixture(t, Steering{Path: "steered-@KBPS@"}, "a:300 b:1200")
+	warning := f.refreshPeriods("a:300 b:1200", "a:300 b:1200 c:3000", "b:1200 c:3000")
+	f.expectMappedLadders("[[a b c]]")
+	for rung, expected := range []string{"aab", "ababb", "ababcbc"} {
+		actual := ""
+		content := f.readFile(fmt.Sprint("steered-", f.publisher.Channel.ComputeLimit(rung)))
+		for _, element := range strings.Split(string(content), `<Representation id="`)[1:] {
+			actual += element[:1]
+		}
+		if actual != expected {
+			t.Errorf("the manifest of rung %d has the renditions %s with the warning %q, expected %s", rung, actual, warning, expected)
+		}
+	}
+}
+
+func TestRefreshReturnsEveryWarning(t *testing.T) {
+	f := newWatchFixture(t, Steering{Path: "steered"}, "a:300 b:1200 c:3000")
+	expectInOrder(t, []byte(f.refreshPeriods("a:300 b:1300 c:3100", "d:1200")), "keeps the rung 1200", "keeps the rung 3000", "needs 1200 kbit/s")
 }

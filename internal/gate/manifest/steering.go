@@ -110,23 +110,10 @@ func (s Steering) findPublished(track gate.Track) gate.Track {
 
 // BuildMapEntry returns the stream's entry in the gate's stream map.
 func (s *Stream) BuildMapEntry(steering Steering, channel *topology.Channel) (gate.Stream, error) {
-	entry := gate.Stream{Channel: channel.Name, Manifest: strings.ReplaceAll(steering.Path, KbpsPlaceholder, "*"), PassiveManifest: s.Path, Substitute: steering.Substitute}
-	if s.IsHLS {
-		entry.HoldBackSeconds = s.SelectLatency(steering).Seconds()
+	entry := s.buildUncheckedEntry(steering, channel)
+	if err := s.checkFloors(channel); err != nil {
+		return entry, err
 	}
-	for _, ladder := range s.Ladders {
-		entry.Ladders = append(entry.Ladders, assignCeilings(ladder, channel))
-		if floorKbps := int64(channel.Renditions[0].BandwidthKbps); ladder[0].BandwidthKbps > floorKbps {
-			return entry, fmt.Errorf("%s: the lowest %s rendition needs %d kbit/s with its audio, but the lowest rung of channel %q pays for %d, "+
-				"so players would stall there; correct ladder_kbps, encoding.audio_kbps or encoding.peak_ratio in the deployment file",
-				s.Path, ladder[0].Codec, ladder[0].BandwidthKbps, channel.Name, floorKbps)
-		}
-	}
-	for _, rendition := range s.Others {
-		entry.Others = append(entry.Others, rendition.buildTrack(channel.Player.SegmentDuration))
-	}
-	entry.Keys = s.keys
-	entry.ManifestKbps = max(minManifestKbps, manifestRateFactor*s.ComputeReloadKbps(steering))
 	if err := checkDistinct(slices.Concat(slices.Concat(entry.Ladders...), entry.Others)); err != nil {
 		return entry, fmt.Errorf("%s: %w", s.Path, err)
 	}
@@ -136,6 +123,34 @@ func (s *Stream) BuildMapEntry(steering Steering, channel *topology.Channel) (ga
 		}
 	}
 	return entry, nil
+}
+
+func (s *Stream) buildUncheckedEntry(steering Steering, channel *topology.Channel) gate.Stream {
+	entry := gate.Stream{Channel: channel.Name, Manifest: strings.ReplaceAll(steering.Path, KbpsPlaceholder, "*"), PassiveManifest: s.Path, Substitute: steering.Substitute}
+	if s.IsHLS {
+		entry.HoldBackSeconds = s.SelectLatency(steering).Seconds()
+	}
+	for _, ladder := range s.Ladders {
+		entry.Ladders = append(entry.Ladders, assignCeilings(ladder, channel))
+	}
+	for _, rendition := range s.Others {
+		entry.Others = append(entry.Others, rendition.buildTrack(channel.Player.SegmentDuration))
+	}
+	entry.Keys = s.keys
+	entry.ManifestKbps = max(minManifestKbps, manifestRateFactor*s.ComputeReloadKbps(steering))
+	return entry
+}
+
+// checkFloors returns an error unless the lowest rung of channel pays for the lowest rendition of each ladder.
+func (s *Stream) checkFloors(channel *topology.Channel) error {
+	for _, ladder := range s.Ladders {
+		if floorKbps := int64(channel.Renditions[0].BandwidthKbps); ladder[0].BandwidthKbps > floorKbps {
+			return fmt.Errorf("%s: the lowest %s rendition needs %d kbit/s with its audio, but the lowest rung of channel %q pays for %d, "+
+				"so players would stall there; correct ladder_kbps, encoding.audio_kbps or encoding.peak_ratio in the deployment file",
+				s.Path, ladder[0].Codec, ladder[0].BandwidthKbps, channel.Name, floorKbps)
+		}
+	}
+	return nil
 }
 
 // assignCeilings gives each rendition the lowest rung of channel that pays for its bandwidth. One that no rung pays for
