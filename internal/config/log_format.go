@@ -23,6 +23,8 @@ type LogFormat struct {
 	Columns []string `yaml:"columns,omitempty,flow"`
 	// Separator is the character between two columns. Empty means a tab.
 	Separator string `yaml:"separator,omitempty"`
+	// EscapesQuotes states that the server escapes each quotation mark in a viewer's text, so that the others are its own.
+	EscapesQuotes bool `yaml:"escapes_quotes,omitempty"`
 }
 
 var builtInLogFormats = []LogFormat{
@@ -30,7 +32,7 @@ var builtInLogFormats = []LogFormat{
 		"time": "time", "token": "token", "cmcd": "cmcd", "pop": "pop", "status": "status", "bytes": "bytes", "kbps": "kbps", "refusal": "refusal",
 	}},
 	{
-		Name: "nginx", Separator: " ",
+		Name: "nginx", Separator: " ", EscapesQuotes: true,
 		Fields:  map[string]string{"time": "time_local", "url": "request", "status": "status", "bytes": "body_bytes_sent"},
 		Columns: []string{"remote_addr", "-", "remote_user", "time_local", "request", "status", "body_bytes_sent"},
 	},

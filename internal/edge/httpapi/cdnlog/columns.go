@@ -42,6 +42,89 @@ func (p *Parser) splitColumns(line []byte) error {
 	case bytes.IndexByte(line, '\r') >= 0:
 		return errors.New("the row has a carriage return; lines must end with a line feed")
 	}
+	if err := p.splitWithSurplusSeparators(line); err != nil {
+		return err
+	}
+	if !p.escapesQuotes && p.separator != '\t' && bytes.IndexByte(line, '"') >= 0 && p.hasUnescapedReading(line) {
+		return errors.New("the row has other columns if a viewer wrote its quotation marks; if the server escapes those, set escapes_quotes in the format")
+	}
+	return nil
+}
+
+// readingSet says which kinds of reading reach a position in a row.
+type readingSet uint8
+
+const (
+	// equalReading has had the values of Parser.values in all columns that no viewer controls.
+	equalReading readingSet = 1 << iota
+	differentReading
+)
+
+// hasUnescapedReading reports whether a server that escapes nothing can have written line with other values than p.values
+// in the columns that no viewer controls.
+func (p *Parser) hasUnescapedReading(line []byte) bool {
+	pieces := bytes.Split(line, []byte{p.separator})
+	// Each has, by the index of a piece, the readings in which a column starts there.
+	current, next := make([]readingSet, len(pieces)+1), make([]readingSet, len(pieces)+1)
+	current[0] = equalReading
+	for _, f := range p.columns {
+		if f == urlField || p.mayContainSeparator(f) {
+			p.skipViewerColumn(f, pieces, current, next)
+		} else {
+			offset := 0
+			for index, piece := range pieces {
+				// The limit keeps the search for a closing bracket short.
+				text := line[offset:min(len(line), offset+len(piece)+len(commonLogTimeLayout))]
+				if current[index] != 0 {
+					value, length := p.cutColumn(text, f, literalQuotes)
+					next[index+1+bytes.Count(text[:length], []byte{p.separator})] |= p.extendReadings(current[index], f, value)
+				}
+				offset += len(piece) + 1
+			}
+		}
+		current, next = next, current
+		clear(next)
+	}
+	return slices.Max(current) >= differentReading
+}
+
+// skipViewerColumn sets next to the readings after a column for f that starts where current has some. A URL starts with no
+// space, and with a quotation mark only if the server encloses it.
+func (p *Parser) skipViewerColumn(f field, pieces [][]byte, current, next []readingSet) {
+	var unquoted, quoted readingSet
+	for index, piece := range pieces {
+		if !p.mayContainSeparator(f) {
+			unquoted = 0
+		}
+		if f == urlField && bytes.HasPrefix(piece, []byte(`"`)) {
+			quoted |= current[index]
+		} else if f != urlField || current[index] != 0 && !bytes.HasPrefix(piece, []byte(" ")) && isPlausibleValue(f, piece) {
+			unquoted |= current[index]
+		}
+		next[index+1] = unquoted
+		if bytes.HasSuffix(piece, []byte(`"`)) {
+			next[index+1] |= quoted
+		}
+	}
+}
+
+// extendReadings returns what remains of readings if the server has written value for f.
+func (p *Parser) extendReadings(readings readingSet, f field, value []byte) readingSet {
+	if string(value) == "-" {
+		value = nil
+	}
+	switch {
+	case bytes.Equal(value, p.values[f]):
+		return readings
+	case len(value) == 0 && (f == timeField || f == statusField), bytes.IndexByte(value, '"') >= 0, !isPlausibleValue(f, value):
+		return 0
+	default:
+		return differentReading
+	}
+}
+
+// splitWithSurplusSeparators reads a row that has a separator inside a column, or columns after the last named one.
+func (p *Parser) splitWithSurplusSeparators(line []byte) error {
 	if index, offset := p.findCommonLogTime(line); index > 0 {
 		// The column before the time is the user name, which has the rest.
 		for column, value := range bytes.SplitN(line[:offset-1], []byte{p.separator}, index) {

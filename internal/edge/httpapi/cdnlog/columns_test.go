@@ -3,6 +3,7 @@ package cdnlog
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -66,6 +67,8 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 		"spaces, unnamed columns":    {newColumnFormat(" ", "user ts uri code size"), `%s 1799377000 "GET /s/token/%s" 200 5 "%s"`, hexadecimal, true},
 	} {
 		random := rand.New(rand.NewPCG(1, 2))
+		undeclaredParser := NewParser(test.format)
+		test.format.EscapesQuotes = test.escaper.Replace(`"`) != `"`
 		parser := NewParser(test.format)
 		for range 20_000 {
 			generate := func() string { return test.escaper.Replace(generateViewerText(random, test.format.Separator)) }
@@ -74,6 +77,10 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 			isDirective := parser.ReadDirective(line)
 			err := parser.ParseLine(line, &request)
 			isCorrect := err == nil && !isDirective && request.At == trueTime && request.ByteCount == trueByteCount && string(request.Token) == "token"
+			var undeclared Request
+			if undeclaredParser.ParseLine(line, &undeclared) == nil && (err != nil || !reflect.DeepEqual(undeclared, request)) {
+				t.Fatalf("%s: line %s gives %+v without escapes_quotes, and %+v with it", name, line, undeclared, request)
+			}
 			if !isCorrect && (err == nil || !test.isAmbiguous) {
 				t.Errorf("%s: line %s gives time %d, token %q, %d bytes and error %v", name, line, request.At, request.Token, request.ByteCount, err)
 				break
@@ -142,11 +149,49 @@ func TestViewerQuotesShiftNoColumnOfALogThatEscapesNoComma(t *testing.T) {
 	const agent, referer = `"`, `",/s/forged/a,2000000000,-`
 	var request Request
 	err := NewParser(newColumnFormat(",", "ts agent uri size referer")).ParseLine([]byte("1799377000,"+agent+",/s/token/a,5,"+referer), &request)
-	var violation error
-	if err == nil && request.ByteCount != trueByteCount {
-		violation = fmt.Errorf("a response of %d bytes counts as %d", trueByteCount, request.ByteCount)
+	if err == nil || !strings.Contains(err.Error(), "escapes_quotes") {
+		t.Errorf("a response of %d bytes counts as %d, with the error %v", trueByteCount, request.ByteCount, err)
 	}
-	require.ExpectedFailure(t, "unescaped-log-separator", violation)
+}
+
+func TestViewerQuotesShiftNoColumnOfALogThatEscapesNothing(t *testing.T) {
+	timestamp := "[" + trueTime.Time().Format(commonLogTimeLayout) + "]"
+	for _, test := range []struct{ separator, columns, layout string }{
+		{",", "ts agent uri code size referer", "1799377000,%s,/s/token/%s,200,5,%s"},
+		{",", "agent ts uri code size", "%s,1799377000,/s/token/%s,200,5,0.042,%s"},
+		{",", "ts uri agent cookie code size referer", "1799377000,/s/token/a,%s,%s,200,5,%s"},
+		{",", "agent ts uri code size referer", `"%s",1799377000,"/s/token/%s",200,5,"%s"`},
+		{" ", "ts agent uri code size referer", "1799377000 %s /s/token/%.0s 200 5 %s"},
+		{" ", "client - user ts uri code size", "192.0.2.7 - %s " + timestamp + ` "GET /s/token/%s HTTP/1.1" 200 5 "%s"`},
+	} {
+		random := rand.New(rand.NewPCG(1, 2))
+		parser := NewParser(newColumnFormat(test.separator, test.columns))
+		generate := func() string { return generateViewerText(random, test.separator) }
+		for range 100_000 {
+			line := parser.TrimLine(fmt.Appendf(nil, test.layout, generate(), generate(), generate()))
+			var request Request
+			if parser.ParseLine(line, &request) == nil && (request.At != trueTime || request.ByteCount != trueByteCount) {
+				t.Errorf("line %s gives time %d and %d bytes", line, request.At, request.ByteCount)
+				break
+			}
+		}
+	}
+}
+
+func TestOrdinaryQuotedRowsNeedNoDeclarationOfEscapes(t *testing.T) {
+	const agent = `"Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/120.0.0.0"`
+	timestamp := "[" + trueTime.Time().Format(commonLogTimeLayout) + "]"
+	for _, test := range []struct{ separator, columns, line string }{
+		{",", "ts uri agent referer code size", "1799377000,/s/token/a," + agent + ",-,200,5"},
+		{",", "ts agent uri code size duration", "1799377000," + agent + `,"/s/token/a?CMCD=bl=900,br=600",200,5,42`},
+		{",", "ts code size uri agent", `"1799377000","200","5","/s/token/a",` + agent},
+		{" ", "client - user ts uri code size", "192.0.2.7 - - " + timestamp + ` "GET /s/token/a HTTP/1.1" 200 5 "-" ` + agent + ` "-" 0.042`},
+	} {
+		var request Request
+		if err := NewParser(newColumnFormat(test.separator, test.columns)).ParseLine([]byte(test.line), &request); err != nil || request.ByteCount != trueByteCount {
+			t.Errorf("line %s gives %d bytes and error %v", test.line, request.ByteCount, err)
+		}
+	}
 }
 
 // A log that escapes no tab has the same row for a response of 5 bytes, if the viewer sends the host 1000 and puts the columns

@@ -54,6 +54,7 @@ type Parser struct {
 	// hasFixedColumns means that the format names the columns, so no line does.
 	hasFixedColumns bool
 	hasBytesField   bool
+	escapesQuotes   bool
 	members         []member
 	separator       byte
 	json            fastjson.Parser
@@ -72,6 +73,7 @@ func NewParser(format config.LogFormat) *Parser {
 	p.setColumns(format.Columns)
 	p.hasFixedColumns = len(format.Columns) > 0
 	p.hasBytesField = format.Fields["bytes"] != ""
+	p.escapesQuotes = format.EscapesQuotes
 	return p
 }
 
