@@ -81,7 +81,7 @@ func (v *viewer) loadManifest() error {
 		if tag.Name == "#EXT-X-CONTENT-STEERING" {
 			v.reloadURI = tag.GetValue("SERVER-URI")
 			v.pathway = tag.GetValue("PATHWAY-ID")
-		} else if strings.HasPrefix(tag.GetValue("CODECS"), v.codec) && bandwidth/1000 >= v.bandwidthKbps {
+		} else if tag.GetValue("PATHWAY-ID") != v.pathway && strings.HasPrefix(tag.GetValue("CODECS"), v.codec) && bandwidth/1000 >= v.bandwidthKbps {
 			v.bandwidthKbps = bandwidth / 1000
 			v.variantURLs[tag.GetValue("PATHWAY-ID")] = lines[index+1]
 		}

@@ -6,6 +6,9 @@
  * @property {Map<string, string>[]} alternatives Each maps pathway names to their URLs for one resource.
  */
 
+/** The first pathway of steer manifest --token-from-query. Its URLs are those of the pathway that has served the playlist. */
+const RELATIVE_PATHWAY = '.';
+
 /** The reply to a player's own steering request. It leaves the player on its pathway, and ends its polling. */
 export const LOCAL_STEERING_REPLY = {VERSION: 1, TTL: 86400};
 
@@ -77,7 +80,7 @@ function parsePlaylist(playlist) {
     } else if (line && !line.startsWith('#')) {
       const pathway = readAttribute(variantTag, 'PATHWAY-ID');
       const bandwidth = Number(readAttribute(variantTag, 'BANDWIDTH'));
-      if (pathway && bandwidth < (lowestBandwidths.get(pathway) ?? Infinity)) {
+      if (pathway && pathway !== RELATIVE_PATHWAY && bandwidth < (lowestBandwidths.get(pathway) ?? Infinity)) {
         lowestBandwidths.set(pathway, bandwidth);
         urls.set(pathway, line);
       }

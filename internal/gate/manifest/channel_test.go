@@ -55,7 +55,7 @@ func TestChannelOfTwoCodecsHasEveryRendition(t *testing.T) {
 		}
 	}
 	expectInOrder(t, manifests["/465"], "#EXTM3U\n#EXT-X-VERSION:11\n#EXT-X-DEFINE:QUERYPARAM=\"token\"\n",
-		`token={$token}&a=b",PATHWAY-ID="{$pathway}"`, "https://b.example/s/{$token}/ch1/v310.m3u8")
+		`token={$token}&a=b",PATHWAY-ID="."`, "\nch1/v310.m3u8\n", "https://b.example/s/{$token}/ch1/v310.m3u8")
 }
 
 func TestShortLastSegmentDoesNotLowerTheAudioBitrate(t *testing.T) {

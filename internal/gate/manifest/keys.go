@@ -53,9 +53,16 @@ func (s *Stream) recordKeys(playlistPath string, lines []string, isLive bool) {
 func (s *Stream) rebaseSessionTag(line, steeredPath string) string {
 	tag := hls.ParseTag(line)
 	uri := findPopURI(line)
-	directory, _ := filepath.Rel(path.Dir(steeredPath), path.Dir(s.Path))
-	if !slices.Contains(sessionTags, tag.Name) || uri == "" || directory == "." {
+	if !slices.Contains(sessionTags, tag.Name) || uri == "" {
 		return line
 	}
-	return tag.WithString("URI", filepath.ToSlash(directory)+"/"+uri).String()
+	return tag.WithString("URI", s.rebaseURI(uri, steeredPath)).String()
+}
+
+// rebaseURI returns a relative uri of the packager's multivariant playlist as the playlist at steeredPath must write it.
+func (s *Stream) rebaseURI(uri, steeredPath string) string {
+	if directory, _ := filepath.Rel(path.Dir(steeredPath), path.Dir(s.Path)); directory != "." {
+		return filepath.ToSlash(directory) + "/" + uri
+	}
+	return uri
 }

@@ -18,6 +18,9 @@ const (
 	variantTag = "#EXT-X-STREAM-INF"
 	mediaTag   = "#EXT-X-MEDIA"
 	iFrameTag  = "#EXT-X-I-FRAME-STREAM-INF"
+	// relativePathwayName names the pathway with relative URIs, which keep the PoP and the token of the playlist's own URL even
+	// in a player that replaces no variable. It is the default PATHWAY-ID of HLS.
+	relativePathwayName = "."
 )
 
 var renditionTags = []string{variantTag, mediaTag, iFrameTag, "#EXT-X-IMAGE-STREAM-INF"}
@@ -249,8 +252,13 @@ func (s *Stream) steerPlaylist(steering Steering) []byte {
 	for index, line := range header {
 		header[index] = s.rebaseSessionTag(line, steering.Path)
 	}
+	firstPathway := gate.PathwayPlaceholder
+	if steering.TokenFromQuery {
+		firstPathway = relativePathwayName
+		steering.Pathways = slices.Concat([]Pathway{{Name: relativePathwayName}}, steering.Pathways)
+	}
 	lines := append(slices.Clip(header), hls.Tag{Name: "#EXT-X-CONTENT-STEERING"}.
-		WithString("SERVER-URI", steering.ServerURL).WithString("PATHWAY-ID", gate.PathwayPlaceholder).String())
+		WithString("SERVER-URI", steering.ServerURL).WithString("PATHWAY-ID", firstPathway).String())
 	for _, pathway := range steering.Pathways {
 		for index, entry := range entries {
 			path, _ := resolvePath(s.Path, entry.uri)
@@ -269,11 +277,15 @@ func (s *Stream) steerPlaylist(steering Steering) []byte {
 				tag = tag.WithString("PATHWAY-ID", pathway.Name)
 			}
 			tag = tag.WithString(identifierName, cmp.Or(tag.GetValue(identifierName), "steer-"+strconv.Itoa(index)))
+			uri := pathway.buildURL(s.Path, entry.uri)
+			if pathway.Name == relativePathwayName {
+				uri = s.rebaseURI(entry.uri, steering.Path)
+			}
 			switch {
 			case tag.Name == variantTag:
-				lines = append(lines, tag.String(), pathway.buildURL(s.Path, entry.uri))
+				lines = append(lines, tag.String(), uri)
 			case entry.uri != "":
-				lines = append(lines, tag.WithString("URI", pathway.buildURL(s.Path, entry.uri)).String())
+				lines = append(lines, tag.WithString("URI", uri).String())
 			default:
 				lines = append(lines, tag.String())
 			}
@@ -285,16 +297,15 @@ func (s *Stream) steerPlaylist(steering Steering) []byte {
 	return []byte(strings.Join(lines, "\n") + "\n")
 }
 
-// defineQueryVariables replaces the placeholders in the lines of a playlist by variables, which need protocol version 11.
+// defineQueryVariables replaces the token's placeholder in the lines of a playlist by a variable, which needs protocol version 11.
 func defineQueryVariables(lines []string) []string {
 	version := 11.0
-	replacer := strings.NewReplacer(gate.TokenPlaceholder, "{$token}", gate.PathwayPlaceholder, "{$pathway}")
-	body := []string{`#EXT-X-DEFINE:QUERYPARAM="token"`, `#EXT-X-DEFINE:QUERYPARAM="pathway"`}
+	body := []string{`#EXT-X-DEFINE:QUERYPARAM="token"`}
 	for _, line := range lines[1:] {
 		if value, isVersion := strings.CutPrefix(line, "#EXT-X-VERSION:"); isVersion {
 			version = max(version, parseLeadingNumber(value))
 		} else {
-			body = append(body, replacer.Replace(line))
+			body = append(body, strings.ReplaceAll(line, gate.TokenPlaceholder, "{$token}"))
 		}
 	}
 	return append([]string{lines[0], fmt.Sprint("#EXT-X-VERSION:", version)}, body...)

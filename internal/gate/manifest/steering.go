@@ -39,7 +39,7 @@ type Steering struct {
 	Latency time.Duration
 	// Substitute becomes gate.Stream.Substitute.
 	Substitute bool
-	// TokenFromQuery makes the player of a playlist take the token and the first pathway from that playlist's URL.
+	// TokenFromQuery makes the player of a playlist take the token and the first PoP from that playlist's URL.
 	TokenFromQuery bool
 	// omitted has the tracks that the manifest does not list.
 	omitted []gate.Track

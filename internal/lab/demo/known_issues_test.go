@@ -3,7 +3,6 @@
 package demo
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,10 +10,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/gate/manifest"
 	"kiwara.example/steer/internal/lab/browser"
 	"kiwara.example/steer/internal/lab/require"
 )
@@ -105,22 +106,26 @@ func TestStockVideoJsExcludesEveryVariantOfAPathwayThatItHasLeft(t *testing.T) {
 	require.ExpectedFailure(t, "videojs-expired-exclusion", checkExclusion(0))
 }
 
-// queryPlaylist has the form of the output of steer manifest --token-from-query.
-const queryPlaylist = `#EXTM3U
-#EXT-X-VERSION:11
-#EXT-X-DEFINE:QUERYPARAM="token"
-#EXT-X-DEFINE:QUERYPARAM="pathway"
-#EXT-X-CONTENT-STEERING:SERVER-URI="/v1/steer?token={$token}",PATHWAY-ID="{$pathway}"
-#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS="avc1.42c01f",PATHWAY-ID="alpha"
-/alpha/s/{$token}/media.m3u8
-#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS="avc1.42c01f",PATHWAY-ID="bravo"
-/bravo/s/{$token}/media.m3u8
-`
+// buildQueryPlaylist returns the output of steer manifest --token-from-query for the pathways alpha and bravo.
+func buildQueryPlaylist(t *testing.T) []byte {
+	stream, err := manifest.Read(fstest.MapFS{
+		"in":         {Data: []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS=\"avc1.42c01f\"\nmedia.m3u8\n")},
+		"media.m3u8": {Data: []byte("#EXTM3U\n#EXTINF:2,\n1.ts\n#EXTINF:2,\n2.ts\n")},
+	}, "in")
+	require.NoError(t, err)
+	return stream.BuildManifest(manifest.Steering{
+		Path: "/stream.m3u8", ServerURL: "/v1/steer?token=@TOKEN@", TokenFromQuery: true,
+		Pathways: []manifest.Pathway{{Name: "alpha", BaseURL: "/alpha"}, {Name: "bravo", BaseURL: "/bravo"}},
+	})
+}
 
 func TestPlayersTakeTheTokenFromTheQuery(t *testing.T) {
 	t.Parallel()
 	chromium := startBrowser(t)
-	checkFirstRequest := func(library, statements string) error {
+	playlist := buildQueryPlaylist(t)
+	// checkFirstRequest compares expected with the first request for a file of that name.
+	checkFirstRequest := func(library, statements, expected string) error {
+		expectedPath, _, _ := strings.Cut(expected, "?")
 		paths := make(chan string, 1)
 		mux := http.NewServeMux()
 		mux.Handle("/node_modules/", http.FileServer(http.Dir(webDirectory)))
@@ -133,12 +138,12 @@ func TestPlayersTakeTheTokenFromTheQuery(t *testing.T) {
 		})
 		mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 			if strings.HasSuffix(request.URL.Path, "/stream.m3u8") {
-				_, _ = writer.Write([]byte(queryPlaylist))
+				_, _ = writer.Write(playlist)
 				return
 			}
-			if strings.HasSuffix(request.URL.Path, "/media.m3u8") {
+			if filepath.Base(request.URL.Path) == filepath.Base(expectedPath) {
 				select {
-				case paths <- request.URL.Path:
+				case paths <- request.RequestURI:
 				default:
 				}
 			}
@@ -150,18 +155,22 @@ func TestPlayersTakeTheTokenFromTheQuery(t *testing.T) {
 		require.NoError(t, err)
 		select {
 		case path := <-paths:
-			if expected := "/bravo/s/T/media.m3u8"; path != expected {
+			if !strings.HasPrefix(path+"&", expected+"&") {
 				return fmt.Errorf("%s requested %s, expected %s", library, path, expected)
 			}
 		case <-time.After(phaseTimeout):
-			t.Fatalf("%s requested no media playlist in %v", library, phaseTimeout)
+			t.Fatalf("%s requested no file like %s in %v", library, expected, phaseTimeout)
 		}
 		return nil
 	}
 	const shakaLibrary, createShaka = "shaka-player/dist/shaka-player.compiled.js", "shaka.polyfill.installAll(); const player = new shaka.Player(); await player.attach(video);"
-	require.NoError(t, checkFirstRequest("hls.js/dist/hls.min.js", "const hls = new Hls(); hls.attachMedia(video); hls.loadSource(url)"))
-	require.NoError(t, checkFirstRequest(shakaLibrary, createShaka+"steer.steerShaka(player, video); player.load(url)"))
-	require.ExpectedFailure(t, "token-from-query", errors.Join(
-		checkFirstRequest(shakaLibrary, createShaka+"player.load(url)"),
-		checkFirstRequest("video.js/dist/video.min.js", "videojs(video, {html5: {vhs: {overrideNative: true}}}).src({src: url, type: 'application/x-mpegURL'})")))
+	const hlsLibrary, startHls = "hls.js/dist/hls.min.js", "const hls = new Hls(); hls.attachMedia(video); hls.loadSource(url)"
+	const mediaURI, steeringURI = "/bravo/s/T/media.m3u8", "/v1/steer?token=T"
+	require.NoError(t, checkFirstRequest(hlsLibrary, startHls, mediaURI))
+	require.NoError(t, checkFirstRequest(hlsLibrary, startHls, steeringURI))
+	require.NoError(t, checkFirstRequest(shakaLibrary, createShaka+"steer.steerShaka(player, video); player.load(url)", mediaURI))
+	require.NoError(t, checkFirstRequest(shakaLibrary, createShaka+"player.load(url)", mediaURI))
+	require.NoError(t, checkFirstRequest("video.js/dist/video.min.js",
+		"videojs(video, {html5: {vhs: {overrideNative: true}}}).src({src: url, type: 'application/x-mpegURL'})", mediaURI))
+	require.ExpectedFailure(t, "token-from-query", checkFirstRequest(shakaLibrary, createShaka+"player.load(url)", steeringURI))
 }
