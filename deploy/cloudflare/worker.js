@@ -99,6 +99,7 @@ export class Session extends DurableObject {
       AcceptEncoding: request.headers.get('Client-Accept-Encoding'),
       EchoedBytes: ['Origin', 'Access-Control-Request-Headers'].map((name) => request.headers.get(name)).join('').length,
       Cookie: request.headers.get('Cookie'),
+      UserAgent: request.headers.get('User-Agent'),
     });
     this.pendingRequestCount++;
     const decision = await new Promise((resolve) => loadGate(this.env).serve(this, platform, gateRequest, resolve));

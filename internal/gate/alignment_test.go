@@ -37,7 +37,30 @@ func TestHoldBackIsAtLeastThreeTargetDurations(t *testing.T) {
 	}
 }
 
-// A listed segment must keep its URL, so a cut reaches a player behind the live edge only through its token bucket.
+func TestCutReachesChromiumBehindTheLiveEdgeOfASelfContainedStream(t *testing.T) {
+	const chromium = "Mozilla/5.0 Chrome/140.0.0.0 Safari/537.36"
+	runGate(t, false, func(f *fixture) {
+		target, _ := f.gate.Routes.findRoute("/live/master.m3u8", "")
+		target.stream.IsSelfContained = true
+		getKbps := func(number int, agent, span string) int64 {
+			return f.send(Request{Path: fmt.Sprintf("/live/1500/%d.m4s", number), UserAgent: agent, Range: span}).Kbps
+		}
+		f.publishPlaylists(1, 100)
+		f.expectEqual("bitrate before the cut", getKbps(49, chromium, ""), 1500)
+		f.pushCeiling(0)
+		f.expectEqual("bitrate after the cut", getKbps(50, chromium, ""), 300)
+		f.expectEqual("bitrate of its resumed download", getKbps(50, chromium, "bytes=100-"), 300)
+		f.expectEqual("bitrate of an earlier resumed download", getKbps(49, chromium, "bytes=100-"), 1500)
+		f.expectEqual("bitrate for another decoder", getKbps(51, "AppleCoreMedia/1.0.0", ""), 1500)
+		original := f.files["/live/300/media.m3u8"]
+		for name, replacement := range map[string]string{"another time": "SEQUENCE:2", "a key": "SEQUENCE:1\n#EXT-X-KEY:METHOD=AES-128,URI=\"key\""} {
+			f.files["/live/300/media.m3u8"] = strings.Replace(original, "SEQUENCE:1", replacement, 1)
+			f.expectEqual("bitrate if the substitute has "+name, getKbps(52, chromium, ""), 1500)
+		}
+	})
+}
+
+// A listed segment must keep its URL. Unless it is self-contained, a cut reaches a player behind the live edge only through its token bucket.
 func TestCutReachesAPlayerBehindTheLiveEdge(t *testing.T) {
 	runGate(t, false, func(f *fixture) {
 		f.get("/live/64/0.m4s")

@@ -68,7 +68,7 @@ type Request struct {
 	// Path is percent-decoded, and Query is not.
 	Path, Query string
 	// The values of the headers of these names. Those of a repeated header are joined by commas.
-	Range, Cookie, AcceptEncoding string
+	Range, Cookie, AcceptEncoding, UserAgent string
 	// HasIfRange means that the request has an If-Range header, even an empty one.
 	HasIfRange bool
 	// EchoedBytes is the size of the request's headers that the platform repeats in its response.

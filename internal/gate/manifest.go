@@ -229,9 +229,8 @@ func listSourceRungs(ceilingRung, requestedRung int) (rungs []int) {
 // without a new segment. The result is nil if the playlist cannot be aligned with requested, and has not lagged before.
 func (e *exchange) readLowerRendition(ctx context.Context, rung int, requested *hls.MediaPlaylist, stopTimeout time.Duration) *lowerRendition {
 	lower := &lowerRendition{path: e.route.ladder[rung].Playlist}
-	status, body := e.platform.ReadFile(ctx, e.buildURI(lower.path))
 	endSequence := int64(-1)
-	if playlist, err := hls.ParseMediaPlaylist(lower.path, body); status == statusOK && err == nil {
+	if playlist := e.readPlaylist(ctx, lower.path); playlist != nil {
 		endSequence, lower.hasStopped = playlist.GetEndSequence(), playlist.HasEnded()
 		if e.alignPlaylist(playlist, rung, requested) {
 			lower.playlist = playlist
@@ -248,6 +247,15 @@ func (e *exchange) readLowerRendition(ctx context.Context, rung int, requested *
 		lower.hasStopped = true
 	}
 	return lower
+}
+
+// readPlaylist returns nil if the media playlist at path is unreadable.
+func (e *exchange) readPlaylist(ctx context.Context, path string) *hls.MediaPlaylist {
+	status, body := e.platform.ReadFile(ctx, e.buildURI(path))
+	if playlist, err := hls.ParseMediaPlaylist(path, body); status == statusOK && err == nil {
+		return playlist
+	}
+	return nil
 }
 
 // alignPlaylist gives lower, the playlist of rung, the numbering of requested, and reports whether it could. Numbers that

@@ -23,7 +23,7 @@ const firstBurstTime = time.Second
 func (e *exchange) serveMedia(ctx context.Context) Response {
 	e.correctEstimates(ctx)
 	overheadBits := e.chargeOverhead(ctx, 0)
-	candidates := e.listCandidates()
+	candidates := e.listCandidates(ctx)
 	var paidBits int64
 	attemptCount := 0
 	for index := len(candidates) - 1; ; {
@@ -109,16 +109,45 @@ func (e *exchange) recordSubstitution(state *sessionState, rung int) {
 	state.Substitution = substitution{Path: e.path, Rung: rung, LacksStart: !e.isFromStart() && (!found || previous.LacksStart)}
 }
 
+// isSubstitutable reports whether another rendition may answer the request. Of the decoders that follow a change of codec
+// parameters within a track, only Chromium's has been tested, so any other needs Stream.Substitute.
 func (e *exchange) isSubstitutable() bool {
-	return e.route.stream.Substitute && e.route.ladder != nil && e.route.kind == kindSegment
+	isDecodable := e.route.stream.Substitute || e.route.stream.IsSelfContained && strings.Contains(e.request.UserAgent, "Chrome/")
+	return isDecodable && e.route.ladder != nil && e.route.kind == kindSegment
+}
+
+// selectRungForListedSegment returns the ceiling's rung if the requested segment was listed under a higher ceiling, and
+// the playlists confirm that its substitute has the same time. Otherwise it returns the requested rung.
+func (e *exchange) selectRungForListedSegment(ctx context.Context) int {
+	state := e.copyState()
+	if recent, found := state.findSubstitution(e.path); found && e.span != wholeFile {
+		return min(e.route.rung, recent.Rung)
+	}
+	rung := findRung(e.route.ladder, state.getCeilingKbps(time.Now()))
+	if rung >= e.route.rung || e.span != wholeFile || state.Grant.Flags&EnforcedByPlayer != 0 {
+		return e.route.rung
+	}
+	track := &e.route.ladder[rung]
+	requested, lower := e.readPlaylist(ctx, e.route.track.Playlist), e.readPlaylist(ctx, track.Playlist)
+	if requested == nil || lower == nil || !e.alignPlaylist(lower, rung, requested) {
+		return e.route.rung
+	}
+	sequence := requested.FindUnencryptedSegment(e.path)
+	if sequence < 0 || sequence != lower.FindUnencryptedSegment(fillPattern(track.Segments, e.numbers)) {
+		return e.route.rung
+	}
+	return rung
 }
 
 func (e *exchange) isFromStart() bool { return e.span.first == 0 }
 
 // listCandidates returns the tracks that may answer the request, lowest first.
-func (e *exchange) listCandidates() []*Track {
+func (e *exchange) listCandidates(ctx context.Context) []*Track {
 	if !e.isSubstitutable() {
 		return []*Track{e.route.track}
+	}
+	if !e.route.stream.Substitute {
+		return []*Track{&e.route.ladder[e.selectRungForListedSegment(ctx)]}
 	}
 	state := e.lockState()
 	defer e.unlockState()
@@ -151,6 +180,9 @@ func (e *exchange) listCandidates() []*Track {
 // awaitSubstitute returns the track to try after the segment of missing was not found attemptCount times. If its encoder is
 // too late, that is the next higher one, whose bytes the bucket still limits.
 func (e *exchange) awaitSubstitute(ctx context.Context, missing *Track, attemptCount int) *Track {
+	if !e.route.stream.Substitute {
+		return e.route.track
+	}
 	if attemptCount == 1 {
 		if status, _ := e.platform.GetSize(ctx, e.buildURI(e.path)); status != statusOK {
 			return e.route.track

@@ -35,6 +35,8 @@ type Stream struct {
 	// That applies a ceiling at the next request, to any player. It is off by default because it needs self-contained
 	// segments, and is untested on Apple devices and with DRM; see journal/gate.md.
 	Substitute bool `json:"substitute"`
+	// IsSelfContained marks an unencrypted HLS stream that would permit Substitute.
+	IsSelfContained bool `json:"self_contained,omitempty"`
 	// ManifestKbps is the highest rate of manifests that the gate asks an edge to pay for, unless they have grown since.
 	ManifestKbps int64 `json:"manifest_kbps"`
 	// HoldBackSeconds is the HOLD-BACK that the gate adds to media playlists without EXT-X-SERVER-CONTROL, or 0.

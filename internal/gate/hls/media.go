@@ -2,6 +2,7 @@ package hls
 
 import (
 	"fmt"
+	"net/url"
 	"path"
 	"slices"
 	"strconv"
@@ -116,6 +117,17 @@ func completeByteRange(value string, previousEnd int64) (line string, end int64,
 
 // GetEndSequence returns the media sequence number after the last of Segments.
 func (p *MediaPlaylist) GetEndSequence() int64 { return p.FirstSequence + int64(len(p.Segments)) }
+
+// FindUnencryptedSegment returns the media sequence number of the segment at segmentPath, or -1 if it is missing or has a key.
+func (p *MediaPlaylist) FindUnencryptedSegment(segmentPath string) int64 {
+	base := url.URL{Path: p.Path}
+	for index, segment := range slices.Backward(p.Segments) {
+		if target, err := base.Parse(segment.URI); err == nil && target.Path == segmentPath && len(segment.Keys) == 0 {
+			return p.FirstSequence + int64(index)
+		}
+	}
+	return -1
+}
 
 // HasEnded reports whether the playlist has EXT-X-ENDLIST.
 func (p *MediaPlaylist) HasEnded() bool { return slices.Contains(p.footer, "#EXT-X-ENDLIST") }

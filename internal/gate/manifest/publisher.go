@@ -99,6 +99,7 @@ func (p *Publisher) PublishAll(streamMapPath string) (*Stream, gate.Stream, erro
 		err = cmp.Or(stream.keyErr, stream.checkOtherPlaylists())
 	}
 	if err == nil && streamMapPath != "" {
+		entry.IsSelfContained = !entry.Substitute && stream.isSelfContained()
 		err = WriteStreamMap(streamMapPath, entry)
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"kiwara.example/steer/internal/gate"
@@ -244,4 +245,19 @@ func TestManifestOfARungIsLimitedInPeriodsThatShareRenditions(t *testing.T) {
 func TestRefreshReturnsEveryWarning(t *testing.T) {
 	f := newWatchFixture(t, Steering{Path: "steered"}, "a:300 b:1200 c:3000")
 	expectInOrder(t, []byte(f.refreshPeriods("a:300 b:1300 c:3100", "d:1200")), "keeps the rung 1200", "keeps the rung 3000", "needs 1200 kbit/s")
+}
+
+func TestStreamMapMarksOnlyASelfContainedStream(t *testing.T) {
+	for box, expected := range map[string]bool{"moov": true, "moof": false} {
+		root := newRoot("#EXTM3U\n" + formatVariants("", "low.m3u8"))
+		root["ch1/20300601/low_9.m4s"] = &fstest.MapFile{Data: []byte("\x00\x00\x00\x08" + box)}
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, root))
+		publisher, err := NewPublisher(directory, "ch1/in", newChannel(0, 300), Steering{Path: "ch1/steered"})
+		require.NoError(t, err)
+		_, entry, err := publisher.PublishAll(filepath.Join(directory, "streams.json"))
+		if err != nil || entry.IsSelfContained != expected {
+			t.Errorf("with the box %s, IsSelfContained is %t with the error %v", box, entry.IsSelfContained, err)
+		}
+	}
 }

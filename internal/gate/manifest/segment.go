@@ -63,6 +63,19 @@ func (s *Stream) CheckSegments() (hasParameterSets bool, err error) {
 	return hasParameterSets, nil
 }
 
+// isSelfContained returns gate.Stream.IsSelfContained.
+func (s *Stream) isSelfContained() bool {
+	for _, ladder := range s.Ladders {
+		for _, rendition := range ladder {
+			if rendition.keyID != "" || strings.Count(rendition.Track.Segments, gate.Wildcard) != strings.Count(ladder[0].Track.Segments, gate.Wildcard) {
+				return false
+			}
+		}
+	}
+	_, err := s.CheckSegments()
+	return s.IsHLS && err == nil
+}
+
 // checkSharedNumbers returns an error unless two playlists list a segment with the same values of their patterns' wildcards,
 // by which the gate finds a substitute.
 func checkSharedNumbers(first, second Rendition) error {

@@ -145,6 +145,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	gateRequest := gate.Request{
 		Path: request.URL.Path, Query: request.URL.RawQuery, Range: joinValues("Range"), HasIfRange: request.Header["If-Range"] != nil,
 		AcceptEncoding: joinValues("Accept-Encoding"), EchoedBytes: len(joinValues("Origin")) + len(joinValues("Access-Control-Request-Headers")),
+		UserAgent: request.UserAgent(),
 	}
 	response, holdURI := s.held.decide(request, func(ctx context.Context, onHold func()) gate.Response {
 		current := s.sessions.findOrCreate(gate.FindSessionName(gateRequest.Path))
