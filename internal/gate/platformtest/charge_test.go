@@ -129,6 +129,17 @@ func TestNginxSendsAtMostTheChargedBytesAndLogsThem(t *testing.T) {
 	}
 }
 
+// net/http removes the tabs around a header's value, and nginx does not.
+func TestNginxRefusesATabInAHeaderThatDeterminesTheCharge(t *testing.T) {
+	t.Parallel()
+	v := startNginx(t, "").newViewer(t)
+	for _, line := range []string{"Range:\tbytes=0-0", "Range: bytes=0-0\t", "Origin: a\t\t", "Access-Control-Request-Headers:\t\ta"} {
+		if response := v.sendRaw(segmentURI, line); !bytes.HasPrefix(response, []byte("HTTP/1.1 400")) {
+			t.Errorf("%q got %.12q and %d bytes, expected 400", line, response, len(response))
+		}
+	}
+}
+
 // readCharges returns, by token, what each session's bucket lacks to its capacity.
 func readCharges(t *testing.T, statePath string) map[string]int {
 	content, err := os.ReadFile(statePath)
