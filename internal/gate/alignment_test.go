@@ -1,11 +1,15 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/gate/hls"
 	"kiwara.example/steer/internal/lab/require"
 )
 
@@ -137,4 +141,77 @@ func TestPlaylistKeepsItsNumbersAroundAnInsertWithEarlierDates(t *testing.T) {
 			})
 		}
 	}
+}
+
+// publishDatedPlaylist lists one segment for each of startSeconds.
+func (f *fixture) publishDatedPlaylist(kbps, firstSequence int, isDated bool, startSeconds []int) {
+	text := fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:%d\n", firstSequence)
+	for index, second := range startSeconds {
+		if isDated && (index == 0 || second != startSeconds[index-1]+2) {
+			text += "#EXT-X-PROGRAM-DATE-TIME:" + time.Unix(int64(second), 0).UTC().Format(time.RFC3339) + "\n"
+		}
+		text += fmt.Sprintf("#EXTINF:2,\n%d.m4s\n", second)
+	}
+	f.files[fmt.Sprintf("/live/%d/media.m3u8", kbps)] = text
+}
+
+func TestPlaylistOutlivesTheFaultsOfALowerEncoder(t *testing.T) {
+	const stopStep, switchStep = 20, 18
+	for name, test := range map[string]struct {
+		isDated, isRenumbered                bool
+		windowLength, restartStep, topOffset int
+	}{
+		"restart from 0":                  {false, true, 10, 23, 0},
+		"restart from 0 in a long window": {false, true, 100, 21, 0},
+		"restart from 0 with dates":       {true, true, 10, 23, 0},
+		"restart with the next number":    {true, false, 10, 23, 0},
+		"restart after a window":          {true, false, 10, 35, 0},
+		"stop with different numbers":     {true, false, 30, 1000, 10},
+	} {
+		runGate(t, false, func(f *fixture) {
+			f.ceilingRung = 0
+			startSeconds := map[int][]int{}
+			listedURIs := map[string]string{}
+			for step := range 80 {
+				time.Sleep(2 * time.Second)
+				if step == test.restartStep && test.isRenumbered {
+					startSeconds[300] = nil
+				}
+				for kbps, offset := range map[int]int{300: 0, 700: 0, 1500: test.topOffset} {
+					if kbps != 300 || step < stopStep || step >= test.restartStep {
+						startSeconds[kbps] = append(startSeconds[kbps], 2*step)
+					}
+					first := max(0, len(startSeconds[kbps])-test.windowLength)
+					f.publishDatedPlaylist(kbps, first+offset, test.isDated, startSeconds[kbps][first:])
+				}
+				path := "/live/1500/media.m3u8"
+				if step >= switchStep && test.topOffset != 0 {
+					path = "/live/700/media.m3u8"
+				}
+				playlist, err := hls.ParseMediaPlaylist(path, f.get("%s", path).Body)
+				require.NoError(f.t, err)
+				lastSecond := -100
+				for index, segment := range playlist.Segments {
+					key := fmt.Sprint(path, playlist.FirstSequence+int64(index))
+					second, _ := strconv.Atoi(strings.TrimSuffix(filepath.Base(segment.URI), ".m4s"))
+					if listedURIs[key] = cmp.Or(listedURIs[key], segment.URI); listedURIs[key] != segment.URI || index > 0 && second != lastSecond+2 {
+						f.t.Fatalf("%s, step %d: %s follows second %d, and was first listed as %s", name, step, segment.URI, lastSecond, listedURIs[key])
+					}
+					lastSecond = second
+				}
+				if lastSecond < 2*(step-3) {
+					f.t.Fatalf("%s, step %d: the playlist ends at second %d", name, step, lastSecond)
+				}
+			}
+		})
+	}
+}
+
+func TestRewrittenPlaylistKeepsItsOnlyDate(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.ceilingRung = 0
+		f.publishDatedPlaylist(300, 0, true, []int{0, 2, 4})
+		f.publishDatedPlaylist(1500, 1, true, []int{2, 4, 6})
+		f.expectEqual("date count", strings.Count(f.get("/live/1500/media.m3u8").Body, "DATE-TIME:1970-01-01T00:00:02Z"), 1)
+	})
 }

@@ -13,20 +13,29 @@ import (
 
 const serverControlTag = "#EXT-X-SERVER-CONTROL:"
 
-// listing records the ceiling under which a session's HLS segments were first listed. A listed segment keeps its URL,
+// listing records the ceiling under which the segments of one playlist were first listed to a session. A listed segment keeps its URL,
 // because hls.js stops if it changes.
 type listing struct {
 	// Switches are in ascending order. The first also applies to all earlier segments.
 	Switches []ceilingSwitch
 	// NextSequence is the media sequence number of the first segment that no playlist has listed.
 	NextSequence int64
-	// EqualNumbering has the pairs of a requested and a lower rung whose playlists have had equal numbers.
-	EqualNumbering [][2]int
+	// Sources is keyed by the path of each lower playlist that has been aligned with the requested one.
+	Sources map[string]playlistSource `json:",omitempty"`
 	// Lags is keyed by the path of each playlist that was unreadable or behind the requested one when it was last read.
 	Lags map[string]playlistLag `json:",omitempty"`
 	Gaps []playlistGap          `json:",omitempty"`
 	// EndSequenceByPath has the sequence number after the last segment that was listed from each lower playlist.
 	EndSequenceByPath map[string]int64 `json:",omitempty"`
+}
+
+// playlistSource has the first alignment of a lower playlist. Another would change the URLs of listed segments.
+type playlistSource struct {
+	hls.Alignment
+	// EndSequence is the highest that the playlist has had, in its own numbering.
+	EndSequence int64
+	// IsRenumbered means that its encoder has since restarted the numbering.
+	IsRenumbered bool
 }
 
 // playlistLag has the time since which a playlist has ended at EndSequence, in its own numbering.
@@ -51,6 +60,17 @@ type lowerRendition struct {
 }
 
 type ceilingSwitch struct{ FirstSequence, CeilingKbps int64 }
+
+// openListing returns the listing of the playlist at path.
+func (s *sessionState) openListing(path string) *listing {
+	if s.Listings == nil {
+		s.Listings = map[string]*listing{}
+	}
+	if s.Listings[path] == nil {
+		s.Listings[path] = &listing{}
+	}
+	return s.Listings[path]
+}
 
 // extend lists the new segments of playlist under ceilingKbps.
 func (l *listing) extend(playlist *hls.MediaPlaylist, ceilingKbps int64) {
@@ -155,8 +175,9 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 		// A module takes one rendition's playlist from several gates, which must all list the same URLs.
 		ceilingKbps = math.MaxInt32
 	}
-	state.Listing.extend(playlist, ceilingKbps)
-	switches := slices.Clone(state.Listing.Switches)
+	listed := state.openListing(e.route.track.Playlist)
+	listed.extend(playlist, ceilingKbps)
+	switches := slices.Clone(listed.Switches)
 	e.unlockState()
 
 	requested := *playlist
@@ -178,7 +199,7 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 				// Nothing says which segments are the same, so only the bucket limits the player.
 				return statusOK, body
 			}
-			isSkipped := e.lockState().Listing.skipSegment(renditions[rung], sequence)
+			isSkipped := e.lockState().openListing(e.route.track.Playlist).skipSegment(renditions[rung], sequence)
 			e.unlockState()
 			if !isSkipped {
 				source = renditions[rung]
@@ -198,7 +219,7 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 			break
 		}
 		if sequence >= lower.FirstSequence {
-			playlist.Segments[index] = lower.Segments[sequence-lower.FirstSequence]
+			playlist.Segments[index].ReplaceWith(lower.Segments[sequence-lower.FirstSequence])
 		}
 	}
 	if len(renditions) == 0 {
@@ -225,25 +246,27 @@ func listSourceRungs(ceilingRung, requestedRung int) (rungs []int) {
 	return rungs
 }
 
-// readLowerRendition reads the playlist of rung. That has stopped if it has ended, or has lagged requested for stopTimeout
-// without a new segment. The result is nil if the playlist cannot be aligned with requested, and has not lagged before.
+// readLowerRendition reads the playlist of rung. That has stopped if it has ended, has lost its alignment, or has lagged requested
+// for stopTimeout without a new segment in its window. The result is nil if the playlist has never been aligned with requested.
 func (e *exchange) readLowerRendition(ctx context.Context, rung int, requested *hls.MediaPlaylist, stopTimeout time.Duration) *lowerRendition {
 	lower := &lowerRendition{path: e.route.ladder[rung].Playlist}
+	playlist := e.readPlaylist(ctx, lower.path)
+	listed := e.lockState().openListing(e.route.track.Playlist)
+	defer e.unlockState()
 	endSequence := int64(-1)
-	if playlist := e.readPlaylist(ctx, lower.path); playlist != nil {
-		endSequence, lower.hasStopped = playlist.GetEndSequence(), playlist.HasEnded()
-		if e.alignPlaylist(playlist, rung, requested) {
-			lower.playlist = playlist
+	if playlist != nil {
+		isAligned := listed.alignPlaylist(playlist, requested)
+		if _, wasAligned := listed.Sources[lower.path]; !wasAligned {
+			return nil
+		}
+		lower.playlist, lower.hasStopped = playlist, playlist.HasEnded() || !isAligned
+		if playlist.GetEndSequence() > requested.FirstSequence {
+			endSequence = playlist.GetEndSequence()
 		}
 	}
-	listed := &e.lockState().Listing
-	defer e.unlockState()
-	switch lag, hasLagged := listed.Lags[lower.path]; {
-	case lower.playlist == nil && endSequence >= 0 && (!hasLagged || lag.EndSequence != endSequence):
-		return nil
-	case lower.playlist != nil && lower.playlist.GetEndSequence() >= requested.GetEndSequence():
+	if endSequence >= requested.GetEndSequence() {
 		delete(listed.Lags, lower.path)
-	case listed.recordLag(lower.path, endSequence) >= stopTimeout:
+	} else if listed.recordLag(lower.path, endSequence) >= stopTimeout {
 		lower.hasStopped = true
 	}
 	return lower
@@ -258,17 +281,30 @@ func (e *exchange) readPlaylist(ctx context.Context, path string) *hls.MediaPlay
 	return nil
 }
 
-// alignPlaylist gives lower, the playlist of rung, the numbering of requested, and reports whether it could. Numbers that
-// were equal once still are, however far an encoder lags.
-func (e *exchange) alignPlaylist(lower *hls.MediaPlaylist, rung int, requested *hls.MediaPlaylist) bool {
-	firstSequence := lower.FirstSequence
-	isAligned := lower.AlignWith(requested)
-	state := e.lockState()
-	defer e.unlockState()
-	pair := [2]int{e.route.rung, rung}
-	wasEqual := slices.Contains(state.Listing.EqualNumbering, pair)
-	if isAligned && !wasEqual && lower.FirstSequence == firstSequence {
-		state.Listing.EqualNumbering = append(state.Listing.EqualNumbering, pair)
+// alignPlaylist gives lower the numbering of requested, and reports whether its new segments can be used. After a restart of
+// one encoder they cannot, since their timestamps may differ too. lower then keeps only the segments that were listed from it.
+func (l *listing) alignPlaylist(lower, requested *hls.MediaPlaylist) bool {
+	source, found := l.Sources[lower.Path]
+	if !found {
+		if source.Alignment, found = lower.FindAlignment(requested); !found {
+			return false
+		}
 	}
-	return isAligned || wasEqual
+	source.IsRenumbered = source.IsRenumbered || len(lower.Segments) > 0 && lower.GetEndSequence()+int64(len(lower.Segments)) < source.EndSequence
+	source.EndSequence = max(source.EndSequence, lower.GetEndSequence())
+	if l.Sources == nil {
+		l.Sources = map[string]playlistSource{}
+	}
+	l.Sources[lower.Path] = source
+	lower.AlignWith(requested, source.Offset)
+	if !source.IsRenumbered && (!source.IsDated || !lower.HasOtherDates(requested)) {
+		return true
+	}
+	listedEnd := l.EndSequenceByPath[lower.Path]
+	if source.IsRenumbered || listedEnd <= lower.FirstSequence {
+		*lower = *requested
+		lower.FirstSequence = listedEnd
+	}
+	lower.Truncate(int(min(listedEnd, lower.GetEndSequence()) - lower.FirstSequence))
+	return false
 }

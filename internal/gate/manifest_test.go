@@ -49,7 +49,7 @@ func TestPlaylistListsOnlyNewSegmentsUnderANewCeiling(t *testing.T) {
 		f.expectEqual("playlist after a raise", f.listURIs(), "[init.mp4 3.m4s ../300/init.mp4 ../300/4.m4s init.mp4 5.m4s]")
 		f.publishPlaylists(100, 101)
 		f.listURIs()
-		f.expectEqual("remembered switches", len(f.session.state.Listing.Switches), 1)
+		f.expectEqual("remembered switches", len(f.session.state.Listings["/live/1500/media.m3u8"].Switches), 1)
 		f.pushCeiling(1)
 		f.publishPlaylists(0, 0)
 		f.expectEqual("playlist after the packager restarted", f.listURIs(), "[../700/init.mp4 ../700/0.m4s]")
@@ -87,7 +87,7 @@ func TestPlaylistContinuesWithAnotherRenditionAfterAnEncoderStops(t *testing.T) 
 			f.expectEqual("playlist after the encoder resumed", strings.Join(f.listURIs(), " "), fmt.Sprintf("%s ../%d/init.mp4 ../%[2]d/4.m4s", expected, stoppedKbps))
 			f.publishPlaylists(100, 101)
 			f.listURIs()
-			f.expectEqual("remembered gaps and lags", len(f.session.state.Listing.Gaps)+len(f.session.state.Listing.Lags), 0)
+			f.expectEqual("remembered gaps and lags", len(f.session.state.Listings["/live/1500/media.m3u8"].Gaps)+len(f.session.state.Listings["/live/1500/media.m3u8"].Lags), 0)
 		})
 	}
 }

@@ -129,11 +129,13 @@ func (e *exchange) selectRungForListedSegment(ctx context.Context) int {
 	}
 	track := &e.route.ladder[rung]
 	requested, lower := e.readPlaylist(ctx, e.route.track.Playlist), e.readPlaylist(ctx, track.Playlist)
-	if requested == nil || lower == nil || !e.alignPlaylist(lower, rung, requested) {
+	if requested == nil || lower == nil {
 		return e.route.rung
 	}
+	isAligned := e.lockState().openListing(requested.Path).alignPlaylist(lower, requested)
+	e.unlockState()
 	sequence := requested.FindUnencryptedSegment(e.path)
-	if sequence < 0 || sequence != lower.FindUnencryptedSegment(fillPattern(track.Segments, e.numbers)) {
+	if !isAligned || sequence < 0 || sequence != lower.FindUnencryptedSegment(fillPattern(track.Segments, e.numbers)) {
 		return e.route.rung
 	}
 	return rung
@@ -200,7 +202,7 @@ func (e *exchange) formatCMSD() string {
 	state := e.lockState()
 	defer e.unlockState()
 	ladder := e.route.ladder
-	if ladder == nil || !e.route.isMedia() || e.route.stream.Substitute || len(state.Listing.Switches) > 0 {
+	if ladder == nil || !e.route.isMedia() || e.route.stream.Substitute || len(state.Listings) > 0 {
 		return ""
 	}
 	return fmt.Sprintf(`"steer";mb=%d`, state.selectAdvisedTrack(time.Now(), ladder).BandwidthKbps)

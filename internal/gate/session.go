@@ -73,7 +73,8 @@ type sessionState struct {
 	// Substitution is the latest one. EarlierSubstitutions are of other paths, oldest first.
 	Substitution         substitution
 	EarlierSubstitutions []substitution
-	Listing              listing
+	// Listings is keyed by the path of the requested playlist, since each may have its own numbering.
+	Listings map[string]*listing `json:",omitempty"`
 }
 
 // MarshalJSON implements json.Marshaler.

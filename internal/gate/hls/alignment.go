@@ -55,37 +55,78 @@ func (p *MediaPlaylist) listDatedSegments() (dated []datedSegment) {
 	return dated
 }
 
-// findOffset returns what must be added to the media sequence number of a segment of p to get that of the same instant in other.
-// If dates repeat, that is the offset under which most segments match.
-func (p *MediaPlaylist) findOffset(other *MediaPlaylist) (offset int64, found bool) {
+// Alignment relates the numbering of a playlist to that of another rendition's. RFC 8216 permits different numbers.
+type Alignment struct {
+	// Offset is added to the media sequence number of a segment to get that of the same instant in the other playlist.
+	Offset int64
+	// IsDated means that Offset follows from dates.
+	IsDated bool
+}
+
+// matchDates counts, by offset, the segments of p that have the time of one of other. newestOffsets are those of the last such segment.
+func (p *MediaPlaylist) matchDates(other *MediaPlaylist) (matchCounts map[int64]int, newestOffsets []int64) {
 	others := other.listDatedSegments()
 	slices.SortStableFunc(others, func(a, b datedSegment) int { return cmp.Compare(a.start, b.start) })
-	matchCounts := map[int64]int{}
+	matchCounts = map[int64]int{}
 	for _, segment := range p.listDatedSegments() {
-		middle := (segment.start + segment.end) / 2
-		end := sort.Search(len(others), func(index int) bool { return others[index].start > middle })
+		middle, tolerance := (segment.start+segment.end)/2, (segment.end-segment.start)/4
+		end := sort.Search(len(others), func(index int) bool { return others[index].start > middle+tolerance })
+		var offsets []int64
 		for _, match := range others[max(0, end-maxDateRepeatCount):end] {
 			if match.contains(middle) {
 				matchCounts[match.sequence-segment.sequence]++
 			}
+			if match.end > middle-tolerance {
+				offsets = append(offsets, match.sequence-segment.sequence)
+			}
+		}
+		if offsets != nil {
+			newestOffsets = offsets
 		}
 	}
-	if len(matchCounts) > 0 {
-		return slices.MaxFunc(slices.Collect(maps.Keys(matchCounts)), func(a, b int64) int {
+	return matchCounts, newestOffsets
+}
+
+// FindAlignment returns that of p with other, unless neither dates nor numbers relate the two. If dates repeat, it has the
+// offset under which most segments match.
+func (p *MediaPlaylist) FindAlignment(other *MediaPlaylist) (alignment Alignment, found bool) {
+	if matchCounts, _ := p.matchDates(other); len(matchCounts) > 0 {
+		return Alignment{IsDated: true, Offset: slices.MaxFunc(slices.Collect(maps.Keys(matchCounts)), func(a, b int64) int {
 			return cmp.Or(matchCounts[a]-matchCounts[b], cmp.Compare(max(b, -b), max(a, -a)), cmp.Compare(a, b))
-		}), true
+		})}, true
 	}
 	lag := p.GetEndSequence() - other.GetEndSequence()
 	overlaps := max(p.FirstSequence, other.FirstSequence) <= min(p.GetEndSequence(), other.GetEndSequence())
-	return 0, overlaps || max(lag, -lag) <= maxPublicationLag
+	return Alignment{}, overlaps || max(lag, -lag) <= maxPublicationLag
 }
 
-// AlignWith renumbers the segments of p so that each has the media sequence number of the same instant in other, a playlist
-// of another rendition. RFC 8216 permits different numbers. It reports false if neither dates nor numbers relate the two.
-func (p *MediaPlaylist) AlignWith(other *MediaPlaylist) bool {
-	offset, found := p.findOffset(other)
+// HasOtherDates reports whether the newest instant that p shares with other has another number there, although p is aligned with it.
+func (p *MediaPlaylist) HasOtherDates(other *MediaPlaylist) bool {
+	shared := *p
+	if count := other.GetEndSequence() - p.FirstSequence; count > 0 {
+		// A segment that other does not have yet may repeat an earlier date.
+		shared.Segments = p.Segments[:min(count, int64(len(p.Segments)))]
+	}
+	_, offsets := shared.matchDates(other)
+	return offsets != nil && !slices.Contains(offsets, 0)
+}
+
+// ReplaceWith replaces s by another rendition's segment. It keeps the dates that this lacks, which a packager may write only
+// for the first segment of a playlist.
+func (s *Segment) ReplaceWith(other Segment) {
+	dates := slices.DeleteFunc(slices.Clone(s.Tags), func(line string) bool {
+		name, _, _ := strings.Cut(line, ":")
+		return name != "#EXT-X-PROGRAM-DATE-TIME" && name != "#EXT-X-DATERANGE" ||
+			slices.ContainsFunc(other.Tags, func(tag string) bool { return strings.HasPrefix(tag, name) })
+	})
+	*s = other
+	s.Tags = slices.Concat(dates, other.Tags)
+}
+
+// AlignWith adds offset to the media sequence numbers of p, so that each is that of the same instant in other.
+func (p *MediaPlaylist) AlignWith(other *MediaPlaylist, offset int64) {
 	if offset == 0 {
-		return found
+		return
 	}
 	for index := range p.Segments {
 		keys := slices.Clone(p.Segments[index].Keys)
@@ -99,5 +140,4 @@ func (p *MediaPlaylist) AlignWith(other *MediaPlaylist) bool {
 	}
 	p.FirstSequence += offset
 	p.discontinuitySequence = other.discontinuitySequence
-	return true
 }
