@@ -363,6 +363,12 @@ components:
               bucket_kbps: {type: integer, description: The refill rate of the token bucket.}
               until_ms: {type: integer, description: "The end of the step, counted from the sending of the request."}
         X-BUCKET-MS: {type: integer, description: The capacity of the token bucket as a duration of its refill rate.}
+        X-OVERHEAD:
+          type: object
+          description: For a module player on a PoP without a gate. Its token bucket also pays for manifests, whose rate it reports as com.kiwara-oh.
+          properties:
+            kbps: {type: integer, description: "The rate to add to bucket_kbps on this pathway, or 0 to keep the previous one."}
+            until_ms: {type: integer, description: "The end of that rate, counted from the sending of the request."}
         X-ADMITTED: {type: boolean, description: False while a joining or resuming module player must wait.}
         X-FALLBACKS:
           type: array

@@ -40,11 +40,6 @@ export class Download {
     return ['init', 'video', 'audio'].includes(this.request.type);
   }
 
-  /** Whether the token bucket pays for the bytes. */
-  get isCharged() {
-    return Boolean(this.resource) && this.request.type !== 'manifest';
-  }
-
   /** Whether the attempt's rate is that of the path, and not that of an encoder or of a small file's round trips. */
   get measuresPath() {
     return this.request.type === 'video' && (!this.request.isEncoderPaced || Boolean(this.attempt?.isLate));

@@ -5,6 +5,8 @@ const INITIAL_CEILING_MS = 5000;
 
 /** A grant. Times are in ms and sizes in bits, so that size / time is kbit/s. */
 export class Grant {
+  /** Whether the bucket pays for manifests, because no gate charges them. */
+  isChargingManifests = false;
   /** The bitrate of the lowest variant. The bucket refills at least this fast, so that playback can go on. */
   #lowestKbps = 0;
   /** @type {{kbps: number, bucketKbps: number, until: number}[]} The remaining steps. The last one never ends. */
@@ -13,6 +15,8 @@ export class Grant {
   #depthMs = 0;
   #levelBits = Infinity;
   #updatedAt;
+  /** The rate that an edge has paid for manifests. It adds to the refill rate, and not to the capacity. */
+  #overhead = {kbps: 0, until: 0};
 
   /**
    * @param {number} now
@@ -70,9 +74,26 @@ export class Grant {
     this.advance(now);
   }
 
+  /**
+   * Takes the X-OVERHEAD of a directive. One without a rate leaves the previous rate in force.
+   * @param {number} sentAt The time from which until_ms counts.
+   * @param {import('./types.js').Directive['X-OVERHEAD']} overhead
+   */
+  renewOverhead(sentAt, overhead) {
+    this.isChargingManifests = Boolean(overhead);
+    if (overhead?.kbps) {
+      this.#overhead = {kbps: overhead.kbps, until: sentAt + overhead.until_ms};
+    }
+  }
+
+  /** Ends the rate for manifests, which was paid for at the price of the previous pathway. */
+  endOverhead() {
+    this.#overhead.kbps = 0;
+  }
+
   /** @param {number} durationMs */
   shortenSteps(durationMs) {
-    this.#steps.forEach((step) => (step.until -= durationMs));
+    [...this.#steps, this.#overhead].forEach((step) => (step.until -= durationMs));
   }
 
   /** Ends all steps above the floor. */
@@ -119,7 +140,8 @@ export class Grant {
   /** @param {number} until */
   #refill(until) {
     const elapsedMs = Math.max(until - this.#updatedAt, 0);
-    this.#levelBits = Math.min(this.#levelBits + elapsedMs * this.#refillKbps, this.#capacityBits);
+    const overheadBits = this.#overhead.kbps * Math.min(Math.max(this.#overhead.until - this.#updatedAt, 0), elapsedMs);
+    this.#levelBits = Math.min(this.#levelBits + elapsedMs * this.#refillKbps + overheadBits, this.#capacityBits);
     this.#updatedAt += elapsedMs;
   }
 }

@@ -3,6 +3,8 @@
 // A finished download describes the path for this long.
 const MAX_DOWNLOAD_AGE_MS = 4000;
 const MAX_ERROR_COUNT = 16;
+// The rate of the manifests is their mean over this time.
+const MANIFEST_WINDOW_MS = 10_000;
 
 /**
  * CTA-5004-B permits only strings and tokens as the values of custom keys.
@@ -18,6 +20,22 @@ export class Measurements {
   errorCount = 0;
   /** @type {{byteCount: number, elapsedMs: number, endedAt: number, isComplete: boolean} | undefined} */
   #download;
+  /** @type {{byteCount: number, endedAt: number}[]} */
+  #manifests = [];
+
+  /**
+   * Records a manifest that the token bucket has paid for.
+   * @param {number} now
+   * @param {number} byteCount
+   */
+  recordManifest(now, byteCount) {
+    this.#manifests = [...this.#listRecentManifests(now), {byteCount, endedAt: now}];
+  }
+
+  /** @param {number} now */
+  #listRecentManifests(now) {
+    return this.#manifests.filter(({endedAt}) => now - endedAt < MANIFEST_WINDOW_MS);
+  }
 
   /**
    * Records a video download that has completed or was abandoned.
@@ -61,6 +79,10 @@ export class Measurements {
     }
     if (this.errorCount > 0) {
       members.push(`ec=(${Array(Math.min(this.errorCount, MAX_ERROR_COUNT)).fill('"request"').join(' ')})`);
+    }
+    const manifestBits = this.#listRecentManifests(now).reduce((sum, {byteCount}) => sum + 8 * byteCount, 0);
+    if (manifestBits > 0) {
+      members.push(encodeCustomKey('oh', Math.ceil(manifestBits / MANIFEST_WINDOW_MS)));
     }
     if (isResuming) {
       members.push(encodeCustomKey('rs', 1));

@@ -169,6 +169,9 @@ export class Session {
       this.#completedAt = now;
       this.#refusedSinceByType.delete(download.request.type);
       this.#sizesByType.set(download.request.type, download.attempt?.loadedBytes ?? 0);
+      if (download.request.type === 'manifest' && this.#isCharged(download)) {
+        this.#measurements.recordManifest(now, download.attempt?.loadedBytes ?? 0);
+      }
       if (this.#failingSinceByType.delete(download.request.type) || download.isMedia) {
         this.#steering?.cancelFailover();
       }
@@ -331,10 +334,20 @@ export class Session {
     return true;
   }
 
+  /**
+   * Reports whether the token bucket pays for the bytes of download.
+   * @param {Download} download
+   */
+  #isCharged({resource, request}) {
+    return Boolean(resource && (request.type !== 'manifest' || this.#steering?.grant.isChargingManifests));
+  }
+
   /** @param {Download} download */
-  #canAfford({resource, isMedia, request: {type, bitrateKbps, durationMs}}) {
-    const grant = resource && isMedia && this.#steering?.grant;
-    return !grant || grant.canAfford(bitrateKbps * durationMs, type === 'video' ? this.#sumPendingBits() : 0);
+  #canAfford(download) {
+    const {type, bitrateKbps, durationMs} = download.request;
+    const grant = type !== 'other' && this.#isCharged(download) && this.#steering?.grant;
+    const sizeBits = type === 'manifest' ? 8 * (this.#sizesByType.get(type) ?? 0) : bitrateKbps * durationMs;
+    return !grant || grant.canAfford(sizeBits, type === 'video' ? this.#sumPendingBits() : 0);
   }
 
   /** Returns the bits that the video requests in flight have yet to take from the token bucket. */
@@ -373,7 +386,7 @@ export class Session {
    */
   #cancelAttempt(now, download, isSlow) {
     this.#sampleProgress(now, download);
-    if (download.attempt && download.isCharged) {
+    if (download.attempt && this.#isCharged(download)) {
       this.#steering?.grant.charge(download.attempt.estimateBytesInFlight(this.#sizesByType.get(download.request.type) ?? 0, isSlow));
     }
     download.cancelAttempt();
@@ -398,7 +411,7 @@ export class Session {
     }
     const wasLate = attempt.isLate;
     const byteCount = attempt.sampleProgress(now, this.#playback.bufferEndMs);
-    if (byteCount > 0 && download.isCharged) {
+    if (byteCount > 0 && this.#isCharged(download)) {
       this.#steering?.grant.charge(byteCount);
       this.#recordAnswer(download);
     }

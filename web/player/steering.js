@@ -137,12 +137,13 @@ export class Steering {
 
   /**
    * Notes that a request is waiting or in flight, and reports whether it may use the pathway. A paused player may go
-   * on reloading its playlists.
+   * on reloading its playlists, while its floor reservation or a gate pays for them.
    * @param {number} now
    * @param {boolean} needsMedia
    */
   requestAccess(now, needsMedia) {
-    if (this.#state === 'idle' && (needsMedia || now - this.#pathwayActiveAt >= IDLE_TIMEOUT_MS)) {
+    const isUnpaid = this.grant.isChargingManifests && now >= Math.max(this.grant.idleUntil, this.#mediaActiveAt + IDLE_TIMEOUT_MS);
+    if (this.#state === 'idle' && (needsMedia || isUnpaid || now - this.#pathwayActiveAt >= IDLE_TIMEOUT_MS)) {
       this.#state = 'resuming';
     }
     const {isWaiting} = this;
@@ -239,7 +240,9 @@ export class Steering {
     if (isArrival && this.#selectPathway(directive) !== this.pathway) {
       const mayReturn = directive['X-PREVIOUS'] === this.pathway && this.#unansweredAdmissionAt === Infinity;
       this.#previous = mayReturn ? {pathway: this.pathway, answeredAt: this.#answeredAt} : undefined;
+      this.grant.endOverhead();
     }
+    this.grant.renewOverhead(sentAt, directive['X-OVERHEAD']);
     if (isArrival) {
       this.#state = 'active';
       this.#movedAt = performance.now();
@@ -273,6 +276,7 @@ export class Steering {
     this.#answeredAt = answeredAt;
     this.#previous = undefined;
     this.grant.fallToFloor();
+    this.grant.endOverhead();
     // The reply to an earlier report would name the previous pathway, and be taken for a move back.
     this.connection.suspend();
     this.#listener.onDirective(true);

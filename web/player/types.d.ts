@@ -71,6 +71,7 @@ export interface Directive {
   'X-GRANT'?: GrantStep[];
   'X-CEILING-KBPS'?: number;
   'X-BUCKET-MS': number;
+  'X-OVERHEAD'?: {kbps: number; until_ms: number};
   'X-ADMITTED'?: boolean;
   'X-FALLBACKS'?: string[];
   'X-PREVIOUS'?: string;

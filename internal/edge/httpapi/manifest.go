@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -54,6 +55,10 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 	body = append(append(body, `,"X-CEILING-STEPS-KBPS":`...), channel.limitsJSON...)
 	if p.State.Kind == player.Module {
 		body = appendGrant(body, channel, p.State.Ceiling, origin)
+		if p.State.Path != topology.NoPop && c.topology.Pops[p.State.Path].Gate == "" {
+			body = appendMember(body, `,"X-OVERHEAD":{"kbps":`, uint32(p.PaidOverheadKbps))
+			body = append(appendMember(body, `,"until_ms":`, max(0, p.PaidOverheadUntil-origin)), '}')
+		}
 		body = strconv.AppendBool(append(body, `,"X-ADMITTED":`...), p.IsAdmitted)
 		body = c.appendPrevious(c.appendFallbacks(body, p), p)
 		if c.topology.Deployment.Steering.Mode == config.ModeShadow && c.arePathwaysPaid(p) {

@@ -133,7 +133,7 @@ func (h *loopHandler) convertReport(s *socket, report *socketReport) polling.Pol
 		State: s.held, Source: s.source, Pathway: c.findPathway(s.held.Cohort, report.pathway), Route: s.route,
 		Measurement: c.convertRecord(&s.held, &report.record), ElapsedMs: report.elapsedMs,
 		Flags: player.AcceptsPush | convertResuming(&report.record), IsOpening: report.sequence == 0,
-		ManifestPops: s.target.manifestPops,
+		ManifestPops: s.target.manifestPops, OverheadKbps: report.record.OverheadKbps,
 	}
 	if report.record.CeilingKbps != 0 {
 		channel := &c.channels[s.held.Channel]
@@ -162,7 +162,7 @@ func (h *loopHandler) answerReport(s *socket, p *polling.Poll, shouldClose bool)
 	s.reportedAt = p.RepliedAt
 	sentAge := p.RepliedAt - s.getSent(s.sequence).IssuedAt
 	// A new TTL is no news: in an overload it differs at each report, and a reply costs more than a report.
-	hasNews := p.UsePeer || p.IsUndirected != s.isUndirected || !p.IsAdmitted || sentAge >= keepAliveInterval
+	hasNews := p.UsePeer || p.HasNewOverhead || p.IsUndirected != s.isUndirected || !p.IsAdmitted || sentAge >= keepAliveInterval
 	// A reply without a directive repeats the held state, and would undo a directive that the report has crossed.
 	mayHaveCrossed := s.held.IssuedAt < s.getSent(s.sequence).IssuedAt && sentAge <= 2*player.ReplyTimeout
 	if p.HasDirective || hasNews && !mayHaveCrossed {

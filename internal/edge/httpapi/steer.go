@@ -73,6 +73,7 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 	if string(q.module) == "1" {
 		elapsedMs, _ := strconv.ParseUint(string(q.elapsed), 10, 32)
 		p.ElapsedMs = uint32(elapsedMs)
+		p.OverheadKbps = q.record.OverheadKbps
 		p.Measurement.Path = p.Pathway
 	}
 	return target, true

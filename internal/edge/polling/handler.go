@@ -26,6 +26,8 @@ type Core interface {
 	RecordPeerState(now clock.Millis, state *playback.State)
 	// IsPathAllowed reports whether the overrides permit the path of state.
 	IsPathAllowed(now clock.Millis, state *playback.State) bool
+	// AuthorizeOverhead charges kbps of manifests on pop, and returns the time until which that is paid for, or 0.
+	AuthorizeOverhead(now clock.Millis, channel topology.ChannelID, pop topology.PopID, kbps uint16) (until clock.Millis)
 	GetClocks() *player.Clocks
 	GetTopology() *topology.Topology
 }

@@ -81,6 +81,8 @@ type Poll struct {
 	HeldLimitKbps uint32
 	// ManifestPops limits the paths to which the player can be directed.
 	ManifestPops player.PopSet
+	// OverheadKbps is the rate at which a module downloads manifests.
+	OverheadKbps uint32
 	Reply
 	// issuer is the clock of State before its times were converted.
 	issuer player.ClockID
@@ -104,6 +106,10 @@ type Reply struct {
 	UsePeer    bool
 	// IsUndirected means that the edge will not move the session, which is frozen or unsteered.
 	IsUndirected bool
+	// A module may add PaidOverheadKbps to the rate of its bucket until PaidOverheadUntil. HasNewOverhead marks a renewal.
+	HasNewOverhead    bool
+	PaidOverheadKbps  uint16
+	PaidOverheadUntil clock.Millis
 }
 
 // HandlePolls answers polls in place. The caller must deliver each reply.
@@ -173,6 +179,7 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	// A player that had banned the target may follow this reply, when the first admission token has expired.
 	p.isMoveRepeated = p.isMovePending() && h.core.RepeatMove(now, &p.State)
 	h.decide(now, p, s)
+	h.renewOverhead(now, p, &s.overhead)
 	return Decided
 }
 

@@ -42,6 +42,7 @@ type Session struct {
 	echoed      playback.State
 	playerClock playerClock
 	estimate    estimateHistory
+	overhead    overheadGrant
 	// ManifestPops is that of the player's last poll.
 	ManifestPops player.PopSet
 }

@@ -19,7 +19,7 @@ import (
 var edgeOnlyFields = []string{
 	"Report.Route", "Report.Issuer", "Report.SpanMs", "Report.UnchangedMs", "Report.HeldLimitKbps",
 	"Poll.Route", "Poll.IsOpening", "Poll.HeldLimitKbps", "Poll.EstimateDigest", "Measurement.IsPaused", "Push.Route", "Record.Outcome",
-	"Poll.ManifestPops", "Reply.IsUndirected",
+	"Poll.ManifestPops", "Reply.IsUndirected", "Poll.OverheadKbps", "Reply.HasNewOverhead", "Reply.PaidOverheadKbps", "Reply.PaidOverheadUntil",
 }
 
 // fillValue sets every exported field, so a field that the format lacks fails a round trip.

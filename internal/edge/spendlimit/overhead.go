@@ -8,7 +8,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// AuthorizeOverhead charges kbps of manifests and response headers at the gate of pop, and returns the time until which
+// AuthorizeOverhead charges kbps of manifests and response headers on pop, and returns the time until which
 // that is paid for, or 0. The charge runs out by itself. As an arrival does, it may use the room that raises leave.
 func (l *SpendLimiter) AuthorizeOverhead(now clock.Millis, channel topology.ChannelID, pop topology.PopID, kbps uint16) (until clock.Millis) {
 	l.refreshIfDue(now)

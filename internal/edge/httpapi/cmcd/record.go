@@ -52,6 +52,8 @@ type Record struct {
 	SegmentBytes, SegmentDownloadMs uint32
 	// CeilingKbps is the custom key that repeats X-CEILING-KBPS of the module's last directive.
 	CeilingKbps uint32
+	// OverheadKbps is the custom key with the rate at which the module downloads manifests.
+	OverheadKbps uint32
 	// KeyCount is the number of well-formed members, used or not. BadKeyCount is the number of dropped ones.
 	KeyCount, BadKeyCount int
 	Fields                Fields
@@ -65,6 +67,7 @@ const (
 	keySegmentDownload = "com.kiwara-sd"
 	keyResuming        = "com.kiwara-rs"
 	keyCeiling         = "com.kiwara-cl"
+	keyOverhead        = "com.kiwara-oh"
 )
 
 // Limits of values. A value beyond its limit is a bad key.
@@ -160,6 +163,8 @@ func (r *Record) setMember(key, value []byte) bool {
 		return setNumber(&r.SegmentDownloadMs, trimQuotes(value), maxDurationMs)
 	case keyCeiling:
 		return setNumber(&r.CeilingKbps, trimQuotes(value), maxUint32)
+	case keyOverhead:
+		return setNumber(&r.OverheadKbps, trimQuotes(value), maxUint32)
 	case keyResuming:
 		r.Fields |= Resuming
 	}
