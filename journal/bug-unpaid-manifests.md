@@ -11,8 +11,7 @@ media bucket. Large manifests are compressed. The same viewers now bill 88% of t
 
 A declared rate was rejected, because a playlist grows. Shortening the playlist was rejected, because it takes the DVR window away.
 
-Open: no edge learns the size of manifests on a PoP without a gate. The module sees only their decoded size, and charging that to its bucket would
-stall its lowest rung. `steer manifest` prints the `overhead_ratio` that covers them.
+On a PoP without a gate, only `overhead_ratio` paid for manifests until a [later fix](bug-ungated-manifests.md).
 
 An attempt let the channel's import set that ratio. A DVR playlist of 1 h, at 195 kbit/s beside a lowest rung of 300, gave 0.65, and raised the charge of a rung of
 5,000 kbit/s to 8,250, also behind gates. One of 4 h needed 778 kbit/s, which the highest valid ratio does not cover. A fixed rate for each session would avoid both, but
@@ -21,5 +20,4 @@ is no bound either: the packager can lengthen the playlist after any figure was 
 **Cost.** One more request to an edge in about 30 s for a session with large manifests or a wait. Without an edge, a long playlist delays the
 segments. Compression was not timed. Grants have two optional fields at their end.
 
-**Tests.** `TestLongPlaylistIsServedOnlyAsFarAsItIsPaidFor`, `TestOverheadStaysWithinTheAllowanceAndIsCommitted`;
-`TestChannelPaysForThePlaylistsOfAPopWithoutAGate` is an expected failure.
+**Tests.** `TestLongPlaylistIsServedOnlyAsFarAsItIsPaidFor`, `TestOverheadStaysWithinTheAllowanceAndIsCommitted`.

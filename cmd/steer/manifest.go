@@ -98,6 +98,10 @@ func (c *manifestCommand) buildPublisher() (*manifest.Publisher, error) {
 	return manifest.NewPublisher(c.Root, c.Input, channel, manifest.Steering{
 		Path: c.Output, ServerURL: c.SteeringURL.JoinPath(httpapi.SteerPath).String() + "?token=" + gate.TokenPlaceholder,
 		Pathways: pathways, Latency: latency, Substitute: c.Substitute, TokenFromQuery: c.TokenFromQuery,
+		HasUngatedPathway: slices.ContainsFunc(pathways, func(pathway manifest.Pathway) bool {
+			id, isPop := t.FindPop(pathway.Name)
+			return isPop && t.Pops[id].Gate == ""
+		}),
 	})
 }
 
@@ -170,9 +174,8 @@ func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, p
 	} else if latency > 0 {
 		fmt.Fprintf(output, "It asks players of a live stream for a latency of %v.\n", latency)
 	}
-	ratio := float64(stream.ComputeReloadKbps(publisher.Steering)) / float64(publisher.Channel.Renditions[0].BandwidthKbps)
-	if ratio >= publisher.Channel.Encoding.OverheadRatio+0.01 {
-		fmt.Fprintf(output, "Reloads of the manifest add %.2f to the lowest rung's bytes. For PoPs without the gate, include that in encoding.overhead_ratio.\n", ratio)
+	if kbps := stream.ComputeReloadKbps(publisher.Steering); publisher.Steering.HasUngatedPathway {
+		fmt.Fprintf(output, "A player reloads its manifests at %d kbit/s. On PoPs without the gate, encoding.reload_kbps pays for %d.\n", kbps, publisher.Channel.Encoding.ReloadKbps)
 	}
 	switch hasParameterSets, err := stream.CheckSegments(); {
 	case err != nil:

@@ -51,3 +51,32 @@ func TestManifestForAllRegionsOmitsAnUngatedPopThatOneDoesNotPayFor(t *testing.T
 		}
 	}
 }
+
+func TestManifestWithAnUngatedPathwayNeedsItsReloadsPaidFor(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(root, "in.mpd"), []byte(`<MPD type="dynamic"><Period><AdaptationSet contentType="video">
+		<SegmentTemplate media="$Number$.m4s" timescale="1000"><SegmentTimeline>`+strings.Repeat(`<S d="2000"/><S d="1999"/>`, 900)+
+		`</SegmentTimeline></SegmentTemplate><Representation bandwidth="300000"/></AdaptationSet></Period></MPD>`), 0o644))
+	for _, c := range []struct {
+		gate       config.Gate
+		reloadKbps int
+		isRefused  bool
+	}{{"", 0, true}, {"", 50, true}, {"", 150, false}, {config.GateSelfRun, 0, false}} {
+		deployment, err := config.Load("../../deploy/example.yaml")
+		require.NoError(t, err)
+		deployment.Encoding.ReloadKbps = c.reloadKbps
+		for index := range deployment.Providers {
+			deployment.Providers[index].Gate = c.gate
+		}
+		data, err := deployment.Marshal()
+		require.NoError(t, err)
+		command := manifestCommand{
+			Input: "in.mpd", Output: "out.mpd", Deployment: filepath.Join(root, "deployment.yaml"), Root: root, Region: "east",
+			SteeringURL: &url.URL{Scheme: "https", Host: "steer.example"},
+		}
+		require.NoError(t, os.WriteFile(command.Deployment, data, 0o644))
+		if err := command.Run(t.Context()); (err != nil) != c.isRefused || err != nil && !strings.Contains(err.Error(), "encoding.reload_kbps") {
+			t.Errorf("the error for %+v is %v", c, err)
+		}
+	}
+}

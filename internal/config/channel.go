@@ -37,6 +37,8 @@ type Encoding struct {
 	OverheadRatio float64 `yaml:"overhead_ratio,omitempty"`
 	// PeakRatio is the size of the largest video segment divided by the nominal size. 0 means 1.
 	PeakRatio float64 `yaml:"peak_ratio,omitempty"`
+	// ReloadKbps is the bitrate at which a player reloads its playlists or its MPD.
+	ReloadKbps int `yaml:"reload_kbps,omitempty"`
 }
 
 // GetPeakRatio returns PeakRatio with its default applied.
@@ -46,6 +48,7 @@ func validateEncoding(f field, encoding Encoding) {
 	requireRange(f.at("audio_kbps"), encoding.AudioKbps, 0, 10_000)
 	requireRange(f.at("overhead_ratio"), encoding.OverheadRatio, 0, 1)
 	requireRange(f.at("peak_ratio"), encoding.GetPeakRatio(), 1, 10)
+	requireRange(f.at("reload_kbps"), encoding.ReloadKbps, 0, 100_000)
 }
 
 // ListChannels returns every channel with its inherited values. That of the top-level ladder_kbps, if any, is the first.
@@ -59,6 +62,7 @@ func (d *Deployment) ListChannels() (channels []Channel) {
 		encoding.AudioKbps = cmp.Or(encoding.AudioKbps, d.Encoding.AudioKbps)
 		encoding.OverheadRatio = cmp.Or(encoding.OverheadRatio, d.Encoding.OverheadRatio)
 		encoding.PeakRatio = cmp.Or(encoding.PeakRatio, d.Encoding.PeakRatio)
+		encoding.ReloadKbps = cmp.Or(encoding.ReloadKbps, d.Encoding.ReloadKbps)
 		player := &channels[index].Player
 		player.SegmentDuration = cmp.Or(player.SegmentDuration, d.Player.SegmentDuration)
 		player.MaxBuffer = cmp.Or(player.MaxBuffer, d.Player.MaxBuffer)

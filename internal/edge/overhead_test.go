@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -42,6 +43,22 @@ func TestEdgePaysForTheManifestsOfAModuleWithoutAGate(t *testing.T) {
 		}
 		if chargeCount > 4 {
 			t.Errorf("%s: %d charges in 120 s, expected at most 4", name, chargeCount)
+		}
+	}
+}
+
+func TestFloorWithoutAGateFollowsTheReloadRate(t *testing.T) {
+	for kind, expectedKbps := range map[player.Kind]int64{player.Standard: 800, player.Passive: 800, player.Module: 0} {
+		v := newRegionFixture(roletest.NewDeployment()).join(kind)
+		e := v.edges[0]
+		before, model := e.limiter.GetStatus().FloorRate, spending.NewCostModel(e.GetTopology())
+		(&fixture{now: v.now, edge: e}).changeSettings(t, func(d *config.Deployment) { d.Encoding.ReloadKbps = 800 })
+		after := e.limiter.GetStatus().FloorRate
+		if expected := before + model.FallbackPrice.RateAt(expectedKbps); after != expected {
+			t.Errorf("the floor rate of kind %d is %d, expected %d", kind, after, expected)
+		}
+		if factor := model.ComputeCostRise(spending.NewCostModel(e.GetTopology())).GetFactor(); before.Scale(factor) < after {
+			t.Errorf("the floor rate of kind %d rises from %d to %d, and the ledger's liability by a factor of %v", kind, before, after, factor)
 		}
 	}
 }

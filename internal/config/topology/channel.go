@@ -27,6 +27,8 @@ type Channel struct {
 	Declared []config.Rendition
 	Encoding config.Encoding
 	Player   config.Player
+	// ReloadBilledKbps is Encoding.ReloadKbps with the protocol overhead.
+	ReloadBilledKbps int64
 }
 
 // Rendition is what one rung of a channel costs, and how players see it.
@@ -45,6 +47,7 @@ type Rendition struct {
 
 func newChannel(configured config.Channel) Channel {
 	channel := Channel{Name: configured.Name, Player: configured.Player, Encoding: configured.Encoding, Declared: configured.Renditions}
+	channel.ReloadBilledKbps = int64(math.Ceil(float64(channel.Encoding.ReloadKbps) * (1 + channel.Encoding.OverheadRatio)))
 	for _, kbps := range configured.LadderKbps {
 		channel.addRung(kbps, 0)
 	}

@@ -33,6 +33,10 @@ func (s *Stream) DescribeChannel(name string) config.Channel {
 			BandwidthKbps: slices.Compact([]int{int(rendition.MinBandwidthKbps), int(rendition.BandwidthKbps)}),
 		})
 	}
+	if kbps := s.ComputeReloadKbps(Steering{}); kbps > minManifestKbps {
+		// The margin pays for the pathways that steering adds to an MPD.
+		encoding.ReloadKbps = int(kbps + minManifestKbps)
+	}
 	if encoding.PeakRatio == 1 {
 		// The manifest states no peaks, so the deployment's peak_ratio applies.
 		encoding.PeakRatio = 0

@@ -11,6 +11,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 )
 
@@ -145,17 +146,29 @@ func TestRenditionKeepsItsRungWhenALiveMPDRaisesItsBandwidth(t *testing.T) {
 	}
 }
 
-// No edge learns the size of the manifests that a PoP without a gate serves.
-func TestChannelPaysForThePlaylistsOfAPopWithoutAGate(t *testing.T) {
+// readDVRStream returns a stream whose playlist has segmentCount segments.
+func readDVRStream(t *testing.T, segmentCount int) *Stream {
 	root := newRoot("#EXTM3U\n" + formatVariants("", "a.m3u8"))
-	addPlaylist(root, "a.m3u8", slices.Repeat([]string{"segment00007.ts", "segment00008.ts"}, 900)...)
-	stream := readStream(t, root)
-	var violation error
-	paidKbps := int64(importChannel(t, stream).Renditions[0].BucketBilledKbps)
+	addPlaylist(root, "a.m3u8", slices.Repeat([]string{"segment00007.ts", "segment00008.ts"}, segmentCount/2)...)
+	return readStream(t, root)
+}
+
+// checkReloadsArePaid returns an error if a player without the module downloads more of stream than channel reserves.
+func checkReloadsArePaid(stream *Stream, channel *topology.Channel) error {
+	paidKbps := int64(channel.Renditions[0].BucketBilledKbps) + channel.ReloadBilledKbps
 	if billedKbps := stream.Ladders[0][0].BandwidthKbps + stream.ComputeReloadKbps(testSteering); billedKbps > paidKbps {
-		violation = fmt.Errorf("a viewer downloads %d kbit/s, and its grant pays for %d", billedKbps, paidKbps)
+		return fmt.Errorf("a viewer downloads %d kbit/s, and its grant pays for %d", billedKbps, paidKbps)
 	}
-	require.ExpectedFailure(t, "ungated-manifests", violation)
+	return nil
+}
+
+func TestChannelPaysForThePlaylistsOfAPopWithoutAGate(t *testing.T) {
+	stream := readDVRStream(t, 1800)
+	require.NoError(t, checkReloadsArePaid(stream, importChannel(t, stream)))
+}
+
+func TestChannelPaysForAPlaylistThatHasGrown(t *testing.T) {
+	require.ExpectedFailure(t, "ungated-manifests", checkReloadsArePaid(readDVRStream(t, 1800), importChannel(t, readDVRStream(t, 2))))
 }
 
 func TestChannelSubtractsEachVariantsOwnAudio(t *testing.T) {

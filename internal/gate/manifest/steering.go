@@ -35,6 +35,8 @@ type Steering struct {
 	// ServerURL is the URL of a player's first steering request.
 	ServerURL string
 	Pathways  []Pathway
+	// HasUngatedPathway means that no gate charges the manifests on one of Pathways.
+	HasUngatedPathway bool
 	// Latency is the distance from the live edge that players are asked to keep, or 0 to keep the packager's.
 	Latency time.Duration
 	// Substitute becomes gate.Stream.Substitute.
@@ -87,8 +89,32 @@ func (s *Stream) BuildManifests(steering Steering, channel *topology.Channel) ma
 	return manifests
 }
 
-// ComputeReloadKbps returns the bitrate at which a player reloads the MPD or the video's playlist, at their present size.
-func (s *Stream) ComputeReloadKbps(steering Steering) (kbps int64) {
+// ComputeReloadKbps returns the bitrate at which a player reloads the MPD, or the playlists of one video, one audio and one
+// other track, at their present size.
+func (s *Stream) ComputeReloadKbps(steering Steering) int64 {
+	var audioKbps, otherKbps int64
+	for _, rendition := range s.Others {
+		if rendition.isAudio {
+			audioKbps = max(audioKbps, rendition.playlistKbps)
+		} else {
+			otherKbps = max(otherKbps, rendition.playlistKbps)
+		}
+	}
+	return s.computeMainReloadKbps(steering) + audioKbps + otherKbps
+}
+
+// checkReloads returns an error if a pathway has no gate, and channel does not pay for reloads above minManifestKbps.
+func (s *Stream) checkReloads(steering Steering, channel *topology.Channel) error {
+	kbps := s.ComputeReloadKbps(steering)
+	if !steering.HasUngatedPathway || kbps <= max(int64(channel.Encoding.ReloadKbps), minManifestKbps) {
+		return nil
+	}
+	return fmt.Errorf("%s: a player reloads its manifests at %d kbit/s, but on a PoP without a gate channel %q pays for %d, so the bill could exceed the cap; "+
+		"set encoding.reload_kbps in the deployment file to their rate with a full DVR window, and apply it", s.Path, kbps, channel.Name, channel.Encoding.ReloadKbps)
+}
+
+// computeMainReloadKbps is ComputeReloadKbps for the MPD or the video's playlist alone.
+func (s *Stream) computeMainReloadKbps(steering Steering) (kbps int64) {
 	if !s.IsHLS {
 		return int64(8*len(s.steerMPD(steering))) / max(1000, s.SegmentDuration.Milliseconds())
 	}
@@ -137,7 +163,7 @@ func (s *Stream) buildUncheckedEntry(steering Steering, channel *topology.Channe
 		entry.Others = append(entry.Others, rendition.buildTrack(channel.Player.SegmentDuration))
 	}
 	entry.Keys = s.keys
-	entry.ManifestKbps = max(minManifestKbps, manifestRateFactor*s.ComputeReloadKbps(steering))
+	entry.ManifestKbps = max(minManifestKbps, manifestRateFactor*s.computeMainReloadKbps(steering))
 	return entry
 }
 

@@ -190,7 +190,12 @@ func (m *CostModel) ComputeManifestRate(report *player.Report, pop topology.PopI
 	if m.Topology.Pops[pop].Gate == "" {
 		price = max(price, m.Topology.Pops[pop].Price)
 	}
-	return price.RateAt(max(int64(channel.Renditions[rung].PeakBilledKbps), ComputeRetryKbps(channel)))
+	return price.RateAt(computeUngatedKbps(channel, rung))
+}
+
+// computeUngatedKbps returns the most that a player downloads if only a manifest that ends at rung limits it.
+func computeUngatedKbps(channel *topology.Channel, rung int) int64 {
+	return max(int64(channel.Renditions[rung].PeakBilledKbps), ComputeRetryKbps(channel)) + channel.ReloadBilledKbps
 }
 
 // ComputeRungRate returns the rate of a ceiling of rung on pop, for a player whose floor costs floorRate.

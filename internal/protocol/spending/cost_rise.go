@@ -35,7 +35,7 @@ func (m *CostModel) ComputeCostRise(next *CostModel) CostRise {
 		updated := &next.Topology.Channels[id]
 		rise.Channels = append(rise.Channels, computeBitrateFactor(&m.Topology.Channels[id], updated))
 		if hasLostGate {
-			topKbps := max(int64(updated.Renditions[len(updated.Ladder)-1].PeakBilledKbps), ComputeRetryKbps(updated))
+			topKbps := computeUngatedKbps(updated, len(updated.Ladder)-1)
 			rise.LostGate = max(rise.LostGate, float64(topKbps)/float64(updated.Renditions[0].BucketBilledKbps))
 		}
 	}
@@ -48,7 +48,8 @@ func computeBitrateFactor(channel, updated *topology.Channel) float64 {
 		before, after := channel.Renditions[rung], updated.Renditions[FindChargedRung(updated.Ladder, kbps)]
 		factor = max(factor, float64(after.BucketBilledKbps)/float64(before.BucketBilledKbps), float64(after.PeakBilledKbps)/float64(before.PeakBilledKbps))
 	}
-	return factor
+	// The reloads weigh most beside the shortest manifest.
+	return factor + float64(max(0, updated.ReloadBilledKbps-channel.ReloadBilledKbps))/float64(computeUngatedKbps(channel, 0))
 }
 
 // GetFactor returns the most by which the cost of any grant rises.
@@ -69,5 +70,7 @@ func (m *CostModel) HasSameDelivery(next *CostModel) bool {
 		}
 	}
 	return slices.EqualFunc(m.Topology.Regions, next.Topology.Regions, func(a, b topology.Region) bool { return slices.Equal(a.Pops, b.Pops) }) &&
-		slices.EqualFunc(m.Topology.Channels, next.Topology.Channels, func(a, b topology.Channel) bool { return slices.Equal(a.Renditions, b.Renditions) })
+		slices.EqualFunc(m.Topology.Channels, next.Topology.Channels, func(a, b topology.Channel) bool {
+			return slices.Equal(a.Renditions, b.Renditions) && a.ReloadBilledKbps == b.ReloadBilledKbps
+		})
 }
