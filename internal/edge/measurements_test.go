@@ -24,12 +24,12 @@ func TestLateLogLineNeitherHidesAFreshEstimateNorPassesForFresh(t *testing.T) {
 		state := playback.NewState(1, 0, f.now+clock.Hour)
 		state.Kind = player.Standard
 		state.Path = roletest.AlphaPop
-		polls := []polling.Poll{{State: state, Pathway: state.Path}}
+		polls := []polling.Poll{{State: state, Source: polling.FromToken, Pathway: state.Path}}
 		handler.HandlePolls(f.now, polls)
 		f.advance(polls[0].TTL)
 		line := polling.Measurement{At: f.now - logAge, Path: state.Path, Flags: player.HasBitrate, BitrateKbps: 3000}
 		handler.HandleRecords(f.now, []polling.Record{{State: state, Measurement: line}})
-		polls[0].EstimateKbps = 8000
+		polls[0].Source, polls[0].EstimateKbps = polling.FromReload, 8000
 		polls[0].Measurement = polling.Measurement{Path: topology.NoPop}
 		handler.HandlePolls(f.now, polls)
 		f.advance(telemetry.ForwardInterval)

@@ -86,7 +86,8 @@ func (c *playerClock) dateRecord(now, timestamp, issuedAt clock.Millis) (measure
 
 // estimateHistory dates a player's throughput estimate, which it repeats in each poll until its next download.
 type estimateHistory struct {
-	// changedAt is when the estimate became value. seenAt is the time of the last poll.
+	// changedAt is when the estimate became value. seenAt is the time of the last poll. Before the first estimate, only a
+	// starting player's poll counts.
 	changedAt, seenAt clock.Millis
 	value             uint32
 }
@@ -103,6 +104,8 @@ func (h *estimateHistory) recordPoll(p *Poll) (unchangedMs uint16) {
 		// The estimate changed after the last poll here, and describes a path only since the player's arrival there.
 		h.changedAt = min(at, max(h.seenAt, p.State.MovedAt)+p.TTL)
 	}
-	h.seenAt = p.RepliedAt
+	if h.value != 0 || p.Source != FromReload {
+		h.seenAt = p.RepliedAt
+	}
 	return uint16(min(max(at-h.changedAt, 0), math.MaxUint16))
 }

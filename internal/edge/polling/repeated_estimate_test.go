@@ -49,3 +49,14 @@ func TestPollWithoutAnEstimateMakesNoRepeatedEstimateNew(t *testing.T) {
 		t.Errorf("unchangedMs = %d, expected 19000", unchangedMs)
 	}
 }
+
+func TestPollWithoutAnEstimateDoesNotDateTheFirstEstimate(t *testing.T) {
+	var history estimateHistory
+	p := Poll{Measurement: Measurement{At: 100_000}}
+	p.State.MovedAt, p.RepliedAt, p.TTL = 70_000, 100_000, 2*clock.Second
+	history.recordPoll(&p)
+	p.EstimateKbps, p.Measurement.At, p.RepliedAt = 9000, 102_000, 102_000
+	if unchangedMs := history.recordPoll(&p); unchangedMs != 30_000 {
+		t.Errorf("unchangedMs = %d, expected 30000", unchangedMs)
+	}
+}
