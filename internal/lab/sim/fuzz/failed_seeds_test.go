@@ -159,6 +159,11 @@ var failedPlans = slices.Concat(
 	listPlans(72446),
 	// A ledger's new leader took the first bids for growth of the audience.
 	listPlans(97987),
+	// The oracle judged a resumption as a join in a poll, but as a move in a packed report.
+	listReducedPlan(17418, 5),
+	listReducedPlan(17657, 8, 106, 114),
+	// A restarted edge took an old estimate for a new one, because the polls before it had none.
+	listReducedPlan(9790, 0, 2, 104),
 	// The oracle ignored the credit for a grant that preceded it.
 	listPlans(49390),
 	// The oracle counted adoptions that preceded an edge's delayed first allowance, whose ceilings the ledger never releases.

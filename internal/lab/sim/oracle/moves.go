@@ -7,6 +7,7 @@ import (
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -22,7 +23,11 @@ type move struct {
 func (o *Oracle) checkRepliedMoves(exchange *engine.Exchange) {
 	for index, directive := range exchange.Directives {
 		report := &exchange.Reports[index]
-		o.checkMove(move{exchange.Process, report.Cohort, report.Path, directive.MoveTo, exchange.HandledAt, directive.IssuedAt})
+		from := report.Path
+		if report.Flags&player.Resuming != 0 {
+			from = topology.NoPop
+		}
+		o.checkMove(move{exchange.Process, report.Cohort, from, directive.MoveTo, exchange.HandledAt, directive.IssuedAt})
 	}
 	for index := range exchange.Joins {
 		// A session that brings its own path has not been moved.
