@@ -249,6 +249,7 @@ func (s *server) setCap(ctx context.Context, request *struct{ Body CapRequest })
 
 // fitPrepaidSeats halves the edges' prepaid_seats until each cap of draft pays for them.
 func fitPrepaidSeats(draft *settings.Draft) error {
+	defer draft.RecordRequestedSeats(slices.Clone(draft.Deployment.Nodes))
 	if err := draft.Deployment.Validate(); err != nil || ledger.CheckPrepaidSeats(draft.Deployment) == nil {
 		return err
 	}

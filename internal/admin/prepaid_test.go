@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/lab/require"
@@ -14,10 +12,14 @@ func TestUnchangedFileAppliesAfterACapHasReducedItsPrepaidSeats(t *testing.T) {
 	o.run("cap 1 --reason test", "prepaid_seats are reduced")
 	o.run(apply, "Nothing differs")
 	o.run("cap 900 --reason test", "version 3")
-	var violation error
-	if output, err := o.tryCommand(strings.Fields(apply)...); err != nil && strings.Contains(output, "-> 5000 (reverts version 2") {
-		violation = errors.New(output)
-	}
-	require.ExpectedFailure(t, "reduced_seats_refuse_file", violation)
-	o.run(apply+" --if-version 3", "nodes.edge-1.prepaid_seats: ", "-> 5000")
+	o.run(apply, "nodes.edge-1.prepaid_seats: ", "-> 5000")
+
+	// An operator's own reduction stays protected, also after a cap has reduced it further.
+	o.findNode("edge-1").PrepaidSeats = 4000
+	o.applyDeployment("5000 -> 4000")
+	o.run("cap 1 --reason test", "prepaid_seats are reduced")
+	o.run("cap 900 --reason test")
+	o.findNode("edge-1").PrepaidSeats = 5000
+	require.NoError(t, o.cluster.SetDeployment(o.deployment))
+	o.requireFailure(apply, "would revert 1 earlier changes")
 }

@@ -115,8 +115,10 @@ type Settings struct {
 	FormerBaseUrls []*FormerBaseURL `protobuf:"bytes,70,rep,name=former_base_urls,json=formerBaseUrls,proto3" json:"former_base_urls,omitempty"`
 	// agent_role_changes has at most one entry for each PoP and pop-agent.
 	AgentRoleChanges []*AgentRoleChange `protobuf:"bytes,85,rep,name=agent_role_changes,json=agentRoleChanges,proto3" json:"agent_role_changes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// requested_seats has an entry for each edge whose prepaid_seats were reduced to fit a cap.
+	RequestedSeats []*RequestedSeats `protobuf:"bytes,125,rep,name=requested_seats,json=requestedSeats,proto3" json:"requested_seats,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -303,6 +305,13 @@ func (x *Settings) GetAgentRoleChanges() []*AgentRoleChange {
 	return nil
 }
 
+func (x *Settings) GetRequestedSeats() []*RequestedSeats {
+	if x != nil {
+		return x.RequestedSeats
+	}
+	return nil
+}
+
 // AgentRoleChange says that version made agent the primary or the standby of pop, in place of former_holder, which is its other one.
 type AgentRoleChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -372,6 +381,59 @@ func (x *AgentRoleChange) GetVersion() uint64 {
 	return 0
 }
 
+// RequestedSeats is the prepaid_seats that an author last gave edge.
+type RequestedSeats struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestedSeats) Reset() {
+	*x = RequestedSeats{}
+	mi := &file_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestedSeats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestedSeats) ProtoMessage() {}
+
+func (x *RequestedSeats) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestedSeats.ProtoReflect.Descriptor instead.
+func (*RequestedSeats) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RequestedSeats) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *RequestedSeats) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // FormerBaseURL is an earlier base_url or spare_base_url of a PoP.
 type FormerBaseURL struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -383,7 +445,7 @@ type FormerBaseURL struct {
 
 func (x *FormerBaseURL) Reset() {
 	*x = FormerBaseURL{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +457,7 @@ func (x *FormerBaseURL) String() string {
 func (*FormerBaseURL) ProtoMessage() {}
 
 func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +470,7 @@ func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerBaseURL.ProtoReflect.Descriptor instead.
 func (*FormerBaseURL) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FormerBaseURL) GetPop() string {
@@ -439,7 +501,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +513,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +526,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Revision) GetHistoryId() uint64 {
@@ -493,7 +555,7 @@ type FormerPrices struct {
 
 func (x *FormerPrices) Reset() {
 	*x = FormerPrices{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +567,7 @@ func (x *FormerPrices) String() string {
 func (*FormerPrices) ProtoMessage() {}
 
 func (x *FormerPrices) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +580,7 @@ func (x *FormerPrices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPrices.ProtoReflect.Descriptor instead.
 func (*FormerPrices) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FormerPrices) GetUntilMs() int64 {
@@ -546,7 +608,7 @@ type FormerHosts struct {
 
 func (x *FormerHosts) Reset() {
 	*x = FormerHosts{}
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +620,7 @@ func (x *FormerHosts) String() string {
 func (*FormerHosts) ProtoMessage() {}
 
 func (x *FormerHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +633,7 @@ func (x *FormerHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHosts.ProtoReflect.Descriptor instead.
 func (*FormerHosts) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{6}
+	return file_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FormerHosts) GetShard() uint32 {
@@ -601,7 +663,7 @@ type DepartingNode struct {
 
 func (x *DepartingNode) Reset() {
 	*x = DepartingNode{}
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +675,7 @@ func (x *DepartingNode) String() string {
 func (*DepartingNode) ProtoMessage() {}
 
 func (x *DepartingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +688,7 @@ func (x *DepartingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
 func (*DepartingNode) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{7}
+	return file_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DepartingNode) GetName() string {
@@ -667,7 +729,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +741,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +754,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{8}
+	return file_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -726,7 +788,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +800,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +813,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{9}
+	return file_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Override) GetId() uint64 {
@@ -839,7 +901,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\xa3\a\n" +
+	"isRecovery\"\xe3\a\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -865,12 +927,16 @@ const file_operator_proto_rawDesc = "" +
 	"\fis_recovered\x18* \x01(\bR\visRecovered\x12'\n" +
 	"\x0freplaced_values\x18+ \x03(\x06R\x0ereplacedValues\x12>\n" +
 	"\x10former_base_urls\x18F \x03(\v2\x14.steer.FormerBaseURLR\x0eformerBaseUrls\x12D\n" +
-	"\x12agent_role_changes\x18U \x03(\v2\x16.steer.AgentRoleChangeR\x10agentRoleChanges\"x\n" +
+	"\x12agent_role_changes\x18U \x03(\v2\x16.steer.AgentRoleChangeR\x10agentRoleChanges\x12>\n" +
+	"\x0frequested_seats\x18} \x03(\v2\x15.steer.RequestedSeatsR\x0erequestedSeats\"x\n" +
 	"\x0fAgentRoleChange\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12#\n" +
 	"\rformer_holder\x18\x03 \x01(\tR\fformerHolder\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"3\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\":\n" +
+	"\x0eRequestedSeats\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"3\n" +
 	"\rFormerBaseURL\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\tR\x03pop\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"=\n" +
@@ -917,33 +983,35 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
 	(*AgentRoleChange)(nil), // 2: steer.AgentRoleChange
-	(*FormerBaseURL)(nil),   // 3: steer.FormerBaseURL
-	(*Revision)(nil),        // 4: steer.Revision
-	(*FormerPrices)(nil),    // 5: steer.FormerPrices
-	(*FormerHosts)(nil),     // 6: steer.FormerHosts
-	(*DepartingNode)(nil),   // 7: steer.DepartingNode
-	(*SettingsHistory)(nil), // 8: steer.SettingsHistory
-	(*Override)(nil),        // 9: steer.Override
+	(*RequestedSeats)(nil),  // 3: steer.RequestedSeats
+	(*FormerBaseURL)(nil),   // 4: steer.FormerBaseURL
+	(*Revision)(nil),        // 5: steer.Revision
+	(*FormerPrices)(nil),    // 6: steer.FormerPrices
+	(*FormerHosts)(nil),     // 7: steer.FormerHosts
+	(*DepartingNode)(nil),   // 8: steer.DepartingNode
+	(*SettingsHistory)(nil), // 9: steer.SettingsHistory
+	(*Override)(nil),        // 10: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	9, // 0: steer.Settings.overrides:type_name -> steer.Override
-	7, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
-	6, // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
-	5, // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
-	4, // 4: steer.Settings.revision:type_name -> steer.Revision
-	3, // 5: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
-	2, // 6: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
-	1, // 7: steer.SettingsHistory.versions:type_name -> steer.Settings
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	10, // 0: steer.Settings.overrides:type_name -> steer.Override
+	8,  // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	7,  // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
+	6,  // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
+	5,  // 4: steer.Settings.revision:type_name -> steer.Revision
+	4,  // 5: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
+	2,  // 6: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
+	3,  // 7: steer.Settings.requested_seats:type_name -> steer.RequestedSeats
+	1,  // 8: steer.SettingsHistory.versions:type_name -> steer.Settings
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -957,7 +1025,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
