@@ -9,8 +9,11 @@ learns of another process's claim acts as if it had found no file, so the ledger
 
 **Cost.** One more exchange with the peers before the first join, and a new field in `EdgeHealth`.
 
-**What stays.** If the edge has no peer, or all peers have restarted since the first use, no process knows the claim: `prepaid_seats_on_old_disk`.
-Storing the claims would not end that. With old copies of all disks and no ledger, a second start has exactly the state and the messages of the first, so
+**Second fix.** A restart of all peers lost the claim. Each edge now stores the claims in `prepaid-claims.pb`, and confirms no floors until it has. So a peer whose disk
+takes no write keeps an edge from its seats.
+
+**What stays.** If the edge has no peer, or all peers have old or empty disks too, no process knows the claim: `prepaid_seats_on_old_disk`.
+No fix is possible. With old copies of all disks and no ledger, a second start has exactly the state and the messages of the first, so
 either both admit or neither does. Neither means no `prepaid_seats`, which is the default.
 
-**Test.** `TestOldCopyOfADiskDoesNotRepeatThePrepaidAllowance`. In `TestRestartsWithoutALedgerDoNotMultiplyThePrepaidFloorReservations`, the peer now echoes each claim.
+**Test.** `TestOldCopyOfADiskDoesNotRepeatThePrepaidAllowance`, also `…AfterAllPeersRestarted`. In `TestRestartsWithoutALedgerDoNotMultiplyThePrepaidFloorReservations`, the peer now echoes each claim.

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
+	"kiwara.example/steer/internal/storage/datadir"
 )
 
 const (
@@ -49,6 +50,9 @@ type peerTracker struct {
 	isPrepaidFree bool
 	// prepaidClaims is EdgeHealth.PrepaidClaims. Sent messages share it, so a change replaces it.
 	prepaidClaims []*message.PrepaidClaim
+	claimsFile    spendlimit.MessageFile[*message.EdgeHealth]
+	// hasUnstoredClaims means that a restart could lose one of prepaidClaims.
+	hasUnstoredClaims bool
 	// unfundedCount is the number of the peers' processes that may have used prepaid floors since recordFunding.
 	unfundedCount int
 	// fundedSessions is what the peers have named since the last sweep.
@@ -71,6 +75,8 @@ func (p *peer) isAvailable(now clock.Millis) bool {
 
 func newPeerTracker(env role.Environment) *peerTracker {
 	tracker := &peerTracker{env: env, handover: handover{isStarting: true}}
+	tracker.claimsFile = spendlimit.OpenMessageFile(env, datadir.PrepaidClaimsFile, &message.EdgeHealth{})
+	tracker.prepaidClaims = tracker.claimsFile.Newest.GetPrepaidClaims()
 	tracker.reconfigure(env.Settings.Topology)
 	return tracker
 }
@@ -124,6 +130,7 @@ func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.S
 	}
 	p.recordFunding(now, limiter)
 	p.isPrepaidFree = p.isPrepaidFree || p.claimPrepaid(now, limiter, uint32(clocks.Own))
+	p.storeClaims()
 	trackSince(&p.worseSince, now, isWorse)
 	trackSince(&p.isolatedSince, now, isIsolated)
 	if now-p.sentAt >= healthInterval {

@@ -45,7 +45,7 @@ func (p *peerTracker) recordFunding(now clock.Millis, limiter *spendlimit.SpendL
 func (p *peerTracker) findReservedAt(now clock.Millis, limiter *spendlimit.SpendLimiter) clock.Millis {
 	isFirstUse := !limiter.IsPrepaid() && p.unfundedCount <= 1 &&
 		!slices.ContainsFunc(p.peers, func(other peer) bool { return !other.isReachable(now) })
-	if now < p.getCountedAt() || limiter.HasExcessFloors() && !isFirstUse {
+	if now < p.getCountedAt() || p.hasUnstoredClaims || limiter.HasExcessFloors() && !isFirstUse {
 		return 0
 	}
 	return now
@@ -91,4 +91,13 @@ func (p *peerTracker) mergeClaim(claim *message.PrepaidClaim) {
 	}
 	p.prepaidClaims = claims
 	p.sentAt = 0
+}
+
+// storeClaims writes the claims to the disk. The edge confirms no floors to its peers until that is done, and then at once.
+func (p *peerTracker) storeClaims() {
+	isStored := len(p.prepaidClaims) == 0 || p.claimsFile.Store(&message.EdgeHealth{PrepaidClaims: p.prepaidClaims})
+	if isStored && p.hasUnstoredClaims {
+		p.sentAt = 0
+	}
+	p.hasUnstoredClaims = !isStored
 }

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
 )
 
 // newWitness returns the state of a new process of edge-2.
@@ -73,7 +74,40 @@ func TestOldCopyOfADiskDoesNotRepeatThePrepaidAllowance(t *testing.T) {
 	}
 }
 
+// countJoinsBesidePeer starts edge-1 and edge-2 on disks without a ledger, and returns the silent joiners that the first admits.
+// Both lose power at its first admission, which leaves remaining.
+func countJoinsBesidePeer(incarnation uint64, disks [2]*disk.Disk) (count int, remaining [2]*disk.Disk) {
+	var edges [2]*fixture
+	for index, name := range []topology.NodeID{"edge-1", "edge-2"} {
+		env, outbox := roletest.NewEnvironment(name, incarnation+uint64(index))
+		env.FileSystem = disks[index]
+		edges[index] = &fixture{now: roletest.Start, edge: New(env, nil), outbox: outbox}
+	}
+	for session := uint64(1); count == 0 && edges[0].now < roletest.Start+30*clock.Second; session++ {
+		for index, f := range edges {
+			f.advance(role.TickInterval)
+			for _, sent := range roletest.Take[*message.EdgeHealth](f.outbox) {
+				edges[1-index].edge.Receive(f.now, f.edge.env.Self, sent.Payload)
+			}
+		}
+		edges[0].grantTokens(roletest.AlphaPop, 1e9)
+		if edges[0].exchange(player.Report{Session: session, Path: topology.NoPop, Kind: player.Passive}).MoveTo != topology.NoPop {
+			count++
+		}
+	}
+	return count, [2]*disk.Disk{disks[0].CopyAfterPowerLoss(0), disks[1].CopyAfterPowerLoss(0)}
+}
+
 func TestOldCopyOfADiskDoesNotRepeatThePrepaidAllowanceAfterAllPeersRestarted(t *testing.T) {
+	storage := newPrepaidDisk()
+	old := storage.CopyAfterPowerLoss(0)
+	first, remaining := countJoinsBesidePeer(1, [2]*disk.Disk{storage, disk.New()})
+	if second, _ := countJoinsBesidePeer(3, [2]*disk.Disk{old, remaining[1]}); first == 0 || second > 0 {
+		t.Errorf("two processes admit %d and %d joiners on one prepaid allowance, expected only the first to admit any", first, second)
+	}
+}
+
+func TestOldCopiesOfAllDisksDoNotRepeatThePrepaidAllowance(t *testing.T) {
 	storage := newPrepaidDisk()
 	old := storage.CopyAfterPowerLoss(0)
 	first, _ := countPrepaidJoins(1, storage, newWitness())

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
+	"kiwara.example/steer/internal/storage/datadir"
 )
 
 const (
@@ -75,7 +76,7 @@ type SpendLimiter struct {
 	fundedSessions []*message.FundedSessions
 	returns        []floorReturn
 	prepaid        prepaidStore
-	floorBound     floorBoundStore
+	floorBound     MessageFile[*message.FloorBound]
 	// prepaidPeers has the peers' processes that have admitted sessions on a prepaid allowance.
 	prepaidPeers map[player.ClockID]prepaidPeer
 	arrivals     recentSums[arrivals]
@@ -108,7 +109,7 @@ func NewSpendLimiter(env role.Environment) *SpendLimiter {
 		prepaidPeers: map[player.ClockID]prepaidPeer{}, throttle: newThrottle(), refreshedAt: env.StartedAt, answeredAt: env.StartedAt - spending.ConfirmationTimeout - 1,
 	}
 	l.prepaid = openPrepaidStore(env)
-	l.floorBound = openFloorBoundStore(env)
+	l.floorBound = OpenMessageFile(env, datadir.FloorBoundFile, &message.FloorBound{})
 	l.Reconfigure(env.StartedAt, env.Settings, nil)
 	return l
 }
@@ -147,7 +148,7 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 		l.totals.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate), allowance.UnmeteredPops)
 		l.returnFloors(expiredRate - l.totals.expiredRate)
 		l.prepaid.store(allowance.Prepaid)
-		l.floorBound.store(allowance.FloorBound)
+		l.floorBound.Store(allowance.FloorBound)
 		l.refresh(now)
 		l.hasUnpaidFloors = l.exceedsFloorLimit()
 	}

@@ -92,7 +92,7 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 		BorrowedRate:          int64(l.totals.borrowedRate),
 		StoredPrepaidRate:     l.prepaid.getStoredRate(),
 		LackedPrepaid:         l.prepaid.found.Version == 0,
-		FloorBound:            l.floorBound.newest,
+		FloorBound:            l.floorBound.Newest,
 		IdleRate:              int64(l.totals.idleRate),
 	}
 	refusedRates := l.arrivals.current.refusedRates.max(l.arrivals.previous.refusedRates)

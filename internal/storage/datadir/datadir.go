@@ -30,6 +30,8 @@ const (
 	PositionsFile = "positions.pb"
 	// PrepaidFile has an edge's unused prepaid allowance.
 	PrepaidFile = "prepaid.pb"
+	// PrepaidClaimsFile has a message.EdgeHealth with only the PrepaidClaims that an edge knows.
+	PrepaidClaimsFile = "prepaid-claims.pb"
 	// FloorBoundFile has the message.FloorBound of an edge's last allowance.
 	FloorBoundFile = "floor-bound.pb"
 )

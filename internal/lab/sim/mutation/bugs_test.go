@@ -45,6 +45,7 @@ var plantedBugs = []mutation{
 	{"prepaid reservations are used again unless a peer objects", checker.Budget, []edit{
 		{"edge/spendlimit/prepaid.go", "		s.store(nil)\n", ""},
 		{"edge/peers.go", "p.mergeClaim(claim)", "_ = claim"},
+		{"edge/peers.go", "tracker.claimsFile.Newest.GetPrepaidClaims()", "nil"},
 		{"edge/prepaid.go", "return !slices.ContainsFunc(other.report.GetPrepaidClaims()", "return false && !slices.ContainsFunc(other.report.GetPrepaidClaims()"},
 		{"edge/prepaid.go", "return clock.Millis(other.report", "return other.report != nil && clock.Millis(other.report"}}},
 	{"paused player loses its floor reservation", checker.Budget, []edit{
