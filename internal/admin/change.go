@@ -66,6 +66,9 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 	} else if err != nil {
 		return nil, huma.Error422UnprocessableEntity(err.Error())
 	}
+	if err := s.checkUngatedPops(base, next); err != nil {
+		return nil, err
+	}
 	fileNotes, err := s.checkEdgeFiles(ctx, base.Topology, next.Topology)
 	if err != nil {
 		return nil, err

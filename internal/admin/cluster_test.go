@@ -22,9 +22,12 @@ import (
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
-func startIdleCluster(t *testing.T) *operator {
+func startIdleCluster(t *testing.T, edits ...func(*config.Deployment)) *operator {
 	deployment, err := config.Load("../config/testdata/deployment.yaml")
 	require.NoError(t, err)
+	for _, edit := range edits {
+		edit(deployment)
+	}
 	for index := range deployment.Nodes {
 		node := &deployment.Nodes[index]
 		node.Address = ""

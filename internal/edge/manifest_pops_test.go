@@ -1,13 +1,11 @@
 package edge
 
 import (
-	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -50,7 +48,8 @@ func TestFrozenModuleThatResumesAfterErrorsGetsAnotherPop(t *testing.T) {
 
 // computeFloorRise returns the factor by which a standard player's floor rises after edit.
 // Its manifest lists the earlier PoPs, and pollCount is the number of its polls after the change.
-func computeFloorRise(t *testing.T, mayBeDASH bool, pollCount int, edit func(*config.Deployment)) float64 {
+// announced is the cost of the earlier EdgeStatus.ExposedKbps, as a multiple of the earlier floor.
+func computeFloorRise(t *testing.T, mayBeDASH bool, pollCount int, edit func(*config.Deployment)) (factor, announced float64) {
 	deployment := newGatedDeployment()
 	v := newRegionFixture(deployment).join(player.Standard)
 	sendPolls := func(count int) {
@@ -66,12 +65,13 @@ func computeFloorRise(t *testing.T, mayBeDASH bool, pollCount int, edit func(*co
 	}
 	sendPolls(3)
 	before := v.edges[0].limiter.GetStatus().FloorRate
+	exposedRate := v.edges[0].GetTopology().Pops[v.state.Path].Price.RateAt(v.edges[0].statistics.lastExposedKbps[0])
 	(&fixture{now: v.now, edge: v.edges[0]}).changeSettings(t, func(d *config.Deployment) {
 		*d = *newGatedDeployment()
 		edit(d)
 	})
 	sendPolls(pollCount)
-	return float64(v.edges[0].limiter.GetStatus().FloorRate) / float64(before)
+	return float64(v.edges[0].limiter.GetStatus().FloorRate) / float64(before), float64(exposedRate) / float64(before)
 }
 
 func appendUngatedPop(d *config.Deployment) {
@@ -83,20 +83,18 @@ func appendUngatedPop(d *config.Deployment) {
 
 func TestAppendedPopWithoutAGateRaisesNoFloorOfAPlaylistThatLacksIt(t *testing.T) {
 	for _, pollCount := range []int{0, 10} {
-		if factor := computeFloorRise(t, false, pollCount, appendUngatedPop); factor != 1 {
-			t.Errorf("after %d polls, the floor has risen by a factor of %.1f, expected 1", pollCount, factor)
+		if factor, announced := computeFloorRise(t, false, pollCount, appendUngatedPop); factor != 1 || announced != 0 {
+			t.Errorf("after %d polls, the floor has risen by a factor of %.1f, and the status announced %.1f, expected 1 and 0", pollCount, factor, announced)
 		}
 		removeGate := func(d *config.Deployment) { d.Providers[1].Gate = "" }
-		if factor := computeFloorRise(t, false, pollCount, removeGate); factor < 10 {
+		if factor, _ := computeFloorRise(t, false, pollCount, removeGate); factor < 10 {
 			t.Errorf("%d polls after a listed PoP lost its gate, the floor has risen by a factor of %.1f, expected at least 10", pollCount, factor)
 		}
 	}
 }
 
-func TestAppendedPopWithoutAGateRaisesNoFloorOfAnMPD(t *testing.T) {
-	var violation error
-	if factor := computeFloorRise(t, true, 10, appendUngatedPop); factor != 1 {
-		violation = fmt.Errorf("the floor has risen by a factor of %.1f, for which the ledger has reserved nothing", factor)
+func TestAppendedPopWithoutAGateRaisesTheFloorOfAnMPDAsItsStatusSaid(t *testing.T) {
+	if factor, announced := computeFloorRise(t, true, 10, appendUngatedPop); factor < 10 || factor != announced {
+		t.Errorf("the floor has risen by a factor of %.1f, and the status announced %.1f", factor, announced)
 	}
-	require.ExpectedFailure(t, "ungated_pop_added_under_dash", violation)
 }

@@ -193,6 +193,9 @@ func (e *Edge) sweepSessions(now clock.Millis) {
 			e.statistics.count(now, s)
 			e.countChannelSession(s)
 		}
+		if s.createdAt != 0 {
+			e.statistics.exposedKbps[s.cohort.Region()] += e.limiter.ComputeExposedKbps(&s.charge)
+		}
 		if s.reportedAt < inactiveBefore && s.createdAt != 0 {
 			s.playback.isStalled = false
 			e.expireInactiveSession(now, s)

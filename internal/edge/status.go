@@ -85,6 +85,8 @@ type sessionStatistics struct {
 	// steered and unsteered are indexed by PopID.
 	steered, unsteered []message.Headcount
 	waitingCount       int64
+	// exposedKbps becomes lastExposedKbps, which is EdgeStatus.ExposedKbps. Both include idle sessions.
+	exposedKbps, lastExposedKbps []int64
 	// lastPass has the audience fields of the last complete pass.
 	lastPass   *message.EdgeStatus
 	moveCounts map[[2]topology.PopID]int64
@@ -112,6 +114,8 @@ func (c *sessionStatistics) reconfigure(t *topology.Topology, now clock.Millis) 
 		c.maxUnmeasuredCounts[id] = uint8(min(math.Ceil(profile.SegmentDuration.Seconds()/profile.ReportInterval.Seconds()), math.MaxUint8-1))
 	}
 	c.cohorts = sliceutil.Extend(c.cohorts, len(t.Regions))
+	c.exposedKbps = sliceutil.Extend(c.exposedKbps, len(t.Regions))
+	c.lastExposedKbps = sliceutil.Extend(c.lastExposedKbps, len(t.Regions))
 	c.steered = sliceutil.Extend(c.steered, len(t.Pops))
 	c.unsteered = sliceutil.Extend(c.unsteered, len(t.Pops))
 }
@@ -168,6 +172,8 @@ func (c *sessionStatistics) finishPass() {
 	for _, cohorts := range c.cohorts {
 		clear(cohorts)
 	}
+	c.lastExposedKbps = slices.Clone(c.exposedKbps)
+	clear(c.exposedKbps)
 	clear(c.steered)
 	clear(c.unsteered)
 	c.lastPass = pass
@@ -244,7 +250,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		IsRecounting: isRecounting, Isps: pass.GetIsps(), Shards: pass.GetShards(),
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
 		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
-		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
+		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now), ExposedKbps: e.statistics.lastExposedKbps,
 	}
 	if !isRecounting {
 		result.Edge.Channels = e.channels.lastPass

@@ -190,11 +190,11 @@ func (m *CostModel) ComputeManifestRate(report *player.Report, pop topology.PopI
 	if m.Topology.Pops[pop].Gate == "" {
 		price = max(price, m.Topology.Pops[pop].Price)
 	}
-	return price.RateAt(computeUngatedKbps(channel, rung))
+	return price.RateAt(ComputeUngatedKbps(channel, rung))
 }
 
-// computeUngatedKbps returns the most that a player downloads if only a manifest that ends at rung limits it.
-func computeUngatedKbps(channel *topology.Channel, rung int) int64 {
+// ComputeUngatedKbps returns the most that a player downloads if only a manifest that ends at rung limits it.
+func ComputeUngatedKbps(channel *topology.Channel, rung int) int64 {
 	return max(int64(channel.Renditions[rung].PeakBilledKbps), ComputeRetryKbps(channel)) + channel.ReloadBilledKbps
 }
 

@@ -35,7 +35,7 @@ func (m *CostModel) ComputeCostRise(next *CostModel) CostRise {
 		updated := &next.Topology.Channels[id]
 		rise.Channels = append(rise.Channels, computeBitrateFactor(&m.Topology.Channels[id], updated))
 		if hasLostGate {
-			topKbps := computeUngatedKbps(updated, len(updated.Ladder)-1)
+			topKbps := ComputeUngatedKbps(updated, len(updated.Ladder)-1)
 			rise.LostGate = max(rise.LostGate, float64(topKbps)/float64(updated.Renditions[0].BucketBilledKbps))
 		}
 	}
@@ -49,7 +49,7 @@ func computeBitrateFactor(channel, updated *topology.Channel) float64 {
 		factor = max(factor, float64(after.BucketBilledKbps)/float64(before.BucketBilledKbps), float64(after.PeakBilledKbps)/float64(before.PeakBilledKbps))
 	}
 	// The reloads weigh most beside the shortest manifest.
-	return factor + float64(max(0, updated.ReloadBilledKbps-channel.ReloadBilledKbps))/float64(computeUngatedKbps(channel, 0))
+	return factor + float64(max(0, updated.ReloadBilledKbps-channel.ReloadBilledKbps))/float64(ComputeUngatedKbps(channel, 0))
 }
 
 // GetFactor returns the most by which the cost of any grant rises.
