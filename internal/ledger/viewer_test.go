@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"cmp"
-	"math"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/spendlimit"
@@ -72,7 +71,7 @@ func (v *viewer) buildReport(now, segment clock.Millis) player.Report {
 	report.MaxKbps = v.maxKbps
 	report.Issuer = v.held.Clock
 	if v.pollsWhilePaused && v.reportsPause {
-		report.UnchangedMs = math.MaxUint16
+		report.IsPaused = true
 	}
 	if !v.hasBucket {
 		report.Flags |= player.NoBucket

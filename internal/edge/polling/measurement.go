@@ -139,6 +139,7 @@ func (s *Session) takePending(report *player.Report) {
 	// A measurement that is older than ElapsedMs can express is stale either way.
 	report.ElapsedMs = int32(min(max(m.At-report.HeldIssuedAt, math.MinInt32), math.MaxInt32))
 	report.SpanMs = m.spanMs
+	report.IsPaused = m.IsPaused
 	if m.IsPaused {
 		report.UnchangedMs = math.MaxUint16
 	}

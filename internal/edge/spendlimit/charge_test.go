@@ -1,7 +1,6 @@
 package spendlimit_test
 
 import (
-	"math"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -55,11 +54,11 @@ func TestPausedPlayerHasNoUseUntilItsNextMeasurement(t *testing.T) {
 	f.grantKbps(100_000)
 	s := &session{report: player.Report{Kind: player.Standard, Path: roletest.AlphaPop, BitrateKbps: 365}}
 	for index, c := range []struct {
-		flags       player.ReportFlags
-		unchangedMs uint16
-		isPaused    bool
-	}{{player.HasThroughput, math.MaxUint16, false}, {player.HasBitrate, math.MaxUint16, true}, {player.HasThroughput, 0, true}, {player.HasBitrate, 0, false}} {
-		s.report.Flags, s.report.UnchangedMs = c.flags, c.unchangedMs
+		flags        player.ReportFlags
+		reportsPause bool
+		isPaused     bool
+	}{{player.HasThroughput, true, false}, {player.HasBitrate, true, true}, {player.HasThroughput, false, true}, {player.HasBitrate, false, false}} {
+		s.report.Flags, s.report.IsPaused = c.flags, c.reportsPause
 		f.play([]*session{s}, 0, 2)
 		if kbps := s.charge.GetUsedKbps(); (kbps < 365) != c.isPaused {
 			t.Errorf("the use after report %d is %d kbit/s, with isPaused = %v", index, kbps, c.isPaused)

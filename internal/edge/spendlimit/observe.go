@@ -1,8 +1,6 @@
 package spendlimit
 
 import (
-	"math"
-
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
@@ -97,10 +95,10 @@ func (l *SpendLimiter) activate(now clock.Millis, c *SessionCharge, report *play
 	if report.Kind == player.Passive {
 		c.flags |= isPassive
 	}
-	// The measurements of a paused player have the maximum age. Its later polls may have none.
+	// The later polls of a paused player may have no measurements.
 	if report.Flags&(player.HasBitrate|player.HasBuffer) != 0 {
 		c.flags &^= isPaused
-		if report.UnchangedMs == math.MaxUint16 {
+		if report.IsPaused {
 			c.flags |= isPaused
 		}
 	}

@@ -110,6 +110,8 @@ type Report struct {
 	ErrorCount uint8
 	Kind       Kind
 	Flags      ReportFlags
+	// IsPaused means that the measurements are those of a paused player.
+	IsPaused bool
 }
 
 // MeasuredAt returns a lower bound of the measurement's time on the clock of the edge that issued the echoed
