@@ -5,15 +5,21 @@ import (
 
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/storage/durable"
 )
 
 // clockTable records which edges' clocks agree with this one's. A link delivers a message only if the sender's clock
 // is within clock.MaxSkew, so a message proves that clock, and with a second link's error those that the sender has
-// observed itself. That is how a restarted edge learns of its predecessor, from a peer or a pop-agent.
+// observed itself. That is how a restarted edge learns of its predecessor, from a peer or a pop-agent, if its
+// clocks file proves nothing.
 type clockTable struct {
 	*player.Clocks
-	// observed are the clocks of the peers' own messages. proven also has those that a peer has observed.
+	// observed are the clocks of the peers' own messages and of the clocks file. proven also has those that their owners have observed.
 	observed, proven player.ClockProofs
+	hasPeerMessage   bool
+	// write is the last one of the clocks file, which started at storedAt.
+	write    *durable.Task
+	storedAt clock.Millis
 }
 
 func newClockTable(incarnation uint64) clockTable {
@@ -66,7 +72,7 @@ const clockProofTimeout = 2 * clock.Second
 // CanDateGrants reports whether a starting edge has learned all the clocks that it will. Until then it must leave requests
 // waiting: it would take valid grants for expired, and a ceiling that may not rise would stay at the lowest rung.
 func (e *Edge) CanDateGrants(now clock.Millis) bool {
-	hasPeerClocks := len(e.peers.peers) == 0 || len(e.clocks.observed) > 0
+	hasPeerClocks := len(e.peers.peers) == 0 || e.clocks.hasPeerMessage
 	return hasPeerClocks && e.tokens.acceptedAt != 0 || now-e.env.StartedAt >= clockProofTimeout
 }
 

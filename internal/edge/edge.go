@@ -75,6 +75,7 @@ func New(env role.Environment, observer Observer) *Edge {
 	e.statistics.reconfigure(env.Settings.Topology, env.StartedAt)
 	e.limiter = spendlimit.NewSpendLimiter(env)
 	e.dispatcher = dispatch.New(env, e.tokens)
+	e.clocks.loadFile(env)
 	return e
 }
 
@@ -113,6 +114,7 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 	case *message.EdgeHealth:
 		e.peers.record(now, from, m)
 		e.clocks.recordProven(now, m.ObservedClocks...)
+		e.clocks.hasPeerMessage = true
 		if e.clocks.recordPeer(now, m.Clock) {
 			// The new incarnation needs its predecessor's clock before the first session returns.
 			e.peers.sentAt = 0
@@ -132,6 +134,7 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.leases.storePositions()
 	e.tokens.sendRequests(now, e.dispatcher.BuildObservation)
 	e.clocks.deleteExpired(now)
+	e.clocks.storeFile(now, e.env)
 	e.peers.update(now, health{
 		hasTokens:    now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches:   now-e.leases.appliedAt <= cutOffTimeout,

@@ -60,25 +60,3 @@ func TestSharedTokenHasOneFloorReservation(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "shared-token", violation)
 }
-
-func TestRestartOfAllNodesKeepsAFrozenCeiling(t *testing.T) {
-	playAcrossRestart := func(isClockProven bool) error {
-		v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["freeze"])
-		for index, previous := range v.edges {
-			env, outbox := roletest.NewEnvironment(previous.env.Self, previous.env.Incarnation+10)
-			env.Settings, env.StartedAt = previous.env.Settings, v.now
-			restarted := New(env, nil)
-			restarted.SetFrozen(true)
-			if isClockProven {
-				restarted.clocks.recordProven(v.now, uint32(previous.clocks.Own))
-			}
-			v.edges[index], v.outboxes[index] = restarted, outbox
-		}
-		if kbps := v.play(0, 10); kbps != 2000 {
-			return fmt.Errorf("the ceiling is %d kbit/s with isClockProven = %t, expected 2000", kbps, isClockProven)
-		}
-		return nil
-	}
-	require.NoError(t, playAcrossRestart(true))
-	require.ExpectedFailure(t, "full-restart-lowers-ceilings", playAcrossRestart(false))
-}

@@ -89,7 +89,7 @@ func NewEnvironment(self topology.NodeID, incarnation uint64) (role.Environment,
 	outbox := &Outbox{}
 	env := role.Environment{
 		Self: self, Incarnation: incarnation, StartedAt: Start, Settings: settings.NewInitial(NewDeployment()),
-		Logger: slog.New(slog.DiscardHandler), FileSystem: disk.New(),
+		Logger: slog.New(slog.DiscardHandler), FileSystem: disk.New(), GetClockOffset: func() clock.Millis { return Start },
 		Send: func(to topology.NodeID, payload proto.Message) {
 			outbox.messages = append(outbox.messages, Sent[proto.Message]{to, payload})
 		},

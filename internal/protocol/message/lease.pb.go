@@ -574,6 +574,77 @@ func (x *StoredPositions) GetPositions() []*ShardPosition {
 	return nil
 }
 
+// StoredClocks is the content of an edge's clocks file.
+type StoredClocks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// stored_at_ms is on the clock of the writing process, and clock_offset_ms is that clock minus the machine's monotonic one.
+	StoredAtMs    int64 `protobuf:"varint,1,opt,name=stored_at_ms,json=storedAtMs,proto3" json:"stored_at_ms,omitempty"`
+	ClockOffsetMs int64 `protobuf:"varint,2,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	// clock and observed_clocks are those of EdgeHealth.
+	Clock          uint32   `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	ObservedClocks []uint32 `protobuf:"varint,4,rep,packed,name=observed_clocks,json=observedClocks,proto3" json:"observed_clocks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoredClocks) Reset() {
+	*x = StoredClocks{}
+	mi := &file_lease_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredClocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredClocks) ProtoMessage() {}
+
+func (x *StoredClocks) ProtoReflect() protoreflect.Message {
+	mi := &file_lease_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredClocks.ProtoReflect.Descriptor instead.
+func (*StoredClocks) Descriptor() ([]byte, []int) {
+	return file_lease_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoredClocks) GetStoredAtMs() int64 {
+	if x != nil {
+		return x.StoredAtMs
+	}
+	return 0
+}
+
+func (x *StoredClocks) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
+}
+
+func (x *StoredClocks) GetClock() uint32 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *StoredClocks) GetObservedClocks() []uint32 {
+	if x != nil {
+		return x.ObservedClocks
+	}
+	return nil
+}
+
 // Batch is a shard's whole committed state, sent by its leader to one edge.
 type Batch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -594,7 +665,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_lease_proto_msgTypes[7]
+	mi := &file_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +677,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[7]
+	mi := &file_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +690,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{7}
+	return file_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetPosition() *ShardPosition {
@@ -730,7 +801,13 @@ const file_lease_proto_rawDesc = "" +
 	"\x0fStoredPositions\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x122\n" +
-	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\"\xf5\x02\n" +
+	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\"\x97\x01\n" +
+	"\fStoredClocks\x12 \n" +
+	"\fstored_at_ms\x18\x01 \x01(\x03R\n" +
+	"storedAtMs\x12&\n" +
+	"\x0fclock_offset_ms\x18\x02 \x01(\x03R\rclockOffsetMs\x12\x14\n" +
+	"\x05clock\x18\x03 \x01(\rR\x05clock\x12'\n" +
+	"\x0fobserved_clocks\x18\x04 \x03(\rR\x0eobservedClocks\"\xf5\x02\n" +
 	"\x05Batch\x120\n" +
 	"\bposition\x18\x01 \x01(\v2\x14.steer.ShardPositionR\bposition\x12\"\n" +
 	"\x05nonce\x18\x02 \x01(\v2\f.steer.NonceR\x05nonce\x12.\n" +
@@ -753,7 +830,7 @@ func file_lease_proto_rawDescGZIP() []byte {
 	return file_lease_proto_rawDescData
 }
 
-var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_lease_proto_goTypes = []any{
 	(*Lease)(nil),           // 0: steer.Lease
 	(*ShardRecord)(nil),     // 1: steer.ShardRecord
@@ -762,30 +839,31 @@ var file_lease_proto_goTypes = []any{
 	(*ShardPosition)(nil),   // 4: steer.ShardPosition
 	(*EdgeHeartbeat)(nil),   // 5: steer.EdgeHeartbeat
 	(*StoredPositions)(nil), // 6: steer.StoredPositions
-	(*Batch)(nil),           // 7: steer.Batch
-	(*DispatchHints)(nil),   // 8: steer.DispatchHints
-	(*Explanation)(nil),     // 9: steer.Explanation
-	(*PlanFigures)(nil),     // 10: steer.PlanFigures
-	(*Subscription)(nil),    // 11: steer.Subscription
-	(*Resume)(nil),          // 12: steer.Resume
+	(*StoredClocks)(nil),    // 7: steer.StoredClocks
+	(*Batch)(nil),           // 8: steer.Batch
+	(*DispatchHints)(nil),   // 9: steer.DispatchHints
+	(*Explanation)(nil),     // 10: steer.Explanation
+	(*PlanFigures)(nil),     // 11: steer.PlanFigures
+	(*Subscription)(nil),    // 12: steer.Subscription
+	(*Resume)(nil),          // 13: steer.Resume
 }
 var file_lease_proto_depIdxs = []int32{
-	8,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
-	9,  // 1: steer.Lease.explanation:type_name -> steer.Explanation
+	9,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
+	10, // 1: steer.Lease.explanation:type_name -> steer.Explanation
 	0,  // 2: steer.ShardRecord.changes:type_name -> steer.Lease
-	10, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
-	11, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
-	12, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
+	11, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
+	12, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
+	13, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
 	0,  // 6: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	11, // 7: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
+	12, // 7: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
 	3,  // 8: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
 	4,  // 9: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
 	4,  // 10: steer.StoredPositions.positions:type_name -> steer.ShardPosition
 	4,  // 11: steer.Batch.position:type_name -> steer.ShardPosition
 	3,  // 12: steer.Batch.nonce:type_name -> steer.Nonce
 	0,  // 13: steer.Batch.leases:type_name -> steer.Lease
-	11, // 14: steer.Batch.subscription:type_name -> steer.Subscription
-	10, // 15: steer.Batch.figures:type_name -> steer.PlanFigures
+	12, // 14: steer.Batch.subscription:type_name -> steer.Subscription
+	11, // 15: steer.Batch.figures:type_name -> steer.PlanFigures
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -806,7 +884,7 @@ func file_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lease_proto_rawDesc), len(file_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,5 +30,8 @@ func (s *Steady) Advance(monotonic time.Duration, systemTime time.Time) Millis {
 	return FromDuration(monotonic + s.offset)
 }
 
+// GetOffset returns the steady clock minus the monotonic one at the last Advance.
+func (s *Steady) GetOffset() Millis { return FromDuration(s.offset) }
+
 // SystemError returns the system clock minus the steady clock at the last Advance.
 func (s *Steady) SystemError() Millis { return FromDuration(s.systemError) }

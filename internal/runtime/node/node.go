@@ -110,7 +110,7 @@ func Start(options Options) (*Node, error) {
 	}
 	env := role.Environment{
 		Self: options.Self, Incarnation: options.Incarnation, StartedAt: n.Advance(options.Monotonic, options.SystemTime),
-		Settings: n.settings, Send: n.Send, Logger: options.Logger,
+		GetClockOffset: n.clock.GetOffset, Settings: n.settings, Send: n.Send, Logger: options.Logger,
 		FileSystem: options.FileSystem, DataDirectory: options.DataDirectory, RunInBackground: options.RunInBackground,
 	}
 	n.registration, err = definitions[n.role].start(env, options.Observer)

@@ -43,9 +43,11 @@ type Environment struct {
 	// Incarnation is random, nonzero and different for each process start. It also seeds the core's random numbers.
 	Incarnation uint64
 	StartedAt   clock.Millis
-	Settings    *settings.Settings
-	Send        SendFunc
-	Logger      *slog.Logger
+	// GetClockOffset returns the core's clock minus the machine's monotonic clock, which all processes share until a reboot.
+	GetClockOffset func() clock.Millis
+	Settings       *settings.Settings
+	Send           SendFunc
+	Logger         *slog.Logger
 	// FileSystem and DataDirectory hold the Raft state and the audit log of a controller or ledger.
 	FileSystem    vfs.FS
 	DataDirectory string

@@ -28,6 +28,8 @@ const (
 	PeersFile = "peers.pb"
 	// PositionsFile holds the epoch and batch number that an edge has applied of each shard.
 	PositionsFile = "positions.pb"
+	// ClocksFile has an edge's message.StoredClocks.
+	ClocksFile = "clocks.pb"
 	// PrepaidFile has an edge's unused prepaid allowance.
 	PrepaidFile = "prepaid.pb"
 	// PrepaidClaimsFile has a message.EdgeHealth with only the PrepaidClaims that an edge knows.

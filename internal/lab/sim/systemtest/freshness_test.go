@@ -86,6 +86,15 @@ func TestEdgeRestartWithoutTelemetryKeepsTheCeilings(t *testing.T) {
 	}
 }
 
+func TestRestartOfAllNodesWithoutTelemetryKeepsTheCeilings(t *testing.T) {
+	s := startTelemetryLossSystem(t, 20*time.Second)
+	s.scheduleFault(40*second, second, (*cluster.Process).Kill, config.Roles...)
+	result := s.requirePromises()
+	if before, after := computeMean(result, 35, 40, getBitrate), computeMean(result, 55, 60, getBitrate); after < 0.9*before {
+		t.Errorf("the mean bitrate fell from %.0f to %.0f kbit/s", before, after)
+	}
+}
+
 // The edges' limits fall a little below the cost of their ceilings, which cannot rise again without a controller.
 func TestFallingAllowanceLowersStaleCeilingsOnlyAsFarAsNeeded(t *testing.T) {
 	t.Parallel()

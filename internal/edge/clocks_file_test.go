@@ -1,0 +1,54 @@
+package edge
+
+import (
+	"fmt"
+	"testing"
+
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// restartFrozenEdges replaces each edge by a process on the same disk, whose clock offset differs by offsetChange.
+func (f *regionFixture) restartFrozenEdges(offsetChange clock.Millis) {
+	for index, previous := range f.edges {
+		env := previous.env
+		env.Incarnation += 10
+		env.StartedAt = f.now
+		env.GetClockOffset = func() clock.Millis { return previous.env.GetClockOffset() + offsetChange }
+		f.edges[index] = New(env, nil)
+		f.edges[index].SetFrozen(true)
+	}
+}
+
+func TestRestartOfAllNodesKeepsAFrozenCeiling(t *testing.T) {
+	playAcrossRestarts := func(edgeIndex int, offsetChanges ...clock.Millis) error {
+		v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["freeze"])
+		for _, offsetChange := range offsetChanges {
+			v.restartFrozenEdges(offsetChange)
+			v.advance(100)
+		}
+		if kbps := v.play(edgeIndex, 10); kbps != 2000 {
+			return fmt.Errorf("the ceiling at edge %d is %d kbit/s with offsetChanges = %v, expected 2000", edgeIndex, kbps, offsetChanges)
+		}
+		return nil
+	}
+	for edgeIndex := range 2 {
+		require.NoError(t, playAcrossRestarts(edgeIndex, clock.MaxSkew))
+	}
+	require.NoError(t, playAcrossRestarts(0, 0, 0))
+	require.ExpectedFailure(t, "full-restart-lowers-ceilings", playAcrossRestarts(0, clock.Hour))
+}
+
+func TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing(t *testing.T) {
+	for _, test := range []struct{ offsetChange, downtime clock.Millis }{{clock.MaxSkew + 1, 0}, {-clock.MaxSkew - 1, 0}, {0, player.ProofLifetime + 1}} {
+		f := newRegionFixture(roletest.NewDeployment())
+		f.advance(clockStoreInterval)
+		f.now += test.downtime
+		f.restartFrozenEdges(test.offsetChange)
+		if proven := f.edges[0].GetClocks().Proven; len(proven) != 0 {
+			t.Errorf("%+v: the clocks %v are proven, expected none", test, proven)
+		}
+	}
+}
