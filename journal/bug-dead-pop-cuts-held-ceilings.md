@@ -17,6 +17,6 @@ the other signs of a stall. A session without measurements, in a cohort without 
 **Tests.** `TestBlockedFailoversCostOtherSessionsOneRungWithoutFreshData`, `TestImpairedLinkCutsNoStandardPlayerWithAFullBufferWithoutFreshData`,
 `TestDeadPopCutsNoStayingSessionOfASilentCohort`.
 
-**What still lowers a held ceiling by more than a rung.** Later seeds of the load showed three cases, and we changed none. During an outage of the controllers, 73 sessions were cut within seconds of their PoP becoming slow. A congested PoP's target, which rests on the PoP's fresh reports, took 14
+**What still lowers a held ceiling by more than a rung.** Later seeds of the load showed three cases. The first two have [a later fix](bug-target-cuts-held-ceilings.md). During an outage of the controllers, 73 sessions were cut within seconds of their PoP becoming slow. A congested PoP's target, which rests on the PoP's fresh reports, took 14
 sessions of a silent cohort from 7800 to 4500 kbit/s, while the fresh cohorts there fell further. And after a loss of the ledger, 2 sessions on a premium PoP fell to 2000 kbit/s, although the cap did not bind.
 We first blamed [the edge's throttle](bug-ledger-loss-after-demand-dip.md), but the record fits [an expired target bitrate](bug-expired-target-cuts-premium.md).

@@ -134,6 +134,7 @@ func (e *Edge) prepareRequest(now clock.Millis, s *session, report *player.Repor
 		request.Lease = e.leases.getHeldLease(current, report.Cohort.Region())
 	}
 	request.IsReview = false
+	request.HasPeerGrant = report.Issuer != e.clocks.Own
 	request.ResumedPop = topology.NoPop
 	request.ManifestPops = nil
 	if extended := e.extensions.find(s); extended != nil {

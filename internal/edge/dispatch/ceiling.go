@@ -35,12 +35,12 @@ func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps u
 	ladder := c.channel.ladder
 	view := &d.pops[pop]
 	rung := SelectRung(ladder, min(leaseKbps, c.topKbps), c.Dither)
-	if c.isReversible || view.signal.GetState() == message.PopState_POP_STATE_CONGESTED {
-		rung = min(rung, d.selectTargetRung(c, pop, leaseKbps))
-	}
 	if !c.isReversible && float32(c.now-c.region.blockedAt) <= d.intervalMs {
 		// No planner makes headroom for the blocked sessions, so all others give up one rung of what they play.
 		rung = max(min(rung, c.findPlayedRung())-1, 0)
+	}
+	if c.isReversible || view.signal.GetState() == message.PopState_POP_STATE_CONGESTED {
+		rung = min(rung, max(d.selectTargetRung(c, pop, leaseKbps), int(c.session.minTargetRung)))
 	}
 	if !c.BudgetConfirmed && view.Price > t.LowestPrice && view.Premium && pop != c.Report.Path {
 		// An arrival may cost what its lease would allow it on the cheapest path.
@@ -48,6 +48,20 @@ func (d *Dispatcher) selectPathRung(c *decision, pop topology.PopID, leaseKbps u
 		rung = min(rung, ladder.FindRung(uint32(int64(t.LowestPrice.RateAt(int64(cheapestKbps)))/int64(view.Price))))
 	}
 	return rung
+}
+
+// updateMinTargetRung lets the PoPs' targets take one rung in total from a session whose cohort has no fresh data.
+func (c *decision) updateMinTargetRung() {
+	s := c.session
+	switch held := &c.Report.Held; {
+	case c.Fresh:
+		s.minTargetRung = 0
+	case c.HasPeerGrant && held.ForbidsRaise:
+		// The peer may have taken that rung.
+		s.minTargetRung = uint8(c.channel.ladder.FindRung(held.Kbps))
+	case s.minTargetRung == 0:
+		s.minTargetRung = uint8(max(c.channel.ladder.FindRung(held.Kbps)-1, 0))
+	}
 }
 
 // findPlayedRung returns the rung that the session played before its region's failovers were blocked. Its bitrate alone would

@@ -90,6 +90,42 @@ func TestCongestionLowersTheCeilingWithoutAPlanUntilTheSignalExpires(t *testing.
 	}
 }
 
+func TestTargetLowersACeilingByOneRungUntilItsCohortHasFreshData(t *testing.T) {
+	for name, lowerTarget := range map[string]func(*fixture){
+		"plan of a fresh region": func(f *fixture) {
+			f.installPlan(&message.PopFigures{TargetKbps: 200})
+			f.regions[0].freshAt = f.now
+		},
+		"congestion": func(f *fixture) {
+			f.RecordSignal(f.now, alpha, &message.PopSignal{
+				State: message.PopState_POP_STATE_CONGESTED, CapacityKbps: 1e5, Audience: &message.PopAudience{ModuleCount: 1000},
+			})
+			f.advance(slotLength)
+		},
+	} {
+		f := newFixture(policy.MPC)
+		s := &Session{}
+		report := buildPlaying(alpha, 20_000)
+		rung := topRung
+		// Failovers are also blocked at the first report.
+		f.regions[0].blockedAt = f.now + clock.Second
+		for index, expectedRung := range []int{topRung - 1, topRung - 1, topRung - 1, topRung - 1, 0} {
+			f.request.HasPeerGrant = index == 2
+			if f.request.HasPeerGrant {
+				s = &Session{}
+			}
+			f.advance(2 * clock.Second)
+			lowerTarget(f)
+			f.request.Fresh = expectedRung == 0
+			report.BitrateKbps = f.channels[0].ladder[rung]
+			report.Held = player.Grant{Kbps: report.BitrateKbps, ForbidsRaise: index > 0}
+			if rung = f.handle(s, report).StayRung; rung != expectedRung {
+				t.Errorf("%s: rung %d for report %d, expected %d", name, rung, index, expectedRung)
+			}
+		}
+	}
+}
+
 func TestStandardPlayerIsCutWhenItsPollIsOverdue(t *testing.T) {
 	f := newFixture(policy.MPC)
 	f.addGates()

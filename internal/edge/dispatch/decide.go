@@ -121,6 +121,7 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 	if c.isReversible {
 		s.playedRung = 0
 	}
+	c.updateMinTargetRung()
 	proposal := Proposal{MoveTo: topology.NoPop}
 	kind := moveJoin
 	if report.Path != topology.NoPop {

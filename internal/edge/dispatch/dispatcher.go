@@ -41,6 +41,8 @@ type Request struct {
 	// IsReview means that Report is the session's last one, which Decide has already seen. The edge pushes a proposed move
 	// or cut, and ignores a raise.
 	IsReview bool
+	// HasPeerGrant means that another edge process issued Report.Held.
+	HasPeerGrant bool
 	// ResumedPop is the last path of a resuming player, whose Report has none, or else topology.NoPop.
 	ResumedPop topology.PopID
 	// ManifestPops is nil, or limits the paths to which the session can move.

@@ -53,7 +53,9 @@ type Session struct {
 	targetRung uint8
 	// playedRung is 1 + the rung that the session played when it first had to give one up for blocked failovers, or 0.
 	playedRung uint8
-	flags      sessionFlags
+	// minTargetRung is the lowest rung to which a PoP's target may cut the session.
+	minTargetRung uint8
+	flags         sessionFlags
 	// isKeyAverage is true if segmentKey is the player's own throughput estimate.
 	isKeyAverage bool
 	// idlesByChoice is true for a player that fetches its segments in bursts.
