@@ -60,13 +60,7 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 		target.hasNewerSettings = true
 		return target, true
 	}
-	target.used = selectReportedPath(p, c, &q)
-	if p.Pathway != topology.NoPop && isUnpaidFailover(c.topology, &p.State, p.Pathway) {
-		target.directedPop = p.State.Path
-		target.hasUnpaidFailover = slices.ContainsFunc(bytes.Split(q.pathways, []byte(",")), func(name []byte) bool {
-			return c.findPathway(p.State.Cohort, bytes.Trim(name, `" `)) == p.State.Path
-		})
-	}
+	target.selectReportedPath(p, c, &q)
 	p.MayBeDASH = !q.isHLS
 	p.Flags = convertResuming(&q.record)
 	p.Measurement = c.convertRecord(&p.State, &q.record)
@@ -88,30 +82,29 @@ func convertResuming(record *cmcd.Record) player.ReportFlags {
 
 // selectReportedPath reads the pathway parameters. dash.js lists all pathways used since its last request, in no
 // reliable order, so a failover that awaits payment takes precedence, then the directed path, and otherwise the last known one.
-func selectReportedPath(p *polling.Poll, c *catalog, q *query) pathway {
+func (t *reloadTarget) selectReportedPath(p *polling.Poll, c *catalog, q *query) {
 	p.Pathway = topology.NoPop
-	isSpare := false
+	var isSpare, awaitsPayment, listsDirectedPop bool
 	throughputs := q.throughputs
 	for name := range bytes.SplitSeq(q.pathways, []byte(",")) {
 		var throughput []byte
 		throughput, throughputs, _ = bytes.Cut(throughputs, []byte(","))
 		name = bytes.Trim(name, `" `)
 		pop := c.findPathway(p.State.Cohort, name)
-		if pop == topology.NoPop {
+		listsDirectedPop = listsDirectedPop || pop == p.State.Path
+		if pop == topology.NoPop || awaitsPayment {
 			continue
 		}
-		awaitsPayment := isUnpaidFailover(c.topology, &p.State, pop)
+		awaitsPayment = isUnpaidFailover(c.topology, &p.State, pop)
 		if awaitsPayment || p.Pathway == topology.NoPop || p.Pathway != p.State.Path {
 			isSpare = string(name) != c.topology.Pops[pop].Name
 			p.Pathway = pop
 			p.EstimateKbps = parseEstimate(throughput)
 			p.EstimateDigest = crc32.ChecksumIEEE(throughput)
 		}
-		if awaitsPayment {
-			break
-		}
 	}
-	return pathway{pop: p.Pathway, isSpare: isSpare}
+	t.used = pathway{pop: p.Pathway, isSpare: isSpare}
+	t.hasUnpaidFailover, t.directedPop = awaitsPayment && listsDirectedPop, p.State.Path
 }
 
 // isUnpaidFailover reports whether the gate of pop holds the player of state until an edge has charged it there. A player that
