@@ -12,6 +12,11 @@ partition ended it. Now the settings name each such change for as long as both a
 **Cost.** After an exchange with a dead agent, the PoP admits nobody until that agent returns or is taken from the PoP. The same holds if, at any time after an exchange, one agent loses its disk while the other is dead.
 One more field in the heartbeat and in the settings, and the file `peers.pb`.
 
-**Limit.** An agent on an empty disk that reaches no node with the settings has only its deployment file. It cannot tell an exchange from a first start with a dead standby, in which it must grant.
+**An empty disk.** An agent that reaches no ledger then has only its deployment file, which names no exchange, so it granted at once. Heartbeats now list the sender's roles, and such an agent waits for one that shows
+the other role. The cost is that its PoP admits nobody while the other agent and the ledger are both unreachable. Waiting for the ledger alone was rejected, because a restart without a disk would then close the PoP for a whole outage of the ledger.
 
-**Tests.** `TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows`, `TestNewPrimaryThatRestartsStillWaitsUntilTheOtherAgentKnows`.
+**Open:** `old-disk-after-exchanged-roles`, found by reading. An agent that returns with settings from before an exchange that it has confirmed, and is cut off, has the same input as after a plain restart, in which it must grant. A fix needs reports
+that name an agent instead of a role, which changes the PoPs' protocol.
+
+**Tests.** `TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows`, `TestNewPrimaryThatRestartsStillWaitsUntilTheOtherAgentKnows`, `TestNewPrimaryWithOnlyItsDeploymentFileWaitsUntilTheOtherAgentKnows`,
+`TestFormerPrimaryOnAnOldDiskGrantsNothingBesideTheNewOne`.

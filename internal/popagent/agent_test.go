@@ -206,7 +206,9 @@ func TestUnreachableEdgeKeepsItsTokensUntilTheyLeaveEveryWindow(t *testing.T) {
 func newStandbySettings() *settings.Settings {
 	deployment := roletest.NewDeployment()
 	deployment.Nodes[len(deployment.Nodes)-1].StandbyPops = []string{"alpha-1"}
-	return settings.NewInitial(deployment)
+	first := settings.NewInitial(deployment)
+	first.Version = 1
+	return first
 }
 
 func newStandbyFixture(t *testing.T) *fixture {

@@ -61,6 +61,7 @@ func (a *Agent) sendHeartbeats(now clock.Millis) {
 	for _, other := range a.peers {
 		a.env.Send(other.id, &message.AgentHeartbeat{
 			IsReachedByEdges: a.isReachedByEdges(now), Pops: a.listLeases(other.id), SettingsVersion: a.env.Settings.Version,
+			StandbyPops: a.listStandbyPops(other.id),
 		})
 	}
 }
@@ -85,6 +86,7 @@ func (a *Agent) recordHeartbeat(now clock.Millis, from *peer, heartbeat *message
 		from.settingsVersion = heartbeat.SettingsVersion
 		a.hasUnstoredPeerVersion = true
 	}
+	from.heartbeat = heartbeat
 	if !heartbeat.IsReachedByEdges {
 		from.lackedEdgesAt = now
 	}

@@ -42,6 +42,8 @@ type peer struct {
 	lackedEdgesAt clock.Millis
 	// settingsVersion is the highest that its heartbeats have had.
 	settingsVersion uint64
+	// heartbeat is the last one received, or nil.
+	heartbeat *message.AgentHeartbeat
 }
 
 type receivedReport struct {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
@@ -111,9 +112,7 @@ func TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows(t *testing.T) 
 
 // newSwappedSettings returns the version after newStandbySettings, in which the agents of alpha-1 have exchanged their roles.
 func newSwappedSettings(t *testing.T) *settings.Settings {
-	base := newStandbySettings()
-	base.Version = 1
-	draft, err := settings.NewDraft(base, roletest.Start, "test", "exchange")
+	draft, err := settings.NewDraft(newStandbySettings(), roletest.Start, "test", "exchange")
 	require.NoError(t, err)
 	nodes := draft.Deployment.Nodes
 	nodes[6].Pops, nodes[6].StandbyPops = []string{"cobalt-1"}, []string{"alpha-1"}
@@ -152,10 +151,46 @@ func TestNewPrimaryWithOnlyItsDeploymentFileWaitsUntilTheOtherAgentKnows(t *test
 	env, _ := roletest.NewEnvironment("agent-2", 2)
 	env.Settings = settings.NewInitial(newSwappedSettings(t).Topology.Deployment)
 	f.agent = New(env)
-	f.reportFor(30, 100)
-	var violation error
-	if f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
-		violation = errors.New("admitted a viewer from a report that the former primary may take for its own")
+	isAdmittingBeside := func(peerSettings *settings.Settings) bool {
+		if peerSettings != nil {
+			peerEnv, peerOutbox := roletest.NewEnvironment("agent-1", 1)
+			peerEnv.Settings = peerSettings
+			New(peerEnv).Tick(f.now)
+			f.agent.Receive(f.now, "agent-1", roletest.Take[*message.AgentHeartbeat](peerOutbox)[0].Payload)
+		}
+		for range 30 {
+			f.now += clock.Second
+			// The only error is that no edge reaches the agent, which still records the report.
+			_, _ = f.agent.HandlePopReport(f.now, telemetry.PopReport{Pop: roletest.AlphaPop, At: f.now, CapacityKbps: 1e6, Headroom: 100})
+		}
+		return f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false)
 	}
-	require.ExpectedFailure(t, "empty-disk-after-exchanged-roles", violation)
+	if isAdmittingBeside(nil) || isAdmittingBeside(newStandbySettings()) {
+		t.Error("admitted a viewer from a report that the former primary may take for its own")
+	}
+	if !isAdmittingBeside(newSwappedSettings(t)) {
+		t.Error("admitted no viewer, although the other agent is the standby")
+	}
+}
+
+func TestFormerPrimaryOnAnOldDiskGrantsNothingBesideTheNewOne(t *testing.T) {
+	grantorCount := 0
+	for self, stored := range map[topology.NodeID]*settings.Settings{"agent-1": newStandbySettings(), "agent-2": newSwappedSettings(t)} {
+		f := newFixture(t)
+		env, _ := roletest.NewEnvironment(self, 2)
+		env.Settings = stored
+		f.agent = New(env)
+		if self == "agent-2" {
+			f.agent.Receive(f.now, "agent-1", &message.AgentHeartbeat{SettingsVersion: 2})
+		}
+		f.reportFor(30, 100)
+		if f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
+			grantorCount++
+		}
+	}
+	var violation error
+	if grantorCount > 1 {
+		violation = errors.New("both agents admitted a viewer from one report")
+	}
+	require.ExpectedFailure(t, "old-disk-after-exchanged-roles", violation)
 }

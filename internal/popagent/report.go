@@ -35,7 +35,7 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) (t
 		p.market.RecordReport(now, report)
 		a.recordAdvert(now, p, report)
 		// An offer that precedes the snapshot is not acknowledged, so it must not extend the predecessor's.
-		isOwnOffer := report.ValidFor != 0 && a.isAddressed(report.Pop, report.UseStandby)
+		isOwnOffer := report.ValidFor != 0 && report.UseStandby == a.isStandby(report.Pop)
 		if a.mayClaim(now) && !isOwnOffer {
 			p.earlyReports = append(p.earlyReports, receivedReport{now, report})
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -11,13 +12,35 @@ import (
 	"kiwara.example/steer/internal/storage/durable"
 )
 
-// isAddressed reports whether a report of pop with useStandby gives its headroom to this agent. A report names a role,
-// which the other agent takes for its own until it has the settings that gave it to this one.
+// isAddressed reports whether a report of pop with useStandby gives its headroom to this agent.
 func (a *Agent) isAddressed(pop topology.PopID, useStandby bool) bool {
-	if change := a.pops[pop].roleChange; change != nil && a.openPeer(topology.NodeID(change.FormerHolder)).settingsVersion < change.Version {
-		return false
+	return useStandby == a.isStandby(pop) && a.isRoleConfirmed(pop)
+}
+
+func (a *Agent) isStandby(pop topology.PopID) bool {
+	return a.env.Settings.Topology.Pops[pop].StandbyAgent == a.env.Self
+}
+
+// isRoleConfirmed reports whether the other agent of pop has left this agent's role. A report names a role, which the other
+// agent takes for its own until it has the settings that gave it to this one.
+func (a *Agent) isRoleConfirmed(pop topology.PopID) bool {
+	if peerID := a.findPeerID(pop); peerID != "" && a.env.Settings.Version == 0 {
+		// A deployment file names no changes of roles.
+		heartbeat := a.openPeer(peerID).heartbeat
+		return heartbeat != nil && slices.Contains(heartbeat.StandbyPops, uint32(pop)) != a.isStandby(pop)
 	}
-	return useStandby == (a.env.Settings.Topology.Pops[pop].StandbyAgent == a.env.Self)
+	change := a.pops[pop].roleChange
+	return change == nil || a.openPeer(topology.NodeID(change.FormerHolder)).settingsVersion >= change.Version
+}
+
+// listStandbyPops returns the PoPs whose standby is this agent, and whose primary is peerID.
+func (a *Agent) listStandbyPops(peerID topology.NodeID) (pops []uint32) {
+	for index, pop := range a.env.Settings.Topology.Pops {
+		if pop.StandbyAgent == a.env.Self && pop.Agent == peerID {
+			pops = append(pops, uint32(index))
+		}
+	}
+	return pops
 }
 
 func (a *Agent) buildPeersPath() string { return filepath.Join(a.env.DataDirectory, datadir.PeersFile) }

@@ -242,8 +242,10 @@ type AgentHeartbeat struct {
 	IsReachedByEdges bool                   `protobuf:"varint,2,opt,name=is_reached_by_edges,json=isReachedByEdges,proto3" json:"is_reached_by_edges,omitempty"`
 	Pops             []*PopLeases           `protobuf:"bytes,3,rep,name=pops,proto3" json:"pops,omitempty"`
 	SettingsVersion  uint64                 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// standby_pops are the PoPs whose standby is the sender, and whose primary the receiver.
+	StandbyPops   []uint32 `protobuf:"varint,5,rep,packed,name=standby_pops,json=standbyPops,proto3" json:"standby_pops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentHeartbeat) Reset() {
@@ -295,6 +297,13 @@ func (x *AgentHeartbeat) GetSettingsVersion() uint64 {
 		return x.SettingsVersion
 	}
 	return 0
+}
+
+func (x *AgentHeartbeat) GetStandbyPops() []uint32 {
+	if x != nil {
+		return x.StandbyPops
+	}
+	return nil
 }
 
 // AgentPeers is a pop-agent's file of what its peers' heartbeats have shown.
@@ -1257,11 +1266,12 @@ const file_handover_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"[\n" +
 	"\x0fAgentClaimReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12&\n" +
-	"\x04pops\x18\x02 \x03(\v2\x12.steer.PopHandoverR\x04pops\"\x90\x01\n" +
+	"\x04pops\x18\x02 \x03(\v2\x12.steer.PopHandoverR\x04pops\"\xb3\x01\n" +
 	"\x0eAgentHeartbeat\x12-\n" +
 	"\x13is_reached_by_edges\x18\x02 \x01(\bR\x10isReachedByEdges\x12$\n" +
 	"\x04pops\x18\x03 \x03(\v2\x10.steer.PopLeasesR\x04pops\x12)\n" +
-	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\"4\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12!\n" +
+	"\fstandby_pops\x18\x05 \x03(\rR\vstandbyPops\"4\n" +
 	"\n" +
 	"AgentPeers\x12&\n" +
 	"\x05peers\x18\x01 \x03(\v2\x10.steer.AgentPeerR\x05peers\"L\n" +
