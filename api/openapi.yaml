@@ -351,7 +351,7 @@ components:
         RELOAD-URI: {type: string, pattern: "^https?://"}
         PATHWAY-PRIORITY: {type: array, minItems: 1, maxItems: 4, uniqueItems: true, items: {type: string}}
         X-CEILING-KBPS: {type: integer, description: Play no variant above this bitrate. It lies between two rungs.}
-        X-CEILING-HOLD-MS: {type: integer, description: "Only for a player that ignores X-GRANT. The time after the request at which to go down one step, and then one more each second."}
+        X-CEILING-HOLD-MS: {type: integer, description: "Only for a player that ignores X-GRANT. The time after the request at which to go down one step, and then one more each second. For a player without the module, it includes the grant's reduced step."}
         X-CEILING-STEPS-KBPS: {type: array, items: {type: integer}, description: "All values of X-CEILING-KBPS, in ascending order."}
         X-GRANT:
           type: array

@@ -61,28 +61,7 @@ func (e *Edge) findAdoptedRung(now clock.Millis, report *player.Report) int {
 	if report.Held.CeilingUntil == 0 {
 		return e.getLadder(report).FindRung(report.Held.Kbps)
 	}
-	return e.findGrantedRung(now, report)
-}
-
-// findGrantedRung returns the lowest rung that the grant of report can have reached when its player takes the reply. A
-// standard player knows no reduced step: one that obeys an expired ceiling lowers it by a rung each second. Behind a gate,
-// one that ignores it has the reduced step, and only its bitrate tells the two apart.
-func (e *Edge) findGrantedRung(now clock.Millis, report *player.Report) int {
-	ladder := e.getLadder(report)
-	rung := report.Held.RungAfterReply(ladder, now)
-	if report.Kind != player.Standard || report.Path == topology.NoPop {
-		return rung
-	}
-	expiredLength := max(0, now+2*player.ReplyTimeout-report.Held.CeilingUntil)
-	steppedRung := max(0, rung-int(expiredLength/clock.Second))
-	switch {
-	case e.env.Settings.Topology.Pops[report.Path].Gate == "":
-		return steppedRung
-	case report.Flags&player.HasBitrate != 0:
-		return min(rung, max(steppedRung, ladder.FindRung(report.BitrateKbps)))
-	default:
-		return rung
-	}
+	return report.Held.RungAfterReply(e.getLadder(report), now)
 }
 
 // move spends a token and money to send the session to target, if the lease and the guards permit it.
@@ -188,7 +167,7 @@ func (e *Edge) findHeldRung(now clock.Millis, report *player.Report) int {
 	}
 	switch {
 	case report.Held.Kbps != 0:
-		return min(rung, e.findGrantedRung(now, report))
+		return min(rung, report.Held.RungAfterReply(ladder, now))
 	case report.HeldLimitKbps != 0 || report.Path == topology.NoPop:
 		return rung
 	case report.Flags&player.HasBitrate != 0:

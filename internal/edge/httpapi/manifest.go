@@ -44,7 +44,7 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 	// The core may have had newer settings than the request's parser.
 	c := s.getCatalog()
 	channel := &c.channels[p.State.Channel]
-	rung, lifetime := findRungAndLifetime(channel, p.State.Ceiling, origin)
+	rung, lifetime := findRungAndLifetime(channel, p.State.Kind, p.State.Ceiling, origin)
 	body = appendMember(body, `{"VERSION":1,"TTL":`, p.TTL/clock.Second)
 	body = s.appendReloadURI(append(body, `,"RELOAD-URI":"`...), c, target, p)
 	body = append(body, `","PATHWAY-PRIORITY":[`...)
@@ -89,9 +89,14 @@ func appendGrant(body []byte, channel *channelCatalog, grant player.Grant, origi
 	return appendMember(body[:len(body)-1], `],"X-BUCKET-MS":`, player.GetBucketDepth(channel.Channel))
 }
 
-// findRungAndLifetime returns the rung that ceiling permits now, and the time until its next step down.
-func findRungAndLifetime(c *channelCatalog, ceiling player.Grant, now clock.Millis) (rung int, lifetime clock.Millis) {
+// findRungAndLifetime returns the rung that ceiling permits now, and the time until its player's next step down. A
+// standard player holds it through the reduced step, so that an edge knows its rung after an outage. Its gate or its manifest
+// limits its cost.
+func findRungAndLifetime(c *channelCatalog, kind player.Kind, ceiling player.Grant, now clock.Millis) (rung int, lifetime clock.Millis) {
 	lifetime = ceiling.CeilingUntil - now
+	if kind != player.Module {
+		lifetime = max(lifetime, ceiling.ReducedUntil-now)
+	}
 	if lifetime <= 0 {
 		lifetime = player.StepInterval - -lifetime%player.StepInterval
 	}

@@ -42,7 +42,7 @@ func (s *Server) repeatReply(writer http.ResponseWriter, request *http.Request, 
 	if int(p.State.Channel) < len(c.channels) {
 		channel = &c.channels[p.State.Channel]
 	}
-	rung, lifetime := findRungAndLifetime(channel, grant, p.RepliedAt)
+	rung, lifetime := findRungAndLifetime(channel, p.State.Kind, grant, p.RepliedAt)
 	p.State.ExpiresAt = max(p.State.ExpiresAt, p.RepliedAt+polling.RenewedLifetime)
 	p.UsePeer = c.topology.HasCohort(p.State.Cohort)
 	s.metrics.polls[polling.Shed].Inc()

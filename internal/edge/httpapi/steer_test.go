@@ -108,6 +108,15 @@ func TestCeilingStepsDownWhenTheCoreIssuesNone(t *testing.T) {
 	expectEqual(t, "hold", m.HoldMs, 700)
 }
 
+func TestOnlyAStandardPlayerHoldsItsCeilingThroughTheReducedStep(t *testing.T) {
+	channel := &newFixture(t).server.getCatalog().channels[0]
+	grant := player.Grant{Kbps: channel.Ladder[2], CeilingUntil: 10_000, ReducedUntil: 140_000}
+	for kind, expected := range map[player.Kind]clock.Millis{player.Standard: 139_000, player.Module: 9000} {
+		_, lifetime := findRungAndLifetime(channel, kind, grant, 1000)
+		expectEqual(t, "hold", lifetime, expected)
+	}
+}
+
 func TestValuesOfThePreviousPathAreNotBlamedOnTheNewOne(t *testing.T) {
 	v := newFixture(t).startPlaying(popA)
 	const values = `bl=(900),com.kiwara-age=3000,com.kiwara-bytes=10,ec=("x" "y"),mtp=(100),url="https://a.example/s/1.m4s"`

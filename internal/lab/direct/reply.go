@@ -64,7 +64,11 @@ func (c *Client) convertPathways(state *playback.State, names []string) (pathway
 
 // checkGrant compares what a player enforces with what the budget has paid for.
 func (c *Client) checkGrant(reply *client.Reply, state *playback.State, origin clock.Millis) error {
-	if lifetime := state.Ceiling.CeilingUntil - origin; lifetime > 0 && reply.CeilingHoldMs != int64(lifetime) {
+	holdUntil := state.Ceiling.CeilingUntil
+	if state.Kind != player.Module {
+		holdUntil = max(holdUntil, state.Ceiling.ReducedUntil)
+	}
+	if lifetime := holdUntil - origin; lifetime > 0 && reply.CeilingHoldMs != int64(lifetime) {
 		return newReplyError("X-CEILING-HOLD-MS is %d, expected %d for the state %+v", reply.CeilingHoldMs, lifetime, *state)
 	}
 	if state.Kind != player.Module {
