@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
 )
 
 // changeDeployment returns d with one random change that is permitted while running. edge-2 serves every region.
@@ -168,4 +169,41 @@ func TestSocketThatOpensAfterAResumptionAtAPeerKeepsItsArrivalCeiling(t *testing
 	if kbps := max(v.send(0, opening), v.play(0, 4)); arrivalKbps > 730 || kbps > arrivalKbps {
 		t.Errorf("the ceiling reached %d kbit/s after an arrival at %d kbit/s, with tokens for 730 kbit/s", kbps, arrivalKbps)
 	}
+}
+
+func TestSocketOfAModuleThatWaitedToResumeKeepsItsArrivalCeiling(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	v := f.join(player.Module)
+	v.play(0, 15)
+	v.resume(1, 1, 15*clock.Second)
+	opening := v.buildPoll()
+	arrivalKbps := v.resume(1, 730, 0)
+	opening.IsOpening, opening.Measurement.BitrateKbps, opening.Pathway = true, arrivalKbps, v.state.Path
+	if kbps := max(v.send(0, opening), v.play(0, 4)); arrivalKbps > 730 || kbps > arrivalKbps {
+		t.Errorf("the ceiling reached %d kbit/s after an arrival at %d kbit/s, with tokens for 730 kbit/s", kbps, arrivalKbps)
+	}
+}
+
+func TestPollThatSeemsOlderThanARefusedResumptionKeepsItsArrivalCeiling(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	v := f.join(player.Module)
+	v.play(0, 15)
+	v.resume(0, 1, 3*clock.Minute)
+	v.resume(0, 1, 0)
+	arrivalKbps := v.resume(1, 730, 0)
+	if kbps := v.play(0, 4); arrivalKbps > 730 || kbps > arrivalKbps {
+		t.Errorf("the ceiling reached %d kbit/s after an arrival at %d kbit/s, with tokens for 730 kbit/s", kbps, arrivalKbps)
+	}
+}
+
+// resume asks for admission after delay, with tokens for tokenKbps, and returns the nominal ceiling of the reply.
+func (v *testViewer) resume(edgeIndex int, tokenKbps int64, delay clock.Millis) uint32 {
+	v.advance(delay + role.TickInterval)
+	v.arrivalKbps = tokenKbps
+	for _, e := range v.edges {
+		v.renewPermissions(e)
+	}
+	resuming := v.buildPoll()
+	resuming.Flags = player.Resuming
+	return v.send(edgeIndex, resuming)
 }

@@ -180,7 +180,7 @@ func (e *Edge) noteArrival(now clock.Millis, s *session, report *player.Report) 
 		return
 	}
 	ladder := e.getLadder(report)
-	kbps := cmp.Or(report.Held.Kbps, uint32(report.MaxKbps), ladder[len(ladder)-1])
+	kbps := min(cmp.Or(report.Held.Kbps, uint32(report.MaxKbps), ladder[len(ladder)-1]), s.arrival.getMaxKbps(now))
 	if report.HeldLimitKbps != 0 {
 		kbps = min(kbps, uint32(report.HeldLimitKbps))
 	}

@@ -186,7 +186,8 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 // limitOpeningSocket allows for the polls that a module has sent to any edge since the state in its socket's URL. Their
 // replies may have lowered its ceiling, or admitted it again.
 func (h *Handler) limitOpeningSocket(now clock.Millis, p *Poll) {
-	if p.HeldLimitKbps == 0 && now-p.State.IssuedAt > player.ReplyTimeout && p.Measurement.Flags&player.HasBitrate != 0 {
+	mayBeReplaced := now-p.State.IssuedAt > player.ReplyTimeout || now >= p.State.Ceiling.CeilingUntil
+	if p.HeldLimitKbps == 0 && mayBeReplaced && p.Measurement.Flags&player.HasBitrate != 0 {
 		// Only its bitrate shows the ceiling of a module that reports none.
 		p.HeldLimitKbps = p.Measurement.BitrateKbps
 	}
