@@ -75,10 +75,10 @@ func (e *Edge) isCeilingEnforced(report *player.Report, pop topology.PopID) bool
 
 // weighArrival returns the highest bitrate that the session of report may reach at pop, if the edge has a token for it.
 // Where nothing enforces ceilingKbps, that is the top of its manifest, which only a new session can have lowered.
-func (e *Edge) weighArrival(report *player.Report, pop topology.PopID, ceilingKbps uint32) (kbps uint32, hasToken bool) {
+func (e *Edge) weighArrival(report *player.Report, pop topology.PopID, minKbps, ceilingKbps uint32) (kbps uint32, hasToken bool) {
 	ladder := e.getLadder(report)
 	if e.isCeilingEnforced(report, pop) {
-		return e.tokens.limitArrivalKbps(pop, ladder[0], ceilingKbps)
+		return e.tokens.limitArrivalKbps(pop, minKbps, ceilingKbps)
 	}
 	topKbps := e.getManifestTopKbps(report)
 	if !needsManifest(report) {

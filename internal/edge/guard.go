@@ -76,7 +76,7 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, pro
 	}
 	ladder := e.getLadder(request.Report)
 	rung := e.limitRung(now, request, leaseKbps, proposal.MoveRung)
-	arrivalKbps, hasToken := e.weighArrival(request.Report, target, ladder[rung])
+	arrivalKbps, hasToken := e.weighArrival(request.Report, target, ladder[min(proposal.MinMoveRung, rung)], ladder[rung])
 	if !hasToken {
 		return player.Grant{}, false
 	}

@@ -263,3 +263,17 @@ func TestFailoverLowersAHeldCeilingByOneRung(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainWithoutTelemetryWaitsForTokensThatCostAtMostOneRung(t *testing.T) {
+	v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["no telemetry"])
+	drainedPop := v.state.Path
+	v.arrivalKbps = 730
+	v.setOverride(t, &message.Override{Kind: settings.KindDrain, Pops: []string{v.edges[0].GetTopology().Pops[drainedPop].Name}})
+	if kbps := v.play(0, 10); kbps != 2000 {
+		t.Errorf("the ceiling is %d kbit/s with tokens for 730, expected 2000", kbps)
+	}
+	v.arrivalKbps = 1100
+	if kbps := v.play(0, 10); kbps != 1100 || v.state.Path == drainedPop {
+		t.Errorf("the ceiling is %d kbit/s on PoP %d with tokens for 1100, expected 1100 on another PoP than %d", kbps, v.state.Path, drainedPop)
+	}
+}

@@ -60,3 +60,17 @@ func TestSharedTokenHasOneFloorReservation(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "shared-token", violation)
 }
+
+func TestFailoverWithLittleHeadroomLowersAHeldCeilingByOneRung(t *testing.T) {
+	v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["no telemetry"])
+	v.arrivalKbps = 730
+	v.failingPops = append(v.failingPops, v.state.Path)
+	v.advance(2 * clock.Second)
+	p := v.buildPoll()
+	p.Measurement.ErrorCount = 2
+	var violation error
+	if kbps := v.send(0, p); kbps < 1100 && v.state.Path != v.failingPops[0] {
+		violation = fmt.Errorf("the ceiling fell from 2000 to %d kbit/s", kbps)
+	}
+	require.ExpectedFailure(t, "failover-without-headroom", violation)
+}

@@ -144,6 +144,10 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 		s.proposedKind = kind
 		proposal.MoveTo = topology.PopID(r.Lease.Pops[targetIndex])
 		proposal.MoveRung = d.selectMoveRung(&c, targetIndex, kind)
+		if kind == moveDrain && !d.isHeldAtGate(&c) {
+			// The session plays on, so it can wait for as much headroom as the target has recently had.
+			proposal.MinMoveRung = min(int(s.minTargetRung), c.channel.ladder.FindRung(convertToKbps(d.pops[proposal.MoveTo].peakSpare)))
+		}
 	} else if kind == moveFailover && report.Kind == player.Module && c.isPathFailing {
 		for _, pop := range r.Lease.Pops {
 			d.regions[d.pops[pop].Region].blockedAt = now

@@ -59,6 +59,8 @@ type Proposal struct {
 	// MoveTo is topology.NoPop to stay.
 	MoveTo   topology.PopID
 	MoveRung int
+	// MinMoveRung is the lowest rung to which a shortage of admission tokens may cut MoveRung.
+	MinMoveRung int
 	// ReviewAt is 0, or the time at which to decide again without a new report, if the edge can push to the session.
 	ReviewAt clock.Millis
 	// NeedsUngatedFallback means that the player could not leave a failed provider with only the gated PoPs as fallbacks.

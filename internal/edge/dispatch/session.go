@@ -53,7 +53,7 @@ type Session struct {
 	targetRung uint8
 	// playedRung is 1 + the rung that the session played when it first had to give one up for blocked failovers, or 0.
 	playedRung uint8
-	// minTargetRung is the lowest rung to which a PoP's target may cut the session.
+	// minTargetRung is the lowest rung to which a PoP's target or a drain may cut the session.
 	minTargetRung uint8
 	flags         sessionFlags
 	// isKeyAverage is true if segmentKey is the player's own throughput estimate.
