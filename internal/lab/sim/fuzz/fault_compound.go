@@ -54,6 +54,7 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{"random edge for each request", edgeRole, injectRandomEdges}, 0.1, 10 * clock.Second},
 	{faultType{"second tabs", edgeRole, injectSecondTabs}, 0.1, 10 * clock.Second},
 	{faultType{"delayed settings", config.Roles, injectDelayedSettings}, 0.08, 3 * clock.Second},
+	{faultType{"region change", edgeRole, injectRegionChange}, 0.08, 8 * clock.Second},
 }
 
 // lostTokenRequests is the fault type that comes with a surge of joiners, who use up the tokens.

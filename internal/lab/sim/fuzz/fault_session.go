@@ -93,3 +93,22 @@ func proposeProvider(now clock.Millis, leader *ledger.Ledger) error {
 	}
 	return leader.ProposeSettings(now, encoded)
 }
+
+// injectRegionChange removes one region's neighbors, and adds that region to the targets that lack it. Its end reverts both.
+func injectRegionChange(r *run, g generator, targets []*cluster.Process) (string, func()) {
+	initial := r.cluster.GetTopology()
+	regionIndex := g.IntN(len(initial.Regions))
+	region := initial.Deployment.Regions[regionIndex]
+	buildEdit := func(neighbors, addedRegions []string) func(*config.Deployment) {
+		return func(d *config.Deployment) {
+			d.Regions, d.Nodes = slices.Clone(d.Regions), slices.Clone(d.Nodes)
+			d.Regions[regionIndex].Neighbors = neighbors
+			for _, target := range targets {
+				regions := slices.Concat(initial.FindNode(target.ID).Regions, addedRegions)
+				slices.Sort(regions)
+				d.Nodes[slices.IndexFunc(d.Nodes, func(n config.Node) bool { return n.Name == string(target.ID) })].Regions = slices.Compact(regions)
+			}
+		}
+	}
+	return "and " + region.Name, r.changeDeployment(buildEdit(nil, []string{region.Name}), buildEdit(region.Neighbors, nil))
+}
