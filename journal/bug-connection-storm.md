@@ -10,4 +10,4 @@ the test's client drops its ticket after a failed attempt.
 **Not rerun.** The arrival within 20 s, since the yield. One long run of `test/promises` is also reported to have admitted nobody under overload. We have no record of that run and know no cause.
 `TestHalfTimeAndOverloadNearTheCap` fails if overloaded edges admit nobody.
 
-**Test.** None is an expected failure: a simulated node computes in zero time, and on real processes the time depends on the machine.
+**Test.** The time depends on the machine, so `TestReturningClientCostsNoSignatureAtAnotherServer` counts signatures, as `connection-storm`. It shows neither the storm that did not end nor the overload.
