@@ -121,30 +121,28 @@ func (t *Tracker) findOpenIncident(key entryKey) *Incident {
 }
 
 // assignIncident returns the incident to which entry belongs, which may be new, or nil if entry does not count.
-// relatedCount is the number of entries of category that have no incident. It dates an entry that joins an incident by its present run.
+// relatedCount is the number of entries of category that have no incident. It dates entry by its present run.
 func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, relatedCount int) *Incident {
 	rule, current := rules[entry.Kind], t.runs[entry.getRunKey()]
 	requiredDuration := minVolatileDuration
 	if relatedCount >= status.MinCorrelatedCount {
 		requiredDuration = defaultMinDuration
 	}
-	minDuration := cmp.Or(rule.minDuration, defaultMinDuration)
-	hasLasted := now.Sub(current.startedAt) >= minDuration
+	hasLasted := now.Sub(current.startedAt) >= cmp.Or(rule.minDuration, defaultMinDuration)
 	standsAlone := !rule.isVolatile || now.Sub(current.first) >= requiredDuration
-	joining := *entry
 	if entry.Since.Before(current.startedAt) {
-		joining.Since = current.startedAt
+		entry.Since = current.startedAt
 	}
-	related, isRelapse := t.findRelatedIncident(category, &joining)
-	switch {
-	case related == nil && standsAlone && now.Sub(entry.Since) >= minDuration:
+	related, isRelapse := t.findRelatedIncident(category, entry)
+	canStart := hasLasted && standsAlone
+	// Only a finding that would start an incident changes one that has ended.
+	canJoin := related != nil && related.IsOpen() && (hasLasted || isRelapse)
+	if !canStart && !canJoin {
+		return nil
+	}
+	if related == nil {
 		related = &Incident{StartedAt: current.startedAt, Severity: status.Notice}
 		t.incidents = slices.Insert(t.incidents, 0, related)
-	// Only a finding that would start an incident changes one that has ended.
-	case related != nil && (hasLasted && standsAlone || related.IsOpen() && (hasLasted || isRelapse)):
-		*entry = joining
-	default:
-		return nil
 	}
 	related.Category = cmp.Or(related.Category, category)
 	return related

@@ -169,3 +169,19 @@ func TestTwoFaultsOfOneProviderAreTwoIncidents(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "incidents-by-provider", violation)
 }
+
+func TestBriefRelapsesFormNoOverlappingIncident(t *testing.T) {
+	f := newTrackerFixture(t)
+	fault := f.newFinding("shard_leaderless", "0")
+	f.advanceSeconds(30, fault)
+	for range 6 {
+		f.advanceSeconds(20)
+		f.advanceSeconds(2, fault)
+	}
+	f.advanceSeconds(20)
+	relapsedAt := f.now
+	incidents := f.advanceSeconds(30, fault)
+	if len(incidents) != 2 || !incidents[0].StartedAt.Equal(relapsedAt) || incidents[1].EndedAt.After(fault.Since.Add(30*time.Second)) {
+		t.Errorf("incidents %+v, expected one for each of the two faults of 30 s", incidents)
+	}
+}
