@@ -11,6 +11,9 @@ An independent model-run test of the connectors found it. With 1 s segments, a p
 It was dropped: with the default `peak_ratio`, a tight cap would admit 8% fewer viewers on any stream, and a valid file with `prepaid_seats` could become invalid.
 Serving the bytes unpaid could exceed the cap. A full fix would add a session's measured overhead to its own floor reservation.
 
+**Second attempt.** Adding only 14 kbit/s, and only in the edge's charge for a session on a gated PoP, raised the reservation to 379 kbit/s, or by 4%. It failed the four tests of the spend limiter
+that expect 365. It was dropped, because it pays for no longer playlist or shorter segment, and the ledger would still price `prepaid_seats` at the old floor.
+
 **Cost.** Compression of the shorter playlists was not timed.
 
 **Tests.** `TestFloorWithSpareRatePlaysInRealTimeWithoutAnEdge`; `TestFloorWithoutSpareRatePlaysInRealTimeWithoutAnEdge` is an expected failure.

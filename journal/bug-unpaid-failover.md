@@ -12,6 +12,10 @@ Open: one token at several gates gets the floor from each until a renewal has fo
 failover, which must be served: a gate gets the same requests in both cases, and nothing from the other gate. So it must stall the failover or serve the second
 client, unless a floor is reserved for each gate beforehand. [gate.md](gate.md) has the options.
 
+An attempt admitted a session only on the PoP that an edge had charged it for. The expected failure then passed, but every failover without an edge got 504
+(`TestFailoverWithoutEdgesGetsTheFloor`), and every other would wait for a poll. It was dropped. Nor would it close the gap: the gate that the session leaves keeps its floor, because an edge cannot tell a dead
+gate from one that is cut off. Under a cap that pays only for the floors, there is no money for both.
+
 **Cost.** Such a failover waits for the player's next poll, or 0.5 s for a passive player. Without an edge it is refused.
 
 **Tests.** `TestGateRefusesAnUnpaidFailoverToACostlierPop`, `TestFailoverToACostlierPopWaitsUntilItIsPaidFor`; `TestOneTokenAtTwoGatesGetsOneFloor` is
