@@ -7,7 +7,7 @@ const INITIAL_CEILING_MS = 5000;
 export class Grant {
   /** Whether the bucket pays for manifests, because no gate charges them. */
   isChargingManifests = false;
-  /** The bitrate of the lowest variant. The bucket refills at least this fast, so that playback can go on. */
+  /** The bitrate of the lowest variant that the player may choose. */
   #lowestKbps = 0;
   /** @type {{kbps: number, bucketKbps: number, until: number}[]} The remaining steps. The last one never ends. */
   #steps;
@@ -40,7 +40,7 @@ export class Grant {
   }
 
   get #refillKbps() {
-    return Math.max(this.#steps[0].bucketKbps, this.#lowestKbps);
+    return this.#steps[0].bucketKbps;
   }
 
   get #capacityBits() {
@@ -68,7 +68,7 @@ export class Grant {
     this.advance(now);
     this.#steps = steps.map((step) => ({kbps: step.kbps, bucketKbps: step.bucket_kbps, until: sentAt + step.until_ms}));
     if (this.#depthMs === 0) {
-      this.#levelBits = Math.max(steps[steps.length - 1].bucket_kbps, this.#lowestKbps) * depthMs;
+      this.#levelBits = steps[steps.length - 1].bucket_kbps * depthMs;
     }
     this.#depthMs = depthMs;
     this.advance(now);

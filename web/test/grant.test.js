@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
+import {Grant} from '../player/grant.js';
 import {Environment, startSteeredSession} from './environment.js';
 
 test('the steps of a grant count from the request, and the floor never ends', async (context) => {
@@ -167,4 +168,13 @@ test('an anonymous session downloads nothing until it is admitted', async (conte
   assert.equal(request.transfers.length, 0);
   await page.answerPoll({'X-ADMITTED': true});
   assert.equal(request.transfers.length, 1);
+});
+
+test('the bucket keeps its rate if the page has removed the lower variants', () => {
+  const grant = new Grant(0, 0);
+  grant.recordLowestBitrate(2000);
+  grant.renew(0, 0, [{kbps: 500, bucket_kbps: 500, until_ms: 60_000}], 8000);
+  grant.charge(500 * 8000 / 8);
+  grant.advance(1000);
+  assert.deepEqual([500_000, 500_001].map((sizeBits) => grant.canAfford(sizeBits, 0)), [true, false]);
 });
