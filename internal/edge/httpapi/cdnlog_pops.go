@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
@@ -42,7 +43,8 @@ func (b *logBatch) findPop(state *playback.State, isValid bool, request *cdnlog.
 	pop = candidates[0]
 	for _, candidate := range candidates[1:] {
 		rank, bestRank := b.rankPop(state, isValid, candidate), b.rankPop(state, isValid, pop)
-		if rank > bestRank || rank == bestRank && t.Pops[candidate].Price >= t.Pops[pop].Price {
+		retiredOrder := countUnless(t.Deployment.Pops[candidate].Retired) - countUnless(t.Deployment.Pops[pop].Retired)
+		if cmp.Or(rank-bestRank, retiredOrder, cmp.Compare(t.Pops[candidate].Price, t.Pops[pop].Price)) >= 0 {
 			pop = candidate
 		}
 	}

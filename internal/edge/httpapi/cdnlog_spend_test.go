@@ -184,3 +184,10 @@ func TestValidationRequestOfLogpushSucceeds(t *testing.T) {
 		expectEqual(t, "status for "+body, f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, body).Code, expected)
 	}
 }
+
+func TestHostCountsForTheReplacementOfARetiredPop(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	v.editDeployment(`base_url: "https://premium.example`, `retired: true, base_url: "https://b.example`)
+	v.postLog("format=akamai", fmt.Sprintf(`{"reqTimeSec":%d,"reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, v.token))
+	expectEqual(t, "bytes", v.sumLoggedBytes(popB), 7)
+}
