@@ -8,4 +8,4 @@ An independent model-run test of the connectors found it. With renditions of 29.
 
 **Cost.** Such a stream needs one timescale, or no substitution.
 
-**Tests.** `TestSubstitutionNeedsOneTimescale`.
+**Tests.** `TestSubstitutionNeedsOneTimescaleAndTrackID`.

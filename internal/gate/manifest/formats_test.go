@@ -184,21 +184,25 @@ func TestChannelSubtractsEachVariantsOwnAudio(t *testing.T) {
 	}
 }
 
-func TestSubstitutionNeedsOneTimescale(t *testing.T) {
+func TestSubstitutionNeedsOneTimescaleAndTrackID(t *testing.T) {
 	box := func(name string, content []byte) []byte {
 		return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(8+len(content))), []byte(name), content)
 	}
-	for timescale, isAccepted := range map[uint32]bool{30_000: true, 60_000: false} {
+	buildHeader := func(name string, value uint32) []byte {
+		return box(name, append(binary.BigEndian.AppendUint32(make([]byte, 12), value), make([]byte, 8)...))
+	}
+	type track struct{ id, timescale uint32 }
+	for other, isAccepted := range map[track]bool{{1, 30_000}: true, {1, 60_000}: false, {2, 30_000}: false} {
 		root := newRoot(testMPD)
-		for name, value := range map[string]uint32{"300000": 30_000, "900000": timescale} {
-			header := append(binary.BigEndian.AppendUint32(make([]byte, 12), value), make([]byte, 8)...)
-			root["ch1/media/"+name+".mp4"] = &fstest.MapFile{Data: box("moov", box("trak", box("mdia", box("mdhd", header))))}
+		for name, value := range map[string]track{"300000": {1, 30_000}, "900000": other} {
+			headers := slices.Concat(buildHeader("tkhd", value.id), box("mdia", buildHeader("mdhd", value.timescale)))
+			root["ch1/media/"+name+".mp4"] = &fstest.MapFile{Data: box("moov", box("trak", headers))}
 		}
 		for _, name := range []string{"v1", "v2"} {
 			root["ch1/media/"+name+"/1.m4s"] = &fstest.MapFile{Data: box("mdat", []byte("\x00\x00\x00\x02\x67\x42"))}
 		}
 		if _, err := readStream(t, root).CheckSegments(); (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "timescale") {
-			t.Errorf("the error for the timescale %d is %v", timescale, err)
+			t.Errorf("the error for the track %+v is %v", other, err)
 		}
 	}
 }

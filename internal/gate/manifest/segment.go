@@ -26,7 +26,7 @@ const (
 func (s *Stream) CheckSegments() (hasParameterSets bool, err error) {
 	hasParameterSets = true
 	for _, ladder := range s.Ladders {
-		timescales := map[string]bool{}
+		trackNumbers := map[string]bool{}
 		for _, rendition := range ladder {
 			if rendition.keyID != ladder[0].keyID {
 				return false, errors.New("the renditions are encrypted with different keys")
@@ -52,12 +52,12 @@ func (s *Stream) CheckSegments() (hasParameterSets bool, err error) {
 			hasParameterSets = hasParameterSets && hasOwnParameterSets
 			hasOwnInits = hasOwnInits && hasInit
 			if initialization, err := s.readSample(rendition.Track.Init); err == nil {
-				timescales[fmt.Sprint(listTimescales(initialization))] = true
+				trackNumbers[fmt.Sprint(listTrackNumbers(initialization))] = true
 			}
 		}
-		if len(timescales) > 1 && !hasOwnInits {
-			return false, fmt.Errorf("the renditions have the different timescales %s, and a player reads a substitute with that of the requested one "+
-				"(in ffmpeg, give all the same video_track_timescale)", strings.Join(slices.Sorted(maps.Keys(timescales)), " and "))
+		if len(trackNumbers) > 1 && !hasOwnInits {
+			return false, fmt.Errorf("the renditions have the different track IDs and timescales %s, and a player reads a substitute with those of the requested one "+
+				"(in ffmpeg, give all the same video_track_timescale)", strings.Join(slices.Sorted(maps.Keys(trackNumbers)), " and "))
 		}
 	}
 	return hasParameterSets, nil
@@ -109,22 +109,22 @@ func (s *Stream) readSample(pattern string) ([]byte, error) {
 	return s.readPrefix("/"+matches[(len(matches)-1)/2], inspectedBytes)
 }
 
-// listTimescales returns the timescale of each track in the MP4 boxes of data.
-func listTimescales(data []byte) (timescales []uint32) {
+// listTrackNumbers returns the identifier and the timescale of each track in the MP4 boxes of data.
+func listTrackNumbers(data []byte) (trackNumbers []uint32) {
 	for len(data) >= 8 {
 		size := max(8, int64(binary.BigEndian.Uint32(data)))
 		switch content := data[8:min(size, int64(len(data)))]; string(data[4:8]) {
 		case "moov", "trak", "mdia":
-			timescales = append(timescales, listTimescales(content)...)
-		case "mdhd":
+			trackNumbers = append(trackNumbers, listTrackNumbers(content)...)
+		case "tkhd", "mdhd":
 			if len(content) >= 24 {
 				// The version, the flags and two times precede it. The times have 64 bits in version 1.
-				timescales = append(timescales, binary.BigEndian.Uint32(content[12+8*min(content[0], 1):]))
+				trackNumbers = append(trackNumbers, binary.BigEndian.Uint32(content[12+8*min(content[0], 1):]))
 			}
 		}
 		data = skipBytes(data, size)
 	}
-	return timescales
+	return trackNumbers
 }
 
 // inspectSegment reads the start of an MPEG-TS or fragmented MP4 segment.
