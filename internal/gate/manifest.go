@@ -11,7 +11,11 @@ import (
 	"kiwara.example/steer/internal/gate/hls"
 )
 
-const serverControlTag = "#EXT-X-SERVER-CONTROL:"
+const (
+	serverControlTag = "#EXT-X-SERVER-CONTROL:"
+	// maxLatencySeconds is the distance from the live edge within which a player is expected to fill its buffer.
+	maxLatencySeconds = 30
+)
 
 // listing records the ceiling under which the segments of one playlist were first listed to a session. A listed segment keeps its URL,
 // because hls.js stops if it changes.
@@ -72,22 +76,29 @@ func (s *sessionState) openListing(path string) *listing {
 	return s.Listings[path]
 }
 
-// extend lists the new segments of playlist under ceilingKbps.
-func (l *listing) extend(playlist *hls.MediaPlaylist, ceilingKbps int64) {
+// extend lists the new segments of playlist under ceilingKbps, and those among its last advisedCount under advisedKbps.
+func (l *listing) extend(playlist *hls.MediaPlaylist, ceilingKbps, advisedKbps, advisedCount int64) {
 	end := playlist.GetEndSequence()
 	windowLength := int64(len(playlist.Segments))
 	if end+windowLength < l.NextSequence {
 		// The packager has restarted its numbering.
 		*l = listing{}
 	}
-	if len(l.Switches) == 0 || end > l.NextSequence && l.Switches[len(l.Switches)-1].CeilingKbps != ceilingKbps {
-		l.Switches = append(l.Switches, ceilingSwitch{FirstSequence: l.NextSequence, CeilingKbps: ceilingKbps})
+	if advisedCount < windowLength {
+		l.listUntil(end-advisedCount, ceilingKbps)
 	}
-	l.NextSequence = max(l.NextSequence, end)
+	l.listUntil(end, advisedKbps)
 	for len(l.Switches) > 1 && l.Switches[1].FirstSequence < playlist.FirstSequence-windowLength {
 		l.Switches = l.Switches[1:]
 	}
 	l.Gaps = slices.DeleteFunc(l.Gaps, func(gap playlistGap) bool { return gap.EndSequence < playlist.FirstSequence-windowLength })
+}
+
+func (l *listing) listUntil(endSequence, ceilingKbps int64) {
+	if len(l.Switches) == 0 || endSequence > l.NextSequence && l.Switches[len(l.Switches)-1].CeilingKbps != ceilingKbps {
+		l.Switches = append(l.Switches, ceilingSwitch{FirstSequence: l.NextSequence, CeilingKbps: ceilingKbps})
+	}
+	l.NextSequence = max(l.NextSequence, endSequence)
 }
 
 // recordLag returns the time for which the playlist at path has not advanced. endSequence is negative if it is unreadable.
@@ -170,13 +181,13 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 		return statusBadGateway, ""
 	}
 	state := e.lockState()
-	ceilingKbps := state.selectAdvisedTrack(time.Now(), e.route.ladder).Kbps
+	ceilingKbps, advisedKbps := state.getCeilingKbps(time.Now()), state.selectAdvisedTrack(time.Now(), e.route.ladder).Kbps
 	if state.Grant.Flags&EnforcedByPlayer != 0 {
 		// A module takes one rendition's playlist from several gates, which must all list the same URLs.
-		ceilingKbps = math.MaxInt32
+		ceilingKbps, advisedKbps = math.MaxInt32, math.MaxInt32
 	}
 	listed := state.openListing(e.route.track.Playlist)
-	listed.extend(playlist, ceilingKbps)
+	listed.extend(playlist, ceilingKbps, advisedKbps, int64(maxLatencySeconds/max(1, hls.FindTargetSeconds(body))))
 	switches := slices.Clone(listed.Switches)
 	e.unlockState()
 

@@ -135,3 +135,10 @@ func TestListedSegmentKeepsItsURLWhileItsPlaylistIsMissing(t *testing.T) {
 		f.expectEqual("playlist after the listed segments left the window", f.listURIs(), "[../300/init.mp4 ../300/3.m4s]")
 	})
 }
+
+func TestArrivalListsOnlyTheEndOfALongPlaylistBelowItsCeiling(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.publishPlaylists(1, 100)
+		f.expectEqual("segments 85 and 86", f.listURIs()[85:88], "[85.m4s ../700/init.mp4 ../700/86.m4s]")
+	})
+}
