@@ -180,13 +180,21 @@ async function buildResponse(request, env) {
   return response;
 }
 
+// No grant pays for a refusal or a preflight, so a response repeats only values of an ordinary length.
+const MAX_ECHOED_LENGTH = 400;
+
+function getEchoedHeader(request, name) {
+  const value = request.headers.get(name);
+  return value && value.length <= MAX_ECHOED_LENGTH ? value : '*';
+}
+
 export default {
   async fetch(request, env) {
     const response = await buildResponse(request, env);
     const headers = {
-      'Access-Control-Allow-Origin': request.headers.get('Origin') ?? '*',
+      'Access-Control-Allow-Origin': getEchoedHeader(request, 'Origin'),
       'Access-Control-Allow-Credentials': 'true',
-      'Access-Control-Allow-Headers': request.headers.get('Access-Control-Request-Headers') ?? '*',
+      'Access-Control-Allow-Headers': getEchoedHeader(request, 'Access-Control-Request-Headers'),
       'Access-Control-Expose-Headers': 'CMSD-Dynamic, Content-Range, Date, Steer-Refusal',
       'Access-Control-Max-Age': '86400',
       'Timing-Allow-Origin': '*',
