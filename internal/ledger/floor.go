@@ -172,7 +172,7 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 
 // findOldReadingsFrom returns the earliest oldReadingsFrom of the PoPs on which the players of edge may play, or 0.
 func (l *leadership) findOldReadingsFrom(edge topology.NodeID) (from clock.Millis) {
-	for _, id := range l.usage.slowPops {
+	for id := range topology.PopID(len(l.usage.pops)) {
 		isClosedPath := func(path closedPath) bool { return path.edge == edge && path.pop == id }
 		if at := l.usage.pops[id].oldReadingsFrom; (from == 0 || at < from) && (l.meter.mayUse(edge, id) || slices.ContainsFunc(l.meter.closedPaths, isClosedPath)) {
 			from = at

@@ -51,7 +51,7 @@ type leadership struct {
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
 	return &leadership{
 		term: term, meter: newMeter(state), pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
-		requests: map[accountKey]*message.AllowanceRequest{},
+		requests: map[accountKey]*message.AllowanceRequest{}, usage: usage{expiredTotals: map[topology.NodeID][]money.Rate{}},
 	}
 }
 

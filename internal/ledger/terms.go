@@ -83,12 +83,13 @@ func decodeTermsHistory(versions []*message.Settings) (history termsHistory, err
 func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsHistory {
 	encoded := updated.GetMessage()
 	next := billingTerms{version: encoded.Version, from: clock.Millis(encoded.ChangedAtMs), budget: updated.Topology.Deployment.Budget}
-	next.riseFactor = spending.NewCostModel(cmp.Or(previous, updated).Topology).ComputeCostRise(spending.NewCostModel(updated.Topology)).GetFactor()
+	previousModel, model := spending.NewCostModel(cmp.Or(previous, updated).Topology), spending.NewCostModel(updated.Topology)
+	next.riseFactor = previousModel.ComputeCostRise(model).GetFactor()
 	next.channelCount = len(updated.Topology.Channels)
 	if previous != nil {
 		hasSameTier := func(a, b topology.Pop) bool { return a.Premium == b.Premium }
 		next.keepsDelivery = !encoded.IsRecovered && encoded.PreviousVersion == 0 && slices.EqualFunc(previous.Topology.Pops, updated.Topology.Pops, hasSameTier) &&
-			spending.NewCostModel(previous.Topology).HasSameDelivery(spending.NewCostModel(updated.Topology))
+			previousModel.HasSameDelivery(model)
 		next.closedPaths = listClosedPaths(previous.Topology, updated.Topology, next.from)
 	}
 	for _, pop := range updated.Topology.Pops {

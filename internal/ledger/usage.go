@@ -36,8 +36,6 @@ type usage struct {
 	unreachableRates []money.Rate
 	// expiredTotals has meter.cumulativeExpiredRates in each round, back to maxReadingAge.
 	expiredTotals map[topology.NodeID][]money.Rate
-	// slowPops are the PoPs with an oldReadingsFrom.
-	slowPops []topology.PopID
 	// comparedFrom is the time of the oldest reading that the last round compared.
 	comparedFrom clock.Millis
 	// spendRate is the current spend rate at the mean size of the segments.
@@ -63,7 +61,7 @@ type popUsage struct {
 	usedRate, chargedRate money.Rate
 	// isCompared means that the last round has compared the PoP's readings with its use.
 	isCompared bool
-	// oldReadingsFrom is the start of the period that compareOldReadings has compared in the last round, or 0.
+	// oldReadingsFrom is the start of the period that the last round has compared, if that is older than MaxMeterWait. It is 0 otherwise.
 	oldReadingsFrom clock.Millis
 }
 
@@ -85,16 +83,7 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 		u.knownFrom = now
 	}
 	u.unreachableRates = append(takeLastSeconds(u.unreachableRates, usageHistoryLength), l.recordUse(state, now))
-	if u.expiredTotals == nil {
-		u.expiredTotals = map[topology.NodeID][]money.Rate{}
-	}
-	for edge, rate := range l.meter.cumulativeExpiredRates {
-		if u.expiredTotals[edge] == nil {
-			u.expiredTotals[edge] = []money.Rate{0}
-		}
-		u.expiredTotals[edge] = append(takeLastSeconds(u.expiredTotals[edge], maxReadingAge), rate)
-	}
-	u.slowPops = u.slowPops[:0]
+	u.recordExpiredTotals(l.meter)
 	u.comparedFrom = checkpoint
 	var usedRate, chargedRate, unexplainedRate, unreportedRate, currentRate, excessRate money.Rate
 	u.isComplete = true
@@ -106,9 +95,13 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 		usedRate += pop.usedRate
 		chargedRate += pop.chargedRate
 		popUnexplainedRate, popExcessRate := u.compareReadings(l.meter, topology.PopID(id))
-		unexplainedRate += popUnexplainedRate
 		// Use that is overstated on one PoP explains no bytes of another.
-		unreportedRate += max(0, popUnexplainedRate, u.compareOldReadings(l.meter, topology.PopID(id)))
+		unreportedRate += max(0, popUnexplainedRate)
+		if !pop.isCompared {
+			// Old readings only keep floors. They are no measure of the current spend.
+			popUnexplainedRate = 0
+		}
+		unexplainedRate += popUnexplainedRate
 		excessRate += popExcessRate
 		if !pop.isCompared && meter.hasStopped(checkpoint) {
 			// The silent sessions of this PoP are charged, and may be the excess of its fallbacks.
@@ -136,6 +129,21 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 	}
 }
 
+// recordExpiredTotals extends expiredTotals by one round, and drops the totals of removed edges.
+func (u *usage) recordExpiredTotals(m *meter) {
+	for edge, rate := range m.cumulativeExpiredRates {
+		if m.model.Topology.FindNode(edge) == nil {
+			delete(m.cumulativeExpiredRates, edge)
+			delete(u.expiredTotals, edge)
+			continue
+		}
+		if u.expiredTotals[edge] == nil {
+			u.expiredTotals[edge] = []money.Rate{0}
+		}
+		u.expiredTotals[edge] = append(takeLastSeconds(u.expiredTotals[edge], maxReadingAge), rate)
+	}
+}
+
 // sumUnmeteredRates returns a lower bound of the charges on the PoPs whose readings say that they end before instant.
 func (l *leadership) sumUnmeteredRates(instant clock.Millis) money.Rate {
 	var usedRate, chargedRate money.Rate
@@ -154,9 +162,16 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 	meter := &m.pops[id]
 	meteredRate, from, until := meter.measureRate(m.model.Topology.Pops[id].Price)
 	length := until - from
-	pop.isCompared = false
-	if length == 0 || from < m.checkpoint-spending.MaxMeterWait || !meter.isDelivering(m.checkpoint, length) {
+	age := m.checkpoint - from
+	pop.isCompared, pop.oldReadingsFrom = false, 0
+	if length == 0 || age > maxReadingAge || !meter.isDelivering(m.checkpoint, length) || age > spending.MaxMeterWait && meter.stall.stuckFrom != 0 {
 		return 0, 0
+	}
+	if age > spending.MaxMeterWait {
+		// The period precedes usedTotals. Use that the charges no longer have counts as 0.
+		pop.oldReadingsFrom = from
+		meteredRate, _, _ = meter.measureRate(m.terms.findHighestPrice(id, from, m.checkpoint))
+		return meteredRate - meter.charges.sumFields(from, until).used.RateOver(length), 0
 	}
 	getUsedRate := func(end clock.Millis) money.Rate {
 		return pop.sumUse(m.checkpoint-end+length, m.checkpoint-end).RateOver(length)
@@ -186,22 +201,6 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 	usedRate := min(max(meteredRate, slices.Min(usedRates)), slices.Max(usedRates))
 	chargedRate := meter.charges.interpolate(from-tolerance, until+tolerance).RateOver(length)
 	return meteredRate - usedRate, meteredRate - max(chargedRate, usedRate.Scale(m.model.PeakFactor))
-}
-
-// compareOldReadings returns the metered rate of id less its reported use, if its meter delivers readings that are too old for
-// compareReadings. Use that is no longer known counts as 0.
-func (u *usage) compareOldReadings(m *meter, id topology.PopID) money.Rate {
-	meter := &m.pops[id]
-	_, from, until := meter.measureRate(1)
-	u.pops[id].oldReadingsFrom = 0
-	age := m.checkpoint - from
-	if from == until || age <= spending.MaxMeterWait || age > maxReadingAge || meter.stall.stuckFrom != 0 || !meter.isDelivering(m.checkpoint, until-from) {
-		return 0
-	}
-	u.pops[id].oldReadingsFrom = from
-	u.slowPops = append(u.slowPops, id)
-	meteredRate, _, _ := meter.measureRate(m.terms.findHighestPrice(id, from, m.checkpoint))
-	return meteredRate - meter.charges.sumFields(from, until).used.RateOver(until-from)
 }
 
 // updateLag compares meteredRate, which the readings of id show for [from, until), with the use at each lag.

@@ -32,6 +32,16 @@ func (s *system) commitDeploymentEdit(edit func(*config.Deployment)) {
 	}))
 }
 
+// sumReportedMicros returns the total of `steer spend`.
+func (s *system) sumReportedMicros() (total int64) {
+	for _, period := range s.getLedger().ListSpendPeriods(0, math.MaxInt64) {
+		for _, micros := range period.ProviderMicros {
+			total += micros
+		}
+	}
+	return total
+}
+
 func TestRestoreCountsTheWholeBill(t *testing.T) {
 	const resetAt = 30 * second
 	for name, test := range map[string]struct {
@@ -87,12 +97,7 @@ func TestRestoreCountsTheWholeBill(t *testing.T) {
 			expectedMicros := billedMicros
 			s.RunUntil(104 * second)
 			status, _ := s.getLedger().GetWindowStatus(0)
-			var reportedMicros int64
-			for _, period := range s.getLedger().ListSpendPeriods(0, math.MaxInt64) {
-				for _, micros := range period.ProviderMicros {
-					reportedMicros += micros
-				}
-			}
+			reportedMicros := s.sumReportedMicros()
 			if float64(status.Spent) < expectedMicros || float64(reportedMicros) < test.minReportedShare*expectedMicros {
 				t.Errorf("the ledger counts %d micro-dollars and reports %d, and the bill is %.0f", status.Spent, reportedMicros, expectedMicros)
 			}
@@ -173,12 +178,7 @@ func TestRestoreCountsAPriceThatOnlyLostVersionsHad(t *testing.T) {
 	expectedMicros := billedMicros
 	s.RunUntil(104 * second)
 	status, _ := s.getLedger().GetWindowStatus(0)
-	var reportedMicros int64
-	for _, period := range s.getLedger().ListSpendPeriods(0, math.MaxInt64) {
-		for _, micros := range period.ProviderMicros {
-			reportedMicros += micros
-		}
-	}
+	reportedMicros := s.sumReportedMicros()
 	if int64(status.Spent) < expectedMicros || math.Abs(float64(reportedMicros)/float64(expectedMicros)-1) > 0.2 {
 		t.Errorf("the ledger counts %d micro-dollars and reports %d, and the bill is %d", status.Spent, reportedMicros, expectedMicros)
 	}
