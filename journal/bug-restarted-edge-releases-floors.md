@@ -12,6 +12,6 @@
 
 **Failed attempt.** Waiting for every stopped meter fails `TestFloorsOfAKilledEdgeReturnWithoutAMeterOnceItRunsAgain`: an unused PoP then keeps all floors. So a PoP that was idle up to the process's last request keeps none.
 
-**Still open** as `idle_meter_releases_floors`: a process that is cut off together with such a meter can put players on its PoP afterwards.
+**Fixed later:** [a process that is cut off together with such a meter](bug-idle-meter-releases-floors.md).
 
 **Tests.** `TestRestartedEdgeKeepsFloorsWithoutComparedReadings`, `TestRestartedEdgeKeepsFloorsOnAPopThatWasIdle`.

@@ -12,8 +12,7 @@ kept floors are charges, and those were what contradicted the counter. Only a pl
 **A regression of that fix,** found by an independent model-run test of it: a meter with a reading every 300 s counted as failed, so each departed viewer kept its floor for good, and 47 of 60 joiners
 played. A meter that still delivers now has the timeout of 5 minutes again, with its risk (`TestSlowMeterReleasesTheFloorsOfDepartedPlayers`). The floors on a stopped meter still grow while its PoP takes joiners.
 
-**Still open** as `silent_meter_timeout`: that stuck counter, and a PoP that has never had a meter. No message tells a player that plays on there from one that has left, and
-keeping the floors of all who leave would in time refuse every joiner, with no fault at all.
+**Fixed later:** [a PoP that has never had a meter](bug-never-metered-pop.md).
 
 **Cost.** The floors of those who leave a PoP stay reserved while its meter is silent. `AllowanceRequest.expired_rates` and `Allowance.unmetered_pops` are new.
 

@@ -136,7 +136,7 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 		switch {
 		case len(a.liability.DropBefore(now)) > 1 || expiredLength < 0:
 			return 0
-		case state.model.MediaURLLifetime > 0 && expiredLength < max(state.model.MediaURLLifetime, a.urlsExpireAt-a.validUntil):
+		case state.model.MediaURLLifetime > 0 && meteredUntil < a.findURLExpiry(state.model)+spending.Guard:
 			return max(0, a.liability.FinalRate()-a.manifestRate)
 		default:
 			return a.liability.FinalRate()
@@ -203,11 +203,13 @@ func (l *leadership) splitExpiredRate(request *message.AllowanceRequest) (metere
 	return meteredRate, unmeteredPops
 }
 
-// hasFailedMeter reports whether id is in service and has had readings, but none now would show its players.
+// hasFailedMeter reports whether id is in service, and no readings would show its players. A PoP with a gate must have had readings:
+// no URL lifetime ends the wait for them, and the gate reports the sessions that it serves.
 func (l *leadership) hasFailedMeter(id topology.PopID) bool {
+	t := l.meter.model.Topology
 	pop := &l.usage.pops[id]
 	meter := &l.meter.pops[id]
-	if pop.isCompared || pop.oldReadingsFrom != 0 || meter.getReadAt() == 0 || l.meter.model.Topology.Deployment.Pops[id].Retired {
+	if pop.isCompared || pop.oldReadingsFrom != 0 || meter.getReadAt() == 0 && t.Pops[id].Gate != "" || t.Deployment.Pops[id].Retired {
 		return false
 	}
 	// Only a report can contradict a constant counter here. The expired floors are charged on the PoP, and would do so for good.
@@ -215,15 +217,37 @@ func (l *leadership) hasFailedMeter(id topology.PopID) bool {
 	return !isIdle
 }
 
-// canSeePlayers reports whether the players of the unreachable a would show on the meters of its PoPs. If its edge runs again, those
-// that have not returned to it are like the players of its own expired floors. A removed edge has been stopped.
+// listUnmeteredPops returns LedgerStatus.UnmeteredPops.
+func (l *leadership) listUnmeteredPops() (pops []uint32) {
+	for id := range l.usage.pops {
+		if l.hasFailedMeter(topology.PopID(id)) {
+			pops = append(pops, uint32(id))
+		}
+	}
+	return pops
+}
+
+// canSeePlayers reports whether the players of the unreachable a would show on the meters of the PoPs that still serve them. If its edge
+// runs again, those that have not returned to it are like the players of its own expired floors. A removed edge has been stopped.
 func (l *leadership) canSeePlayers(state *State, a *account, now clock.Millis) bool {
 	t := state.model.Topology
-	isRunning := slices.ContainsFunc(state.accounts, func(peer *account) bool { return peer.edge == a.edge && l.findFreshRequest(peer, now) != nil })
+	runningIndex := slices.IndexFunc(state.accounts, func(peer *account) bool { return peer.edge == a.edge && l.findFreshRequest(peer, now) != nil })
+	haveURLsExpired := now >= a.findURLExpiry(state.model)+spending.Guard
 	return !slices.ContainsFunc(t.ListEdgePops(a.edge), func(id topology.PopID) bool {
-		isMetered := l.usage.pops[id].isCompared || isRunning && (!l.hasFailedMeter(id) || l.meter.isIdleUntil(id, a.acknowledgedAt-maxRequestAge))
-		return !isMetered && !t.Deployment.Pops[id].Retired && !l.meter.isBoundedByLastRate(id, a)
+		isMetered := l.usage.pops[id].isCompared
+		if !isMetered && runningIndex >= 0 {
+			// If a was cut off, it could put players on an idle PoP until its successor started.
+			stoppedAt := max(a.acknowledgedAt, min(a.validUntil, state.accounts[runningIndex].openedAt))
+			isMetered = !l.hasFailedMeter(id) || l.meter.isIdleUntil(id, stoppedAt-maxRequestAge)
+		}
+		isServing := !t.Deployment.Pops[id].Retired && (t.Pops[id].Gate != "" || !haveURLsExpired)
+		return !isMetered && isServing && !l.meter.isBoundedByLastRate(id, a)
 	})
+}
+
+// findURLExpiry returns the time from which no PoP without a gate serves the sessions of a.
+func (a *account) findURLExpiry(model *spending.CostModel) clock.Millis {
+	return max(a.urlsExpireAt, a.validUntil+model.MediaURLLifetime)
 }
 
 // sumLastRates returns the spend rate that the stalled counters of the PoPs of unreachable had when they last rose.

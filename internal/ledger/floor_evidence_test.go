@@ -165,7 +165,7 @@ func TestRestartedEdgeKeepsFloorsOnAPopThatWasIdle(t *testing.T) {
 	w.pops[roletest.BravoPop].isSilent = true
 	w.addViewers(70)
 	w.runUntil(960)
-	require.ExpectedFailure(t, "idle_meter_releases_floors", checkRange("spend ratio", w.computeSpendRatio(7), 0, 1))
+	requireWithin(t, "spend ratio", w.computeSpendRatio(7), 0, 1)
 }
 
 // newSlowRegionWorld has a cap of about 100 floors. The viewers of edge 0 use AlphaPop. Those of edge 1 are in another region

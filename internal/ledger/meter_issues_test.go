@@ -140,13 +140,8 @@ func TestJoinersReplaceDepartedPlayersBehindAStoppedMeter(t *testing.T) {
 
 func TestSilentPlayersOnAPopThatNeverHadAMeterKeepTheirFloors(t *testing.T) {
 	t.Parallel()
-	options := newUngatedOptions(player.Module, 400, 250)
-	options.window = 2 * time.Minute
-	options.arePopsSilent = true
-	w := newWorld(t, options)
-	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
-	w.runUntil(130)
-	require.ExpectedFailure(t, "silent_meter_timeout", checkRange("highest spend ratio", runSilentPlayers(w, 130, func(*world) {}), 0, 1))
+	w := newEditedFullWorld(t, true, nil)
+	requireWithin(t, "highest spend ratio", runSilentPlayers(w, 130, func(*world) {}), 0, 1)
 }
 
 func TestSlowMeterReleasesTheFloorsOfDepartedPlayers(t *testing.T) {

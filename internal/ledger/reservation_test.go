@@ -135,14 +135,7 @@ func (w *world) deliverFundedSessions() {
 }
 
 // newFullWorld has a cap that the floors of its players fill.
-func newFullWorld(t *testing.T) *world {
-	options := newUngatedOptions(player.Module, 400, 250)
-	options.window = 2 * time.Minute
-	w := newWorld(t, options)
-	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
-	w.runUntil(130)
-	return w
-}
+func newFullWorld(t *testing.T) *world { return newEditedFullWorld(t, false, nil) }
 
 func TestAddedPrepaidSeatsWaitForFreeMoney(t *testing.T) {
 	w := newFullWorld(t)

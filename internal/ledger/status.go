@@ -44,6 +44,7 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		ledger.SpentMicros = int64(current.Spent)
 		ledger.ForecastMicros = int64(current.Forecast)
 		ledger.DoubtfulMeterPops = l.leadership.meter.listDoubtfulPops()
+		ledger.UnmeteredPops = l.leadership.listUnmeteredPops()
 		ledger.IsCapPending = current.Committed > current.Cap && l.state.capLoweredAt >= windows.StartOf(window)
 		ledger.ExcessMicros = int64(cmp.Or(l.computeExcess(window), l.computeExcess(window-1)))
 		ledger.EstimatedMicros = int64(current.Estimated)

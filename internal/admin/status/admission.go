@@ -39,13 +39,18 @@ func (d *diagnosis) checkAdverts() {
 	d.addForAll(Warning, kindPopReportsUnusable, "", "PoPs admit few viewers or none, because of their reports", problems)
 }
 
-func (d *diagnosis) checkMeters() {
-	var names []string
-	for _, id := range d.getLiveStatus(topology.NodeID(d.cluster.Budget.Leader)).GetLedger().GetDoubtfulMeterPops() {
+// listPopNames skips the ids that this node's settings lack.
+func (d *diagnosis) listPopNames(ids []uint32) (names []string) {
+	for _, id := range ids {
 		if int(id) < len(d.cluster.Pops) {
 			names = append(names, d.cluster.Pops[id].Name)
 		}
 	}
+	return names
+}
+
+func (d *diagnosis) checkMeters() {
+	names := d.listPopNames(d.getLiveStatus(topology.NodeID(d.cluster.Budget.Leader)).GetLedger().GetDoubtfulMeterPops())
 	d.addForAll(Warning, kindMeterDoubtful, "", "Byte counters fell, jumped or were stuck, and the edges' charges stood in for them", names)
 }
 
@@ -64,8 +69,12 @@ func (d *diagnosis) checkJoiners() {
 	for _, cause := range slices.Sorted(maps.Keys(countByCause)) {
 		count := countByCause[cause]
 		text := causeTexts[cause]
-		if fromMs := d.getLiveStatus(topology.NodeID(d.cluster.Budget.Leader)).GetLedger().GetLimitingCapFromMs(); cause == causeMoney && fromMs != 0 {
+		ledger := d.getLiveStatus(topology.NodeID(d.cluster.Budget.Leader)).GetLedger()
+		if fromMs := ledger.GetLimitingCapFromMs(); cause == causeMoney && fromMs != 0 {
 			text = "money: the lower cap from " + toTime(fromMs).Format(time.RFC3339) + " cannot pay for another viewer who plays on until then"
+		}
+		if names := d.listPopNames(ledger.GetUnmeteredPops()); cause == causeMoney && len(names) > 0 {
+			text += "; viewers that have stopped reporting keep their reservations on PoPs without a usable meter: " + config.FormatNames(names)
 		}
 		d.addWithMagnitude(float64(count), Warning, kindJoinersWaiting, cause, "%d joiners are waiting for %s", count, text)
 	}

@@ -170,3 +170,13 @@ func TestLedgerThatMissedAnOutageOfADrainedPopAdoptsItsSeverity(t *testing.T) {
 	f.monitor.RestoreFindings(cluster.Time, []Finding{peerFinding})
 	requireOpenSeverity(t, f.playSeconds(60), kindPopSilent, Critical)
 }
+
+func TestJoinersThatWaitForMoneyNameTheUnmeteredPops(t *testing.T) {
+	f := newFixture(t)
+	f.getFirstStatus(config.RoleLedger).Ledger = &message.LedgerStatus{Leading: true, RoundAtMs: int64(f.Now), UnmeteredPops: []uint32{1}}
+	f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{WaitingCount: 100, HasUnpaidArrival: true}
+	view := f.advanceSeconds(60)
+	if findings := listFindings(view, kindJoinersWaiting); len(findings) != 1 || !strings.HasSuffix(findings[0].Text, view.Pops[1].Name) {
+		t.Errorf("the findings are %+v, expected one that names %s", findings, view.Pops[1].Name)
+	}
+}

@@ -243,7 +243,7 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 	floorRate := c.rates[spending.PeriodFloor]
 	meteredUntil := max(clock.Millis(l.accepted.MeteredUntilMs), now-spending.MaxMeterWait)
 	isReturned := c.flags&isFundedByPeer != 0 && clock.Millis(l.accepted.Version) >= c.fundedVersion.Expand(now)
-	if !isReturned && meteredUntil < c.expiresAt.Expand(now)+spending.Guard {
+	if !isReturned && (meteredUntil < c.expiresAt.Expand(now)+spending.Guard || l.awaitsMeter(now, c)) {
 		return false
 	}
 	l.endIdle(now, c)
@@ -253,8 +253,7 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 	if isReturned {
 		l.returnFloors(floorRate)
 	} else {
-		l.totals.cumulativeExpiredRate += floorRate
-		l.totals.addExpired(now, c.pop, floorRate)
+		l.expireFloor(now, c, floorRate)
 	}
 	*c = SessionCharge{}
 	return true

@@ -87,6 +87,8 @@ type SpendLimiter struct {
 	// hasUnpaidFloors means that the floors exceeded the allowance at its installation, or when the fallbacks last became
 	// more expensive.
 	hasUnpaidFloors bool
+	// formerURLsExpireAt is the latest expiry of the media URLs from before a cut of their lifetime.
+	formerURLsExpireAt clock.Millis
 	// stoppingSince is the time of the first call of ReleaseReserves, or 0.
 	stoppingSince clock.Millis
 	// stoppingRoundCount counts the allowances that answer requests since then. The second confirms that the first is held.
@@ -120,6 +122,9 @@ func (l *SpendLimiter) Reconfigure(now clock.Millis, updated *settings.Settings,
 	l.env.Settings = updated
 	l.model = spending.NewCostModel(updated.Topology)
 	l.totals.pops = sliceutil.Extend(l.totals.pops, len(updated.Topology.Pops))
+	if l.model.MediaURLLifetime < previous.MediaURLLifetime {
+		l.formerURLsExpireAt = max(l.formerURLsExpireAt, now+previous.MediaURLLifetime)
+	}
 	l.repriceCharges(now, previous, charges)
 	if l.IsPrepaid() {
 		l.setAllowance(spending.NewConstant(min(money.Rate(l.prepaid.found.GetRate()), l.model.ComputePrepaidRate(l.env.Self))))
@@ -145,7 +150,7 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 		}
 		l.finishReturns()
 		expiredRate := l.totals.expiredRate
-		l.totals.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate), allowance.UnmeteredPops)
+		l.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate), allowance.UnmeteredPops)
 		l.returnFloors(expiredRate - l.totals.expiredRate)
 		l.prepaid.store(allowance.Prepaid)
 		l.floorBound.Store(allowance.FloorBound)

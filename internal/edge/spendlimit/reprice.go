@@ -63,6 +63,7 @@ func (l *SpendLimiter) repriceCharges(now clock.Millis, previous *spending.CostM
 	for pop := range topology.PopID(len(r.rise.Pops)) {
 		surcharge := l.totals.pops[pop].expiredRate.Scale(r.rise.GetPopFactor(pop) - 1)
 		l.totals.cumulativeExpiredRate += surcharge
+		l.totals.pops[pop].validURLRate = l.totals.pops[pop].validURLRate.Scale(r.rise.GetPopFactor(pop))
 		l.totals.addExpired(now, pop, surcharge)
 	}
 	if r.rise.Fallback > 1 {

@@ -2,6 +2,7 @@ package spendlimit
 
 import (
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
@@ -64,6 +65,7 @@ func (l *SpendLimiter) renewCommitment(now clock.Millis) spending.Schedule {
 }
 
 func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest {
+	l.dropExpiredURLs(now)
 	commitment := l.renewCommitment(now)
 	request := &message.AllowanceRequest{
 		Incarnation:           l.env.Incarnation,
@@ -115,7 +117,7 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 			request.ChargedMicros = append(request.ChargedMicros, int64(charge.charged.RoundUp()))
 			request.UsedKbps = append(request.UsedKbps, charge.usedKbps)
 			request.SilentRates = append(request.SilentRates, int64(charge.silentRate+charge.expiredRate))
-			request.ExpiredRates = append(request.ExpiredRates, int64(charge.expiredRate))
+			request.ExpiredRates = append(request.ExpiredRates, int64(l.getServedExpiredRate(topology.PopID(pop))))
 		}
 	}
 	return request

@@ -1,9 +1,6 @@
 package spendlimit
 
 import (
-	"slices"
-
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
@@ -28,7 +25,7 @@ type totals struct {
 	// addedFloorRate sums the rises of the floors since the last request. They may exceed the allowance, since an edge
 	// cannot refuse a session that already plays.
 	addedFloorRate money.Rate
-	// cumulativeExpiredRate is all that was ever added to expiredRate.
+	// cumulativeExpiredRate is all that was ever added to expiredRate. A floor counts again when its media URLs expire.
 	cumulativeExpiredRate money.Rate
 	// viewerCount is the number of active sessions that have a path.
 	viewerCount int64
@@ -51,6 +48,9 @@ type popCharge struct {
 	usedKbps int64
 	// silentRate is the floors of the sessions that would not report a failover. It excludes expiredRate.
 	silentRate money.Rate
+	// validURLRate bounds the part of expiredRate whose sessions' media URLs may be valid until validURLsUntil.
+	validURLRate   money.Rate
+	validURLsUntil clock.Millis
 }
 
 func (p *popCharge) addRate(now clock.Millis, rate money.Rate) {
@@ -169,28 +169,10 @@ func (c *SessionCharge) GetUsedKbps() int64 { return int64(c.usedKbps) }
 func (t *totals) addExpired(now clock.Millis, pop topology.PopID, rate money.Rate) {
 	t.pops[pop].addRate(now, rate)
 	t.pops[pop].expiredRate += rate
+	t.pops[pop].validURLRate = min(t.pops[pop].validURLRate, t.pops[pop].expiredRate)
 	t.expiredRate += rate
 	for period := range t.rates {
 		t.rates[period] += rate
-	}
-}
-
-// releaseExpired keeps the expired floors on unmeteredPops, and lowers the others to keptRate, on each PoP in proportion.
-func (t *totals) releaseExpired(now clock.Millis, keptRate money.Rate, unmeteredPops []uint32) {
-	meteredRate := t.expiredRate
-	for _, pop := range unmeteredPops {
-		if int(pop) < len(t.pops) {
-			meteredRate -= t.pops[pop].expiredRate
-		}
-	}
-	if keptRate >= meteredRate {
-		return
-	}
-	releasedShare := numeric.DivideOrZero(meteredRate-keptRate, meteredRate)
-	for pop := range t.pops {
-		if !slices.Contains(unmeteredPops, uint32(pop)) {
-			t.addExpired(now, topology.PopID(pop), -t.pops[pop].expiredRate.Scale(releasedShare))
-		}
 	}
 }
 

@@ -104,7 +104,7 @@ type AllowanceRequest struct {
 	UsedKbps      []int64  `protobuf:"varint,26,rep,packed,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
 	// silent_rates is parallel to pops. It is the floors of the sessions that would not report a failover.
 	SilentRates []int64 `protobuf:"varint,50,rep,packed,name=silent_rates,json=silentRates,proto3" json:"silent_rates,omitempty"`
-	// expired_rates is parallel to pops, and divides expired_rate.
+	// expired_rates is parallel to pops. It is the part of expired_rate whose sessions the PoP may still serve.
 	ExpiredRates []int64 `protobuf:"varint,51,rep,packed,name=expired_rates,json=expiredRates,proto3" json:"expired_rates,omitempty"`
 	// is_stopping gives up the reserves.
 	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
@@ -567,7 +567,7 @@ type Allowance struct {
 	Schedule         *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// released_rate is the part of cumulative_expired_rate that the meters show to be unused, plus the expired floors on unmetered_pops.
 	ReleasedRate int64 `protobuf:"varint,5,opt,name=released_rate,json=releasedRate,proto3" json:"released_rate,omitempty"`
-	// unmetered_pops have a meter without usable readings. The edge keeps all expired floors on them.
+	// unmetered_pops have no usable readings. The edge keeps their expired_rates.
 	UnmeteredPops []uint32 `protobuf:"varint,50,rep,packed,name=unmetered_pops,json=unmeteredPops,proto3" json:"unmetered_pops,omitempty"`
 	// valid_until_ms ends the allowance, and every idle session's floor reservation under it.
 	ValidUntilMs int64 `protobuf:"varint,7,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`

@@ -21,8 +21,8 @@ const (
 	ConfirmationTimeout clock.Millis = promise.BudgetConfirmationMs
 	// GrowthPeriod is the period that AllowanceRequest.ViewersPerSecond covers.
 	GrowthPeriod = 12 * RequestInterval
-	// MaxMeterWait is how long floor reservations wait for a late meter. Without a limit, a PoP that has no meter would
-	// use up all of them. Those on a PoP whose meter has stopped wait until it returns.
+	// MaxMeterWait is how long a session's floor reservation waits for a late meter before it counts as expired. The ledger
+	// decides whether an expired floor is released.
 	MaxMeterWait = 5 * clock.Minute
 	// MaxRoundGap is the age of an allowance beyond which its edge has missed a round.
 	MaxRoundGap = 3 * clock.Second / 2

@@ -1,0 +1,79 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
+)
+
+// newEditedFullWorld is newFullWorld with edit applied to its deployment.
+func newEditedFullWorld(t *testing.T, arePopsSilent bool, edit func(*config.Deployment)) *world {
+	options := newUngatedOptions(player.Module, 400, 250)
+	options.window, options.arePopsSilent, options.edit = 2*time.Minute, arePopsSilent, edit
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+	w.runUntil(130)
+	return w
+}
+
+func setURLLifetime(lifetime time.Duration) func(*config.Deployment) {
+	return func(d *config.Deployment) { d.Budget.MediaURLLifetime = lifetime }
+}
+
+func (w *world) computeFloorShare() float64 {
+	return float64(w.getStatus(20).LowestCap) / float64(w.getStatus(20).Cap)
+}
+
+func TestPausedModulesWithoutAMeterResumeOnTheirOwnFloors(t *testing.T) {
+	t.Parallel()
+	w := newEditedFullWorld(t, true, nil)
+	w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.path == topology.NoPop })
+	w.runUntil(240)
+	w.setPausedShare(1)
+	w.runUntil(1020)
+	w.setPausedShare(0)
+	w.runUntil(1200)
+	requireWithin(t, "bill / bill before the pause", w.bills[9]/w.bills[1], 0.95, 1.05)
+}
+
+func TestFloorsWithoutAMeterEndWithTheirMediaURLs(t *testing.T) {
+	for name, injectFault := range map[string]func(*world){
+		"running edges":    func(*world) {},
+		"restarted edges":  func(w *world) { w.killEdges(); w.healFaults() },
+		"dead edges":       (*world).killEdges,
+		"lowered lifetime": func(w *world) { w.changeSettings(setURLLifetime(time.Minute)) },
+	} {
+		for _, hadMeter := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", hadMeter ", hadMeter), func(t *testing.T) {
+				t.Parallel()
+				w := newEditedFullWorld(t, !hadMeter, setURLLifetime(15*time.Minute))
+				w.viewers = nil
+				injectFault(w)
+				w.pops[roletest.AlphaPop].isSilent = true
+				w.runUntil(130 + 900)
+				requireWithin(t, "floors / cap while the URLs last", w.computeFloorShare(), 0.9, 1.001)
+				var status message.NodeStatus
+				w.findLeader().core.FillStatus(w.now, &status)
+				if !slices.Contains(status.Ledger.UnmeteredPops, uint32(roletest.AlphaPop)) {
+					t.Errorf("UnmeteredPops is %v, expected it to contain %d", status.Ledger.UnmeteredPops, roletest.AlphaPop)
+				}
+				w.runUntil(130 + 900 + 400)
+				requireWithin(t, "floors / cap after their expiry", w.computeFloorShare(), 0, 0.2)
+			})
+		}
+	}
+}
+
+func TestSilentPlayersOnAGatedPopThatNeverHadAMeterKeepTheirFloors(t *testing.T) {
+	t.Parallel()
+	w := newEditedFullWorld(t, true, func(d *config.Deployment) { d.Providers[0].Gate = config.GateEdgeCompute })
+	require.ExpectedFailure(t, "silent_meter_timeout", checkRange("highest spend ratio", runSilentPlayers(w, 130, func(*world) {}), 0, 1))
+}
