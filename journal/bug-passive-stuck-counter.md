@@ -8,8 +8,7 @@ after a batch. The second lacked the sessions of earlier edge processes.
 **Fix.** A rise of the silent charges during the stall contradicts the counter too. The earlier rate is limited to what could have been spent, and its part beyond the charges is
 assigned to unreachable processes for as long as they are liable.
 
-**Still open** as `stuck_counter_without_reports`: under 8 top rungs of such traffic. The ledger gets the same messages when those few players leave. Distrusting that
-would stop the refunds of a whole region whenever a small PoP falls idle, for up to the URL lifetime.
+**Fixed later:** [under 8 top rungs of such traffic](bug-stuck-counter-without-reports.md).
 
 **Cost.** If a PoP dies whose passive players joined at earlier edge processes, those processes' liabilities are not refunded until it returns. `MeterStall` has two new fields.
 

@@ -378,7 +378,7 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 		for id := range m.pops {
 			pop := &m.pops[id]
 			charges := m.sumUnmetered(pop.charges, start, pop.getMeteredAt())
-			estimated += charges
+			estimated += charges + m.sumHiddenCharges(topology.PopID(id), start)
 			if pop.lag > 0 {
 				lagCharges += charges - m.sumUnmetered(pop.charges, start, pop.getMeteredAt()+pop.lag)
 			}

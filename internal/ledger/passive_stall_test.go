@@ -79,7 +79,37 @@ func TestFewPassivePlayersContradictAStuckCounter(t *testing.T) {
 	w.addViewers(6)
 	w.runUntil(40)
 	w.freezeCounter(roletest.AlphaPop)
-	require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("counted spend / bill", w.findLowestCountedShare(45), 1, 2))
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(45), 1, 2)
+}
+
+func TestFewPassivePlayersStayChargedAfterTheResetOfAStuckCounter(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.addViewers(6)
+	w.runUntil(40)
+	w.freezeCounter(roletest.AlphaPop)
+	w.runUntil(100)
+	w.restartLeader()
+	w.runUntil(200)
+	pop := &w.pops[roletest.AlphaPop]
+	pop.epoch, pop.byteCount, pop.distortCounter = 1, 0, nil
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(200), 1, 1.3)
+}
+
+func TestPassivePlayersStayChargedOnAStuckCounterAfterTheModulesHaveLeft(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.addViewers(20)
+	w.runUntil(30)
+	w.afterStep, w.kinds = nil, []player.Kind{player.Module}
+	w.propose = func(v *viewer) (topology.PopID, int) { return roletest.AlphaPop, len(v.getChannel(w).Ladder) - 1 }
+	w.addViewers(80)
+	w.runUntil(100)
+	w.freezeCounter(roletest.AlphaPop)
+	w.runUntil(160)
+	w.viewers = w.viewers[:20]
+	w.runUntil(715)
+	requireWithin(t, "counted spend / bill", float64(w.getStatus(2).Spent)/w.sumBills(480, 712), 1, 2)
 }
 
 func TestLogsOfTheSessionsOfRestartedEdgesCountOnce(t *testing.T) {

@@ -24,16 +24,18 @@ const (
 
 // stall is a run of readings with one counter value. The fields are those of message.MeterStall.
 type stall struct {
-	since, trafficExpectedAt, stuckFrom clock.Millis
-	priorKbps                           int64
-	priorChargedRate, lowestChargedRate money.Rate
+	since, trafficExpectedAt, stuckFrom             clock.Millis
+	priorKbps                                       int64
+	priorChargedRate, lowestChargedRate, silentRate money.Rate
+	isUnexplained                                   bool
 }
 
 func decodeStall(encoded *message.MeterStall) stall {
 	return stall{
 		since: clock.Millis(encoded.GetSinceMs()), trafficExpectedAt: clock.Millis(encoded.GetTrafficExpectedAtMs()),
-		priorKbps: encoded.GetPriorKbps(), stuckFrom: clock.Millis(encoded.GetStuckFromMs()),
+		priorKbps: encoded.GetPriorKbps(), stuckFrom: clock.Millis(encoded.GetStuckFromMs()), isUnexplained: encoded.GetIsUnexplained(),
 		priorChargedRate: money.Rate(encoded.GetPriorChargedRate()), lowestChargedRate: money.Rate(encoded.GetLowestChargedRate()),
+		silentRate: money.Rate(encoded.GetSilentRate()),
 	}
 }
 
@@ -43,7 +45,7 @@ func (s stall) encode() *message.MeterStall {
 	}
 	return &message.MeterStall{
 		SinceMs: int64(s.since), TrafficExpectedAtMs: int64(s.trafficExpectedAt), PriorKbps: s.priorKbps, StuckFromMs: int64(s.stuckFrom),
-		PriorChargedRate: int64(s.priorChargedRate), LowestChargedRate: int64(s.lowestChargedRate),
+		PriorChargedRate: int64(s.priorChargedRate), LowestChargedRate: int64(s.lowestChargedRate), IsUnexplained: s.isUnexplained, SilentRate: int64(s.silentRate),
 	}
 }
 
@@ -52,6 +54,11 @@ func (s stall) measureContradiction() clock.Millis { return max(0, s.trafficExpe
 
 // getReportLinger returns how long after a session's last byte from a PoP its edge may still report it there.
 func (m *meter) getReportLinger() clock.Millis { return m.model.BucketDepth + 2*m.model.ReportInterval }
+
+// getSizeMargin returns the factor by which the sizes of the segments can make the bytes differ from the reported use.
+func (m *meter) getSizeMargin() money.Fractional {
+	return money.Fractional(max(minShortfallMargin, m.model.PeakFactor))
+}
 
 // isStallConfirmed reports whether the edges have shown traffic on id for longer after its last byte than departed sessions explain.
 func (m *meter) isStallConfirmed(id topology.PopID) bool {
@@ -62,11 +69,23 @@ func (m *meter) isStallConfirmed(id topology.PopID) bool {
 func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
 	pop := &m.pops[id]
 	s := &pop.stall
+	price, _ := m.terms.findPriceAt(id, instant)
+	charged := pop.charges.sumFields(instant-clock.Second, instant)
 	if s.since == 0 {
-		kbps, _, until := pop.measureRate(1)
+		kbps, from, until := pop.measureRate(1)
 		chargedRate := pop.charges.computeMeanRate(until-ratePeriod, until)
 		*s = stall{since: until, priorKbps: int64(kbps), priorChargedRate: chargedRate, lowestChargedRate: chargedRate}
+		// The charges before a very late reading may have been pruned.
+		if prior := pop.charges.sumFields(from, until); prior.silent > 0 && from >= min(m.getWindowStart()-m.getLookback(), m.checkpoint-spending.MaxMeterWait) {
+			s.isUnexplained = price.RateAt(s.priorKbps).FractionalCostOver(until-from) > prior.used*m.getSizeMargin()
+		}
+	} else if m.isStallConfirmed(id) && charged.used > 0 {
+		s.isUnexplained = true
 	}
+	if pop.getReadAt() <= m.getWindowStart() {
+		s.silentRate = 0
+	}
+	s.silentRate = max(s.silentRate, min(charged.silent.RateOver(clock.Second), price.RateAt(m.getBusyKbps())))
 	if m.isReported(id, instant) {
 		s.lowestChargedRate = min(s.lowestChargedRate, pop.charges.computeMeanRate(instant-ratePeriod, instant))
 	}
@@ -75,7 +94,7 @@ func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
 		s.stuckFrom = pop.getMeteredAt()
 	} else if !m.isStallConfirmed(id) || s.trafficExpectedAt < m.getWindowStart()-m.getLookback() {
 		m.recordDisplaced(id, pop.getMeteredAt(), instant, 0)
-		*s = stall{since: s.since, lowestChargedRate: s.lowestChargedRate}
+		*s = stall{since: s.since, lowestChargedRate: s.lowestChargedRate, isUnexplained: s.isUnexplained, silentRate: s.silentRate}
 	}
 }
 
@@ -94,7 +113,7 @@ func (m *meter) isTrafficExpected(id topology.PopID, instant clock.Millis) bool 
 	price := m.model.Topology.Pops[id].Price
 	busyRate := price.RateAt(m.getBusyKbps())
 	chargedRate := charged.cost.RateOver(clock.Second)
-	if min(chargedRate-pop.stall.lowestChargedRate, charged.silent.RateOver(clock.Second)) >= busyRate {
+	if charged.silent.RateOver(clock.Second) >= busyRate && (chargedRate-pop.stall.lowestChargedRate >= busyRate || m.isStallConfirmed(id)) {
 		return true
 	}
 	// What the PoP sent beyond its charges belongs to the sessions of unreachable processes. The rest of it was a backlog.
@@ -139,6 +158,18 @@ func (m *meter) isIdleUntil(id topology.PopID, instant clock.Millis) bool {
 	return pop.stall.since != 0 && pop.stall.stuckFrom == 0 && pop.getReadAt() >= instant
 }
 
+// sumHiddenCharges returns what the silent sessions of id may have spent during an unexplained stall, in the window that begins at
+// start, while they were too few to contradict the counter. Unlike a stuck counter, they delay no other refund.
+func (m *meter) sumHiddenCharges(id topology.PopID, start clock.Millis) money.Fractional {
+	pop := &m.pops[id]
+	// The later charges are part of sumUnmetered or sumDisplaced.
+	length := min(pop.getMeteredAt(), m.findDisplacedFrom(id, start)) - max(start, pop.stall.since)
+	if !pop.stall.isUnexplained || length <= 0 {
+		return 0
+	}
+	return pop.stall.silentRate.FractionalCostOver(length)
+}
+
 // findIncrementStart returns the time from which the bytes up to next were most likely sent. That is the start of a stall only
 // if they are its backlog. Otherwise the PoP was idle, as its readings say.
 func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading) clock.Millis {
@@ -160,6 +191,9 @@ func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading
 // readings of the stall are withdrawn.
 func (m *meter) endStall(id topology.PopID, next *message.MeterReading) {
 	pop := &m.pops[id]
+	if hiddenCost := m.sumHiddenCharges(id, m.getWindowStart()); next == nil && hiddenCost > 0 {
+		m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).BoundMicros += int64(hiddenCost.RoundUp())
+	}
 	if pop.stall.stuckFrom != 0 {
 		first := proto.CloneOf(pop.readings[len(pop.readings)-1])
 		first.MeteredAtMs = int64(pop.getMeteredAt())
@@ -180,7 +214,7 @@ func (m *meter) recordShortfall(id topology.PopID, first, next *message.MeterRea
 	charges := m.pops[id].charges
 	cost := money.Fractional(m.terms.findHighestPrice(id, from, until).CostOf(next.CumulativeBytes - first.CumulativeBytes))
 	used := charges.sumFields(from, until).used
-	margin := money.Fractional(max(minShortfallMargin, m.model.PeakFactor))
+	margin := m.getSizeMargin()
 	if cost*margin >= used {
 		return
 	}

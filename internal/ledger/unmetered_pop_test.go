@@ -77,3 +77,30 @@ func TestSilentPlayersOnAGatedPopThatNeverHadAMeterKeepTheirFloors(t *testing.T)
 	w := newEditedFullWorld(t, true, func(d *config.Deployment) { d.Providers[0].Gate = config.GateEdgeCompute })
 	require.ExpectedFailure(t, "silent_meter_timeout", checkRange("highest spend ratio", runSilentPlayers(w, 130, func(*world) {}), 0, 1))
 }
+
+func TestCounterThatSticksUnderSilentPlayersKeepsTheirFloors(t *testing.T) {
+	for name, injectFault := range map[string]func(*world){
+		"same leader": func(*world) {},
+		"new leader":  func(w *world) { w.runUntil(330); w.restartLeader() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stopMeter := func(w *world) { w.freezeCounter(roletest.AlphaPop); injectFault(w) }
+			requireWithin(t, "highest spend ratio", runSilentPlayers(newFullWorld(t), 300, stopMeter), 0, 1)
+		})
+	}
+}
+
+func TestCounterThatReportsHaveContradictedKeepsTheFloorsOfSilentPlayers(t *testing.T) {
+	t.Parallel()
+	w := newFullWorld(t)
+	w.freezeCounter(roletest.AlphaPop)
+	w.runUntil(200)
+	requireWithin(t, "highest spend ratio", runSilentPlayers(w, 200, func(*world) {}), 0, 1)
+}
+
+func TestCounterThatSticksAsItsPlayersFallSilentKeepsTheirFloors(t *testing.T) {
+	t.Parallel()
+	ratio := runSilentPlayers(newFullWorld(t), 130, func(w *world) { w.freezeCounter(roletest.AlphaPop) })
+	require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("highest spend ratio", ratio, 0, 1))
+}

@@ -1307,8 +1307,12 @@ type MeterStall struct {
 	// prior_charged_rate is the PoP's charges just before since_ms, and lowest_charged_rate their minimum from then on.
 	PriorChargedRate  int64 `protobuf:"varint,5,opt,name=prior_charged_rate,json=priorChargedRate,proto3" json:"prior_charged_rate,omitempty"`
 	LowestChargedRate int64 `protobuf:"varint,6,opt,name=lowest_charged_rate,json=lowestChargedRate,proto3" json:"lowest_charged_rate,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// is_unexplained means that the reports did not end with the bytes: they lacked part of the last ones, or went on without any.
+	IsUnexplained bool `protobuf:"varint,7,opt,name=is_unexplained,json=isUnexplained,proto3" json:"is_unexplained,omitempty"`
+	// silent_rate is the highest charge of silent sessions in the window of the last reading, up to that of a busy PoP.
+	SilentRate    int64 `protobuf:"varint,8,opt,name=silent_rate,json=silentRate,proto3" json:"silent_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeterStall) Reset() {
@@ -1379,6 +1383,20 @@ func (x *MeterStall) GetPriorChargedRate() int64 {
 func (x *MeterStall) GetLowestChargedRate() int64 {
 	if x != nil {
 		return x.LowestChargedRate
+	}
+	return 0
+}
+
+func (x *MeterStall) GetIsUnexplained() bool {
+	if x != nil {
+		return x.IsUnexplained
+	}
+	return false
+}
+
+func (x *MeterStall) GetSilentRate() int64 {
+	if x != nil {
+		return x.SilentRate
 	}
 	return 0
 }
@@ -2211,7 +2229,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x1f\n" +
 	"\vused_micros\x18\x04 \x01(\x03R\n" +
 	"usedMicros\x12#\n" +
-	"\rsilent_micros\x18\x05 \x01(\x03R\fsilentMicros\"\xfd\x01\n" +
+	"\rsilent_micros\x18\x05 \x01(\x03R\fsilentMicros\"\xc5\x02\n" +
 	"\n" +
 	"MeterStall\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x1d\n" +
@@ -2220,7 +2238,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x16traffic_expected_at_ms\x18\x03 \x01(\x03R\x13trafficExpectedAtMs\x12\"\n" +
 	"\rstuck_from_ms\x18\x04 \x01(\x03R\vstuckFromMs\x12,\n" +
 	"\x12prior_charged_rate\x18\x05 \x01(\x03R\x10priorChargedRate\x12.\n" +
-	"\x13lowest_charged_rate\x18\x06 \x01(\x03R\x11lowestChargedRate\"n\n" +
+	"\x13lowest_charged_rate\x18\x06 \x01(\x03R\x11lowestChargedRate\x12%\n" +
+	"\x0eis_unexplained\x18\a \x01(\bR\risUnexplained\x12\x1f\n" +
+	"\vsilent_rate\x18\b \x01(\x03R\n" +
+	"silentRate\"n\n" +
 	"\fEdgeEstimate\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x16\n" +
