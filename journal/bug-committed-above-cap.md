@@ -14,9 +14,9 @@ Found by an independent model-run test of the budget.
 
 **Test.** `TestAdoptedFloorsAreCommittedOnce`.
 
-## What remains
+## After a restart of all edges
 
-`committed_counts_floors_twice` is open. A trial check of the figure in each second found it above 101% of the cap in 208 of 400 fuzz seeds. In most of them that was
+This case was [fixed later](bug-committed-counts-floors-twice.md). A trial check of the figure in each second found it above 101% of the cap in 208 of 400 fuzz seeds. In most of them that was
 only in the first seconds, from the simulator's initial audience, which plays before any grant. After a restart of all edges it reached 148%: the dead processes hold all the money, so the
 new ones can issue no grant, no echo completes an adoption, and both keep the floor. The fuzzer's own sum of the bill and the edges' allowances stayed within the cap.
 

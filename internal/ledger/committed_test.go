@@ -1,10 +1,26 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
-	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
 )
+
+// findHighestCommittedRatio runs up to untilSeconds after origin, and reads the status after each second.
+func (w *world) findHighestCommittedRatio(untilSeconds float64) (highestRatio float64) {
+	for seconds := (w.now - origin).Seconds() + 1; seconds < untilSeconds; seconds++ {
+		w.runUntil(seconds)
+		status := w.getStatus(w.settings.Topology.Windows.WindowAt(w.now - clock.Second))
+		highestRatio = max(highestRatio, float64(status.Committed)/float64(status.Cap))
+	}
+	return highestRatio
+}
 
 func TestCommittedSpendStaysWithinTheCapAfterAllEdgesRestart(t *testing.T) {
 	t.Parallel()
@@ -12,13 +28,34 @@ func TestCommittedSpendStaysWithinTheCapAfterAllEdgesRestart(t *testing.T) {
 	w.killEdges()
 	w.runUntil(155)
 	w.healFaults()
-	var highestRatio float64
-	for seconds := 156.0; seconds < 240; seconds++ {
-		w.runUntil(seconds)
-		status := w.getStatus(1)
-		highestRatio = max(highestRatio, float64(status.Committed)/float64(status.Cap))
-	}
+	highestRatio := w.findHighestCommittedRatio(240)
 	w.runUntil(360)
 	w.requireWithinCap()
-	require.ExpectedFailure(t, "committed_counts_floors_twice", checkRange("committed / cap", highestRatio, 0, 1.001))
+	requireWithin(t, "committed / cap", highestRatio, 0, 1.001)
+}
+
+func TestCommittedSpendStaysWithinTheCapBehindAPeriodicMeter(t *testing.T) {
+	for _, intervalSeconds := range []float64{60, 140, 180, 300} {
+		t.Run(fmt.Sprint("interval ", intervalSeconds, " s"), func(t *testing.T) {
+			t.Parallel()
+			options := newUngatedOptions(player.Module, 60, 620)
+			options.window = 3 * time.Minute
+			// Each round without a refund rounds the spend up to a micro-dollar, which is 0.06% of the model's cap.
+			options.edit = func(d *config.Deployment) {
+				d.Budget.CapDollars *= 1000
+				for index := range d.Providers {
+					d.Providers[index].PricePerGB *= 1000
+				}
+			}
+			w := newWorld(t, options)
+			w.pops[roletest.AlphaPop].readingInterval = clock.Millis(intervalSeconds) * clock.Second
+			w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+			w.runUntil(intervalSeconds + 10)
+			for _, v := range w.viewers {
+				v.reachesNoEdge = true
+			}
+			w.addViewers(100)
+			requireWithin(t, "committed / cap", w.findHighestCommittedRatio(4*intervalSeconds+400), 0, 1.001)
+		})
+	}
 }

@@ -67,6 +67,11 @@ func (e estimates) sumOverlapping(from, until clock.Millis) (total money.Fractio
 	return total
 }
 
+// listOverlapping returns a copy of the estimates that sumOverlapping counts.
+func (e estimates) listOverlapping(from, until clock.Millis) estimates {
+	return slices.DeleteFunc(slices.Clone(e), func(next estimate) bool { return next.until <= from || next.from >= until })
+}
+
 // dropOverlapping drops the estimates that sumOverlapping counts.
 func (e estimates) dropOverlapping(from, until clock.Millis) estimates {
 	return slices.DeleteFunc(e, func(next estimate) bool { return next.until > from && next.from < until })

@@ -54,6 +54,8 @@ type popMeter struct {
 	queue    []*message.MeterReading
 	// displaced is the charges of silent sessions that the readings have not shown.
 	charges, displaced estimates
+	// finalized is what finalizeEstimates has last taken out of charges.
+	finalized estimates
 	// unshown is the recent charges beyond the readings, and undisplaced those of silent sessions, that are not in displaced.
 	unshown, undisplaced money.Fractional
 	// surplus is the metered cost beyond the charges and token buckets of the PoP's own sessions.

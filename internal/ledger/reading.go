@@ -136,6 +136,7 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 	}
 	m.openWindow(window).BoundMicros += int64(min(estimated.RoundUp(), maxCost))
 	if estimated.RoundUp() < maxCost {
+		m.pops[id].finalized = m.pops[id].charges.listOverlapping(from, until)
 		m.pops[id].charges = m.pops[id].charges.dropOverlapping(from, until)
 		for _, edge := range edges {
 			edge.unattributed = edge.unattributed.dropOverlapping(from, until)

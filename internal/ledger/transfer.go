@@ -65,28 +65,40 @@ func (l *leadership) releaseAdopted(open accounts, grants []*message.Grant) (rel
 }
 
 // computeOverlap returns the floors of adopted sessions that are part of two of the liabilities of granted. An edge
-// cannot refuse such a session, so it reports the floor beyond its allowance, while the issuer still has it.
+// cannot refuse such a session, so it reports the floor beyond its allowance, while the issuer still has it. That outlasts
+// the adopted grant if the issuer is unreachable, or the meters keep its expired floors.
 func (l *leadership) computeOverlap(granted accounts, now clock.Millis) spending.Schedule {
 	l.sharedFloors = slices.DeleteFunc(l.sharedFloors, func(adoption *message.Adoption) bool {
 		return now > max(clock.Millis(adoption.CeilingUntilMs)+floorReturnLength, clock.Millis(adoption.ReservedUntilMs))
 	})
-	var sharedRate money.Rate
+	var sharedRate, adoptedRate, keptRate, prepaidRate money.Rate
 	excess := noSpend
 	for _, adoption := range l.sharedFloors {
 		sharedRate += money.Rate(adoption.FloorRate)
 	}
 	for _, a := range granted {
-		if request := l.findFreshRequest(a, now); request != nil {
-			sharedRate += money.Rate(request.BorrowedRate)
-			for _, adoption := range request.Adoptions {
-				if clock.Millis(adoption.EchoedAfterMs) >= a.acknowledgedAt {
-					sharedRate += money.Rate(adoption.FloorRate)
-				}
+		request := l.findFreshRequest(a, now)
+		if request == nil {
+			if a.incarnation != 0 {
+				keptRate += a.liability.FinalRate()
 			}
-			excess = excess.Add(a.liability.Subtract(a.granted))
+			continue
 		}
+		keptRate += money.Rate(request.ExpiredRate + request.IdleRate)
+		adoptedRate += money.Rate(request.UnfundedAdoptedRate)
+		sharedRate += money.Rate(request.BorrowedRate)
+		for _, adoption := range request.Adoptions {
+			if clock.Millis(adoption.EchoedAfterMs) >= a.acknowledgedAt {
+				sharedRate += money.Rate(adoption.FloorRate)
+			}
+		}
+		// The first commitments of a process include its prepaid seats.
+		if prepaid := granted.find(accountKey{edge: a.edge}); prepaid != nil && request.Version == 0 && !request.LackedPrepaid {
+			prepaidRate += prepaid.liability.FinalRate()
+		}
+		excess = excess.Add(a.liability.Subtract(a.granted))
 	}
-	return excess.Min(spending.NewConstant(sharedRate))
+	return excess.Min(spending.NewConstant(max(sharedRate, min(adoptedRate, keptRate)) + prepaidRate))
 }
 
 // computeCommitted is WindowStatus.Committed for budget.

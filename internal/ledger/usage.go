@@ -199,7 +199,7 @@ func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, e
 	tolerance := min(meter.lag, lagStep)
 	usedRates := []money.Rate{getUsedRate(until - tolerance), getUsedRate(until), getUsedRate(until + tolerance)}
 	usedRate := min(max(meteredRate, slices.Min(usedRates)), slices.Max(usedRates))
-	chargedRate := meter.charges.interpolate(from-tolerance, until+tolerance).RateOver(length)
+	chargedRate := (meter.charges.interpolate(from-tolerance, until+tolerance) + meter.finalized.interpolate(from-tolerance, until+tolerance)).RateOver(length)
 	return meteredRate - usedRate, meteredRate - max(chargedRate, usedRate.Scale(m.model.PeakFactor))
 }
 

@@ -100,6 +100,8 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 		// The issuer may have adopted this edge's grant, so that stays charged until it ends.
 		l.detachCeilings(now, c)
 		c.flags |= isShared
+	} else {
+		l.totals.unfundedAdoptedRate += floorRate
 	}
 	if c.issuer != 0 && c.adoptedIdleUntil.Expand(now) > now {
 		l.addRecentRates(c, paidRates)

@@ -67,6 +67,7 @@ func (l *SpendLimiter) renewCommitment(now clock.Millis) spending.Schedule {
 func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest {
 	l.dropExpiredURLs(now)
 	commitment := l.renewCommitment(now)
+	l.totals.unfundedAdoptedRate = min(l.totals.unfundedAdoptedRate, max(0, commitment.FinalRate()-l.totals.returnedRate-spending.DecodeSchedule(l.accepted.Schedule).FinalRate()))
 	request := &message.AllowanceRequest{
 		Incarnation:           l.env.Incarnation,
 		SentAtMs:              int64(now),
@@ -92,6 +93,7 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest 
 		ArrivingManifestRate:  int64(max(l.arrivals.current.manifestRate, l.arrivals.previous.manifestRate)),
 		SilentViewerCount:     l.totals.silentViewerCount,
 		BorrowedRate:          int64(l.totals.borrowedRate),
+		UnfundedAdoptedRate:   int64(l.totals.unfundedAdoptedRate),
 		StoredPrepaidRate:     l.prepaid.getStoredRate(),
 		LackedPrepaid:         l.prepaid.found.Version == 0,
 		FloorBound:            l.floorBound.Newest,

@@ -31,8 +31,8 @@ type totals struct {
 	viewerCount int64
 	// silentViewerCount is the number of inactive passive sessions that can download from a PoP without a gate.
 	silentViewerCount int64
-	// manifestRate and borrowedRate are those of the AllowanceRequest.
-	manifestRate, borrowedRate money.Rate
+	// manifestRate, borrowedRate and unfundedAdoptedRate are those of the AllowanceRequest.
+	manifestRate, borrowedRate, unfundedAdoptedRate money.Rate
 	// returnedRate is the part of rates that the floorReturns have.
 	returnedRate money.Rate
 	pops         []popCharge

@@ -106,6 +106,8 @@ type AllowanceRequest struct {
 	SilentRates []int64 `protobuf:"varint,50,rep,packed,name=silent_rates,json=silentRates,proto3" json:"silent_rates,omitempty"`
 	// expired_rates is parallel to pops. It is the part of expired_rate whose sessions the PoP may still serve.
 	ExpiredRates []int64 `protobuf:"varint,51,rep,packed,name=expired_rates,json=expiredRates,proto3" json:"expired_rates,omitempty"`
+	// unfunded_adopted_rate is the part of the floors beyond the allowance that sessions brought with an earlier grant.
+	UnfundedAdoptedRate int64 `protobuf:"varint,80,opt,name=unfunded_adopted_rate,json=unfundedAdoptedRate,proto3" json:"unfunded_adopted_rate,omitempty"`
 	// is_stopping gives up the reserves.
 	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// cumulative_expired_rate is the sum of all floor reservations that have expired. expired_rate is its unreleased part.
@@ -286,6 +288,13 @@ func (x *AllowanceRequest) GetExpiredRates() []int64 {
 		return x.ExpiredRates
 	}
 	return nil
+}
+
+func (x *AllowanceRequest) GetUnfundedAdoptedRate() int64 {
+	if x != nil {
+		return x.UnfundedAdoptedRate
+	}
+	return 0
 }
 
 func (x *AllowanceRequest) GetIsStopping() bool {
@@ -1186,8 +1195,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xf5\n" +
-	"\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xa9\v\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -1208,7 +1216,8 @@ const file_budget_proto_rawDesc = "" +
 	"\x0echarged_micros\x18\f \x03(\x03R\rchargedMicros\x12\x1b\n" +
 	"\tused_kbps\x18\x1a \x03(\x03R\busedKbps\x12!\n" +
 	"\fsilent_rates\x182 \x03(\x03R\vsilentRates\x12#\n" +
-	"\rexpired_rates\x183 \x03(\x03R\fexpiredRates\x12\x1f\n" +
+	"\rexpired_rates\x183 \x03(\x03R\fexpiredRates\x122\n" +
+	"\x15unfunded_adopted_rate\x18P \x01(\x03R\x13unfundedAdoptedRate\x12\x1f\n" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
 	"isStopping\x126\n" +
 	"\x17cumulative_expired_rate\x18\x10 \x01(\x03R\x15cumulativeExpiredRate\x12!\n" +
