@@ -8,8 +8,10 @@
 first commitment also repeated its prepaid seats.
 
 **Fix.** An edge reports the adopted floors that its allowance does not cover yet. They count once, up to what the unreachable processes and the idle and expired floors
-reserve. The prepaid seats count once until the process has an allowance. Allocation still counts all of them twice.
+reserve. The prepaid seats count once until the process has an allowance. What both add to the spend so far, until a meter refunds it, counts once too. Allocation still counts all of them twice.
 
 **Cost.** `AllowanceRequest.unfunded_adopted_rate` is new.
 
-**Test.** `TestCommittedSpendStaysWithinTheCapAfterAllEdgesRestart`.
+**Still open** as `committed_counts_estimates_twice`: a meter's first reading or reset makes the estimates of both processes final.
+
+**Tests.** `TestCommittedSpendStaysWithinTheCapAfterAllEdgesRestart`, `TestCommittedSpendStaysWithinTheCapWhileNoAdoptionCompletes`.

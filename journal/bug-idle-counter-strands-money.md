@@ -36,5 +36,6 @@ On real processes, 35 of 130 joiners were admitted, still after 12 windows; a8c4
 counter's last rate needs.
 
 **Still open** as `dead_edge_idle_pop`: traffic that ends abruptly before then. An edge that is cut off beside a stuck counter gives the ledger exactly the same messages.
+Without a gate, that wait now [ends with the media URLs](bug-never-metered-pop.md).
 
 **Test.** `TestCounterThatRunsDownReleasesTheFloorsOfADeadEdge`, `TestStuckCounterKeepsTheFloorsOfADeadEdge`, `TestIdlePopReleasesTheFloorsOfADeadEdge`.

@@ -6,7 +6,9 @@
 
 **Cause.** Passive players report no use, so their bytes are unexplained, and keep expired floors of 1.5 times their peak reserved.
 
-**Open** as `passive_spend_keeps_floors`. Deducting the passive players' floors from those bytes is unsafe, and was not tried: nothing shows that a passive player has paused, so its floor would explain
-the bytes of players that reach no edge. That is how [paused players](bug-paused-players-hide-floors.md) led to a bill over the cap.
+**Failed attempt.** Deducting the passive players' floors from those bytes admitted all joiners. But nothing shows that a passive player has paused, so its floor then explained
+the bytes of modules that reached no edge: with passive players in [the test of pauses](bug-paused-players-hide-floors.md), the bill rose from 93% to 126% of the cap.
+
+**Open** as `passive_spend_keeps_floors`. Both audiences give the same reports and readings.
 
 **Test.** `TestJoinersReplaceDepartedPlayersBesidePassivePlayers`.

@@ -7,10 +7,20 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
+
+// scaleMoney multiplies the cap and all prices by 1000. Each round without a refund rounds the spend up to a micro-dollar, which
+// is otherwise up to 0.06% of the model's cap.
+func scaleMoney(d *config.Deployment) {
+	d.Budget.CapDollars *= 1000
+	for index := range d.Providers {
+		d.Providers[index].PricePerGB *= 1000
+	}
+}
 
 // findHighestCommittedRatio runs up to untilSeconds after origin, and reads the status after each second.
 func (w *world) findHighestCommittedRatio(untilSeconds float64) (highestRatio float64) {
@@ -40,13 +50,7 @@ func TestCommittedSpendStaysWithinTheCapBehindAPeriodicMeter(t *testing.T) {
 			t.Parallel()
 			options := newUngatedOptions(player.Module, 60, 620)
 			options.window = 3 * time.Minute
-			// Each round without a refund rounds the spend up to a micro-dollar, which is 0.06% of the model's cap.
-			options.edit = func(d *config.Deployment) {
-				d.Budget.CapDollars *= 1000
-				for index := range d.Providers {
-					d.Providers[index].PricePerGB *= 1000
-				}
-			}
+			options.edit = scaleMoney
 			w := newWorld(t, options)
 			w.pops[roletest.AlphaPop].readingInterval = clock.Millis(intervalSeconds) * clock.Second
 			w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
@@ -58,4 +62,20 @@ func TestCommittedSpendStaysWithinTheCapBehindAPeriodicMeter(t *testing.T) {
 			requireWithin(t, "committed / cap", w.findHighestCommittedRatio(4*intervalSeconds+400), 0, 1.001)
 		})
 	}
+}
+
+func TestCommittedSpendStaysWithinTheCapWhileNoAdoptionCompletes(t *testing.T) {
+	t.Parallel()
+	checkCommitted := func(startsMeter bool) error {
+		w := newEditedFullWorld(t, true, scaleMoney)
+		w.killEdges()
+		w.runUntil(135)
+		for _, e := range w.edges {
+			w.startEdge(e)
+		}
+		w.areRepliesLost, w.pops[roletest.AlphaPop].isSilent = true, !startsMeter
+		return checkRange("committed / cap", w.findHighestCommittedRatio(300), 0, 1.001)
+	}
+	require.NoError(t, checkCommitted(false))
+	require.ExpectedFailure(t, "committed_counts_estimates_twice", checkCommitted(true))
 }

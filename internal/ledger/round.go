@@ -76,6 +76,8 @@ type settlement struct {
 	prepaidRequests []prepaidRequest
 	// overlap is the floors that two liabilities have for the same sessions.
 	overlap spending.Schedule
+	// spentOverlap is what the overlaps of earlier rounds have added to the spend of budgets[0].
+	spentOverlap money.Fractional
 }
 
 // demand is the sum of the requests of the reachable edges.
@@ -179,7 +181,8 @@ func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
 		s.buffered = max(0, s.buffered-unmeteredRate.FractionalCostOver(state.model.BucketDepth))
 	}
 	tokens := rate.FractionalCostOver(state.model.BucketDepth) - s.buffered
-	bound := max(metered, min(state.computeSpentBound(from), s.spent+tokens+sinceCheckpoint))
+	liabilityBound := state.computeSpentBound(from)
+	bound := max(metered, min(liabilityBound, s.spent+tokens+sinceCheckpoint))
 	s.isRefunding = s.estimated == 0 || bound >= s.spent+tokens
 	if logged, charged := l.meter.computeLoggedSpend(state.model.Topology.Windows.WindowAt(from)); logged > charged || l.meter.hasWithdrawnRefunds {
 		// Some players have exceeded their charges, or an earlier bound was too low, so the liabilities do not bound the spend.
@@ -189,6 +192,9 @@ func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
 	s.spent = max(metered, min(s.spent, bound-tokens))
 	s.estimated = s.spent - metered
 	s.budgets = listWindowBudgets(state.model, state.history.GetCurrent(), from, money.Fractional(bound.RoundUp()))
+	if bound <= liabilityBound {
+		s.spentOverlap = max(0, bound-max(metered, liabilityBound-l.settlement.extendSpentOverlap(from)))
+	}
 	l.settlement = s
 	return bound.RoundUp()
 }

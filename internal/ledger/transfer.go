@@ -103,7 +103,18 @@ func (l *leadership) computeOverlap(granted accounts, now clock.Millis) spending
 
 // computeCommitted is WindowStatus.Committed for budget.
 func (s *settlement) computeCommitted(budget *windowBudget, open accounts) money.Fractional {
-	return budget.computeCommitted(open.listLiabilities()) - budget.sumCosts(s.overlap)
+	return budget.computeCommitted(open.listLiabilities()) - budget.sumCosts(s.overlap) - min(budget.spent, s.spentOverlap)
+}
+
+// extendSpentOverlap returns the part of computeSpentBound(instant) that two liabilities have for the same sessions.
+func (s *settlement) extendSpentOverlap(instant clock.Millis) money.Fractional {
+	for _, budget := range s.budgets {
+		if instant < budget.until {
+			budget.until = instant
+			return min(budget.spent, s.spentOverlap) + budget.sumCosts(s.overlap)
+		}
+	}
+	return 0
 }
 
 // buildRelease releases more than the floors only if the incarnation, under either allowance that it may hold, gives the

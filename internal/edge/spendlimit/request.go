@@ -67,7 +67,8 @@ func (l *SpendLimiter) renewCommitment(now clock.Millis) spending.Schedule {
 func (l *SpendLimiter) buildRequest(now clock.Millis) *message.AllowanceRequest {
 	l.dropExpiredURLs(now)
 	commitment := l.renewCommitment(now)
-	l.totals.unfundedAdoptedRate = min(l.totals.unfundedAdoptedRate, max(0, commitment.FinalRate()-l.totals.returnedRate-spending.DecodeSchedule(l.accepted.Schedule).FinalRate()))
+	grantedRate, _ := spending.DecodeSchedule(l.accepted.Schedule).FindRange(now, spending.Forever)
+	l.totals.unfundedAdoptedRate = min(l.totals.unfundedAdoptedRate, max(0, commitment.FinalRate()-l.totals.returnedRate-grantedRate))
 	request := &message.AllowanceRequest{
 		Incarnation:           l.env.Incarnation,
 		SentAtMs:              int64(now),
