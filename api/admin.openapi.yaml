@@ -7,10 +7,11 @@ components:
           $ref: "#/components/schemas/Coverage"
           description: Of the figures about viewers. Its sources are edges.
         dollars_per_hour:
-          description: Bitrate x price; the bill also includes abandoned downloads.
+          description: Bitrate x price, absent without a mean bitrate; the bill also includes abandoned downloads.
           format: double
           type: number
         mean_bitrate_kbps:
+          description: Of the playing viewers that report a bitrate. Absent if there is none.
           format: double
           type: number
         premium_share:
@@ -770,10 +771,11 @@ components:
           $ref: "#/components/schemas/Coverage"
           description: Of the figures about viewers. Its sources are edges.
         dollars_per_hour:
-          description: Bitrate x price; the bill also includes abandoned downloads.
+          description: Bitrate x price, absent without a mean bitrate; the bill also includes abandoned downloads.
           format: double
           type: number
         mean_bitrate_kbps:
+          description: Of the playing viewers that report a bitrate. Absent if there is none.
           format: double
           type: number
         name:
@@ -818,6 +820,9 @@ components:
           format: int64
           type: integer
         stalled_count:
+          format: int64
+          type: integer
+        unknown_bitrate_count:
           format: int64
           type: integer
         unmeasured_count:
@@ -1108,8 +1113,6 @@ components:
       required:
         - viewer_hours
         - stall_ratio
-        - mean_bitrate_kbps
-        - dollars_per_viewer_hour
       type: object
     Override:
       additionalProperties: false
@@ -1255,7 +1258,7 @@ components:
           format: double
           type: number
         dollars_per_hour:
-          description: Bitrate x price; the bill also includes abandoned downloads.
+          description: Bitrate x price, absent without a mean bitrate; the bill also includes abandoned downloads.
           format: double
           type: number
         estimated_capacity_kbps:
@@ -1289,6 +1292,7 @@ components:
           format: int64
           type: integer
         mean_bitrate_kbps:
+          description: Of the playing viewers that report a bitrate. Absent if there is none.
           format: double
           type: number
         name:

@@ -115,8 +115,8 @@ func printAudience(output io.Writer, cluster *status.Cluster) {
 		fmt.Fprintf(output, "Audience  unknown (%s)\n", formatAge(cluster.Time, audience.Coverage))
 		return
 	}
-	fmt.Fprintf(output, "Audience  %d viewers, %.2f%% stalled, %.0f kbit/s, %.1f%% on premium paths, %.0f moves/s, %d waiting\n",
-		audience.ViewerCount, 100*audience.StallRatio, audience.MeanBitrateKbps, 100*audience.PremiumShare, cluster.MovesPerSecond, cluster.WaitingCount)
+	fmt.Fprintf(output, "Audience  %d viewers, %.2f%% stalled, %s kbit/s, %.1f%% on premium paths, %.0f moves/s, %d waiting\n",
+		audience.ViewerCount, 100*audience.StallRatio, formatFigure("%.0f", audience.MeanBitrateKbps), 100*audience.PremiumShare, cluster.MovesPerSecond, cluster.WaitingCount)
 	if audience.Coverage.State == status.CoveragePartial {
 		fmt.Fprintf(output, "          (incomplete: %d of %d edges report)\n", audience.Coverage.ReportingCount, audience.Coverage.SourceCount)
 	}
@@ -168,7 +168,8 @@ func printComparison(output io.Writer, title string, comparison *status.Comparis
 	header := title + "\tVIEWER-HOURS\tSTALLED\tKBIT/S\t$/VIEWER-HOUR"
 	printTable(output, header, []string{"steered", "unsteered"}, func(name string) string {
 		o := outcomes[name]
-		return fmt.Sprintf("%s\t%.1f\t%.3f%%\t%.0f\t%.5f", name, o.ViewerHours, 100*o.StallRatio, o.MeanBitrateKbps, o.DollarsPerViewerHour)
+		return fmt.Sprintf("%s\t%.1f\t%.3f%%\t%s\t%s", name, o.ViewerHours, 100*o.StallRatio,
+			formatFigure("%.0f", o.MeanBitrateKbps), formatFigure("%.5f", o.DollarsPerViewerHour))
 	})
 }
 
@@ -179,7 +180,15 @@ func formatGroup(group status.Group) string {
 	if group.Coverage.State == status.CoveragePartial {
 		group.Name += " (incomplete)"
 	}
-	return fmt.Sprintf("%s\t%d\t%.1f%%\t%.0f", group.Name, group.ViewerCount, 100*group.StallRatio, group.MeanBitrateKbps)
+	return fmt.Sprintf("%s\t%d\t%.1f%%\t%s", group.Name, group.ViewerCount, 100*group.StallRatio, formatFigure("%.0f", group.MeanBitrateKbps))
+}
+
+// formatFigure formats a mean bitrate or its cost. value is 0 if no viewer reports a bitrate.
+func formatFigure(format string, value float64) string {
+	if value == 0 {
+		return "-"
+	}
+	return fmt.Sprintf(format, value)
 }
 
 // printSelection prints a table of all items if p.IsComplete, and otherwise of the first maxRowCount that are not normal.

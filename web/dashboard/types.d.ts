@@ -55,8 +55,8 @@ export interface Budget {
 export interface Outcome {
   viewer_hours: number;
   stall_ratio: number;
-  mean_bitrate_kbps: number;
-  dollars_per_viewer_hour: number;
+  mean_bitrate_kbps?: number;
+  dollars_per_viewer_hour?: number;
 }
 
 export interface ClusterNode {

@@ -86,7 +86,9 @@ func writeAudience(w Writer, prefix string, audience status.Audience) {
 	w.WriteGauge(prefix+"_viewers", "Viewers that have a path.", float64(audience.ViewerCount))
 	w.WriteGauge(prefix+"_stalled_viewers", "Viewers whose last report was a stall.", float64(audience.StalledCount))
 	w.WriteGauge(prefix+"_unmeasured_ratio", "The share of viewers whose measurements are missing or late.", audience.UnmeasuredShare)
-	w.WriteGauge(prefix+"_mean_bitrate_bytes_per_second", "The mean bitrate of the playing viewers.", convertKbps(audience.MeanBitrateKbps))
+	if audience.MeanBitrateKbps > 0 {
+		w.WriteGauge(prefix+"_mean_bitrate_bytes_per_second", "The mean bitrate of the playing viewers.", convertKbps(audience.MeanBitrateKbps))
+	}
 }
 
 func writePop(w Writer, pop status.Pop) {

@@ -88,10 +88,10 @@ type Audience struct {
 	ViewerCount     int64    `json:"viewer_count" required:"false"`
 	StalledCount    int64    `json:"stalled_count" required:"false"`
 	StallRatio      float64  `json:"stall_ratio" required:"false"`
-	MeanBitrateKbps float64  `json:"mean_bitrate_kbps" required:"false"`
+	MeanBitrateKbps float64  `json:"mean_bitrate_kbps,omitempty" doc:"Of the playing viewers that report a bitrate. Absent if there is none."`
 	UnmeasuredShare float64  `json:"unmeasured_share" required:"false" doc:"The share of viewers whose recent reports had no measurement, or only ones that were 4 s late."`
 	PremiumShare    float64  `json:"premium_share" required:"false"`
-	DollarsPerHour  float64  `json:"dollars_per_hour" required:"false" doc:"Bitrate x price; the bill also includes abandoned downloads."`
+	DollarsPerHour  float64  `json:"dollars_per_hour,omitempty" doc:"Bitrate x price, absent without a mean bitrate; the bill also includes abandoned downloads."`
 	// RefusedPerSecond is the number of joiners that began to wait for a path in the last second.
 	RefusedPerSecond int64 `json:"-"`
 }
@@ -100,12 +100,13 @@ type Audience struct {
 func NewAudience(counts *message.Headcount) Audience {
 	viewerCount := counts.GetViewerCount()
 	stalledCount := counts.GetStalledCount()
+	knownCount := viewerCount - stalledCount - counts.GetUnknownBitrateCount()
 	return Audience{
 		ViewerCount: viewerCount, StalledCount: stalledCount, StallRatio: numeric.DivideOrZero(stalledCount, viewerCount),
-		MeanBitrateKbps:  numeric.DivideOrZero(counts.GetBitrateSumKbps(), viewerCount-stalledCount),
+		MeanBitrateKbps:  numeric.DivideOrZero(counts.GetBitrateSumKbps(), knownCount),
 		UnmeasuredShare:  numeric.DivideOrZero(counts.GetUnmeasuredCount(), viewerCount),
 		PremiumShare:     numeric.DivideOrZero(counts.GetPremiumCount(), viewerCount),
-		DollarsPerHour:   money.Rate(counts.GetSpendRate()).CostOver(clock.Hour).Dollars(),
+		DollarsPerHour:   money.Rate(counts.GetSpendRate()).CostOver(clock.Hour).Dollars() * numeric.DivideOrZero(viewerCount-stalledCount, knownCount),
 		RefusedPerSecond: counts.GetRefusedCount(),
 	}
 }

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,8 +29,8 @@ type Comparison struct {
 type Outcome struct {
 	ViewerHours          float64 `json:"viewer_hours"`
 	StallRatio           float64 `json:"stall_ratio"`
-	MeanBitrateKbps      float64 `json:"mean_bitrate_kbps"`
-	DollarsPerViewerHour float64 `json:"dollars_per_viewer_hour"`
+	MeanBitrateKbps      float64 `json:"mean_bitrate_kbps,omitempty"`
+	DollarsPerViewerHour float64 `json:"dollars_per_viewer_hour,omitempty"`
 }
 
 // extend adds a period of length elapsed with audience.
@@ -38,11 +39,14 @@ func (o *Outcome) extend(audience Audience, elapsed time.Duration) {
 	playingHours := o.ViewerHours * (1 - o.StallRatio)
 	addedPlayingHours := addedHours * (1 - audience.StallRatio)
 	totalHours := o.ViewerHours + addedHours
+	// A period without bitrates takes the figures of the other.
+	meanKbps, addedKbps := cmp.Or(o.MeanBitrateKbps, audience.MeanBitrateKbps), cmp.Or(audience.MeanBitrateKbps, o.MeanBitrateKbps)
+	addedCost := cmp.Or(numeric.DivideOrZero(audience.DollarsPerHour, float64(audience.ViewerCount)), o.DollarsPerViewerHour)
 	*o = Outcome{
 		ViewerHours:          totalHours,
 		StallRatio:           numeric.DivideOrZero(o.StallRatio*o.ViewerHours+audience.StallRatio*addedHours, totalHours),
-		MeanBitrateKbps:      numeric.DivideOrZero(o.MeanBitrateKbps*playingHours+audience.MeanBitrateKbps*addedPlayingHours, playingHours+addedPlayingHours),
-		DollarsPerViewerHour: numeric.DivideOrZero(o.DollarsPerViewerHour*o.ViewerHours+audience.DollarsPerHour*elapsed.Hours(), totalHours),
+		MeanBitrateKbps:      numeric.DivideOrZero(meanKbps*playingHours+addedKbps*addedPlayingHours, playingHours+addedPlayingHours),
+		DollarsPerViewerHour: numeric.DivideOrZero(cmp.Or(o.DollarsPerViewerHour, addedCost)*o.ViewerHours+addedCost*addedHours, totalHours),
 	}
 }
 

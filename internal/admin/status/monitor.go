@@ -25,7 +25,9 @@ func newSample(cluster *Cluster) Sample {
 	if audience := cluster.Audience; audience.Coverage.IsCurrent() {
 		sample.ViewerCount = new(audience.ViewerCount)
 		sample.StallRatio = new(float32(audience.StallRatio))
-		sample.MeanBitrateKbps = new(float32(audience.MeanBitrateKbps))
+		if audience.MeanBitrateKbps > 0 {
+			sample.MeanBitrateKbps = new(float32(audience.MeanBitrateKbps))
+		}
 		sample.MovesPerSecond = new(float32(cluster.MovesPerSecond))
 	}
 	if cluster.Budget.Coverage.IsCurrent() {

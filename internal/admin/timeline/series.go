@@ -120,7 +120,9 @@ func (f Frames) ListSamples(series Series) []status.Sample {
 		if figures := series(frame); figures.IsKnown() {
 			sample.ViewerCount = new(int64(math.Round(figures.Viewers)))
 			sample.StallRatio = new(float32(numeric.DivideOrZero(figures.StalledViewers, figures.Viewers)))
-			sample.MeanBitrateKbps = new(float32(numeric.DivideOrZero(figures.BitrateSumKbps, figures.Viewers-figures.StalledViewers)))
+			if figures.BitrateSumKbps > 0 {
+				sample.MeanBitrateKbps = new(float32(numeric.DivideOrZero(figures.BitrateSumKbps, figures.Viewers-figures.StalledViewers)))
+			}
 			sample.MovesPerSecond = omitUnknown(figures.MovesPerSecond)
 		}
 	}

@@ -7,6 +7,7 @@ func (h *Headcount) Add(other *Headcount) {
 	h.BitrateSumKbps += other.GetBitrateSumKbps()
 	h.PremiumCount += other.GetPremiumCount()
 	h.UnmeasuredCount += other.GetUnmeasuredCount()
+	h.UnknownBitrateCount += other.GetUnknownBitrateCount()
 	h.SpendRate += other.GetSpendRate()
 	h.RefusedCount += other.GetRefusedCount()
 }

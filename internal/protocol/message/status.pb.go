@@ -488,9 +488,11 @@ type Headcount struct {
 	// unmeasured_count is the number of viewers whose recent reports had no measurement, or only late ones.
 	UnmeasuredCount int64 `protobuf:"varint,7,opt,name=unmeasured_count,json=unmeasuredCount,proto3" json:"unmeasured_count,omitempty"`
 	// refused_count is the number of joiners that began to wait for a path in the last second.
-	RefusedCount  int64 `protobuf:"varint,8,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RefusedCount int64 `protobuf:"varint,8,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	// unknown_bitrate_count is the number of viewers that are not stalled and have reported no bitrate.
+	UnknownBitrateCount int64 `protobuf:"varint,9,opt,name=unknown_bitrate_count,json=unknownBitrateCount,proto3" json:"unknown_bitrate_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Headcount) Reset() {
@@ -575,6 +577,13 @@ func (x *Headcount) GetUnmeasuredCount() int64 {
 func (x *Headcount) GetRefusedCount() int64 {
 	if x != nil {
 		return x.RefusedCount
+	}
+	return 0
+}
+
+func (x *Headcount) GetUnknownBitrateCount() int64 {
+	if x != nil {
+		return x.UnknownBitrateCount
 	}
 	return 0
 }
@@ -1506,7 +1515,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04kbps\x18\x02 \x01(\x03R\x04kbps\x12\x13\n" +
 	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12 \n" +
 	"\fintact_at_ms\x18\x04 \x01(\x03R\n" +
-	"intactAtMs\"\xa3\x02\n" +
+	"intactAtMs\"\xd7\x02\n" +
 	"\tHeadcount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12#\n" +
@@ -1516,7 +1525,8 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"spend_rate\x18\x06 \x01(\x03R\tspendRate\x12)\n" +
 	"\x10unmeasured_count\x18\a \x01(\x03R\x0funmeasuredCount\x12#\n" +
-	"\rrefused_count\x18\b \x01(\x03R\frefusedCount\"S\n" +
+	"\rrefused_count\x18\b \x01(\x03R\frefusedCount\x122\n" +
+	"\x15unknown_bitrate_count\x18\t \x01(\x03R\x13unknownBitrateCount\"S\n" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +

@@ -40,9 +40,12 @@ func (s *Session) AddTo(group *message.Headcount, t *topology.Topology, weight i
 	if s.IsUnmeasured {
 		group.UnmeasuredCount += weight
 	}
-	if s.IsStalled {
+	switch {
+	case s.IsStalled:
 		group.StalledCount += weight
-	} else {
+	case s.BitrateKbps == 0:
+		group.UnknownBitrateCount += weight
+	default:
 		group.BitrateSumKbps += weight * int64(s.BitrateKbps)
 		group.SpendRate += int64(pop.Price.RateAt(weight * int64(s.BitrateKbps)))
 	}
@@ -53,7 +56,7 @@ func (s *Session) AddTo(group *message.Headcount, t *topology.Topology, weight i
 func InsertWorstCohort(worst []*message.Headcount, cohort *message.Headcount, t *topology.Topology, maxCount int) []*message.Headcount {
 	computeQuality := func(c *message.Headcount) float64 {
 		topKbps := min(int64(t.Deployment.DeviceClasses[topology.CohortID(c.Key).Device()].MaxKbps), int64(t.TopKbps))
-		return numeric.DivideOrZero(c.BitrateSumKbps+priorViewerCount*topKbps, (c.ViewerCount+priorViewerCount)*topKbps)
+		return numeric.DivideOrZero(c.BitrateSumKbps+priorViewerCount*topKbps, (c.ViewerCount-c.UnknownBitrateCount+priorViewerCount)*topKbps)
 	}
 	compare := func(a, b *message.Headcount) int {
 		return cmp.Or(cmp.Compare(b.StalledCount, a.StalledCount), cmp.Compare(computeQuality(a), computeQuality(b)), cmp.Compare(a.Key, b.Key))
