@@ -147,20 +147,32 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 		return a.incarnation == 0 || now-requestedAt <= maxRequestAge || findExpiredRate(a) == 0 || !l.canSeePlayers(state, a, now)
 	})
 	var expiredRate money.Rate
+	popRates := make([]money.Rate, len(l.usage.pops))
+	s.comparedRequests = map[accountKey]*message.AllowanceRequest{}
 	for _, a := range state.accounts {
 		if request := l.findFreshRequest(a, now); request != nil {
-			meteredRate, _ := l.splitExpiredRate(request)
-			expiredRate += meteredRate
+			s.comparedRequests[a.accountKey] = request
+			expiredRate += money.Rate(request.ExpiredRate)
+			for index, pop := range request.Pops {
+				if int(pop) < len(popRates) {
+					popRates[pop] += money.Rate(request.ExpiredRates[index])
+				}
+			}
 		}
+	}
+	for _, pop := range l.listUnmeteredPops() {
+		expiredRate -= popRates[pop]
+		popRates[pop] = 0
 	}
 	for _, a := range unreachable {
 		expiredRate += findExpiredRate(a)
 	}
-	s.keptShare = 1
+	s.keptShare, s.popKeptShares = 1, make([]float64, len(popRates))
 	if u := &l.usage; u.isComplete && len(u.unexplainedRates) == recentRoundCount {
 		unexplainedRate := max(0, slices.Max(u.unexplainedRates), u.meanUnexplainedRate) + l.sumLastRates(state, unreachable)
 		keptRate := unexplainedRate.Scale(unreportedFloorFactor*state.model.PeakFactor) + l.sumUncomparedFloors()
-		s.keptShare = min(1, numeric.DivideOrZero(keptRate, expiredRate))
+		assignedRate := l.assignKeptFloors(popRates, keptRate)
+		s.keptShare = min(1, numeric.DivideOrZero(keptRate-assignedRate, expiredRate-assignedRate))
 	}
 	for _, a := range unreachable {
 		if rate := findExpiredRate(a) - findExpiredRate(a).Scale(s.keptShare); rate > 0 {
@@ -191,16 +203,43 @@ func (l *leadership) sumUncomparedFloors() (total money.Rate) {
 	return total
 }
 
-// splitExpiredRate returns the expired floors of request that the readings can release, and the PoPs of the others.
-func (l *leadership) splitExpiredRate(request *message.AllowanceRequest) (meteredRate money.Rate, unmeteredPops []uint32) {
-	meteredRate = money.Rate(request.ExpiredRate)
-	for index, pop := range request.Pops {
+// assignKeptFloors sets popKeptShares so that up to keptRate of expiredRates, which is indexed by PoP, stays on the PoPs with the
+// unexplained spend. The floors then outlast a failure of those meters. It returns their sum.
+func (l *leadership) assignKeptFloors(expiredRates []money.Rate, keptRate money.Rate) (assignedRate money.Rate) {
+	shares := l.settlement.popKeptShares
+	for id, expiredRate := range expiredRates {
+		rate := min(expiredRate, slices.Max(l.usage.pops[id].unexplainedRates).Scale(unreportedFloorFactor*l.meter.model.PeakFactor))
+		shares[id] = numeric.DivideOrZero(rate, expiredRate)
+		assignedRate += rate
+	}
+	for id := range shares {
+		shares[id] *= min(1, numeric.DivideOrZero(keptRate, assignedRate))
+	}
+	return min(assignedRate, keptRate)
+}
+
+// fillRelease sets the fields of allowance that release expired floors. It releases none unless the last round has compared a request of key.
+func (l *leadership) fillRelease(allowance *message.Allowance, key accountKey) {
+	s := &l.settlement
+	for _, pop := range l.requests[key].Pops {
 		if int(pop) < len(l.usage.pops) && l.hasFailedMeter(topology.PopID(pop)) {
-			meteredRate -= money.Rate(request.ExpiredRates[index])
-			unmeteredPops = append(unmeteredPops, pop)
+			allowance.UnmeteredPops = append(allowance.UnmeteredPops, pop)
 		}
 	}
-	return meteredRate, unmeteredPops
+	request := s.comparedRequests[key]
+	unassignedRate := request.GetExpiredRate()
+	for index, pop := range request.GetPops() {
+		switch rate := request.ExpiredRates[index]; {
+		case rate == 0 || int(pop) >= len(s.popKeptShares):
+		case l.hasFailedMeter(topology.PopID(pop)):
+			unassignedRate -= rate
+		case s.popKeptShares[pop] > 0:
+			keptRate := int64(float64(rate) * s.popKeptShares[pop])
+			allowance.KeptPops, allowance.KeptRates = append(allowance.KeptPops, pop), append(allowance.KeptRates, keptRate)
+			unassignedRate -= keptRate
+		}
+	}
+	allowance.ReleasedRate = request.GetCumulativeExpiredRate() - int64(float64(unassignedRate)*s.keptShare)
 }
 
 // hasFailedMeter reports whether id is in service, and no readings would show its players. A PoP with a gate must have had readings,

@@ -220,3 +220,37 @@ func TestSlowMeterKeepsTheFloorsOfItsOwnRegion(t *testing.T) {
 		})
 	}
 }
+
+func TestLostAllowancesReleaseNoFloorsOfSilentPlayers(t *testing.T) {
+	t.Parallel()
+	dropAllowances := func(w *world) {
+		w.afterStep = func() {
+			w.packets = slices.DeleteFunc(w.packets, func(p packet) bool { return p.from == w.ledgers[0].name })
+		}
+		w.runUntil(310)
+		w.afterStep = nil
+	}
+	requireWithin(t, "highest spend ratio", runSilentPlayers(newFullWorld(t), 300, dropAllowances), 0, 1)
+}
+
+func TestDeparturesElsewhereLeaveTheFloorsOfSilentPlayersOnTheirPop(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Module, 60, 900)
+	options.window = 2 * time.Minute
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+	w.runUntil(60)
+	for _, v := range w.viewers {
+		v.reachesNoEdge = true
+	}
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.BravoPop, 0 }
+	for seconds := 90.0; seconds <= 600; seconds += 30 {
+		w.viewers = w.viewers[:options.viewerCount]
+		w.addViewers(20)
+		w.runUntil(seconds)
+	}
+	w.pops[roletest.AlphaPop].isSilent = true
+	w.addViewers(200)
+	w.runUntil(960)
+	w.requireWithinCap()
+}

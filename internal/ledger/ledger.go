@@ -278,16 +278,16 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 	viewerCount := s.forecastViewerCount(l.GetPacing().MeanViewerCount)
 	for _, a := range l.state.accounts {
 		if request := l.leadership.findRecentRequest(a.accountKey, now); request != nil {
-			meteredRate, unmeteredPops := l.leadership.splitExpiredRate(request)
-			l.env.Send(a.edge, &message.Allowance{
+			allowance := &message.Allowance{
 				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
 				ValidUntilMs: int64(a.validUntil), IdleLengthMs: int64(s.computeIdleLength()), AcknowledgedAtMs: int64(a.acknowledgedAt),
 				CapRate: int64(s.getSustainableRate()), FloorShare: floorShare, ViewerCount: viewerCount,
 				LastingLimit:   int64(min(a.lasting.FinalRate(), s.computeLastingLimit(request))),
 				MeteredUntilMs: int64(l.leadership.findMeteredUntil(a.edge)), Receipt: l.state.encodeReceipt(a.edge),
 				ManifestLimit: new(int64(a.manifestLimit)), Prepaid: l.state.buildPrepaidAllowance(a.edge), FloorBound: floorBound,
-				ReleasedRate: request.CumulativeExpiredRate - int64(float64(meteredRate)*s.keptShare), UnmeteredPops: unmeteredPops,
-			})
+			}
+			l.leadership.fillRelease(allowance, a.accountKey)
+			l.env.Send(a.edge, allowance)
 		}
 	}
 	l.leadership.pacer.SendPrices(l.state.roundAt, l.env.Send)

@@ -70,8 +70,11 @@ type settlement struct {
 	fixed []spending.Schedule
 	// unreachableFloorRate is the floors of the unreachable edges. unreachableManifestRate is the part that may cover manifests.
 	unreachableFloorRate, unreachableManifestRate money.Rate
-	// keptShare is the share of the expired floors that stays reserved.
-	keptShare float64
+	// popKeptShares has the share of each PoP's expired floors that stays reserved there. keptShare applies to the rest.
+	popKeptShares []float64
+	keptShare     float64
+	// comparedRequests are those whose expired floors these shares divide.
+	comparedRequests map[accountKey]*message.AllowanceRequest
 	// prepaidRequests are the prepaid reservations of the edges that get a grant.
 	prepaidRequests []prepaidRequest
 	// overlap is the floors that two liabilities have for the same sessions.

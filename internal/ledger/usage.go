@@ -59,6 +59,8 @@ type popUsage struct {
 	foundLag clock.Millis
 	// usedRate and chargedRate are the means over the ratePeriod before the checkpoint.
 	usedRate, chargedRate money.Rate
+	// unexplainedRates is the PoP's part of usage.unexplainedRates.
+	unexplainedRates []money.Rate
 	// isCompared means that the last round has compared the PoP's readings with its use.
 	isCompared bool
 	// oldReadingsFrom is the start of the period that the last round has compared, if that is older than MaxMeterWait. It is 0 otherwise.
@@ -97,6 +99,7 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 		popUnexplainedRate, popExcessRate := u.compareReadings(l.meter, topology.PopID(id))
 		// Use that is overstated on one PoP explains no bytes of another.
 		unreportedRate += max(0, popUnexplainedRate)
+		pop.unexplainedRates = appendRecent(pop.unexplainedRates, max(0, popUnexplainedRate))
 		if !pop.isCompared {
 			// Old readings only keep floors. They are no measure of the current spend.
 			popUnexplainedRate = 0

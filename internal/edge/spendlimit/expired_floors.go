@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -52,12 +53,16 @@ func (l *SpendLimiter) getServedExpiredRate(pop topology.PopID) money.Rate {
 	return p.validURLRate
 }
 
-// releaseExpired keeps the expired floors that unmeteredPops may still serve, and lowers the others to keptRate, on each PoP in proportion.
-func (l *SpendLimiter) releaseExpired(now clock.Millis, keptRate money.Rate, unmeteredPops []uint32) {
+// releaseExpired keeps the expired floors that allowance assigns to PoPs, and lowers the others, on each PoP in proportion.
+func (l *SpendLimiter) releaseExpired(now clock.Millis, allowance *message.Allowance) {
+	keptRate := l.totals.cumulativeExpiredRate - money.Rate(allowance.ReleasedRate)
 	getMeteredRate := func(pop topology.PopID) money.Rate {
 		rate := l.totals.pops[pop].expiredRate
-		if rate > 0 && slices.Contains(unmeteredPops, uint32(pop)) {
+		if rate > 0 && slices.Contains(allowance.UnmeteredPops, uint32(pop)) {
 			return rate - l.getServedExpiredRate(pop)
+		}
+		if index, found := slices.BinarySearch(allowance.KeptPops, uint32(pop)); found && index < len(allowance.KeptRates) {
+			return max(0, rate-money.Rate(allowance.KeptRates[index]))
 		}
 		return rate
 	}

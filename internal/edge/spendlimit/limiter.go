@@ -150,7 +150,7 @@ func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
 		}
 		l.finishReturns()
 		expiredRate := l.totals.expiredRate
-		l.releaseExpired(now, l.totals.cumulativeExpiredRate-money.Rate(allowance.ReleasedRate), allowance.UnmeteredPops)
+		l.releaseExpired(now, allowance)
 		l.returnFloors(expiredRate - l.totals.expiredRate)
 		l.prepaid.store(allowance.Prepaid)
 		l.floorBound.Store(allowance.FloorBound)

@@ -574,10 +574,13 @@ type Allowance struct {
 	// acknowledged_at_ms is sent_at_ms of the last request whose adoptions a committed Round has counted.
 	AcknowledgedAtMs int64     `protobuf:"varint,12,opt,name=acknowledged_at_ms,json=acknowledgedAtMs,proto3" json:"acknowledged_at_ms,omitempty"`
 	Schedule         *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// released_rate is the part of cumulative_expired_rate that the meters show to be unused, plus the expired floors on unmetered_pops.
+	// released_rate is the part of cumulative_expired_rate that the meters show to be unused, plus kept_rates and the expired floors on unmetered_pops.
 	ReleasedRate int64 `protobuf:"varint,5,opt,name=released_rate,json=releasedRate,proto3" json:"released_rate,omitempty"`
 	// unmetered_pops have no usable readings. The edge keeps their expired_rates.
 	UnmeteredPops []uint32 `protobuf:"varint,50,rep,packed,name=unmetered_pops,json=unmeteredPops,proto3" json:"unmetered_pops,omitempty"`
+	// kept_rates is parallel to kept_pops, which is in ascending order. It is the expired floors that a PoP's own readings may show.
+	KeptPops  []uint32 `protobuf:"varint,80,rep,packed,name=kept_pops,json=keptPops,proto3" json:"kept_pops,omitempty"`
+	KeptRates []int64  `protobuf:"varint,81,rep,packed,name=kept_rates,json=keptRates,proto3" json:"kept_rates,omitempty"`
 	// valid_until_ms ends the allowance, and every idle session's floor reservation under it.
 	ValidUntilMs int64 `protobuf:"varint,7,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
 	// idle_length_ms is how long a session keeps its floor reservation without a download.
@@ -677,6 +680,20 @@ func (x *Allowance) GetReleasedRate() int64 {
 func (x *Allowance) GetUnmeteredPops() []uint32 {
 	if x != nil {
 		return x.UnmeteredPops
+	}
+	return nil
+}
+
+func (x *Allowance) GetKeptPops() []uint32 {
+	if x != nil {
+		return x.KeptPops
+	}
+	return nil
+}
+
+func (x *Allowance) GetKeptRates() []int64 {
+	if x != nil {
+		return x.KeptRates
 	}
 	return nil
 }
@@ -1251,7 +1268,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\x12#\n" +
 	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x12!\n" +
 	"\fprepaid_edge\x18= \x01(\tR\vprepaidEdge\x12'\n" +
-	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\"\xcd\x05\n" +
+	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\"\x89\x06\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
@@ -1260,7 +1277,10 @@ const file_budget_proto_rawDesc = "" +
 	"\x12acknowledged_at_ms\x18\f \x01(\x03R\x10acknowledgedAtMs\x12+\n" +
 	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12#\n" +
 	"\rreleased_rate\x18\x05 \x01(\x03R\freleasedRate\x12%\n" +
-	"\x0eunmetered_pops\x182 \x03(\rR\runmeteredPops\x12$\n" +
+	"\x0eunmetered_pops\x182 \x03(\rR\runmeteredPops\x12\x1b\n" +
+	"\tkept_pops\x18P \x03(\rR\bkeptPops\x12\x1d\n" +
+	"\n" +
+	"kept_rates\x18Q \x03(\x03R\tkeptRates\x12$\n" +
 	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\x12$\n" +
 	"\x0eidle_length_ms\x18\b \x01(\x03R\fidleLengthMs\x12(\n" +
 	"\x10metered_until_ms\x18\t \x01(\x03R\x0emeteredUntilMs\x12\x19\n" +
