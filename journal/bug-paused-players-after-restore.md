@@ -29,4 +29,8 @@ before it halts also issues a newest bound, which then supersedes those of the o
 **What stays.** An old copy of the file looks like the newest one of a smaller audience. If every edge has such a copy, nothing else records the paused players, and only the first
 attempt would be safe: `paused_manifests_after_restore`.
 
+**A narrower attempt** reserved the whole cap only if no edge has a receipt. The expected failure then passed. But that is also the state after every stop of the whole cluster.
+`TestRestoreAfterAGracefulStopOfAllEdgesAdmitsJoiners` had 50 viewers where it needs 150, and `TestRestoreKeepsTheFloorsOfARestartedEdgesPausedPlayers` spent 24% of the cap where it needs 70%.
+The reservation lasts for the URL lifetime, so it was not kept. The file's time does not help: copies from time T equal the disks of a cluster that stopped at T, so one rule must answer both.
+
 **Tests.** `TestRestoreKeepsTheManifestFloorsOfARestartedEdge`, `TestRestoreKeepsTheFloorsOfPausedPlayersBesideALaterAudience`, `TestResumeIgnoresOnlyASupersededFloorBound`.

@@ -15,6 +15,11 @@ then killed or filled the only standard PoP: 0 of 10 standard joiners were admit
 hls.js could still take the PoP before its first steering reply. The change was reverted.
 Test: `TestStandardJoinersPlayOnAnUngatedPremiumPopIfNoStandardOneCanTakeThem`.
 
+**Second failed attempt for the premium PoP.** A standard player reserved its manifest at the price of every ungated PoP of its region, premium ones too. The expected failure's
+run then billed 59% of the cap in place of 211%, with all 100 viewers; that prototype charged passive players too. But one such PoP raises the floor of every standard player in its region. Five system tests
+failed: the loss of one edge left 18% of the bitrate and refused 82 joins, where 95% and 1 are required, and the loss of all edges left 14%. It was not kept.
+A fix needs a second set of manifests without that PoP, and a backend that chooses between the two.
+
 **The bitrate.** Giving joiners on gated PoPs the longest manifest that their share pays for changed 3,051 to 3,063 kbit/s, and was not kept. The floors already take 89 to 90% of the cap
 in that test. Even all of it would give about 63% of the modules' bitrate, so 70% needs floors that do not pay for the manifest's peak.
 
