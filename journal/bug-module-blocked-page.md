@@ -11,3 +11,6 @@ Found by the project's testbed, on contended cores.
 **Cost.** In a tab whose timers run once a second, a hung request is found later.
 
 **Test.** `web/test/sessions.test.js`. `TestModuleKeepsADownloadWhileAllRequestsAreDelayed` shows the open part.
+
+`TestModuleFollowsTheCeilingOnVariedPages` passed 8 runs of 8 on four cores, and failed 3 of 3 when they shared two. Its players then reported each PoP as late, and were moved every 2 to 6 s.
+dash.js stalled for up to 11 s at a time.

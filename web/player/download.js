@@ -5,7 +5,7 @@ const RETRY_DELAY_MS = 500;
 const MAX_CLIENT_ERROR_COUNT = 3;
 // These can also be about the PoP, as after a wrong signing key or firewall rule, so they leave time for a move, unless another
 // request succeeds meanwhile.
-export const REFUSAL_STATUSES = [401, 403];
+const REFUSAL_STATUSES = [401, 403];
 const MISSING_STATUSES = [404, 410];
 const TRANSIENT_CLIENT_STATUSES = [408, 429];
 // The retries of a resource that fails while others are served, or that is refused. Playback can do without the type 'other'.
@@ -55,6 +55,14 @@ export class Download {
     return ['video', 'audio'].includes(this.request.type) && MISSING_STATUSES.includes(status);
   }
 
+  /**
+   * Reports whether status can be about the PoP. Shaka Player does not ask again for the playlist of a variant that it has just selected.
+   * @param {number} status
+   */
+  mayBeRefusal(status) {
+    return REFUSAL_STATUSES.includes(status) || (this.request.type === 'manifest' && MISSING_STATUSES.includes(status));
+  }
+
   cancelAttempt() {
     this.attempt?.transfer.cancel();
     this.attempt = undefined;
@@ -70,7 +78,7 @@ export class Download {
   scheduleRetry(now, status, completedAt, refusedSince) {
     const isOther = this.request.type === 'other';
     // An origin such as S3 answers 403 for a missing file.
-    const isRefusal = REFUSAL_STATUSES.includes(status) && completedAt <= refusedSince;
+    const isRefusal = this.mayBeRefusal(status) && completedAt <= refusedSince;
     const isClientError = status >= 400 && status < 500 && !isRefusal && !TRANSIENT_CLIENT_STATUSES.includes(status);
     if (!this.resource || (isClientError && isOther)) {
       return false;

@@ -1,7 +1,7 @@
 // Supervises a player's requests: it starts, retries, moves and abandons them.
 
 import {Attempt} from './attempt.js';
-import {Download, REFUSAL_STATUSES} from './download.js';
+import {Download} from './download.js';
 import {BitrateLimiter} from './limiter.js';
 import {LOW_BUFFER_MS, Playback} from './playback.js';
 import {Measurements} from './report.js';
@@ -206,7 +206,7 @@ export class Session {
       this.#scheduleUpdate();
     }
     const refusedSince = this.#refusedSinceByType.get(download.request.type) ?? Infinity;
-    if (download.resource && REFUSAL_STATUSES.includes(status)) {
+    if (download.resource && download.mayBeRefusal(status)) {
       this.#refusedSinceByType.set(download.request.type, Math.min(refusedSince, now));
     }
     // While video and audio are both refused, a playlist's success does not show that just one file is missing.

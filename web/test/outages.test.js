@@ -281,3 +281,19 @@ test('a 403 for both video and audio is retried for 10 s although playlists are 
   assert.deepEqual([isRetried, page.now], [false, 10_000]);
   assert.equal(await failAttempts(page, await page.startRequest({bitrateKbps: 500}), 403, 1500), false, "the player's own retry");
 });
+
+for (const isOtherFileServed of [false, true]) {
+  test(`a missing playlist reaches the player ${isOtherFileServed ? 'after 4 attempts if another file' : 'only after 10 s if no other file'} is served`, async (context) => {
+    const page = await startSteeredSession(context);
+    await page.advance(100);
+    const playlist = await page.startRequest({type: 'manifest', bitrateKbps: 0, durationMs: 0});
+    let attemptCount = 1;
+    for (; playlist.fail(404); attemptCount++) {
+      await page.advance(500);
+      if (isOtherFileServed) {
+        (await page.startRequest({type: 'audio', bitrateKbps: 0})).complete(1000);
+      }
+    }
+    assert.equal(attemptCount, isOtherFileServed ? 4 : 21);
+  });
+}
