@@ -12,6 +12,6 @@ admitted. So were 93 of 100, and all of 200 and of 1,000.
 **Failed attempts.** The ledger's test world admitted everyone in 24 combinations of size, rate and cap. Removing the limit also admitted everyone, but 100 viewers of an expected 1,000 then played at 1,615 kbit/s in place of 5,051.
 
 **Fuzz seed 19470** passes with these manifests, though `killed_edge_reservation` stays open. Its killed edges held 97% of the cap, which the oracle allows. The seed failed only because the prepaid seats,
-which the oracle did not subtract, took two thirds of the rest. It now subtracts the seats that an edge was issued, since granting their money too could exceed the cap.
+which the oracle does not subtract, took two thirds of the rest. Another seed can fail in the same way.
 
 **Test.** `TestSmallPassiveAudienceThatJoinsAnEmptyServiceIsAdmitted`.

@@ -223,11 +223,9 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 	length := w.topology.Windows.Length
 	end := now - now%length + length
 	var demandRate money.Rate
-	held, unavailable := spending.NewConstant(0), w.sumUnreachable()
+	held := spending.NewConstant(0)
 	for _, edge := range w.simulation.Cluster.ListProcesses(config.RoleEdge) {
 		account := w.edges[edge]
-		// The edge's next process may use the prepaid seats that this one was issued.
-		unavailable = unavailable.Add(spending.NewConstant(min(money.Rate(account.held.GetPrepaid().GetRate()), w.model.ComputePrepaidRate(edge.ID))))
 		if grantedAt := clock.Millis(account.held.GetVersion()) - w.topology.Windows.Origin; now-grantedAt > maxConfirmationAge {
 			w.result.AddViolation(Liveness, "at %d ms, the newest allowance of %s is from %d ms", now, edge, grantedAt)
 		}
@@ -245,7 +243,7 @@ func (w *budgetWatcher) checkMoneyIsInUse() {
 		return schedule.Integrate(from, from+duration).RoundUp() + schedule.RateAt(from).CostOver(clock.FromDuration(w.simulation.Scenario.Player.MaxBuffer))
 	}
 	committed := computeCost(held)
-	expected := min(demandRate.CostOver(duration), w.limit.RateOver(length).CostOver(duration)-computeCost(unavailable))
+	expected := min(demandRate.CostOver(duration), w.limit.RateOver(length).CostOver(duration)-computeCost(w.sumUnreachable()))
 	if float64(committed) < minCommittedShare*float64(expected) {
 		w.result.AddViolation(Liveness, "at %d ms, the edges hold %d micro-dollars for the %d ms from %d ms, and could use %d",
 			now, committed, duration, start, expected)
