@@ -99,7 +99,9 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 		}
 	}
 	t.ceilingRate += rates[spending.PeriodCeiling]
-	t.lastingRate += rates[spending.PeriodGateCeiling]
+	// The issuer's PeriodCeiling ends by latestPeriodEnd. That of this edge is no bound, since a low allowance shortens it.
+	latestPeriodEnd := now + l.model.PeriodLengths[spending.PeriodCeiling]
+	t.lastingRate += l.computeRates(latestPeriodEnd+spending.Guard, report, c.adoptedPop, grant)[spending.PeriodCeiling]
 	t.ceilingCredit += rates[spending.PeriodCeiling] - rates[spending.PeriodFloor]
 	t.reducedCredit += reducedRate - rates[spending.PeriodFloor]
 	t.reducedUntil = max(t.reducedUntil, c.adoptedReducedUntil.Expand(now))
