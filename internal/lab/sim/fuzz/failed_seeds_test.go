@@ -177,6 +177,8 @@ var failedPlans = slices.Concat(
 	listReducedPlan(1409, 105, 130),
 	// An adopter without money released whole ceilings from the lasting limit of their issuer.
 	listReducedPlan(22725, 105), listReducedPlan(25369, 1, 105), listReducedPlan(19921, 11, 105), listReducedPlan(8840, 0, 2, 123),
+	// A fault that withholds measurements also cleared NoBucket, so a session had two different floors.
+	listReducedPlan(16087, 0, 100, 105),
 	// A counter resumed after 7 s without the bytes of that time.
 	listReducedPlan(2390, 128),
 	// After a price cut, the credits of adopted grants paid for other sessions.

@@ -27,7 +27,7 @@ func injectSharedClockError(r *run, g generator, targets []*cluster.Process) (st
 func (r *run) withholdMeasurements() (undo func()) {
 	return r.changeRequests(func(exchange *engine.Exchange) {
 		for index := range exchange.Reports {
-			exchange.Reports[index].Flags &= player.Starting | player.Leaving
+			exchange.Reports[index].Flags &= player.Starting | player.Leaving | player.NoBucket
 			exchange.Reports[index].ErrorCount = 0
 		}
 	})
