@@ -36,7 +36,8 @@ func (g *sessionGrant) isOnlyIssuer(clockID player.ClockID) bool {
 	return g.Clock == clockID && len(g.issuers) == 1
 }
 
-// checkRenewals checks that the ceilings which edge has just raised or extended fit an allowance that it has held.
+// checkRenewals checks that the ceilings which edge has just raised or extended fit an allowance that it has held, plus
+// what it has cut from the grants that it has adopted. Their issuers pay for those until they end.
 func (w *budgetWatcher) checkRenewals(edge *cluster.Process, request *message.AllowanceRequest) {
 	account := w.edges[edge]
 	now := w.simulation.Cluster.Now()
@@ -51,6 +52,10 @@ func (w *budgetWatcher) checkRenewals(edge *cluster.Process, request *message.Al
 	for _, g := range w.grants {
 		if g.isOnlyIssuer(player.NewClockID(request.Incarnation)) && g.isRenewal && g.IdleUntil != 0 && now-g.issuedAt <= renewalMemory {
 			rate += g.rates[0]
+		}
+		if adoption := g.adoptions[player.NewClockID(request.Incarnation)]; adoption != nil {
+			sentAt := clock.Millis(request.SentAtMs)
+			limit += max(0, adoption.replaced.getRate(0, sentAt)-adoption.issued.getRate(0, sentAt))
 		}
 	}
 	if rate > limit {

@@ -21,14 +21,23 @@ var probeDelays = []clock.Millis{clock.Second, 8 * clock.Second, 30 * clock.Seco
 // sessionsPerCheck is the audience above which only some requests are checked, which bounds the work for each.
 const sessionsPerCheck = 1000
 
-// sessionGrant is the newest grant that any edge has issued for a session.
-type sessionGrant struct {
+type pricedGrant struct {
 	player.Grant
-	issuedAt clock.Millis
-	// isRenewal means that the ceiling is above the floor, and that the previous grant had not paid for it.
-	isRenewal bool
 	// rates is the cost of each step.
 	rates [3]money.Rate
+}
+
+// grantAdoption is a peer's grant that an edge has replaced, and the last grant that this edge has issued for the session.
+type grantAdoption struct{ replaced, issued pricedGrant }
+
+// sessionGrant is the newest grant that any edge has issued for a session.
+type sessionGrant struct {
+	pricedGrant
+	// adoptions has the last adoption by each clock.
+	adoptions map[player.ClockID]*grantAdoption
+	issuedAt  clock.Millis
+	// isRenewal means that the ceiling is above the floor, and that the previous grant had not paid for it.
+	isRenewal bool
 	// issuers are the clocks of all grants of the session. highestRate until latestUntil covers those grants.
 	issuers     []player.ClockID
 	highestRate money.Rate
@@ -36,7 +45,7 @@ type sessionGrant struct {
 }
 
 // getRate returns what the session can spend at instant, if it could still download at now.
-func (g *sessionGrant) getRate(now, instant clock.Millis) money.Rate {
+func (g *pricedGrant) getRate(now, instant clock.Millis) money.Rate {
 	switch {
 	case now >= g.IdleUntil:
 		return 0
@@ -115,15 +124,20 @@ func (w *budgetWatcher) recordDirective(at clock.Millis, session uint64, id topo
 		g.isRenewal = !isPaid && rates[0] > floorRate && !grant.CoversManifest
 	}
 	if at >= g.issuedAt {
-		g.Grant = grant
+		if g.Kbps != 0 && grant.Clock != g.Clock {
+			g.adoptions[grant.Clock] = &grantAdoption{replaced: g.pricedGrant}
+		}
+		g.pricedGrant = pricedGrant{grant, rates}
 		g.issuedAt = at
-		g.rates = rates
+		if adoption := g.adoptions[grant.Clock]; adoption != nil {
+			adoption.issued = g.pricedGrant
+		}
 	}
 }
 
 func (w *budgetWatcher) openSession(session uint64) *sessionGrant {
 	if w.grants[session] == nil {
-		w.grants[session] = &sessionGrant{}
+		w.grants[session] = &sessionGrant{adoptions: map[player.ClockID]*grantAdoption{}}
 	}
 	return w.grants[session]
 }
