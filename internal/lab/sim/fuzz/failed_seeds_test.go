@@ -182,6 +182,8 @@ var failedPlans = slices.Concat(
 	// The oracle ignored that an edge may spend what it has cut from adopted grants.
 	listReducedPlan(11502, 0, 7, 126), listReducedPlan(14506, 0, 1, 5, 100, 114), listReducedPlan(17208, 103, 123, 125),
 	listReducedPlan(18554, 0, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 14, 115, 116), listReducedPlan(21337, 111, 120, 123), listReducedPlan(22194, 0, 3, 5, 107),
+	// The oracle counted a grant that had reached no player.
+	listReducedPlan(12113, 1, 3, 5, 7, 127),
 	// A counter resumed after 7 s without the bytes of that time.
 	listReducedPlan(2390, 128),
 	// After a price cut, the credits of adopted grants paid for other sessions.

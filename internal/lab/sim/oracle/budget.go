@@ -86,7 +86,7 @@ func watchBudget(o *Oracle) *budgetWatcher {
 	c.AddInterceptor(w.observeMessage)
 	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) { w.billed += money.Micros(record.Micros) })
 	o.simulation.OnReply = append(o.simulation.OnReply, w.recordGrants, w.checkPrepaidJoins)
-	o.simulation.OnRequest = append(o.simulation.OnRequest, w.recordDepartures)
+	o.simulation.OnRequest = append(o.simulation.OnRequest, w.recordDepartures, w.dropUndeliveredGrants)
 	o.simulation.OnPushes = append(o.simulation.OnPushes, w.recordPushes)
 	c.Schedule(0, w.checkCommitments)
 	return w

@@ -69,6 +69,17 @@ func (w *budgetWatcher) recordDepartures(exchange *engine.Exchange) {
 	}
 }
 
+// dropUndeliveredGrants drops each grant whose player has stopped waiting for it, and echoes that of another edge.
+func (w *budgetWatcher) dropUndeliveredGrants(exchange *engine.Exchange) {
+	for index := range exchange.Reports {
+		report := &exchange.Reports[index]
+		g := w.grants[report.Session]
+		if g != nil && report.Held.Kbps != 0 && report.Held.Clock != g.Clock && exchange.SentAt-player.ReplyTimeout > g.issuedAt {
+			g.IdleUntil = 0
+		}
+	}
+}
+
 func (w *budgetWatcher) recordGrants(exchange *engine.Exchange) {
 	for index := range exchange.Reports {
 		report := &exchange.Reports[index]
