@@ -48,7 +48,9 @@ func (l *SpendLimiter) repriceCharges(now clock.Millis, previous *spending.CostM
 	}
 	if r.mayLower {
 		// The issuers of adopted grants lower their charges too, and the surplus of a credit would pay for other sessions.
-		l.totals.scaleCredits(1 / l.model.ComputeCostRise(previous).GetFactor())
+		factor := 1 / l.model.ComputeCostRise(previous).GetFactor()
+		l.totals.scaleCredits(factor)
+		l.scaleTransfers(factor)
 	}
 	// The ledger raises the liability by this factor until it has a commitment at the new costs.
 	l.bound = l.bound.Scale(r.rise.GetFactor())

@@ -117,6 +117,16 @@ func (l *SpendLimiter) openTransfer(key transferKey) *transfer {
 	return &l.transfers[len(l.transfers)-1]
 }
 
+// scaleTransfers multiplies the pending transfers by factor, which is at most 1. The ledger subtracts them from liabilities at the new prices.
+func (l *SpendLimiter) scaleTransfers(factor float64) {
+	for index := range l.transfers {
+		t := &l.transfers[index]
+		for _, rate := range []*money.Rate{&t.floorRate, &t.manifestRate, &t.ceilingRate, &t.lastingRate, &t.ceilingCredit, &t.reducedCredit} {
+			*rate = rate.Scale(factor)
+		}
+	}
+}
+
 // encodeTransfers drops the transfers that the ledger has recorded or would ignore, and returns the others.
 func (l *SpendLimiter) encodeTransfers(now clock.Millis) (encoded []*message.Adoption) {
 	oldest := max(clock.Millis(l.accepted.AcknowledgedAtMs), now-player.ProofLifetime)

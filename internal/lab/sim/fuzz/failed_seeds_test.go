@@ -184,6 +184,8 @@ var failedPlans = slices.Concat(
 	listReducedPlan(18554, 0, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 14, 115, 116), listReducedPlan(21337, 111, 120, 123), listReducedPlan(22194, 0, 3, 5, 107),
 	// The oracle counted a grant that had reached no player.
 	listReducedPlan(12113, 1, 3, 5, 7, 127),
+	// A transfer from before a price cut was released at the higher price.
+	listReducedPlan(30516, 106, 124), listReducedPlan(32121, 1, 4, 105, 124),
 	// A counter resumed after 7 s without the bytes of that time.
 	listReducedPlan(2390, 128),
 	// After a price cut, the credits of adopted grants paid for other sessions.
