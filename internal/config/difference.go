@@ -19,7 +19,12 @@ type Difference struct {
 	path, change string
 	// inversePrefix starts the description of any change that this one reverts.
 	inversePrefix string
+	// fieldKeys lead to the value of GetField.
+	fieldKeys []string
 }
+
+// GetField returns the path of the value that CopyFields copies for d. A nested list of names, or a scheduled cap, is one value.
+func (d Difference) GetField() string { return strings.Join(d.fieldKeys, ".") }
 
 // String describes d, as in "budget.cap_dollars: 900 -> 450".
 func (d Difference) String() string { return d.path + ": " + d.change }
@@ -40,8 +45,16 @@ func FindReplacedValue(description string) string {
 
 // ListDifferences returns each field in which d differs from previous.
 func (d *Deployment) ListDifferences(previous *Deployment) ([]Difference, error) {
-	var trees [2]any
-	for index, deployment := range []*Deployment{previous, d} {
+	trees, err := buildTrees(previous, d)
+	if err != nil {
+		return nil, err
+	}
+	return appendDifferences(nil, nil, trees[0], trees[1]), nil
+}
+
+func buildTrees(deployments ...*Deployment) ([]any, error) {
+	trees := make([]any, len(deployments))
+	for index, deployment := range deployments {
 		data, err := deployment.Marshal()
 		if err != nil {
 			return nil, err
@@ -50,32 +63,45 @@ func (d *Deployment) ListDifferences(previous *Deployment) ([]Difference, error)
 			return nil, err
 		}
 	}
-	return appendDifferences(nil, "", trees[0], trees[1]), nil
+	return trees, nil
 }
 
-func appendDifferences(differences []Difference, path string, before, after any) []Difference {
+func appendDifferences(differences []Difference, pathKeys []string, before, after any) []Difference {
+	path := strings.Join(pathKeys, ".")
 	beforeChildren := getChildren(before)
 	afterChildren := getChildren(after)
 	switch {
 	case fmt.Sprint(before) == fmt.Sprint(after):
 		return differences
 	case before == nil && isNamedEntry(after):
-		return append(differences, Difference{path[1:], "added", "removed"})
+		return append(differences, Difference{path, "added", "removed", pathKeys})
 	case after == nil && isNamedEntry(before):
-		return append(differences, Difference{path[1:], "removed", "added"})
+		return append(differences, Difference{path, "removed", "added", pathKeys})
 	case len(beforeChildren)+len(afterChildren) == 0:
-		return append(differences, Difference{path[1:], formatLeaf(before) + " -> " + formatLeaf(after), formatLeaf(after) + " -> "})
+		return append(differences, Difference{path, formatLeaf(before) + " -> " + formatLeaf(after), formatLeaf(after) + " -> ", pathKeys})
 	}
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(beforeChildren)), maps.Keys(afterChildren))
 	slices.Sort(keys)
 	earlierCount := len(differences)
 	for _, key := range slices.Compact(keys) {
-		differences = appendDifferences(differences, path+"."+key, beforeChildren[key], afterChildren[key])
+		differences = appendDifferences(differences, append(slices.Clip(pathKeys), key), beforeChildren[key], afterChildren[key])
 	}
 	if len(differences) == earlierCount {
-		return append(differences, Difference{path[1:], "reordered", "reordered"})
+		return append(differences, Difference{path, "reordered", "reordered", pathKeys})
+	}
+	if len(pathKeys) > 1 && (isNameList(before) || isNameList(after)) || strings.HasPrefix(path, "budget.schedule.") {
+		for index := earlierCount; index < len(differences); index++ {
+			differences[index].fieldKeys = pathKeys
+		}
 	}
 	return differences
+}
+
+func isNameList(value any) (isName bool) {
+	if list, _ := value.([]any); len(list) > 0 {
+		_, isName = list[0].(string)
+	}
+	return isName
 }
 
 // getChildren returns the fields of a mapping, or the entries of a list by name or start time. Other values have none.

@@ -32,6 +32,9 @@ type Draft struct {
 	base      *Settings
 	next      *message.Settings
 	overrides []*message.Override
+	// overrideFields names the overrides that the draft adds or undoes.
+	overrideFields []string
+	ranks          fieldRanks
 	// departedNames are the departing nodes of base whose removal is complete.
 	departedNames []string
 }
@@ -45,7 +48,7 @@ func NewDraft(base *Settings, now clock.Millis, author, reason string) (*Draft, 
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{base: base, next: &message.Settings{
+	d := &Draft{base: base, ranks: base.decodeFieldRanks(), next: &message.Settings{
 		Version: base.Version + 1, ChangedAtMs: int64(now), Author: author, Reason: reason,
 		FileCap: base.encoded.GetFileCap(), FileSteering: base.encoded.GetFileSteering(), RequestedSeats: base.encoded.GetRequestedSeats(),
 		Revision: &message.Revision{HistoryId: base.GetRevision().HistoryId, Rank: max(int64(now), base.GetRevision().Rank+1)},
@@ -91,6 +94,7 @@ func (d *Draft) AddOverride(definition *message.Override, duration clock.Millis)
 		return err
 	}
 	d.overrides = append(d.overrides, definition)
+	d.overrideFields = append(d.overrideFields, getOverrideField(definition))
 	d.next.Changes = append(d.next.Changes, fmt.Sprintf("override %d added: %s for %v", definition.Id, override, duration.Duration()))
 	return nil
 }
@@ -106,6 +110,7 @@ func (d *Draft) RemoveOverride(id uint64) error {
 		return err
 	}
 	d.overrides = slices.Delete(d.overrides, index, index+1)
+	d.overrideFields = append(d.overrideFields, getOverrideField(override.Override))
 	d.next.Changes = append(d.next.Changes, fmt.Sprintf("override %d undone: %s", id, override))
 	return nil
 }
@@ -139,6 +144,10 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	for _, difference := range differences {
 		d.next.Changes = append(d.next.Changes, difference.String())
 	}
+	if d.next.PreviousVersion == 0 {
+		d.recordFieldChanges(differences)
+	}
+	d.next.FieldChanges = d.ranks.encode()
 	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
 	d.next.RemovedLedgers = d.listRemovedLedgers()
 	nextTopology := topology.New(d.Deployment)
@@ -156,8 +165,7 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return d.next, decoded, errors.Join(decoded.requirePaths(clock.Millis(d.next.ChangedAtMs)),
-		d.requireQuorums(decoded), d.requireStableWindows(decoded.Topology))
+	return d.next, decoded, errors.Join(decoded.requirePaths(clock.Millis(d.next.ChangedAtMs)), d.requireContinuity(decoded))
 }
 
 // listDifferences compares two deployments at the time of the draft. Caps of past windows are left out.
@@ -184,10 +192,11 @@ func (s *Settings) requirePaths(now clock.Millis) error {
 	return nil
 }
 
-// requireQuorums checks next against the desired voters of the base. A restored group starts with its new members.
-func (d *Draft) requireQuorums(next *Settings) error {
+// requireContinuity checks next against the desired voters and the windows of the base. A restored group starts with its new
+// members, and a resume rebuilds the spend of the windows.
+func (d *Draft) requireContinuity(next *Settings) error {
 	if d.next.PreviousVersion != 0 {
 		return nil
 	}
-	return d.base.RequireQuorums(next, d.base.ListGroups())
+	return errors.Join(d.base.RequireQuorums(next, d.base.ListGroups()), d.requireStableWindows(next.Topology))
 }

@@ -62,6 +62,7 @@ func appendVersion(versions []*message.Settings, next *message.Settings) []*mess
 			all[index].Overrides = nil
 			all[index].FileCap = ""
 			all[index].ReplacedValues = nil
+			all[index].FieldChanges = nil
 			all[index].RemovedLedgers = nil
 			all[index].FormerHosts = nil
 			all[index].FormerPrices = nil

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -49,8 +48,7 @@ func (d *Draft) KeepRevision() (bool, error) {
 		own := d.base.Topology.FindNode(topology.NodeID(node.Name))
 		return own != nil && own.PrepaidSeats != node.PrepaidSeats
 	})
-	changesOverrides := slices.ContainsFunc(d.next.Changes, func(change string) bool { return strings.HasPrefix(change, "override ") })
-	if err != nil || len(differences) > 0 || changesOverrides || changesSeats {
+	if err != nil || len(differences) > 0 || len(d.overrideFields) > 0 || changesSeats {
 		return false, err
 	}
 	d.next.Revision = d.base.GetRevision()
@@ -139,6 +137,14 @@ func (s *Settings) buildCopy(placement *Settings, version uint64, now clock.Mill
 	} else {
 		copied.Nodes = s.mergeNodes(copied.Nodes, file.Nodes)
 	}
+	copied.ReplicaCount = file.ReplicaCount
+	// An operator may have changed edges or pop-agents since the restore.
+	ranks := placement.decodeFieldRanks()
+	if err := draft.copyLaterFields(file, ranks, isPlacementField); err != nil {
+		return nil, err
+	}
+	draft.ranks.copyRanks(ranks, isPlacementField)
+	copied = draft.Deployment
 	// The cap of s may not pay for the file's seats.
 	for index, node := range copied.Nodes {
 		copied.Nodes[index].PrepaidSeats = 0
@@ -154,7 +160,6 @@ func (s *Settings) buildCopy(placement *Settings, version uint64, now clock.Mill
 			draft.departedNames = append(draft.departedNames, node.Name)
 		}
 	}
-	copied.ReplicaCount = file.ReplicaCount
 	if err := copied.Validate(); err != nil {
 		return nil, err
 	}

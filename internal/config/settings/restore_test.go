@@ -119,9 +119,8 @@ func TestRecoveryKeepsTheRemovalOfAnEdgeDuringAHalt(t *testing.T) {
 	recovered, err := halted.BuildRecovered(h.GetCurrent(), backup, h.now)
 	require.NoError(t, err)
 	if slices.ContainsFunc(recovered.Changes, func(change string) bool { return strings.Contains(change, "nodes.edge-2") }) {
-		err = errors.New("the recovered version adds edge-2 again")
+		t.Error("the recovered version adds edge-2 again")
 	}
-	require.ExpectedFailure(t, "edge-removal-during-halt", err)
 }
 
 func TestNodesAcceptARestoreFromBeforeTheRemovalOfItsLedgers(t *testing.T) {

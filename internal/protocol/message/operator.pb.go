@@ -111,6 +111,8 @@ type Settings struct {
 	IsRecovered bool `protobuf:"varint,42,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	// replaced_values are hashes of the fields and values that this and earlier versions replaced, oldest first.
 	ReplacedValues []uint64 `protobuf:"fixed64,43,rep,packed,name=replaced_values,json=replacedValues,proto3" json:"replaced_values,omitempty"`
+	// field_changes has the operators' last change of each field and override, in ascending order of rank.
+	FieldChanges []*FieldChange `protobuf:"bytes,44,rep,name=field_changes,json=fieldChanges,proto3" json:"field_changes,omitempty"`
 	// former_base_urls are those that this and earlier versions replaced, oldest first. Late log lines still name their hosts.
 	FormerBaseUrls []*FormerBaseURL `protobuf:"bytes,70,rep,name=former_base_urls,json=formerBaseUrls,proto3" json:"former_base_urls,omitempty"`
 	// agent_role_changes has at most one entry for each PoP and pop-agent.
@@ -287,6 +289,13 @@ func (x *Settings) GetIsRecovered() bool {
 func (x *Settings) GetReplacedValues() []uint64 {
 	if x != nil {
 		return x.ReplacedValues
+	}
+	return nil
+}
+
+func (x *Settings) GetFieldChanges() []*FieldChange {
+	if x != nil {
+		return x.FieldChanges
 	}
 	return nil
 }
@@ -543,6 +552,59 @@ func (x *Revision) GetRank() int64 {
 	return 0
 }
 
+// FieldChange orders the changes of one field, like the rank of a Revision.
+type FieldChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	Rank          int64                  `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FieldChange) Reset() {
+	*x = FieldChange{}
+	mi := &file_operator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FieldChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FieldChange) ProtoMessage() {}
+
+func (x *FieldChange) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FieldChange.ProtoReflect.Descriptor instead.
+func (*FieldChange) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FieldChange) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *FieldChange) GetRank() int64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
 // FormerPrices are the highest prices from the end of the previous entry up to until_ms.
 type FormerPrices struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +617,7 @@ type FormerPrices struct {
 
 func (x *FormerPrices) Reset() {
 	*x = FormerPrices{}
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +629,7 @@ func (x *FormerPrices) String() string {
 func (*FormerPrices) ProtoMessage() {}
 
 func (x *FormerPrices) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +642,7 @@ func (x *FormerPrices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPrices.ProtoReflect.Descriptor instead.
 func (*FormerPrices) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{6}
+	return file_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FormerPrices) GetUntilMs() int64 {
@@ -608,7 +670,7 @@ type FormerHosts struct {
 
 func (x *FormerHosts) Reset() {
 	*x = FormerHosts{}
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +682,7 @@ func (x *FormerHosts) String() string {
 func (*FormerHosts) ProtoMessage() {}
 
 func (x *FormerHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +695,7 @@ func (x *FormerHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHosts.ProtoReflect.Descriptor instead.
 func (*FormerHosts) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{7}
+	return file_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FormerHosts) GetShard() uint32 {
@@ -663,7 +725,7 @@ type DepartingNode struct {
 
 func (x *DepartingNode) Reset() {
 	*x = DepartingNode{}
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +737,7 @@ func (x *DepartingNode) String() string {
 func (*DepartingNode) ProtoMessage() {}
 
 func (x *DepartingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +750,7 @@ func (x *DepartingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
 func (*DepartingNode) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{8}
+	return file_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DepartingNode) GetName() string {
@@ -729,7 +791,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +803,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +816,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{9}
+	return file_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -788,7 +850,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[10]
+	mi := &file_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +862,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[10]
+	mi := &file_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +875,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{10}
+	return file_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Override) GetId() uint64 {
@@ -901,7 +963,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\xe3\a\n" +
+	"isRecovery\"\x9c\b\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -925,7 +987,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x10previous_version\x18( \x01(\x04R\x0fpreviousVersion\x12+\n" +
 	"\brevision\x18) \x01(\v2\x0f.steer.RevisionR\brevision\x12!\n" +
 	"\fis_recovered\x18* \x01(\bR\visRecovered\x12'\n" +
-	"\x0freplaced_values\x18+ \x03(\x06R\x0ereplacedValues\x12>\n" +
+	"\x0freplaced_values\x18+ \x03(\x06R\x0ereplacedValues\x127\n" +
+	"\rfield_changes\x18, \x03(\v2\x12.steer.FieldChangeR\ffieldChanges\x12>\n" +
 	"\x10former_base_urls\x18F \x03(\v2\x14.steer.FormerBaseURLR\x0eformerBaseUrls\x12D\n" +
 	"\x12agent_role_changes\x18U \x03(\v2\x16.steer.AgentRoleChangeR\x10agentRoleChanges\x12>\n" +
 	"\x0frequested_seats\x18} \x03(\v2\x15.steer.RequestedSeatsR\x0erequestedSeats\"x\n" +
@@ -943,6 +1006,9 @@ const file_operator_proto_rawDesc = "" +
 	"\bRevision\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\x03R\x04rank\"7\n" +
+	"\vFieldChange\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\"M\n" +
 	"\fFormerPrices\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\"\n" +
@@ -983,7 +1049,7 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
@@ -991,27 +1057,29 @@ var file_operator_proto_goTypes = []any{
 	(*RequestedSeats)(nil),  // 3: steer.RequestedSeats
 	(*FormerBaseURL)(nil),   // 4: steer.FormerBaseURL
 	(*Revision)(nil),        // 5: steer.Revision
-	(*FormerPrices)(nil),    // 6: steer.FormerPrices
-	(*FormerHosts)(nil),     // 7: steer.FormerHosts
-	(*DepartingNode)(nil),   // 8: steer.DepartingNode
-	(*SettingsHistory)(nil), // 9: steer.SettingsHistory
-	(*Override)(nil),        // 10: steer.Override
+	(*FieldChange)(nil),     // 6: steer.FieldChange
+	(*FormerPrices)(nil),    // 7: steer.FormerPrices
+	(*FormerHosts)(nil),     // 8: steer.FormerHosts
+	(*DepartingNode)(nil),   // 9: steer.DepartingNode
+	(*SettingsHistory)(nil), // 10: steer.SettingsHistory
+	(*Override)(nil),        // 11: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	10, // 0: steer.Settings.overrides:type_name -> steer.Override
-	8,  // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
-	7,  // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
-	6,  // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
+	11, // 0: steer.Settings.overrides:type_name -> steer.Override
+	9,  // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	8,  // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
+	7,  // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
 	5,  // 4: steer.Settings.revision:type_name -> steer.Revision
-	4,  // 5: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
-	2,  // 6: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
-	3,  // 7: steer.Settings.requested_seats:type_name -> steer.RequestedSeats
-	1,  // 8: steer.SettingsHistory.versions:type_name -> steer.Settings
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 5: steer.Settings.field_changes:type_name -> steer.FieldChange
+	4,  // 6: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
+	2,  // 7: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
+	3,  // 8: steer.Settings.requested_seats:type_name -> steer.RequestedSeats
+	1,  // 9: steer.SettingsHistory.versions:type_name -> steer.Settings
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -1025,7 +1093,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -48,13 +49,25 @@ func (n *Node) installSettings(encoded *message.Settings) {
 		return
 	}
 	// A version of a restored ledger must not replace later changes, of which this node may hold the last copy.
-	if restored, err := settings.Decode(encoded); err == nil && !n.isUnconfirmed && restored.LacksRevision(n.settings.GetRevision()) {
-		if encoded, err = n.settings.BuildMerged(restored); err != nil {
+	if restored, err := settings.Decode(encoded); err == nil && !n.isUnconfirmed {
+		if encoded, err = n.mergeSettings(restored); err != nil {
 			n.logger.Error("restored settings rejected, because they do not fit the node's later ones", "version", restored.Version, "error", err)
 			return
 		}
 	}
 	n.replaceSettings(encoded)
+}
+
+// mergeSettings returns next with the changes of the installed settings that it lacks.
+func (n *Node) mergeSettings(next *settings.Settings) (*message.Settings, error) {
+	if next.LacksRevision(n.settings.GetRevision()) {
+		return n.settings.BuildMerged(next)
+	}
+	rebased, err := n.settings.BuildRebased(next)
+	if err != nil {
+		n.logger.Error("changes that the ledger has lost are discarded, because they conflict with later ones", "version", next.Version, "error", err)
+	}
+	return cmp.Or(rebased, next.GetMessage()), nil
 }
 
 func (n *Node) replaceSettings(encoded *message.Settings) {

@@ -244,6 +244,37 @@ func TestSettingsOfAStoppedAggregatorSurviveARestore(t *testing.T) {
 
 func TestSettingsOfAStoppedAggregatorSurviveAChangeAfterARestore(t *testing.T) {
 	t.Parallel()
-	violation := runRestoreWithStoppedHolder(t, func(tr *trial) { tr.addOverride(newDrain("alpha-*"), clock.Hour) })
-	require.ExpectedFailure(t, "change-before-stopped-node-reports", violation)
+	var tr *trial
+	require.NoError(t, runRestoreWithStoppedHolder(t, func(running *trial) {
+		tr = running
+		tr.addOverride(newDrain("alpha-*"), clock.Hour)
+	}))
+	tr.requireResumeWithOverrides(2)
+}
+
+func (tr *trial) requireResumeWithOverrides(expectedCount int) {
+	tr.Helper()
+	tr.repeatResume(10*clock.Second, func() {})
+	require.NoError(tr, tr.getLedger().RequireRunning(tr.topology.Windows.Origin+tr.Cluster.Now()))
+	for _, p := range tr.Cluster.ListProcesses() {
+		installed := p.GetNode().Settings()
+		if installed.GetDigest() != tr.getLedger().GetHistory().GetCurrent().GetDigest() || len(installed.Overrides) != expectedCount {
+			tr.Errorf("%s has version %d with the overrides %v, expected the ledger's with %d", p, installed.Version, installed.Overrides, expectedCount)
+		}
+	}
+}
+
+func TestSettingsSurviveAChangeBeforeTheLedgerFindsItsRollback(t *testing.T) {
+	t.Parallel()
+	tr, _ := startStorageTrial(t, "2m")
+	rollBack := copyDisks(tr.Cluster.ListProcesses(config.RoleLedger))
+	tr.addOverride(newLimit(1100), clock.Hour)
+	others := slices.DeleteFunc(tr.Cluster.ListProcesses(), func(p *cluster.Process) bool { return p.Role == config.RoleLedger })
+	resumeOthers := cluster.InjectEach(others, (*cluster.Process).Pause)
+	rollBack()
+	tr.runFor(6 * clock.Second)
+	tr.addOverride(newDrain("alpha-*"), clock.Hour)
+	resumeOthers()
+	tr.runFor(10 * clock.Second)
+	tr.requireResumeWithOverrides(2)
 }

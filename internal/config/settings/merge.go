@@ -1,0 +1,211 @@
+package settings
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// The history forks if the ledger loses versions, and commits a change before their last holder has reported. No node has the
+// common base, so each version records when each field was last changed. In a merge, the later change of a field wins.
+
+const (
+	// maxFieldChangeCount bounds Settings.FieldChanges.
+	maxFieldChangeCount = 1024
+	capField            = "budget.cap_dollars"
+	targetField         = "budget.target_dollars"
+)
+
+// fieldRanks is the decoded form of Settings.FieldChanges. No rank falls from a version to its successor.
+type fieldRanks struct {
+	byField map[string]int64
+	// evictedRank bounds the ranks that maxFieldChangeCount has evicted.
+	evictedRank int64
+}
+
+func (s *Settings) decodeFieldRanks() fieldRanks {
+	changes := s.encoded.GetFieldChanges()
+	ranks := fieldRanks{byField: map[string]int64{}}
+	for _, change := range changes {
+		ranks.byField[change.Field] = change.Rank
+	}
+	if len(changes) == maxFieldChangeCount {
+		ranks.evictedRank = changes[0].Rank
+	}
+	return ranks
+}
+
+func (r fieldRanks) getRank(field string) int64 { return max(r.byField[field], r.evictedRank) }
+
+func (r fieldRanks) raiseRank(field string, rank int64) {
+	r.byField[field] = max(r.getRank(field), rank)
+}
+
+func (r fieldRanks) encode() (changes []*message.FieldChange) {
+	for field, rank := range r.byField {
+		changes = append(changes, &message.FieldChange{Field: field, Rank: rank})
+	}
+	slices.SortFunc(changes, func(a, b *message.FieldChange) int {
+		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Field, b.Field))
+	})
+	return changes[max(0, len(changes)-maxFieldChangeCount):]
+}
+
+// isPlacementField reports whether a restore takes field from the deployment file.
+func isPlacementField(field string) bool {
+	return field == "replica_count" || strings.HasPrefix(field+".", "nodes.") && !strings.HasSuffix(field, ".prepaid_seats")
+}
+
+// getOverrideField does not use the identifier, which both sides of a fork can assign.
+func getOverrideField(override *message.Override) string {
+	return fmt.Sprint("overrides.", override.CreatedAtMs)
+}
+
+func hasOverride(overrides []*message.Override, override *message.Override) bool {
+	return slices.ContainsFunc(overrides, func(other *message.Override) bool { return other.CreatedAtMs == override.CreatedAtMs })
+}
+
+// recordFieldChanges raises the ranks of what an operator's draft changes.
+func (d *Draft) recordFieldChanges(differences []config.Difference) {
+	start, _ := d.getWindowBounds()
+	scheduled, _ := d.base.Topology.Deployment.Budget.SplitSchedule(start)
+	if current, _ := d.Deployment.Budget.SplitSchedule(start); !scheduled.From.IsZero() && current.From.IsZero() {
+		// The draft has made a scheduled cap the base cap. That changed at the start of its first window.
+		windows := d.base.Topology.Windows
+		rank := int64(windows.StartOf(windows.WindowAt(clock.FromTime(scheduled.From)-1) + 1))
+		d.ranks.raiseRank(capField, rank)
+		d.ranks.raiseRank(targetField, rank)
+	}
+	fields := slices.Clone(d.overrideFields)
+	for _, difference := range differences {
+		fields = append(fields, difference.GetField())
+	}
+	for _, field := range slices.Compact(fields) {
+		d.ranks.raiseRank(field, max(d.next.ChangedAtMs, d.next.Revision.Rank, d.ranks.getRank(field)+1))
+	}
+}
+
+// BuildRebased returns what a node with s installs in place of next. That is next, plus the changes of s that it lacks, under a
+// revision that the ledger recovers. It is nil if no such change remains. The error names those that next makes invalid.
+func (s *Settings) BuildRebased(next *Settings) (*message.Settings, error) {
+	nextRanks := next.decodeFieldRanks()
+	isMerged := func(field string) bool { return !isPlacementField(field) }
+	isLost := func(change *message.FieldChange) bool {
+		return isMerged(change.Field) && change.Rank > nextRanks.getRank(change.Field)
+	}
+	if s.GetRevision().HistoryId != next.GetRevision().HistoryId || !slices.ContainsFunc(s.encoded.GetFieldChanges(), isLost) {
+		return nil, nil
+	}
+	draft, err := NewDraft(next, clock.Millis(next.encoded.ChangedAtMs), systemAuthor, next.encoded.Reason)
+	if err != nil {
+		return nil, err
+	}
+	draft.next.Version = next.Version
+	draft.next.PreviousVersion = s.Version
+	held, err := parseDeployment(s.encoded)
+	if err != nil {
+		return nil, err
+	}
+	ranks := s.decodeFieldRanks()
+	// The last change of the cap replaces the caps that either side had scheduled before it.
+	windows := next.Topology.Windows
+	capChangedAt := clock.Millis(min(max(ranks.getRank(capField), nextRanks.getRank(capField)), next.encoded.ChangedAtMs))
+	for _, deployment := range []*config.Deployment{held, draft.Deployment} {
+		deployment.Budget.TrimSchedule(windows.StartOf(windows.WindowAt(capChangedAt)).Time())
+	}
+	draft.Deployment.AppendNewEntries(held)
+	draft.Deployment.AssignUnserved(held.Nodes)
+	if err := draft.copyLaterFields(held, ranks, isMerged); err != nil {
+		return nil, err
+	}
+	draft.copyLaterOverrides(s.encoded.Overrides, ranks)
+	draft.ranks.copyRanks(ranks, isMerged)
+	draft.dropBlockingOverrides()
+	conflicts := slices.Concat(draft.Notes, draft.next.Changes)
+	encoded, rebased, err := draft.Build()
+	if err != nil {
+		return nil, err
+	}
+	changes, err := rebased.listChanges(next)
+	if len(changes) == 0 {
+		encoded = nil
+	}
+	for _, conflict := range conflicts {
+		err = errors.Join(err, errors.New(conflict))
+	}
+	return encoded, err
+}
+
+// copyLaterFields copies the selected fields that source, whose ranks are given, has changed later than the draft. If the result is
+// invalid, it copies them change by change, and describes each invalid change in Notes.
+func (d *Draft) copyLaterFields(source *config.Deployment, ranks fieldRanks, isSelected func(field string) bool) error {
+	differences, err := source.ListDifferences(d.Deployment)
+	differences = slices.DeleteFunc(differences, func(difference config.Difference) bool {
+		field := difference.GetField()
+		return !isSelected(field) || ranks.getRank(field) <= d.ranks.getRank(field)
+	})
+	if err != nil || len(differences) == 0 || d.copyValidFields(source, differences) == nil {
+		return err
+	}
+	differencesByRank := map[int64][]config.Difference{}
+	for _, difference := range differences {
+		rank := ranks.getRank(difference.GetField())
+		differencesByRank[rank] = append(differencesByRank[rank], difference)
+	}
+	for _, rank := range slices.Sorted(maps.Keys(differencesByRank)) {
+		if err := d.copyValidFields(source, differencesByRank[rank]); err != nil {
+			d.Notes = append(d.Notes, fmt.Sprintf("%v: %v", differencesByRank[rank], err))
+		}
+	}
+	return nil
+}
+
+// copyValidFields changes nothing if it returns an error.
+func (d *Draft) copyValidFields(source *config.Deployment, differences []config.Difference) error {
+	copied, err := d.Deployment.CopyFields(source, differences)
+	if err != nil {
+		return err
+	}
+	copied.AssignUnserved(d.Deployment.Nodes)
+	if err := cmp.Or(copied.Validate(), copied.ValidateChange(d.Deployment)); err != nil {
+		return err
+	}
+	d.Deployment = copied
+	return nil
+}
+
+// copyLaterOverrides adds and undoes the overrides that a version with overrides and ranks has added or undone later than the draft.
+func (d *Draft) copyLaterOverrides(overrides []*message.Override, ranks fieldRanks) {
+	isLater := func(override *message.Override) bool {
+		return ranks.getRank(getOverrideField(override)) > d.ranks.getRank(getOverrideField(override))
+	}
+	d.overrides = slices.DeleteFunc(d.overrides, func(own *message.Override) bool { return isLater(own) && !hasOverride(overrides, own) })
+	for _, override := range overrides {
+		if !isLater(override) || hasOverride(d.overrides, override) || override.ExpiresAtMs <= d.next.ChangedAtMs {
+			continue
+		}
+		added := proto.CloneOf(override)
+		for id := uint64(1); slices.ContainsFunc(d.overrides, func(own *message.Override) bool { return own.Id == added.Id }); id++ {
+			added.Id = id
+		}
+		d.overrides = append(d.overrides, added)
+	}
+}
+
+// copyRanks raises the selected ranks to those of source, so that a node with an earlier version of source changes nothing.
+func (r fieldRanks) copyRanks(source fieldRanks, isSelected func(field string) bool) {
+	for field, rank := range source.byField {
+		if isSelected(field) {
+			r.raiseRank(field, rank)
+		}
+	}
+}

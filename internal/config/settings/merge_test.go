@@ -1,0 +1,200 @@
+package settings_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+type draftEdit func(*settings.Draft) error
+
+func editDeployment(edit func(*config.Deployment)) draftEdit {
+	return func(draft *settings.Draft) error { edit(draft.Deployment); return nil }
+}
+
+func editCap(dollars float64) draftEdit {
+	return func(draft *settings.Draft) error { draft.SetCap(dollars, nil, false); return nil }
+}
+
+func editNextCap(dollars float64) draftEdit {
+	return func(draft *settings.Draft) error { draft.SetCap(dollars, nil, true); return nil }
+}
+
+func editPrice(provider int, price float64) draftEdit {
+	return editDeployment(func(d *config.Deployment) { d.Providers[provider].PricePerGB = price })
+}
+
+func addLimit(kbps uint32) draftEdit {
+	return func(draft *settings.Draft) error {
+		return draft.AddOverride(&message.Override{Kind: settings.KindLimit, Cohorts: settings.AllCohorts, CeilingKbps: kbps}, 48*clock.Hour)
+	}
+}
+
+func undoOverride(id uint64) draftEdit {
+	return func(draft *settings.Draft) error { return draft.RemoveOverride(id) }
+}
+
+func appendISP(name string) draftEdit {
+	return editDeployment(func(d *config.Deployment) { d.ISPs = append(d.ISPs, name) })
+}
+
+func findNode(d *config.Deployment, name string) *config.Node {
+	return &d.Nodes[slices.IndexFunc(d.Nodes, func(node config.Node) bool { return node.Name == name })]
+}
+
+func appendRegion(name, edge string) draftEdit {
+	return editDeployment(func(d *config.Deployment) {
+		d.Regions = append(d.Regions, config.Region{Name: name, ShardCount: 1})
+		d.Pops = append(d.Pops, config.Pop{Name: name, Provider: d.Providers[0].Name, Region: name})
+		findNode(d, edge).Regions = append(findNode(d, edge).Regions, name)
+		findNode(d, "agent-1").Pops = append(findNode(d, "agent-1").Pops, name)
+	})
+}
+
+// applyEdits makes one version of each edit, every two hours from firstHour on.
+func applyEdits(t *testing.T, base *settings.Settings, firstHour int, edits ...draftEdit) *settings.Settings {
+	t.Helper()
+	for index, edit := range edits {
+		draft, err := settings.NewDraft(base, roletest.Start+clock.Millis(firstHour+2*index)*clock.Hour, "ana", "test")
+		require.NoError(t, err)
+		require.NoError(t, edit(draft))
+		_, base, err = draft.Build()
+		require.NoError(t, err)
+	}
+	return base
+}
+
+func rebaseSettings(t *testing.T, held, next *settings.Settings) (rebased *settings.Settings, conflict error) {
+	t.Helper()
+	encoded, conflict := held.BuildRebased(next)
+	if encoded == nil {
+		return next, conflict
+	}
+	rebased, err := settings.Decode(encoded)
+	require.NoError(t, err)
+	if !next.LacksRevision(rebased.GetRevision()) {
+		t.Error("the ledger would not recover the rebased version")
+	}
+	return rebased, conflict
+}
+
+// formatContent omits the caps that are past after the last edit.
+func formatContent(t *testing.T, s *settings.Settings) string {
+	deployment := *s.Topology.Deployment
+	deployment.Budget.TrimSchedule((roletest.Start + 40*clock.Hour).Time())
+	data, err := deployment.Marshal()
+	require.NoError(t, err)
+	var limits []uint32
+	isUsed := map[uint64]bool{}
+	for _, override := range s.Overrides {
+		limits = append(limits, override.CeilingKbps)
+		isUsed[override.Id] = true
+	}
+	slices.Sort(limits)
+	return fmt.Sprintf("limits %v with %d identifiers\n%s", limits, len(isUsed), data)
+}
+
+func TestRebaseKeepsTheLaterChangeOfEachField(t *testing.T) {
+	realign := editDeployment(func(d *config.Deployment) {
+		d.Budget.Realignments = []config.Realignment{{At: (roletest.Start + 12*clock.Hour + 20*clock.Minute).Time()}}
+	})
+	setTarget := editDeployment(func(d *config.Deployment) { d.Budget.TargetDollars = 300 })
+	type edits = []draftEdit
+	for name, c := range map[string]struct {
+		common, lost, later, expected edits
+		hasConflict                   bool
+	}{
+		"other fields":               {lost: edits{editCap(50), editPrice(0, 0.001)}, later: edits{editPrice(1, 0.003)}, expected: edits{editCap(50), editPrice(0, 0.001), editPrice(1, 0.003)}},
+		"same field":                 {lost: edits{editCap(50)}, later: edits{editCap(60)}, expected: edits{editCap(60)}},
+		"same override identifier":   {lost: edits{addLimit(1100)}, later: edits{addLimit(2000)}, expected: edits{addLimit(1100), addLimit(2000)}},
+		"lost undo":                  {common: edits{addLimit(1100)}, lost: edits{undoOverride(3)}, later: edits{editCap(60)}, expected: edits{undoOverride(3), editCap(60)}},
+		"later undo":                 {common: edits{addLimit(1100)}, lost: edits{editCap(50)}, later: edits{undoOverride(3)}, expected: edits{undoOverride(3), editCap(50)}},
+		"lost schedule":              {lost: edits{editNextCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
+		"lost trimmed schedule":      {lost: edits{editNextCap(50), editCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
+		"cap after a lost schedule":  {lost: edits{editNextCap(900)}, later: edits{editCap(60)}, expected: edits{editCap(60)}},
+		"lost cap after a schedule":  {common: edits{editNextCap(900)}, lost: edits{editCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
+		"lost cap before a trim":     {common: edits{editNextCap(900)}, lost: edits{editCap(50)}, later: edits{editCap(900)}, expected: edits{editCap(50)}},
+		"past realignment":           {lost: edits{realign}, later: edits{editCap(60)}, expected: edits{realign, editCap(60)}},
+		"appended ISPs":              {lost: edits{appendISP("x")}, later: edits{appendISP("y")}, expected: edits{appendISP("y"), appendISP("x")}},
+		"appended regions":           {lost: edits{appendRegion("x", "edge-2")}, later: edits{appendRegion("y", "edge-1")}, expected: edits{appendRegion("y", "edge-1"), appendRegion("x", "edge-2")}},
+		"cap below the later target": {lost: edits{editCap(50), editPrice(0, 0.001)}, later: edits{setTarget}, expected: edits{editPrice(0, 0.001), setTarget}, hasConflict: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			base := applyEdits(t, newFileHistory(t).GetCurrent(), 1, append(edits{editCap(400)}, c.common...)...)
+			held := applyEdits(t, base, 10, c.lost...)
+			rebased, conflict := rebaseSettings(t, held, applyEdits(t, base, 20, c.later...))
+			if actual, expected := formatContent(t, rebased), formatContent(t, applyEdits(t, base, 10, c.expected...)); actual != expected || (conflict != nil) != c.hasConflict {
+				t.Errorf("the rebase has the conflict %v and %s\nexpected %s", conflict, actual, expected)
+			}
+			if repeated, _ := rebaseSettings(t, held, rebased); repeated != rebased {
+				t.Error("a second node with the same settings changes the result")
+			}
+		})
+	}
+}
+
+func TestRebaseOfTwoHoldersDoesNotDependOnTheirOrder(t *testing.T) {
+	base := newFileHistory(t).GetCurrent()
+	first := applyEdits(t, base, 1, addLimit(1100), editCap(50))
+	second := applyEdits(t, first, 10, undoOverride(2), editCap(40))
+	expected := formatContent(t, applyEdits(t, second, 20, addLimit(2000)))
+	for _, holders := range [][]*settings.Settings{{first, second}, {second, first}} {
+		current := applyEdits(t, base, 20, addLimit(2000))
+		for _, held := range holders {
+			current, _ = rebaseSettings(t, held, current)
+		}
+		if actual := formatContent(t, current); actual != expected {
+			t.Errorf("the result has %s\nexpected %s", actual, expected)
+		}
+	}
+}
+
+func TestRebaseOntoADescendantChangesNothing(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	versions := []*settings.Settings{newFileHistory(t).GetCurrent()}
+	for index := range 30 {
+		amount := float64(50 + random.IntN(5))
+		// Three of these evict the earlier ranks.
+		schedule := editDeployment(func(d *config.Deployment) {
+			d.Budget.Schedule = nil
+			for entry := range 400 {
+				from := roletest.Start + clock.Millis(index+entry)*clock.Hour + clock.Millis(index)*clock.Second
+				d.Budget.Schedule = append(d.Budget.Schedule, config.ScheduledCap{From: from.Time(), CapDollars: amount})
+			}
+		})
+		edits := []draftEdit{editCap(amount), editNextCap(amount), editPrice(0, amount/1e5), addLimit(1100), schedule}
+		// The leaders' clocks differ.
+		next := applyEdits(t, versions[index], index+random.IntN(5), edits[random.IntN(len(edits))])
+		for _, ancestor := range versions {
+			if rebased, conflict := rebaseSettings(t, ancestor, next); rebased != next || conflict != nil {
+				t.Fatalf("version %d changes its descendant %d by %q (conflict: %v)", ancestor.Version, next.Version, rebased.GetMessage().Changes, conflict)
+			}
+		}
+		versions = append(versions, next)
+	}
+}
+
+func TestRecoveryKeepsTheReplacementOfALaterRegionsOnlyEdge(t *testing.T) {
+	backup := newFileHistory(t).GetCurrent()
+	held := applyEdits(t, backup, 1, appendRegion("x", "edge-2"))
+	halted := applyEdits(t, backup, 2, func(draft *settings.Draft) error {
+		findNode(draft.Deployment, "edge-2").Name = "edge-9"
+		_, err := draft.KeepRevision()
+		return err
+	})
+	encoded, err := halted.BuildRecovered(held, backup, roletest.Start+3*clock.Hour)
+	require.NoError(t, err)
+	recovered, err := settings.Decode(encoded)
+	require.NoError(t, err)
+	if recovered.Topology.FindNode("edge-2") != nil || recovered.Topology.FindNode("edge-9") == nil || len(recovered.Topology.Regions) != len(held.Topology.Regions) {
+		t.Errorf("the recovery has the changes %q, expected only region x", encoded.Changes)
+	}
+}
