@@ -12,8 +12,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/runtime/link"
@@ -182,6 +184,9 @@ func (s *sender) handleFailure(ctx context.Context, err error) {
 	s.failedAt = now
 	if ctx.Err() == nil && now.After(s.warnAt) {
 		s.warnAt = now.Add(warningInterval)
+		if status.Code(err) == codes.Unimplemented {
+			err = errIncompatibleRelease
+		}
 		s.transport.logger.Warn("a peer is unreachable", "peer", s.peer.Name, "error", err)
 	}
 	s.mutex.Lock()

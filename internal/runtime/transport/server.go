@@ -20,14 +20,19 @@ import (
 // The only RPC is a client stream of frames. Replies travel on the peer's own stream.
 const (
 	serviceName = "steer.Transport"
-	streamName  = "Deliver"
-	streamPath  = "/" + serviceName + "/" + streamName
+	// streamName changes in each release that must not run together with the previous one. Until a8c4d8d, it was Deliver.
+	streamName = "DeliverV2"
+	streamPath = "/" + serviceName + "/" + streamName
 )
+
+// errIncompatibleRelease is logged by the sender, whichever release it runs.
+var errIncompatibleRelease = status.Error(codes.Unimplemented, "the peer and this node run incompatible releases of steer; upgrade the older one")
 
 func newServer(t *Transport) *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(t.secrets.NewPeerServerConfig())),
 		grpc.ForceServerCodecV2(frameCodec{}),
+		grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return errIncompatibleRelease }),
 		grpc.MaxRecvMsgSize(maxFrameBytes),
 		grpc.MaxConcurrentStreams(2),
 		grpc.ConnectionTimeout(connectTimeout),

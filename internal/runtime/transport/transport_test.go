@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"runtime"
@@ -198,12 +199,12 @@ func TestAuthorityRotationLosesNoMessage(t *testing.T) {
 }
 
 // openStream returns a stream to ledger-1, or the error of opening it.
-func (f *fixture) openStream(security credentials.TransportCredentials) (grpc.ClientStream, error) {
+func (f *fixture) openStream(security credentials.TransportCredentials, path string) (grpc.ClientStream, error) {
 	connection, err := grpc.NewClient(f.topology.FindNode("ledger-1").Address, grpc.WithTransportCredentials(security))
 	require.NoError(f, err)
 	ctx, cancel := context.WithTimeout(context.Background(), launchertest.Timeout)
 	f.Cleanup(func() { cancel(); _ = connection.Close() })
-	return connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, streamPath, grpc.ForceCodecV2(frameCodec{}))
+	return connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, path, grpc.ForceCodecV2(frameCodec{}))
 }
 
 func (f *fixture) newClientCredentials(store *pki.Store) credentials.TransportCredentials {
@@ -237,13 +238,25 @@ func TestRPCRefusesCallersWithoutTheRightCertificate(t *testing.T) {
 		"name not in the topology": {f.newClientCredentials(f.openStore(unlistedNodes[0])), codes.PermissionDenied},
 		"name of another role":     {f.newClientCredentials(f.openStore(unlistedNodes[1])), codes.PermissionDenied},
 	} {
-		stream, err := f.openStream(test.security)
+		stream, err := f.openStream(test.security, streamPath)
 		if err == nil {
 			err = finishStream(stream)
 		}
 		if status.Code(err) != test.expected || len(ledger.ControlInbox) > 0 {
 			t.Errorf("%s: error %v and %d deliveries, expected %v and none", name, err, len(ledger.ControlInbox), test.expected)
 		}
+	}
+}
+
+func TestStreamOfAnEarlierReleaseIsRefused(t *testing.T) {
+	f := newFixture(t)
+	ledger := f.startTransport("ledger-1")
+	stream, err := f.openStream(f.newClientCredentials(f.openStore(f.topology.FindNode("edge-1").Node)), "/steer.Transport/Deliver")
+	if err == nil {
+		err = finishStream(stream)
+	}
+	if !errors.Is(err, errIncompatibleRelease) || len(ledger.ControlInbox) > 0 {
+		t.Errorf("error %v and %d deliveries, expected errIncompatibleRelease and none", err, len(ledger.ControlInbox))
 	}
 }
 
@@ -264,7 +277,7 @@ func TestRevocationEndsOpenStreams(t *testing.T) {
 	} {
 		f := newFixture(t)
 		ledger := f.startTransport("ledger-1")
-		stream, err := f.openStream(f.newClientCredentials(f.openStore(f.topology.FindNode("edge-1").Node)))
+		stream, err := f.openStream(f.newClientCredentials(f.openStore(f.topology.FindNode("edge-1").Node)), streamPath)
 		require.NoError(f, err)
 		require.NoError(f, stream.SendMsg(&frame{envelopes: []link.Envelope{newProbe(0)}}))
 		f.receiveDelivery(ledger.ControlInbox)

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	storeFileName      = "raft.log"
-	lockFileName       = "LOCK"
-	storeFormatVersion = 1
+	storeFileName = "raft.log"
+	lockFileName  = "LOCK"
+	// storeFormatVersion 2 has the frames of version 1. It locks out a8c4d8d, which would apply their entries differently.
+	storeFormatVersion = 2
 
 	// The store is rewritten when it exceeds rewriteFactor times its size after the last rewrite, plus rewriteSlack.
 	rewriteFactor = 4
@@ -109,7 +110,7 @@ func (s *store) readLogs() error {
 		if err != nil {
 			return fmt.Errorf("offset %d: %w", offset, err)
 		}
-		if frame.FormatVersion != storeFormatVersion {
+		if frame.FormatVersion < 1 || frame.FormatVersion > storeFormatVersion {
 			return fmt.Errorf("%w %d, expected %d", durable.ErrFormatVersion, frame.FormatVersion, storeFormatVersion)
 		}
 		for _, update := range frame.Updates {

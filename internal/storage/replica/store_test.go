@@ -53,6 +53,23 @@ func TestDamagedStoreOpensAsAPastState(t *testing.T) {
 	}
 }
 
+func TestOpeningAStoreOfVersion1LocksOutItsRelease(t *testing.T) {
+	image := disk.New()
+	require.NoError(t, durable.CreateDirectory(image, testDirectory))
+	log := newStore(image, testDirectory).ensureLog(0)
+	log.initialize(parseNames("ABC"))
+	stored := &message.StoreFrame{FormatVersion: 1, Updates: []*message.LogUpdate{log.takeUpdate()}}
+	require.NoError(t, durable.WriteFile(image, testStorePath, durable.AppendFrame(nil, stored)))
+	_, err := openStore(image, testDirectory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	data, err := durable.ReadFile(image, testStorePath)
+	require.NoError(t, err)
+	first := &message.StoreFrame{}
+	if _, err := durable.ParseFrame(data, first); err != nil || first.FormatVersion <= 1 {
+		t.Errorf("the first frame has version %d (error: %v), expected one above 1", first.FormatVersion, err)
+	}
+}
+
 func TestStoreOfAnotherVersionIsRefusedAndKept(t *testing.T) {
 	image := disk.New()
 	frame := durable.AppendFrame(nil, &message.StoreFrame{FormatVersion: storeFormatVersion + 1})
