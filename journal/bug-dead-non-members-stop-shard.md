@@ -16,4 +16,4 @@ Two dead former hosts stop a restarted shard of three until they start or are re
 
 **Partly undone.** Counting removed nodes as a minority [lost decisions](bug-removal-of-a-leaderless-majority.md).
 
-**Tests.** `TestShardRecoversThoughControllersThatNeverHostedItAreDead`, `TestShardWaitsForDeadFormerHostsUntilOneStartsOnAnEmptyDisk`.
+**Tests.** `TestShardRecoversThoughControllersThatNeverHostedItAreDead`, `TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks`.

@@ -16,4 +16,4 @@ and checks each removal against the placement, which the previous removal has al
 Controllers that never hosted the shard still do not delay it.
 
 **Tests.** `TestFormerHostsOnOldDisksWaitForRemovedVoters` checks the records. It replaces the expected failure, which asked only for a refusal.
-`TestShardWaitsForDeadFormerHostsUntilOneStartsOnAnEmptyDisk` replaces the test that required the deleted rule.
+`TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks` replaces the test that required the deleted rule.

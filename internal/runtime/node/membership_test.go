@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/message"
@@ -206,7 +207,7 @@ func TestShardRecoversThoughControllersThatNeverHostedItAreDead(t *testing.T) {
 	}
 }
 
-func TestShardWaitsForDeadFormerHostsUntilOneStartsOnAnEmptyDisk(t *testing.T) {
+func TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
 	var hosts, former []topology.NodeID
@@ -217,24 +218,26 @@ func TestShardWaitsForDeadFormerHostsUntilOneStartsOnAnEmptyDisk(t *testing.T) {
 		return len(former) >= 2
 	})
 	file := o.confirmed.Topology.Deployment
-	start := o.stopNode(o.Cluster.FindProcess(former[0]))
-	if o.restartTwoReplicas(former[1:2]) {
+	starts := []func(){o.stopNode(o.Cluster.FindProcess(former[0])), o.stopNode(o.Cluster.FindProcess(former[1]))}
+	if o.restartTwoReplicas(nil) {
 		t.Fatalf("shard 0 has recovered without %v, which may be its voters", former[:2])
 	}
 	for _, name := range former[:2] {
 		o.apply(func(d *config.Deployment) { removeConfigured(d, name) })
 		o.runFor(10 * clock.Second)
 	}
-	if o.Cluster.FindLeader(config.RoleController, 0) != nil {
-		t.Fatalf("shard 0 has recovered after the removal of %v, which may be its voters", former[:2])
+	for index, start := range starts {
+		if o.Cluster.FindLeader(config.RoleController, 0) != nil {
+			t.Fatalf("shard 0 has recovered after the removal of %v, which may be its voters", former[index:2])
+		}
+		replacement := o.Cluster.FindProcess(former[index])
+		replacement.SetDeployment(file)
+		start()
+		replacement.KillWithDisk(disk.New())()
+		o.runFor(10 * clock.Second)
 	}
-	replacement := o.Cluster.FindProcess(former[0])
-	replacement.SetDeployment(file)
-	start()
-	replacement.KillWithDisk(disk.New())()
-	o.runFor(10 * clock.Second)
 	if o.Cluster.FindLeader(config.RoleController, 0) == nil {
-		t.Errorf("shard 0 has no leader after the start of %s", replacement)
+		t.Errorf("shard 0 has no leader after the start of %v", former[:2])
 	}
 }
 
@@ -311,4 +314,69 @@ func TestFormerHostsWithOldSettingsAndOldFilesKeepTheLogOfRunningVoters(t *testi
 	}
 	startLedgers()
 	o.requireRecovery()
+}
+
+func TestFormerHostsOnBootstrapDisksWaitForTheirSuccessors(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	original := o.Cluster.ListProcesses(config.RoleController)
+	added, _ := o.moveShardMajority()
+	start := cluster.InjectEach(slices.Concat(added, o.Cluster.ListProcesses(config.RoleLedger)), o.stopNode)
+	for _, p := range original {
+		initial := disk.New()
+		require.NoError(t, node.Bootstrap(o.topology.Deployment, p.ID, initial, cluster.DataDirectory))
+		p.KillWithDisk(initial)()
+	}
+	o.runFor(10 * clock.Second)
+	if leader := o.Cluster.FindLeader(config.RoleController, 0); leader != nil {
+		t.Errorf("%s leads shard 0 from an empty log", leader)
+	}
+	start()
+	o.requireRecovery()
+}
+
+// restartOutdatedLedgers adds two ledgers while ledger-3 is down, and stops them. It then starts ledger-3, and the other two on
+// empty disks. It returns an error if those three elect a leader.
+func (o *operatorTrial) restartOutdatedLedgers(hasCurrentFile bool) (startAdded func(), err error) {
+	original := o.Cluster.ListProcesses(config.RoleLedger)
+	startOutdated := o.stopNode(original[2])
+	var added []*cluster.Process
+	for _, name := range []topology.NodeID{"ledger-4", "ledger-5"} {
+		o.apply(func(d *config.Deployment) {
+			d.Nodes = append(d.Nodes, config.Node{Name: string(name), Role: config.RoleLedger})
+		})
+		o.startNode(name)
+		o.runFor(10 * clock.Second)
+		added = append(added, o.Cluster.FindProcess(name))
+	}
+	o.recordCommits()
+	startAdded = cluster.InjectEach(added, o.stopNode)
+	for _, p := range original {
+		if hasCurrentFile {
+			p.SetDeployment(o.confirmed.Topology.Deployment)
+		}
+	}
+	cluster.InjectEach(original[:2], func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) })()
+	startOutdated()
+	o.runFor(10 * clock.Second)
+	if leader := o.Cluster.FindLeader(config.RoleLedger, 0); leader != nil {
+		err = fmt.Errorf("%s leads from a log that precedes the addition of %v", leader, added)
+	}
+	return startAdded, err
+}
+
+func TestOutdatedLedgerWaitsForTheLedgersOfItsFile(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	startAdded, err := o.restartOutdatedLedgers(true)
+	require.NoError(t, err)
+	startAdded()
+	o.requireRecovery()
+}
+
+// No disk or file of the three ledgers names the added ones.
+func TestOutdatedLedgerWithAnOutdatedFileWaitsForAddedLedgers(t *testing.T) {
+	t.Parallel()
+	_, violation := startOperatorTrial(t, 3).restartOutdatedLedgers(false)
+	require.ExpectedFailure(t, "outdated-file-hides-added-ledgers", violation)
 }

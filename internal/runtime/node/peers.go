@@ -17,6 +17,7 @@ import (
 //   - A departing controller or ledger replicates with the nodes of its role, and asks the ledgers for the settings.
 //   - The ledgers of the deployment file may send settings from ledgerTimeout after the start, until a majority of the
 //     stored settings' ledgers has shown the same version. All of those may have been replaced while the node was down.
+//     A recovering ledger also waits for them, and copies their log, since they may have become voters meanwhile.
 //     A ledger that the settings know as removed is never an outsider.
 type peerSet struct {
 	peers *topology.Topology
@@ -59,22 +60,21 @@ func (n *Node) updatePeers() {
 	outsiders := slices.DeleteFunc(n.settings.ListDepartingNodes(), func(node config.Node) bool {
 		return n.role != node.Role && n.role != config.RoleLedger
 	})
-	for _, ledger := range n.fileLedgers {
-		if n.isDiscovering && !n.settings.IsRemovedLedger(ledger.Name) {
-			outsiders = append(outsiders, ledger)
-		}
+	fileLedgers := slices.DeleteFunc(slices.Clone(n.fileLedgers), func(node config.Node) bool { return n.settings.IsRemovedLedger(node.Name) })
+	if n.isDiscovering {
+		outsiders = append(outsiders, fileLedgers...)
 	}
 	n.peers = n.settings.Topology.WithOutsiders(outsiders)
 	if n.replicas == nil {
 		return
 	}
-	var departingNodes []topology.NodeID
-	for _, node := range n.settings.ListDepartingNodes() {
+	roleNodes := slices.Clone(n.settings.Topology.ListNodes(n.role))
+	for _, node := range slices.Concat(n.settings.ListDepartingNodes(), fileLedgers) {
 		if node.Role == n.role {
-			departingNodes = append(departingNodes, topology.NodeID(node.Name))
+			roleNodes = append(roleNodes, topology.NodeID(node.Name))
 		}
 	}
-	n.replicas.SetRoleNodes(slices.Concat(n.settings.Topology.ListNodes(n.role), departingNodes))
+	n.replicas.SetRoleNodes(roleNodes)
 	switch {
 	case n.role != config.RoleController:
 	case n.fileLedgers != nil:
@@ -95,7 +95,7 @@ func (n *Node) updateDiscovery() {
 	agreeingCount := sliceutil.CountMatches(ledgers, func(id topology.NodeID) bool {
 		return id == n.self || n.ledgerVersions[id] == n.settings.Version
 	})
-	if n.settings.Version != 0 && 2*agreeingCount > len(ledgers) {
+	if n.settings.Version != 0 && 2*agreeingCount > len(ledgers) && (n.ledger == nil || !n.isRecovering()) {
 		n.fileLedgers = nil
 	}
 	if isDiscovering := n.fileLedgers != nil && n.now-n.startedAt >= ledgerTimeout; isDiscovering != n.isDiscovering || n.fileLedgers == nil {
@@ -126,11 +126,12 @@ func (n *Node) authorizeSender(from topology.NodeID, envelope link.Envelope) *to
 		return sender
 	}
 	isAuthorized := false
+	isFileLedger := n.isDiscovering && slices.ContainsFunc(n.fileLedgers, func(node config.Node) bool { return node.Name == string(from) })
 	switch envelope.Payload.(type) {
 	case nil, *message.ReplicaBatch, *message.SettingsRequest:
-		isAuthorized = n.settings.FindReplicaNode(from) != nil
+		isAuthorized = n.settings.FindReplicaNode(from) != nil || isFileLedger && n.ledger != nil
 	case *message.Settings:
-		isAuthorized = n.isDiscovering && slices.ContainsFunc(n.fileLedgers, func(node config.Node) bool { return node.Name == string(from) })
+		isAuthorized = isFileLedger
 	}
 	if !isAuthorized {
 		return nil

@@ -102,7 +102,10 @@ func (g *group) screenAnswer(from topology.NodeID, answer *message.RecoveryAnswe
 		}
 	}
 	switch {
-	case hasConflict || g.hasPruned(answer.State.Commit):
+	case hasConflict:
+		return false
+	case g.hasPruned(answer.State.Commit):
+		r.isOutdated[from] = r.isOutdated[from] || answer.Nonce == r.nonce
 		return false
 	case answer.HasPruned || g.isSurvivor(answer):
 		// Such a log may be foreign, or lack the halt of a restore. It is the group's if a quorum has one.

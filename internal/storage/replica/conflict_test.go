@@ -117,12 +117,12 @@ func TestRestoredMajorityDoesNotContinueASurvivorWithoutAHalt(t *testing.T) {
 }
 
 // The group moves from ABC to ADE. A, B and C then start on disks from before the move, and D on an empty one, while E is cut
-// off. A majority has lost its disks, so the earlier log continues, and its leader adds E again.
+// off. A majority has lost its disks, and no host knows of E, so the earlier log continues, and its leader adds E again.
 func TestRunningVoterOfAnAbandonedHistoryRejoins(t *testing.T) {
 	for _, test := range []struct{ abandonedCount, continuedCount int }{{20, 1}, {600, 1}, {600, 100}, {1, 20}, {5, 600}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c := newRunningCluster(t, "ABC")
-			c.roleNodes = parseNames("ABCDE")
+			c.roleNodes = parseNames("ABCD")
 			c.commitEntries(3)
 			oldDisks := []*disk.Disk{c.getNode("A").disk.Copy(), c.getNode("B").disk.Copy(), c.getNode("C").disk.Copy(), disk.New()}
 			c.setGroups("ADE")

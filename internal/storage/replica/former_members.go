@@ -7,9 +7,9 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 )
 
-// The voters of an outdated log may all answer, and none know that the group has moved on: one missed its removal, and the
-// others have lost their disks since. A quorum of the present voters has kept its disks, so one of them has answered once
-// fewer than a quorum of all possible voters are silent. A recovery that counts a recovering voter waits for that.
+// The voters of an outdated log may all answer, and none know that the group has moved on: one missed the move, and the
+// others have lost their disks since. A single node may then be the only one that knows of the move. So a recovery that
+// counts a recovering voter waits for every possible voter.
 
 // SetRoleNodes lists all nodes that may be members of a group, including those outside the placement.
 func (h *Host) SetRoleNodes(names []topology.NodeID) { h.roleNodes = names }
@@ -28,7 +28,7 @@ func (g *group) listPossibleSuccessors() []topology.NodeID {
 		return answer != nil && !answer.Recovered
 	}
 	// The operator chose the voters of a restored log.
-	if g.log.getLastIndex() == 0 || g.recovery.restoredAt != 0 || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
+	if g.recovery.restoredAt != 0 || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
 		return nil
 	}
 	return g.selectOthers(g.host.roleNodes)
@@ -38,7 +38,7 @@ func (g *group) listPossibleSuccessors() []topology.NodeID {
 func (g *group) listAwaitedSuccessors() []topology.NodeID {
 	return slices.DeleteFunc(g.listPossibleSuccessors(), func(name topology.NodeID) bool {
 		isExcluded := int(g.id) < len(g.host.possibleVoters) && !slices.Contains(g.host.possibleVoters[g.id], name)
-		return isExcluded || g.recovery.hasAnswer(name)
+		return isExcluded || g.recovery.hasAnswer(name) || g.recovery.isOutdated[name]
 	})
 }
 
@@ -50,8 +50,13 @@ func (g *group) listAwaitedLedgers() []topology.NodeID {
 	return g.host.awaitedLedgers
 }
 
-// hasReachedSuccessors reports whether the silent nodes cannot be a quorum of voterCount. A node that the operator has
-// removed counts like any other, because it votes until the group has committed its removal.
+// hasReachedSuccessors reports whether every possible voter has answered. A node that the operator has removed counts like any
+// other, because it votes until the group has committed its removal. Fewer than a quorum of voterCount may have another history,
+// or have left a group that has no entry, and so could not commit that.
 func (g *group) hasReachedSuccessors(voterCount int) bool {
-	return len(g.listAwaitedLedgers()) == 0 && len(g.listAwaitedSuccessors()) < computeQuorum(voterCount)
+	awaited := g.listAwaitedSuccessors()
+	isRequired := func(name topology.NodeID) bool {
+		return g.recovery.conflicts[name] == nil && (g.log.getLastIndex() > 0 || slices.Contains(g.host.listHosts(), name))
+	}
+	return len(g.listAwaitedLedgers()) == 0 && len(awaited) < computeQuorum(voterCount) && !slices.ContainsFunc(awaited, isRequired)
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -46,10 +47,47 @@ func TestFormerMembersOnOldOrEmptyDisksWaitForTheirSuccessors(t *testing.T) {
 	}
 }
 
-func TestRestartedGroupRecoversThoughAMinorityOfOtherNodesIsDead(t *testing.T) {
+func TestOutdatedVoterWaitsForTheOnlyNodeThatKnowsOfAMove(t *testing.T) {
+	for _, placement := range []string{"BCD", "ABC"} {
+		c := newRunningCluster(t, "ABC")
+		c.roleNodes = parseNames("ABCD")
+		c.kill("C")
+		c.setGroups("BCD")
+		c.start("D")
+		c.waitUntil("A has left", 20*clock.Second, func() bool { return len(c.getNode("A").host.ListStatus()) == 0 })
+		c.commitEntries(3)
+		c.isolate("D")
+		c.setGroups(placement)
+		c.restartWithDisk("A", disk.New())
+		c.restartWithDisk("B", disk.New())
+		c.start("C")
+		c.requireRecovering("C", 5*clock.Second)
+		c.intercept = nil
+		c.waitForConvergence(30 * clock.Second)
+		c.healAndVerify()
+	}
+}
+
+func TestRestartedGroupRecoversThoughItHasPrunedTheRecordsOfItsFormerMembers(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.roleNodes = parseNames("ABCDE")
+	c.setGroups("ADE")
+	c.start("DE")
+	c.waitForConvergence(20 * clock.Second)
+	c.commitSegments(5)
+	c.requirePrune("ADE")
+	c.restart("ABCDE")
+	c.waitForConvergence(10 * clock.Second)
+}
+
+func TestRestartedGroupRecoversThoughANodeThatNeverHostedItIsDead(t *testing.T) {
 	c := newRunningCluster(t, "ABC")
 	c.roleNodes = parseNames("ABCDE")
 	c.start("D")
 	c.restart("ABC")
+	for _, name := range parseNames("ABC") {
+		c.getNode(name).host.SetPossibleVoters([][]topology.NodeID{parseNames("ABCD")})
+	}
+	c.waitForConvergence(10 * clock.Second)
 	c.healAndVerify()
 }

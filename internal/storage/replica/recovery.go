@@ -28,6 +28,8 @@ type recovery struct {
 	answers, previousAnswers map[topology.NodeID]*message.RecoveryAnswer
 	// conflicts and unverified are the probe round's answers that matter only if a quorum gives them (conflict.go).
 	conflicts, unverified map[topology.NodeID]*message.RecoveryAnswer
+	// isOutdated marks the peers that have answered in this probe round with a log that ends among the pruned records.
+	isOutdated map[topology.NodeID]bool
 	// source is the peer that was asked for its entries in this probe round.
 	source topology.NodeID
 	// copied is a newer log. It replaces the replica's own once the audit log holds its base.
@@ -126,8 +128,8 @@ func (g *group) tickRecovery() {
 
 func (g *group) startProbeRound() {
 	*g.recovery = recovery{nonce: g.host.random.Uint64(), expiresAt: g.host.uptime + probeRoundTimeout, copied: g.recovery.copied,
-		restoredAt: max(g.recovery.restoredAt, g.log.restoredAt),
-		answers:    map[topology.NodeID]*message.RecoveryAnswer{}, previousAnswers: g.recovery.answers,
+		restoredAt: max(g.recovery.restoredAt, g.log.restoredAt), isOutdated: map[topology.NodeID]bool{},
+		answers: map[topology.NodeID]*message.RecoveryAnswer{}, previousAnswers: g.recovery.answers,
 		conflicts: map[topology.NodeID]*message.RecoveryAnswer{}, unverified: map[topology.NodeID]*message.RecoveryAnswer{}}
 	g.sendProbes()
 }
