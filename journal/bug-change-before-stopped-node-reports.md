@@ -16,4 +16,4 @@ the version, and raises the revision. The ledger recovers that like any later re
 **Cost.** Up to 1,024 names and ranks in a version. The late node halts the ledger again, as it already did without a change. Not merged: a change that a8c4d8d made, one that
 1,024 later ones have evicted, and one that a later change makes invalid. Lost changes of `nodes` are not merged either, since a restore takes those from the file.
 
-**Tests.** `TestSettingsOfAStoppedAggregatorSurviveAChangeAfterARestore`, `TestSettingsSurviveAChangeBeforeTheLedgerFindsItsRollback`, and the `TestRebase` tests.
+**Tests.** `TestSettingsOfAStoppedAggregatorSurviveAChangeAfterARestore`, `TestSettingsSurviveAChangeBeforeTheLedgerFindsItsRollback`, the `TestRebase` tests, and the fuzzer's seeds 7820, 7833 and 12025.

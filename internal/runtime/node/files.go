@@ -113,12 +113,18 @@ func (n *Node) writeFile(name string, content proto.Message) {
 // GetLastWrite returns the write of the file that the node has changed last. Wait for it outside the node's calls.
 func (n *Node) GetLastWrite() *durable.Task { return n.lastWrite }
 
-// confirmSettings replaces unconfirmed settings by current, which is from a ledger, whatever their version is.
+// confirmSettings replaces unconfirmed settings by current, which is from a ledger, whatever their version is, unless both name
+// one history.
 func (n *Node) confirmSettings(current *message.Settings) {
 	if !n.isUnconfirmed || current == nil {
 		return
 	}
 	n.isUnconfirmed = false
+	if id := current.GetRevision().GetHistoryId(); id != 0 && id == n.settings.GetRevision().HistoryId {
+		// They are not foreign, and the ledger may lag or have lost versions.
+		n.setSettings(n.settings)
+		return
+	}
 	if !proto.Equal(current, n.settings.GetMessage()) && n.freeze == n.unconfirmedFreeze {
 		// The freeze may be as foreign or as damaged as the settings. Peers have the right one.
 		n.freeze = nil

@@ -19,6 +19,7 @@ import (
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
+	"kiwara.example/steer/internal/storage/durable"
 )
 
 func (tr *trial) getLedger() *ledger.Ledger {
@@ -277,4 +278,20 @@ func TestSettingsSurviveAChangeBeforeTheLedgerFindsItsRollback(t *testing.T) {
 	resumeOthers()
 	tr.runFor(10 * clock.Second)
 	tr.requireResumeWithOverrides(2)
+}
+
+func TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore(t *testing.T) {
+	t.Parallel()
+	tr, _ := startStorageTrial(t, "2m")
+	restore := tr.backUp(tr.Cluster.ListProcesses(config.RoleLedger))
+	tr.addOverride(newLimit(1100), clock.Hour)
+	for _, p := range tr.Cluster.ListProcesses() {
+		require.NoError(t, durable.WriteFile(p.GetDisk(), cluster.DataDirectory+"/identity.pb", []byte("damaged")))
+		p.Kill()()
+	}
+	restore()
+	tr.runFor(10 * clock.Second)
+	if overrides := tr.getLedger().GetHistory().GetCurrent().Overrides; len(overrides) != 1 {
+		t.Errorf("the ledger has the overrides %v, expected the confirmed limit", overrides)
+	}
 }

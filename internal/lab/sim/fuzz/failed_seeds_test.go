@@ -80,6 +80,12 @@ var failedPlans = slices.Concat(
 	// A restore during a jump of all clocks led to a lower epoch.
 	listPlans(73348),
 	listReducedPlan(73348, 11, 113),
+	// A change after a restore discarded a provider that the nodes held.
+	listReducedPlan(7820, 113, 124, 133),
+	listReducedPlan(7833, 113, 125, 133),
+	listReducedPlan(12025, 113, 126, 133),
+	// A node with a damaged identity took the older settings of a lagging ledger.
+	listReducedPlan(5621, 3, 4, 5, 133),
 	// A late log line hid a fresh estimate from the aggregators.
 	listPlans(30102),
 	// The oracle expected a decision from measurements that no edge can date.
