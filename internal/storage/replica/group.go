@@ -32,6 +32,8 @@ type group struct {
 	generation, round uint64
 	// addressedUntil is when a replica that does not know that it is a member retires.
 	addressedUntil clock.Millis
+	// wasRetired is set from a tick of a retired replica until checkRetiredLog.
+	wasRetired bool
 	// leaderLoad is the value of SetLeaderLoad, or 0.
 	leaderLoad int64
 	// balanceFrom is the uptime until which PostponeBalancing keeps the leadership on this host.
@@ -142,6 +144,7 @@ func (g *group) receive(from topology.NodeID, received *message.GroupMessage) {
 	g.observeGeneration(from, received.Generation)
 	switch body := received.Body.(type) {
 	case *message.GroupMessage_Raft:
+		g.checkRetiredLog()
 		if g.raft != nil {
 			g.stepRaft(from, received)
 		} else {
@@ -169,8 +172,10 @@ func (g *group) receive(from topology.NodeID, received *message.GroupMessage) {
 
 func (g *group) tick(isBeat bool) {
 	if g.isRetired() {
+		g.wasRetired = true
 		return
 	}
+	g.checkRetiredLog()
 	if isBeat {
 		g.tickHistory()
 		g.probeForRemoval()

@@ -26,6 +26,20 @@ func (g *group) checkRemoval(answer *message.RecoveryAnswer) {
 	}
 }
 
+// checkRetiredLog precedes the next use of a retired replica, whose audit log the operator may have deleted.
+func (g *group) checkRetiredLog() {
+	if !g.wasRetired {
+		return
+	}
+	g.wasRetired = false
+	if _, found := g.audit.ReadPosition(g.audit.GetPosition().Index); found || !g.loaded {
+		return
+	}
+	if g.loadState(); !g.loaded {
+		g.restartRecovery()
+	}
+}
+
 // transferToPlacedVoter hands over a leadership that the placement moves away, and reports whether there is a successor. A
 // node that hosts no group may have left the deployment, and then reaches only other replicas, so any host is better.
 func (g *group) transferToPlacedVoter() bool {

@@ -33,6 +33,23 @@ func TestReplicaThatMissedItsRemovalRetires(t *testing.T) {
 	}
 }
 
+func TestGroupReturnsToAHostThatHasDeletedItsAuditLog(t *testing.T) {
+	for _, entryCount := range []int{3, 20, 100, 600} {
+		c := newRunningCluster(t, "ABC")
+		c.commitEntries(entryCount)
+		c.run(groupCompactionInterval + clock.Second)
+		c.setGroups("ABD")
+		c.start("D")
+		c.waitForConvergence(20 * clock.Second)
+		c.run(clock.Second)
+		require.NoError(t, c.getNode("C").disk.RemoveAll(testDirectory+"/audit/group-0"))
+		c.setGroups("ABC")
+		c.waitForConvergence(20 * clock.Second)
+		c.commitEntries(40)
+		c.healAndVerify()
+	}
+}
+
 func TestLearnerThatMissedItsRemovalRetires(t *testing.T) {
 	c := newRunningCluster(t, "ABC")
 	c.setGroups("ABD")
