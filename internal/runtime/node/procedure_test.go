@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -148,7 +149,31 @@ func listRepairSteps(o *operatorTrial, nodeRole config.Role) []func() {
 	return []func(){damage, damage, damage}
 }
 
+// listDiskReplacementSteps starts one node on an empty directory.
+func listDiskReplacementSteps(o *operatorTrial, nodeRole config.Role) []func() {
+	victim := o.drawProcess(nodeRole)
+	var start func()
+	return []func(){func() { start = o.stopNode(victim) }, func() { victim.KillWithDisk(disk.New())(); start() }}
+}
+
+// listOldRestoreSteps restores a backup that lacks a confirmed change of the settings. Only the records before it are expected.
+func listOldRestoreSteps(o *operatorTrial, nodeRole config.Role) []func() {
+	processes := o.Cluster.ListProcesses(nodeRole)
+	o.recordCommits()
+	backups := restoredrill.BackUp(processes)
+	backedUp := slices.Clone(o.confirmedRecord)
+	return listStepsWithBackups(o, nodeRole, func() restoredrill.Backups {
+		o.confirmedRecord = slices.Concat(backedUp, slices.DeleteFunc(o.confirmedRecord, func(record committedRecord) bool { return record.role == nodeRole }))
+		return backups
+	})
+}
+
+// listRestoreSteps restores backups of the stopped nodes.
 func listRestoreSteps(o *operatorTrial, nodeRole config.Role) []func() {
+	return listStepsWithBackups(o, nodeRole, func() restoredrill.Backups { return restoredrill.BackUp(o.Cluster.ListProcesses(nodeRole)) })
+}
+
+func listStepsWithBackups(o *operatorTrial, nodeRole config.Role, getBackups func() restoredrill.Backups) []func() {
 	processes := o.Cluster.ListProcesses(nodeRole)
 	var backups restoredrill.Backups
 	var starts []func()
@@ -159,7 +184,7 @@ func listRestoreSteps(o *operatorTrial, nodeRole config.Role) []func() {
 				starts = append(starts, o.stopNode(p))
 			}
 		},
-		func() { backups = restoredrill.BackUp(processes) },
+		func() { backups = getBackups() },
 		func() {
 			start, err := backups.Restore(o.Cluster, processes)
 			require.NoError(o, err)
@@ -200,14 +225,16 @@ func TestProceduresSurviveAFaultAtEachStep(t *testing.T) {
 		listSteps procedure
 		roles     []config.Role
 	}{
-		"add":        {listAdditionSteps, config.Roles},
-		"replace":    {listReplacementSteps, config.Roles},
-		"remove":     {listRemovalSteps, config.Roles},
-		"add region": {listRegionSteps, []config.Role{config.RoleController}},
-		"prune":      {listPruneSteps, replicatedRoles},
-		"back up":    {listBackupSteps, replicatedRoles},
-		"repair":     {listRepairSteps, replicatedRoles},
-		"restore":    {listRestoreSteps, replicatedRoles},
+		"add":                   {listAdditionSteps, config.Roles},
+		"replace":               {listReplacementSteps, config.Roles},
+		"remove":                {listRemovalSteps, config.Roles},
+		"add region":            {listRegionSteps, []config.Role{config.RoleController}},
+		"prune":                 {listPruneSteps, replicatedRoles},
+		"back up":               {listBackupSteps, replicatedRoles},
+		"repair":                {listRepairSteps, replicatedRoles},
+		"restore":               {listRestoreSteps, replicatedRoles},
+		"restore an old backup": {listOldRestoreSteps, replicatedRoles},
+		"replace a disk":        {listDiskReplacementSteps, config.Roles},
 	}
 	for _, name := range slices.Sorted(maps.Keys(procedures)) {
 		for _, nodeRole := range procedures[name].roles {
@@ -228,4 +255,22 @@ func TestProceduresSurviveAFaultAtEachStep(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRetentionDeletesOnlyOldRecordsAndALaggingLedgerCatchesUp(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	o.apply(func(d *config.Deployment) { d.AuditRetention = time.Hour })
+	start := o.stopNode(o.Cluster.FindProcess("ledger-3"))
+	o.runFor(15 * clock.Minute)
+	log := getAuditLog(o.Cluster.FindProcess("ledger-1"), 0)
+	recent, err := log.ReadEnding()
+	require.NoError(t, err)
+	o.runFor(clock.Hour)
+	if first, err := log.ReadFirstRetained(); err != nil || first == 1 || first > recent.GetLastIndex() {
+		t.Errorf("the log starts at record %d (error: %v), expected 2 to %d", first, err, recent.GetLastIndex())
+	}
+	o.recordCommits()
+	start()
+	o.requireRecovery()
 }
