@@ -10,6 +10,6 @@
 
 **Rejected.** Refusing only if the backup lists every ledger of the file as removed. That refuses a valid restore after a migration of all ledgers and back.
 
-**Cost.** A restore under names that are still removed is accepted again, and no node follows it: `restore-under-removed-names` now applies to a backup of any age.
+**Cost.** A restore [under only removed names](bug-restore-under-removed-names.md) is accepted again, and no node follows it: `restore-under-removed-names` now applies to a backup of any age.
 
 **Test.** `TestRestoreAcceptsALedgerThatItsBackupListsAsRemoved` replaces the test that required a refusal for the same inputs.

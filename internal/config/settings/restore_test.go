@@ -122,20 +122,3 @@ func TestRecoveryKeepsTheRemovalOfAnEdgeDuringAHalt(t *testing.T) {
 		t.Error("the recovered version adds edge-2 again")
 	}
 }
-
-func TestNodesAcceptARestoreFromBeforeTheRemovalOfItsLedgers(t *testing.T) {
-	backup := newFileHistory(t).GetCurrent()
-	file := roletest.NewDeployment()
-	file.Nodes[slices.IndexFunc(file.Nodes, func(node config.Node) bool { return node.Name == "ledger-1" })].Name = "ledger-4"
-	encoded, err := backup.BuildRestored(file, roletest.Start)
-	require.NoError(t, err)
-	held, err := settings.Decode(encoded)
-	require.NoError(t, err)
-	if _, err = backup.BuildRestored(roletest.NewDeployment(), roletest.Start+clock.Hour); err != nil {
-		t.Fatal(err)
-	}
-	if held.IsRemovedLedger("ledger-1") {
-		err = errors.New("the restore accepts ledger-1, whose settings the nodes ignore")
-	}
-	require.ExpectedFailure(t, "restore-under-removed-names", err)
-}

@@ -98,13 +98,15 @@ func (n *Node) installLoggedSettings() {
 }
 
 // reconcileSettings gives the ledger's leader and every node the same settings. The leader also sends them to each
-// unreachable node, which may know only the ledgers' former addresses.
+// unreachable node, which may know only the ledgers' former addresses. After a restore the followers do so too, because
+// that node may not know the leader's name.
 func (n *Node) reconcileSettings() {
 	if n.ledger == nil {
 		return
 	}
 	n.ledger.ReconcileSettings(n.now, n.statuses)
-	if !n.status.GetLedger().GetLeading() || n.ledger.GetHistory().GetCurrent() == nil {
+	isSender := n.status.GetLedger().GetLeading() || n.ledger.GetHalt().GetSettings() != nil && !n.isRecovering()
+	if !isSender || n.ledger.GetHistory().GetCurrent() == nil {
 		return
 	}
 	for _, configured := range n.settings.Topology.Deployment.Nodes {

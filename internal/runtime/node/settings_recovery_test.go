@@ -295,3 +295,40 @@ func TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore(t *testing.T) {
 		t.Errorf("the ledger has the overrides %v, expected the confirmed limit", overrides)
 	}
 }
+
+// restoreUnderRemovedNames replaces the first removedCount ledgers, and restores the original three from an earlier backup. As after
+// a change of addresses, a node reaches them only once it has their settings. It returns an error unless the ledger resumes.
+func restoreUnderRemovedNames(t *testing.T, removedCount int) error {
+	o := startOperatorTrial(t, 3)
+	ledgers := o.Cluster.ListProcesses(config.RoleLedger)
+	backups := restoredrill.BackUp(ledgers)
+	for _, p := range ledgers[:removedCount] {
+		o.beginReplacement(p.ID, "new-"+p.ID)
+		o.startNode("new-" + p.ID)
+		o.waitUntil("the removal is complete", o.checkReadiness)
+	}
+	o.requireRecovery()
+	for _, p := range ledgers[:removedCount] {
+		o.stopNode(o.Cluster.FindProcess("new-" + p.ID))
+	}
+	lastVersion := o.confirmed.Version
+	o.Cluster.AddInterceptor(func(m *cluster.Message) {
+		m.IsLost = m.IsLost || m.To.Role == config.RoleLedger && m.Header.GetSettingsVersion() <= lastVersion
+	})
+	start, err := backups.Restore(o.Cluster, ledgers)
+	require.NoError(t, err)
+	start()
+	o.repeatResume(20*clock.Second, func() {})
+	return o.getLedger().RequireRunning(o.topology.Windows.Origin + o.Cluster.Now())
+}
+
+func TestRestoreResumesThoughItsLeaderHasARemovedName(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, restoreUnderRemovedNames(t, 2))
+}
+
+// The nodes cannot tell these ledgers from the one of TestOutdatedFileDoesNotReadmitARemovedLedger.
+func TestRestoreResumesThoughAllItsLedgersHaveRemovedNames(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "restore-under-removed-names", restoreUnderRemovedNames(t, 3))
+}
