@@ -19,7 +19,8 @@
 **Rejected.** Keeping the old rule while the log's voters are the placement: removing the silent node makes them so. Dropping a shard's former hosts from the settings once its move is
 complete would shorten the waits, but needs a settings version after each move. It was not built.
 
-**Cost.** After a restart of its majority, a shard waits for one dead former host, not only for two. The ledgers wait for one that only their file lists. At the first start, shards wait for
+**Cost.** After a restart of its majority, a shard waits for one dead former host, not only for two. A group also waits for an added node that has not started yet, and the ledgers for one that only their file lists.
+If an added ledger has an unusable address, and a majority restarts before that is corrected, the ledgers need a restore from their own directories. At the first start, shards wait for
 the ledger's first settings.
 
 **Still open** as `outdated-file-hides-added-ledgers`: in case 2 with the old file on all three, nothing on their machines names the added ledgers. While the other nodes are down, that is the same
@@ -27,4 +28,5 @@ input as a cluster that never grew, which must recover. Asking the other roles f
 
 **Tests.** `TestOutdatedVoterWaitsForTheOnlyNodeThatKnowsOfAMove`, `TestOutdatedLedgerWaitsForTheLedgersOfItsFile`, `TestFormerHostsOnBootstrapDisksWaitForTheirSuccessors`.
 Two tests required a recovery beside a silent possible voter, which is case 1. `TestRestartedGroupRecoversThoughANodeThatNeverHostedItIsDead` and
-`TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks` replace them. `TestRunningVoterOfAnAbandonedHistoryRejoins` used it to fork the history, and now hides that voter from the hosts.
+`TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks` replace them. `TestRestartsDuringAReplacementStopNoGroup` required the same after a restart of all three voters, and now requires the wait until the new node starts.
+`TestRunningVoterOfAnAbandonedHistoryRejoins` used it to fork the history, and now hides that voter from the hosts.

@@ -50,8 +50,17 @@ func TestRestartsDuringAReplacementStopNoGroup(t *testing.T) {
 				o.recordCommits()
 				cluster.InjectEach(processes[:restartedCount], (*cluster.Process).Kill)()
 				o.runFor(5 * clock.Second)
-				o.apply(func(d *config.Deployment) { d.Budget.CapDollars++ })
-				o.startNode(newNodeName)
+				steps := []func(){func() { o.apply(func(d *config.Deployment) { d.Budget.CapDollars++ }) }, func() { o.startNode(newNodeName) }}
+				if restartedCount == len(processes) {
+					// Two of the disks may be old, and the new node the only one that knows of its promotion.
+					if leader := o.Cluster.FindLeader(nodeRole, 0); leader != nil {
+						t.Errorf("%s leads before the new node has answered", leader)
+					}
+					slices.Reverse(steps)
+				}
+				for _, step := range steps {
+					step()
+				}
 				o.requireRecovery()
 				o.finish()
 			})
