@@ -107,12 +107,23 @@ func (g *group) screenAnswer(from topology.NodeID, answer *message.RecoveryAnswe
 	case g.hasPruned(answer.State.Commit):
 		r.isOutdated[from] = r.isOutdated[from] || answer.Nonce == r.nonce
 		return false
-	case answer.HasPruned || g.isSurvivor(answer):
+	case answer.HasPruned && !g.hasTentativeCopy() || g.isSurvivor(answer):
 		// Such a log may be foreign, or lack the halt of a restore. It is the group's if a quorum has one.
 		r.unverified[from] = answer
 		return len(r.unverified) >= computeQuorum(len(g.membership.GetVoters()))
 	}
 	return true
+}
+
+// hasTentativeCopy reports whether the replica started without committed entries, and no running peer has confirmed those that it
+// has copied since. It then takes any answer that it would have taken first.
+func (g *group) hasTentativeCopy() bool {
+	for _, answer := range g.recovery.answers {
+		if answer.Recovered && !answer.HasPruned {
+			return false
+		}
+	}
+	return g.storedCommit == 0
 }
 
 // resolveConflict reports whether a quorum of voters refutes this replica's log. The log is then set aside if it was

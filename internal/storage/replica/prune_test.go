@@ -129,3 +129,18 @@ func TestPruneKeepsTheBaseOfAnUncompactedLog(t *testing.T) {
 	c.start("ABC")
 	c.waitForConvergence(5 * clock.Second)
 }
+
+func TestEmptyReplicaReplacesItsCopyOfALogThatAnotherVoterHasPruned(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.commitSegments(1)
+	c.kill("C")
+	c.commitSegments(5)
+	c.requirePrune("A")
+	c.isolate("A")
+	c.restartWithDisk("B", disk.New())
+	c.start("C")
+	c.run(3 * clock.Second)
+	c.intercept = nil
+	c.waitForConvergence(20 * clock.Second)
+	c.commitEntries(1)
+}
