@@ -30,5 +30,5 @@ input as a cluster that never grew, which must recover. Asking the other roles f
 
 **Tests.** `TestOutdatedVoterWaitsForTheOnlyNodeThatKnowsOfAMove`, `TestOutdatedLedgerWaitsForTheLedgersOfItsFile`, `TestFormerHostsOnBootstrapDisksWaitForTheirSuccessors`.
 Two tests required a recovery beside a silent possible voter, which is case 1. `TestRestartedGroupRecoversThoughANodeThatNeverHostedItIsDead` and
-`TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks` replace them. `TestRestartsDuringAReplacementStopNoGroup` required the same after a restart of all three voters, and now requires the wait until the new node starts.
+`TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks` replace them. `TestRestartsDuringAReplacementStopNoGroup` required the same after a restart of all three voters, and now requires the wait until the new node starts. `LedgersRestartDuringAReplacement` in `TestProceduresOnRealCluster` starts that node before its next change.
 `TestRunningVoterOfAnAbandonedHistoryRejoins` used it to fork the history, and now hides that voter from the hosts.

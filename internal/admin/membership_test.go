@@ -97,16 +97,6 @@ func checkLedgerReplacement(o *operator) {
 	o.applyDeployment("the removal of ledger-3 is pending")
 	o.run("init")
 	o.waitForStatus("the pending removal", hasFinding("removal_pending"))
-	for _, name := range []string{"ledger-1", "ledger-2", old.Name} {
-		o.cluster.GetProcess(name).Kill()
-	}
-	require.NoError(o.t, o.cluster.Start("ledger-1"))
-	require.NoError(o.t, o.cluster.Start("ledger-2"))
-	// The deployment file no longer lists the departing ledger.
-	departing := exec.CommandContext(o.t.Context(), o.cluster.Binary, "ledger", "--name", old.Name, "--deployment", o.cluster.GetDeploymentPath(),
-		"--secrets", o.cluster.SecretsDirectory, "--data", o.cluster.GetDataDirectory(old.Name))
-	require.NoError(o.t, departing.Start())
-	o.t.Cleanup(func() { _ = departing.Wait() })
 	o.waitForCommand("cap", "777", "--reason", "test")
 
 	o.findNode("ledger-2").Name = "ledger-5"
@@ -119,6 +109,17 @@ func checkLedgerReplacement(o *operator) {
 	require.NoError(o.t, o.cluster.SetDeployment(o.deployment))
 
 	version := findFileOrigin(o.run("settings show"))
+	for _, name := range []string{"ledger-1", "ledger-2", old.Name} {
+		o.cluster.GetProcess(name).Kill()
+	}
+	require.NoError(o.t, o.cluster.Start("ledger-1"))
+	require.NoError(o.t, o.cluster.Start("ledger-2"))
+	// The deployment file no longer lists the departing ledger.
+	departing := exec.CommandContext(o.t.Context(), o.cluster.Binary, "ledger", "--name", old.Name, "--deployment", o.cluster.GetDeploymentPath(),
+		"--secrets", o.cluster.SecretsDirectory, "--data", o.cluster.GetDataDirectory(old.Name))
+	require.NoError(o.t, departing.Start())
+	o.t.Cleanup(func() { _ = departing.Wait() })
+	// The restarted ledgers wait for the new one, which may have become a voter.
 	require.NoError(o.t, o.cluster.Start("ledger-4"))
 	o.waitForReplicas()
 	o.run("settings history", "removal of ledger-3 completed")
