@@ -215,3 +215,19 @@ func TestRewrittenPlaylistKeepsItsOnlyDate(t *testing.T) {
 		f.expectEqual("date count", strings.Count(f.get("/live/1500/media.m3u8").Body, "DATE-TIME:1970-01-01T00:00:02Z"), 1)
 	})
 }
+
+func TestPlaylistRecoversFromAPartialReadOfALowerOne(t *testing.T) {
+	for _, first := range []int{0, 90} {
+		runGate(t, false, func(f *fixture) {
+			f.ceilingRung = 0
+			f.publishPlaylists(first, first+9)
+			expected := f.listURIs()
+			f.publishPlaylist(300, first, first+2)
+			if uris := f.listURIs(); first > 0 {
+				f.expectEqual("playlist during the write", uris, expected[:4])
+			}
+			f.publishPlaylists(first, first+9)
+			f.expectEqual("playlist after the write", f.listURIs(), expected)
+		})
+	}
+}

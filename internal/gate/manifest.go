@@ -36,8 +36,8 @@ type listing struct {
 // playlistSource has the first alignment of a lower playlist. Another would change the URLs of listed segments.
 type playlistSource struct {
 	hls.Alignment
-	// EndSequence is the highest that the playlist has had, in its own numbering.
-	EndSequence int64
+	// FirstSequence and EndSequence are the highest that the playlist has had, in its own numbering.
+	FirstSequence, EndSequence int64
 	// IsRenumbered means that its encoder has since restarted the numbering.
 	IsRenumbered bool
 }
@@ -301,7 +301,11 @@ func (l *listing) alignPlaylist(lower, requested *hls.MediaPlaylist) bool {
 			return false
 		}
 	}
-	source.IsRenumbered = source.IsRenumbered || len(lower.Segments) > 0 && lower.GetEndSequence()+int64(len(lower.Segments)) < source.EndSequence
+	// A playlist that is read while it is written also ends early. It keeps its first number, and catches up at once.
+	hasNewStart := lower.FirstSequence < source.FirstSequence || lower.FirstSequence <= 1
+	endsEarly := len(lower.Segments) > 0 && lower.GetEndSequence()+int64(len(lower.Segments)) < source.EndSequence
+	source.IsRenumbered = (source.IsRenumbered || hasNewStart && endsEarly) && lower.GetEndSequence()+source.Offset < requested.GetEndSequence()
+	source.FirstSequence = max(source.FirstSequence, lower.FirstSequence)
 	source.EndSequence = max(source.EndSequence, lower.GetEndSequence())
 	if l.Sources == nil {
 		l.Sources = map[string]playlistSource{}
