@@ -4,8 +4,8 @@ An independent model-run test of the connectors found it. 10 MB counted as 20 MB
 
 **Cause.** Among the PoPs of one host and region, a line went to the costliest.
 
-**Fix.** One that is not retired comes first.
+**Fix.** One that is not retired comes first, unless the session joined on the retired one. Without that exception, a second such test counted the retired PoP's late log twice.
 
-**Cost.** A late line from before the retirement counts for the replacement, since it does not say which name the player used.
+**Open.** The settings have no time of the retirement. So late lines of a session that had moved to the retired PoP count for the replacement, and later lines of one that joined there count for the retired PoP.
 
-**Test.** `TestHostCountsForTheReplacementOfARetiredPop`.
+**Tests.** `TestHostCountsForTheReplacementOfARetiredPop`, `TestHostCountsForTheRetiredPopOnWhichTheSessionJoined`; `TestLineThatIsRepeatedAfterARetirementCountsOnce` is an expected failure.

@@ -43,7 +43,7 @@ func (b *logBatch) findPop(state *playback.State, isValid bool, request *cdnlog.
 	pop = candidates[0]
 	for _, candidate := range candidates[1:] {
 		rank, bestRank := b.rankPop(state, isValid, candidate), b.rankPop(state, isValid, pop)
-		retiredOrder := countUnless(t.Deployment.Pops[candidate].Retired) - countUnless(t.Deployment.Pops[pop].Retired)
+		retiredOrder := b.rankRetirement(state, isValid, candidate) - b.rankRetirement(state, isValid, pop)
 		if cmp.Or(rank-bestRank, retiredOrder, cmp.Compare(t.Pops[candidate].Price, t.Pops[pop].Price)) >= 0 {
 			pop = candidate
 		}
@@ -63,6 +63,18 @@ func (b *logBatch) rankPop(state *playback.State, isValid bool, pop topology.Pop
 		return 2
 	default:
 		return 3
+	}
+}
+
+// rankRetirement puts a retired PoP after its replacement, unless the session joined on it.
+func (b *logBatch) rankRetirement(state *playback.State, isValid bool, pop topology.PopID) int {
+	switch {
+	case !b.catalog.topology.Deployment.Pops[pop].Retired:
+		return 1
+	case isValid && state.Path == pop:
+		return 2
+	default:
+		return 0
 	}
 }
 

@@ -191,3 +191,25 @@ func TestHostCountsForTheReplacementOfARetiredPop(t *testing.T) {
 	v.postLog("format=akamai", fmt.Sprintf(`{"reqTimeSec":%d,"reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, v.token))
 	expectEqual(t, "bytes", v.sumLoggedBytes(popB), 7)
 }
+
+func TestHostCountsForTheRetiredPopOnWhichTheSessionJoined(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	state, _ := v.server.tokens.Verify([]byte(v.token))
+	state.Path = popPremium
+	v.editDeployment(`base_url: "https://premium.example`, `retired: true, base_url: "https://b.example`)
+	v.postLog("format=akamai", fmt.Sprintf(`{"reqTimeSec":%d,"reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, v.server.tokens.AppendSigned(nil, &state)))
+	expectEqual(t, "bytes", v.sumLoggedBytes(popPremium), 7)
+}
+
+func TestLineThatIsRepeatedAfterARetirementCountsOnce(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	for _, prefix := range []string{"", "retired: true, "} {
+		v.editDeployment(`base_url: "https://premium.example`, prefix+`base_url: "https://b.example`)
+		v.postLog("format=akamai", fmt.Sprintf(`{"reqTimeSec":%d,"reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, v.token))
+	}
+	var violation error
+	if byteCount := v.sumLoggedBytes(popB) + v.sumLoggedBytes(popPremium); byteCount != 7 {
+		violation = fmt.Errorf("a line of 7 bytes counts as %d", byteCount)
+	}
+	require.ExpectedFailure(t, "retired-pop-host", violation)
+}
