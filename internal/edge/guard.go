@@ -34,19 +34,19 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 			stay.KeptRung = min(stay.KeptRung, stay.Rung)
 		}
 	}
-	if e.shouldDeferRenewal(now, request, stay.Rung) {
+	if e.shouldDeferRenewal(now, s, request, stay.Rung) {
 		return topology.NoPop, player.Grant{}
 	}
 	ceiling, _ := e.limiter.Authorize(now, &s.charge, &stay)
 	return topology.NoPop, ceiling
 }
 
-// shouldDeferRenewal reports whether a session that may not rise keeps a recent grant of rung while the edge waits for its first
-// allowance. Each adoption takes from the prepaid one, so a renewal could be a cut that nothing undoes.
-func (e *Edge) shouldDeferRenewal(now clock.Millis, request *dispatch.Request, rung int) bool {
+// shouldDeferRenewal reports whether a session that may not rise keeps a recent or newly adopted grant of rung while the edge waits
+// for its first allowance. Each adoption takes from the prepaid one, so a renewal could be a cut that nothing undoes.
+func (e *Edge) shouldDeferRenewal(now clock.Millis, s *session, request *dispatch.Request, rung int) bool {
 	report := request.Report
 	return e.limiter.IsPrepaid() && !request.MayRaise() && report.Issuer == e.clocks.Own && report.Held.Kbps == e.getLadder(report)[rung] &&
-		!e.isRenewalDue(now, report.Held.CeilingUntil-2*player.ReplyTimeout)
+		(now-s.createdAt < e.getReportInterval()/2 || !e.isRenewalDue(now, report.Held.CeilingUntil-2*player.ReplyTimeout))
 }
 
 func buildSpendProposal(s *session, request *dispatch.Request, proposal *dispatch.Proposal, pop topology.PopID, rung int) spendlimit.Proposal {

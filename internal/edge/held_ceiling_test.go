@@ -220,6 +220,28 @@ func TestModuleKeepsAHeldCeilingWhileItReconnectsToRandomEdges(t *testing.T) {
 	}
 }
 
+func TestCutThatWasPushedToAClosedSocketLimitsNoLaterGrantOfAPeer(t *testing.T) {
+	v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, func(*regionFixture) {})
+	v.route = 1
+	heldKbps := v.play(0, 5)
+	issuer := v.edges[0]
+	_, s := issuer.sessions.locate(v.state.GetKey())
+	for deadline := v.now + 5*clock.Second; issuer.extensions.find(s).push.grant.Kbps == heldKbps; v.advance(100) {
+		if v.now > deadline {
+			t.Fatal("the edge pushed no cut to a silent socket")
+		}
+	}
+	raiseBlockers["freeze"](v.regionFixture)
+	v.route = 0
+	v.send(1, v.buildPoll())
+	v.route = 2
+	opening := v.buildPoll()
+	opening.IsOpening = true
+	if kbps := v.send(0, opening); kbps != heldKbps {
+		t.Errorf("the next socket got %d kbit/s, expected %d", kbps, heldKbps)
+	}
+}
+
 func TestLossOfTheLedgerCutsNoSessionOnAPremiumPop(t *testing.T) {
 	f := newRegionFixture(roletest.NewDeployment())
 	f.setOverride(t, &message.Override{Kind: settings.KindPin, Pops: []string{"cobalt-1"}})
@@ -229,6 +251,11 @@ func TestLossOfTheLedgerCutsNoSessionOnAPremiumPop(t *testing.T) {
 }
 
 func TestEdgeWithOnlyItsPrepaidAllowanceCutsNoRecentGrantForAdoptions(t *testing.T) {
+	checkSecondGrantOfAdoptions(t, -4*clock.Second, 2000)
+	checkSecondGrantOfAdoptions(t, 5*clock.Second, 3000)
+}
+
+func checkSecondGrantOfAdoptions(t *testing.T, ceilingLifetime clock.Millis, expectedKbps uint32) {
 	f := newFixture(1)
 	f.edge.Receive(f.now, "edge-2", &message.EdgeHealth{Clock: 7})
 	f.advance(clock.Second)
@@ -236,14 +263,14 @@ func TestEdgeWithOnlyItsPrepaidAllowanceCutsNoRecentGrantForAdoptions(t *testing
 	for index := range reports {
 		report := &reports[index]
 		*report = f.buildPlayingReport(uint64(index))
-		report.Held = player.Grant{Kbps: 3000, CeilingUntil: f.now - 4*clock.Second, ReducedUntil: f.now + clock.Minute, IdleUntil: f.now + clock.Hour, Clock: 7}
+		report.Held = player.Grant{Kbps: 3000, CeilingUntil: f.now + ceilingLifetime, ReducedUntil: f.now + clock.Minute, IdleUntil: f.now + clock.Hour, Clock: 7}
 		first := f.exchange(*report)
 		report.Held, report.HeldIssuedAt, report.ElapsedMs = first.Ceiling, first.IssuedAt, 500
 	}
 	f.advance(clock.Second / 2)
-	for _, report := range reports[:100] {
-		if kbps := f.exchange(report).Ceiling.Kbps; report.Held.Kbps != 2000 || kbps != 0 && kbps != 2000 {
-			t.Fatalf("the first grant has %d kbit/s and the second %d, expected no cut from 2000", report.Held.Kbps, kbps)
+	for _, report := range reports {
+		if kbps := f.exchange(report).Ceiling.Kbps; report.Held.Kbps != expectedKbps || kbps != 0 && kbps != expectedKbps {
+			t.Fatalf("the first grant has %d kbit/s and the second %d, expected no cut from %d", report.Held.Kbps, kbps, expectedKbps)
 		}
 	}
 }

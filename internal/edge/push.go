@@ -48,8 +48,14 @@ type pushState struct {
 	grant player.Grant
 	// grantedAt and movedAt are the times of grant, and of the last directive that named a path.
 	grantedAt, movedAt clock.Millis
+	// reportedAt is the time of the session's last report before grant.
+	reportedAt clock.Millis
 	// returnedAt is when a player that polls last came back from another edge, or 0.
 	returnedAt clock.Millis
+}
+
+func (p *pushState) recordGrant(now clock.Millis, s *session, grant player.Grant) {
+	p.grant, p.grantedAt, p.reportedAt = grant, now, s.reportedAt
 }
 
 // gateState is the last grant that was queued for a gate.
@@ -108,10 +114,11 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 }
 
 // limitByPush keeps a session that may not rise at or below the last ceiling, which its report may not echo yet. A later
-// grant of a peer replaces that ceiling.
+// grant of a peer replaces that ceiling. So does one that a module got after it left the socket to which that was pushed.
 func (e *Edge) limitByPush(now clock.Millis, state *pushState, request *dispatch.Request, proposal *dispatch.Proposal) {
 	report := request.Report
-	isReplaced := report.HeldIssuedAt > state.grantedAt && report.Held.CeilingUntil > state.grant.CeilingUntil
+	isReplaced := report.HeldIssuedAt > state.grantedAt && report.Held.CeilingUntil > state.grant.CeilingUntil ||
+		report.Flags&player.AcceptsPush != 0 && request.HasPeerGrant && report.HeldIssuedAt > state.reportedAt
 	if !request.MayRaise() && !isReplaced && (request.IsReview || now-state.grantedAt <= player.IdleTimeout) {
 		rung := state.grant.RungAfterReply(e.getLadder(request.Report), now)
 		proposal.StayRung = min(proposal.StayRung, rung)
@@ -137,8 +144,7 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 		e.queueGateRelease(&extended.gate, push)
 		// A module that polls between two sockets replaces the grant that the first had.
 		if extended.push.grantedAt != 0 {
-			extended.push.grant = directive.Ceiling
-			extended.push.grantedAt = now
+			extended.push.recordGrant(now, s, directive.Ceiling)
 		}
 	}
 	isGated := path != topology.NoPop && e.env.Settings.Topology.Pops[path].Gate == config.GateSelfRun
@@ -155,8 +161,7 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 		extended.push.movedAt = now
 	}
 	if directive.Ceiling.Kbps != 0 {
-		extended.push.grant = directive.Ceiling
-		extended.push.grantedAt = now
+		extended.push.recordGrant(now, s, directive.Ceiling)
 	}
 	if isGated && directive.Ceiling.Kbps != 0 {
 		e.queueGatePush(&extended.gate, push)

@@ -166,7 +166,10 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	if p.IsOpening {
 		h.limitOpeningSocket(now, p)
 	}
-	p.reconcileState(s, ladder)
+	// A module that has gone to a peer since its last request here holds nothing newer of this edge.
+	if !p.IsOpening || p.issuer == clocks.Own || p.State.IssuedAt <= s.polledAt {
+		p.reconcileState(s, ladder)
+	}
 	if !p.takeReportSlot(s, interval) {
 		return RateLimited
 	}
