@@ -10,14 +10,16 @@ Left open by the [fix for gates](bug-unpaid-manifests.md), after an independent 
 edge charges 1.5 times that to its allowance, as for a gate. Unlike a gate, a viewer is not trusted, so the edge limits the rate to the highest rung, and remembers the
 charge. A twin: a paused player reloaded its playlist for ever, also after its floor had expired. It now asks for admission then.
 
-**Fix for other players.** They reserve the new `encoding.reload_kbps`. The import of a channel sets it, and `steer manifest` refuses a stream with an ungated pathway
-whose reloads exceed both it and 32 kbit/s. A fixed rate does not raise the higher rungs or the gated sessions, as the earlier attempt with `overhead_ratio` did.
+**Fix for other players.** They reserve the new `encoding.reload_kbps`. The import of a channel sets it, and `steer manifest` prints the rate beside it.
+A fixed rate does not raise the higher rungs or the gated sessions, as the earlier attempt with `overhead_ratio` did.
 
 **Cost.** The module counts the decoded size, so a compressed playlist reserves more than it is billed, until the meters refund it. Without an edge or the money, that
 test's player gets under half of real time. A paused module takes an admission token each time its floor expires. A deployment with a DVR window needs the new field.
 
 **What stays.** A stock player gets its playlist from the CDN and tells no node its size, and the packager can lengthen it after any figure was declared. No reservation
-made at the join bounds that: `ungated-manifests`. Reloads of up to 32 kbit/s pass undeclared, which is under 2% of the default retry rate.
+made at the join bounds that: `ungated-manifests`. A deployment that omits the field reserves nothing for them.
+
+**Failed attempt.** `steer manifest` refused a stream whose reloads the field did not pay for. That stopped deployments that worked at the release, so it was removed.
 
 **Tests.** `web/test/overhead.test.js`, `TestEdgePaysForTheManifestsOfAModuleWithoutAGate`, `TestFloorWithoutAGateFollowsTheReloadRate`,
-`TestManifestWithAnUngatedPathwayNeedsItsReloadsPaidFor`, `TestChannelPaysForThePlaylistsOfAPopWithoutAGate`. `TestChannelPaysForAPlaylistThatHasGrown` is the expected failure.
+`TestManifestIsPublishedAtAnyReloadRate`, `TestChannelPaysForThePlaylistsOfAPopWithoutAGate`. `TestChannelPaysForAPlaylistThatHasGrown` is the expected failure.

@@ -52,7 +52,8 @@ func TestManifestForAllRegionsOmitsAnUngatedPopThatOneDoesNotPayFor(t *testing.T
 	}
 }
 
-func TestManifestWithAnUngatedPathwayNeedsItsReloadsPaidFor(t *testing.T) {
+// A deployment file of an earlier release has no encoding.reload_kbps.
+func TestManifestIsPublishedAtAnyReloadRate(t *testing.T) {
 	root := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(root, "in.mpd"), []byte(`<MPD type="dynamic"><Period><AdaptationSet contentType="video">
 		<SegmentTemplate media="$Number$.m4s" timescale="1000"><SegmentTimeline>`+strings.Repeat(`<S d="2000"/><S d="1999"/>`, 900)+
@@ -60,8 +61,7 @@ func TestManifestWithAnUngatedPathwayNeedsItsReloadsPaidFor(t *testing.T) {
 	for _, c := range []struct {
 		gate       config.Gate
 		reloadKbps int
-		isRefused  bool
-	}{{"", 0, true}, {"", 50, true}, {"", 150, false}, {config.GateSelfRun, 0, false}} {
+	}{{"", 0}, {"", 50}, {"", 150}, {config.GateSelfRun, 0}} {
 		deployment, err := config.Load("../../deploy/example.yaml")
 		require.NoError(t, err)
 		deployment.Encoding.ReloadKbps = c.reloadKbps
@@ -75,7 +75,7 @@ func TestManifestWithAnUngatedPathwayNeedsItsReloadsPaidFor(t *testing.T) {
 			SteeringURL: &url.URL{Scheme: "https", Host: "steer.example"},
 		}
 		require.NoError(t, os.WriteFile(command.Deployment, data, 0o644))
-		if err := command.Run(t.Context()); (err != nil) != c.isRefused || err != nil && !strings.Contains(err.Error(), "encoding.reload_kbps") {
+		if err := command.Run(t.Context()); err != nil {
 			t.Errorf("the error for %+v is %v", c, err)
 		}
 	}

@@ -95,9 +95,6 @@ func (p *Publisher) PublishAll(streamMapPath string) (*Stream, gate.Stream, erro
 		return nil, gate.Stream{}, err
 	}
 	entry, err := stream.BuildMapEntry(p.Steering, p.Channel)
-	if err == nil {
-		err = stream.checkReloads(p.Steering, p.Channel)
-	}
 	if err == nil && streamMapPath != "" {
 		err = cmp.Or(stream.keyErr, stream.checkOtherPlaylists())
 	}

@@ -103,16 +103,6 @@ func (s *Stream) ComputeReloadKbps(steering Steering) int64 {
 	return s.computeMainReloadKbps(steering) + audioKbps + otherKbps
 }
 
-// checkReloads returns an error if a pathway has no gate, and channel does not pay for reloads above minManifestKbps.
-func (s *Stream) checkReloads(steering Steering, channel *topology.Channel) error {
-	kbps := s.ComputeReloadKbps(steering)
-	if !steering.HasUngatedPathway || kbps <= max(int64(channel.Encoding.ReloadKbps), minManifestKbps) {
-		return nil
-	}
-	return fmt.Errorf("%s: a player reloads its manifests at %d kbit/s, but on a PoP without a gate channel %q pays for %d, so the bill could exceed the cap; "+
-		"set encoding.reload_kbps in the deployment file to their rate with a full DVR window, and apply it", s.Path, kbps, channel.Name, channel.Encoding.ReloadKbps)
-}
-
 // computeMainReloadKbps is ComputeReloadKbps for the MPD or the video's playlist alone.
 func (s *Stream) computeMainReloadKbps(steering Steering) (kbps int64) {
 	if !s.IsHLS {
