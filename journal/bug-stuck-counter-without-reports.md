@@ -8,14 +8,15 @@ Modules that reached no edge before or after their counter stuck lost their floo
 **Cause.** Only the reports and charges of the moment could contradict a constant counter. The ledger forgot that nothing had explained the end of its traffic.
 
 **Fix.** A stall is evidence of an idle PoP only if the reports end with it. It is *unexplained* if they lacked part of its last bytes, or went on for longer than a buffer lasts.
-Until the counter rises, the silent charges then count as spend, and a PoP without a gate keeps their floors. A confirmed stall lasts while 8 top rungs of silent charges remain.
+Until the counter rises, the silent charges then count as spend. A confirmed stall lasts while 8 top rungs of silent charges remain.
 
 **Cost.** A PoP that falls idle after passive players shows up to 8 top rungs of unconfirmed spend, until its counter rises or their URLs expire. `MeterStall` has two new fields.
 
 **Rejected.** Without the threshold of 8 top rungs the first case passes too, but the last viewer of any PoP then delays the refunds of its whole region.
 
-**Still open** as `stuck_counter_without_reports`: a counter that sticks just as the reports end. The ledger gets the same messages when an event ends. Distrusting every stuck counter kept 99.7% of the cap after
-a full audience had left, with no fault, and no joiner could make the counter rise. On a PoP with a gate nothing would ever end that state, so there an unexplained stall keeps no floors. Nor do the bytes of an edge's earlier process make a stall unexplained: its floors have no PoP, so one idle PoP kept half of the cap.
+**Undone.** Keeping the floors during an unexplained stall [refused all joiners after an ordinary event](bug-event-end-keeps-floors.md).
 
-**Tests.** `TestFewPassivePlayersContradictAStuckCounter`, `TestFewPassivePlayersStayChargedAfterTheResetOfAStuckCounter`, `TestPassivePlayersStayChargedOnAStuckCounterAfterTheModulesHaveLeft`,
-`TestCounterThatSticksUnderSilentPlayersKeepsTheirFloors`, `TestCounterThatReportsHaveContradictedKeepsTheFloorsOfSilentPlayers`.
+**Still open** as `stuck_counter_without_reports`: a stuck counter frees the expired floors once no player on its PoP reports. The ledger gets the same messages when an event ends. Distrusting every stuck counter kept 99.7% of the cap after
+a full audience had left, with no fault, and no joiner could make the counter rise.
+
+**Tests.** `TestFewPassivePlayersContradictAStuckCounter`, `TestFewPassivePlayersStayChargedAfterTheResetOfAStuckCounter`, `TestPassivePlayersStayChargedOnAStuckCounterAfterTheModulesHaveLeft`.

@@ -242,18 +242,13 @@ func (l *leadership) fillRelease(allowance *message.Allowance, key accountKey) {
 	allowance.ReleasedRate = request.GetCumulativeExpiredRate() - int64(float64(unassignedRate)*s.keptShare)
 }
 
-// hasFailedMeter reports whether id is in service, and no readings would show its players. A PoP with a gate must have had readings,
-// or reports that contradict them: no URL lifetime ends the wait, and the gate reports the sessions that it serves.
+// hasFailedMeter reports whether id is in service, and no readings would show its players. A PoP with a gate must have had readings:
+// no URL lifetime ends the wait for them, and the gate reports the sessions that it serves.
 func (l *leadership) hasFailedMeter(id topology.PopID) bool {
 	t := l.meter.model.Topology
 	pop := &l.usage.pops[id]
 	meter := &l.meter.pops[id]
-	switch {
-	case t.Deployment.Pops[id].Retired:
-		return false
-	case t.Pops[id].Gate == "" && (meter.getReadAt() == 0 || meter.stall.isUnexplained):
-		return true
-	case pop.isCompared || pop.oldReadingsFrom != 0 || meter.getReadAt() == 0:
+	if pop.isCompared || pop.oldReadingsFrom != 0 || meter.getReadAt() == 0 && t.Pops[id].Gate != "" || t.Deployment.Pops[id].Retired {
 		return false
 	}
 	// Only a report can contradict a constant counter here. The expired floors are charged on the PoP, and would do so for good.

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 )
 
 // newEditedFullWorld is newFullWorld with edit applied to its deployment.
@@ -86,7 +87,8 @@ func TestCounterThatSticksUnderSilentPlayersKeepsTheirFloors(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			stopMeter := func(w *world) { w.freezeCounter(roletest.AlphaPop); injectFault(w) }
-			requireWithin(t, "highest spend ratio", runSilentPlayers(newFullWorld(t), 300, stopMeter), 0, 1)
+			ratio := runSilentPlayers(newFullWorld(t), 300, stopMeter)
+			require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("highest spend ratio", ratio, 0, 1))
 		})
 	}
 }
@@ -96,11 +98,43 @@ func TestCounterThatReportsHaveContradictedKeepsTheFloorsOfSilentPlayers(t *test
 	w := newFullWorld(t)
 	w.freezeCounter(roletest.AlphaPop)
 	w.runUntil(200)
-	requireWithin(t, "highest spend ratio", runSilentPlayers(w, 200, func(*world) {}), 0, 1)
+	ratio := runSilentPlayers(w, 200, func(*world) {})
+	require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("highest spend ratio", ratio, 0, 1))
 }
 
 func TestCounterThatSticksAsItsPlayersFallSilentKeepsTheirFloors(t *testing.T) {
 	t.Parallel()
 	ratio := runSilentPlayers(newFullWorld(t), 130, func(w *world) { w.freezeCounter(roletest.AlphaPop) })
 	require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("highest spend ratio", ratio, 0, 1))
+}
+
+func TestFloorsReturnAfterASoldOutEvent(t *testing.T) {
+	for name, endPlayback := range map[string]func(*viewer){
+		"stream ends":       func(v *viewer) { v.pollsWhilePaused = true },
+		"players pause":     func(v *viewer) { v.pollsWhilePaused, v.reportsPause = true, true },
+		"edges unreachable": func(v *viewer) { v.reachesNoEdge = true },
+	} {
+		for _, remainingCount := range []int{1, 400} {
+			for _, nextPop := range []topology.PopID{roletest.AlphaPop, roletest.BravoPop} {
+				t.Run(fmt.Sprint(name, ", remainingCount ", remainingCount, ", nextPop ", nextPop), func(t *testing.T) {
+					t.Parallel()
+					w := newFullWorld(t)
+					w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.path == topology.NoPop })
+					w.viewers = w.viewers[:min(remainingCount, len(w.viewers))]
+					for _, v := range w.viewers {
+						endPlayback(v)
+					}
+					w.runUntil(144)
+					w.viewers = nil
+					w.runUntil(204)
+					w.propose = func(*viewer) (topology.PopID, int) { return nextPop, 0 }
+					w.addViewers(150)
+					// The counter looks stuck, so the floors expire only after MaxMeterWait.
+					w.runUntil(204 + spending.MaxMeterWait.Seconds())
+					requireWithin(t, "admitted joiners", float64(w.countPlaying()), 150, 150)
+					w.requireWithinCap()
+				})
+			}
+		}
+	}
 }
