@@ -1,10 +1,12 @@
 package systemtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -52,7 +54,9 @@ func startSystem(t *testing.T, s *scenario.Scenario, options engine.Options) *sy
 	}
 	simulation, err := engine.New(s, options)
 	require.NoError(t, err)
-	return &system{simulation, t, oracle.Attach(simulation)}
+	watcher := oracle.Attach(simulation)
+	watcher.ExpectNoBannedGateRaises()
+	return &system{simulation, t, watcher}
 }
 
 // requirePromises runs the rest of the scenario, and fails the test on any violation.
@@ -63,7 +67,16 @@ func (s *system) requirePromises() *report.Report {
 	if result.Violations.Sum() > 0 {
 		s.t.Fatal(result.FormatSummary())
 	}
+	if count := result.UngatedExcessArrivals; count > 0 && !s.hasUngatedStockPlayers() {
+		s.t.Fatalf("ungated_excess_arrivals = %d, expected 0", count)
+	}
 	return result
+}
+
+// hasUngatedStockPlayers reports whether the known issue ungated-failover applies to the scenario.
+func (s *system) hasUngatedStockPlayers() bool {
+	return s.Scenario.GetConditions().PlayerShares.Module < 1 &&
+		slices.ContainsFunc(s.Cluster.GetTopology().Pops, func(pop topology.Pop) bool { return pop.Gate != config.GateSelfRun })
 }
 
 // scheduleFault applies inject to all processes of roles from the time at, for duration or, if that is 0, for ever.
