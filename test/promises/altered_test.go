@@ -63,6 +63,8 @@ var alterations = []struct {
 			r.Commitments[index].Dollars[0] = 0.98 * r.Writes[0].CapDollars
 		}
 	}},
+	{"commitments", "GrantsAreScaledBeyondTheCap", func(r *record) { scaleGrantsBeyondCap(r, 0) }},
+	{"commitments", "GrantsAreScaledBeyondTheNextCap", func(r *record) { scaleGrantsBeyondCap(r, 1) }},
 	{"bitrate", "CeilingsHalveAtTheFirstRestart", func(r *record) {
 		for index := range r.Commitments {
 			if c := &r.Commitments[index]; c.TimeMs > r.EdgeLoss.SingleMs {
@@ -140,6 +142,30 @@ var alterations = []struct {
 	{"restore", "NoDecisionFollowsTheResume", func(r *record) {
 		r.Applied = slices.DeleteFunc(r.Applied, func(line appliedLine) bool { return line.TimeMs > r.Restore.LossMs })
 	}},
+}
+
+// scaleGrantsBeyondCap scales Dollars[windowOffset] of all commitments, so that the highest is 1.01 of its window's cap.
+// It causes no violation if the samples lack the grants.
+func scaleGrantsBeyondCap(r *record, windowOffset int64) {
+	var highestRatio float64
+	for _, c := range r.Commitments {
+		highestRatio = max(highestRatio, c.Dollars[windowOffset]/findCap(r, (c.TimeMs/r.WindowMs+windowOffset)*r.WindowMs))
+	}
+	for index := range r.Commitments {
+		r.Commitments[index].Dollars[windowOffset] *= 1.01 / highestRatio
+	}
+}
+
+// checkTripledGrants requires that the samples have at least a third of the money that r leaves for grants.
+func checkTripledGrants(t *testing.T, r *record) {
+	tripled := cloneRecord(r)
+	for index := range tripled.Commitments {
+		tripled.Commitments[index].Dollars[0] *= 3
+		tripled.Commitments[index].Dollars[1] *= 3
+	}
+	if result := checkCommitments(tripled); len(result.violations) == 0 {
+		t.Errorf("check commitments finds no violation with tripled grants: %s", result.summary)
+	}
 }
 
 func findFirstApplied(r *record, lineType string) *appliedLine {

@@ -37,7 +37,12 @@ func TestPartitionedEdgesNearTheCap(t *testing.T) {
 			load.field.ArrivalKbps = 1000
 			// Unused prepaid floors would hide an overrun.
 			load.field.PrepaidSeats = 1
-			runChecks(t, recordRun(t, load), "arrivals", "budget", "commitments", "fallbacks", "freshness", "gates", "overrides", "partitions")
+			r := recordRun(t, load)
+			runChecks(t, r, "arrivals", "budget", "commitments", "fallbacks", "freshness", "gates", "overrides", "partitions")
+			// The record has the whole grant only of a module.
+			if slices.Equal(r.Field.PlayerKinds, []playerKind{modulePlayer}) {
+				checkTripledGrants(t, r)
+			}
 		})
 	}
 }
