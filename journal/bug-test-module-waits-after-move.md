@@ -8,3 +8,6 @@ arrived about 6 s after its admission token. Its arrival limit then ended within
 **Fix.** The test's module now starts on its new path at once, and the old request's result is still recorded. No check, limit, fault or seed has changed.
 
 **Failed attempt.** Aborting the old request also ended the late arrivals, but an independent model-run review found that it hid the gates' refusals from the checks.
+
+**Review.** A model that had not written the fix found it as strict. `#handleDirective` in `web/player/session.js` restarts all requests at a move. The old request is still billed and judged, and its segment no longer
+fills the buffer, so the player downloads more. Three records had 91 requests that a later one overtook, one of them refused. Standard players still arrive late.

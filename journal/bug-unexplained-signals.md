@@ -14,3 +14,9 @@ A model's reading of the test and the launcher excluded these causes:
 
 That leaves a sender outside the test: the kernel's out-of-memory killer, or another program's signal to a stale ID, which also kills a node if it names one of its threads. Neither was shown, and nothing
 was changed. To exclude the second, run the test in its own PID namespace.
+
+**One run in its own PID namespace** (`unshare --pid --fork --mount-proc`, at `a51ae05b`). Three cores cannot carry the whole command, since three of its nine clusters at the default size use 2.6.
+So only `TestGatedPlayersUnderFaults` ran with its flags: in 7.6 minutes and 229 faults, no node or gate exited unexpectedly. That is too little to name the sender.
+
+The run failed on freshness. Overrides forbade both standard providers for one cohort, and two of its joiners got a premium path on measurements 17 s old. The edge has permitted that
+since `4c8c9999`, and the check does not. Neither was changed.
