@@ -9,3 +9,6 @@ import (
 func (e *Edge) AuthorizeOverhead(now clock.Millis, channel topology.ChannelID, pop topology.PopID, kbps uint16) (until clock.Millis) {
 	return e.limiter.AuthorizeOverhead(now, channel, pop, kbps)
 }
+
+// IsBudgetConfirmed is spendlimit.SpendLimiter.IsConfirmed.
+func (e *Edge) IsBudgetConfirmed(now clock.Millis) bool { return e.limiter.IsConfirmed(now) }

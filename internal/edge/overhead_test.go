@@ -48,7 +48,7 @@ func TestEdgePaysForTheManifestsOfAModuleWithoutAGate(t *testing.T) {
 }
 
 func TestFloorWithoutAGateFollowsTheReloadRate(t *testing.T) {
-	for kind, expectedKbps := range map[player.Kind]int64{player.Standard: 800, player.Passive: 800, player.Module: 0} {
+	for kind, expectedKbps := range map[player.Kind]int64{player.Standard: 800, player.Passive: 800, player.Module: 800} {
 		v := newRegionFixture(roletest.NewDeployment()).join(kind)
 		e := v.edges[0]
 		before, model := e.limiter.GetStatus().FloorRate, spending.NewCostModel(e.GetTopology())
@@ -60,5 +60,18 @@ func TestFloorWithoutAGateFollowsTheReloadRate(t *testing.T) {
 		if factor := model.ComputeCostRise(spending.NewCostModel(e.GetTopology())).GetFactor(); before.Scale(factor) < after {
 			t.Errorf("the floor rate of kind %d rises from %d to %d, and the ledger's liability by a factor of %v", kind, before, after, factor)
 		}
+	}
+}
+
+// An adopter is credited with the lowest floor, so no issuer may have reserved less.
+func TestLowestFloorIsThatOfAGatedPopIfReloadsExceedItsSurcharge(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	deployment.Encoding.ReloadKbps = 800
+	modified := *newRegionFixture(deployment).join(player.Module).edges[0].GetTopology()
+	modified.Pops[1].Gate = config.GateSelfRun
+	modified.Pops[1].Price = modified.LowestPrice + modified.LowestPrice/10
+	model, report := spending.NewCostModel(&modified), &player.Report{Kind: player.Module}
+	if rate, expected := model.ComputeLowestFloorRate(report, false), model.ComputeFloorRate(report, 1, false); rate != expected {
+		t.Errorf("the lowest floor rate is %d, expected %d", rate, expected)
 	}
 }

@@ -251,7 +251,7 @@ function loadRequest({player, router, interceptRequest, loadInner}, request, res
       }
       isActive = false;
       if (result.status >= 200 && result.status < 300 && (result.data || request.method !== 'GET')) {
-        session.completeAttempt(download);
+        session.completeAttempt(download, (name) => result.headers?.[name]);
         if (segment.type === 'MPD') {
           router.readManifest(result.data, playerUrl, url, result.url || url);
           router.selectManifest(playerUrl);

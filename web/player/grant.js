@@ -132,7 +132,7 @@ export class Grant {
     return this.#levelBits >= this.#capacityBits ? Infinity : (this.#levelBits - this.#lowestKbps * reservedMs) / durationMs;
   }
 
-  /** @param {number} byteCount */
+  /** @param {number} byteCount Negative for a refund, which the next refill limits to the capacity. */
   charge(byteCount) {
     this.#levelBits -= 8 * byteCount;
   }

@@ -279,7 +279,7 @@ const wrapLoader = (InnerLoader, hls, router) => class {
     /** @type {import('hls.js').LoaderCallbacks<any>} */
     const innerCallbacks = {
       onSuccess(response, _stats, _context, networkDetails) {
-        session.completeAttempt(download);
+        session.completeAttempt(download, (name) => readHeader(networkDetails, name));
         if (typeof response.data === 'string') {
           router.readManifest(response.data, context.url, url, response.url || url);
         }

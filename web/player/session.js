@@ -159,8 +159,11 @@ export class Session {
     this.#downloads.forEach((download) => this.cancelDownload(download));
   }
 
-  /** @param {Download} download */
-  completeAttempt(download) {
+  /**
+   * @param {Download} download
+   * @param {(name: string) => unknown} [getHeader] Returns the response header with a name in lower case.
+   */
+  completeAttempt(download, getHeader) {
     const now = performance.now();
     this.#sampleProgress(now, download);
     this.#recordDownload(now, download, true);
@@ -168,9 +171,14 @@ export class Session {
     if (download.resource) {
       this.#completedAt = now;
       this.#refusedSinceByType.delete(download.request.type);
-      this.#sizesByType.set(download.request.type, download.attempt?.loadedBytes ?? 0);
+      const loadedBytes = download.attempt?.loadedBytes ?? 0;
+      this.#sizesByType.set(download.request.type, loadedBytes);
       if (download.request.type === 'manifest' && this.#isCharged(download)) {
-        this.#measurements.recordManifest(now, download.attempt?.loadedBytes ?? 0);
+        // A loader counts decoded bytes, and a PoP bills the compressed ones.
+        const billedBytes = Math.min(Number(getHeader?.('content-length')) || Infinity, loadedBytes);
+        this.#steering?.grant.charge(billedBytes - loadedBytes);
+        this.#sizesByType.set('manifest', billedBytes);
+        this.#measurements.recordManifest(now, billedBytes);
       }
       if (this.#failingSinceByType.delete(download.request.type) || download.isMedia) {
         this.#steering?.cancelFailover();

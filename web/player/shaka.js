@@ -289,7 +289,7 @@ const createPlugin = ({session, Engine, networking, description, filterRequest})
     filterRequest(url).then((filtered) => isActive && sendFiltered(filtered).promise).then((/** @type {any} */ response) => {
       if (isActive) {
         progress.loaded = response.data.byteLength;
-        session.completeAttempt(download);
+        session.completeAttempt(download, (name) => response.headers?.[name]);
         resolveRequest({...response, originalRequest: request});
       }
     }, (/** @type {any} */ error) => {

@@ -83,9 +83,9 @@ export class Environment {
       /** @type {(import('../player/types.js').Transfer & {url: string, isCancelled: boolean})[]} */
       transfers: [],
       outcome: '',
-      complete: (/** @type {number} */ byteCount) => {
+      complete: (/** @type {number} */ byteCount, /** @type {Record<string, string>} */ headers = {}) => {
         request.transfers[request.transfers.length - 1].progress.loaded = byteCount;
-        session.completeAttempt(download);
+        session.completeAttempt(download, (name) => headers[name]);
       },
       fail: (/** @type {number} */ status) => session.failAttempt(download, status),
       cancel: () => session.cancelDownload(download),

@@ -25,8 +25,9 @@ async function startAtFloor(context, members) {
  * Requests a playlist of 800 kbit/s and then a segment of 500 kbit/s, at most every 2 s for 60 s.
  * @param {import('node:test').TestContext} context
  * @param {object} members Those of each directive.
+ * @param {Record<string, string>} [playlistHeaders]
  */
-async function playAtFloor(context, members) {
+async function playAtFloor(context, members, playlistHeaders) {
   const page = await startAtFloor(context, members);
   let byteCount = 0;
   let completedCount = 0;
@@ -37,7 +38,7 @@ async function playAtFloor(context, members) {
       request ??= await page.startRequest(isPlaylist ? PLAYLIST : {bitrateKbps: 500});
     }
     if (request?.transfers.length) {
-      request.complete(isPlaylist ? PLAYLIST_BYTES : SEGMENT_BYTES);
+      request.complete(isPlaylist ? PLAYLIST_BYTES : SEGMENT_BYTES, isPlaylist ? playlistHeaders : {});
       byteCount += isPlaylist ? PLAYLIST_BYTES : SEGMENT_BYTES;
       completedCount++;
       request = undefined;
@@ -58,6 +59,12 @@ test('a session reports the rate of its playlists, and plays in real time if tha
   assert.equal(segmentCount, 30);
   // The last 10 s have four or five playlists.
   assert.match(cmcd, /com\.kiwara-oh="(640|800)"/);
+});
+
+test('a compressed playlist is charged and reported at its Content-Length', async (context) => {
+  const {segmentCount, cmcd} = await playAtFloor(context, {'X-OVERHEAD': {kbps: 0, until_ms: 0}}, {'content-length': '5000'});
+  assert.equal(segmentCount, 30);
+  assert.match(cmcd, /com\.kiwara-oh="(16|20)"/);
 });
 
 test('a session leaves its playlists to a gate', async (context) => {

@@ -92,6 +92,11 @@ func (c *Channel) addRung(kbps, bandwidthKbps int) {
 	})
 }
 
+// ComputeUngatedBucketKbps returns the BucketKbps of rung for a module on a PoP without a gate, whose floor includes the reloads.
+func (c *Channel) ComputeUngatedBucketKbps(rung int) uint32 {
+	return max(c.Renditions[rung].BucketKbps, c.Renditions[0].BucketKbps+uint32(c.Encoding.ReloadKbps))
+}
+
 // ComputeLimit returns the highest BANDWIDTH that rung permits. Where the manifest's figures are only estimated, that is
 // halfway to the next rung, because a limit below the lowest variant makes dash.js play the highest.
 func (c *Channel) ComputeLimit(rung int) uint32 {

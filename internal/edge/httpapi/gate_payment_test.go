@@ -14,6 +14,8 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+func (*scriptedEdge) IsBudgetConfirmed(clock.Millis) bool { return true }
+
 // AuthorizeOverhead pays for up to 1,000 kbit/s.
 func (*scriptedEdge) AuthorizeOverhead(now clock.Millis, _ topology.ChannelID, _ topology.PopID, kbps uint16) clock.Millis {
 	if kbps > 1000 {

@@ -54,7 +54,8 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 	body = appendMember(body, `,"X-CEILING-HOLD-MS":`, lifetime)
 	body = append(append(body, `,"X-CEILING-STEPS-KBPS":`...), channel.limitsJSON...)
 	if p.State.Kind == player.Module {
-		body = appendGrant(body, channel, p.State.Ceiling, origin)
+		paysForReloads := p.State.PricedPath != topology.NoPop && c.topology.Pops[p.State.PricedPath].Gate == ""
+		body = appendGrant(body, channel, p.State.Ceiling, paysForReloads, origin)
 		if p.State.Path != topology.NoPop && c.topology.Pops[p.State.Path].Gate == "" {
 			body = appendMember(body, `,"X-OVERHEAD":{"kbps":`, uint32(p.PaidOverheadKbps))
 			body = append(appendMember(body, `,"until_ms":`, max(0, p.PaidOverheadUntil-origin)), '}')
@@ -77,10 +78,13 @@ func appendMember[T clock.Millis | uint32](body []byte, prefix string, value T) 
 	return strconv.AppendInt(append(body, prefix...), int64(value), 10)
 }
 
-// appendGrant appends the steps of grant, with times that count from origin.
-func appendGrant(body []byte, channel *channelCatalog, grant player.Grant, origin clock.Millis) []byte {
+// appendGrant appends the steps of grant, with times that count from origin. paysForReloads means that its floor includes encoding.reload_kbps.
+func appendGrant(body []byte, channel *channelCatalog, grant player.Grant, paysForReloads bool, origin clock.Millis) []byte {
 	body = append(body, `,"X-GRANT":[`...)
 	for _, step := range grant.ListSteps(channel.Channel) {
+		if paysForReloads {
+			step.BucketKbps = channel.ComputeUngatedBucketKbps(step.Rung)
+		}
 		body = appendMember(body, `{"kbps":`, channel.limitsKbps[step.Rung])
 		body = appendMember(body, `,"bucket_kbps":`, step.BucketKbps)
 		body = appendMember(body, `,"until_ms":`, max(0, step.Until-origin))

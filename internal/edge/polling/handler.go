@@ -28,6 +28,7 @@ type Core interface {
 	IsPathAllowed(now clock.Millis, state *playback.State) bool
 	// AuthorizeOverhead charges kbps of manifests on pop, and returns the time until which that is paid for, or 0.
 	AuthorizeOverhead(now clock.Millis, channel topology.ChannelID, pop topology.PopID, kbps uint16) (until clock.Millis)
+	IsBudgetConfirmed(now clock.Millis) bool
 	GetClocks() *player.Clocks
 	GetTopology() *topology.Topology
 }

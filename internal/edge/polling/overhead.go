@@ -23,18 +23,34 @@ func (h *Handler) renewOverhead(now clock.Millis, p *Poll, paid *overheadGrant) 
 	if p.State.Kind != player.Module || !p.IsAdmitted || path == topology.NoPop || t.Pops[path].Gate != "" {
 		return
 	}
-	ladder := t.Channels[p.State.Channel].Ladder
-	maxKbps := ladder[len(ladder)-1]
-	neededKbps := min(p.OverheadKbps, maxKbps)
+	channel := &t.Channels[p.State.Channel]
+	maxKbps := channel.Ladder[len(channel.Ladder)-1]
+	if paid.kbps > 0 && !h.core.IsBudgetConfirmed(now) {
+		maxKbps = uint32(paid.kbps)
+	}
+	rung := p.State.Ceiling.RungAt(channel.Ladder, now)
+	reservedKbps := channel.ComputeUngatedBucketKbps(rung) - channel.Renditions[rung].BucketKbps
+	neededKbps := min(p.OverheadKbps-min(p.OverheadKbps, reservedKbps), maxKbps)
 	price := t.Pops[path].Price
 	if neededKbps > 0 && (now >= paid.renewAt || neededKbps > uint32(paid.kbps) || price > paid.price) {
-		kbps := uint16(min(neededKbps+neededKbps/2, maxKbps))
+		fullKbps := uint16(min(neededKbps+neededKbps/2, maxKbps))
 		if now < paid.renewAt {
-			kbps = max(kbps, paid.kbps)
+			fullKbps = max(fullKbps, paid.kbps)
 		}
-		if until := h.core.AuthorizeOverhead(now, p.State.Channel, path, kbps); until != 0 {
-			*paid = overheadGrant{renewAt: max(until-3*p.TTL, (now+until)/2), until: until, price: price, kbps: kbps}
-			p.HasNewOverhead = true
+		// A part of fullKbps replaces only a lower rate, or one that ends before the next reply.
+		candidates := []uint16{fullKbps, uint16(neededKbps), uint16(neededKbps - neededKbps/2)}
+		if price <= paid.price && paid.until > now+p.TTL {
+			candidates = candidates[:1]
+			if neededKbps > uint32(paid.kbps) {
+				candidates = candidates[:2]
+			}
+		}
+		for _, kbps := range candidates {
+			if until := h.core.AuthorizeOverhead(now, p.State.Channel, path, kbps); until != 0 {
+				*paid = overheadGrant{renewAt: max(until-3*p.TTL, (now+until)/2), until: until, price: price, kbps: kbps}
+				p.HasNewOverhead = true
+				break
+			}
 		}
 	}
 	if price <= paid.price {

@@ -86,11 +86,12 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 		grant.ReducedUntil = now - spending.Guard
 	}
 	c.adoptedPop = pop
+	floorRate := l.model.ComputeFloorRate(report, pop, report.Held.CoversManifest)
 	if report.Kind != player.Module || !l.model.Topology.Pops[pop].Premium {
 		// The player may have left the path that the issuer has priced.
 		c.adoptedPop = l.model.CheapestPop
+		floorRate = l.model.ComputeLowestFloorRate(report, report.Held.CoversManifest)
 	}
-	floorRate := l.model.ComputeFloorRate(report, c.adoptedPop, report.Held.CoversManifest)
 	rung := l.model.Topology.Channels[report.Channel].Ladder.FindRung(grant.Kbps)
 	ceilingRate := l.model.ComputeRungRate(report, c.adoptedPop, rung, floorRate)
 	reducedRate := l.model.ComputeRungRate(report, c.adoptedPop, rung-1, floorRate)

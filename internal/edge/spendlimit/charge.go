@@ -112,7 +112,10 @@ func (c *SessionCharge) setGrant(issuedAt clock.Millis, pop topology.PopID, gran
 
 // computeRates returns the cost of grant for the player of report on pop.
 func (l *SpendLimiter) computeRates(now clock.Millis, report *player.Report, pop topology.PopID, grant player.Grant) periodRates {
-	floorRate := l.model.ComputeFloorRate(report, pop, grant.CoversManifest)
+	return l.computeRatesWithFloor(now, report, pop, grant, l.model.ComputeFloorRate(report, pop, grant.CoversManifest))
+}
+
+func (l *SpendLimiter) computeRatesWithFloor(now clock.Millis, report *player.Report, pop topology.PopID, grant player.Grant, floorRate money.Rate) periodRates {
 	rung := spending.FindChargedRung(l.model.Topology.Channels[report.Channel].Ladder, grant.Kbps)
 	return l.assignRates(now, grant, l.model.ComputeRungRate(report, pop, rung, floorRate), l.model.ComputeRungRate(report, pop, rung-1, floorRate), floorRate)
 }

@@ -1,8 +1,10 @@
 package spendlimit_test
 
 import (
+	"fmt"
 	"testing"
 
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/spending"
@@ -38,4 +40,15 @@ func TestOverheadStaysWithinTheAllowanceAndIsCommitted(t *testing.T) {
 	if len(ends) < 3*allowanceKbps/requestKbps/2 {
 		t.Errorf("%d requests were authorized in 100 s, expected that expired charges are reused", len(ends))
 	}
+}
+
+func TestUnconfirmedBudgetAddsNoOverhead(t *testing.T) {
+	f := newFixture()
+	f.grantKbps(100_000)
+	f.advance(spending.ConfirmationTimeout + clock.Second)
+	var violation error
+	if until := f.AuthorizeOverhead(f.now, 0, 0, 1000); until != 0 && !f.IsConfirmed(f.now) {
+		violation = fmt.Errorf("a first overhead is authorized for %d ms without the ledger", until-f.now)
+	}
+	require.ExpectedFailure(t, "overhead-without-ledger", violation)
 }

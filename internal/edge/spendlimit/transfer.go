@@ -78,20 +78,23 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 	if c.flags&wasAdoptedBorrowed != 0 {
 		return
 	}
+	isCovering := c.flags&wasAdoptedCovering != 0
+	floorRate := l.model.ComputeFloorRate(report, c.adoptedPop, isCovering)
 	if !l.model.Topology.Pops[c.adoptedPop].Premium {
 		// The prices may have changed since the adoption.
 		c.adoptedPop = l.model.CheapestPop
+		floorRate = l.model.ComputeLowestFloorRate(report, isCovering)
 	}
 	// A release rounds a bitrate of an earlier ladder down.
 	ladder := l.model.Topology.Channels[report.Channel].Ladder
-	grant := player.Grant{Kbps: ladder[ladder.FindRung(uint32(c.adoptedKbps))], ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: c.flags&wasAdoptedCovering != 0}
-	reducedRate := l.computeRates(now, report, c.adoptedPop, grant)[spending.PeriodCeiling]
+	grant := player.Grant{Kbps: ladder[ladder.FindRung(uint32(c.adoptedKbps))], ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: isCovering}
+	reducedRate := l.computeRatesWithFloor(now, report, c.adoptedPop, grant, floorRate)[spending.PeriodCeiling]
 	// The issuer keeps the charge that the grant had while its ceiling lasted.
 	grant.CeilingUntil = max(now, t.ceilingUntil)
 	if grant.ReducedUntil > t.ceilingUntil+2*l.model.PeriodLengths[spending.PeriodCeiling] {
 		grant.ReducedUntil = spending.Forever
 	}
-	rates := l.computeRates(now, report, c.adoptedPop, grant)
+	rates := l.computeRatesWithFloor(now, report, c.adoptedPop, grant, floorRate)
 	if c.flags&transfersFloor != 0 {
 		t.floorRate += rates[spending.PeriodFloor]
 		if grant.CoversManifest {
@@ -101,7 +104,7 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 	t.ceilingRate += rates[spending.PeriodCeiling]
 	// The issuer's PeriodCeiling ends by latestPeriodEnd. That of this edge is no bound, since a low allowance shortens it.
 	latestPeriodEnd := now + l.model.PeriodLengths[spending.PeriodCeiling]
-	t.lastingRate += l.computeRates(latestPeriodEnd+spending.Guard, report, c.adoptedPop, grant)[spending.PeriodCeiling]
+	t.lastingRate += l.computeRatesWithFloor(latestPeriodEnd+spending.Guard, report, c.adoptedPop, grant, floorRate)[spending.PeriodCeiling]
 	t.ceilingCredit += rates[spending.PeriodCeiling] - rates[spending.PeriodFloor]
 	t.reducedCredit += reducedRate - rates[spending.PeriodFloor]
 	t.reducedUntil = max(t.reducedUntil, c.adoptedReducedUntil.Expand(now))

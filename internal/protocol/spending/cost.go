@@ -88,8 +88,8 @@ type CostModel struct {
 	ExpectedViewerCount int
 	// StandardFloorRate is the floor of a player with a token bucket, on the first channel at FallbackPrice.
 	StandardFloorRate money.Rate
-	// CheapestPop is where any grant costs least.
-	CheapestPop topology.PopID
+	// CheapestPop has the lowest price. cheapestGatedPop has the lowest of those with a gate, or is topology.NoPop.
+	CheapestPop, cheapestGatedPop topology.PopID
 }
 
 // NewCostModel derives the cost model of t.
@@ -116,12 +116,15 @@ func NewCostModel(t *topology.Topology) *CostModel {
 	for _, region := range t.Deployment.Regions {
 		m.ExpectedViewerCount += region.ExpectedViewers
 	}
+	m.cheapestGatedPop = topology.NoPop
 	for id, pop := range t.Pops {
 		if pop.Price == t.LowestPrice && (t.Pops[m.CheapestPop].Price > pop.Price || pop.Gate != "") {
 			m.CheapestPop = topology.PopID(id)
 		}
 		if pop.Gate == "" {
 			m.MediaURLLifetime = clock.FromDuration(t.Deployment.Budget.GetMediaURLLifetime())
+		} else if m.cheapestGatedPop == topology.NoPop || pop.Price < t.Pops[m.cheapestGatedPop].Price {
+			m.cheapestGatedPop = topology.PopID(id)
 		}
 		m.addPop(t, topology.PopID(id))
 	}
@@ -172,14 +175,28 @@ func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID, 
 	if report.Kind != player.Module {
 		price = max(price, m.RegionPrices[report.Cohort.Region()].FallbackPrice)
 	}
-	rate := price.RateAt(int64(channel.Renditions[0].BucketBilledKbps))
+	kbps := int64(channel.Renditions[0].BucketBilledKbps)
 	if report.Flags&player.NoBucket != 0 {
-		rate = price.RateAt(ComputeRetryKbps(channel))
+		kbps = ComputeRetryKbps(channel)
 	}
+	if report.Kind == player.Module && m.Topology.Pops[pop].Gate == "" {
+		kbps += channel.ReloadBilledKbps
+	}
+	rate := price.RateAt(kbps)
 	if coversManifest {
 		rate = max(rate, m.ComputeManifestRate(report, pop, FindTopRung(channel, report)))
 	}
 	return rate
+}
+
+// ComputeLowestFloorRate returns the lowest ComputeFloorRate of any PoP. A gate can make up for a higher price, because a
+// module reserves no reloads there.
+func (m *CostModel) ComputeLowestFloorRate(report *player.Report, coversManifest bool) money.Rate {
+	rate := m.ComputeFloorRate(report, m.CheapestPop, coversManifest)
+	if report.Kind != player.Module || m.cheapestGatedPop == topology.NoPop {
+		return rate
+	}
+	return min(rate, m.ComputeFloorRate(report, m.cheapestGatedPop, coversManifest))
 }
 
 // ComputeManifestRate returns the most that the player of report, with a manifest that ends at rung, can spend where pop

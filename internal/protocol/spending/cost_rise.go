@@ -48,8 +48,9 @@ func computeBitrateFactor(channel, updated *topology.Channel) float64 {
 		before, after := channel.Renditions[rung], updated.Renditions[FindChargedRung(updated.Ladder, kbps)]
 		factor = max(factor, float64(after.BucketBilledKbps)/float64(before.BucketBilledKbps), float64(after.PeakBilledKbps)/float64(before.PeakBilledKbps))
 	}
-	// The reloads weigh most beside the shortest manifest.
-	return factor + float64(max(0, updated.ReloadBilledKbps-channel.ReloadBilledKbps))/float64(ComputeUngatedKbps(channel, 0))
+	// The reloads weigh most in the floor of a module.
+	floorKbps := int64(channel.Renditions[0].BucketBilledKbps) + channel.ReloadBilledKbps
+	return factor + float64(max(0, updated.ReloadBilledKbps-channel.ReloadBilledKbps))/float64(floorKbps)
 }
 
 // GetFactor returns the most by which the cost of any grant rises.
