@@ -16,8 +16,9 @@ import (
 	"kiwara.example/steer/internal/runtime/node"
 )
 
-// checkUngatedPops returns an error if next gives a region its first standard PoP without a gate, and the cap does not pay for
-// the manifests with which its present players could reach that. The loss of a gate is never refused, because it may be a fact.
+// checkUngatedPops returns an error if next gives a region its first or a costlier standard PoP without a gate, and the cap does not
+// pay for the manifests with which its present players could reach that. The loss of a gate or the rise of a price is never refused,
+// because it may be a fact.
 func (s *server) checkUngatedPops(base, next *settings.Settings) (err error) {
 	before, after := spending.NewCostModel(base.Topology), spending.NewCostModel(next.Topology)
 	if before.ComputeCostRise(after).LostGate > 1 {
@@ -46,24 +47,30 @@ func (s *server) checkUngatedPops(base, next *settings.Settings) (err error) {
 		}
 	})
 	if err != nil {
-		return huma.Error422UnprocessableEntity("nothing was changed, because a region would get its first standard PoP without a gate, and " + err.Error())
+		return huma.Error422UnprocessableEntity("nothing was changed, because a region would get its first or a costlier standard PoP without a gate, and " + err.Error())
 	}
 	return nil
 }
 
-// sumExposedRate returns the rise of the floors in the regions that have a standard PoP without a gate only in after.
+// sumExposedRate returns the most by which the floors rise for the standard PoPs without a gate that their regions have only in after.
 func sumExposedRate(now clock.Millis, statuses map[topology.NodeID]*message.NodeStatus, before, after *spending.CostModel) (rate money.Rate, err error) {
-	for id, prices := range before.RegionPrices {
-		price := after.RegionPrices[id].UngatedFallbackPrice
-		if prices.UngatedFallbackPrice > 0 || price == 0 {
+	for id, region := range before.Topology.Regions {
+		var priorPrice money.Price
+		for _, popID := range region.Pops {
+			if pop := &before.Topology.Pops[popID]; pop.Gate == "" && !pop.Premium && !before.Topology.Deployment.Pops[popID].Retired {
+				priorPrice = max(priorPrice, after.Topology.Pops[popID].Price)
+			}
+		}
+		priceRise := after.RegionPrices[id].UngatedFallbackPrice - priorPrice
+		if priceRise <= 0 {
 			continue
 		}
-		for _, edge := range before.Topology.Regions[id].Edges {
+		for _, edge := range region.Edges {
 			exposedKbps := statuses[edge].GetEdge().GetExposedKbps()
 			if id >= len(exposedKbps) || now-clock.Millis(statuses[edge].CreatedAtMs) > nodestatus.MaxAge {
 				return 0, fmt.Errorf("%s has not reported the players that could reach it; start or remove that edge first", edge)
 			}
-			rate += price.RateAt(exposedKbps[id])
+			rate += priceRise.RateAt(exposedKbps[id])
 		}
 	}
 	return rate, nil

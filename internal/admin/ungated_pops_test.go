@@ -12,14 +12,28 @@ import (
 )
 
 func TestFirstUngatedPopNeedsACapThatPaysForThePresentManifests(t *testing.T) {
-	const viewerCount = 20
-	o := startIdleCluster(t, func(d *config.Deployment) {
-		d.Steering.Mode = config.ModeActive
-		// An hour of the top rung costs $0.0054 for each viewer.
-		d.Budget.CapDollars, d.Budget.TargetDollars = 0.05, 0
+	checkAddedPopNeedsMoney(t, func(d *config.Deployment) {
 		for index := range d.Providers {
 			d.Providers[index].Gate = config.GateEdgeCompute
 		}
+	})
+}
+
+func TestCostlierUngatedPopNeedsACapThatPaysForThePresentManifests(t *testing.T) {
+	checkAddedPopNeedsMoney(t, func(d *config.Deployment) {
+		for index := range d.Providers {
+			d.Providers[index].PricePerGB /= 20
+		}
+	})
+}
+
+// checkAddedPopNeedsMoney requires that a PoP without a gate can be added to the providers of editProviders only with a higher cap.
+func checkAddedPopNeedsMoney(t *testing.T, editProviders func(*config.Deployment)) {
+	const viewerCount = 20
+	o := startIdleCluster(t, editProviders, func(d *config.Deployment) {
+		d.Steering.Mode = config.ModeActive
+		// An hour of the top rung costs $0.0054 for each viewer.
+		d.Budget.CapDollars, d.Budget.TargetDollars = 0.05, 0
 		for index := range d.Pops {
 			d.Pops[index].CapacityKbps, d.Pops[index].Headroom = 10_000_000, 1000
 		}

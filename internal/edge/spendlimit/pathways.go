@@ -67,10 +67,11 @@ func (l *SpendLimiter) hasSpareFloors(p *Proposal) bool {
 	return l.accepted.FloorShare <= maxShare && l.totals.rates[spending.PeriodFloor] <= maxRate
 }
 
-// ComputeExposedKbps returns what the session of c would have to reserve if its region got a standard PoP without a gate, or 0
-// if its floor would stay.
+// ComputeExposedKbps returns what the session of c would have to reserve if its region got its first or a costlier standard
+// PoP without a gate, or 0 if its floor would stay.
 func (l *SpendLimiter) ComputeExposedKbps(c *SessionCharge) int64 {
-	if c.profile.kind != player.Standard || c.profile.flags&player.HasGatedPlaylist != 0 || c.flags&coversManifest != 0 || c.kbps == 0 {
+	isExposed := c.profile.kind == player.Standard && c.profile.flags&player.HasGatedPlaylist == 0 || c.flags&coversManifest != 0
+	if !isExposed || c.kbps == 0 {
 		return 0
 	}
 	report := c.profile.buildReport()
