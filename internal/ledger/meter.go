@@ -62,6 +62,7 @@ type popMeter struct {
 	surplus estimates
 	// burstCost is the recent cost beyond the charges that those buckets may have paid. They held at most maxBurstCost.
 	burstCost, maxBurstCost money.Fractional
+	gapRefund               gapRefund
 	// stall has since 0 if the counter rose at the last reading.
 	stall stall
 	// lag has been subtracted from the times of readings and queue.
@@ -116,6 +117,8 @@ type edgeMeter struct {
 	// baseline is the request whose charges were last added to the PoPs. They replace the estimates since attributedFrom.
 	baseline       *message.AllowanceRequest
 	attributedFrom clock.Millis
+	// firstSentAt is the time of the first request that this leader got.
+	firstSentAt clock.Millis
 	// recentRequests reach back to the checkpoint.
 	recentRequests []*message.AllowanceRequest
 	// unattributed is the liability during the times that the charges do not cover.
@@ -223,6 +226,7 @@ func (m *meter) recordCharges(key accountKey, request *message.AllowanceRequest)
 	edge.recentRequests = append(edge.recentRequests[max(0, len(edge.recentRequests)-int(maxRequestAge/spending.RequestInterval)):], request)
 	sentAt := clock.Millis(request.SentAtMs)
 	if baseline == nil {
+		edge.firstSentAt = sentAt
 		m.cumulativeExpiredRates[key.edge] += money.Rate(request.ExpiredRate)
 		// An incarnation without an allowance has had no liability of its own.
 		if request.Version != 0 {
@@ -385,7 +389,7 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 				lagCharges += charges - m.sumUnmetered(pop.charges, start, pop.getMeteredAt()+pop.lag)
 			}
 		}
-		estimated += m.sumUnattributed(start) + m.sumDisplaced(start) - m.sumMovedCharges(start)
+		estimated += m.sumGapRefunds(start) + m.sumUnattributed(start) + m.sumDisplaced(start) - m.sumMovedCharges(start)
 	}
 	if index, found := searchWindows(m.windows, window); found {
 		// A hidden lag is an inference. The bound is the higher of those with and without it.

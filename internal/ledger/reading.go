@@ -54,6 +54,7 @@ func (m *meter) applyReadings(id topology.PopID) {
 			pop.readings = nil
 			m.applyReset(id, from, next, isRestart)
 		default:
+			pop.gapRefund = m.computeGapRefund(id, next)
 			m.recordProviderSpend(id, m.findIncrementStart(id, next), until, previous.CumulativeBytes, next.CumulativeBytes)
 			m.endStall(id, next)
 			m.applyIncrement(id, pop.getLastReading(), next, isLongStraddle)
@@ -61,6 +62,7 @@ func (m *meter) applyReadings(id topology.PopID) {
 		pop.readings = append(pop.readings, next)
 		pop.advancedAt = m.checkpoint
 	}
+	pop.expireGapRefund(m.checkpoint)
 	for len(pop.readings) > 2 && clock.Millis(pop.readings[0].MeteredAtMs) < pop.getReadAt()-ratePeriod {
 		pop.readings = pop.readings[1:]
 	}

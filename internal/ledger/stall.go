@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -124,7 +125,9 @@ func (m *meter) isTrafficExpected(id topology.PopID, instant clock.Millis) bool 
 // isReported reports whether the charges of id in the second before instant are those of at least one edge.
 func (m *meter) isReported(id topology.PopID, instant clock.Millis) bool {
 	return slices.ContainsFunc(m.edges, func(edge *edgeMeter) bool {
-		return clock.Millis(edge.baseline.GetSentAtMs()) >= instant && edge.attributedFrom <= instant-clock.Second && m.mayUse(edge.edge, id)
+		// A new process counts the use of an adopted session from its second report.
+		reportedFrom := cmp.Or(edge.attributedFrom, edge.firstSentAt+2*m.model.ReportInterval)
+		return clock.Millis(edge.baseline.GetSentAtMs()) >= instant && reportedFrom <= instant-clock.Second && m.mayUse(edge.edge, id)
 	})
 }
 

@@ -192,6 +192,10 @@ var failedPlans = slices.Concat(
 	listReducedPlan(12113, 1, 3, 5, 7, 127),
 	// A transfer from before a price cut was released at the higher price.
 	listReducedPlan(30516, 106, 124), listReducedPlan(32121, 1, 4, 105, 124),
+	// A counter stuck during a gap in its readings, and the first reading refunded the whole gap.
+	listReducedPlan(23150, 3, 108, 127), listReducedPlan(1281, 2, 130), listReducedPlan(1898, 0, 3, 4, 108, 115, 124, 130),
+	// The first requests of restarted edges made a stuck counter pass for an idle PoP.
+	listReducedPlan(18403, 1, 128),
 	// A counter resumed after 7 s without the bytes of that time.
 	listReducedPlan(2390, 128),
 	// After a price cut, the credits of adopted grants paid for other sessions.

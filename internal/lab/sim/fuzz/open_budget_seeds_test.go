@@ -1,0 +1,52 @@
+//go:build extended
+
+package fuzz
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kiwara.example/steer/internal/lab/require"
+)
+
+// collectViolations returns the violations of plans that contain expectedText. Any other violation fails t.
+func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (violations error) {
+	for _, plan := range slices.Concat(plans...) {
+		outcome := runPlan(t, plan)
+		for _, example := range outcome.Examples {
+			if !strings.Contains(example, expectedText) {
+				t.Fatal(outcome.Describe())
+			}
+			violations = errors.Join(violations, fmt.Errorf("seed %d: %s", plan.Seed, example))
+		}
+	}
+	return violations
+}
+
+func TestCounterThatFallsBehindDuringAGapRefundsNothing(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "the ledger's bound", listReducedPlan(11443, 0, 2, 5, 10, 11, 128), listReducedPlan(17573, 0, 127),
+		listReducedPlan(34704, 124, 128), listReducedPlan(35517, 108, 128))
+	require.ExpectedFailure(t, "counter_lag_during_gap", violations)
+}
+
+func TestSpendOfAGapHasItsWindowAndPrice(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "the ledger has recorded", listReducedPlan(11376, 1, 2), listReducedPlan(24690, 1, 118, 124, 129))
+	require.ExpectedFailure(t, "misdated_spend_of_gap", violations)
+}
+
+func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "and could use", listReducedPlan(4226, 111, 113, 130), listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115))
+	require.ExpectedFailure(t, "restore_without_edge_disks", violations)
+}
+
+func TestSuccessorsOfKilledEdgesGetMoneyInTheNextWindow(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "and could use", listReducedPlan(15186, 101, 129), listReducedPlan(17362, 104, 109, 130), listReducedPlan(19984, 5, 6, 130))
+	require.ExpectedFailure(t, "killed_edge_reservation", violations)
+}

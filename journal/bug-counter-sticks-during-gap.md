@@ -1,0 +1,27 @@
+# A counter that stuck during a gap refunded the whole gap
+
+Found by `steer fuzz`, in seeds 11443, 17573, 18403, 23150, 34704 and 35517.
+
+**Symptom.** The ledger's bound was up to 22% below the bill. In the ledger's model, a gap of 140 s left the counted spend at 70% of the bill.
+
+**Causes.** The first reading after a gap, as after a change of leader, counted as complete up to its time. A stall began only there, although the counter had stuck earlier (23150).
+And the first requests of restarted edges, which have no sessions yet, ended a stall as that of an idle PoP (18403).
+
+**Fix.** While the edges report use, the refund of a gap of over 8 s and two periods stays counted until the counter rises again, the PoP is idle, or no second reading has come for 4 s.
+The requests of a new edge process are evidence of an idle PoP only after two report intervals.
+
+**Cost.** The refund of a gap comes one reading later.
+
+**Failed attempts.** Dropping only a reading that equals its successor applied the last stale one for a round. Dropping all the equal readings spread the bytes of the gap over the stall, into another window of `steer spend` (seed 1281). Keeping them queued left those bytes out of `steer spend` for the whole stall (seed 1898).
+
+**Tests.** `TestCounterThatSticksDuringAGapInItsReadingsRefundsNothing`, and both seeds in `failedPlans`.
+
+## What remains
+
+`counter_lag_during_gap`: in 11443, 34704 and 35517 a hidden lag begins while the leader lacks readings or reports. The counter then rises at the reported rate, so nothing contradicts it.
+In 17573 the counter sticks before a restart of all nodes, so no use is reported at the gap's end. No fix was tried for these. A periodic meter, and a reset or a change of leader during the stall, also escape the fix.
+
+`misdated_spend_of_gap`: the ledger divides the bytes between two readings by time. In 24690 a price changes and most viewers pause within such a period. In 11376 the reports from a dead PoP pass for a lag and a stall, so its first bytes are spread over the outage.
+
+Six seeds leave the edges too little money, and are tests of existing issues. In 4226, 5920 and 12366, one account has 65 to 84% of the cap after a restore with emptied edge disks. In 17362 and 19984, the floors of dead processes have about 80%.
+In 15186 they have only 19%, and the edges get their present demand but only floors in the next window. Why is not known.
