@@ -136,7 +136,7 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 		switch {
 		case len(a.liability.DropBefore(now)) > 1 || expiredLength < 0:
 			return 0
-		case state.model.MediaURLLifetime > 0 && meteredUntil < a.findURLExpiry(state.model)+spending.Guard:
+		case state.model.MediaURLLifetime > 0 && now < a.findURLExpiry(state.model)+spending.Guard:
 			return max(0, a.liability.FinalRate()-a.manifestRate)
 		default:
 			return a.liability.FinalRate()
