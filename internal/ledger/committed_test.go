@@ -79,3 +79,22 @@ func TestCommittedSpendStaysWithinTheCapWhileNoAdoptionCompletes(t *testing.T) {
 	require.NoError(t, checkCommitted(false))
 	require.ExpectedFailure(t, "committed_counts_estimates_twice", checkCommitted(true))
 }
+
+func TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts(t *testing.T) {
+	t.Parallel()
+	w := newEditedFullWorld(t, false, scaleMoney)
+	w.addViewers(100)
+	var highestRatio float64
+	for seconds := 130.0; seconds < 400; seconds += 70 {
+		for _, e := range w.edges {
+			e.limiter.ReleaseReserves(w.now)
+		}
+		w.runUntil(seconds + 3)
+		w.killEdges()
+		w.runUntil(seconds + 8)
+		w.healFaults()
+		highestRatio = max(highestRatio, w.findHighestCommittedRatio(seconds+70))
+	}
+	w.requireWithinCap()
+	require.ExpectedFailure(t, "committed_after_repeated_restarts", checkRange("committed / cap", highestRatio, 0, 1.001))
+}
