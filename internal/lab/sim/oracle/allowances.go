@@ -53,8 +53,8 @@ func (w *budgetWatcher) checkRenewals(edge *cluster.Process, request *message.Al
 		if g.isOnlyIssuer(player.NewClockID(request.Incarnation)) && g.isRenewal && g.IdleUntil != 0 && now-g.issuedAt <= renewalMemory {
 			rate += g.rates[0]
 		}
-		if adoption := g.adoptions[player.NewClockID(request.Incarnation)]; adoption != nil {
-			sentAt := clock.Millis(request.SentAtMs)
+		adoption, sentAt := g.adoptions[player.NewClockID(request.Incarnation)], clock.Millis(request.SentAtMs)
+		if adoption != nil && sentAt < max(adoption.replaced.CeilingUntil, adoption.replaced.ReducedUntil) {
 			limit += max(0, adoption.replaced.getRate(0, sentAt)-adoption.issued.getRate(0, sentAt))
 		}
 	}
