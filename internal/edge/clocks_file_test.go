@@ -41,6 +41,21 @@ func TestRestartOfAllNodesKeepsAFrozenCeiling(t *testing.T) {
 	require.ExpectedFailure(t, "full-restart-lowers-ceilings", playAcrossRestarts(0, clock.Hour))
 }
 
+func TestRestartOfAllNodesOnEmptyDisksKeepsAFrozenCeiling(t *testing.T) {
+	v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["freeze"])
+	for _, e := range v.edges {
+		emptyEnv, _ := roletest.NewEnvironment(e.env.Self, e.env.Incarnation)
+		e.env.FileSystem = emptyEnv.FileSystem
+	}
+	v.restartFrozenEdges(0)
+	v.advance(100)
+	var violation error
+	if kbps := v.play(0, 10); kbps != 2000 {
+		violation = fmt.Errorf("the ceiling is %d kbit/s, expected 2000", kbps)
+	}
+	require.ExpectedFailure(t, "full-restart-lowers-ceilings", violation)
+}
+
 func TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing(t *testing.T) {
 	for _, test := range []struct{ offsetChange, downtime clock.Millis }{{clock.MaxSkew + 1, 0}, {-clock.MaxSkew - 1, 0}, {0, player.ProofLifetime + 1}} {
 		f := newRegionFixture(roletest.NewDeployment())

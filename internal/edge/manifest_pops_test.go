@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -97,4 +99,28 @@ func TestAppendedPopWithoutAGateRaisesTheFloorOfAnMPDAsItsStatusSaid(t *testing.
 	if factor, announced := computeFloorRise(t, true, 10, appendUngatedPop); factor < 10 || factor != announced {
 		t.Errorf("the floor has risen by a factor of %.1f, and the status announced %.1f", factor, announced)
 	}
+}
+
+func TestExposedKbpsIncludesAPausedPlayerAfterARestart(t *testing.T) {
+	checkExposedKbps := func(isRestarted bool) error {
+		v := newRegionFixture(newGatedDeployment()).join(player.Standard)
+		for range 3 {
+			p := v.buildPoll()
+			p.MayBeDASH = true
+			v.send(0, p)
+			v.advance(2 * clock.Second)
+		}
+		if isRestarted {
+			env := v.edges[0].env
+			env.Incarnation, env.StartedAt = env.Incarnation+10, v.now
+			v.edges[0] = New(env, nil)
+		}
+		v.advance(30 * clock.Second)
+		if v.edges[0].statistics.lastExposedKbps[0] == 0 {
+			return fmt.Errorf("ExposedKbps is 0 with a paused DASH player and isRestarted = %t", isRestarted)
+		}
+		return nil
+	}
+	require.NoError(t, checkExposedKbps(false))
+	require.ExpectedFailure(t, "ungated_pop_after_edge_restart", checkExposedKbps(true))
 }

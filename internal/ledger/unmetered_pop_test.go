@@ -88,6 +88,7 @@ func TestCounterThatSticksUnderSilentPlayersKeepsTheirFloors(t *testing.T) {
 			t.Parallel()
 			stopMeter := func(w *world) { w.freezeCounter(roletest.AlphaPop); injectFault(w) }
 			ratio := runSilentPlayers(newFullWorld(t), 300, stopMeter)
+			requireWithin(t, "highest spend ratio", ratio, 0, 1.5)
 			require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("highest spend ratio", ratio, 0, 1))
 		})
 	}
@@ -99,6 +100,7 @@ func TestCounterThatReportsHaveContradictedKeepsTheFloorsOfSilentPlayers(t *test
 	w.freezeCounter(roletest.AlphaPop)
 	w.runUntil(200)
 	ratio := runSilentPlayers(w, 200, func(*world) {})
+	requireWithin(t, "highest spend ratio", ratio, 0, 1.5)
 	require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("highest spend ratio", ratio, 0, 1))
 }
 

@@ -171,6 +171,13 @@ func TestChannelPaysForAPlaylistThatHasGrown(t *testing.T) {
 	require.ExpectedFailure(t, "ungated-manifests", checkReloadsArePaid(readDVRStream(t, 1800), importChannel(t, readDVRStream(t, 2))))
 }
 
+func TestChannelWithoutReloadKbpsPaysForItsPlaylists(t *testing.T) {
+	stream := readDVRStream(t, 1800)
+	channel := importChannel(t, stream)
+	channel.Encoding.ReloadKbps, channel.ReloadBilledKbps = 0, 0
+	require.ExpectedFailure(t, "ungated-manifests", checkReloadsArePaid(stream, channel))
+}
+
 func TestChannelSubtractsEachVariantsOwnAudio(t *testing.T) {
 	root := newRoot(`#EXTM3U
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="0",URI="small.m3u8"

@@ -43,6 +43,7 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 	const csv = `"%s",1799377000,"/s/token/%s",200,5,"%s"`
 	hexadecimal := strings.NewReplacer(`"`, `\x22`, `\`, `\x5C`, "\t", `\x09`)
 	backslashes := strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+	var undeclaredRefusal error
 	for name, test := range map[string]struct {
 		format  config.LogFormat
 		layout  string
@@ -78,7 +79,11 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 			err := parser.ParseLine(line, &request)
 			isCorrect := err == nil && !isDirective && request.At == trueTime && request.ByteCount == trueByteCount && string(request.Token) == "token"
 			var undeclared Request
-			if undeclaredParser.ParseLine(line, &undeclared) == nil && (err != nil || !reflect.DeepEqual(undeclared, request)) {
+			undeclaredErr := undeclaredParser.ParseLine(line, &undeclared)
+			if undeclaredRefusal == nil && isCorrect && undeclaredErr != nil {
+				undeclaredRefusal = fmt.Errorf("%s: line %s is invalid only without escapes_quotes: %w", name, line, undeclaredErr)
+			}
+			if undeclaredErr == nil && (err != nil || !reflect.DeepEqual(undeclared, request)) {
 				t.Fatalf("%s: line %s gives %+v without escapes_quotes, and %+v with it", name, line, undeclared, request)
 			}
 			if !isCorrect && (err == nil || !test.isAmbiguous) {
@@ -87,6 +92,7 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 			}
 		}
 	}
+	require.ExpectedFailure(t, "undeclared-quote-escapes", undeclaredRefusal)
 }
 
 func TestOrdinaryRowsWithQuotedColumnsAreRead(t *testing.T) {
