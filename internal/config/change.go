@@ -67,7 +67,7 @@ func appendNewEntries[T any](entries, extended []T, getName func(T) string) []T 
 	return append(entries, slices.DeleteFunc(slices.Clone(extended), func(entry T) bool { return hasName[getName(entry)] })...)
 }
 
-// SortEntries gives the lists of AppendNewEntries the order of the names in reference.
+// SortEntries gives the lists of AppendNewEntries the order of the names in reference. Other names go last.
 func (d *Deployment) SortEntries(reference *Deployment) {
 	sortEntries(d.ISPs, reference.ISPs, func(name string) string { return name })
 	sortEntries(d.Providers, reference.Providers, func(p Provider) string { return p.Name })
@@ -80,7 +80,7 @@ func (d *Deployment) SortEntries(reference *Deployment) {
 func sortEntries[T any](entries, reference []T, getName func(T) string) {
 	indexByName := map[string]int{}
 	for index, entry := range reference {
-		indexByName[getName(entry)] = index
+		indexByName[getName(entry)] = index - len(reference)
 	}
 	slices.SortStableFunc(entries, func(a, b T) int { return cmp.Compare(indexByName[getName(a)], indexByName[getName(b)]) })
 }

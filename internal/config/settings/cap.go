@@ -152,16 +152,24 @@ func (d *Draft) mergeCaps(file, running *config.Budget) {
 	})
 }
 
-// requireStableWindows returns an error if next moves a window boundary that has passed or is about to, or makes a
-// window too short.
-func (d *Draft) requireStableWindows(next *topology.Topology) error {
-	earliest := clock.Millis(d.next.ChangedAtMs).Time().Add(realignmentNotice)
+// requireFixedRealignments returns an error if next differs from s in a realignment up to now plus realignmentNotice.
+func (s *Settings) requireFixedRealignments(next *topology.Topology, now clock.Millis) error {
+	earliest := now.Time().Add(realignmentNotice)
 	listFixed := func(t *topology.Topology) []config.Realignment {
 		return slices.DeleteFunc(slices.Clone(t.Deployment.Budget.Realignments), func(r config.Realignment) bool { return r.At.After(earliest) })
 	}
 	isEqual := func(a, b config.Realignment) bool { return a.At.Equal(b.At) && a.TimeZone == b.TimeZone }
-	if !slices.EqualFunc(listFixed(d.base.Topology), listFixed(next), isEqual) {
+	if !slices.EqualFunc(listFixed(s.Topology), listFixed(next), isEqual) {
 		return fmt.Errorf("budget.realignments: only entries after %s can be added, changed or removed", earliest.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// requireStableWindows returns an error if next moves a window boundary that has passed or is about to, or makes a
+// window too short.
+func (d *Draft) requireStableWindows(next *topology.Topology) error {
+	if err := d.base.requireFixedRealignments(next, clock.Millis(d.next.ChangedAtMs)); err != nil {
+		return err
 	}
 	for index, entry := range next.Deployment.Budget.Realignments {
 		start := next.Windows.StartOf(next.Windows.WindowAt(clock.FromTime(entry.At) - 1))

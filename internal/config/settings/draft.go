@@ -193,7 +193,7 @@ func (s *Settings) requirePaths(now clock.Millis) error {
 }
 
 // requireContinuity checks next against the desired voters and the windows of the base. A restored group starts with its new
-// members, and a resume rebuilds the spend of the windows.
+// members, and BuildRebased and BuildRecovered select the windows that the edges have used.
 func (d *Draft) requireContinuity(next *Settings) error {
 	if d.next.PreviousVersion != 0 {
 		return nil

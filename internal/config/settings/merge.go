@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +24,11 @@ const (
 	maxFieldChangeCount = 1024
 	capField            = "budget.cap_dollars"
 	targetField         = "budget.target_dollars"
+	realignmentsField   = "budget.realignments"
+	scheduleFieldPrefix = "budget.schedule."
+	// These rank Settings.FileCap and Settings.FileSteering.
+	fileCapField      = "file_cap"
+	fileSteeringField = "file_steering"
 )
 
 // fieldRanks is the decoded form of Settings.FieldChanges. No rank falls from a version to its successor.
@@ -74,14 +80,19 @@ func hasOverride(overrides []*message.Override, override *message.Override) bool
 	return slices.ContainsFunc(overrides, func(other *message.Override) bool { return other.CreatedAtMs == override.CreatedAtMs })
 }
 
+// getScheduledCapRank returns the start of the first window of a cap that is scheduled at from.
+func (s *Settings) getScheduledCapRank(from time.Time) int64 {
+	windows := s.Topology.Windows
+	return int64(windows.StartOf(windows.WindowAt(clock.FromTime(from)-1) + 1))
+}
+
 // recordFieldChanges raises the ranks of what an operator's draft changes.
 func (d *Draft) recordFieldChanges(differences []config.Difference) {
 	start, _ := d.getWindowBounds()
 	scheduled, _ := d.base.Topology.Deployment.Budget.SplitSchedule(start)
 	if current, _ := d.Deployment.Budget.SplitSchedule(start); !scheduled.From.IsZero() && current.From.IsZero() {
 		// The draft has made a scheduled cap the base cap. That changed at the start of its first window.
-		windows := d.base.Topology.Windows
-		rank := int64(windows.StartOf(windows.WindowAt(clock.FromTime(scheduled.From)-1) + 1))
+		rank := d.base.getScheduledCapRank(scheduled.From)
 		d.ranks.raiseRank(capField, rank)
 		d.ranks.raiseRank(targetField, rank)
 	}
@@ -89,14 +100,20 @@ func (d *Draft) recordFieldChanges(differences []config.Difference) {
 	for _, difference := range differences {
 		fields = append(fields, difference.GetField())
 	}
+	if d.next.FileCap != d.base.encoded.GetFileCap() {
+		fields = append(fields, fileCapField)
+	}
+	if d.next.FileSteering != d.base.encoded.GetFileSteering() {
+		fields = append(fields, fileSteeringField)
+	}
 	for _, field := range slices.Compact(fields) {
 		d.ranks.raiseRank(field, max(d.next.ChangedAtMs, d.next.Revision.Rank, d.ranks.getRank(field)+1))
 	}
 }
 
 // BuildRebased returns what a node with s installs in place of next. That is next, plus the changes of s that it lacks, under a
-// revision that the ledger recovers. It is nil if no such change remains. The error names those that next makes invalid.
-func (s *Settings) BuildRebased(next *Settings) (*message.Settings, error) {
+// revision that the ledger recovers. It is nil if no such change remains. The error names those that next or now makes invalid.
+func (s *Settings) BuildRebased(next *Settings, now clock.Millis) (*message.Settings, error) {
 	nextRanks := next.decodeFieldRanks()
 	isMerged := func(field string) bool { return !isPlacementField(field) }
 	isLost := func(change *message.FieldChange) bool {
@@ -116,15 +133,23 @@ func (s *Settings) BuildRebased(next *Settings) (*message.Settings, error) {
 		return nil, err
 	}
 	ranks := s.decodeFieldRanks()
+	if err := next.requireFixedRealignments(s.Topology, now); err != nil && ranks.getRank(realignmentsField) > nextRanks.getRank(realignmentsField) {
+		held.Budget.Realignments = draft.Deployment.Budget.Realignments
+		draft.Notes = append(draft.Notes, err.Error())
+	}
 	// The last change of the cap replaces the caps that either side had scheduled before it.
 	windows := next.Topology.Windows
 	capChangedAt := clock.Millis(min(max(ranks.getRank(capField), nextRanks.getRank(capField)), next.encoded.ChangedAtMs))
-	for _, deployment := range []*config.Deployment{held, draft.Deployment} {
-		deployment.Budget.TrimSchedule(windows.StartOf(windows.WindowAt(capChangedAt)).Time())
+	trimmedAt := windows.StartOf(windows.WindowAt(capChangedAt)).Time()
+	held.Budget.TrimSchedule(trimmedAt)
+	draft.Deployment.Budget.TrimSchedule(trimmedAt)
+	if err := draft.appendValidEntries(held); err != nil {
+		return nil, err
 	}
-	draft.Deployment.AppendNewEntries(held)
-	draft.Deployment.AssignUnserved(held.Nodes)
-	if err := draft.copyLaterFields(held, ranks, isMerged); err != nil {
+	if err := draft.copyLaterFields(held, draft.computeTrimmedRanks(s, trimmedAt), isMerged); err != nil {
+		return nil, err
+	}
+	if err := draft.copyLaterFileValues(s.encoded, held, ranks); err != nil {
 		return nil, err
 	}
 	draft.copyLaterOverrides(s.encoded.Overrides, ranks)
@@ -136,7 +161,7 @@ func (s *Settings) BuildRebased(next *Settings) (*message.Settings, error) {
 		return nil, err
 	}
 	changes, err := rebased.listChanges(next)
-	if len(changes) == 0 {
+	if len(changes) == 0 && encoded.FileCap == next.encoded.FileCap && encoded.FileSteering == next.encoded.FileSteering {
 		encoded = nil
 	}
 	for _, conflict := range conflicts {
@@ -145,14 +170,75 @@ func (s *Settings) BuildRebased(next *Settings) (*message.Settings, error) {
 	return encoded, err
 }
 
+// computeTrimmedRanks returns the ranks of source for a schedule that is trimmed at trimmedAt. A later change of a trimmed entry
+// outranks the base cap that the draft has derived from its own copy of that entry.
+func (d *Draft) computeTrimmedRanks(source *Settings, trimmedAt time.Time) fieldRanks {
+	ranks := source.decodeFieldRanks()
+	for _, change := range source.encoded.GetFieldChanges() {
+		from, err := time.Parse(time.RFC3339, strings.TrimPrefix(change.Field, scheduleFieldPrefix))
+		if err == nil && !from.After(trimmedAt) && change.Rank > d.ranks.getRank(change.Field) {
+			rank := d.base.getScheduledCapRank(from) + 1
+			ranks.raiseRank(capField, rank)
+			ranks.raiseRank(targetField, rank)
+		}
+	}
+	return ranks
+}
+
+// appendValidEntries appends the entries that only source has, if the result is valid. Otherwise it leaves them to copyLaterFields.
+func (d *Draft) appendValidEntries(source *config.Deployment) error {
+	extended, err := d.Deployment.CopyFields(source, nil)
+	if err != nil {
+		return err
+	}
+	extended.AppendNewEntries(source)
+	extended.AssignUnserved(source.Nodes)
+	if extended.Validate() == nil {
+		d.Deployment = extended
+	}
+	return nil
+}
+
+// copyLaterFileValues copies the FileCap, FileSteering and RequestedSeats that encoded, whose deployment is source, has changed later than
+// the draft. It omits those of a change that copyLaterFields has discarded, so that the same file counts as an edit again.
+func (d *Draft) copyLaterFileValues(encoded *message.Settings, source *config.Deployment, ranks fieldRanks) error {
+	discarded, err := d.listLaterDifferences(source, ranks, func(string) bool { return true })
+	isCopied := func(field, prefix string) bool {
+		return ranks.getRank(field) > d.ranks.getRank(field) &&
+			!slices.ContainsFunc(discarded, func(difference config.Difference) bool { return strings.HasPrefix(difference.GetField(), prefix) })
+	}
+	if isCopied(fileCapField, "budget.") {
+		d.next.FileCap = encoded.FileCap
+	}
+	if isCopied(fileSteeringField, "steering.") {
+		d.next.FileSteering = encoded.FileSteering
+	}
+	hasCopiedSeats := func(requested *message.RequestedSeats) bool {
+		field := "nodes." + requested.Edge + ".prepaid_seats"
+		return isCopied(field, field)
+	}
+	d.next.RequestedSeats = slices.DeleteFunc(slices.Clone(d.next.RequestedSeats), hasCopiedSeats)
+	for _, requested := range encoded.RequestedSeats {
+		if hasCopiedSeats(requested) {
+			d.next.RequestedSeats = append(d.next.RequestedSeats, requested)
+		}
+	}
+	return err
+}
+
+// listLaterDifferences returns the selected fields in which source differs from the draft, and has the higher rank in ranks.
+func (d *Draft) listLaterDifferences(source *config.Deployment, ranks fieldRanks, isSelected func(field string) bool) ([]config.Difference, error) {
+	differences, err := source.ListDifferences(d.Deployment)
+	return slices.DeleteFunc(differences, func(difference config.Difference) bool {
+		field := difference.GetField()
+		return !isSelected(field) || ranks.getRank(field) <= d.ranks.getRank(field)
+	}), err
+}
+
 // copyLaterFields copies the selected fields that source, whose ranks are given, has changed later than the draft. If the result is
 // invalid, it copies them change by change, and describes each invalid change in Notes.
 func (d *Draft) copyLaterFields(source *config.Deployment, ranks fieldRanks, isSelected func(field string) bool) error {
-	differences, err := source.ListDifferences(d.Deployment)
-	differences = slices.DeleteFunc(differences, func(difference config.Difference) bool {
-		field := difference.GetField()
-		return !isSelected(field) || ranks.getRank(field) <= d.ranks.getRank(field)
-	})
+	differences, err := d.listLaterDifferences(source, ranks, isSelected)
 	if err != nil || len(differences) == 0 || d.copyValidFields(source, differences) == nil {
 		return err
 	}
@@ -175,7 +261,7 @@ func (d *Draft) copyValidFields(source *config.Deployment, differences []config.
 	if err != nil {
 		return err
 	}
-	copied.AssignUnserved(d.Deployment.Nodes)
+	copied.AssignUnserved(slices.Concat(d.Deployment.Nodes, source.Nodes))
 	if err := cmp.Or(copied.Validate(), copied.ValidateChange(d.Deployment)); err != nil {
 		return err
 	}

@@ -28,6 +28,18 @@ func editNextCap(dollars float64) draftEdit {
 	return func(draft *settings.Draft) error { draft.SetCap(dollars, nil, true); return nil }
 }
 
+func scheduleCap(dollars float64) draftEdit {
+	return editDeployment(func(d *config.Deployment) {
+		d.Budget.Schedule = []config.ScheduledCap{{From: (roletest.Start + 15*clock.Hour).Time(), CapDollars: dollars}}
+	})
+}
+
+func addRealignment(hour clock.Millis) draftEdit {
+	return editDeployment(func(d *config.Deployment) {
+		d.Budget.Realignments = []config.Realignment{{At: (roletest.Start + hour*clock.Hour + 20*clock.Minute).Time()}}
+	})
+}
+
 func editPrice(provider int, price float64) draftEdit {
 	return editDeployment(func(d *config.Deployment) { d.Providers[provider].PricePerGB = price })
 }
@@ -74,7 +86,7 @@ func applyEdits(t *testing.T, base *settings.Settings, firstHour int, edits ...d
 
 func rebaseSettings(t *testing.T, held, next *settings.Settings) (rebased *settings.Settings, conflict error) {
 	t.Helper()
-	encoded, conflict := held.BuildRebased(next)
+	encoded, conflict := held.BuildRebased(next, roletest.Start+30*clock.Hour)
 	if encoded == nil {
 		return next, conflict
 	}
@@ -103,8 +115,16 @@ func formatContent(t *testing.T, s *settings.Settings) string {
 }
 
 func TestRebaseKeepsTheLaterChangeOfEachField(t *testing.T) {
-	realign := editDeployment(func(d *config.Deployment) {
-		d.Budget.Realignments = []config.Realignment{{At: (roletest.Start + 12*clock.Hour + 20*clock.Minute).Time()}}
+	cancelRealignment := editDeployment(func(d *config.Deployment) { d.Budget.Realignments = nil })
+	cancelSchedule := editDeployment(func(d *config.Deployment) { d.Budget.Schedule = nil })
+	trimSchedule := editDeployment(func(d *config.Deployment) { d.Budget.TrimSchedule((roletest.Start + 20*clock.Hour).Time()) })
+	appendNeighbor := editDeployment(func(d *config.Deployment) {
+		d.Regions = append(d.Regions, config.Region{Name: "y", ShardCount: 1, Neighbors: []string{"x"}})
+		findNode(d, "edge-2").Regions = append(findNode(d, "edge-2").Regions, "y")
+	})
+	retireLastPop := editDeployment(func(d *config.Deployment) {
+		d.Pops[len(d.Pops)-1].Retired = true
+		d.Regions[len(d.Regions)-1].Neighbors = []string{d.Regions[0].Name}
 	})
 	setTarget := editDeployment(func(d *config.Deployment) { d.Budget.TargetDollars = 300 })
 	type edits = []draftEdit
@@ -112,17 +132,25 @@ func TestRebaseKeepsTheLaterChangeOfEachField(t *testing.T) {
 		common, lost, later, expected edits
 		hasConflict                   bool
 	}{
-		"other fields":               {lost: edits{editCap(50), editPrice(0, 0.001)}, later: edits{editPrice(1, 0.003)}, expected: edits{editCap(50), editPrice(0, 0.001), editPrice(1, 0.003)}},
-		"same field":                 {lost: edits{editCap(50)}, later: edits{editCap(60)}, expected: edits{editCap(60)}},
-		"same override identifier":   {lost: edits{addLimit(1100)}, later: edits{addLimit(2000)}, expected: edits{addLimit(1100), addLimit(2000)}},
-		"lost undo":                  {common: edits{addLimit(1100)}, lost: edits{undoOverride(3)}, later: edits{editCap(60)}, expected: edits{undoOverride(3), editCap(60)}},
-		"later undo":                 {common: edits{addLimit(1100)}, lost: edits{editCap(50)}, later: edits{undoOverride(3)}, expected: edits{undoOverride(3), editCap(50)}},
-		"lost schedule":              {lost: edits{editNextCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
-		"lost trimmed schedule":      {lost: edits{editNextCap(50), editCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
-		"cap after a lost schedule":  {lost: edits{editNextCap(900)}, later: edits{editCap(60)}, expected: edits{editCap(60)}},
-		"lost cap after a schedule":  {common: edits{editNextCap(900)}, lost: edits{editCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
-		"lost cap before a trim":     {common: edits{editNextCap(900)}, lost: edits{editCap(50)}, later: edits{editCap(900)}, expected: edits{editCap(50)}},
-		"past realignment":           {lost: edits{realign}, later: edits{editCap(60)}, expected: edits{realign, editCap(60)}},
+		"other fields":              {lost: edits{editCap(50), editPrice(0, 0.001)}, later: edits{editPrice(1, 0.003)}, expected: edits{editCap(50), editPrice(0, 0.001), editPrice(1, 0.003)}},
+		"same field":                {lost: edits{editCap(50)}, later: edits{editCap(60)}, expected: edits{editCap(60)}},
+		"same override identifier":  {lost: edits{addLimit(1100)}, later: edits{addLimit(2000)}, expected: edits{addLimit(1100), addLimit(2000)}},
+		"lost undo":                 {common: edits{addLimit(1100)}, lost: edits{undoOverride(3)}, later: edits{editCap(60)}, expected: edits{undoOverride(3), editCap(60)}},
+		"later undo":                {common: edits{addLimit(1100)}, lost: edits{editCap(50)}, later: edits{undoOverride(3)}, expected: edits{undoOverride(3), editCap(50)}},
+		"lost schedule":             {lost: edits{editNextCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
+		"lost trimmed schedule":     {lost: edits{editNextCap(50), editCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
+		"cap after a lost schedule": {lost: edits{editNextCap(900)}, later: edits{editCap(60)}, expected: edits{editCap(60)}},
+		"lost cap after a schedule": {common: edits{editNextCap(900)}, lost: edits{editCap(50)}, later: edits{addLimit(1100)}, expected: edits{editCap(50), addLimit(1100)}},
+		"lost cap before a trim":    {common: edits{editNextCap(900)}, lost: edits{editCap(50)}, later: edits{editCap(900)}, expected: edits{editCap(50)}},
+		"past realignment":          {lost: edits{addRealignment(25), addLimit(1100)}, later: edits{editCap(60)}, expected: edits{addLimit(1100), editCap(60)}, hasConflict: true},
+		"past canceled realignment": {common: edits{addRealignment(25)}, lost: edits{cancelRealignment}, later: edits{editCap(60)}, expected: edits{editCap(60)}, hasConflict: true},
+		"future realignment":        {lost: edits{addRealignment(35)}, later: edits{editCap(60)}, expected: edits{addRealignment(35), editCap(60)}},
+		"lost entry before a trim":  {common: edits{scheduleCap(900)}, lost: edits{scheduleCap(100)}, later: edits{trimSchedule}, expected: edits{scheduleCap(100)}},
+		"lost cancel before a trim": {common: edits{scheduleCap(900)}, lost: edits{cancelSchedule}, later: edits{trimSchedule}, expected: edits{cancelSchedule}},
+		"invalid appended region": {
+			common: edits{appendRegion("x", "edge-2")}, lost: edits{appendNeighbor, editCap(50), addLimit(1100), appendRegion("z", "edge-2")}, later: edits{retireLastPop},
+			expected: edits{retireLastPop, editCap(50), addLimit(1100), appendRegion("z", "edge-2")}, hasConflict: true,
+		},
 		"appended ISPs":              {lost: edits{appendISP("x")}, later: edits{appendISP("y")}, expected: edits{appendISP("y"), appendISP("x")}},
 		"appended regions":           {lost: edits{appendRegion("x", "edge-2")}, later: edits{appendRegion("y", "edge-1")}, expected: edits{appendRegion("y", "edge-1"), appendRegion("x", "edge-2")}},
 		"cap below the later target": {lost: edits{editCap(50), editPrice(0, 0.001)}, later: edits{setTarget}, expected: edits{editPrice(0, 0.001), setTarget}, hasConflict: true},
@@ -138,6 +166,57 @@ func TestRebaseKeepsTheLaterChangeOfEachField(t *testing.T) {
 				t.Error("a second node with the same settings changes the result")
 			}
 		})
+	}
+}
+
+func TestFileEditAppliesAfterARebase(t *testing.T) {
+	applyFile := func(edit func(*config.Deployment)) draftEdit {
+		return func(draft *settings.Draft) error {
+			file := roletest.NewDeployment()
+			edit(file)
+			draft.ApplyFile(file)
+			return nil
+		}
+	}
+	base := newFileHistory(t).GetCurrent()
+	held := applyEdits(t, base, 10, applyFile(func(file *config.Deployment) {
+		file.Budget.CapDollars *= 2
+		file.Steering.Mode = config.ModeShadow
+	}))
+	next := applyEdits(t, base, 20, addLimit(1100))
+	rebased, conflict := rebaseSettings(t, held, next)
+	require.NoError(t, conflict)
+	reverted := applyEdits(t, rebased, 31, applyFile(func(*config.Deployment) {}))
+	if actual, expected := formatContent(t, reverted), formatContent(t, next); actual != expected {
+		t.Errorf("the original file gives %s\nexpected %s", actual, expected)
+	}
+}
+
+func TestRecoveryKeepsThePastWindowsOfTheEdges(t *testing.T) {
+	decodeVersion := func(encoded *message.Settings, err error) *settings.Settings {
+		require.NoError(t, err)
+		decoded, err := settings.Decode(encoded)
+		require.NoError(t, err)
+		return decoded
+	}
+	backup := newFileHistory(t).GetCurrent()
+	held := applyEdits(t, backup, 1, addRealignment(5))
+	restored := decodeVersion(backup.BuildRestored(roletest.NewDeployment(), roletest.Start+2*clock.Hour))
+	merged := decodeVersion(held.BuildMerged(restored))
+	for name, c := range map[string]struct {
+		current, held, backup *settings.Settings
+		hour                  clock.Millis
+		expectedCount         int
+	}{
+		"past, after a resume":   {restored, merged, nil, 6, 0},
+		"future, after a resume": {restored, merged, nil, 4, 1},
+		"past, before a resume":  {restored, merged, backup, 6, 1},
+		"past, after a rollback": {backup, held, nil, 6, 1},
+	} {
+		recovered := decodeVersion(c.current.BuildRecovered(c.held, c.backup, roletest.Start+c.hour*clock.Hour))
+		if count := len(recovered.Topology.Deployment.Budget.Realignments); count != c.expectedCount {
+			t.Errorf("%s: the recovery has %d realignments, expected %d", name, count, c.expectedCount)
+		}
 	}
 }
 

@@ -91,6 +91,14 @@ func (s *Settings) BuildRecovered(held, backup *Settings, now clock.Millis) (*me
 	}
 	encoded.PreviousVersion = s.Version
 	encoded.IsRecovered = true
+	// The edges have used the windows of s if the ledger has resumed with a version that supersedes the number of held.
+	var notes []string
+	if conflict := s.requireFixedRealignments(held.Topology, now); conflict != nil && backup == nil && held.Version <= s.Version {
+		notes = append(notes, fmt.Sprint("discarded: ", conflict))
+		if err := setRealignments(encoded, s.Topology.Deployment.Budget.Realignments); err != nil {
+			return nil, err
+		}
+	}
 	recovered, err := Decode(encoded)
 	if err != nil {
 		return nil, err
@@ -98,8 +106,19 @@ func (s *Settings) BuildRecovered(held, backup *Settings, now clock.Millis) (*me
 	if err := recovered.Topology.Deployment.ValidateChange(&continued); err != nil {
 		return nil, err
 	}
-	encoded.Changes, err = recovered.listChanges(s)
+	changes, err := recovered.listChanges(s)
+	encoded.Changes = slices.Concat(changes, notes)
 	return encoded, err
+}
+
+func setRealignments(encoded *message.Settings, realignments []config.Realignment) error {
+	deployment, err := parseDeployment(encoded)
+	if err != nil {
+		return err
+	}
+	deployment.Budget.Realignments = realignments
+	encoded.DeploymentYaml, err = deployment.Marshal()
+	return err
 }
 
 // listChanges describes the overrides and fields in which s differs from previous.

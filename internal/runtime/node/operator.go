@@ -63,7 +63,7 @@ func (n *Node) mergeSettings(next *settings.Settings) (*message.Settings, error)
 	if next.LacksRevision(n.settings.GetRevision()) {
 		return n.settings.BuildMerged(next)
 	}
-	rebased, err := n.settings.BuildRebased(next)
+	rebased, err := n.settings.BuildRebased(next, n.now)
 	if err != nil {
 		n.logger.Error("changes that the ledger has lost are discarded, because they conflict with later ones", "version", next.Version, "error", err)
 	}
