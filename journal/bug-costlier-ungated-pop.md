@@ -1,6 +1,6 @@
 # A second, costlier PoP without a gate was accepted unpaid
 
-**Found by** an independent tester of [the fix for a first such PoP](bug-appended-ungated-pop.md), on real processes with emulated DASH players.
+**Found by** an independent model-run test of [the fix for a first such PoP](bug-appended-ungated-pop.md), on real processes with emulated DASH players.
 
 **Symptom.** A standard PoP at twice the price was added under 100 players. When their own PoP failed, they took the new one unasked, and the bill was 105 to 108% of the cap.
 

@@ -1,6 +1,6 @@
 # An empty cluster admitted nobody after a sold-out event
 
-**Found by** an independent tester of [the fix for stuck counters](bug-stuck-counter-without-reports.md), on real processes. That fix caused it.
+**Found by** an independent model-run test of [the fix for stuck counters](bug-stuck-counter-without-reports.md), on real processes. That fix caused it.
 
 **Symptom.** 88 modules filled the cap and left. A minute later, 0 of 60 joiners were admitted, although all meters were correct. It was enough that the players' last 12 s
 were a pause, followed the end of the stream, or reached no edge. One paused tab per PoP did the same.

@@ -1,6 +1,6 @@
 # One invalid appended entry discarded all lost changes
 
-**Found by** a tester of [the merge of lost settings](bug-change-before-stopped-node-reports.md), on real processes.
+**Found by** an independent model-run test of [the merge of lost settings](bug-change-before-stopped-node-reports.md), on real processes.
 
 **Symptom.** A lost region used its neighbor's PoPs, which a later change retired. A lost lower cap and a drain were discarded with it.
 

@@ -1,6 +1,6 @@
 # A merge dropped a lost change of a scheduled cap
 
-**Found by** a tester of [the merge of lost settings](bug-change-before-stopped-node-reports.md), on real processes.
+**Found by** an independent model-run test of [the merge of lost settings](bug-change-before-stopped-node-reports.md), on real processes.
 
 **Symptom.** A lost version lowered a scheduled $900 to $100. After an unrelated apply in that window, the merge kept $900.
 

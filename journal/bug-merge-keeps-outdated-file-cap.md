@@ -1,6 +1,6 @@
 # After a merge, an apply ignored an edited cap
 
-**Found by** a tester of [the merge of lost settings](bug-change-before-stopped-node-reports.md), on real processes.
+**Found by** an independent model-run test of [the merge of lost settings](bug-change-before-stopped-node-reports.md), on real processes.
 
 **Symptom.** A lost apply had raised the cap from $400 to $900. After the merge, a file with $400 changed nothing.
 

@@ -1,6 +1,6 @@
 # A merge moved a window boundary that had passed
 
-**Found by** a tester of [the merge of lost settings](bug-change-before-stopped-node-reports.md), on real processes.
+**Found by** an independent model-run test of [the merge of lost settings](bug-change-before-stopped-node-reports.md), on real processes.
 
 **Symptom.** Only a stopped aggregator held the cancellation of a realignment across a restore, and started after its time. The window's bill was 151% of the cap, or 123% for an added realignment.
 

@@ -1,6 +1,6 @@
 # A stuck counter released the money of silent players
 
-**Found by** an independent model-run test of the budget, and by the fixer's own tests of its twins.
+**Found by** an independent model-run test of the budget, and by model-written tests of its twins.
 
 **Symptom.** In the ledger's model, 6 passive players on a stuck counter counted with 15% of their bill. 20 counted with none of it once the modules beside them had left.
 Modules that reached no edge before or after their counter stuck lost their floors, and the bill was 146% of the cap.
