@@ -279,3 +279,27 @@ func TestRemovalOfAGateKeepsTheCap(t *testing.T) {
 	w.runUntil(250)
 	require.ExpectedFailure(t, "removed_gate_exceeds_cap", checkRange("spend ratio without gates", w.computeSpendRatio(3), 0, 1))
 }
+
+func TestLateMeterKeepsNoManifestFloorsBeyondTheirMediaURLs(t *testing.T) {
+	t.Parallel()
+	findReleaseSeconds := func(meterDelay clock.Millis) float64 {
+		options := newUngatedOptions(player.Standard, 50, 6000)
+		options.edit = setURLLifetime(2 * time.Minute)
+		w := newWorld(t, options)
+		w.runUntil(60)
+		w.viewers = nil
+		w.killEdges()
+		w.healFaults()
+		w.delayMeters(meterDelay, false)
+		seconds := 180.0
+		w.runUntil(seconds)
+		for before := w.computeFloorShare(); w.computeFloorShare() > 0.8*before && seconds < 900; seconds++ {
+			w.runUntil(seconds)
+		}
+		return seconds
+	}
+	// The allowance of an edge lasts for two windows and a margin, and the URLs for 120 s more.
+	for _, meterDelay := range []clock.Millis{0, 40 * clock.Second} {
+		requireWithin(t, "time of the release in seconds", findReleaseSeconds(meterDelay), 60+120+120, 60+140+120)
+	}
+}
