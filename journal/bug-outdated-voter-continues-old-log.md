@@ -14,16 +14,14 @@
 2. A ledger took its possible voters from settings that were as old as its log.
 3. A replica with an empty log skipped both waits.
 
-**Fix.** A recovery that counts a recovering voter waits for every possible voter. A ledger adds those of its deployment file, and may copy their log.
+**Fix.** A recovery that counts a recovering voter waits for every possible voter, also with an empty log. A ledger adds those of its deployment file, and may copy their log.
 
 **Rejected.** Keeping the old rule while the log's voters are the placement: removing the silent node makes them so. Dropping a shard's former hosts from the settings once its move is
 complete would shorten the waits, but needs a settings version after each move. It was not built.
 
 **Cost.** After a restart of its majority, a shard waits for one dead former host, not only for two. A group also waits for an added node that has not started yet, and the ledgers for one that only their file lists.
-If an added ledger has an unusable address, and a majority restarts before that is corrected, the ledgers need a restore from their own directories.
-
-**Case 3 is open** as `bootstrap-disks-restart-shard`. Applying both waits to an empty log fixes it, but delays the first leader of every shard until the ledger's first settings, which changes every simulation.
-`TestLostAndLateOffersBarelyDelayJoinsAndEvacuation` then measured a ratio of 1.25 on its 3 seeds, against a limit of 1.2. On 24 seeds it was 1.06 with that change, and 1.02 without.
+If an added ledger has an unusable address, and a majority restarts before that is corrected, the ledgers need a restore from their own directories. At the first start, shards wait for
+the ledger's first settings.
 
 **Still open** as `outdated-file-hides-added-ledgers`: in case 2 with the old file on all three, nothing on their machines names the added ledgers. While the other nodes are down, that is the same
 input as a cluster that never grew, which must recover. Asking the other roles first would help only while those run, and was not built.
@@ -32,3 +30,6 @@ input as a cluster that never grew, which must recover. Asking the other roles f
 Two tests required a recovery beside a silent possible voter, which is case 1. `TestRestartedGroupRecoversThoughANodeThatNeverHostedItIsDead` and
 `TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks` replace them. `TestRestartsDuringAReplacementStopNoGroup` required the same after a restart of all three voters, and now requires the wait until the new node starts. `LedgersRestartDuringAReplacement` in `TestProceduresOnRealCluster` starts that node before its next change.
 `TestRunningVoterOfAnAbandonedHistoryRejoins` used it to fork the history, and now hides that voter from the hosts.
+
+The wait with an empty log changes the start of every simulation. On an earlier commit, `TestLostAndLateOffersBarelyDelayJoinsAndEvacuation` then measured 1.25 against its limit of 1.2, though 1.06 on 24 seeds.
+It now passes unchanged, with little margin.

@@ -330,18 +330,18 @@ func TestFormerHostsOnBootstrapDisksWaitForTheirSuccessors(t *testing.T) {
 	o := startOperatorTrial(t, 3)
 	original := o.Cluster.ListProcesses(config.RoleController)
 	added, _ := o.moveShardMajority()
-	cluster.InjectEach(slices.Concat(added, o.Cluster.ListProcesses(config.RoleLedger)), o.stopNode)
+	start := cluster.InjectEach(slices.Concat(added, o.Cluster.ListProcesses(config.RoleLedger)), o.stopNode)
 	for _, p := range original {
 		initial := disk.New()
 		require.NoError(t, node.Bootstrap(o.topology.Deployment, p.ID, initial, cluster.DataDirectory))
 		p.KillWithDisk(initial)()
 	}
 	o.runFor(10 * clock.Second)
-	var violation error
 	if leader := o.Cluster.FindLeader(config.RoleController, 0); leader != nil {
-		violation = fmt.Errorf("%s leads shard 0 from an empty log", leader)
+		t.Errorf("%s leads shard 0 from an empty log", leader)
 	}
-	require.ExpectedFailure(t, "bootstrap-disks-restart-shard", violation)
+	start()
+	o.requireRecovery()
 }
 
 // restartOutdatedLedgers adds two ledgers while ledger-3 is down, and stops them. It then starts ledger-3, and the other two on

@@ -28,7 +28,7 @@ func (g *group) listPossibleSuccessors() []topology.NodeID {
 		return answer != nil && !answer.Recovered
 	}
 	// The operator chose the voters of a restored log.
-	if g.log.getLastIndex() == 0 || g.recovery.restoredAt != 0 || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
+	if g.recovery.restoredAt != 0 || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
 		return nil
 	}
 	return g.selectOthers(g.host.roleNodes)
@@ -51,9 +51,12 @@ func (g *group) listAwaitedLedgers() []topology.NodeID {
 }
 
 // hasReachedSuccessors reports whether every possible voter has answered. A node that the operator has removed counts like any
-// other, because it votes until the group has committed its removal. Fewer than a quorum of voterCount may have another history.
+// other, because it votes until the group has committed its removal. Fewer than a quorum of voterCount may have another history,
+// or have left a group that has no entry, and so could not commit that.
 func (g *group) hasReachedSuccessors(voterCount int) bool {
 	awaited := g.listAwaitedSuccessors()
-	isRequired := func(name topology.NodeID) bool { return g.recovery.conflicts[name] == nil }
+	isRequired := func(name topology.NodeID) bool {
+		return g.recovery.conflicts[name] == nil && (g.log.getLastIndex() > 0 || slices.Contains(g.host.listHosts(), name))
+	}
 	return len(g.listAwaitedLedgers()) == 0 && len(awaited) < computeQuorum(voterCount) && !slices.ContainsFunc(awaited, isRequired)
 }
