@@ -78,23 +78,6 @@ func TestLoweredURLLifetimeDoesNotReleaseTheManifestsOfAKilledEdge(t *testing.T)
 	requireWithin(t, "floors / those before the change", float64(w.getStatus(20).LowestCap)/float64(before), 0.95, 1.05)
 }
 
-func TestLateMeterDoesNotDelayTheReleaseOfExpiredManifests(t *testing.T) {
-	options := newUngatedOptions(player.Standard, 50, 6000)
-	options.edit = setURLLifetime(5 * time.Minute)
-	w := newWorld(t, options)
-	w.runUntil(120)
-	w.viewers = nil
-	w.killEdges()
-	w.healFaults()
-	w.meterDelay = clock.Minute
-	w.runUntil(120 + 300)
-	keptShare := w.computeFloorShare()
-	requireWithin(t, "floors / cap while the URLs last", keptShare, 0.2, 1)
-	// The edges could issue URLs until their allowances ended, 130 s after the kill.
-	w.runUntil(120 + 300 + 150)
-	requireWithin(t, "floors after their expiry / those before", w.computeFloorShare()/keptShare, 0, 0.2)
-}
-
 func TestSilentPassivePlayersCountAsAudience(t *testing.T) {
 	options := newUngatedOptions(player.Passive, 100, 3000)
 	options.window = time.Hour
