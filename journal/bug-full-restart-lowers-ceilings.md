@@ -18,6 +18,6 @@ without fresh data, which is worse.
 
 **Open:** `full-restart-lowers-ceilings`, after a reboot of every machine or the loss of every edge's disk. Only the time of day then links the two runs. An outage of 5 s and one of 5 minutes with a
 clock that is set back give the edge the same input, and in the second the players have already stepped down. The upgrade from a8c4d8d has no such file either.
-A proof spans two links, so after two full restarts with no poll between them, a grant can be unknown to all edges but its issuer.
+Two full restarts with no poll between them needed [another fix](bug-repeated-restarts-lower-ceilings.md).
 
 **Tests.** `TestRestartOfAllNodesKeepsAFrozenCeiling`, `TestRestartOfAllNodesWithoutTelemetryKeepsTheCeilings`, `TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing`.

@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/durable"
@@ -17,6 +18,8 @@ type clockTable struct {
 	// observed are the clocks of the peers' own messages and of the clocks file. proven also has those that their owners have observed.
 	observed, proven player.ClockProofs
 	hasPeerMessage   bool
+	// predecessors are the records of the clocks file that were valid at the start, oldest first.
+	predecessors []*message.StoredClocks
 	// write is the last one of the clocks file, which started at storedAt.
 	write    *durable.Task
 	storedAt clock.Millis

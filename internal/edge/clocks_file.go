@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
 	"kiwara.example/steer/internal/storage/datadir"
@@ -19,7 +20,7 @@ func buildClocksPath(env role.Environment) string {
 	return filepath.Join(env.DataDirectory, datadir.ClocksFile)
 }
 
-// loadFile treats the clocks file as a message from the process that wrote it. The machine's monotonic clock takes the part of
+// loadFile treats each record of the clocks file as a message from the process that wrote it. The machine's monotonic clock takes the part of
 // the link: two clocks differ by as much as their offsets from it. After a reboot, the offsets differ by the earlier uptime.
 func (t *clockTable) loadFile(env role.Environment) {
 	stored := &message.StoredClocks{}
@@ -29,10 +30,14 @@ func (t *clockTable) loadFile(env role.Environment) {
 		}
 		return
 	}
-	if (env.GetClockOffset() - clock.Millis(stored.ClockOffsetMs)).Abs() <= clock.MaxSkew {
-		t.recordProven(clock.Millis(stored.StoredAtMs), stored.ObservedClocks...)
-		t.recordPeer(clock.Millis(stored.StoredAtMs), stored.Clock)
-		t.deleteExpired(env.StartedAt)
+	for _, record := range append(stored.Predecessors, stored) {
+		storedAt := clock.Millis(record.StoredAtMs)
+		if (env.GetClockOffset()-clock.Millis(record.ClockOffsetMs)).Abs() <= clock.MaxSkew && env.StartedAt-storedAt <= player.ProofLifetime {
+			t.recordProven(storedAt, record.ObservedClocks...)
+			t.recordPeer(storedAt, record.Clock)
+			record.Predecessors = nil
+			t.predecessors = append(t.predecessors, record)
+		}
 	}
 }
 
@@ -44,6 +49,7 @@ func (t *clockTable) storeFile(now clock.Millis, env role.Environment) {
 	t.storedAt = now
 	content := &message.StoredClocks{
 		StoredAtMs: int64(now), ClockOffsetMs: int64(env.GetClockOffset()), Clock: uint32(t.Own), ObservedClocks: t.observed.ListClocks(),
+		Predecessors: t.predecessors,
 	}
 	t.write = env.RunInBackground.Start(func() error {
 		err := durable.WriteMessage(env.FileSystem, buildClocksPath(env), content)

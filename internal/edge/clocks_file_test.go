@@ -36,8 +36,9 @@ func TestRestartOfAllNodesKeepsAFrozenCeiling(t *testing.T) {
 	}
 	for edgeIndex := range 2 {
 		require.NoError(t, playAcrossRestarts(edgeIndex, clock.MaxSkew))
+		require.NoError(t, playAcrossRestarts(edgeIndex, 0, 0))
+		require.NoError(t, playAcrossRestarts(edgeIndex, 0, 0, 0, 0))
 	}
-	require.NoError(t, playAcrossRestarts(0, 0, 0))
 	require.ExpectedFailure(t, "full-restart-lowers-ceilings", playAcrossRestarts(0, clock.Hour))
 }
 
@@ -64,6 +65,24 @@ func TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing(t *testin
 		f.restartFrozenEdges(test.offsetChange)
 		if proven := f.edges[0].GetClocks().Proven; len(proven) != 0 {
 			t.Errorf("%+v: the clocks %v are proven, expected none", test, proven)
+		}
+	}
+}
+
+func TestRepeatedRestartsExtendNeitherTheSkewNorTheLifetimeOfAProof(t *testing.T) {
+	for _, test := range []struct{ offsetChange, downtime clock.Millis }{{clock.MaxSkew, 0}, {-clock.MaxSkew, 0}, {0, player.ProofLifetime - clock.Second}} {
+		f := newRegionFixture(roletest.NewDeployment())
+		f.advance(clockStoreInterval)
+		firstClock := f.edges[0].GetClocks().Own
+		for range 3 {
+			f.now += test.downtime
+			f.restartFrozenEdges(test.offsetChange)
+			f.advance(100)
+		}
+		for index, e := range f.edges {
+			if e.GetClocks().Convert(f.now, firstClock) != 0 || len(e.clocks.predecessors) != 1 {
+				t.Errorf("%+v: edge %d proves %v with %d predecessors, expected 1 and no proof of %d", test, index, e.GetClocks().Proven, len(e.clocks.predecessors), firstClock)
+			}
 		}
 	}
 }

@@ -583,8 +583,10 @@ type StoredClocks struct {
 	// clock and observed_clocks are those of EdgeHealth.
 	Clock          uint32   `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	ObservedClocks []uint32 `protobuf:"varint,4,rep,packed,name=observed_clocks,json=observedClocks,proto3" json:"observed_clocks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// predecessors are the last records of earlier processes, oldest first, without predecessors of their own.
+	Predecessors  []*StoredClocks `protobuf:"bytes,5,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredClocks) Reset() {
@@ -641,6 +643,13 @@ func (x *StoredClocks) GetClock() uint32 {
 func (x *StoredClocks) GetObservedClocks() []uint32 {
 	if x != nil {
 		return x.ObservedClocks
+	}
+	return nil
+}
+
+func (x *StoredClocks) GetPredecessors() []*StoredClocks {
+	if x != nil {
+		return x.Predecessors
 	}
 	return nil
 }
@@ -801,13 +810,14 @@ const file_lease_proto_rawDesc = "" +
 	"\x0fStoredPositions\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x122\n" +
-	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\"\x97\x01\n" +
+	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\"\xd0\x01\n" +
 	"\fStoredClocks\x12 \n" +
 	"\fstored_at_ms\x18\x01 \x01(\x03R\n" +
 	"storedAtMs\x12&\n" +
 	"\x0fclock_offset_ms\x18\x02 \x01(\x03R\rclockOffsetMs\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\rR\x05clock\x12'\n" +
-	"\x0fobserved_clocks\x18\x04 \x03(\rR\x0eobservedClocks\"\xf5\x02\n" +
+	"\x0fobserved_clocks\x18\x04 \x03(\rR\x0eobservedClocks\x127\n" +
+	"\fpredecessors\x18\x05 \x03(\v2\x13.steer.StoredClocksR\fpredecessors\"\xf5\x02\n" +
 	"\x05Batch\x120\n" +
 	"\bposition\x18\x01 \x01(\v2\x14.steer.ShardPositionR\bposition\x12\"\n" +
 	"\x05nonce\x18\x02 \x01(\v2\f.steer.NonceR\x05nonce\x12.\n" +
@@ -859,16 +869,17 @@ var file_lease_proto_depIdxs = []int32{
 	3,  // 8: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
 	4,  // 9: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
 	4,  // 10: steer.StoredPositions.positions:type_name -> steer.ShardPosition
-	4,  // 11: steer.Batch.position:type_name -> steer.ShardPosition
-	3,  // 12: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 13: steer.Batch.leases:type_name -> steer.Lease
-	12, // 14: steer.Batch.subscription:type_name -> steer.Subscription
-	11, // 15: steer.Batch.figures:type_name -> steer.PlanFigures
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 11: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
+	4,  // 12: steer.Batch.position:type_name -> steer.ShardPosition
+	3,  // 13: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 14: steer.Batch.leases:type_name -> steer.Lease
+	12, // 15: steer.Batch.subscription:type_name -> steer.Subscription
+	11, // 16: steer.Batch.figures:type_name -> steer.PlanFigures
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
