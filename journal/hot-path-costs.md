@@ -14,3 +14,5 @@
 | `ReadLog` | 251 ms (230 to 260) | 223 ms (219 to 225) |
 
 In `Round`, a record grew from 64 to 85 kB, and the snapshot from 316 to 442 kB. The costs were not attributed to single fixes.
+
+At aad9ba0, by the same method, `Round` took 110 ms (106 to 126) against 24 ms (22 to 25), and `ObserveAndAuthorize` 353 ns (327 to 359) against 298 ns (289 to 298).

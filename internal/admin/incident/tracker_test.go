@@ -185,3 +185,16 @@ func TestBriefRelapsesFormNoOverlappingIncident(t *testing.T) {
 		t.Errorf("incidents %+v, expected one for each of the two faults of 30 s", incidents)
 	}
 }
+
+func TestLedgerThatIsCutOffReopensNoIncident(t *testing.T) {
+	f := newTrackerFixture(t)
+	fault := f.newFinding("node_silent", "controller-3")
+	f.advanceSeconds(10, fault)
+	f.advanceSeconds(50)
+	incidents := f.advanceSeconds(30, f.newFinding("node_silent", "controller-3", "controller-1", "controller-2", "ledger-2", "ledger-3"))
+	var violation error
+	if oldest := incidents[len(incidents)-1]; oldest.IsOpen() {
+		violation = fmt.Errorf("the incident from %v is open again", oldest.StartedAt)
+	}
+	require.ExpectedFailure(t, "partition-reopens-incident", violation)
+}
