@@ -102,6 +102,18 @@ func TestClusterRunsOnStoredData(t *testing.T) {
 	t.Run("backups", func(t *testing.T) {
 		runOnFixtures(t, func(t *testing.T, fixture string) { checkBackups(copyFixture(t, binary, fixture), fixture) })
 	})
+	t.Run("damaged identities", func(t *testing.T) { checkDamagedIdentities(copyFixture(t, binary, version2)) })
+}
+
+// checkDamagedIdentities upgrades the cluster, whose settings have no history identifier, and damages every identity file before a restore.
+func checkDamagedIdentities(c upgradedCluster) {
+	c.startNodes()
+	require.NoError(c, c.WaitForLeaders(c.Context()))
+	require.NoError(c, c.Terminate(config.Roles...))
+	for _, node := range c.deployment.Nodes {
+		require.NoError(c, os.WriteFile(filepath.Join(c.GetDataDirectory(node.Name), datadir.IdentityFile), []byte("damaged"), 0o644))
+	}
+	checkBackups(c, version2)
 }
 
 // checkDataDirectories starts every node on its own directory, after one start on a trial's.

@@ -1088,6 +1088,8 @@ type StoredFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// deployment_id is that of the writer's Identity, or empty if the writer did not vouch for content.
+	DeploymentId  string `protobuf:"bytes,3,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1136,13 @@ func (x *StoredFile) GetContent() []byte {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *StoredFile) GetDeploymentId() string {
+	if x != nil {
+		return x.DeploymentId
+	}
+	return ""
 }
 
 // Identity names the owner of a data directory or a backup.
@@ -1303,11 +1312,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x13.steer.ReplicaStateR\x05state\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\fR\aentries\"M\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\"r\n" +
 	"\n" +
 	"StoredFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"W\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\x12#\n" +
+	"\rdeployment_id\x18\x03 \x01(\tR\fdeploymentId\"W\n" +
 	"\bIdentity\x12#\n" +
 	"\rdeployment_id\x18\x01 \x01(\tR\fdeploymentId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +

@@ -22,15 +22,16 @@ const diskUsageInterval = 10 * clock.Second
 // dataFiles is the part of a Node that keeps the small files of its data directory.
 //
 // A directory that does not name its owner is of format version 1, or has a damaged identity file. It may be foreign, and
-// its settings may have no checksum. The node obeys them, but passes nothing on until a ledger has confirmed or replaced
-// them. It names the directory once its replicas, if it has any, have recovered too.
+// its settings may have no checksum. Unless their own file names this deployment, the node obeys them, but passes nothing on
+// until a ledger has confirmed or replaced them. It names the directory once its replicas, if it has any, have recovered too.
 type dataFiles struct {
 	fileSystem      vfs.FS
 	dataDirectory   string
+	deploymentID    string
 	runInBackground durable.Runner
 	// unstoredIdentity is nil once the directory names its owner.
 	unstoredIdentity *message.Identity
-	// isUnconfirmed is set while the settings and unconfirmedFreeze are from a directory that names no owner.
+	// isUnconfirmed is set while the settings and unconfirmedFreeze may be foreign.
 	isUnconfirmed     bool
 	unconfirmedFreeze *message.Freeze
 	// lastWrite follows all earlier writes.
@@ -43,7 +44,9 @@ type dataFiles struct {
 // openDataDirectory refuses a foreign directory, and reads the stored settings and freeze. A damaged file is skipped,
 // since peers have both.
 func (n *Node) openDataDirectory(options Options) error {
-	n.dataFiles = dataFiles{fileSystem: options.FileSystem, dataDirectory: options.DataDirectory, runInBackground: options.RunInBackground}
+	n.dataFiles = dataFiles{
+		fileSystem: options.FileSystem, dataDirectory: options.DataDirectory, deploymentID: options.DeploymentID, runInBackground: options.RunInBackground,
+	}
 	if err := durable.CreateDirectory(n.fileSystem, n.dataDirectory); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
 	}
@@ -57,18 +60,24 @@ func (n *Node) openDataDirectory(options Options) error {
 	}
 	storedFreeze := &message.Freeze{}
 	storedSettings := &message.Settings{}
-	if err := errors.Join(n.readFile(datadir.FreezeFile, storedFreeze), n.readFile(datadir.SettingsFile, storedSettings)); err != nil {
+	_, freezeErr := n.readFile(datadir.FreezeFile, storedFreeze)
+	hasOwnSettings, settingsErr := n.readFile(datadir.SettingsFile, storedSettings)
+	if err := errors.Join(freezeErr, settingsErr); err != nil {
 		return err
 	}
 	if storedFreeze.ChangedAtMs != 0 {
 		n.freeze = storedFreeze
 	}
-	if !isIdentified && (n.freeze != nil || storedSettings.Version != 0) {
+	if !isIdentified && !hasOwnSettings && (n.freeze != nil || storedSettings.Version != 0) {
 		n.isUnconfirmed = true
 		n.unconfirmedFreeze = n.freeze
 	}
 	if storedSettings.Version == 0 {
 		return nil
+	}
+	if isIdentified && !hasOwnSettings {
+		// An earlier release wrote the file.
+		n.writeFile(datadir.SettingsFile, storedSettings)
 	}
 	if decoded, err := settings.Decode(storedSettings); err != nil {
 		n.logger.Error("stored settings rejected", "version", storedSettings.Version, "error", err)
@@ -79,30 +88,35 @@ func (n *Node) openDataDirectory(options Options) error {
 }
 
 // readFile leaves content empty if the file is absent or damaged. It fails only for the format of a later release.
-func (n *Node) readFile(name string, content proto.Message) error {
+// isOwn reports whether the file names this deployment.
+func (n *Node) readFile(name string, content proto.Message) (isOwn bool, err error) {
 	path := filepath.Join(n.dataDirectory, name)
-	err := durable.ReadMessage(n.fileSystem, path, content)
+	deploymentID, err := durable.ReadOwnedMessage(n.fileSystem, path, content)
 	if errors.Is(err, durable.ErrDamaged) && n.unstoredIdentity != nil {
 		// In format version 1, the file is the bare message.
 		data, readErr := durable.ReadFile(n.fileSystem, path)
 		err = errors.Join(readErr, proto.Unmarshal(data, content))
 	}
 	if errors.Is(err, durable.ErrFormatVersion) {
-		return err
+		return false, err
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Error("stored file is unreadable", "file", name, "error", err)
 		proto.Reset(content)
 	}
-	return nil
+	return err == nil && deploymentID == n.deploymentID, nil
 }
 
 // writeFile stores content, which must not change, in the background. A node obeys an order that it cannot store.
 func (n *Node) writeFile(name string, content proto.Message) {
 	previous := n.lastWrite
+	deploymentID := n.deploymentID
+	if n.isUnconfirmed {
+		deploymentID = ""
+	}
 	n.lastWrite = n.runInBackground.Start(func() error {
 		_ = previous.Wait() // It has logged its error.
-		err := durable.WriteMessage(n.fileSystem, filepath.Join(n.dataDirectory, name), content)
+		err := durable.WriteOwnedMessage(n.fileSystem, filepath.Join(n.dataDirectory, name), content, deploymentID)
 		if err != nil {
 			n.logger.Error("file not stored", "file", name, "error", err)
 		}
@@ -113,18 +127,12 @@ func (n *Node) writeFile(name string, content proto.Message) {
 // GetLastWrite returns the write of the file that the node has changed last. Wait for it outside the node's calls.
 func (n *Node) GetLastWrite() *durable.Task { return n.lastWrite }
 
-// confirmSettings replaces unconfirmed settings by current, which is from a ledger, whatever their version is, unless both name
-// one history.
+// confirmSettings replaces unconfirmed settings by current, which is from a ledger, whatever their version is.
 func (n *Node) confirmSettings(current *message.Settings) {
 	if !n.isUnconfirmed || current == nil {
 		return
 	}
 	n.isUnconfirmed = false
-	if id := current.GetRevision().GetHistoryId(); id != 0 && id == n.settings.GetRevision().HistoryId {
-		// They are not foreign, and the ledger may lag or have lost versions.
-		n.setSettings(n.settings)
-		return
-	}
 	if !proto.Equal(current, n.settings.GetMessage()) && n.freeze == n.unconfirmedFreeze {
 		// The freeze may be as foreign or as damaged as the settings. Peers have the right one.
 		n.freeze = nil

@@ -73,7 +73,7 @@ func (d Directory) Restore(options RestoreOptions) (result RestoreResult, err er
 	result.Sources, err = replica.Restore(restore)
 	if err == nil && result.Settings != nil {
 		// The ledgers need each other's new addresses before they can commit the halt.
-		err = durable.WriteMessage(d.FileSystem, filepath.Join(d.Path, datadir.SettingsFile), result.Settings)
+		err = durable.WriteOwnedMessage(d.FileSystem, filepath.Join(d.Path, datadir.SettingsFile), result.Settings, options.DeploymentID)
 	}
 	if err == nil {
 		err = d.mergeLogSamples(d.FileSystem, options.BackupPaths...)
