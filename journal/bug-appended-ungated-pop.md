@@ -15,8 +15,8 @@ The same holds for a playlist without `pops`. Nothing can shorten a manifest tha
 **Second fix.** So the change itself must not be committed. Each edge reports, by region, what its sessions would have to reserve, and the ledger's leader refuses the change
 if that and the present floors exceed the cap. The removal of a gate is exempt, since it may record a fact.
 
-**Cost.** Such a PoP cannot be added under a large DASH audience without a higher cap, nor while an edge of its region is down. The count is a second or two old, and lacks the
-paused players of an edge that has restarted: `ungated_pop_after_edge_restart`. The exemption is `removed_gate_exceeds_cap`. The sweep reads each session's charge; that was not timed.
+**Cost.** Such a PoP cannot be added under a large DASH audience without a higher cap, nor while an edge of its region is down. The count is a second or two old.
+A [later fix](bug-removed-gate.md) ended the exemption, and added the paused players of a restarted edge. The sweep reads each session's charge; that was not timed.
 
 **Tests.** `TestAppendedPopWithoutAGateRaisesNoFloorOfAPlaylistThatLacksIt`, `TestFirstUngatedPopNeedsACapThatPaysForThePresentManifests`. An expected failure
 required that the floor of a DASH player stay, which would leave its spend unreserved. `TestAppendedPopWithoutAGateRaisesTheFloorOfAnMPDAsItsStatusSaid` replaces it.

@@ -16,17 +16,18 @@ import (
 	"kiwara.example/steer/internal/runtime/node"
 )
 
-// checkUngatedPops returns an error if next gives a region its first or a costlier standard PoP without a gate, and the cap does not
-// pay for the manifests with which its present players could reach that. The loss of a gate or the rise of a price is never refused,
-// because it may be a fact.
+// checkUngatedPops returns an error if next removes a gate, or gives a region its first or a costlier standard PoP without one, and
+// the cap does not pay for the manifests with which the present players could reach that. The rise of a price is never refused,
+// because the operator does not choose it.
 func (s *server) checkUngatedPops(base, next *settings.Settings) (err error) {
 	before, after := spending.NewCostModel(base.Topology), spending.NewCostModel(next.Topology)
-	if before.ComputeCostRise(after).LostGate > 1 {
-		return nil
-	}
 	s.host.Do(func(now clock.Millis, n *node.Node) {
 		var addedRate money.Rate
-		if addedRate, err = sumExposedRate(now, n.GetStatusSnapshot().Statuses, before, after); addedRate == 0 {
+		var isExposed bool
+		if addedRate, isExposed, err = sumExposedRate(now, n.GetStatusSnapshot().Statuses, before, after); !isExposed {
+			return
+		}
+		if addedRate += getLedger(n).SumUnreportedRise(after); addedRate == 0 {
 			return
 		}
 		windows := next.Topology.Windows
@@ -41,37 +42,44 @@ func (s *server) checkUngatedPops(base, next *settings.Settings) (err error) {
 				return
 			}
 			if cost := status.LowestCap + addedRate.CostOver(windows.StartOf(window+1)-max(now, windows.StartOf(window))+after.BucketDepth); cost > limit {
-				err = fmt.Errorf("the floors of its present players would then commit $%.2f of a cap of $%.2f; give the provider a gate, raise the cap, "+
+				err = fmt.Errorf("the floors of its present players would then commit up to $%.2f of a cap of $%.2f; give the provider a gate, raise the cap, "+
 					"or wait for a smaller audience", cost.Dollars(), limit.Dollars())
 			}
 		}
 	})
 	if err != nil {
-		return huma.Error422UnprocessableEntity("nothing was changed, because a region would get its first or a costlier standard PoP without a gate, and " + err.Error())
+		return huma.Error422UnprocessableEntity("nothing was changed, because a region would get a PoP without a gate, and " + err.Error())
 	}
 	return nil
 }
 
-// sumExposedRate returns the most by which the floors rise for the standard PoPs without a gate that their regions have only in after.
-func sumExposedRate(now clock.Millis, statuses map[topology.NodeID]*message.NodeStatus, before, after *spending.CostModel) (rate money.Rate, err error) {
+// sumExposedRate returns the most by which the sessions' floors rise for the PoPs without a gate that their regions have only in after.
+// isExposed is false if there is no such PoP that could raise one.
+func sumExposedRate(now clock.Millis, statuses map[topology.NodeID]*message.NodeStatus, before, after *spending.CostModel) (rate money.Rate, isExposed bool, err error) {
 	for id, region := range before.Topology.Regions {
-		var priorPrice money.Price
+		// paidPrice is that of the floors that cover a manifest already. gatedPrice is 0 unless a PoP loses its gate.
+		var paidPrice, gatedPrice money.Price
 		for _, popID := range region.Pops {
-			if pop := &before.Topology.Pops[popID]; pop.Gate == "" && !pop.Premium && !before.Topology.Deployment.Pops[popID].Retired {
-				priorPrice = max(priorPrice, after.Topology.Pops[popID].Price)
+			switch pop, updated := &before.Topology.Pops[popID], &after.Topology.Pops[popID]; {
+			case before.Topology.Deployment.Pops[popID].Retired:
+			case pop.Gate == "" && !pop.Premium:
+				paidPrice = max(paidPrice, updated.Price)
+			case pop.Gate != "" && updated.Gate == "":
+				gatedPrice = max(gatedPrice, updated.Price, after.RegionPrices[id].UngatedFallbackPrice)
 			}
 		}
-		priceRise := after.RegionPrices[id].UngatedFallbackPrice - priorPrice
-		if priceRise <= 0 {
+		priceRise := max(0, max(gatedPrice, after.RegionPrices[id].UngatedFallbackPrice)-paidPrice)
+		if priceRise == 0 && gatedPrice == 0 {
 			continue
 		}
+		isExposed = true
 		for _, edge := range region.Edges {
-			exposedKbps := statuses[edge].GetEdge().GetExposedKbps()
-			if id >= len(exposedKbps) || now-clock.Millis(statuses[edge].CreatedAtMs) > nodestatus.MaxAge {
-				return 0, fmt.Errorf("%s has not reported the players that could reach it; start or remove that edge first", edge)
+			status := statuses[edge].GetEdge()
+			if id >= min(len(status.GetExposedKbps()), len(status.GetGatedKbps())) || now-clock.Millis(statuses[edge].CreatedAtMs) > nodestatus.MaxAge {
+				return 0, false, fmt.Errorf("%s has not reported the players that could reach it; start or remove that edge first", edge)
 			}
-			rate += priceRise.RateAt(exposedKbps[id])
+			rate += priceRise.RateAt(status.ExposedKbps[id]) + gatedPrice.RateAt(status.GatedKbps[id])
 		}
 	}
-	return rate, nil
+	return rate, isExposed, nil
 }

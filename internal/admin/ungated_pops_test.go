@@ -11,24 +11,41 @@ import (
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
+func setGates(d *config.Deployment) {
+	for index := range d.Providers {
+		d.Providers[index].Gate = config.GateEdgeCompute
+	}
+}
+
+func appendUngatedPop(o *operator) {
+	d := o.deployment
+	d.Providers = append(d.Providers, config.Provider{Name: "delta", Tier: config.TierStandard, PricePerGB: 0.002})
+	d.Pops = append(d.Pops, config.Pop{Name: "delta-north", Provider: "delta", Region: "north", BaseURL: "https://north.delta.example/live/"})
+	o.findNode("agent-1").Pops = append(o.findNode("agent-1").Pops, "delta-north")
+}
+
 func TestFirstUngatedPopNeedsACapThatPaysForThePresentManifests(t *testing.T) {
-	checkAddedPopNeedsMoney(t, func(d *config.Deployment) {
-		for index := range d.Providers {
-			d.Providers[index].Gate = config.GateEdgeCompute
-		}
-	})
+	checkChangeNeedsMoney(t, "standard", setGates, appendUngatedPop, "delta-north")
 }
 
 func TestCostlierUngatedPopNeedsACapThatPaysForThePresentManifests(t *testing.T) {
-	checkAddedPopNeedsMoney(t, func(d *config.Deployment) {
+	checkChangeNeedsMoney(t, "standard", func(d *config.Deployment) {
 		for index := range d.Providers {
 			d.Providers[index].PricePerGB /= 20
 		}
-	})
+	}, appendUngatedPop, "delta-north")
 }
 
-// checkAddedPopNeedsMoney requires that a PoP without a gate can be added to the providers of editProviders only with a higher cap.
-func checkAddedPopNeedsMoney(t *testing.T, editProviders func(*config.Deployment)) {
+func TestRemovalOfAGateNeedsACapThatPaysForThePresentManifests(t *testing.T) {
+	for _, playerKind := range []string{"standard", "passive"} {
+		t.Run(playerKind, func(t *testing.T) {
+			checkChangeNeedsMoney(t, playerKind, setGates, func(o *operator) { o.deployment.Providers[0].Gate = "" }, "gate")
+		})
+	}
+}
+
+// checkChangeNeedsMoney requires that change, after editProviders and under players of playerKind, is committed only with a higher cap.
+func checkChangeNeedsMoney(t *testing.T, playerKind string, editProviders func(*config.Deployment), change func(*operator), expectedOutput string) {
 	const viewerCount = 20
 	o := startIdleCluster(t, editProviders, func(d *config.Deployment) {
 		d.Steering.Mode = config.ModeActive
@@ -45,16 +62,15 @@ func checkAddedPopNeedsMoney(t *testing.T, editProviders func(*config.Deployment
 
 	// A session that never plays keeps its floor only for seconds, so each attempt of the change follows new joins.
 	join := func() {
-		request, err := http.NewRequest(http.MethodPost, pki.BuildBaseURL(o.findNode("edge-1").PublicAddress)+"/v1/sessions", strings.NewReader(`{"region": "north"}`))
+		body := strings.NewReader(`{"region": "north", "player": "` + playerKind + `"}`)
+		request, err := http.NewRequest(http.MethodPost, pki.BuildBaseURL(o.findNode("edge-1").PublicAddress)+"/v1/sessions", body)
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+o.readToken(pki.Backend))
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 	}
-	d.Providers = append(d.Providers, config.Provider{Name: "delta", Tier: config.TierStandard, PricePerGB: 0.002})
-	d.Pops = append(d.Pops, config.Pop{Name: "delta-north", Provider: "delta", Region: "north", BaseURL: "https://north.delta.example/live/"})
-	o.findNode("agent-1").Pops = append(o.findNode("agent-1").Pops, "delta-north")
+	change(o)
 	require.NoError(t, o.cluster.SetDeployment(d))
 	o.waitForCommand("settings", "apply", "--reason", "test", "--dry-run")
 	o.waitForStatus("the refusal of the PoP", func(*status.Cluster) bool {
@@ -65,5 +81,5 @@ func checkAddedPopNeedsMoney(t *testing.T, editProviders func(*config.Deployment
 		return err != nil && strings.Contains(output, "the floors of its present players would then commit")
 	})
 	d.Budget.CapDollars = 900
-	o.applyDeployment("delta-north")
+	o.applyDeployment(expectedOutput)
 }

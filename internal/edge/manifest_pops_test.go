@@ -1,13 +1,11 @@
 package edge
 
 import (
-	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -101,26 +99,13 @@ func TestAppendedPopWithoutAGateRaisesTheFloorOfAnMPDAsItsStatusSaid(t *testing.
 	}
 }
 
-func TestExposedKbpsIncludesAPausedPlayerAfterARestart(t *testing.T) {
-	checkExposedKbps := func(isRestarted bool) error {
-		v := newRegionFixture(newGatedDeployment()).join(player.Standard)
-		for range 3 {
-			p := v.buildPoll()
-			p.MayBeDASH = true
-			v.send(0, p)
-			v.advance(2 * clock.Second)
+func TestStatusAnnouncesTheManifestOfEachPlayerBehindAGate(t *testing.T) {
+	for _, kind := range []player.Kind{player.Module, player.Standard, player.Passive} {
+		v := newRegionFixture(newGatedDeployment()).join(kind)
+		v.advance(3 * clock.Second)
+		s := &v.edges[0].statistics
+		if kbps := s.lastExposedKbps[0] + s.lastGatedKbps[0]; (kbps > 0) != (kind != player.Module) {
+			t.Errorf("the status announces %d kbit/s for a player of kind %v", kbps, kind)
 		}
-		if isRestarted {
-			env := v.edges[0].env
-			env.Incarnation, env.StartedAt = env.Incarnation+10, v.now
-			v.edges[0] = New(env, nil)
-		}
-		v.advance(30 * clock.Second)
-		if v.edges[0].statistics.lastExposedKbps[0] == 0 {
-			return fmt.Errorf("ExposedKbps is 0 with a paused DASH player and isRestarted = %t", isRestarted)
-		}
-		return nil
 	}
-	require.NoError(t, checkExposedKbps(false))
-	require.ExpectedFailure(t, "ungated_pop_after_edge_restart", checkExposedKbps(true))
 }

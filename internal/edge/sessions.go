@@ -194,7 +194,9 @@ func (e *Edge) sweepSessions(now clock.Millis) {
 			e.countChannelSession(s)
 		}
 		if s.createdAt != 0 {
-			e.statistics.exposedKbps[s.cohort.Region()] += e.limiter.ComputeExposedKbps(&s.charge)
+			exposedKbps, gatedKbps := e.limiter.ComputeManifestKbps(&s.charge)
+			e.statistics.exposedKbps[s.cohort.Region()] += exposedKbps
+			e.statistics.gatedKbps[s.cohort.Region()] += gatedKbps
 		}
 		if s.reportedAt < inactiveBefore && s.createdAt != 0 {
 			s.playback.isStalled = false

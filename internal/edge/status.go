@@ -87,6 +87,8 @@ type sessionStatistics struct {
 	waitingCount       int64
 	// exposedKbps becomes lastExposedKbps, which is EdgeStatus.ExposedKbps. Both include idle sessions.
 	exposedKbps, lastExposedKbps []int64
+	// gatedKbps and lastGatedKbps are the same for EdgeStatus.GatedKbps.
+	gatedKbps, lastGatedKbps []int64
 	// lastPass has the audience fields of the last complete pass.
 	lastPass   *message.EdgeStatus
 	moveCounts map[[2]topology.PopID]int64
@@ -116,6 +118,8 @@ func (c *sessionStatistics) reconfigure(t *topology.Topology, now clock.Millis) 
 	c.cohorts = sliceutil.Extend(c.cohorts, len(t.Regions))
 	c.exposedKbps = sliceutil.Extend(c.exposedKbps, len(t.Regions))
 	c.lastExposedKbps = sliceutil.Extend(c.lastExposedKbps, len(t.Regions))
+	c.gatedKbps = sliceutil.Extend(c.gatedKbps, len(t.Regions))
+	c.lastGatedKbps = sliceutil.Extend(c.lastGatedKbps, len(t.Regions))
 	c.steered = sliceutil.Extend(c.steered, len(t.Pops))
 	c.unsteered = sliceutil.Extend(c.unsteered, len(t.Pops))
 }
@@ -174,6 +178,8 @@ func (c *sessionStatistics) finishPass() {
 	}
 	c.lastExposedKbps = slices.Clone(c.exposedKbps)
 	clear(c.exposedKbps)
+	c.lastGatedKbps = slices.Clone(c.gatedKbps)
+	clear(c.gatedKbps)
 	clear(c.steered)
 	clear(c.unsteered)
 	c.lastPass = pass
@@ -250,7 +256,8 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		IsRecounting: isRecounting, Isps: pass.GetIsps(), Shards: pass.GetShards(),
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
 		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
-		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now), ExposedKbps: e.statistics.lastExposedKbps,
+		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
+		ExposedKbps: e.statistics.lastExposedKbps, GatedKbps: e.statistics.lastGatedKbps,
 	}
 	if !isRecounting {
 		result.Edge.Channels = e.channels.lastPass

@@ -229,7 +229,9 @@ func (l *Ledger) isTimeWitnessed(now clock.Millis) bool {
 
 // ProposeSettings proposes the next version of the settings. GetHistory shows whether it was applied.
 func (l *Ledger) ProposeSettings(now clock.Millis, next *message.Settings) error {
-	return l.propose(now, &message.LedgerRecord{Change: &message.LedgerRecord_Settings{Settings: next}, DefersPrepaid: true, RecordsRises: true})
+	return l.propose(now, &message.LedgerRecord{
+		Change: &message.LedgerRecord_Settings{Settings: next}, DefersPrepaid: true, RecordsRises: true, ScalesExposedFloors: true,
+	})
 }
 
 func (l *Ledger) propose(now clock.Millis, record *message.LedgerRecord) error {

@@ -6,7 +6,6 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/player"
@@ -243,24 +242,6 @@ func TestFloorsOfAKilledEdgeReturnWithoutAMeterOnceItRunsAgain(t *testing.T) {
 	w.pops[roletest.BravoPop].isSilent = true
 	w.runUntil(840)
 	requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
-}
-
-func TestRemovalOfAGateKeepsTheCap(t *testing.T) {
-	setGates := func(gate config.Gate) func(*config.Deployment) {
-		return func(d *config.Deployment) {
-			for index := range d.Providers {
-				d.Providers[index].Gate = gate
-			}
-		}
-	}
-	options := newUngatedOptions(player.Standard, 100, 1500)
-	options.edit = setGates(config.GateEdgeCompute)
-	w := newWorld(t, options)
-	w.runUntil(130)
-	w.requireWithinCap()
-	w.changeSettings(setGates(""))
-	w.runUntil(250)
-	require.ExpectedFailure(t, "removed_gate_exceeds_cap", checkRange("spend ratio without gates", w.computeSpendRatio(3), 0, 1))
 }
 
 func TestLateMeterKeepsNoManifestFloorsBeyondTheirMediaURLs(t *testing.T) {

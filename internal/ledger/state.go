@@ -53,7 +53,7 @@ func (s *State) Apply(entry replica.Entry) {
 	}
 	switch change := record.Change.(type) {
 	case *message.LedgerRecord_Settings:
-		s.installSettings(change.Settings, record.DefersPrepaid, record.RecordsRises)
+		s.installSettings(change.Settings, &record)
 	case *message.LedgerRecord_Round:
 		s.applyRound(change.Round)
 	case *message.LedgerRecord_Freeze:
@@ -66,9 +66,12 @@ func (s *State) Apply(entry replica.Entry) {
 }
 
 // applySettings installs the settings of a halt. The resume replaces all accounts.
-func (s *State) applySettings(encoded *message.Settings) { s.installSettings(encoded, false, false) }
+func (s *State) applySettings(encoded *message.Settings) {
+	s.installSettings(encoded, &message.LedgerRecord{})
+}
 
-func (s *State) installSettings(encoded *message.Settings, defersPrepaid, recordsRises bool) {
+// installSettings applies encoded as the flags of record say.
+func (s *State) installSettings(encoded *message.Settings, record *message.LedgerRecord) {
 	replaced := s.history.GetCurrent()
 	updated, err := s.history.Apply(encoded)
 	if err != nil {
@@ -83,18 +86,23 @@ func (s *State) installSettings(encoded *message.Settings, defersPrepaid, record
 		s.capLoweredAt = clock.Millis(encoded.ChangedAtMs)
 	}
 	s.terms = s.terms.appendVersion(replaced, updated)
-	previous := s.model
 	from := s.roundAt - spending.Guard
-	s.model = spending.NewCostModel(updated.Topology)
+	model := spending.NewCostModel(updated.Topology)
+	previous := cmp.Or(s.model, model)
+	s.model = model
 	// An edge that lacks the settings goes on granting at the earlier costs.
-	factor := cmp.Or(previous, s.model).ComputeCostFactor(s.model)
-	if defersPrepaid {
-		factor = cmp.Or(previous, s.model).ComputeCostRise(s.model).GetFactor()
+	commonFactor := previous.ComputeCostFactor(model)
+	if record.DefersPrepaid {
+		commonFactor = previous.ComputeCostRise(model).GetFactor()
 	}
-	if factor > 1 {
-		for _, a := range s.accounts {
+	for _, a := range s.accounts {
+		factor := commonFactor
+		if record.ScalesExposedFloors && s.isUnreachable(a) {
+			factor = max(factor, previous.ComputeExposureFactor(model, a.edge))
+		}
+		if factor > 1 {
 			a.scale(from, factor)
-			if recordsRises && a.incarnation != 0 {
+			if record.RecordsRises && a.incarnation != 0 {
 				a.riseFactor = max(1, a.riseFactor) * factor
 				a.unscaledVersion = cmp.Or(a.unscaledVersion, replaced.Version)
 			}
@@ -103,9 +111,17 @@ func (s *State) installSettings(encoded *message.Settings, defersPrepaid, record
 	for _, edge := range updated.Topology.ListNodes(config.RoleEdge) {
 		s.accounts.open(accountKey{edge: edge}, 0)
 	}
-	if !defersPrepaid {
+	if !record.DefersPrepaid {
 		s.accounts.reservePrepaid(s.model, from)
 	}
+}
+
+// isUnreachable reports whether a belongs to a process that the last rounds have not heard from, or that has a successor.
+func (s *State) isUnreachable(a *account) bool {
+	isSuccessor := func(other *account) bool {
+		return other != a && other.edge == a.edge && other.openedAt+spending.Guard > a.acknowledgedAt
+	}
+	return a.incarnation != 0 && (s.roundAt-a.acknowledgedAt > maxRequestAge || slices.ContainsFunc(s.accounts, isSuccessor))
 }
 
 func (s *State) applyRound(round *message.Round) {

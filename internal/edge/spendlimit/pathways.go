@@ -67,14 +67,16 @@ func (l *SpendLimiter) hasSpareFloors(p *Proposal) bool {
 	return l.accepted.FloorShare <= maxShare && l.totals.rates[spending.PeriodFloor] <= maxRate
 }
 
-// ComputeExposedKbps returns what the session of c would have to reserve if its region got its first or a costlier standard
-// PoP without a gate, or 0 if its floor would stay.
-func (l *SpendLimiter) ComputeExposedKbps(c *SessionCharge) int64 {
-	isExposed := c.profile.kind == player.Standard && c.profile.flags&player.HasGatedPlaylist == 0 || c.flags&coversManifest != 0
-	if !isExposed || c.kbps == 0 {
-		return 0
+// ComputeManifestKbps returns the parts of the session of c in EdgeStatus.ExposedKbps and EdgeStatus.GatedKbps.
+func (l *SpendLimiter) ComputeManifestKbps(c *SessionCharge) (exposedKbps, gatedKbps int64) {
+	if c.profile.kind == player.Module || c.kbps == 0 {
+		return 0, 0
 	}
 	report := c.profile.buildReport()
 	channel := &l.model.Topology.Channels[report.Channel]
-	return spending.ComputeUngatedKbps(channel, spending.FindTopRung(channel, &report))
+	kbps := spending.ComputeUngatedKbps(channel, spending.FindTopRung(channel, &report))
+	if report.Kind == player.Standard && report.Flags&player.HasGatedPlaylist == 0 || c.flags&coversManifest != 0 {
+		return kbps, 0
+	}
+	return 0, kbps
 }

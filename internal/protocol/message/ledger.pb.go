@@ -37,9 +37,12 @@ type LedgerRecord struct {
 	// rise of every cost of a grant. Earlier releases wrote records without it.
 	DefersPrepaid bool `protobuf:"varint,60,opt,name=defers_prepaid,json=defersPrepaid,proto3" json:"defers_prepaid,omitempty"`
 	// records_rises makes each account remember how far settings have scaled it. Earlier releases wrote records without it.
-	RecordsRises  bool `protobuf:"varint,50,opt,name=records_rises,json=recordsRises,proto3" json:"records_rises,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordsRises bool `protobuf:"varint,50,opt,name=records_rises,json=recordsRises,proto3" json:"records_rises,omitempty"`
+	// scales_exposed_floors makes a region's first standard PoP without a gate scale the accounts of its edges' unreachable
+	// processes. Earlier releases wrote records without it.
+	ScalesExposedFloors bool `protobuf:"varint,61,opt,name=scales_exposed_floors,json=scalesExposedFloors,proto3" json:"scales_exposed_floors,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
@@ -143,6 +146,13 @@ func (x *LedgerRecord) GetDefersPrepaid() bool {
 func (x *LedgerRecord) GetRecordsRises() bool {
 	if x != nil {
 		return x.RecordsRises
+	}
+	return false
+}
+
+func (x *LedgerRecord) GetScalesExposedFloors() bool {
+	if x != nil {
+		return x.ScalesExposedFloors
 	}
 	return false
 }
@@ -2119,7 +2129,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\xe7\x02\n" +
+	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\x9b\x03\n" +
 	"\fLedgerRecord\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x0f.steer.SettingsH\x00R\bsettings\x12$\n" +
 	"\x05round\x18\x02 \x01(\v2\f.steer.RoundH\x00R\x05round\x12!\n" +
@@ -2128,7 +2138,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrier\x12'\n" +
 	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freeze\x12%\n" +
 	"\x0edefers_prepaid\x18< \x01(\bR\rdefersPrepaid\x12#\n" +
-	"\rrecords_rises\x182 \x01(\bR\frecordsRisesB\b\n" +
+	"\rrecords_rises\x182 \x01(\bR\frecordsRises\x122\n" +
+	"\x15scales_exposed_floors\x18= \x01(\bR\x13scalesExposedFloorsB\b\n" +
 	"\x06change\"B\n" +
 	"\n" +
 	"AccountKey\x12\x12\n" +

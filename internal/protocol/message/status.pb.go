@@ -677,7 +677,9 @@ type EdgeStatus struct {
 	// is_recounting means that the edge was paused, and omits its audience until it knows which sessions have left.
 	IsRecounting bool `protobuf:"varint,72,opt,name=is_recounting,json=isRecounting,proto3" json:"is_recounting,omitempty"`
 	// exposed_kbps is indexed by region. It sums what the sessions would have to reserve on a new standard PoP without a gate.
-	ExposedKbps   []int64 `protobuf:"varint,125,rep,packed,name=exposed_kbps,json=exposedKbps,proto3" json:"exposed_kbps,omitempty"`
+	ExposedKbps []int64 `protobuf:"varint,125,rep,packed,name=exposed_kbps,json=exposedKbps,proto3" json:"exposed_kbps,omitempty"`
+	// gated_kbps is the same for the other sessions without the module, which reach such a PoP only if one loses its gate.
+	GatedKbps     []int64 `protobuf:"varint,126,rep,packed,name=gated_kbps,json=gatedKbps,proto3" json:"gated_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *EdgeStatus) GetIsRecounting() bool {
 func (x *EdgeStatus) GetExposedKbps() []int64 {
 	if x != nil {
 		return x.ExposedKbps
+	}
+	return nil
+}
+
+func (x *EdgeStatus) GetGatedKbps() []int64 {
+	if x != nil {
+		return x.GatedKbps
 	}
 	return nil
 }
@@ -1530,7 +1539,7 @@ const file_status_proto_rawDesc = "" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\xd8\x05\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xf7\x05\n" +
 	"\n" +
 	"EdgeStatus\x12*\n" +
 	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
@@ -1551,7 +1560,9 @@ const file_status_proto_rawDesc = "" +
 	"\x04isps\x18F \x03(\v2\x10.steer.HeadcountR\x04isps\x12(\n" +
 	"\x06shards\x18G \x03(\v2\x10.steer.HeadcountR\x06shards\x12#\n" +
 	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12!\n" +
-	"\fexposed_kbps\x18} \x03(\x03R\vexposedKbps\"\xf0\x03\n" +
+	"\fexposed_kbps\x18} \x03(\x03R\vexposedKbps\x12\x1d\n" +
+	"\n" +
+	"gated_kbps\x18~ \x03(\x03R\tgatedKbps\"\xf0\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

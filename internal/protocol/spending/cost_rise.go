@@ -20,11 +20,12 @@ type CostRise struct {
 // ComputeCostRise returns the rise of the costs from m to next.
 func (m *CostModel) ComputeCostRise(next *CostModel) CostRise {
 	rise := CostRise{Fallback: 1, LostGate: 1}
-	hasLostGate := false
 	for id, pop := range m.Topology.Pops {
 		updated := &next.Topology.Pops[id]
 		rise.Pops = append(rise.Pops, max(1, numeric.DivideOrZero(updated.Price, pop.Price)))
-		hasLostGate = hasLostGate || pop.Gate != "" && updated.Gate == ""
+		if pop.Gate != "" && updated.Gate == "" {
+			rise.LostGate = m.computeManifestFactor(next)
+		}
 	}
 	for id, prices := range m.RegionPrices {
 		updated := next.RegionPrices[id]
@@ -32,14 +33,32 @@ func (m *CostModel) ComputeCostRise(next *CostModel) CostRise {
 			numeric.DivideOrZero(updated.UngatedFallbackPrice, prices.UngatedFallbackPrice))
 	}
 	for id := range min(len(m.Topology.Channels), len(next.Topology.Channels)) {
-		updated := &next.Topology.Channels[id]
-		rise.Channels = append(rise.Channels, computeBitrateFactor(&m.Topology.Channels[id], updated))
-		if hasLostGate {
-			topKbps := ComputeUngatedKbps(updated, len(updated.Ladder)-1)
-			rise.LostGate = max(rise.LostGate, float64(topKbps)/float64(updated.Renditions[0].BucketBilledKbps))
-		}
+		rise.Channels = append(rise.Channels, computeBitrateFactor(&m.Topology.Channels[id], &next.Topology.Channels[id]))
 	}
 	return rise
+}
+
+// computeManifestFactor returns the most by which a floor of m rises at the same price if it has to cover a manifest of next.
+func (m *CostModel) computeManifestFactor(next *CostModel) float64 {
+	factor := 1.0
+	for id := range min(len(m.Topology.Channels), len(next.Topology.Channels)) {
+		updated := &next.Topology.Channels[id]
+		factor = max(factor, float64(ComputeUngatedKbps(updated, len(updated.Ladder)-1))/float64(updated.Renditions[0].BucketBilledKbps))
+	}
+	return factor
+}
+
+// ComputeExposureFactor returns the most by which a floor at edge rises because next gives one of its regions the first standard
+// PoP without a gate, or 1 if it does not. CostRise omits that, because a running edge reports these floors before the change.
+func (m *CostModel) ComputeExposureFactor(next *CostModel, edge topology.NodeID) float64 {
+	factor := 1.0
+	for id, prices := range m.RegionPrices {
+		if prices.UngatedFallbackPrice == 0 && slices.Contains(m.Topology.Regions[id].Edges, edge) {
+			priceFactor := numeric.DivideOrZero(next.RegionPrices[id].UngatedFallbackPrice, prices.FallbackPrice)
+			factor = max(factor, priceFactor*m.computeManifestFactor(next)*slices.Max(m.ComputeCostRise(next).Channels))
+		}
+	}
+	return factor
 }
 
 func computeBitrateFactor(channel, updated *topology.Channel) float64 {
