@@ -64,6 +64,22 @@ func checkLastingFaults(t *testing.T, elapsed time.Duration, expected []trueInci
 	}
 }
 
+// checkEndedFaults requires that no ledger shows the incident of a node's fault as open after that fault.
+func checkEndedFaults(t *testing.T, elapsed time.Duration, expected []trueIncident, observers []*ledgerObserver) {
+	for _, fault := range expected {
+		if fault.cause != "node_silent" || elapsed <= time.Duration(fault.end)*time.Second+endTolerance {
+			continue
+		}
+		fault.end = 0
+		for _, observer := range observers {
+			isOpen := func(i Incident) bool { return fault.isDescribedBy(&i, observer.view.Time.Add(-elapsed)) }
+			if observer.node != nil && slices.ContainsFunc(observer.listIncidents(), isOpen) {
+				t.Fatalf("at %v on %s: the incident from %d s is open", elapsed, observer.process, fault.start)
+			}
+		}
+	}
+}
+
 func TestIncidentsMatchTheTrueEventsWhileNodesFail(t *testing.T) {
 	brownout := []string{"bravo-r01-1"}
 	for name, test := range map[string]struct {
@@ -113,6 +129,12 @@ faults:
 				{"node_silent", 160, 180, nil}, {"node_silent", 230, 260, nil}, {"telemetry_stale", 230, 260, nil}, {"node_silent", 320, 350, nil},
 				{"node_silent", 410, 440, nil}, {"node_silent", 490, 520, nil}, {"node_silent", 660, 680, nil},
 			}},
+		"a ledger is cut off soon after a controller's restart": {`
+duration: 5m
+faults:
+  - {at: 60s, for: 7s, type: kill, targets: [{role: controller, leader: true}]}
+  - {at: 110s, for: 60s, type: partition, targets: [{role: ledger, count: 1, site: site-a}]}`,
+			[]trueIncident{{"node_silent", 60, 67, nil}, {"node_silent", 110, 170, nil}}},
 		"single nodes fail during a brownout": {`
 duration: 11m
 events: [{at: 50s, type: pop_capacity, pops: bravo-r01-1, factor: 0.2, silent: true}]
@@ -134,6 +156,7 @@ faults:
 			s.Seed = *seed
 			start, observers := observeLedgers(t, s, func(elapsed time.Duration, _ *engine.Simulation, observers []*ledgerObserver) {
 				checkLastingFaults(t, elapsed, test.expected, observers)
+				checkEndedFaults(t, elapsed, test.expected, observers)
 			})
 			for _, observer := range observers {
 				requireTrueIncidents(t, observer.listIncidents(), test.expected, start)

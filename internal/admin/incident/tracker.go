@@ -20,6 +20,8 @@ const (
 	minVolatileDuration = status.MinVolatileDuration
 	// groupingWindow is the time within which findings are related, and within which a relapse continues an incident.
 	groupingWindow = time.Minute
+	// maxMemberDelay is the time within which a finding lists all members that failed at the same instant.
+	maxMemberDelay = 2 * time.Second
 )
 
 // Tracker turns a series of views into incidents. The zero value is ready to use. It is not safe for concurrent use.
@@ -60,7 +62,7 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 		// Only current data starts or reopens an incident.
 		if incident == nil && isInService && observed.finding.UnconfirmedSince.IsZero() {
 			category := findCategory(layout, &observed.entry)
-			incident = t.assignIncident(now, &observed.entry, category, countByCategory[category])
+			incident = t.assignIncident(now, &observed, category, countByCategory[category])
 		}
 		if incident != nil {
 			incident.addEntry(observed.entry)
@@ -120,9 +122,10 @@ func (t *Tracker) findOpenIncident(key entryKey) *Incident {
 	return nil
 }
 
-// assignIncident returns the incident to which entry belongs, which may be new, or nil if entry does not count.
-// relatedCount is the number of entries of category that have no incident. It dates entry by its present run.
-func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, relatedCount int) *Incident {
+// assignIncident returns the incident to which the entry of observed belongs, which may be new, or nil if it does not count.
+// relatedCount is the number of entries of category that have no incident. It dates the entry by its present run.
+func (t *Tracker) assignIncident(now time.Time, observed *observation, category string, relatedCount int) *Incident {
+	entry := &observed.entry
 	rule, current := rules[entry.Kind], t.runs[entry.getRunKey()]
 	requiredDuration := minVolatileDuration
 	if relatedCount >= status.MinCorrelatedCount {
@@ -133,8 +136,8 @@ func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, r
 	if entry.Since.Before(current.startedAt) {
 		entry.Since = current.startedAt
 	}
-	related, isRelapse := t.findRelatedIncident(category, entry)
-	canStart := hasLasted && standsAlone
+	related, isRelapse := t.findRelatedIncident(category, observed)
+	canStart := hasLasted && standsAlone && (!isRelapse || now.Sub(current.first) >= maxMemberDelay)
 	// Only a finding that would start an incident changes one that has ended.
 	canJoin := related != nil && related.IsOpen() && (hasLasted || isRelapse)
 	if !canStart && !canJoin {
@@ -148,14 +151,15 @@ func (t *Tracker) assignIncident(now time.Time, entry *Entry, category string, r
 	return related
 }
 
-// findRelatedIncident returns the incident that entry continues as a relapse, or else one that it is related to, or nil.
-func (t *Tracker) findRelatedIncident(category string, entry *Entry) (related *Incident, isRelapse bool) {
+// findRelatedIncident returns the incident that observed continues as a relapse, or else one that it is related to, or nil.
+func (t *Tracker) findRelatedIncident(category string, observed *observation) (related *Incident, isRelapse bool) {
+	entry := &observed.entry
 	for _, incident := range t.incidents {
 		if !incident.Overlaps(entry.Since.Add(-groupingWindow), time.Time{}) {
 			continue
 		}
 		// A symptom alone does not reopen an incident that has a cause.
-		canReopen := !rules[entry.Kind].isSymptom || rules[incident.Cause].isSymptom || incident.IsOpen()
+		canReopen := incident.IsOpen() || (!rules[entry.Kind].isSymptom || rules[incident.Cause].isSymptom) && !observed.isWiderThan(incident)
 		isContinued := func(earlier Entry) bool {
 			hasSameSubject := category == incident.Category && entry.Name != "" && earlier.Name == entry.Name
 			return (hasSameSubject || earlier.getKey() == entry.getKey()) && !incident.isSideEffect(earlier)
@@ -168,6 +172,15 @@ func (t *Tracker) findRelatedIncident(category string, entry *Entry) (related *I
 		}
 	}
 	return related, false
+}
+
+// isWiderThan reports whether the entry of o began together with another member of its finding that incident lacks, and so
+// has another cause. A relapse can spread its symptoms and its congestion, so those are never wider.
+func (o *observation) isWiderThan(incident *Incident) bool {
+	rule := rules[o.entry.Kind]
+	return !rule.isSymptom && !rule.isVolatile && slices.ContainsFunc(o.finding.Members, func(member status.Member) bool {
+		return member.Since.Sub(o.entry.Since).Abs() <= maxMemberDelay && !incident.hasName(member.Name)
+	})
 }
 
 func (i *Incident) isRelated(category string, entry *Entry) bool {

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 )
 
 // trackerFixture gives a tracker one view a second, with the findings that the test names.
@@ -187,14 +188,20 @@ func TestBriefRelapsesFormNoOverlappingIncident(t *testing.T) {
 }
 
 func TestLedgerThatIsCutOffReopensNoIncident(t *testing.T) {
-	f := newTrackerFixture(t)
-	fault := f.newFinding("node_silent", "controller-3")
-	f.advanceSeconds(10, fault)
-	f.advanceSeconds(50)
-	incidents := f.advanceSeconds(30, f.newFinding("node_silent", "controller-3", "controller-1", "controller-2", "ledger-2", "ledger-3"))
-	var violation error
-	if oldest := incidents[len(incidents)-1]; oldest.IsOpen() {
-		violation = fmt.Errorf("the incident from %v is open again", oldest.StartedAt)
+	names := []string{"controller-3", "controller-1", "controller-2", "ledger-2", "ledger-3"}
+	// Nodes send their status at different instants, so any of them can be silent one view before the others.
+	for _, firstNames := range [][]string{names, names[:1], names[1:]} {
+		f := newTrackerFixture(t)
+		f.advanceSeconds(10, f.newFinding("node_silent", names[0]))
+		expected := f.advanceSeconds(50)[0]
+		first, all := f.newFinding("node_silent", firstNames...), f.newFinding("node_silent", names...)
+		first.Subject = all.Subject
+		f.advanceSeconds(int(nodestatus.MaxAge.Seconds()))
+		f.advanceSeconds(1, first)
+		incidents := f.advanceSeconds(30, all)
+		expected.UpdatedAt = incidents[len(incidents)-1].UpdatedAt
+		if len(incidents) != 2 || len(incidents[0].Entries) != len(names) || !reflect.DeepEqual(incidents[1], expected) {
+			t.Errorf("with %v first: incidents %+v, expected one about all nodes, and %+v", firstNames, incidents, expected)
+		}
 	}
-	require.ExpectedFailure(t, "partition-reopens-incident", violation)
 }
