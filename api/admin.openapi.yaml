@@ -501,11 +501,11 @@ components:
       additionalProperties: false
       properties:
         bitrate_lost_kbps:
-          description: The mean bitrate before the incident, less that during it.
+          description: The mean bitrate before the incident, less that during it. Absent if no player reported one of them.
           format: double
           type: number
         extra_dollars:
-          description: The spend above the earlier rate per viewer. Negative if less was spent.
+          description: The spend above the earlier rate per viewer. Negative if less was spent. Absent without bitrate_lost_kbps.
           format: double
           type: number
         is_partial:
@@ -527,8 +527,6 @@ components:
         - moved_count
         - refused_count
         - stalled_seconds
-        - bitrate_lost_kbps
-        - extra_dollars
       type: object
     EffectsRequest:
       additionalProperties: false

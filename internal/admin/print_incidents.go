@@ -55,8 +55,12 @@ func formatImpact(impact *incident.ViewerImpact) string {
 	if effects == nil {
 		return text + unknownText
 	}
-	text += fmt.Sprintf("%d moves, %d joiners refused, %.0f s stalled, bitrate %+.0f kbit/s, spend %+.2f dollars",
-		effects.MovedCount, effects.RefusedCount, effects.StalledSeconds, -effects.BitrateLostKbps, effects.ExtraDollars)
+	text += fmt.Sprintf("%d moves, %d joiners refused, %.0f s stalled, ", effects.MovedCount, effects.RefusedCount, effects.StalledSeconds)
+	if effects.BitrateLostKbps == nil || effects.ExtraDollars == nil {
+		text += "bitrate and spend unknown"
+	} else {
+		text += fmt.Sprintf("bitrate %+.0f kbit/s, spend %+.2f dollars", -*effects.BitrateLostKbps, *effects.ExtraDollars)
+	}
 	if effects.IsPartial {
 		text += " (incomplete data)"
 	}

@@ -55,10 +55,11 @@ function describeImpact(impact) {
   if (!effects) {
     return `${affected}Effects unknown.`;
   }
+  const {bitrate_lost_kbps: lostKbps, extra_dollars: extraDollars} = effects;
+  const changes = lostKbps === undefined || extraDollars === undefined ? 'bitrate and spend unknown' :
+    `bitrate ${formatSign(-lostKbps)}${formatNumber(Math.abs(lostKbps))} kbit/s, spend ${formatSign(extraDollars)}${formatDollars(Math.abs(extraDollars))}`;
   return `${affected}${formatNumber(effects.moved_count)} moves, ${formatNumber(effects.refused_count)} joiners refused, ` +
-    `${formatDuration(1000 * effects.stalled_seconds)} stalled in total, ` +
-    `bitrate ${formatSign(-effects.bitrate_lost_kbps)}${formatNumber(Math.abs(effects.bitrate_lost_kbps))} kbit/s, ` +
-    `spend ${formatSign(effects.extra_dollars)}${formatDollars(Math.abs(effects.extra_dollars))}${effects.is_partial ? ' (incomplete data)' : ''}.`;
+    `${formatDuration(1000 * effects.stalled_seconds)} stalled in total, ${changes}${effects.is_partial ? ' (incomplete data)' : ''}.`;
 }
 
 /** @param {Cluster} cluster @param {Incident} incident */

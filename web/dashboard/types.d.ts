@@ -110,8 +110,8 @@ export interface Effects {
   moved_count: number;
   refused_count: number;
   stalled_seconds: number;
-  bitrate_lost_kbps: number;
-  extra_dollars: number;
+  bitrate_lost_kbps?: number;
+  extra_dollars?: number;
 }
 
 export interface Incident {

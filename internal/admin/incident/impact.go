@@ -28,12 +28,12 @@ type ViewerImpact struct {
 
 // Effects are measured over the incident's regions, or else the whole service, during its first 6 hours.
 type Effects struct {
-	IsPartial       bool    `json:"is_partial" doc:"Some edges did not report for some of the time, so the sums may be too low."`
-	MovedCount      int64   `json:"moved_count"`
-	RefusedCount    int64   `json:"refused_count" doc:"Joiners that had to wait for a path."`
-	StalledSeconds  float64 `json:"stalled_seconds" doc:"Summed over viewers."`
-	BitrateLostKbps float64 `json:"bitrate_lost_kbps" doc:"The mean bitrate before the incident, less that during it."`
-	ExtraDollars    float64 `json:"extra_dollars" doc:"The spend above the earlier rate per viewer. Negative if less was spent."`
+	IsPartial       bool     `json:"is_partial" doc:"Some edges did not report for some of the time, so the sums may be too low."`
+	MovedCount      int64    `json:"moved_count"`
+	RefusedCount    int64    `json:"refused_count" doc:"Joiners that had to wait for a path."`
+	StalledSeconds  float64  `json:"stalled_seconds" doc:"Summed over viewers."`
+	BitrateLostKbps *float64 `json:"bitrate_lost_kbps,omitempty" doc:"The mean bitrate before the incident, less that during it. Absent if no player reported one of them."`
+	ExtraDollars    *float64 `json:"extra_dollars,omitempty" doc:"The spend above the earlier rate per viewer. Negative if less was spent. Absent without bitrate_lost_kbps."`
 }
 
 // measureImpact returns nil if frames show no audience before the incident.
@@ -92,8 +92,8 @@ func (i *Incident) countAffected(deployment *config.Deployment, baseline *messag
 func sumEffects(before timeline.Figures, area timeline.Series, frames timeline.Frames, expectedCount int) *Effects {
 	seconds := timeline.Interval.Seconds()
 	effects := &Effects{}
-	var knownCount int
-	var moves, refusals, playingViewers, bitrateSumKbps float64
+	var knownCount, bitrateCount int
+	var moves, refusals, playingViewers, bitrateSumKbps, extraDollars float64
 	for _, frame := range frames {
 		figures := area(frame)
 		effects.IsPartial = effects.IsPartial || frame.IsPartial
@@ -103,11 +103,15 @@ func sumEffects(before timeline.Figures, area timeline.Series, frames timeline.F
 		knownCount++
 		moves += figures.MovesPerSecond * seconds
 		refusals += figures.RefusedPerSecond * seconds
+		effects.StalledSeconds += figures.StalledViewers * seconds
+		if figures.BitrateSumKbps == 0 && figures.Viewers > figures.StalledViewers {
+			continue
+		}
+		bitrateCount++
 		playingViewers += figures.Viewers - figures.StalledViewers
 		bitrateSumKbps += figures.BitrateSumKbps
-		effects.StalledSeconds += figures.StalledViewers * seconds
 		usualDollarsPerHour := before.DollarsPerHour * figures.Viewers / before.Viewers
-		effects.ExtraDollars += (figures.DollarsPerHour - usualDollarsPerHour) * seconds / clock.Hour.Seconds()
+		extraDollars += (figures.DollarsPerHour - usualDollarsPerHour) * seconds / clock.Hour.Seconds()
 	}
 	if knownCount == 0 {
 		return nil
@@ -115,8 +119,10 @@ func sumEffects(before timeline.Figures, area timeline.Series, frames timeline.F
 	effects.IsPartial = effects.IsPartial || knownCount < expectedCount
 	effects.MovedCount = int64(math.Round(moves))
 	effects.RefusedCount = int64(math.Round(refusals))
-	if usualKbps := numeric.DivideOrZero(before.BitrateSumKbps, before.Viewers-before.StalledViewers); usualKbps > 0 {
-		effects.BitrateLostKbps = usualKbps - numeric.DivideOrZero(bitrateSumKbps, playingViewers)
+	if usualKbps := numeric.DivideOrZero(before.BitrateSumKbps, before.Viewers-before.StalledViewers); usualKbps > 0 && bitrateCount > 0 {
+		effects.BitrateLostKbps = new(usualKbps - numeric.DivideOrZero(bitrateSumKbps, playingViewers))
+		effects.ExtraDollars = &extraDollars
+		effects.IsPartial = effects.IsPartial || bitrateCount < knownCount
 	}
 	return effects
 }
