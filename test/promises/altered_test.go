@@ -44,6 +44,9 @@ var alterations = []struct {
 	{"freshness", "JoinerWithoutMeasurementsGetsAPremiumPath", func(r *record) {
 		r.Exchanges = append(r.Exchanges, exchange{MeasuredMs: noTime, MoveTo: 2})
 	}},
+	{"freshness", "StaleJoinerGetsAPremiumPathBesideAnAllowedProvider", func(r *record) { setStalePremiumMove(r, noPop, 1000, "alpha") }},
+	{"freshness", "StaleJoinerGetsAPremiumPathAfterTheOverrides", func(r *record) { setStalePremiumMove(r, noPop, 11_000, "alpha", "bravo") }},
+	{"freshness", "StalePlayerMovesToAPremiumPathUnderOverrides", func(r *record) { setStalePremiumMove(r, 0, 1000, "alpha", "bravo") }},
 	{"freshness", "BatchHasOldTelemetry", func(r *record) {
 		r.Applied[0].TelemetryOldestMs = new(r.Applied[0].TimeMs - maxTelemetryAgeMs - 1)
 	}},
@@ -180,6 +183,16 @@ func findLimitedDownload(r *record) download {
 		}
 	}
 	return download{}
+}
+
+// setStalePremiumMove reduces r to overrides that forbid providers for its first 10 s, and to one session without
+// measurements that goes from path to a premium PoP at timeMs.
+func setStalePremiumMove(r *record, path int, timeMs int64, providers ...string) {
+	r.Writes = nil
+	for _, provider := range providers {
+		r.Writes = append(r.Writes, write{Override: &admin.OverrideRequest{Kind: "forbid", Provider: provider, DurationSeconds: 10}})
+	}
+	r.Exchanges = []exchange{{MeasuredMs: noTime, MoveTo: path}, {SentMs: timeMs, TakenMs: timeMs, MeasuredMs: noTime, MoveTo: 2}}
 }
 
 // addIgnoredOverride records an override of the largest cohort that no edge has received.

@@ -201,7 +201,7 @@ func checkFreshness(r *record) (v verdict) {
 		if ageMs > maxTelemetryAgeMs && before.path != noPop {
 			staleCount++
 		}
-		if isRaise(before, e) || isPremium(e.MoveTo) && !isPremium(before.path) {
+		if isRaise(before, e) || isPremium(e.MoveTo) && !isPremium(before.path) && (before.path != noPop || allowsStandardPop(r, e)) {
 			escalationCount++
 			oldestAgeMs = max(oldestAgeMs, ageMs)
 			if ageMs > maxTelemetryAgeMs {
@@ -217,6 +217,22 @@ func checkFreshness(r *record) (v verdict) {
 	v.summary = fmt.Sprintf("%d raises and moves to premium, on measurements up to %d ms old; %d replies to stale cohorts",
 		escalationCount, oldestAgeMs, staleCount)
 	return v
+}
+
+// allowsStandardPop reports whether some standard PoP was under no override for the cohort of e while e was under way.
+// An override lasts at most from its request until its duration after the reply.
+func allowsStandardPop(r *record, e exchange) bool {
+	for pop := range pops {
+		isExclusion := func(w write) bool {
+			return w.Override != nil && (w.Override.Kind == "forbid" || w.Override.Kind == "drain") && w.Override.Provider == pops[pop].Provider &&
+				(w.Override.Cohorts == "" || w.Override.Cohorts == formatCohort(splitCohort(e.Cohort))) &&
+				w.SentMs <= e.TakenMs && e.SentMs <= w.ReplyMs+1000*int64(w.Override.DurationSeconds)+2*maxLinkSkewMs
+		}
+		if !isPremium(pop) && !slices.ContainsFunc(r.Writes, isExclusion) {
+			return true
+		}
+	}
+	return false
 }
 
 func checkFencing(r *record) (v verdict) {
