@@ -25,14 +25,14 @@ func (p *peerTracker) selectFundedSessions(now clock.Millis, limiter *spendlimit
 }
 
 // recordFundedSessions marks the sessions of this edge for which a peer now has the floor.
-func (e *Edge) recordFundedSessions() {
+func (e *Edge) recordFundedSessions(now clock.Millis) {
 	for _, funded := range e.peers.fundedSessions {
 		if funded.Clock != uint32(e.clocks.Own) {
 			continue
 		}
 		for _, id := range funded.Sessions {
 			if _, s := e.sessions.locate(id); s != nil {
-				e.limiter.RecordFunded(&s.charge, s.reportedAt, funded)
+				e.limiter.RecordFunded(now, &s.charge, s.reportedAt, funded)
 			}
 		}
 	}

@@ -38,6 +38,7 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 	isDone = isSettled && (e.sessions.count == 0 || now >= doneAt)
 	if isDone {
 		e.tokens.close(now)
+		e.limiter.Close(now, e.sessions.listCharges)
 	}
 	return isDone
 }
@@ -51,7 +52,6 @@ func (p *peerTracker) updateStart(now clock.Millis, own health) {
 	age := now - p.env.StartedAt
 	h.isStarting = age < startTimeout && own != health{true, true, true}
 	// A peer's first report may take a handshake and a healthInterval.
-	mayHaveTarget := age < 2*healthInterval && len(p.peers) > 0 ||
-		slices.ContainsFunc(p.peers, func(other peer) bool { return other.isAvailable(now) })
+	mayHaveTarget := slices.ContainsFunc(p.peers, func(other peer) bool { return other.isAvailable(now) || other.report == nil && age < 2*healthInterval })
 	h.isRedirecting = h.isStarting && mayHaveTarget
 }

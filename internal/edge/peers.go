@@ -169,6 +169,10 @@ func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 // whether its peers are any better, so it keeps a playing session that has already been sent back to it, unless a wrong
 // clock is the cause of its isolation.
 func (p *peerTracker) shouldRedirect(now, createdAt clock.Millis, isJoiner bool) bool {
+	if p.handover.isDraining && len(p.peers) > 0 {
+		// Two draining edges that exchanged their sessions would each stop with a floor for all of them.
+		return slices.ContainsFunc(p.peers, func(other peer) bool { return !other.isReachable(now) || !other.report.IsDraining })
+	}
 	return p.handover.isRedirecting || p.worseSince != 0 && now-p.worseSince >= healthierDelay ||
 		p.isolatedSince != 0 && (isJoiner || p.hasWrongClock || createdAt < p.isolatedSince)
 }

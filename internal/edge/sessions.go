@@ -178,7 +178,7 @@ func (t *sessionTable) remove(s *session) {
 
 // sweepSessions offers the spend limiter each idle session about once a second, and deletes those that it releases.
 func (e *Edge) sweepSessions(now clock.Millis) {
-	e.recordFundedSessions()
+	e.recordFundedSessions(now)
 	table := &e.sessions
 	inactiveBefore := e.getInactivityLimit(now)
 	for range numeric.DivideRoundingUp(int(table.slotCount), sweepTickCount) {

@@ -112,8 +112,8 @@ func (list *accounts) applyFindings(model *spending.CostModel, round *message.Ro
 		a.credited = a.credited.SwitchAt(from, spending.DecodeSchedule(grant.Credits))
 		// The times in a message are on the edge's clock.
 		switchAt := max(from, a.acknowledgedAt+spending.Guard)
-		if a.acknowledgedAt >= a.validUntil {
-			a.granted = noSpend
+		if grant.IsFinal || a.acknowledgedAt >= a.validUntil {
+			a.granted, a.manifestLimit = noSpend, 0
 		}
 		a.liability = a.liability.SwitchAt(switchAt, a.granted.Max(spending.DecodeSchedule(grant.Committed)))
 		if round.DatesCommitmentsEarly {

@@ -90,11 +90,14 @@ func TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts(t *testing.T) {
 			e.limiter.ReleaseReserves(w.now)
 		}
 		w.runUntil(seconds + 3)
+		for _, e := range w.edges {
+			e.limiter.Close(w.now, e.listCharges)
+		}
 		w.killEdges()
 		w.runUntil(seconds + 8)
 		w.healFaults()
 		highestRatio = max(highestRatio, w.findHighestCommittedRatio(seconds+70))
 	}
 	w.requireWithinCap()
-	require.ExpectedFailure(t, "committed_after_repeated_restarts", checkRange("committed / cap", highestRatio, 0, 1.001))
+	requireWithin(t, "committed / cap", highestRatio, 0, 1.001)
 }

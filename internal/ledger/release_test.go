@@ -38,7 +38,7 @@ func TestRoundHasOneReleaseForEachDeadEdge(t *testing.T) {
 	expected := &message.Release{
 		Edge: "dead", Incarnation: 1, Rate: 2 * adopterCount, CeilingRate: 11 * adopterCount, LastingRate: 6 * adopterCount, Credit: encodeCredit(9 * adopterCount),
 	}
-	if releases := leader.releaseAdopted(accounts{dead}, grants); len(releases) != 1 || !proto.Equal(releases[0], expected) {
+	if releases := leader.releaseAdopted(&State{accounts: accounts{dead}}, 0, grants); len(releases) != 1 || !proto.Equal(releases[0], expected) {
 		t.Errorf("got %d releases, which start with %v; expected only %v", len(releases), releases[:min(1, len(releases))], expected)
 	}
 }

@@ -127,7 +127,7 @@ func (w *world) deliverFundedSessions() {
 		for _, funded := range adopter.limiter.TakeFundedSessions() {
 			for _, id := range funded.Sessions {
 				if s := issuer.sessions[id]; s != nil {
-					issuer.limiter.RecordFunded(&s.charge, s.reportedAt, funded)
+					issuer.limiter.RecordFunded(w.now+issuer.skew, &s.charge, s.reportedAt, funded)
 				}
 			}
 		}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/ledger/pacing"
 	"kiwara.example/steer/internal/protocol/message"
@@ -42,6 +44,8 @@ type leadership struct {
 	usage      usage
 	// sharedFloors are the recent adoptions from issuers that release their sessions themselves.
 	sharedFloors []*message.Adoption
+	// deferredAdoptions wait for the last commitments of their stopping issuers.
+	deferredAdoptions []deferredAdoption
 	// channelMicros sums the ChannelUsage messages since the last round.
 	channelMicros []int64
 	// unspendables has the result of computeUnspendable in each recent round.
@@ -121,6 +125,10 @@ func findCheckpoint(windows topology.BudgetWindows, now clock.Millis) clock.Mill
 
 // recordRequest takes a request that is newer than the last one of key.
 func (l *leadership) recordRequest(key accountKey, request *message.AllowanceRequest) {
+	if request.IsFinal {
+		// completeAdoptions changes it.
+		request = proto.CloneOf(request)
+	}
 	l.requests[key] = request
 	l.meter.recordCharges(key, request)
 }
@@ -136,7 +144,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	round.Grants = l.collectRequests(state, now)
 	l.measureUsage(state, now)
 	round.UnchargedRate = int64(l.usage.unchargedRate)
-	round.Releases = append(l.releaseFloors(state, now), l.releaseAdopted(state.accounts, round.Grants)...)
+	round.Releases = append(l.releaseFloors(state, now), l.releaseAdopted(state, now, round.Grants)...)
 	for _, a := range state.accounts {
 		if a.riseFactor != 0 && state.terms.isRolledBack(a.unscaledVersion) {
 			round.RevertedRises = append(round.RevertedRises, &message.AccountKey{Edge: string(a.edge), Incarnation: a.incarnation})
@@ -253,11 +261,11 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 		d.silentViewerCount += float64(request.SilentViewerCount)
 		d.viewersPerSecond += request.ViewersPerSecond
 		d.refusedJoinCount += float64(request.RefusedJoinCount)
-		isAcknowledgement := a == nil || clock.Millis(request.SentAtMs) > a.acknowledgedAt && request.Version >= a.version
+		isAcknowledgement := a == nil || clock.Millis(request.SentAtMs) > a.acknowledgedAt && (request.Version >= a.version || request.IsFinal)
 		if isAcknowledgement && request.SettingsVersion >= state.history.GetCurrent().Version && state.model.Topology.FindNode(key.edge) != nil {
 			grants = append(grants, &message.Grant{
 				Edge: string(key.edge), Incarnation: key.incarnation, AcknowledgedAtMs: request.SentAtMs, Committed: request.Commitment,
-				Credits: request.Credits,
+				Credits: request.Credits, IsFinal: request.IsFinal,
 			})
 		}
 	}

@@ -80,7 +80,7 @@ func findAllowanceLength(model *spending.CostModel) clock.Millis {
 
 // buildTarget returns what r would get of t if money were unlimited.
 func (t tier) buildTarget(model *spending.CostModel, now clock.Millis, r *grantRequest, evenRate money.Rate) spending.Schedule {
-	if t.isReserve && !r.getsReserves || t.evenFactor > 0 && !r.getsEvenShare {
+	if r.request.IsFinal || t.isReserve && !r.getsReserves || t.evenFactor > 0 && !r.getsEvenShare {
 		return noSpend
 	}
 	buildConstant := func(period int) spending.Schedule {

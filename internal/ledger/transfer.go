@@ -20,7 +20,8 @@ const (
 
 // releaseAdopted returns one release for each issuer of the adoptions that grants acknowledge. Both are in one record, so
 // each adoption counts once, whichever replica leads. An issuer that gets a grant too releases its sessions itself.
-func (l *leadership) releaseAdopted(open accounts, grants []*message.Grant) (releases []*message.Release) {
+func (l *leadership) releaseAdopted(state *State, now clock.Millis, grants []*message.Grant) (releases []*message.Release) {
+	open := state.accounts
 	issuers := map[player.ClockID]*account{}
 	for _, a := range open {
 		if a.incarnation != 0 {
@@ -33,7 +34,7 @@ func (l *leadership) releaseAdopted(open accounts, grants []*message.Grant) (rel
 		isGranted[topology.NodeID(grant.Edge)] = true
 		isRunning[open.find(accountKey{topology.NodeID(grant.Edge), grant.Incarnation})] = true
 	}
-	adoptionsByIssuer := map[*account][]*message.Adoption{}
+	adoptionsByIssuer := l.takeDeferredAdoptions(issuers, state.roundAt, now)
 	for _, grant := range grants {
 		key := accountKey{topology.NodeID(grant.Edge), grant.Incarnation}
 		adopter := open.find(key)
@@ -47,9 +48,10 @@ func (l *leadership) releaseAdopted(open accounts, grants []*message.Grant) (rel
 			if issuer == nil && adoption.PrepaidVersion != 0 && prepaid != nil && prepaid.version == adoption.PrepaidVersion && !isGranted[prepaid.edge] {
 				issuer = prepaid
 			}
+			l.deferAdoption(issuer, adoption, now)
 			switch {
 			case issuer == nil || issuer.acknowledgedAt > clock.Millis(adoption.ReservedUntilMs):
-			case isRunning[issuer]:
+			case isRunning[issuer] || l.isStopping(issuer, now):
 				l.sharedFloors = append(l.sharedFloors, adoption)
 			default:
 				adoptionsByIssuer[issuer] = append(adoptionsByIssuer[issuer], adoption)
@@ -74,10 +76,22 @@ func (l *leadership) computeOverlap(granted accounts, now clock.Millis) spending
 	var sharedRate, adoptedRate, keptRate, prepaidRate money.Rate
 	excess := noSpend
 	for _, adoption := range l.sharedFloors {
-		sharedRate += money.Rate(adoption.FloorRate)
+		sharedRate += money.Rate(adoption.FloorRate + adoption.BorrowedFloorRate)
+	}
+	for _, deferred := range l.deferredAdoptions {
+		sharedRate += money.Rate(deferred.BorrowedFloorRate)
 	}
 	for _, a := range granted {
 		request := l.findFreshRequest(a, now)
+		if l.isClosed(a) {
+			var pendingRate money.Rate
+			for _, pending := range l.requests[a.accountKey].PendingAdoptions {
+				pendingRate += money.Rate(pending.FloorRate + pending.BorrowedFloorRate)
+			}
+			sharedRate += pendingRate
+			excess = excess.Add(a.liability.Min(spending.NewConstant(pendingRate)))
+			request = nil
+		}
 		if request == nil {
 			if a.incarnation != 0 {
 				keptRate += a.liability.FinalRate()
@@ -89,7 +103,7 @@ func (l *leadership) computeOverlap(granted accounts, now clock.Millis) spending
 		sharedRate += money.Rate(request.BorrowedRate)
 		for _, adoption := range request.Adoptions {
 			if clock.Millis(adoption.EchoedAfterMs) >= a.acknowledgedAt {
-				sharedRate += money.Rate(adoption.FloorRate)
+				sharedRate += money.Rate(adoption.FloorRate + adoption.BorrowedFloorRate)
 			}
 		}
 		// The first commitments of a process include its prepaid seats.

@@ -73,6 +73,15 @@ func (c *SessionCharge) hasAdopted(grant player.Grant) bool {
 	return clock.Stamp(grant.CeilingUntil) == c.adoptedCeilingUntil
 }
 
+// findPaidFloor returns the PoP and the floor for which the issuer of a grant on pop has at least paid. The player of report may
+// have left the priced path, unless it is a module on a premium one.
+func (l *SpendLimiter) findPaidFloor(report *player.Report, pop topology.PopID, coversManifest bool) (topology.PopID, money.Rate) {
+	if report.Kind == player.Module && l.model.Topology.Pops[pop].Premium {
+		return pop, l.model.ComputeFloorRate(report, pop, coversManifest)
+	}
+	return l.model.CheapestPop, l.model.ComputeLowestFloorRate(report, coversManifest)
+}
+
 // adopt charges c the grant that report echoes, on pop, and credits what the issuer has paid for it.
 func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.Report, pop topology.PopID) {
 	grant := report.Held
@@ -85,13 +94,8 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 		grant.CeilingUntil = now - spending.Guard
 		grant.ReducedUntil = now - spending.Guard
 	}
-	c.adoptedPop = pop
-	floorRate := l.model.ComputeFloorRate(report, pop, report.Held.CoversManifest)
-	if report.Kind != player.Module || !l.model.Topology.Pops[pop].Premium {
-		// The player may have left the path that the issuer has priced.
-		c.adoptedPop = l.model.CheapestPop
-		floorRate = l.model.ComputeLowestFloorRate(report, report.Held.CoversManifest)
-	}
+	var floorRate money.Rate
+	c.adoptedPop, floorRate = l.findPaidFloor(report, pop, report.Held.CoversManifest)
 	rung := l.model.Topology.Channels[report.Channel].Ladder.FindRung(grant.Kbps)
 	ceilingRate := l.model.ComputeRungRate(report, c.adoptedPop, rung, floorRate)
 	reducedRate := l.model.ComputeRungRate(report, c.adoptedPop, rung-1, floorRate)

@@ -46,6 +46,9 @@ type offer struct {
 func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal) (grant player.Grant, ok bool) {
 	l.refreshIfDue(now)
 	isArrival := p.Pop != p.Report.Path
+	if l.isClosed {
+		return player.Grant{}, !isArrival
+	}
 	if c.flags&isMoving != 0 && now-c.issuedAt.Expand(now) <= player.ReplyTimeout {
 		// The player may yet take the earlier reply, and would then apply this grant to that reply's path.
 		return player.Grant{}, !isArrival

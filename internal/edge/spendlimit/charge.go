@@ -231,7 +231,6 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 		}
 		l.removeViewer(now, c)
 		l.totals.setSilentViewer(c, c.flags&(isPassive|coversManifest) == isPassive|coversManifest)
-		l.totals.setBorrowed(c, false)
 		c.flags &^= holdsAdoptedGrant
 		c.flags |= isInactive
 		if now < c.findCeilingEnd(now) || l.mayBeTransferred(now, c) {
@@ -242,6 +241,9 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 		}
 		l.startIdle(now, c)
 	}
+	if c.flags&isIssued != 0 || now >= c.adoptedIdleUntil.Expand(now) {
+		l.totals.setBorrowed(c, false)
+	}
 	l.dropEndedPeriods(now, c)
 	floorRate := c.rates[spending.PeriodFloor]
 	meteredUntil := max(clock.Millis(l.accepted.MeteredUntilMs), now-spending.MaxMeterWait)
@@ -249,6 +251,8 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 	if !isReturned && (meteredUntil < c.expiresAt.Expand(now)+spending.Guard || l.awaitsMeter(now, c)) {
 		return false
 	}
+	// A session that never got a grant here still has its issuer's floor.
+	isReturned = isReturned || c.flags&isBorrowed != 0
 	l.endIdle(now, c)
 	l.detachCeilings(now, c)
 	l.totals.setRates(now, c, c.pop, periodRates{})

@@ -44,5 +44,6 @@
 //   - Its floors and later steps together stay within the lasting limit, so no spare floor can use a kept charge's money.
 //
 // Once the ledger has recorded the adopter's commitment, the adopter also names the session to its issuer, which returns
-// the floor to the ledger when the old ceiling has ended.
+// the floor to the ledger when the old ceiling has ended. If the issuer had itself adopted the session and seen no echo, it then
+// reports that transfer. A process that stops lists such pending transfers in its final request, and the ledger completes them.
 package spendlimit

@@ -93,6 +93,7 @@ type SpendLimiter struct {
 	stoppingSince clock.Millis
 	// stoppingRoundCount counts the allowances that answer requests since then. The second confirms that the first is held.
 	stoppingRoundCount int
+	isClosed           bool
 }
 
 // periodLimit is what the active sessions may cost from now until the end of one period.
@@ -134,7 +135,7 @@ func (l *SpendLimiter) Reconfigure(now clock.Millis, updated *settings.Settings,
 
 // Accept installs allowance unless it is older than the installed one or was granted to another incarnation.
 func (l *SpendLimiter) Accept(now clock.Millis, allowance *message.Allowance) {
-	if allowance.Incarnation != l.env.Incarnation || allowance.Version < l.accepted.Version {
+	if l.isClosed || allowance.Incarnation != l.env.Incarnation || allowance.Version < l.accepted.Version {
 		return
 	}
 	l.answeredAt = max(l.answeredAt, clock.Millis(allowance.RequestMs))

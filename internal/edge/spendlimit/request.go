@@ -29,12 +29,15 @@ func (l *SpendLimiter) Tick(now clock.Millis) {
 	l.refreshIfDue(now)
 	// The ledger grants nothing until it knows that the edge has the newest settings.
 	hasNewSettings := l.requestedVersion != l.env.Settings.Version && now > l.requestedAt
-	if now-l.requestedAt < spending.RequestInterval && !hasNewSettings {
+	if l.isClosed || now-l.requestedAt < spending.RequestInterval && !hasNewSettings {
 		return
 	}
 	l.requestedAt = now
 	l.requestedVersion = l.env.Settings.Version
-	request := l.buildRequest(now)
+	l.sendRequest(l.buildRequest(now))
+}
+
+func (l *SpendLimiter) sendRequest(request *message.AllowanceRequest) {
 	for _, ledger := range l.model.Topology.ListNodes(config.RoleLedger) {
 		l.env.Send(ledger, request)
 	}

@@ -61,10 +61,16 @@ func (l *SpendLimiter) TakeFundedSessions() []*message.FundedSessions {
 
 // RecordFunded lets Sweep free c early. Its session is one of funded, and has last reported here at reportedAt. Only the
 // edge with the earlier report gives up its floor, so two edges never both do.
-func (l *SpendLimiter) RecordFunded(c *SessionCharge, reportedAt clock.Millis, funded *message.FundedSessions) {
+func (l *SpendLimiter) RecordFunded(now clock.Millis, c *SessionCharge, reportedAt clock.Millis, funded *message.FundedSessions) {
 	if reportedAt < clock.Millis(funded.EchoedAfterMs) && !c.isEmpty() {
 		c.flags |= isFundedByPeer
 		// The ledger may have released the floor from every earlier allowance.
 		c.fundedVersion = clock.Stamp(funded.AllowanceVersion)
+		if c.issuer != 0 {
+			// The session has left before its echo, so the peer's is the proof that it has given up the adopted grant. It may
+			// have returned to an issuer that has run since.
+			report := c.profile.buildReport()
+			l.transferFloor(l.openTransferOf(now, c, clock.Millis(funded.EchoedAfterMs)), c, &report)
+		}
 	}
 }

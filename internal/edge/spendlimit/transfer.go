@@ -14,6 +14,7 @@ import (
 type transfer struct {
 	transferKey
 	floorRate, manifestRate, ceilingRate, lastingRate money.Rate
+	borrowedFloorRate, borrowedManifestRate           money.Rate
 	sessions                                          []uint64
 	// The credit is ceilingCredit until the ceilings end, and then reducedCredit until reducedUntil.
 	ceilingCredit, reducedCredit money.Rate
@@ -68,26 +69,18 @@ func (l *SpendLimiter) markBorrowed(now clock.Millis, c *SessionCharge, report *
 
 // finishTransfer follows the first echo of this edge's grant, which proves that the session has given up the adopted one.
 func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report *player.Report) {
-	t := l.openTransfer(transferKey{
-		issuer: c.issuer, echoedAfter: l.requestedAt, ceilingUntil: c.adoptedCeilingUntil.Expand(now) / clock.Second * clock.Second,
-		reservedUntil: min(c.adoptedIdleUntil.Expand(now), l.requestedAt+player.IdleTimeout) / clock.Second * clock.Second,
-	})
-	c.issuer = 0
-	l.totals.setBorrowed(c, false)
-	t.sessions = append(t.sessions, report.Session)
+	t := l.openTransferOf(now, c, l.requestedAt+player.IdleTimeout)
+	floorRate := l.transferFloor(t, c, report)
+	// The ledger may release a session that has returned to a stopping edge, so its peer has to keep the floor.
+	if l.stoppingSince == 0 || c.flags&transfersFloor != 0 {
+		t.sessions = append(t.sessions, report.Session)
+	}
 	if c.flags&wasAdoptedBorrowed != 0 {
 		return
 	}
-	isCovering := c.flags&wasAdoptedCovering != 0
-	floorRate := l.model.ComputeFloorRate(report, c.adoptedPop, isCovering)
-	if !l.model.Topology.Pops[c.adoptedPop].Premium {
-		// The prices may have changed since the adoption.
-		c.adoptedPop = l.model.CheapestPop
-		floorRate = l.model.ComputeLowestFloorRate(report, isCovering)
-	}
 	// A release rounds a bitrate of an earlier ladder down.
 	ladder := l.model.Topology.Channels[report.Channel].Ladder
-	grant := player.Grant{Kbps: ladder[ladder.FindRung(uint32(c.adoptedKbps))], ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: isCovering}
+	grant := player.Grant{Kbps: ladder[ladder.FindRung(uint32(c.adoptedKbps))], ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: c.flags&wasAdoptedCovering != 0}
 	reducedRate := l.computeRatesWithFloor(now, report, c.adoptedPop, grant, floorRate)[spending.PeriodCeiling]
 	// The issuer keeps the charge that the grant had while its ceiling lasted.
 	grant.CeilingUntil = max(now, t.ceilingUntil)
@@ -95,12 +88,6 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 		grant.ReducedUntil = spending.Forever
 	}
 	rates := l.computeRatesWithFloor(now, report, c.adoptedPop, grant, floorRate)
-	if c.flags&transfersFloor != 0 {
-		t.floorRate += rates[spending.PeriodFloor]
-		if grant.CoversManifest {
-			t.manifestRate += rates[spending.PeriodFloor]
-		}
-	}
 	t.ceilingRate += rates[spending.PeriodCeiling]
 	// The issuer's PeriodCeiling ends by latestPeriodEnd. That of this edge is no bound, since a low allowance shortens it.
 	latestPeriodEnd := now + l.model.PeriodLengths[spending.PeriodCeiling]
@@ -108,6 +95,34 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 	t.ceilingCredit += rates[spending.PeriodCeiling] - rates[spending.PeriodFloor]
 	t.reducedCredit += reducedRate - rates[spending.PeriodFloor]
 	t.reducedUntil = max(t.reducedUntil, c.adoptedReducedUntil.Expand(now))
+}
+
+// openTransferOf returns the transfer for the adopted grant of c, whose issuer keeps the floor until at least reservedUntil.
+func (l *SpendLimiter) openTransferOf(now clock.Millis, c *SessionCharge, reservedUntil clock.Millis) *transfer {
+	return l.openTransfer(transferKey{
+		issuer: c.issuer, echoedAfter: l.requestedAt, ceilingUntil: c.adoptedCeilingUntil.Expand(now) / clock.Second * clock.Second,
+		reservedUntil: min(c.adoptedIdleUntil.Expand(now), reservedUntil) / clock.Second * clock.Second,
+	})
+}
+
+// transferFloor ends the pending transfer of c, adds the issuer's floor to t, and returns that floor.
+func (l *SpendLimiter) transferFloor(t *transfer, c *SessionCharge, report *player.Report) (floorRate money.Rate) {
+	c.issuer = 0
+	l.totals.setBorrowed(c, false)
+	isCovering := c.flags&wasAdoptedCovering != 0
+	// The prices may have changed since the adoption.
+	c.adoptedPop, floorRate = l.findPaidFloor(report, c.adoptedPop, isCovering)
+	floorSum, manifestSum := &t.floorRate, &t.manifestRate
+	if c.flags&wasAdoptedBorrowed != 0 {
+		floorSum, manifestSum = &t.borrowedFloorRate, &t.borrowedManifestRate
+	}
+	if c.flags&transfersFloor != 0 {
+		*floorSum += floorRate
+		if isCovering {
+			*manifestSum += floorRate
+		}
+	}
+	return floorRate
 }
 
 func (l *SpendLimiter) openTransfer(key transferKey) *transfer {
@@ -124,7 +139,9 @@ func (l *SpendLimiter) openTransfer(key transferKey) *transfer {
 func (l *SpendLimiter) scaleTransfers(factor float64) {
 	for index := range l.transfers {
 		t := &l.transfers[index]
-		for _, rate := range []*money.Rate{&t.floorRate, &t.manifestRate, &t.ceilingRate, &t.lastingRate, &t.ceilingCredit, &t.reducedCredit} {
+		for _, rate := range []*money.Rate{
+			&t.floorRate, &t.manifestRate, &t.borrowedFloorRate, &t.borrowedManifestRate, &t.ceilingRate, &t.lastingRate, &t.ceilingCredit, &t.reducedCredit,
+		} {
 			*rate = rate.Scale(factor)
 		}
 	}
@@ -149,6 +166,7 @@ func (l *SpendLimiter) encodeTransfers(now clock.Millis) (encoded []*message.Ado
 			Clock: uint32(t.issuer), EchoedAfterMs: int64(t.echoedAfter), CeilingUntilMs: int64(t.ceilingUntil), ReservedUntilMs: int64(t.reservedUntil),
 			FloorRate: int64(t.floorRate), CeilingRate: int64(t.ceilingRate), LastingRate: int64(t.lastingRate), Credit: credit.Encode(),
 			ManifestRate: int64(t.manifestRate), PrepaidEdge: string(peer.edge), PrepaidVersion: peer.version,
+			BorrowedFloorRate: int64(t.borrowedFloorRate), BorrowedManifestRate: int64(t.borrowedManifestRate),
 		})
 	}
 	return encoded

@@ -110,6 +110,12 @@ type AllowanceRequest struct {
 	UnfundedAdoptedRate int64 `protobuf:"varint,80,opt,name=unfunded_adopted_rate,json=unfundedAdoptedRate,proto3" json:"unfunded_adopted_rate,omitempty"`
 	// is_stopping gives up the reserves.
 	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// is_final gives up all allowances: the process issues no further grant.
+	IsFinal bool `protobuf:"varint,85,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// A final request has the floors of the adoptions that no echo has completed, and their sum with those of all other sessions
+	// that may hold a borrowed grant.
+	PendingAdoptions  []*Adoption `protobuf:"bytes,86,rep,name=pending_adoptions,json=pendingAdoptions,proto3" json:"pending_adoptions,omitempty"`
+	BorrowedGrantRate int64       `protobuf:"varint,87,opt,name=borrowed_grant_rate,json=borrowedGrantRate,proto3" json:"borrowed_grant_rate,omitempty"`
 	// cumulative_expired_rate is the sum of all floor reservations that have expired. expired_rate is its unreleased part.
 	CumulativeExpiredRate int64 `protobuf:"varint,16,opt,name=cumulative_expired_rate,json=cumulativeExpiredRate,proto3" json:"cumulative_expired_rate,omitempty"`
 	ExpiredRate           int64 `protobuf:"varint,17,opt,name=expired_rate,json=expiredRate,proto3" json:"expired_rate,omitempty"`
@@ -304,6 +310,27 @@ func (x *AllowanceRequest) GetIsStopping() bool {
 	return false
 }
 
+func (x *AllowanceRequest) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *AllowanceRequest) GetPendingAdoptions() []*Adoption {
+	if x != nil {
+		return x.PendingAdoptions
+	}
+	return nil
+}
+
+func (x *AllowanceRequest) GetBorrowedGrantRate() int64 {
+	if x != nil {
+		return x.BorrowedGrantRate
+	}
+	return 0
+}
+
 func (x *AllowanceRequest) GetCumulativeExpiredRate() int64 {
 	if x != nil {
 		return x.CumulativeExpiredRate
@@ -452,8 +479,12 @@ type Adoption struct {
 	// If the issuer has admitted sessions without the ledger, these name its edge and its PrepaidAllowance.
 	PrepaidEdge    string `protobuf:"bytes,61,opt,name=prepaid_edge,json=prepaidEdge,proto3" json:"prepaid_edge,omitempty"`
 	PrepaidVersion int64  `protobuf:"varint,62,opt,name=prepaid_version,json=prepaidVersion,proto3" json:"prepaid_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// borrowed_floor_rate and borrowed_manifest_rate are for the sessions that the issuer had itself just adopted. Only its final
+	// request is known to include them.
+	BorrowedFloorRate    int64 `protobuf:"varint,85,opt,name=borrowed_floor_rate,json=borrowedFloorRate,proto3" json:"borrowed_floor_rate,omitempty"`
+	BorrowedManifestRate int64 `protobuf:"varint,86,opt,name=borrowed_manifest_rate,json=borrowedManifestRate,proto3" json:"borrowed_manifest_rate,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Adoption) Reset() {
@@ -559,6 +590,20 @@ func (x *Adoption) GetPrepaidEdge() string {
 func (x *Adoption) GetPrepaidVersion() int64 {
 	if x != nil {
 		return x.PrepaidVersion
+	}
+	return 0
+}
+
+func (x *Adoption) GetBorrowedFloorRate() int64 {
+	if x != nil {
+		return x.BorrowedFloorRate
+	}
+	return 0
+}
+
+func (x *Adoption) GetBorrowedManifestRate() int64 {
+	if x != nil {
+		return x.BorrowedManifestRate
 	}
 	return 0
 }
@@ -1212,7 +1257,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xa9\v\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xb2\f\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -1236,7 +1281,10 @@ const file_budget_proto_rawDesc = "" +
 	"\rexpired_rates\x183 \x03(\x03R\fexpiredRates\x122\n" +
 	"\x15unfunded_adopted_rate\x18P \x01(\x03R\x13unfundedAdoptedRate\x12\x1f\n" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
-	"isStopping\x126\n" +
+	"isStopping\x12\x19\n" +
+	"\bis_final\x18U \x01(\bR\aisFinal\x12<\n" +
+	"\x11pending_adoptions\x18V \x03(\v2\x0f.steer.AdoptionR\x10pendingAdoptions\x12.\n" +
+	"\x13borrowed_grant_rate\x18W \x01(\x03R\x11borrowedGrantRate\x126\n" +
 	"\x17cumulative_expired_rate\x18\x10 \x01(\x03R\x15cumulativeExpiredRate\x12!\n" +
 	"\fexpired_rate\x18\x11 \x01(\x03R\vexpiredRate\x12%\n" +
 	"\x0eunsteered_rate\x18\x13 \x01(\x03R\runsteeredRate\x12-\n" +
@@ -1255,7 +1303,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x0elacked_prepaid\x18A \x01(\bR\rlackedPrepaid\x122\n" +
 	"\vfloor_bound\x18F \x01(\v2\x11.steer.FloorBoundR\n" +
 	"floorBound\x12\x1b\n" +
-	"\tidle_rate\x18G \x01(\x03R\bidleRateJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"\x9d\x03\n" +
+	"\tidle_rate\x18G \x01(\x03R\bidleRateJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"\x83\x04\n" +
 	"\bAdoption\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1268,7 +1316,9 @@ const file_budget_proto_rawDesc = "" +
 	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\x12#\n" +
 	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x12!\n" +
 	"\fprepaid_edge\x18= \x01(\tR\vprepaidEdge\x12'\n" +
-	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\"\x89\x06\n" +
+	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\x12.\n" +
+	"\x13borrowed_floor_rate\x18U \x01(\x03R\x11borrowedFloorRate\x124\n" +
+	"\x16borrowed_manifest_rate\x18V \x01(\x03R\x14borrowedManifestRate\"\x89\x06\n" +
 	"\tAllowance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
@@ -1362,20 +1412,21 @@ var file_budget_proto_goTypes = []any{
 var file_budget_proto_depIdxs = []int32{
 	0,  // 0: steer.AllowanceRequest.commitment:type_name -> steer.Schedule
 	0,  // 1: steer.AllowanceRequest.expiring:type_name -> steer.Schedule
-	2,  // 2: steer.AllowanceRequest.adoptions:type_name -> steer.Adoption
-	0,  // 3: steer.AllowanceRequest.credits:type_name -> steer.Schedule
-	4,  // 4: steer.AllowanceRequest.floor_bound:type_name -> steer.FloorBound
-	0,  // 5: steer.Adoption.credit:type_name -> steer.Schedule
-	0,  // 6: steer.Allowance.schedule:type_name -> steer.Schedule
-	9,  // 7: steer.Allowance.prepaid:type_name -> steer.PrepaidAllowance
-	4,  // 8: steer.Allowance.floor_bound:type_name -> steer.FloorBound
-	5,  // 9: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	5,  // 10: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 2: steer.AllowanceRequest.pending_adoptions:type_name -> steer.Adoption
+	2,  // 3: steer.AllowanceRequest.adoptions:type_name -> steer.Adoption
+	0,  // 4: steer.AllowanceRequest.credits:type_name -> steer.Schedule
+	4,  // 5: steer.AllowanceRequest.floor_bound:type_name -> steer.FloorBound
+	0,  // 6: steer.Adoption.credit:type_name -> steer.Schedule
+	0,  // 7: steer.Allowance.schedule:type_name -> steer.Schedule
+	9,  // 8: steer.Allowance.prepaid:type_name -> steer.PrepaidAllowance
+	4,  // 9: steer.Allowance.floor_bound:type_name -> steer.FloorBound
+	5,  // 10: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	5,  // 11: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }

@@ -555,8 +555,10 @@ type Grant struct {
 	ManifestLimit int64 `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
 	// urls_expire_at_ms is the latest expiry of the media URLs of the sessions that this grant admits.
 	UrlsExpireAtMs int64 `protobuf:"varint,90,opt,name=urls_expire_at_ms,json=urlsExpireAtMs,proto3" json:"urls_expire_at_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_final is that of the acknowledging request.
+	IsFinal       bool `protobuf:"varint,85,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -671,6 +673,13 @@ func (x *Grant) GetUrlsExpireAtMs() int64 {
 		return x.UrlsExpireAtMs
 	}
 	return 0
+}
+
+func (x *Grant) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
 }
 
 // Commitment is what a record of format version 1 says of the directives that an edge had issued.
@@ -2168,7 +2177,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fceiling_rate\x18\x04 \x01(\x03R\vceilingRate\x12!\n" +
 	"\flasting_rate\x18\x05 \x01(\x03R\vlastingRate\x12'\n" +
 	"\x06credit\x18\x06 \x01(\v2\x0f.steer.ScheduleR\x06credit\x12#\n" +
-	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\"\x84\x04\n" +
+	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\"\x9f\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
@@ -2183,7 +2192,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\acredits\x18\t \x01(\v2\x0f.steer.ScheduleR\acredits\x12(\n" +
 	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
 	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimit\x12)\n" +
-	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMsB\x10\n" +
+	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMs\x12\x19\n" +
+	"\bis_final\x18U \x01(\bR\aisFinalB\x10\n" +
 	"\x0e_manifest_rate\"c\n" +
 	"\n" +
 	"Commitment\x12\x12\n" +
