@@ -66,7 +66,7 @@ func (s *server) makeChange(ctx context.Context, change Change, edit func(*setti
 	} else if err != nil {
 		return nil, huma.Error422UnprocessableEntity(err.Error())
 	}
-	if err := s.checkUngatedPops(base, next); err != nil {
+	if err := s.checkRaisedFloors(base, next); err != nil {
 		return nil, err
 	}
 	fileNotes, err := s.checkEdgeFiles(ctx, base.Topology, next.Topology)

@@ -16,18 +16,19 @@ import (
 	"kiwara.example/steer/internal/runtime/node"
 )
 
-// checkUngatedPops returns an error if next removes a gate, or gives a region its first or a costlier standard PoP without one, and
-// the cap does not pay for the manifests with which the present players could reach that. The rise of a price is never refused,
-// because the operator does not choose it.
-func (s *server) checkUngatedPops(base, next *settings.Settings) (err error) {
+// checkRaisedFloors returns an error if the cap does not pay for the floors that the present players would have under next. They rise if
+// a gate is removed, a region gets its first or a costlier standard PoP without one, or a lowest rung or reload_kbps rises. The
+// rise of a price is never refused, because the operator does not choose it.
+func (s *server) checkRaisedFloors(base, next *settings.Settings) (err error) {
 	before, after := spending.NewCostModel(base.Topology), spending.NewCostModel(next.Topology)
 	s.host.Do(func(now clock.Millis, n *node.Node) {
-		var addedRate money.Rate
-		var isExposed bool
-		if addedRate, isExposed, err = sumExposedRate(now, n.GetStatusSnapshot().Statuses, before, after); !isExposed {
+		statuses := n.GetStatusSnapshot().Statuses
+		exposedRate, isExposed, statusErr := sumExposedRate(now, statuses, before, after)
+		addedRate, isRaised := sumBitrateRise(now, statuses, before, after)
+		if err = statusErr; err != nil || !isExposed && !isRaised {
 			return
 		}
-		if addedRate += getLedger(n).SumUnreportedRise(after); addedRate == 0 {
+		if addedRate += exposedRate + getLedger(n).SumUnreportedRise(after); addedRate == 0 {
 			return
 		}
 		windows := next.Topology.Windows
@@ -42,13 +43,13 @@ func (s *server) checkUngatedPops(base, next *settings.Settings) (err error) {
 				return
 			}
 			if cost := status.LowestCap + addedRate.CostOver(windows.StartOf(window+1)-max(now, windows.StartOf(window))+after.BucketDepth); cost > limit {
-				err = fmt.Errorf("the floors of its present players would then commit up to $%.2f of a cap of $%.2f; give the provider a gate, raise the cap, "+
-					"or wait for a smaller audience", cost.Dollars(), limit.Dollars())
+				err = fmt.Errorf("the floors of its present players would then commit up to $%.2f of a cap of $%.2f; raise the cap, or wait for a smaller audience",
+					cost.Dollars(), limit.Dollars())
 			}
 		}
 	})
 	if err != nil {
-		return huma.Error422UnprocessableEntity("nothing was changed, because a region would get a PoP without a gate, and " + err.Error())
+		return huma.Error422UnprocessableEntity("nothing was changed, because a PoP without a gate or a higher lowest bitrate raises a region's costs, and " + err.Error())
 	}
 	return nil
 }
@@ -82,4 +83,26 @@ func sumExposedRate(now clock.Millis, statuses map[topology.NodeID]*message.Node
 		}
 	}
 	return rate, isExposed, nil
+}
+
+// sumBitrateRise returns the most by which the sessions' floors rise for the lowest rungs and the reloads of after. isRaised is false if
+// no channel's do.
+func sumBitrateRise(now clock.Millis, statuses map[topology.NodeID]*message.NodeStatus, before, after *spending.CostModel) (rate money.Rate, isRaised bool) {
+	for id := range before.Topology.Channels {
+		channel, updated := &before.Topology.Channels[id], &after.Topology.Channels[id]
+		addedKbps := int64(updated.Renditions[0].BucketBilledKbps) - int64(channel.Renditions[0].BucketBilledKbps)
+		if after.MediaURLLifetime > 0 {
+			addedKbps += updated.ReloadBilledKbps - channel.ReloadBilledKbps
+		}
+		if addedKbps <= 0 {
+			continue
+		}
+		isRaised = true
+		for _, status := range statuses {
+			if prices := status.GetEdge().GetFloorPrices(); id < len(prices) && now-clock.Millis(status.CreatedAtMs) <= nodestatus.MaxAge {
+				rate += money.Price(prices[id]).RateAt(addedKbps)
+			}
+		}
+	}
+	return rate, isRaised
 }

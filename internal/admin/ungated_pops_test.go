@@ -83,3 +83,18 @@ func checkChangeNeedsMoney(t *testing.T, playerKind string, editProviders func(*
 	d.Budget.CapDollars = 900
 	o.applyDeployment(expectedOutput)
 }
+
+func TestHigherFloorBitrateNeedsACapThatPaysForThePresentPlayers(t *testing.T) {
+	for field, change := range map[string]func(*operator){
+		"reload_kbps": func(o *operator) { o.deployment.Encoding.ReloadKbps = 4000 },
+		"ladder_kbps": func(o *operator) { o.deployment.LadderKbps = o.deployment.LadderKbps[len(o.deployment.LadderKbps)-1:] },
+	} {
+		t.Run(field, func(t *testing.T) {
+			checkChangeNeedsMoney(t, "module", func(d *config.Deployment) {
+				for index := range d.DeviceClasses {
+					d.DeviceClasses[index].MaxKbps = d.LadderKbps[len(d.LadderKbps)-1]
+				}
+			}, change, field)
+		})
+	}
+}

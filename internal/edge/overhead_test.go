@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
@@ -70,6 +71,7 @@ func TestLowestFloorIsThatOfAGatedPopIfReloadsExceedItsSurcharge(t *testing.T) {
 	modified := *newRegionFixture(deployment).join(player.Module).edges[0].GetTopology()
 	modified.Pops[1].Gate = config.GateSelfRun
 	modified.Pops[1].Price = modified.LowestPrice + modified.LowestPrice/10
+	modified.Regions[0].Pops = []topology.PopID{1}
 	model, report := spending.NewCostModel(&modified), &player.Report{Kind: player.Module}
 	if rate, expected := model.ComputeLowestFloorRate(report, false), model.ComputeFloorRate(report, 1, false); rate != expected {
 		t.Errorf("the lowest floor rate is %d, expected %d", rate, expected)

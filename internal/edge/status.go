@@ -87,8 +87,8 @@ type sessionStatistics struct {
 	waitingCount       int64
 	// exposedKbps becomes lastExposedKbps, which is EdgeStatus.ExposedKbps. Both include idle sessions.
 	exposedKbps, lastExposedKbps []int64
-	// gatedKbps and lastGatedKbps are the same for EdgeStatus.GatedKbps.
-	gatedKbps, lastGatedKbps []int64
+	// These are the same for EdgeStatus.GatedKbps and EdgeStatus.FloorPrices.
+	gatedKbps, lastGatedKbps, floorPrices, lastFloorPrices []int64
 	// lastPass has the audience fields of the last complete pass.
 	lastPass   *message.EdgeStatus
 	moveCounts map[[2]topology.PopID]int64
@@ -120,6 +120,7 @@ func (c *sessionStatistics) reconfigure(t *topology.Topology, now clock.Millis) 
 	c.lastExposedKbps = sliceutil.Extend(c.lastExposedKbps, len(t.Regions))
 	c.gatedKbps = sliceutil.Extend(c.gatedKbps, len(t.Regions))
 	c.lastGatedKbps = sliceutil.Extend(c.lastGatedKbps, len(t.Regions))
+	c.floorPrices = sliceutil.Extend(c.floorPrices, len(t.Channels))
 	c.steered = sliceutil.Extend(c.steered, len(t.Pops))
 	c.unsteered = sliceutil.Extend(c.unsteered, len(t.Pops))
 }
@@ -180,6 +181,8 @@ func (c *sessionStatistics) finishPass() {
 	clear(c.exposedKbps)
 	c.lastGatedKbps = slices.Clone(c.gatedKbps)
 	clear(c.gatedKbps)
+	c.lastFloorPrices = slices.Clone(c.floorPrices)
+	clear(c.floorPrices)
 	clear(c.steered)
 	clear(c.unsteered)
 	c.lastPass = pass
@@ -257,7 +260,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
 		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
 		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
-		ExposedKbps: e.statistics.lastExposedKbps, GatedKbps: e.statistics.lastGatedKbps,
+		ExposedKbps: e.statistics.lastExposedKbps, GatedKbps: e.statistics.lastGatedKbps, FloorPrices: e.statistics.lastFloorPrices,
 	}
 	if !isRecounting {
 		result.Edge.Channels = e.channels.lastPass

@@ -1,10 +1,13 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 )
 
@@ -50,4 +53,17 @@ func TestPopWithoutAGateReservesTheManifestsOfARestartedEdgesPausedPlayers(t *te
 			requireWithin(t, "reserved floors / announced floors", float64(w.getStatus(20).LowestCap)/float64(announced), 0.95, 1.01)
 		})
 	}
+}
+
+func TestModulesLeaveAGatedPopForAnUngatedOneUnderAFullCap(t *testing.T) {
+	t.Parallel()
+	w := newEditedFullWorld(t, false, func(d *config.Deployment) {
+		d.Providers[0].Gate, d.Encoding.ReloadKbps = config.GateEdgeCompute, 300
+	})
+	w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.path == topology.NoPop })
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.BravoPop, 0 }
+	w.runUntil(160)
+	remaining := slices.DeleteFunc(slices.Clone(w.viewers), func(v *viewer) bool { return v.path == roletest.BravoPop })
+	requireWithin(t, "share of the modules that have not moved", float64(len(remaining))/float64(len(w.viewers)), 0, 0)
+	w.requireWithinCap()
 }

@@ -21,7 +21,7 @@ func (l *SpendLimiter) AuthorizeOverhead(now clock.Millis, channel topology.Chan
 	for ; period <= spending.PeriodGateCeiling; period++ {
 		l.arrivals.current.refusedRates[period] += rate
 	}
-	if until < now+l.model.ReportInterval {
+	if l.isClosed || until < now+l.model.ReportInterval {
 		return 0
 	}
 	l.totals.expiring.addCharge(rate, until)

@@ -1,13 +1,17 @@
 package spendlimit_test
 
 import (
+	"slices"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -65,5 +69,45 @@ func TestPendingTransferFollowsAPriceCut(t *testing.T) {
 		if expected := standardPrice.RateAt(kbps); money.Rate(rate) != expected {
 			t.Errorf("the step of %d kbit/s is released at a rate of %d, expected %d", kbps, rate, expected)
 		}
+	}
+}
+
+// The cheapest PoP has no gate, so its floor has the reloads. The issuer may have reserved one without them.
+func TestReleasedFloorIsTheLowestOfAnyPop(t *testing.T) {
+	f := newFixture()
+	f.reconfigure(nil, func(d *config.Deployment) {
+		d.Encoding.ReloadKbps = 800
+		for index := range d.Providers {
+			if provider := &d.Providers[index]; provider.Tier == config.TierPremium {
+				provider.PricePerGB = 0.99 * d.Providers[0].PricePerGB
+			} else {
+				provider.Gate = config.GateSelfRun
+			}
+		}
+	})
+	f.grantKbps(100_000)
+	f.advance(clock.Minute)
+	f.transferSession(clock.Minute)
+	if rate, expected := money.Rate(f.listLastAdoptions()[0].FloorRate), standardPrice.RateAt(floorKbps); rate != expected {
+		t.Errorf("the floor is released at a rate of %d, expected %d", rate, expected)
+	}
+}
+
+func TestClosedLimiterCommitsOnlyItsChargesAndAuthorizesNothing(t *testing.T) {
+	f, s := startSession(player.Module)
+	f.ReleaseReserves(f.now)
+	f.Close(f.now, slices.Values([]*spendlimit.SessionCharge{&s.charge}))
+	requests := roletest.Take[*message.AllowanceRequest](f.outbox)
+	final := requests[len(requests)-1].Payload
+	if rate := spending.DecodeSchedule(final.Commitment).FinalRate(); !final.IsFinal || rate != f.GetStatus().FloorRate {
+		t.Errorf("the last request has IsFinal = %t and floors of %d, expected true and %d", final.IsFinal, rate, f.GetStatus().FloorRate)
+	}
+	f.grantKbps(100_000)
+	f.advance(2 * clock.Second)
+	if f.exchange(&session{report: player.Report{Path: topology.NoPop}}, roletest.AlphaPop, 0) || f.AuthorizeOverhead(f.now, 0, 0, 1) != 0 {
+		t.Error("a join or an overhead is authorized after the final request")
+	}
+	if count := len(roletest.Take[*message.AllowanceRequest](f.outbox)); count != 0 {
+		t.Errorf("%d requests follow the final one, expected 0", count)
 	}
 }

@@ -679,7 +679,9 @@ type EdgeStatus struct {
 	// exposed_kbps is indexed by region. It sums what the sessions would have to reserve on a new standard PoP without a gate.
 	ExposedKbps []int64 `protobuf:"varint,125,rep,packed,name=exposed_kbps,json=exposedKbps,proto3" json:"exposed_kbps,omitempty"`
 	// gated_kbps is the same for the other sessions without the module, which reach such a PoP only if one loses its gate.
-	GatedKbps     []int64 `protobuf:"varint,126,rep,packed,name=gated_kbps,json=gatedKbps,proto3" json:"gated_kbps,omitempty"`
+	GatedKbps []int64 `protobuf:"varint,126,rep,packed,name=gated_kbps,json=gatedKbps,proto3" json:"gated_kbps,omitempty"`
+	// floor_prices is indexed by channel. It sums the money.Price of each session's floor.
+	FloorPrices   []int64 `protobuf:"varint,127,rep,packed,name=floor_prices,json=floorPrices,proto3" json:"floor_prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +838,13 @@ func (x *EdgeStatus) GetExposedKbps() []int64 {
 func (x *EdgeStatus) GetGatedKbps() []int64 {
 	if x != nil {
 		return x.GatedKbps
+	}
+	return nil
+}
+
+func (x *EdgeStatus) GetFloorPrices() []int64 {
+	if x != nil {
+		return x.FloorPrices
 	}
 	return nil
 }
@@ -1539,7 +1548,7 @@ const file_status_proto_rawDesc = "" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\xf7\x05\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\x9a\x06\n" +
 	"\n" +
 	"EdgeStatus\x12*\n" +
 	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
@@ -1562,7 +1571,8 @@ const file_status_proto_rawDesc = "" +
 	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12!\n" +
 	"\fexposed_kbps\x18} \x03(\x03R\vexposedKbps\x12\x1d\n" +
 	"\n" +
-	"gated_kbps\x18~ \x03(\x03R\tgatedKbps\"\xf0\x03\n" +
+	"gated_kbps\x18~ \x03(\x03R\tgatedKbps\x12!\n" +
+	"\ffloor_prices\x18\x7f \x03(\x03R\vfloorPrices\"\xf0\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

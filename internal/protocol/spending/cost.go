@@ -167,22 +167,31 @@ func (m *CostModel) IsGatePolling(pop topology.PopID) bool {
 	return m.Topology.Pops[pop].Gate == config.GateEdgeCompute
 }
 
+// FindFloorPrice returns the highest price that the player of report can pay unasked from pop.
+func (m *CostModel) FindFloorPrice(report *player.Report, pop topology.PopID) money.Price {
+	if report.Kind == player.Module {
+		return m.Topology.Pops[pop].Price
+	}
+	return max(m.Topology.Pops[pop].Price, m.RegionPrices[report.Cohort.Region()].FallbackPrice)
+}
+
 // ComputeFloorRate returns the most that the player of report can spend on pop and its fallbacks once its grant has run
 // out. coversManifest is that of the grant.
 func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID, coversManifest bool) money.Rate {
 	channel := &m.Topology.Channels[report.Channel]
-	price := m.Topology.Pops[pop].Price
-	if report.Kind != player.Module {
-		price = max(price, m.RegionPrices[report.Cohort.Region()].FallbackPrice)
-	}
+	price := m.FindFloorPrice(report, pop)
 	kbps := int64(channel.Renditions[0].BucketBilledKbps)
 	if report.Flags&player.NoBucket != 0 {
 		kbps = ComputeRetryKbps(channel)
 	}
-	if report.Kind == player.Module && m.Topology.Pops[pop].Gate == "" {
-		kbps += channel.ReloadBilledKbps
-	}
 	rate := price.RateAt(kbps)
+	if report.Kind == player.Module && channel.ReloadBilledKbps > 0 {
+		if m.Topology.Pops[pop].Gate != "" {
+			// A move to a standard PoP that costs no more needs no allowance, even if that has no gate.
+			price = min(price, m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice)
+		}
+		rate = max(rate, price.RateAt(kbps+channel.ReloadBilledKbps))
+	}
 	if coversManifest {
 		rate = max(rate, m.ComputeManifestRate(report, pop, FindTopRung(channel, report)))
 	}
@@ -190,7 +199,7 @@ func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID, 
 }
 
 // ComputeLowestFloorRate returns the lowest ComputeFloorRate of any PoP. A gate can make up for a higher price, because a
-// module reserves no reloads there.
+// module reserves no reloads there if all standard PoPs of its region have one.
 func (m *CostModel) ComputeLowestFloorRate(report *player.Report, coversManifest bool) money.Rate {
 	rate := m.ComputeFloorRate(report, m.CheapestPop, coversManifest)
 	if report.Kind != player.Module || m.cheapestGatedPop == topology.NoPop {
