@@ -49,7 +49,8 @@ func (s *server) checkRaisedFloors(base, next *settings.Settings) (err error) {
 		}
 	})
 	if err != nil {
-		return huma.Error422UnprocessableEntity("nothing was changed, because a PoP without a gate or a higher lowest bitrate raises a region's costs, and " + err.Error())
+		return huma.Error422UnprocessableEntity("nothing was changed, because a region would get a PoP without a gate, or a channel a higher lowest rung or reload_kbps, " +
+			"and " + err.Error())
 	}
 	return nil
 }

@@ -94,11 +94,11 @@ func (l *SpendLimiter) adopt(now clock.Millis, c *SessionCharge, report *player.
 		grant.CeilingUntil = now - spending.Guard
 		grant.ReducedUntil = now - spending.Guard
 	}
-	var floorRate money.Rate
-	c.adoptedPop, floorRate = l.findPaidFloor(report, pop, report.Held.CoversManifest)
+	c.adoptedPop = pop
+	paidPop, floorRate := l.findPaidFloor(report, pop, report.Held.CoversManifest)
 	rung := l.model.Topology.Channels[report.Channel].Ladder.FindRung(grant.Kbps)
-	ceilingRate := l.model.ComputeRungRate(report, c.adoptedPop, rung, floorRate)
-	reducedRate := l.model.ComputeRungRate(report, c.adoptedPop, rung-1, floorRate)
+	ceilingRate := l.model.ComputeRungRate(report, paidPop, rung, floorRate)
+	reducedRate := l.model.ComputeRungRate(report, paidPop, rung-1, floorRate)
 	paidRates := l.assignRates(now, grant, ceilingRate, reducedRate, floorRate)
 	l.startTransfer(now, c, report)
 	if !c.isEmpty() {

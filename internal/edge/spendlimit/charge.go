@@ -82,7 +82,7 @@ type SessionCharge struct {
 	class                                                      classIndex
 	usedKbps                                                   uint32
 	kbps, lockedKbps, adoptedKbps                              uint16
-	// pop is the reported path, or the target of a join. The last adopted grant was paid for at the price of adoptedPop.
+	// pop is the reported path, or the target of a join. adoptedPop is the path at the last adoption.
 	pop, grantPop, adoptedPop topology.PopID
 	flags                     chargeFlags
 }

@@ -30,7 +30,8 @@ func (l *SpendLimiter) Close(now clock.Millis, charges iter.Seq[*SessionCharge])
 		_, floorRate := l.findPaidFloor(&report, c.grantPop, c.flags&coversManifest != 0)
 		if until := now + pendingReservationLength; c.issuer != 0 && c.adoptedIdleUntil.Expand(now) >= until {
 			t := l.openTransfer(transferKey{issuer: c.issuer, echoedAfter: now, reservedUntil: until})
-			floorRate = max(floorRate, l.transferFloor(t, c, &report))
+			_, adoptedRate := l.transferFloor(t, c, &report)
+			floorRate = max(floorRate, adoptedRate)
 		}
 		request.BorrowedGrantRate += int64(floorRate)
 	}

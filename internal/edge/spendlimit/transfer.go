@@ -3,6 +3,7 @@ package spendlimit
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
@@ -70,7 +71,7 @@ func (l *SpendLimiter) markBorrowed(now clock.Millis, c *SessionCharge, report *
 // finishTransfer follows the first echo of this edge's grant, which proves that the session has given up the adopted one.
 func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report *player.Report) {
 	t := l.openTransferOf(now, c, l.requestedAt+player.IdleTimeout)
-	floorRate := l.transferFloor(t, c, report)
+	paidPop, floorRate := l.transferFloor(t, c, report)
 	// The ledger may release a session that has returned to a stopping edge, so its peer has to keep the floor.
 	if l.stoppingSince == 0 || c.flags&transfersFloor != 0 {
 		t.sessions = append(t.sessions, report.Session)
@@ -81,17 +82,17 @@ func (l *SpendLimiter) finishTransfer(now clock.Millis, c *SessionCharge, report
 	// A release rounds a bitrate of an earlier ladder down.
 	ladder := l.model.Topology.Channels[report.Channel].Ladder
 	grant := player.Grant{Kbps: ladder[ladder.FindRung(uint32(c.adoptedKbps))], ReducedUntil: c.adoptedReducedUntil.Expand(now), CoversManifest: c.flags&wasAdoptedCovering != 0}
-	reducedRate := l.computeRatesWithFloor(now, report, c.adoptedPop, grant, floorRate)[spending.PeriodCeiling]
+	reducedRate := l.computeRatesWithFloor(now, report, paidPop, grant, floorRate)[spending.PeriodCeiling]
 	// The issuer keeps the charge that the grant had while its ceiling lasted.
 	grant.CeilingUntil = max(now, t.ceilingUntil)
 	if grant.ReducedUntil > t.ceilingUntil+2*l.model.PeriodLengths[spending.PeriodCeiling] {
 		grant.ReducedUntil = spending.Forever
 	}
-	rates := l.computeRatesWithFloor(now, report, c.adoptedPop, grant, floorRate)
+	rates := l.computeRatesWithFloor(now, report, paidPop, grant, floorRate)
 	t.ceilingRate += rates[spending.PeriodCeiling]
 	// The issuer's PeriodCeiling ends by latestPeriodEnd. That of this edge is no bound, since a low allowance shortens it.
 	latestPeriodEnd := now + l.model.PeriodLengths[spending.PeriodCeiling]
-	t.lastingRate += l.computeRatesWithFloor(latestPeriodEnd+spending.Guard, report, c.adoptedPop, grant, floorRate)[spending.PeriodCeiling]
+	t.lastingRate += l.computeRatesWithFloor(latestPeriodEnd+spending.Guard, report, paidPop, grant, floorRate)[spending.PeriodCeiling]
 	t.ceilingCredit += rates[spending.PeriodCeiling] - rates[spending.PeriodFloor]
 	t.reducedCredit += reducedRate - rates[spending.PeriodFloor]
 	t.reducedUntil = max(t.reducedUntil, c.adoptedReducedUntil.Expand(now))
@@ -105,13 +106,13 @@ func (l *SpendLimiter) openTransferOf(now clock.Millis, c *SessionCharge, reserv
 	})
 }
 
-// transferFloor ends the pending transfer of c, adds the issuer's floor to t, and returns that floor.
-func (l *SpendLimiter) transferFloor(t *transfer, c *SessionCharge, report *player.Report) (floorRate money.Rate) {
+// transferFloor ends the pending transfer of c, and adds the issuer's floor to t. Its results are those of findPaidFloor.
+func (l *SpendLimiter) transferFloor(t *transfer, c *SessionCharge, report *player.Report) (paidPop topology.PopID, floorRate money.Rate) {
 	c.issuer = 0
 	l.totals.setBorrowed(c, false)
 	isCovering := c.flags&wasAdoptedCovering != 0
 	// The prices may have changed since the adoption.
-	c.adoptedPop, floorRate = l.findPaidFloor(report, c.adoptedPop, isCovering)
+	paidPop, floorRate = l.findPaidFloor(report, c.adoptedPop, isCovering)
 	floorSum, manifestSum := &t.floorRate, &t.manifestRate
 	if c.flags&wasAdoptedBorrowed != 0 {
 		floorSum, manifestSum = &t.borrowedFloorRate, &t.borrowedManifestRate
@@ -122,7 +123,7 @@ func (l *SpendLimiter) transferFloor(t *transfer, c *SessionCharge, report *play
 			*manifestSum += floorRate
 		}
 	}
-	return floorRate
+	return paidPop, floorRate
 }
 
 func (l *SpendLimiter) openTransfer(key transferKey) *transfer {
