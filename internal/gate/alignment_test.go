@@ -231,3 +231,23 @@ func TestPlaylistRecoversFromAPartialReadOfALowerOne(t *testing.T) {
 		})
 	}
 }
+
+func TestBlockingReloadUsesTheNumberingOfEachRendition(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.ceilingRung = 0
+		for kbps, first := range map[int64]int{300: 1000, 1500: 1010} {
+			path := fmt.Sprintf("/live/%d/media.m3u8", kbps)
+			// The origin answers a blocking request only for its own next segment.
+			for index, uri := range []string{fmt.Sprintf("%s?_HLS_msn=%d&_HLS_part=0", path, first+2), path} {
+				f.publishPlaylist(kbps, first, first+2-index)
+				f.files[uri] = strings.Replace(f.files[path], "#EXTINF", "#EXT-X-PROGRAM-DATE-TIME:2030-06-01T12:00:00Z\n#EXTINF", 1)
+			}
+		}
+		request := Request{Path: "/live/1500/media.m3u8", Query: "_HLS_msn=1012&_HLS_part=0"}
+		for range 2 {
+			f.expectEqual("the playlist ends with the awaited segment", strings.HasSuffix(f.send(request).Body, "../300/1002.m4s\n"), true)
+		}
+		delete(f.files, "/live/300/media.m3u8?_HLS_msn=1002&_HLS_part=0")
+		f.expectEqual("the playlist ends with the last segment of a late encoder", strings.HasSuffix(f.send(request).Body, "../300/1001.m4s\n"), true)
+	})
+}

@@ -1,10 +1,12 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,6 +15,8 @@ import (
 
 const (
 	serverControlTag = "#EXT-X-SERVER-CONTROL:"
+	// sequenceDirective starts the parameter in which a blocking reload names the segment that it waits for.
+	sequenceDirective = "_HLS_msn="
 	// maxLatencySeconds is the distance from the live edge within which a player is expected to fill its buffer.
 	maxLatencySeconds = 30
 )
@@ -261,7 +265,7 @@ func listSourceRungs(ceilingRung, requestedRung int) (rungs []int) {
 // for stopTimeout without a new segment in its window. The result is nil if the playlist has never been aligned with requested.
 func (e *exchange) readLowerRendition(ctx context.Context, rung int, requested *hls.MediaPlaylist, stopTimeout time.Duration) *lowerRendition {
 	lower := &lowerRendition{path: e.route.ladder[rung].Playlist}
-	playlist := e.readPlaylist(ctx, lower.path)
+	playlist := e.readLowerPlaylist(ctx, lower.path, requested)
 	listed := e.lockState().openListing(e.route.track.Playlist)
 	defer e.unlockState()
 	endSequence := int64(-1)
@@ -283,9 +287,31 @@ func (e *exchange) readLowerRendition(ctx context.Context, rung int, requested *
 	return lower
 }
 
+// readLowerPlaylist is readPlaylist for another rendition than requested. A blocking reload names its segment in the numbering
+// of that rendition. If the origin refuses it, as for a late encoder, the result is the present playlist.
+func (e *exchange) readLowerPlaylist(ctx context.Context, path string, requested *hls.MediaPlaylist) *hls.MediaPlaylist {
+	parameters := strings.Split(e.request.Query, "&")
+	index := slices.IndexFunc(parameters, func(parameter string) bool { return strings.HasPrefix(parameter, sequenceDirective) })
+	present := e.readPlaylist(ctx, path, omitParameters(e.request.Query, "_HLS_"))
+	if index < 0 || present == nil {
+		return present
+	}
+	source, isAligned := e.lockState().openListing(e.route.track.Playlist).Sources[path]
+	e.unlockState()
+	if !isAligned {
+		source.Alignment, isAligned = present.FindAlignment(requested)
+	}
+	sequence, err := strconv.ParseInt(strings.TrimPrefix(parameters[index], sequenceDirective), 10, 64)
+	if !isAligned || err != nil {
+		return present
+	}
+	parameters[index] = sequenceDirective + strconv.FormatInt(sequence-source.Offset, 10)
+	return cmp.Or(e.readPlaylist(ctx, path, strings.Join(parameters, "&")), present)
+}
+
 // readPlaylist returns nil if the media playlist at path is unreadable.
-func (e *exchange) readPlaylist(ctx context.Context, path string) *hls.MediaPlaylist {
-	status, body := e.platform.ReadFile(ctx, e.buildURI(path))
+func (e *exchange) readPlaylist(ctx context.Context, path, query string) *hls.MediaPlaylist {
+	status, body := e.platform.ReadFile(ctx, buildOriginURI(path, query))
 	if playlist, err := hls.ParseMediaPlaylist(path, body); status == statusOK && err == nil {
 		return playlist
 	}

@@ -128,7 +128,7 @@ func (e *exchange) selectRungForListedSegment(ctx context.Context) int {
 		return e.route.rung
 	}
 	track := &e.route.ladder[rung]
-	requested, lower := e.readPlaylist(ctx, e.route.track.Playlist), e.readPlaylist(ctx, track.Playlist)
+	requested, lower := e.readPlaylist(ctx, e.route.track.Playlist, e.request.Query), e.readPlaylist(ctx, track.Playlist, e.request.Query)
 	if requested == nil || lower == nil {
 		return e.route.rung
 	}
@@ -208,11 +208,17 @@ func (e *exchange) formatCMSD() string {
 	return fmt.Sprintf(`"steer";mb=%d`, state.selectAdvisedTrack(time.Now(), ladder).BandwidthKbps)
 }
 
-// buildURI returns path with the request's query. It omits CMCD, which would defeat the PoP's cache, and _HLS_skip,
+func (e *exchange) buildURI(path string) string { return buildOriginURI(path, e.request.Query) }
+
+// buildOriginURI returns path with query. It omits CMCD, which would defeat the PoP's cache, and _HLS_skip,
 // because a delta playlist cannot be rewritten.
-func (e *exchange) buildURI(path string) string {
-	parameters := slices.DeleteFunc(strings.Split(e.request.Query, "&"), func(parameter string) bool {
-		return strings.HasPrefix(parameter, "CMCD=") || strings.HasPrefix(parameter, "_HLS_skip=")
-	})
-	return (&url.URL{Path: path, RawQuery: strings.Join(parameters, "&")}).RequestURI()
+func buildOriginURI(path, query string) string {
+	return (&url.URL{Path: path, RawQuery: omitParameters(query, "CMCD=", "_HLS_skip=")}).RequestURI()
+}
+
+// omitParameters returns query without the parameters that start with one of prefixes.
+func omitParameters(query string, prefixes ...string) string {
+	return strings.Join(slices.DeleteFunc(strings.Split(query, "&"), func(parameter string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(parameter, prefix) })
+	}), "&")
 }
