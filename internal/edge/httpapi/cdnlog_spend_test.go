@@ -180,7 +180,10 @@ func TestValidationRequestOfDataStreamSucceeds(t *testing.T) {
 
 func TestValidationRequestOfLogpushSucceeds(t *testing.T) {
 	f := newFixture(t)
-	for body, expected := range map[string]int{`{"content":"tests"}`: http.StatusOK, `{"content":"other"}`: http.StatusBadRequest} {
+	for body, expected := range map[string]int{
+		`{"content":"tests"}`: http.StatusOK, `{"content":"test","filename":"test.txt"}`: http.StatusOK,
+		`{"content":"other"}`: http.StatusBadRequest, `{"content":"tests","bytes":7}`: http.StatusBadRequest,
+	} {
 		expectEqual(t, "status for "+body, f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, body).Code, expected)
 	}
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/segmentio/asm/base64"
-	"github.com/valyala/fastjson"
 )
 
 // firehoseRequestHeader marks a request of Amazon Data Firehose, which delivers CloudFront's logs.
@@ -80,9 +79,12 @@ func acceptDeliveryCredentials(next http.Handler) http.HandlerFunc {
 	}
 }
 
-// isValidationRequest reports whether line is the body with which DataStream or Logpush tests an endpoint before it saves it.
+// validationBodies are the messages with which DataStream and Logpush test an endpoint before they save it.
+var validationBodies = []string{`{"access_validation":true}`, `{"content":"tests"}`, `{"content":"test","filename":"test.txt"}`}
+
 func isValidationRequest(line []byte) bool {
-	return fastjson.GetBool(line, "access_validation") || fastjson.GetString(line, "content") == "tests"
+	var compact bytes.Buffer
+	return json.Compact(&compact, line) == nil && slices.Contains(validationBodies, compact.String())
 }
 
 // readBody reads the lines of request.
