@@ -6,8 +6,12 @@ An independent model-run test of the connectors found it. 50,000 preflights with
 
 **Fix.** nginx and the Worker repeat a value only up to 400 bytes.
 
-**Open.** Any reply has bytes, and a client without a session has no grant. A gate that closed the connection instead would still send a TLS handshake.
+**Second fix.** nginx logged only requests whose token it had read. Its replies to any other path, to a tab in a header and to a malformed request were on no meter. It now logs
+every response on the public port, and the reporter meters those lines without shipping them. Only a preflight has a preflight's headers, and an error page has no version or padding.
+Without `Origin`, each of six kinds of refusal has at most 480 bytes.
 
-**Cost.** A page whose custom header names exceed 400 bytes fails its preflight.
+**Open.** Any reply has bytes, and a client without a session has no grant. A gate cannot know that before it has read the request, and so before its TLS handshake.
 
-**Test.** `TestRequestWithoutAGrantCostsNothing`, whose last part is an expected failure.
+**Cost.** A page whose custom header names exceed 400 bytes fails its preflight. Scanners and health checks add lines to the log.
+
+**Tests.** `TestNginxLogsEveryRefusalAndKeepsItShort`, `TestLineWithoutATokenIsMeteredAndNotShipped`, and `TestRequestWithoutAGrantCostsNothing`, whose last part is an expected failure.

@@ -194,12 +194,14 @@ export default {
     const headers = {
       'Access-Control-Allow-Origin': getEchoedHeader(request, 'Origin'),
       'Access-Control-Allow-Credentials': 'true',
-      'Access-Control-Allow-Headers': getEchoedHeader(request, 'Access-Control-Request-Headers'),
       'Access-Control-Expose-Headers': 'CMSD-Dynamic, Content-Range, Date, Steer-Refusal',
-      'Access-Control-Max-Age': '86400',
       'Timing-Allow-Origin': '*',
       'Cache-Control': 'no-store',
     };
+    if (request.method === 'OPTIONS') {
+      headers['Access-Control-Allow-Headers'] = getEchoedHeader(request, 'Access-Control-Request-Headers');
+      headers['Access-Control-Max-Age'] = '86400';
+    }
     for (const [name, value] of Object.entries(headers)) {
       response.headers.set(name, value);
     }

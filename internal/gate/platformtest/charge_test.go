@@ -157,6 +157,38 @@ func TestRequestWithoutAGrantCostsNothing(t *testing.T) {
 	require.ExpectedFailure(t, "unpaid-refusals", violation)
 }
 
+func TestNginxLogsEveryRefusalAndKeepsItShort(t *testing.T) {
+	t.Parallel()
+	const maxRefusalBytes = 480
+	p := startNginx(t, "")
+	sumLoggedBytes := func() (sum int) {
+		log, _ := os.ReadFile(filepath.Join(p.directory, "steer.jsonl"))
+		for line := range bytes.Lines(log[:bytes.LastIndexByte(log, '\n')+1]) {
+			var record struct {
+				Path  string
+				Bytes int
+			}
+			require.NoError(t, json.Unmarshal(line, &record))
+			// startNginx has requested that path.
+			if record.Path != "/unknown" {
+				sum += record.Bytes
+			}
+		}
+		return sum
+	}
+	receivedBytes := 0
+	for _, request := range [][2]string{
+		{"/live/7500/1.m4s", "Access-Control-Request-Headers: " + strings.Repeat("a", 400)}, {"/../../other", "User-Agent: Chrome/140"}, {segmentURI, "Accept: */*"},
+		{segmentURI, "Range:\tbytes=0-0"}, {segmentURI, "Host: repeated"}, {"/../../../above-the-root", "Accept: */*"},
+	} {
+		response := p.newViewer(t).sendRaw(request[0], request[1])
+		if receivedBytes += len(response); len(response) > maxRefusalBytes {
+			t.Errorf("%q has %d bytes, expected at most %d", response, len(response), maxRefusalBytes)
+		}
+	}
+	launchertest.WaitUntil(t, fmt.Sprintf("the log has all %d bytes", receivedBytes), func() bool { return sumLoggedBytes() == receivedBytes })
+}
+
 // readCharges returns, by token, what each session's bucket lacks to its capacity.
 func readCharges(t *testing.T, statePath string) map[string]int {
 	content, err := os.ReadFile(statePath)

@@ -158,7 +158,11 @@ type reply struct {
 
 // get returns the status 0 after a network error. headers are pairs of name and value.
 func (v *viewer) get(uri string, headers ...string) reply {
-	request, _ := http.NewRequest(http.MethodGet, v.baseURL+"/s/"+v.token+uri, nil)
+	return v.sendRequest(http.MethodGet, uri, headers...)
+}
+
+func (v *viewer) sendRequest(method, uri string, headers ...string) reply {
+	request, _ := http.NewRequest(method, v.baseURL+"/s/"+v.token+uri, nil)
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
@@ -207,6 +211,9 @@ func (p *pop) checkCommonBehavior(t *testing.T) {
 	for _, response := range []reply{master, partial} {
 		v.expectEqual("allowed origins", response.header["Access-Control-Allow-Origin"], "[https://site.example]")
 	}
+	preflight := v.sendRequest(http.MethodOptions, "/live/all.mp4", "Origin", "https://site.example", "Access-Control-Request-Headers", "cmcd-request")
+	v.expectEqual("allowed headers", preflight.header["Access-Control-Allow-Headers"], "[cmcd-request]")
+	v.expectEqual("lifetime of a preflight", preflight.header["Access-Control-Max-Age"], "[86400]")
 	v.expectEqual("held playlist", v.get("/live/held.m3u8?_HLS_msn=4").body, master.body+"_HLS_msn=4")
 	v.expectEqual("CMSD", v.get("/dash/1.m4s").header.Get("CMSD-Dynamic"), `"steer";mb=364`)
 	v.expectEqual("status of an unknown rendition", v.get("/live/7500/1.m4s").status, http.StatusNotFound)

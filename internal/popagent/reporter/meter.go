@@ -131,7 +131,7 @@ func (m *meter) restartCounter() {
 	m.cumulativeBytes = 0
 }
 
-// read counts the log's new lines, and passes those that are recent enough for steering to ship, in batches.
+// read counts the log's new lines, and passes those of a session that are recent enough for steering to ship, in batches.
 func (m *meter) read(now clock.Millis, ship func(lines []byte)) error {
 	hasLostLines, err := m.log.refresh(now)
 	if err != nil {
@@ -144,7 +144,7 @@ func (m *meter) read(now clock.Millis, ship func(lines []byte)) error {
 	var batch []byte
 	err = m.log.readLines(now, func(line []byte) clock.Millis {
 		line, at := m.countLine(now, line)
-		if now-at <= telemetry.MaxWindow {
+		if now-at <= telemetry.MaxWindow && !bytes.Contains(line, []byte(`"token":""`)) {
 			batch = append(batch, line...)
 		}
 		if len(batch) >= maxBatchBytes {

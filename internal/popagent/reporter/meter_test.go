@@ -137,3 +137,11 @@ func BenchmarkReadLog(b *testing.B) {
 	}
 	b.ReportMetric(lineCount*float64(b.N)/b.Elapsed().Seconds(), "lines/s")
 }
+
+func TestLineWithoutATokenIsMeteredAndNotShipped(t *testing.T) {
+	f := newMeterFixture(t)
+	f.write(fmt.Sprintf(`{"time":%.3f,"token":"","bytes":460}`+"\n", testTime.Seconds()))
+	if shipped := f.readShipped(); shipped != "" || f.cumulativeBytes != 460 {
+		t.Errorf("shipped %q and metered %d bytes, expected no line and 460 bytes", shipped, f.cumulativeBytes)
+	}
+}
