@@ -16,6 +16,7 @@ import (
 
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/storage/vfs"
 )
 
 // faultFixture runs a meter on real files in virtual time, and bills its readings as a ledger does.
@@ -245,5 +246,43 @@ func TestFailedSaveLetsNoReportedLineCountAgain(t *testing.T) {
 		if r.saved.cumulativeBytes+f.cumulativeBytes != f.servedBytes || isRemovable && f.cumulativeBytes != 0 {
 			t.Errorf("isRemovable %t: of %d bytes, %d were reported, and %d were read after a restart", isRemovable, f.servedBytes, r.saved.cumulativeBytes, f.cumulativeBytes)
 		}
+	}
+}
+
+// takeReading returns the reading of r's next report, after its save has ended.
+func (f *faultFixture) takeReading(r *reporter) reading {
+	f.now += clock.Second
+	require.NoError(f, r.sendReport(f.now))
+	for r.saving != nil {
+		require.NoError(f, r.sendReport(f.now))
+	}
+	return r.getReading()
+}
+
+func TestFullLogDiskStopsTheMeterAndStartsANewEpoch(t *testing.T) {
+	f := newFaultFixture(t, 1)
+	r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+	var readings []reading
+	for _, usage := range []vfs.DiskUsage{{}, {TotalBytes: 1 << 30}, {TotalBytes: 1 << 30, AvailableBytes: 1 << 29}} {
+		f.getDiskUsage = func(string) (vfs.DiskUsage, error) { return usage, nil }
+		readings = append(readings, f.takeReading(r))
+	}
+	if readings[0].at == 0 || readings[1].at != 0 || readings[2].at != f.now || readings[2].epoch == readings[0].epoch {
+		t.Errorf("the readings are %+v, expected none while the disk is full, and then a new epoch", readings)
+	}
+}
+
+func TestReadingThatCannotBeSavedKeepsItsTime(t *testing.T) {
+	f := newFaultFixture(t, 1)
+	r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+	before, statePath := f.takeReading(r), f.statePath
+	f.statePath = filepath.Join(f.logPath, "unreachable")
+	f.serveRequests()
+	if repeated := f.takeReading(r); repeated != before {
+		t.Errorf("the reading is %+v, expected %+v", repeated, before)
+	}
+	f.statePath = statePath
+	if after := f.takeReading(r); after.epoch != before.epoch || after.cumulativeBytes != f.servedBytes {
+		t.Errorf("the reading after the repair is %+v, expected %d bytes in the same epoch", after, f.servedBytes)
 	}
 }

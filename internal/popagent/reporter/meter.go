@@ -23,6 +23,8 @@ import (
 const (
 	stateVersion = 1
 	bootIDPath   = "/proc/sys/kernel/random/boot_id"
+	// minLogDiskBytes is the free space below which writes can fail. XFS refuses them before its last blocks are used.
+	minLogDiskBytes = 1 << 20
 	// loadPeriod spans two segments, since viewers of a live stream download in bursts. loadStep is its resolution.
 	loadPeriod              = 4 * clock.Second
 	loadStep   clock.Millis = 100
@@ -44,6 +46,9 @@ type meter struct {
 	// recentBytes holds the bytes of the last loadPeriod, by time / loadStep.
 	recentBytes map[clock.Millis]int64
 	warnedAt    clock.Millis
+	// isLogDiskFull means that nginx may be discarding its lines, so cumulativeBytes is no reading.
+	isLogDiskFull bool
+	getDiskUsage  func(path string) (vfs.DiskUsage, error)
 }
 
 // savedState is the content of the state file.
@@ -59,7 +64,10 @@ type savedState struct {
 
 // openMeter continues from the state file. Without one, it starts a new counter at the log's end.
 func openMeter(logPath, statePath string, logger *slog.Logger) (*meter, error) {
-	m := &meter{log: &logFollower{path: logPath}, statePath: statePath, logger: logger, recentBytes: map[clock.Millis]int64{}}
+	m := &meter{
+		log: &logFollower{path: logPath}, statePath: statePath, logger: logger, recentBytes: map[clock.Millis]int64{},
+		getDiskUsage: vfs.Default.GetDiskUsage,
+	}
 	// Without it, a power loss is noticed only if it removes lines that were read.
 	bootID, _ := os.ReadFile(bootIDPath)
 	m.bootID = string(bytes.TrimSpace(bootID))
@@ -141,6 +149,7 @@ func (m *meter) read(now clock.Millis, ship func(lines []byte)) error {
 		m.logger.Warn("the access log was truncated, compressed or deleted before it was read; starting a new meter_epoch")
 		m.restartCounter()
 	}
+	m.checkLogDisk()
 	var batch []byte
 	err = m.log.readLines(now, func(line []byte) clock.Millis {
 		line, at := m.countLine(now, line)
@@ -157,6 +166,20 @@ func (m *meter) read(now clock.Millis, ship func(lines []byte)) error {
 		ship(batch)
 	}
 	return err
+}
+
+// checkLogDisk starts a new epoch when the log's disk becomes full. Some file systems state no size.
+func (m *meter) checkLogDisk() {
+	usage, err := m.getDiskUsage(m.log.path)
+	if err != nil {
+		return
+	}
+	isFull := usage.TotalBytes > 0 && usage.AvailableBytes < minLogDiskBytes
+	if isFull && !m.isLogDiskFull {
+		m.logger.Error("the access log's disk is full; the meter stops, and continues in a new meter_epoch", "available_bytes", usage.AvailableBytes)
+		m.restartCounter()
+	}
+	m.isLogDiskFull = isFull
 }
 
 // countLine returns the valid part of text and its time, which is 0 if there is none.

@@ -134,9 +134,10 @@ func (r *reporter) sendReport(now clock.Millis) error {
 		return err
 	}
 	r.saveReading(now)
+	metered := r.getReading()
 	report := telemetry.PopReport{
 		At: now, ValidFor: advertLifetime, LoadKbps: r.meter.computeLoadKbps(now),
-		CumulativeBytes: r.saved.cumulativeBytes, MeterEpoch: r.saved.epoch, MeteredAt: r.saved.at,
+		CumulativeBytes: metered.cumulativeBytes, MeterEpoch: metered.epoch, MeteredAt: metered.at,
 	}
 	if r.lastAdvertAt < now {
 		report.PreviousAt = r.lastAdvertAt
@@ -153,6 +154,14 @@ func (r *reporter) sendReport(now clock.Millis) error {
 		agent.Enqueue(popreport.NamedReport{Name: r.Pop, Report: report})
 	}
 	return nil
+}
+
+// getReading returns the reading for a report, or the zero value for a report without one.
+func (r *reporter) getReading() reading {
+	if r.meter.isLogDiskFull {
+		return reading{}
+	}
+	return r.saved
 }
 
 // saveReading advances r.saved. Neither a slow nor a full disk stops the adverts.
