@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -267,6 +268,19 @@ func TestSubstitutionNeedsEqualNumbersInAllNames(t *testing.T) {
 		}
 		if _, err := readStream(t, root).CheckSegments(); (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "numbers") {
 			t.Errorf("the error for the prefix %s is %v", highPrefix, err)
+		}
+	}
+}
+
+func TestSubtitleRenditionsNameTheirPathway(t *testing.T) {
+	root := newRoot("#EXTM3U\n#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"s\",URI=\"text.m3u8\"\n" + formatVariants("", "a.m3u8", "b.m3u8"))
+	for _, name := range []string{"text", "a", "b"} {
+		addPlaylist(root, name+".m3u8", name+"7.ts", name+"8.ts")
+	}
+	playlist := string(readStream(t, root).BuildManifest(Steering{Path: "/ch1/out.m3u8", Pathways: []Pathway{{Name: "alpha"}, {Name: "bravo"}}}))
+	for _, expected := range []string{`GROUP-ID="s-alpha".*PATHWAY-ID="alpha"`, `GROUP-ID="s-bravo".*PATHWAY-ID="bravo"`} {
+		if !regexp.MustCompile(expected).MatchString(playlist) {
+			t.Errorf("the playlist is %q, expected a line with %s", playlist, expected)
 		}
 	}
 }

@@ -274,6 +274,9 @@ func (s *Stream) steerPlaylist(steering Steering) []byte {
 			identifierName := "STABLE-RENDITION-ID"
 			if tag.Name != mediaTag {
 				identifierName = "STABLE-VARIANT-ID"
+			}
+			// Shaka Player takes the pathway of a group from its variants, except for subtitles.
+			if tag.Name != mediaTag || tag.GetValue("TYPE") == "SUBTITLES" {
 				tag = tag.WithString("PATHWAY-ID", pathway.Name)
 			}
 			tag = tag.WithString(identifierName, cmp.Or(tag.GetValue(identifierName), "steer-"+strconv.Itoa(index)))
