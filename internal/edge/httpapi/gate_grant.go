@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/edge/polling"
@@ -19,6 +20,9 @@ import (
 
 // recentStateAge is the age up to which a gate's state counts as the newest, so that a joiner's grant takes one request.
 const recentStateAge = 4 * clock.Second
+
+// maxPolledStateAge is the age by which the edge that a player polls has renewed its state.
+const maxPolledStateAge = 8 * clock.Second
 
 // findGatePop returns the PoP that a gate's request names, or refuses the request.
 func findGatePop(writer http.ResponseWriter, request *http.Request, t *topology.Topology, scope pki.Scope) (topology.PopID, bool) {
@@ -72,7 +76,10 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	s.options.Do(func(now clock.Millis, core Edge) {
 		isForked := isPlaying && core.ForkState(now, &poll.State, pop)
 		isNewest := isForked || core.UpdateState(&poll.State) || !isRenewal && now-poll.State.IssuedAt <= recentStateAge
-		isMisdirected = !isNewest && parameters.Get("if_known") == "true"
+		// No push tells such a gate that the player now polls another edge.
+		mayPollPeer := c.topology.Pops[pop].Gate == config.GateEdgeCompute && hasState && !isForked &&
+			poll.State.Kind != player.Passive && now-poll.State.IssuedAt > maxPolledStateAge
+		isMisdirected = (!isNewest || mayPollPeer) && parameters.Get("if_known") == "true"
 		poll.RepliedAt = now
 		if isPlaying {
 			poll.State.ExpiresAt = max(poll.State.ExpiresAt, now+polling.RenewedLifetime)

@@ -206,3 +206,16 @@ func TestLoggedRenditionOutranksTheRequestedOne(t *testing.T) {
 		v.expectReport("", "path:cdn-a bitrate_kbps:600")
 	}
 }
+
+func TestFormerEdgeOfAPlayerSendsAGateWithoutPushesToItsPeers(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	v.edge.topology.Pops[popA].Gate = config.GateEdgeCompute
+	renewal := "renew=playing&state=" + v.getGrant("cdn-a", "").State
+	expectEqual(t, "status while the player polls", v.requestGrant("cdn-a", renewal+"&if_known=true").Code, http.StatusOK)
+	*v.now += polling.GateRenewalInterval
+	reportCount := len(v.edge.reports)
+	expectEqual(t, "status after its polls have ended", v.requestGrant("cdn-a", renewal+"&if_known=true").Code, http.StatusMisdirectedRequest)
+	expectEqual(t, "report count", len(v.edge.reports), reportCount)
+	v.getGrant("cdn-a", renewal)
+	expectEqual(t, "report count if no peer has the session", len(v.edge.reports), reportCount+1)
+}
