@@ -65,6 +65,8 @@ func runGate(t *testing.T, substitute bool, test func(f *fixture)) {
 			t: t, gate: &Gate{Pop: testPop, Key: NewKey("alpha"), Routes: routes, IsSelfRun: true}, session: &Session{},
 			files: map[string]string{}, ceilingRung: 2, grantChannel: "default", idleMs: 1_200_000,
 		})
+		// A renewal may be pending.
+		time.Sleep(2 * RenewalInterval)
 	})
 }
 
@@ -85,6 +87,8 @@ func (f *fixture) signGrant(grant Grant) string {
 }
 
 func (f *fixture) pushCeiling(rung int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	f.ceilingRung = rung
 	grant := f.buildGrant(10_000)
 	grant.Flags = RenewedByPlayer

@@ -171,6 +171,10 @@ func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, r
 	if e.claimRenewal() {
 		go e.renewGrant(context.WithoutCancel(ctx))
 	}
+	if delay := e.claimRenewalTimer(); delay > 0 {
+		go e.renewGrantAfter(context.WithoutCancel(ctx), delay)
+	}
+	e.awaitRefresh(ctx)
 	if e.route.isManifest() {
 		return e.serveManifest(ctx)
 	}

@@ -13,7 +13,21 @@ const (
 	firstRenewalDelay = 4 * time.Second
 	// renewalRetryInterval follows a renewal that no edge answered.
 	renewalRetryInterval = 5 * time.Second
+	// refreshLead is the time before the end of a module's ceiling by which its edge has renewed that.
+	refreshLead = 2 * time.Second
+	// refreshTimeout is the longest wait of a request for a newer grant. A module reports a request as late after 1 s.
+	refreshTimeout = 500 * time.Millisecond
+	// minRefreshInterval limits the requests to edges that a client can cause by asking for renditions above its ceiling.
+	minRefreshInterval = time.Second
 )
+
+// renewalTimer renews the grant of a session with long segments between two of its downloads.
+type renewalTimer struct {
+	isSet        bool
+	downloadedAt time.Time
+	// downloadInterval is the longest time between two downloads since the last renewal.
+	downloadInterval time.Duration
+}
 
 // renewalReason is the parameter "renew". With one, the edge issues a new grant unless the player polls.
 type renewalReason string
@@ -35,7 +49,41 @@ func (e *exchange) claimRenewal() bool {
 		return false
 	}
 	state.RenewAt = now.Add(renewalRetryInterval)
+	e.session.renewalTimer.downloadInterval = 0
 	return true
+}
+
+// claimRenewalTimer returns the time until the next renewal is due, if the session's next download may come only after its
+// ceiling has ended. Otherwise it returns 0, and that download renews the grant.
+func (e *exchange) claimRenewalTimer() (delay time.Duration) {
+	if !e.route.isMedia() {
+		return 0
+	}
+	state := e.lockState()
+	defer e.unlockState()
+	now, timer := time.Now(), &e.session.renewalTimer
+	if !timer.downloadedAt.IsZero() {
+		timer.downloadInterval = max(timer.downloadInterval, now.Sub(timer.downloadedAt))
+	}
+	timer.downloadedAt = now
+	// Segments differ in length.
+	nextDownloadAt := now.Add(timer.downloadInterval * 3 / 2)
+	if ceilingEnd := state.getStepEnd(0); timer.isSet || !now.Before(state.RenewAt) || !state.RenewAt.Before(ceilingEnd) || nextDownloadAt.Before(ceilingEnd) {
+		return 0
+	}
+	timer.isSet = true
+	return state.RenewAt.Sub(now)
+}
+
+func (e *exchange) renewGrantAfter(ctx context.Context, delay time.Duration) {
+	// A platform's timer counts whole milliseconds.
+	err := e.platform.Sleep(ctx, delay+time.Millisecond)
+	e.lockState()
+	e.session.renewalTimer.isSet = false
+	e.unlockState()
+	if err == nil && e.claimRenewal() {
+		e.renewGrant(ctx)
+	}
 }
 
 // requestGrant asks an edge for the session's grant, with the parameters of query.
@@ -53,7 +101,65 @@ func (e *exchange) requestGrant(ctx context.Context, query url.Values) (grant Gr
 	if err == nil {
 		grant, err = VerifyGrant(text, e.gate.Pop, e.gate.Key)
 	}
+	if e.lacksPushes(grant) {
+		// The player has held its ceiling under grants that this gate has not seen.
+		grant.Flags &^= ForbidsRaise
+	}
 	return grant, text, err
+}
+
+// lacksPushes reports whether the player of grant follows renewals that do not reach the gate.
+func (e *exchange) lacksPushes(grant Grant) bool {
+	return !e.gate.IsSelfRun && grant.Flags&EnforcedByPlayer != 0
+}
+
+// awaitRefresh holds a module's request until the gate has the grant that the module follows.
+func (e *exchange) awaitRefresh(ctx context.Context) {
+	if e.claimRefresh() {
+		go e.refreshGrant(context.WithoutCancel(ctx))
+	}
+	for e.isRefreshing() {
+		if e.platform.Sleep(ctx, arrivalPollInterval) != nil {
+			return
+		}
+	}
+}
+
+// claimRefresh reports whether the caller must refresh the grant, because its ceiling ends or the module has asked for more.
+func (e *exchange) claimRefresh() bool {
+	state := e.lockState()
+	defer e.unlockState()
+	now := time.Now()
+	if !e.lacksPushes(state.Grant) || e.session.isRefreshing || now.Sub(e.session.refreshedAt) < minRefreshInterval {
+		return false
+	}
+	steps := state.Grant.Steps
+	isEnding := steps[0].UntilMs > 0 && steps[state.findStepIndex(now.Add(refreshLead))].BucketKbps < steps[0].BucketKbps &&
+		e.session.refreshedAt.Before(state.getStepEnd(0))
+	isExceeded := e.route.isMedia() && e.route.ladder != nil && e.route.rung > findRung(e.route.ladder, state.getCeilingKbps(now))
+	if isEnding || isExceeded {
+		e.session.isRefreshing, e.session.refreshedAt = true, now
+	}
+	return e.session.isRefreshing
+}
+
+func (e *exchange) isRefreshing() bool {
+	e.lockState()
+	defer e.unlockState()
+	return e.session.isRefreshing && time.Since(e.session.refreshedAt) < refreshTimeout
+}
+
+// refreshGrant reads the session's newest grant, with a request that pays for nothing. It keeps SignedState, by whose age an
+// edge finds a token that plays at several gates.
+func (e *exchange) refreshGrant(ctx context.Context) {
+	sentAt := time.Now()
+	grant, text, err := e.requestGrant(ctx, url.Values{"overhead_kbps": {"0"}})
+	state := e.lockState()
+	defer e.unlockState()
+	e.session.isRefreshing = false
+	if err == nil {
+		state.acceptGrant(grant, text, sentAt)
+	}
 }
 
 // renewGrant renews the grant of a session that plays on. One that only the pop-agent has admitted ends if an edge refuses it.

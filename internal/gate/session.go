@@ -30,6 +30,10 @@ type Session struct {
 	state sessionState
 	// isArriving is set while one request takes the session through its arrival.
 	isArriving bool
+	// isRefreshing is set from refreshedAt until an edge has answered with the newest grant, or none has.
+	isRefreshing bool
+	refreshedAt  time.Time
+	renewalTimer renewalTimer
 }
 
 // sessionState is the part of a Session that outlives a restart of the gate.
@@ -144,8 +148,13 @@ func (s *sessionState) acceptGrant(grant Grant, text string, signedAt time.Time)
 	if grant.IssuedAtMs < s.Grant.IssuedAtMs && !replacesExpired {
 		return false
 	}
+	effectiveAt := now
+	if issuedAt := signedAt.Add(fromMillis(grant.IssuedAtMs - grant.SignedAtMs)); grant.Flags&EnforcedByPlayer != 0 && issuedAt.Before(now) {
+		// The player's own bucket has had the new rate since then.
+		effectiveAt = issuedAt
+	}
 	if !s.BucketsStartedAt.IsZero() {
-		s.refillMedia(now)
+		s.refillMedia(effectiveAt)
 	}
 	stepIndex := s.findStepIndex(now)
 	// The floor of a session that has failed over, or whose grant has run out, is no ceiling for this PoP.

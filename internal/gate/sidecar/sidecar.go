@@ -187,7 +187,10 @@ type platform struct {
 }
 
 func (p platform) Sleep(ctx context.Context, duration time.Duration) error {
-	p.onHold()
+	// Work that outlives its request cannot be canceled, and holds no response.
+	if ctx.Done() != nil {
+		p.onHold()
+	}
 	return sleep(ctx, duration)
 }
 

@@ -1,0 +1,109 @@
+package gate
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// moduleEdge is a platform whose edge gives a module a ceiling of 10 s every 6 s, and returns the newest to a gate.
+type moduleEdge struct {
+	*fixture
+	flags        int64
+	renewalCount int
+	isHung       bool
+}
+
+func (m *moduleEdge) RequestGrant(_ context.Context, query string) (string, error) {
+	if m.isHung {
+		time.Sleep(3 * time.Second)
+		return "", errUnreachable
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.grantRequestCount++
+	if parameters, _ := url.ParseQuery(query); parameters.Has("renew") {
+		m.renewalCount++
+	}
+	ageMs := time.Now().UnixMilli() % 6000
+	grant := m.buildGrant(10_000 - ageMs)
+	grant.IssuedAtMs -= ageMs
+	grant.Flags = EnforcedByPlayer | m.flags
+	return m.signGrant(grant), nil
+}
+
+// getSegment returns the bitrate that a request for kbps gets, and its delay.
+func (m *moduleEdge) getSegment(kbps int64) (servedKbps int64, delay time.Duration) {
+	defer synctest.Wait()
+	start := time.Now()
+	return m.gate.Serve(m.t.Context(), m, m.session, Request{Path: fmt.Sprintf("/s/%s/live/%d/1.m4s", testToken, kbps)}).Kbps, time.Since(start)
+}
+
+func TestGateWithoutPushesKeepsTheCeilingOfAModule(t *testing.T) {
+	for _, substitute := range []bool{false, true} {
+		for _, flags := range []int64{0, ForbidsRaise} {
+			for _, burstLength := range []int{1, 3} {
+				runGate(t, substitute, func(f *fixture) {
+					f.gate.IsSelfRun = false
+					edge := &moduleEdge{fixture: f, flags: flags}
+					time.Sleep(5500 * time.Millisecond)
+					edge.getSegment(300)
+					for index := range 60 {
+						if index%burstLength == 0 {
+							time.Sleep(time.Duration(burstLength) * 2 * time.Second)
+						}
+						if kbps, delay := edge.getSegment(1500); kbps != 1500 || delay > arrivalPollInterval {
+							f.t.Fatalf("substitute %t, flags %d, bursts of %d: segment %d has %d kbit/s after %v", substitute, flags, burstLength, index, kbps, delay)
+						}
+					}
+					f.expectEqual("at most one grant request in 4 s", f.grantRequestCount <= 30, true)
+				})
+			}
+		}
+	}
+}
+
+func TestGateWithoutPushesServesAModuleAboveItsCeilingOnlyAfterARaise(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		f.gate.IsSelfRun = false
+		f.ceilingRung = 0
+		edge := &moduleEdge{fixture: f}
+		for range 40 {
+			kbps, _ := edge.getSegment(700)
+			f.expectEqual("bitrate before the raise", kbps, 300)
+			time.Sleep(2 * time.Second)
+		}
+		// An edge finds a token that plays at two gates by the age of their renewals.
+		f.expectEqual("renewals in 80 s", edge.renewalCount, 3)
+		f.ceilingRung = 1
+		kbps, _ := edge.getSegment(700)
+		f.expectEqual("bitrate after the raise", kbps, 700)
+		edge.isHung = true
+		for range 10 {
+			time.Sleep(2 * time.Second)
+			kbps, delay := edge.getSegment(1500)
+			f.expectEqual("a hung edge raises nothing and delays little", kbps <= 700 && delay < 600*time.Millisecond, true)
+		}
+	})
+}
+
+func TestLongSegmentsDelayNoRenewal(t *testing.T) {
+	for _, interval := range []time.Duration{9990 * time.Millisecond, 14 * time.Second} {
+		runGate(t, true, func(f *fixture) {
+			f.play(3)
+			initialCount := f.grantRequestCount
+			const segmentCount = 30
+			for index := range segmentCount {
+				// The jitter puts every fourth request just after the end of the ceiling.
+				time.Sleep(interval + time.Duration(index%4/3)*50*time.Millisecond)
+				f.expectEqual(fmt.Sprintf("bitrate of segment %d of %v", index, interval), f.get("/live/1500/1.m4s").Kbps, 1500)
+			}
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.expectEqual("renewals keep their interval", f.grantRequestCount-initialCount <= int((segmentCount+1)*interval/RenewalInterval), true)
+		})
+	}
+}
