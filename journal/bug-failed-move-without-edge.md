@@ -7,6 +7,9 @@ It came with [the admission after gaps](bug-module-gap-arrivals.md), and a model
 **Fix.** A move names the previous pathway in `X-PREVIOUS` if that costs no more. If neither the new PoP nor an edge answers, the module goes on there at the floor, until 14 s after
 that PoP's last answer. It has downloaded nowhere else, so this is no arrival.
 
+**Second fix.** In the [trial on each player](player-matrix.md), hls.js stalled for 21 s of 40. It waited for a playlist from the new PoP, and only a segment request led back. Any request that has
+failed for 2 s does now. Six players then had no stall.
+
 **Open.** If the previous PoP is dead or costs more, each request breaks a promise. At the new PoP it is an arrival that no token covers, and all players of one move would
 make theirs when that PoP recovers. At a costlier one, the floor's reservation does not pay for the lowest rendition. Only a gate or an edge can permit either.
 

@@ -15,6 +15,8 @@ const BACKGROUND_REPORTING_MS = 10_000;
 const MIN_EXPIRY_AGE_MS = 10_000;
 const EXPIRY_RECOVERY_MS = 5000;
 const ALL_TRACKS_REFUSAL_TIMEOUT_MS = 10_000;
+// Players try a failed rendition again after 30 s.
+const REFUSED_MANIFEST_RETENTION_MS = 60_000;
 const PARTIAL_CONTENT_STATUS = 206;
 const TOO_MANY_REQUESTS_STATUS = 429;
 const REFUSAL_HEADER = 'steer-refusal';
@@ -33,6 +35,8 @@ export class Session {
   #failingSinceByType = new Map();
   /** @type {Map<string, number>} The time of the first refusal of each type since its last success. */
   #refusedSinceByType = new Map();
+  /** @type {Map<string, Download>} The last request for each manifest that has been refused since its last success. */
+  #refusedManifests = new Map();
   #completedAt = -Infinity;
   #expiredAt = -Infinity;
   /** Whether a media request has been sent since the last admission or move. */
@@ -171,6 +175,7 @@ export class Session {
     if (download.resource) {
       this.#completedAt = now;
       this.#refusedSinceByType.delete(download.request.type);
+      this.#refusedManifests.delete(this.#getFileKey(download.resource));
       const loadedBytes = download.attempt?.loadedBytes ?? 0;
       this.#sizesByType.set(download.request.type, loadedBytes);
       if (download.request.type === 'manifest' && this.#isCharged(download)) {
@@ -208,13 +213,18 @@ export class Session {
     }
     // A gate's 429 is about this session's bytes, and a CDN's own is about the path.
     const isOverGrant = status === TOO_MANY_REQUESTS_STATUS && Boolean(getHeader?.(REFUSAL_HEADER));
-    if (download.resource && download.request.type !== 'other' && !isOverGrant) {
+    const isManifest = download.request.type === 'manifest';
+    if (download.resource && isManifest && download.mayBeRefusal(status)) {
+      this.#recordRefusedManifest(now, download, this.#getFileKey(download.resource));
+    }
+    if (download.resource && download.request.type !== 'other' && !isOverGrant && !download.isKnownMissing(status, this.#completedAt)) {
       this.#measurements.errorCount++;
       this.#steering?.connection.requestUrgentReport();
       this.#scheduleUpdate();
     }
-    const refusedSince = this.#refusedSinceByType.get(download.request.type) ?? Infinity;
+    const refusedSince = isManifest ? download.refusals.firstAt : this.#refusedSinceByType.get(download.request.type) ?? Infinity;
     if (download.resource && download.mayBeRefusal(status)) {
+      download.refusals = {firstAt: Math.min(refusedSince, now), lastAt: now};
       this.#refusedSinceByType.set(download.request.type, Math.min(refusedSince, now));
     }
     // While video and audio are both refused, a playlist's success does not show that just one file is missing.
@@ -236,6 +246,25 @@ export class Session {
       download.cancelAttempt();
     }
     return true;
+  }
+
+  /**
+   * Returns a name of resource that is the same on each pathway, and with any query.
+   * @param {import('./pathways.js').Resource} resource
+   */
+  #getFileKey(resource) {
+    return resource.getUrl(this.#steering?.pathways.names[0] ?? '').split('?')[0];
+  }
+
+  /**
+   * @param {number} now
+   * @param {Download} download
+   * @param {string} key
+   */
+  #recordRefusedManifest(now, download, key) {
+    this.#refusedManifests = new Map([...this.#refusedManifests].filter(([, {refusals}]) => now - refusals.lastAt < REFUSED_MANIFEST_RETENTION_MS));
+    download.inheritRefusals(this.#refusedManifests.get(key) ?? download);
+    this.#refusedManifests.set(key, download);
   }
 
   #stopIfUnused() {

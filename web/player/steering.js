@@ -121,8 +121,17 @@ export class Steering {
     }
     if (this.#fallbacks.length > 0) {
       this.#arriveUnasked(now, this.#fallbacks[0]);
-    } else if (this.#previous && now - this.#previous.answeredAt < IDLE_TIMEOUT_MS) {
-      // That PoP still counts the player, so this is no arrival.
+    } else {
+      this.#returnToPrevious(now);
+    }
+  }
+
+  /**
+   * Undoes a move that the new PoP has not answered, if the previous one still counts the player, so that this is no arrival.
+   * @param {number} now
+   */
+  #returnToPrevious(now) {
+    if (this.#previous && now - this.#previous.answeredAt < IDLE_TIMEOUT_MS) {
       this.#unansweredAdmissionAt = Infinity;
       this.#arriveUnasked(now, this.#previous.pathway, this.#previous.answeredAt);
     }
@@ -198,7 +207,9 @@ export class Steering {
     if ((this.connection.isUnreachable || this.#mode === 'shadow') && next !== this.pathway) {
       this.#minDwellMs = Math.min(2 * this.#minDwellMs, IDLE_TIMEOUT_MS);
       this.#arriveUnasked(now, next);
-    } else if (this.#mode === 'undirected' && !this.connection.isUnreachable && this.pathways.names.length > 1 && !this.#isRequestingFailover) {
+    } else if (this.connection.isUnreachable) {
+      this.#returnToPrevious(now);
+    } else if (this.#mode === 'undirected' && this.pathways.names.length > 1 && !this.#isRequestingFailover) {
       this.#isRequestingFailover = true;
       // The reply to an earlier report would be taken for an admission.
       this.connection.suspend();

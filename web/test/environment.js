@@ -39,6 +39,7 @@ export class Environment {
   polls = [];
   /** @type {string[]} The module's own requests to PoPs. */
   rangeUrls = [];
+  isFirstByteServed = true;
   /** @type {any[]} */
   sockets = [];
   /** @type {any} */
@@ -55,7 +56,7 @@ export class Environment {
     context.mock.method(performance, 'now', () => this.now);
     context.mock.method(Date, 'now', () => this.now + this.sleptMs);
     context.mock.method(globalThis, 'fetch', (/** @type {string} */ url, /** @type {any} */ options) =>
-      options.headers?.Range ? this.rangeUrls.push(url) : this.#recordPoll(url, options.signal));
+      options.headers?.Range ? this.#recordFirstByte(url) : this.#recordPoll(url, options.signal));
     Object.assign(globalThis, {window: globalThis, WebSocket: createSocketClass(this)});
     this.router = new SessionRouter({}, this.video, {ceilingKbps: 2000}, {listBitrates: () => BITRATES_KBPS, applyLimit: (kbps) => (this.limitKbps = kbps)});
     this.router.readManifest(buildPlaylist(steeringUrl), MANIFEST_URL, MANIFEST_URL, MANIFEST_URL);
@@ -112,6 +113,12 @@ export class Environment {
    */
   answerPoll(members) {
     return this.polls[this.polls.length - 1].reply(buildDirective(members));
+  }
+
+  /** @param {string} url */
+  #recordFirstByte(url) {
+    this.rangeUrls.push(url);
+    return this.isFirstByteServed ? {status: 206} : Promise.reject(new TypeError('network error'));
   }
 
   /**

@@ -250,6 +250,16 @@ test('after a failed move with no edge, a player plays on at its previous PoP, a
   assert.equal((await page.startRequest({bitrateKbps: 500})).transfers.length, 1);
 });
 
+test('a player that needs only a playlist from its new PoP also returns to the previous one', async (context) => {
+  const page = await startSteeredSession(context);
+  page.isFirstByteServed = false;
+  const request = await page.startRequest(PLAYLIST);
+  await page.advance(1000);
+  await page.answerPoll({'PATHWAY-PRIORITY': ['bravo', 'alpha'], 'X-PREVIOUS': 'alpha'});
+  await failAttempts(page, request, 0, 4000, () => page.polls[page.polls.length - 1].reply({}, 503));
+  assert.deepEqual([...new Set(request.transfers.slice(1).map(({url}) => new URL(url).host))], ['bravo.example', 'alpha.example']);
+});
+
 test('a player that has returned to its previous PoP stops when that would count it as an arrival', async (context) => {
   const page = await startSteeredSession(context);
   const request = await failMoveWithoutEdge(page, {'X-PREVIOUS': 'alpha'});
@@ -297,3 +307,24 @@ for (const isOtherFileServed of [false, true]) {
     assert.equal(attemptCount, isOtherFileServed ? 4 : 21);
   });
 }
+
+test('a playlist that is missing while others are served reaches a player that cancels its requests, and is then in no report', async (context) => {
+  const page = await startSteeredSession(context);
+  const isRetried = [];
+  const isReported = [];
+  for (let index = 0; index < 6; index++) {
+    (await page.startRequest({...PLAYLIST, url: 'https://alpha.example/s/T/live/audio.m3u8'})).complete(100);
+    (await page.startRequest({type: 'audio', bitrateKbps: 0})).complete(100);
+    const pollCount = page.polls.length;
+    const playlist = await page.startRequest({...PLAYLIST, url: `https://alpha.example/s/T/live/top.m3u8?_HLS_msn=${index}`});
+    isRetried.push(playlist.fail(404));
+    playlist.cancel();
+    for (let step = 0; step < 4; step++) {
+      await page.advance(500);
+      await page.answerPoll();
+    }
+    isReported.push(page.polls.slice(pollCount).some(({cmcd}) => cmcd.includes('ec=')));
+  }
+  assert.deepEqual(isRetried, [true, true, true, false, false, false]);
+  assert.deepEqual(isReported, [true, true, true, true, false, false]);
+});

@@ -169,6 +169,7 @@ func TestPlayersTakeTheTokenFromTheQuery(t *testing.T) {
 	require.NoError(t, checkFirstRequest(hlsLibrary, startHls, mediaURI))
 	require.NoError(t, checkFirstRequest(hlsLibrary, startHls, steeringURI))
 	require.NoError(t, checkFirstRequest(shakaLibrary, createShaka+"steer.steerShaka(player, video); player.load(url)", mediaURI))
+	require.NoError(t, checkFirstRequest(shakaLibrary, createShaka+"steer.steerShaka(player, video); player.load(url)", steeringURI))
 	require.NoError(t, checkFirstRequest(shakaLibrary, createShaka+"player.load(url)", mediaURI))
 	require.NoError(t, checkFirstRequest("video.js/dist/video.min.js",
 		"videojs(video, {html5: {vhs: {overrideNative: true}}}).src({src: url, type: 'application/x-mpegURL'})", mediaURI))
