@@ -12,6 +12,9 @@ Without `Origin`, each of six kinds of refusal has at most 480 bytes.
 
 **Open.** Any reply has bytes, and a client without a session has no grant. A gate cannot know that before it has read the request, and so before its TLS handshake.
 
+**Failed attempt.** With `return 444`, nginx closes the connection in place of a refusal, and logs 0 bytes. A client that reconnected got 1,006 bytes of TCP payload for each request, against 503
+with the refusal. That would double the bytes, and hide them from the meter.
+
 **Cost.** A page whose custom header names exceed 400 bytes fails its preflight. Scanners and health checks add lines to the log.
 
 **Tests.** `TestNginxLogsEveryRefusalAndKeepsItShort`, `TestLineWithoutATokenIsMeteredAndNotShipped`, and `TestRequestWithoutAGrantCostsNothing`, whose last part is an expected failure.

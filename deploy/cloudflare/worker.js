@@ -104,11 +104,17 @@ export class Session extends DurableObject {
     this.pendingRequestCount++;
     const decision = await new Promise((resolve) => loadGate(this.env).serve(this, platform, gateRequest, resolve));
     this.pendingRequestCount--;
-    if (!this.isSaveScheduled && !JSON.parse(decision).IsRefusal) {
+    if (!JSON.parse(decision).IsRefusal) {
+      this.scheduleSave();
+    }
+    return new Response(decision);
+  }
+
+  scheduleSave() {
+    if (!this.isSaveScheduled) {
       this.isSaveScheduled = true;
       setTimeout(() => this.saveSession(), Math.max(0, this.savedAtMs + SAVE_INTERVAL_MS - Date.now()));
     }
-    return new Response(decision);
   }
 
   saveSession() {
@@ -130,6 +136,10 @@ export class Session extends DurableObject {
     for (let offset = 0; offset < edges.length; offset++) {
       const index = (this.edgeIndex + offset) % edges.length;
       const reply = await readReply(edges[index].trim() + uri, EDGE_TIMEOUT_MS, options);
+      if (reply.status === 200) {
+        // A renewal can end after the response to its request.
+        this.scheduleSave();
+      }
       if (reply.status === 200 || reply.status === 403) {
         this.edgeIndex = index;
         return reply;

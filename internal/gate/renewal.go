@@ -21,14 +21,6 @@ const (
 	minRefreshInterval = time.Second
 )
 
-// renewalTimer renews the grant of a session with long segments between two of its downloads.
-type renewalTimer struct {
-	isSet        bool
-	downloadedAt time.Time
-	// downloadInterval is the longest time between two downloads since the last renewal.
-	downloadInterval time.Duration
-}
-
 // renewalReason is the parameter "renew". With one, the edge issues a new grant unless the player polls.
 type renewalReason string
 
@@ -49,7 +41,7 @@ func (e *exchange) claimRenewal() bool {
 		return false
 	}
 	state.RenewAt = now.Add(renewalRetryInterval)
-	e.session.renewalTimer.downloadInterval = 0
+	state.DownloadInterval = 0
 	return true
 }
 
@@ -61,17 +53,17 @@ func (e *exchange) claimRenewalTimer() (delay time.Duration) {
 	}
 	state := e.lockState()
 	defer e.unlockState()
-	now, timer := time.Now(), &e.session.renewalTimer
-	if !timer.downloadedAt.IsZero() {
-		timer.downloadInterval = max(timer.downloadInterval, now.Sub(timer.downloadedAt))
+	now := time.Now()
+	if !state.DownloadRequestedAt.IsZero() {
+		state.DownloadInterval = max(state.DownloadInterval, now.Sub(state.DownloadRequestedAt))
 	}
-	timer.downloadedAt = now
+	state.DownloadRequestedAt = now
 	// Segments differ in length.
-	nextDownloadAt := now.Add(timer.downloadInterval * 3 / 2)
-	if ceilingEnd := state.getStepEnd(0); timer.isSet || !now.Before(state.RenewAt) || !state.RenewAt.Before(ceilingEnd) || nextDownloadAt.Before(ceilingEnd) {
+	nextDownloadAt := now.Add(state.DownloadInterval * 3 / 2)
+	if ceilingEnd := state.getStepEnd(0); e.session.hasRenewalTimer || !now.Before(state.RenewAt) || !state.RenewAt.Before(ceilingEnd) || nextDownloadAt.Before(ceilingEnd) {
 		return 0
 	}
-	timer.isSet = true
+	e.session.hasRenewalTimer = true
 	return state.RenewAt.Sub(now)
 }
 
@@ -79,7 +71,7 @@ func (e *exchange) renewGrantAfter(ctx context.Context, delay time.Duration) {
 	// A platform's timer counts whole milliseconds.
 	err := e.platform.Sleep(ctx, delay+time.Millisecond)
 	e.lockState()
-	e.session.renewalTimer.isSet = false
+	e.session.hasRenewalTimer = false
 	e.unlockState()
 	if err == nil && e.claimRenewal() {
 		e.renewGrant(ctx)

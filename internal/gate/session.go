@@ -33,7 +33,8 @@ type Session struct {
 	// isRefreshing is set from refreshedAt until an edge has answered with the newest grant, or none has.
 	isRefreshing bool
 	refreshedAt  time.Time
-	renewalTimer renewalTimer
+	// hasRenewalTimer is set while a timer waits to renew the grant between two downloads.
+	hasRenewalTimer bool
 }
 
 // sessionState is the part of a Session that outlives a restart of the gate.
@@ -62,6 +63,9 @@ type sessionState struct {
 	FirstSegmentAt time.Time
 	LastRequestAt  time.Time
 	LastDownloadAt time.Time
+	// DownloadInterval is the longest time between two values of DownloadRequestedAt since the last renewal.
+	DownloadRequestedAt time.Time
+	DownloadInterval    time.Duration
 
 	// BucketsStartedAt is time 0 of both buckets. It is zero until the first arrival.
 	BucketsStartedAt time.Time
