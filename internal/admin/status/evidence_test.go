@@ -180,3 +180,16 @@ func TestJoinersThatWaitForMoneyNameTheUnmeteredPops(t *testing.T) {
 		t.Errorf("the findings are %+v, expected one that names %s", findings, view.Pops[1].Name)
 	}
 }
+
+func TestLoweredDeclarationIsNoLossOfCapacity(t *testing.T) {
+	for _, isDeclared := range []bool{false, true} {
+		f := newPopFixture(t)
+		f.Settings.Topology.Pops[0].IsDeclared = isDeclared
+		agent := f.getFirstStatus(config.RolePopAgent)
+		agent.CapacityPeaks = MergeCapacityPeaks(f.Now, []*message.NodeStatus{agent})
+		f.report.CapacityKbps /= 10
+		if findings := listFindings(f.playSeconds(10), kindPopCapacityLost); (len(findings) == 0) != isDeclared {
+			t.Errorf("declared: %v, findings: %+v", isDeclared, findings)
+		}
+	}
+}

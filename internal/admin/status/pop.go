@@ -42,6 +42,10 @@ func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 		default:
 			silentByProvider[pop.Provider] = append(silentByProvider[pop.Provider], member)
 		}
+		// A declared capacity changes only by the operator's edit.
+		if d.Settings.Topology.Pops[index].IsDeclared {
+			delete(peakByPop, index)
+		}
 		if pop.Health == PopHealthy && d.checkReportingPop(pop, peakByPop[index]) {
 			pop.Health = PopDegraded
 		}
