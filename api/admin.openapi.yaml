@@ -356,6 +356,10 @@ components:
         canary_share:
           format: double
           type: number
+        change_rank:
+          description: Is higher after each change of mode or share.
+          format: int64
+          type: integer
         is_finished:
           type: boolean
         mode:
@@ -489,6 +493,9 @@ components:
           format: int64
           type: integer
         moved_count:
+          format: int64
+          type: integer
+        unknown_bitrate_count:
           format: int64
           type: integer
       required:
@@ -863,6 +870,10 @@ components:
           type:
             - array
             - "null"
+        unknown_bitrate_count:
+          description: Viewers that only moved_count covers, because no viewer of their edge reports a bitrate.
+          format: int64
+          type: integer
       required:
         - moved_count
         - limited_count
@@ -901,6 +912,9 @@ components:
             - critical
             - warning
             - notice
+          type: string
+        source:
+          description: The ledger that began this record.
           type: string
         started_at:
           format: date-time

@@ -107,11 +107,12 @@ type ChangeResult struct {
 
 // Impact is what a change would do to the current viewers, at their current bitrates.
 type Impact struct {
-	MovedCount         int64    `json:"moved_count"`
-	LimitedCount       int64    `json:"limited_count" doc:"Viewers whose bitrate would fall."`
-	LowDollarsPerHour  float64  `json:"low_dollars_per_hour" doc:"The change in spend if each moved viewer gets its cheapest allowed PoP."`
-	HighDollarsPerHour float64  `json:"high_dollars_per_hour" doc:"The same for the most expensive allowed PoP. The cap still holds."`
-	SilentEdges        []string `json:"silent_edges" doc:"Edges whose viewers are not counted."`
+	MovedCount          int64    `json:"moved_count"`
+	LimitedCount        int64    `json:"limited_count" doc:"Viewers whose bitrate would fall."`
+	LowDollarsPerHour   float64  `json:"low_dollars_per_hour" doc:"The change in spend if each moved viewer gets its cheapest allowed PoP."`
+	HighDollarsPerHour  float64  `json:"high_dollars_per_hour" doc:"The same for the most expensive allowed PoP. The cap still holds."`
+	UnknownBitrateCount int64    `json:"unknown_bitrate_count,omitempty" doc:"Viewers that only moved_count covers, because no viewer of their edge reports a bitrate."`
+	SilentEdges         []string `json:"silent_edges" doc:"Edges whose viewers are not counted."`
 }
 
 // PendingCap explains why a cap cannot take effect in the current window.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/ledger"
@@ -192,7 +193,8 @@ func (s *server) computeSavedShare(base, next *settings.Settings) (share float64
 		var rate money.Rate
 		for _, reported := range n.GetStatusSnapshot().Statuses {
 			if now-clock.Millis(reported.CreatedAtMs) <= nodestatus.MaxAge {
-				rate += money.Rate(reported.Edge.GetSteered().GetSpendRate() + reported.Edge.GetUnsteered().GetSpendRate())
+				dollarsPerHour := status.NewAudience(reported.Edge.GetSteered()).DollarsPerHour + status.NewAudience(reported.Edge.GetUnsteered()).DollarsPerHour
+				rate += money.FromDollars(dollarsPerHour).RateOver(clock.Hour)
 			}
 		}
 		for window := windows.WindowAt(now); window <= windows.WindowAt(now)+1; window++ {

@@ -85,6 +85,9 @@ func printEffects(output io.Writer, result *ChangeResult) {
 			fmt.Fprintf(output, "Spend changes by %+.2f to %+.2f dollars an hour at the current bitrates (cheapest to most expensive allowed PoPs). "+
 				"The cap still holds.\n", impact.LowDollarsPerHour, impact.HighDollarsPerHour)
 		}
+		if impact.UnknownBitrateCount > 0 {
+			fmt.Fprintf(output, "Not counted: the bitrate and spend of %d viewers, which report no bitrate.\n", impact.UnknownBitrateCount)
+		}
 		if len(impact.SilentEdges) > 0 {
 			fmt.Fprintf(output, "Not counted: the viewers of %s, which did not answer.\n", strings.Join(impact.SilentEdges, ", "))
 		}

@@ -25,6 +25,7 @@ type Incident struct {
 	UnconfirmedSince time.Time          `json:"unconfirmed_since,omitzero" doc:"Present if the incident stays open because its sources stopped reporting."`
 	UpdatedAt        time.Time          `json:"updated_at"`
 	ObservedSeconds  float64            `json:"observed_seconds" doc:"The sum, over the seconds that confirmed it, of the share of the nodes that reported."`
+	Source           string             `json:"source,omitempty" doc:"The ledger that began this record."`
 	Impact           *ViewerImpact      `json:"impact,omitempty" doc:"Absent if the audience before the incident is unknown."`
 	Entries          []Entry            `json:"entries"`
 }

@@ -18,6 +18,8 @@ const minObservedLead = 2
 func (t *Tracker) Merge(records []Incident) (open []status.Finding) {
 	// Records from one source are distinct incidents, so they are not compared with each other.
 	var adopted []*Incident
+	// One own record may cover several of them, and must not keep any out once the best has replaced it.
+	slices.SortStableFunc(records, func(a, b Incident) int { return cmp.Compare(b.ObservedSeconds, a.ObservedSeconds) })
 	for _, record := range records {
 		isAsWellObserved := func(own *Incident) bool { return record.isSameIncident(own) && !record.supersedes(own) }
 		if slices.ContainsFunc(t.incidents, isAsWellObserved) {
@@ -52,8 +54,19 @@ func (i *Incident) isSameIncident(other *Incident) bool {
 	if i.Category != other.Category || i.StartedAt.After(cmp.Or(other.EndedAt, other.UpdatedAt)) || other.StartedAt.After(cmp.Or(i.EndedAt, i.UpdatedAt)) {
 		return false
 	}
-	// The two sides of a partition each name the other's nodes.
-	return i.Category == categoryControlPlane || slices.ContainsFunc(other.Entries, func(entry Entry) bool { return i.hasName(entry.Name) })
+	isShared := func(entry Entry) bool {
+		return i.findEntry(entry.getKey()) != nil || entry.Name != "" && i.hasName(entry.Name)
+	}
+	return i.namesSourceOf(other) || other.namesSourceOf(i) || slices.ContainsFunc(other.Entries, isShared)
+}
+
+// namesSourceOf reports whether the ledger that began other was then silent according to i. The two sides of a partition
+// each name the other's nodes.
+func (i *Incident) namesSourceOf(other *Incident) bool {
+	return other.Source != "" && slices.ContainsFunc(i.Entries, func(entry Entry) bool {
+		return entry.Name == other.Source && entry.Since.Sub(other.StartedAt) <= defaultMinDuration &&
+			(entry.ResolvedAt.IsZero() || !entry.ResolvedAt.Before(other.StartedAt))
+	})
 }
 
 func (i *Incident) listOpenFindings() (findings []status.Finding) {

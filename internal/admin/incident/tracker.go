@@ -62,7 +62,7 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 		// Only current data starts or reopens an incident.
 		if incident == nil && isInService && observed.finding.UnconfirmedSince.IsZero() {
 			category := findCategory(layout, &observed.entry)
-			incident = t.assignIncident(now, &observed, category, countByCategory[category])
+			incident = t.assignIncident(cluster, &observed, category, countByCategory[category])
 		}
 		if incident != nil {
 			incident.addEntry(observed.entry)
@@ -124,8 +124,8 @@ func (t *Tracker) findOpenIncident(key entryKey) *Incident {
 
 // assignIncident returns the incident to which the entry of observed belongs, which may be new, or nil if it does not count.
 // relatedCount is the number of entries of category that have no incident. It dates the entry by its present run.
-func (t *Tracker) assignIncident(now time.Time, observed *observation, category string, relatedCount int) *Incident {
-	entry := &observed.entry
+func (t *Tracker) assignIncident(cluster *status.Cluster, observed *observation, category string, relatedCount int) *Incident {
+	now, entry := cluster.Time, &observed.entry
 	rule, current := rules[entry.Kind], t.runs[entry.getRunKey()]
 	requiredDuration := minVolatileDuration
 	if relatedCount >= status.MinCorrelatedCount {
@@ -144,7 +144,7 @@ func (t *Tracker) assignIncident(now time.Time, observed *observation, category 
 		return nil
 	}
 	if related == nil {
-		related = &Incident{StartedAt: current.startedAt, Severity: status.Notice}
+		related = &Incident{Source: cluster.Source, StartedAt: current.startedAt, Severity: status.Notice}
 		t.incidents = slices.Insert(t.incidents, 0, related)
 	}
 	related.Category = cmp.Or(related.Category, category)

@@ -17,6 +17,7 @@ import (
 // trackerFixture gives a tracker one view a second, with the findings that the test names.
 type trackerFixture struct {
 	Tracker
+	source   string
 	now      time.Time
 	topology *topology.Topology
 }
@@ -38,7 +39,7 @@ func (f *trackerFixture) newFinding(kind status.FindingKind, names ...string) st
 
 func (f *trackerFixture) advanceSeconds(count int, findings ...status.Finding) []Incident {
 	for range count {
-		f.Observe(&status.Cluster{Time: f.now, Findings: findings, Audience: status.Audience{ViewerCount: 100}, Nodes: []status.Node{{}}}, f.topology, nil)
+		f.Observe(&status.Cluster{Source: f.source, Time: f.now, Findings: findings, Audience: status.Audience{ViewerCount: 100}, Nodes: []status.Node{{}}}, f.topology, nil)
 		f.now = f.now.Add(time.Second)
 	}
 	return f.ListIncidents(func(*Incident) bool { return true })

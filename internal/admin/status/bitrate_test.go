@@ -29,3 +29,20 @@ func TestViewerWithoutAReportedBitrateDoesNotCountAsZero(t *testing.T) {
 		t.Errorf("without any bitrate the audience is %s, expected no bitrate and no cost", text)
 	}
 }
+
+func TestEffectOfAChangeCountsViewersWithoutAReportedBitrate(t *testing.T) {
+	current := newSnapshot(t).Settings
+	estimateEffect := func(bitratesKbps ...uint16) Effect {
+		sample := SessionSample{Settings: current, Weight: 2}
+		for _, kbps := range bitratesKbps {
+			sample.Sessions = append(sample.Sessions, nodestatus.Session{BitrateKbps: kbps, IsSteered: true})
+		}
+		return sample.EstimateEffect(current, 0.5)
+	}
+	if mixed, expected := estimateEffect(2000, 0, 0), estimateEffect(2000, 2000, 2000); mixed != expected || mixed.LimitedCount != 6 {
+		t.Errorf("with unknown bitrates the effect is %+v, expected %+v and 6 limited viewers", mixed, expected)
+	}
+	if effect := estimateEffect(0, 0); effect != (Effect{UnknownBitrateCount: 4}) {
+		t.Errorf("without any bitrate the effect is %+v, expected 4 unknown bitrates", effect)
+	}
+}

@@ -3,10 +3,12 @@ package status
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/protocol/nodestatus"
 )
 
@@ -19,6 +21,7 @@ type Comparison struct {
 	CanaryShare float64     `json:"canary_share"`
 	Since       time.Time   `json:"since"`
 	Until       time.Time   `json:"until"`
+	ChangeRank  int64       `json:"change_rank,omitempty" doc:"Is higher after each change of mode or share."`
 	// IsFinished distinguishes a change of mode from a restart of the ledger, after which the period continues.
 	IsFinished bool    `json:"is_finished"`
 	Steered    Outcome `json:"steered"`
@@ -53,23 +56,39 @@ func (o *Outcome) extend(audience Audience, elapsed time.Duration) {
 func (c *Comparison) sumViewerHours() float64 { return c.Steered.ViewerHours + c.Unsteered.ViewerHours }
 
 func (c *Comparison) isSamePeriod(other Comparison) bool {
-	overlaps := !c.Since.After(other.Until) && !other.Since.After(c.Until)
-	return c.Mode == other.Mode && c.CanaryShare == other.CanaryShare && (overlaps || !c.IsFinished && !other.IsFinished)
+	if other.Since.Before(c.Since) {
+		return other.isSamePeriod(*c)
+	}
+	return c.isContinuedBy(other) && (!other.Since.After(c.Until) || !c.IsFinished && !other.IsFinished)
 }
 
-func (m *Monitor) updateComparisons(totals *audienceTotals, cluster *Cluster) {
+// isContinuedBy reports whether no change of mode or share lies between c and later.
+func (c *Comparison) isContinuedBy(later Comparison) bool {
+	return c.Mode == later.Mode && c.CanaryShare == later.CanaryShare && later.ChangeRank <= c.ChangeRank
+}
+
+// findSteeringRank returns the rank of the last change of mode or share, or 0 if current retains none.
+func findSteeringRank(current *settings.Settings) (rank int64) {
+	for _, change := range current.GetMessage().GetFieldChanges() {
+		if strings.HasPrefix(change.Field, "steering.") {
+			rank = max(rank, change.Rank)
+		}
+	}
+	return rank
+}
+
+func (m *Monitor) updateComparisons(totals *audienceTotals, cluster *Cluster, changeRank int64) {
+	present := Comparison{Mode: cluster.Mode, CanaryShare: cluster.CanaryShare, ChangeRank: changeRank, Since: cluster.Time, Until: cluster.Time}
+	// A ledger that has just started may not have the newest settings, but then it has no audience either.
+	hasAudience := cluster.Audience.Coverage.IsCurrent()
 	for index := range m.comparisons {
-		period := &m.comparisons[index]
-		// A ledger that has just started may not have the newest settings, but then it has no audience either.
-		if cluster.Audience.Coverage.IsCurrent() && (period.Mode != cluster.Mode || period.CanaryShare != cluster.CanaryShare) {
+		if period := &m.comparisons[index]; hasAudience && !period.isContinuedBy(present) {
 			period.IsFinished = true
 		}
 	}
-	isCurrent := func(period Comparison) bool {
-		return !period.IsFinished && period.Mode == cluster.Mode && period.CanaryShare == cluster.CanaryShare
-	}
+	isCurrent := func(period Comparison) bool { return !period.IsFinished && period.isContinuedBy(present) }
 	if cluster.Mode != config.ModeActive && !slices.ContainsFunc(m.comparisons, isCurrent) {
-		m.MergeComparisons([]Comparison{{Mode: cluster.Mode, CanaryShare: cluster.CanaryShare, Since: cluster.Time, Until: cluster.Time}})
+		m.MergeComparisons([]Comparison{present})
 	}
 	for index := range m.comparisons {
 		period := &m.comparisons[index]
@@ -77,7 +96,9 @@ func (m *Monitor) updateComparisons(totals *audienceTotals, cluster *Cluster) {
 			elapsed := min(max(cluster.Time.Sub(period.Until), 0), nodestatus.MaxAge.Duration())
 			period.Steered.extend(NewAudience(&totals.steered), elapsed)
 			period.Unsteered.extend(NewAudience(&totals.unsteered), elapsed)
-			period.Until = cluster.Time
+			if hasAudience {
+				period.Until = cluster.Time
+			}
 			cluster.Comparison = new(*period)
 		} else if period.sumViewerHours() > 0 {
 			cluster.EarlierComparisons = append(cluster.EarlierComparisons, *period)

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/message"
 )
 
@@ -30,5 +32,39 @@ func TestComparisonSurvivesARestartAndAChangeOfMode(t *testing.T) {
 	o := period.Steered
 	if !period.Since.Equal(since) || max(math.Abs(o.ViewerHours-110), math.Abs(o.StallRatio-0.25), math.Abs(o.MeanBitrateKbps-2000)) > 1e-6 {
 		t.Errorf("period %+v, expected 110 viewer-hours at 2000 kbit/s, a quarter of them stalled, since %v", period, since)
+	}
+}
+
+func (f *fixture) setSteering(t *testing.T, steering config.Steering) {
+	draft, err := settings.NewDraft(f.Settings, f.Now, "test", "test")
+	require.NoError(t, err)
+	draft.Deployment.Steering = steering
+	_, f.Settings, err = draft.Build()
+	require.NoError(t, err)
+}
+
+func TestLedgerThatMissedTwoChangesOfModeKeepsTheirPeriodsApart(t *testing.T) {
+	f := newFixture(t)
+	canary := config.Steering{Mode: config.ModeCanary, CanaryShare: 0.5}
+	steered := &message.Headcount{ViewerCount: 1, BitrateSumKbps: 6000}
+	f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{Steered: steered}
+	f.setSteering(t, canary)
+	f.advanceSeconds(100)
+	stored := f.monitor.ListComparisons()
+	f.setSteering(t, config.Steering{Mode: config.ModeActive})
+	f.advanceSeconds(2)
+	f.setSteering(t, canary)
+	steered.BitrateSumKbps = 730
+	since := f.advanceSeconds(30).Comparison.Since
+	var restarted Monitor
+	restarted.MergeComparisons(stored)
+	restarted.Observe(f.Snapshot)
+	f.monitor.MergeComparisons(restarted.ListComparisons())
+	restarted.MergeComparisons(f.monitor.ListComparisons())
+	for _, cluster := range []*Cluster{f.advanceSeconds(1), restarted.Observe(f.Snapshot)} {
+		current, earlier := cluster.Comparison, cluster.EarlierComparisons
+		if !current.Since.Equal(since) || math.Abs(current.Steered.MeanBitrateKbps-730) > 1e-6 || len(earlier) != 1 || !earlier[0].Until.Before(since) {
+			t.Errorf("comparison %+v and earlier ones %+v, expected 730 kbit/s since %v, and one period before it", current, earlier, since)
+		}
 	}
 }

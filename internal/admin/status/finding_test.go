@@ -16,7 +16,7 @@ import (
 func newSnapshot(t *testing.T) *Snapshot {
 	deployment, err := config.Load("../../config/testdata/deployment.yaml")
 	require.NoError(t, err)
-	return &Snapshot{Self: "ledger-1", Settings: &settings.Settings{Topology: topology.New(deployment)}}
+	return &Snapshot{Self: "ledger-1", Settings: settings.NewInitial(deployment)}
 }
 
 func TestProviderOutageIsNotReportedAsPeering(t *testing.T) {
@@ -58,7 +58,7 @@ func TestPopsWithoutAWorkingStandbyAreReported(t *testing.T) {
 		t.Errorf("the example has the warnings %q", warnings)
 	}
 	deployment.Nodes[slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == "pop-agent-1" })].StandbyPops = nil
-	snapshot := &Snapshot{Settings: &settings.Settings{Topology: topology.New(deployment)}}
+	snapshot := &Snapshot{Settings: settings.NewInitial(deployment)}
 	snapshot.Statuses = map[topology.NodeID]*message.NodeStatus{"pop-agent-1": {}, "pop-agent-2": {UnreportedStandbyPops: []uint32{0}}}
 	d := diagnosis{Snapshot: snapshot, cluster: snapshot.buildCluster(snapshot.sumEdges())}
 	d.checkStandbys()

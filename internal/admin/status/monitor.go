@@ -55,7 +55,7 @@ type Monitor struct {
 func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
 	totals := snapshot.sumEdges()
 	cluster := snapshot.buildCluster(totals)
-	m.updateComparisons(totals, cluster)
+	m.updateComparisons(totals, cluster, findSteeringRank(snapshot.Settings))
 	if m.starts == nil {
 		m.starts = startHistory{}
 		m.popTrends = trends{}

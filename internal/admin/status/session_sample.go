@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -35,6 +36,8 @@ func (c *SessionSample) CountBy(getKey func(nodestatus.Session) uint32) []*messa
 type Effect struct {
 	MovedCount   int64 `json:"moved_count"`
 	LimitedCount int64 `json:"limited_count"`
+	// UnknownBitrateCount is the number of viewers that only MovedCount covers, because no viewer of the edge reports a bitrate.
+	UnknownBitrateCount int64 `json:"unknown_bitrate_count,omitempty"`
 	// LowRateChange and HighRateChange assume the cheapest and the most expensive allowed PoP for each moved viewer.
 	LowRateChange  money.Rate `json:"low_rate_change"`
 	HighRateChange money.Rate `json:"high_rate_change"`
@@ -42,8 +45,16 @@ type Effect struct {
 
 // EstimateEffect returns the effect of next, a successor of the sample's settings. Viewers whom the
 // current settings already move or limit are not counted again. The viewers must also save savedShare of their
-// spend, under one common ceiling.
+// spend, under one common ceiling. It gives the sessions without a bitrate the mean of the others.
 func (c *SessionSample) EstimateEffect(next *settings.Settings, savedShare float64) Effect {
+	var total message.Headcount
+	for _, session := range c.Sessions {
+		session.AddTo(&total, c.Settings.Topology, 1)
+	}
+	meanKbps := uint16(NewAudience(&total).MeanBitrateKbps)
+	for index, session := range c.Sessions {
+		c.Sessions[index].BitrateKbps = cmp.Or(session.BitrateKbps, meanKbps)
+	}
 	if savedShare <= 0 {
 		return c.estimateEffectUnder(next, math.MaxUint32)
 	}
@@ -64,6 +75,9 @@ func (c *SessionSample) estimateEffectUnder(next *settings.Settings, ceilingKbps
 		nextKbps := int64(session.BitrateKbps)
 		lowPrice := next.Topology.Pops[session.Pop].Price
 		highPrice := lowPrice
+		if kbps == 0 {
+			effect.UnknownBitrateCount += c.Weight
+		}
 		if session.IsSteered {
 			ladder := next.Topology.Channels[session.Channel].Ladder
 			limit := min(next.GetSessionLimit(c.Now, cohort, session.Channel), ceilingKbps)

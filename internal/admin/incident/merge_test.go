@@ -1,0 +1,44 @@
+package incident
+
+import (
+	"reflect"
+	"testing"
+)
+
+func TestExchangeKeepsAnIncidentThatOverlapsALongerOne(t *testing.T) {
+	first, second, replaced := newTrackerFixture(t), newTrackerFixture(t), newTrackerFixture(t)
+	for index, f := range []*trackerFixture{first, second} {
+		fault := f.newFinding("node_silent", "controller-3")
+		f.advanceSeconds(70, fault, f.newFinding("shard_leaderless", "0"))
+		f.advanceSeconds(25, fault, f.newFinding("node_silent", "edge-2"))
+		f.advanceSeconds(20-index, fault)
+	}
+	expected := first.advanceSeconds(70)
+	second.advanceSeconds(70)
+	replaced.Merge(first.advanceSeconds(0)[1:])
+	for _, f := range []*trackerFixture{second, replaced} {
+		f.Merge(first.advanceSeconds(0))
+		if actual := f.advanceSeconds(0); len(actual) != 2 || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("incidents %+v, expected the 2 of %+v", actual, expected)
+		}
+	}
+}
+
+func TestExchangeReplacesTheRecordOfALedgerThatRestartedInAPartition(t *testing.T) {
+	majority, isolated := newTrackerFixture(t), newTrackerFixture(t)
+	majority.source, isolated.source = "ledger-2", "ledger-1"
+	partition := majority.newFinding("node_silent", "ledger-1")
+	majority.advanceSeconds(150, partition)
+	majority.advanceSeconds(20, partition, majority.newFinding("node_silent", "edge-2"))
+	majority.advanceSeconds(30, partition)
+	isolated.advanceSeconds(100)
+	isolated.advanceSeconds(100, isolated.newFinding("node_silent", "ledger-2", "ledger-3", "edge-2"))
+	expected := majority.advanceSeconds(70)
+	majority.Merge(isolated.advanceSeconds(70))
+	isolated.Merge(majority.advanceSeconds(0))
+	for _, f := range []*trackerFixture{majority, isolated} {
+		if actual := f.advanceSeconds(0); len(actual) != 2 || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s has %+v, expected the 2 of %+v", f.source, actual, expected)
+		}
+	}
+}
