@@ -24,7 +24,7 @@ If an added ledger has an unusable address, and a majority restarts before that 
 the ledger's first settings.
 
 **Still open** as `outdated-file-hides-added-ledgers`: in case 2 with the old file on all three, nothing on their machines names the added ledgers. While the other nodes are down, that is the same
-input as a cluster that never grew, which must recover. Asking the other roles first would help only while those run, and was not built.
+input as a cluster that never grew, which must recover. The ledgers now [ask the other roles first](bug-outdated-file-hides-added-ledgers.md), which helps while one of those runs.
 
 **Tests.** `TestOutdatedVoterWaitsForTheOnlyNodeThatKnowsOfAMove`, `TestOutdatedLedgerWaitsForTheLedgersOfItsFile`, `TestFormerHostsOnBootstrapDisksWaitForTheirSuccessors`.
 Two tests required a recovery beside a silent possible voter, which is case 1. `TestRestartedGroupRecoversThoughANodeThatNeverHostedItIsDead` and

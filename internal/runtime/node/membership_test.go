@@ -345,8 +345,8 @@ func TestFormerHostsOnBootstrapDisksWaitForTheirSuccessors(t *testing.T) {
 }
 
 // restartOutdatedLedgers adds two ledgers while ledger-3 is down, and stops them. It then starts ledger-3, and the other two on
-// empty disks. It returns an error if those three elect a leader.
-func (o *operatorTrial) restartOutdatedLedgers(hasCurrentFile bool) (startAdded func(), err error) {
+// empty disks, while deadProcesses are stopped too. It returns an error if those three elect a leader.
+func (o *operatorTrial) restartOutdatedLedgers(hasCurrentFile bool, deadProcesses ...*cluster.Process) (startAdded func(), err error) {
 	original := o.Cluster.ListProcesses(config.RoleLedger)
 	startOutdated := o.stopNode(original[2])
 	var added []*cluster.Process
@@ -359,7 +359,7 @@ func (o *operatorTrial) restartOutdatedLedgers(hasCurrentFile bool) (startAdded 
 		added = append(added, o.Cluster.FindProcess(name))
 	}
 	o.recordCommits()
-	startAdded = cluster.InjectEach(added, o.stopNode)
+	startAdded = cluster.InjectEach(slices.Concat(added, deadProcesses), o.stopNode)
 	for _, p := range original {
 		if hasCurrentFile {
 			p.SetDeployment(o.confirmed.Topology.Deployment)
@@ -386,6 +386,84 @@ func TestOutdatedLedgerWaitsForTheLedgersOfItsFile(t *testing.T) {
 // No disk or file of the three ledgers names the added ones.
 func TestOutdatedLedgerWithAnOutdatedFileWaitsForAddedLedgers(t *testing.T) {
 	t.Parallel()
-	_, violation := startOperatorTrial(t, 3).restartOutdatedLedgers(false)
+	o := startOperatorTrial(t, 3)
+	startAdded, err := o.restartOutdatedLedgers(false)
+	require.NoError(t, err)
+	startAdded()
+	o.requireRecovery()
+}
+
+func (o *operatorTrial) listNonLedgers() []*cluster.Process {
+	return slices.DeleteFunc(o.Cluster.ListProcesses(), func(p *cluster.Process) bool { return p.Role == config.RoleLedger })
+}
+
+func TestOutdatedLedgerLearnsOfAddedLedgersFromAnyOneNode(t *testing.T) {
+	for _, name := range []topology.NodeID{"edge-1", "aggregator-1", "controller-1", "pop-agent-1"} {
+		t.Run(string(name), func(t *testing.T) {
+			t.Parallel()
+			o := startOperatorTrial(t, 3)
+			start, err := o.restartOutdatedLedgers(false, slices.DeleteFunc(o.listNonLedgers(), func(p *cluster.Process) bool { return p.ID == name })...)
+			require.NoError(t, err)
+			start()
+			o.requireRecovery()
+		})
+	}
+}
+
+func TestOutdatedLedgerWaitsForAddedLedgersThoughNoOtherNodeRuns(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	_, violation := o.restartOutdatedLedgers(false, o.listNonLedgers()...)
 	require.ExpectedFailure(t, "outdated-file-hides-added-ledgers", violation)
+}
+
+func TestRestartedLedgersWaitOnlyBrieflyForOtherRoles(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	requireLeaderAfterRestart := func(timeout clock.Millis) {
+		t.Helper()
+		cluster.InjectEach(o.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)()
+		startedAt := o.Cluster.Now()
+		for o.findLedgerLeader() == nil {
+			if o.runFor(10); o.Cluster.Now()-startedAt > timeout {
+				t.Fatalf("the ledger has no leader %d ms after its restart", timeout)
+			}
+		}
+		t.Logf("the ledger has a leader after %d ms", o.Cluster.Now()-startedAt)
+	}
+	requireLeaderAfterRestart(1500)
+	cluster.InjectEach(o.listNonLedgers(), o.stopNode)
+	requireLeaderAfterRestart(3500)
+}
+
+func TestOldDiskOfAFormerSoleVoterDoesNotContinueItsLog(t *testing.T) {
+	for _, nodeRole := range []config.Role{config.RoleController, config.RoleLedger} {
+		t.Run(string(nodeRole), func(t *testing.T) {
+			t.Parallel()
+			o := startOperatorTrial(t, 1)
+			first := o.Cluster.FindLeader(nodeRole, 0)
+			rollBack := copyDisks([]*cluster.Process{first})
+			var added []*cluster.Process
+			for _, name := range []topology.NodeID{"new-1", "new-2"} {
+				o.apply(func(d *config.Deployment) {
+					d.Nodes = append(d.Nodes, config.Node{Name: string(name), Role: nodeRole})
+					if nodeRole == config.RoleController {
+						d.ReplicaCount++
+					}
+				})
+				o.startNode(name)
+				o.runFor(10 * clock.Second)
+				added = append(added, o.Cluster.FindProcess(name))
+			}
+			o.recordCommits()
+			resumeAdded := cluster.InjectEach(added, (*cluster.Process).Pause)
+			rollBack()
+			o.runFor(10 * clock.Second)
+			if !first.GetHost().IsRecovering() {
+				t.Fatalf("%s has recovered from a log that precedes the addition of %v", first, added)
+			}
+			resumeAdded()
+			o.requireRecovery()
+		})
+	}
 }

@@ -150,6 +150,7 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 	case *message.Settings:
 		n.receiveSettings(sender.Role, payload)
 		if n.ledger != nil {
+			n.recordLaterLedgers(payload)
 			n.ledger.RecoverSettings(n.now, payload)
 		}
 	case *message.SettingsRequest:
@@ -168,6 +169,7 @@ func (n *Node) Tick() {
 	n.installLoggedSettings()
 	n.maintainDataDirectory()
 	n.updateDiscovery()
+	n.advanceSettingsQuery()
 	if n.now-n.polledAt >= pollInterval {
 		n.polledAt = n.now
 		n.pollSettings()

@@ -18,7 +18,7 @@ import (
 //   - The ledgers of the deployment file may send settings from ledgerTimeout after the start, until a majority of the
 //     stored settings' ledgers has shown the same version. All of those may have been replaced while the node was down.
 //     A recovering ledger also waits for them, and copies their log, since they may have become voters meanwhile.
-//     A ledger that the settings know as removed is never an outsider.
+//     A ledger that the settings know as removed is no outsider, unless a settingsQuery finds it in later ones.
 type peerSet struct {
 	peers *topology.Topology
 	// fileLedgers is nil once the settings are known to be current. They are outsiders while isDiscovering is set.
@@ -26,6 +26,8 @@ type peerSet struct {
 	isDiscovering bool
 	// ledgerVersions holds the settings version in each ledger's last header.
 	ledgerVersions map[topology.NodeID]uint64
+	// query is set on a ledger while fileLedgers is.
+	query *settingsQuery
 }
 
 // FindSelf returns the node of deployment that is named self. A controller or ledger that the file has dropped is taken from
@@ -45,31 +47,48 @@ func FindSelf(deployment *config.Deployment, self topology.NodeID, fileSystem vf
 // GetPeers returns the topology whose FindPeer finds the nodes that may connect. The result changes only with them.
 func (n *Node) GetPeers() *topology.Topology { return n.peers }
 
+func selectLedgers(nodes []config.Node) []config.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node config.Node) bool { return node.Role != config.RoleLedger })
+}
+
 func (n *Node) initializePeers(file *config.Deployment) {
-	n.fileLedgers = slices.DeleteFunc(slices.Clone(file.Nodes), func(node config.Node) bool { return node.Role != config.RoleLedger })
+	n.fileLedgers = selectLedgers(file.Nodes)
 	for _, ledger := range n.fileLedgers {
 		if n.settings.IsRemovedLedger(ledger.Name) {
 			n.logger.Warn("the deployment file lists a removed ledger, whose settings are ignored", "ledger", ledger.Name)
 		}
 	}
 	n.ledgerVersions = map[topology.NodeID]uint64{}
+	if n.ledger != nil {
+		n.query = &settingsQuery{versions: map[topology.NodeID]uint64{}}
+		n.replicas.SetQueriedNodes(n.listPendingNodes())
+	}
 	n.updatePeers()
+}
+
+// listPossibleLedgers returns the ledgers that may have been added since the node's settings.
+func (n *Node) listPossibleLedgers() []config.Node {
+	ledgers := slices.DeleteFunc(slices.Clone(n.fileLedgers), func(node config.Node) bool { return n.settings.IsRemovedLedger(node.Name) })
+	if n.query != nil {
+		return slices.Concat(n.query.ledgers, ledgers)
+	}
+	return ledgers
 }
 
 func (n *Node) updatePeers() {
 	outsiders := slices.DeleteFunc(n.settings.ListDepartingNodes(), func(node config.Node) bool {
 		return n.role != node.Role && n.role != config.RoleLedger
 	})
-	fileLedgers := slices.DeleteFunc(slices.Clone(n.fileLedgers), func(node config.Node) bool { return n.settings.IsRemovedLedger(node.Name) })
+	possibleLedgers := n.listPossibleLedgers()
 	if n.isDiscovering {
-		outsiders = append(outsiders, fileLedgers...)
+		outsiders = append(outsiders, possibleLedgers...)
 	}
 	n.peers = n.settings.Topology.WithOutsiders(outsiders)
 	if n.replicas == nil {
 		return
 	}
 	roleNodes := slices.Clone(n.settings.Topology.ListNodes(n.role))
-	for _, node := range slices.Concat(n.settings.ListDepartingNodes(), fileLedgers) {
+	for _, node := range slices.Concat(n.settings.ListDepartingNodes(), possibleLedgers) {
 		if node.Role == n.role {
 			roleNodes = append(roleNodes, topology.NodeID(node.Name))
 		}
@@ -97,6 +116,10 @@ func (n *Node) updateDiscovery() {
 	})
 	if n.settings.Version != 0 && 2*agreeingCount > len(ledgers) && (n.ledger == nil || !n.isRecovering()) {
 		n.fileLedgers = nil
+		if n.query != nil {
+			n.query = nil
+			n.replicas.SetQueriedNodes(nil)
+		}
 	}
 	if isDiscovering := n.fileLedgers != nil && n.now-n.startedAt >= ledgerTimeout; isDiscovering != n.isDiscovering || n.fileLedgers == nil {
 		n.isDiscovering = isDiscovering
@@ -122,11 +145,13 @@ func (n *Node) authorizeSender(from topology.NodeID, envelope link.Envelope) *to
 	if sender := n.settings.Topology.FindNode(from); sender != nil {
 		if n.fileLedgers != nil && sender.Role == config.RoleLedger {
 			n.ledgerVersions[from] = envelope.Header.GetSettingsVersion()
+		} else if n.query != nil {
+			n.query.versions[from] = envelope.Header.GetSettingsVersion()
 		}
 		return sender
 	}
 	isAuthorized := false
-	isFileLedger := n.isDiscovering && slices.ContainsFunc(n.fileLedgers, func(node config.Node) bool { return node.Name == string(from) })
+	isFileLedger := n.isDiscovering && slices.ContainsFunc(n.listPossibleLedgers(), func(node config.Node) bool { return node.Name == string(from) })
 	switch envelope.Payload.(type) {
 	case nil, *message.ReplicaBatch, *message.SettingsRequest:
 		isAuthorized = n.settings.FindReplicaNode(from) != nil || isFileLedger && n.ledger != nil

@@ -17,18 +17,37 @@ func (h *Host) SetRoleNodes(names []topology.NodeID) { h.roleNodes = names }
 // SetAwaitedLedgers lists the ledgers until their majority has confirmed the settings, which may otherwise lack any number of voters.
 func (h *Host) SetAwaitedLedgers(names []topology.NodeID) { h.awaitedLedgers = names }
 
+// SetQueriedNodes lists the nodes of other roles that may yet name further voters of a group with entries.
+func (h *Host) SetQueriedNodes(names []topology.NodeID) { h.queriedNodes = names }
+
+// IsCheckingSuccessors reports whether a recovery depends on SetQueriedNodes.
+func (h *Host) IsCheckingSuccessors() bool {
+	return slices.ContainsFunc(h.groups, (*group).isCheckingSuccessors)
+}
+
+func (g *group) isCheckingSuccessors() bool {
+	return g.recovery != nil && g.log.getLastIndex() > 0 && g.mayHaveSuccessors()
+}
+
 // SetPossibleVoters lists, by group, every node of any placement that the group has had. nil means that they are unknown.
 func (h *Host) SetPossibleVoters(names [][]topology.NodeID) { h.possibleVoters = names }
 
-// listPossibleSuccessors returns the nodes to ask whether the group has left the voters of this replica's log, or nil
-// unless the recovery depends on that.
-func (g *group) listPossibleSuccessors() []topology.NodeID {
+// mayHaveSuccessors reports whether the recovery depends on whether the group has left the voters of this replica's log.
+func (g *group) mayHaveSuccessors() bool {
 	isRecovering := func(voter topology.NodeID) bool {
 		answer := cmp.Or(g.recovery.answers[voter], g.recovery.previousAnswers[voter])
 		return answer != nil && !answer.Recovered
 	}
+	voters := slices.Concat(g.listVoterSets()...)
+	// A sole voter counts only itself.
+	countsRecoveringVoter := slices.ContainsFunc(voters, isRecovering) || len(voters) > 0 && len(g.selectOthers(voters)) == 0
 	// The operator chose the voters of a restored log.
-	if g.recovery.restoredAt != 0 || !slices.ContainsFunc(slices.Concat(g.listVoterSets()...), isRecovering) {
+	return g.recovery.restoredAt == 0 && countsRecoveringVoter
+}
+
+// listPossibleSuccessors returns the nodes to ask for a later log, or nil unless mayHaveSuccessors.
+func (g *group) listPossibleSuccessors() []topology.NodeID {
+	if !g.mayHaveSuccessors() {
 		return nil
 	}
 	return g.selectOthers(g.host.roleNodes)
@@ -44,10 +63,18 @@ func (g *group) listAwaitedSuccessors() []topology.NodeID {
 
 // listAwaitedLedgers returns the value of SetAwaitedLedgers if the recovery depends on listPossibleSuccessors.
 func (g *group) listAwaitedLedgers() []topology.NodeID {
-	if len(g.listPossibleSuccessors()) == 0 {
+	if !g.mayHaveSuccessors() {
 		return nil
 	}
 	return g.host.awaitedLedgers
+}
+
+// listQueriedNodes returns the value of SetQueriedNodes if the recovery depends on it.
+func (g *group) listQueriedNodes() []topology.NodeID {
+	if !g.isCheckingSuccessors() {
+		return nil
+	}
+	return g.host.queriedNodes
 }
 
 // hasReachedSuccessors reports whether every possible voter has answered. A node that the operator has removed counts like any
@@ -58,5 +85,6 @@ func (g *group) hasReachedSuccessors(voterCount int) bool {
 	isRequired := func(name topology.NodeID) bool {
 		return g.recovery.conflicts[name] == nil && (g.log.getLastIndex() > 0 || slices.Contains(g.host.listHosts(), name))
 	}
-	return len(g.listAwaitedLedgers()) == 0 && len(awaited) < computeQuorum(voterCount) && !slices.ContainsFunc(awaited, isRequired)
+	isVoterListComplete := len(g.listAwaitedLedgers())+len(g.listQueriedNodes()) == 0
+	return isVoterListComplete && len(awaited) < computeQuorum(voterCount) && !slices.ContainsFunc(awaited, isRequired)
 }

@@ -112,7 +112,8 @@ func (g *group) listProbeTargets() []topology.NodeID {
 }
 
 func (g *group) listUnreachablePeers() []topology.NodeID {
-	return slices.DeleteFunc(g.selectOthers(slices.Concat(g.listContacts(), g.listAwaitedSuccessors(), g.listAwaitedLedgers())), func(name topology.NodeID) bool {
+	awaited := slices.Concat(g.listContacts(), g.listAwaitedSuccessors(), g.listAwaitedLedgers(), g.listQueriedNodes())
+	return slices.DeleteFunc(g.selectOthers(awaited), func(name topology.NodeID) bool {
 		return g.recovery.answers[name] != nil || g.recovery.previousAnswers[name] != nil
 	})
 }
