@@ -17,7 +17,7 @@
 **Fix.** A recovery that counts a recovering voter waits for every possible voter, also with an empty log. A ledger adds those of its deployment file, and may copy their log.
 
 **Rejected.** Keeping the old rule while the log's voters are the placement: removing the silent node makes them so. Dropping a shard's former hosts from the settings once its move is
-complete would shorten the waits, but needs a settings version after each move. It was not built.
+complete would shorten the waits, but needs a settings version after each move. It was [built later](bug-dead-former-host-stops-shard.md).
 
 **Cost.** After a restart of its majority, a shard waits for one dead former host, not only for two. A group also waits for an added node that has not started yet, and the ledgers for one that only their file lists.
 If an added ledger has an unusable address, and a majority restarts before that is corrected, the ledgers need a restore from their own directories. At the first start, shards wait for

@@ -34,6 +34,17 @@ const (
 func (s *server) makeChange(ctx context.Context, change Change, edit func(*settings.Draft) error) (*ChangeResult, error) {
 	s.changeMutex.Lock()
 	defer s.changeMutex.Unlock()
+	for {
+		if result, err := s.tryChange(ctx, change, edit); !errors.Is(err, errEquivalentVersion) {
+			return result, err
+		}
+	}
+}
+
+// errEquivalentVersion means that the completion of a removal has taken the number of a change, whose base is otherwise current.
+var errEquivalentVersion = errors.New("an equivalent settings version was committed first")
+
+func (s *server) tryChange(ctx context.Context, change Change, edit func(*settings.Draft) error) (*ChangeResult, error) {
 	if err := s.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
@@ -138,6 +149,9 @@ func (s *server) commitVersion(ctx context.Context, encoded *message.Settings) (
 		return committed != nil
 	}); err != nil {
 		return err
+	}
+	if committed.EquivalentVersion != 0 {
+		return errEquivalentVersion
 	}
 	// A later version may already have reduced this one to its description.
 	if committed.ChangedAtMs != encoded.ChangedAtMs || !slices.Equal(committed.Changes, encoded.Changes) {

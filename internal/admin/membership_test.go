@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,6 +38,22 @@ func TestProceduresOnRealCluster(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestCompletionOfAMoveFailsNoConcurrentChange(t *testing.T) {
+	o := startIdleCluster(t)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	o.deployment.ReplicaCount = 2
+	o.applyDeployment("replica_count")
+	// The probe of this address takes peerTimeout, in which the ledger commits the completion.
+	o.findNode("ledger-3").Address = silent.Addr().String()
+	o.applyDeployment("nodes.ledger-3.address")
+	launchertest.WaitUntil(t, "the moves are complete", func() bool {
+		output, _ := o.tryCommand("settings", "history")
+		return strings.Contains(output, "moves of shards completed")
+	})
 }
 
 func (o *operator) assignNewAddresses(name string) {

@@ -37,6 +37,8 @@ type Draft struct {
 	ranks          fieldRanks
 	// departedNames are the departing nodes of base whose removal is complete.
 	departedNames []string
+	// completesMoves is set if no former host of base can be a voter any more.
+	completesMoves bool
 }
 
 // NewDraft starts the version that follows base.

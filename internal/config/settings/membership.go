@@ -75,7 +75,7 @@ func (d *Draft) listRemovedLedgers() []string {
 	return names[max(0, len(names)-maxRemovedLedgerCount):]
 }
 
-// ListPossibleVoters returns, by shard, the controllers on which s or an earlier version has placed it.
+// ListPossibleVoters returns, by shard, the controllers on which s has placed it, or an earlier version whose moves are not complete.
 func (s *Settings) ListPossibleVoters() [][]topology.NodeID {
 	voters := make([][]topology.NodeID, len(s.Topology.Shards))
 	for id, shard := range s.Topology.Shards {
@@ -93,6 +93,9 @@ func (s *Settings) ListPossibleVoters() [][]topology.NodeID {
 
 // listFormerHosts returns the possible voters of the base that the placement of next lacks. It follows addDepartingNodes.
 func (d *Draft) listFormerHosts(next *topology.Topology) (former []*message.FormerHosts) {
+	if d.completesMoves {
+		return nil
+	}
 	for id, voters := range d.base.ListPossibleVoters() {
 		hosts := &message.FormerHosts{Shard: uint32(id)}
 		for _, voter := range voters {
@@ -128,17 +131,22 @@ func (d *Draft) addDepartingNodes() error {
 	return nil
 }
 
-// BuildCompletedRemoval returns the version that follows s, and no longer has the departing nodes of names.
-func (s *Settings) BuildCompletedRemoval(names []string, now clock.Millis) (*message.Settings, error) {
+// BuildCompletedRemoval returns the version that follows s, and no longer has the departing nodes of names. With completesMoves,
+// it has no former hosts either.
+func (s *Settings) BuildCompletedRemoval(names []string, completesMoves bool, now clock.Millis) (*message.Settings, error) {
 	draft, err := NewDraft(s, now, systemAuthor, "the Raft groups have committed a removal")
 	if err != nil {
 		return nil, err
 	}
 	draft.departedNames = names
+	draft.completesMoves = completesMoves
 	draft.next.Revision = s.GetRevision()
 	draft.next.EquivalentVersion = cmp.Or(s.encoded.GetEquivalentVersion(), s.Version)
 	for _, name := range names {
 		draft.next.Changes = append(draft.next.Changes, "removal of "+name+" completed")
+	}
+	if completesMoves {
+		draft.next.Changes = append(draft.next.Changes, "moves of shards completed")
 	}
 	encoded, _, err := draft.Build()
 	return encoded, err

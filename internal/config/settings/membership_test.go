@@ -43,7 +43,7 @@ func TestRemovedReplicaDepartsUntilItsRemovalIsCompleteOrUndone(t *testing.T) {
 	}
 
 	lastChange := history.GetCurrent().Version
-	completed, err := history.GetCurrent().BuildCompletedRemoval([]string{"controller-3"}, startTime)
+	completed, err := history.GetCurrent().BuildCompletedRemoval([]string{"controller-3"}, false, startTime)
 	require.NoError(t, err)
 	current, err := history.Apply(completed)
 	require.NoError(t, err)

@@ -92,11 +92,11 @@ type Settings struct {
 	FileSteering string `protobuf:"bytes,9,opt,name=file_steering,json=fileSteering,proto3" json:"file_steering,omitempty"`
 	// departing_nodes have left the deployment, and may still be members of a Raft group.
 	DepartingNodes []*DepartingNode `protobuf:"bytes,10,rep,name=departing_nodes,json=departingNodes,proto3" json:"departing_nodes,omitempty"`
-	// equivalent_version is set if this version differs only in departing_nodes from those since that one.
+	// equivalent_version is set if this version differs only in departing_nodes and former_hosts from those since that one.
 	EquivalentVersion uint64 `protobuf:"varint,11,opt,name=equivalent_version,json=equivalentVersion,proto3" json:"equivalent_version,omitempty"`
 	// removed_ledgers are the names of the ledgers whose removal is complete, oldest first. An outdated file still lists them.
 	RemovedLedgers []string `protobuf:"bytes,12,rep,name=removed_ledgers,json=removedLedgers,proto3" json:"removed_ledgers,omitempty"`
-	// former_hosts has an entry for each shard that an earlier version placed on other controllers.
+	// former_hosts has an entry for each shard that an earlier version placed on other controllers, until all moves are complete.
 	FormerHosts []*FormerHosts `protobuf:"bytes,13,rep,name=former_hosts,json=formerHosts,proto3" json:"former_hosts,omitempty"`
 	// former_prices are those that this and recent versions replaced, oldest first. A restored log may lack those versions.
 	FormerPrices []*FormerPrices `protobuf:"bytes,14,rep,name=former_prices,json=formerPrices,proto3" json:"former_prices,omitempty"`

@@ -219,13 +219,12 @@ func TestShardRecoversThoughControllersThatNeverHostedItAreDead(t *testing.T) {
 func TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
-	var hosts, former []topology.NodeID
-	o.addControllersUntil(func() bool {
-		replicas := o.confirmed.Topology.Shards[0].Replicas
-		hosts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts, replicas))))
-		former = slices.DeleteFunc(slices.Clone(hosts), func(id topology.NodeID) bool { return slices.Contains(replicas, id) })
-		return len(former) >= 2
+	// The ledgers never learn that the moves are complete.
+	o.Cluster.AddInterceptor(func(m *cluster.Message) {
+		_, isStatus := m.Payload.(*message.NodeStatus)
+		m.IsLost = m.IsLost || isStatus && m.From.Role == config.RoleController
 	})
+	former := o.addControllersUntilTwoHostsLeave()
 	file := o.confirmed.Topology.Deployment
 	starts := []func(){o.stopNode(o.Cluster.FindProcess(former[0])), o.stopNode(o.Cluster.FindProcess(former[1]))}
 	if o.restartTwoReplicas(nil) {
@@ -248,6 +247,68 @@ func TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks(t *testing.T) {
 	if o.Cluster.FindLeader(config.RoleController, 0) == nil {
 		t.Errorf("shard 0 has no leader after the start of %v", former[:2])
 	}
+}
+
+// addControllersUntilTwoHostsLeave returns the controllers that shard 0 has left.
+func (o *operatorTrial) addControllersUntilTwoHostsLeave() (former []topology.NodeID) {
+	var hosts []topology.NodeID
+	o.addControllersUntil(func() bool {
+		replicas := o.confirmed.Topology.Shards[0].Replicas
+		hosts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts, replicas))))
+		former = slices.DeleteFunc(slices.Clone(hosts), func(id topology.NodeID) bool { return slices.Contains(replicas, id) })
+		return len(former) >= 2
+	})
+	return former
+}
+
+func TestShardRecoversThoughTheHostsOfItsCompletedMovesAreDead(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	if former := o.addControllersUntilTwoHostsLeave(); !o.restartTwoReplicas(former) {
+		t.Errorf("shard 0 has no leader while %v are dead", former)
+	}
+}
+
+// A voter with the earlier placement could move the shard back, to a host that no recovery waits for.
+func TestVoterWithAnOldPlacementAddsNoHostThatTheSettingsOmit(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 5)
+	reduced := *o.topology.Deployment
+	reduced.ReplicaCount = 3
+	placement := topology.New(&reduced).Shards[0].Replicas
+	outdated := o.Cluster.FindProcess(placement[2])
+	rollBack := copyDisks([]*cluster.Process{outdated})
+	isCutOff := true
+	o.Cluster.AddInterceptor(func(m *cluster.Message) {
+		_, isSettings := m.Payload.(*message.Settings)
+		m.IsLost = m.IsLost || isCutOff && isSettings && m.To == outdated
+	})
+	requireMemberCounts := func(expectedPossibleCount int) {
+		t.Helper()
+		o.runFor(15 * clock.Second)
+		status := outdated.GetHost().ListStatus()[0]
+		members, possible := slices.Concat(status.Voters, status.Learners), o.findLedgerLeader().Settings().ListPossibleVoters()[0]
+		if len(members) != len(placement) || len(possible) != expectedPossibleCount {
+			t.Fatalf("shard 0 has the members %v of %v, expected %d of %d", members, possible, len(placement), expectedPossibleCount)
+		}
+	}
+	outdated.GetHost().Resign(0)
+	o.apply(func(d *config.Deployment) { d.ReplicaCount = reduced.ReplicaCount })
+	requireMemberCounts(5)
+	isCutOff = false
+	requireMemberCounts(3)
+	isCutOff = true
+	rollBack()
+	for _, name := range placement[:2] {
+		o.Cluster.FindProcess(name).GetHost().Resign(0)
+	}
+	requireMemberCounts(3)
+	if leader := o.Cluster.FindLeader(config.RoleController, 0); leader != outdated {
+		t.Errorf("%v leads shard 0, expected %s", leader, outdated)
+	}
+	isCutOff = false
+	o.apply(func(d *config.Deployment) { d.ReplicaCount = 5 })
+	o.requireRecovery()
 }
 
 func TestFormerHostsWithOldSettingsWaitForTheControllersOfTheirFile(t *testing.T) {

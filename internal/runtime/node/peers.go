@@ -127,9 +127,9 @@ func (n *Node) updateDiscovery() {
 	}
 }
 
-// requestLedgerVersions asks for the headers that a controller's recovery waits for. An idle link carries one only every 10 s.
+// requestLedgerVersions asks for the headers that a controller's recoveries and moves wait for. An idle link carries one only every 10 s.
 func (n *Node) requestLedgerVersions() {
-	if n.role != config.RoleController || n.fileLedgers == nil || !n.isRecovering() {
+	if n.role != config.RoleController || n.fileLedgers == nil {
 		return
 	}
 	for _, id := range n.settings.Topology.ListNodes(config.RoleLedger) {

@@ -41,8 +41,25 @@ func (n *Node) ListCommittedGroups() []settings.Group {
 	return groups
 }
 
-// completeRemovals lets the ledger's leader revoke the departing nodes that no group has as a member. Only the report of a
-// leader that knows of the removal counts, since another could still add the node.
+// hasCompletedMoves reports whether the settings list former hosts, and none of those can be a voter again. That needs the present
+// settings on each voter, since a leader with an earlier placement would move its shard back.
+func (n *Node) hasCompletedMoves() bool {
+	formerHosts := n.settings.GetMessage().GetFormerHosts()
+	if len(formerHosts) == 0 {
+		return false
+	}
+	groups := n.settings.ListGroups()
+	isOutdated := func(id topology.NodeID) bool { return n.statuses[id].GetSettingsDigest() != n.settings.GetDigest() }
+	return !slices.ContainsFunc(formerHosts, func(hosts *message.FormerHosts) bool {
+		group := groups[hosts.Shard]
+		isUnplaced := func(name string) bool { return !slices.Contains(group.Voters, topology.NodeID(name)) }
+		led := n.findLedGroup(group, n.settings.Version)
+		return led == nil || slices.ContainsFunc(slices.Concat(led.Voters, led.OtherMembers), isUnplaced) || slices.ContainsFunc(group.Voters, isOutdated)
+	})
+}
+
+// completeRemovals lets the ledger's leader drop the former hosts, and revoke the departing nodes, that no group has as a member.
+// Only the report of a leader that knows of the removal counts, since another could still add the node.
 func (n *Node) completeRemovals() {
 	if !n.status.GetLedger().GetLeading() || n.ledger.GetHalt() != nil || n.ledger.GetHistory().GetCurrentMessage().GetVersion() != n.settings.Version {
 		return
@@ -57,10 +74,11 @@ func (n *Node) completeRemovals() {
 			departed = append(departed, node.Name)
 		}
 	}
-	if len(departed) == 0 {
+	completesMoves := n.hasCompletedMoves()
+	if len(departed) == 0 && !completesMoves {
 		return
 	}
-	next, err := n.settings.BuildCompletedRemoval(departed, n.now)
+	next, err := n.settings.BuildCompletedRemoval(departed, completesMoves, n.now)
 	if err == nil {
 		err = n.ledger.ProposeSettings(n.now, next)
 	}
