@@ -15,7 +15,7 @@ import (
 
 type initCommand struct {
 	deploymentFlags
-	Renew bool `help:"Also replace the certificates that exist, such as after a change of address or before they expire."`
+	Renew bool `help:"Also replace the certificates that are still valid, such as before they expire."`
 }
 
 func (c *initCommand) Run() error {
@@ -48,7 +48,7 @@ func (c *initCommand) issueCertificates(nodes []config.Node) error {
 		fmt.Printf("Created an authority, %d node certificates, tokens and keys in %s.\n", len(nodes), c.Secrets)
 		return nil
 	}
-	nodes = slices.DeleteFunc(nodes, func(node config.Node) bool { return !c.Renew && pki.HasCertificate(c.Secrets, node.Name) })
+	nodes = slices.DeleteFunc(nodes, func(node config.Node) bool { return !c.Renew && pki.HasCertificate(c.Secrets, node) })
 	if err := pki.IssueCertificates(c.Secrets, nodes); err != nil {
 		return err
 	}

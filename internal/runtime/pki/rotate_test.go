@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
 )
 
@@ -92,6 +93,23 @@ func TestEachFailedWriteOfARotationStepCanBeRepeated(t *testing.T) {
 					t.Error("expected only the new secret to be accepted")
 				}
 			})
+		}
+	}
+}
+
+func TestCertificateOfAReaddedNodeCountsOnlyIfItStillFits(t *testing.T) {
+	directory := createDirectory(t)
+	moved, reassigned := edgeNode, edgeNode
+	moved.Address = "moved.example:7000"
+	reassigned.Role = config.RoleAggregator
+	if !HasCertificate(directory, edgeNode) || HasCertificate(directory, moved) || HasCertificate(directory, reassigned) {
+		t.Error("expected the certificate to count only for its own role and hosts")
+	}
+	// The node is not in the deployment during the rotation.
+	for _, step := range RotationSteps {
+		require.NoError(t, Rotate(directory, AuthoritySecret, step, nil))
+		if actual := HasCertificate(directory, edgeNode); actual != (step == StepAdd) {
+			t.Errorf("after the step %s, HasCertificate is %t for a certificate of the old authority", step, actual)
 		}
 	}
 }
