@@ -22,6 +22,8 @@ import (
 const (
 	// maxFieldChangeCount bounds Settings.FieldChanges.
 	maxFieldChangeCount = 1024
+	// maxRankedEntryCount is the most entries of a table that one change ranks singly. A larger change ranks the table.
+	maxRankedEntryCount = 64
 	capField            = "budget.cap_dollars"
 	targetField         = "budget.target_dollars"
 	realignmentsField   = "budget.realignments"
@@ -97,8 +99,13 @@ func (d *Draft) recordFieldChanges(differences []config.Difference) {
 		d.ranks.raiseRank(targetField, rank)
 	}
 	fields := slices.Clone(d.overrideFields)
+	entriesByTable := d.Deployment.Audience.ListChangedEntries(&d.base.Topology.Deployment.Audience)
 	for _, difference := range differences {
-		fields = append(fields, difference.GetField())
+		if entries, isTable := entriesByTable[difference.GetField()]; isTable && len(entries) <= maxRankedEntryCount {
+			fields = append(fields, entries...)
+		} else {
+			fields = append(fields, difference.GetField())
+		}
 	}
 	if d.next.FileCap != d.base.encoded.GetFileCap() {
 		fields = append(fields, fileCapField)
@@ -146,7 +153,9 @@ func (s *Settings) BuildRebased(next *Settings, now clock.Millis) (*message.Sett
 	if err := draft.appendValidEntries(held); err != nil {
 		return nil, err
 	}
-	if err := draft.copyLaterFields(held, draft.computeTrimmedRanks(s, trimmedAt), isMerged); err != nil {
+	heldRanks := draft.computeTrimmedRanks(s, trimmedAt)
+	draft.mergeTables(&held.Audience, heldRanks)
+	if err := draft.copyLaterFields(held, heldRanks, isMerged); err != nil {
 		return nil, err
 	}
 	if err := draft.copyLaterFileValues(s.encoded, held, ranks); err != nil {
@@ -183,6 +192,23 @@ func (d *Draft) computeTrimmedRanks(source *Settings, trimmedAt time.Time) field
 		}
 	}
 	return ranks
+}
+
+// mergeTables gives source the table entries that the draft has changed later, and each table in ranks the rank of its other entries.
+// copyLaterFields then copies the merged tables.
+func (d *Draft) mergeTables(source *config.Audience, ranks fieldRanks) {
+	isLaterInDraft := map[string]bool{}
+	for table, entries := range source.ListChangedEntries(&d.Deployment.Audience) {
+		tableRank := ranks.getRank(table)
+		for _, entry := range entries {
+			if rank := max(tableRank, ranks.getRank(entry)); rank > max(d.ranks.getRank(table), d.ranks.getRank(entry)) {
+				ranks.raiseRank(table, rank)
+			} else {
+				isLaterInDraft[entry] = true
+			}
+		}
+	}
+	source.CopyEntries(&d.Deployment.Audience, isLaterInDraft)
 }
 
 // appendValidEntries appends the entries that only source has, if the result is valid. Otherwise it leaves them to copyLaterFields.

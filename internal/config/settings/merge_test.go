@@ -2,6 +2,7 @@ package settings_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -56,6 +57,25 @@ func undoOverride(id uint64) draftEdit {
 
 func appendISP(name string) draftEdit {
 	return editDeployment(func(d *config.Deployment) { d.ISPs = append(d.ISPs, name) })
+}
+
+// assignISP maps the prefixes and autonomous systems with the numbers first to last to the ISP at ispIndex, or to none if that is negative.
+func assignISP(first, last uint32, ispIndex int) draftEdit {
+	return editDeployment(func(d *config.Deployment) {
+		audience := &d.Audience
+		if audience.ISPByASN == nil {
+			audience.ISPByASN = map[uint32]string{}
+		}
+		for number := first; number <= last; number++ {
+			if delete(audience.ISPByASN, number); ispIndex >= 0 {
+				audience.ISPByASN[number] = d.ISPs[ispIndex]
+			}
+		}
+		audience.Prefixes = nil
+		for _, number := range slices.Sorted(maps.Keys(audience.ISPByASN)) {
+			audience.Prefixes = append(audience.Prefixes, config.AddressPrefix{Prefix: fmt.Sprintf("2001:db8:%d::/48", number), ISP: audience.ISPByASN[number]})
+		}
+	})
 }
 
 func findNode(d *config.Deployment, name string) *config.Node {
@@ -151,6 +171,12 @@ func TestRebaseKeepsTheLaterChangeOfEachField(t *testing.T) {
 			common: edits{appendRegion("x", "edge-2")}, lost: edits{appendNeighbor, editCap(50), addLimit(1100), appendRegion("z", "edge-2")}, later: edits{retireLastPop},
 			expected: edits{retireLastPop, editCap(50), addLimit(1100), appendRegion("z", "edge-2")}, hasConflict: true,
 		},
+		"other table entries": {
+			common: edits{assignISP(1, 5, 0)}, lost: edits{assignISP(1, 1, -1), assignISP(3, 6, 1)}, later: edits{assignISP(2, 3, -1), assignISP(6, 7, 0)},
+			expected: edits{assignISP(1, 3, -1), assignISP(4, 5, 1), assignISP(6, 7, 0)},
+		},
+		"lost table":                 {lost: edits{editCap(50), assignISP(1, 2000, 0)}, later: edits{assignISP(5, 5, 1)}, expected: edits{editCap(50), assignISP(1, 2000, 0), assignISP(5, 5, 1)}},
+		"later table":                {lost: edits{editCap(50), assignISP(5, 5, 1)}, later: edits{assignISP(1, 2000, 0)}, expected: edits{editCap(50), assignISP(1, 2000, 0)}},
 		"appended ISPs":              {lost: edits{appendISP("x")}, later: edits{appendISP("y")}, expected: edits{appendISP("y"), appendISP("x")}},
 		"appended regions":           {lost: edits{appendRegion("x", "edge-2")}, later: edits{appendRegion("y", "edge-1")}, expected: edits{appendRegion("y", "edge-1"), appendRegion("x", "edge-2")}},
 		"cap below the later target": {lost: edits{editCap(50), editPrice(0, 0.001)}, later: edits{setTarget}, expected: edits{editPrice(0, 0.001), setTarget}, hasConflict: true},
