@@ -17,7 +17,7 @@ import (
 type restoreCommand struct {
 	nodeFlags
 	Backups            []string `arg:"" name:"backup" type:"existingdir" help:"Backups, or data directories of stopped nodes, of the same role. The longest log of each group is used."`
-	AllowMissingShards bool     `help:"Start a shard that no backup holds, such as that of a newer region, with an empty history."`
+	AllowMissingShards bool     `help:"Start a shard that no backup covers, such as that of a newer region, with a former host's history or an empty one."`
 }
 
 func (c *restoreCommand) Run() error {
@@ -38,7 +38,7 @@ func (c *restoreCommand) Run() error {
 		BackupPaths: c.Backups, AllowsMissingShards: c.AllowMissingShards, Now: clock.FromTime(time.Now()),
 	})
 	if errors.Is(err, replica.ErrMissingGroup) && self.Role == config.RoleController {
-		return fmt.Errorf("%w; add the backup of a controller that had this shard, or use --allow-missing-shards", err)
+		return fmt.Errorf("%w; add the backup of a controller that had this shard last, or use --allow-missing-shards", err)
 	}
 	if err != nil {
 		return err

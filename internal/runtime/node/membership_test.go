@@ -12,12 +12,14 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/restoredrill"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/link"
 	"kiwara.example/steer/internal/runtime/node"
+	"kiwara.example/steer/internal/storage/replica"
 )
 
 // beginReplacement applies the replacement of oldName, and does not start newName.
@@ -527,4 +529,19 @@ func TestOldDiskOfAFormerSoleVoterDoesNotContinueItsLog(t *testing.T) {
 			o.requireRecovery()
 		})
 	}
+}
+
+func TestBackupOfAFormerHostDoesNotCoverTheShard(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	o.addControllersUntilTwoHostsLeave()
+	controllers := o.Cluster.ListProcesses(config.RoleController)
+	others := slices.DeleteFunc(slices.Clone(controllers), func(p *cluster.Process) bool {
+		return slices.Contains(o.confirmed.Topology.Shards[0].Replicas, p.ID)
+	})
+	if _, err := restoredrill.BackUp(others).RestoreWithFile(o.Cluster, controllers, o.confirmed.Topology); !errors.Is(err, replica.ErrMissingGroup) {
+		t.Fatalf("a restore without a replica of shard 0 gives the error %v, expected %v", err, replica.ErrMissingGroup)
+	}
+	_, err := restoredrill.BackUp(controllers).RestoreWithFile(o.Cluster, controllers, o.confirmed.Topology)
+	require.NoError(t, err)
 }

@@ -139,7 +139,7 @@ func (d Directory) Prune(before clock.Millis) ([]Result, error) {
 	})
 }
 
-// BackUp copies every group's log, the log samples and the node's identity to destination, which must have none, and verifies the copy.
+// BackUp copies every group's log, the log samples and the node's identity and settings to destination, which must have none, and verifies the copy.
 func (d Directory) BackUp(destination Directory) ([]Result, error) {
 	if existing, err := audit.ListGroups(destination.FileSystem, destination.Path); err != nil || len(existing) > 0 {
 		return nil, errors.Join(err, fmt.Errorf("%s must be a new directory", destination.Path))
@@ -148,6 +148,10 @@ func (d Directory) BackUp(destination Directory) ([]Result, error) {
 	if identity != nil {
 		err = errors.Join(durable.CreateDirectory(destination.FileSystem, destination.Path),
 			datadir.WriteIdentity(destination.FileSystem, destination.Path, identity))
+	}
+	// The settings tell a restore which shards the node had left.
+	if stored, readErr := datadir.ReadSettings(d.FileSystem, d.Path); identity != nil && readErr == nil {
+		err = errors.Join(err, durable.WriteMessage(destination.FileSystem, filepath.Join(destination.Path, datadir.SettingsFile), stored.GetMessage()))
 	}
 	if err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ type RestoreOptions struct {
 	DeploymentID string
 	// BackupPaths are backups or data directories of nodes with the role of Self.
 	BackupPaths []string
-	// AllowsMissingShards starts a shard that no backup holds with an empty history.
+	// AllowsMissingShards starts a shard that no backup covers with a former host's history, or an empty one.
 	AllowsMissingShards bool
 	Now                 clock.Millis
 }
@@ -48,6 +48,10 @@ func (d Directory) Restore(options RestoreOptions) (result RestoreResult, err er
 	case config.RoleController:
 		restore.Groups = controller.ListGroups(options.Topology)
 		restore.AllowsMissingGroups = options.AllowsMissingShards
+		restore.LeftGroups = map[string][]replica.GroupID{}
+		for _, path := range options.BackupPaths {
+			restore.LeftGroups[path] = Directory{d.FileSystem, path}.listLeftShards()
+		}
 		restore.EncodeHalt = func(source replica.RestoreSource, term uint64) ([]byte, error) {
 			return controller.EncodeHalt(options.Now, term, describeLoss(source)), nil
 		}

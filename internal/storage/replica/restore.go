@@ -22,7 +22,9 @@ type RestoreOptions struct {
 	Groups        []Group
 	// BackupDirectories hold audit logs of the same role. The longest log of each group is used.
 	BackupDirectories []string
-	// AllowsMissingGroups starts a group that no backup holds with an empty history.
+	// LeftGroups lists, by backup directory, the groups that its node had left. Their logs may end long before the backup.
+	LeftGroups map[string][]GroupID
+	// AllowsMissingGroups starts a group that no backup covers with a former host's history, or an empty one.
 	AllowsMissingGroups bool
 	Now                 clock.Millis
 	// EncodeHalt returns the proposal that follows source, and stops the state machine when it is applied in term.
@@ -72,6 +74,7 @@ func Restore(options RestoreOptions) (sources []RestoreSource, err error) {
 // selectSource returns the longest log of group.
 func (o RestoreOptions) selectSource(group Group) (source RestoreSource, err error) {
 	source.Group = group
+	isCovered := false
 	for _, directory := range o.BackupDirectories {
 		log := audit.NewLog(o.FileSystem, directory, uint32(group.ID))
 		ending, err := log.ReadEnding()
@@ -85,14 +88,18 @@ func (o RestoreOptions) selectSource(group Group) (source RestoreSource, err err
 				return source, fmt.Errorf("%s differs from another backup at record %d; name only backups of one history", directory, common)
 			}
 		}
+		isCovered = isCovered || ending.GetLastIndex() > 0 && !slices.Contains(o.LeftGroups[directory], group.ID)
 		if ending.GetLastIndex() > source.ending.GetLastIndex() {
 			source.Log = log
 			source.ending = ending
 		}
 	}
-	if source.ending.GetLastIndex() > 0 {
+	switch hasLog := source.ending.GetLastIndex() > 0; {
+	case hasLog && (isCovered || o.AllowsMissingGroups):
 		source.Summary, err = source.Log.Verify(nil)
-	} else if !o.AllowsMissingGroups {
+	case hasLog:
+		err = fmt.Errorf("%w, except a former host's, which ends at record %d", ErrMissingGroup, source.ending.GetLastIndex())
+	case !o.AllowsMissingGroups:
 		err = ErrMissingGroup
 	}
 	// The data directory of a replica that lost power may end in a torn write, which the copy omits.
