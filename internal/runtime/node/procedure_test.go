@@ -192,14 +192,41 @@ func listStepsWithBackups(o *operatorTrial, nodeRole config.Role, getBackups fun
 				start()
 			}
 		},
-		func() {
-			o.waitUntil("all nodes are ready, and nothing is halted", func() error {
-				restoredrill.Resume(o.Cluster)
-				o.runFor(2 * clock.Second)
-				return errors.Join(o.checkReadiness(), o.checkHalts())
-			})
-		},
+		o.resumeGroups,
 	}
+}
+
+// listStaggeredRestoreSteps stops, and later restores and starts, one node in each step.
+func listStaggeredRestoreSteps(o *operatorTrial, nodeRole config.Role) []func() {
+	processes := o.Cluster.ListProcesses(nodeRole)
+	var backups restoredrill.Backups
+	var stops, restores []func()
+	for _, p := range processes {
+		var undoStop func()
+		stops = append(stops, func() { undoStop = o.stopNode(p) })
+		restores = append(restores, func() {
+			start, err := backups.Restore(o.Cluster, []*cluster.Process{p})
+			require.NoError(o, err)
+			undoStop()
+			start()
+		})
+	}
+	return slices.Concat(stops, []func(){func() { backups = restoredrill.BackUp(processes) }}, restores, []func(){o.resumeGroups})
+}
+
+func listRollingRestartSteps(o *operatorTrial, nodeRole config.Role) (steps []func()) {
+	for _, p := range o.Cluster.ListProcesses(nodeRole) {
+		steps = append(steps, func() { p.Terminate()() }, func() { o.waitUntil("all nodes are ready", o.checkReadiness) })
+	}
+	return steps
+}
+
+func (o *operatorTrial) resumeGroups() {
+	o.waitUntil("all nodes are ready, and nothing is halted", func() error {
+		restoredrill.Resume(o.Cluster)
+		o.runFor(2 * clock.Second)
+		return errors.Join(o.checkReadiness(), o.checkHalts())
+	})
 }
 
 func (o *operatorTrial) checkHalts() error {
@@ -234,6 +261,8 @@ func TestProceduresSurviveAFaultAtEachStep(t *testing.T) {
 		"repair":                {listRepairSteps, replicatedRoles},
 		"restore":               {listRestoreSteps, replicatedRoles},
 		"restore an old backup": {listOldRestoreSteps, replicatedRoles},
+		"restore node by node":  {listStaggeredRestoreSteps, replicatedRoles},
+		"restart":               {listRollingRestartSteps, config.Roles},
 		"replace a disk":        {listDiskReplacementSteps, config.Roles},
 	}
 	for _, name := range slices.Sorted(maps.Keys(procedures)) {
