@@ -1,12 +1,14 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 )
 
-// A Difference covers a whole table of the audience, because it can have thousands of entries. A merge needs the entries.
+// A Difference covers a whole table of the audience, because it can have thousands of entries. A merge, and the check for
+// an outdated file, need the entries.
 const (
 	prefixesField = "audience.prefixes"
 	ispByASNField = "audience.isp_by_asn"
@@ -14,9 +16,9 @@ const (
 
 func formatEntryField(table string, key any) string { return fmt.Sprint(table, ".", key) }
 
-// ListChangedEntries returns the fields of the entries in which a differs from previous, by the field of their table.
-func (a *Audience) ListChangedEntries(previous *Audience) map[string][]string {
-	return map[string][]string{
+// ListChangedEntries returns the entries in which a differs from previous, by the field of their table.
+func (a *Audience) ListChangedEntries(previous *Audience) map[string][]Difference {
+	return map[string][]Difference{
 		prefixesField: listChangedEntries(prefixesField, a.indexPrefixes(), previous.indexPrefixes()),
 		ispByASNField: listChangedEntries(ispByASNField, a.ISPByASN, previous.ISPByASN),
 	}
@@ -30,14 +32,21 @@ func (a *Audience) indexPrefixes() map[string]AddressPrefix {
 	return entries
 }
 
-func listChangedEntries[K, V comparable](table string, a, b map[K]V) (fields []string) {
-	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b)) {
-		if a[key] != b[key] {
-			fields = append(fields, formatEntryField(table, key))
+func listChangedEntries[K, V comparable](table string, after, before map[K]V) (differences []Difference) {
+	formatEntry := func(entries map[K]V, key K) string {
+		if entry, found := entries[key]; found {
+			return formatLeaf(entry)
+		}
+		return formatLeaf(nil)
+	}
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(after)), maps.Keys(before)) {
+		if after[key] != before[key] {
+			path, oldText, newText := formatEntryField(table, key), formatEntry(before, key), formatEntry(after, key)
+			differences = append(differences, Difference{path, oldText + " -> " + newText, newText + " -> ", []string{path}})
 		}
 	}
-	slices.Sort(fields)
-	return slices.Compact(fields)
+	slices.SortFunc(differences, func(a, b Difference) int { return cmp.Compare(a.path, b.path) })
+	return slices.CompactFunc(differences, func(a, b Difference) bool { return a.path == b.path })
 }
 
 // CopyEntries gives a the entries of source whose fields are set in isCopied. One that source lacks is deleted.

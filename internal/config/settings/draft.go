@@ -35,6 +35,8 @@ type Draft struct {
 	// overrideFields names the overrides that the draft adds or undoes.
 	overrideFields []string
 	ranks          fieldRanks
+	// editsFileCap and editsFileSteering are set if ApplyFile took those values as edits, even if base has the same ones.
+	editsFileCap, editsFileSteering bool
 	// departedNames are the departing nodes of base whose removal is complete.
 	departedNames []string
 	// completesMoves is set if no former host of base can be a voter any more.
@@ -150,7 +152,8 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 		d.recordFieldChanges(differences)
 	}
 	d.next.FieldChanges = d.ranks.encode()
-	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(), differences)
+	d.next.ReplacedValues = appendReplacedValues(d.base.encoded.GetReplacedValues(),
+		slices.Concat(differences, d.listChangedEntries(maxRankedEntryCount)))
 	d.next.RemovedLedgers = d.listRemovedLedgers()
 	nextTopology := topology.New(d.Deployment)
 	d.next.FormerHosts = d.listFormerHosts(nextTopology)

@@ -26,10 +26,12 @@ func (d *Draft) SetFileOrigin(versions []*message.Settings, seenNumber uint64) e
 	if err != nil {
 		return err
 	}
-	if seen.FileCap == d.next.FileCap {
+	// An edit since may have had the value of the file before it.
+	seenRank := max(seen.ChangedAtMs, seen.GetRevision().GetRank())
+	if seen.FileCap == d.next.FileCap && d.ranks.getRank(fileCapField) <= seenRank {
 		d.next.FileCap = formatCap(deployment)
 	}
-	if seen.FileSteering == d.next.FileSteering {
+	if seen.FileSteering == d.next.FileSteering && d.ranks.getRank(fileSteeringField) <= seenRank {
 		d.next.FileSteering = formatSteering(deployment)
 	}
 	return nil
@@ -62,6 +64,8 @@ func (d *Draft) ApplyFile(file *config.Deployment) {
 		d.next.Changes = append(d.next.Changes, "the file now has the running mode, "+fileSteering)
 	}
 	d.Deployment = file
+	d.editsFileCap = fileCap != d.next.FileCap
+	d.editsFileSteering = fileSteering != d.next.FileSteering
 	d.next.FileCap = fileCap
 	d.next.FileSteering = fileSteering
 }

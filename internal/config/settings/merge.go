@@ -101,16 +101,18 @@ func (d *Draft) recordFieldChanges(differences []config.Difference) {
 	fields := slices.Clone(d.overrideFields)
 	entriesByTable := d.Deployment.Audience.ListChangedEntries(&d.base.Topology.Deployment.Audience)
 	for _, difference := range differences {
-		if entries, isTable := entriesByTable[difference.GetField()]; isTable && len(entries) <= maxRankedEntryCount {
-			fields = append(fields, entries...)
-		} else {
-			fields = append(fields, difference.GetField())
+		ranked, isTable := entriesByTable[difference.GetField()]
+		if !isTable || len(ranked) > maxRankedEntryCount {
+			ranked = []config.Difference{difference}
+		}
+		for _, part := range ranked {
+			fields = append(fields, part.GetField())
 		}
 	}
-	if d.next.FileCap != d.base.encoded.GetFileCap() {
+	if d.editsFileCap || d.next.FileCap != d.base.encoded.GetFileCap() {
 		fields = append(fields, fileCapField)
 	}
-	if d.next.FileSteering != d.base.encoded.GetFileSteering() {
+	if d.editsFileSteering || d.next.FileSteering != d.base.encoded.GetFileSteering() {
 		fields = append(fields, fileSteeringField)
 	}
 	for _, field := range slices.Compact(fields) {
@@ -200,7 +202,8 @@ func (d *Draft) mergeTables(source *config.Audience, ranks fieldRanks) {
 	isLaterInDraft := map[string]bool{}
 	for table, entries := range source.ListChangedEntries(&d.Deployment.Audience) {
 		tableRank := ranks.getRank(table)
-		for _, entry := range entries {
+		for _, difference := range entries {
+			entry := difference.GetField()
 			if rank := max(tableRank, ranks.getRank(entry)); rank > max(d.ranks.getRank(table), d.ranks.getRank(entry)) {
 				ranks.raiseRank(table, rank)
 			} else {

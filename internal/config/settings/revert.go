@@ -2,6 +2,8 @@ package settings
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -37,10 +39,10 @@ func (d *Draft) RequireNoRevert(versions []*message.Settings, seenNumber uint64)
 		return err
 	}
 	isRevert := d.matchReplacedValues(versions)
-	if seenNumber != 0 {
-		if isRevert, err = d.matchUnseenFields(versions, findSeenVersion(versions, seenNumber)); err != nil {
-			return err
-		}
+	if seenNumber == 0 {
+		differences = append(differences, d.listChangedEntries(math.MaxInt)...)
+	} else if isRevert, err = d.matchUnseenFields(versions, findSeenVersion(versions, seenNumber)); err != nil {
+		return err
 	}
 	var reverts []string
 	for _, difference := range differences {
@@ -52,6 +54,16 @@ func (d *Draft) RequireNoRevert(versions []*message.Settings, seenNumber uint64)
 		return &RevertError{d.base.Version, reverts}
 	}
 	return nil
+}
+
+// listChangedEntries returns the first maxCount entries that the draft changes in each table of the audience.
+func (d *Draft) listChangedEntries(maxCount int) (differences []config.Difference) {
+	entriesByTable := d.Deployment.Audience.ListChangedEntries(&d.base.Topology.Deployment.Audience)
+	for _, table := range slices.Sorted(maps.Keys(entriesByTable)) {
+		entries := entriesByTable[table]
+		differences = append(differences, entries[:min(len(entries), maxCount)]...)
+	}
+	return differences
 }
 
 // findSeenVersion returns the one of versions that has the deployment of version number. It returns nil if number is outside

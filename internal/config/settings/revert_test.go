@@ -3,6 +3,7 @@ package settings_test
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -157,4 +158,45 @@ func TestFileOfAVersionThatARestoreSkippedIsRefused(t *testing.T) {
 	_, err = h.Apply(restored)
 	require.NoError(t, err)
 	requireRevertError(t, 2, h.applyFile(2, func(d *config.Deployment) { d.Budget.CapDollars *= 2 }))
+}
+
+func TestEditBackToTheShownCapOrModeIsNotIgnored(t *testing.T) {
+	for name, edit := range map[string]func(*config.Deployment){
+		"cap":  func(d *config.Deployment) { d.Budget.CapDollars /= 4 },
+		"mode": func(d *config.Deployment) { d.Steering.Mode = config.ModeShadow },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newFileHistory(t)
+			require.NoError(t, h.commit(editDeployment(edit)))
+			// The shown version is edited to the first file's value, and back.
+			require.NoError(t, h.applyFile(2, func(*config.Deployment) {}))
+			requireRevertError(t, 2, h.applyFile(2, edit))
+		})
+	}
+}
+
+func TestOutdatedFileDoesNotDeleteATableEntry(t *testing.T) {
+	for name, addEntry := range map[string]func(d *config.Deployment, number uint32){
+		"isp_by_asn": func(d *config.Deployment, number uint32) { d.Audience.ISPByASN[number] = d.ISPs[0] },
+		"prefixes": func(d *config.Deployment, number uint32) {
+			d.Audience.Prefixes = append(d.Audience.Prefixes, config.AddressPrefix{Prefix: fmt.Sprintf("10.%d.0.0/16", number), ISP: d.ISPs[0]})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newFileHistory(t)
+			applyEntries := func(first, last uint32) error {
+				return h.applyFile(0, func(d *config.Deployment) {
+					d.Audience.ISPByASN = map[uint32]string{}
+					for number := first; number <= last; number++ {
+						addEntry(d, number)
+					}
+				})
+			}
+			require.NoError(t, applyEntries(2, 2))
+			requireRevertError(t, 0, applyEntries(1, 1))
+			require.NoError(t, applyEntries(2, 200))
+			requireRevertError(t, 0, applyEntries(1, 2))
+			require.NoError(t, applyEntries(1, 200))
+		})
+	}
 }
