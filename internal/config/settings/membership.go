@@ -105,10 +105,37 @@ func (d *Draft) listFormerHosts(next *topology.Topology) (former []*message.Form
 			}
 		}
 		if len(hosts.Names) > 0 {
+			hosts.KeptNames = d.base.listKeptHosts(hosts.Shard, next.Shards[id].Replicas)
 			former = append(former, hosts)
 		}
 	}
 	return former
+}
+
+// listKeptHosts returns FormerHosts.KeptNames for the version after s, which places shard on next.
+func (s *Settings) listKeptHosts(shard uint32, next []topology.NodeID) (kept []string) {
+	previous := s.Topology.Shards[shard].Replicas
+	former := s.encoded.GetFormerHosts()
+	index := slices.IndexFunc(former, func(hosts *message.FormerHosts) bool { return hosts.Shard == shard })
+	for _, id := range previous {
+		if slices.Contains(next, id) && (index < 0 || slices.Contains(former[index].KeptNames, string(id))) {
+			kept = append(kept, string(id))
+		}
+	}
+	if 2*len(kept) <= max(len(previous), len(next)) {
+		return nil
+	}
+	return kept
+}
+
+// ListStableShards returns the shards with former hosts of which a majority has never moved.
+func (s *Settings) ListStableShards() (shards []uint32) {
+	for _, hosts := range s.encoded.GetFormerHosts() {
+		if len(hosts.KeptNames) > 0 {
+			shards = append(shards, hosts.Shard)
+		}
+	}
+	return shards
 }
 
 func isReplicated(role config.Role) bool {

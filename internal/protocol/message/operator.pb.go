@@ -661,9 +661,11 @@ func (x *FormerPrices) GetMicrosPerGb() []int64 {
 
 // FormerHosts are the controllers that a shard has left in the placement, and whose removal is not complete.
 type FormerHosts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Names []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// kept_names have been in every placement since the last complete move. It is empty unless they are a majority of each.
+	KeptNames     []string `protobuf:"bytes,3,rep,name=kept_names,json=keptNames,proto3" json:"kept_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +710,13 @@ func (x *FormerHosts) GetShard() uint32 {
 func (x *FormerHosts) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *FormerHosts) GetKeptNames() []string {
+	if x != nil {
+		return x.KeptNames
 	}
 	return nil
 }
@@ -1012,10 +1021,12 @@ const file_operator_proto_rawDesc = "" +
 	"\x04rank\x18\x02 \x01(\x03R\x04rank\"M\n" +
 	"\fFormerPrices\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\"\n" +
-	"\rmicros_per_gb\x18\x02 \x03(\x03R\vmicrosPerGb\"9\n" +
+	"\rmicros_per_gb\x18\x02 \x03(\x03R\vmicrosPerGb\"X\n" +
 	"\vFormerHosts\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"v\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1d\n" +
+	"\n" +
+	"kept_names\x18\x03 \x03(\tR\tkeptNames\"v\n" +
 	"\rDepartingNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +

@@ -138,6 +138,17 @@ func TestRegionStartsOnceADeadControllerIsReplaced(t *testing.T) {
 	o.requireRecovery()
 }
 
+func TestRegionStartsThoughTheFirstReplacementOfADeadControllerNeverDoes(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	o.stopNode(o.Cluster.FindProcess("controller-3"))
+	o.apply(addRegion)
+	o.runFor(5 * clock.Second)
+	o.beginReplacement("controller-3", "controller-4")
+	o.replaceNode("controller-4", "controller-5")
+	o.requireRecovery()
+}
+
 func TestRestartedEdgesFindALeaderOutsideThePlacement(t *testing.T) {
 	t.Parallel()
 	tr, watch := startStorageTrial(t, "60s")
@@ -388,21 +399,41 @@ func TestFormerHostsWithOldSettingsAndOldFilesKeepTheLogOfRunningVoters(t *testi
 	o.requireRecovery()
 }
 
+func (o *operatorTrial) requireNoLeaderOnBootstrapDisks(processes []*cluster.Process) {
+	o.Helper()
+	for _, p := range processes {
+		initial := disk.New()
+		require.NoError(o, node.Bootstrap(o.topology.Deployment, p.ID, initial, cluster.DataDirectory))
+		p.KillWithDisk(initial)()
+	}
+	o.runFor(10 * clock.Second)
+	if leader := o.Cluster.FindLeader(config.RoleController, 0); leader != nil {
+		o.Fatalf("%s leads shard 0 from an empty log", leader)
+	}
+}
+
 func TestFormerHostsOnBootstrapDisksWaitForTheirSuccessors(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
 	original := o.Cluster.ListProcesses(config.RoleController)
 	added, _ := o.moveShardMajority()
 	start := cluster.InjectEach(slices.Concat(added, o.Cluster.ListProcesses(config.RoleLedger)), o.stopNode)
-	for _, p := range original {
-		initial := disk.New()
-		require.NoError(t, node.Bootstrap(o.topology.Deployment, p.ID, initial, cluster.DataDirectory))
-		p.KillWithDisk(initial)()
-	}
+	o.requireNoLeaderOnBootstrapDisks(original)
+	start()
+	o.requireRecovery()
+}
+
+func TestFormerHostsOnBootstrapDisksWaitForRemovedVoters(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	original := o.Cluster.ListProcesses(config.RoleController)
+	added, _ := o.moveShardMajority()
+	start := cluster.InjectEach(added, o.stopNode)
 	o.runFor(10 * clock.Second)
-	if leader := o.Cluster.FindLeader(config.RoleController, 0); leader != nil {
-		t.Errorf("%s leads shard 0 from an empty log", leader)
+	for _, p := range added {
+		o.apply(func(d *config.Deployment) { removeConfigured(d, p.ID) })
 	}
+	o.requireNoLeaderOnBootstrapDisks(original)
 	start()
 	o.requireRecovery()
 }

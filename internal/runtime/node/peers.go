@@ -102,6 +102,7 @@ func (n *Node) updatePeers() {
 	default:
 		n.replicas.SetAwaitedLedgers(nil)
 		n.replicas.SetPossibleVoters(n.settings.ListPossibleVoters())
+		n.replicas.SetStableGroups(n.settings.ListStableShards())
 	}
 }
 

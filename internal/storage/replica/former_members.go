@@ -32,6 +32,9 @@ func (g *group) isCheckingSuccessors() bool {
 // SetPossibleVoters lists, by group, every node of any placement that the group has had. nil means that they are unknown.
 func (h *Host) SetPossibleVoters(names [][]topology.NodeID) { h.possibleVoters = names }
 
+// SetStableGroups lists the groups whose placements all share a majority, so that their former hosts have never been a quorum.
+func (h *Host) SetStableGroups(ids []uint32) { h.stableGroups = ids }
+
 // mayHaveSuccessors reports whether the recovery depends on whether the group has left the voters of this replica's log.
 func (g *group) mayHaveSuccessors() bool {
 	isRecovering := func(voter topology.NodeID) bool {
@@ -79,12 +82,16 @@ func (g *group) listQueriedNodes() []topology.NodeID {
 
 // hasReachedSuccessors reports whether every possible voter has answered. A node that the operator has removed counts like any
 // other, because it votes until the group has committed its removal. Fewer than a quorum of voterCount may have another history,
-// or have left a group that has no entry, and so could not commit that.
+// or have left a group that has no entry, and so could not commit that. Any number may have left such a group if it is stable.
 func (g *group) hasReachedSuccessors(voterCount int) bool {
 	awaited := g.listAwaitedSuccessors()
-	isRequired := func(name topology.NodeID) bool {
-		return g.recovery.conflicts[name] == nil && (g.log.getLastIndex() > 0 || slices.Contains(g.host.listHosts(), name))
+	hasLeftEmptyGroup := func(name topology.NodeID) bool {
+		return g.log.getLastIndex() == 0 && !slices.Contains(g.host.listHosts(), name)
 	}
+	if slices.Contains(g.host.stableGroups, uint32(g.id)) {
+		awaited = slices.DeleteFunc(awaited, hasLeftEmptyGroup)
+	}
+	isRequired := func(name topology.NodeID) bool { return g.recovery.conflicts[name] == nil && !hasLeftEmptyGroup(name) }
 	isVoterListComplete := len(g.listAwaitedLedgers())+len(g.listQueriedNodes()) == 0
 	return isVoterListComplete && len(awaited) < computeQuorum(voterCount) && !slices.ContainsFunc(awaited, isRequired)
 }

@@ -43,6 +43,7 @@ type Host struct {
 	roleNodes, awaitedLedgers, queriedNodes []topology.NodeID
 	// possibleVoters is indexed by group. A group without an entry may have any of roleNodes as a voter.
 	possibleVoters [][]topology.NodeID
+	stableGroups   []uint32
 	// groups is sorted by ID.
 	groups []*group
 	peers  map[topology.NodeID]hostPeer
