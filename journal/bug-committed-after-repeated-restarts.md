@@ -30,4 +30,7 @@ the oracle found an account below its sessions' floors. Not adopting at a stoppi
 leader their floors wait for their expiry. A passive player echoes only every 30 s, so faster restarts still leave copies of its floor. With restarts every 20 s and an unmetered PoP
 without a gate, those never expire, and joiners still wait: `stopped_meter_keeps_floors`.
 
-**Tests.** `TestRepeatedRestartsOfAllEdgesLeaveOneFloorForEachSession`. In `TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts`, the model's edges now send the final request.
+**Still open** as `committed_after_staggered_kills`. The first successor redirects its sessions to the peer that has just died, whose successor sends them back. The return
+replaces the pending transfer. Keeping that is not exact: after a lost reply, the other edge would release the same floor.
+
+**Tests.** `TestRepeatedKillsOfAllEdgesCommitAtMostTheCap`, `TestRepeatedRestartsOfAllEdgesLeaveOneFloorForEachSession`. In `TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts`, the model's edges now send the final request.
