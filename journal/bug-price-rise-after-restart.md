@@ -7,8 +7,12 @@
 **Fix.** An account remembers its factor. A round undoes it once only prices have changed since, and none is above any that the process may have known. A cut alone
 is not enough: an edge that is cut off may have filled its allowance at a lower price in between.
 
-**Still open** as `price_rise_after_restart`: a rise that stays. The ledger does not know on which PoPs a stopped process's players are, so it must assume the one that rose most.
+**Second fix.** A graceful stop's [final request](bug-committed-after-repeated-restarts.md) names the PoPs of its sessions. Its account then rises only with those and the fallback prices.
+A tripled premium price now leaves those floors as they were, where it tripled them.
 
-**Cost.** New fields in `LedgerRecord`, `Round` and `Account`. Records without them apply as before.
+**Still open** as `price_rise_after_restart`: a rise that stays, after a kill. A killed process looks like one that is cut off, and that may have given its whole allowance to sessions on the PoP that rose most.
+The fallback factor is the highest of all regions, since a final request names none.
+
+**Cost.** New fields in `LedgerRecord`, `Round`, `Grant` and `Account`. Records without them apply as before.
 
 **Test.** `TestRollbackOfAPriceRiseRestoresTheFloorsOfAStoppedEdge`, `TestRiseOfAnUnusedPriceLeavesTheFloorsOfAStoppedEdge`.

@@ -52,6 +52,8 @@ type account struct {
 	// riseFactor is how far the settings after unscaledVersion have scaled the account since its last grant. Both are 0 if none has.
 	riseFactor      float64
 	unscaledVersion uint64
+	// finalPops is immutable. It is empty unless a final request has named the PoPs of all its sessions.
+	finalPops []uint32
 }
 
 // unknownManifestRate is the manifestRate of an account whose floors may all cover a manifest.
@@ -108,6 +110,7 @@ func (list *accounts) applyFindings(model *spending.CostModel, round *message.Ro
 		a := list.open(accountKey{topology.NodeID(grant.Edge), grant.Incarnation}, from)
 		a.acknowledgedAt = clock.Millis(grant.AcknowledgedAtMs)
 		a.acknowledgedVersion = a.version
+		a.finalPops = grant.FinalPops
 		a.riseFactor, a.unscaledVersion = 0, 0
 		a.credited = a.credited.SwitchAt(from, spending.DecodeSchedule(grant.Credits))
 		// The times in a message are on the edge's clock.
@@ -159,6 +162,18 @@ func (a *account) applyRelease(from clock.Millis, release *message.Release) {
 	if a.manifestRate != unknownManifestRate {
 		a.manifestRate = max(0, a.manifestRate-money.Rate(release.ManifestRate))
 	}
+}
+
+// findRiseFactor returns the most by which rise raises the cost of a session of a.
+func (a *account) findRiseFactor(rise spending.CostRise) float64 {
+	if len(a.finalPops) == 0 || int(slices.Max(a.finalPops)) >= len(rise.Pops) {
+		return rise.GetFactor()
+	}
+	factor := 1.0
+	for _, pop := range a.finalPops {
+		factor = max(factor, rise.GetPopFactor(topology.PopID(pop)))
+	}
+	return factor
 }
 
 // scale multiplies the liability from from on by factor.
@@ -230,7 +245,7 @@ func (a *account) encode() *message.Account {
 		Edge: string(a.edge), Incarnation: a.incarnation, Version: a.version, OpenedAtMs: int64(a.openedAt),
 		AcknowledgedAtMs: int64(a.acknowledgedAt), ValidUntilMs: int64(a.validUntil),
 		Granted: a.granted.Encode(), Liability: a.liability.Encode(),
-		AcknowledgedVersion: a.acknowledgedVersion, Lasting: a.lasting.Encode(), Credited: a.credited.Encode(),
+		AcknowledgedVersion: a.acknowledgedVersion, Lasting: a.lasting.Encode(), Credited: a.credited.Encode(), FinalPops: a.finalPops,
 		ManifestLimit: int64(a.manifestLimit), UrlsExpireAtMs: int64(a.urlsExpireAt), RiseFactor: a.riseFactor, UnscaledVersion: a.unscaledVersion,
 	}
 	if a.manifestRate != unknownManifestRate {
@@ -246,7 +261,7 @@ func decodeAccount(encoded *message.Account) *account {
 		validUntil: clock.Millis(encoded.ValidUntilMs), granted: spending.DecodeSchedule(encoded.Granted),
 		liability:           spending.DecodeSchedule(encoded.Liability).Add(spending.DecodeSchedule(encoded.Inherited)),
 		acknowledgedVersion: encoded.AcknowledgedVersion, credited: spending.DecodeSchedule(encoded.Credited),
-		riseFactor: encoded.RiseFactor, unscaledVersion: encoded.UnscaledVersion,
+		riseFactor: encoded.RiseFactor, unscaledVersion: encoded.UnscaledVersion, finalPops: encoded.FinalPops,
 	}
 	a.urlsExpireAt = clock.Millis(encoded.UrlsExpireAtMs)
 	a.setLasting(encoded.Lasting)

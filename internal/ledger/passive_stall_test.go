@@ -173,13 +173,26 @@ func TestRollbackOfAPriceRiseRestoresTheFloorsOfAStoppedEdge(t *testing.T) {
 
 func TestRiseOfAnUnusedPriceLeavesTheFloorsOfAStoppedEdge(t *testing.T) {
 	t.Parallel()
-	w := newEmptyPassiveWorld(t, false)
-	w.addViewers(60)
-	w.runUntil(40)
-	w.restartEdgesInTurn()
-	w.runUntil(60)
-	before := w.getStatus(20).LowestCap
-	w.changeSettings(func(d *config.Deployment) { d.Providers[2].PricePerGB *= 3 })
-	w.runUntil(100)
-	require.ExpectedFailure(t, "price_rise_after_restart", checkRange("floors / floors before the rise", float64(w.getStatus(20).LowestCap)/float64(before), 0, 1.1))
+	computeFloorFactor := func(providerIndex int, sendsFinalRequest bool) float64 {
+		w := newEmptyPassiveWorld(t, false)
+		w.addViewers(60)
+		w.runUntil(40)
+		for _, e := range w.edges {
+			if sendsFinalRequest {
+				e.limiter.ReleaseReserves(w.now)
+				e.limiter.Close(w.now, e.listCharges)
+			}
+		}
+		w.restartEdgesInTurn()
+		w.runUntil(60)
+		state := w.findLeader().core.GetState()
+		require.NoError(t, state.Restore(state.Snapshot()))
+		before := w.getStatus(20).LowestCap
+		w.changeSettings(func(d *config.Deployment) { d.Providers[providerIndex].PricePerGB *= 3 })
+		w.runUntil(100)
+		return float64(w.getStatus(20).LowestCap) / float64(before)
+	}
+	requireWithin(t, "floors / floors before the rise of a used price", computeFloorFactor(0, true), 2.9, 3.01)
+	requireWithin(t, "floors / floors before the rise", computeFloorFactor(2, true), 0.99, 1.1)
+	require.ExpectedFailure(t, "price_rise_after_restart", checkRange("floors / floors before the rise", computeFloorFactor(2, false), 0, 1.1))
 }

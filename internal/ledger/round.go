@@ -265,7 +265,7 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 		if isAcknowledgement && request.SettingsVersion >= state.history.GetCurrent().Version && state.model.Topology.FindNode(key.edge) != nil {
 			grants = append(grants, &message.Grant{
 				Edge: string(key.edge), Incarnation: key.incarnation, AcknowledgedAtMs: request.SentAtMs, Committed: request.Commitment,
-				Credits: request.Credits, IsFinal: request.IsFinal,
+				Credits: request.Credits, IsFinal: request.IsFinal, FinalPops: request.FinalPops,
 			})
 		}
 	}

@@ -91,12 +91,12 @@ func (s *State) installSettings(encoded *message.Settings, record *message.Ledge
 	previous := cmp.Or(s.model, model)
 	s.model = model
 	// An edge that lacks the settings goes on granting at the earlier costs.
-	commonFactor := previous.ComputeCostFactor(model)
-	if record.DefersPrepaid {
-		commonFactor = previous.ComputeCostRise(model).GetFactor()
-	}
+	commonFactor, rise := previous.ComputeCostFactor(model), previous.ComputeCostRise(model)
 	for _, a := range s.accounts {
 		factor := commonFactor
+		if record.DefersPrepaid {
+			factor = a.findRiseFactor(rise)
+		}
 		if record.ScalesExposedFloors && s.isUnreachable(a) {
 			factor = max(factor, previous.ComputeExposureFactor(model, a.edge))
 		}

@@ -60,12 +60,12 @@ func (l *Ledger) SumUnreportedRise(next *spending.CostModel) (rate money.Rate) {
 	if l.leadership == nil {
 		return 0
 	}
-	commonFactor := l.state.model.ComputeCostRise(next).GetFactor()
+	rise := l.state.model.ComputeCostRise(next)
 	for _, a := range l.state.accounts {
 		if l.state.isUnreachable(a) {
-			rate += a.liability.FinalRate().Scale(max(commonFactor, l.state.model.ComputeExposureFactor(next, a.edge)) - 1)
+			rate += a.liability.FinalRate().Scale(max(a.findRiseFactor(rise), l.state.model.ComputeExposureFactor(next, a.edge)) - 1)
 		} else {
-			rate += money.Rate(l.leadership.requests[a.accountKey].GetExpiredRate()).Scale(commonFactor - 1)
+			rate += money.Rate(l.leadership.requests[a.accountKey].GetExpiredRate()).Scale(rise.GetFactor() - 1)
 		}
 	}
 	return rate

@@ -22,7 +22,11 @@ func (l *SpendLimiter) Close(now clock.Millis, charges iter.Seq[*SessionCharge])
 	request := l.buildRequest(now)
 	request.IsFinal = true
 	l.transfers = nil
+	isGrantPop := make([]bool, len(l.totals.pops))
 	for c := range charges {
+		if c.kbps != 0 {
+			isGrantPop[c.grantPop] = true
+		}
 		if c.issuer == 0 && c.flags&awaitsFunding == 0 {
 			continue
 		}
@@ -34,6 +38,11 @@ func (l *SpendLimiter) Close(now clock.Millis, charges iter.Seq[*SessionCharge])
 			floorRate = max(floorRate, adoptedRate)
 		}
 		request.BorrowedGrantRate += int64(floorRate)
+	}
+	for pop, charge := range l.totals.pops {
+		if isGrantPop[pop] || charge.rate != 0 {
+			request.FinalPops = append(request.FinalPops, uint32(pop))
+		}
 	}
 	request.PendingAdoptions = l.encodeTransfers(now)
 	l.sendRequest(request)

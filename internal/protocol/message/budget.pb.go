@@ -116,6 +116,8 @@ type AllowanceRequest struct {
 	// that may hold a borrowed grant.
 	PendingAdoptions  []*Adoption `protobuf:"bytes,86,rep,name=pending_adoptions,json=pendingAdoptions,proto3" json:"pending_adoptions,omitempty"`
 	BorrowedGrantRate int64       `protobuf:"varint,87,opt,name=borrowed_grant_rate,json=borrowedGrantRate,proto3" json:"borrowed_grant_rate,omitempty"`
+	// final_pops are the PoPs of all charges of a final request, in ascending order.
+	FinalPops []uint32 `protobuf:"varint,88,rep,packed,name=final_pops,json=finalPops,proto3" json:"final_pops,omitempty"`
 	// cumulative_expired_rate is the sum of all floor reservations that have expired. expired_rate is its unreleased part.
 	CumulativeExpiredRate int64 `protobuf:"varint,16,opt,name=cumulative_expired_rate,json=cumulativeExpiredRate,proto3" json:"cumulative_expired_rate,omitempty"`
 	ExpiredRate           int64 `protobuf:"varint,17,opt,name=expired_rate,json=expiredRate,proto3" json:"expired_rate,omitempty"`
@@ -329,6 +331,13 @@ func (x *AllowanceRequest) GetBorrowedGrantRate() int64 {
 		return x.BorrowedGrantRate
 	}
 	return 0
+}
+
+func (x *AllowanceRequest) GetFinalPops() []uint32 {
+	if x != nil {
+		return x.FinalPops
+	}
+	return nil
 }
 
 func (x *AllowanceRequest) GetCumulativeExpiredRate() int64 {
@@ -1257,7 +1266,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xb2\f\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xd1\f\n" +
 	"\x10AllowanceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
 	"\n" +
@@ -1284,7 +1293,9 @@ const file_budget_proto_rawDesc = "" +
 	"isStopping\x12\x19\n" +
 	"\bis_final\x18U \x01(\bR\aisFinal\x12<\n" +
 	"\x11pending_adoptions\x18V \x03(\v2\x0f.steer.AdoptionR\x10pendingAdoptions\x12.\n" +
-	"\x13borrowed_grant_rate\x18W \x01(\x03R\x11borrowedGrantRate\x126\n" +
+	"\x13borrowed_grant_rate\x18W \x01(\x03R\x11borrowedGrantRate\x12\x1d\n" +
+	"\n" +
+	"final_pops\x18X \x03(\rR\tfinalPops\x126\n" +
 	"\x17cumulative_expired_rate\x18\x10 \x01(\x03R\x15cumulativeExpiredRate\x12!\n" +
 	"\fexpired_rate\x18\x11 \x01(\x03R\vexpiredRate\x12%\n" +
 	"\x0eunsteered_rate\x18\x13 \x01(\x03R\runsteeredRate\x12-\n" +

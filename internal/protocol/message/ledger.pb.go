@@ -555,8 +555,9 @@ type Grant struct {
 	ManifestLimit int64 `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
 	// urls_expire_at_ms is the latest expiry of the media URLs of the sessions that this grant admits.
 	UrlsExpireAtMs int64 `protobuf:"varint,90,opt,name=urls_expire_at_ms,json=urlsExpireAtMs,proto3" json:"urls_expire_at_ms,omitempty"`
-	// is_final is that of the acknowledging request.
-	IsFinal       bool `protobuf:"varint,85,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// is_final and final_pops are those of the acknowledging request.
+	IsFinal       bool     `protobuf:"varint,85,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	FinalPops     []uint32 `protobuf:"varint,86,rep,packed,name=final_pops,json=finalPops,proto3" json:"final_pops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +681,13 @@ func (x *Grant) GetIsFinal() bool {
 		return x.IsFinal
 	}
 	return false
+}
+
+func (x *Grant) GetFinalPops() []uint32 {
+	if x != nil {
+		return x.FinalPops
+	}
+	return nil
 }
 
 // Commitment is what a record of format version 1 says of the directives that an edge had issued.
@@ -1784,8 +1792,10 @@ type Account struct {
 	ManifestLimit int64  `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
 	// urls_expire_at_ms is the highest of any Grant.
 	UrlsExpireAtMs int64 `protobuf:"varint,90,opt,name=urls_expire_at_ms,json=urlsExpireAtMs,proto3" json:"urls_expire_at_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// final_pops is that of the last Grant.
+	FinalPops     []uint32 `protobuf:"varint,85,rep,packed,name=final_pops,json=finalPops,proto3" json:"final_pops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1935,6 +1945,13 @@ func (x *Account) GetUrlsExpireAtMs() int64 {
 		return x.UrlsExpireAtMs
 	}
 	return 0
+}
+
+func (x *Account) GetFinalPops() []uint32 {
+	if x != nil {
+		return x.FinalPops
+	}
+	return nil
 }
 
 // LedgerSnapshot is the state of the ledger's state machine.
@@ -2177,7 +2194,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fceiling_rate\x18\x04 \x01(\x03R\vceilingRate\x12!\n" +
 	"\flasting_rate\x18\x05 \x01(\x03R\vlastingRate\x12'\n" +
 	"\x06credit\x18\x06 \x01(\v2\x0f.steer.ScheduleR\x06credit\x12#\n" +
-	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\"\x9f\x04\n" +
+	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\"\xbe\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
@@ -2193,7 +2210,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
 	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimit\x12)\n" +
 	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMs\x12\x19\n" +
-	"\bis_final\x18U \x01(\bR\aisFinalB\x10\n" +
+	"\bis_final\x18U \x01(\bR\aisFinal\x12\x1d\n" +
+	"\n" +
+	"final_pops\x18V \x03(\rR\tfinalPopsB\x10\n" +
 	"\x0e_manifest_rate\"c\n" +
 	"\n" +
 	"Commitment\x12\x12\n" +
@@ -2289,7 +2308,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
 	"\x0eprovider_bytes\x18\x03 \x03(\x03R\rproviderBytes\x12'\n" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12%\n" +
-	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xbd\x05\n" +
+	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xdc\x05\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -2310,7 +2329,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x10unscaled_version\x183 \x01(\x04R\x0funscaledVersion\x12(\n" +
 	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
 	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimit\x12)\n" +
-	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMsB\x10\n" +
+	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMs\x12\x1d\n" +
+	"\n" +
+	"final_pops\x18U \x03(\rR\tfinalPopsB\x10\n" +
 	"\x0e_manifest_rate\"\xdf\x03\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
