@@ -18,8 +18,7 @@ The requests of a new edge process are evidence of an idle PoP only after two re
 
 ## What remains
 
-`counter_lag_during_gap`: in 11443, 34704 and 35517 a hidden lag begins while the leader lacks readings or reports. The counter then rises at the reported rate, so nothing contradicts it.
-In 17573 the counter sticks before a restart of all nodes, so no use is reported at the gap's end. No fix was tried for these. A periodic meter, and a reset or a change of leader during the stall, also escape the fix.
+A lag that begins in the gap, a periodic meter and a reset escaped this fix, so [another one has replaced it](bug-counter-lag-during-gap.md).
 
 `misdated_spend_of_gap`: the ledger divides the bytes between two readings by time. In 24690 a price changes and most viewers pause within such a period. In 11376 the reports from a dead PoP pass for a lag and a stall, so its first bytes are spread over the outage.
 

@@ -108,6 +108,18 @@ func (e estimates) sumFields(from, until clock.Millis) (total estimate) {
 	return total
 }
 
+// findUsedRateBefore returns the mean use of the last ratePeriod before instant that e covers.
+func (e estimates) findUsedRateBefore(instant clock.Millis) money.Rate {
+	for _, last := range slices.Backward(e) {
+		if last.from < instant {
+			// The last second may lack the requests of some edges.
+			until := min(instant, last.until-clock.Second)
+			return e.sumFields(until-ratePeriod, until).used.RateOver(ratePeriod)
+		}
+	}
+	return 0
+}
+
 // summarize merges the estimates that end after from into a few. It merges none across boundary, so that the time after
 // boundary is charged no more than before.
 func (e estimates) summarize(from, boundary clock.Millis) (summary estimates) {

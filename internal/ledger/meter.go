@@ -62,7 +62,10 @@ type popMeter struct {
 	surplus estimates
 	// burstCost is the recent cost beyond the charges that those buckets may have paid. They held at most maxBurstCost.
 	burstCost, maxBurstCost money.Fractional
-	gapRefund               gapRefund
+	// shortfall is the cost that the counter lacks in the checkpoint's window.
+	shortfall money.Micros
+	// recentCost and recentUse are decaying sums over the increments.
+	recentCost, recentUse money.Fractional
 	// stall has since 0 if the counter rose at the last reading.
 	stall stall
 	// lag has been subtracted from the times of readings and queue.
@@ -134,6 +137,7 @@ func newMeter(state *State) *meter {
 		pop := &m.pops[id]
 		pop.lag = clock.Millis(encoded.LagMs)
 		pop.stall = decodeStall(encoded.Stall)
+		pop.shortfall = money.Micros(encoded.ShortfallMicros)
 		if encoded.Reading != nil {
 			pop.readings = []*message.MeterReading{encoded.Reading}
 		}
@@ -171,7 +175,7 @@ func (m *meter) encode() *message.MeterState {
 	for id := range m.pops {
 		pop := &m.pops[id]
 		encoded.Pops[id] = &message.PopMeter{
-			Reading: pop.getLastReading(), LagMs: int64(pop.lag), Stall: pop.stall.encode(),
+			Reading: pop.getLastReading(), LagMs: int64(pop.lag), Stall: pop.stall.encode(), ShortfallMicros: int64(pop.shortfall),
 			Charges:   pop.charges.summarize(min(pop.getReadAt(), max(start, pop.getMeteredAt()))-m.getLookback(), end-m.getLookback()).encode(),
 			Displaced: pop.displaced.summarize(m.findDisplacedFrom(topology.PopID(id), start), end).encode(),
 			Surplus:   pop.surplus.summarize(start, end).encode(),
@@ -249,16 +253,23 @@ func (m *meter) estimateCharges(baseline, request *message.AllowanceRequest, ind
 	until := clock.Millis(request.SentAtMs)
 	charged := money.Fractional(request.ChargedMicros[index])
 	silentRate := money.Rate(request.SilentRates[index])
+	var earlierKbps int64
 	if position, found := slices.BinarySearch(baseline.Pops, uint32(pop)); found {
+		earlierKbps = baseline.UsedKbps[position]
 		charged -= money.Fractional(baseline.ChargedMicros[position])
 		silentRate = max(silentRate, money.Rate(baseline.SilentRates[position]))
+	}
+	usedKbps := request.UsedKbps[index]
+	if until-from > maxRequestAge {
+		// The use may have changed at any time between the requests.
+		usedKbps = min(usedKbps, earlierKbps)
 	}
 	// An edge charges the old costs until it has the settings of a rise.
 	factor := money.Fractional(m.terms.computeRiseFactor(baseline.SettingsVersion, until))
 	price, _ := m.terms.findPriceAt(pop, until)
 	return estimate{
 		from: from, until: until, cost: factor * charged, silent: factor * silentRate.FractionalCostOver(until-from),
-		used: price.RateAt(request.UsedKbps[index]).FractionalCostOver(until - from),
+		used: price.RateAt(usedKbps).FractionalCostOver(until - from),
 	}
 }
 
@@ -287,8 +298,11 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 	}
 	coarseUntil := checkpoint - m.getLookback() - ratePeriod
 	for id := range m.pops {
-		m.applyReadings(topology.PopID(id))
 		pop := &m.pops[id]
+		if m.previousCheckpoint < m.getWindowStart() {
+			pop.shortfall = 0
+		}
+		m.applyReadings(topology.PopID(id))
 		// The charges of a late meter's time are compared with its readings, also in the next window. Any meter may turn out late.
 		_, readFrom, _ := pop.measureRate(0)
 		dropUntil := max(min(keepFrom, checkpoint-spending.MaxMeterWait), min(readFrom, pop.getMeteredAt(), checkpoint-lagCount*lagStep)-m.getLookback())
@@ -389,7 +403,7 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 				lagCharges += charges - m.sumUnmetered(pop.charges, start, pop.getMeteredAt()+pop.lag)
 			}
 		}
-		estimated += m.sumGapRefunds(start) + m.sumUnattributed(start) + m.sumDisplaced(start) - m.sumMovedCharges(start)
+		estimated += m.sumUnattributed(start) + m.sumDisplaced(start) - m.sumMovedCharges(start)
 	}
 	if index, found := searchWindows(m.windows, window); found {
 		// A hidden lag is an inference. The bound is the higher of those with and without it.

@@ -54,15 +54,13 @@ func (m *meter) applyReadings(id topology.PopID) {
 			pop.readings = nil
 			m.applyReset(id, from, next, isRestart)
 		default:
-			pop.gapRefund = m.computeGapRefund(id, next)
 			m.recordProviderSpend(id, m.findIncrementStart(id, next), until, previous.CumulativeBytes, next.CumulativeBytes)
-			m.endStall(id, next)
-			m.applyIncrement(id, pop.getLastReading(), next, isLongStraddle)
+			stallShortfall := m.endStall(id, next)
+			m.applyIncrement(id, pop.getLastReading(), next, isLongStraddle, stallShortfall)
 		}
 		pop.readings = append(pop.readings, next)
 		pop.advancedAt = m.checkpoint
 	}
-	pop.expireGapRefund(m.checkpoint)
 	for len(pop.readings) > 2 && clock.Millis(pop.readings[0].MeteredAtMs) < pop.getReadAt()-ratePeriod {
 		pop.readings = pop.readings[1:]
 	}
@@ -88,7 +86,7 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 	}
 }
 
-func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterReading, isLongStraddle bool) {
+func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterReading, isLongStraddle bool, stallShortfall money.Fractional) {
 	windows := m.model.Topology.Windows
 	from := clock.Millis(previous.MeteredAtMs)
 	until := clock.Millis(next.MeteredAtMs)
@@ -96,6 +94,7 @@ func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterR
 	cost := computeCost(m.terms.findHighestPrice(id, from, until+lag), previous.CumulativeBytes, next.CumulativeBytes)
 	// windowCost is the part of cost that the checkpoint's window may have had.
 	windowCost := cost
+	shortfall, maxWindowCost := m.measureShortfall(id, from, until, money.Fractional(cost))
 	if isLongStraddle {
 		windowCost = m.finalizeEstimates(id, from, until, cost)
 	} else {
@@ -107,6 +106,10 @@ func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterR
 	if stated := windows.WindowAt(until + lag - 1); stated > windows.WindowAt(until-1) {
 		m.openWindow(stated).DisputedMicros += int64(cost)
 	}
+	if shortfall > 0 || stallShortfall > 0 {
+		shortfall = max(stallShortfall, min(shortfall, maxWindowCost-money.Fractional(windowCost)))
+	}
+	m.addShortfall(id, shortfall.RoundUp())
 	m.recordDisplaced(id, from, until, windowCost)
 }
 

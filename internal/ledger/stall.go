@@ -191,8 +191,8 @@ func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading
 }
 
 // endStall precedes next, the first reading of id with a higher value, which is nil for a new counter. If the counter was stuck, the
-// readings of the stall are withdrawn.
-func (m *meter) endStall(id topology.PopID, next *message.MeterReading) {
+// readings of the stall are withdrawn, and shortfall is the result of measureStallShortfall.
+func (m *meter) endStall(id topology.PopID, next *message.MeterReading) (shortfall money.Fractional) {
 	pop := &m.pops[id]
 	if hiddenCost := m.sumHiddenCharges(id, m.getWindowStart()); next == nil && hiddenCost > 0 {
 		m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).BoundMicros += int64(hiddenCost.RoundUp())
@@ -202,16 +202,17 @@ func (m *meter) endStall(id topology.PopID, next *message.MeterReading) {
 		first.MeteredAtMs = int64(pop.getMeteredAt())
 		// A token bucket holds three segments, so a session that plays downloads more often.
 		if next != nil && pop.stall.measureContradiction() > m.model.BucketDepth/3+clock.Second {
-			m.recordShortfall(id, first, next)
+			shortfall = m.measureStallShortfall(id, first, next)
 		}
 		pop.readings = append(slices.DeleteFunc(pop.readings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= first.MeteredAtMs }), first)
 	}
 	pop.stall = stall{}
+	return shortfall
 }
 
-// recordShortfall keeps the charges of a stall whose bytes the counter has not made up for. They are either lost, or hidden
+// measureStallShortfall returns the charges of a stall whose bytes the counter has not made up for. They are either lost, or hidden
 // behind a lag that starts now.
-func (m *meter) recordShortfall(id topology.PopID, first, next *message.MeterReading) {
+func (m *meter) measureStallShortfall(id topology.PopID, first, next *message.MeterReading) money.Fractional {
 	until := clock.Millis(next.MeteredAtMs)
 	from := clock.Millis(first.MeteredAtMs)
 	charges := m.pops[id].charges
@@ -219,7 +220,7 @@ func (m *meter) recordShortfall(id topology.PopID, first, next *message.MeterRea
 	used := charges.sumFields(from, until).used
 	margin := m.getSizeMargin()
 	if cost*margin >= used {
-		return
+		return 0
 	}
 	shortfall := charges.sumOverlapping(from, until+spending.Guard) - cost
 	if cost*margin*plausibilityMargin < used && m.isStallConfirmed(id) {
@@ -229,6 +230,5 @@ func (m *meter) recordShortfall(id topology.PopID, first, next *message.MeterRea
 		shortfall = min(shortfall, used*money.Fractional(m.model.PeakFactor)-cost)
 	}
 	// Only the bytes of the checkpoint's window can be missing from it.
-	shortfall = min(shortfall, charges.sumOverlapping(m.getWindowStart(), until+spending.Guard))
-	m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).DisputedMicros += int64(max(0, shortfall).RoundUp())
+	return max(0, min(shortfall, charges.sumOverlapping(m.getWindowStart(), until+spending.Guard)))
 }

@@ -1,10 +1,14 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 func TestCounterThatSticksDuringAGapInItsReadingsRefundsNothing(t *testing.T) {
@@ -22,4 +26,134 @@ func TestCounterThatSticksDuringAGapInItsReadingsRefundsNothing(t *testing.T) {
 	w.pops[roletest.AlphaPop].distortCounter = nil
 	w.runUntil(250)
 	requireWithin(t, "counted spend / bill after the counter's rise", float64(w.getStatus(0).Spent)/w.sumBills(0, 247), 1, 1.05)
+}
+
+// delayCounter stops the counter of pop for secondCount readings. From then on it is that much behind.
+func (w *world) delayCounter(pop topology.PopID, secondCount int) {
+	var values []int64
+	w.pops[pop].distortCounter = func(byteCount int64) int64 {
+		values = append(values, byteCount)
+		return values[max(0, len(values)-1-secondCount)]
+	}
+}
+
+// gapFaults each withhold the readings or the requests from the ledger's leader.
+var gapFaults = map[string]func(w *world, isActive bool){
+	"no readings": func(w *world, isActive bool) { w.pops[roletest.AlphaPop].isSilent = isActive },
+	"no requests": func(w *world, isActive bool) {
+		for _, e := range w.edges {
+			w.isCut[e.name] = isActive
+		}
+	},
+	"ledger cut off": func(w *world, isActive bool) { w.isCut[w.ledgers[0].name] = isActive },
+	"ledger stopped": func(w *world, isActive bool) {
+		if w.stopLedger(w.ledgers[0]); !isActive {
+			w.startLedger(w.ledgers[0])
+		}
+	},
+}
+
+// newSteadyWorld returns a world at second 60 whose viewers play one rung on AlphaPop.
+func newSteadyWorld(t *testing.T) *world {
+	options := defaultOptions
+	options.window = 5 * time.Minute
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 2 }
+	w.runUntil(60)
+	return w
+}
+
+func TestCounterThatFallsBehindDuringAGapRefundsNothing(t *testing.T) {
+	for gapName, setGap := range gapFaults {
+		for name, injectFault := range map[string]func(*world){
+			"same leader": func(*world) {},
+			"new leader":  (*world).restartLeader,
+			"reset": func(w *world) {
+				pop := &w.pops[roletest.AlphaPop]
+				pop.epoch, pop.byteCount, pop.distortCounter = 1, 0, nil
+			},
+		} {
+			for _, lagSeconds := range []int{30, 1000} {
+				t.Run(fmt.Sprint(gapName, ", ", name, ", lagSeconds ", lagSeconds), func(t *testing.T) {
+					t.Parallel()
+					w := newSteadyWorld(t)
+					setGap(w, true)
+					w.runUntil(70)
+					w.delayCounter(roletest.AlphaPop, lagSeconds)
+					w.runUntil(120)
+					setGap(w, false)
+					w.runUntil(140)
+					injectFault(w)
+					requireWithin(t, "counted spend / bill", w.findLowestCountedShare(150), 1, 2.5)
+				})
+			}
+		}
+	}
+}
+
+func TestGapWithATrueCounterIsRefunded(t *testing.T) {
+	for gapName, setGap := range gapFaults {
+		for name, change := range map[string]func(*world){
+			"steady audience":    func(*world) {},
+			"growing audience":   func(w *world) { w.addViewers(len(w.viewers) / 3) },
+			"audience leaves":    func(w *world) { w.viewers = w.viewers[:len(w.viewers)/5] },
+			"counter catches up": func(w *world) { w.delayCounter(roletest.AlphaPop, 20) },
+		} {
+			t.Run(gapName+", "+name, func(t *testing.T) {
+				t.Parallel()
+				w := newSteadyWorld(t)
+				setGap(w, true)
+				w.runUntil(90)
+				change(w)
+				w.runUntil(120)
+				setGap(w, false)
+				w.runUntil(140)
+				w.pops[roletest.AlphaPop].distortCounter = nil
+				w.runUntil(160)
+				requireWithin(t, "counted spend / bill", float64(w.getStatus(0).Spent)/w.sumBills(0, 157), 1, 1.05)
+			})
+		}
+	}
+}
+
+func TestPeriodicCounterThatSticksRefundsNothing(t *testing.T) {
+	t.Parallel()
+	w := newSteadyWorld(t)
+	w.pops[roletest.AlphaPop].readingInterval = clock.Minute
+	w.runUntil(130)
+	w.freezeCounter(roletest.AlphaPop)
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(150), 1, 1.5)
+}
+
+func TestOverstatedUseIsNoShortfallOfAPeriodicMeter(t *testing.T) {
+	t.Parallel()
+	options := defaultOptions
+	options.window = 20 * time.Minute
+	w := newWorld(t, options)
+	w.runUntil(10)
+	for _, v := range w.viewers[:len(w.viewers)/3] {
+		v.pollsWhilePaused = true
+	}
+	w.runUntil(120)
+	for id := range w.pops {
+		w.pops[id].readingInterval = clock.Minute
+	}
+	w.runUntil(900)
+	for id := range w.pops {
+		w.pops[id].readingInterval = 0
+	}
+	w.runUntil(920)
+	requireWithin(t, "counted spend / bill", float64(w.getStatus(0).Spent)/w.sumBills(0, 917), 1, 1.01)
+}
+
+func TestCounterThatFallsBehindUnderPassivePlayersRefundsNothing(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.addViewers(100)
+	w.runUntil(100)
+	w.pops[roletest.AlphaPop].isSilent = true
+	w.delayCounter(roletest.AlphaPop, 30)
+	w.runUntil(150)
+	w.pops[roletest.AlphaPop].isSilent = false
+	require.ExpectedFailure(t, "counter_lag_during_gap", checkRange("counted spend / bill", w.findLowestCountedShare(150), 1, 2.5))
 }

@@ -1159,9 +1159,11 @@ type PopMeter struct {
 	// stall is absent if the counter rose at reading.
 	Stall *MeterStall `protobuf:"bytes,6,opt,name=stall,proto3" json:"stall,omitempty"`
 	// surplus is the metered cost that the PoP's own charges do not explain, and that the charges of another PoP include.
-	Surplus       []*Estimate `protobuf:"bytes,7,rep,name=surplus,proto3" json:"surplus,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Surplus []*Estimate `protobuf:"bytes,7,rep,name=surplus,proto3" json:"surplus,omitempty"`
+	// shortfall_micros is the PoP's part of disputed_micros in the checkpoint's window that a backlog of its counter takes back.
+	ShortfallMicros int64 `protobuf:"varint,8,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PopMeter) Reset() {
@@ -1241,6 +1243,13 @@ func (x *PopMeter) GetSurplus() []*Estimate {
 		return x.Surplus
 	}
 	return nil
+}
+
+func (x *PopMeter) GetShortfallMicros() int64 {
+	if x != nil {
+		return x.ShortfallMicros
+	}
+	return 0
 }
 
 // Estimate is an upper bound of the money charged in an interval.
@@ -2254,7 +2263,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04pops\x18\x02 \x03(\v2\x0f.steer.PopMeterR\x04pops\x12)\n" +
 	"\x05edges\x18\x03 \x03(\v2\x13.steer.EdgeEstimateR\x05edges\x12,\n" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
-	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\xa7\x02\n" +
+	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\xd2\x02\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12'\n" +
 	"\x0festimate_micros\x18\x02 \x01(\x03R\x0eestimateMicros\x12\x15\n" +
@@ -2262,7 +2271,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12-\n" +
 	"\tdisplaced\x18\x05 \x03(\v2\x0f.steer.EstimateR\tdisplaced\x12'\n" +
 	"\x05stall\x18\x06 \x01(\v2\x11.steer.MeterStallR\x05stall\x12)\n" +
-	"\asurplus\x18\a \x03(\v2\x0f.steer.EstimateR\asurplus\"\xa0\x01\n" +
+	"\asurplus\x18\a \x03(\v2\x0f.steer.EstimateR\asurplus\x12)\n" +
+	"\x10shortfall_micros\x18\b \x01(\x03R\x0fshortfallMicros\"\xa0\x01\n" +
 	"\bEstimate\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\x12\x16\n" +

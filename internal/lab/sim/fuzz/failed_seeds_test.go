@@ -194,6 +194,8 @@ var failedPlans = slices.Concat(
 	listReducedPlan(30516, 106, 124), listReducedPlan(32121, 1, 4, 105, 124),
 	// A counter stuck during a gap in its readings, and the first reading refunded the whole gap.
 	listReducedPlan(23150, 3, 108, 127), listReducedPlan(1281, 2, 130), listReducedPlan(1898, 0, 3, 4, 108, 115, 124, 130),
+	// A counter fell behind while the ledger's leader lacked its readings or the edges' requests.
+	listReducedPlan(11443, 0, 2, 5, 10, 11, 128), listReducedPlan(17573, 0, 127), listReducedPlan(34704, 124, 128), listReducedPlan(35517, 108, 128),
 	// The first requests of restarted edges made a stuck counter pass for an idle PoP.
 	listReducedPlan(18403, 1, 128),
 	// A counter resumed after 7 s without the bytes of that time.

@@ -26,13 +26,6 @@ func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (vio
 	return violations
 }
 
-func TestCounterThatFallsBehindDuringAGapRefundsNothing(t *testing.T) {
-	t.Parallel()
-	violations := collectViolations(t, "the ledger's bound", listReducedPlan(11443, 0, 2, 5, 10, 11, 128), listReducedPlan(17573, 0, 127),
-		listReducedPlan(34704, 124, 128), listReducedPlan(35517, 108, 128))
-	require.ExpectedFailure(t, "counter_lag_during_gap", violations)
-}
-
 func TestSpendOfAGapHasItsWindowAndPrice(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "the ledger has recorded", listReducedPlan(11376, 1, 2), listReducedPlan(24690, 1, 118, 124, 129))

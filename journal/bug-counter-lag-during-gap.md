@@ -1,0 +1,20 @@
+# A counter that fell behind during a gap refunded the missing bytes
+
+**Found by** `steer fuzz`, in seeds 11443, 17573, 34704 and 35517.
+
+**Symptom.** In the ledger's model, the counted spend fell to 81% of the bill after a lag of 30 s, to 75% after a reset, and to 73% behind a periodic meter.
+
+**Cause.** Only a run of equal readings was compared with the players' reports. [The fix for gaps](bug-counter-sticks-during-gap.md) merely waited for such a run, for up to 4 s, and no summary had the money that it withheld.
+
+**Fix.** Every increment is compared with the use of its time (`shortfall.go`). What it lacks counts in `disputed_micros`, which is replicated, until a backlog makes up for it. Where requests are missing,
+the use is the lower of that before and after. `gapRefund` is deleted. A backlog now also takes back the shortfall of a stall.
+
+**Cost.** If the bytes of a gap really were fewer than the use, as with small segments, a dead PoP or a restart of all nodes, that window loses the difference. `PopMeter.shortfall_micros` is new in the log.
+
+**Failed attempt.** Taking the earlier use from the 4 s before the increment found none if the requests had stopped before the counter did.
+
+**Still open** as `counter_lag_during_gap`: passive players on a PoP without a gate report no use. A counter that lacks their bytes gives the same readings as an audience that has paused, left or failed over.
+Expecting their earlier rate was rejected on paper: after each outage of a PoP, it would count them both there and on the fallback.
+A periodic meter can also fall behind unnoticed by the share of a period that the sizes of the segments explain.
+
+**Tests.** `TestCounterThatFallsBehindDuringAGapRefundsNothing`, `TestPeriodicCounterThatSticksRefundsNothing` and the seeds in `failedPlans`. For the other direction, `TestGapWithATrueCounterIsRefunded` and `TestOverstatedUseIsNoShortfallOfAPeriodicMeter`.
