@@ -58,17 +58,18 @@ func (m *meter) sumDisplaced(start clock.Millis) (total money.Fractional) {
 	return total
 }
 
-// listFallbacks returns, for each PoP, the other standard PoPs of the regions that may use it.
-func listFallbacks(t *topology.Topology) [][]topology.PopID {
-	fallbacks := make([][]topology.PopID, len(t.Pops))
+// listFallbacks returns, for each PoP, the other standard PoPs of the regions that may use it, and the PoPs whose fallback it is.
+func listFallbacks(t *topology.Topology) (fallbacks, origins [][]topology.PopID) {
+	fallbacks, origins = make([][]topology.PopID, len(t.Pops)), make([][]topology.PopID, len(t.Pops))
 	for _, region := range t.Regions {
 		for _, id := range region.Pops {
 			for _, fallback := range region.Pops {
 				if fallback != id && !t.Pops[fallback].Premium && !t.Deployment.Pops[fallback].Retired && !slices.Contains(fallbacks[id], fallback) {
 					fallbacks[id] = append(fallbacks[id], fallback)
+					origins[fallback] = append(origins[fallback], id)
 				}
 			}
 		}
 	}
-	return fallbacks
+	return fallbacks, origins
 }

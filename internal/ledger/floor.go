@@ -125,7 +125,7 @@ func (s *settlement) forecastViewerCount(meanViewerCount float64) float64 {
 // releaseFloors sets the share of the expired floors that stays reserved, and returns the releases of the unreachable
 // incarnations. To an edge, a player that has left looks like one that plays on and cannot reach it, so expired floors
 // stay reserved as far as any recent reading could be their spend.
-func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*message.Release) {
+func (l *leadership) releaseFloors(state *State, now clock.Millis, grants []*message.Grant) (releases []*message.Release) {
 	s := &l.settlement
 	findExpiredRate := func(a *account) money.Rate {
 		meteredUntil := l.findMeteredUntil(a.edge)
@@ -149,20 +149,11 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 	var expiredRate money.Rate
 	popRates := make([]money.Rate, len(l.usage.pops))
 	s.comparedRequests = map[accountKey]*message.AllowanceRequest{}
-	for _, a := range state.accounts {
-		if request := l.findFreshRequest(a, now); request != nil {
-			s.comparedRequests[a.accountKey] = request
-			expiredRate += money.Rate(request.ExpiredRate)
-			for index, pop := range request.Pops {
-				if int(pop) < len(popRates) {
-					popRates[pop] += money.Rate(request.ExpiredRates[index])
-				}
-			}
-		}
-	}
-	for _, pop := range l.listUnmeteredPops() {
-		expiredRate -= popRates[pop]
-		popRates[pop] = 0
+	// A request that gets no grant may still list floors that an earlier reply has released, which would lower keptShare.
+	for _, grant := range grants {
+		key := accountKey{topology.NodeID(grant.Edge), grant.Incarnation}
+		s.comparedRequests[key] = l.requests[key]
+		expiredRate += l.sumReleasableRates(l.requests[key], func(pop uint32, rate money.Rate) { popRates[pop] += rate })
 	}
 	for _, a := range unreachable {
 		expiredRate += findExpiredRate(a)
@@ -185,8 +176,9 @@ func (l *leadership) releaseFloors(state *State, now clock.Millis) (releases []*
 // findOldReadingsFrom returns the earliest oldReadingsFrom of the PoPs on which the players of edge may play, or 0.
 func (l *leadership) findOldReadingsFrom(edge topology.NodeID) (from clock.Millis) {
 	for id := range topology.PopID(len(l.usage.pops)) {
+		at := l.usage.pops[id].oldReadingsFrom
 		isClosedPath := func(path closedPath) bool { return path.edge == edge && path.pop == id }
-		if at := l.usage.pops[id].oldReadingsFrom; (from == 0 || at < from) && (l.meter.mayUse(edge, id) || slices.ContainsFunc(l.meter.closedPaths, isClosedPath)) {
+		if at != 0 && (from == 0 || at < from) && (l.meter.mayUse(edge, id) || slices.ContainsFunc(l.meter.closedPaths, isClosedPath)) {
 			from = at
 		}
 	}
@@ -227,19 +219,30 @@ func (l *leadership) fillRelease(allowance *message.Allowance, key accountKey) {
 		}
 	}
 	request := s.comparedRequests[key]
-	unassignedRate := request.GetExpiredRate()
-	for index, pop := range request.GetPops() {
-		switch rate := request.ExpiredRates[index]; {
-		case rate == 0 || int(pop) >= len(s.popKeptShares):
-		case l.hasFailedMeter(topology.PopID(pop)):
-			unassignedRate -= rate
-		case s.popKeptShares[pop] > 0:
-			keptRate := int64(float64(rate) * s.popKeptShares[pop])
+	var assignedRate money.Rate
+	releasableRate := l.sumReleasableRates(request, func(pop uint32, rate money.Rate) {
+		if share := s.popKeptShares[pop]; share > 0 {
+			keptRate := int64(float64(rate) * share)
 			allowance.KeptPops, allowance.KeptRates = append(allowance.KeptPops, pop), append(allowance.KeptRates, keptRate)
-			unassignedRate -= keptRate
+			assignedRate += money.Rate(keptRate)
+		}
+	})
+	allowance.ReleasedRate = request.GetCumulativeExpiredRate() - int64(float64(releasableRate-assignedRate)*s.keptShare)
+}
+
+// sumReleasableRates returns the expired floors of request that no failed meter keeps, and calls visit with the part of each PoP.
+func (l *leadership) sumReleasableRates(request *message.AllowanceRequest, visit func(pop uint32, rate money.Rate)) money.Rate {
+	total := money.Rate(request.GetExpiredRate())
+	for index, pop := range request.GetPops() {
+		switch rate := money.Rate(request.ExpiredRates[index]); {
+		case rate == 0 || int(pop) >= len(l.usage.pops):
+		case l.hasFailedMeter(topology.PopID(pop)):
+			total -= rate
+		default:
+			visit(pop, rate)
 		}
 	}
-	allowance.ReleasedRate = request.GetCumulativeExpiredRate() - int64(float64(unassignedRate)*s.keptShare)
+	return total
 }
 
 // hasFailedMeter reports whether id is in service, and no readings would show its players. A PoP with a gate must have had readings:

@@ -33,8 +33,10 @@ type meter struct {
 	terms termsHistory
 	// closedPaths are those of all terms.
 	closedPaths []closedPath
-	// fallbacks is the result of listFallbacks.
-	fallbacks                      [][]topology.PopID
+	// lowestKbps is the lowest rung of any channel.
+	lowestKbps int64
+	// fallbacks and origins are the results of listFallbacks.
+	fallbacks, origins             [][]topology.PopID
 	checkpoint, previousCheckpoint clock.Millis
 	pops                           []popMeter
 	// edges is in ascending order of key.
@@ -201,7 +203,11 @@ func (m *meter) reconfigure(state *State) {
 		for _, terms := range m.terms {
 			m.closedPaths = append(m.closedPaths, terms.closedPaths...)
 		}
-		m.fallbacks = listFallbacks(m.model.Topology)
+		m.fallbacks, m.origins = listFallbacks(m.model.Topology)
+		m.lowestKbps = math.MaxInt64
+		for index := range m.model.Topology.Channels {
+			m.lowestKbps = min(m.lowestKbps, int64(m.model.Topology.Channels[index].Ladder[0]))
+		}
 		m.pops = sliceutil.Extend(m.pops, len(m.model.Topology.Pops))
 	}
 }
@@ -255,11 +261,11 @@ func (m *meter) estimateCharges(baseline, request *message.AllowanceRequest, ind
 	silentRate := money.Rate(request.SilentRates[index])
 	var earlierKbps int64
 	if position, found := slices.BinarySearch(baseline.Pops, uint32(pop)); found {
-		earlierKbps = baseline.UsedKbps[position]
+		earlierKbps = m.getUsedKbps(baseline, position)
 		charged -= money.Fractional(baseline.ChargedMicros[position])
 		silentRate = max(silentRate, money.Rate(baseline.SilentRates[position]))
 	}
-	usedKbps := request.UsedKbps[index]
+	usedKbps := m.getUsedKbps(request, index)
 	if until-from > maxRequestAge {
 		// The use may have changed at any time between the requests.
 		usedKbps = min(usedKbps, earlierKbps)
@@ -271,6 +277,14 @@ func (m *meter) estimateCharges(baseline, request *message.AllowanceRequest, ind
 		from: from, until: until, cost: factor * charged, silent: factor * silentRate.FractionalCostOver(until-from),
 		used: price.RateAt(usedKbps).FractionalCostOver(until - from),
 	}
+}
+
+// getUsedKbps returns the use of the PoP at index in request. A use below every rendition is the nominal one of paused players.
+func (m *meter) getUsedKbps(request *message.AllowanceRequest, index int) int64 {
+	if kbps := request.UsedKbps[index]; kbps >= m.lowestKbps {
+		return kbps
+	}
+	return 0
 }
 
 // recordReading queues reading for the next advance.

@@ -134,10 +134,8 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 	for _, edge := range edges {
 		estimated += edge.unattributed.sumOverlapping(from, until)
 	}
-	for origin := range m.pops {
-		if slices.Contains(m.fallbacks[origin], id) {
-			estimated += m.pops[origin].displaced.sumOverlapping(from+m.getLookback(), until)
-		}
+	for _, origin := range m.origins[id] {
+		estimated += m.pops[origin].displaced.sumOverlapping(from+m.getLookback(), until)
 	}
 	m.openWindow(window).BoundMicros += int64(min(estimated.RoundUp(), maxCost))
 	if estimated.RoundUp() < maxCost {

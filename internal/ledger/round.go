@@ -144,7 +144,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	round.Grants = l.collectRequests(state, now)
 	l.measureUsage(state, now)
 	round.UnchargedRate = int64(l.usage.unchargedRate)
-	round.Releases = append(l.releaseFloors(state, now), l.releaseAdopted(state, now, round.Grants)...)
+	round.Releases = append(l.releaseFloors(state, now, round.Grants), l.releaseAdopted(state, now, round.Grants)...)
 	for _, a := range state.accounts {
 		if a.riseFactor != 0 && state.terms.isRolledBack(a.unscaledVersion) {
 			round.RevertedRises = append(round.RevertedRises, &message.AccountKey{Edge: string(a.edge), Incarnation: a.incarnation})

@@ -89,7 +89,7 @@ func (m *meter) estimateUse(id topology.PopID, from, until clock.Millis) money.F
 func (m *meter) sumNewestUse(id topology.PopID) (kbps int64, isKnown bool) {
 	for _, edge := range m.edges {
 		if index, found := slices.BinarySearch(edge.baseline.GetPops(), uint32(id)); found {
-			kbps += edge.baseline.UsedKbps[index]
+			kbps += m.getUsedKbps(edge.baseline, index)
 			isKnown = isKnown || edge.attributedFrom != 0 || clock.Millis(edge.baseline.SentAtMs) >= edge.firstSentAt+2*m.model.ReportInterval
 		}
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
@@ -37,10 +35,8 @@ func (m *meter) recordSurplus(id topology.PopID, from, until clock.Millis, cost 
 // the spend includes the silent charges that no meter has shown, of every PoP whose sessions can fail over to id.
 func (m *meter) findSurplusFrom(id topology.PopID, start clock.Millis) clock.Millis {
 	from := start
-	for origin := range m.pops {
-		if slices.Contains(m.fallbacks[origin], id) {
-			from = max(from, min(m.pops[origin].getMeteredAt(), m.findDisplacedFrom(topology.PopID(origin), start)))
-		}
+	for _, origin := range m.origins[id] {
+		from = max(from, min(m.pops[origin].getMeteredAt(), m.findDisplacedFrom(origin, start)))
 	}
 	return from
 }

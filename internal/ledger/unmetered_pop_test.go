@@ -36,7 +36,7 @@ func (w *world) computeFloorShare() float64 {
 func TestPausedModulesWithoutAMeterResumeOnTheirOwnFloors(t *testing.T) {
 	t.Parallel()
 	w := newEditedFullWorld(t, true, nil)
-	w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.path == topology.NoPop })
+	w.removeWaitingJoiners()
 	w.runUntil(240)
 	w.setPausedShare(1)
 	w.runUntil(1020)
@@ -121,7 +121,7 @@ func TestFloorsReturnAfterASoldOutEvent(t *testing.T) {
 				t.Run(fmt.Sprint(name, ", remainingCount ", remainingCount, ", nextPop ", nextPop), func(t *testing.T) {
 					t.Parallel()
 					w := newFullWorld(t)
-					w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.path == topology.NoPop })
+					w.removeWaitingJoiners()
 					w.viewers = w.viewers[:min(remainingCount, len(w.viewers))]
 					for _, v := range w.viewers {
 						endPlayback(v)

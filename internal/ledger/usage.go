@@ -262,7 +262,7 @@ func (l *leadership) recordUse(state *State, now clock.Millis) (unreachableRate 
 		}
 		for index, pop := range request.GetPops() {
 			if int(pop) < len(pops) {
-				usedKbps[pop] += request.UsedKbps[index]
+				usedKbps[pop] += l.meter.getUsedKbps(request, index)
 			}
 		}
 	}
