@@ -20,7 +20,7 @@ The requests of a new edge process are evidence of an idle PoP only after two re
 
 A lag that begins in the gap, a periodic meter and a reset escaped this fix, so [another one has replaced it](bug-counter-lag-during-gap.md).
 
-`misdated_spend_of_gap`: the ledger divides the bytes between two readings by time. In 24690 a price changes and most viewers pause within such a period. In 11376 the reports from a dead PoP pass for a lag and a stall, so its first bytes are spread over the outage.
+Seeds 11376 and 24690 [misdated the bytes of a gap](bug-misdated-spend-of-gap.md).
 
 Six seeds leave the edges too little money, and are tests of existing issues. In 4226, 5920 and 12366, one account has 65 to 84% of the cap after a restore with emptied edge disks. In 17362 and 19984, the floors of dead processes have about 80%.
 In 15186 they have only 19%, and the edges get their present demand but only floors in the next window. Why is not known.

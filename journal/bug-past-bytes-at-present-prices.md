@@ -10,7 +10,7 @@ by time. The charges of an edge that missed a rise are raised. A restore takes t
 cut left the credits of adopted grants too high; they now fall with it.
 
 **Cost.** No format change. A snapshot's load decodes the deployments of the last 50 h. After 64 changes of the deployment, a restarted ledger has only the oldest
-retained price. Log lines have no time, so late ones of an open window get the price at their arrival.
+retained price. Late log lines of an open window were [fixed later](bug-late-log-price.md).
 
 **Test.** `TestLateReadingsKeepThePriceOfTheirTime`, `TestChargesOfAnEdgeThatMissedAPriceRiseAreRaised`, `TestLogsOfAClosedWindowKeepItsPrice`,
 `TestClosedWindowKeepsItsScheduledCap`, fuzz seed 9.

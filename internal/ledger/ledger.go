@@ -195,7 +195,7 @@ func (l *Ledger) proposeRoundIfDue(now clock.Millis) {
 		leader.round != nil && now-clock.Millis(leader.round.AtMs) < proposalTimeout {
 		return
 	}
-	l.leadership.recordUsage(now, l.logs.SumBytes())
+	l.leadership.recordUsage(now, &l.logs.Set)
 	round, err := leader.buildRound(l.state, now, checkpoint)
 	if err != nil {
 		l.env.Logger.Error("round not proposed, because it would break the budget promise", "error", err)

@@ -13,26 +13,23 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// logTotals is what the CDN logs of declared PoPs show. Any line may be missing, so a total is a lower bound: it raises the
-// spend, and refunds no charge. Every replica keeps the totals, so a new leader counts no line again.
-type logTotals = map[linesample.Key]int64
-
-// recordLogs raises the logged bytes of each window and PoP to those of totals. Bytes that were counted earlier keep their
-// cost. A line has no time but its window, so the new ones get the last price of that window.
-func (m *meter) recordLogs(now clock.Millis, totals logTotals) {
+// recordLogs raises the logged bytes of each window and PoP to those of logs. Any line may be missing, so they are a lower bound: they
+// raise the spend, and refund no charge. Every replica keeps logs, so a new leader counts no line again.
+func (m *meter) recordLogs(now clock.Millis, logs *linesample.Set) {
 	t := m.model.Topology
+	totals := logs.SumBytes()
 	for _, key := range slices.SortedFunc(maps.Keys(totals), func(a, b linesample.Key) int {
 		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Pop, b.Pop))
 	}) {
 		isOpen := key.Window <= t.Windows.WindowAt(now+clock.MaxSkew) && !m.isClosedToLogs(key.Window)
-		var countedBytes int64
+		var counted *message.PopSpend
 		if index, found := searchWindows(m.windows, key.Window); found {
-			countedBytes = findPopSpend(m.windows[index], key.Pop).GetLoggedBytes()
+			counted = findPopSpend(m.windows[index], key.Pop)
 		}
-		if byteCount := totals[key]; byteCount > countedBytes && int(key.Pop) < len(t.Pops) && isOpen {
-			price, _ := m.terms.findPriceAt(key.Pop, min(now, t.Windows.StartOf(key.Window+1)-1))
+		if byteCount := totals[key]; byteCount > counted.GetLoggedBytes() && int(key.Pop) < len(t.Pops) && isOpen {
 			m.addPopSpend(key.Window, &message.PopSpend{
-				Pop: uint32(key.Pop), LoggedBytes: byteCount - countedBytes, LoggedMicros: int64(computeCost(price, countedBytes, byteCount)),
+				Pop: uint32(key.Pop), LoggedBytes: byteCount - counted.GetLoggedBytes(),
+				LoggedMicros: int64(m.computeLoggedCost(logs, key, byteCount)) - counted.GetLoggedMicros(),
 			})
 		}
 	}
@@ -41,6 +38,21 @@ func (m *meter) recordLogs(now clock.Millis, totals logTotals) {
 			m.openWindow(window).DeclaredPops = nil
 		}
 	}
+}
+
+// computeLoggedCost returns the cost of the byteCount that logs has for key, at the prices of the lines' times.
+func (m *meter) computeLoggedCost(logs *linesample.Set, key linesample.Key, byteCount int64) (cost money.Micros) {
+	start := m.model.Topology.Windows.StartOf(key.Window)
+	first, end := m.terms.findRange(start, m.model.Topology.Windows.StartOf(key.Window+1))
+	var pricedBytes int64
+	for index := first + 1; index < end; index++ {
+		if price := m.terms.getPrice(index-1, key.Pop); price != m.terms.getPrice(index, key.Pop) {
+			earlierBytes := int64(float64(byteCount) * logs.EstimateShareBefore(key, m.terms[index].from-start))
+			cost += computeCost(price, pricedBytes, earlierBytes)
+			pricedBytes = earlierBytes
+		}
+	}
+	return cost + computeCost(m.terms.getPrice(end-1, key.Pop), pricedBytes, byteCount)
 }
 
 func (m *meter) isClosedToLogs(window topology.BudgetWindow) bool {
@@ -135,10 +147,10 @@ func sumElements(values []int64) (sum int64) {
 	return sum
 }
 
-// recordUsage gives the meter totals, and the channels' costs since the previous round.
-func (l *leadership) recordUsage(now clock.Millis, totals logTotals) {
+// recordUsage gives the meter logs, and the channels' costs since the previous round.
+func (l *leadership) recordUsage(now clock.Millis, logs *linesample.Set) {
 	t := l.meter.model.Topology
-	l.meter.recordLogs(now, totals)
+	l.meter.recordLogs(now, logs)
 	if count := min(len(l.channelMicros), len(t.Channels)); count > 0 {
 		window := t.Windows.WindowAt(now - checkpointDelay)
 		spend := l.meter.openWindow(window)

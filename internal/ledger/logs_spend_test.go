@@ -77,3 +77,27 @@ func TestLogsOfAClosedWindowKeepItsPrice(t *testing.T) {
 	w.runUntil(220)
 	requireWithin(t, "reported spend", w.sumReportedSpend(0), 2000, 2002)
 }
+
+func TestLateLogsOfAnOpenWindowKeepThePriceOfTheirTime(t *testing.T) {
+	options := meterOptions
+	options.arePopsSilent = true
+	w := newWorld(t, options)
+	w.runUntil(30)
+	w.changeSettings(func(d *config.Deployment) { d.Providers[0].PricePerGB /= 2 })
+	w.runUntil(60)
+	// The line stands for a request before the cut, which cost 1000 micro-dollars.
+	w.sendLogLine(0, 1, 500)
+	w.runUntil(65)
+	requireWithin(t, "reported spend", w.sumReportedSpend(0), 1000, 1002)
+
+	// Each of these costs 2 micro-dollars before the cut, and 1 after it. They are more than a sample holds.
+	lines := make([]linesample.Line, 40_000)
+	for index := range lines {
+		lines[index] = linesample.Line{Hash: w.random.Uint64(), ByteCount: 1_000_000, OffsetMs: uint32(index)}
+	}
+	w.sendLogDelivery(w.edges[0].name, linesample.Key{}, lines)
+	w.runUntil(70)
+	w.restartLeader()
+	w.runUntil(80)
+	requireWithin(t, "reported spend / cost of the lines", w.sumReportedSpend(0)/71_000, 0.99, 1.01)
+}

@@ -25,9 +25,12 @@ func (w *world) sendLogs(firstHash uint64, capShare float64) {
 func (w *world) sendLogDelivery(edge topology.NodeID, key linesample.Key, lines []linesample.Line) {
 	var set linesample.Set
 	set.AddDelivery(key, lines)
-	changes := set.EncodeChanges(0)
-	changes.Incarnation = uint64(w.now) + lines[0].Hash
-	w.sendToLedgers(edge, changes)
+	for version := uint64(0); version < set.GetVersion(); {
+		changes := set.EncodeChanges(version)
+		changes.Incarnation = uint64(w.now) + lines[0].Hash
+		w.sendToLedgers(edge, changes)
+		version = changes.Version
+	}
 }
 
 func TestLogsOnlyRaiseTheSpendAndCountOnce(t *testing.T) {

@@ -140,6 +140,7 @@ func newMeter(state *State) *meter {
 		pop.lag = clock.Millis(encoded.LagMs)
 		pop.stall = decodeStall(encoded.Stall)
 		pop.shortfall = money.Micros(encoded.ShortfallMicros)
+		pop.queue = slices.Clone(encoded.PendingReadings)
 		if encoded.Reading != nil {
 			pop.readings = []*message.MeterReading{encoded.Reading}
 		}
@@ -181,6 +182,9 @@ func (m *meter) encode() *message.MeterState {
 			Charges:   pop.charges.summarize(min(pop.getReadAt(), max(start, pop.getMeteredAt()))-m.getLookback(), end-m.getLookback()).encode(),
 			Displaced: pop.displaced.summarize(m.findDisplacedFrom(topology.PopID(id), start), end).encode(),
 			Surplus:   pop.surplus.summarize(start, end).encode(),
+			PendingReadings: slices.DeleteFunc(slices.Clone(pop.queue), func(reading *message.MeterReading) bool {
+				return clock.Millis(reading.MeteredAtMs) >= m.checkpoint
+			}),
 		}
 	}
 	for _, edge := range m.edges {

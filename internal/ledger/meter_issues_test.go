@@ -28,19 +28,6 @@ func TestFalseCounterJumpIsNotBilled(t *testing.T) {
 	require.ExpectedFailure(t, "false_meter_jump", checkRange("reported spend / bill", w.sumReportedSpend(0)/w.bills[0], 0.99, 1.001))
 }
 
-func TestLateLogsOfAnOpenWindowKeepThePriceOfTheirTime(t *testing.T) {
-	options := meterOptions
-	options.arePopsSilent = true
-	w := newWorld(t, options)
-	w.runUntil(30)
-	w.changeSettings(func(d *config.Deployment) { d.Providers[0].PricePerGB /= 2 })
-	w.runUntil(60)
-	// The line stands for a request before the cut, which cost 1000 micro-dollars.
-	w.sendLogLine(0, 1, 500)
-	w.runUntil(65)
-	require.ExpectedFailure(t, "late_log_price", checkRange("reported spend", w.sumReportedSpend(0), 1000, 1002))
-}
-
 func TestSilentModulesThatFailOverToALateMeterStayCharged(t *testing.T) {
 	options := meterOptions
 	options.viewerCount = 8

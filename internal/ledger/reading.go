@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
@@ -148,7 +149,7 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 	return min(estimated.RoundUp(), maxCost)
 }
 
-// recordProviderSpend divides the bytes between two counter values of id among the windows and prices of [from, until) by time.
+// recordProviderSpend divides the bytes between two counter values of id among the windows and prices of [from, until).
 // It restores the readings' stated times, since a hidden lag is only an inference.
 func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis, fromBytes, untilBytes int64) {
 	from += m.pops[id].lag
@@ -158,13 +159,49 @@ func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis,
 		window := max(windows.WindowAt(from), windows.WindowAt(until-1)-retainedWindowCount)
 		price, priceUntil := m.terms.findPriceAt(id, from)
 		end := min(until, priceUntil, windows.StartOf(window+1))
-		endBytes := untilBytes - int64(float64(until-end)/float64(until-from)*float64(untilBytes-fromBytes))
+		endBytes := untilBytes
+		if end < until {
+			endBytes -= m.estimateLaterBytes(id, from, end, until, untilBytes-fromBytes)
+		}
 		m.addPopSpend(window, &message.PopSpend{
 			Pop: uint32(id), MeteredBytes: endBytes - fromBytes, MeteredMicros: int64(computeCost(price, fromBytes, endBytes)),
 		})
 		from = end
 		fromBytes = endBytes
 	}
+}
+
+// estimateLaterBytes returns how much of the byteCount that id sent in [from, until) it sent from split on. It divides the bytes as
+// the reported use does, and those beyond it by time.
+func (m *meter) estimateLaterBytes(id topology.PopID, from, split, until clock.Millis, byteCount int64) int64 {
+	var earlierUse, laterUse float64
+	if until-from > 2*ratePeriod {
+		// A shorter time is within the delay of the reports.
+		earlierUse, laterUse = m.estimateUsedBytes(id, from, split), m.estimateUsedBytes(id, split, until)
+	}
+	usedBytes := min(float64(byteCount), earlierUse+laterUse)
+	return int64(usedBytes*numeric.DivideOrZero(laterUse, earlierUse+laterUse) + float64(until-split)/float64(until-from)*(float64(byteCount)-usedBytes))
+}
+
+// estimateUsedBytes returns the reported use of id in [from, until). A time without charges has the higher use of its two sides.
+func (m *meter) estimateUsedBytes(id topology.PopID, from, until clock.Millis) (byteCount float64) {
+	charges := m.pops[id].charges
+	convertToBytes := func(cost money.Fractional, chargedAt clock.Millis) float64 {
+		price, _ := m.terms.findPriceAt(id, chargedAt)
+		return numeric.DivideOrZero(1e9*float64(cost), float64(price))
+	}
+	extendUseBefore := func(instant, length clock.Millis) float64 {
+		return convertToBytes(charges.findUsedRateBefore(instant).FractionalCostOver(length), instant-ratePeriod/2)
+	}
+	var coveredUntil clock.Millis
+	for index, next := range charges {
+		if length := min(until, next.from) - max(from, coveredUntil); length > 0 {
+			byteCount += max(extendUseBefore(coveredUntil, length), extendUseBefore(next.from+ratePeriod, length))
+		}
+		byteCount += convertToBytes(charges[index:index+1].sumFields(from, until).used, next.until)
+		coveredUntil = next.until
+	}
+	return byteCount + extendUseBefore(coveredUntil, max(0, until-max(from, coveredUntil)))
 }
 
 // openWindow returns the spend of window for an update.

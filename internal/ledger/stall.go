@@ -184,7 +184,7 @@ func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading
 	price, _ := m.terms.findPriceAt(id, until)
 	cost := money.Fractional(price.CostOf(next.CumulativeBytes - pop.getLastReading().CumulativeBytes))
 	backlog := max(pop.charges.sumFields(pop.stall.stuckFrom, until).used, price.RateAt(pop.stall.priorKbps).FractionalCostOver(until-pop.stall.stuckFrom))
-	if plausibilityMargin*cost >= backlog && cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until) {
+	if plausibilityMargin*cost >= backlog && cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until+pop.lag) {
 		return pop.stall.stuckFrom
 	}
 	return pop.getReadAt()

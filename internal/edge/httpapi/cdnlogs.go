@@ -221,7 +221,9 @@ func (b *logBatch) addLine(line []byte) error {
 	t := b.catalog.topology
 	if request.ByteCount > 0 {
 		key := linesample.Key{Window: t.Windows.WindowAt(request.At), Pop: path}
-		b.linesByKey[key] = append(b.linesByKey[key], linesample.Line{Hash: b.hashLine(line, &request), ByteCount: request.ByteCount})
+		b.linesByKey[key] = append(b.linesByKey[key], linesample.Line{
+			Hash: b.hashLine(line, &request), ByteCount: request.ByteCount, OffsetMs: uint32(request.At - t.Windows.StartOf(key.Window)),
+		})
 	}
 	lacksBytes := request.LacksBytes && t.Pops[path].IsDeclared
 	switch {

@@ -71,6 +71,7 @@ log_formats:
 	expectEqual(t, "result", v.postLog("format=CSV&pop=cdn-a", body),
 		logResult{Accepted: 1, Invalid: 1, FirstError: "line 2: found 2 columns separated by ',', expected 4"})
 	expectEqual(t, "bytes", v.edge.lastLine.ByteCount, 77)
+	expectEqual(t, "OffsetMs", clock.Millis(v.edge.lastLine.OffsetMs), *v.now%clock.Hour)
 	v.expectReport("", "path:cdn-a bitrate_kbps:600 buffer_ms:900")
 	expectEqual(t, "status of an unknown format", v.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath+"?format=tsv", body).Code, http.StatusBadRequest)
 	expectEqual(t, "status with a wrong access key", v.send(http.MethodPost, CDNLogsPath, "", "X-Amz-Firehose-Access-Key", "backend").Code, http.StatusUnauthorized)

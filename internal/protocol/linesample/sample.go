@@ -55,6 +55,8 @@ type Line struct {
 	ByteCount int64
 	// Delivery identifies the set of lines with which this one arrived.
 	Delivery uint32
+	// OffsetMs is the time of the request since the start of its budget window.
+	OffsetMs uint32
 }
 
 func (l Line) computePriority() float64 {
@@ -95,6 +97,14 @@ func (s *Sample) ListLines() []Line { return s.lines }
 
 // EstimateBytes returns the sum over all distinct lines that were added.
 func (s *Sample) EstimateBytes() (byteCount int64) {
+	for line := range s.listWeightedLines {
+		byteCount += line.ByteCount
+	}
+	return byteCount
+}
+
+// listWeightedLines yields each line with the bytes for which it stands.
+func (s *Sample) listWeightedLines(yield func(Line) bool) {
 	lines := s.lines
 	var threshold int64
 	if len(lines) > ExactCount {
@@ -102,9 +112,11 @@ func (s *Sample) EstimateBytes() (byteCount int64) {
 		lines = lines[1:]
 	}
 	for _, line := range lines {
-		byteCount += max(line.ByteCount, threshold)
+		line.ByteCount = max(line.ByteCount, threshold)
+		if !yield(line) {
+			return
+		}
 	}
-	return byteCount
 }
 
 // lineHeap has the line of the lowest priority first.

@@ -5,12 +5,13 @@ import (
 	"slices"
 	"sort"
 
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// maxChangeCount bounds one message to about 350 kB.
+// maxChangeCount bounds one message to about 400 kB.
 const maxChangeCount = 2 * ExactCount
 
 const pageLength = 1024
@@ -85,6 +86,18 @@ func (s *Set) SumBytes() map[Key]int64 {
 		byteCounts[key] = total.SumBytes()
 	}
 	return byteCounts
+}
+
+// EstimateShareBefore returns the share of the bytes of key that were requested less than offset after its window's start.
+func (s *Set) EstimateShareBefore(key Key, offset clock.Millis) float64 {
+	var earlierBytes, allBytes float64
+	for line := range s.totals[key].lines.listWeightedLines {
+		allBytes += float64(line.ByteCount)
+		if clock.Millis(line.OffsetMs) < offset {
+			earlierBytes += float64(line.ByteCount)
+		}
+	}
+	return numeric.DivideOrZero(earlierBytes, allBytes)
 }
 
 // AddDelivery adds the lines of one request.
@@ -181,6 +194,7 @@ func appendLine(encoded *message.LogLines, line Line) {
 	encoded.Hashes = append(encoded.Hashes, line.Hash)
 	encoded.ByteCounts = append(encoded.ByteCounts, line.ByteCount)
 	encoded.Deliveries = append(encoded.Deliveries, line.Delivery)
+	encoded.OffsetsMs = append(encoded.OffsetsMs, line.OffsetMs)
 }
 
 // MergeChanges adds the changes of another Set.
@@ -201,6 +215,10 @@ func (s *Set) MergeChanges(received *message.LogChanges) {
 
 func (s *Set) addEncoded(total *keyedTotal, kind entryKind, encoded *message.LogLines) {
 	for index := range min(len(encoded.GetHashes()), len(encoded.GetByteCounts()), len(encoded.GetDeliveries())) {
-		s.addEntry(total, kind, Line{encoded.Hashes[index], encoded.ByteCounts[index], encoded.Deliveries[index]})
+		line := Line{Hash: encoded.Hashes[index], ByteCount: encoded.ByteCounts[index], Delivery: encoded.Deliveries[index]}
+		if index < len(encoded.OffsetsMs) {
+			line.OffsetMs = encoded.OffsetsMs[index]
+		}
+		s.addEntry(total, kind, line)
 	}
 }

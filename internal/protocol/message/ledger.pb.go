@@ -1162,6 +1162,8 @@ type PopMeter struct {
 	Surplus []*Estimate `protobuf:"bytes,7,rep,name=surplus,proto3" json:"surplus,omitempty"`
 	// shortfall_micros is the PoP's part of disputed_micros in the checkpoint's window that a backlog of its counter takes back.
 	ShortfallMicros int64 `protobuf:"varint,8,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
+	// pending_readings precede the checkpoint, and wait for a later one to confirm them. lag_ms has corrected their times.
+	PendingReadings []*MeterReading `protobuf:"bytes,9,rep,name=pending_readings,json=pendingReadings,proto3" json:"pending_readings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1250,6 +1252,13 @@ func (x *PopMeter) GetShortfallMicros() int64 {
 		return x.ShortfallMicros
 	}
 	return 0
+}
+
+func (x *PopMeter) GetPendingReadings() []*MeterReading {
+	if x != nil {
+		return x.PendingReadings
+	}
+	return nil
 }
 
 // Estimate is an upper bound of the money charged in an interval.
@@ -2263,7 +2272,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04pops\x18\x02 \x03(\v2\x0f.steer.PopMeterR\x04pops\x12)\n" +
 	"\x05edges\x18\x03 \x03(\v2\x13.steer.EdgeEstimateR\x05edges\x12,\n" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
-	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\xd2\x02\n" +
+	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\x92\x03\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12'\n" +
 	"\x0festimate_micros\x18\x02 \x01(\x03R\x0eestimateMicros\x12\x15\n" +
@@ -2272,7 +2281,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\tdisplaced\x18\x05 \x03(\v2\x0f.steer.EstimateR\tdisplaced\x12'\n" +
 	"\x05stall\x18\x06 \x01(\v2\x11.steer.MeterStallR\x05stall\x12)\n" +
 	"\asurplus\x18\a \x03(\v2\x0f.steer.EstimateR\asurplus\x12)\n" +
-	"\x10shortfall_micros\x18\b \x01(\x03R\x0fshortfallMicros\"\xa0\x01\n" +
+	"\x10shortfall_micros\x18\b \x01(\x03R\x0fshortfallMicros\x12>\n" +
+	"\x10pending_readings\x18\t \x03(\v2\x13.steer.MeterReadingR\x0fpendingReadings\"\xa0\x01\n" +
 	"\bEstimate\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\x12\x16\n" +
@@ -2435,22 +2445,23 @@ var file_ledger_proto_depIdxs = []int32{
 	13, // 27: steer.PopMeter.displaced:type_name -> steer.Estimate
 	14, // 28: steer.PopMeter.stall:type_name -> steer.MeterStall
 	13, // 29: steer.PopMeter.surplus:type_name -> steer.Estimate
-	17, // 30: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	24, // 31: steer.Account.granted:type_name -> steer.Schedule
-	24, // 32: steer.Account.liability:type_name -> steer.Schedule
-	24, // 33: steer.Account.inherited:type_name -> steer.Schedule
-	24, // 34: steer.Account.lasting:type_name -> steer.Schedule
-	24, // 35: steer.Account.credited:type_name -> steer.Schedule
-	26, // 36: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	19, // 37: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	11, // 38: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	7,  // 39: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	18, // 40: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 30: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	17, // 31: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	24, // 32: steer.Account.granted:type_name -> steer.Schedule
+	24, // 33: steer.Account.liability:type_name -> steer.Schedule
+	24, // 34: steer.Account.inherited:type_name -> steer.Schedule
+	24, // 35: steer.Account.lasting:type_name -> steer.Schedule
+	24, // 36: steer.Account.credited:type_name -> steer.Schedule
+	26, // 37: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	19, // 38: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	11, // 39: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	7,  // 40: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	18, // 41: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -223,10 +223,12 @@ func (x *LogSample) GetHasOverlap() bool {
 
 // LogLines has parallel lists.
 type LogLines struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	ByteCounts    []int64                `protobuf:"varint,2,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
-	Deliveries    []uint32               `protobuf:"varint,3,rep,packed,name=deliveries,proto3" json:"deliveries,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Hashes     []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	ByteCounts []int64                `protobuf:"varint,2,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
+	Deliveries []uint32               `protobuf:"varint,3,rep,packed,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// offsets_ms is each request's time since the start of the window. A missing one is 0.
+	OffsetsMs     []uint32 `protobuf:"varint,4,rep,packed,name=offsets_ms,json=offsetsMs,proto3" json:"offsets_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *LogLines) GetByteCounts() []int64 {
 func (x *LogLines) GetDeliveries() []uint32 {
 	if x != nil {
 		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *LogLines) GetOffsetsMs() []uint32 {
+	if x != nil {
+		return x.OffsetsMs
 	}
 	return nil
 }
@@ -351,14 +360,16 @@ const file_usage_proto_rawDesc = "" +
 	"deliveries\x18\x04 \x01(\v2\x0f.steer.LogLinesR\n" +
 	"deliveries\x12\x1f\n" +
 	"\vhas_overlap\x18\x05 \x01(\bR\n" +
-	"hasOverlap\"c\n" +
+	"hasOverlap\"\x82\x01\n" +
 	"\bLogLines\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x1f\n" +
 	"\vbyte_counts\x18\x02 \x03(\x03R\n" +
 	"byteCounts\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x03 \x03(\rR\n" +
-	"deliveries\"&\n" +
+	"deliveries\x12\x1d\n" +
+	"\n" +
+	"offsets_ms\x18\x04 \x03(\rR\toffsetsMs\"&\n" +
 	"\fChannelUsage\x12\x16\n" +
 	"\x06micros\x18\x01 \x03(\x03R\x06microsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 

@@ -196,6 +196,10 @@ var failedPlans = slices.Concat(
 	listReducedPlan(23150, 3, 108, 127), listReducedPlan(1281, 2, 130), listReducedPlan(1898, 0, 3, 4, 108, 115, 124, 130),
 	// A counter fell behind while the ledger's leader lacked its readings or the edges' requests.
 	listReducedPlan(11443, 0, 2, 5, 10, 11, 128), listReducedPlan(17573, 0, 127), listReducedPlan(34704, 124, 128), listReducedPlan(35517, 108, 128),
+	// Under a false lag, the first bytes of a PoP that had been down passed for a backlog.
+	listReducedPlan(11376, 1, 2),
+	// A change of leader lost a reading that waited for the next one.
+	listReducedPlan(24690, 1, 118, 124, 129),
 	// The first requests of restarted edges made a stuck counter pass for an idle PoP.
 	listReducedPlan(18403, 1, 128),
 	// A counter resumed after 7 s without the bytes of that time.

@@ -26,12 +26,6 @@ func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (vio
 	return violations
 }
 
-func TestSpendOfAGapHasItsWindowAndPrice(t *testing.T) {
-	t.Parallel()
-	violations := collectViolations(t, "the ledger has recorded", listReducedPlan(11376, 1, 2), listReducedPlan(24690, 1, 118, 124, 129))
-	require.ExpectedFailure(t, "misdated_spend_of_gap", violations)
-}
-
 func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "and could use", listReducedPlan(4226, 111, 113, 130), listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115))

@@ -1,0 +1,58 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+)
+
+func TestSpendOfAGapHasItsWindowAndPrice(t *testing.T) {
+	for name, change := range map[string]func(*world){
+		"steady audience":  func(*world) {},
+		"growing audience": func(w *world) { w.addViewers(2 * len(w.viewers)) },
+		"audience leaves":  func(w *world) { w.viewers = w.viewers[:len(w.viewers)/5] },
+		"audience leaves, price rises, new leader": func(w *world) {
+			w.viewers = w.viewers[:len(w.viewers)/5]
+			w.changeSettings(func(d *config.Deployment) { d.Providers[0].PricePerGB *= 2 })
+			w.runUntil(620)
+			w.restartLeader()
+		},
+	} {
+		for _, gapSeconds := range []float64{120, 480} {
+			t.Run(fmt.Sprint(name, ", ", gapSeconds, " s on each side of a boundary"), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, worldOptions{viewerCount: 50, window: 10 * time.Minute, capKbps: 10_000})
+				w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 2 }
+				w.runUntil(600 - gapSeconds)
+				w.pops[roletest.AlphaPop].isSilent = true
+				w.runUntil(610)
+				change(w)
+				w.runUntil(600 + gapSeconds)
+				w.pops[roletest.AlphaPop].isSilent = false
+				w.runUntil(1210)
+				for window := range topology.BudgetWindow(2) {
+					requireWithin(t, fmt.Sprint("reported spend / bill of window ", window), w.sumReportedSpend(window)/w.bills[window], 0.98, 1.02)
+				}
+			})
+		}
+	}
+}
+
+func TestPassiveSpendOfAGapHasItsWindow(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.addViewers(100)
+	w.runUntil(120)
+	w.pops[roletest.AlphaPop].isSilent = true
+	w.runUntil(240)
+	w.viewers = w.viewers[:20]
+	w.runUntil(360)
+	w.pops[roletest.AlphaPop].isSilent = false
+	w.runUntil(370)
+	require.ExpectedFailure(t, "misdated_spend_of_gap", checkRange("reported spend / bill", w.sumReportedSpend(0)/w.bills[0], 0.98, 1.02))
+}
