@@ -12,7 +12,6 @@ reserve. The prepaid seats count once until the process has an allowance. What b
 
 **Cost.** `AllowanceRequest.unfunded_adopted_rate` is new.
 
-**Still open** as `committed_counts_estimates_twice`: a meter's first reading or reset makes the estimates of both processes final.
-A trial check from the 20th second on found the figure above 101% of the cap in 26 of 300 fuzz seeds, and at most at 142%; before the past spend counted once, it was 49 seeds. Those 26 were not diagnosed, so the fuzzer still does not check the figure.
+A trial check from the 20th second on then found the figure above 101% of the cap in 26 of 300 fuzz seeds, and at most at 142%; before the past spend counted once, it was 49 seeds. [Their causes](bug-committed-counts-estimates-twice.md) were found later.
 
 **Tests.** `TestCommittedSpendStaysWithinTheCapAfterAllEdgesRestart`, `TestCommittedSpendStaysWithinTheCapWhileNoAdoptionCompletes`.

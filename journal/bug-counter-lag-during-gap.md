@@ -13,7 +13,8 @@ the use is the lower of that before and after. `gapRefund` is deleted. A backlog
 
 **Failed attempt.** Taking the earlier use from the 4 s before the increment found none if the requests had stopped before the counter did.
 
-**Still open** as `counter_lag_during_gap`: passive players on a PoP without a gate report no use. A counter that lacks their bytes gives the same readings as an audience that has paused, left or failed over.
+**Still open** as `counter_lag_during_gap`: passive players on a PoP without a gate report no use. A counter that lacks their bytes gives the same readings as an audience that has paused, left or failed over
+(`TestOpenIssuesGiveTheLedgerTheMessagesOfAnotherRun`).
 Expecting their earlier rate was rejected on paper: after each outage of a PoP, it would count them both there and on the fallback.
 A periodic meter can also fall behind unnoticed by the share of a period that the sizes of the segments explain.
 

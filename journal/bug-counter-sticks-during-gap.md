@@ -23,4 +23,5 @@ A lag that begins in the gap, a periodic meter and a reset escaped this fix, so 
 Seeds 11376 and 24690 [misdated the bytes of a gap](bug-misdated-spend-of-gap.md).
 
 Six seeds leave the edges too little money, and are tests of existing issues. In 4226, 5920 and 12366, one account has 65 to 84% of the cap after a restore with emptied edge disks. In 17362 and 19984, the floors of dead processes have about 80%.
-In 15186 they have only 19%, and the edges get their present demand but only floors in the next window. Why is not known.
+4226 and 19984 have passed since. In 17362, the oracle also omits the prepaid seats, which take the money that it expects.
+In 15186 the dead processes have only 19%. Each edge has had two short-lived predecessors, so it gets no reserves for a minute (`crashLoopLength`). It holds its whole demand for 30 s, and the oracle looks 49 s ahead.

@@ -17,4 +17,7 @@
 **Still open** as `silent_meter_timeout`: a PoP with a gate. While it reaches no edge, a gate serves a session beyond its token's expiry, so no time bounds the wait.
 A CDN with the Worker and no usage API would keep the floor of every viewer that it ever had, and in time refuse all joiners.
 
+**Failed attempt.** Keeping those floors too held the cap in that test. With no fault, it then admitted 0 of 150 joiners after a sold-out event (`TestJoinersReplaceDepartedPlayersOnAGatedPopWithoutAMeter`).
+No evidence can replace the timeout: a Worker runs only for a request, so an idle one is as silent as one that is cut off. `TestOpenIssuesGiveTheLedgerTheMessagesOfAnotherRun` shows equal messages for both.
+
 **Tests.** `TestSilentPlayersOnAPopThatNeverHadAMeterKeepTheirFloors`, `TestFloorsWithoutAMeterEndWithTheirMediaURLs`, `TestJoinersThatWaitForMoneyNameTheUnmeteredPops`.

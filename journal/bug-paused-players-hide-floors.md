@@ -9,7 +9,7 @@
 **Fix.** A player that reports a pause counts with 1 kbit/s until its next measurement. Only each PoP's positive difference counts.
 
 **Still open** as `overstated_use_releases_floors`: players on the same PoP that poll, download less than their bitrate, and report no pause. The reports and readings then equal those of an audience
-whose silent players have left. Keeping the floors in both cases would refuse joiners with no fault.
+whose silent players have left, as `TestOpenIssuesGiveTheLedgerTheMessagesOfAnotherRun` shows message by message. Keeping the floors in both cases would refuse joiners with no fault.
 
 **Failed attempt.** Letting only the modules' reports explain bytes kept the cap in that case. But with a correct meter, 10 standard players and modules that joined and left, it admitted none of the sixth
 audience's 50 joiners (`TestJoinersReplaceDepartedPlayersBesidePassivePlayers`).

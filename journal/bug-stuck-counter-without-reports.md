@@ -19,4 +19,12 @@ Until the counter rises, the silent charges then count as spend. A confirmed sta
 **Still open** as `stuck_counter_without_reports`: a stuck counter frees the expired floors once no player on its PoP reports. The ledger gets the same messages when an event ends. Distrusting every stuck counter kept 99.7% of the cap after
 a full audience had left, with no fault, and no joiner could make the counter rise.
 
+**No fix in the ledger is possible.** In `TestOpenIssuesGiveTheLedgerTheMessagesOfAnotherRun`, players fall silent and play on beside a stuck counter, or leave beside a correct one. Every message between the nodes is equal
+in the two runs, so any rule either exceeds the cap in the first or refuses joiners for good in the second. Other evidence was considered:
+
+- A gate that reaches an edge already reports its sessions, and a PoP without one has only its counter.
+- The reporter derives its counter from a log, and cannot tell an idle server from one that has stopped logging.
+- One admitted joiner would make a correct counter rise. But the next audience may use other PoPs, as in `TestFloorsReturnAfterASoldOutEvent`.
+- A request of steer's own to each PoP would always do so. No node sends any, and that was not built.
+
 **Tests.** `TestFewPassivePlayersContradictAStuckCounter`, `TestFewPassivePlayersStayChargedAfterTheResetOfAStuckCounter`, `TestPassivePlayersStayChargedOnAStuckCounterAfterTheModulesHaveLeft`.

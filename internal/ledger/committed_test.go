@@ -65,19 +65,26 @@ func TestCommittedSpendStaysWithinTheCapBehindAPeriodicMeter(t *testing.T) {
 }
 
 func TestCommittedSpendStaysWithinTheCapWhileNoAdoptionCompletes(t *testing.T) {
-	t.Parallel()
-	checkCommitted := func(startsMeter bool) error {
-		w := newEditedFullWorld(t, true, scaleMoney)
-		w.killEdges()
-		w.runUntil(135)
-		for _, e := range w.edges {
-			w.startEdge(e)
+	for _, startsMeter := range []bool{false, true} {
+		for _, restartsLeader := range []bool{false, true} {
+			t.Run(fmt.Sprint("startsMeter ", startsMeter, ", restartsLeader ", restartsLeader), func(t *testing.T) {
+				t.Parallel()
+				w := newEditedFullWorld(t, true, scaleMoney)
+				w.killEdges()
+				w.runUntil(135)
+				for _, e := range w.edges {
+					w.startEdge(e)
+				}
+				w.areRepliesLost, w.pops[roletest.AlphaPop].isSilent = true, !startsMeter
+				requireWithin(t, "committed / cap", w.findHighestCommittedRatio(180), 0, 1.001)
+				if restartsLeader {
+					w.restartLeader()
+					w.runUntil(184)
+				}
+				requireWithin(t, "committed / cap", w.findHighestCommittedRatio(300), 0, 1.001)
+			})
 		}
-		w.areRepliesLost, w.pops[roletest.AlphaPop].isSilent = true, !startsMeter
-		return checkRange("committed / cap", w.findHighestCommittedRatio(300), 0, 1.001)
 	}
-	require.NoError(t, checkCommitted(false))
-	require.ExpectedFailure(t, "committed_counts_estimates_twice", checkCommitted(true))
 }
 
 func TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts(t *testing.T) {
@@ -100,4 +107,20 @@ func TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts(t *testing.T) {
 	}
 	w.requireWithinCap()
 	requireWithin(t, "committed / cap", highestRatio, 0, 1.001)
+}
+
+func TestPassivePlayersThatLeaveALateMeterAreCommittedOnce(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.pops[roletest.AlphaPop].extraDelay = clock.Minute
+	w.addViewers(200)
+	w.runUntil(300)
+	for _, v := range w.viewers {
+		if v.path == roletest.AlphaPop {
+			v.path = roletest.BravoPop
+		}
+	}
+	highestRatio := w.findHighestCommittedRatio(480)
+	w.requireWithinCap()
+	require.ExpectedFailure(t, "committed_counts_estimates_twice", checkRange("committed / cap", highestRatio, 0, 1.001))
 }

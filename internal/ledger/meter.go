@@ -46,6 +46,8 @@ type meter struct {
 	firstChangedWindow topology.BudgetWindow
 	// hasWithdrawnRefunds means that a meter has turned out later than it seemed, since the last settlement.
 	hasWithdrawnRefunds bool
+	// finalizedCost is the estimates that the last advance has made final.
+	finalizedCost money.Fractional
 	// cumulativeExpiredRates sums, for each edge, the expired floors of which this leader has learned.
 	cumulativeExpiredRates map[topology.NodeID]money.Rate
 }
@@ -307,6 +309,7 @@ func (m *meter) recordReading(reading *message.MeterReading) {
 func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 	m.previousCheckpoint = m.checkpoint
 	m.checkpoint = checkpoint
+	m.finalizedCost = 0
 	keepFrom := m.getWindowStart() - m.getLookback()
 	from := max(m.previousCheckpoint, keepFrom)
 	for _, a := range open {

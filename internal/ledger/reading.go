@@ -139,6 +139,7 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 		estimated += m.pops[origin].displaced.sumOverlapping(from+m.getLookback(), until)
 	}
 	m.openWindow(window).BoundMicros += int64(min(estimated.RoundUp(), maxCost))
+	m.finalizedCost += min(estimated, money.Fractional(maxCost))
 	if estimated.RoundUp() < maxCost {
 		m.pops[id].finalized = m.pops[id].charges.listOverlapping(from, until)
 		m.pops[id].charges = m.pops[id].charges.dropOverlapping(from, until)
@@ -147,6 +148,18 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 		}
 	}
 	return min(estimated.RoundUp(), maxCost)
+}
+
+// updateOverestimate returns WindowSpend.OverestimatedMicros, after the last advance has left the spend of window excess above the liabilities.
+func (m *meter) updateOverestimate(window topology.BudgetWindow, excess money.Fractional) money.Fractional {
+	index, found := searchWindows(m.windows, window)
+	if !found {
+		return 0
+	}
+	if added := min(excess, m.finalizedCost); added > 0 {
+		m.openWindow(window).OverestimatedMicros += int64(added)
+	}
+	return money.Fractional(m.windows[index].OverestimatedMicros)
 }
 
 // recordProviderSpend divides the bytes between two counter values of id among the windows and prices of [from, until).

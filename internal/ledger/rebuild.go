@@ -72,6 +72,7 @@ func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.
 		meterBound = bound
 	}
 	m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())
+	m.openWindow(window).OverestimatedMicros = 0
 	m.checkpoint = findCheckpoint(windows, now)
 	rebuilt.Meter = m.encode()
 	// bound already covers the spend that the log had only estimated, so the edges' estimates are dropped.

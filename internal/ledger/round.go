@@ -83,7 +83,7 @@ type settlement struct {
 	prepaidRequests []prepaidRequest
 	// overlap is the floors that two liabilities have for the same sessions.
 	overlap spending.Schedule
-	// spentOverlap is what the overlaps of earlier rounds have added to the spend of budgets[0].
+	// spentOverlap is what overlaps and final estimates have added to the spend of budgets[0].
 	spentOverlap money.Fractional
 }
 
@@ -167,6 +167,9 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	next.applyGrants(round)
 	s.issuePrepaid(state.model, &next, now)
 	s.overlap = l.computeOverlap(next, now)
+	if s.spentOverlap >= 1 || !slices.Equal(s.overlap, noSpend) {
+		round.Overlap = &message.Overlap{AtMs: round.AtMs, SpentMicros: int64(s.spentOverlap), Liability: s.overlap.DropBefore(now - spending.Guard).Encode()}
+	}
 	return round, checkPromise(s.budgets, before, next.listLiabilities())
 }
 
@@ -175,7 +178,8 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
 	from := now - spending.Guard
 	s := settlement{overlap: noSpend}
-	s.spent, s.estimated = l.meter.computeSpend(state.model.Topology.Windows.WindowAt(from))
+	window := state.model.Topology.Windows.WindowAt(from)
+	s.spent, s.estimated = l.meter.computeSpend(window)
 	metered := s.spent - s.estimated
 	var sinceCheckpoint money.Fractional
 	var rate money.Rate
@@ -195,17 +199,18 @@ func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
 	liabilityBound := state.computeSpentBound(from)
 	bound := max(metered, min(liabilityBound, s.spent+tokens+sinceCheckpoint))
 	s.isRefunding = s.estimated == 0 || bound >= s.spent+tokens
-	if logged, charged := l.meter.computeLoggedSpend(state.model.Topology.Windows.WindowAt(from)); logged > charged || l.meter.hasWithdrawnRefunds {
+	minBound := metered
+	if logged, charged := l.meter.computeLoggedSpend(window); logged > charged || l.meter.hasWithdrawnRefunds {
 		// Some players have exceeded their charges, or an earlier bound was too low, so the liabilities do not bound the spend.
-		bound = max(bound, s.spent+tokens)
+		minBound = max(minBound, s.spent+tokens)
+		bound = max(bound, minBound)
 	}
+	netBound := liabilityBound - state.computeSpentOverlap(from)
+	s.spentOverlap = max(0, bound-max(netBound, minBound-l.meter.updateOverestimate(window, s.spent-netBound)))
 	l.meter.hasWithdrawnRefunds = false
 	s.spent = max(metered, min(s.spent, bound-tokens))
 	s.estimated = s.spent - metered
 	s.budgets = listWindowBudgets(state.model, state.history.GetCurrent(), from, money.Fractional(bound.RoundUp()))
-	if bound <= liabilityBound {
-		s.spentOverlap = max(0, bound-max(metered, liabilityBound-l.settlement.extendSpentOverlap(from)))
-	}
 	l.settlement = s
 	return bound.RoundUp()
 }
@@ -218,6 +223,18 @@ func (s *State) computeSpentBound(instant clock.Millis) money.Fractional {
 	}
 	budget.until = instant
 	return budget.computeCommitted(s.accounts.listLiabilities())
+}
+
+// computeSpentOverlap returns the part of computeSpentBound(instant) that is counted twice.
+func (s *State) computeSpentOverlap(instant clock.Millis) money.Fractional {
+	if s.overlap == nil || s.overlap.AtMs != int64(s.roundAt) {
+		return 0
+	}
+	last := settlement{
+		budgets: listWindowBudgets(s.model, s.history.GetCurrent(), s.roundAt-spending.Guard, money.Fractional(s.spentBound)),
+		overlap: spending.DecodeSchedule(s.overlap.Liability), spentOverlap: money.Fractional(s.overlap.SpentMicros),
+	}
+	return last.extendSpentOverlap(instant)
 }
 
 // findRecentRequest returns the newest request of key, or nil if it is too old to answer.

@@ -29,6 +29,8 @@ type State struct {
 	roundAt clock.Millis
 	// spentBound bounds the spend and backlog, up to roundAt - spending.Guard, of the window that contains that instant.
 	spentBound money.Micros
+	// overlap may be nil. A resume leaves that of an earlier round.
+	overlap    *message.Overlap
 	targetKbps float64
 	accounts   accounts
 	// meter is immutable.
@@ -130,6 +132,7 @@ func (s *State) applyRound(round *message.Round) {
 	}
 	s.roundAt = clock.Millis(round.AtMs)
 	s.spentBound = money.Micros(round.SpentBoundMicros)
+	s.overlap = round.Overlap
 	s.targetKbps = round.LevelKbps
 	s.accounts.applyFindings(s.model, round)
 	s.accounts.applyGrants(round)
@@ -174,7 +177,7 @@ func (s *State) Snapshot() []byte {
 	snapshot := &message.LedgerSnapshot{
 		Settings: s.history.Snapshot(), RoundAtMs: int64(s.roundAt), SpentBoundMicros: int64(s.spentBound),
 		TargetKbps: s.targetKbps, Meter: s.meter, Halt: s.halt, ResumedAtMs: int64(s.resumedAt), AuditedFreezesMs: s.auditedFreezesMs,
-		SpendHistory: s.spendHistory, CapLoweredAtMs: int64(s.capLoweredAt),
+		SpendHistory: s.spendHistory, Overlap: s.overlap, CapLoweredAtMs: int64(s.capLoweredAt),
 	}
 	for _, a := range s.accounts {
 		snapshot.Accounts = append(snapshot.Accounts, a.encode())
@@ -194,7 +197,7 @@ func (s *State) Restore(data []byte) error {
 	}
 	restored := State{
 		roundAt: clock.Millis(snapshot.RoundAtMs), spentBound: money.Micros(snapshot.SpentBoundMicros), targetKbps: snapshot.TargetKbps,
-		meter: cmp.Or(snapshot.Meter, &message.MeterState{}), halt: snapshot.Halt, resumedAt: clock.Millis(snapshot.ResumedAtMs),
+		meter: cmp.Or(snapshot.Meter, &message.MeterState{}), halt: snapshot.Halt, resumedAt: clock.Millis(snapshot.ResumedAtMs), overlap: snapshot.Overlap,
 		auditedFreezesMs: snapshot.AuditedFreezesMs, spendHistory: snapshot.SpendHistory, capLoweredAt: clock.Millis(snapshot.CapLoweredAtMs),
 	}
 	if err := restored.history.Restore(snapshot.Settings); err != nil {

@@ -146,8 +146,9 @@ type world struct {
 	sizeFactor float64
 	// refusalCount counts the joins and moves that were refused for lack of money.
 	refusalCount int
-	// afterStep may be nil.
-	afterStep func()
+	// afterStep and beforeSend may be nil.
+	afterStep  func()
+	beforeSend func(proto.Message)
 	// propose returns the path and rung that the edge asks the limiter for.
 	propose func(v *viewer) (topology.PopID, int)
 }
@@ -304,6 +305,9 @@ func (w *world) demandTopRung(v *viewer) (topology.PopID, int) {
 }
 
 func (w *world) send(from, to topology.NodeID, payload proto.Message) {
+	if w.beforeSend != nil {
+		w.beforeSend(payload)
+	}
 	if w.isCut[from] != w.isCut[to] || w.random.Float64() < w.lossRatio {
 		return
 	}

@@ -313,6 +313,8 @@ type Round struct {
 	Prepaid []*PrepaidChange `protobuf:"bytes,60,rep,name=prepaid,proto3" json:"prepaid,omitempty"`
 	// defers_prepaid means that only prepaid and releases change them. Earlier releases wrote rounds without it.
 	DefersPrepaid bool `protobuf:"varint,61,opt,name=defers_prepaid,json=defersPrepaid,proto3" json:"defers_prepaid,omitempty"`
+	// overlap is absent if there is none.
+	Overlap       *Overlap `protobuf:"bytes,70,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,75 @@ func (x *Round) GetDefersPrepaid() bool {
 	return false
 }
 
+func (x *Round) GetOverlap() *Overlap {
+	if x != nil {
+		return x.Overlap
+	}
+	return nil
+}
+
+// Overlap is the money that the round of at_ms counts twice. Only the reported committed spend depends on it.
+type Overlap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AtMs  int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// spent_micros is a part of spent_bound_micros, and liability a part of the accounts' liabilities.
+	SpentMicros   int64     `protobuf:"varint,2,opt,name=spent_micros,json=spentMicros,proto3" json:"spent_micros,omitempty"`
+	Liability     *Schedule `protobuf:"bytes,3,opt,name=liability,proto3" json:"liability,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overlap) Reset() {
+	*x = Overlap{}
+	mi := &file_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overlap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overlap) ProtoMessage() {}
+
+func (x *Overlap) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overlap.ProtoReflect.Descriptor instead.
+func (*Overlap) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Overlap) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Overlap) GetSpentMicros() int64 {
+	if x != nil {
+		return x.SpentMicros
+	}
+	return 0
+}
+
+func (x *Overlap) GetLiability() *Schedule {
+	if x != nil {
+		return x.Liability
+	}
+	return nil
+}
+
 // Release lowers the liability of an unreachable edge incarnation by what it can no longer spend. rate is the floor
 // reservations, and the later fields are as in Adoption.
 type Release struct {
@@ -456,7 +527,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +539,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +552,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Release) GetEdge() string {
@@ -564,7 +635,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +647,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +660,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grant) GetEdge() string {
@@ -702,7 +773,7 @@ type Commitment struct {
 
 func (x *Commitment) Reset() {
 	*x = Commitment{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +785,7 @@ func (x *Commitment) String() string {
 func (*Commitment) ProtoMessage() {}
 
 func (x *Commitment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +798,7 @@ func (x *Commitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commitment.ProtoReflect.Descriptor instead.
 func (*Commitment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Commitment) GetRate() int64 {
@@ -766,7 +837,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +849,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +862,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Halt) GetTerm() uint64 {
@@ -839,7 +910,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +922,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +935,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resume) GetAtMs() int64 {
@@ -924,7 +995,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1007,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1020,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetRoundAtMs() int64 {
@@ -1002,7 +1073,7 @@ type RebuiltAccounts struct {
 
 func (x *RebuiltAccounts) Reset() {
 	*x = RebuiltAccounts{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1085,7 @@ func (x *RebuiltAccounts) String() string {
 func (*RebuiltAccounts) ProtoMessage() {}
 
 func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1098,7 @@ func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltAccounts.ProtoReflect.Descriptor instead.
 func (*RebuiltAccounts) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RebuiltAccounts) GetSpentBoundMicros() int64 {
@@ -1082,7 +1153,7 @@ type MeterState struct {
 
 func (x *MeterState) Reset() {
 	*x = MeterState{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1165,7 @@ func (x *MeterState) String() string {
 func (*MeterState) ProtoMessage() {}
 
 func (x *MeterState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1178,7 @@ func (x *MeterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterState.ProtoReflect.Descriptor instead.
 func (*MeterState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MeterState) GetCheckpointMs() int64 {
@@ -1170,7 +1241,7 @@ type PopMeter struct {
 
 func (x *PopMeter) Reset() {
 	*x = PopMeter{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1253,7 @@ func (x *PopMeter) String() string {
 func (*PopMeter) ProtoMessage() {}
 
 func (x *PopMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1266,7 @@ func (x *PopMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopMeter.ProtoReflect.Descriptor instead.
 func (*PopMeter) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PopMeter) GetReading() *MeterReading {
@@ -1276,7 +1347,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1359,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1372,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Estimate) GetUntilMs() int64 {
@@ -1362,7 +1433,7 @@ type MeterStall struct {
 
 func (x *MeterStall) Reset() {
 	*x = MeterStall{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1445,7 @@ func (x *MeterStall) String() string {
 func (*MeterStall) ProtoMessage() {}
 
 func (x *MeterStall) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1458,7 @@ func (x *MeterStall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterStall.ProtoReflect.Descriptor instead.
 func (*MeterStall) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MeterStall) GetSinceMs() int64 {
@@ -1459,7 +1530,7 @@ type EdgeEstimate struct {
 
 func (x *EdgeEstimate) Reset() {
 	*x = EdgeEstimate{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1542,7 @@ func (x *EdgeEstimate) String() string {
 func (*EdgeEstimate) ProtoMessage() {}
 
 func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1555,7 @@ func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeEstimate.ProtoReflect.Descriptor instead.
 func (*EdgeEstimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EdgeEstimate) GetEdge() string {
@@ -1533,14 +1604,16 @@ type WindowSpend struct {
 	// disputed_micros is what bound_micros lacks if no meter has a hidden lag.
 	DisputedMicros int64 `protobuf:"varint,5,opt,name=disputed_micros,json=disputedMicros,proto3" json:"disputed_micros,omitempty"`
 	// declared_pops is empty once the window takes no more log lines.
-	DeclaredPops  []*PopSpend `protobuf:"bytes,6,rep,name=declared_pops,json=declaredPops,proto3" json:"declared_pops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeclaredPops []*PopSpend `protobuf:"bytes,6,rep,name=declared_pops,json=declaredPops,proto3" json:"declared_pops,omitempty"`
+	// overestimated_micros is the part of the estimates in bound_micros that exceeded all liabilities when they became final.
+	OverestimatedMicros int64 `protobuf:"varint,7,opt,name=overestimated_micros,json=overestimatedMicros,proto3" json:"overestimated_micros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WindowSpend) Reset() {
 	*x = WindowSpend{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1625,7 @@ func (x *WindowSpend) String() string {
 func (*WindowSpend) ProtoMessage() {}
 
 func (x *WindowSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1638,7 @@ func (x *WindowSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSpend.ProtoReflect.Descriptor instead.
 func (*WindowSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WindowSpend) GetWindow() int64 {
@@ -1631,6 +1704,13 @@ func (x *WindowSpend) GetDeclaredPops() []*PopSpend {
 	return nil
 }
 
+func (x *WindowSpend) GetOverestimatedMicros() int64 {
+	if x != nil {
+		return x.OverestimatedMicros
+	}
+	return 0
+}
+
 // PopSpend is what the meter and the logs of one declared PoP show of one budget window.
 type PopSpend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1645,7 +1725,7 @@ type PopSpend struct {
 
 func (x *PopSpend) Reset() {
 	*x = PopSpend{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1737,7 @@ func (x *PopSpend) String() string {
 func (*PopSpend) ProtoMessage() {}
 
 func (x *PopSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1750,7 @@ func (x *PopSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopSpend.ProtoReflect.Descriptor instead.
 func (*PopSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PopSpend) GetPop() uint32 {
@@ -1723,7 +1803,7 @@ type SpendPeriod struct {
 
 func (x *SpendPeriod) Reset() {
 	*x = SpendPeriod{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1815,7 @@ func (x *SpendPeriod) String() string {
 func (*SpendPeriod) ProtoMessage() {}
 
 func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1828,7 @@ func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPeriod.ProtoReflect.Descriptor instead.
 func (*SpendPeriod) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SpendPeriod) GetFromMs() int64 {
@@ -1818,7 +1898,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1910,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1923,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Account) GetEdge() string {
@@ -1987,13 +2067,14 @@ type LedgerSnapshot struct {
 	// audited_freezes_ms are the times of the newest recorded freeze orders, in ascending order.
 	AuditedFreezesMs []int64        `protobuf:"varint,20,rep,packed,name=audited_freezes_ms,json=auditedFreezesMs,proto3" json:"audited_freezes_ms,omitempty"`
 	SpendHistory     []*SpendPeriod `protobuf:"bytes,30,rep,name=spend_history,json=spendHistory,proto3" json:"spend_history,omitempty"`
+	Overlap          *Overlap       `protobuf:"bytes,70,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2086,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2099,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -2098,6 +2179,13 @@ func (x *LedgerSnapshot) GetSpendHistory() []*SpendPeriod {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetOverlap() *Overlap {
+	if x != nil {
+		return x.Overlap
+	}
+	return nil
+}
+
 // PrepaidChange sets the reservation for one edge's PrepaidAllowance.
 type PrepaidChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2113,7 +2201,7 @@ type PrepaidChange struct {
 
 func (x *PrepaidChange) Reset() {
 	*x = PrepaidChange{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2213,7 @@ func (x *PrepaidChange) String() string {
 func (*PrepaidChange) ProtoMessage() {}
 
 func (x *PrepaidChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2226,7 @@ func (x *PrepaidChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepaidChange.ProtoReflect.Descriptor instead.
 func (*PrepaidChange) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PrepaidChange) GetEdge() string {
@@ -2189,7 +2277,7 @@ const file_ledger_proto_rawDesc = "" +
 	"AccountKey\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\r\n" +
-	"\vReadBarrier\"\x98\x04\n" +
+	"\vReadBarrier\"\xc2\x04\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
@@ -2204,7 +2292,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x17dates_commitments_early\x18( \x01(\bR\x15datesCommitmentsEarly\x128\n" +
 	"\x0ereverted_rises\x182 \x03(\v2\x11.steer.AccountKeyR\rrevertedRises\x12.\n" +
 	"\aprepaid\x18< \x03(\v2\x14.steer.PrepaidChangeR\aprepaid\x12%\n" +
-	"\x0edefers_prepaid\x18= \x01(\bR\rdefersPrepaid\"\xe7\x01\n" +
+	"\x0edefers_prepaid\x18= \x01(\bR\rdefersPrepaid\x12(\n" +
+	"\aoverlap\x18F \x01(\v2\x0e.steer.OverlapR\aoverlap\"p\n" +
+	"\aOverlap\x12\x13\n" +
+	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12!\n" +
+	"\fspent_micros\x18\x02 \x01(\x03R\vspentMicros\x12-\n" +
+	"\tliability\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tliability\"\xe7\x01\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -2306,7 +2399,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x16\n" +
 	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x17\n" +
-	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\"\xe6\x02\n" +
+	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\"\x99\x03\n" +
 	"\vWindowSpend\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12!\n" +
 	"\fbound_micros\x18\x02 \x01(\x03R\vboundMicros\x12%\n" +
@@ -2316,7 +2409,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rlogged_micros\x18= \x03(\x03R\floggedMicros\x12%\n" +
 	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x12'\n" +
 	"\x0fdisputed_micros\x18\x05 \x01(\x03R\x0edisputedMicros\x124\n" +
-	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPops\"\xb0\x01\n" +
+	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPops\x121\n" +
+	"\x14overestimated_micros\x18\a \x01(\x03R\x13overestimatedMicros\"\xb0\x01\n" +
 	"\bPopSpend\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12#\n" +
 	"\rmetered_bytes\x18\x02 \x01(\x03R\fmeteredBytes\x12%\n" +
@@ -2352,7 +2446,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMs\x12\x1d\n" +
 	"\n" +
 	"final_pops\x18U \x03(\rR\tfinalPopsB\x10\n" +
-	"\x0e_manifest_rate\"\xdf\x03\n" +
+	"\x0e_manifest_rate\"\x89\x04\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
@@ -2365,7 +2459,8 @@ const file_ledger_proto_rawDesc = "" +
 	"targetKbps\x12)\n" +
 	"\x11cap_lowered_at_ms\x18\t \x01(\x03R\x0ecapLoweredAtMs\x12,\n" +
 	"\x12audited_freezes_ms\x18\x14 \x03(\x03R\x10auditedFreezesMs\x127\n" +
-	"\rspend_history\x18\x1e \x03(\v2\x12.steer.SpendPeriodR\fspendHistory\"t\n" +
+	"\rspend_history\x18\x1e \x03(\v2\x12.steer.SpendPeriodR\fspendHistory\x12(\n" +
+	"\aoverlap\x18F \x01(\v2\x0e.steer.OverlapR\aoverlap\"t\n" +
 	"\rPrepaidChange\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12!\n" +
 	"\fis_abandoned\x18\x02 \x01(\bR\visAbandoned\x12\x12\n" +
@@ -2384,84 +2479,88 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),    // 0: steer.LedgerRecord
 	(*AccountKey)(nil),      // 1: steer.AccountKey
 	(*ReadBarrier)(nil),     // 2: steer.ReadBarrier
 	(*Round)(nil),           // 3: steer.Round
-	(*Release)(nil),         // 4: steer.Release
-	(*Grant)(nil),           // 5: steer.Grant
-	(*Commitment)(nil),      // 6: steer.Commitment
-	(*Halt)(nil),            // 7: steer.Halt
-	(*Resume)(nil),          // 8: steer.Resume
-	(*Receipt)(nil),         // 9: steer.Receipt
-	(*RebuiltAccounts)(nil), // 10: steer.RebuiltAccounts
-	(*MeterState)(nil),      // 11: steer.MeterState
-	(*PopMeter)(nil),        // 12: steer.PopMeter
-	(*Estimate)(nil),        // 13: steer.Estimate
-	(*MeterStall)(nil),      // 14: steer.MeterStall
-	(*EdgeEstimate)(nil),    // 15: steer.EdgeEstimate
-	(*WindowSpend)(nil),     // 16: steer.WindowSpend
-	(*PopSpend)(nil),        // 17: steer.PopSpend
-	(*SpendPeriod)(nil),     // 18: steer.SpendPeriod
-	(*Account)(nil),         // 19: steer.Account
-	(*LedgerSnapshot)(nil),  // 20: steer.LedgerSnapshot
-	(*PrepaidChange)(nil),   // 21: steer.PrepaidChange
-	(*Settings)(nil),        // 22: steer.Settings
-	(*Freeze)(nil),          // 23: steer.Freeze
-	(*Schedule)(nil),        // 24: steer.Schedule
-	(*MeterReading)(nil),    // 25: steer.MeterReading
-	(*SettingsHistory)(nil), // 26: steer.SettingsHistory
+	(*Overlap)(nil),         // 4: steer.Overlap
+	(*Release)(nil),         // 5: steer.Release
+	(*Grant)(nil),           // 6: steer.Grant
+	(*Commitment)(nil),      // 7: steer.Commitment
+	(*Halt)(nil),            // 8: steer.Halt
+	(*Resume)(nil),          // 9: steer.Resume
+	(*Receipt)(nil),         // 10: steer.Receipt
+	(*RebuiltAccounts)(nil), // 11: steer.RebuiltAccounts
+	(*MeterState)(nil),      // 12: steer.MeterState
+	(*PopMeter)(nil),        // 13: steer.PopMeter
+	(*Estimate)(nil),        // 14: steer.Estimate
+	(*MeterStall)(nil),      // 15: steer.MeterStall
+	(*EdgeEstimate)(nil),    // 16: steer.EdgeEstimate
+	(*WindowSpend)(nil),     // 17: steer.WindowSpend
+	(*PopSpend)(nil),        // 18: steer.PopSpend
+	(*SpendPeriod)(nil),     // 19: steer.SpendPeriod
+	(*Account)(nil),         // 20: steer.Account
+	(*LedgerSnapshot)(nil),  // 21: steer.LedgerSnapshot
+	(*PrepaidChange)(nil),   // 22: steer.PrepaidChange
+	(*Settings)(nil),        // 23: steer.Settings
+	(*Freeze)(nil),          // 24: steer.Freeze
+	(*Schedule)(nil),        // 25: steer.Schedule
+	(*MeterReading)(nil),    // 26: steer.MeterReading
+	(*SettingsHistory)(nil), // 27: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	22, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	23, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
 	3,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
-	7,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
-	8,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
+	8,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
+	9,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
 	2,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	23, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
-	5,  // 6: steer.Round.grants:type_name -> steer.Grant
-	11, // 7: steer.Round.meter:type_name -> steer.MeterState
-	4,  // 8: steer.Round.releases:type_name -> steer.Release
+	24, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	6,  // 6: steer.Round.grants:type_name -> steer.Grant
+	12, // 7: steer.Round.meter:type_name -> steer.MeterState
+	5,  // 8: steer.Round.releases:type_name -> steer.Release
 	1,  // 9: steer.Round.reverted_rises:type_name -> steer.AccountKey
-	21, // 10: steer.Round.prepaid:type_name -> steer.PrepaidChange
-	24, // 11: steer.Release.credit:type_name -> steer.Schedule
-	6,  // 12: steer.Grant.commitment:type_name -> steer.Commitment
-	24, // 13: steer.Grant.schedule:type_name -> steer.Schedule
-	24, // 14: steer.Grant.committed:type_name -> steer.Schedule
-	24, // 15: steer.Grant.lasting:type_name -> steer.Schedule
-	24, // 16: steer.Grant.credits:type_name -> steer.Schedule
-	22, // 17: steer.Halt.settings:type_name -> steer.Settings
-	10, // 18: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	19, // 19: steer.Receipt.accounts:type_name -> steer.Account
-	19, // 20: steer.RebuiltAccounts.accounts:type_name -> steer.Account
-	11, // 21: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	12, // 22: steer.MeterState.pops:type_name -> steer.PopMeter
-	15, // 23: steer.MeterState.edges:type_name -> steer.EdgeEstimate
-	16, // 24: steer.MeterState.windows:type_name -> steer.WindowSpend
-	25, // 25: steer.PopMeter.reading:type_name -> steer.MeterReading
-	13, // 26: steer.PopMeter.charges:type_name -> steer.Estimate
-	13, // 27: steer.PopMeter.displaced:type_name -> steer.Estimate
-	14, // 28: steer.PopMeter.stall:type_name -> steer.MeterStall
-	13, // 29: steer.PopMeter.surplus:type_name -> steer.Estimate
-	25, // 30: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
-	17, // 31: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	24, // 32: steer.Account.granted:type_name -> steer.Schedule
-	24, // 33: steer.Account.liability:type_name -> steer.Schedule
-	24, // 34: steer.Account.inherited:type_name -> steer.Schedule
-	24, // 35: steer.Account.lasting:type_name -> steer.Schedule
-	24, // 36: steer.Account.credited:type_name -> steer.Schedule
-	26, // 37: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	19, // 38: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	11, // 39: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	7,  // 40: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	18, // 41: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	22, // 10: steer.Round.prepaid:type_name -> steer.PrepaidChange
+	4,  // 11: steer.Round.overlap:type_name -> steer.Overlap
+	25, // 12: steer.Overlap.liability:type_name -> steer.Schedule
+	25, // 13: steer.Release.credit:type_name -> steer.Schedule
+	7,  // 14: steer.Grant.commitment:type_name -> steer.Commitment
+	25, // 15: steer.Grant.schedule:type_name -> steer.Schedule
+	25, // 16: steer.Grant.committed:type_name -> steer.Schedule
+	25, // 17: steer.Grant.lasting:type_name -> steer.Schedule
+	25, // 18: steer.Grant.credits:type_name -> steer.Schedule
+	23, // 19: steer.Halt.settings:type_name -> steer.Settings
+	11, // 20: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
+	20, // 21: steer.Receipt.accounts:type_name -> steer.Account
+	20, // 22: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	12, // 23: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
+	13, // 24: steer.MeterState.pops:type_name -> steer.PopMeter
+	16, // 25: steer.MeterState.edges:type_name -> steer.EdgeEstimate
+	17, // 26: steer.MeterState.windows:type_name -> steer.WindowSpend
+	26, // 27: steer.PopMeter.reading:type_name -> steer.MeterReading
+	14, // 28: steer.PopMeter.charges:type_name -> steer.Estimate
+	14, // 29: steer.PopMeter.displaced:type_name -> steer.Estimate
+	15, // 30: steer.PopMeter.stall:type_name -> steer.MeterStall
+	14, // 31: steer.PopMeter.surplus:type_name -> steer.Estimate
+	26, // 32: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	18, // 33: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	25, // 34: steer.Account.granted:type_name -> steer.Schedule
+	25, // 35: steer.Account.liability:type_name -> steer.Schedule
+	25, // 36: steer.Account.inherited:type_name -> steer.Schedule
+	25, // 37: steer.Account.lasting:type_name -> steer.Schedule
+	25, // 38: steer.Account.credited:type_name -> steer.Schedule
+	27, // 39: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	20, // 40: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	12, // 41: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	8,  // 42: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	19, // 43: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	4,  // 44: steer.LedgerSnapshot.overlap:type_name -> steer.Overlap
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2480,15 +2579,15 @@ func file_ledger_proto_init() {
 		(*LedgerRecord_ReadBarrier)(nil),
 		(*LedgerRecord_Freeze)(nil),
 	}
-	file_ledger_proto_msgTypes[5].OneofWrappers = []any{}
-	file_ledger_proto_msgTypes[19].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[6].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

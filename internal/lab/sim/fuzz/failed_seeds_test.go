@@ -200,6 +200,8 @@ var failedPlans = slices.Concat(
 	listReducedPlan(11376, 1, 2),
 	// A change of leader lost a reading that waited for the next one.
 	listReducedPlan(24690, 1, 118, 124, 129),
+	// The floors of stopped processes left their successors too little money.
+	listReducedPlan(4226, 111, 113, 130), listReducedPlan(19984, 5, 6, 130),
 	// The first requests of restarted edges made a stuck counter pass for an idle PoP.
 	listReducedPlan(18403, 1, 128),
 	// A counter resumed after 7 s without the bytes of that time.

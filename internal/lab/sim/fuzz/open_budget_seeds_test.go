@@ -28,12 +28,12 @@ func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (vio
 
 func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "and could use", listReducedPlan(4226, 111, 113, 130), listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115))
+	violations := collectViolations(t, "and could use", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115))
 	require.ExpectedFailure(t, "restore_without_edge_disks", violations)
 }
 
 func TestSuccessorsOfKilledEdgesGetMoneyInTheNextWindow(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "and could use", listReducedPlan(15186, 101, 129), listReducedPlan(17362, 104, 109, 130), listReducedPlan(19984, 5, 6, 130))
+	violations := collectViolations(t, "and could use", listReducedPlan(15186, 101, 129), listReducedPlan(17362, 104, 109, 130))
 	require.ExpectedFailure(t, "killed_edge_reservation", violations)
 }
