@@ -9,9 +9,11 @@
 **Fix.** Every increment is compared with the use of its time (`shortfall.go`). What it lacks counts in `disputed_micros`, which is replicated, until a backlog makes up for it. Where requests are missing,
 the use is the lower of that before and after. `gapRefund` is deleted. A backlog now also takes back the shortfall of a stall.
 
-**Cost.** If the bytes of a gap really were fewer than the use, as with small segments, a dead PoP or a restart of all nodes, that window loses the difference. `PopMeter.shortfall_micros` is new in the log.
+**Cost.** If the bytes of a gap really were fewer than the use, as with small segments, a dead PoP or a restart of all nodes, that window loses the difference. `PopMeter` has four new fields in the log.
 
-**Failed attempt.** Taking the earlier use from the 4 s before the increment found none if the requests had stopped before the counter did.
+**Failed attempts.** Taking the earlier use from the 4 s before the increment found none if the requests had stopped before the counter did.
+Telling a gap by the interval of the readings took each update of a batched counter for one, and the small differences added up to 7%.
+While only the leader's memory had the counter's earlier share of the use, five restarts of the ledger with segments of 85% of their nominal size cost 3.7% of the cap.
 
 **Still open** as `counter_lag_during_gap`: passive players on a PoP without a gate report no use. A counter that lacks their bytes gives the same readings as an audience that has paused, left or failed over
 (`TestOpenIssuesGiveTheLedgerTheMessagesOfAnotherRun`).

@@ -85,7 +85,7 @@ func TestOpenIssuesGiveTheLedgerTheMessagesOfAnotherRun(t *testing.T) {
 		}},
 		"lag in a gap, or pause": {newPassiveGapWorld, func(w *world, isFirst bool) {
 			if isFirst {
-				w.delayCounter(roletest.AlphaPop, 60)
+				w.delayCounter(60)
 			} else {
 				w.pauseViewers(120, 180)
 			}

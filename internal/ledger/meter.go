@@ -68,8 +68,9 @@ type popMeter struct {
 	burstCost, maxBurstCost money.Fractional
 	// shortfall is the cost that the counter lacks in the checkpoint's window.
 	shortfall money.Micros
-	// recentCost and recentUse are decaying sums over the increments.
+	// recentCost and recentUse are decaying sums over the increments, and recentLength is the decaying maximum of their lengths.
 	recentCost, recentUse money.Fractional
+	recentLength          clock.Millis
 	// stall has since 0 if the counter rose at the last reading.
 	stall stall
 	// lag has been subtracted from the times of readings and queue.
@@ -142,6 +143,8 @@ func newMeter(state *State) *meter {
 		pop.lag = clock.Millis(encoded.LagMs)
 		pop.stall = decodeStall(encoded.Stall)
 		pop.shortfall = money.Micros(encoded.ShortfallMicros)
+		pop.recentCost, pop.recentUse = money.Fractional(encoded.RecentCostMicros), money.Fractional(encoded.RecentUseMicros)
+		pop.recentLength = clock.Millis(encoded.RecentLengthMs)
 		pop.queue = slices.Clone(encoded.PendingReadings)
 		if encoded.Reading != nil {
 			pop.readings = []*message.MeterReading{encoded.Reading}
@@ -181,6 +184,7 @@ func (m *meter) encode() *message.MeterState {
 		pop := &m.pops[id]
 		encoded.Pops[id] = &message.PopMeter{
 			Reading: pop.getLastReading(), LagMs: int64(pop.lag), Stall: pop.stall.encode(), ShortfallMicros: int64(pop.shortfall),
+			RecentCostMicros: float32(pop.recentCost), RecentUseMicros: float32(pop.recentUse), RecentLengthMs: int64(pop.recentLength),
 			Charges:   pop.charges.summarize(min(pop.getReadAt(), max(start, pop.getMeteredAt()))-m.getLookback(), end-m.getLookback()).encode(),
 			Displaced: pop.displaced.summarize(m.findDisplacedFrom(topology.PopID(id), start), end).encode(),
 			Surplus:   pop.surplus.summarize(start, end).encode(),

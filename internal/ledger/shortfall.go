@@ -13,7 +13,7 @@ import (
 // That shortfall counts in WindowSpend.DisputedMicros until the counter makes up for it, or the window ends.
 
 const (
-	// recentUseLength is the time constant of popMeter.recentCost and recentUse.
+	// recentUseLength is the time constant of popMeter.recentCost, recentUse and recentLength.
 	recentUseLength = clock.Minute
 	// maxUnreportedShortfall bounds a shortfall that no request shows, as a duration at the expected rate. It is the longest hidden lag.
 	maxUnreportedShortfall = lagCount * lagStep
@@ -31,6 +31,8 @@ func (m *meter) measureShortfall(id topology.PopID, from, until clock.Millis, co
 	}
 	decay := money.Fractional(math.Exp(-float64(until-from) / float64(recentUseLength)))
 	pop.recentCost, pop.recentUse = decay*pop.recentCost+cost, decay*pop.recentUse+charged.used
+	isPeriodic := until-from <= 2*pop.recentLength
+	pop.recentLength = max(until-from, clock.Millis(float64(decay)*float64(pop.recentLength)))
 
 	// A token bucket holds three segments. Each session may download one of them in another increment.
 	segmentShare := money.Fractional(m.model.BucketDepth/3) / money.Fractional(until-from)
@@ -38,17 +40,17 @@ func (m *meter) measureShortfall(id topology.PopID, from, until clock.Millis, co
 		return 0, 0
 	}
 	toleratedShare := segmentShare
-	if _, priorFrom, _ := pop.measureRate(0); until-from <= 2*(from-priorFrom) {
+	if isPeriodic {
 		// The errors of a periodic meter's increments would add up.
 		toleratedShare = max(segmentShare, 1-1/m.getSizeMargin())
 	}
-	expected := m.estimateUse(id, from, until)
+	expected, unattributed := m.estimateUse(id, from, until)
 	if missing := shownShare*expected - cost; missing > toleratedShare*shownShare*expected {
 		rate := expected.RateOver(until - from)
 		missing = min(missing, max(charged.used-cost, rate.FractionalCostOver(maxUnreportedShortfall)))
 		return missing * m.getSizeMargin(), rate.FractionalCostOver(until-max(from, m.getWindowStart())) * m.getSizeMargin()
 	}
-	if excess := cost - expected - charged.silent; expected > 0 && excess > segmentShare*max(expected, charged.cost) {
+	if excess := cost - expected - charged.silent; expected > 0 && excess > toleratedShare*max(expected, charged.cost+unattributed) {
 		return -excess * m.getSizeMargin(), 0
 	}
 	return 0, 0
@@ -64,24 +66,23 @@ func (m *meter) addShortfall(id topology.PopID, micros money.Micros) {
 }
 
 // estimateUse returns the cost of the bitrates that the sessions on id had in [from, until). While an edge's requests are missing, those
-// are at least the lower of the ones before from and in the newest requests.
-func (m *meter) estimateUse(id topology.PopID, from, until clock.Millis) money.Fractional {
+// are at least the lower of the ones before from and in the newest requests, as far as the liabilities in unattributed pay for that.
+func (m *meter) estimateUse(id topology.PopID, from, until clock.Millis) (cost, unattributed money.Fractional) {
 	charges := m.pops[id].charges
 	used := charges.sumFields(from, until).used
-	var unattributed money.Fractional
 	for _, edge := range m.edges {
 		if len(edge.unattributed) > 0 && m.mayUse(edge.edge, id) {
 			unattributed += edge.unattributed.interpolate(from, until)
 		}
 	}
 	if unattributed == 0 {
-		return used
+		return used, 0
 	}
 	rate := charges.findUsedRateBefore(from)
 	if kbps, isKnown := m.sumNewestUse(id); isKnown {
 		rate = min(rate, m.terms.findHighestPrice(id, from, until).RateAt(kbps))
 	}
-	return max(used, min(used+unattributed, rate.FractionalCostOver(until-from)))
+	return max(used, min(used+unattributed, rate.FractionalCostOver(until-from))), unattributed
 }
 
 // sumNewestUse returns the use of id in each edge's newest request. isKnown is false if all are those of new processes, which count an

@@ -28,10 +28,10 @@ func TestCounterThatSticksDuringAGapInItsReadingsRefundsNothing(t *testing.T) {
 	requireWithin(t, "counted spend / bill after the counter's rise", float64(w.getStatus(0).Spent)/w.sumBills(0, 247), 1, 1.05)
 }
 
-// delayCounter stops the counter of pop for secondCount readings. From then on it is that much behind.
-func (w *world) delayCounter(pop topology.PopID, secondCount int) {
+// delayCounter stops the counter of AlphaPop for secondCount readings. From then on it is that much behind.
+func (w *world) delayCounter(secondCount int) {
 	var values []int64
-	w.pops[pop].distortCounter = func(byteCount int64) int64 {
+	w.pops[roletest.AlphaPop].distortCounter = func(byteCount int64) int64 {
 		values = append(values, byteCount)
 		return values[max(0, len(values)-1-secondCount)]
 	}
@@ -79,7 +79,7 @@ func TestCounterThatFallsBehindDuringAGapRefundsNothing(t *testing.T) {
 					w := newSteadyWorld(t)
 					setGap(w, true)
 					w.runUntil(70)
-					w.delayCounter(roletest.AlphaPop, lagSeconds)
+					w.delayCounter(lagSeconds)
 					w.runUntil(120)
 					setGap(w, false)
 					w.runUntil(140)
@@ -97,7 +97,7 @@ func TestGapWithATrueCounterIsRefunded(t *testing.T) {
 			"steady audience":    func(*world) {},
 			"growing audience":   func(w *world) { w.addViewers(len(w.viewers) / 3) },
 			"audience leaves":    func(w *world) { w.viewers = w.viewers[:len(w.viewers)/5] },
-			"counter catches up": func(w *world) { w.delayCounter(roletest.AlphaPop, 20) },
+			"counter catches up": func(w *world) { w.delayCounter(20) },
 		} {
 			t.Run(gapName+", "+name, func(t *testing.T) {
 				t.Parallel()
@@ -152,8 +152,26 @@ func TestCounterThatFallsBehindUnderPassivePlayersRefundsNothing(t *testing.T) {
 	w.addViewers(100)
 	w.runUntil(100)
 	w.pops[roletest.AlphaPop].isSilent = true
-	w.delayCounter(roletest.AlphaPop, 30)
+	w.delayCounter(30)
 	w.runUntil(150)
 	w.pops[roletest.AlphaPop].isSilent = false
 	require.ExpectedFailure(t, "counter_lag_during_gap", checkRange("counted spend / bill", w.findLowestCountedShare(150), 1, 2.5))
+}
+
+func TestSmallSegmentsAreNoShortfallOfACounterThatIsUpdatedInBatches(t *testing.T) {
+	t.Parallel()
+	options := defaultOptions
+	options.window = 20 * time.Minute
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 2 }
+	w.sizeFactor = 0.93
+	var shownBytes int64
+	w.pops[roletest.AlphaPop].distortCounter = func(byteCount int64) int64 {
+		if (w.now-origin)%(2*clock.Minute) <= clock.Second || w.now >= origin+18*clock.Minute {
+			shownBytes = byteCount
+		}
+		return shownBytes
+	}
+	w.runUntil(1100)
+	requireWithin(t, "counted spend / bill", float64(w.getStatus(0).Spent)/w.sumBills(0, 1097), 1, 1.015)
 }

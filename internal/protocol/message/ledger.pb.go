@@ -1235,8 +1235,12 @@ type PopMeter struct {
 	ShortfallMicros int64 `protobuf:"varint,8,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
 	// pending_readings precede the checkpoint, and wait for a later one to confirm them. lag_ms has corrected their times.
 	PendingReadings []*MeterReading `protobuf:"bytes,9,rep,name=pending_readings,json=pendingReadings,proto3" json:"pending_readings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These are the decaying sums of the recent increments' costs and of the reported use, and the decaying maximum of their lengths.
+	RecentCostMicros float32 `protobuf:"fixed32,10,opt,name=recent_cost_micros,json=recentCostMicros,proto3" json:"recent_cost_micros,omitempty"`
+	RecentUseMicros  float32 `protobuf:"fixed32,11,opt,name=recent_use_micros,json=recentUseMicros,proto3" json:"recent_use_micros,omitempty"`
+	RecentLengthMs   int64   `protobuf:"varint,12,opt,name=recent_length_ms,json=recentLengthMs,proto3" json:"recent_length_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PopMeter) Reset() {
@@ -1330,6 +1334,27 @@ func (x *PopMeter) GetPendingReadings() []*MeterReading {
 		return x.PendingReadings
 	}
 	return nil
+}
+
+func (x *PopMeter) GetRecentCostMicros() float32 {
+	if x != nil {
+		return x.RecentCostMicros
+	}
+	return 0
+}
+
+func (x *PopMeter) GetRecentUseMicros() float32 {
+	if x != nil {
+		return x.RecentUseMicros
+	}
+	return 0
+}
+
+func (x *PopMeter) GetRecentLengthMs() int64 {
+	if x != nil {
+		return x.RecentLengthMs
+	}
+	return 0
 }
 
 // Estimate is an upper bound of the money charged in an interval.
@@ -2365,7 +2390,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04pops\x18\x02 \x03(\v2\x0f.steer.PopMeterR\x04pops\x12)\n" +
 	"\x05edges\x18\x03 \x03(\v2\x13.steer.EdgeEstimateR\x05edges\x12,\n" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
-	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\x92\x03\n" +
+	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\x96\x04\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12'\n" +
 	"\x0festimate_micros\x18\x02 \x01(\x03R\x0eestimateMicros\x12\x15\n" +
@@ -2375,7 +2400,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05stall\x18\x06 \x01(\v2\x11.steer.MeterStallR\x05stall\x12)\n" +
 	"\asurplus\x18\a \x03(\v2\x0f.steer.EstimateR\asurplus\x12)\n" +
 	"\x10shortfall_micros\x18\b \x01(\x03R\x0fshortfallMicros\x12>\n" +
-	"\x10pending_readings\x18\t \x03(\v2\x13.steer.MeterReadingR\x0fpendingReadings\"\xa0\x01\n" +
+	"\x10pending_readings\x18\t \x03(\v2\x13.steer.MeterReadingR\x0fpendingReadings\x12,\n" +
+	"\x12recent_cost_micros\x18\n" +
+	" \x01(\x02R\x10recentCostMicros\x12*\n" +
+	"\x11recent_use_micros\x18\v \x01(\x02R\x0frecentUseMicros\x12(\n" +
+	"\x10recent_length_ms\x18\f \x01(\x03R\x0erecentLengthMs\"\xa0\x01\n" +
 	"\bEstimate\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\x12\x16\n" +
