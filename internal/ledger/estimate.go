@@ -113,11 +113,21 @@ func (e estimates) findUsedRateBefore(instant clock.Millis) money.Rate {
 	for _, last := range slices.Backward(e) {
 		if last.from < instant {
 			// The last second may lack the requests of some edges.
-			until := min(instant, last.until-clock.Second)
-			return e.sumFields(until-ratePeriod, until).used.RateOver(ratePeriod)
+			until := max(min(instant, last.until-clock.Second), e[0].until)
+			from := max(until-ratePeriod, e[0].from)
+			return e.sumFields(from, until).used.RateOver(until - from)
 		}
 	}
 	return 0
+}
+
+// sumUncoveredLength returns the time in [from, until) that no estimate covers.
+func (e estimates) sumUncoveredLength(from, until clock.Millis) (length clock.Millis) {
+	for _, next := range e {
+		length += max(0, min(until, next.from)-from)
+		from = max(from, next.until)
+	}
+	return length + max(0, until-from)
 }
 
 // summarize merges the estimates that end after from into a few. It merges none across boundary, so that the time after

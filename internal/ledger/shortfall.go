@@ -82,7 +82,8 @@ func (m *meter) estimateUse(id topology.PopID, from, until clock.Millis) (cost, 
 	if kbps, isKnown := m.sumNewestUse(id); isKnown {
 		rate = min(rate, m.terms.findHighestPrice(id, from, until).RateAt(kbps))
 	}
-	return max(used, min(used+unattributed, rate.FractionalCostOver(until-from))), unattributed
+	unreported := max(rate.FractionalCostOver(until-from)-used, rate.FractionalCostOver(charges.sumUncoveredLength(from, until)))
+	return used + min(unreported, unattributed), unattributed
 }
 
 // sumNewestUse returns the use of id in each edge's newest request. isKnown is false if all are those of new processes, which count an

@@ -73,7 +73,7 @@ func TestCounterThatFallsBehindDuringAGapRefundsNothing(t *testing.T) {
 				pop.epoch, pop.byteCount, pop.distortCounter = 1, 0, nil
 			},
 		} {
-			for _, lagSeconds := range []int{30, 1000} {
+			for _, lagSeconds := range []int{30, 60, 1000} {
 				t.Run(fmt.Sprint(gapName, ", ", name, ", lagSeconds ", lagSeconds), func(t *testing.T) {
 					t.Parallel()
 					w := newSteadyWorld(t)
