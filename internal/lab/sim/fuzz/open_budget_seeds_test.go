@@ -28,7 +28,8 @@ func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (vio
 
 func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "and could use", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115))
+	// The edges hold too little money, and may refuse joiners for that reason.
+	violations := collectViolations(t, " ms, the edges ", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115))
 	require.ExpectedFailure(t, "restore_without_edge_disks", violations)
 }
 
