@@ -60,13 +60,11 @@ func (s storm) run(t testing.TB, recoveryTimeout time.Duration) (delay time.Dura
 	if s.hasBalancer {
 		addresses = c.startBalancer(s.playerCount)
 	}
-	a := c.startAudience(playerOptions{Addresses: addresses, PlayerCount: s.playerCount, Ramp: s.ramp, Timeout: replyTimeout, HasJitter: *jitterFlag})
+	a := c.startAudience(playerOptions{Addresses: addresses, PlayerCount: s.playerCount, Ramp: s.ramp, Timeout: s.timeout, HasJitter: *jitterFlag})
 	time.Sleep(s.ramp)
 	if _, isStable := a.measureRecovery(recoveryTimeout); !isStable {
 		t.Fatalf("the edges do not answer 99%% of the polls of %d players before the %s", s.playerCount, s.event)
 	}
-	a.Timeout = s.timeout
-	a.sendOptions()
 	before := measureUsage(t, c.listEdgeProcessIDs())
 	time.Sleep(reportInterval)
 	busyShare = float64(measureUsage(t, c.listEdgeProcessIDs()).processorTime-before.processorTime) / float64(reportInterval)
