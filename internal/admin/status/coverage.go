@@ -182,7 +182,7 @@ func (f *Finding) hasLostEvidence(cluster *Cluster, unknown map[evidence][]strin
 func (d *diagnosis) checkCoverage() {
 	unknown := listUnknown(d.cluster)
 	d.addForAll(Critical, kindStatusUnknown, "audience", "No edge reports for these regions, so their audience is unknown", unknown[evidenceAudience])
-	d.addForAll(Critical, kindStatusUnknown, "pops", "No pop-agent reports for these PoPs, so their state is unknown", unknown[evidencePops])
+	d.addForAll(Critical, kindStatusUnknown, "pops", "No current data of these PoPs comes from a pop-agent, so their state is unknown", unknown[evidencePops])
 	d.addForAll(Critical, kindStatusUnknown, "shards", "Controllers of these shards do not report, so their state is unknown", unknown[evidenceShards])
 	d.addForAll(Critical, kindStatusUnknown, "spend", "The current spend is unknown", unknown[evidenceSpend])
 }

@@ -139,3 +139,18 @@ func TestExceededCapIsReportedBeforeAndAfterwards(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaIsCurrentByItsDelayAtAnyPeriod(t *testing.T) {
+	for _, period := range []time.Duration{100 * time.Millisecond, time.Second, 5 * time.Second} {
+		for delay, expectedCount := range map[time.Duration]int{5 * time.Second: 2, 20 * time.Second: 1} {
+			f := newFixture(t)
+			f.Settings.Topology.Deployment.Policy.Period = period
+			replicas := f.Settings.Topology.Shards[0].Replicas
+			f.Statuses[replicas[0]].Shards = []*message.ShardStatus{{BatchNumber: 1000, Leading: true}}
+			f.Statuses[replicas[1]].Shards = []*message.ShardStatus{{BatchNumber: 1000 - uint64(delay/period)}}
+			if current := f.advanceSeconds(1).Shards[0].CurrentReplicas; len(current) != expectedCount {
+				t.Errorf("period %v, delay %v: current replicas %v, expected %d", period, delay, current, expectedCount)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
@@ -16,8 +17,8 @@ import (
 
 const (
 	maxListedCount = 10
-	// maxBatchLag allows for the replicas' status messages being up to nodestatus.MaxAge apart.
-	maxBatchLag = 8
+	// maxReplicaDelay allows for the replicas' status messages being up to nodestatus.MaxAge apart.
+	maxReplicaDelay = 2 * nodestatus.MaxAge
 )
 
 // Snapshot is what a ledger has received. It shares nothing mutable with the ledger.
@@ -319,6 +320,7 @@ func (s *Snapshot) buildShards(audiences HeadcountByKey) []Shard {
 			shard.links = replica.Links
 		}
 	})
+	maxBatchLag := uint64(math.Ceil(maxReplicaDelay.Seconds() / t.Deployment.Policy.Period.Seconds()))
 	forEachReplica(func(controller string, shard *Shard, replica *message.ShardStatus) {
 		if replica.BatchNumber > 0 && replica.BatchNumber+maxBatchLag >= shard.BatchNumber {
 			shard.CurrentReplicas = append(shard.CurrentReplicas, controller)

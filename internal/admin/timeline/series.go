@@ -41,11 +41,22 @@ func readFigures(values []float32, index int) Figures {
 	return Figures{float64(v[0]), float64(v[1]), float64(v[2]), float64(v[3]), float64(v[4]), float64(v[5])}
 }
 
+// countReportingViewers returns the number of viewers that BitrateSumKbps and DollarsPerHour cover.
+func (f *Figures) countReportingViewers() float64 {
+	if f.BitrateSumKbps == 0 {
+		return 0
+	}
+	return f.Viewers - f.StalledViewers
+}
+
+// add gives the viewers of a side without any bitrate the means of the other.
 func (f *Figures) add(other Figures) {
+	reportingCount := f.countReportingViewers() + other.countReportingViewers()
 	f.Viewers += other.Viewers
 	f.StalledViewers += other.StalledViewers
-	f.BitrateSumKbps += other.BitrateSumKbps
-	f.DollarsPerHour += other.DollarsPerHour
+	scale := numeric.DivideOrZero(f.Viewers-f.StalledViewers, reportingCount)
+	f.BitrateSumKbps = (f.BitrateSumKbps + other.BitrateSumKbps) * scale
+	f.DollarsPerHour = (f.DollarsPerHour + other.DollarsPerHour) * scale
 	f.MovesPerSecond += other.MovesPerSecond
 	f.RefusedPerSecond += other.RefusedPerSecond
 }
