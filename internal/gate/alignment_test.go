@@ -223,9 +223,7 @@ func TestPlaylistRecoversFromAPartialReadOfALowerOne(t *testing.T) {
 			f.publishPlaylists(first, first+9)
 			expected := f.listURIs()
 			f.publishPlaylist(300, first, first+2)
-			if uris := f.listURIs(); first > 0 {
-				f.expectEqual("playlist during the write", uris, expected[:4])
-			}
+			f.expectEqual("playlist during the write", f.listURIs(), expected[:4])
 			f.publishPlaylists(first, first+9)
 			f.expectEqual("playlist after the write", f.listURIs(), expected)
 		})

@@ -44,6 +44,10 @@ type playlistSource struct {
 	FirstSequence, EndSequence int64
 	// IsRenumbered means that its encoder has since restarted the numbering.
 	IsRenumbered bool
+	// HasEndedEarly means that the last read lacked most of the segments.
+	HasEndedEarly bool
+	// FirstURI is that of the first segment of the last read that had one.
+	FirstURI string
 }
 
 // playlistLag has the time since which a playlist has ended at EndSequence, in its own numbering.
@@ -327,10 +331,15 @@ func (l *listing) alignPlaylist(lower, requested *hls.MediaPlaylist) bool {
 			return false
 		}
 	}
-	// A playlist that is read while it is written also ends early. It keeps its first number, and catches up at once.
-	hasNewStart := lower.FirstSequence < source.FirstSequence || lower.FirstSequence <= 1
+	// A playlist that is read while it is written also ends early. It keeps its first segment, and catches up at once.
+	previousURI := source.FirstURI
+	if len(lower.Segments) > 0 {
+		source.FirstURI = strings.Clone(lower.Segments[0].URI)
+	}
+	hasNewStart := lower.FirstSequence < source.FirstSequence || lower.FirstSequence <= 1 && (source.HasEndedEarly || source.FirstURI != previousURI)
 	endsEarly := len(lower.Segments) > 0 && lower.GetEndSequence()+int64(len(lower.Segments)) < source.EndSequence
 	source.IsRenumbered = (source.IsRenumbered || hasNewStart && endsEarly) && lower.GetEndSequence()+source.Offset < requested.GetEndSequence()
+	source.HasEndedEarly = endsEarly
 	source.FirstSequence = max(source.FirstSequence, lower.FirstSequence)
 	source.EndSequence = max(source.EndSequence, lower.GetEndSequence())
 	if l.Sources == nil {
