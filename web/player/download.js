@@ -15,6 +15,9 @@ const RECENT_SUCCESS_MS = 3000;
 // After about a minute of error statuses, the page learns of the outage.
 const MAX_STATUS_ERROR_COUNT = 120;
 
+/** @param {number} status */
+export const mayBeMissing = (status) => [...REFUSAL_STATUSES, ...MISSING_STATUSES].includes(status);
+
 export class Download {
   /** @type {import('./attempt.js').Attempt | undefined} The attempt in flight. */
   attempt;
@@ -40,6 +43,11 @@ export class Download {
 
   get isMedia() {
     return ['init', 'video', 'audio'].includes(this.request.type);
+  }
+
+  /** Whether it is for an MPD or any playlist. */
+  get isOverhead() {
+    return this.request.type === 'manifest' || Boolean(this.request.isSubtitlePlaylist);
   }
 
   /** Whether the attempt's rate is that of the path, and not that of an encoder or of a small file's round trips. */

@@ -207,6 +207,7 @@ const wrapLoader = (InnerLoader, hls, router) => class {
       url: context.url,
       isEncoderPaced: false,
       isPart: Boolean(context.part),
+      isSubtitlePlaylist: context.type === 'subtitleTrack',
       send: (url) => this.#sendAttempt(url, loaderConfig),
       abandon: () => this.#abandon(),
       refuse: () => callbacks.onError({code: 403, text: 'the session has expired'}, context, null, this.stats),

@@ -1,7 +1,7 @@
 // Supervises a player's requests: it starts, retries, moves and abandons them.
 
 import {Attempt} from './attempt.js';
-import {Download} from './download.js';
+import {Download, mayBeMissing} from './download.js';
 import {BitrateLimiter} from './limiter.js';
 import {LOW_BUFFER_MS, Playback} from './playback.js';
 import {Measurements} from './report.js';
@@ -37,6 +37,8 @@ export class Session {
   #refusedSinceByType = new Map();
   /** @type {Map<string, Download>} The last request for each manifest that has been refused since its last success. */
   #refusedManifests = new Map();
+  /** @type {Map<unknown, boolean>} For each rendition or initialization segment that was last missing, whether video has been served since. */
+  #missingRenditions = new Map();
   #completedAt = -Infinity;
   #expiredAt = -Infinity;
   /** Whether a media request has been sent since the last admission or move. */
@@ -176,14 +178,17 @@ export class Session {
       this.#completedAt = now;
       this.#refusedSinceByType.delete(download.request.type);
       this.#refusedManifests.delete(this.#getFileKey(download.resource));
+      this.#missingRenditions.delete(this.#getRenditionKey(download));
       const loadedBytes = download.attempt?.loadedBytes ?? 0;
       this.#sizesByType.set(download.request.type, loadedBytes);
-      if (download.request.type === 'manifest' && this.#isCharged(download)) {
+      if (!download.isMedia && this.#isCharged(download)) {
         // A loader counts decoded bytes, and a PoP bills the compressed ones.
         const billedBytes = Math.min(Number(getHeader?.('content-length')) || Infinity, loadedBytes);
         this.#steering?.grant.charge(billedBytes - loadedBytes);
-        this.#sizesByType.set('manifest', billedBytes);
-        this.#measurements.recordManifest(now, billedBytes);
+        this.#sizesByType.set(download.request.type, billedBytes);
+        if (download.isOverhead) {
+          this.#measurements.recordManifest(now, billedBytes);
+        }
       }
       if (this.#failingSinceByType.delete(download.request.type) || download.isMedia) {
         this.#steering?.cancelFailover();
@@ -191,6 +196,7 @@ export class Session {
       this.#lastSegment = download.isMedia ? download.resource : this.#lastSegment;
     }
     if (download.request.type === 'video') {
+      this.#missingRenditions.forEach((_, key) => this.#missingRenditions.set(key, true));
       this.#limiter.raiseLimit(download, this.#playback.bufferMs);
       // The player must have the segment before the new limit. Shaka Player would switch at once, and discard it.
       setTimeout(() => this.#scheduleUpdate(), 0);
@@ -217,7 +223,8 @@ export class Session {
     if (download.resource && isManifest && download.mayBeRefusal(status)) {
       this.#recordRefusedManifest(now, download, this.#getFileKey(download.resource));
     }
-    if (download.resource && download.request.type !== 'other' && !isOverGrant && !download.isKnownMissing(status, this.#completedAt)) {
+    const isKnownMissing = this.#recordMissingRendition(download, status) || download.isKnownMissing(status, this.#completedAt);
+    if (download.resource && download.request.type !== 'other' && !isOverGrant && !isKnownMissing) {
       this.#measurements.errorCount++;
       this.#steering?.connection.requestUrgentReport();
       this.#scheduleUpdate();
@@ -265,6 +272,29 @@ export class Session {
     this.#refusedManifests = new Map([...this.#refusedManifests].filter(([, {refusals}]) => now - refusals.lastAt < REFUSED_MANIFEST_RETENTION_MS));
     download.inheritRefusals(this.#refusedManifests.get(key) ?? download);
     this.#refusedManifests.set(key, download);
+  }
+
+  /**
+   * Returns the bitrate of a video segment, the name of an initialization segment, or else 0.
+   * @param {Download} download
+   */
+  #getRenditionKey({resource, request}) {
+    return resource && request.type === 'init' ? this.#getFileKey(resource) : request.bitrateKbps;
+  }
+
+  /**
+   * Notes a missing segment, and reports whether its rendition has stayed missing while another was served.
+   * @param {Download} download
+   * @param {number} status
+   */
+  #recordMissingRendition(download, status) {
+    const key = this.#getRenditionKey(download);
+    if (!key || !mayBeMissing(status)) {
+      return false;
+    }
+    const isAnotherServed = this.#missingRenditions.get(key) ?? false;
+    this.#missingRenditions.set(key, isAnotherServed);
+    return isAnotherServed;
   }
 
   #stopIfUnused() {
@@ -375,8 +405,8 @@ export class Session {
    * Reports whether the token bucket pays for the bytes of download.
    * @param {Download} download
    */
-  #isCharged({resource, request}) {
-    return Boolean(resource && (request.type !== 'manifest' || this.#steering?.grant.isChargingManifests));
+  #isCharged({resource, isOverhead}) {
+    return Boolean(resource && (!isOverhead || this.#steering?.grant.isChargingManifests));
   }
 
   /** @param {Download} download */

@@ -39,6 +39,8 @@ export interface PlayerRequest {
   isEncoderPaced: boolean;
   /** The request is for a part of a low-latency HLS segment. */
   isPart?: boolean;
+  /** Its type is 'other', because playback can do without it, but it is charged as a manifest. */
+  isSubtitlePlaylist?: boolean;
   /** Starts an attempt. The adapter reports its end with Session.completeAttempt or Session.failAttempt. */
   send(url: string): Transfer;
   /** Ends the request as aborted, so that the player makes it again. */

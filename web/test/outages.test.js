@@ -328,3 +328,23 @@ test('a playlist that is missing while others are served reaches a player that c
   assert.deepEqual(isRetried, [true, true, true, false, false, false]);
   assert.deepEqual(isReported, [true, true, true, true, false, false]);
 });
+
+for (const missing of /** @type {const} */ ([{type: 'video', bitrateKbps: 1000}, {type: 'init', bitrateKbps: 0}])) {
+  test(`${missing.type} that is missing again after another rendition was served is in no report, until it is served`, async (context) => {
+    const page = await startSteeredSession(context);
+    const isReported = [];
+    for (const served of [...Array(3).fill({bitrateKbps: 500}), missing]) {
+      (await page.startRequest(served)).complete(1000);
+      const pollCount = page.polls.length;
+      const segment = await page.startRequest(missing);
+      segment.fail(404);
+      segment.cancel();
+      for (let step = 0; step < 4; step++) {
+        await page.advance(500);
+        await page.answerPoll();
+      }
+      isReported.push(page.polls.slice(pollCount).some(({cmcd}) => cmcd.includes('ec=')));
+    }
+    assert.deepEqual(isReported, [true, false, false, true]);
+  });
+}

@@ -100,3 +100,16 @@ test('a paused player reloads no playlist after the end of its floor reservation
   await page.answerPoll({'X-ADMITTED': true, ...members});
   assert.equal(request.transfers.length, 1);
 });
+
+test('a compressed playlist of subtitles is charged and reported at its Content-Length', async (context) => {
+  const page = await startAtFloor(context, {'X-OVERHEAD': {kbps: 0, until_ms: 0}});
+  for (let index = 0; index < 10; index++) {
+    (await page.startRequest({...PLAYLIST, type: 'other', isSubtitlePlaylist: true})).complete(PLAYLIST_BYTES, {'content-length': '5000'});
+    const segment = await page.startRequest({bitrateKbps: 500});
+    assert.equal(segment.transfers.length, 1);
+    segment.complete(SEGMENT_BYTES);
+    await page.advance(2000);
+    await page.answerPoll({'X-GRANT': FLOOR_GRANT, 'X-OVERHEAD': {kbps: 0, until_ms: 0}});
+  }
+  assert.match(page.polls[page.polls.length - 1].cmcd, /com\.kiwara-oh="\d\d"/);
+});
