@@ -26,8 +26,6 @@ export class Download {
   requestedAt = performance.now();
   /** Whether isFailing has been true for any attempt. */
   hasFailed = false;
-  /** The times of the first and the last status for which mayBeRefusal was true. */
-  refusals = {firstAt: Infinity, lastAt: Infinity};
   #clientErrorCount = 0;
   #resourceErrorCount = 0;
   #statusErrorCount = 0;
@@ -73,24 +71,6 @@ export class Download {
     return REFUSAL_STATUSES.includes(status) || (this.request.type === 'manifest' && MISSING_STATUSES.includes(status));
   }
 
-  /**
-   * Continues the counts of an earlier request for the same file. A player can cancel each request before its last retry.
-   * @param {Download} earlier
-   */
-  inheritRefusals(earlier) {
-    this.refusals = earlier.refusals;
-    this.#clientErrorCount = earlier.#clientErrorCount;
-  }
-
-  /**
-   * Reports whether status has already proved to be about the file, and not about the PoP.
-   * @param {number} status
-   * @param {number} completedAt The time at which the session last completed a download from a pathway.
-   */
-  isKnownMissing(status, completedAt) {
-    return this.mayBeRefusal(status) && this.#clientErrorCount >= MAX_CLIENT_ERROR_COUNT && completedAt > this.refusals.lastAt;
-  }
-
   cancelAttempt() {
     this.attempt?.transfer.cancel();
     this.attempt = undefined;
@@ -101,7 +81,7 @@ export class Download {
    * @param {number} now
    * @param {number} status 0 for a network error or a timeout.
    * @param {number} completedAt The time at which the session last completed a download from a pathway.
-   * @param {number} refusedSince The time of the first refusal of this manifest, or of this type of segment, since its last success.
+   * @param {number} refusedSince The time of the first refusal of this type of request since its last success.
    */
   scheduleRetry(now, status, completedAt, refusedSince) {
     const isOther = this.request.type === 'other';

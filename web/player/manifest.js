@@ -4,6 +4,7 @@
  * @typedef {object} SteeringSignals
  * @property {string} steeringUrl
  * @property {Map<string, string>[]} alternatives Each maps pathway names to their URLs for one resource.
+ * @property {string[]} variantUrls The playlists of all variants. An MPD has none.
  */
 
 /** The first pathway of steer manifest --token-from-query. Its URLs are those of the pathway that has served the playlist. */
@@ -32,7 +33,8 @@ export function parseSteeringSignals(text, manifestUrl) {
   for (const urls of signals.alternatives) {
     urls.forEach((url, pathway) => urls.set(pathway, new URL(url, manifestUrl).href));
   }
-  return {steeringUrl: new URL(signals.steeringUrl, manifestUrl).href, alternatives: signals.alternatives};
+  const variantUrls = signals.variantUrls.map((url) => new URL(url, manifestUrl).href);
+  return {steeringUrl: new URL(signals.steeringUrl, manifestUrl).href, alternatives: signals.alternatives, variantUrls};
 }
 
 /**
@@ -70,6 +72,7 @@ export function substituteVariables(playlist, playlistUrl) {
 function parsePlaylist(playlist) {
   const urls = new Map();
   const lowestBandwidths = new Map();
+  const variantUrls = [];
   let steeringUrl = '';
   let variantTag = '';
   for (const line of playlist.split('\n').map((text) => text.trim())) {
@@ -78,6 +81,7 @@ function parsePlaylist(playlist) {
     } else if (line.startsWith('#EXT-X-STREAM-INF:')) {
       variantTag = line;
     } else if (line && !line.startsWith('#')) {
+      variantUrls.push(line);
       const pathway = readAttribute(variantTag, 'PATHWAY-ID');
       const bandwidth = Number(readAttribute(variantTag, 'BANDWIDTH'));
       if (pathway && pathway !== RELATIVE_PATHWAY && bandwidth < (lowestBandwidths.get(pathway) ?? Infinity)) {
@@ -86,7 +90,7 @@ function parsePlaylist(playlist) {
       }
     }
   }
-  return {steeringUrl, alternatives: [urls]};
+  return {steeringUrl, alternatives: [urls], variantUrls};
 }
 
 /** @param {string} text */
@@ -99,5 +103,5 @@ function parseMpd(text) {
     }
     return urls;
   });
-  return {steeringUrl: mpd.querySelector('ContentSteering')?.textContent.trim() ?? '', alternatives};
+  return {steeringUrl: mpd.querySelector('ContentSteering')?.textContent.trim() ?? '', alternatives, variantUrls: []};
 }

@@ -15,8 +15,6 @@ const BACKGROUND_REPORTING_MS = 10_000;
 const MIN_EXPIRY_AGE_MS = 10_000;
 const EXPIRY_RECOVERY_MS = 5000;
 const ALL_TRACKS_REFUSAL_TIMEOUT_MS = 10_000;
-// Players try a failed rendition again after 30 s.
-const REFUSED_MANIFEST_RETENTION_MS = 60_000;
 const PARTIAL_CONTENT_STATUS = 206;
 const TOO_MANY_REQUESTS_STATUS = 429;
 const REFUSAL_HEADER = 'steer-refusal';
@@ -35,10 +33,10 @@ export class Session {
   #failingSinceByType = new Map();
   /** @type {Map<string, number>} The time of the first refusal of each type since its last success. */
   #refusedSinceByType = new Map();
-  /** @type {Map<string, Download>} The last request for each manifest that has been refused since its last success. */
-  #refusedManifests = new Map();
-  /** @type {Map<unknown, boolean>} For each rendition or initialization segment that was last missing, whether video has been served since. */
+  /** @type {Map<unknown, {isPlaylist: boolean, isReplaced: boolean}>} The renditions that were last missing, and whether another has been served since. */
   #missingRenditions = new Map();
+  /** @type {string[]} The playlists of all variants. */
+  #variantUrls = [];
   #completedAt = -Infinity;
   #expiredAt = -Infinity;
   /** Whether a media request has been sent since the last admission or move. */
@@ -77,6 +75,7 @@ export class Session {
    * @param {string[]} manifestUrls Before and after redirects.
    */
   readSignals(signals, manifestUrls) {
+    this.#variantUrls = signals.variantUrls;
     if (this.#steering) {
       this.#steering.replacePathways(signals);
       return;
@@ -177,8 +176,7 @@ export class Session {
     if (download.resource) {
       this.#completedAt = now;
       this.#refusedSinceByType.delete(download.request.type);
-      this.#refusedManifests.delete(this.#getFileKey(download.resource));
-      this.#missingRenditions.delete(this.#getRenditionKey(download));
+      this.#recordServedRendition(download);
       const loadedBytes = download.attempt?.loadedBytes ?? 0;
       this.#sizesByType.set(download.request.type, loadedBytes);
       if (!download.isMedia && this.#isCharged(download)) {
@@ -196,7 +194,6 @@ export class Session {
       this.#lastSegment = download.isMedia ? download.resource : this.#lastSegment;
     }
     if (download.request.type === 'video') {
-      this.#missingRenditions.forEach((_, key) => this.#missingRenditions.set(key, true));
       this.#limiter.raiseLimit(download, this.#playback.bufferMs);
       // The player must have the segment before the new limit. Shaka Player would switch at once, and discard it.
       setTimeout(() => this.#scheduleUpdate(), 0);
@@ -219,19 +216,14 @@ export class Session {
     }
     // A gate's 429 is about this session's bytes, and a CDN's own is about the path.
     const isOverGrant = status === TOO_MANY_REQUESTS_STATUS && Boolean(getHeader?.(REFUSAL_HEADER));
-    const isManifest = download.request.type === 'manifest';
-    if (download.resource && isManifest && download.mayBeRefusal(status)) {
-      this.#recordRefusedManifest(now, download, this.#getFileKey(download.resource));
-    }
-    const isKnownMissing = this.#recordMissingRendition(download, status) || download.isKnownMissing(status, this.#completedAt);
+    const isKnownMissing = mayBeMissing(status) && this.#recordMissingRendition(download);
     if (download.resource && download.request.type !== 'other' && !isOverGrant && !isKnownMissing) {
       this.#measurements.errorCount++;
       this.#steering?.connection.requestUrgentReport();
       this.#scheduleUpdate();
     }
-    const refusedSince = isManifest ? download.refusals.firstAt : this.#refusedSinceByType.get(download.request.type) ?? Infinity;
+    const refusedSince = isKnownMissing && !download.isMedia ? -Infinity : this.#refusedSinceByType.get(download.request.type) ?? Infinity;
     if (download.resource && download.mayBeRefusal(status)) {
-      download.refusals = {firstAt: Math.min(refusedSince, now), lastAt: now};
       this.#refusedSinceByType.set(download.request.type, Math.min(refusedSince, now));
     }
     // While video and audio are both refused, a playlist's success does not show that just one file is missing.
@@ -256,45 +248,42 @@ export class Session {
   }
 
   /**
-   * Returns a name of resource that is the same on each pathway, and with any query.
-   * @param {import('./pathways.js').Resource} resource
+   * Returns a name of url that is the same on each pathway, and with any query.
+   * @param {string} url
    */
-  #getFileKey(resource) {
-    return resource.getUrl(this.#steering?.pathways.names[0] ?? '').split('?')[0];
+  #getFileKey(url) {
+    return this.findResource(url)?.getUrl(this.#steering?.pathways.names[0] ?? '').split('?')[0];
   }
 
   /**
-   * @param {number} now
+   * Returns the bitrate of a video segment, or the name of an initialization segment or a variant's playlist. For any other
+   * request the result is falsy.
    * @param {Download} download
-   * @param {string} key
    */
-  #recordRefusedManifest(now, download, key) {
-    this.#refusedManifests = new Map([...this.#refusedManifests].filter(([, {refusals}]) => now - refusals.lastAt < REFUSED_MANIFEST_RETENTION_MS));
-    download.inheritRefusals(this.#refusedManifests.get(key) ?? download);
-    this.#refusedManifests.set(key, download);
+  #getRenditionKey({request: {type, url, bitrateKbps}}) {
+    const key = this.#getFileKey(url);
+    return type === 'init' || (type === 'manifest' && this.#variantUrls.some((variantUrl) => this.#getFileKey(variantUrl) === key)) ? key : bitrateKbps;
   }
 
-  /**
-   * Returns the bitrate of a video segment, the name of an initialization segment, or else 0.
-   * @param {Download} download
-   */
-  #getRenditionKey({resource, request}) {
-    return resource && request.type === 'init' ? this.#getFileKey(resource) : request.bitrateKbps;
-  }
-
-  /**
-   * Notes a missing segment, and reports whether its rendition has stayed missing while another was served.
-   * @param {Download} download
-   * @param {number} status
-   */
-  #recordMissingRendition(download, status) {
-    const key = this.#getRenditionKey(download);
-    if (!key || !mayBeMissing(status)) {
-      return false;
+  /** @param {Download} download */
+  #recordServedRendition(download) {
+    const key = this.#missingRenditions.size > 0 && this.#getRenditionKey(download);
+    if (key) {
+      this.#missingRenditions.delete(key);
+      this.#missingRenditions.forEach((missing) => (missing.isReplaced ||= download.request.type === (missing.isPlaylist ? 'manifest' : 'video')));
     }
-    const isAnotherServed = this.#missingRenditions.get(key) ?? false;
-    this.#missingRenditions.set(key, isAnotherServed);
-    return isAnotherServed;
+  }
+
+  /**
+   * Notes that the file of download is missing, and reports whether its rendition has stayed so while another was served.
+   * @param {Download} download
+   */
+  #recordMissingRendition(download) {
+    const key = this.#getRenditionKey(download);
+    if (key && !this.#missingRenditions.has(key)) {
+      this.#missingRenditions.set(key, {isPlaylist: !download.isMedia, isReplaced: false});
+    }
+    return Boolean(this.#missingRenditions.get(key)?.isReplaced);
   }
 
   #stopIfUnused() {

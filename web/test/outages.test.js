@@ -308,26 +308,33 @@ for (const isOtherFileServed of [false, true]) {
   });
 }
 
-test('a playlist that is missing while others are served reaches a player that cancels its requests, and is then in no report', async (context) => {
-  const page = await startSteeredSession(context);
-  const isRetried = [];
-  const isReported = [];
-  for (let index = 0; index < 6; index++) {
-    (await page.startRequest({...PLAYLIST, url: 'https://alpha.example/s/T/live/audio.m3u8'})).complete(100);
-    (await page.startRequest({type: 'audio', bitrateKbps: 0})).complete(100);
-    const pollCount = page.polls.length;
-    const playlist = await page.startRequest({...PLAYLIST, url: `https://alpha.example/s/T/live/top.m3u8?_HLS_msn=${index}`});
-    isRetried.push(playlist.fail(404));
-    playlist.cancel();
-    for (let step = 0; step < 4; step++) {
-      await page.advance(500);
+for (const {missing, served, isReplaced} of [
+  {missing: 'top', served: ['audio', 'media_0'], isReplaced: true},
+  {missing: 'top', served: ['audio'], isReplaced: false},
+  {missing: 'audio', served: ['media_0'], isReplaced: false},
+]) {
+  test(`the playlist ${missing} is ${isReplaced ? 'left to the player' : 'retried and reported'} if it is missing while ${served} is served`, async (context) => {
+    const page = await startSteeredSession(context);
+    const text = `${buildPlaylist('https://edge.example/v1/steer?token=T')}#EXT-X-STREAM-INF:BANDWIDTH=2000000,PATHWAY-ID="alpha"\ntop.m3u8\n`;
+    page.router.readManifest(text, MANIFEST_URL, MANIFEST_URL, MANIFEST_URL);
+    const startPlaylist = (/** @type {string} */ name) => page.startRequest({...PLAYLIST, url: `https://alpha.example/s/T/live/${name}.m3u8?_HLS_msn=${page.now}`});
+    const serveOthers = async () => {
+      for (const name of served) {
+        (await startPlaylist(name)).complete(100);
+      }
       await page.answerPoll();
-    }
-    isReported.push(page.polls.slice(pollCount).some(({cmcd}) => cmcd.includes('ec=')));
-  }
-  assert.deepEqual(isRetried, [true, true, true, false, false, false]);
-  assert.deepEqual(isReported, [true, true, true, true, false, false]);
-});
+    };
+    const cancelled = await startPlaylist(missing);
+    cancelled.fail(404);
+    cancelled.cancel();
+    await page.advance(500);
+    await serveOthers();
+    const pollCount = page.polls.length;
+    const isRetried = await failAttempts(page, await startPlaylist(missing), 404, 8000, serveOthers);
+    assert.deepEqual([isRetried, page.now], isReplaced ? [false, 1500] : [true, 8500]);
+    assert.equal(page.polls.slice(pollCount).some(({cmcd}) => cmcd.includes('ec=')), !isReplaced);
+  });
+}
 
 for (const missing of /** @type {const} */ ([{type: 'video', bitrateKbps: 1000}, {type: 'init', bitrateKbps: 0}])) {
   test(`${missing.type} that is missing again after another rendition was served is in no report, until it is served`, async (context) => {
