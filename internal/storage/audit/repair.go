@@ -34,6 +34,12 @@ func (l Log) CheckSegment(target Position) (previous Position, ok bool, err erro
 	return blocks[0].getStart(), true, nil
 }
 
+// HasSegments reports whether the log's directory lists a segment.
+func (l Log) HasSegments() bool {
+	segments, _, _ := l.listSegments()
+	return len(segments) > 0
+}
+
 // ReadChunk returns at most maxSize bytes at offset of the segment that holds index, and whether they are its last.
 func (l Log) ReadChunk(index uint64, offset int64, maxSize int) (data []byte, last bool, err error) {
 	file, err := l.fileSystem.Open(l.FindSegmentPath(index))

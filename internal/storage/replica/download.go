@@ -63,7 +63,7 @@ func (h *Host) activateDownloads() {
 		activeCount := 0
 		for _, g := range h.groups {
 			switch d := g.history.download; {
-			case d == nil || d.source == "" || g.isRetired():
+			case d == nil || d.source == "" || g.isCatchUpSuspended():
 			case d.active:
 				activeCount++
 			case next == nil || g.history.queuedAt < next.history.queuedAt:

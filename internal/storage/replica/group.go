@@ -173,6 +173,9 @@ func (g *group) receive(from topology.NodeID, received *message.GroupMessage) {
 func (g *group) tick(isBeat bool) {
 	if g.isRetired() {
 		g.wasRetired = true
+		if isBeat {
+			g.tickHistory()
+		}
 		return
 	}
 	g.checkRetiredLog()

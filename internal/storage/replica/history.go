@@ -99,8 +99,16 @@ func (g *group) finishCatchUp() {
 // scrubSegment checks one segment, and repairs it if it is damaged. Successive calls cycle through the log.
 func (g *group) scrubSegment() {
 	h := &g.history
-	if g.raft == nil || h.target.Index > 0 || g.auditTask != nil || g.isRetired() {
+	if g.raft == nil && !g.isRetired() || h.target.Index > 0 || g.auditTask != nil {
 		return
+	}
+	if g.isRetired() {
+		// The operator may have deleted the log.
+		if !g.audit.HasSegments() {
+			h.download = nil
+			return
+		}
+		g.checkRetiredLog()
 	}
 	if h.download != nil {
 		// If no peer has the segment, the newer ones must still be checked.
@@ -126,9 +134,11 @@ func (g *group) scrubSegment() {
 	}
 }
 
+func (g *group) isCatchUpSuspended() bool { return g.history.target.Index > 0 && g.isRetired() }
+
 func (g *group) tickHistory() {
 	switch h := &g.history; {
-	case g.auditTask != nil:
+	case g.auditTask != nil || g.isCatchUpSuspended():
 	case h.download != nil:
 		g.tickDownload()
 	case h.target.Index > 0:
@@ -146,7 +156,7 @@ func (g *group) continueHistory(source topology.NodeID) {
 			g.scrubSegment()
 		}
 	}
-	if g.recovery != nil {
+	if g.recovery != nil && !g.isRetired() {
 		g.advanceRecovery()
 	}
 }

@@ -26,7 +26,8 @@ func (g *group) checkRemoval(answer *message.RecoveryAnswer) {
 	}
 }
 
-// checkRetiredLog precedes the next use of a retired replica, whose audit log the operator may have deleted.
+// checkRetiredLog precedes the next use of a retired replica, whose audit log the operator may have deleted. It also
+// rewrites a damaged tail.
 func (g *group) checkRetiredLog() {
 	if !g.wasRetired {
 		return

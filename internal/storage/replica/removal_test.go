@@ -50,6 +50,44 @@ func TestGroupReturnsToAHostThatHasDeletedItsAuditLog(t *testing.T) {
 	}
 }
 
+func TestFormerHostRepairsItsAuditLogUnlessItIsDeleted(t *testing.T) {
+	for _, damagedIndex := range []uint64{1, 100, 590} {
+		for _, isRestarted := range []bool{false, true} {
+			c := newRunningCluster(t, "ABC")
+			c.commitEntries(600)
+			c.setGroups("ABD")
+			c.start("D")
+			c.waitForConvergence(20 * clock.Second)
+			c.commitEntries(100)
+			if isRestarted {
+				c.restart("C")
+			}
+			c.run(2 * clock.Second)
+			image, log := c.getNode("C").disk, c.getAuditLog("C", 0)
+			image.Corrupt(log.FindSegmentPath(damagedIndex), 1)
+			image.Corrupt(testDirectory+"/audit/group-0/tail", 1)
+			c.run(10 * clock.Second)
+			if _, err := log.Verify(nil); err != nil {
+				t.Fatalf("after damage at record %d (restarted: %t): %v", damagedIndex, isRestarted, err)
+			}
+			require.NoError(t, VerifyStore(image, testDirectory, []GroupID{0}))
+			if damagedIndex == 1 {
+				require.NoError(t, image.RemoveAll(testDirectory+"/audit/group-0"))
+				c.run(10 * clock.Second)
+				if size := image.GetSize(testDirectory + "/audit"); size > 0 {
+					t.Errorf("C has copied %d bytes of the deleted log", size)
+				}
+			} else if isRestarted {
+				c.restart("C")
+			}
+			c.setGroups("ABC")
+			c.waitForConvergence(20 * clock.Second)
+			c.commitEntries(40)
+			c.healAndVerify()
+		}
+	}
+}
+
 func TestLearnerThatMissedItsRemovalRetires(t *testing.T) {
 	c := newRunningCluster(t, "ABC")
 	c.setGroups("ABD")
