@@ -11,4 +11,6 @@
 **Rejected.** Ranking every entry of an import: a version keeps 1,024 ranks, so that would evict the rank of a lost cap. A change of more than 64 entries ranks the whole table, and replaces earlier lost entries.
 `user_agents` stays one field, because its order matters.
 
-**Test.** The table cases of `TestRebaseKeepsTheLaterChangeOfEachField`.
+**A regression.** An independent model-run test of this fix filled those 1,024 ranks with 17 small changes, and a lost cap was dropped. A version now keeps the ranks of 128 entries of each table, and gives older ones to the table.
+
+**Tests.** `TestManySmallTableChangesDoNotEvictALostCap`, and the table cases of `TestRebaseKeepsTheLaterChangeOfEachField`.

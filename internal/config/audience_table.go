@@ -14,6 +14,9 @@ const (
 	ispByASNField = "audience.isp_by_asn"
 )
 
+// TableFields are the tables whose entries have fields of their own.
+var TableFields = []string{prefixesField, ispByASNField}
+
 func formatEntryField(table string, key any) string { return fmt.Sprint(table, ".", key) }
 
 // ListChangedEntries returns the entries in which a differs from previous, by the field of their table.

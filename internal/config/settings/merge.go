@@ -24,6 +24,8 @@ const (
 	maxFieldChangeCount = 1024
 	// maxRankedEntryCount is the most entries of a table that one change ranks singly. A larger change ranks the table.
 	maxRankedEntryCount = 64
+	// maxKeptEntryCount is the most entries of a table whose ranks a version keeps.
+	maxKeptEntryCount   = 2 * maxRankedEntryCount
 	capField            = "budget.cap_dollars"
 	targetField         = "budget.target_dollars"
 	realignmentsField   = "budget.realignments"
@@ -58,14 +60,30 @@ func (r fieldRanks) raiseRank(field string, rank int64) {
 	r.byField[field] = max(r.getRank(field), rank)
 }
 
-func (r fieldRanks) encode() (changes []*message.FieldChange) {
+func (r fieldRanks) encode() []*message.FieldChange {
+	// Older entries pass their ranks to their table, so that they evict no other field.
+	for _, table := range config.TableFields {
+		entries := r.listChanges(table + ".")
+		for _, entry := range entries[:max(0, len(entries)-maxKeptEntryCount)] {
+			r.raiseRank(table, entry.Rank)
+			delete(r.byField, entry.Field)
+		}
+	}
+	changes := r.listChanges("")
+	return changes[max(0, len(changes)-maxFieldChangeCount):]
+}
+
+// listChanges returns the fields that start with prefix, in ascending order of rank.
+func (r fieldRanks) listChanges(prefix string) (changes []*message.FieldChange) {
 	for field, rank := range r.byField {
-		changes = append(changes, &message.FieldChange{Field: field, Rank: rank})
+		if strings.HasPrefix(field, prefix) {
+			changes = append(changes, &message.FieldChange{Field: field, Rank: rank})
+		}
 	}
 	slices.SortFunc(changes, func(a, b *message.FieldChange) int {
 		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Field, b.Field))
 	})
-	return changes[max(0, len(changes)-maxFieldChangeCount):]
+	return changes
 }
 
 // isPlacementField reports whether a restore takes field from the deployment file.

@@ -195,6 +195,18 @@ func TestRebaseKeepsTheLaterChangeOfEachField(t *testing.T) {
 	}
 }
 
+func TestManySmallTableChangesDoNotEvictALostCap(t *testing.T) {
+	base := newFileHistory(t).GetCurrent()
+	var edits []draftEdit
+	for index := range uint32(10) {
+		edits = append(edits, assignISP(60*index+1, 60*index+60, 0))
+	}
+	rebased, conflict := rebaseSettings(t, applyEdits(t, base, 1, editCap(50)), applyEdits(t, base, 5, edits...))
+	if d := rebased.Topology.Deployment; d.Budget.CapDollars != 50 || len(d.Audience.Prefixes) != 600 || conflict != nil {
+		t.Errorf("the cap is %v with %d prefixes (conflict: %v), expected 50 with 600", d.Budget.CapDollars, len(d.Audience.Prefixes), conflict)
+	}
+}
+
 func TestFileEditAppliesAfterARebase(t *testing.T) {
 	applyFile := func(edit func(*config.Deployment)) draftEdit {
 		return func(draft *settings.Draft) error {
