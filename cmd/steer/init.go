@@ -15,7 +15,7 @@ import (
 
 type initCommand struct {
 	deploymentFlags
-	Renew bool `help:"Also replace the certificates that are still valid, such as before they expire."`
+	Renew bool `help:"Also replace the certificates that are still valid, such as after a change of address or before they expire."`
 }
 
 func (c *initCommand) Run() error {

@@ -70,7 +70,8 @@ func IssueCertificates(directory string, nodes []config.Node) error {
 	return issueCertificates(directory, filepath.Join(directory, authorityFile), nodes)
 }
 
-// HasCertificate reports whether directory holds an unexpired certificate of its active authority for the name, role and hosts of node.
+// HasCertificate reports whether directory holds an unexpired certificate of its active authority for the name and role of node. It
+// ignores the hosts, so that a wrong deployment file replaces no certificate in use.
 func HasCertificate(directory string, node config.Node) bool {
 	authority, authorityErr := loadKeyPair(filepath.Join(directory, authorityFile))
 	pair, err := loadKeyPair(buildNodePath(directory, node.Name))
@@ -79,14 +80,7 @@ func HasCertificate(directory string, node config.Node) bool {
 	}
 	actual, expected := pair.Leaf, buildNodeTemplate(node).Subject
 	return actual.CheckSignatureFrom(authority.Leaf) == nil && time.Now().Before(actual.NotAfter) &&
-		actual.Subject.CommonName == expected.CommonName && slices.Equal(actual.Subject.OrganizationalUnit, expected.OrganizationalUnit) &&
-		!slices.ContainsFunc(listHosts(node), func(host string) bool { return actual.VerifyHostname(host) != nil })
-}
-
-func listHosts(node config.Node) []string {
-	hosts := []string{getHost(node.Address), getHost(node.AdminAddress), getHost(node.PublicAddress)}
-	slices.Sort(hosts)
-	return slices.DeleteFunc(slices.Compact(hosts), func(host string) bool { return host == "" })
+		actual.Subject.CommonName == expected.CommonName && slices.Equal(actual.Subject.OrganizationalUnit, expected.OrganizationalUnit)
 }
 
 func issueCertificates(directory, authorityPath string, nodes []config.Node) error {
@@ -120,10 +114,12 @@ func buildNodeTemplate(node config.Node) *x509.Certificate {
 		// A load balancer such as nginx verifies one name for all nodes of a role.
 		DNSNames: []string{string(node.Role) + ".steer.internal"},
 	}
-	for _, host := range listHosts(node) {
+	hosts := []string{getHost(node.Address), getHost(node.AdminAddress), getHost(node.PublicAddress)}
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
+		} else if host != "" {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}

@@ -102,8 +102,8 @@ func TestCertificateOfAReaddedNodeCountsOnlyIfItStillFits(t *testing.T) {
 	moved, reassigned := edgeNode, edgeNode
 	moved.Address = "moved.example:7000"
 	reassigned.Role = config.RoleAggregator
-	if !HasCertificate(directory, edgeNode) || HasCertificate(directory, moved) || HasCertificate(directory, reassigned) {
-		t.Error("expected the certificate to count only for its own role and hosts")
+	if !HasCertificate(directory, edgeNode) || !HasCertificate(directory, moved) || HasCertificate(directory, reassigned) {
+		t.Error("expected the certificate to count only for its own role, and with the hosts of any deployment file")
 	}
 	// The node is not in the deployment during the rotation.
 	for _, step := range RotationSteps {
