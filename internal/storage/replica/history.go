@@ -156,7 +156,11 @@ func (g *group) continueHistory(source topology.NodeID) {
 			g.scrubSegment()
 		}
 	}
-	if g.recovery != nil && !g.isRetired() {
+	switch {
+	case g.recovery == nil:
+	case !g.isRetired():
 		g.advanceRecovery()
+	case !g.loaded && g.membership != nil:
+		g.loadState()
 	}
 }
