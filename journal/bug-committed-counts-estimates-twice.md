@@ -12,7 +12,7 @@
 
 **Cost.** `Round.overlap` and `WindowSpend.overestimated_micros` are new in the log.
 
-**Still open** as `committed_counts_estimates_twice`. Of the 27 seeds up to 300 that showed over 101%, 22 still do. These causes were traced:
+**Still open** as `committed_counts_estimates_twice`. Of the 27 seeds up to 300 that showed over 101%, 22 still did, and 12 with the fix for repeated restarts. The highest figure is 135%. These causes were traced:
 
 | Seeds | Cause | Why it stays |
 |---|---|---|

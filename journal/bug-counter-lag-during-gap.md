@@ -8,6 +8,7 @@
 
 **Fix.** Every increment is compared with the use of its time (`shortfall.go`). What it lacks counts in `disputed_micros`, which is replicated, until a backlog makes up for it. Where requests are missing,
 the use is the lower of that before and after. `gapRefund` is deleted. A backlog now also takes back the shortfall of a stall.
+The case on real processes bills 94%. With the faults of the meters in about half of the plans, 2 of 700 new seeds failed before, and none after.
 
 **Cost.** If the bytes of a gap really were fewer than the use, as with small segments, a dead PoP or a restart of all nodes, that window loses the difference. In the model, a stop of the ledger and all edges for 60 s lowers the spend of a 20 min window from 98.5% to 96.6% of the cap. Changes of leader, gaps in the readings and periodic meters cost nothing there. `PopMeter` has four new fields in the log.
 
