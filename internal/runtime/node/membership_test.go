@@ -511,6 +511,31 @@ func TestOutdatedLedgerWaitsForAddedLedgersThoughNoOtherNodeRuns(t *testing.T) {
 	require.ExpectedFailure(t, "outdated-file-hides-added-ledgers", violation)
 }
 
+// No other role answers the removed ledgers, and ledger-1 answers them before it knows of their removal.
+func TestRemovedLedgersDoNotContinueTheLogOfAnOutdatedOne(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	original := o.Cluster.ListProcesses(config.RoleLedger)
+	rollBack := copyDisks(original[1:])
+	startOutdated := o.stopNode(original[0])
+	for _, p := range original[1:] {
+		o.replaceNode(p.ID, "new-"+p.ID)
+	}
+	o.runFor(5 * clock.Second)
+	for _, p := range original[1:] {
+		o.stopNode(o.Cluster.FindProcess("new-" + p.ID))
+	}
+	rollBack()
+	o.runFor(6 * clock.Second)
+	startOutdated()
+	o.runFor(10 * clock.Second)
+	var violation error
+	if leader := o.Cluster.FindLeader(config.RoleLedger, 0); leader != nil {
+		violation = fmt.Errorf("%s leads from a log that precedes the removal of %v", leader, original[1:])
+	}
+	require.ExpectedFailure(t, "removed-ledgers-continue-old-log", violation)
+}
+
 func TestRestartedLedgersWaitOnlyBrieflyForOtherRoles(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
