@@ -17,6 +17,7 @@ playlists, they stalled for 12 to 18 s, while no window billed over 46% of the c
 
 **What stays.** Reloads above the field have no reservation, so a module stalls where it would otherwise exceed the cap: `undeclared-module-reloads`. Without the ledger,
 an edge still pays for a first overhead, as it does for a join, and it does not know the rate that a gate holds: `overhead-without-ledger`.
+Refusing that was rejected on paper. Joins go on without the ledger, and a joiner or an adopted session on a DVR stream would stall as above, while its edge had the money.
 
 **Tests.** `web/test/overhead.test.js`, `TestOverheadFollowsTheAvailableRate`, `TestFloorWithoutAGateFollowsTheReloadRate`, `TestBucketWithoutAGateIsAtLeastTheFloorWithItsReloads`,
 `TestLowestFloorIsThatOfAGatedPopIfReloadsExceedItsSurcharge`.

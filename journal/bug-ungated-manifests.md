@@ -17,7 +17,11 @@ A fixed rate does not raise the higher rungs or the gated sessions, as the earli
 test's player gets under half of real time. A paused module takes an admission token each time its floor expires. A deployment with a DVR window needs the new field.
 
 **What stays.** A stock player gets its playlist from the CDN and tells no node its size, and the packager can lengthen it after any figure was declared. No reservation
-made at the join bounds that: `ungated-manifests`. A deployment that omits the field reserves nothing for them.
+made at the join bounds that: `ungated-manifests`.
+
+**The default.** A deployment that omitted the field reserved nothing: a playlist of an hour took 495 kbit/s where 300 were paid for. A player without the module now reserves 256 kbit/s then.
+The retry rate does not get that, so the cap admits as many viewers, with manifests that can be a rung shorter. A playlist of two hours still exceeds it, and so do
+reloads beside requests that all fail at their last byte.
 
 **Failed attempt.** `steer manifest` refused a stream whose reloads the field did not pay for. That stopped deployments that worked at the release, so it was removed.
 

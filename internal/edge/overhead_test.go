@@ -49,7 +49,8 @@ func TestEdgePaysForTheManifestsOfAModuleWithoutAGate(t *testing.T) {
 }
 
 func TestFloorWithoutAGateFollowsTheReloadRate(t *testing.T) {
-	for kind, expectedKbps := range map[player.Kind]int64{player.Standard: 800, player.Passive: 800, player.Module: 800} {
+	const addedKbps = 800 - spending.AssumedReloadKbps
+	for kind, expectedKbps := range map[player.Kind]int64{player.Standard: addedKbps, player.Passive: addedKbps, player.Module: 800} {
 		v := newRegionFixture(roletest.NewDeployment()).join(kind)
 		e := v.edges[0]
 		before, model := e.limiter.GetStatus().FloorRate, spending.NewCostModel(e.GetTopology())

@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -50,6 +51,8 @@ func (f *fixture) expectFloor(t *testing.T, situation string, expectedKbps int64
 	}
 }
 
+const manifestFloorKbps = manifestKbps + spending.AssumedReloadKbps
+
 func newJoiner(kind player.Kind) *session {
 	return &session{report: player.Report{Kind: kind, Path: topology.NoPop, MaxKbps: manifestKbps}}
 }
@@ -58,15 +61,15 @@ func TestStandardPlayerPaysForItsManifestWhileItsRegionHasAnUngatedPop(t *testin
 	f := newPartlyGatedFixture()
 	s := newJoiner(player.Standard)
 	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop})
-	f.expectFloor(t, "on a gated PoP", manifestKbps)
+	f.expectFloor(t, "on a gated PoP", manifestFloorKbps)
 	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.BravoPop})
-	f.expectFloor(t, "on an ungated PoP", manifestKbps)
+	f.expectFloor(t, "on an ungated PoP", manifestFloorKbps)
 	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop})
-	f.expectFloor(t, "after it has left that", manifestKbps)
+	f.expectFloor(t, "after it has left that", manifestFloorKbps)
 }
 
 func TestPassivePlayerKeepsTheCostOfItsFirstPathways(t *testing.T) {
-	for hasUngatedFallback, expectedKbps := range map[bool]int64{true: manifestKbps, false: gatedFloorKbps} {
+	for hasUngatedFallback, expectedKbps := range map[bool]int64{true: manifestFloorKbps, false: gatedFloorKbps} {
 		f := newPartlyGatedFixture()
 		s := newJoiner(player.Passive)
 		f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop, RequestsUngatedFallback: hasUngatedFallback})

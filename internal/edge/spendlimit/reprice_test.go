@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -51,14 +52,14 @@ func TestFloorOfASilentSessionFollowsTheCostsThatItCanReach(t *testing.T) {
 		edit         func(*config.Deployment)
 		expectedKbps int64
 	}{
-		"price of an unused premium PoP": {func(d *config.Deployment) { d.Providers[2].PricePerGB *= 10 }, manifestKbps},
-		"price of a fallback":            {func(d *config.Deployment) { d.Providers[1].PricePerGB *= 3 }, 3 * manifestKbps},
-		"costlier PoP in another region": {addCostlyRegion, manifestKbps},
+		"price of an unused premium PoP": {func(d *config.Deployment) { d.Providers[2].PricePerGB *= 10 }, manifestFloorKbps},
+		"price of a fallback":            {func(d *config.Deployment) { d.Providers[1].PricePerGB *= 3 }, 3 * manifestFloorKbps},
+		"costlier PoP in another region": {addCostlyRegion, manifestFloorKbps},
 		"costlier PoP in a neighbor": {func(d *config.Deployment) {
 			addCostlyRegion(d)
 			d.Regions[0].Neighbors = []string{"south"}
-		}, 4 * manifestKbps},
-		"raised rung": {func(d *config.Deployment) { d.LadderKbps[4] = 3100 }, 3100},
+		}, 4 * manifestFloorKbps},
+		"raised rung": {func(d *config.Deployment) { d.LadderKbps[4] = 3100 }, 3100 + spending.AssumedReloadKbps},
 	} {
 		f, s := startSession(player.Passive)
 		f.reconfigure(s, test.edit)
@@ -74,19 +75,19 @@ func TestRollbackOfAPriceRiseRestoresAnIdleFloor(t *testing.T) {
 	f.Sweep(f.now, &s.charge)
 	f.reconfigure(s, func(d *config.Deployment) { d.Providers[1].PricePerGB *= 10 })
 	f.reconfigure(s)
-	f.expectFloor(t, "after the rollback", manifestKbps)
+	f.expectFloor(t, "after the rollback", manifestFloorKbps)
 }
 
 func TestRemovalOfAGateChargesASilentSessionForItsManifest(t *testing.T) {
 	f, s := startSession(player.Passive, addGates)
 	f.expectFloor(t, "behind a gate", gatedFloorKbps)
 	f.reconfigure(s)
-	f.expectFloor(t, "without a gate", manifestKbps)
+	f.expectFloor(t, "without a gate", manifestFloorKbps)
 }
 
 func TestJoinerIsNotChargedThePriceOfAnotherRegion(t *testing.T) {
 	f, _ := startSession(player.Standard, addCostlyRegion)
-	f.expectFloor(t, "without a gate", manifestKbps)
+	f.expectFloor(t, "without a gate", manifestFloorKbps)
 	f, _ = startSession(player.Standard, addCostlyRegion, addGates)
 	f.expectFloor(t, "behind a gate", gatedFloorKbps)
 }

@@ -14,6 +14,7 @@ import (
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/spending"
 )
 
 // addPlaylist adds a live playlist whose lines are tags, or else segments of 2 s.
@@ -156,7 +157,9 @@ func readDVRStream(t *testing.T, segmentCount int) *Stream {
 
 // checkReloadsArePaid returns an error if a player without the module downloads more of stream than channel reserves.
 func checkReloadsArePaid(stream *Stream, channel *topology.Channel) error {
-	paidKbps := int64(channel.Renditions[0].BucketBilledKbps) + channel.ReloadBilledKbps
+	// The retry rate must not pay for the reloads, since a longer manifest does not have it.
+	channel.Player.RetryInterval = time.Hour
+	paidKbps := spending.ComputeUngatedKbps(channel, 0)
 	if billedKbps := stream.Ladders[0][0].BandwidthKbps + stream.ComputeReloadKbps(testSteering); billedKbps > paidKbps {
 		return fmt.Errorf("a viewer downloads %d kbit/s, and its grant pays for %d", billedKbps, paidKbps)
 	}
@@ -169,14 +172,16 @@ func TestChannelPaysForThePlaylistsOfAPopWithoutAGate(t *testing.T) {
 }
 
 func TestChannelPaysForAPlaylistThatHasGrown(t *testing.T) {
-	require.ExpectedFailure(t, "ungated-manifests", checkReloadsArePaid(readDVRStream(t, 1800), importChannel(t, readDVRStream(t, 2))))
+	channel := importChannel(t, readDVRStream(t, 2))
+	require.NoError(t, checkReloadsArePaid(readDVRStream(t, 1800), channel))
+	require.ExpectedFailure(t, "ungated-manifests", checkReloadsArePaid(readDVRStream(t, 3600), channel))
 }
 
 func TestChannelWithoutReloadKbpsPaysForItsPlaylists(t *testing.T) {
 	stream := readDVRStream(t, 1800)
 	channel := importChannel(t, stream)
 	channel.Encoding.ReloadKbps, channel.ReloadBilledKbps = 0, 0
-	require.ExpectedFailure(t, "ungated-manifests", checkReloadsArePaid(stream, channel))
+	require.NoError(t, checkReloadsArePaid(stream, channel))
 }
 
 func TestChannelSubtractsEachVariantsOwnAudio(t *testing.T) {

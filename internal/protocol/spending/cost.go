@@ -3,6 +3,8 @@
 package spending
 
 import (
+	"cmp"
+
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -31,6 +33,9 @@ const (
 	TransferWindow = 45 * clock.Second
 	// MaxOutageLength is how long an allowance sustains the current ceilings without the ledger, if the money lasts.
 	MaxOutageLength = 330 * clock.Second
+	// AssumedReloadKbps replaces an unset reload_kbps for a player without the module. It pays for a playlist of an hour. The retry
+	// rate does not get it, so it shortens manifests and leaves the cost of the shortest as it is.
+	AssumedReloadKbps = 256
 	// maxReducedLength covers two minutes without edges, the age of the last grant, and the first rounds of the successors.
 	maxReducedLength = 140 * clock.Second
 	// gateRenewalInterval is the time between the requests of a gate that gets no pushes.
@@ -221,7 +226,8 @@ func (m *CostModel) ComputeManifestRate(report *player.Report, pop topology.PopI
 
 // ComputeUngatedKbps returns the most that a player downloads if only a manifest that ends at rung limits it.
 func ComputeUngatedKbps(channel *topology.Channel, rung int) int64 {
-	return max(int64(channel.Renditions[rung].PeakBilledKbps), ComputeRetryKbps(channel)) + channel.ReloadBilledKbps
+	peakKbps := int64(channel.Renditions[rung].PeakBilledKbps)
+	return max(peakKbps+cmp.Or(channel.ReloadBilledKbps, AssumedReloadKbps), ComputeRetryKbps(channel)+channel.ReloadBilledKbps)
 }
 
 // ComputeRungRate returns the rate of a ceiling of rung on pop, for a player whose floor costs floorRate.
