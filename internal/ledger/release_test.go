@@ -43,6 +43,20 @@ func TestRoundHasOneReleaseForEachDeadEdge(t *testing.T) {
 	}
 }
 
+// The issuer's receipt may be from the round that released the adoption, and the adopter's from an earlier one.
+func TestAdoptionFromBeforeAResumeReleasesNothing(t *testing.T) {
+	const resumedAt = clock.Hour
+	dead := newAccount(accountKey{"dead", 1}, 0, noSpend)
+	state := &State{accounts: accounts{dead}, resumedAt: resumedAt - maxAllowanceLength}
+	for echoedAfter, expectedCount := range map[clock.Millis]int{resumedAt - 1: 0, resumedAt: 1} {
+		adoption := &message.Adoption{Clock: uint32(player.NewClockID(dead.incarnation)), EchoedAfterMs: int64(echoedAfter), FloorRate: 1}
+		leader := &leadership{requests: map[accountKey]*message.AllowanceRequest{{"edge-1", 2}: {Adoptions: []*message.Adoption{adoption}}}}
+		if count := len(leader.releaseAdopted(state, resumedAt, []*message.Grant{{Edge: "edge-1", Incarnation: 2}})); count != expectedCount {
+			t.Errorf("an echo after %d ms gives %d releases, expected %d", echoedAfter, count, expectedCount)
+		}
+	}
+}
+
 func TestRoundedCreditIsShortAndNeverLower(t *testing.T) {
 	var exact spending.Schedule
 	for index := range 1000 {

@@ -48,6 +48,10 @@ func (l *leadership) releaseAdopted(state *State, now clock.Millis, grants []*me
 			if issuer == nil && adoption.PrepaidVersion != 0 && prepaid != nil && prepaid.version == adoption.PrepaidVersion && !isGranted[prepaid.edge] {
 				issuer = prepaid
 			}
+			if state.resumedAt != 0 && clock.Millis(adoption.EchoedAfterMs) < state.resumedAt+maxAllowanceLength {
+				// A resume merges the receipts of different rounds, so that of the issuer may include this release.
+				continue
+			}
 			l.deferAdoption(issuer, adoption, now)
 			switch {
 			case issuer == nil || issuer.acknowledgedAt > clock.Millis(adoption.ReservedUntilMs):
