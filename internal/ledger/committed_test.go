@@ -124,3 +124,13 @@ func TestPassivePlayersThatLeaveALateMeterAreCommittedOnce(t *testing.T) {
 	w.requireWithinCap()
 	require.ExpectedFailure(t, "committed_counts_estimates_twice", checkRange("committed / cap", highestRatio, 0, 1.001))
 }
+
+func TestCommittedSpendStaysWithinTheCapAfterAnEdgeResumes(t *testing.T) {
+	t.Parallel()
+	w := newEditedFullWorld(t, false, scaleMoney)
+	w.edges[0].isPaused = true
+	w.runUntil(147)
+	w.edges[0].isPaused = false
+	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(230), 0, 1.001)
+	w.requireWithinCap()
+}

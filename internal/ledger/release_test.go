@@ -27,7 +27,7 @@ func TestRoundHasOneReleaseForEachDeadEdge(t *testing.T) {
 	}
 	late := proto.CloneOf(timely)
 	late.CeilingUntilMs = int64(spending.TransferWindow)
-	leader := &leadership{requests: map[accountKey]*message.AllowanceRequest{}}
+	leader := &leadership{adoptedRates: map[accountKey]money.Rate{}, requests: map[accountKey]*message.AllowanceRequest{}}
 	var grants []*message.Grant
 	for index := range adopterCount {
 		grant := &message.Grant{Edge: fmt.Sprint("edge-", index), Incarnation: 0x123456789abcdef}
@@ -50,7 +50,7 @@ func TestAdoptionFromBeforeAResumeReleasesNothing(t *testing.T) {
 	state := &State{accounts: accounts{dead}, resumedAt: resumedAt - maxAllowanceLength}
 	for echoedAfter, expectedCount := range map[clock.Millis]int{resumedAt - 1: 0, resumedAt: 1} {
 		adoption := &message.Adoption{Clock: uint32(player.NewClockID(dead.incarnation)), EchoedAfterMs: int64(echoedAfter), FloorRate: 1}
-		leader := &leadership{requests: map[accountKey]*message.AllowanceRequest{{"edge-1", 2}: {Adoptions: []*message.Adoption{adoption}}}}
+		leader := &leadership{adoptedRates: map[accountKey]money.Rate{}, requests: map[accountKey]*message.AllowanceRequest{{"edge-1", 2}: {Adoptions: []*message.Adoption{adoption}}}}
 		if count := len(leader.releaseAdopted(state, resumedAt, []*message.Grant{{Edge: "edge-1", Incarnation: 2}})); count != expectedCount {
 			t.Errorf("an echo after %d ms gives %d releases, expected %d", echoedAfter, count, expectedCount)
 		}

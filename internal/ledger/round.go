@@ -44,6 +44,8 @@ type leadership struct {
 	usage      usage
 	// sharedFloors are the recent adoptions from issuers that release their sessions themselves.
 	sharedFloors []*message.Adoption
+	// adoptedRates has the floors that adoptions have released from each account. A process that returns commits them again.
+	adoptedRates map[accountKey]money.Rate
 	// deferredAdoptions wait for the last commitments of their stopping issuers.
 	deferredAdoptions []deferredAdoption
 	// channelMicros sums the ChannelUsage messages since the last round.
@@ -54,7 +56,7 @@ type leadership struct {
 
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
 	return &leadership{
-		term: term, meter: newMeter(state), pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
+		term: term, meter: newMeter(state), pacer: pacing.NewPacer(state.targetKbps), startedAt: now, adoptedRates: map[accountKey]money.Rate{},
 		requests: map[accountKey]*message.AllowanceRequest{}, usage: usage{expiredTotals: map[topology.NodeID][]money.Rate{}},
 	}
 }

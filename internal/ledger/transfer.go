@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -64,7 +65,9 @@ func (l *leadership) releaseAdopted(state *State, now clock.Millis, grants []*me
 	}
 	for _, a := range open {
 		if adoptions := adoptionsByIssuer[a]; len(adoptions) > 0 {
-			releases = append(releases, a.buildRelease(adoptions))
+			release := a.buildRelease(adoptions)
+			releases = append(releases, release)
+			l.adoptedRates[a.accountKey] += money.Rate(release.Rate)
 		}
 	}
 	return releases
@@ -77,6 +80,7 @@ func (l *leadership) computeOverlap(granted accounts, now clock.Millis) spending
 	l.sharedFloors = slices.DeleteFunc(l.sharedFloors, func(adoption *message.Adoption) bool {
 		return now > max(clock.Millis(adoption.CeilingUntilMs)+floorReturnLength, clock.Millis(adoption.ReservedUntilMs))
 	})
+	maps.DeleteFunc(l.adoptedRates, func(key accountKey, _ money.Rate) bool { return granted.find(key) == nil })
 	var sharedRate, adoptedRate, keptRate, prepaidRate money.Rate
 	excess := noSpend
 	for _, adoption := range l.sharedFloors {
@@ -104,7 +108,9 @@ func (l *leadership) computeOverlap(granted accounts, now clock.Millis) spending
 		}
 		keptRate += money.Rate(request.ExpiredRate + request.IdleRate)
 		adoptedRate += money.Rate(request.UnfundedAdoptedRate)
-		sharedRate += money.Rate(request.BorrowedRate)
+		unfundedRate := max(0, spending.DecodeSchedule(request.Commitment).FinalRate()-a.granted.FinalRate())
+		l.adoptedRates[a.accountKey] = min(l.adoptedRates[a.accountKey], unfundedRate)
+		sharedRate += money.Rate(request.BorrowedRate) + l.adoptedRates[a.accountKey]
 		for _, adoption := range request.Adoptions {
 			if clock.Millis(adoption.EchoedAfterMs) >= a.acknowledgedAt {
 				sharedRate += money.Rate(adoption.FloorRate + adoption.BorrowedFloorRate)
