@@ -14,3 +14,8 @@ Found by the project's testbed, on contended cores.
 
 `TestModuleFollowsTheCeilingOnVariedPages` passed 8 runs of 8 on four cores, and failed 3 of 3 when they shared two. Its players then reported each PoP as late, and were moved every 2 to 6 s.
 dash.js stalled for up to 11 s at a time.
+
+That test, `TestModuleStartsLateOnAnotherOrigin` and `TestStockPlayersObeyTheGate` passed on four cores. With only Chromium confined to one core, and the servers on three others, each failed in its one run,
+also for a player without the module. So a browser without CPU suffices.
+
+One failure on a loaded machine had another sign: stock Shaka Player closed a request after 11 ms, with no stall, and the test counts nginx's 499 as a failed request. The player probably cancelled it for a switch.
