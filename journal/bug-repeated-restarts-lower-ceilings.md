@@ -10,7 +10,7 @@
 
 **Rejected.** Storing the proven clocks as observed ones would extend both with each restart.
 
-**Result.** After three rounds of two restarts, the mean is 7800 kbit/s, against 861 without the fix. After three rounds of three, it is 3978, against 365. Each is one run on busy cores. The cause of that remaining fall is unknown.
+**Result.** After three rounds of two restarts, the mean is 7800 kbit/s, against 861 without the fix. After three rounds of three, it is 3978, against 365. Each is one run on busy cores. That remaining fall had [another cause](bug-renewal-drops-reduced-step.md).
 
 **Cost.** A new field in `clocks.pb`, with one record for each process of the 140 s before the start.
 

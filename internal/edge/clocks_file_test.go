@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -83,6 +84,31 @@ func TestRepeatedRestartsExtendNeitherTheSkewNorTheLifetimeOfAProof(t *testing.T
 			if e.GetClocks().Convert(f.now, firstClock) != 0 || len(e.clocks.predecessors) != 1 {
 				t.Errorf("%+v: edge %d proves %v with %d predecessors, expected 1 and no proof of %d", test, index, e.GetClocks().Proven, len(e.clocks.predecessors), firstClock)
 			}
+		}
+	}
+}
+
+func TestRestartsThatOutlastTheCeilingsLowerThemByOneRung(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	for index := range deployment.Nodes {
+		deployment.Nodes[index].PrepaidSeats = 0
+	}
+	// No process runs for long enough to get an allowance that covers its adoptions.
+	for _, getsFirstAllowance := range []bool{false, true} {
+		v := startHeldViewer(t, newRegionFixture(deployment), player.Module, raiseBlockers["freeze"])
+		v.isLedgerDown = true
+		for range 3 {
+			v.restartFrozenEdges(0)
+			if e, now := v.edges[0], int64(v.now); getsFirstAllowance {
+				e.Receive(v.now, "ledger-1", &message.Allowance{
+					Incarnation: e.env.Incarnation, Version: now, RequestMs: now, Schedule: &message.Schedule{Rates: []int64{1}}, ValidUntilMs: now + int64(clock.Hour),
+				})
+			}
+			v.play(0, 1)
+		}
+		v.isLedgerDown = false
+		if kbps := v.play(0, 10); kbps < 1100 {
+			t.Errorf("getsFirstAllowance = %t: the ceiling fell from 2000 to %d kbit/s, expected at least 1100", getsFirstAllowance, kbps)
 		}
 	}
 }

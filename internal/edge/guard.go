@@ -41,11 +41,19 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 	return topology.NoPop, ceiling
 }
 
-// shouldDeferRenewal reports whether a session that may not rise keeps a recent or newly adopted grant of rung while the edge waits
-// for its first allowance. Each adoption takes from the prepaid one, so a renewal could be a cut that nothing undoes.
+// shouldDeferRenewal reports whether a session that may not rise keeps its grant of rung while the edge's allowance has yet to
+// follow its adoptions. A renewal could then be a cut that nothing undoes.
 func (e *Edge) shouldDeferRenewal(now clock.Millis, s *session, request *dispatch.Request, rung int) bool {
 	report := request.Report
-	return e.limiter.IsPrepaid() && !request.MayRaise() && report.Issuer == e.clocks.Own && report.Held.Kbps == e.getLadder(report)[rung] &&
+	if request.MayRaise() || report.Held.Kbps != e.getLadder(report)[rung] {
+		return false
+	}
+	// Beyond the limit of a starting edge, a renewal extends nothing, and drops the reduced step that the issuer has paid for.
+	hasReducedStep := rung > 1 && report.Held.ReducedUntil > report.Held.CeilingUntil && !report.Held.CoversManifest
+	if status := e.limiter.GetStatus(); hasReducedStep && status.Rate > status.Limit && now-e.env.StartedAt < adoptionTimeout {
+		return true
+	}
+	return e.limiter.IsPrepaid() && report.Issuer == e.clocks.Own &&
 		(now-s.createdAt < e.getReportInterval()/2 || !e.isRenewalDue(now, report.Held.CeilingUntil-2*player.ReplyTimeout))
 }
 

@@ -265,7 +265,10 @@ func checkSecondGrantOfAdoptions(t *testing.T, ceilingLifetime clock.Millis, exp
 		*report = f.buildPlayingReport(uint64(index))
 		report.Held = player.Grant{Kbps: 3000, CeilingUntil: f.now + ceilingLifetime, ReducedUntil: f.now + clock.Minute, IdleUntil: f.now + clock.Hour, Clock: 7}
 		first := f.exchange(*report)
-		report.Held, report.HeldIssuedAt, report.ElapsedMs = first.Ceiling, first.IssuedAt, 500
+		report.HeldIssuedAt, report.ElapsedMs = first.IssuedAt, 500
+		if first.Ceiling.Kbps != 0 {
+			report.Held = first.Ceiling
+		}
 	}
 	f.advance(clock.Second / 2)
 	for _, report := range reports {
