@@ -75,6 +75,8 @@ func (p *Plan) Run(log io.Writer, sink history.Sink) (*Outcome, error) {
 	watcher := oracle.Attach(simulation)
 	watcher.ExpectRecovery(p.HealedAt + p.computeResumeDelay())
 	watcher.ExpectListedSettings(p.HealedAt)
+	watcher.ExpectNoBannedGateRaises()
+	watcher.ExpectExplainedFalls()
 	simulation.OnRecord = append(simulation.OnRecord, r.loss.Append)
 	simulation.OnPopReport = append(simulation.OnPopReport, r.applyMeterResets)
 	c.SetLatency(p.Latency, p.Jitter)

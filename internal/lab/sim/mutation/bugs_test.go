@@ -66,6 +66,9 @@ var plantedBugs = []mutation{
 		{"controller/guard.go", "input.Summary.CohortReportCounts[index] == 0", "slices.Max(input.Summary.CohortReportCounts) == 0"}}},
 	{"edge believes the echo of any clock", checker.Freshness, []edit{acceptAnyClock}},
 	{"edge follows a lease past its freshness", checker.Freshness, []edit{{"edge/reports.go", "request.Fresh = now <= current.freshUntil", "request.Fresh = true"}}},
+	{"held ceiling loses a rung at each renewal", checker.Freshness, []edit{
+		{"edge/guard.go", "rung = min(rung, e.findHeldRung(now, request.Report))", "rung = min(rung, max(0, e.findHeldRung(now, request.Report)-1))"}}},
+	{"stale cohort follows its PoP's target down", checker.Freshness, []edit{{"edge/dispatch/ceiling.go", "int(c.session.minTargetRung)", "0"}}},
 
 	{"fixed instead of sliding windows", checker.Headroom, []edit{
 		{"popagent/window.go", "index := (earliest - admissionWindow) / bucketDuration;", "index := earliest / admissionWindow * admissionWindow / bucketDuration;"},
@@ -136,6 +139,8 @@ var removedGuards = []removedGuard{
 		{"controller/plan.go", "record.BudgetConfirmed && oldest.include(now, l.price.OldestMs)", "record.BudgetConfirmed"},
 		{"edge/spendlimit/limiter.go", "return now-l.answeredAt <= spending.ConfirmationTimeout", "return true"}}},
 		"TestFiftyShardsCutOffFromTheLedgerStayWithinTheCap", "budget: the PoPs billed"},
+	{mutation{name: "grants never forbid a raise", edits: []edit{{"edge/reports.go", "directive.Ceiling.Kbps != 0 && !request.MayRaise()", "false"}}},
+		"TestPeersRaiseNoCeilingAtAGateDuringABan", "at the gate of PoP"},
 
 	{mutation{name: "deadlines follow the time of day", edits: []edit{
 		{"runtime/node/node.go", "n.now = n.clock.Advance(monotonic, systemTime)", "n.clock.Advance(monotonic, systemTime)\nn.now = clock.FromTime(systemTime)"},
