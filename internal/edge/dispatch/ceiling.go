@@ -187,7 +187,7 @@ func (d *Dispatcher) selectMoveRung(c *decision, targetIndex int, kind moveKind)
 		if c.isReversible && report.Kind != player.Passive && report.Flags&player.Resuming == 0 && d.tokens.GetSpareKbps(target) < 0 {
 			rung = min(rung, m.findRung(maxFirstSegmentBits))
 		}
-	case kind == moveFailover && !c.isReversible:
+	case kind == moveFailover && (!c.isReversible || !c.Fresh):
 		// The ceiling cannot rise again, so it falls by only one rung.
 		rung = min(rung, max(m.ladder.FindRung(max(report.BitrateKbps, report.Held.Kbps))-1, 0))
 	case kind == moveProbe:

@@ -35,6 +35,8 @@ type fallWatcher struct {
 	leases map[topology.CohortID]*message.Lease
 	// shortUntil is the true time until which each edge's last shortage of money can cause cuts.
 	shortUntil map[*cluster.Process]clock.Millis
+	// hasKbpsLimit has the PoPs with a headroom_kbps.
+	hasKbpsLimit map[topology.PopID]bool
 }
 
 // heldCeiling is a session's last grant. While isHeld is set, baseRung is its rung at the start of that state, or after the last cut that had a cause.
@@ -54,7 +56,7 @@ type renewal struct {
 	path          topology.PopID
 	echoed, grant player.Grant
 	issuedAt      clock.Millis
-	// isArrival means that the price and the headroom_kbps of path limit the grant.
+	// isArrival marks a move or a resumption.
 	isArrival bool
 	// hasUnpaidRetries marks a report of errors from a player without a token bucket, which is charged for them.
 	hasUnpaidRetries bool
@@ -64,7 +66,7 @@ type renewal struct {
 func (o *Oracle) ExpectExplainedFalls() {
 	w := &fallWatcher{
 		Oracle: o, ceilings: map[uint64]heldCeiling{}, echoes: map[*engine.Exchange][]playback.State{},
-		leases: map[topology.CohortID]*message.Lease{}, shortUntil: map[*cluster.Process]clock.Millis{},
+		leases: map[topology.CohortID]*message.Lease{}, shortUntil: map[*cluster.Process]clock.Millis{}, hasKbpsLimit: map[topology.PopID]bool{},
 	}
 	o.simulation.Cluster.AddInterceptor(w.observeMessage)
 	o.simulation.OnRequest = append(o.simulation.OnRequest, w.recordEchoes)
@@ -77,6 +79,12 @@ func (w *fallWatcher) observeMessage(m *cluster.Message) {
 	case *message.Batch:
 		for _, sent := range payload.Leases {
 			w.leases[topology.CohortID(sent.Cohort)] = sent
+		}
+	case *message.TokenGrants:
+		for _, grant := range payload.Grants {
+			if grant.HasKbpsLimit {
+				w.hasKbpsLimit[topology.PopID(grant.Pop)] = true
+			}
 		}
 	case *message.AllowanceRequest:
 		if w.lacksMoney(m.From, clock.Millis(payload.SentAtMs)) {
@@ -169,7 +177,7 @@ func (w *fallWatcher) checkRenewal(r renewal) {
 	}
 	switch {
 	case !next.isHeld || rung >= next.baseRung:
-	case rung >= w.findMinRung(r, previous.grant):
+	case rung >= w.findMinRung(r, previous):
 		next.baseRung = rung
 	case rung < next.baseRung-1:
 		process, baseRung := r.edge.GetCallReceiver(), next.baseRung
@@ -186,10 +194,10 @@ func (w *fallWatcher) checkRenewal(r renewal) {
 }
 
 // findMinRung returns the lowest rung to which a listed cause can take the session of r, whose last grant was previous.
-func (w *fallWatcher) findMinRung(r renewal, previous player.Grant) int {
+func (w *fallWatcher) findMinRung(r renewal, previous heldCeiling) int {
 	process := r.edge.GetCallReceiver()
 	n := process.GetNode()
-	if n == nil || r.isArrival || r.hasUnpaidRetries || w.simulation.Cluster.Now() <= w.shortUntil[process] || w.lacksMoney(process, r.issuedAt) {
+	if n == nil || r.hasUnpaidRetries || w.simulation.Cluster.Now() <= w.shortUntil[process] || w.lacksMoney(process, r.issuedAt) {
 		return 0
 	}
 	// A change of the ladder rounds each grant down.
@@ -201,8 +209,15 @@ func (w *fallWatcher) findMinRung(r renewal, previous player.Grant) int {
 	}
 	rung := ladder.FindRung(limitKbps)
 	// A grant may have expired. That of a clock which the edge cannot prove counts as expired.
-	for _, grant := range []player.Grant{r.echoed, previous} {
+	for _, grant := range []player.Grant{r.echoed, previous.grant} {
 		rung = min(rung, n.Core().(*edge.Edge).GetClocks().ConvertGrant(grant).RungAfterReply(ladder, r.issuedAt))
 	}
-	return rung
+	switch pops := n.Settings().Topology.Pops; {
+	case !r.isArrival:
+		return rung
+	case w.hasKbpsLimit[r.path] || int(previous.path) >= len(pops) || pops[r.path].Price > pops[previous.path].Price:
+		return 0
+	default:
+		return rung - 1
+	}
 }

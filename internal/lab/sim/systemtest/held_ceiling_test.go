@@ -87,3 +87,32 @@ func TestCohortThatWasHeldDuringADrainJoinsTheDrainedPopsLater(t *testing.T) {
 	s.oracle.ExpectJoins(0)
 	s.requirePromises()
 }
+
+func TestMoveCostsAStaleCohortOneRungWhileItsNeighborsAreFresh(t *testing.T) {
+	for _, cause := range []string{"failure", "drain"} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			world := newScenario(70 * time.Second)
+			world.Topology.Regions = 1
+			world.Audience.PeakViewers = 600
+			world.Budget = scenario.Budget{Window: time.Hour, CapRatio: 100}
+			for index := range world.Topology.Providers {
+				world.Topology.Providers[index].CapacityRatio *= 10
+			}
+			world.Conditions = scenario.NewFieldConditions()
+			world.Conditions.PlayerShares = scenario.PlayerShares{Module: 1}
+			// These PoPs have no headroom_kbps.
+			world.Conditions.Integrations = []scenario.Integration{scenario.IntegrationCommercial}
+			world.Events = []scenario.Event{{Type: scenario.EventTelemetryLoss, Cohorts: "*/isp002/*", Fraction: 1, At: 20 * time.Second, For: time.Hour}}
+			if cause == "failure" {
+				world.Events = append(world.Events, scenario.Event{Type: scenario.EventPopDown, Pops: "alpha-r01-1", At: 45 * time.Second, For: time.Hour})
+			}
+			s := startSystem(t, world, engine.Options{})
+			if cause == "drain" {
+				s.scheduleDrain(45*second, clock.Hour, "alpha-r01-1")
+			}
+			s.oracle.ExpectExplainedFalls()
+			s.requirePromises()
+		})
+	}
+}
