@@ -8,6 +8,6 @@
 
 **Cost.** Such a drain is slower while joiners use up the headroom. That was not measured.
 
-**Open:** `failover-without-headroom`. A viewer on a failing PoP could keep its rung only by exceeding the headroom, or by stalling until there is more.
+**Open:** [`failover-without-headroom`](bug-failover-without-headroom.md).
 
 **Tests.** `TestDrainWithoutTelemetryWaitsForTokensThatCostAtMostOneRung`, `TestFailoverWithLittleHeadroomLowersAHeldCeilingByOneRung`.

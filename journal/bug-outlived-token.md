@@ -6,7 +6,7 @@ An independent model-run test of the connectors found it after the loss of the v
 
 **Fix.** A gate's renewal for a session that plays on needs only its signed state, so such a viewer keeps its ceiling after the key is retired.
 
-**Open.** The next gate has nothing that tells this viewer from one whose token has run out. Accepting any token of a session that is known to play would let
+**Open:** `outlived-token` and `retired-playback-key`. The next gate has nothing that tells this viewer from one whose token has run out. Accepting any token of a session that is known to play would let
 anyone who knows its identifier in, also after the retirement of a stolen key. Neither was changed.
 
 **Tests.** `TestViewerWhoHasOutlivedItsTokenChangesItsGate`.
