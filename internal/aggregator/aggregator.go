@@ -22,8 +22,6 @@ type Aggregator struct {
 	windows    []*regionWindow
 	eventCount uint64
 	startedAt  clock.Millis
-	// configuredAt is the time of the start or of the last change of settings, either of which may have emptied a window.
-	configuredAt clock.Millis
 }
 
 // New returns an aggregator with empty windows.
@@ -73,7 +71,7 @@ func (a *Aggregator) buildSummary(now clock.Millis, shard topology.ShardID) *mes
 		DeviceClassCount: a.topology.CountDeviceClasses(),
 	}
 	if window := a.windows[region]; window != nil {
-		if window.isFilling(now, a.configuredAt) {
+		if window.isFilling(now, a.startedAt) {
 			return nil
 		}
 		window.summarize(now, slices.Index(a.topology.Regions[region].Shards, shard), summary)
@@ -94,9 +92,8 @@ func (a *Aggregator) Tick(now clock.Millis) {
 func (a *Aggregator) Flush(clock.Millis) error { return nil }
 
 // Reconfigure implements role.Core. It discards the window of a region whose cohorts or PoPs have changed.
-func (a *Aggregator) Reconfigure(now clock.Millis, updated *settings.Settings) {
+func (a *Aggregator) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 	a.topology = updated.Topology
-	a.configuredAt = now
 	previous := a.windows
 	a.windows = make([]*regionWindow, len(a.topology.Regions))
 	for region, window := range previous[:min(len(previous), len(a.windows))] {

@@ -264,3 +264,13 @@ func TestEventsOfAnotherNumberOfDeviceClassesReachNoCohort(t *testing.T) {
 		t.Errorf("the report counts are %v, expected some at index %d", summary.CohortReportCounts, index)
 	}
 }
+
+func TestChangeOfSettingsDelaysNoSummary(t *testing.T) {
+	p := newPipeline()
+	p.play(5*clock.Second, 0, 0, 0)
+	p.aggregator.Reconfigure(p.now, settings.NewInitial(roletest.NewDeployment()))
+	p.play(clock.Second, 1, 0, 2*clock.Second)
+	if summary, _ := p.requestSummary(); summary.GetOldestMs() == 0 {
+		t.Errorf("summary %v after 1 s of reports, expected their measurements", summary)
+	}
+}

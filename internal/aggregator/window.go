@@ -201,9 +201,9 @@ func (c *cell) addEvent(l *layout, event *telemetry.Event, weight, topKbps float
 	}
 }
 
-// isFilling reports whether the window lacks events that the edges sent before the aggregator's configuredAt.
-func (w *regionWindow) isFilling(now, configuredAt clock.Millis) bool {
-	return now-min(w.createdAt, configuredAt) < w.layout.windowLength/2
+// isFilling reports whether the window lacks events that the edges sent before the aggregator's startedAt.
+func (w *regionWindow) isFilling(now, startedAt clock.Millis) bool {
+	return now-min(w.createdAt, startedAt) < w.layout.windowLength/2
 }
 
 // summarize completes summary with the window of the shard at shardOffset in Region.Shards.

@@ -17,6 +17,8 @@ var failedPlans = slices.Concat(
 	// A waiting joiner without measurements kept its cohort fresh.
 	listIdealPlans(7, 14, 34, 35, 46, 57, 64, 66, 69, 86, 113, 119, 155, 159, 160, 169, 171, 173, 196, 203, 234, 256, 280, 298, 308, 313, 314,
 		317, 348, 363, 369, 394, 395),
+	// Each change of the settings kept all aggregators from answering for 2 s.
+	listReducedPlan(19361, 4, 11, 124),
 	// The echo of a fast clock made an old measurement look fresh.
 	listIdealPlans(75201),
 	// Two overlapping delays of player reports outlasted the faults, and the late reports used tokens.

@@ -15,7 +15,7 @@ func TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger(t *testing.T) {
 
 func TestDecisionsResumeInTimeAfterTheLastFault(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "has applied no fresh decision", listReducedPlan(18966, 11, 103), listReducedPlan(19361, 4, 11, 124),
+	violations := collectViolations(t, "has applied no fresh decision", listReducedPlan(18966, 11, 103),
 		listReducedPlan(35081, 104), listReducedPlan(35990, 0, 2, 3, 5))
 	require.ExpectedFailure(t, "late-first-decision", violations)
 }
