@@ -43,7 +43,7 @@ type Mailboxes struct {
 
 // Answer fills in the response of exchange. After an error, core has seen none of its messages.
 func (m *Mailboxes) Answer(now clock.Millis, core Core, exchange *Exchange) error {
-	if err := exchange.validateStates(core.GetTopology()); err != nil {
+	if err := exchange.ValidateStates(core.GetTopology()); err != nil {
 		return err
 	}
 	route := uint32(exchange.Route)

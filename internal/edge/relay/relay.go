@@ -50,9 +50,9 @@ func (m *Messages) Answer(now clock.Millis, core Core) {
 	}
 }
 
-// validateStates returns an error if a state names a channel, cohort or PoP that t lacks. The core trusts states,
+// ValidateStates returns an error if a state names a channel, cohort or PoP that t lacks. The core trusts states,
 // because a player can only send signed ones.
-func (m *Messages) validateStates(t *topology.Topology) (err error) {
+func (m *Messages) ValidateStates(t *topology.Topology) (err error) {
 	isPop := func(pop topology.PopID) bool { return pop == topology.NoPop || int(pop) < len(t.Pops) }
 	validate := func(s *playback.State, pathway, measuredPath topology.PopID) {
 		hasPops := isPop(s.Path) && isPop(s.PreviousPath) && isPop(s.PricedPath) && isPop(pathway) && isPop(measuredPath)

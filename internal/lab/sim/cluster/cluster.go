@@ -7,6 +7,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,9 @@ const Quantum clock.Millis = 5
 // Options are the inputs of New. Times in this package are true milliseconds from the deployment's budget origin.
 type Options struct {
 	Topology *topology.Topology
-	Seed     uint64
+	// Deployment, if not nil, replaces that of Topology as the file with which the nodes start.
+	Deployment *config.Deployment
+	Seed       uint64
 	// StartAt is the time at which the processes start. It is a multiple of Quantum.
 	StartAt clock.Millis
 	// WorkerCount is the number of goroutines that run processes.
@@ -70,8 +73,9 @@ func New(options Options) *Cluster {
 
 // Bootstrap creates the stores of a new deployment, and starts all its nodes.
 func (c *Cluster) Bootstrap() error {
-	for _, configured := range c.topology.Deployment.Nodes {
-		p := c.AddProcess(configured, c.topology.Deployment)
+	deployment := c.GetDeploymentFile()
+	for _, configured := range deployment.Nodes {
+		p := c.AddProcess(configured, deployment)
 		if err := node.Bootstrap(p.deployment, p.ID, p.disk, DataDirectory); err != nil {
 			return fmt.Errorf("bootstrap %s: %w", p.ID, err)
 		}
@@ -80,6 +84,11 @@ func (c *Cluster) Bootstrap() error {
 		}
 	}
 	return nil
+}
+
+// GetDeploymentFile returns the file with which the nodes start.
+func (c *Cluster) GetDeploymentFile() *config.Deployment {
+	return cmp.Or(c.options.Deployment, c.topology.Deployment)
 }
 
 // Now returns the time of the next quantum.

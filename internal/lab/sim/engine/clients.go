@@ -52,7 +52,12 @@ type Exchange struct {
 
 // Handle implements cluster.Call.
 func (e *Exchange) Handle(now clock.Millis, n *node.Node) {
-	e.Answer(now, n.Core().(*edge.Edge))
+	core := n.Core().(*edge.Edge)
+	if e.ValidateStates(core.GetTopology()) != nil {
+		e.Refuse()
+		return
+	}
+	e.Answer(now, core)
 	e.isHandled = true
 	e.HandledAt = e.cluster.Now()
 }

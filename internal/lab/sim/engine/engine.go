@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"kiwara.example/steer/internal/config"
@@ -111,8 +112,11 @@ func New(s *scenario.Scenario, options Options) (*Simulation, error) {
 	t := topology.New(deployment)
 	sink := recordSink{simulation}
 	simulation.Plant = plant.New(s, t, plant.Options{Sink: sink, Workers: options.WorkerCount})
+	if s.HasUnlistedPop {
+		deployment = removeLastPop(deployment)
+	}
 	simulation.Cluster = cluster.New(cluster.Options{
-		Topology: t, Seed: s.Seed, StartAt: simulation.now, WorkerCount: options.WorkerCount, Sink: sink, Log: options.Log,
+		Topology: t, Deployment: deployment, Seed: s.Seed, StartAt: simulation.now, WorkerCount: options.WorkerCount, Sink: sink, Log: options.Log,
 	})
 	if s.Policy.Name == scenario.PolicyStatic {
 		return simulation, nil
@@ -132,6 +136,23 @@ func New(s *scenario.Scenario, options Options) (*Simulation, error) {
 		simulation.scheduleFault(index)
 	}
 	return simulation, nil
+}
+
+// removeLastPop returns a copy of full without its last PoP, and without that one's provider if it has no other.
+func removeLastPop(full *config.Deployment) *config.Deployment {
+	d := *full
+	removed := d.Pops[len(d.Pops)-1]
+	d.Pops = slices.Clip(d.Pops[:len(d.Pops)-1])
+	d.Providers = slices.DeleteFunc(slices.Clone(d.Providers), func(provider config.Provider) bool {
+		return !slices.ContainsFunc(d.Pops, func(pop config.Pop) bool { return pop.Provider == provider.Name })
+	})
+	isRemoved := func(name string) bool { return name == removed.Name }
+	d.Nodes = slices.Clone(d.Nodes)
+	for index := range d.Nodes {
+		n := &d.Nodes[index]
+		n.Pops, n.StandbyPops = slices.DeleteFunc(slices.Clone(n.Pops), isRemoved), slices.DeleteFunc(slices.Clone(n.StandbyPops), isRemoved)
+	}
+	return &d
 }
 
 // RunUntil runs the steps that start before end.

@@ -35,7 +35,7 @@ type Summary struct {
 
 // RunCampaign runs the seeds in parallel, until all have run, MaxFailureCount have failed, or ctx ends.
 func RunCampaign(ctx context.Context, campaign Campaign) (*Summary, error) {
-	summary := &Summary{Coverage: map[string]int{}}
+	summary := &Summary{Coverage: map[string]int{newPopArrival: 0}}
 	for _, each := range faultTypes {
 		summary.Coverage["fault: "+each.name] = 0
 	}

@@ -251,8 +251,21 @@ func listIdealPlans(seeds ...uint64) (plans []*Plan) {
 	return plans
 }
 
+// addRetiredPopPlans returns plans, and each that appends a working PoP also with the retired one that its seed once had.
+func addRetiredPopPlans(plans []*Plan) []*Plan {
+	plans = slices.Clip(plans)
+	for _, plan := range plans {
+		if plan.BuildScenario().HasUnlistedPop {
+			earlier := *plan
+			earlier.NewPopProvider = ""
+			plans = append(plans, &earlier)
+		}
+	}
+	return plans
+}
+
 func TestSeedsThatOnceFailedPass(t *testing.T) {
-	for _, plan := range failedPlans {
+	for _, plan := range addRetiredPopPlans(failedPlans) {
 		t.Run(fmt.Sprint(plan.Seed), func(t *testing.T) {
 			t.Parallel()
 			if outcome := runPlan(t, plan); outcome.HasFailed() {

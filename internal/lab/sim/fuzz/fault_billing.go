@@ -85,7 +85,7 @@ func injectPriceChange(r *run, g generator, _ []*cluster.Process) (string, func(
 	}
 	setPrices := func(isRaised bool) func(*config.Deployment) {
 		return func(d *config.Deployment) {
-			for index, factor := range factors {
+			for index, factor := range factors[:min(len(factors), len(d.Providers))] {
 				d.Providers[index].PricePerGB = initial[index].PricePerGB
 				if isRaised {
 					d.Providers[index].PricePerGB *= factor

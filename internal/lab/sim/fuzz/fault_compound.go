@@ -53,7 +53,7 @@ var optionalFaultTypes = []optionalFaultType{
 	{faultType{passiveFailover, agentRole, injectPassiveFailover}, 0.1, 16 * clock.Second},
 	{faultType{"random edge for each request", edgeRole, injectRandomEdges}, 0.1, 10 * clock.Second},
 	{faultType{"second tabs", edgeRole, injectSecondTabs}, 0.1, 10 * clock.Second},
-	{faultType{"delayed settings", config.Roles, injectDelayedSettings}, 0.08, 3 * clock.Second},
+	{faultType{delayedSettings, config.Roles, injectDelayedSettings}, 0.08, 3 * clock.Second},
 	{faultType{"region change", edgeRole, injectRegionChange}, 0.08, 8 * clock.Second},
 }
 
@@ -134,6 +134,9 @@ func (p *Plan) BuildScenario() *scenario.Scenario {
 		}
 		if fault.name == passiveFailover && built.Conditions != nil {
 			p.addPassiveFailover(&built, fault)
+		}
+		if fault.name == delayedSettings && p.NewPopProvider != "" {
+			p.unlistNewPop(&built)
 		}
 		if fault.name == lostTokenRequests {
 			at := fault.At / 100 * 100

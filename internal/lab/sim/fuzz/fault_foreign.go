@@ -36,7 +36,7 @@ func injectForeignDirectory(r *run, g generator, targets []*cluster.Process) (st
 // runTrial returns a stopped cluster with an override. It was restarted once, so its terms are high.
 func (r *run) runTrial(g generator) *cluster.Cluster {
 	trial := &run{coverage: map[string]int{}, cluster: cluster.New(cluster.Options{
-		Topology: r.cluster.GetTopology(), Seed: g.Uint64(), StartAt: -clock.Hour, Sink: &history.Buffer{},
+		Topology: r.cluster.GetTopology(), Deployment: r.cluster.GetDeploymentFile(), Seed: g.Uint64(), StartAt: -clock.Hour, Sink: &history.Buffer{},
 	})}
 	c := trial.cluster
 	_ = c.Bootstrap() // The run itself has started from the same topology.

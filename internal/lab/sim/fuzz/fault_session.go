@@ -9,8 +9,11 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/edge/relay"
+	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
@@ -37,7 +40,9 @@ func injectSecondTabs(r *run, g generator, _ []*cluster.Process) (string, func()
 			}
 			target.Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) {
 				tab[0] = polling.Poll{State: tab[0].State, Pathway: tab[0].State.Path, Measurement: polling.Measurement{Path: topology.NoPop}}
-				n.Core().(*edge.Edge).HandlePolls(now, tab)
+				if core := n.Core().(*edge.Edge); (&relay.Messages{Polls: tab}).ValidateStates(core.GetTopology()) == nil {
+					core.HandlePolls(now, tab)
+				}
 			}))
 			schedulePoll(target, tab)
 		})
@@ -54,13 +59,60 @@ func injectSecondTabs(r *run, g generator, _ []*cluster.Process) (string, func()
 	return "or another edge", func() { isActive = false }
 }
 
-// injectDelayedSettings appends a provider and a retired PoP of it, while no settings reach the targets.
+// delayedSettings is the fault type that appends a PoP, and newPopStream the random stream of that PoP's kind.
+const (
+	delayedSettings = "delayed settings"
+	newPopStream    = 94
+)
+
+// newPopArrival is the entry of Outcome.Coverage for a viewer's arrival at an appended PoP.
+const newPopArrival = "operator: new PoP got viewers"
+
+// drawNewPop lets most plans append a PoP that serves viewers, of the standard or the premium tier.
+func (p *Plan) drawNewPop() {
+	p.NewPopProvider = selectOne(newGenerator(p.Seed, newPopStream), "", "bravo", "bravo", "cobalt")
+}
+
+// unlistNewPop makes a PoP of NewPopProvider the last one of s, and starts the nodes without it.
+func (p *Plan) unlistNewPop(s *scenario.Scenario) {
+	providers := slices.Clone(s.Topology.Providers)
+	index, last := slices.IndexFunc(providers, func(each scenario.Provider) bool { return each.Name == p.NewPopProvider }), len(providers)-1
+	providers[index], providers[last] = providers[last], providers[index]
+	s.Topology.Providers = providers
+	s.HasUnlistedPop = true
+	// Each pop-agent needs a PoP from the start.
+	s.Cluster.PopAgents = min(s.Cluster.PopAgents, len(s.ListPops())-1)
+}
+
+// appendUnlistedPop gives d the scenario's last PoP, with its provider and its pop-agents.
+func (r *run) appendUnlistedPop(d *config.Deployment) {
+	full := r.cluster.GetTopology()
+	d.AppendNewEntries(full.Deployment)
+	for index := range d.Nodes {
+		listed := full.FindNode(topology.NodeID(d.Nodes[index].Name))
+		d.Nodes[index].Pops, d.Nodes[index].StandbyPops = listed.Pops, listed.StandbyPops
+	}
+}
+
+// injectDelayedSettings appends the scenario's unlisted PoP, or else a provider and a retired PoP of it, while no settings
+// reach the targets.
 func injectDelayedSettings(r *run, _ generator, targets []*cluster.Process) (string, func()) {
 	isActive := true
 	r.cluster.AddInterceptor(func(m *cluster.Message) {
 		_, isSettings := m.Payload.(*message.Settings)
 		m.IsLost = m.IsLost || isSettings && isActive && slices.Contains(targets, m.To)
 	})
+	if r.simulation.Scenario.HasUnlistedPop {
+		r.changeDeployment(r.appendUnlistedPop, r.appendUnlistedPop)
+		pops := r.cluster.GetTopology().Pops
+		name := pops[len(pops)-1].Name
+		r.simulation.OnRecord = append(r.simulation.OnRecord, func(record history.Record) {
+			if record.Type == history.TypeArrivals && record.Pop == name && record.Count > 0 {
+				r.coverage[newPopArrival]++
+			}
+		})
+		return "with the new PoP " + name, func() { isActive = false }
+	}
 	if leader := r.cluster.FindLeader(config.RoleLedger, 0); leader != nil {
 		leader.Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) {
 			if proposeProvider(now, n.Core().(*ledger.Ledger)) == nil {

@@ -30,6 +30,8 @@ type Plan struct {
 	Faults          []Fault
 	// HealedAt is when the last fault and the last event have ended.
 	HealedAt clock.Millis
+	// NewPopProvider is the provider of the PoP that delayedSettings appends, or "" for a retired PoP.
+	NewPopProvider string
 }
 
 // generator draws the values of a plan or a fault.
@@ -62,6 +64,7 @@ func NewPlan(seed uint64) *Plan {
 	p.drawIntegrations()
 	p.drawPlayers()
 	p.drawPeriod()
+	p.drawNewPop()
 	return p
 }
 

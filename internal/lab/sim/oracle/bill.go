@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/history"
@@ -36,12 +37,12 @@ type settingsPeriod struct {
 	isCommitmentKnown bool
 }
 
-func newBill(initial *topology.Topology) *bill {
+func newBill(initial *topology.Topology, file *config.Deployment) *bill {
 	b := &bill{initial: initial, popIDs: map[string]topology.PopID{}, committed: map[topology.BudgetWindow]money.Micros{}}
 	for id, pop := range initial.Pops {
 		b.popIDs[pop.Name] = topology.PopID(id)
 	}
-	b.periods = []*settingsPeriod{{Settings: settings.NewInitial(initial.Deployment), earliest: -1, latest: -1, isCommitmentKnown: true}}
+	b.periods = []*settingsPeriod{{Settings: settings.NewInitial(file), earliest: -1, latest: -1, isCommitmentKnown: true}}
 	return b
 }
 
@@ -161,8 +162,11 @@ func (b *bill) sumPopSeconds(pop topology.PopID, from, until int) (lowest, highe
 		lowestPrice, highestPrice := math.Inf(1), 0.0
 		for index, period := range b.periods {
 			if b.mayBeInForce(index, second) {
-				lowestPrice = min(lowestPrice, float64(period.Topology.Pops[pop].Price))
-				highestPrice = max(highestPrice, float64(period.Topology.Pops[pop].Price))
+				price := initialPrice
+				if int(pop) < len(period.Topology.Pops) {
+					price = float64(period.Topology.Pops[pop].Price)
+				}
+				lowestPrice, highestPrice = min(lowestPrice, price), max(highestPrice, price)
 			}
 		}
 		lowest += float64(b.initialMicros[second][pop]) * (lowestPrice / initialPrice)

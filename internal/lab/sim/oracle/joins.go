@@ -110,11 +110,11 @@ func (w *joinWatcher) recordJoin(exchange *engine.Exchange, cohort topology.Coho
 	edgeTime := w.topology.Windows.Origin + since + edge.GetClockError()
 	pops := w.topology.Regions[cohort.Region()].Pops
 	allowsStandard := slices.ContainsFunc(pops, func(pop topology.PopID) bool {
-		return !w.topology.Pops[pop].Premium && current.IsPopAllowed(edgeTime+maxRefusalLength, cohort, pop)
+		return !w.topology.Pops[pop].Premium && isPopAllowed(current, edgeTime+maxRefusalLength, cohort, pop)
 	})
 	for _, pop := range pops {
 		opening, hasGrant := w.openings[edgePop{edge, pop}]
-		isAllowed := current.IsPopAllowed(edgeTime, cohort, pop) && clock.Millis(current.GetMessage().GetChangedAtMs()) < edgeTime
+		isAllowed := isPopAllowed(current, edgeTime, cohort, pop) && clock.Millis(current.GetMessage().GetChangedAtMs()) < edgeTime
 		if hasGrant && opening[0] <= since && at-opening[1] <= maxGrantGap && isAllowed && (!w.topology.Pops[pop].Premium || !allowsStandard) {
 			w.result.AddViolation(Liveness, "at %d ms, %s has refused every joiner of %s since %d ms, with money and with tokens for PoP %d",
 				at, edge, w.cohorts[cohort].name, refusal[0], pop)

@@ -62,7 +62,7 @@ func (o *Oracle) checkListedSettings() {
 func findBrokenOrder(listed *settings.Settings, isFrozen bool, report *player.Report, directive player.Directive) string {
 	isNewPath := directive.MoveTo != topology.NoPop && directive.MoveTo != report.Path
 	switch {
-	case isNewPath && !listed.IsPopAllowed(directive.IssuedAt, report.Cohort, directive.MoveTo):
+	case isNewPath && !isPopAllowed(listed, directive.IssuedAt, report.Cohort, directive.MoveTo):
 		return "path override"
 	case isNewPath && isFrozen && report.Path != topology.NoPop && report.Flags&player.Resuming == 0:
 		return "freeze"

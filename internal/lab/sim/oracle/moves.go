@@ -60,6 +60,6 @@ func (o *Oracle) checkMove(m move) {
 func (o *Oracle) allowsStandardPop(m move) bool {
 	n := m.edge.GetCallReceiver().GetNode()
 	return n == nil || slices.ContainsFunc(o.topology.Regions[m.cohort.Region()].Pops, func(pop topology.PopID) bool {
-		return !o.topology.Pops[pop].Premium && n.Settings().IsPopAllowed(m.issuedAt, m.cohort, pop)
+		return !o.topology.Pops[pop].Premium && isPopAllowed(n.Settings(), m.issuedAt, m.cohort, pop)
 	})
 }

@@ -51,12 +51,17 @@ func (o *Oracle) checkOverrides(m move) {
 	}
 	// A later version, such as a restored one, may have removed the override before the agent's next grant.
 	if n := edge.GetNode(); n != nil && n.Settings().GetMessage().GetChangedAtMs() > grantor.GetMessage().GetChangedAtMs() &&
-		n.Settings().IsPopAllowed(m.issuedAt, m.cohort, m.to) {
+		isPopAllowed(n.Settings(), m.issuedAt, m.cohort, m.to) {
 		return
 	}
 	// An override ends on the edge's clock.
-	if !grantor.IsPopAllowed(m.issuedAt, m.cohort, m.to) {
+	if !isPopAllowed(grantor.Settings, m.issuedAt, m.cohort, m.to) {
 		o.result.AddViolation(Override, "at %d ms, %s sent a session of %s to PoP %d against settings version %d, which its pop-agent had at %d ms",
 			m.handledAt, m.edge, o.cohorts[m.cohort].name, m.to, grantor.Version, grantor.since)
 	}
+}
+
+// isPopAllowed is false for a simulated PoP that current does not list.
+func isPopAllowed(current *settings.Settings, at clock.Millis, cohort topology.CohortID, pop topology.PopID) bool {
+	return int(pop) < len(current.Topology.Pops) && current.IsPopAllowed(at, cohort, pop)
 }

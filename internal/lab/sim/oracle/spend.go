@@ -42,7 +42,7 @@ type spendBound struct {
 }
 
 func watchSpend(o *Oracle) *spendWatcher {
-	w := &spendWatcher{Oracle: o, bill: newBill(o.topology), readings: make([]readingLog, len(o.topology.Pops))}
+	w := &spendWatcher{Oracle: o, bill: newBill(o.topology, o.simulation.Cluster.GetDeploymentFile()), readings: make([]readingLog, len(o.topology.Pops))}
 	o.simulation.OnRecord = append(o.simulation.OnRecord, func(record history.Record) {
 		if record.Type == history.TypeBill {
 			w.bill.addRecord(record)

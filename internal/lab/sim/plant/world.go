@@ -205,7 +205,7 @@ func (w *World) drawRegion(id topology.RegionID) Region {
 		if pop.Region != int(id) {
 			path.RTT += clock.FromDuration(t.RemoteRTT)
 			remoteFactor = t.RemoteThroughputFactor
-		} else if !w.Topology.Pops[popID].Premium {
+		} else if isUnlisted := w.Scenario.HasUnlistedPop && int(popID) == len(w.Pops)-1; !isUnlisted && !w.Topology.Pops[popID].Premium {
 			path.staticWeight = pop.CapacityKbps
 		}
 		if w.Scenario.Policy.Name != scenario.PolicyStatic {

@@ -37,6 +37,8 @@ type Scenario struct {
 	Faults     []Fault     `yaml:"faults,omitempty"`
 	// Traces is the content of Player.TraceDirectory, which Load reads.
 	Traces []Trace `yaml:"-"`
+	// HasUnlistedPop means that the nodes start without the last PoP, which a script appends. It has no viewers until then.
+	HasUnlistedPop bool `yaml:"-"`
 }
 
 // Topology describes the regions, which lie on a ring, and their ISPs, PoPs and devices.
