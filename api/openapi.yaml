@@ -26,6 +26,7 @@ paths:
         - {name: _DASH_throughput, in: query, description: "A parallel list, in bit/s.", schema: {type: string}}
         - {name: module, in: query, description: "1 if the player enforces X-GRANT, which the reply then has.", schema: {type: string}}
         - {name: pops, in: query, description: "The comma-separated pathways of the player's manifest. RELOAD-URI repeats them, and the player is directed to no other.", schema: {type: string}}
+        - {name: estimate, in: query, description: "Part of a RELOAD-URI. It identifies the player's last throughput estimate, so that any edge sees a change.", schema: {type: string}}
         - {name: elapsed, in: query, description: "With module, the ms since the player took the reply that state is from. It dates the CMCD.", schema: {type: integer, minimum: 0}}
         - {name: session, in: query, description: Names an anonymous session. The default is the CMCD sid., schema: {type: string}}
         - {name: region, in: query, description: The region of an anonymous session., schema: {type: string}}

@@ -5,7 +5,6 @@
 | Known issue | Seeds | Suspected cause |
 |---|---|---|
 | `raise-across-edges` | 17578 | One edge's reply overtakes another's cut. A module does not apply `ForbidsRaise`, as a gate does. The simulated balancer also splits a socket across edges, which a real one cannot. |
-| `late-first-decision` | 18966, 35081, 35990 | An edge needs two estimates of a player to see a change, but the oracle compares them across edges. |
 
 Seeds 8909, 9918, 22766 and 5470 failed at d626feb2 and now pass, with no fix aimed at them.
 

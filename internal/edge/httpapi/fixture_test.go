@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -240,13 +241,15 @@ type manifest struct {
 	HoldMs      int      `json:"X-CEILING-HOLD-MS"`
 }
 
+var reloadQueryPattern = regexp.MustCompile(`^state=[^&]+(&estimate=[0-9a-f]+)?$`)
+
 // getManifest fails the test unless the response has the form that all four players accept.
 func (f *fixture) getManifest(target string, headers ...string) manifest {
 	f.t.Helper()
 	response := f.send(http.MethodGet, target, "", headers...)
 	m := decodeResponse[manifest](f.t, response, http.StatusOK)
 	reload, err := url.Parse(m.ReloadURI)
-	if m.Version != 1 || m.TTL < 1 || err != nil || !reload.IsAbs() || len(reload.Query()) != 1 || len(m.Pathways) == 0 ||
+	if m.Version != 1 || m.TTL < 1 || err != nil || !reload.IsAbs() || !reloadQueryPattern.MatchString(reload.RawQuery) || len(m.Pathways) == 0 ||
 		len(slices.Compact(slices.Sorted(slices.Values(m.Pathways)))) != len(m.Pathways) ||
 		strings.Contains(response.Body.String(), "PATHWAY-CLONES") || m.CeilingKbps < 232 ||
 		response.Header().Get("CMSD-Dynamic") != fmt.Sprintf(`"steer";mb=%d`, m.CeilingKbps) ||

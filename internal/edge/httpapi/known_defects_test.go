@@ -168,8 +168,8 @@ func TestCeilingIsAlwaysExplicit(t *testing.T) {
 // cta-wave/common-media-client-data#108: a URL that already had CMCD collided with the player's.
 func TestReloadURIHasNoneOfThePlayersParameters(t *testing.T) {
 	m := newFixture(t).startPlaying(popA).poll("_HLS_pathway=cdn-a&_HLS_throughput=1&" + encodeCMCD("bl=3000"))
-	if _, parameters, _ := strings.Cut(m.ReloadURI, "?"); !strings.HasPrefix(parameters, "state=") || strings.Contains(parameters, "&") {
-		t.Errorf("RELOAD-URI is %q, expected only the parameter state", m.ReloadURI)
+	if _, parameters, _ := strings.Cut(m.ReloadURI, "?"); !reloadQueryPattern.MatchString(parameters) {
+		t.Errorf("RELOAD-URI is %q, expected only the parameters state and estimate", m.ReloadURI)
 	}
 }
 

@@ -26,6 +26,8 @@ type query struct {
 	module []byte
 	// elapsed is the time in ms since a module took the reply that state is from.
 	elapsed []byte
+	// echoedEstimate is polling.Poll.EchoedEstimate in hexadecimal.
+	echoedEstimate []byte
 	// pathways and throughputs are parallel comma-separated lists.
 	pathways, throughputs []byte
 	// pops is the comma-separated list of the pathways in the player's manifest.
@@ -71,6 +73,8 @@ func (q *query) findParameter(name []byte) *[]byte {
 		return &q.module
 	case "elapsed":
 		return &q.elapsed
+	case "estimate":
+		return &q.echoedEstimate
 	case "pops":
 		return &q.pops
 	case "region":

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -85,5 +86,8 @@ func (s *Server) appendReloadURI(body []byte, c *catalog, target reloadTarget, p
 		}
 	}
 	body = s.reloads.AppendSigned(append(body, SteerPath+"?state="...), &p.State)
+	if p.EchoedEstimate != 0 {
+		body = strconv.AppendUint(append(body, "&estimate="...), uint64(p.EchoedEstimate), 16)
+	}
 	return append(append(body, target.popsParameter...), target.proxyParameters...)
 }

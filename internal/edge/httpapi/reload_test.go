@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"testing"
 
+	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -29,4 +30,15 @@ func TestPollsRenewASessionBeyondItsToken(t *testing.T) {
 		v.poll("")
 	}
 	expectEqual(t, "result of a log line", f.postLog("", v.buildLogLine("cdn-a", http.StatusOK, "bl=3000")), logResult{Accepted: 1})
+}
+
+func TestReloadURIEchoesTheLastEstimate(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	v.poll("_HLS_pathway=cdn-a&_HLS_throughput=7000000")
+	request := httptest.NewRequest(http.MethodGet, v.reloadURI+"&_HLS_pathway=cdn-a&_HLS_throughput=7000000", nil)
+	var p polling.Poll
+	v.server.parsePoll(request, []byte(request.URL.RawQuery), &p)
+	if p.EchoedEstimate == 0 || p.EchoedEstimate != p.EstimateDigest {
+		t.Errorf("EchoedEstimate = %x, expected the EstimateDigest %x", p.EchoedEstimate, p.EstimateDigest)
+	}
 }

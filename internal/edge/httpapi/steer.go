@@ -61,6 +61,10 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 		return target, true
 	}
 	target.selectReportedPath(p, c, &q)
+	if len(q.echoedEstimate) > 0 {
+		echoedEstimate, _ := strconv.ParseUint(string(q.echoedEstimate), 16, 32)
+		p.EchoedEstimate = uint32(echoedEstimate)
+	}
 	p.MayBeDASH = !q.isHLS
 	p.Flags = convertResuming(&q.record)
 	p.Measurement = c.convertRecord(&p.State, &q.record)

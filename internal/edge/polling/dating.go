@@ -99,11 +99,17 @@ func (h *estimateHistory) recordPoll(p *Poll) (unchangedMs uint16) {
 		return 0
 	}
 	at := p.Measurement.At
-	if value := cmp.Or(p.EstimateDigest, p.EstimateKbps); value != 0 && value != h.value {
+	value := cmp.Or(p.EstimateDigest, p.EstimateKbps)
+	if value != 0 && value != h.value {
 		h.value = value
-		// The estimate changed after the last poll here, and describes a path only since the player's arrival there.
+		if p.EchoedEstimate != 0 && p.EchoedEstimate != value {
+			// A peer may have answered the last poll.
+			h.seenAt = max(h.seenAt, p.State.IssuedAt)
+		}
+		// The estimate changed after that poll, and describes a path only since the player's arrival there.
 		h.changedAt = min(at, max(h.seenAt, p.State.MovedAt)+p.TTL)
 	}
+	p.EchoedEstimate = cmp.Or(value, p.EchoedEstimate)
 	if h.value != 0 || p.Source != FromReload {
 		h.seenAt = p.RepliedAt
 	}

@@ -63,6 +63,8 @@ type Poll struct {
 	EstimateKbps uint32
 	// EstimateDigest is 0, or tells apart two estimates that EstimateKbps does not.
 	EstimateDigest uint32
+	// EchoedEstimate is 0, or identifies the player's last estimate before the reply that State is from. The reply replaces it.
+	EchoedEstimate uint32
 	// Measurement holds the request's CMCD. Its Path is topology.NoPop unless that names a URL. If its At is 0, the
 	// state's PollDueAt dates it.
 	Measurement Measurement

@@ -60,3 +60,14 @@ func TestPollWithoutAnEstimateDoesNotDateTheFirstEstimate(t *testing.T) {
 		t.Errorf("unchangedMs = %d, expected 30000", unchangedMs)
 	}
 }
+
+func TestEchoDatesAnEstimateThatHasChangedSinceAPollAtAPeer(t *testing.T) {
+	for echoedEstimate, expectedMs := range map[uint32]uint16{0: 30_000, 9000: 30_000, 8000: 0} {
+		var history estimateHistory
+		p := Poll{EstimateKbps: 9000, EchoedEstimate: echoedEstimate, Measurement: Measurement{At: 102_000}}
+		p.State.MovedAt, p.State.IssuedAt, p.RepliedAt, p.TTL = 70_000, 100_000, 102_000, 2*clock.Second
+		if unchangedMs := history.recordPoll(&p); unchangedMs != expectedMs || p.EchoedEstimate != 9000 {
+			t.Errorf("after an echo of %d, unchangedMs = %d and EchoedEstimate = %d, expected %d and 9000", echoedEstimate, unchangedMs, p.EchoedEstimate, expectedMs)
+		}
+	}
+}

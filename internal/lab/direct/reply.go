@@ -32,7 +32,8 @@ func verifyState(signer *playback.Signer, text string, session uint64) (playback
 // convertReply checks reply against its signed state, and stores it in poll. Its durations count from delay before the
 // edge's decision.
 func (c *Client) convertReply(from *edgeTarget, session uint64, reply *client.Reply, delay clock.Millis, poll *polling.Poll) error {
-	state, err := verifyState(c.reloads, reply.State, session)
+	signedState, _, _ := strings.Cut(reply.State, "&estimate=")
+	state, err := verifyState(c.reloads, signedState, session)
 	if err != nil {
 		return err
 	}

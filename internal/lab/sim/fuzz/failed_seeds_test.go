@@ -19,6 +19,8 @@ var failedPlans = slices.Concat(
 		317, 348, 363, 369, 394, 395),
 	// Each change of the settings kept all aggregators from answering for 2 s.
 	listReducedPlan(19361, 4, 11, 124),
+	// An edge could not date an estimate that had changed since a poll at its peer.
+	listReducedPlan(18966, 11, 103), listReducedPlan(35081, 104), listReducedPlan(35990, 0, 2, 3, 5),
 	// The echo of a fast clock made an old measurement look fresh.
 	listIdealPlans(75201),
 	// Two overlapping delays of player reports outlasted the faults, and the late reports used tokens.

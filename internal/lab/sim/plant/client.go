@@ -55,6 +55,8 @@ type client struct {
 	abortedBeforeStep int32
 	// resumedStep is the step at which the last pause ended.
 	resumedStep int32
+	// echoedEstimate accompanies state in RELOAD-URI.
+	echoedEstimate uint32
 	// hasJoined means that the session API has admitted the session.
 	hasJoined bool
 	state     playback.State

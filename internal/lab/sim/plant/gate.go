@@ -136,6 +136,7 @@ func (p *partition) chargeAtGate(index, bytes int32) clock.Millis {
 func (p *partition) takeRenewal(from *sender, reply *polling.Poll) {
 	c := &p.clients[from.viewer]
 	c.state = reply.State
+	c.echoedEstimate = reply.EchoedEstimate
 	p.storeGateGrant(from.viewer, c.state.Path, c.state.IssuedAt, c.state.Ceiling)
 	// A gate that holds an arrival because it has no grant asks again at once.
 	if v := &p.viewers[from.viewer]; from.path == v.path && (reply.HasDirective || !v.isPathNew) {

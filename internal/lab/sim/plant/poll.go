@@ -22,6 +22,7 @@ func (p *partition) buildPoll(index int32) polling.Poll {
 		poll.ElapsedMs = uint32(int32(p.now) - p.sessions[index].takenAtMs)
 	} else {
 		poll.EstimateKbps = r.ThroughputKbps
+		poll.EchoedEstimate = c.echoedEstimate
 	}
 	if age := p.now - measuredAt; age > 0 {
 		poll.Measurement.At = c.state.PollDueAt - age
@@ -68,6 +69,7 @@ func (p *partition) takeState(from *sender, reply *polling.Poll) {
 	c := &p.clients[from.viewer]
 	c.answeredStep = p.step
 	c.state = reply.State
+	c.echoedEstimate = reply.EchoedEstimate
 	c.pathways = reply.Pathways
 	p.storeGateGrant(from.viewer, c.state.Path, c.state.IssuedAt, c.state.Ceiling)
 	if v.kind == player.Module {
