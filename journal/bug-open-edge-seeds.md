@@ -1,11 +1,17 @@
-# A raise across edges, and late first decisions (open)
+# A simulated module rises across two edges (open)
 
-**Found by** `steer fuzz`. The causes are inferred from traces, and no fix has been tried.
+**Found by** `steer fuzz`, seed 17578, as a raise without the ledger.
 
-| Known issue | Seeds | Suspected cause |
-|---|---|---|
-| `raise-across-edges` | 17578 | One edge's reply overtakes another's cut. A module does not apply `ForbidsRaise`, as a gate does. The simulated balancer also splits a socket across edges, which a real one cannot. |
+**Cause.** The simulated balancer sends a socket's report to one edge, while another pushes a cut on the same socket. The module takes the cut, and then the first edge's renewal of its earlier ceiling.
+By our reading of `connection.js`, the real module cannot: it has one socket, polls only while that is not open, and sends nothing on it while a poll is in flight. An edge pushes only after a socket's first report.
+
+**No fix at the edge.** It gets the same report whether or not its peer has just pushed a cut, and without a renewal the ceiling expires.
+
+**Tried.** The seed passes with either of two changes to the simulated module.
+
+- It loses the later of two such directives. That was rejected, because it makes the simulated world more lenient.
+- It applies `ForbidsRaise`, as a gate does. The real module would then have to do so too, with a new member in each reply. That half was not written. Its ceiling also falls without a directive, as at an unasked failover, and the rule must not keep it there.
 
 Seeds 8909, 9918, 22766 and 5470 failed at d626feb2 and now pass, with no fix aimed at them.
 
-**Tests.** `internal/lab/sim/fuzz/open_edge_seeds_test.go`.
+**Test.** `TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger`, as `raise-across-edges`.
