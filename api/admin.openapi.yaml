@@ -900,6 +900,9 @@ components:
           type:
             - array
             - "null"
+        has_majority:
+          description: Most nodes reported in the last second for which this record has the incident as open.
+          type: boolean
         impact:
           $ref: "#/components/schemas/ViewerImpact"
           description: Absent if the audience before the incident is unknown.

@@ -26,6 +26,8 @@ func (t *Tracker) Merge(records []Incident) (open []status.Finding) {
 			continue
 		}
 		t.incidents = slices.DeleteFunc(t.incidents, record.isSameIncident)
+		// This ledger has yet to confirm an open record.
+		record.HasMajority = record.HasMajority && !record.IsOpen()
 		adopted = append(adopted, &record)
 		open = append(open, record.listOpenFindings()...)
 	}
@@ -38,6 +40,8 @@ func (t *Tracker) Merge(records []Incident) (open []status.Finding) {
 // so that all ledgers keep the same one.
 func (i *Incident) supersedes(own *Incident) bool {
 	switch lead := i.ObservedSeconds - own.ObservedSeconds; {
+	case i.HasMajority != own.HasMajority && (i.hasConfirmedEnd() || own.hasConfirmedEnd()):
+		return i.HasMajority
 	case i.IsOpen():
 		return lead >= minObservedLead
 	case own.IsOpen():
@@ -47,6 +51,11 @@ func (i *Incident) supersedes(own *Incident) bool {
 		ownEncoded, _ := json.Marshal(own)
 		return cmp.Or(cmp.Compare(lead, 0), i.UpdatedAt.Compare(own.UpdatedAt), bytes.Compare(encoded, ownEncoded)) > 0
 	}
+}
+
+// hasConfirmedEnd reports whether the ledger saw the nodes of i return. To one that is cut off, they stay silent until the partition ends.
+func (i *Incident) hasConfirmedEnd() bool {
+	return i.Category == categoryControlPlane && !i.IsOpen() && i.HasMajority
 }
 
 func (i *Incident) isSameIncident(other *Incident) bool {

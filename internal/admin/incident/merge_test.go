@@ -42,3 +42,22 @@ func TestExchangeReplacesTheRecordOfALedgerThatRestartedInAPartition(t *testing.
 		}
 	}
 }
+
+func TestLedgerThatIsCutOffExtendsNoIncident(t *testing.T) {
+	for _, exchangeDelaySeconds := range []int{0, 70} {
+		majority, isolated := newTrackerFixture(t), newTrackerFixture(t)
+		fault := majority.newFinding("node_silent", "edge-2")
+		majority.advanceSeconds(70, fault)
+		expected := majority.advanceSeconds(122)[0].EndedAt
+		isolated.advanceSeconds(72, fault)
+		isolated.silentCount = 11
+		isolated.advanceSeconds(120, fault)
+		majority.Merge(isolated.advanceSeconds(exchangeDelaySeconds))
+		isolated.Merge(majority.advanceSeconds(0))
+		for _, f := range []*trackerFixture{majority, isolated} {
+			if incidents := f.advanceSeconds(0); len(incidents) != 1 || !incidents[0].EndedAt.Equal(expected) {
+				t.Errorf("exchange after %d s: incidents %+v, expected one until %v", exchangeDelaySeconds, incidents, expected)
+			}
+		}
+	}
+}

@@ -249,6 +249,7 @@ func (i *Incident) update(cluster *status.Cluster, observations []observation) {
 	} else {
 		i.UnconfirmedSince = observations[0].finding.UnconfirmedSince
 	}
+	i.HasMajority = i.UnconfirmedSince.IsZero() && cluster.ComputeReportingShare() > 0.5
 	for _, observed := range observations {
 		i.Severity = status.SelectMoreSevere(i.Severity, observed.finding.Severity)
 	}

@@ -17,9 +17,11 @@ import (
 // trackerFixture gives a tracker one view a second, with the findings that the test names.
 type trackerFixture struct {
 	Tracker
-	source   string
-	now      time.Time
-	topology *topology.Topology
+	source string
+	// silentCount is the number of nodes that the ledger does not hear, beside the one that it does.
+	silentCount int
+	now         time.Time
+	topology    *topology.Topology
 }
 
 func newTrackerFixture(t *testing.T) *trackerFixture {
@@ -38,8 +40,9 @@ func (f *trackerFixture) newFinding(kind status.FindingKind, names ...string) st
 }
 
 func (f *trackerFixture) advanceSeconds(count int, findings ...status.Finding) []Incident {
+	nodes := append(slices.Repeat([]status.Node{{IsSilent: true}}, f.silentCount), status.Node{})
 	for range count {
-		f.Observe(&status.Cluster{Source: f.source, Time: f.now, Findings: findings, Audience: status.Audience{ViewerCount: 100}, Nodes: []status.Node{{}}}, f.topology, nil)
+		f.Observe(&status.Cluster{Source: f.source, Time: f.now, Findings: findings, Audience: status.Audience{ViewerCount: 100}, Nodes: nodes}, f.topology, nil)
 		f.now = f.now.Add(time.Second)
 	}
 	return f.ListIncidents(func(*Incident) bool { return true })

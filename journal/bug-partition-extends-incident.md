@@ -1,0 +1,13 @@
+# A partition gave an incident a false end
+
+**Found by** an independent model-run test of the [fix for overlapping incidents](bug-exchange-deletes-overlapping-incident.md). An edge was down for 70 s, and a ledger was cut off just before its return. All ledgers then listed 188 s.
+
+**Cause.** To that ledger the edge stayed silent, and each such second made its record a little better observed. Before that fix, the record of the partition had deleted it.
+
+**Fix.** A record notes whether most nodes reported in its last open second. For steer's own nodes, an end that such a ledger saw wins the exchange.
+
+**Rejected.** Counting no second of a minority. The ledger takes all nodes for live during the first 4 s of the partition, so its record would still lead.
+
+**Cost.** The field `has_majority`. The ledger shows the incident as open while it is cut off.
+
+**Test.** `TestLedgerThatIsCutOffExtendsNoIncident`.
