@@ -13,9 +13,9 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// runRepeatedRestarts stops both edges four times, offset apart. It returns the highest share of the cap that was committed, and the
-// factor by which the floors have grown.
-func runRepeatedRestarts(t *testing.T, stop func(*cluster.Process) func(), offset clock.Millis) (highestRatio, floorFactor float64) {
+// runRepeatedRestarts stops both edges offset apart, once in each of four periods. It returns the highest share of the cap that was
+// committed, and the factor by which the floors have grown.
+func runRepeatedRestarts(t *testing.T, stop func(*cluster.Process) func(), offset, period clock.Millis) (highestRatio, floorFactor float64) {
 	world := newScenario(210 * time.Second)
 	world.Audience.PeakViewers = 300
 	world.Audience.MeanSession = 100 * time.Hour
@@ -32,14 +32,13 @@ func runRepeatedRestarts(t *testing.T, stop func(*cluster.Process) func(), offse
 	}
 	s.RunUntil(30 * second)
 	before := runUntil(40 * second)
-	var after float64
-	for at := 40 * second; at < 200*second; at += 40 * second {
+	for at := 40 * second; at < 40*second+4*period; at += period {
 		for index, p := range s.Cluster.ListProcesses(config.RoleEdge) {
 			runUntil(at + clock.Millis(index)*offset)
 			stop(p)()
 		}
-		after = runUntil(at + 40*second)
 	}
+	after := runUntil(200 * second)
 	s.requirePromises()
 	return highestRatio, after / before
 }
@@ -49,17 +48,30 @@ func TestRepeatedRestartsOfAllEdgesLeaveOneFloorForEachSession(t *testing.T) {
 	for _, offset := range []clock.Millis{0, second, 2 * second, 3 * second, 5 * second, 20 * second} {
 		t.Run(fmt.Sprintf("offset=%dms", offset), func(t *testing.T) {
 			t.Parallel()
-			if ratio, factor := runRepeatedRestarts(t, (*cluster.Process).Terminate, offset); ratio > 1.001 || factor > 1.1 || factor < 0.98 {
+			if ratio, factor := runRepeatedRestarts(t, (*cluster.Process).Terminate, offset, 40*second); ratio > 1.001 || factor > 1.1 || factor < 0.98 {
 				t.Errorf("up to %.2f of the cap was committed, and the floors changed by a factor of %.2f; expected 1, and 0.98 to 1.1", ratio, factor)
 			}
 		})
 	}
 }
 
+// Each process gets SIGTERM within seconds of its start.
+func TestBackToBackRestartsOfAllEdgesLeaveOneFloorForEachSession(t *testing.T) {
+	t.Parallel()
+	checkFloors := func(offset clock.Millis) error {
+		if ratio, factor := runRepeatedRestarts(t, (*cluster.Process).Terminate, offset, 7*second); factor > 1.1 {
+			return fmt.Errorf("with stops %d ms apart, the floors grew by a factor of %.2f, and up to %.2f of the cap was committed", offset, factor, ratio)
+		}
+		return nil
+	}
+	require.NoError(t, checkFloors(0))
+	require.ExpectedFailure(t, "back_to_back_restarts_keep_floors", checkFloors(second))
+}
+
 func TestRepeatedKillsOfAllEdgesCommitAtMostTheCap(t *testing.T) {
 	t.Parallel()
 	checkCommitted := func(offset clock.Millis) error {
-		if ratio, _ := runRepeatedRestarts(t, (*cluster.Process).Kill, offset); ratio > 1.001 {
+		if ratio, _ := runRepeatedRestarts(t, (*cluster.Process).Kill, offset, 40*second); ratio > 1.001 {
 			return fmt.Errorf("with kills %d ms apart, up to %.2f of the cap was committed", offset, ratio)
 		}
 		return nil
