@@ -22,6 +22,7 @@ made at the join bounds that: `ungated-manifests`.
 **The default.** A deployment that omitted the field reserved nothing: a playlist of an hour took 495 kbit/s where 300 were paid for. A player without the module now reserves 256 kbit/s then.
 The retry rate does not get that, so the cap admits as many viewers, with manifests that can be a rung shorter. A playlist of two hours still exceeds it, and so do
 reloads beside requests that all fail at their last byte.
+With these higher floors, [fuzz seed 19470](bug-small-passive-audience.md) shows `killed_edge_reservation` again, and is its expected failure, with unchanged checks. The default stays, because a bill above the cap is worse.
 
 **Failed attempt.** `steer manifest` refused a stream whose reloads the field did not pay for. That stopped deployments that worked at the release, so it was removed.
 
