@@ -5,4 +5,16 @@
 **Symptom.** An hourly cap paid 60 floors, and 45 modules played. Three edges got SIGTERM 1 s apart, three times, with 2 s between the rounds. After 330 s, 2 of 8 joiners played,
 while `committed_dollars` showed 85 to 93% of the cap. After one round, all 8 played. The bill stayed within the cap.
 
+**Causes,** from a trace of the accounts and sessions in the simulator:
+
+- A starting edge adopts a session, and redirects it without a grant. No echo names that process, so it keeps the floor if it stops before its own sweep returns it.
+- A session that returns to an edge before its echo replaces its pending transfer there, so nothing releases the first issuer's floor.
+- `completeAdoptions` knows only sums. Each floor that remains at a stopped process also holds back one floor of each of its pending adoptions.
+
+`computeOverlap` subtracts the pending adoptions from the committed spend, but they stay reserved.
+
+**Wrong measure.** The tests measured the floors with `LowestCap`, which is limited to the committed spend, and so hid those copies. They now use `Allowance.FloorShare`.
+
+**Not tried.** Naming the sessions in the final request and in the adoptions, so that the ledger can release each floor exactly.
+
 **Test.** `TestBackToBackRestartsOfAllEdgesLeaveOneFloorForEachSession`, as `back_to_back_restarts_keep_floors`.

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/scenario"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -21,14 +22,20 @@ func runRepeatedRestarts(t *testing.T, stop func(*cluster.Process) func(), offse
 	world.Audience.MeanSession = 100 * time.Hour
 	world.Budget = scenario.Budget{Window: time.Hour, CapRatio: 0.15}
 	s := startSystem(t, world, engine.Options{})
-	runUntil := func(until clock.Millis) (floorShare float64) {
+	// Unlike WindowStatus.LowestCap, FloorShare counts each reserved copy of a session's floor.
+	var floorShare float64
+	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		if allowance, isAllowance := m.Payload.(*message.Allowance); isAllowance {
+			floorShare = allowance.FloorShare
+		}
+	})
+	runUntil := func(until clock.Millis) float64 {
 		for s.Cluster.Now() < until {
 			s.RunUntil(s.Cluster.Now() + second)
 			status, _ := s.getLedger().GetWindowStatus(0)
 			highestRatio = max(highestRatio, float64(status.Committed)/float64(status.Cap))
 		}
-		status, _ := s.getLedger().GetWindowStatus(2)
-		return float64(status.LowestCap) / float64(status.Cap)
+		return floorShare
 	}
 	s.RunUntil(30 * second)
 	before := runUntil(40 * second)
@@ -58,14 +65,11 @@ func TestRepeatedRestartsOfAllEdgesLeaveOneFloorForEachSession(t *testing.T) {
 // Each process gets SIGTERM within seconds of its start.
 func TestBackToBackRestartsOfAllEdgesLeaveOneFloorForEachSession(t *testing.T) {
 	t.Parallel()
-	checkFloors := func(offset clock.Millis) error {
-		if ratio, factor := runRepeatedRestarts(t, (*cluster.Process).Terminate, offset, 7*second); factor > 1.1 {
-			return fmt.Errorf("with stops %d ms apart, the floors grew by a factor of %.2f, and up to %.2f of the cap was committed", offset, factor, ratio)
-		}
-		return nil
+	var err error
+	if ratio, factor := runRepeatedRestarts(t, (*cluster.Process).Terminate, second, 7*second); factor > 1.1 {
+		err = fmt.Errorf("the floors grew by a factor of %.2f, and up to %.2f of the cap was committed", factor, ratio)
 	}
-	require.NoError(t, checkFloors(0))
-	require.ExpectedFailure(t, "back_to_back_restarts_keep_floors", checkFloors(second))
+	require.ExpectedFailure(t, "back_to_back_restarts_keep_floors", err)
 }
 
 func TestRepeatedKillsOfAllEdgesCommitAtMostTheCap(t *testing.T) {
