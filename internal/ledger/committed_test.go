@@ -134,3 +134,19 @@ func TestCommittedSpendStaysWithinTheCapAfterAnEdgeResumes(t *testing.T) {
 	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(230), 0, 1.001)
 	w.requireWithinCap()
 }
+
+// No segment exceeds its declared size, but each arrives at once, so the metered rate can exceed the charges for several rounds.
+func TestCommittedSpendStaysWithinTheCapUnderBurstsOfSegments(t *testing.T) {
+	t.Parallel()
+	const viewerCount = 15
+	options := newUngatedOptions(player.Module, 1, viewerCount*440)
+	options.window, options.edit = time.Hour, scaleMoney
+	w := newWorld(t, options)
+	w.headroom, w.network = 100, networkInstant
+	for index := range viewerCount - 1 {
+		w.runUntil(0.3 * float64(index))
+		w.addViewers(1)
+	}
+	w.runUntil(30)
+	require.ExpectedFailure(t, "committed_extrapolates_bursts", checkRange("committed / cap", w.findHighestCommittedRatio(400), 0, 1.001))
+}
