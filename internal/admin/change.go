@@ -78,7 +78,7 @@ func (s *server) tryChange(ctx context.Context, change Change, edit func(*settin
 	} else if err != nil {
 		return nil, huma.Error422UnprocessableEntity(err.Error())
 	}
-	if err := s.checkRaisedFloors(base, next); err != nil {
+	if err := s.checkRaisedFloors(ctx, base, next); err != nil {
 		return nil, err
 	}
 	fileNotes, err := s.checkEdgeFiles(ctx, base.Topology, next.Topology)

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -18,17 +20,24 @@ import (
 
 // checkRaisedFloors returns an error if the cap does not pay for the floors that the present players would have under next. They rise if
 // a gate is removed, a region gets its first or a costlier standard PoP without one, or a lowest rung or reload_kbps rises. The
-// rise of a price is never refused, because the operator does not choose it.
-func (s *server) checkRaisedFloors(base, next *settings.Settings) (err error) {
+// rise of a price alone is never refused, because the operator does not choose it.
+func (s *server) checkRaisedFloors(ctx context.Context, base, next *settings.Settings) (err error) {
 	before, after := spending.NewCostModel(base.Topology), spending.NewCostModel(next.Topology)
-	s.host.Do(func(now clock.Millis, n *node.Node) {
+	rise := before.ComputeCostRise(after)
+	checkCap := func(now clock.Millis, n *node.Node) {
 		statuses := n.GetStatusSnapshot().Statuses
 		exposedRate, isExposed, statusErr := sumExposedRate(now, statuses, before, after)
 		addedRate, isRaised := sumBitrateRise(now, statuses, before, after)
 		if err = statusErr; err != nil || !isExposed && !isRaised {
 			return
 		}
-		if addedRate += exposedRate + getLedger(n).SumUnreportedRise(after); addedRate == 0 {
+		// The statuses and the ledger have the prices and the bitrates of base.
+		priceFactor := slices.Max(rise.Pops)
+		if isRaised {
+			priceFactor = max(priceFactor, rise.Fallback)
+		}
+		addedRate = addedRate.Scale(priceFactor) + exposedRate.Scale(slices.Max(rise.Channels)) + getLedger(n).SumUnreportedRise(after)
+		if addedRate == 0 {
 			return
 		}
 		windows := next.Topology.Windows
@@ -38,21 +47,44 @@ func (s *server) checkRaisedFloors(base, next *settings.Settings) (err error) {
 				limit = next.GetSustainableCap(window)
 			}
 			status, isKnown := getLedger(n).GetWindowStatus(window)
-			if !isKnown {
-				err = errors.New("the ledger has not counted the floors yet; try again")
+			if !isKnown || !areFloorsCounted(now, statuses, base) {
+				err = errUncountedFloors
 				return
 			}
-			if cost := status.LowestCap + addedRate.CostOver(windows.StartOf(window+1)-max(now, windows.StartOf(window))+after.BucketDepth); cost > limit {
+			cost := status.Spent + money.Micros(float64(status.LowestCap-status.Spent)*priceFactor)
+			if cost += addedRate.CostOver(windows.StartOf(window+1) - max(now, windows.StartOf(window)) + after.BucketDepth); cost > limit {
 				err = fmt.Errorf("the floors of its present players would then commit up to $%.2f of a cap of $%.2f; raise the cap, or wait for a smaller audience",
 					cost.Dollars(), limit.Dollars())
 			}
 		}
+	}
+	_ = waitForCommit(ctx, func() bool {
+		s.host.Do(checkCap)
+		return !errors.Is(err, errUncountedFloors)
 	})
 	if err != nil {
 		return huma.Error422UnprocessableEntity("nothing was changed, because a region would get a PoP without a gate, or a channel a higher lowest rung or reload_kbps, " +
 			"and " + err.Error())
 	}
 	return nil
+}
+
+// recountDuration covers the delivery of new settings to an edge, the rest of its pass over the sessions, and one complete pass.
+const recountDuration = 5 * clock.Second / 2
+
+var errUncountedFloors = errors.New("the ledger has not counted the floors yet; try again")
+
+// areFloorsCounted reports whether the last round and the statuses of the running edges have the floors of current.
+func areFloorsCounted(now clock.Millis, statuses map[topology.NodeID]*message.NodeStatus, current *settings.Settings) (isCounted bool) {
+	countedAtMs := current.GetMessage().ChangedAtMs + int64(recountDuration)
+	for _, status := range statuses {
+		isRunningEdge := status.GetEdge() != nil && now-clock.Millis(status.CreatedAtMs) <= nodestatus.MaxAge
+		if isRunningEdge && (status.SettingsVersion < current.Version || status.CreatedAtMs < countedAtMs) {
+			return false
+		}
+		isCounted = isCounted || status.GetLedger().GetRoundAtMs() >= countedAtMs
+	}
+	return isCounted
 }
 
 // sumExposedRate returns the most by which the sessions' floors rise for the PoPs without a gate that their regions have only in after.

@@ -4,10 +4,13 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -44,10 +47,9 @@ func TestRemovalOfAGateNeedsACapThatPaysForThePresentManifests(t *testing.T) {
 	}
 }
 
-// checkChangeNeedsMoney requires that change, after editProviders and under players of playerKind, is committed only with a higher cap.
-func checkChangeNeedsMoney(t *testing.T, playerKind string, editProviders func(*config.Deployment), change func(*operator), expectedOutput string) {
-	const viewerCount = 20
-	o := startIdleCluster(t, editProviders, func(d *config.Deployment) {
+// startCappedCluster starts a cluster with a cap of $0.05. join creates a session of playerKind.
+func startCappedCluster(t *testing.T, playerKind string, editProviders func(*config.Deployment)) (o *operator, join func() (isAdmitted bool)) {
+	o = startIdleCluster(t, editProviders, func(d *config.Deployment) {
 		d.Steering.Mode = config.ModeActive
 		// An hour of the top rung costs $0.0054 for each viewer.
 		d.Budget.CapDollars, d.Budget.TargetDollars = 0.05, 0
@@ -58,10 +60,7 @@ func checkChangeNeedsMoney(t *testing.T, playerKind string, editProviders func(*
 			d.Nodes[index].PrepaidSeats = 0
 		}
 	})
-	d := o.deployment
-
-	// A session that never plays keeps its floor only for seconds, so each attempt of the change follows new joins.
-	join := func() {
+	return o, func() bool {
 		body := strings.NewReader(`{"region": "north", "player": "` + playerKind + `"}`)
 		request, err := http.NewRequest(http.MethodPost, pki.BuildBaseURL(o.findNode("edge-1").PublicAddress)+"/v1/sessions", body)
 		require.NoError(t, err)
@@ -69,10 +68,19 @@ func checkChangeNeedsMoney(t *testing.T, playerKind string, editProviders func(*
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
+		return response.StatusCode < http.StatusMultipleChoices
 	}
+}
+
+// checkChangeNeedsMoney requires that change, after editProviders and under players of playerKind, is committed only with a higher cap.
+func checkChangeNeedsMoney(t *testing.T, playerKind string, editProviders func(*config.Deployment), change func(*operator), expectedOutput string) {
+	const viewerCount = 20
+	o, join := startCappedCluster(t, playerKind, editProviders)
+	d := o.deployment
 	change(o)
 	require.NoError(t, o.cluster.SetDeployment(d))
 	o.waitForCommand("settings", "apply", "--reason", "test", "--dry-run")
+	// A session that never plays keeps its floor only for seconds, so each attempt of the change follows new joins.
 	o.waitForStatus("the refusal of the PoP", func(*status.Cluster) bool {
 		for range viewerCount {
 			join()
@@ -95,6 +103,53 @@ func TestHigherFloorBitrateNeedsACapThatPaysForThePresentPlayers(t *testing.T) {
 					d.DeviceClasses[index].MaxKbps = d.LadderKbps[len(d.LadderKbps)-1]
 				}
 			}, change, field)
+		})
+	}
+}
+
+// Without a gate, the floors of the sessions stay reserved, and each includes reload_kbps.
+func TestRisesThatFitTheCapOnlySeparatelyAreRefused(t *testing.T) {
+	for name, change := range map[string]func(o *operator){
+		"consecutive changes": func(o *operator) {
+			o.applyDeployment("reload_kbps")
+			o.deployment.Encoding.ReloadKbps += o.deployment.Encoding.ReloadKbps * 3 / 4
+		},
+		"price in the same change": func(o *operator) {
+			for index := range o.deployment.Providers {
+				o.deployment.Providers[index].PricePerGB *= 2
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o, join := startCappedCluster(t, "passive", func(d *config.Deployment) { d.Encoding.ReloadKbps = 300 })
+			// Find a reload_kbps that is accepted, and above 80% of one that is refused.
+			isAccepted := func(reloadKbps int) bool {
+				o.deployment.Encoding.ReloadKbps = reloadKbps
+				require.NoError(t, o.cluster.SetDeployment(o.deployment))
+				var output string
+				var err error
+				launchertest.WaitUntil(t, "the check of the floors", func() bool {
+					output, err = o.tryCommand("settings", "apply", "--reason", "test", "--dry-run")
+					return err == nil || strings.Contains(output, "the floors of its present players would then commit")
+				})
+				return err == nil
+			}
+			reloadKbps := 5000
+			for range 10 {
+				launchertest.WaitUntil(t, "an admitted session", join)
+			}
+			launchertest.WaitUntil(t, "the refusal of reload_kbps", func() bool { return !isAccepted(reloadKbps) })
+			// The last joins must be in the ledger's round and in the edge's status.
+			time.Sleep(nodestatus.MaxAge.Duration())
+			for !isAccepted(reloadKbps) {
+				reloadKbps = reloadKbps * 4 / 5
+			}
+			// One more step leaves a margin for the first rise.
+			o.deployment.Encoding.ReloadKbps = reloadKbps * 9 / 10
+			change(o)
+			if isAccepted(o.deployment.Encoding.ReloadKbps) {
+				t.Errorf("a rise beyond reload_kbps = %d is accepted, expected a refusal", reloadKbps)
+			}
 		})
 	}
 }
