@@ -212,6 +212,10 @@ var failedPlans = slices.Concat(
 	listReducedPlan(2390, 128),
 	// After a price cut, the credits of adopted grants paid for other sessions.
 	listReducedPlan(9, 115, 123, 124),
+	// The first fresh decision was late after a change of the settings.
+	listReducedPlan(28373, 104, 125, 133), listReducedPlan(30675, 3, 110, 114, 123, 125), listReducedPlan(35663, 104, 134), listPlans(40807),
+	// The edges held too little money, for an unknown reason.
+	listReducedPlan(35534, 106, 111, 130), listReducedPlan(38966, 0, 1, 2, 3, 4, 105, 110, 113, 123),
 )
 
 // firstBillingIndex is the Index of the price change. It and the later fault types can replace the players and the meters of a plan.

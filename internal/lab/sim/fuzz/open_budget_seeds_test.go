@@ -29,12 +29,29 @@ func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (vio
 func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
 	t.Parallel()
 	// The edges hold too little money, and may refuse joiners for that reason.
-	violations := collectViolations(t, " ms, the edges ", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115))
+	violations := collectViolations(t, " ms, the edges ", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115))
 	require.ExpectedFailure(t, "restore_without_edge_disks", violations)
 }
 
 func TestSuccessorsOfKilledEdgesGetMoneyInTheNextWindow(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "and could use", listReducedPlan(15186, 101, 129), listReducedPlan(17362, 104, 109, 130))
+	violations := collectViolations(t, "and could use", listReducedPlan(15186, 101, 129), listReducedPlan(17362, 104, 109, 130),
+		listReducedPlan(37164, 0, 109, 113, 129, 130))
 	require.ExpectedFailure(t, "killed_edge_reservation", violations)
+}
+
+func TestRecordedSpendMatchesTheBillAfterCombinedFaults(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "and its PoPs have billed", listReducedPlan(25963, 2, 112, 123), listReducedPlan(36165, 103, 113, 124))
+	require.ExpectedFailure(t, "spend_differs_after_faults", violations)
+}
+
+func TestRenewalsFitTheAllowancesAroundAPartition(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "renewals_before_lower_allowance", collectViolations(t, "the renewed ceilings of", listReducedPlan(39802, 11, 12)))
+}
+
+func TestChargesCoverTheAdoptionsUnderARevertedLadder(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "adoptions_under_reverted_ladder", collectViolations(t, "its peers have adopted", listReducedPlan(39013, 111, 123, 126)))
 }

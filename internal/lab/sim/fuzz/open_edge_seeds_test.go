@@ -10,5 +10,12 @@ import (
 
 func TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "raise-across-edges", collectViolations(t, "it had nothing from the ledger", listReducedPlan(17578, 124, 131)))
+	violations := collectViolations(t, "it had nothing from the ledger", listReducedPlan(17578, 124, 131), listReducedPlan(32605, 1, 103, 123, 131),
+		listReducedPlan(42306, 111, 117, 130, 131))
+	require.ExpectedFailure(t, "raise-across-edges", violations)
+}
+
+func TestSimultaneousRetriesOfJoinersAreAdmitted(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "burst-of-joins", collectViolations(t, "has refused every joiner", listReducedPlan(42665, 1, 2, 4, 108, 125)))
 }
