@@ -1,11 +1,19 @@
-# Removed ledgers continue an outdated log (open)
+# Removed ledgers continued an outdated log (partly open)
 
 **Found by** an independent model-run test of [the query for added ledgers](bug-outdated-file-hides-added-ledgers.md). The log forked before that fix too.
 
 **Symptom.** ledger-1 was down while ledger-2 and ledger-3 were replaced. The successors stopped, and the original three started, the removed ones on old or empty disks. They continued the old log, and confirmed a change.
 
-**Cause.** The other roles have revoked the removed ledgers, so their query times out. They recover on the answer of ledger-1, which then counts two recovered voters.
+**Cause.** The other roles have revoked the removed ledgers, so their query times out. They recovered on the answer of ledger-1, which then counted two recovered voters.
 
-**Not tried.** A starting ledger could answer no probe until its own query has ended, and then none of a ledger that the later settings lack. That delays every recovery, and needs the full fault simulations.
+**Fix.** A recovering ledger marks its answers as provisional until its own query has ended, and after that for each ledger that the later settings lack. Such an answer supplies a log, but completes no recovery.
+A probe starts the query, so the queries of a group run concurrently. A recovered ledger gives no provisional answer, so a departing ledger only recovers later than the others. A restore is exempt, as from the query.
 
-**Test.** `TestRemovedLedgersDoNotContinueTheLogOfAnOutdatedOne` is the expected failure `removed-ledgers-continue-old-log`.
+**Rejected.** Withholding the answer delays the copy of the log, and leaves the peers without the answer that starts their queries.
+
+**Cost.** One field in the answer, which earlier releases ignore. While a node of another role is down, restarted ledgers recover up to 2 s after the last one's start, even if their own queries have ended.
+
+**Still open.** If every voter of the old log has been removed, no node of the later settings answers any of them. They receive nothing, exactly like current ledgers that restart while all other nodes are down.
+Those must recover, so no rule in the ledgers can stop the one case and not the other. Letting the other roles answer a revoked name would narrow the gap, but would undo the revocation, and was not tried.
+
+**Tests.** `TestRemovedLedgersDoNotContinueTheLogOfAnOutdatedOne`. `TestRemovedLedgersDoNotContinueALogWithoutACurrentVoter` is the expected failure `removed-ledgers-continue-old-log`.

@@ -586,7 +586,9 @@ type RecoveryAnswer struct {
 	// has_pruned is set if the sender cannot compare the two, because it has pruned the entry that the probe named.
 	HasPruned bool `protobuf:"varint,10,opt,name=has_pruned,json=hasPruned,proto3" json:"has_pruned,omitempty"`
 	// membership is the one at state.commit.
-	Membership    *Membership `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
+	// is_provisional means that the recovering sender may know, or may yet learn, of voters that the receiver cannot find.
+	IsProvisional bool `protobuf:"varint,12,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +698,13 @@ func (x *RecoveryAnswer) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *RecoveryAnswer) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
 }
 
 // SegmentRequest asks for a part of the audit segment that holds the record at index.
@@ -1258,7 +1267,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x0finclude_entries\x18\x03 \x01(\bR\x0eincludeEntries\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vcommit_hash\x18\x05 \x01(\fR\n" +
-	"commitHash\"\xfd\x02\n" +
+	"commitHash\"\xa4\x03\n" +
 	"\x0eRecoveryAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1c\n" +
@@ -1276,7 +1285,8 @@ const file_replica_proto_rawDesc = "" +
 	" \x01(\bR\thasPruned\x121\n" +
 	"\n" +
 	"membership\x18\v \x01(\v2\x11.steer.MembershipR\n" +
-	"membership\">\n" +
+	"membership\x12%\n" +
+	"\x0eis_provisional\x18\f \x01(\bR\risProvisional\">\n" +
 	"\x0eSegmentRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x96\x01\n" +

@@ -511,29 +511,57 @@ func TestOutdatedLedgerWaitsForAddedLedgersThoughNoOtherNodeRuns(t *testing.T) {
 	require.ExpectedFailure(t, "outdated-file-hides-added-ledgers", violation)
 }
 
-// No other role answers the removed ledgers, and ledger-1 answers them before it knows of their removal.
+// No other role answers the removed ledgers, and they probe ledger-1 before it knows of their removal.
 func TestRemovedLedgersDoNotContinueTheLogOfAnOutdatedOne(t *testing.T) {
+	for _, delay := range []clock.Millis{0, 6 * clock.Second} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			t.Parallel()
+			o := startOperatorTrial(t, 3)
+			original := o.Cluster.ListProcesses(config.RoleLedger)
+			rollBack := copyDisks(original[1:])
+			startOutdated := o.stopNode(original[0])
+			startSuccessors := cluster.InjectEach(o.replaceLedgers(original[1:]), o.stopNode)
+			rollBack()
+			o.runFor(delay)
+			startOutdated()
+			o.runFor(10 * clock.Second)
+			require.NoError(t, checkRecovering(original))
+			cluster.InjectEach(original[1:], o.stopNode)
+			startSuccessors()
+			o.requireRecovery()
+		})
+	}
+}
+
+// No node of the later settings answers any voter of the old log.
+func TestRemovedLedgersDoNotContinueALogWithoutACurrentVoter(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
 	original := o.Cluster.ListProcesses(config.RoleLedger)
-	rollBack := copyDisks(original[1:])
-	startOutdated := o.stopNode(original[0])
-	for _, p := range original[1:] {
+	rollBack := copyDisks(original)
+	o.replaceLedgers(original)
+	rollBack()
+	o.runFor(10 * clock.Second)
+	require.ExpectedFailure(t, "removed-ledgers-continue-old-log", checkRecovering(original))
+}
+
+func (o *operatorTrial) replaceLedgers(ledgers []*cluster.Process) (successors []*cluster.Process) {
+	for _, p := range ledgers {
 		o.replaceNode(p.ID, "new-"+p.ID)
+		successors = append(successors, o.Cluster.FindProcess("new-"+p.ID))
 	}
 	o.runFor(5 * clock.Second)
-	for _, p := range original[1:] {
-		o.stopNode(o.Cluster.FindProcess("new-" + p.ID))
+	o.recordCommits()
+	return successors
+}
+
+func checkRecovering(outdated []*cluster.Process) error {
+	for _, p := range outdated {
+		if !p.GetHost().IsRecovering() {
+			return fmt.Errorf("%s has recovered from a log that precedes the replacement of its voters", p)
+		}
 	}
-	rollBack()
-	o.runFor(6 * clock.Second)
-	startOutdated()
-	o.runFor(10 * clock.Second)
-	var violation error
-	if leader := o.Cluster.FindLeader(config.RoleLedger, 0); leader != nil {
-		violation = fmt.Errorf("%s leads from a log that precedes the removal of %v", leader, original[1:])
-	}
-	require.ExpectedFailure(t, "removed-ledgers-continue-old-log", violation)
+	return nil
 }
 
 func TestRestartedLedgersWaitOnlyBrieflyForOtherRoles(t *testing.T) {

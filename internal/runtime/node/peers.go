@@ -94,6 +94,7 @@ func (n *Node) updatePeers() {
 		}
 	}
 	n.replicas.SetRoleNodes(roleNodes)
+	n.replicas.SetRemovedNodes(n.selectRemovedLedgers(roleNodes))
 	switch {
 	case n.role != config.RoleController:
 	case n.fileLedgers != nil:

@@ -17,9 +17,10 @@ type settingsQuery struct {
 	startedAt, sentAt clock.Millis
 	// versions holds the settings version in each node's last header.
 	versions map[topology.NodeID]uint64
-	// ledgers are those of latestVersion, including the departing ones.
-	latestVersion uint64
-	ledgers       []config.Node
+	// ledgers are those of latestVersion, including the departing ones, which currentLedgers lacks.
+	latestVersion  uint64
+	ledgers        []config.Node
+	currentLedgers []topology.NodeID
 }
 
 // listPendingNodes returns the nodes of other roles that may have later settings than this ledger knows.
@@ -63,5 +64,14 @@ func (n *Node) recordLaterLedgers(encoded *message.Settings) {
 	}
 	n.query.latestVersion = later.Version
 	n.query.ledgers = selectLedgers(slices.Concat(later.Topology.Deployment.Nodes, later.ListDepartingNodes()))
+	n.query.currentLedgers = later.Topology.ListNodes(config.RoleLedger)
 	n.updatePeers()
+}
+
+// selectRemovedLedgers returns those of names that the query's settings lack, while those are later than the node's.
+func (n *Node) selectRemovedLedgers(names []topology.NodeID) []topology.NodeID {
+	if n.query == nil || n.query.latestVersion <= n.settings.Version {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(id topology.NodeID) bool { return slices.Contains(n.query.currentLedgers, id) })
 }

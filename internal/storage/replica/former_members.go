@@ -20,9 +20,15 @@ func (h *Host) SetAwaitedLedgers(names []topology.NodeID) { h.awaitedLedgers = n
 // SetQueriedNodes lists the nodes of other roles that may yet name further voters of a group with entries.
 func (h *Host) SetQueriedNodes(names []topology.NodeID) { h.queriedNodes = names }
 
-// IsCheckingSuccessors reports whether a recovery depends on SetQueriedNodes.
+// SetRemovedNodes lists the peers that later settings lack. No queried node answers them, so a recovering replica gives them
+// only provisional answers.
+func (h *Host) SetRemovedNodes(names []topology.NodeID) { h.removedNodes = names }
+
+// IsCheckingSuccessors reports whether a recovery, on this host or on a peer, depends on SetQueriedNodes.
 func (h *Host) IsCheckingSuccessors() bool {
-	return slices.ContainsFunc(h.groups, (*group).isCheckingSuccessors)
+	return slices.ContainsFunc(h.groups, func(g *group) bool {
+		return g.isCheckingSuccessors() || g.recovery != nil && g.recovery.hasDependentPeer
+	})
 }
 
 func (g *group) isCheckingSuccessors() bool {

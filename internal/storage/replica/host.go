@@ -39,8 +39,8 @@ type Host struct {
 	outbox          outbox
 
 	// placement has the desired members of every group of the role.
-	placement                               map[GroupID][]topology.NodeID
-	roleNodes, awaitedLedgers, queriedNodes []topology.NodeID
+	placement                                             map[GroupID][]topology.NodeID
+	roleNodes, awaitedLedgers, queriedNodes, removedNodes []topology.NodeID
 	// possibleVoters is indexed by group. A group without an entry may have any of roleNodes as a voter.
 	possibleVoters [][]topology.NodeID
 	stableGroups   []uint32
