@@ -15,3 +15,4 @@
 **Cost.** One field in the file. A directory whose identity is absent or damaged at the new binary's first start equals a foreign one, and the ledger's settings still replace its own.
 
 **Tests.** Seed 5621 in `failedPlans`, `TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore`, `TestClusterRunsOnStoredData/damaged_identities`.
+`TestEarlierSettingsFilesOfNodesWithDamagedIdentitiesSurviveARestore` is the expected failure `upgrade-without-identity`.

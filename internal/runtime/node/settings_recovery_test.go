@@ -282,18 +282,34 @@ func TestSettingsSurviveAChangeBeforeTheLedgerFindsItsRollback(t *testing.T) {
 
 func TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore(t *testing.T) {
 	t.Parallel()
+	require.NoError(t, restoreWithDamagedIdentities(t, func(*cluster.Process) {}))
+}
+
+// The settings file of a8c4d8d does not name the deployment.
+func TestEarlierSettingsFilesOfNodesWithDamagedIdentitiesSurviveARestore(t *testing.T) {
+	t.Parallel()
+	violation := restoreWithDamagedIdentities(t, func(p *cluster.Process) {
+		require.NoError(t, durable.WriteMessage(p.GetDisk(), cluster.DataDirectory+"/settings.pb", p.GetNode().Settings().GetMessage()))
+	})
+	require.ExpectedFailure(t, "upgrade-without-identity", violation)
+}
+
+// restoreWithDamagedIdentities returns an error if a restore loses a limit that every node has stored. editDisk precedes each node's restart.
+func restoreWithDamagedIdentities(t *testing.T, editDisk func(*cluster.Process)) error {
 	tr, _ := startStorageTrial(t, "2m")
 	restore := tr.backUp(tr.Cluster.ListProcesses(config.RoleLedger))
 	tr.addOverride(newLimit(1100), clock.Hour)
 	for _, p := range tr.Cluster.ListProcesses() {
 		require.NoError(t, durable.WriteFile(p.GetDisk(), cluster.DataDirectory+"/identity.pb", []byte("damaged")))
+		editDisk(p)
 		p.Kill()()
 	}
 	restore()
 	tr.runFor(10 * clock.Second)
 	if overrides := tr.getLedger().GetHistory().GetCurrent().Overrides; len(overrides) != 1 {
-		t.Errorf("the ledger has the overrides %v, expected the confirmed limit", overrides)
+		return fmt.Errorf("the ledger has the overrides %v, expected the confirmed limit", overrides)
 	}
+	return nil
 }
 
 // restoreUnderRemovedNames replaces the first removedCount ledgers, and restores the original three from an earlier backup. As after
