@@ -82,12 +82,14 @@ func (n *Node) answerSettingsRequest(from topology.NodeID, request *message.Sett
 }
 
 func (n *Node) receiveSettings(senderRole config.Role, received *message.Settings) {
-	if senderRole == config.RoleLedger {
+	if !n.isSettingsSource(senderRole) {
+		return
+	}
+	// A peer sends only confirmed settings, but may lag.
+	if senderRole == config.RoleLedger || received.GetVersion() > n.settings.Version {
 		n.confirmSettings(received)
 	}
-	if n.isSettingsSource(senderRole) {
-		n.installSettings(received)
-	}
+	n.installSettings(received)
 }
 
 // installLoggedSettings gives a ledger the settings in its own log. A log that may be foreign must have recovered first.

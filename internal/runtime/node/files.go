@@ -23,7 +23,7 @@ const diskUsageInterval = 10 * clock.Second
 //
 // A directory that does not name its owner is of format version 1, or has a damaged identity file. It may be foreign, and
 // its settings may have no checksum. Unless their own file names this deployment, the node obeys them, but passes nothing on
-// until a ledger has confirmed or replaced them. It names the directory once its replicas, if it has any, have recovered too.
+// until another node has confirmed or replaced them. It names the directory once its replicas, if it has any, have recovered too.
 type dataFiles struct {
 	fileSystem      vfs.FS
 	dataDirectory   string
@@ -127,7 +127,7 @@ func (n *Node) writeFile(name string, content proto.Message) {
 // GetLastWrite returns the write of the file that the node has changed last. Wait for it outside the node's calls.
 func (n *Node) GetLastWrite() *durable.Task { return n.lastWrite }
 
-// confirmSettings replaces unconfirmed settings by current, which is from a ledger, whatever their version is.
+// confirmSettings replaces unconfirmed settings by current, which is from a ledger or a peer, whatever their version is.
 func (n *Node) confirmSettings(current *message.Settings) {
 	if !n.isUnconfirmed || current == nil {
 		return

@@ -14,6 +14,8 @@ import (
 
 // failedPlans are the plans that have ever failed. journal/fault-simulation.md describes the bugs.
 var failedPlans = slices.Concat(
+	// A restored ledger replaced the settings that an edge on a foreign directory had from a peer.
+	listReducedPlan(42543, 0, 111, 113, 114, 133),
 	// A waiting joiner without measurements kept its cohort fresh.
 	listIdealPlans(7, 14, 34, 35, 46, 57, 64, 66, 69, 86, 113, 119, 155, 159, 160, 169, 171, 173, 196, 203, 234, 256, 280, 298, 308, 313, 314,
 		317, 348, 363, 369, 394, 395),
