@@ -16,4 +16,4 @@ Two conditions keep a leader with an old placement from adding a dropped host ag
 **Cost.** One more settings version after a change that moves shards. While one move is incomplete, or a voter of a moved shard is down, all former hosts stay.
 
 **Tests.** `TestShardRecoversThoughTheHostsOfItsCompletedMovesAreDead`, `TestVoterWithAnOldPlacementAddsNoHostThatTheSettingsOmit`, `TestCompletionOfAMoveFailsNoConcurrentChange`.
-`TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks` required the stop. It keeps its checks, and now hides the completion from the ledgers.
+`TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks` required the stop. It keeps its checks, and now hides the completion from the ledgers until the shard has stopped. Hiding it for the whole test let a premature completion of a removal pass.

@@ -232,10 +232,11 @@ func TestShardRecoversThoughControllersThatNeverHostedItAreDead(t *testing.T) {
 func TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
-	// The ledgers never learn that the moves are complete.
+	// The ledgers do not learn that the moves are complete while shard 0 has a leader.
+	dropsStatuses := true
 	o.Cluster.AddInterceptor(func(m *cluster.Message) {
 		_, isStatus := m.Payload.(*message.NodeStatus)
-		m.IsLost = m.IsLost || isStatus && m.From.Role == config.RoleController
+		m.IsLost = m.IsLost || dropsStatuses && isStatus && m.From.Role == config.RoleController
 	})
 	former := o.addControllersUntilTwoHostsLeave()
 	file := o.confirmed.Topology.Deployment
@@ -243,6 +244,7 @@ func TestShardWaitsForDeadFormerHostsUntilTheyStartOnEmptyDisks(t *testing.T) {
 	if o.restartTwoReplicas(nil) {
 		t.Fatalf("shard 0 has recovered without %v, which may be its voters", former[:2])
 	}
+	dropsStatuses = false
 	for _, name := range former[:2] {
 		o.apply(func(d *config.Deployment) { removeConfigured(d, name) })
 		o.runFor(10 * clock.Second)
