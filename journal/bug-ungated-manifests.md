@@ -20,7 +20,8 @@ test's player gets under half of real time. A paused module takes an admission t
 made at the join bounds that: `ungated-manifests`.
 
 **The default.** A deployment that omitted the field reserved nothing: a playlist of an hour took 495 kbit/s where 300 were paid for. A player without the module now reserves 256 kbit/s then.
-The retry rate does not get that, so the cap admits as many viewers, with manifests that can be a rung shorter. A playlist of two hours still exceeds it, and so do
+The retry rate does not get that, so the cap admits as many viewers, with manifests that can be a rung shorter. Where retries add less than 256 kbit/s, a tight cap admits fewer:
+an independent model-run test got 22 of 40 on a ladder from 32 kbit/s. That stays, since nothing shows that such a playlist is short. A playlist of two hours still exceeds it, and so do
 reloads beside requests that all fail at their last byte.
 With these higher floors, [fuzz seed 19470](bug-small-passive-audience.md) shows `killed_edge_reservation` again, and is its expected failure, with unchanged checks. The default stays, because a bill above the cap is worse.
 

@@ -40,7 +40,7 @@ func (t *Tracker) Merge(records []Incident) (open []status.Finding) {
 // so that all ledgers keep the same one.
 func (i *Incident) supersedes(own *Incident) bool {
 	switch lead := i.ObservedSeconds - own.ObservedSeconds; {
-	case i.HasMajority != own.HasMajority && (i.hasConfirmedEnd() || own.hasConfirmedEnd()):
+	case i.HasMajority != own.HasMajority && (i.confirmsEndOf(own) || own.confirmsEndOf(i)):
 		return i.HasMajority
 	case i.IsOpen():
 		return lead >= minObservedLead
@@ -53,9 +53,11 @@ func (i *Incident) supersedes(own *Incident) bool {
 	}
 }
 
-// hasConfirmedEnd reports whether the ledger saw the nodes of i return. To one that is cut off, they stay silent until the partition ends.
-func (i *Incident) hasConfirmedEnd() bool {
-	return i.Category == categoryControlPlane && !i.IsOpen() && i.HasMajority
+// confirmsEndOf reports whether the ledger of i saw the nodes return, and other has no later fault. To a ledger that is cut off,
+// they stay silent until the partition ends.
+func (i *Incident) confirmsEndOf(other *Incident) bool {
+	isLaterFault := func(entry Entry) bool { return !rules[entry.Kind].isSymptom && entry.Since.After(i.EndedAt) }
+	return i.Category == categoryControlPlane && !i.IsOpen() && i.HasMajority && !slices.ContainsFunc(other.Entries, isLaterFault)
 }
 
 func (i *Incident) isSameIncident(other *Incident) bool {

@@ -61,3 +61,21 @@ func TestLedgerThatIsCutOffExtendsNoIncident(t *testing.T) {
 		}
 	}
 }
+
+func TestLedgerThatMissedARelapseDoesNotDeleteIt(t *testing.T) {
+	running, restarted := newTrackerFixture(t), newTrackerFixture(t)
+	for _, f := range []*trackerFixture{running, restarted} {
+		f.advanceSeconds(15, f.newFinding("node_silent", "edge-2"))
+		f.advanceSeconds(25)
+	}
+	running.silentCount = 3
+	running.advanceSeconds(55, running.newFinding("node_silent", "edge-2"))
+	expected := running.advanceSeconds(70)
+	running.Merge(restarted.advanceSeconds(0))
+	restarted.Merge(running.advanceSeconds(0))
+	for _, f := range []*trackerFixture{running, restarted} {
+		if actual := f.advanceSeconds(0); len(actual[0].Entries) != 2 || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("incidents %+v, expected both outages of %+v", actual, expected)
+		}
+	}
+}

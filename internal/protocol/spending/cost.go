@@ -34,7 +34,7 @@ const (
 	// MaxOutageLength is how long an allowance sustains the current ceilings without the ledger, if the money lasts.
 	MaxOutageLength = 330 * clock.Second
 	// AssumedReloadKbps replaces an unset reload_kbps for a player without the module. It pays for a playlist of an hour. The retry
-	// rate does not get it, so it shortens manifests and leaves the cost of the shortest as it is.
+	// rate does not get it, so it raises the cost of the shortest manifest only where the retries add less.
 	AssumedReloadKbps = 256
 	// maxReducedLength covers two minutes without edges, the age of the last grant, and the first rounds of the successors.
 	maxReducedLength = 140 * clock.Second
