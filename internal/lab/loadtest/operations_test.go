@@ -4,12 +4,14 @@ package loadtest
 
 import (
 	"flag"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -187,7 +189,7 @@ func replaceNodes(o operation) {
 	grown.Nodes = slices.Concat(grown.Nodes, added)
 	require.NoError(o, pki.IssueCertificates(o.Local.Run.GetSecretsDirectory(), added))
 	require.NoError(o, o.Cluster.SetDeployment(&grown))
-	o.applyWithout(1, grown)
+	version := o.applyWithout(1, grown)
 	for _, node := range added {
 		require.NoError(o, o.Cluster.Start(node.Name))
 	}
@@ -200,20 +202,25 @@ func replaceNodes(o operation) {
 	stop := o.Local.Run.Scenario.Faults[0]
 	edge := string(o.Local.Run.Scenario.SelectTargets(0, topology.New(o.Deployment), nil)[0])
 	o.waitForTime(stop.At + settleTime)
-	o.applyWithout(2, grown, "controller-1", "aggregator-1", edge)
+	version = o.applyWithout(version, grown, "controller-1", "aggregator-1", edge)
 	launchertest.WaitUntil(o, "the removed controller leads nothing", func() bool {
 		return len(o.Cluster.GetProcess("controller-1").GetReport().Status.LedGroups) == 0
 	})
 	o.waitForTime(stop.At + stop.For - settleTime)
-	o.applyWithout(3, grown, "controller-1", "aggregator-1")
+	version = o.applyWithout(version, grown, "controller-1", "aggregator-1")
 	o.waitForTime(stop.At + stop.For + settleTime)
-	launchertest.WaitUntil(o, "the added edge has the newest settings and players", func() bool {
-		report := o.Cluster.GetProcess(edge).GetReport()
-		// The first version, the three changes, and the completed removal of controller-1.
-		return report != nil && report.Status.SettingsVersion == 5 && report.Status.ReportCount > 0
-	})
 	client, err := admin.NewClient(&grown, o.Local.Run.GetSecretsDirectory(), pki.ReadOnly)
 	require.NoError(o, err)
+	launchertest.WaitUntil(o, "the added edge has the newest settings and players", func() bool {
+		report := o.Cluster.GetProcess(edge).GetReport()
+		current, err := client.GetStatus(o.Context())
+		// The number of versions depends on when the shards finish moving.
+		isRemoved := err == nil && current.SettingsVersion >= version &&
+			!slices.ContainsFunc(current.Findings, func(finding status.Finding) bool {
+				return finding.Kind == "removal_pending" && finding.ResolvedAt.IsZero()
+			})
+		return isRemoved && report != nil && report.Status.SettingsVersion == current.SettingsVersion && report.Status.ReportCount > 0
+	})
 	launchertest.WaitUntil(o, "every shard has current replicas and two aggregators without the removed nodes", func() bool {
 		current, err := client.GetStatus(o.Context())
 		return err == nil && !slices.ContainsFunc(current.Shards, func(shard status.Shard) bool {
@@ -224,16 +231,21 @@ func replaceNodes(o operation) {
 	})
 }
 
-// applyWithout makes deployment, less the named nodes, the successor of baseVersion.
-func (o operation) applyWithout(baseVersion int, deployment config.Deployment, names ...string) {
+// applyWithout makes deployment, less the named nodes, the successor of baseVersion, and returns its version.
+func (o operation) applyWithout(baseVersion uint64, deployment config.Deployment, names ...string) (version uint64) {
 	deployment.Nodes = slices.DeleteFunc(slices.Clone(deployment.Nodes), func(node config.Node) bool { return slices.Contains(names, node.Name) })
 	data, err := deployment.Marshal()
 	require.NoError(o, err)
 	path := filepath.Join(o.TempDir(), "deployment.yaml")
 	require.NoError(o, os.WriteFile(path, data, 0o644))
 	command := exec.Command(o.Binary, "settings", "apply", "--deployment", path, "--secrets", o.Local.Run.GetSecretsDirectory(), "--author", "test", "--reason", "growth",
-		"--if-version", strconv.Itoa(baseVersion))
-	if output, err := command.CombinedOutput(); err != nil {
+		"--if-version", strconv.FormatUint(baseVersion, 10))
+	output, err := command.CombinedOutput()
+	if err != nil {
 		o.Fatalf("settings apply: %v\n%s", err, output)
 	}
+	_, number, _ := strings.Cut(string(output), "Committed settings version ")
+	_, err = fmt.Sscanf(number, "%d", &version)
+	require.NoError(o, err)
+	return version
 }
