@@ -175,3 +175,71 @@ func TestSmallSegmentsAreNoShortfallOfACounterThatIsUpdatedInBatches(t *testing.
 	w.runUntil(1100)
 	requireWithin(t, "counted spend / bill", float64(w.getStatus(0).Spent)/w.sumBills(0, 1097), 1, 1.015)
 }
+
+// newPeriodicWorld returns a steady world at second 250 whose AlphaPop has sent one reading a minute since second 60.
+func newPeriodicWorld(t *testing.T) *world {
+	options := defaultOptions
+	options.window = 20 * time.Minute
+	w := newWorld(t, options)
+	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 2 }
+	w.runUntil(60)
+	w.pops[roletest.AlphaPop].readingInterval = clock.Minute
+	w.runUntil(250)
+	return w
+}
+
+// measureSettledShare returns the counted spend divided by the bill at second 620, after 20 s of current readings.
+func (w *world) measureSettledShare() float64 {
+	w.runUntil(600)
+	w.pops[roletest.AlphaPop].readingInterval = 0
+	w.runUntil(620)
+	return float64(w.getStatus(0).Spent) / w.sumBills(0, 617)
+}
+
+func TestSmallSegmentsAreNoShortfallOfAPeriodicMeter(t *testing.T) {
+	t.Parallel()
+	w := newPeriodicWorld(t)
+	w.sizeFactor = 0.3
+	w.runUntil(400)
+	w.sizeFactor = 1
+	requireWithin(t, "counted spend / bill", w.measureSettledShare(), 1, 1.01)
+}
+
+func TestPeriodicCounterThatRepeatsAValueKeepsItsShortfall(t *testing.T) {
+	t.Parallel()
+	w := newPeriodicWorld(t)
+	w.dropCounterBytes(400)
+	requireWithin(t, "counted spend / bill", w.measureSettledShare(), 1, 1.3)
+}
+
+func TestPeriodicCounterThatSticksBetweenTwoReadingsRefundsNothing(t *testing.T) {
+	t.Parallel()
+	w := newPeriodicWorld(t)
+	w.dropCounterBytes(290)
+	require.ExpectedFailure(t, "counter_stall_within_period", checkRange("counted spend / bill", w.measureSettledShare(), 1, 1.3))
+}
+
+// dropCounterBytes stops the counter of AlphaPop until untilSeconds. It then rises without the bytes of that time.
+func (w *world) dropCounterBytes(untilSeconds float64) {
+	pop := &w.pops[roletest.AlphaPop]
+	frozenBytes := pop.byteCount
+	w.freezeCounter(roletest.AlphaPop)
+	w.runUntil(untilSeconds)
+	droppedBytes := pop.byteCount - frozenBytes
+	pop.distortCounter = func(byteCount int64) int64 { return byteCount - droppedBytes }
+}
+
+func TestSecondGapInTheReadingsIsNoPeriod(t *testing.T) {
+	t.Parallel()
+	w := newSteadyWorld(t)
+	pop := &w.pops[roletest.AlphaPop]
+	pop.isSilent = true
+	w.runUntil(120)
+	pop.isSilent = false
+	w.runUntil(125)
+	pop.isSilent = true
+	w.dropCounterBytes(165)
+	w.runUntil(185)
+	pop.isSilent = false
+	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(190), 1, 1.3)
+}
