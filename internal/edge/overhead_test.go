@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -76,5 +77,30 @@ func TestLowestFloorIsThatOfAGatedPopIfReloadsExceedItsSurcharge(t *testing.T) {
 	model, report := spending.NewCostModel(&modified), &player.Report{Kind: player.Module}
 	if rate, expected := model.ComputeLowestFloorRate(report, false), model.ComputeFloorRate(report, 1, false); rate != expected {
 		t.Errorf("the lowest floor rate is %d, expected %d", rate, expected)
+	}
+}
+
+func TestUseIncludesTheReportedManifestsOfAModule(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	deployment.Encoding.ReloadKbps = 300
+	measureUsedKbps := func(reportedKbps uint32) (usedKbps int64) {
+		v := newRegionFixture(deployment).join(player.Module)
+		for range 3 {
+			v.advance(2 * clock.Second)
+			polls := []polling.Poll{v.buildPoll()}
+			polls[0].OverheadKbps = reportedKbps
+			v.edges[0].HandlePolls(v.now, polls)
+			v.state, v.source = polls[0].State, polling.FromReload
+		}
+		v.edges[0].Tick(v.now + clock.Second)
+		for _, kbps := range roletest.Take[*message.AllowanceRequest](v.outboxes[0])[0].Payload.UsedKbps {
+			usedKbps += kbps
+		}
+		return usedKbps
+	}
+	for reportedKbps, expectedKbps := range map[uint32]int{200: 200, math.MaxUint32: deployment.LadderKbps[len(deployment.LadderKbps)-1]} {
+		if addedKbps := measureUsedKbps(reportedKbps) - measureUsedKbps(0); addedKbps != int64(expectedKbps) {
+			t.Errorf("reported manifests of %d kbit/s add %d to the use, expected %d", reportedKbps, addedKbps, expectedKbps)
+		}
 	}
 }

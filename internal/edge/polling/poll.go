@@ -2,6 +2,7 @@ package polling
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
@@ -307,6 +308,7 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 		report.Flags |= player.HasGatedPlaylist
 	}
 	report.Route = p.Route
+	report.OverheadKbps = uint16(min(p.OverheadKbps, math.MaxUint16))
 	if p.State.Ceiling != s.issued.Ceiling {
 		report.Issuer = p.issuer
 	}

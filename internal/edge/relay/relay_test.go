@@ -17,7 +17,7 @@ import (
 
 // edgeOnlyFields never leave an edge.
 var edgeOnlyFields = []string{
-	"Report.Route", "Report.Issuer", "Report.SpanMs", "Report.UnchangedMs", "Report.IsPaused", "Report.HeldLimitKbps",
+	"Report.Route", "Report.Issuer", "Report.SpanMs", "Report.UnchangedMs", "Report.IsPaused", "Report.HeldLimitKbps", "Report.OverheadKbps",
 	"Poll.Route", "Poll.IsOpening", "Poll.HeldLimitKbps", "Poll.EstimateDigest", "Poll.EchoedEstimate", "Measurement.IsPaused", "Push.Route", "Record.Outcome",
 	"Poll.ManifestPops", "Reply.IsUndirected", "Poll.OverheadKbps", "Reply.HasNewOverhead", "Reply.PaidOverheadKbps", "Reply.PaidOverheadUntil",
 }

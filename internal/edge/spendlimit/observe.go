@@ -1,6 +1,8 @@
 package spendlimit
 
 import (
+	"math"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
@@ -169,14 +171,17 @@ func (l *SpendLimiter) lowerCharge(now clock.Millis, c *SessionCharge, report *p
 	l.setCharge(now, c, report.Path, rates)
 }
 
-// estimateUse returns the mean billed bitrate of the rung that the player of report is likely to play.
+// estimateUse returns the mean billed bitrate of the rung that the player of report is likely to play, and of its reported manifests.
 func (l *SpendLimiter) estimateUse(now clock.Millis, c *SessionCharge, report *player.Report) uint32 {
 	if c.flags&isPaused != 0 {
 		return pausedKbps
 	}
 	channel := &l.model.Topology.Channels[report.Channel]
+	// A player may report any rate, and an edge pays for at most that of the highest rung.
+	overheadKbps := min(uint32(report.OverheadKbps), channel.Ladder[len(channel.Ladder)-1])
+	billedOverheadKbps := uint32(math.Ceil(float64(overheadKbps) * (1 + channel.Encoding.OverheadRatio)))
 	if report.Kind == player.Module && report.Flags&player.HasBitrate != 0 {
-		return channel.Renditions[channel.Ladder.FindRung(report.BitrateKbps)].BilledKbps
+		return channel.Renditions[channel.Ladder.FindRung(report.BitrateKbps)].BilledKbps + billedOverheadKbps
 	}
 	rung := spending.FindTopRung(channel, report)
 	if report.Flags&player.HasBitrate != 0 {
@@ -187,5 +192,5 @@ func (l *SpendLimiter) estimateUse(now clock.Millis, c *SessionCharge, report *p
 	if report.Held.Kbps != 0 && (report.Flags&player.HasBitrate == 0 || l.model.Topology.Pops[report.Path].Gate != "") {
 		rung = min(rung, report.Held.RungAt(channel.Ladder, now))
 	}
-	return channel.Renditions[rung].BilledKbps
+	return channel.Renditions[rung].BilledKbps + billedOverheadKbps
 }

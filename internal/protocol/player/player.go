@@ -101,6 +101,8 @@ type Report struct {
 	UnchangedMs uint16
 	// HeldLimitKbps is 0, or a ceiling that the player may have although Held is higher or absent. Nothing pays for it.
 	HeldLimitKbps uint16
+	// OverheadKbps is the rate at which a module downloads manifests.
+	OverheadKbps uint16
 	// MaxKbps is the top rung of the session's manifest or subscription, or 0 for the channel's.
 	MaxKbps uint16
 	Channel topology.ChannelID
