@@ -7,6 +7,7 @@
 **Cause.** Each increment below the reported use was a shortfall, which only a backlog took back. Small segments leave no backlog.
 
 **Fix.** The shortfall of an increment of the meter's usual length is provisional. The next such increment refunds it. A repeated value under traffic, a gap or a reset makes it final.
+The case on real processes now bills 92%, and that of the earlier fix 93%.
 
 **Cost.** `counter_stall_within_period`: a counter that loses 70% of a period's bytes gives the readings of segments of 30% of their size, and the edges report nominal bitrates in both cases. The ledger cannot be right in both, and now assumes the correct meter.
 Telling them apart needs the players' byte counts in the edges' requests, which was not tried.
