@@ -13,8 +13,21 @@ while `committed_dollars` showed 85 to 93% of the cap. After one round, all 8 pl
 
 `computeOverlap` subtracts the pending adoptions from the committed spend, but they stay reserved.
 
+**Partial fix.** A starting edge redirects only joiners. A playing session stays for its echo, unless a peer has been healthier for 1.5 s. No rule for a release has changed.
+
+| Four rounds in the simulator | Highest commitment before | After | Growth of the floors before | After |
+|---|---|---|---|---|
+| SIGTERM 1 s apart, every 7 s | 157% | 108% | 171% | 68% |
+| SIGTERM 1 s apart, every 10 s | 199% | 100% | 151% | 11% |
+| SIGTERM 2 s apart, every 7 s | 113% | 113% | 38% | 38% |
+| Kills 2 s apart, every 40 s | 122% | 100% | 74% | 21% |
+| Kills 4 s apart, every 40 s | 181% | 103% | 203% | 35% |
+
+With `--behind-balancer`, a starting edge still closes its connections, so its sessions still leave before their echo.
+
 **Wrong measure.** The tests measured the floors with `LowestCap`, which is limited to the committed spend, and so hid those copies. They now use `Allowance.FloorShare`.
 
 **Not tried.** Naming the sessions in the final request and in the adoptions, so that the ledger can release each floor exactly.
 
-**Test.** `TestBackToBackRestartsOfAllEdgesLeaveOneFloorForEachSession`, as `back_to_back_restarts_keep_floors`.
+**Tests.** `TestRestartsOfAllEdgesEveryTenSecondsCommitAtMostTheCap` and `TestRepeatedKillsOfAllEdgesCommitAtMostTheCap` show the partial fix. The rest is
+`TestBackToBackRestartsOfAllEdgesLeaveOneFloorForEachSession`, as `back_to_back_restarts_keep_floors`.

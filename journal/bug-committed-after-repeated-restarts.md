@@ -32,5 +32,6 @@ without a gate, those never expire, and joiners still wait: `stopped_meter_keeps
 
 **Still open** as `committed_after_staggered_kills`. The first successor redirects its sessions to the peer that has just died, whose successor sends them back. The return
 replaces the pending transfer. Keeping that is not exact: after a lost reply, the other edge would release the same floor.
+[A later change](bug-back-to-back-restarts-keep-floors.md) ended that redirect. Kills 4 s apart still commit 103% of the cap, for a cause that was not traced.
 
 **Tests.** `TestRepeatedKillsOfAllEdgesCommitAtMostTheCap`, `TestRepeatedRestartsOfAllEdgesLeaveOneFloorForEachSession`. In `TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts`, the model's edges now send the final request.

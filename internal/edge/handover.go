@@ -15,7 +15,8 @@ const (
 	startTimeout = 5 * clock.Second
 )
 
-// handover sends sessions to peers while an edge starts or stops. No money moves, because a peer honours their grants.
+// handover sends joiners to peers while an edge starts, and all sessions while it stops. No money moves, because a peer
+// honours their grants.
 type handover struct {
 	isStarting, isDraining bool
 	isRedirecting          bool
@@ -43,7 +44,7 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 	return isDone
 }
 
-// updateStart redirects sessions until the edge can serve them, if a peer can.
+// updateStart redirects joiners until the edge can serve them, if a peer can.
 func (p *peerTracker) updateStart(now clock.Millis, own health) {
 	h := &p.handover
 	if !h.isStarting {

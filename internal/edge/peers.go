@@ -173,6 +173,7 @@ func (p *peerTracker) shouldRedirect(now, createdAt clock.Millis, isJoiner bool)
 		// Two draining edges that exchanged their sessions would each stop with a floor for all of them.
 		return slices.ContainsFunc(p.peers, func(other peer) bool { return !other.isReachable(now) || !other.report.IsDraining })
 	}
-	return p.handover.isRedirecting || p.worseSince != 0 && now-p.worseSince >= healthierDelay ||
+	// A starting edge has already adopted a playing session. If that left before its echo, no adoption might release the floors.
+	return p.handover.isRedirecting && (isJoiner || p.handover.isDraining) || p.worseSince != 0 && now-p.worseSince >= healthierDelay ||
 		p.isolatedSince != 0 && (isJoiner || p.hasWrongClock || createdAt < p.isolatedSince)
 }

@@ -72,6 +72,13 @@ func TestBackToBackRestartsOfAllEdgesLeaveOneFloorForEachSession(t *testing.T) {
 	require.ExpectedFailure(t, "back_to_back_restarts_keep_floors", err)
 }
 
+func TestRestartsOfAllEdgesEveryTenSecondsCommitAtMostTheCap(t *testing.T) {
+	t.Parallel()
+	if ratio, _ := runRepeatedRestarts(t, (*cluster.Process).Terminate, second, 10*second); ratio > 1.001 {
+		t.Errorf("up to %.2f of the cap was committed, expected at most 1", ratio)
+	}
+}
+
 func TestRepeatedKillsOfAllEdgesCommitAtMostTheCap(t *testing.T) {
 	t.Parallel()
 	checkCommitted := func(offset clock.Millis) error {
@@ -81,5 +88,7 @@ func TestRepeatedKillsOfAllEdgesCommitAtMostTheCap(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkCommitted(0))
-	require.ExpectedFailure(t, "committed_after_staggered_kills", checkCommitted(2*second))
+	require.NoError(t, checkCommitted(2*second))
+	require.NoError(t, checkCommitted(3*second))
+	require.ExpectedFailure(t, "committed_after_staggered_kills", checkCommitted(4*second))
 }
