@@ -901,7 +901,7 @@ components:
             - array
             - "null"
         has_majority:
-          description: Most nodes reported in the last second for which this record has the incident as open.
+          description: Most nodes reported throughout the 30 s before this record last had the incident as open.
           type: boolean
         impact:
           $ref: "#/components/schemas/ViewerImpact"

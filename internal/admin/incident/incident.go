@@ -26,7 +26,7 @@ type Incident struct {
 	UpdatedAt        time.Time          `json:"updated_at"`
 	ObservedSeconds  float64            `json:"observed_seconds" doc:"The sum, over the seconds that confirmed it, of the share of the nodes that reported."`
 	Source           string             `json:"source,omitempty" doc:"The ledger that began this record."`
-	HasMajority      bool               `json:"has_majority,omitempty" doc:"Most nodes reported in the last second for which this record has the incident as open."`
+	HasMajority      bool               `json:"has_majority,omitempty" doc:"Most nodes reported throughout the 30 s before this record last had the incident as open."`
 	Impact           *ViewerImpact      `json:"impact,omitempty" doc:"Absent if the audience before the incident is unknown."`
 	Entries          []Entry            `json:"entries"`
 }

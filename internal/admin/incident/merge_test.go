@@ -52,6 +52,9 @@ func TestLedgerThatIsCutOffExtendsNoIncident(t *testing.T) {
 		isolated.advanceSeconds(72, fault)
 		isolated.silentCount = 11
 		isolated.advanceSeconds(120, fault)
+		// The edge reconnects after most other nodes.
+		isolated.silentCount = 0
+		isolated.advanceSeconds(2, fault)
 		majority.Merge(isolated.advanceSeconds(exchangeDelaySeconds))
 		isolated.Merge(majority.advanceSeconds(0))
 		for _, f := range []*trackerFixture{majority, isolated} {

@@ -22,6 +22,8 @@ const (
 	groupingWindow = time.Minute
 	// maxMemberDelay is the time within which a finding lists all members that failed at the same instant.
 	maxMemberDelay = 2 * time.Second
+	// maxReconnectDelay is the time after a partition by which every running node reports again.
+	maxReconnectDelay = 30 * time.Second
 )
 
 // Tracker turns a series of views into incidents. The zero value is ready to use. It is not safe for concurrent use.
@@ -32,6 +34,8 @@ type Tracker struct {
 	runs map[entryKey]run
 	// observedAt is the time of the previous view.
 	observedAt time.Time
+	// minorityAt is the time of the last view in which at most half of the nodes reported.
+	minorityAt time.Time
 }
 
 // observation is an open entry, with the finding that it is part of.
@@ -43,6 +47,9 @@ type observation struct {
 // Observe updates the incidents from cluster. Call it once a nodestatus.Interval.
 func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, frames timeline.Frames) {
 	now := cluster.Time
+	if cluster.ComputeReportingShare() <= 0.5 {
+		t.minorityAt = now
+	}
 	service := timeline.FindSeries(layout.Deployment, timeline.ScopeService)
 	// A deployment that is still being set up has findings, but no incidents.
 	isInService := cluster.Audience.ViewerCount > 0 || slices.ContainsFunc(frames, func(frame *message.TimelineFrame) bool { return service(frame).Viewers > 0 })
@@ -71,7 +78,7 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 	}
 	for _, incident := range t.incidents {
 		if incident.IsOpen() || len(observations[incident]) > 0 {
-			incident.update(cluster, observations[incident])
+			incident.update(cluster, observations[incident], now.Sub(t.minorityAt) > maxReconnectDelay)
 		} else if now.Sub(incident.EndedAt) > groupingWindow {
 			continue
 		}
@@ -226,7 +233,7 @@ func (i *Incident) addEntry(entry Entry) {
 }
 
 // update resolves the entries that observations lack, and describes the incident by the others.
-func (i *Incident) update(cluster *status.Cluster, observations []observation) {
+func (i *Incident) update(cluster *status.Cluster, observations []observation, hasMajority bool) {
 	isObserved := map[entryKey]bool{}
 	for _, observed := range observations {
 		isObserved[observed.entry.getKey()] = true
@@ -249,7 +256,7 @@ func (i *Incident) update(cluster *status.Cluster, observations []observation) {
 	} else {
 		i.UnconfirmedSince = observations[0].finding.UnconfirmedSince
 	}
-	i.HasMajority = i.UnconfirmedSince.IsZero() && cluster.ComputeReportingShare() > 0.5
+	i.HasMajority = i.UnconfirmedSince.IsZero() && hasMajority
 	for _, observed := range observations {
 		i.Severity = status.SelectMoreSevere(i.Severity, observed.finding.Severity)
 	}
