@@ -11,6 +11,7 @@ Found by an independent model-run test of the budget.
 **The next window.** On real processes, `steer cap 9 --next-window` under a cap of $450 admits 54 of 200 modules, and `steer status` names "the lower cap from" that window's start.
 The refusal is right. A floor of 365 kbit/s at $1 per GB costs $0.164 an hour, so $9 pays for 54. That window starts within an hour, a token lasts for six, and a module plays on at its floor
 even if it reaches no edge. If 55 were admitted and stayed, they would bill $9.03, and no node could stop one.
+An independent model-run review repeated that run, and found the refusal right: the floors of 55 viewers would cost $9.03 in that window.
 
 **Rejected.** Not built: floors that end. The module, both gates and packed clients would have to stop a playing viewer, and deployed modules do not.
 

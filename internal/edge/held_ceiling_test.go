@@ -251,11 +251,12 @@ func TestLossOfTheLedgerCutsNoSessionOnAPremiumPop(t *testing.T) {
 }
 
 func TestEdgeWithOnlyItsPrepaidAllowanceCutsNoRecentGrantForAdoptions(t *testing.T) {
-	checkSecondGrantOfAdoptions(t, -4*clock.Second, 2000)
-	checkSecondGrantOfAdoptions(t, 5*clock.Second, 3000)
+	checkSecondGrantOfAdoptions(t, -4*clock.Second, clock.Minute, 2000)
+	checkSecondGrantOfAdoptions(t, 5*clock.Second, clock.Minute, 3000)
+	checkSecondGrantOfAdoptions(t, 5*clock.Second, 5*clock.Second, 3000)
 }
 
-func checkSecondGrantOfAdoptions(t *testing.T, ceilingLifetime clock.Millis, expectedKbps uint32) {
+func checkSecondGrantOfAdoptions(t *testing.T, ceilingLifetime, reducedLifetime clock.Millis, expectedKbps uint32) {
 	f := newFixture(1)
 	f.edge.Receive(f.now, "edge-2", &message.EdgeHealth{Clock: 7})
 	f.advance(clock.Second)
@@ -263,7 +264,7 @@ func checkSecondGrantOfAdoptions(t *testing.T, ceilingLifetime clock.Millis, exp
 	for index := range reports {
 		report := &reports[index]
 		*report = f.buildPlayingReport(uint64(index))
-		report.Held = player.Grant{Kbps: 3000, CeilingUntil: f.now + ceilingLifetime, ReducedUntil: f.now + clock.Minute, IdleUntil: f.now + clock.Hour, Clock: 7}
+		report.Held = player.Grant{Kbps: 3000, CeilingUntil: f.now + ceilingLifetime, ReducedUntil: f.now + reducedLifetime, IdleUntil: f.now + clock.Hour, Clock: 7}
 		first := f.exchange(*report)
 		report.HeldIssuedAt, report.ElapsedMs = first.IssuedAt, 500
 		if first.Ceiling.Kbps != 0 {

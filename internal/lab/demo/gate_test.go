@@ -119,6 +119,29 @@ func (h *harness) waitForPictures(players []stockPlayer, rung int) {
 	}
 }
 
+// isFailedRequest reports whether r was neither served nor aborted by the player within maxAbortSeconds. pop.conf logs
+// the status 0 for a request that the gate refused or held, whatever its duration.
+func isFailedRequest(r Request) bool {
+	const maxAbortSeconds = 0.1
+	isAborted := r.Status == clientClosedStatus && r.DurationSeconds <= maxAbortSeconds
+	return !r.IsServed() && !isAborted
+}
+
+func TestOnlyAnImmediateAbortIsNoFailedRequest(t *testing.T) {
+	for request, expected := range map[Request]bool{
+		{Status: http.StatusOK}:                              false,
+		{Status: clientClosedStatus, DurationSeconds: 0.011}: false,
+		{Status: clientClosedStatus, DurationSeconds: 0.101}: true,
+		{Status: 0, DurationSeconds: 0.011}:                  true,
+		{Status: http.StatusNotFound}:                        true,
+		{Status: http.StatusGatewayTimeout}:                  true,
+	} {
+		if actual := isFailedRequest(request); actual != expected {
+			t.Errorf("isFailedRequest(%+v) = %t, expected %t", request, actual, expected)
+		}
+	}
+}
+
 func TestStockPlayersObeyTheGate(t *testing.T) {
 	t.Parallel()
 	t.Run("substitution", func(t *testing.T) { checkStockPlayers(t, Stream{}, 2) })
@@ -181,7 +204,7 @@ func checkStockPlayers(t *testing.T, stream Stream, maxSegmentCount int) {
 	checkCeiling(topRung, raisedAt)
 	for index, p := range players {
 		status := p.readStatus()
-		failures := slices.DeleteFunc(p.readRequests(cutAt), Request.IsServed)
+		failures := slices.DeleteFunc(p.readRequests(cutAt), func(r Request) bool { return !isFailedRequest(r) })
 		if status.StalledMs-before[index].StalledMs > maxLateMs || status.StarvedMs > before[index].StarvedMs || len(status.FatalErrors)+len(failures) > 0 {
 			t.Errorf("%s: %v (%d ms before the cut), and the failed requests %.300s", p.name, status, before[index].StalledMs, fmt.Sprint(failures))
 		}

@@ -28,8 +28,7 @@ func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (vio
 
 func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
 	t.Parallel()
-	// The edges hold too little money, and may refuse joiners for that reason.
-	violations := collectViolations(t, " ms, the edges ", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115))
+	violations := collectViolations(t, "and could use", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115))
 	require.ExpectedFailure(t, "restore_without_edge_disks", violations)
 }
 
