@@ -23,6 +23,8 @@ var failedPlans = slices.Concat(
 	listReducedPlan(19361, 4, 11, 124),
 	// An edge could not date an estimate that had changed since a poll at its peer.
 	listReducedPlan(18966, 11, 103), listReducedPlan(35081, 104), listReducedPlan(35990, 0, 2, 3, 5),
+	// The oracle missed an allowance that had been replaced since its last check.
+	listReducedPlan(39802, 11, 12),
 	// The echo of a fast clock made an old measurement look fresh.
 	listIdealPlans(75201),
 	// Two overlapping delays of player reports outlasted the faults, and the late reports used tokens.

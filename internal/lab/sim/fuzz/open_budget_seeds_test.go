@@ -45,11 +45,6 @@ func TestRecordedSpendMatchesTheBillAfterCombinedFaults(t *testing.T) {
 	require.ExpectedFailure(t, "spend_differs_after_faults", violations)
 }
 
-func TestRenewalsFitTheAllowancesAroundAPartition(t *testing.T) {
-	t.Parallel()
-	require.ExpectedFailure(t, "renewals_before_lower_allowance", collectViolations(t, "the renewed ceilings of", listReducedPlan(39802, 11, 12)))
-}
-
 func TestChargesCoverTheAdoptionsUnderARevertedLadder(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "adoptions_under_reverted_ladder", collectViolations(t, "its peers have adopted", listReducedPlan(39013, 111, 123, 126)))

@@ -42,7 +42,9 @@ func (w *budgetWatcher) checkRenewals(edge *cluster.Process, request *message.Al
 	account := w.edges[edge]
 	now := w.simulation.Cluster.Now()
 	limit := w.model.ComputePrepaidRate(edge.ID)
-	for _, held := range append(slices.Clip(account.replaced), heldAllowance{account.getSchedule(now), now}) {
+	// This also updates account.replaced.
+	current := account.getSchedule(now)
+	for _, held := range append(slices.Clip(account.replaced), heldAllowance{current, now}) {
 		if now-held.replacedAt <= 2*renewalMemory {
 			_, highest := held.schedule.FindRange(clock.Millis(request.SentAtMs)-2*renewalMemory, clock.Millis(request.SentAtMs))
 			limit = max(limit, highest)
