@@ -23,6 +23,7 @@ made at the join bounds that: `ungated-manifests`.
 The retry rate does not get that, so the cap admits as many viewers, with manifests that can be a rung shorter. Where retries add less than 256 kbit/s, a tight cap admits fewer:
 an independent model-run test got 22 of 40 on a ladder from 32 kbit/s. That stays, since nothing shows that such a playlist is short. A playlist of two hours still exceeds it, and so do
 reloads beside requests that all fail at their last byte.
+That test also found that deleting a small `reload_kbps` passed for a fall, and committed 130% of the cap. It now counts as a rise: `TestCostRiseCoversTheRemovalOfASmallReloadRate`.
 With these higher floors, [fuzz seed 19470](bug-small-passive-audience.md) shows `killed_edge_reservation` again, and is its expected failure, with unchanged checks. The default stays, because a bill above the cap is worse.
 
 **Failed attempt.** `steer manifest` refused a stream whose reloads the field did not pay for. That stopped deployments that worked at the release, so it was removed.

@@ -125,7 +125,7 @@ func sumBitrateRise(now clock.Millis, statuses map[topology.NodeID]*message.Node
 		channel, updated := &before.Topology.Channels[id], &after.Topology.Channels[id]
 		addedKbps := int64(updated.Renditions[0].BucketBilledKbps) - int64(channel.Renditions[0].BucketBilledKbps)
 		if after.MediaURLLifetime > 0 {
-			addedKbps += updated.ReloadBilledKbps - channel.ReloadBilledKbps
+			addedKbps += spending.ComputeReloadRise(channel, updated)
 		}
 		if addedKbps <= 0 {
 			continue

@@ -227,7 +227,11 @@ func (m *CostModel) ComputeManifestRate(report *player.Report, pop topology.PopI
 // ComputeUngatedKbps returns the most that a player downloads if only a manifest that ends at rung limits it.
 func ComputeUngatedKbps(channel *topology.Channel, rung int) int64 {
 	peakKbps := int64(channel.Renditions[rung].PeakBilledKbps)
-	return max(peakKbps+cmp.Or(channel.ReloadBilledKbps, AssumedReloadKbps), ComputeRetryKbps(channel)+channel.ReloadBilledKbps)
+	return max(peakKbps+getUngatedReloadKbps(channel), ComputeRetryKbps(channel)+channel.ReloadBilledKbps)
+}
+
+func getUngatedReloadKbps(channel *topology.Channel) int64 {
+	return cmp.Or(channel.ReloadBilledKbps, AssumedReloadKbps)
 }
 
 // ComputeRungRate returns the rate of a ceiling of rung on pop, for a player whose floor costs floorRate.

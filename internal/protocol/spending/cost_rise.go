@@ -69,7 +69,12 @@ func computeBitrateFactor(channel, updated *topology.Channel) float64 {
 	}
 	// The reloads weigh most in the floor of a module.
 	floorKbps := int64(channel.Renditions[0].BucketBilledKbps) + channel.ReloadBilledKbps
-	return factor + float64(max(0, updated.ReloadBilledKbps-channel.ReloadBilledKbps))/float64(floorKbps)
+	return factor + float64(max(0, ComputeReloadRise(channel, updated)))/float64(floorKbps)
+}
+
+// ComputeReloadRise returns the most kbit/s by which the reloads that any player reserves rise from channel to updated. It may be negative.
+func ComputeReloadRise(channel, updated *topology.Channel) int64 {
+	return max(updated.ReloadBilledKbps-channel.ReloadBilledKbps, getUngatedReloadKbps(updated)-getUngatedReloadKbps(channel))
 }
 
 // GetFactor returns the most by which the cost of any grant rises.
