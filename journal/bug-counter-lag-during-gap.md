@@ -19,6 +19,6 @@ While only the leader's memory had the counter's earlier share of the use, five 
 **Still open** as `counter_lag_during_gap`: passive players on a PoP without a gate report no use. A counter that lacks their bytes gives the same readings as an audience that has paused, left or failed over
 (`TestOpenIssuesGiveTheLedgerTheMessagesOfAnotherRun`).
 Expecting their earlier rate was rejected on paper: after each outage of a PoP, it would count them both there and on the fallback.
-A periodic meter can also fall behind unnoticed [if each reading is higher](bug-small-segments-as-shortfall.md).
+A periodic meter can also fall behind unnoticed by the share of a period that the sizes of the segments explain.
 
 **Tests.** `TestCounterThatFallsBehindDuringAGapRefundsNothing`, `TestPeriodicCounterThatSticksRefundsNothing` and the seeds in `failedPlans`. For the other direction, `TestGapWithATrueCounterIsRefunded` and `TestOverstatedUseIsNoShortfallOfAPeriodicMeter`.

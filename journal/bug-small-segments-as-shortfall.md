@@ -1,4 +1,4 @@
-# Small segments counted as missing bytes of a periodic meter
+# Small segments counted as missing bytes of a periodic meter (open)
 
 **Found by** an independent model-run test of [an earlier fix](bug-counter-lag-during-gap.md) on real processes.
 
@@ -6,13 +6,9 @@
 
 **Cause.** Each increment below the reported use was a shortfall, which only a backlog took back. Small segments leave no backlog.
 
-**Fix.** The shortfall of an increment of the meter's usual length is provisional. The next such increment refunds it. A repeated value under traffic, a gap or a reset makes it final.
-The case on real processes now bills 92%, and that of the earlier fix 93%.
+**Failed attempt** (66b4be94). The next increment of the meter's usual length refunded such a shortfall. The window then billed 92%. But a counter that loses 70% of a period's bytes gives the same readings,
+and the edges report nominal bitrates in both cases. Its missing bytes were refunded too, so the bill could exceed the cap. That is worse, so the change is undone.
 
-**Cost.** `counter_stall_within_period`: a counter that loses 70% of a period's bytes gives the readings of segments of 30% of their size, and the edges report nominal bitrates in both cases. The ledger cannot be right in both, and now assumes the correct meter.
-Telling them apart needs the players' byte counts in the edges' requests, which was not tried.
-A change of leader keeps one period's shortfall counted. So does an origin that publishes nothing for a whole period, since that looks like a stuck counter.
+**Not tried.** The players' byte counts in the edges' requests would tell the two apart.
 
-**Rejected on paper.** With no shortfall at all for a usual period, a counter that sticks for good would refund the period in which it stuck.
-
-**Tests.** `TestSmallSegmentsAreNoShortfallOfAPeriodicMeter` counted 112% of the bill without the fix. For the other direction, `TestPeriodicCounterThatRepeatsAValueKeepsItsShortfall` and `TestSecondGapInTheReadingsIsNoPeriod`.
+**Tests.** `TestSmallSegmentsAreNoShortfallOfAPeriodicMeter` is the expected failure of `small_segments_as_shortfall`. `TestPeriodicCounterThatSticksBetweenTwoReadingsRefundsNothing` failed with the attempt.

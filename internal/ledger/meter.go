@@ -68,9 +68,6 @@ type popMeter struct {
 	burstCost, maxBurstCost money.Fractional
 	// shortfall is the cost that the counter lacks in the checkpoint's window.
 	shortfall money.Micros
-	// provisionalShortfall is the part of shortfall that the last increment has added, if that had the meter's usual length and ended no
-	// stall. No summary has it, so a new leader keeps that part counted.
-	provisionalShortfall money.Micros
 	// recentCost and recentUse are decaying sums over the increments, and recentLength is the decaying maximum of their lengths.
 	recentCost, recentUse money.Fractional
 	recentLength          clock.Millis
@@ -328,7 +325,7 @@ func (m *meter) advance(checkpoint clock.Millis, open accounts) {
 	for id := range m.pops {
 		pop := &m.pops[id]
 		if m.previousCheckpoint < m.getWindowStart() {
-			pop.shortfall, pop.provisionalShortfall = 0, 0
+			pop.shortfall = 0
 		}
 		m.applyReadings(topology.PopID(id))
 		// The charges of a late meter's time are compared with its readings, also in the next window. Any meter may turn out late.

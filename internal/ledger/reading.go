@@ -91,9 +91,7 @@ func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterR
 	windows := m.model.Topology.Windows
 	from := clock.Millis(previous.MeteredAtMs)
 	until := clock.Millis(next.MeteredAtMs)
-	pop := &m.pops[id]
-	lag := pop.lag
-	isUsualPeriod := stallShortfall == 0 && pop.isUsualLength(until-from)
+	lag := m.pops[id].lag
 	cost := computeCost(m.terms.findHighestPrice(id, from, until+lag), previous.CumulativeBytes, next.CumulativeBytes)
 	// windowCost is the part of cost that the checkpoint's window may have had.
 	windowCost := cost
@@ -112,13 +110,7 @@ func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterR
 	if shortfall > 0 || stallShortfall > 0 {
 		shortfall = max(stallShortfall, min(shortfall, maxWindowCost-money.Fractional(windowCost)))
 	}
-	var refund, provisional money.Micros
-	if isUsualPeriod {
-		// A backlog makes up for the provisional shortfall first.
-		refund, provisional = max(0, pop.provisionalShortfall+min(0, shortfall.RoundUp())), max(0, shortfall.RoundUp())
-	}
-	pop.provisionalShortfall = provisional
-	m.addShortfall(id, shortfall.RoundUp()-refund)
+	m.addShortfall(id, shortfall.RoundUp())
 	m.recordDisplaced(id, from, until, windowCost)
 }
 

@@ -11,13 +11,10 @@ import (
 
 // A counter can stick or fall behind between two readings that are far apart. The increment then lacks a part of the sessions' use.
 // That shortfall counts in WindowSpend.DisputedMicros until the counter makes up for it, or the window ends.
-// Small segments look the same, so the shortfall of a meter's usual period is provisional: it ends if the next reading is higher again.
 
 const (
 	// recentUseLength is the time constant of popMeter.recentCost, recentUse and recentLength.
 	recentUseLength = clock.Minute
-	// maxPeriodRatio is the factor by which the lengths of a periodic meter's increments may differ.
-	maxPeriodRatio = 2
 	// maxUnreportedShortfall bounds a shortfall that no request shows, as a duration at the expected rate. It is the longest hidden lag.
 	maxUnreportedShortfall = lagCount * lagStep
 )
@@ -34,7 +31,7 @@ func (m *meter) measureShortfall(id topology.PopID, from, until clock.Millis, co
 	}
 	decay := money.Fractional(math.Exp(-float64(until-from) / float64(recentUseLength)))
 	pop.recentCost, pop.recentUse = decay*pop.recentCost+cost, decay*pop.recentUse+charged.used
-	isPeriodic := until-from <= maxPeriodRatio*pop.recentLength
+	isPeriodic := until-from <= 2*pop.recentLength
 	pop.recentLength = max(until-from, clock.Millis(float64(decay)*float64(pop.recentLength)))
 
 	// A token bucket holds three segments. Each session may download one of them in another increment.
@@ -57,11 +54,6 @@ func (m *meter) measureShortfall(id topology.PopID, from, until clock.Millis, co
 		return -excess * m.getSizeMargin(), 0
 	}
 	return 0, 0
-}
-
-// isUsualLength reports whether an increment of length is about as long as the recent ones.
-func (p *popMeter) isUsualLength(length clock.Millis) bool {
-	return length <= maxPeriodRatio*p.recentLength && p.recentLength <= maxPeriodRatio*length
 }
 
 // addShortfall changes the shortfall of id by micros, but not below 0.

@@ -197,9 +197,6 @@ func (m *meter) endStall(id topology.PopID, next *message.MeterReading) (shortfa
 	if hiddenCost := m.sumHiddenCharges(id, m.getWindowStart()); next == nil && hiddenCost > 0 {
 		m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).BoundMicros += int64(hiddenCost.RoundUp())
 	}
-	if next == nil || pop.stall.stuckFrom != 0 {
-		pop.provisionalShortfall = 0
-	}
 	if pop.stall.stuckFrom != 0 {
 		first := proto.CloneOf(pop.readings[len(pop.readings)-1])
 		first.MeteredAtMs = int64(pop.getMeteredAt())
