@@ -16,4 +16,7 @@ No sample showed an unknown spend, except on the ledger that was cut off. Sample
 
 The provider's and the peering's runs lacked CPU, which showed [a further bug](bug-brief-relapse-starts-incident.md).
 
+A later run, at 7cfce7c9, killed all ledgers and pop-agents during a loss of capacity. That finding stayed open, with its start. A dead controller showed as down in each sample.
+For about 30 s after those restarts, three PoPs of another region had critical findings that no event explains. Their cause was not traced.
+
 Another trial saw stock hls.js stall after its PoP's death. Its network namespace had only a loopback interface, so `navigator.onLine` was false, and hls.js waited to be online again. With that property true, none of 12 players stalled.
