@@ -103,6 +103,8 @@ func (s *service) startSelfRunPop(port string) {
 		"/etc/ssl/north.alpha.example.pem", s.getCertificatePath(), "/etc/ssl/north.alpha.example.key", s.getCertificatePath(),
 	).Replace(nginx.PopConfiguration)
 	writeFile(s.t, s.directory+"/nginx.conf", []byte(configuration+"}\n"))
+	// The reporter refuses a log that does not exist, and may start before nginx has created it.
+	writeFile(s.t, s.directory+"/steer.jsonl", nil)
 	s.startProcess("nginx", "nginx", "-p %s -e stderr -c nginx.conf", s.directory)
 	common := fmt.Sprintf("--pop alpha-north --provider alpha --secrets %s --edges %s --agents %s --media-url http://127.0.0.1:%s",
 		s.cluster.SecretsDirectory, strings.Join(s.edgeAddresses, ","), s.agentAddress, mediaPort)
