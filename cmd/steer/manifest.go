@@ -175,7 +175,12 @@ func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, p
 		fmt.Fprintf(output, "It asks players of a live stream for a latency of %v.\n", latency)
 	}
 	if kbps := stream.ComputeReloadKbps(publisher.Steering); publisher.Steering.HasUngatedPathway {
-		fmt.Fprintf(output, "A player reloads its manifests at %d kbit/s. On PoPs without the gate, encoding.reload_kbps pays for %d.\n", kbps, publisher.Channel.Encoding.ReloadKbps)
+		fmt.Fprintf(output, "A player reloads its manifests at %d kbit/s. On PoPs without the gate, ", kbps)
+		if declaredKbps := publisher.Channel.Encoding.ReloadKbps; declaredKbps > 0 {
+			fmt.Fprintf(output, "encoding.reload_kbps pays for %d.\n", declaredKbps)
+		} else {
+			fmt.Fprintf(output, "a player without the module reserves %d and a module nothing, until you set encoding.reload_kbps.\n", spending.AssumedReloadKbps)
+		}
 	}
 	switch hasParameterSets, err := stream.CheckSegments(); {
 	case err != nil:

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/gate/manifest"
 	"kiwara.example/steer/internal/lab/require"
 )
@@ -48,6 +50,22 @@ func TestManifestForAllRegionsOmitsAnUngatedPopThatOneDoesNotPayFor(t *testing.T
 		isListed := slices.ContainsFunc(pathways, func(pathway manifest.Pathway) bool { return pathway.Name == topo.Pops[0].Name })
 		if isListed != (gate != "") {
 			t.Errorf("the pathways with the gate %q are %v", gate, pathways)
+		}
+	}
+}
+
+func TestManifestSummaryNamesTheReservedReloadRate(t *testing.T) {
+	root := fstest.MapFS{"in.mpd": {Data: []byte(`<MPD type="dynamic"><Period><AdaptationSet contentType="video">
+		<SegmentTemplate media="$Number$.m4s" duration="2"/><Representation bandwidth="300000"/></AdaptationSet></Period></MPD>`)}}
+	stream, err := manifest.Read(root, "in.mpd")
+	require.NoError(t, err)
+	for reloadKbps, expected := range map[int]string{0: "without the module reserves 256", 50: "pays for 50"} {
+		publisher := &manifest.Publisher{Channel: &topology.Channel{}, Steering: manifest.Steering{HasUngatedPathway: true}}
+		publisher.Channel.Ladder, publisher.Channel.Encoding.ReloadKbps = []uint32{300}, reloadKbps
+		var output strings.Builder
+		printStream(&output, stream, gate.Stream{Ladders: [][]gate.Track{{{Kbps: 300}}}}, publisher)
+		if !strings.Contains(output.String(), expected) {
+			t.Errorf("the summary for reload_kbps %d lacks %q:\n%s", reloadKbps, expected, &output)
 		}
 	}
 }
