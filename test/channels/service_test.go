@@ -25,7 +25,7 @@ const nodeHost = "LOCALHOST"
 const deploymentTemplate = `
 budget: {window: %v, origin: %s, cap_dollars: %v}
 player: {retry_interval: %v}
-encoding: {overhead_ratio: 0.03}
+encoding: {overhead_ratio: 0.03, reload_kbps: 16}
 providers:
   - {name: alpha, price_per_gb: 1, gate: self-run}
   - {name: bravo, price_per_gb: 1}
