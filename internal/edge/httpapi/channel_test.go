@@ -55,6 +55,15 @@ func TestSessionKeepsItsChannelAndSubscription(t *testing.T) {
 	}
 }
 
+func TestEdgeWithoutTheLedgerGivesNoFinalRefusalForAChannel(t *testing.T) {
+	f := startFixture(t, new(startTime), false, testChannels)
+	f.edge.isUnconfirmed = true
+	for _, body := range []string{`{"channel": "radio"}`, `{"channel": "film", "max_kbps": 299}`} {
+		expectEqual(t, "status for "+body, f.sendAs(pki.Backend, http.MethodPost, SessionsPath, body).Code, http.StatusServiceUnavailable)
+	}
+	f.joinWith(`{"channel": "film"}`)
+}
+
 func TestOneIdentifierOnTwoChannelsIsTwoSessions(t *testing.T) {
 	f := startFixture(t, new(startTime), false, testChannels)
 	keys := map[uint64]bool{}

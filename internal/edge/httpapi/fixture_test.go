@@ -61,6 +61,7 @@ nodes:
 
 // scriptedEdge records reports, and answers as its fields say. It sends a joiner to cdn-a.
 type scriptedEdge struct {
+	isUnconfirmed bool
 	*polling.Handler
 	topology              *topology.Topology
 	sessions              map[uint64]*polling.Session

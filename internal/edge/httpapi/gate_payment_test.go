@@ -14,7 +14,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-func (*scriptedEdge) IsBudgetConfirmed(clock.Millis) bool { return true }
+func (e *scriptedEdge) IsBudgetConfirmed(clock.Millis) bool { return !e.isUnconfirmed }
 
 // AuthorizeOverhead pays for up to 1,000 kbit/s.
 func (*scriptedEdge) AuthorizeOverhead(now clock.Millis, _ topology.ChannelID, _ topology.PopID, kbps uint16) clock.Millis {

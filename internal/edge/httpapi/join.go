@@ -84,7 +84,7 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	}), 0)
 	state.Kind = kindByName[decoded.Player]
 	if err := selectChannel(c.topology, &decoded, &state); err != nil {
-		refuse(writer, http.StatusBadRequest, err.Error())
+		s.refuseChannel(writer, err)
 		return
 	}
 	limitCastManifest(c.topology, &state)
@@ -117,6 +117,18 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	}
 	response.MediaExpiresAtMs = state.IssuedAt + clock.FromDuration(c.topology.Deployment.Budget.GetMediaURLLifetime())
 	writeJSON(writer, http.StatusCreated, response)
+}
+
+// refuseChannel answers an error of selectChannel. An edge without the ledger may lack the settings under which the request is valid.
+func (s *Server) refuseChannel(writer http.ResponseWriter, err error) {
+	var isConfirmed bool
+	s.options.Do(func(now clock.Millis, edge Edge) { isConfirmed = edge.IsBudgetConfirmed(now) })
+	if isConfirmed {
+		refuse(writer, http.StatusBadRequest, err.Error())
+		return
+	}
+	writer.Header().Set("Retry-After", "1")
+	refuse(writer, http.StatusServiceUnavailable, err.Error()+"; this edge is without the ledger and its settings may be behind, so try another")
 }
 
 // selectChannel sets the channel and the highest bitrate of state.

@@ -47,6 +47,7 @@ type Edge interface {
 	ForkState(now clock.Millis, state *playback.State, pop topology.PopID) (isForked bool)
 	UpdateState(state *playback.State) (isKnown bool)
 	AuthorizeOverhead(now clock.Millis, channel topology.ChannelID, pop topology.PopID, kbps uint16) (until clock.Millis)
+	IsBudgetConfirmed(now clock.Millis) bool
 	// ShouldRedirect reports whether another edge of the region would serve sessions better.
 	ShouldRedirect(now clock.Millis) bool
 	// GetClocks returns the clocks whose times the edge can interpret.
