@@ -496,3 +496,14 @@ A planted ledger that also releases the rest of an unreachable edge's lasting li
 | Lost offers are compared at half the ramp limit | Restored beside it, with 24 seeds. Three give 1.32, and 60 others 1.04. |
 | A lowered cap is in force after 6 s | Still looser than the release's 4 s |
 | Simulated modules resume without an edge | Only unit tests had shown that. A browser test now does. |
+
+## Review of three test changes
+
+A model that had written none of them compared each with the test that it replaced.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `09c95915` | The growth test takes each base version from the previous change | As strict. Version 5 stood for the completed removal of `controller-1`. The test now requires that directly, by the absence of `removal_pending`, which the status derives from the same settings without a delay. It no longer counts versions, whose number depends on when the shards finish moving. |
+| `582c8292` | Statuses are delivered during the removal of dead former hosts | Stricter. All assertions stay, and a premature completion of a removal can now reach the ledgers. |
+| `ccc1574f` | Seed 19470 is an expected failure again | The plan and the oracle are unchanged, and any other violation still fails the test. It records a regression, which the default of `reload_kbps` caused; it is no fix. |
+| `a4bc0d08` | A stale cohort's joiner may get a premium PoP while overrides exclude all standard ones | Too lenient: an override that the cluster had refused excused it too. An override now counts only if it was acknowledged, or is in a ledger's log. `StaleJoinerGetsAPremiumPathAfterARefusedOverride` alters a record in that way. |

@@ -46,6 +46,10 @@ var alterations = []struct {
 	}},
 	{"freshness", "StaleJoinerGetsAPremiumPathBesideAnAllowedProvider", func(r *record) { setStalePremiumMove(r, noPop, 1000, "alpha") }},
 	{"freshness", "StaleJoinerGetsAPremiumPathAfterTheOverrides", func(r *record) { setStalePremiumMove(r, noPop, 11_000, "alpha", "bravo") }},
+	{"freshness", "StaleJoinerGetsAPremiumPathAfterARefusedOverride", func(r *record) {
+		setStalePremiumMove(r, noPop, 1000, "alpha", "bravo")
+		r.Writes[1].Version, r.Writes[1].Reason = 0, "refused"
+	}},
 	{"freshness", "StalePlayerMovesToAPremiumPathUnderOverrides", func(r *record) { setStalePremiumMove(r, 0, 1000, "alpha", "bravo") }},
 	{"freshness", "BatchHasOldTelemetry", func(r *record) {
 		r.Applied[0].TelemetryOldestMs = new(r.Applied[0].TimeMs - maxTelemetryAgeMs - 1)
@@ -190,7 +194,7 @@ func findLimitedDownload(r *record) download {
 func setStalePremiumMove(r *record, path int, timeMs int64, providers ...string) {
 	r.Writes = nil
 	for _, provider := range providers {
-		r.Writes = append(r.Writes, write{Override: &admin.OverrideRequest{Kind: "forbid", Provider: provider, DurationSeconds: 10}})
+		r.Writes = append(r.Writes, write{Override: &admin.OverrideRequest{Kind: "forbid", Provider: provider, DurationSeconds: 10}, Version: 1})
 	}
 	r.Exchanges = []exchange{{MeasuredMs: noTime, MoveTo: path}, {SentMs: timeMs, TakenMs: timeMs, MeasuredMs: noTime, MoveTo: 2}}
 }

@@ -226,13 +226,22 @@ func allowsStandardPop(r *record, e exchange) bool {
 		isExclusion := func(w write) bool {
 			return w.Override != nil && (w.Override.Kind == "forbid" || w.Override.Kind == "drain") && w.Override.Provider == pops[pop].Provider &&
 				(w.Override.Cohorts == "" || w.Override.Cohorts == formatCohort(splitCohort(e.Cohort))) &&
-				w.SentMs <= e.TakenMs && e.SentMs <= w.ReplyMs+1000*int64(w.Override.DurationSeconds)+2*maxLinkSkewMs
+				w.SentMs <= e.TakenMs && e.SentMs <= w.ReplyMs+1000*int64(w.Override.DurationSeconds)+2*maxLinkSkewMs && isAccepted(r, w)
 		}
 		if !isPremium(pop) && !slices.ContainsFunc(r.Writes, isExclusion) {
 			return true
 		}
 	}
 	return false
+}
+
+// isAccepted reports whether the cluster has acknowledged w, or has it in a ledger's log although its request failed.
+func isAccepted(r *record, w write) bool {
+	return w.Version != 0 || slices.ContainsFunc(listReplicas(r, "ledger"), func(name string) bool {
+		return slices.ContainsFunc(r.Replays[name], func(line replayLine) bool {
+			return line.Record.Settings.Version != 0 && line.Record.Settings.Reason == w.Reason
+		})
+	})
 }
 
 func checkFencing(r *record) (v verdict) {
