@@ -153,6 +153,11 @@ func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, reading
 			l.leadership.meter.recordReading(reading)
 		}
 	}
+	for _, baseline := range readings.WindowBaselines {
+		if int(baseline.Pop) < len(pops) && pops[baseline.Pop].ReportsTo(from) {
+			l.leadership.meter.pops[baseline.Pop].recordBaseline(baseline)
+		}
+	}
 }
 
 // Tick implements role.Core.

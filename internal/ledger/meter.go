@@ -56,6 +56,8 @@ type popMeter struct {
 	// readings are the newest applied readings that span ratePeriod. They share a counter.
 	readings []*message.MeterReading
 	queue    []*message.MeterReading
+	// baseline is the earliest of the pop-agents' window baselines that followed readings, with its stated time. It may be nil.
+	baseline *message.MeterReading
 	// displaced is the charges of silent sessions that the readings have not shown.
 	charges, displaced estimates
 	// finalized is what finalizeEstimates has last taken out of charges.

@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
 )
 
 func TestSpendOfAGapHasItsWindowAndPrice(t *testing.T) {
@@ -41,6 +44,27 @@ func TestSpendOfAGapHasItsWindowAndPrice(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestBaselineDividesThePassiveSpendOfLostReadings(t *testing.T) {
+	t.Parallel()
+	w := newEmptyPassiveWorld(t, false)
+	w.addViewers(100)
+	w.runUntil(120)
+	pop := &w.pops[roletest.AlphaPop]
+	pop.isSilent = true
+	w.runUntil(240)
+	baseline := &message.MeterReading{Pop: uint32(roletest.AlphaPop), MeteredAtMs: int64(w.now), CumulativeBytes: pop.byteCount, MeterEpoch: pop.epoch}
+	w.viewers = w.viewers[:20]
+	w.runUntil(360)
+	pop.isSilent = false
+	w.beforeSend = func(payload proto.Message) {
+		if readings, isReadings := payload.(*message.MeterReadings); isReadings {
+			readings.WindowBaselines = []*message.MeterReading{baseline}
+		}
+	}
+	w.runUntil(370)
+	requireWithin(t, "reported spend / bill", w.sumReportedSpend(0)/w.bills[0], 0.999, 1.001)
 }
 
 func TestPassiveSpendOfAGapHasItsWindow(t *testing.T) {

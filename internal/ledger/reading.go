@@ -55,7 +55,7 @@ func (m *meter) applyReadings(id topology.PopID) {
 			pop.readings = nil
 			m.applyReset(id, from, next, isRestart)
 		default:
-			m.recordProviderSpend(id, m.findIncrementStart(id, next), until, previous.CumulativeBytes, next.CumulativeBytes)
+			m.recordIncrementSpend(id, previous, next)
 			stallShortfall := m.endStall(id, next)
 			m.applyIncrement(id, pop.getLastReading(), next, isLongStraddle, stallShortfall)
 		}
@@ -160,6 +160,29 @@ func (m *meter) updateOverestimate(window topology.BudgetWindow, excess money.Fr
 		m.openWindow(window).OverestimatedMicros += int64(added)
 	}
 	return money.Fractional(m.windows[index].OverestimatedMicros)
+}
+
+// recordBaseline keeps baseline if it is the earliest one after the last applied reading.
+func (p *popMeter) recordBaseline(baseline *message.MeterReading) {
+	readAtMs := int64(p.getReadAt() + p.lag)
+	if keptMs := p.baseline.GetMeteredAtMs(); baseline.MeteredAtMs > readAtMs && (keptMs <= readAtMs || baseline.MeteredAtMs < keptMs) {
+		p.baseline = baseline
+	}
+}
+
+// recordIncrementSpend is recordProviderSpend for the bytes between two readings of one counter. If the readings between them were
+// lost, the pop-agent's baseline shows which bytes preceded the window's start, unless the counter was stuck.
+func (m *meter) recordIncrementSpend(id topology.PopID, previous, next *message.MeterReading) {
+	pop := &m.pops[id]
+	from, until, fromBytes := m.findIncrementStart(id, next), clock.Millis(next.MeteredAtMs), previous.CumulativeBytes
+	if baseline := pop.baseline; baseline != nil && from == pop.getReadAt() && baseline.MeterEpoch == next.MeterEpoch {
+		at := clock.Millis(baseline.MeteredAtMs) - pop.lag
+		if from < at && at < until && fromBytes < baseline.CumulativeBytes && baseline.CumulativeBytes <= next.CumulativeBytes {
+			m.recordProviderSpend(id, from, at, fromBytes, baseline.CumulativeBytes)
+			from, fromBytes = at, baseline.CumulativeBytes
+		}
+	}
+	m.recordProviderSpend(id, from, until, fromBytes, next.CumulativeBytes)
 }
 
 // recordProviderSpend divides the bytes between two counter values of id among the windows and prices of [from, until).

@@ -105,17 +105,37 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 		h = h[:max(min(1, len(h)), sort.Search(len(h), func(index int) bool { return h[index].from > next.from }))]
 	}
 	if len(h) > 0 {
-		last := &h[len(h)-1]
-		next.from = max(next.from, last.from)
+		next.from = max(next.from, h[len(h)-1].from)
 		if encoded.PreviousVersion != 0 {
-			// The log has lost the versions in between, so the time at which a price rose is unknown.
-			last.prices = slices.Clone(last.prices)
-			for pop := range min(len(last.prices), len(next.prices)) {
-				last.prices[pop] = max(last.prices[pop], next.prices[pop])
-			}
+			h = h.appendLostPrices(encoded.FormerPrices, next)
 		}
 	}
 	return append(h, next)
+}
+
+// appendLostPrices raises the last terms of h to the prices of the versions that the log has lost before next. former dates their
+// changes. After its last entry, the prices of next may have held at any time. It modifies h.
+func (h termsHistory) appendLostPrices(former []*message.FormerPrices, next billingTerms) termsHistory {
+	logged := h[len(h)-1]
+	for _, replaced := range former {
+		if until := clock.Millis(replaced.UntilMs); until > logged.from {
+			h[len(h)-1].prices = computeMaxPrices(logged.prices, replaced.MicrosPerGb)
+			later := logged
+			later.from, later.riseFactor, later.closedPaths = min(until, next.from), 1, nil
+			h = append(h, later)
+		}
+	}
+	h[len(h)-1].prices = computeMaxPrices(logged.prices, next.prices)
+	return h
+}
+
+// computeMaxPrices returns a copy of prices in which none is below the one that others has for its PoP.
+func computeMaxPrices[T ~int64](prices []money.Price, others []T) []money.Price {
+	prices = slices.Clone(prices)
+	for pop := range min(len(prices), len(others)) {
+		prices[pop] = max(prices[pop], money.Price(others[pop]))
+	}
+	return prices
 }
 
 // raisePrices returns a history in which no price is below the one that former has for its time. The log may have lost the

@@ -648,7 +648,7 @@ type Allowance struct {
 	FloorShare  float64 `protobuf:"fixed64,30,opt,name=floor_share,json=floorShare,proto3" json:"floor_share,omitempty"`
 	// lasting_limit limits the charges that outlast the first period: the floors and the later steps of the grants.
 	LastingLimit int64 `protobuf:"varint,20,opt,name=lasting_limit,json=lastingLimit,proto3" json:"lasting_limit,omitempty"`
-	// receipt is an encoded Receipt, which the edge keeps for a ledger that has lost its log.
+	// receipt is an encoded Receipt, which the edge keeps for a ledger that has lost its log or readings.
 	Receipt []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// manifest_limit limits the floors that cover a manifest. Without it, only the schedule does.
 	ManifestLimit *int64 `protobuf:"varint,60,opt,name=manifest_limit,json=manifestLimit,proto3,oneof" json:"manifest_limit,omitempty"`

@@ -218,6 +218,10 @@ var failedPlans = slices.Concat(
 	listReducedPlan(9, 115, 123, 124),
 	// The first fresh decision was late after a change of the settings.
 	listReducedPlan(28373, 104, 125, 133), listReducedPlan(30675, 3, 110, 114, 123, 125), listReducedPlan(35663, 104, 134), listPlans(40807),
+	// The bytes of a gap in the readings were divided between two windows by time, although the pop-agent had the counter of the boundary.
+	listReducedPlan(25963, 2, 112, 123),
+	// A restore lost a rise of a price, and late readings from before it got the higher price.
+	listReducedPlan(36165, 103, 113, 124), listReducedPlan(200990, 0, 1, 2, 3, 4, 5, 6, 7, 8, 109, 113, 124, 125),
 	// The edges held too little money, for an unknown reason.
 	listReducedPlan(35534, 106, 111, 130), listReducedPlan(38966, 0, 1, 2, 3, 4, 105, 110, 113, 123),
 )

@@ -39,12 +39,6 @@ func TestSuccessorsOfKilledEdgesGetMoneyInTheNextWindow(t *testing.T) {
 	require.ExpectedFailure(t, "killed_edge_reservation", violations)
 }
 
-func TestRecordedSpendMatchesTheBillAfterCombinedFaults(t *testing.T) {
-	t.Parallel()
-	violations := collectViolations(t, "and its PoPs have billed", listReducedPlan(25963, 2, 112, 123), listReducedPlan(36165, 103, 113, 124))
-	require.ExpectedFailure(t, "spend_differs_after_faults", violations)
-}
-
 func TestChargesCoverTheAdoptionsUnderARevertedLadder(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "adoptions_under_reverted_ladder", collectViolations(t, "its peers have adopted", listReducedPlan(39013, 111, 123, 126)))
