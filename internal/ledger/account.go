@@ -158,7 +158,14 @@ func (a *account) applyRelease(from clock.Millis, release *message.Release) {
 	a.liability = a.liability.SwitchAt(from, liability)
 	a.credited = a.credited.SwitchAt(from, liability.Add(remainder.Scale(-1)))
 	// Other edges get the released money, so granted falls too. Otherwise the incarnation could keep it after it reconnects.
-	a.granted = computeRemainder(a.granted)
+	if release.RiseFactor > 1 {
+		// An incarnation that misses the rise, and then gets its reversal, has charged these sessions at the earlier costs.
+		a.granted = computeRemainder(a.granted.Scale(release.RiseFactor)).Combine(a.granted, func(scaled, granted money.Rate) money.Rate {
+			return min(granted, money.Rate(math.Ceil(float64(scaled)/release.RiseFactor)))
+		})
+	} else {
+		a.granted = computeRemainder(a.granted)
+	}
 	if a.manifestRate != unknownManifestRate {
 		a.manifestRate = max(0, a.manifestRate-money.Rate(release.ManifestRate))
 	}

@@ -74,3 +74,21 @@ func TestRoundedCreditIsShortAndNeverLower(t *testing.T) {
 		}
 	}
 }
+
+// The edge has charged the adopted sessions at the costs before the rise, so it can spend the rest of its allowance until the next arrives.
+func TestAccountCoversAnEdgeThatMissedARiseAndItsReversal(t *testing.T) {
+	const allowanceRate, adoptedRate, riseFactor = 1000, 300, 3
+	key := accountKey{"edge-1", 1}
+	a := newAccount(key, 0, spending.NewConstant(allowanceRate))
+	a.granted, a.validUntil = a.liability, clock.Hour
+	a.scale(0, riseFactor)
+	a.riseFactor = riseFactor
+	open := accounts{a}
+	release := a.buildRelease([]*message.Adoption{{FloorRate: riseFactor * adoptedRate}})
+	acknowledgement := &message.Grant{Edge: "edge-1", Incarnation: 1, AcknowledgedAtMs: 20_000, Committed: spending.NewConstant(adoptedRate).Encode()}
+	open.applyFindings(nil, &message.Round{AtMs: 10_000, DefersPrepaid: true, Releases: []*message.Release{release}})
+	open.applyFindings(nil, &message.Round{AtMs: 20_000, DefersPrepaid: true, Grants: []*message.Grant{acknowledgement}})
+	if rate := open.find(key).liability.RateAt(clock.Minute); rate != allowanceRate-adoptedRate {
+		t.Errorf("the liability is %d, expected %d", rate, allowanceRate-adoptedRate)
+	}
+}

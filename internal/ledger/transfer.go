@@ -144,7 +144,7 @@ func (s *settlement) extendSpentOverlap(instant clock.Millis) money.Fractional {
 // buildRelease releases more than the floors only if the incarnation, under either allowance that it may hold, gives the
 // money of an adoption's sessions to no others.
 func (a *account) buildRelease(adoptions []*message.Adoption) *message.Release {
-	release := &message.Release{Edge: string(a.edge), Incarnation: a.incarnation}
+	release := &message.Release{Edge: string(a.edge), Incarnation: a.incarnation, RiseFactor: a.riseFactor}
 	credit := noSpend
 	for _, adoption := range adoptions {
 		var ceilingRate, lastingRate int64

@@ -520,7 +520,9 @@ type Release struct {
 	LastingRate int64                  `protobuf:"varint,5,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
 	Credit      *Schedule              `protobuf:"bytes,6,opt,name=credit,proto3" json:"credit,omitempty"`
 	// manifest_rate is the part of rate that covers manifests.
-	ManifestRate  int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	ManifestRate int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	// rise_factor is the most by which the rates exceed the incarnation's own charges, or 0 if no cost has risen since its last grant.
+	RiseFactor    float64 `protobuf:"fixed64,61,opt,name=rise_factor,json=riseFactor,proto3" json:"rise_factor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +602,13 @@ func (x *Release) GetCredit() *Schedule {
 func (x *Release) GetManifestRate() int64 {
 	if x != nil {
 		return x.ManifestRate
+	}
+	return 0
+}
+
+func (x *Release) GetRiseFactor() float64 {
+	if x != nil {
+		return x.RiseFactor
 	}
 	return 0
 }
@@ -2322,7 +2331,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aOverlap\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12!\n" +
 	"\fspent_micros\x18\x02 \x01(\x03R\vspentMicros\x12-\n" +
-	"\tliability\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tliability\"\xe7\x01\n" +
+	"\tliability\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tliability\"\x88\x02\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -2330,7 +2339,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\fceiling_rate\x18\x04 \x01(\x03R\vceilingRate\x12!\n" +
 	"\flasting_rate\x18\x05 \x01(\x03R\vlastingRate\x12'\n" +
 	"\x06credit\x18\x06 \x01(\v2\x0f.steer.ScheduleR\x06credit\x12#\n" +
-	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\"\xbe\x04\n" +
+	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x12\x1f\n" +
+	"\vrise_factor\x18= \x01(\x01R\n" +
+	"riseFactor\"\xbe\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
