@@ -16,6 +16,6 @@ more than its account: 700 against 300 in the test, with a price that triples. I
 **Cost.** One field in `Release`; records without it apply as before. An edge that returns during a rise keeps more of its old allowance reserved, for one round.
 
 **The oracle.** `checkKeptCharges` required the edge's charges to cover the adopters' rates, less the rises after its present settings. No edge can do that for a version that it never sees, and the ledger no longer assumes it.
-The check now also allows for the rises that the edge has skipped while it held the same allowance. It is unchanged for every other edge. The ledger's side has its own test.
+The check now also allows for the rises that the edge has skipped, until it gets a later allowance. It is unchanged for every other edge. The ledger's side has its own test.
 
 **Tests.** `TestAccountCoversAnEdgeThatMissedARiseAndItsReversal`; seed 39013 in `failedPlans`.

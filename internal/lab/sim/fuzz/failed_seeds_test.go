@@ -222,6 +222,8 @@ var failedPlans = slices.Concat(
 	listReducedPlan(25963, 2, 112, 123),
 	// A restore lost a rise of a price, and late readings from before it got the higher price.
 	listReducedPlan(36165, 103, 113, 124), listReducedPlan(200990, 0, 1, 2, 3, 4, 5, 6, 7, 8, 109, 113, 124, 125),
+	// An edge missed a change of the ladder and its reversal, and its peers adopted its sessions at the higher costs.
+	listReducedPlan(39013, 111, 123, 126),
 	// The edges held too little money, for an unknown reason.
 	listReducedPlan(35534, 106, 111, 130), listReducedPlan(38966, 0, 1, 2, 3, 4, 105, 110, 113, 123),
 )

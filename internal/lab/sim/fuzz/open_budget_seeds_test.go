@@ -38,8 +38,3 @@ func TestSuccessorsOfKilledEdgesGetMoneyInTheNextWindow(t *testing.T) {
 		listReducedPlan(37164, 0, 109, 113, 129, 130))
 	require.ExpectedFailure(t, "killed_edge_reservation", violations)
 }
-
-func TestChargesCoverTheAdoptionsUnderARevertedLadder(t *testing.T) {
-	t.Parallel()
-	require.ExpectedFailure(t, "adoptions_under_reverted_ladder", collectViolations(t, "its peers have adopted", listReducedPlan(39013, 111, 123, 126)))
-}
