@@ -1,8 +1,8 @@
 # `steer spend` differed from the bill after combined faults
 
-**Found by** `steer fuzz`: seeds 25963, 36165 and 200990. A provider's figure for a 20 s window was up to 60% too high. The bill stayed within the cap. There were two causes.
+**Found by** `steer fuzz`: seeds 25963, 36165, 200990 and 201861. A provider's figure for a 20 s window was up to three times the bill. The bill stayed within the cap. There were two causes.
 
-## A lost rise of a price (36165, 200990)
+## A lost rise of a price (36165, 200990, 201861)
 
 **Cause.** A restore lost the version with a rise. The ledger recovered it from a node, and then valued all time since the backup at the higher price, as if the time of the rise were unknown.
 Readings that were 60 s late got that price. The recovered version lists its former prices with their times, but only the rebuild used them, and only to raise prices.
@@ -24,4 +24,4 @@ The baseline thus changes only what is reported. A gap over several boundaries g
 
 **Cost.** None; no format changes.
 
-**Tests.** `TestRecoveredSettingsDateTheLostPrices`, `TestBaselineDividesThePassiveSpendOfLostReadings`, and the three seeds in `failedPlans`.
+**Tests.** `TestRecoveredSettingsDateTheLostPrices`, `TestBaselineDividesThePassiveSpendOfLostReadings`, and the four seeds in `failedPlans`.

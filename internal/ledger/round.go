@@ -22,7 +22,8 @@ const (
 	meterCommitInterval = 10 * clock.Second
 	// maxRequestAge is the age beyond which an edge counts as unreachable.
 	maxRequestAge = 3 * clock.Second
-	// An incarnation whose two predecessors each ran for less than crashLoopLength gets no reserves until it has run longer.
+	// An incarnation whose two predecessors each ran for less than crashLoopLength, and ended without a final request, gets no
+	// reserves until it has run longer.
 	crashLoopLength = clock.Minute
 )
 
@@ -307,7 +308,7 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 	grants := round.Grants
 	crashCounts := map[topology.NodeID]int{}
 	for _, a := range acknowledged {
-		if a.acknowledgedAt-a.openedAt < crashLoopLength && now-a.acknowledgedAt < 2*crashLoopLength && l.findFreshRequest(a, now) == nil {
+		if a.acknowledgedAt-a.openedAt < crashLoopLength && now-a.acknowledgedAt < 2*crashLoopLength && l.findFreshRequest(a, now) == nil && !l.isClosed(a) {
 			crashCounts[a.edge]++
 		}
 	}

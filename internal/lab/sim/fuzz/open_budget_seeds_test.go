@@ -34,7 +34,12 @@ func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
 
 func TestSuccessorsOfKilledEdgesGetMoneyInTheNextWindow(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "and could use", listReducedPlan(15186, 101, 129), listReducedPlan(17362, 104, 109, 130),
+	violations := collectViolations(t, "and could use", listReducedPlan(17362, 104, 109, 130), listReducedPlan(200540, 4, 7, 12, 130),
 		listReducedPlan(37164, 0, 109, 113, 129, 130))
 	require.ExpectedFailure(t, "killed_edge_reservation", violations)
+}
+
+func TestEdgesGetReservesAfterTwoCrashes(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "crash_loop_withholds_reserves", collectViolations(t, "and could use", listReducedPlan(201747, 1, 7, 100)))
 }
