@@ -202,12 +202,16 @@ paths:
           in: query
           description: A rate of manifests and response headers. The grant states for how long the edge has paid for it, if at all.
           schema: {type: integer, minimum: 0, maximum: 65535}
+        - name: renewed_overhead_kbps
+          in: query
+          description: The most of overhead_kbps that an edge without the ledger pays for. It is absent for a session's first rate, and 0 while its last one needs no renewal.
+          schema: {type: integer, minimum: 0, maximum: 65535}
       responses:
         "200":
           description: The grant, signed with the key of the PoP's provider.
           content: {text/plain: {}}
         "400":
-          description: The PoP is unknown or belongs to another provider, or overhead_kbps is malformed.
+          description: The PoP is unknown or belongs to another provider, or a rate is malformed.
           content: {text/plain: {}}
         "401": {$ref: "#/components/responses/InvalidCredential"}
         "403": {$ref: "#/components/responses/InvalidPlaybackToken"}

@@ -16,7 +16,7 @@ playlists, they stalled for 12 to 18 s, while no window billed over 46% of the c
 **Cost.** A cap admits fewer modules where `reload_kbps` is set, also if the CDN bills less than that.
 
 **What stays.** Reloads above the field have no reservation, so a module stalls where it would otherwise exceed the cap: `undeclared-module-reloads`. Without the ledger,
-an edge still pays for a first overhead, as it does for a join, and it does not know the rate that a gate holds: `overhead-without-ledger`.
+an edge still pays for a first overhead, as it does for a join: [`overhead-without-ledger`](bug-overhead-without-ledger.md).
 Refusing that was rejected on paper. Joins go on without the ledger, and a joiner or an adopted session on a DVR stream would stall as above, while its edge had the money.
 
 **Tests.** `web/test/overhead.test.js`, `TestOverheadFollowsTheAvailableRate`, `TestFloorWithoutAGateFollowsTheReloadRate`, `TestBucketWithoutAGateIsAtLeastTheFloorWithItsReloads`,

@@ -45,7 +45,7 @@ A larger reservation must be made at the join, before any node has seen that ses
 
 ## overhead-without-ledger
 
-Refusing a first overhead would stall each joiner of a DVR stream for the whole outage of the ledger, as [it does without an edge](bug-module-dvr-stalls.md), although the allowance has the money. It was not built.
+Refusing a first overhead would stall each joiner of a DVR stream for the whole outage of the ledger, as [it does without an edge](bug-module-dvr-stalls.md), although the allowance has the money. [Raises at a gate](bug-overhead-without-ledger.md) are now refused.
 
 ## retired-pop-host
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -121,6 +122,38 @@ func TestLongPlaylistIsServedOnlyAsFarAsItIsPaidFor(t *testing.T) {
 			f.expectEqual("the session plays in real time", elapsed < segmentCount*2*time.Second, hasMoney)
 		})
 	}
+}
+
+// unconfirmedEdge is a payingEdge without the ledger.
+type unconfirmedEdge struct {
+	payingEdge
+	paidKbps *[]string
+}
+
+func (u unconfirmedEdge) RequestGrant(ctx context.Context, query string) (string, error) {
+	parameters, _ := url.ParseQuery(query)
+	if renewed := parameters.Get("renewed_overhead_kbps"); renewed != "" {
+		parameters.Set("overhead_kbps", renewed)
+	}
+	if kbps := parameters.Get("overhead_kbps"); kbps != "" && kbps != "0" {
+		*u.paidKbps = append(*u.paidKbps, kbps)
+	}
+	return u.payingEdge.RequestGrant(ctx, parameters.Encode())
+}
+
+func TestGateOnlyRenewsItsOverheadWithoutTheLedger(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		edge := unconfirmedEdge{payingEdge{f, true, &atomic.Int64{}}, &[]string{}}
+		for number := range 60 {
+			time.Sleep(2 * time.Second)
+			f.files["/live/300/media.m3u8"] = "#EXTM3U\n" + strings.Repeat("#", 10_000+500*number)
+			f.gate.Serve(f.t.Context(), edge, f.session, Request{Path: "/s/" + testToken + "/live/300/media.m3u8"})
+		}
+		// Each rate is paid for 40 s.
+		if paid := *edge.paidKbps; len(paid) != 4 || len(slices.Compact(slices.Clone(paid))) != 1 {
+			t.Errorf("the edge has paid for the rates %v in 120 s, expected four equal ones", paid)
+		}
+	})
 }
 
 func TestLongPlaylistIsCompressedForAClientThatAcceptsIt(t *testing.T) {

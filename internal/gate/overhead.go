@@ -49,7 +49,7 @@ func (e *exchange) chargeOverhead(ctx context.Context, manifestBytes int) (unpai
 	state.Overhead.Bits += bits
 	state.Overhead.LargestBits = max(state.Overhead.LargestBits, 8*int64(manifestBytes))
 	if kbps := state.measureOverhead(now, e.route.stream); kbps > 0 {
-		go e.fetchOverheadRate(context.WithoutCancel(ctx), kbps)
+		go e.fetchOverheadRate(context.WithoutCancel(ctx), state.Overhead.buildQuery(now, kbps))
 	}
 	state.refillOverhead(now)
 	paidBits := min(bits, state.ManifestBucket.Bits)
@@ -75,10 +75,21 @@ func (s *sessionState) measureOverhead(now time.Time, stream *Stream) (kbps int6
 	return min(kbps+kbps/2, maxKbps, math.MaxUint16)
 }
 
-// fetchOverheadRate asks an edge to pay for kbps of overhead. After a failure, the next measurement asks again.
-func (e *exchange) fetchOverheadRate(ctx context.Context, kbps int64) {
+// buildQuery returns the parameters of a request for kbps. An edge without the ledger only renews the last paid rate, when that is due.
+func (o *overhead) buildQuery(now time.Time, kbps int64) url.Values {
+	query := url.Values{"overhead_kbps": {strconv.FormatInt(kbps, 10)}}
+	if o.PaidUntil.Sub(now) > overheadRenewalLead {
+		query.Set("renewed_overhead_kbps", "0")
+	} else if o.PaidKbps > 0 {
+		query.Set("renewed_overhead_kbps", strconv.FormatInt(o.PaidKbps, 10))
+	}
+	return query
+}
+
+// fetchOverheadRate asks an edge to pay for the overhead in query. After a failure, the next measurement asks again.
+func (e *exchange) fetchOverheadRate(ctx context.Context, query url.Values) {
 	sentAt := time.Now()
-	grant, _, err := e.requestGrant(ctx, url.Values{"overhead_kbps": {strconv.FormatInt(kbps, 10)}})
+	grant, _, err := e.requestGrant(ctx, query)
 	if err != nil || grant.OverheadKbps == 0 {
 		return
 	}

@@ -68,6 +68,11 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 		refuse(writer, http.StatusBadRequest, "overhead_kbps is not an integer from 0 to 65535")
 		return
 	}
+	renewedKbps, err := strconv.ParseUint(cmp.Or(parameters.Get("renewed_overhead_kbps"), "65535"), 10, 16)
+	if err != nil {
+		refuse(writer, http.StatusBadRequest, "renewed_overhead_kbps is not an integer from 0 to 65535")
+		return
+	}
 	var overheadUntil clock.Millis
 	isRenewal := parameters.Get("renew") != ""
 	polls := []polling.Poll{{State: state, Source: polling.FromGate, Pathway: pop, Measurement: polling.Measurement{Path: topology.NoPop}}}
@@ -86,6 +91,9 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 		}
 		if isRenewal && !isMisdirected {
 			core.HandlePolls(now, polls)
+		}
+		if overheadKbps > renewedKbps && !core.IsBudgetConfirmed(now) {
+			overheadKbps = renewedKbps
 		}
 		if overheadKbps > 0 && !isMisdirected && now < poll.State.ExpiresAt {
 			overheadUntil = core.AuthorizeOverhead(now, state.Channel, pop, uint16(overheadKbps))

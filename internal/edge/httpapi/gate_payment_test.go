@@ -58,6 +58,17 @@ func TestGrantHasOnlyTheOverheadThatIsPaidFor(t *testing.T) {
 	expectEqual(t, "status for a negative rate", v.requestGrant("cdn-a", "overhead_kbps=-1").Code, http.StatusBadRequest)
 }
 
+func TestEdgeWithoutTheLedgerRaisesNoOverheadAtAGate(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	const prefix = "overhead_kbps=700&renewed_overhead_kbps="
+	expectEqual(t, "overhead with the ledger", v.getGrant("cdn-a", prefix+"0").OverheadKbps, 700)
+	v.edge.isUnconfirmed = true
+	for renewedKbps, expected := range map[string]int64{"0": 0, "300": 300, "900": 700} {
+		expectEqual(t, "overhead after a rate of "+renewedKbps, v.getGrant("cdn-a", prefix+renewedKbps).OverheadKbps, expected)
+	}
+	expectEqual(t, "status for a negative rate", v.requestGrant("cdn-a", prefix+"-1").Code, http.StatusBadRequest)
+}
+
 func TestEdgeOfAnotherRegionRefusesAPopThatTheTokensRegionDoesNotUse(t *testing.T) {
 	v := newFixture(t).join()
 	region := &v.edge.topology.Regions[0]
