@@ -1,4 +1,4 @@
-# Nine seeds of the fault simulation (open)
+# Late seeds of the fault simulation (open)
 
 **Found by** `steer fuzz`. Each seed with a known issue is an expected failure in `internal/lab/sim/fuzz`. Shares of the cap are from the ledger's accounts in the round before the violation.
 
@@ -8,10 +8,10 @@
 | 39802 | None | The renewals cost 282 million under an allowance of 363 million. `checkRenewals` reads `replaced` before `getSchedule` appends that allowance, so it sees only the next one, of 248 million. The oracle was wrong. A model that had not written the correction reviewed it, and the seed is in `failedPlans`. |
 | 39013 | None | [Fixed](bug-adoptions-under-reverted-ladder.md). |
 | 25963, 36165 | None | [Fixed](bug-spend-differs-after-faults.md). |
-| 37317, 5920, 12366 | `restore_without_edge_disks` | No edge has a stored bound, so the account for unknown paused players has 86 to 96% of the cap, all of it for manifests. |
+| 37317, 5920, 12366, 206464 | `restore_without_edge_disks` | No edge has a stored bound, so the account for unknown paused players has 84 to 96% of the cap, all of it for manifests. |
 | 37164 | `killed_edge_reservation` | All nodes restart during a restore. The edges' stored bound gives their passive players' manifests 95% of the cap, which no adoption can return. |
 | 17362, 200540 | `killed_edge_reservation` | The killed processes' manifest floors have 96% of the cap. The oracle allows for that, and expects half of the rest to be granted. |
-| 42306, 201436 | `raise-across-edges` | As in [17578](bug-open-edge-seeds.md), a module with a socket takes one edge's cut, and within 200 ms another edge's reply to an earlier report. |
+| 42306, 201436, 205026 | `raise-across-edges` | As in [17578](bug-open-edge-seeds.md), a module with a socket takes one edge's cut, and within 200 ms another edge's reply to a report that preceded it. |
 | 32605 | None | It no longer fails, so it was not traced. |
 
 Seeds 35534 and 38966 stopped failing without a fix that was aimed at them, so their cause may remain.

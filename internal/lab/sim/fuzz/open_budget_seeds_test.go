@@ -28,7 +28,8 @@ func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (vio
 
 func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "and could use", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115))
+	violations := collectViolations(t, "and could use", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115),
+		listReducedPlan(206464, 4, 111, 113))
 	require.ExpectedFailure(t, "restore_without_edge_disks", violations)
 }
 
