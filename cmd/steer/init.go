@@ -48,11 +48,18 @@ func (c *initCommand) issueCertificates(nodes []config.Node) error {
 		fmt.Printf("Created an authority, %d node certificates, tokens and keys in %s.\n", len(nodes), c.Secrets)
 		return nil
 	}
-	nodes = slices.DeleteFunc(nodes, func(node config.Node) bool { return !c.Renew && pki.HasCertificate(c.Secrets, node) })
-	if err := pki.IssueCertificates(c.Secrets, nodes); err != nil {
+	var count int
+	var err error
+	if c.Renew {
+		count, err = pki.RenewCertificates(c.Secrets, nodes)
+	} else {
+		nodes = slices.DeleteFunc(nodes, func(node config.Node) bool { return pki.HasCertificate(c.Secrets, node) })
+		count, err = len(nodes), pki.IssueCertificates(c.Secrets, nodes)
+	}
+	if err != nil {
 		return err
 	}
-	fmt.Printf("Issued %d node certificates in %s.\n", len(nodes), c.Secrets)
+	fmt.Printf("Issued %d node certificates in %s.\n", count, c.Secrets)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -10,6 +11,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -67,7 +69,38 @@ func createToken(directory string, credential Credential) error {
 // IssueCertificates writes a new key and certificate for each of nodes. A certificate binds the node's name (common
 // name) to its role (organizational unit), and is valid for the hosts of the node's addresses.
 func IssueCertificates(directory string, nodes []config.Node) error {
-	return issueCertificates(directory, filepath.Join(directory, authorityFile), nodes)
+	return issueCertificates(directory, filepath.Join(directory, authorityFile), buildNodeTemplates(nodes))
+}
+
+// RenewCertificates is IssueCertificates for nodes, and for every other node that has a certificate of the active authority
+// in directory. It returns their number.
+func RenewCertificates(directory string, nodes []config.Node) (count int, err error) {
+	return renewCertificates(directory, filepath.Join(directory, authorityFile), nodes)
+}
+
+// renewCertificates includes the nodes that the deployment file omits, because one whose removal is pending still votes. The
+// settings revoke a removed node by its name, whatever its certificate is.
+func renewCertificates(directory, authorityPath string, nodes []config.Node) (count int, err error) {
+	active, authorityErr := loadKeyPair(filepath.Join(directory, authorityFile))
+	entries, err := os.ReadDir(filepath.Join(directory, nodesDirectory))
+	if authorityErr != nil || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, cmp.Or(authorityErr, err)
+	}
+	templates := buildNodeTemplates(nodes)
+	for _, entry := range entries {
+		path := filepath.Join(directory, nodesDirectory, entry.Name())
+		pair, err := loadKeyPair(path)
+		if err != nil || pair.Leaf.CheckSignatureFrom(active.Leaf) != nil {
+			continue
+		}
+		identity := getIdentity(pair.Leaf)
+		if path == buildNodePath(directory, identity.Name) && !slices.ContainsFunc(nodes, func(node config.Node) bool { return node.Name == identity.Name }) {
+			template := buildNodeTemplate(config.Node{Name: identity.Name, Role: identity.Role})
+			template.DNSNames, template.IPAddresses = pair.Leaf.DNSNames, pair.Leaf.IPAddresses
+			templates = append(templates, template)
+		}
+	}
+	return len(templates), issueCertificates(directory, authorityPath, templates)
 }
 
 // HasCertificate reports whether directory holds an unexpired certificate of its active authority for the name and role of node. It
@@ -83,7 +116,7 @@ func HasCertificate(directory string, node config.Node) bool {
 		actual.Subject.CommonName == expected.CommonName && slices.Equal(actual.Subject.OrganizationalUnit, expected.OrganizationalUnit)
 }
 
-func issueCertificates(directory, authorityPath string, nodes []config.Node) error {
+func issueCertificates(directory, authorityPath string, templates []*x509.Certificate) error {
 	authority, err := loadKeyPair(authorityPath)
 	if err != nil {
 		return err
@@ -92,18 +125,25 @@ func issueCertificates(directory, authorityPath string, nodes []config.Node) err
 	if err != nil {
 		return err
 	}
-	for _, node := range nodes {
-		template := buildNodeTemplate(node)
+	for _, template := range templates {
+		name := template.Subject.CommonName
 		template.Subject.Organization = []string{deploymentID}
 		certificate, key, err := generateCertificate(template, nodeLifetime, authority)
 		if err != nil {
-			return fmt.Errorf("issue the certificate of %s: %w", node.Name, err)
+			return fmt.Errorf("issue the certificate of %s: %w", name, err)
 		}
-		if err := writeSecret(buildNodePath(directory, node.Name), slices.Concat(certificate, key)); err != nil {
+		if err := writeSecret(buildNodePath(directory, name), slices.Concat(certificate, key)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func buildNodeTemplates(nodes []config.Node) (templates []*x509.Certificate) {
+	for _, node := range nodes {
+		templates = append(templates, buildNodeTemplate(node))
+	}
+	return templates
 }
 
 func buildNodeTemplate(node config.Node) *x509.Certificate {

@@ -59,10 +59,11 @@ const (
 	trustedFile       = "trusted.pem"
 	authorityFile     = "authority.pem"
 	acceptedDirectory = "accepted"
+	nodesDirectory    = "nodes"
 )
 
 func buildNodePath(directory, name string) string {
-	return filepath.Join(directory, "nodes", name+".pem")
+	return filepath.Join(directory, nodesDirectory, name+".pem")
 }
 
 func buildAcceptedPath(directory string, credential Credential) string {

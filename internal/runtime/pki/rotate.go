@@ -66,8 +66,8 @@ type rotation struct {
 	countAccepted func() (int, error)
 }
 
-// Rotate performs step for the named secret, and refuses a step that is out of order. nodes get new certificates
-// when a new authority is activated. An interrupted step can be repeated.
+// Rotate performs step for the named secret, and refuses a step that is out of order. The activation of a new authority
+// renews the certificates as RenewCertificates does. An interrupted step can be repeated.
 func Rotate(directory, secret string, step RotationStep, nodes []config.Node) error {
 	names, err := ListSecrets(directory)
 	if err != nil {
@@ -131,7 +131,7 @@ func newAuthorityRotation(directory string, nodes []config.Node) rotation {
 			if err := copyDeploymentID(activePath, activePath+nextSuffix); err != nil {
 				return err
 			}
-			if err := issueCertificates(directory, activePath+nextSuffix, nodes); err != nil {
+			if _, err := renewCertificates(directory, activePath+nextSuffix, nodes); err != nil {
 				return err
 			}
 			return os.Rename(activePath+nextSuffix, activePath)

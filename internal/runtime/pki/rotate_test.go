@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -105,11 +106,46 @@ func TestCertificateOfAReaddedNodeCountsOnlyIfItStillFits(t *testing.T) {
 	if !HasCertificate(directory, edgeNode) || !HasCertificate(directory, moved) || HasCertificate(directory, reassigned) {
 		t.Error("expected the certificate to count only for its own role, and with the hosts of any deployment file")
 	}
-	// The node is not in the deployment during the rotation.
+	// The node is neither in the deployment nor in the directory during the rotation.
+	path := buildNodePath(directory, edgeNode.Name)
+	oldCertificate, err := os.ReadFile(path)
+	require.NoError(t, err)
 	for _, step := range RotationSteps {
+		require.NoError(t, os.Remove(path))
 		require.NoError(t, Rotate(directory, AuthoritySecret, step, nil))
+		require.NoError(t, writeSecret(path, oldCertificate))
 		if actual := HasCertificate(directory, edgeNode); actual != (step == StepAdd) {
 			t.Errorf("after the step %s, HasCertificate is %t for a certificate of the old authority", step, actual)
 		}
+	}
+}
+
+// The deployment file no longer lists a controller or ledger whose removal is pending, but its groups still need its vote.
+func TestNodeThatTheFileOmitsConnectsAfterEachRotationStep(t *testing.T) {
+	directory := createDirectory(t)
+	listed, omitted := testNodes[0], testNodes[1]
+	oldStore := openStore(t, directory, omitted)
+	for _, step := range RotationSteps {
+		require.NoError(t, Rotate(directory, AuthoritySecret, step, []config.Node{listed}))
+		require.NoError(t, connectStores(openStore(t, directory, omitted), openStore(t, directory, listed)))
+	}
+	store := openStore(t, directory, omitted)
+	if connectStores(oldStore, store) == nil {
+		t.Error("the certificate of the retired authority is accepted")
+	}
+	actual, expected := store.current.Load().certificate.Leaf, oldStore.current.Load().certificate.Leaf
+	if !slices.Equal(actual.DNSNames, expected.DNSNames) || !slices.EqualFunc(actual.IPAddresses, expected.IPAddresses, net.IP.Equal) {
+		t.Errorf("the certificate has the hosts %v %v, expected %v %v", actual.DNSNames, actual.IPAddresses, expected.DNSNames, expected.IPAddresses)
+	}
+}
+
+func TestRenewalIncludesANodeThatTheFileOmits(t *testing.T) {
+	directory := createDirectory(t)
+	listed, omitted := testNodes[0], testNodes[1]
+	oldCertificate := openStore(t, directory, omitted).current.Load().certificate.Leaf
+	count, err := RenewCertificates(directory, []config.Node{listed})
+	require.NoError(t, err)
+	if count != len(testNodes) || openStore(t, directory, omitted).current.Load().certificate.Leaf.Equal(oldCertificate) {
+		t.Errorf("%d certificates are renewed, expected all %d", count, len(testNodes))
 	}
 }
