@@ -13,6 +13,9 @@ A probe starts the query, so the queries of a group run concurrently. A recovere
 
 **Cost.** One field in the answer, which earlier releases ignore. While a node of another role is down, restarted ledgers recover up to 2 s after the last one's start, even if their own queries have ended.
 
+**A suspicion that was wrong.** Two departing ledgers do not answer each other provisionally for ever. Each would need later settings that lack the other, from a node that answers only a current ledger.
+The current ones, which are a majority, get final answers and recover first. `TestTwoDepartingLedgersRecoverAfterARestartOfAll` passed without a change.
+
 **Still open.** If every voter of the old log has been removed, no node of the later settings answers any of them. They receive nothing, exactly like current ledgers that restart while all other nodes are down.
 Those must recover, so no rule in the ledgers can stop the one case and not the other. Letting the other roles answer a revoked name would narrow the gap, but would undo the revocation, and was not tried.
 

@@ -34,6 +34,9 @@ func (c *auditVerifyCommand) Run() error { return printAuditResults(c.getDirecto
 // printAuditResults prints the valid part of each log, and returns err.
 func printAuditResults(results []archive.Result, err error) error {
 	if len(results) == 0 {
+		if err == nil {
+			fmt.Println("The controller has no shard, and no records.")
+		}
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/link"
 	"kiwara.example/steer/internal/runtime/node"
+	"kiwara.example/steer/internal/storage/archive"
 	"kiwara.example/steer/internal/storage/replica"
 )
 
@@ -630,4 +632,54 @@ func TestBackupOfAFormerHostDoesNotCoverTheShard(t *testing.T) {
 	}
 	_, err := restoredrill.BackUp(controllers).RestoreWithFile(o.Cluster, controllers, o.confirmed.Topology)
 	require.NoError(t, err)
+}
+
+func TestControllerWithoutShardsIsVerifiedAndBackedUp(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 1)
+	var idle *cluster.Process
+	o.addControllersUntil(func() bool {
+		idle = o.Cluster.ListProcesses(config.RoleController)[len(o.Cluster.ListProcesses(config.RoleController))-1]
+		return len(o.confirmed.Topology.FindNode(idle.ID).ShardIDs) == 0 && strings.HasPrefix(string(idle.ID), "new-")
+	})
+	directory := archive.Directory{FileSystem: idle.GetDisk(), Path: cluster.DataDirectory}
+	_, verifyErr := directory.Verify()
+	_, pruneErr := directory.Prune(0)
+	_, backupErr := directory.BackUp(archive.Directory{FileSystem: disk.New(), Path: "backup"})
+	require.NoError(t, errors.Join(verifyErr, pruneErr, backupErr))
+	controllers := o.Cluster.ListProcesses(config.RoleController)
+	if _, err := restoredrill.BackUp([]*cluster.Process{idle}).RestoreWithFile(o.Cluster, controllers, o.confirmed.Topology); !errors.Is(err, replica.ErrMissingGroup) {
+		t.Fatalf("a restore from only that backup gives the error %v, expected %v", err, replica.ErrMissingGroup)
+	}
+	_, err := restoredrill.BackUp(controllers).RestoreWithFile(o.Cluster, controllers, o.confirmed.Topology)
+	require.NoError(t, err)
+}
+
+// Two departing voters start on disks from before their removal, and no other role answers them.
+func TestTwoDepartingLedgersRecoverAfterARestartOfAll(t *testing.T) {
+	for _, hasOldDisks := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasOldDisks), func(t *testing.T) {
+			t.Parallel()
+			o := startOperatorTrial(t, 5)
+			ledgers := o.Cluster.ListProcesses(config.RoleLedger)
+			rollBack := copyDisks(ledgers[3:])
+			o.beginReplacement(ledgers[3].ID, "new-1")
+			o.beginReplacement(ledgers[4].ID, "new-2")
+			if departing := o.findLedgerLeader().Settings().ListDepartingNodes(); len(departing) != 2 {
+				t.Fatalf("the departing nodes are %v, expected 2", departing)
+			}
+			o.recordCommits()
+			start := cluster.InjectEach(ledgers[:3], o.stopNode)
+			if hasOldDisks {
+				rollBack()
+			} else {
+				cluster.InjectEach(ledgers[3:], (*cluster.Process).Kill)()
+			}
+			o.runFor(5 * clock.Second)
+			start()
+			o.startNode("new-1")
+			o.startNode("new-2")
+			o.requireRecovery()
+		})
+	}
 }

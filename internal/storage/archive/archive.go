@@ -45,10 +45,16 @@ func (d Directory) getLog(group uint32) audit.Log { return audit.NewLog(d.FileSy
 
 func (d Directory) listGroups() ([]uint32, error) {
 	groups, err := audit.ListGroups(d.FileSystem, d.Path)
-	if err == nil && len(groups) == 0 {
+	if err == nil && len(groups) == 0 && !d.isControllerWithoutShards() {
 		err = fmt.Errorf("%s has no audit log; expected the data directory of a controller or ledger, or a backup", d.Path)
 	}
 	return groups, err
+}
+
+// isControllerWithoutShards reports whether d belongs to a controller on which its stored settings place no shard.
+func (d Directory) isControllerWithoutShards() bool {
+	stored, err := datadir.ReadSettings(d.FileSystem, d.Path)
+	return err == nil && len(d.listLeftShards()) == len(stored.Topology.Shards)
 }
 
 func countWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkerCount) }
@@ -157,7 +163,7 @@ func (d Directory) BackUp(destination Directory) ([]Result, error) {
 		return nil, err
 	}
 	results, err := d.runOnGroups(func(group uint32) (audit.Summary, error) { return d.getLog(group).CopyTo(destination.getLog(group)) })
-	if err == nil && !slices.ContainsFunc(results, func(result Result) bool { return result.FirstIndex > 0 }) {
+	if err == nil && !slices.ContainsFunc(results, func(result Result) bool { return result.FirstIndex > 0 }) && !destination.isControllerWithoutShards() {
 		err = fmt.Errorf("%s holds no record yet; back up a replica that is ready", d.Path)
 	}
 	if err != nil {

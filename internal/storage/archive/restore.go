@@ -126,7 +126,10 @@ func (d Directory) requireOwner(deploymentID string, role config.Role) error {
 		return fmt.Errorf("%w: %s is a backup of %s, and the secrets are those of deployment %s",
 			datadir.ErrForeign, d.Path, datadir.Describe(identity), deploymentID)
 	}
-	isLedger, err := d.isLedgerLog(groups[0])
+	isLedger := false
+	if len(groups) > 0 {
+		isLedger, err = d.isLedgerLog(groups[0])
+	}
 	if err == nil && isLedger != (role == config.RoleLedger) {
 		err = fmt.Errorf("%s is not the backup of a %s", d.Path, role)
 	}
