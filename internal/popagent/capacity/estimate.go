@@ -49,7 +49,7 @@ func (m *Market) update(now clock.Millis) {
 		m.filter.predict(m.parameters, &m.totals.samples, loadRatio, seconds)
 		// Edges count a failing PoP's players on their fallbacks, so its load is unknown.
 		if !m.isFailing && !m.totals.samples.IsFailing() {
-			m.filter.correct(m.parameters, &m.totals.samples, loadRatio, seconds)
+			m.filter.correct(m.parameters, &m.totals.samples, loadRatio, seconds, now < m.incompleteUntil)
 		}
 	}
 	m.signal = &message.PopSignal{

@@ -56,8 +56,9 @@ func (f *capacityFilter) predict(p *policy.Parameters, samples *telemetry.Sample
 	f.variance += seconds * (p.CapacityDrift*p.CapacityDrift - varianceDecayPerSecond*f.variance)
 }
 
-// correct applies samples that were measured at loadRatio times the stated capacity, and that stand for seconds.
-func (f *capacityFilter) correct(p *policy.Parameters, samples *telemetry.Samples, loadRatio, seconds float64) {
+// correct applies samples that were measured at loadRatio times the stated capacity, and that stand for seconds. With
+// isLoadIncomplete, loadRatio is a lower bound, which cannot lower the estimate.
+func (f *capacityFilter) correct(p *policy.Parameters, samples *telemetry.Samples, loadRatio, seconds float64, isLoadIncomplete bool) {
 	sampleCount := float64(samples.Delays.SumWeights())
 	if sampleCount < telemetry.MinSampleCount || loadRatio < minCapacityRatio || p.CapacityDrift == 0 {
 		return
@@ -68,7 +69,7 @@ func (f *capacityFilter) correct(p *policy.Parameters, samples *telemetry.Sample
 	innovation := min(math.Log(ratio)-f.logRatio, p.CapacityRise)
 	noise := p.CapacityNoise * p.CapacityNoise * (1 + noisySampleCount/sampleCount)
 	if innovation < 0 {
-		if delay <= minQueueingDelay || f.isLightlyLoaded(loadRatio) && !isCongested(p, samples) {
+		if delay <= minQueueingDelay || isLoadIncomplete || f.isLightlyLoaded(loadRatio) && !isCongested(p, samples) {
 			return
 		}
 		noise /= min((delay-minQueueingDelay)/(fullQueueingDelay-minQueueingDelay), 1)

@@ -19,6 +19,8 @@ const (
 	reportTimeout = telemetry.MaxWindow
 	// observationTimeout is the time without a message from an edge after which its observation is dropped.
 	observationTimeout = clock.Second
+	// adoptionTimeout is the time after that in which the peers of a lost edge begin to count its sessions.
+	adoptionTimeout = 3 * clock.Second
 	// maxBidAge bounds the age of the measurements behind a bid, so that a share is still usable on arrival.
 	maxBidAge = telemetry.MaxWindow + 2*clock.Second
 	// maxDistrustedRatio is the ratio of estimated to stated capacity below which the statement counts as false.
@@ -38,6 +40,8 @@ type Market struct {
 
 	observations []edgeObservation
 	bids         []shardBid
+	// incompleteUntil ends the period in which observations may lack the sessions of an edge.
+	incompleteUntil clock.Millis
 	// reportedAt is the time of the newest report, which stands until advertisedUntil.
 	reportedAt, advertisedUntil clock.Millis
 
@@ -99,6 +103,10 @@ func (m *Market) RecordObservation(now clock.Millis, edge uint64, observation *m
 	case index >= 0:
 		m.observations[index] = edgeObservation{edge, now, observation}
 	case observation != nil:
+		// The other edges reach a new grantor, or return from a gap, within observationTimeout of the first.
+		if len(m.observations) == 0 || m.incompleteUntil > now+observationTimeout {
+			m.incompleteUntil = now + observationTimeout
+		}
 		m.observations = append(m.observations, edgeObservation{edge, now, observation})
 	}
 }
@@ -138,6 +146,9 @@ func (m *Market) GetSignal(now clock.Millis) *message.PopSignal {
 
 // expire drops old inputs, and returns the time of the oldest report or observation that remains, or 0.
 func (m *Market) expire(now clock.Millis) (oldestMs int64) {
+	if slices.ContainsFunc(m.observations, func(o edgeObservation) bool { return o.PopObservation != nil && now-o.receivedAt > observationTimeout }) {
+		m.incompleteUntil = now + adoptionTimeout
+	}
 	m.observations = slices.DeleteFunc(m.observations, func(o edgeObservation) bool {
 		return o.PopObservation == nil || now-o.receivedAt > observationTimeout || o.OldestMs != 0 && now-clock.Millis(o.OldestMs) > maxBidAge
 	})

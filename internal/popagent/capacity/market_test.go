@@ -85,6 +85,44 @@ func TestUnreportedBrownoutAndRecoveryAreLearnedFromPlayers(t *testing.T) {
 	}
 }
 
+// runEdges gives the market, for duration, the observations of edges, each of which has a quarter of a fully loaded PoP.
+func (w *world) runEdges(duration clock.Millis, edges ...uint64) (signal *message.PopSignal) {
+	for until := w.now + duration; w.now < until; {
+		w.now += 250
+		for _, edge := range edges {
+			samples := telemetry.Samples{ProgressCount: 100, ModuleCount: 100, ModuleKbpsSum: 100 * statedKbps / 1000}
+			samples.Delays.Add(float32(w.parameters.PredictDelay(statedKbps/w.actualKbps)), 100)
+			observation := samples.Encode()
+			observation.OldestMs = int64(w.now - clock.Second)
+			observation.SizeFactor = 1
+			observation.Audience = &message.PopAudience{ModuleCount: 250, ModuleKbps: statedKbps / 4}
+			w.RecordObservation(w.now, edge, observation)
+		}
+		signal = w.GetSignal(w.now)
+	}
+	return signal
+}
+
+func TestMissingEdgesDoNotCutTheCapacity(t *testing.T) {
+	w := newWorld(true)
+	// The first edge reaches a restarted pop-agent before the others.
+	requireCapacity(t, w.runEdges(750, 1), 0.85*statedKbps, 1.15*statedKbps)
+	requireCapacity(t, w.runEdges(10*clock.Second, 1, 2, 3, 4), 0.85*statedKbps, 1.15*statedKbps)
+	requireCapacity(t, w.runEdges(3*clock.Second, 1, 2), 0.85*statedKbps, 1.15*statedKbps)
+}
+
+func TestBrownoutIsLearnedWhileAnEdgeHasGaps(t *testing.T) {
+	w := newWorld(true)
+	w.runEdges(10*clock.Second, 1, 2, 3, 4)
+	w.actualKbps = 0.3 * statedKbps
+	var signal *message.PopSignal
+	for range 2 {
+		w.runEdges(1500, 1, 2, 3)
+		signal = w.runEdges(1500, 1, 2, 3, 4)
+	}
+	requireCapacity(t, signal, 0.2*statedKbps, 0.45*statedKbps)
+}
+
 func TestATenthOfSlowSessionsDoesNotCutTheCapacity(t *testing.T) {
 	w := newWorld(false)
 	before := w.run(60).CapacityKbps

@@ -328,6 +328,27 @@ func TestStatusNamesTheCauseOfAnIncident(t *testing.T) {
 	}
 }
 
+func TestRestartOfAllPopAgentsShowsNoUnderdeliveringPop(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, `
+duration: 200s
+warmup: 20s
+topology: {regions: 2, isps_per_region: 4}
+audience: {peak_viewers: 2000, mean_session: 10m}
+conditions: {preset: field}
+budget: {window: 3m}
+`, engine.Options{})
+	tr.RunUntil(60 * clock.Second)
+	tr.Cluster.Schedule(70*clock.Second, cluster.InjectEach(tr.Cluster.ListProcesses(config.RolePopAgent), (*cluster.Process).Kill))
+	for range 20 {
+		for _, finding := range tr.getStatus().Findings {
+			if finding.Kind == "pop_underdelivers" && finding.Severity == status.Critical {
+				t.Fatalf("at %d ms: %s", tr.Cluster.Now(), finding.Text)
+			}
+		}
+	}
+}
+
 func TestOrderThatAnEdgeStoredUnderAWrongClockDoesNotUndoALaterFreeze(t *testing.T) {
 	t.Parallel()
 	tr := startTrial(t, smallWorld, engine.Options{})
