@@ -12,7 +12,13 @@
 
 **Rejected.** Taking two absent identifiers for equal lets another deployment's settings into the ledger. Giving an old history an identifier misses the backups from before it.
 
-**Cost.** One field in the file. A directory whose identity is absent or damaged at the new binary's first start equals a foreign one, and the ledger's settings still replace its own.
+**A second fix**, for a directory whose identity is absent or damaged at the new binary's first start. Each version that an operator made with a8c4d8d records 32 bits of the digest of the admin token, under the
+file's checksum, and every node has the accepted digests. A match now counts as the deployment's name. On the stored data of a8c4d8d, a restore had reverted a cap of $300 to $250, and now keeps it.
 
-**Tests.** Seed 5621 in `failedPlans`, `TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore`, `TestClusterRunsOnStoredData/damaged_identities`.
+**Still open** as `upgrade-without-identity` for settings of 977fe45, a version that steer made itself, or one whose token has been retired. Every other byte of such a file can be the same in a trial that used the same deployment file.
+So a rule that takes the change back also takes the trial's cap and overrides into the ledger.
+
+**Cost.** One field in the file. Two deployments that share an admin token take each other's older settings for their own if the identity is missing.
+
+**Tests.** Seed 5621 in `failedPlans`, `TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore`, `TestClusterRunsOnStoredData/damaged_identities`, and its subtests `damaged_identities_at_the_first_start` and `later_settings_of_a_trial`.
 `TestEarlierSettingsFilesOfNodesWithDamagedIdentitiesSurviveARestore` is the expected failure `upgrade-without-identity`.

@@ -103,6 +103,8 @@ func TestClusterRunsOnStoredData(t *testing.T) {
 		runOnFixtures(t, func(t *testing.T, fixture string) { checkBackups(copyFixture(t, binary, fixture), fixture) })
 	})
 	t.Run("damaged identities", func(t *testing.T) { checkDamagedIdentities(copyFixture(t, binary, version2)) })
+	t.Run("damaged identities at the first start", func(t *testing.T) { checkRestoreWithDamagedIdentities(copyFixture(t, binary, version2)) })
+	t.Run("later settings of a trial", func(t *testing.T) { checkLaterSettingsOfATrial(copyFixture(t, binary, version2)) })
 }
 
 // checkDamagedIdentities upgrades the cluster, whose settings have no history identifier, and damages every identity file before a restore.
@@ -110,10 +112,26 @@ func checkDamagedIdentities(c upgradedCluster) {
 	c.startNodes()
 	require.NoError(c, c.WaitForLeaders(c.Context()))
 	require.NoError(c, c.Terminate(config.Roles...))
+	checkRestoreWithDamagedIdentities(c)
+}
+
+func checkRestoreWithDamagedIdentities(c upgradedCluster) {
 	for _, node := range c.deployment.Nodes {
 		require.NoError(c, os.WriteFile(filepath.Join(c.GetDataDirectory(node.Name), datadir.IdentityFile), []byte("damaged"), 0o644))
 	}
 	checkBackups(c, version2)
+}
+
+// checkLaterSettingsOfATrial starts an edge on a trial's directory that has no identity, and a later change than the ledger.
+func checkLaterSettingsOfATrial(c upgradedCluster) {
+	trial := &message.Settings{}
+	require.NoError(c, durable.ReadMessage(vfs.Default, filepath.Join(c.Directory, "trial/edge-1", datadir.SettingsFile), trial))
+	trial.ChangedAtMs = time.Now().UnixMilli()
+	require.NoError(c, durable.WriteMessage(vfs.Default, filepath.Join(c.GetDataDirectory("edge-1"), datadir.SettingsFile), trial))
+	require.NoError(c, os.Remove(filepath.Join(c.GetDataDirectory("edge-1"), datadir.IdentityFile)))
+	histories := c.readHistories()
+	c.startNodes()
+	c.requireContinuation(histories)
 }
 
 // checkDataDirectories starts every node on its own directory, after one start on a trial's.

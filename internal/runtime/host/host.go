@@ -173,6 +173,7 @@ func (h *Host) startNode() (err error) {
 		Self: topology.NodeID(h.Self.Name), Incarnation: rand.Uint64() | 1, Deployment: h.Deployment, Send: h.Transport.Send,
 		Logger: h.Logger, FileSystem: vfs.Default, DataDirectory: h.DataDirectory, Observer: h.Observer,
 		Monotonic: monotonic, SystemTime: systemTime, DeploymentID: h.Secrets.GetDeploymentID(), RunInBackground: h.runInBackground,
+		IsAdminToken: h.Secrets.IsAdminToken,
 	})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", h.Self.Name, err)

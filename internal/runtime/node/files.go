@@ -22,8 +22,9 @@ const diskUsageInterval = 10 * clock.Second
 // dataFiles is the part of a Node that keeps the small files of its data directory.
 //
 // A directory that does not name its owner is of format version 1, or has a damaged identity file. It may be foreign, and
-// its settings may have no checksum. Unless their own file names this deployment, the node obeys them, but passes nothing on
-// until another node has confirmed or replaced them. It names the directory once its replicas, if it has any, have recovered too.
+// its settings may have no checksum. Unless their own file names this deployment or its admin token, the node obeys them, but
+// passes nothing on until another node has confirmed or replaced them. It names the directory once its replicas, if it has
+// any, have recovered too.
 type dataFiles struct {
 	fileSystem      vfs.FS
 	dataDirectory   string
@@ -68,14 +69,16 @@ func (n *Node) openDataDirectory(options Options) error {
 	if storedFreeze.ChangedAtMs != 0 {
 		n.freeze = storedFreeze
 	}
-	if !isIdentified && !hasOwnSettings && (n.freeze != nil || storedSettings.Version != 0) {
+	// Format version 1, which has no checksum, names no token either.
+	isOwnDirectory := isIdentified || options.IsAdminToken != nil && options.IsAdminToken(storedSettings.Credential)
+	if !isOwnDirectory && !hasOwnSettings && (n.freeze != nil || storedSettings.Version != 0) {
 		n.isUnconfirmed = true
 		n.unconfirmedFreeze = n.freeze
 	}
 	if storedSettings.Version == 0 {
 		return nil
 	}
-	if isIdentified && !hasOwnSettings {
+	if isOwnDirectory && !hasOwnSettings {
 		// An earlier release wrote the file.
 		n.writeFile(datadir.SettingsFile, storedSettings)
 	}

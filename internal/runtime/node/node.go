@@ -42,6 +42,8 @@ type Options struct {
 	DataDirectory string
 	// DeploymentID is the same on all nodes of a deployment, and differs between deployments.
 	DeploymentID string
+	// IsAdminToken, which may be nil, reports whether a Settings.Credential names an admin token of this deployment.
+	IsAdminToken func(name string) bool
 	// RunInBackground, which may be nil, performs the node's syncs.
 	RunInBackground durable.Runner
 	// Observer, which may be nil, records what an edge applies.

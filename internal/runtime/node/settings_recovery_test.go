@@ -285,7 +285,7 @@ func TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore(t *testing.T) {
 	require.NoError(t, restoreWithDamagedIdentities(t, func(*cluster.Process) {}))
 }
 
-// The settings file of a8c4d8d does not name the deployment.
+// The settings file of a8c4d8d does not name the deployment, and these settings name no admin token.
 func TestEarlierSettingsFilesOfNodesWithDamagedIdentitiesSurviveARestore(t *testing.T) {
 	t.Parallel()
 	violation := restoreWithDamagedIdentities(t, func(p *cluster.Process) {
@@ -343,7 +343,7 @@ func TestRestoreResumesThoughItsLeaderHasARemovedName(t *testing.T) {
 	require.NoError(t, restoreUnderRemovedNames(t, 2))
 }
 
-// The nodes cannot tell these ledgers from the one of TestOutdatedFileDoesNotReadmitARemovedLedger.
+// The nodes cannot tell these ledgers from the one of TestOutdatedFileDoesNotReadmitARemovedLedger. This is steer restore while no edge answers it.
 func TestRestoreResumesThoughAllItsLedgersHaveRemovedNames(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "restore-under-removed-names", restoreUnderRemovedNames(t, 3))
