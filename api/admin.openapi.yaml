@@ -1097,6 +1097,31 @@ components:
       required:
         - history
       type: object
+    NodeLedgers:
+      additionalProperties: false
+      properties:
+        current:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        removed:
+          description: The node takes no settings from these.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        settings_version:
+          format: int64
+          minimum: 0
+          type: integer
+      required:
+        - settings_version
+        - current
+        - removed
+      type: object
     NodeResult:
       additionalProperties: false
       properties:
@@ -2130,6 +2155,26 @@ paths:
       security:
         - node-api: []
       summary: Get one ledger's incidents and timeline
+  /v1/node/ledgers:
+    get:
+      description: Served by the roles [edge].
+      operationId: getNodeLedgers
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/NodeLedgers"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - node-api: []
+      summary: List the ledgers in one edge's settings
   /v1/node/resume:
     post:
       description: Served by the roles [controller].

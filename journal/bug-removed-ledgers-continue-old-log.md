@@ -18,5 +18,7 @@ The current ones, which are a majority, get final answers and recover first. `Te
 
 **Still open.** If every voter of the old log has been removed, no node of the later settings answers any of them. They receive nothing, exactly like current ledgers that restart while all other nodes are down.
 Those must recover, so no rule in the ledgers can stop the one case and not the other. Letting the other roles answer a revoked name would narrow the gap, but would undo the revocation, and was not tried.
+Two narrower forms were considered and not built. The transport's refusal of a name could stop the recovery, but a node that missed a ledger's addition refuses it in the same way, and gets no settings until that recovery ends.
+A starting ledger could ask the edges' node API, as [`steer restore` does](bug-restore-under-removed-names.md), but edges that missed the return of its name would keep a needed voter from starting. Neither helps while no other node answers.
 
 **Tests.** `TestRemovedLedgersDoNotContinueTheLogOfAnOutdatedOne`. `TestRemovedLedgersDoNotContinueALogWithoutACurrentVoter` is the expected failure `removed-ledgers-continue-old-log`.

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
+	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -20,7 +23,7 @@ type restoreCommand struct {
 	AllowMissingShards bool     `help:"Start a shard that no backup covers, such as that of a newer region, with a former host's history or an empty one."`
 }
 
-func (c *restoreCommand) Run() error {
+func (c *restoreCommand) Run(ctx context.Context) error {
 	deployment, self, err := c.loadNode()
 	if err != nil {
 		return err
@@ -32,6 +35,11 @@ func (c *restoreCommand) Run() error {
 	t := topology.New(deployment)
 	if t.FindNode(topology.NodeID(self.Name)) == nil {
 		return fmt.Errorf("%s: %w", c.Data, replica.ErrExists)
+	}
+	if self.Role == config.RoleLedger {
+		if err := c.checkLedgerNames(ctx, deployment); err != nil {
+			return err
+		}
 	}
 	result, err := archive.Directory{FileSystem: vfs.Default, Path: c.Data}.Restore(archive.RestoreOptions{
 		Topology: t, Self: t.FindNode(topology.NodeID(self.Name)), DeploymentID: secrets.GetDeploymentID(),
@@ -53,5 +61,17 @@ func (c *restoreCommand) Run() error {
 		}
 	}
 	fmt.Println("The groups start halted. Restore and start all nodes of this role, and then run steer resume.")
+	return nil
+}
+
+// checkLedgerNames asks the edges, because a backup cannot show later removals and additions. A restore needs no running edge.
+func (c *restoreCommand) checkLedgerNames(ctx context.Context, deployment *config.Deployment) error {
+	client, err := admin.NewClient(deployment, c.Secrets, pki.NodeAPI)
+	if err == nil {
+		if err = client.CheckLedgerNames(ctx); !errors.Is(err, admin.ErrNoEdgeAnswers) {
+			return err
+		}
+	}
+	fmt.Fprintln(os.Stderr, "warning: the ledgers' names are not checked against the edges' settings:", err)
 	return nil
 }

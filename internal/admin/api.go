@@ -38,6 +38,7 @@ const (
 	pathNodeEffects   = "/v1/node/effects"
 	pathNodeHistory   = "/v1/node/history"
 	pathNodeFiles     = "/v1/node/files"
+	pathNodeLedgers   = "/v1/node/ledgers"
 	pathNodeDecisions = "/v1/node/decisions"
 )
 

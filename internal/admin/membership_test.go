@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -30,6 +31,7 @@ func TestProceduresOnRealCluster(t *testing.T) {
 	}{
 		{"AddressesOfAMajorityDoNotChange", checkAddressChanges},
 		{"LedgersRestartDuringAReplacement", checkLedgerReplacement},
+		{"RestoreUnderRemovedNamesIsRefused", checkRestoreUnderRemovedNames},
 		{"ControllersAreRestoredToNewAddresses", checkControllerMove},
 		{"EverySecretRotatesUnderFaults", checkRotation},
 		{"AChangeAfterARestoreKeepsTheSettingsOfStoppedNodes", checkChangeAfterRestore},
@@ -141,6 +143,29 @@ func checkLedgerReplacement(o *operator) {
 	o.waitForReplicas()
 	o.run("settings history", "removal of ledger-3 completed")
 	o.waitForCommand("cap", "778", "--reason", "test", "--if-version", fmt.Sprint(version))
+}
+
+// checkRestoreUnderRemovedNames follows the removal of ledger-3.
+func checkRestoreUnderRemovedNames(o *operator) {
+	version := findFileOrigin(o.run("settings show"))
+	o.waitForStatus("the removal on every node", func(c *status.Cluster) bool {
+		return !slices.ContainsFunc(c.Nodes, func(n status.Node) bool { return n.SettingsVersion < version })
+	})
+	directory := o.t.TempDir()
+	o.run(fmt.Sprintf("backup %s %s/backup", o.cluster.GetDataDirectory("ledger-1"), directory))
+	buildCommand := func(omittedNames ...string) string {
+		file := *o.deployment
+		file.Nodes = slices.DeleteFunc(slices.Clone(file.Nodes), func(node config.Node) bool { return slices.Contains(omittedNames, node.Name) })
+		file.Nodes[slices.IndexFunc(file.Nodes, func(node config.Node) bool { return node.Name == "ledger-4" })].Name = "ledger-3"
+		data, err := file.Marshal()
+		require.NoError(o.t, errors.Join(err, os.WriteFile(filepath.Join(directory, "file.yaml"), data, 0o644)))
+		return fmt.Sprintf("restore --name ledger-3 --deployment %s/file.yaml --data %[1]s/data %[1]s/backup", directory)
+	}
+	o.requireFailure(buildCommand("ledger-1", "ledger-2"), "one of the names ledger-1, ledger-2, ledger-4")
+	if _, err := os.Stat(filepath.Join(directory, "data")); err == nil {
+		o.t.Error("the refused restore has created the data directory")
+	}
+	o.run(buildCommand(), "The groups start halted")
 }
 
 func checkControllerMove(o *operator) {

@@ -10,4 +10,5 @@ func registerEdgeOperations(r router) {
 	register(nodeCalls, route{http.MethodGet, pathNodeAudience, "getNodeAudience", "Break down one edge's viewers"}, r.getNodeAudience)
 	register(nodeCalls, route{http.MethodPost, pathNodeFiles, "checkNodeFiles", "Check that one edge can load files"}, r.checkNodeFiles)
 	register(nodeCalls, route{http.MethodPost, pathNodeEffects, "estimateNodeEffects", "Estimate a change on one edge"}, r.estimateNodeEffects)
+	register(nodeCalls, route{http.MethodGet, pathNodeLedgers, "getNodeLedgers", "List the ledgers in one edge's settings"}, r.getNodeLedgers)
 }
