@@ -10,6 +10,7 @@ Found by an independent model-run test of the [check of raised floors](bug-reloa
 rise of a price, and the manifests for a PoP without a gate by its highest rise of a bitrate.
 
 **Cost.** Such a change takes up to 5 s longer directly after another. Combined with the rise of one provider's price, it can be refused although two separate changes pass.
+A [later fix](bug-costlier-gated-pop.md) prices each floor by itself.
 No other change waits. An edge that gets the previous settings seconds late can still report a pass from before them.
 
 **Test.** `TestRisesThatFitTheCapOnlySeparatelyAreRefused`.

@@ -16,3 +16,4 @@ The removal of a premium gate is checked as if all the region's players without 
 
 **Tests.** `TestRemovalOfAGateNeedsACapThatPaysForThePresentManifests`, `TestPopWithoutAGateReservesTheManifestsOfARestartedEdgesPausedPlayers`. They replace two expected failures that no
 fix could pass: one proposed its settings past the admin API, and the other asked a new process for its predecessor's sessions.
+`TestAcceptedRiseOfTheFloorsKeepsTheBillWithinTheCap` checks the bill after a removal, at the lowest cap that is accepted.

@@ -39,6 +39,14 @@ func TestCostlierUngatedPopNeedsACapThatPaysForThePresentManifests(t *testing.T)
 	}, appendUngatedPop, "delta-north")
 }
 
+func TestCostlierGatedPopNeedsACapThatPaysForThePresentFloors(t *testing.T) {
+	checkChangeNeedsMoney(t, "standard", setGates, func(o *operator) {
+		appendUngatedPop(o)
+		setGates(o.deployment)
+		o.deployment.Providers[len(o.deployment.Providers)-1].PricePerGB *= 20
+	}, "delta-north")
+}
+
 func TestRemovalOfAGateNeedsACapThatPaysForThePresentManifests(t *testing.T) {
 	for _, playerKind := range []string{"standard", "passive"} {
 		t.Run(playerKind, func(t *testing.T) {

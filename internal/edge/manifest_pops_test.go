@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -8,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -48,7 +50,7 @@ func TestFrozenModuleThatResumesAfterErrorsGetsAnotherPop(t *testing.T) {
 
 // computeFloorRise returns the factor by which a standard player's floor rises after edit.
 // Its manifest lists the earlier PoPs, and pollCount is the number of its polls after the change.
-// announced is the cost of the earlier EdgeStatus.ExposedKbps, as a multiple of the earlier floor.
+// announced is the rise that follows from the earlier EdgeStatus.Floors, as a multiple of the earlier floor.
 func computeFloorRise(t *testing.T, mayBeDASH bool, pollCount int, edit func(*config.Deployment)) (factor, announced float64) {
 	deployment := newGatedDeployment()
 	v := newRegionFixture(deployment).join(player.Standard)
@@ -65,13 +67,14 @@ func computeFloorRise(t *testing.T, mayBeDASH bool, pollCount int, edit func(*co
 	}
 	sendPolls(3)
 	before := v.edges[0].limiter.GetStatus().FloorRate
-	exposedRate := v.edges[0].GetTopology().Pops[v.state.Path].Price.RateAt(v.edges[0].statistics.lastExposedKbps[0])
+	counts, previous := v.edges[0].statistics.lastFloors, spending.NewCostModel(v.edges[0].GetTopology())
 	(&fixture{now: v.now, edge: v.edges[0]}).changeSettings(t, func(d *config.Deployment) {
 		*d = *newGatedDeployment()
 		edit(d)
 	})
 	sendPolls(pollCount)
-	return float64(v.edges[0].limiter.GetStatus().FloorRate) / float64(before), float64(exposedRate) / float64(before)
+	addedRate := previous.SumFloorRise(spending.NewCostModel(v.edges[0].GetTopology()), counts.Classes)
+	return float64(v.edges[0].limiter.GetStatus().FloorRate) / float64(before), float64(addedRate) / float64(before)
 }
 
 func appendUngatedPop(d *config.Deployment) {
@@ -87,15 +90,16 @@ func TestAppendedPopWithoutAGateRaisesNoFloorOfAPlaylistThatLacksIt(t *testing.T
 			t.Errorf("after %d polls, the floor has risen by a factor of %.1f, and the status announced %.1f, expected 1 and 0", pollCount, factor, announced)
 		}
 		removeGate := func(d *config.Deployment) { d.Providers[1].Gate = "" }
-		if factor, _ := computeFloorRise(t, false, pollCount, removeGate); factor < 10 {
-			t.Errorf("%d polls after a listed PoP lost its gate, the floor has risen by a factor of %.1f, expected at least 10", pollCount, factor)
+		if factor, announced := computeFloorRise(t, false, pollCount, removeGate); factor < 10 || math.Abs(factor-1-announced) > 1e-9 {
+			t.Errorf("%d polls after a listed PoP lost its gate, the floor has risen by a factor of %.1f, expected at least 10 and the announced %.1f",
+				pollCount, factor, 1+announced)
 		}
 	}
 }
 
 func TestAppendedPopWithoutAGateRaisesTheFloorOfAnMPDAsItsStatusSaid(t *testing.T) {
-	if factor, announced := computeFloorRise(t, true, 10, appendUngatedPop); factor < 10 || factor != announced {
-		t.Errorf("the floor has risen by a factor of %.1f, and the status announced %.1f", factor, announced)
+	if factor, announced := computeFloorRise(t, true, 10, appendUngatedPop); factor < 10 || math.Abs(factor-1-announced) > 1e-9 {
+		t.Errorf("the floor has risen by a factor of %.1f, and the status announced %.1f", factor, 1+announced)
 	}
 }
 
@@ -103,9 +107,12 @@ func TestStatusAnnouncesTheManifestOfEachPlayerBehindAGate(t *testing.T) {
 	for _, kind := range []player.Kind{player.Module, player.Standard, player.Passive} {
 		v := newRegionFixture(newGatedDeployment()).join(kind)
 		v.advance(3 * clock.Second)
-		s := &v.edges[0].statistics
-		if kbps := s.lastExposedKbps[0] + s.lastGatedKbps[0]; (kbps > 0) != (kind != player.Module) {
-			t.Errorf("the status announces %d kbit/s for a player of kind %v", kbps, kind)
+		before, ungated := spending.NewCostModel(v.edges[0].GetTopology()), newGatedDeployment()
+		for index := range ungated.Providers {
+			ungated.Providers[index].Gate = ""
+		}
+		if rate := before.SumFloorRise(spending.NewCostModel(topology.New(ungated)), v.edges[0].statistics.lastFloors.Classes); (rate > 0) != (kind != player.Module) {
+			t.Errorf("the status announces a rise of %d for a player of kind %v", rate, kind)
 		}
 	}
 }

@@ -194,10 +194,7 @@ func (e *Edge) sweepSessions(now clock.Millis) {
 			e.countChannelSession(s)
 		}
 		if s.createdAt != 0 {
-			exposedKbps, gatedKbps := e.limiter.ComputeManifestKbps(&s.charge)
-			e.statistics.exposedKbps[s.cohort.Region()] += exposedKbps
-			e.statistics.gatedKbps[s.cohort.Region()] += gatedKbps
-			e.statistics.floorPrices[s.channel] += int64(e.limiter.FindFloorPrice(&s.charge))
+			s.charge.CountFloor(&e.statistics.floors)
 		}
 		if s.reportedAt < inactiveBefore && s.createdAt != 0 {
 			s.playback.isStalled = false

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/telemetry"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -85,10 +86,9 @@ type sessionStatistics struct {
 	// steered and unsteered are indexed by PopID.
 	steered, unsteered []message.Headcount
 	waitingCount       int64
-	// exposedKbps becomes lastExposedKbps, which is EdgeStatus.ExposedKbps. Both include idle sessions.
-	exposedKbps, lastExposedKbps []int64
-	// These are the same for EdgeStatus.GatedKbps and EdgeStatus.FloorPrices.
-	gatedKbps, lastGatedKbps, floorPrices, lastFloorPrices []int64
+	// floors becomes lastFloors, which is EdgeStatus.Floors.
+	floors     spending.FloorCounter
+	lastFloors *message.FloorCounts
 	// lastPass has the audience fields of the last complete pass.
 	lastPass   *message.EdgeStatus
 	moveCounts map[[2]topology.PopID]int64
@@ -105,6 +105,8 @@ func (c *sessionStatistics) reconfigure(t *topology.Topology, now clock.Millis) 
 	if c.topology == nil {
 		c.moveCounts = map[[2]topology.PopID]int64{}
 		c.movesSince = now
+		// An empty session table has no passes.
+		c.lastFloors = &message.FloorCounts{}
 	} else if len(t.Deployment.DeviceClasses) != len(c.topology.Deployment.DeviceClasses) {
 		// The indices of the cohorts have changed.
 		clear(c.cohorts)
@@ -116,11 +118,6 @@ func (c *sessionStatistics) reconfigure(t *topology.Topology, now clock.Millis) 
 		c.maxUnmeasuredCounts[id] = uint8(min(math.Ceil(profile.SegmentDuration.Seconds()/profile.ReportInterval.Seconds()), math.MaxUint8-1))
 	}
 	c.cohorts = sliceutil.Extend(c.cohorts, len(t.Regions))
-	c.exposedKbps = sliceutil.Extend(c.exposedKbps, len(t.Regions))
-	c.lastExposedKbps = sliceutil.Extend(c.lastExposedKbps, len(t.Regions))
-	c.gatedKbps = sliceutil.Extend(c.gatedKbps, len(t.Regions))
-	c.lastGatedKbps = sliceutil.Extend(c.lastGatedKbps, len(t.Regions))
-	c.floorPrices = sliceutil.Extend(c.floorPrices, len(t.Channels))
 	c.steered = sliceutil.Extend(c.steered, len(t.Pops))
 	c.unsteered = sliceutil.Extend(c.unsteered, len(t.Pops))
 }
@@ -177,12 +174,7 @@ func (c *sessionStatistics) finishPass() {
 	for _, cohorts := range c.cohorts {
 		clear(cohorts)
 	}
-	c.lastExposedKbps = slices.Clone(c.exposedKbps)
-	clear(c.exposedKbps)
-	c.lastGatedKbps = slices.Clone(c.gatedKbps)
-	clear(c.gatedKbps)
-	c.lastFloorPrices = slices.Clone(c.floorPrices)
-	clear(c.floorPrices)
+	c.lastFloors = c.floors.TakeCounts()
 	clear(c.steered)
 	clear(c.unsteered)
 	c.lastPass = pass
@@ -260,7 +252,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
 		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
 		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
-		ExposedKbps: e.statistics.lastExposedKbps, GatedKbps: e.statistics.lastGatedKbps, FloorPrices: e.statistics.lastFloorPrices,
+		Floors: e.statistics.lastFloors,
 	}
 	if !isRecounting {
 		result.Edge.Channels = e.channels.lastPass

@@ -47,7 +47,7 @@ func TestPopWithoutAGateReservesTheManifestsOfARestartedEdgesPausedPlayers(t *te
 			w.pops = append(w.pops, make([]testPop, len(w.model.Topology.Pops)-len(w.pops))...)
 			// The leader has not applied the settings yet. The cap equals the cost of all manifests' tops.
 			before := w.getStatus(20)
-			announced := before.LowestCap + w.findLeader().core.SumUnreportedRise(w.model).CostOver(w.model.Topology.Windows.Length+w.model.BucketDepth)
+			announced := before.LowestCap + w.findLeader().core.SumUnreportedRise(w.model, w.model.Topology.ListNodes(config.RoleEdge)).CostOver(w.model.Topology.Windows.Length+w.model.BucketDepth)
 			requireWithin(t, "announced floors / manifests", float64(announced)/float64(before.Cap), 1, 1.5)
 			w.runUntil(75)
 			requireWithin(t, "reserved floors / announced floors", float64(w.getStatus(20).LowestCap)/float64(announced), 0.95, 1.01)

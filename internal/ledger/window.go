@@ -54,23 +54,6 @@ func (l *Ledger) GetWindowStatus(window topology.BudgetWindow) (status WindowSta
 	return status, true
 }
 
-// SumUnreportedRise returns the most by which next raises the floors whose sessions no edge knows: the expired ones, and those of
-// the unreachable processes. It is 0 unless this replica leads.
-func (l *Ledger) SumUnreportedRise(next *spending.CostModel) (rate money.Rate) {
-	if l.leadership == nil {
-		return 0
-	}
-	rise := l.state.model.ComputeCostRise(next)
-	for _, a := range l.state.accounts {
-		if l.state.isUnreachable(a) {
-			rate += a.liability.FinalRate().Scale(max(a.findRiseFactor(rise), l.state.model.ComputeExposureFactor(next, a.edge)) - 1)
-		} else {
-			rate += money.Rate(l.leadership.requests[a.accountKey].GetExpiredRate()).Scale(rise.GetFactor() - 1)
-		}
-	}
-	return rate
-}
-
 // GetPacing returns the state of the spend price. It is the zero value unless this replica leads.
 func (l *Ledger) GetPacing() pacing.Status {
 	if l.leadership == nil {

@@ -2,7 +2,6 @@ package spendlimit
 
 import (
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
 )
@@ -66,30 +65,4 @@ func (l *SpendLimiter) hasSpareFloors(p *Proposal) bool {
 	}
 	maxRate := l.periods[spending.PeriodFloor].rate.Scale(deferrableShare)
 	return l.accepted.FloorShare <= maxShare && l.totals.rates[spending.PeriodFloor] <= maxRate
-}
-
-// ComputeManifestKbps returns the parts of the session of c in EdgeStatus.ExposedKbps and EdgeStatus.GatedKbps.
-func (l *SpendLimiter) ComputeManifestKbps(c *SessionCharge) (exposedKbps, gatedKbps int64) {
-	if c.kbps == 0 {
-		return 0, 0
-	}
-	report := c.profile.buildReport()
-	channel := &l.model.Topology.Channels[report.Channel]
-	if report.Kind == player.Module {
-		return channel.ReloadBilledKbps, 0
-	}
-	kbps := spending.ComputeUngatedKbps(channel, spending.FindTopRung(channel, &report))
-	if report.Kind == player.Standard && report.Flags&player.HasGatedPlaylist == 0 || c.flags&coversManifest != 0 {
-		return kbps, 0
-	}
-	return 0, kbps
-}
-
-// FindFloorPrice returns the part of the session of c in EdgeStatus.FloorPrices.
-func (l *SpendLimiter) FindFloorPrice(c *SessionCharge) money.Price {
-	if c.kbps == 0 {
-		return 0
-	}
-	report := c.profile.buildReport()
-	return l.model.FindFloorPrice(&report, c.pop)
 }

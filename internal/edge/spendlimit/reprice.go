@@ -29,6 +29,15 @@ func (p playerProfile) buildReport() player.Report {
 	return player.Report{Cohort: p.cohort, Channel: p.channel, MaxKbps: p.maxKbps, Kind: p.kind, Flags: p.flags}
 }
 
+// CountFloor adds the session of c to counter, unless it has no grant.
+func (c *SessionCharge) CountFloor(counter *spending.FloorCounter) {
+	if p := &c.profile; c.kbps != 0 {
+		counter.AddSession(spending.FloorClass{
+			Region: p.cohort.Region(), Channel: p.channel, Pop: c.pop, MaxKbps: p.maxKbps, Flags: p.flags, Kind: p.kind, CoversManifest: c.flags&coversManifest != 0,
+		})
+	}
+}
+
 // repricing is a change from the previous cost model to that of the SpendLimiter.
 type repricing struct {
 	previous *spending.CostModel
@@ -119,8 +128,7 @@ func (l *SpendLimiter) repriceFloor(now clock.Millis, c *SessionCharge, r *repri
 		return max(model.ComputeFloorRate(&report, c.pop, isCovering), model.ComputeFloorRate(&report, c.grantPop, isCovering))
 	}
 	chargedRate, previousRate := c.rates[spending.PeriodFloor], computeFloorRate(r.previous)
-	isExposed := l.model.IsUnbounded(report.Kind, c.pop) || l.model.IsUnbounded(report.Kind, c.grantPop) || l.model.HasUngatedFallback(&report) ||
-		report.Kind == player.Passive && r.rise.LostGate > 1 && l.model.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice > 0
+	isExposed := l.model.IsExposed(&report, c.pop, r.rise) || l.model.IsUnbounded(report.Kind, c.grantPop)
 	if isExposed && c.flags&coversManifest == 0 && c.kbps != 0 {
 		c.flags |= coversManifest
 		c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), now+l.model.MediaURLLifetime))

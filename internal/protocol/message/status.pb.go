@@ -676,12 +676,8 @@ type EdgeStatus struct {
 	Shards   []*Headcount `protobuf:"bytes,71,rep,name=shards,proto3" json:"shards,omitempty"`
 	// is_recounting means that the edge was paused, and omits its audience until it knows which sessions have left.
 	IsRecounting bool `protobuf:"varint,72,opt,name=is_recounting,json=isRecounting,proto3" json:"is_recounting,omitempty"`
-	// exposed_kbps is indexed by region. It sums what the sessions would have to reserve on a new standard PoP without a gate.
-	ExposedKbps []int64 `protobuf:"varint,125,rep,packed,name=exposed_kbps,json=exposedKbps,proto3" json:"exposed_kbps,omitempty"`
-	// gated_kbps is the same for the other sessions without the module, which reach such a PoP only if one loses its gate.
-	GatedKbps []int64 `protobuf:"varint,126,rep,packed,name=gated_kbps,json=gatedKbps,proto3" json:"gated_kbps,omitempty"`
-	// floor_prices is indexed by channel. It sums the money.Price of each session's floor.
-	FloorPrices   []int64 `protobuf:"varint,127,rep,packed,name=floor_prices,json=floorPrices,proto3" json:"floor_prices,omitempty"`
+	// floors is absent in the statuses of earlier releases.
+	Floors        *FloorCounts `protobuf:"bytes,128,opt,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,25 +824,157 @@ func (x *EdgeStatus) GetIsRecounting() bool {
 	return false
 }
 
-func (x *EdgeStatus) GetExposedKbps() []int64 {
+func (x *EdgeStatus) GetFloors() *FloorCounts {
 	if x != nil {
-		return x.ExposedKbps
+		return x.Floors
 	}
 	return nil
 }
 
-func (x *EdgeStatus) GetGatedKbps() []int64 {
+// FloorCounts has all sessions of an edge that have a grant, including the idle ones.
+type FloorCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Classes       []*FloorCount          `protobuf:"bytes,1,rep,name=classes,proto3" json:"classes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FloorCounts) Reset() {
+	*x = FloorCounts{}
+	mi := &file_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloorCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloorCounts) ProtoMessage() {}
+
+func (x *FloorCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
-		return x.GatedKbps
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloorCounts.ProtoReflect.Descriptor instead.
+func (*FloorCounts) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FloorCounts) GetClasses() []*FloorCount {
+	if x != nil {
+		return x.Classes
 	}
 	return nil
 }
 
-func (x *EdgeStatus) GetFloorPrices() []int64 {
+// FloorCount is the number of sessions in one spending.FloorClass.
+type FloorCount struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Region         uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Channel        uint32                 `protobuf:"varint,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	Pop            uint32                 `protobuf:"varint,3,opt,name=pop,proto3" json:"pop,omitempty"`
+	MaxKbps        uint32                 `protobuf:"varint,4,opt,name=max_kbps,json=maxKbps,proto3" json:"max_kbps,omitempty"`
+	Flags          uint32                 `protobuf:"varint,5,opt,name=flags,proto3" json:"flags,omitempty"`
+	Kind           uint32                 `protobuf:"varint,6,opt,name=kind,proto3" json:"kind,omitempty"`
+	CoversManifest bool                   `protobuf:"varint,7,opt,name=covers_manifest,json=coversManifest,proto3" json:"covers_manifest,omitempty"`
+	SessionCount   int64                  `protobuf:"varint,8,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FloorCount) Reset() {
+	*x = FloorCount{}
+	mi := &file_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloorCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloorCount) ProtoMessage() {}
+
+func (x *FloorCount) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[9]
 	if x != nil {
-		return x.FloorPrices
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return nil
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
+func (*FloorCount) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FloorCount) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *FloorCount) GetChannel() uint32 {
+	if x != nil {
+		return x.Channel
+	}
+	return 0
+}
+
+func (x *FloorCount) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *FloorCount) GetMaxKbps() uint32 {
+	if x != nil {
+		return x.MaxKbps
+	}
+	return 0
+}
+
+func (x *FloorCount) GetFlags() uint32 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
+}
+
+func (x *FloorCount) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *FloorCount) GetCoversManifest() bool {
+	if x != nil {
+		return x.CoversManifest
+	}
+	return false
+}
+
+func (x *FloorCount) GetSessionCount() int64 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
 }
 
 // ShardStatus is one replica's view of a shard.
@@ -873,7 +1001,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1013,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1026,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1000,7 +1128,7 @@ type IspLinks struct {
 
 func (x *IspLinks) Reset() {
 	*x = IspLinks{}
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1140,7 @@ func (x *IspLinks) String() string {
 func (*IspLinks) ProtoMessage() {}
 
 func (x *IspLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1153,7 @@ func (x *IspLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IspLinks.ProtoReflect.Descriptor instead.
 func (*IspLinks) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{9}
+	return file_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IspLinks) GetIsp() uint32 {
@@ -1086,7 +1214,7 @@ type PopStatus struct {
 
 func (x *PopStatus) Reset() {
 	*x = PopStatus{}
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1226,7 @@ func (x *PopStatus) String() string {
 func (*PopStatus) ProtoMessage() {}
 
 func (x *PopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1239,7 @@ func (x *PopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopStatus.ProtoReflect.Descriptor instead.
 func (*PopStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{10}
+	return file_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PopStatus) GetPop() uint32 {
@@ -1241,7 +1369,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1381,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1394,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{11}
+	return file_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerStatus) GetTerm() uint64 {
@@ -1406,7 +1534,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1546,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1559,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{12}
+	return file_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Freeze) GetChangedAtMs() int64 {
@@ -1548,7 +1676,7 @@ const file_status_proto_rawDesc = "" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\x9a\x06\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xe9\x05\n" +
 	"\n" +
 	"EdgeStatus\x12*\n" +
 	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
@@ -1568,11 +1696,20 @@ const file_status_proto_rawDesc = "" +
 	"\bchannels\x18Z \x03(\v2\x10.steer.HeadcountR\bchannels\x12$\n" +
 	"\x04isps\x18F \x03(\v2\x10.steer.HeadcountR\x04isps\x12(\n" +
 	"\x06shards\x18G \x03(\v2\x10.steer.HeadcountR\x06shards\x12#\n" +
-	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12!\n" +
-	"\fexposed_kbps\x18} \x03(\x03R\vexposedKbps\x12\x1d\n" +
+	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12+\n" +
+	"\x06floors\x18\x80\x01 \x01(\v2\x12.steer.FloorCountsR\x06floorsJ\x05\b}\x10\x80\x01\":\n" +
+	"\vFloorCounts\x12+\n" +
+	"\aclasses\x18\x01 \x03(\v2\x11.steer.FloorCountR\aclasses\"\xe3\x01\n" +
 	"\n" +
-	"gated_kbps\x18~ \x03(\x03R\tgatedKbps\x12!\n" +
-	"\ffloor_prices\x18\x7f \x03(\x03R\vfloorPrices\"\xf0\x03\n" +
+	"FloorCount\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\rR\x06region\x12\x18\n" +
+	"\achannel\x18\x02 \x01(\rR\achannel\x12\x10\n" +
+	"\x03pop\x18\x03 \x01(\rR\x03pop\x12\x19\n" +
+	"\bmax_kbps\x18\x04 \x01(\rR\amaxKbps\x12\x14\n" +
+	"\x05flags\x18\x05 \x01(\rR\x05flags\x12\x12\n" +
+	"\x04kind\x18\x06 \x01(\rR\x04kind\x12'\n" +
+	"\x0fcovers_manifest\x18\a \x01(\bR\x0ecoversManifest\x12#\n" +
+	"\rsession_count\x18\b \x01(\x03R\fsessionCount\"\xf0\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1654,7 +1791,7 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),     // 0: steer.NodeStatus
 	(*LedGroup)(nil),       // 1: steer.LedGroup
@@ -1664,23 +1801,25 @@ var file_status_proto_goTypes = []any{
 	(*Headcount)(nil),      // 5: steer.Headcount
 	(*MoveCount)(nil),      // 6: steer.MoveCount
 	(*EdgeStatus)(nil),     // 7: steer.EdgeStatus
-	(*ShardStatus)(nil),    // 8: steer.ShardStatus
-	(*IspLinks)(nil),       // 9: steer.IspLinks
-	(*PopStatus)(nil),      // 10: steer.PopStatus
-	(*LedgerStatus)(nil),   // 11: steer.LedgerStatus
-	(*Freeze)(nil),         // 12: steer.Freeze
-	(*Revision)(nil),       // 13: steer.Revision
-	(*Subscription)(nil),   // 14: steer.Subscription
-	(*ForecastErrors)(nil), // 15: steer.ForecastErrors
+	(*FloorCounts)(nil),    // 8: steer.FloorCounts
+	(*FloorCount)(nil),     // 9: steer.FloorCount
+	(*ShardStatus)(nil),    // 10: steer.ShardStatus
+	(*IspLinks)(nil),       // 11: steer.IspLinks
+	(*PopStatus)(nil),      // 12: steer.PopStatus
+	(*LedgerStatus)(nil),   // 13: steer.LedgerStatus
+	(*Freeze)(nil),         // 14: steer.Freeze
+	(*Revision)(nil),       // 15: steer.Revision
+	(*Subscription)(nil),   // 16: steer.Subscription
+	(*ForecastErrors)(nil), // 17: steer.ForecastErrors
 }
 var file_status_proto_depIdxs = []int32{
-	12, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
+	14, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
 	7,  // 1: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
-	8,  // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
-	10, // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
-	11, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
+	10, // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
+	12, // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
+	13, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
 	4,  // 5: steer.NodeStatus.capacity_peaks:type_name -> steer.CapacityPeak
-	13, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
+	15, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
 	3,  // 7: steer.NodeStatus.disk:type_name -> steer.DiskStatus
 	2,  // 8: steer.NodeStatus.problems:type_name -> steer.Problem
 	1,  // 9: steer.NodeStatus.led_groups:type_name -> steer.LedGroup
@@ -1693,15 +1832,17 @@ var file_status_proto_depIdxs = []int32{
 	5,  // 16: steer.EdgeStatus.channels:type_name -> steer.Headcount
 	5,  // 17: steer.EdgeStatus.isps:type_name -> steer.Headcount
 	5,  // 18: steer.EdgeStatus.shards:type_name -> steer.Headcount
-	9,  // 19: steer.ShardStatus.links:type_name -> steer.IspLinks
-	14, // 20: steer.ShardStatus.subscription:type_name -> steer.Subscription
-	15, // 21: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
-	12, // 22: steer.Freeze.superseded:type_name -> steer.Freeze
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	8,  // 19: steer.EdgeStatus.floors:type_name -> steer.FloorCounts
+	9,  // 20: steer.FloorCounts.classes:type_name -> steer.FloorCount
+	11, // 21: steer.ShardStatus.links:type_name -> steer.IspLinks
+	16, // 22: steer.ShardStatus.subscription:type_name -> steer.Subscription
+	17, // 23: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
+	14, // 24: steer.Freeze.superseded:type_name -> steer.Freeze
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1717,7 +1858,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

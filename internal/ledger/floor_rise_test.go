@@ -1,0 +1,135 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
+)
+
+// checkChange returns the error with which the admin API refuses edit.
+func (w *world) checkChange(edit func(*config.Deployment)) error {
+	leader := w.findLeader().core
+	base := leader.GetHistory().GetCurrent()
+	draft, err := settings.NewDraft(base, w.now, "operator", "test")
+	require.NoError(w.t, err)
+	edit(draft.Deployment)
+	_, next, err := draft.Build()
+	require.NoError(w.t, err)
+	statuses := map[topology.NodeID]*message.NodeStatus{}
+	for _, e := range w.edges {
+		if e.limiter != nil {
+			var counter spending.FloorCounter
+			for charge := range e.listCharges {
+				charge.CountFloor(&counter)
+			}
+			statuses[e.name] = &message.NodeStatus{CreatedAtMs: int64(w.now), Edge: &message.EdgeStatus{Floors: counter.TakeCounts()}}
+		}
+	}
+	_, err = leader.CheckFloorRise(w.now, ledger.SumFloorRise(w.now, statuses, base, next))
+	return err
+}
+
+// newGatedWorld returns 40 players of kind behind gates, at 70 s, under a cap of 500 kbit/s for each.
+func newGatedWorld(t *testing.T, kind player.Kind) *world {
+	options := newUngatedOptions(kind, 40, 500)
+	options.window = 2 * time.Minute
+	options.edit = func(d *config.Deployment) {
+		setGates(config.GateSelfRun)(d)
+		scaleMoney(d)
+		d.Providers[roletest.PremiumPop].PricePerGB /= 3
+	}
+	w := newWorld(t, options)
+	w.runUntil(70)
+	requireWithin(t, "playing viewers", float64(w.countPlaying()), 40, 40)
+	return w
+}
+
+func appendCostlierGatedPop(d *config.Deployment) {
+	appendUngatedPop(d)
+	provider := &d.Providers[len(d.Providers)-1]
+	provider.Gate, provider.PricePerGB = config.GateSelfRun, 2*provider.PricePerGB
+}
+
+// Each change gets the lowest cap that it is accepted with. The players then spend all that their floors permit.
+func TestAcceptedRiseOfTheFloorsKeepsTheBillWithinTheCap(t *testing.T) {
+	const appendedPop = roletest.PremiumPop + 1
+	raiseLowestRung := func(d *config.Deployment) { d.LadderKbps = d.LadderKbps[1:] }
+	for name, test := range map[string]struct {
+		kind player.Kind
+		edit func(*config.Deployment)
+		path topology.PopID
+	}{
+		"removed gates, standard players": {player.Standard, setGates(""), roletest.AlphaPop},
+		"removed gates, passive players":  {player.Passive, setGates(""), roletest.AlphaPop},
+		"costlier gated PoP":              {player.Standard, appendCostlierGatedPop, appendedPop},
+		"first PoP without a gate":        {player.Standard, appendUngatedPop, appendedPop},
+		"lowest rung and prices": {player.Module, func(d *config.Deployment) {
+			raiseLowestRung(d)
+			d.Providers[0].PricePerGB *= 2
+			d.Providers[1].PricePerGB *= 2
+		}, roletest.AlphaPop},
+		"lowest rung and an unused price": {player.Module, func(d *config.Deployment) {
+			raiseLowestRung(d)
+			d.Providers[roletest.PremiumPop].PricePerGB *= 3
+		}, roletest.AlphaPop},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newGatedWorld(t, test.kind)
+			capFactor := 1.0
+			edit := func(d *config.Deployment) { test.edit(d); d.Budget.CapDollars *= capFactor }
+			if w.checkChange(edit) == nil {
+				t.Fatal("the change is accepted with the earlier cap, expected a refusal")
+			}
+			for w.checkChange(edit) != nil {
+				capFactor *= 1.02
+			}
+			w.changeSettings(edit)
+			w.pops = append(w.pops, make([]testPop, len(w.model.Topology.Pops)-len(w.pops))...)
+			w.runUntil(90)
+			requireWithin(t, "committed / cap", w.findHighestCommittedRatio(100), 0, 1.001)
+			for _, v := range w.viewers {
+				v.path, v.reachesNoEdge = test.path, true
+			}
+			w.runUntil(360)
+			w.requireWithinCap()
+			requireWithin(t, "spend ratio", w.computeSpendRatio(2), 0.8, 1)
+		})
+	}
+}
+
+func TestChangeThatRaisesNoFloorBeyondItsPricesIsAccepted(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, newGatedWorld(t, player.Module).checkChange(appendCostlierGatedPop))
+	w := newGatedWorld(t, player.Standard)
+	raisePrice := func(d *config.Deployment) { d.Providers[0].PricePerGB *= 3 }
+	require.NoError(t, w.checkChange(raisePrice))
+	require.NoError(t, w.checkChange(func(d *config.Deployment) { appendCostlierGatedPop(d); raisePrice(d) }))
+	w.killEdges()
+	w.runUntil(80)
+	require.NoError(t, w.checkChange(raisePrice))
+}
+
+func TestFloorsOfAnEdgeWithoutAStatusCountAtTheirHighestRise(t *testing.T) {
+	t.Parallel()
+	w := newGatedWorld(t, player.Standard)
+	w.killEdges()
+	for _, seconds := range []float64{70, 80} {
+		w.runUntil(seconds)
+		for _, edit := range []func(*config.Deployment){appendCostlierGatedPop, appendUngatedPop, setGates("")} {
+			if err := w.checkChange(edit); err == nil || !strings.Contains(err.Error(), string(w.edges[0].name)) {
+				t.Errorf("at %v s the error is %v, expected a refusal that names %s", seconds, err, w.edges[0].name)
+			}
+		}
+	}
+}
