@@ -8,6 +8,9 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// maxStampAge is longer than any time that a charge compares, and well within the range of clock.Stamp.Expand.
+const maxStampAge = 7 * 24 * clock.Hour
+
 type chargeFlags uint32
 
 const (
@@ -137,9 +140,13 @@ func (l *SpendLimiter) assignRates(now clock.Millis, grant player.Grant, ceiling
 
 // setCharge makes the active session of c cost rates on pop.
 func (l *SpendLimiter) setCharge(now clock.Millis, c *SessionCharge, pop topology.PopID, rates periodRates) {
-	if c.isEmpty() {
-		c.expiresAt = clock.Stamp(now)
-		c.lockedUntil = clock.Stamp(now)
+	// A session may never get a grant, or outlast the range of a stamp that nothing renews.
+	for _, stamp := range [...]*clock.Stamp{&c.expiresAt, &c.lockedUntil, &c.issuedAt, &c.ceilingUntil, &c.reducedUntil} {
+		if c.isEmpty() {
+			*stamp = clock.Stamp(now)
+		} else {
+			*stamp = clock.Stamp(max(stamp.Expand(now), now-maxStampAge))
+		}
 	}
 	l.totals.setRates(now, c, pop, rates)
 	for period := range c.periodEnds {

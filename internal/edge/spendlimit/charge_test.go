@@ -65,3 +65,33 @@ func TestPausedPlayerHasNoUseUntilItsNextMeasurement(t *testing.T) {
 		}
 	}
 }
+
+// A stamp has 32 bits, so its zero value lies in the future for half of each period, and so does one that is half a period old.
+func TestChargeOfADepartedSessionIsFreedAtAnyDate(t *testing.T) {
+	const stampPeriod clock.Millis = 1 << 32
+	for _, isSteered := range []bool{false, true} {
+		for _, dayCount := range []int{0, 30} {
+			for offset := clock.Millis(0); offset < stampPeriod; offset += stampPeriod / 4 {
+				f := newFixture()
+				f.now += offset
+				s := &session{report: player.Report{Path: roletest.AlphaPop, Flags: player.HasBitrate, BitrateKbps: 3000}}
+				for range 2*dayCount + 1 {
+					f.now += 12 * clock.Hour
+					f.grantKbps(100_000)
+					if isSteered {
+						f.play([]*session{s}, topRung, 3)
+					} else {
+						f.ObserveUnsteered(f.now, &s.charge, &s.report, 3000)
+					}
+				}
+				f.advance(5 * clock.Minute)
+				// A real allowance has the time of its round as its version.
+				f.version = int64(f.now)
+				f.grantKbps(100_000)
+				if !f.Sweep(f.now, &s.charge) {
+					t.Errorf("with isSteered = %v, dayCount = %d and offset = %d ms, the charge remains after 5 min", isSteered, dayCount, offset)
+				}
+			}
+		}
+	}
+}

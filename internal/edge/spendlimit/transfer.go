@@ -37,7 +37,7 @@ func (l *SpendLimiter) startTransfer(now clock.Millis, c *SessionCharge, report 
 	}
 	c.issuer = 0
 	c.flags &^= transfersFloor | wasAdoptedCovering | wasAdoptedBorrowed
-	if !l.isForeign(report) || !c.isEmpty() && (isAlternating || c.usedKbps != 0 || report.HeldIssuedAt <= c.issuedAt.Expand(now)) {
+	if !l.isForeign(report) || !c.isEmpty() && (isAlternating || c.usedKbps != 0 || c.kbps != 0 && report.HeldIssuedAt <= c.issuedAt.Expand(now)) {
 		return
 	}
 	c.issuer = report.Issuer
