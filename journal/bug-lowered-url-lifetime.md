@@ -9,6 +9,6 @@ Found by an independent model-run test of the budget, in one run.
 **Fix.** Each grant records when its URLs expire, and the account keeps the latest such time. The run on real processes was not repeated.
 
 **Cost.** A new field in grants and accounts. Lowering the lifetime no longer frees such floors, except those of a restore, of abandoned prepaid seats or of an earlier release, which have no such grant.
-A session that still reports to a running edge gets the new lifetime, so its URLs must follow that.
+A session that still reported to a running edge got the new lifetime, which a [later fix](bug-url-lifetime-cut-of-playing-sessions.md) ended.
 
 **Test.** `TestLoweredURLLifetimeDoesNotReleaseTheManifestsOfAKilledEdge`.

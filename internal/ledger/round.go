@@ -164,7 +164,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	next := state.accounts.clone()
 	next.applyFindings(state.model, round)
 	before := next.listLiabilities()
-	l.prepareGrants(state.model, next, round)
+	l.prepareGrants(state.model, next, round, state.history.GetCurrentMessage().FormerUrlsExpireAtMs)
 	l.limitUnpacedDemand()
 	allocate(state.model, now, s.budgets, s.grantRequests, s.fixed, s.unreachableFloorRate)
 	next.applyGrants(round)
@@ -301,7 +301,7 @@ func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*
 }
 
 // prepareGrants divides acknowledged, the accounts after the findings of round, into grant requests and fixed liabilities.
-func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accounts, round *message.Round) {
+func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accounts, round *message.Round, formerURLsExpireAtMs int64) {
 	s := &l.settlement
 	now := clock.Millis(round.AtMs)
 	from := now - spending.Guard
@@ -337,7 +337,8 @@ func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accou
 		if r.getsReserves {
 			r.grant.ValidUntilMs = int64(now + max(findAllowanceLength(model), s.computeIdleLength()+renewalMargin))
 		}
-		r.grant.UrlsExpireAtMs = r.grant.ValidUntilMs + int64(model.MediaURLLifetime)
+		// The process may have adopted sessions from before a cut of the lifetime.
+		r.grant.UrlsExpireAtMs = max(r.grant.ValidUntilMs+int64(model.MediaURLLifetime), formerURLsExpireAtMs)
 		s.grantRequests = append(s.grantRequests, r)
 	}
 }

@@ -22,3 +22,12 @@ func (d *Draft) listFormerBaseURLs() []*message.FormerBaseURL {
 	}
 	return former[max(0, len(former)-maxFormerBaseURLCount):]
 }
+
+// findFormerURLExpiry returns Settings.FormerUrlsExpireAtMs.
+func (d *Draft) findFormerURLExpiry() (expiresAtMs int64) {
+	expiresAtMs = d.base.encoded.GetFormerUrlsExpireAtMs()
+	if lifetime := d.base.Topology.Deployment.Budget.GetMediaURLLifetime(); d.Deployment.Budget.GetMediaURLLifetime() < lifetime {
+		expiresAtMs = max(expiresAtMs, d.next.ChangedAtMs+lifetime.Milliseconds())
+	}
+	return expiresAtMs
+}

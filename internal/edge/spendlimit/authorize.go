@@ -348,6 +348,9 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 	c.setGrant(now, p.Pop, o.grant)
 	if p.Report.Held.Kbps == 0 && c.flags&isIssued == 0 {
 		l.recordJoiner(now, p)
+		if p.Report.Path == topology.NoPop {
+			c.flags |= hasCurrentURLs
+		}
 	}
 	c.flags |= isIssued
 	o.grant.IdleUntil = max(o.grant.CeilingUntil, l.findIdleUntil(now, p))
@@ -356,10 +359,9 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 		// asks the edge before it resumes.
 		o.grant.IdleUntil = max(o.grant.IdleUntil, o.grant.ReducedUntil)
 	}
-	expiresAt := o.grant.IdleUntil
+	c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), o.grant.IdleUntil))
 	if p.coversManifest {
-		expiresAt = max(expiresAt, now+l.model.MediaURLLifetime)
+		l.extendToURLExpiry(now, c)
 	}
-	c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), expiresAt))
 	return o.grant
 }

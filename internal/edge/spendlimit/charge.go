@@ -62,6 +62,8 @@ const (
 	isFundedByPeer
 	// isPaused means that the last report with a bitrate or a buffer was that of a paused player.
 	isPaused
+	// hasCurrentURLs means that the session has joined at this edge, and that media_url_lifetime has not been cut since.
+	hasCurrentURLs
 )
 
 // SessionCharge is the most that one session can spend under the grants that it may hold. The zero value is no charge.

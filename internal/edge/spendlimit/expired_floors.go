@@ -1,14 +1,41 @@
 package spendlimit
 
 import (
+	"iter"
 	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
+
+// updateFormerURLExpiry follows the change of l.model from previous. The settings name the cuts of the lifetime that preceded this process.
+func (l *SpendLimiter) updateFormerURLExpiry(now clock.Millis, previous *spending.CostModel, charges iter.Seq[*SessionCharge]) {
+	expiresAt := clock.Millis(l.env.Settings.GetMessage().GetFormerUrlsExpireAtMs())
+	if l.model.MediaURLLifetime < previous.MediaURLLifetime {
+		expiresAt = max(expiresAt, now+previous.MediaURLLifetime)
+	} else if expiresAt <= l.formerURLsExpireAt {
+		return
+	}
+	l.formerURLsExpireAt = max(l.formerURLsExpireAt, expiresAt)
+	if l.totals.rates[spending.PeriodFloor] > 0 {
+		for c := range charges {
+			c.flags &^= hasCurrentURLs
+		}
+	}
+}
+
+// extendToURLExpiry keeps the floor of c, which covers a manifest, for as long as its session's media URLs may be valid.
+func (l *SpendLimiter) extendToURLExpiry(now clock.Millis, c *SessionCharge) {
+	expiresAt := now + l.model.MediaURLLifetime
+	if c.flags&hasCurrentURLs == 0 && l.model.MediaURLLifetime > 0 {
+		expiresAt = max(expiresAt, l.formerURLsExpireAt)
+	}
+	c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), expiresAt))
+}
 
 // findURLExpiry returns the time from which no PoP without a gate serves the idle session of c.
 func (l *SpendLimiter) findURLExpiry(now clock.Millis, c *SessionCharge) clock.Millis {

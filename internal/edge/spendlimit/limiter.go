@@ -123,9 +123,7 @@ func (l *SpendLimiter) Reconfigure(now clock.Millis, updated *settings.Settings,
 	l.env.Settings = updated
 	l.model = spending.NewCostModel(updated.Topology)
 	l.totals.pops = sliceutil.Extend(l.totals.pops, len(updated.Topology.Pops))
-	if l.model.MediaURLLifetime < previous.MediaURLLifetime {
-		l.formerURLsExpireAt = max(l.formerURLsExpireAt, now+previous.MediaURLLifetime)
-	}
+	l.updateFormerURLExpiry(now, previous, charges)
 	l.repriceCharges(now, previous, charges)
 	if l.IsPrepaid() {
 		l.setAllowance(spending.NewConstant(min(money.Rate(l.prepaid.found.GetRate()), l.model.ComputePrepaidRate(l.env.Self))))

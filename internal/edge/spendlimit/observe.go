@@ -41,7 +41,7 @@ func (l *SpendLimiter) Observe(now clock.Millis, c *SessionCharge, report *playe
 		c.flags |= holdsEarlyGrant
 	}
 	if c.flags&coversManifest != 0 {
-		c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), now+l.model.MediaURLLifetime))
+		l.extendToURLExpiry(now, c)
 	}
 	// The issuer of an adopted session's grant counts it as a viewer until about its next report.
 	if previousFloorRate > 0 || c.issuer == 0 || report.Kind == player.Passive {

@@ -131,7 +131,7 @@ func (l *SpendLimiter) repriceFloor(now clock.Millis, c *SessionCharge, r *repri
 	isExposed := l.model.IsExposed(&report, c.pop, r.rise) || l.model.IsUnbounded(report.Kind, c.grantPop)
 	if isExposed && c.flags&coversManifest == 0 && c.kbps != 0 {
 		c.flags |= coversManifest
-		c.expiresAt = clock.Stamp(max(c.expiresAt.Expand(now), now+l.model.MediaURLLifetime))
+		l.extendToURLExpiry(now, c)
 	}
 	rate := computeFloorRate(l.model)
 	switch {

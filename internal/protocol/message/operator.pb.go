@@ -119,8 +119,10 @@ type Settings struct {
 	AgentRoleChanges []*AgentRoleChange `protobuf:"bytes,85,rep,name=agent_role_changes,json=agentRoleChanges,proto3" json:"agent_role_changes,omitempty"`
 	// requested_seats has an entry for each edge whose prepaid_seats were reduced to fit a cap.
 	RequestedSeats []*RequestedSeats `protobuf:"bytes,125,rep,name=requested_seats,json=requestedSeats,proto3" json:"requested_seats,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// former_urls_expire_at_ms is the latest expiry of the media URLs from before a cut of budget.media_url_lifetime, or 0.
+	FormerUrlsExpireAtMs int64 `protobuf:"varint,140,opt,name=former_urls_expire_at_ms,json=formerUrlsExpireAtMs,proto3" json:"former_urls_expire_at_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -319,6 +321,13 @@ func (x *Settings) GetRequestedSeats() []*RequestedSeats {
 		return x.RequestedSeats
 	}
 	return nil
+}
+
+func (x *Settings) GetFormerUrlsExpireAtMs() int64 {
+	if x != nil {
+		return x.FormerUrlsExpireAtMs
+	}
+	return 0
 }
 
 // AgentRoleChange says that version made agent the primary or the standby of pop, in place of former_holder, which is its other one.
@@ -972,7 +981,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\x9c\b\n" +
+	"isRecovery\"\xd5\b\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -1000,7 +1009,8 @@ const file_operator_proto_rawDesc = "" +
 	"\rfield_changes\x18, \x03(\v2\x12.steer.FieldChangeR\ffieldChanges\x12>\n" +
 	"\x10former_base_urls\x18F \x03(\v2\x14.steer.FormerBaseURLR\x0eformerBaseUrls\x12D\n" +
 	"\x12agent_role_changes\x18U \x03(\v2\x16.steer.AgentRoleChangeR\x10agentRoleChanges\x12>\n" +
-	"\x0frequested_seats\x18} \x03(\v2\x15.steer.RequestedSeatsR\x0erequestedSeats\"x\n" +
+	"\x0frequested_seats\x18} \x03(\v2\x15.steer.RequestedSeatsR\x0erequestedSeats\x127\n" +
+	"\x18former_urls_expire_at_ms\x18\x8c\x01 \x01(\x03R\x14formerUrlsExpireAtMs\"x\n" +
 	"\x0fAgentRoleChange\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12#\n" +
