@@ -183,12 +183,13 @@ func (a *account) findRiseFactor(rise spending.CostRise) float64 {
 	return factor
 }
 
-// scale multiplies the liability from from on by factor.
-func (a *account) scale(from clock.Millis, factor float64) {
-	a.liability = a.liability.SwitchAt(from, a.liability.Scale(factor))
-	a.lasting = a.lasting.Scale(factor)
+// scale multiplies the floors of the liability from from on by floorFactor, and the rest by ceilingFactor, which is at most that.
+func (a *account) scale(from clock.Millis, ceilingFactor, floorFactor float64) {
+	floorRate := a.liability.FinalRate()
+	a.liability = a.liability.SwitchAt(from, a.liability.ScaleWithFloors(ceilingFactor, floorRate, floorFactor))
+	a.lasting = a.lasting.ScaleWithFloors(ceilingFactor, floorRate, floorFactor)
 	if a.manifestRate != unknownManifestRate {
-		a.manifestRate = a.manifestRate.Scale(factor)
+		a.manifestRate = a.manifestRate.Scale(floorFactor)
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -132,4 +133,45 @@ func TestFloorsOfAnEdgeWithoutAStatusCountAtTheirHighestRise(t *testing.T) {
 			}
 		}
 	}
+}
+
+// changeAfterRestart applies edit at 73 s, 10 s after the graceful restart of an edge. The stopped process keeps the reduced steps
+// of its sessions for minutes, and acknowledges no settings.
+func changeAfterRestart(t *testing.T, kind player.Kind, edit func(*config.Deployment)) *world {
+	options := newUngatedOptions(kind, 60, 1.2*topKbps)
+	options.window, options.edit = 10*time.Minute, setGates(config.GateSelfRun)
+	w := newWorld(t, options)
+	w.afterStep = w.deliverFundedSessions
+	w.runUntil(60)
+	stopped := w.edges[0]
+	stopped.limiter.ReleaseReserves(w.now)
+	w.runUntil(63)
+	stopped.limiter.Close(w.now, stopped.listCharges)
+	w.startEdge(stopped)
+	w.runUntil(73)
+	require.NoError(t, w.checkChange(edit))
+	w.changeSettings(edit)
+	w.pops = append(w.pops, make([]testPop, len(w.model.Topology.Pops)-len(w.pops))...)
+	w.checkBoundsAtEachStep()
+	return w
+}
+
+func TestAcceptedExposureOfAStoppedEdgeStaysWithinTheCap(t *testing.T) {
+	for name, edit := range map[string]func(*config.Deployment){"appended PoP": appendUngatedPop, "removed gates": setGates("")} {
+		for _, kind := range []player.Kind{player.Module, player.Standard} {
+			t.Run(fmt.Sprint(name, ", kind ", kind), func(t *testing.T) {
+				t.Parallel()
+				w := changeAfterRestart(t, kind, edit)
+				w.runUntil(76)
+				requireWithin(t, "committed / cap", w.findHighestCommittedRatio(240), 0, 1.001)
+				requireWithin(t, "bitrate / earlier bitrate", w.computeMeanKbps(80, 140)/w.computeMeanKbps(40, 60), 0.9, 1.1)
+			})
+		}
+	}
+}
+
+func TestCommittedSpendStaysWithinTheCapWhileEdgesInstallARise(t *testing.T) {
+	t.Parallel()
+	highestRatio := changeAfterRestart(t, player.Standard, setGates("")).findHighestCommittedRatio(77)
+	require.ExpectedFailure(t, "committed_during_rise", checkRange("committed / cap", highestRatio, 0, 1.001))
 }

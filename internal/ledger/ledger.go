@@ -236,6 +236,7 @@ func (l *Ledger) isTimeWitnessed(now clock.Millis) bool {
 func (l *Ledger) ProposeSettings(now clock.Millis, next *message.Settings) error {
 	return l.propose(now, &message.LedgerRecord{
 		Change: &message.LedgerRecord_Settings{Settings: next}, DefersPrepaid: true, RecordsRises: true, ScalesExposedFloors: true,
+		ExposesOnlyFloors: true,
 	})
 }
 

@@ -103,7 +103,11 @@ func (s *State) installSettings(encoded *message.Settings, record *message.Ledge
 			factor = max(factor, previous.ComputeExposureFactor(model, a.edge))
 		}
 		if factor > 1 {
-			a.scale(from, factor)
+			ceilingFactor := factor
+			if record.ExposesOnlyFloors {
+				ceilingFactor = a.findRiseFactor(rise.OmitLostGate())
+			}
+			a.scale(from, ceilingFactor, factor)
 			if record.RecordsRises && a.incarnation != 0 {
 				a.riseFactor = max(1, a.riseFactor) * factor
 				a.unscaledVersion = cmp.Or(a.unscaledVersion, replaced.Version)

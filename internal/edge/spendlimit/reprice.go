@@ -61,8 +61,8 @@ func (l *SpendLimiter) repriceCharges(now clock.Millis, previous *spending.CostM
 		l.totals.scaleCredits(factor)
 		l.scaleTransfers(factor)
 	}
-	// The ledger raises the liability by this factor until it has a commitment at the new costs.
-	l.bound = l.bound.Scale(r.rise.GetFactor())
+	// The ledger raises the liability in this way until it has a commitment at the new costs.
+	l.bound = l.bound.ScaleWithFloors(r.rise.OmitLostGate().GetFactor(), l.bound.FinalRate(), r.rise.GetFactor())
 	if l.totals.rates[spending.PeriodFloor] == 0 {
 		return
 	}

@@ -41,8 +41,10 @@ type LedgerRecord struct {
 	// scales_exposed_floors makes a region's first standard PoP without a gate scale the accounts of its edges' unreachable
 	// processes. Earlier releases wrote records without it.
 	ScalesExposedFloors bool `protobuf:"varint,61,opt,name=scales_exposed_floors,json=scalesExposedFloors,proto3" json:"scales_exposed_floors,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// exposes_only_floors limits the factor of a PoP without a gate to the floors of an account. Without it, the ceilings rise too.
+	ExposesOnlyFloors bool `protobuf:"varint,62,opt,name=exposes_only_floors,json=exposesOnlyFloors,proto3" json:"exposes_only_floors,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
@@ -153,6 +155,13 @@ func (x *LedgerRecord) GetRecordsRises() bool {
 func (x *LedgerRecord) GetScalesExposedFloors() bool {
 	if x != nil {
 		return x.ScalesExposedFloors
+	}
+	return false
+}
+
+func (x *LedgerRecord) GetExposesOnlyFloors() bool {
+	if x != nil {
+		return x.ExposesOnlyFloors
 	}
 	return false
 }
@@ -2295,7 +2304,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\x9b\x03\n" +
+	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\xcb\x03\n" +
 	"\fLedgerRecord\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x0f.steer.SettingsH\x00R\bsettings\x12$\n" +
 	"\x05round\x18\x02 \x01(\v2\f.steer.RoundH\x00R\x05round\x12!\n" +
@@ -2305,7 +2314,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freeze\x12%\n" +
 	"\x0edefers_prepaid\x18< \x01(\bR\rdefersPrepaid\x12#\n" +
 	"\rrecords_rises\x182 \x01(\bR\frecordsRises\x122\n" +
-	"\x15scales_exposed_floors\x18= \x01(\bR\x13scalesExposedFloorsB\b\n" +
+	"\x15scales_exposed_floors\x18= \x01(\bR\x13scalesExposedFloors\x12.\n" +
+	"\x13exposes_only_floors\x18> \x01(\bR\x11exposesOnlyFloorsB\b\n" +
 	"\x06change\"B\n" +
 	"\n" +
 	"AccountKey\x12\x12\n" +

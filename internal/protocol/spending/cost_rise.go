@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/money"
 )
 
 // CostRise is the factors, each at least 1, by which new settings raise the cost of a grant that was issued before them.
@@ -80,6 +81,20 @@ func ComputeReloadRise(channel, updated *topology.Channel) int64 {
 // GetFactor returns the most by which the cost of any grant rises.
 func (r CostRise) GetFactor() float64 {
 	return max(slices.Max(r.Pops), r.Fallback) * slices.Max(r.Channels) * r.LostGate
+}
+
+// OmitLostGate returns the rise of a cost above the floor. A session without a gate pays for its manifest in its floor.
+func (r CostRise) OmitLostGate() CostRise {
+	r.LostGate = 1
+	return r
+}
+
+// ScaleWithFloors multiplies floorRate of s by floorFactor, and the rest by factor, which is at most that.
+func (s Schedule) ScaleWithFloors(factor float64, floorRate money.Rate, floorFactor float64) Schedule {
+	if factor == floorFactor {
+		return s.Scale(factor)
+	}
+	return s.Scale(factor).Add(NewConstant(floorRate.Scale(floorFactor - factor)))
 }
 
 // GetPopFactor returns the most by which the cost of a grant on pop rises.
