@@ -1,4 +1,4 @@
-# Bursts of segments raise the committed spend above the cap (open)
+# Bursts of segments raised the committed spend above the cap
 
 **Found by** an independent model-run test of the budget, in a run without a fault.
 
@@ -8,6 +8,11 @@
 while the edges still hold allowances for the whole cap. Segments arrive in bursts, and the comparison has no tolerance for those at a `peak_ratio` of 1.
 In a traced build on real processes, each round above the cap had an uncharged rate that covered its excess.
 
-**No fix has been tried.** A tolerance would also hide that much spend of players that reach no edge.
+**Fix.** The figure omits the part of that rate which has not lasted for the length of a token bucket, 8 s by default. Allocation still reserves all of it at once.
+In the ledger's model, 5 of 16 audiences had exceeded the cap, by up to 0.15%, and none does now. The run on real processes was not repeated.
 
-**Test.** `TestCommittedSpendStaysWithinTheCapUnderBurstsOfSegments`, as `committed_extrapolates_bursts`. It reaches 100.15%. The ledger's model shows the excess only with staggered joins and instant downloads.
+**Rejected.** A tolerance in the comparison would also hide that much spend of players that reach no edge.
+
+**Cost.** The figure shows a real excess that much later. The forecast and `cap_exceeded` do not wait.
+
+**Tests.** `TestCommittedSpendStaysWithinTheCapUnderBurstsOfSegments`, and for the other direction `TestCommittedSpendIncludesALastingExcess`.

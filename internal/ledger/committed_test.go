@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -148,5 +151,62 @@ func TestCommittedSpendStaysWithinTheCapUnderBurstsOfSegments(t *testing.T) {
 		w.addViewers(1)
 	}
 	w.runUntil(30)
-	require.ExpectedFailure(t, "committed_extrapolates_bursts", checkRange("committed / cap", w.findHighestCommittedRatio(400), 0, 1.001))
+	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(400), 0, 1.001)
+}
+
+func TestCommittedSpendIncludesALastingExcess(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Module, 50, 440)
+	options.window, options.edit = time.Hour, scaleMoney
+	w := newWorld(t, options)
+	w.runUntil(60)
+	for _, v := range w.viewers[:5] {
+		v.hasBucket, v.ignoresCeiling = false, true
+	}
+	w.runUntil(90)
+	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(92), 1.5, 3)
+}
+
+// addNewestBaselines gives a pop-agent's payload the current counters, from which a resume rebuilds the spend.
+func (w *world) addNewestBaselines(payload proto.Message) {
+	if readings, isReadings := payload.(*message.MeterReadings); isReadings {
+		for id, pop := range w.pops {
+			readings.WindowBaselines = append(readings.WindowBaselines, &message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(w.now), CumulativeBytes: pop.byteCount})
+		}
+	}
+}
+
+// runRestoreWithPausedEdge returns the highest committed share of the cap after a halt that lasts haltSeconds. In its first 6 s, one
+// edge is paused, and its peer adopts the sessions.
+func runRestoreWithPausedEdge(t *testing.T, haltSeconds float64) (highestRatio float64) {
+	w := newEditedFullWorld(t, false, scaleMoney)
+	w.afterStep, w.beforeSend = w.deliverFundedSessions, w.addNewestBaselines
+	restored := w.ledgers[0]
+	oldDisk := restored.disk.CopyAfterPowerLoss(0)
+	w.runUntil(132)
+	w.stopLedger(restored)
+	restored.disk = oldDisk
+	w.startLedger(restored)
+	w.edges[0].isPaused = true
+	w.runUntil(138)
+	w.edges[0].isPaused = false
+	w.runUntil(132 + haltSeconds)
+	require.NoError(t, w.proposeResume(restored.core))
+	highestRatio = w.findHighestCommittedRatio(232 + haltSeconds)
+	w.requireWithinCap()
+	return highestRatio
+}
+
+func TestCommittedSpendStaysWithinTheCapAfterARestoreWithAPausedEdge(t *testing.T) {
+	for _, haltSeconds := range []float64{7, 10, 18, 38, 68} {
+		t.Run(fmt.Sprint("halt of ", haltSeconds, " s"), func(t *testing.T) {
+			t.Parallel()
+			requireWithin(t, "committed / cap", runRestoreWithPausedEdge(t, haltSeconds), 0, 1.001)
+		})
+	}
+}
+
+func TestCommittedSpendStaysWithinTheCapAfterALongHaltWithAPausedEdge(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "committed_after_long_halt", checkRange("committed / cap", runRestoreWithPausedEdge(t, 168), 0, 1.001))
 }

@@ -44,7 +44,7 @@ type leadership struct {
 	settlement settlement
 	usage      usage
 	// sharedFloors are the recent adoptions from issuers that release their sessions themselves.
-	sharedFloors []*message.Adoption
+	sharedFloors []sharedFloor
 	// adoptedRates has the floors that adoptions have released from each account. A process that returns commits them again.
 	adoptedRates map[accountKey]money.Rate
 	// deferredAdoptions wait for the last commitments of their stopping issuers.
@@ -169,7 +169,7 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	allocate(state.model, now, s.budgets, s.grantRequests, s.fixed, s.unreachableFloorRate)
 	next.applyGrants(round)
 	s.issuePrepaid(state.model, &next, now)
-	s.overlap = l.computeOverlap(next, now)
+	s.overlap = l.computeOverlap(next, now).Add(spending.NewConstant(l.usage.computeBurstRate()))
 	if s.spentOverlap >= 1 || !slices.Equal(s.overlap, noSpend) {
 		round.Overlap = &message.Overlap{AtMs: round.AtMs, SpentMicros: int64(s.spentOverlap), Liability: s.overlap.DropBefore(now - spending.Guard).Encode()}
 	}

@@ -19,6 +19,12 @@ const (
 	floorReturnLength = 5 * clock.Second
 )
 
+// sharedFloor is the floors of one adoption, which its issuer may have too until until.
+type sharedFloor struct {
+	rate  money.Rate
+	until clock.Millis
+}
+
 // releaseAdopted returns one release for each issuer of the adoptions that grants acknowledge. Both are in one record, so
 // each adoption counts once, whichever replica leads. An issuer that gets a grant too releases its sessions itself.
 func (l *leadership) releaseAdopted(state *State, now clock.Millis, grants []*message.Grant) (releases []*message.Release) {
@@ -49,16 +55,18 @@ func (l *leadership) releaseAdopted(state *State, now clock.Millis, grants []*me
 			if issuer == nil && adoption.PrepaidVersion != 0 && prepaid != nil && prepaid.version == adoption.PrepaidVersion && !isGranted[prepaid.edge] {
 				issuer = prepaid
 			}
-			if state.resumedAt != 0 && clock.Millis(adoption.EchoedAfterMs) < state.resumedAt+maxAllowanceLength {
-				// A resume merges the receipts of different rounds, so that of the issuer may include this release.
-				continue
+			// A resume merges the receipts of different rounds, so that of the issuer may include the release of an earlier adoption.
+			isReleasable := state.resumedAt == 0 || clock.Millis(adoption.EchoedAfterMs) >= state.resumedAt+maxAllowanceLength
+			if isReleasable {
+				l.deferAdoption(issuer, adoption, now)
 			}
-			l.deferAdoption(issuer, adoption, now)
 			switch {
 			case issuer == nil || issuer.acknowledgedAt > clock.Millis(adoption.ReservedUntilMs):
 			case isRunning[issuer] || l.isStopping(issuer, now):
-				l.sharedFloors = append(l.sharedFloors, adoption)
-			default:
+				// The issuer returns no floor before this round, however old the adoption is.
+				until := max(max(now, clock.Millis(adoption.CeilingUntilMs))+floorReturnLength, clock.Millis(adoption.ReservedUntilMs))
+				l.sharedFloors = append(l.sharedFloors, sharedFloor{money.Rate(adoption.FloorRate + adoption.BorrowedFloorRate), until})
+			case isReleasable:
 				adoptionsByIssuer[issuer] = append(adoptionsByIssuer[issuer], adoption)
 			}
 		}
@@ -77,14 +85,12 @@ func (l *leadership) releaseAdopted(state *State, now clock.Millis, grants []*me
 // cannot refuse such a session, so it reports the floor beyond its allowance, while the issuer still has it. That outlasts
 // the adopted grant if the issuer is unreachable, or the meters keep its expired floors.
 func (l *leadership) computeOverlap(granted accounts, now clock.Millis) spending.Schedule {
-	l.sharedFloors = slices.DeleteFunc(l.sharedFloors, func(adoption *message.Adoption) bool {
-		return now > max(clock.Millis(adoption.CeilingUntilMs)+floorReturnLength, clock.Millis(adoption.ReservedUntilMs))
-	})
+	l.sharedFloors = slices.DeleteFunc(l.sharedFloors, func(shared sharedFloor) bool { return now > shared.until })
 	maps.DeleteFunc(l.adoptedRates, func(key accountKey, _ money.Rate) bool { return granted.find(key) == nil })
 	var sharedRate, adoptedRate, keptRate, prepaidRate money.Rate
 	excess := noSpend
-	for _, adoption := range l.sharedFloors {
-		sharedRate += money.Rate(adoption.FloorRate + adoption.BorrowedFloorRate)
+	for _, shared := range l.sharedFloors {
+		sharedRate += shared.rate
 	}
 	for _, deferred := range l.deferredAdoptions {
 		sharedRate += money.Rate(deferred.BorrowedFloorRate)

@@ -42,6 +42,8 @@ type usage struct {
 	spendRate money.Rate
 	// unchargedRate is the lasting part of the spend that no edge has charged or may have granted.
 	unchargedRate money.Rate
+	// unchargedRates has unchargedRate in each round, back to BucketDepth.
+	unchargedRates []money.Rate
 	// isComplete means that each PoP that delivers readings has been compared.
 	isComplete bool
 }
@@ -130,7 +132,12 @@ func (l *leadership) measureUsage(state *State, now clock.Millis) {
 	} else if uncharged := state.accounts.find(unchargedKey); uncharged != nil {
 		u.unchargedRate = uncharged.liability.FinalRate()
 	}
+	u.unchargedRates = takeLastSeconds(append(u.unchargedRates, u.unchargedRate), state.model.BucketDepth)
 }
+
+// computeBurstRate returns the part of unchargedRate that has not lasted for BucketDepth. It may be a burst of downloads from the
+// token buckets, for which the charges have paid.
+func (u *usage) computeBurstRate() money.Rate { return u.unchargedRate - slices.Min(u.unchargedRates) }
 
 // recordExpiredTotals extends expiredTotals by one round, and drops the totals of removed edges.
 func (u *usage) recordExpiredTotals(m *meter) {
