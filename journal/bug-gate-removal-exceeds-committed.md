@@ -8,6 +8,8 @@
 
 **Fix.** A session without a gate costs the higher of its ceiling and its new floor. So that ratio applies only to the floors, in the ledger and in the edge's bound, as the check assumes.
 
+On real processes, the same run then refused no join, kept 89% of the bitrate, and had one sample above the cap, of 668%.
+
 **Cost.** `LedgerRecord.exposes_only_floors` is new; records without it apply as before.
 
 **Still open** as `committed_during_rise`. In the ledger's model, this fix lowers the figure of the first seconds from 191% to 105% of the cap. Until an edge acknowledges the settings, it can give all its spare floors

@@ -11,8 +11,8 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
