@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxQueuedReadingCount bounds the readings of one PoP between two rounds.
-	maxQueuedReadingCount = 32
+	maxQueuedReadingCount = spending.MaxReadingCount
 	// ratePeriod is the period over which the spend rate is measured.
 	ratePeriod = 4 * clock.Second
 	// fineEstimateLength is the age up to which a PoP's charges are kept by the second.

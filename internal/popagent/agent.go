@@ -53,6 +53,7 @@ type popState struct {
 	gate     gate
 	market   *capacity.Market
 	boundary spending.BoundaryReadings
+	repeated repeatedReadings
 	lags     lagWindow
 	health   reportHealth
 	// isDeclared means that the PoP's limit is in the deployment file, and that leases divides it.

@@ -50,3 +50,40 @@ func TestDelayedUsageReportReachesTheLedgerAndConfirmsNoClock(t *testing.T) {
 		t.Errorf("the agent sent %v, expected one reading with an unconfirmed clock; contradicted: %t", sent, agent.isClockContradicted(now))
 	}
 }
+
+func TestReadingsOfADeclaredPopAreRepeatedForTheNextLeader(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	deployment.Pops[roletest.AlphaPop].CapacityKbps = 1e6
+	deployment.Pops[roletest.AlphaPop].Headroom = 100
+	env, outbox := roletest.NewEnvironment("agent-1", 1)
+	env.Settings = settings.NewInitial(deployment)
+	agent := New(env)
+	now := env.StartedAt + clock.Second
+	windows := env.Settings.Topology.Windows
+	// The backlog has four readings in each of three windows, and two in the present one.
+	start := windows.StartOf(windows.WindowAt(now) - 3)
+	for index := range int64(14) {
+		meteredAt := start + windows.Length*clock.Millis(index/4) + clock.Minute*clock.Millis(1+index%4)
+		_, err := agent.HandlePopReport(now, telemetry.PopReport{Pop: roletest.AlphaPop, At: now, IsMeterOnly: true, MeteredAt: meteredAt, CumulativeBytes: index})
+		require.NoError(t, err)
+	}
+	for _, test := range []struct {
+		age      clock.Millis
+		expected []int64
+	}{
+		{0, []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}},
+		{20 * clock.Second, []int64{0, 3, 4, 7, 8, 11, 12, 13}},
+		{10 * clock.Minute, []int64{11, 12, 13}},
+	} {
+		agent.Tick(now + test.age)
+		var counters []int64
+		for _, sent := range roletest.Take[*message.MeterReadings](outbox) {
+			for _, reading := range sent.Payload.Readings {
+				counters = append(counters, reading.CumulativeBytes)
+			}
+		}
+		if !slices.Equal(counters, test.expected) {
+			t.Errorf("%d ms after the post, the ledger gets the counters %v, expected %v", test.age, counters, test.expected)
+		}
+	}
+}

@@ -20,7 +20,7 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) (t
 			return telemetry.AdvertAck{}, err
 		}
 	}
-	a.queueReading(p, report)
+	a.queueReading(now, p, report)
 	if report.IsMeterOnly {
 		return telemetry.AdvertAck{}, nil
 	}

@@ -6,6 +6,9 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// MaxReadingCount bounds the readings that a pop-agent or the ledger queues. It holds several of the largest posts.
+const MaxReadingCount = 4096
+
 // BoundaryReadings keeps one PoP's meter readings on both sides of the latest budget window boundary. A pop-agent
 // repeats them, so that a ledger that was unreachable at the boundary can still divide the bytes between the windows.
 type BoundaryReadings struct {
