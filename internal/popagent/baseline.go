@@ -26,6 +26,8 @@ type meterBaseline struct {
 	// newest is the last reading taken. windowStart is the last one up to the start of the budget window of newest,
 	// or else the first.
 	newest, windowStart *message.MeterReading
+	// first is the first reading taken. The spend of earlier windows starts there if the log has no reading of the PoP.
+	first *message.MeterReading
 }
 
 func (b *meterBaseline) recordReading(windows topology.BudgetWindows, reading *message.MeterReading) {
@@ -47,6 +49,7 @@ func (b *meterBaseline) recordReading(windows topology.BudgetWindows, reading *m
 		}
 		b.newest = markRestart(b.newest, restartedAtMs)
 		b.windowStart = markRestart(b.windowStart, restartedAtMs)
+		b.first = cmp.Or(b.first, b.windowStart)
 	}
 	b.previous = b.candidate
 	b.candidate = reading
@@ -65,7 +68,7 @@ func continuesCounter(earlier, later *message.MeterReading) bool {
 	return earlier != nil && earlier.MeterEpoch == later.MeterEpoch && earlier.CumulativeBytes <= later.CumulativeBytes
 }
 
-// meterBaselines keeps the baselines of all PoPs. It stores those of the window's start, so that they survive a restart. A
+// meterBaselines keeps the baselines of all PoPs. It stores first and windowStart, in that order, so that they survive a restart. A
 // missing or outdated file only raises the bound of the spend.
 type meterBaselines struct {
 	// pops is indexed by PopID.
@@ -86,6 +89,9 @@ func (b *meterBaselines) attach(env role.Environment, outgoing *message.MeterRea
 	}
 	var windowStarts []*message.MeterReading
 	for _, baseline := range b.pops {
+		if baseline.first.GetMeteredAtMs() < baseline.windowStart.GetMeteredAtMs() {
+			windowStarts = append(windowStarts, baseline.first)
+		}
 		if baseline.windowStart != nil {
 			windowStarts = append(windowStarts, baseline.windowStart)
 		}
@@ -110,7 +116,8 @@ func (b *meterBaselines) load(env role.Environment) {
 	}
 	for _, reading := range b.stored.WindowBaselines {
 		if int(reading.Pop) < len(b.pops) {
-			b.pops[reading.Pop].windowStart = reading
+			baseline := &b.pops[reading.Pop]
+			baseline.first, baseline.windowStart = cmp.Or(baseline.first, reading), reading
 		}
 	}
 }

@@ -985,7 +985,7 @@ func (x *MeterReading) GetRestartedAtMs() int64 {
 type MeterReadings struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Readings []*MeterReading        `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty"`
-	// window_baselines has the last reading of each PoP from before the current budget window, for a ledger that has lost its log.
+	// window_baselines has each PoP's first and newest reading, and its last from before the current budget window, for a ledger that has lost its log.
 	WindowBaselines []*MeterReading `protobuf:"bytes,40,rep,name=window_baselines,json=windowBaselines,proto3" json:"window_baselines,omitempty"`
 	// is_clock_unconfirmed means that no report has confirmed the sender's clock, so the message confirms no ledger's.
 	IsClockUnconfirmed bool `protobuf:"varint,70,opt,name=is_clock_unconfirmed,json=isClockUnconfirmed,proto3" json:"is_clock_unconfirmed,omitempty"`

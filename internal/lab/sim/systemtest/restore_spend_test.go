@@ -106,6 +106,34 @@ func TestRestoreCountsTheWholeBill(t *testing.T) {
 	}
 }
 
+func TestRestoreOfABackupWithoutReadingsReportsTheClosedWindows(t *testing.T) {
+	t.Parallel()
+	world := newScenario(110 * time.Second)
+	world.Audience.PeakViewers = 200
+	world.Budget = scenario.Budget{Window: 30 * time.Second, CapRatio: 1}
+	s := startSystem(t, world, engine.Options{})
+	var billedMicros float64
+	s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += float64(record.Micros) })
+	s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
+		if s.Cluster.Now() < -5*second {
+			report.MeteredAt = 0
+		}
+		return true
+	})
+	s.RunUntil(-5 * second)
+	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
+	s.scheduleFault(80*second, 5*second, (*cluster.Process).Kill, config.RoleLedger)
+	s.RunUntil(85 * second)
+	s.restoreAndResume(backups, config.RoleLedger)
+	s.RunUntil(100 * second)
+	expectedMicros := billedMicros
+	s.RunUntil(104 * second)
+	if reportedMicros := float64(s.sumReportedMicros()); reportedMicros < expectedMicros || reportedMicros > billedMicros {
+		t.Errorf("the ledger reports %.0f micro-dollars, expected %.0f to %.0f", reportedMicros, expectedMicros, billedMicros)
+	}
+	s.requirePromises()
+}
+
 func TestLedgerResumesAfterAnOutageWithoutPopReports(t *testing.T) {
 	t.Parallel()
 	world := newScenario(120 * time.Second)
