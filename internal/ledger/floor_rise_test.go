@@ -175,3 +175,27 @@ func TestCommittedSpendStaysWithinTheCapWhileEdgesInstallARise(t *testing.T) {
 	highestRatio := changeAfterRestart(t, player.Standard, setGates("")).findHighestCommittedRatio(77)
 	require.ExpectedFailure(t, "committed_during_rise", checkRange("committed / cap", highestRatio, 0, 1.001))
 }
+
+// Behind a gate, the floor of a paused player expires, because the gate would ask for its readmission.
+func TestRemovalOfAGateIsCheckedAgainstPausedPlayers(t *testing.T) {
+	t.Parallel()
+	w := newGatedWorld(t, player.Passive)
+	w.setPausedShare(1)
+	w.runUntil(350)
+	if w.checkChange(setGates("")) == nil {
+		w.changeSettings(setGates(""))
+	}
+	w.setPausedShare(0)
+	w.runUntil(480)
+	require.ExpectedFailure(t, "gate_removal_under_paused_players", checkRange("spend ratio", w.computeSpendRatio(3), 0, 1))
+}
+
+func TestJoinersReplaceDepartedPassivePlayersBehindGates(t *testing.T) {
+	t.Parallel()
+	w := newGatedWorld(t, player.Passive)
+	w.viewers = nil
+	w.runUntil(350)
+	w.addViewers(40)
+	w.runUntil(400)
+	requireWithin(t, "admitted joiners", float64(w.countPlaying()), 40, 40)
+}

@@ -81,7 +81,7 @@ func TestAccountCoversAnEdgeThatMissedARiseAndItsReversal(t *testing.T) {
 	key := accountKey{"edge-1", 1}
 	a := newAccount(key, 0, spending.NewConstant(allowanceRate))
 	a.granted, a.validUntil = a.liability, clock.Hour
-	a.scale(0, riseFactor)
+	a.scale(0, riseFactor, riseFactor)
 	a.riseFactor = riseFactor
 	open := accounts{a}
 	release := a.buildRelease([]*message.Adoption{{FloorRate: riseFactor * adoptedRate}})
