@@ -272,9 +272,11 @@ func checkSecondGrantOfAdoptions(t *testing.T, ceilingLifetime, reducedLifetime 
 		}
 	}
 	f.advance(clock.Second / 2)
+	ladder := f.edge.GetTopology().Channels[0].Ladder
 	for _, report := range reports {
-		if kbps := f.exchange(report).Ceiling.Kbps; report.Held.Kbps != expectedKbps || kbps != 0 && kbps != expectedKbps {
-			t.Fatalf("the first grant has %d kbit/s and the second %d, expected no cut from %d", report.Held.Kbps, kbps, expectedKbps)
+		heldKbps := ladder[report.Held.RungAt(ladder, f.now)]
+		if kbps := f.exchange(report).Ceiling.Kbps; heldKbps != expectedKbps || kbps != 0 && kbps != expectedKbps {
+			t.Fatalf("the first grant permits %d kbit/s and the second %d, expected no cut from %d", heldKbps, kbps, expectedKbps)
 		}
 	}
 }
