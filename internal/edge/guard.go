@@ -45,12 +45,21 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 // follow its adoptions. A renewal could then be a cut that nothing undoes.
 func (e *Edge) shouldDeferRenewal(now clock.Millis, s *session, request *dispatch.Request, rung int) bool {
 	report := request.Report
-	if request.MayRaise() || report.Held.Kbps != e.getLadder(report)[rung] {
+	if request.MayRaise() {
+		return false
+	}
+	ladder := e.getLadder(report)
+	status := e.limiter.GetStatus()
+	// An edge that can extend no grant and admit nobody has no use for the money of a step that the issuer has paid for.
+	if e.lacksAllowance() && status.Rate > status.Limit && rung > 0 && rung == report.Held.RungAfterReply(ladder, now) && !report.Held.CoversManifest {
+		return true
+	}
+	if report.Held.Kbps != ladder[rung] {
 		return false
 	}
 	// Beyond the limit of a starting edge, a renewal extends nothing, and drops the reduced step that the issuer has paid for.
 	hasReducedStep := rung > 1 && report.Held.ReducedUntil > report.Held.CeilingUntil && !report.Held.CoversManifest
-	if status := e.limiter.GetStatus(); hasReducedStep && status.Rate > status.Limit && now-e.env.StartedAt < adoptionTimeout {
+	if hasReducedStep && status.Rate > status.Limit && now-e.env.StartedAt < adoptionTimeout {
 		return true
 	}
 	return e.limiter.IsPrepaid() && report.Issuer == e.clocks.Own &&

@@ -97,7 +97,12 @@ func (l *SpendLimiter) issueHighestGrant(now clock.Millis, c *SessionCharge, p *
 	if p.Rung < minRung {
 		return player.Grant{}
 	}
-	for rung := l.throttleRung(now, c, p, floorRate); rung >= minRung; rung-- {
+	rung := l.throttleRung(now, c, p, floorRate)
+	if l.IsPrepaid() && p.Rung < p.Report.Held.RungAfterReply(l.model.Topology.Channels[p.Report.Channel].Ladder, now) {
+		// The issuer has paid for this cut. Without a grant, the session would stay above p.Rung until its steps end.
+		rung = max(rung, minRung)
+	}
+	for ; rung >= minRung; rung-- {
 		if o, isAffordable := l.buildOffer(now, c, p, rung, floorRate); isAffordable {
 			l.throttle.setDemand(c, demand)
 			return l.issue(now, c, p, &o)

@@ -1,0 +1,101 @@
+package edge
+
+import (
+	"fmt"
+	"testing"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/playback"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+func (f *regionFixture) joinSession(session uint64, kind player.Kind) *testViewer {
+	v := &testViewer{regionFixture: f, state: playback.NewState(session, 0, f.now+clock.Hour), source: polling.FromToken}
+	v.state.Kind = kind
+	f.edges[0].Join(f.now, &v.state)
+	return v
+}
+
+// playViewers polls the first edge for duration, and returns the lowest nominal ceiling of any reply.
+func (f *regionFixture) playViewers(viewers []*testViewer, duration clock.Millis) (lowestKbps uint32) {
+	lowestKbps = f.edges[0].GetTopology().TopKbps
+	for end := f.now + duration; f.now < end; {
+		f.advance(2 * clock.Second)
+		for _, v := range viewers {
+			lowestKbps = min(lowestKbps, v.send(0, v.buildPoll()))
+		}
+	}
+	return lowestKbps
+}
+
+// restartWithoutLedger returns 40 viewers at 4500 kbit/s, whose edge has just restarted during an outage of the ledger.
+func restartWithoutLedger(t *testing.T, kind player.Kind, prepaidSeats int) (*regionFixture, []*testViewer) {
+	t.Helper()
+	deployment := newGatedDeployment()
+	for index := range deployment.Nodes {
+		deployment.Nodes[index].PrepaidSeats = min(deployment.Nodes[index].PrepaidSeats, prepaidSeats)
+	}
+	f := newRegionFixture(deployment)
+	var viewers []*testViewer
+	for session := range uint64(40) {
+		viewers = append(viewers, f.joinSession(session+1, kind))
+	}
+	f.playViewers(viewers, 30*clock.Second)
+	f.isLedgerDown = true
+	if kbps := f.playViewers(viewers, 12*clock.Second); kbps != 4500 {
+		t.Fatalf("the lowest ceiling before the restart is %d kbit/s, expected 4500", kbps)
+	}
+	env := f.edges[0].env
+	env.Incarnation += 10
+	env.StartedAt = f.now
+	if prepaidSeats > 0 {
+		env.FileSystem = newPrepaidDisk()
+	}
+	f.edges[0] = New(env, nil)
+	f.advance(clock.Second)
+	return f, viewers
+}
+
+func checkFallOfOneRung(lowestKbps uint32) error {
+	if lowestKbps < 3000 {
+		return fmt.Errorf("a ceiling fell from 4500 to %d kbit/s, expected at least 3000", lowestKbps)
+	}
+	return nil
+}
+
+func TestRestartWithoutTheLedgerKeepsThePaidReducedSteps(t *testing.T) {
+	for _, kind := range []player.Kind{player.Module, player.Standard} {
+		f, viewers := restartWithoutLedger(t, kind, 0)
+		require.NoError(t, checkFallOfOneRung(f.playViewers(viewers, 2*clock.Minute)))
+		require.ExpectedFailure(t, "restart-without-ledger", checkFallOfOneRung(f.playViewers(viewers, 30*clock.Second)))
+		f.isLedgerDown = false
+		f.playViewers(viewers, 30*clock.Second)
+		if kbps := f.playViewers(viewers, 2*clock.Second); kbps != 4500 {
+			t.Errorf("kind %d: the lowest ceiling is %d kbit/s after the ledger's return, expected 4500", kind, kbps)
+		}
+	}
+}
+
+func TestLimitLowersAGrantAtAnEdgeWithoutAnAllowance(t *testing.T) {
+	f, viewers := restartWithoutLedger(t, player.Module, 0)
+	f.playViewers(viewers, 20*clock.Second)
+	f.setCeiling(1100, false)
+	// Each viewer has been silent for longer than the previous one, and the silent ones' charges use up the edge's credits.
+	for _, v := range viewers {
+		if kbps := v.play(0, 1); kbps > 1100 {
+			t.Fatalf("session %d has the ceiling %d kbit/s under a lease of 1100", v.state.Session, kbps)
+		}
+	}
+}
+
+func TestPrepaidSeatsAdmitJoinersBesideAdoptedSessions(t *testing.T) {
+	f, viewers := restartWithoutLedger(t, player.Standard, 100)
+	lowestKbps := f.playViewers(viewers, 30*clock.Second)
+	if f.joinSession(1000, player.Standard).state.Path == topology.NoPop {
+		t.Error("a joiner is refused with 100 prepaid seats and 40 sessions")
+	}
+	require.ExpectedFailure(t, "restart-without-ledger", checkFallOfOneRung(lowestKbps))
+}
