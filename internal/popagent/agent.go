@@ -60,6 +60,7 @@ type popState struct {
 	isDeclared       bool
 	hasStandby       bool
 	leases           edgeLeases
+	shareLimit       shareLimit
 	wasHeadroomKnown bool
 	// lastReport is the newest report with an advert, and meterReportedAt the time of the newest with a reading.
 	lastReport      telemetry.PopReport
@@ -118,7 +119,7 @@ func (p *popState) reconfigure(now clock.Millis, id topology.PopID, updated *set
 	p.tokens.highestKbps = max(p.tokens.highestKbps, int64(t.TopKbps))
 	if p.isDeclared {
 		p.declareLimit(now, id, updated)
-		p.leases = p.leases.reconfigure(now, t, id)
+		p.reconfigureLeases(now, t, id)
 		p.hasStandby = len(t.Pops[id].ListAgents()) > 1
 	}
 }
@@ -129,9 +130,9 @@ func (p *popState) getShare(now clock.Millis) share {
 	case !p.isDeclared:
 		return wholeShare
 	case p.hasStandby:
-		return p.leases.getExclusiveShare(now)
+		return p.shareLimit.limitShare(now, p.leases.getExclusiveShare(now))
 	default:
-		return p.leases.getShare(now)
+		return p.shareLimit.limitShare(now, p.leases.getShare(now))
 	}
 }
 

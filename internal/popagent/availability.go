@@ -95,9 +95,7 @@ func (a *Agent) recordHeartbeat(now clock.Millis, from *peer, heartbeat *message
 		if p == nil {
 			continue
 		}
-		for _, lease := range listed.Leases {
-			p.leases.recordPeerLease(decodeLease(lease, 0))
-		}
+		p.leases.recordPeerLeases(decodeLeases(listed.Leases))
 	}
 }
 

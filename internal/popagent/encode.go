@@ -11,6 +11,7 @@ func (p *popState) encode(id topology.PopID) *message.PopHandover {
 	encoded := &message.PopHandover{
 		Pop: uint32(id), Adverts: p.tokens.adverts.encode(), IsDeclared: p.isDeclared,
 		Used: p.tokens.used.encode(), Arrivals: p.gate.arrivals.encode(), Market: p.market.Encode(),
+		ShareLimit: &message.ShareLimit{Weight: p.shareLimit.weight, TotalWeight: p.shareLimit.totalWeight, UntilMs: int64(p.shareLimit.until)},
 	}
 	for _, account := range p.tokens.accounts {
 		encoded.Accounts = append(encoded.Accounts, account.encode())
@@ -32,26 +33,27 @@ func (p *popState) restore(encoded *message.PopHandover) {
 	for _, account := range encoded.Accounts {
 		p.tokens.accounts = append(p.tokens.accounts, decodeAccount(account))
 	}
-	for _, inherited := range encoded.Leases {
-		if lease := p.leases.find(topology.NodeID(inherited.Edge)); lease != nil {
-			*lease = decodeLease(inherited, lease.weight)
-		}
-	}
+	p.leases = decodeLeases(encoded.Leases)
+	limit := encoded.ShareLimit
+	p.shareLimit = shareLimit{share{limit.GetWeight(), limit.GetTotalWeight()}, clock.Millis(limit.GetUntilMs()) + maxClockDifference}
 	p.market.Restore(encoded.Market)
 }
 
 func (l *edgeLease) encode() *message.HeadroomLease {
 	return &message.HeadroomLease{
 		Edge: string(l.edge), StartedAtMs: int64(l.startedAt), RenewedAtMs: int64(l.renewedAt),
-		ConflictAtMs: int64(l.conflictAt), HeldAtMs: int64(l.heldAt),
+		ConflictAtMs: int64(l.conflictAt), HeldAtMs: int64(l.heldAt), Weight: l.weight,
 	}
 }
 
-func decodeLease(encoded *message.HeadroomLease, weight int64) edgeLease {
-	return edgeLease{
-		edge: topology.NodeID(encoded.Edge), weight: weight, startedAt: clock.Millis(encoded.StartedAtMs), renewedAt: clock.Millis(encoded.RenewedAtMs),
-		conflictAt: clock.Millis(encoded.ConflictAtMs), heldAt: clock.Millis(encoded.HeldAtMs),
+func decodeLeases(encoded []*message.HeadroomLease) (decoded edgeLeases) {
+	for _, lease := range encoded {
+		decoded = append(decoded, edgeLease{
+			edge: topology.NodeID(lease.Edge), weight: lease.Weight, startedAt: clock.Millis(lease.StartedAtMs), renewedAt: clock.Millis(lease.RenewedAtMs),
+			conflictAt: clock.Millis(lease.ConflictAtMs), heldAt: clock.Millis(lease.HeldAtMs),
+		})
 	}
+	return decoded
 }
 
 func (a amount) encode() *message.Arrivals { return &message.Arrivals{Count: a.count, Kbps: a.kbps} }

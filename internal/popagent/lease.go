@@ -26,7 +26,8 @@ const (
 //
 // Invariant: the shares that all processes hold in one admission window sum to at most 1, however they are partitioned.
 // Two processes with one edge's name can each lease its share. Agents that reach each other resolve that by heartbeats
-// (recordPeerLease). An agent to which its peer has not yielded all its shares grants at most half of the headroom.
+// (recordPeerLease). An agent to which its peer has not yielded all its shares grants at most half of the headroom. A peer
+// whose settings give the edges other weights yields nothing.
 type edgeLeases []edgeLease
 
 type edgeLease struct {
@@ -50,6 +51,21 @@ var (
 	wholeShare = share{1, 1}
 	halfShare  = share{1, 2}
 )
+
+// shareLimit is the share that an agent had before the edges' weights changed. A larger one must wait until the other
+// agent's tokens of the former weights have left every window.
+type shareLimit struct {
+	share
+	until clock.Millis
+}
+
+// limitShare returns held, or l if that is lower and applies at now.
+func (l shareLimit) limitShare(now clock.Millis, held share) share {
+	if now < l.until && l.weight*held.totalWeight < held.weight*l.totalWeight {
+		return l.share
+	}
+	return held
+}
 
 // scale returns the share of limit, rounded down.
 func (s share) scale(limit amount) amount {
@@ -82,6 +98,37 @@ func (l edgeLeases) reconfigure(now clock.Millis, t *topology.Topology, pop topo
 	return updated
 }
 
+// hasSameWeights reports whether l and other divide a headroom among the same edges in the same way.
+func (l edgeLeases) hasSameWeights(other edgeLeases) bool {
+	return len(l) == len(other) && !slices.ContainsFunc(other, func(lease edgeLease) bool {
+		own := l.find(lease.edge)
+		return own == nil || own.weight != lease.weight
+	})
+}
+
+// reconfigureLeases applies the edges that may use pop in t.
+func (p *popState) reconfigureLeases(now clock.Millis, t *topology.Topology, pop topology.PopID) {
+	previous := p.leases
+	p.leases = previous.reconfigure(now, t, pop)
+	if len(previous) == 0 || previous.hasSameWeights(p.leases) {
+		return
+	}
+	var former share
+	var heldAt clock.Millis
+	for _, lease := range previous {
+		former.totalWeight += lease.weight
+		if lease.needsNoTakeover(now) {
+			former.weight += lease.weight
+		}
+		heldAt = max(heldAt, lease.heldAt)
+	}
+	p.shareLimit = shareLimit{p.shareLimit.limitShare(now, former), now + leaseTakeoverDelay}
+	// The tokens of any former share may be part of any new one, so none is yielded while they count.
+	for index := range p.leases {
+		p.leases[index].heldAt = max(p.leases[index].heldAt, heldAt)
+	}
+}
+
 func (l edgeLeases) find(edge topology.NodeID) *edgeLease {
 	if index := slices.IndexFunc(l, func(lease edgeLease) bool { return lease.edge == edge }); index >= 0 {
 		return &l[index]
@@ -104,15 +151,23 @@ func (l edgeLeases) renew(edge topology.NodeID, startedAt, sentAt clock.Millis) 
 	}
 }
 
+// recordPeerLeases considers the leases in a heartbeat of the PoP's other agent.
+func (l edgeLeases) recordPeerLeases(others edgeLeases) {
+	hasSameWeights := l.hasSameWeights(others)
+	for _, other := range others {
+		l.recordPeerLease(other)
+		if lease := l.find(other.edge); hasSameWeights && other.conflictAt-other.heldAt >= leaseTakeoverDelay {
+			lease.yieldedAt = max(lease.yieldedAt, other.conflictAt)
+		}
+	}
+}
+
 // recordPeerLease considers a lease that the PoP's other agent has. If it has precedence, this process's takeover of the
 // same share counts from its renewal. That changes nothing if one edge process named both agents in turn.
 func (l edgeLeases) recordPeerLease(other edgeLease) {
 	lease := l.find(other.edge)
 	if lease == nil {
 		return
-	}
-	if other.conflictAt-other.heldAt >= leaseTakeoverDelay {
-		lease.yieldedAt = max(lease.yieldedAt, other.conflictAt)
 	}
 	hasLapsed := other.renewedAt-lease.renewedAt > maxRenewalInterval
 	isOlder := other.startedAt <= lease.startedAt && !lease.isEstablished()
@@ -123,6 +178,10 @@ func (l edgeLeases) recordPeerLease(other edgeLease) {
 }
 
 func (l *edgeLease) isEstablished() bool { return l.renewedAt-l.startedAt >= leaseTakeoverDelay }
+
+func (l *edgeLease) needsNoTakeover(now clock.Millis) bool {
+	return l.isEstablished() && now-l.renewedAt <= maxRenewalInterval
+}
 
 func (l *edgeLease) isHeld(now clock.Millis) bool {
 	return l.isEstablished() && now-l.renewedAt <= leaseDuration
@@ -154,10 +213,10 @@ func (l edgeLeases) getExclusiveShare(now clock.Millis) share {
 // getPriority returns message.TokenGrant.LeasePriority. A lease that needs no takeover counts twice.
 func (l edgeLeases) getPriority(now clock.Millis) (priority int64) {
 	for _, lease := range l {
-		switch age := now - lease.renewedAt; {
-		case lease.isEstablished() && age <= maxRenewalInterval:
+		switch {
+		case lease.needsNoTakeover(now):
 			priority += 2 * lease.weight
-		case age <= leaseDuration:
+		case now-lease.renewedAt <= leaseDuration:
 			priority += lease.weight
 		}
 	}

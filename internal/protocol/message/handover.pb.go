@@ -469,6 +469,7 @@ type PopHandover struct {
 	Adverts       *Adverts         `protobuf:"bytes,8,opt,name=adverts,proto3" json:"adverts,omitempty"`
 	IsDeclared    bool             `protobuf:"varint,9,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
 	Leases        []*HeadroomLease `protobuf:"bytes,10,rep,name=leases,proto3" json:"leases,omitempty"`
+	ShareLimit    *ShareLimit      `protobuf:"bytes,11,opt,name=share_limit,json=shareLimit,proto3" json:"share_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +560,74 @@ func (x *PopHandover) GetLeases() []*HeadroomLease {
 	return nil
 }
 
+func (x *PopHandover) GetShareLimit() *ShareLimit {
+	if x != nil {
+		return x.ShareLimit
+	}
+	return nil
+}
+
+// ShareLimit is popagent.shareLimit.
+type ShareLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Weight        int64                  `protobuf:"varint,1,opt,name=weight,proto3" json:"weight,omitempty"`
+	TotalWeight   int64                  `protobuf:"varint,2,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareLimit) Reset() {
+	*x = ShareLimit{}
+	mi := &file_handover_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareLimit) ProtoMessage() {}
+
+func (x *ShareLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_handover_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareLimit.ProtoReflect.Descriptor instead.
+func (*ShareLimit) Descriptor() ([]byte, []int) {
+	return file_handover_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShareLimit) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *ShareLimit) GetTotalWeight() int64 {
+	if x != nil {
+		return x.TotalWeight
+	}
+	return 0
+}
+
+func (x *ShareLimit) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // Arrivals is a number of viewers and their summed bitrate.
 type Arrivals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -570,7 +639,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_handover_proto_msgTypes[9]
+	mi := &file_handover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +651,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[9]
+	mi := &file_handover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +664,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{9}
+	return file_handover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Arrivals) GetCount() int64 {
@@ -623,7 +692,7 @@ type AdvertAcknowledgement struct {
 
 func (x *AdvertAcknowledgement) Reset() {
 	*x = AdvertAcknowledgement{}
-	mi := &file_handover_proto_msgTypes[10]
+	mi := &file_handover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +704,7 @@ func (x *AdvertAcknowledgement) String() string {
 func (*AdvertAcknowledgement) ProtoMessage() {}
 
 func (x *AdvertAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[10]
+	mi := &file_handover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +717,7 @@ func (x *AdvertAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvertAcknowledgement.ProtoReflect.Descriptor instead.
 func (*AdvertAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{10}
+	return file_handover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdvertAcknowledgement) GetReportAtMs() int64 {
@@ -682,7 +751,7 @@ type Adverts struct {
 
 func (x *Adverts) Reset() {
 	*x = Adverts{}
-	mi := &file_handover_proto_msgTypes[11]
+	mi := &file_handover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +763,7 @@ func (x *Adverts) String() string {
 func (*Adverts) ProtoMessage() {}
 
 func (x *Adverts) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[11]
+	mi := &file_handover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +776,7 @@ func (x *Adverts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adverts.ProtoReflect.Descriptor instead.
 func (*Adverts) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{11}
+	return file_handover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Adverts) GetSpans() []*AdvertSpan {
@@ -778,7 +847,7 @@ type AdvertSpan struct {
 
 func (x *AdvertSpan) Reset() {
 	*x = AdvertSpan{}
-	mi := &file_handover_proto_msgTypes[12]
+	mi := &file_handover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +859,7 @@ func (x *AdvertSpan) String() string {
 func (*AdvertSpan) ProtoMessage() {}
 
 func (x *AdvertSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[12]
+	mi := &file_handover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +872,7 @@ func (x *AdvertSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvertSpan.ProtoReflect.Descriptor instead.
 func (*AdvertSpan) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{12}
+	return file_handover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdvertSpan) GetFirstStartMs() int64 {
@@ -835,13 +904,14 @@ type HeadroomLease struct {
 	RenewedAtMs   int64                  `protobuf:"varint,3,opt,name=renewed_at_ms,json=renewedAtMs,proto3" json:"renewed_at_ms,omitempty"`
 	ConflictAtMs  int64                  `protobuf:"varint,4,opt,name=conflict_at_ms,json=conflictAtMs,proto3" json:"conflict_at_ms,omitempty"`
 	HeldAtMs      int64                  `protobuf:"varint,5,opt,name=held_at_ms,json=heldAtMs,proto3" json:"held_at_ms,omitempty"`
+	Weight        int64                  `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeadroomLease) Reset() {
 	*x = HeadroomLease{}
-	mi := &file_handover_proto_msgTypes[13]
+	mi := &file_handover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +923,7 @@ func (x *HeadroomLease) String() string {
 func (*HeadroomLease) ProtoMessage() {}
 
 func (x *HeadroomLease) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[13]
+	mi := &file_handover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +936,7 @@ func (x *HeadroomLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadroomLease.ProtoReflect.Descriptor instead.
 func (*HeadroomLease) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{13}
+	return file_handover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeadroomLease) GetEdge() string {
@@ -904,6 +974,13 @@ func (x *HeadroomLease) GetHeldAtMs() int64 {
 	return 0
 }
 
+func (x *HeadroomLease) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
 // WindowCount is the total of the windows that start in one bucket.
 type WindowCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -915,7 +992,7 @@ type WindowCount struct {
 
 func (x *WindowCount) Reset() {
 	*x = WindowCount{}
-	mi := &file_handover_proto_msgTypes[14]
+	mi := &file_handover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1004,7 @@ func (x *WindowCount) String() string {
 func (*WindowCount) ProtoMessage() {}
 
 func (x *WindowCount) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[14]
+	mi := &file_handover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1017,7 @@ func (x *WindowCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowCount.ProtoReflect.Descriptor instead.
 func (*WindowCount) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{14}
+	return file_handover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WindowCount) GetBucketIndex() int64 {
@@ -972,7 +1049,7 @@ type TokenAccount struct {
 
 func (x *TokenAccount) Reset() {
 	*x = TokenAccount{}
-	mi := &file_handover_proto_msgTypes[15]
+	mi := &file_handover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1061,7 @@ func (x *TokenAccount) String() string {
 func (*TokenAccount) ProtoMessage() {}
 
 func (x *TokenAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[15]
+	mi := &file_handover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1074,7 @@ func (x *TokenAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenAccount.ProtoReflect.Descriptor instead.
 func (*TokenAccount) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{15}
+	return file_handover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TokenAccount) GetEdgeIncarnation() uint64 {
@@ -1054,7 +1131,7 @@ type IssuedGrant struct {
 
 func (x *IssuedGrant) Reset() {
 	*x = IssuedGrant{}
-	mi := &file_handover_proto_msgTypes[16]
+	mi := &file_handover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1143,7 @@ func (x *IssuedGrant) String() string {
 func (*IssuedGrant) ProtoMessage() {}
 
 func (x *IssuedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[16]
+	mi := &file_handover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1156,7 @@ func (x *IssuedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedGrant.ProtoReflect.Descriptor instead.
 func (*IssuedGrant) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{16}
+	return file_handover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IssuedGrant) GetRequestMs() int64 {
@@ -1118,7 +1195,7 @@ type MarketState struct {
 
 func (x *MarketState) Reset() {
 	*x = MarketState{}
-	mi := &file_handover_proto_msgTypes[17]
+	mi := &file_handover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1207,7 @@ func (x *MarketState) String() string {
 func (*MarketState) ProtoMessage() {}
 
 func (x *MarketState) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[17]
+	mi := &file_handover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1220,7 @@ func (x *MarketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketState.ProtoReflect.Descriptor instead.
 func (*MarketState) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{17}
+	return file_handover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarketState) GetFailingAtMs() int64 {
@@ -1200,7 +1277,7 @@ type ShardBid struct {
 
 func (x *ShardBid) Reset() {
 	*x = ShardBid{}
-	mi := &file_handover_proto_msgTypes[18]
+	mi := &file_handover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1289,7 @@ func (x *ShardBid) String() string {
 func (*ShardBid) ProtoMessage() {}
 
 func (x *ShardBid) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[18]
+	mi := &file_handover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1302,7 @@ func (x *ShardBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBid.ProtoReflect.Descriptor instead.
 func (*ShardBid) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{18}
+	return file_handover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardBid) GetShard() uint32 {
@@ -1280,7 +1357,7 @@ const file_handover_proto_rawDesc = "" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"K\n" +
 	"\tPopLeases\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12,\n" +
-	"\x06leases\x18\x02 \x03(\v2\x14.steer.HeadroomLeaseR\x06leases\"\xd9\x02\n" +
+	"\x06leases\x18\x02 \x03(\v2\x14.steer.HeadroomLeaseR\x06leases\"\x8d\x03\n" +
 	"\vPopHandover\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12&\n" +
 	"\x04used\x18\x04 \x03(\v2\x12.steer.WindowCountR\x04used\x12.\n" +
@@ -1291,7 +1368,14 @@ const file_handover_proto_rawDesc = "" +
 	"\vis_declared\x18\t \x01(\bR\n" +
 	"isDeclared\x12,\n" +
 	"\x06leases\x18\n" +
-	" \x03(\v2\x14.steer.HeadroomLeaseR\x06leasesJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"4\n" +
+	" \x03(\v2\x14.steer.HeadroomLeaseR\x06leases\x122\n" +
+	"\vshare_limit\x18\v \x01(\v2\x11.steer.ShareLimitR\n" +
+	"shareLimitJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"b\n" +
+	"\n" +
+	"ShareLimit\x12\x16\n" +
+	"\x06weight\x18\x01 \x01(\x03R\x06weight\x12!\n" +
+	"\ftotal_weight\x18\x02 \x01(\x03R\vtotalWeight\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"4\n" +
 	"\bArrivals\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x12\n" +
 	"\x04kbps\x18\x02 \x01(\x03R\x04kbps\"a\n" +
@@ -1313,14 +1397,15 @@ const file_handover_proto_rawDesc = "" +
 	"AdvertSpan\x12$\n" +
 	"\x0efirst_start_ms\x18\x01 \x01(\x03R\ffirstStartMs\x12\"\n" +
 	"\rlast_start_ms\x18\x02 \x01(\x03R\vlastStartMs\x12%\n" +
-	"\x05limit\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05limit\"\xaf\x01\n" +
+	"\x05limit\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05limit\"\xc7\x01\n" +
 	"\rHeadroomLease\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12\"\n" +
 	"\rrenewed_at_ms\x18\x03 \x01(\x03R\vrenewedAtMs\x12$\n" +
 	"\x0econflict_at_ms\x18\x04 \x01(\x03R\fconflictAtMs\x12\x1c\n" +
 	"\n" +
-	"held_at_ms\x18\x05 \x01(\x03R\bheldAtMs\"]\n" +
+	"held_at_ms\x18\x05 \x01(\x03R\bheldAtMs\x12\x16\n" +
+	"\x06weight\x18\x06 \x01(\x03R\x06weight\"]\n" +
 	"\vWindowCount\x12!\n" +
 	"\fbucket_index\x18\x01 \x01(\x03R\vbucketIndex\x12%\n" +
 	"\x05total\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05totalJ\x04\b\x02\x10\x03\"\x82\x02\n" +
@@ -1366,7 +1451,7 @@ func file_handover_proto_rawDescGZIP() []byte {
 	return file_handover_proto_rawDescData
 }
 
-var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_handover_proto_goTypes = []any{
 	(*AgentSnapshot)(nil),         // 0: steer.AgentSnapshot
 	(*AgentReceipt)(nil),          // 1: steer.AgentReceipt
@@ -1377,45 +1462,47 @@ var file_handover_proto_goTypes = []any{
 	(*AgentPeer)(nil),             // 6: steer.AgentPeer
 	(*PopLeases)(nil),             // 7: steer.PopLeases
 	(*PopHandover)(nil),           // 8: steer.PopHandover
-	(*Arrivals)(nil),              // 9: steer.Arrivals
-	(*AdvertAcknowledgement)(nil), // 10: steer.AdvertAcknowledgement
-	(*Adverts)(nil),               // 11: steer.Adverts
-	(*AdvertSpan)(nil),            // 12: steer.AdvertSpan
-	(*HeadroomLease)(nil),         // 13: steer.HeadroomLease
-	(*WindowCount)(nil),           // 14: steer.WindowCount
-	(*TokenAccount)(nil),          // 15: steer.TokenAccount
-	(*IssuedGrant)(nil),           // 16: steer.IssuedGrant
-	(*MarketState)(nil),           // 17: steer.MarketState
-	(*ShardBid)(nil),              // 18: steer.ShardBid
-	(*CapacityBid)(nil),           // 19: steer.CapacityBid
+	(*ShareLimit)(nil),            // 9: steer.ShareLimit
+	(*Arrivals)(nil),              // 10: steer.Arrivals
+	(*AdvertAcknowledgement)(nil), // 11: steer.AdvertAcknowledgement
+	(*Adverts)(nil),               // 12: steer.Adverts
+	(*AdvertSpan)(nil),            // 13: steer.AdvertSpan
+	(*HeadroomLease)(nil),         // 14: steer.HeadroomLease
+	(*WindowCount)(nil),           // 15: steer.WindowCount
+	(*TokenAccount)(nil),          // 16: steer.TokenAccount
+	(*IssuedGrant)(nil),           // 17: steer.IssuedGrant
+	(*MarketState)(nil),           // 18: steer.MarketState
+	(*ShardBid)(nil),              // 19: steer.ShardBid
+	(*CapacityBid)(nil),           // 20: steer.CapacityBid
 }
 var file_handover_proto_depIdxs = []int32{
 	8,  // 0: steer.AgentSnapshot.pops:type_name -> steer.PopHandover
 	8,  // 1: steer.AgentClaimReply.pops:type_name -> steer.PopHandover
 	7,  // 2: steer.AgentHeartbeat.pops:type_name -> steer.PopLeases
 	6,  // 3: steer.AgentPeers.peers:type_name -> steer.AgentPeer
-	13, // 4: steer.PopLeases.leases:type_name -> steer.HeadroomLease
-	14, // 5: steer.PopHandover.used:type_name -> steer.WindowCount
-	14, // 6: steer.PopHandover.arrivals:type_name -> steer.WindowCount
-	15, // 7: steer.PopHandover.accounts:type_name -> steer.TokenAccount
-	17, // 8: steer.PopHandover.market:type_name -> steer.MarketState
-	11, // 9: steer.PopHandover.adverts:type_name -> steer.Adverts
-	13, // 10: steer.PopHandover.leases:type_name -> steer.HeadroomLease
-	12, // 11: steer.Adverts.spans:type_name -> steer.AdvertSpan
-	10, // 12: steer.Adverts.acknowledgements:type_name -> steer.AdvertAcknowledgement
-	9,  // 13: steer.AdvertSpan.limit:type_name -> steer.Arrivals
-	9,  // 14: steer.WindowCount.total:type_name -> steer.Arrivals
-	16, // 15: steer.TokenAccount.grants:type_name -> steer.IssuedGrant
-	9,  // 16: steer.TokenAccount.used:type_name -> steer.Arrivals
-	9,  // 17: steer.TokenAccount.undirected:type_name -> steer.Arrivals
-	9,  // 18: steer.IssuedGrant.used_limit:type_name -> steer.Arrivals
-	18, // 19: steer.MarketState.bids:type_name -> steer.ShardBid
-	19, // 20: steer.ShardBid.bid:type_name -> steer.CapacityBid
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 4: steer.PopLeases.leases:type_name -> steer.HeadroomLease
+	15, // 5: steer.PopHandover.used:type_name -> steer.WindowCount
+	15, // 6: steer.PopHandover.arrivals:type_name -> steer.WindowCount
+	16, // 7: steer.PopHandover.accounts:type_name -> steer.TokenAccount
+	18, // 8: steer.PopHandover.market:type_name -> steer.MarketState
+	12, // 9: steer.PopHandover.adverts:type_name -> steer.Adverts
+	14, // 10: steer.PopHandover.leases:type_name -> steer.HeadroomLease
+	9,  // 11: steer.PopHandover.share_limit:type_name -> steer.ShareLimit
+	13, // 12: steer.Adverts.spans:type_name -> steer.AdvertSpan
+	11, // 13: steer.Adverts.acknowledgements:type_name -> steer.AdvertAcknowledgement
+	10, // 14: steer.AdvertSpan.limit:type_name -> steer.Arrivals
+	10, // 15: steer.WindowCount.total:type_name -> steer.Arrivals
+	17, // 16: steer.TokenAccount.grants:type_name -> steer.IssuedGrant
+	10, // 17: steer.TokenAccount.used:type_name -> steer.Arrivals
+	10, // 18: steer.TokenAccount.undirected:type_name -> steer.Arrivals
+	10, // 19: steer.IssuedGrant.used_limit:type_name -> steer.Arrivals
+	19, // 20: steer.MarketState.bids:type_name -> steer.ShardBid
+	20, // 21: steer.ShardBid.bid:type_name -> steer.CapacityBid
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_handover_proto_init() }
@@ -1430,7 +1517,7 @@ func file_handover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_handover_proto_rawDesc), len(file_handover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
