@@ -113,6 +113,7 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 		e.recordLogReceipt(from, m)
 	case *message.EdgeHealth:
 		e.peers.record(now, from, m)
+		e.RecordRenewedSessions(now, m.RenewedSessions)
 		e.clocks.recordProven(now, m.ObservedClocks...)
 		e.clocks.hasPeerMessage = true
 		if e.clocks.recordPeer(now, m.Clock) {
@@ -139,7 +140,7 @@ func (e *Edge) Tick(now clock.Millis) {
 		hasTokens:    now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches:   now-e.leases.appliedAt <= cutOffTimeout,
 		hasAllowance: e.limiter.IsConfirmed(now),
-	}, e.limiter, &e.clocks)
+	}, e.limiter, &e.clocks, e.Handler)
 }
 
 // ShouldRedirect reports whether a new session should use another edge.

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -114,7 +115,7 @@ func (p *peerTracker) record(now clock.Millis, from topology.NodeID, report *mes
 	}
 }
 
-func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.SpendLimiter, clocks *clockTable) {
+func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.SpendLimiter, clocks *clockTable, handler *polling.Handler) {
 	p.updateStart(now, own)
 	if p.handover.isDraining {
 		own = health{}
@@ -140,7 +141,7 @@ func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.S
 			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining, ReservedAtMs: int64(p.findReservedAt(now, limiter)),
 			Clock: uint32(clocks.Own), ObservedClocks: clocks.observed.ListClocks(),
 			UsedPrepaidVersion: limiter.GetUsedPrepaidVersion(), FundedSessions: p.selectFundedSessions(now, limiter),
-			PrepaidClaims: p.prepaidClaims,
+			PrepaidClaims: p.prepaidClaims, RenewedSessions: handler.TakeRenewedSessions(),
 		})
 	}
 }

@@ -70,11 +70,11 @@ type scriptedEdge struct {
 	lastLine              linesample.Line
 	logs                  linesample.Set
 	// moveTo applies to the next report only.
-	moveTo                         topology.PopID
-	ceilingKbps                    uint32
-	reportAfterMs                  uint16
-	refusesJoiners, shouldRedirect bool
-	clocks                         player.Clocks
+	moveTo                                         topology.PopID
+	ceilingKbps                                    uint32
+	reportAfterMs                                  uint16
+	refusesJoiners, shouldRedirect, mayLackRenewal bool
+	clocks                                         player.Clocks
 }
 
 func (e *scriptedEdge) HandleReports(now clock.Millis, reports []player.Report, directives []player.Directive) {
@@ -114,6 +114,8 @@ func (e *scriptedEdge) AreLogLinesStored(clock.Millis, uint64) (bool, <-chan str
 }
 
 func (e *scriptedEdge) GetClocks() *player.Clocks { return &e.clocks }
+
+func (e *scriptedEdge) MayLackRenewal(clock.Millis, *playback.State) bool { return e.mayLackRenewal }
 
 func (e *scriptedEdge) ShouldRedirect(clock.Millis) bool { return e.shouldRedirect }
 

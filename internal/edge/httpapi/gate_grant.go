@@ -89,6 +89,9 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 		if isPlaying {
 			poll.State.ExpiresAt = max(poll.State.ExpiresAt, now+polling.RenewedLifetime)
 		}
+		core.ApplyPeerRenewal(now, &poll.State)
+		// The gate then asks a peer.
+		isMisdirected = isMisdirected || core.MayLackRenewal(now, &poll.State)
 		if isRenewal && !isMisdirected {
 			core.HandlePolls(now, polls)
 		}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"testing"
 
+	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/runtime/pki"
@@ -23,6 +24,7 @@ func TestViewerWhoHasOutlivedItsTokenChangesItsGate(t *testing.T) {
 		v.poll("")
 	}
 	require.NoError(t, checkGrantStatus(v))
+	// No edge that ran while the viewer played is left.
 	require.ExpectedFailure(t, "outlived-token", checkGrantStatus(&viewer{fixture: v.startPeer(), token: v.token}))
 
 	state := v.getGrant("cdn-a", "").State
@@ -30,4 +32,24 @@ func TestViewerWhoHasOutlivedItsTokenChangesItsGate(t *testing.T) {
 	expectEqual(t, "status of a playing session's renewal", v.requestGrant("cdn-a", "renew=playing&state="+state).Code, http.StatusOK)
 	expectEqual(t, "status of another request with that state", v.requestGrant("cdn-a", "state="+state).Code, http.StatusForbidden)
 	require.ExpectedFailure(t, "retired-playback-key", checkGrantStatus(v))
+}
+
+func TestPeerOfALostEdgeAcceptsOnlyTheExpiredTokensThatStillPlayed(t *testing.T) {
+	f := newFixture(t)
+	v := f.startPlaying(popA)
+	state := v.getGrant("cdn-a", "").State
+	peer := &viewer{fixture: v.startPeer(), token: v.token}
+	*v.now += defaultLifetime
+	expectEqual(t, "status for a session that no edge has renewed", peer.requestGrant("cdn-b", "").Code, http.StatusForbidden)
+	peer.edge.mayLackRenewal = true
+	expectEqual(t, "status at an edge that has just started", peer.requestGrant("cdn-b", "").Code, http.StatusMisdirectedRequest)
+	peer.edge.mayLackRenewal = false
+
+	v.getGrant("cdn-a", "renew=playing&state="+state)
+	peer.edge.RecordRenewedSessions(*v.now, v.edge.TakeRenewedSessions())
+	*v.now += polling.Retention
+	expectEqual(t, "status with if_known", peer.requestGrant("cdn-b", "if_known=true").Code, http.StatusMisdirectedRequest)
+	require.NoError(t, checkGrantStatus(peer))
+	*v.now += polling.Retention
+	expectEqual(t, "status after the session has ended", peer.requestGrant("cdn-b", "").Code, http.StatusForbidden)
 }

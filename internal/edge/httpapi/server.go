@@ -46,6 +46,8 @@ type Edge interface {
 	AreLogLinesStored(now clock.Millis, version uint64) (isStored bool, changed <-chan struct{})
 	ForkState(now clock.Millis, state *playback.State, pop topology.PopID) (isForked bool)
 	UpdateState(state *playback.State) (isKnown bool)
+	ApplyPeerRenewal(now clock.Millis, state *playback.State)
+	MayLackRenewal(now clock.Millis, state *playback.State) bool
 	AuthorizeOverhead(now clock.Millis, channel topology.ChannelID, pop topology.PopID, kbps uint16) (until clock.Millis)
 	IsBudgetConfirmed(now clock.Millis) bool
 	// ShouldRedirect reports whether another edge of the region would serve sessions better.

@@ -40,6 +40,7 @@ type Handler struct {
 	directive [1]player.Directive
 	// prefetched keeps the compiler from removing the loads of HandleRecords.
 	prefetched clock.Millis
+	renewed    renewedSessions
 }
 
 // NewHandler returns the handler of core.

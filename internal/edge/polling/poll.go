@@ -127,7 +127,11 @@ func (h *Handler) HandlePolls(now clock.Millis, polls []Poll) {
 			continue
 		}
 		p.State.ExpiresAt = max(p.State.ExpiresAt, now+RenewedLifetime)
+		isExtended := p.State.ExpiresAt == now+RenewedLifetime
 		p.Outcome = h.handlePoll(now, p)
+		if isExtended {
+			h.announceSession(now, &p.State)
+		}
 		p.trimRepeatedGrant(h.core.GetTopology().Channels[p.State.Channel].Ladder)
 		p.State.PollDueAt = now + p.TTL
 		if p.Source == FromGate {

@@ -36,6 +36,8 @@ type Session struct {
 	audioMeasuredAt clock.Millis
 	// renewedAt is the time of a gate's last request here, or 0.
 	renewedAt clock.Millis
+	// announcedAt is the time at which the session was last queued for TakeRenewedSessions, or 0.
+	announcedAt clock.Millis
 	// issued is the newest state that this edge issued or saw. Its IssuedAt is 0 if there is none.
 	issued playback.State
 	// echoed is the state that the player sent in its last steering request, and so is known to hold.

@@ -576,8 +576,10 @@ type EdgeHealth struct {
 	FundedSessions     []*FundedSessions `protobuf:"bytes,61,rep,name=funded_sessions,json=fundedSessions,proto3" json:"funded_sessions,omitempty"`
 	// prepaid_claims has the newest claim of each edge that the sender knows of.
 	PrepaidClaims []*PrepaidClaim `protobuf:"bytes,70,rep,name=prepaid_claims,json=prepaidClaims,proto3" json:"prepaid_claims,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// renewed_sessions has the keys of sessions whose lifetime the sender has extended beyond that of their tokens.
+	RenewedSessions []uint64 `protobuf:"fixed64,71,rep,packed,name=renewed_sessions,json=renewedSessions,proto3" json:"renewed_sessions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EdgeHealth) Reset() {
@@ -683,6 +685,13 @@ func (x *EdgeHealth) GetFundedSessions() []*FundedSessions {
 func (x *EdgeHealth) GetPrepaidClaims() []*PrepaidClaim {
 	if x != nil {
 		return x.PrepaidClaims
+	}
+	return nil
+}
+
+func (x *EdgeHealth) GetRenewedSessions() []uint64 {
+	if x != nil {
+		return x.RenewedSessions
 	}
 	return nil
 }
@@ -882,7 +891,7 @@ const file_admission_proto_rawDesc = "" +
 	"\x11agent_incarnation\x18\x04 \x01(\x06R\x10agentIncarnation\x12$\n" +
 	"\x0eagent_start_ms\x18\x05 \x01(\x03R\fagentStartMs\x126\n" +
 	"\fnewest_peers\x18\x06 \x03(\v2\x13.steer.AgentProcessR\vnewestPeers\x12'\n" +
-	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\xd2\x03\n" +
+	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\xfd\x03\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -899,7 +908,8 @@ const file_admission_proto_rawDesc = "" +
 	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocks\x120\n" +
 	"\x14used_prepaid_version\x18< \x01(\x03R\x12usedPrepaidVersion\x12>\n" +
 	"\x0ffunded_sessions\x18= \x03(\v2\x15.steer.FundedSessionsR\x0efundedSessions\x12:\n" +
-	"\x0eprepaid_claims\x18F \x03(\v2\x13.steer.PrepaidClaimR\rprepaidClaimsJ\x04\b\x04\x10\x05J\x04\b\a\x10\v\"R\n" +
+	"\x0eprepaid_claims\x18F \x03(\v2\x13.steer.PrepaidClaimR\rprepaidClaims\x12)\n" +
+	"\x10renewed_sessions\x18G \x03(\x06R\x0frenewedSessionsJ\x04\b\x04\x10\x05J\x04\b\a\x10\v\"R\n" +
 	"\fPrepaidClaim\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
