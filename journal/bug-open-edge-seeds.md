@@ -12,6 +12,11 @@ By our reading of `connection.js`, the real module cannot: it has one socket, po
 - It loses the later of two such directives. That was rejected, because it makes the simulated world more lenient.
 - It applies `ForbidsRaise`, as a gate does. The real module would then have to do so too, with a new member in each reply. That half was not written. Its ceiling also falls without a directive, as at an unasked failover, and the rule must not keep it there.
 
+**The real module.** `web/test/edge-changes.test.js` runs `connection.js` against edges that know only the state and the first report that they get. Each poll and each socket reaches another one, and replies, pushes and closes come at random.
+No ceiling rose in 40 seeds. All 40 fail if the module may report on its socket while a poll is in flight. So the rule `ForbidsRaise` would change nothing in the real module, and was not added.
+
+A trace of seed 42306 shows the same cause for both of its raises: a cut that one edge pushed, and 200 ms later the reply of another edge to a report of the same socket.
+
 Seeds 8909, 9918, 22766 and 5470 failed at d626feb2 and now pass, with no fix aimed at them.
 
 **Test.** `TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger`, as `raise-across-edges`.
