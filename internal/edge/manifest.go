@@ -28,7 +28,7 @@ func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop t
 	kbps = min(kbps, uint32(cmp.Or(report.MaxKbps, math.MaxUint16)))
 	if e.env.Settings.IsSteered(report.Session) {
 		ladder := e.getLadder(report)
-		kbps = min(kbps, ladder[ladder.FindRung(e.env.Settings.GetCeilingLimit(now, report.Cohort))])
+		kbps = min(kbps, ladder[ladder.FindRung(e.env.Settings.GetSessionLimit(now, report.Cohort, report.Channel))])
 	}
 	kbps, isAffordable := e.limiter.LimitManifestKbps(now, report, pop, kbps)
 	report.MaxKbps = uint16(kbps)
