@@ -3,6 +3,7 @@ package edge
 import (
 	"testing"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
@@ -127,5 +128,28 @@ func TestJoinersProbeAFailingPopOnceIn5Minutes(t *testing.T) {
 	}
 	if probeCount != 1 {
 		t.Errorf("%d joiners were sent to the failing PoP in 400 s, expected 1", probeCount)
+	}
+}
+
+func TestManifestFollowsTheLimitOfItsChannel(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.setOverride(t, &message.Override{Kind: settings.KindLimit, CeilingKbps: 730, Channel: f.edges[0].GetTopology().Channels[0].Name})
+	if kbps := f.join(player.Passive).state.MaxKbps; kbps != 730 {
+		t.Errorf("the manifest ends at %d kbit/s under a limit of 730", kbps)
+	}
+}
+
+func TestJoinerAvoidsALeasedPopThatHasLeftItsRegion(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	deployment.Regions = append(deployment.Regions, config.Region{Name: "south"})
+	deployment.Pops[roletest.BravoPop].Region = "south"
+	for index := range 2 {
+		deployment.Nodes[index].Regions = []string{"north", "south"}
+	}
+	deployment.ApplyDefaults()
+	f := newRegionFixture(deployment)
+	f.holdLease(roletest.BravoPop, 2000, message.Limit_LIMIT_BUDGET)
+	if path := f.join(player.Module).state.Path; path != roletest.AlphaPop {
+		t.Errorf("the joiner got PoP %d, expected %d", path, roletest.AlphaPop)
 	}
 }

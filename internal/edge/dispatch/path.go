@@ -248,9 +248,11 @@ func (d *Dispatcher) isProbingResumption(c *decision, view *popView) bool {
 	})
 }
 
-// isReachable reports whether the session's manifest has pop, and the overrides allow it.
+// isReachable reports whether the session's region and manifest have pop, and the overrides allow it. A lease can be older
+// than the region's list.
 func (d *Dispatcher) isReachable(c *decision, pop topology.PopID) bool {
-	return !c.ManifestPops.Excludes(pop) && d.settings.IsPopAllowed(c.now, c.Report.Cohort, pop)
+	_, isCandidate := slices.BinarySearch(d.settings.Topology.Regions[c.Report.Cohort.Region()].Pops, pop)
+	return isCandidate && !c.ManifestPops.Excludes(pop) && d.settings.IsPopAllowed(c.now, c.Report.Cohort, pop)
 }
 
 // hasWorkingPath reports whether the lease has an allowed path that is not failing.
