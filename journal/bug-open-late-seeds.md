@@ -4,7 +4,7 @@
 
 | Seed | Known issue | Cause |
 |---|---|---|
-| 42665 | `burst-of-joins` | About 100 joiners retry at one instant every 2 s. In between, the edge keeps one token of a PoP in demand, and the first region's joiners take all tokens each time. Keeping the whole shortage in demand would hold headroom that failovers need. |
+| 42665 | `burst-of-joins` | About 100 joiners retry at one instant every 2 s. In between, the edge keeps one token of a PoP in demand, and the first region's joiners take all tokens each time. Keeping the whole shortage in demand would hold headroom that failovers need, and was [tried later](bug-burst-of-joins.md). |
 | 39802 | None | The renewals cost 282 million under an allowance of 363 million. `checkRenewals` reads `replaced` before `getSchedule` appends that allowance, so it sees only the next one, of 248 million. The oracle was wrong. A model that had not written the correction reviewed it, and the seed is in `failedPlans`. |
 | 39013 | None | [Fixed](bug-adoptions-under-reverted-ladder.md). |
 | 25963, 36165 | None | [Fixed](bug-spend-differs-after-faults.md). |
