@@ -567,10 +567,16 @@ components:
         resolved_at:
           format: date-time
           type: string
+        severity:
+          description: That of the finding, while the entry is open.
+          type: string
         since:
           format: date-time
           type: string
         subject:
+          type: string
+        text:
+          description: That of the finding, while the entry is open.
           type: string
         viewer_count:
           description: The viewers of an ISP in the region when its trouble began.

@@ -36,6 +36,8 @@ type Entry struct {
 	Kind    status.FindingKind `json:"kind"`
 	Subject string             `json:"subject,omitempty"`
 	status.Member
+	Severity status.Severity `json:"severity,omitempty" doc:"That of the finding, while the entry is open."`
+	Text     string          `json:"text,omitempty" doc:"That of the finding, while the entry is open."`
 	// recoveringSince is that of the finding, when it was last observed.
 	recoveringSince time.Time
 }

@@ -86,7 +86,7 @@ func (i *Incident) listOpenFindings() (findings []status.Finding) {
 			continue
 		}
 		finding := status.Finding{
-			Kind: entry.Kind, Severity: i.Severity, Subject: entry.Subject, Text: i.Summary, Since: entry.Since,
+			Kind: entry.Kind, Severity: cmp.Or(entry.Severity, i.Severity), Subject: entry.Subject, Text: cmp.Or(entry.Text, i.Summary), Since: entry.Since,
 			UnconfirmedSince: cmp.Or(i.UnconfirmedSince, i.UpdatedAt),
 		}
 		if entry.Name != "" {

@@ -3,6 +3,8 @@ package incident
 import (
 	"reflect"
 	"testing"
+
+	"kiwara.example/steer/internal/admin/status"
 )
 
 func TestExchangeKeepsAnIncidentThatOverlapsALongerOne(t *testing.T) {
@@ -80,5 +82,19 @@ func TestLedgerThatMissedARelapseDoesNotDeleteIt(t *testing.T) {
 		if actual := f.advanceSeconds(0); len(actual[0].Entries) != 2 || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("incidents %+v, expected both outages of %+v", actual, expected)
 		}
+	}
+}
+
+func TestAdoptedFindingDescribesOnlyWhatIsStillOpen(t *testing.T) {
+	peer, adopter := newTrackerFixture(t), newTrackerFixture(t)
+	outage, brokenLink := peer.newFinding("node_silent", "edge-1", "edge-2"), peer.newFinding("node_silent", "edge-1")
+	outage.Severity, outage.Text = status.Critical, "edge-1 and edge-2 are silent"
+	brokenLink.Severity, brokenLink.Text = status.Warning, "edge-1 is silent"
+	peer.advanceSeconds(20, outage)
+	records := peer.advanceSeconds(20, brokenLink)
+	adopter.advanceSeconds(40)
+	findings := adopter.Merge(records)
+	if len(findings) != 1 || findings[0].Severity != brokenLink.Severity || findings[0].Text != brokenLink.Text {
+		t.Errorf("the adopted findings are %+v, expected %+v", findings, brokenLink)
 	}
 }

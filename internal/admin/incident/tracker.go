@@ -107,7 +107,7 @@ func listObservations(cluster *status.Cluster) []observation {
 			members = []status.Member{{Since: finding.Since}}
 		}
 		for _, member := range members {
-			observed := observation{Entry{Kind: finding.Kind, Subject: finding.Subject, Member: member}, finding}
+			observed := observation{Entry{Kind: finding.Kind, Subject: finding.Subject, Member: member, Severity: finding.Severity, Text: finding.Text}, finding}
 			switch {
 			case !member.ResolvedAt.IsZero():
 			case rule.isSymptom:
@@ -223,7 +223,7 @@ func (i *Incident) findEntry(key entryKey) *Entry {
 func (i *Incident) addEntry(entry Entry) {
 	if earlier := i.findEntry(entry.getKey()); earlier != nil && (earlier.ResolvedAt.IsZero() || entry.Since.Sub(earlier.ResolvedAt) < defaultMinDuration) {
 		earlier.ResolvedAt = time.Time{}
-		earlier.recoveringSince = entry.recoveringSince
+		earlier.Severity, earlier.Text, earlier.recoveringSince = entry.Severity, entry.Text, entry.recoveringSince
 		return
 	}
 	i.Entries = append(i.Entries, entry)
@@ -241,6 +241,7 @@ func (i *Incident) update(cluster *status.Cluster, observations []observation, h
 	for index := range i.Entries {
 		if entry := &i.Entries[index]; !isObserved[entry.getKey()] {
 			entry.ResolvedAt = cmp.Or(entry.ResolvedAt, entry.recoveringSince, i.UpdatedAt)
+			entry.Severity, entry.Text = "", ""
 		}
 	}
 	i.UpdatedAt = cluster.Time
@@ -262,7 +263,9 @@ func (i *Incident) update(cluster *status.Cluster, observations []observation, h
 	}
 	names := i.listFailedNames()
 	isCause := func(observed observation) bool {
-		return observed.entry.Kind == i.Cause && (observed.entry.Name == "" || slices.Contains(names, observed.entry.Name))
+		// An unconfirmed finding may be an adopted one, whose text lacks the members that have recovered.
+		return observed.entry.Kind == i.Cause && (observed.entry.Name == "" || slices.Contains(names, observed.entry.Name)) &&
+			observed.finding.UnconfirmedSince.IsZero()
 	}
 	if index := slices.IndexFunc(observations, isCause); index >= 0 {
 		i.Summary = observations[index].finding.Summarize(names)
