@@ -15,7 +15,7 @@ more than its account: 700 against 300 in the test, with a price that triples. I
 
 **Cost.** One field in `Release`; records without it apply as before. An edge that returns during a rise keeps more of its old allowance reserved, for one round.
 
-**The oracle.** `checkKeptCharges` required the edge's charges to cover the adopters' rates, less the rises after its present settings. No edge can do that for a version that it never sees, and the ledger no longer assumes it.
-The check now also allows for the rises that the edge has skipped, until it gets a later allowance. It is unchanged for every other edge. The ledger's side has its own test.
+**What stays.** `checkKeptCharges` requires an edge's charges to cover the adopters' rates, less the rises after its present settings. An edge cannot do that for a version that it never gets, so seed 39013 still fails,
+although the ledger no longer assumes it: `adoptions_under_reverted_ladder`. Commit 6f8354f8 let the check allow for skipped rises, and the seed passed. It was reverted, because it made the oracle more lenient.
 
-**Tests.** `TestAccountCoversAnEdgeThatMissedARiseAndItsReversal`; seed 39013 in `failedPlans`.
+**Tests.** `TestAccountCoversAnEdgeThatMissedARiseAndItsReversal` for the ledger; `TestChargesCoverTheAdoptionsUnderARevertedLadder` for what stays.

@@ -6,7 +6,7 @@
 |---|---|---|
 | 42665 | `burst-of-joins` | About 100 joiners retry at one instant every 2 s. In between, the edge keeps one token of a PoP in demand, and the first region's joiners take all tokens each time. Keeping the whole shortage in demand would hold headroom that failovers need, and was [tried later](bug-burst-of-joins.md). |
 | 39802 | None | The renewals cost 282 million under an allowance of 363 million. `checkRenewals` reads `replaced` before `getSchedule` appends that allowance, so it sees only the next one, of 248 million. The oracle was wrong. A model that had not written the correction reviewed it, and the seed is in `failedPlans`. |
-| 39013 | None | [Fixed](bug-adoptions-under-reverted-ladder.md). |
+| 39013 | `adoptions_under_reverted_ladder` | The issuer skips the raised ladder. [The ledger now allows for that](bug-adoptions-under-reverted-ladder.md); the oracle does not. |
 | 25963, 36165 | None | [Fixed](bug-spend-differs-after-faults.md). |
 | 37317, 5920, 12366, 206464 | `restore_without_edge_disks` | No edge has a stored bound, so the account for unknown paused players has 84 to 96% of the cap, all of it for manifests. |
 | 37164 | `killed_edge_reservation` | All nodes restart during a restore. The edges' stored bound gives their passive players' manifests 95% of the cap, which no adoption can return. |

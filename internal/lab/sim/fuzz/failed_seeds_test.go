@@ -223,8 +223,6 @@ var failedPlans = slices.Concat(
 	// A restore lost a rise of a price, and late readings from before it got the higher price.
 	listReducedPlan(36165, 103, 113, 124), listReducedPlan(200990, 0, 1, 2, 3, 4, 5, 6, 7, 8, 109, 113, 124, 125),
 	listReducedPlan(201861, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 113, 118, 122, 124),
-	// An edge missed a change of the ladder and its reversal, and its peers adopted its sessions at the higher costs.
-	listReducedPlan(39013, 111, 123, 126),
 	// A graceful stop counted as a crash, so the edges got no reserves after one more.
 	listReducedPlan(15186, 101, 129),
 	// A module's ceiling rose across two edges. No fix was aimed at that.

@@ -44,3 +44,8 @@ func TestEdgesGetReservesAfterTwoCrashes(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "crash_loop_withholds_reserves", collectViolations(t, "and could use", listReducedPlan(201747, 1, 7, 100)))
 }
+
+func TestChargesCoverTheAdoptionsUnderARevertedLadder(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "adoptions_under_reverted_ladder", collectViolations(t, "its peers have adopted", listReducedPlan(39013, 111, 123, 126)))
+}

@@ -39,8 +39,6 @@ type budgetWatcher struct {
 	commitments map[uint64]*message.Schedule
 	// settingsVersions is by incarnation.
 	settingsVersions map[uint64]reportedVersion
-	// skippedRises is by incarnation.
-	skippedRises map[uint64]skippedRise
 	// firstPrepaidUsers has the first incarnation of each edge that admitted a session without an allowance.
 	firstPrepaidUsers map[topology.NodeID]uint64
 	// prepaidUntilMs has the SentAtMs of each incarnation's last request with a Version of 0.
@@ -80,7 +78,6 @@ func watchBudget(o *Oracle) *budgetWatcher {
 		grants: map[uint64]*sessionGrant{}, transferred: map[player.ClockID]map[adoptionKey]*message.Adoption{},
 		granted: map[uint64][2]*message.Allowance{}, commitments: map[uint64]*message.Schedule{},
 		firstPrepaidUsers: map[topology.NodeID]uint64{}, prepaidUntilMs: map[uint64]int64{}, settingsVersions: map[uint64]reportedVersion{},
-		skippedRises: map[uint64]skippedRise{},
 	}
 	c := o.simulation.Cluster
 	for _, edge := range c.ListProcesses(config.RoleEdge) {
@@ -109,7 +106,6 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 	switch payload := m.Payload.(type) {
 	case *message.AllowanceRequest:
 		account := w.edges[m.From]
-		w.recordSkippedRises(payload)
 		// A request that has waited for a handshake predates some grants.
 		if account.request.GetSentAtMs() != payload.SentAtMs && m.Header.SentAtMs == payload.SentAtMs {
 			w.checkGrantCosts(m.From, payload)

@@ -18,32 +18,6 @@ func (w *budgetWatcher) precedesSecondAllowance(incarnation uint64, adoption *me
 	return min(adoption.CeilingUntilMs, adoption.EchoedAfterMs) <= earliestVersion+int64(spending.MaxRoundGap)
 }
 
-// skippedRise is the factor of the rises that an incarnation has never installed. It last grew at the request of sentAtMs, and
-// holds until an allowance from after that time.
-type skippedRise struct {
-	sentAtMs int64
-	factor   float64
-}
-
-// recordSkippedRises precedes the update of settingsVersions for request.
-func (w *budgetWatcher) recordSkippedRises(request *message.AllowanceRequest) {
-	skipped := w.skippedRises[request.Incarnation]
-	if request.Version >= skipped.sentAtMs {
-		skipped = skippedRise{factor: 1}
-	}
-	b := w.spend.bill
-	var installedVersion uint64
-	for _, period := range b.periods {
-		if period.firstVersion <= request.SettingsVersion {
-			installedVersion = period.firstVersion
-		}
-	}
-	if reported := w.settingsVersions[request.Incarnation].newest; reported != 0 && installedVersion > reported {
-		skipped = skippedRise{request.SentAtMs, skipped.factor * b.computeRiseFactor(reported) / b.computeRiseFactor(installedVersion-1)}
-	}
-	w.skippedRises[request.Incarnation] = skipped
-}
-
 // checkKeptCharges checks what findForfeited assumes: until its next allowance, an edge goes on charging the ceilings
 // that the ledger may have released to its peers, beside those of the sessions that it still has.
 func (w *budgetWatcher) checkKeptCharges(edge *cluster.Process, request *message.AllowanceRequest) {
@@ -63,8 +37,8 @@ func (w *budgetWatcher) checkKeptCharges(edge *cluster.Process, request *message
 	if releasedRate == 0 {
 		return
 	}
-	// An adopter may have had costs that the edge lacks, or has skipped. The ledger divides a release by their factor.
-	releasedRate = releasedRate.Scale(1 / (w.spend.bill.computeRiseFactor(request.SettingsVersion) * w.skippedRises[request.Incarnation].factor))
+	// An adopter may have prices that the edge lacks.
+	releasedRate = releasedRate.Scale(1 / w.spend.bill.computeRiseFactor(request.SettingsVersion))
 	now := clock.Millis(request.SentAtMs)
 	var ownRate money.Rate
 	for _, g := range w.grants {
