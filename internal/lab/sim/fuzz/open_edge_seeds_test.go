@@ -17,5 +17,11 @@ func TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger(t *testing.T) {
 
 func TestSimultaneousRetriesOfJoinersAreAdmitted(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "burst-of-joins", collectViolations(t, "has refused every joiner", listReducedPlan(42665, 1, 2, 4, 108, 125)))
+	violations := collectViolations(t, "has refused every joiner", listReducedPlan(42665, 1, 2, 4, 108, 125), listReducedPlan(206787, 109))
+	require.ExpectedFailure(t, "burst-of-joins", violations)
+}
+
+func TestTokensReturnSoonAfterTheSettingsOfATrial(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "trial-settings-without-ledger", collectViolations(t, "and the edges hold 0 tokens", listReducedPlan(208424, 5, 6, 7, 114)))
 }
