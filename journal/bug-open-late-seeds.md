@@ -8,7 +8,7 @@
 | 39802 | None | The renewals cost 282 million under an allowance of 363 million. `checkRenewals` reads `replaced` before `getSchedule` appends that allowance, so it sees only the next one, of 248 million. The oracle was wrong. A model that had not written the correction reviewed it, and the seed is in `failedPlans`. |
 | 39013 | `adoptions_under_reverted_ladder` | The issuer skips the raised ladder. [The ledger now allows for that](bug-adoptions-under-reverted-ladder.md); the oracle does not. |
 | 25963, 36165 | None | [Fixed](bug-spend-differs-after-faults.md). |
-| 37317, 5920, 12366, 206464 | `restore_without_edge_disks` | No edge has a stored bound, so the account for unknown paused players has 84 to 96% of the cap, all of it for manifests. |
+| 37317, 5920, 12366, 206464 | `restore_without_edge_disks` | No edge has a stored bound, so the account for unknown paused players has 84 to 96% of the cap, all of it for manifests. In 5920 about 170 joiners wait for that money, which a second check reports in some versions, so its expected failure accepts both messages. |
 | 37164 | `killed_edge_reservation` | All nodes restart during a restore. The edges' stored bound gives their passive players' manifests 95% of the cap, which no adoption can return. |
 | 17362, 200540 | `killed_edge_reservation` | The killed processes' manifest floors have 96% of the cap. The oracle allows for that, and expects half of the rest to be granted. |
 | 42306, 201436, 205026 | `raise-across-edges` | As in [17578](bug-open-edge-seeds.md), a module with a socket takes one edge's cut, and within 200 ms another edge's reply to a report that preceded it. |

@@ -5,19 +5,19 @@ package fuzz
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/lab/require"
 )
 
-// collectViolations returns the violations of plans that contain expectedText. Any other violation fails t.
-func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (violations error) {
+// collectViolations returns the violations of plans that match expectedPattern. Any other violation fails t.
+func collectViolations(t *testing.T, expectedPattern string, plans ...[]*Plan) (violations error) {
 	for _, plan := range slices.Concat(plans...) {
 		outcome := runPlan(t, plan)
 		for _, example := range outcome.Examples {
-			if !strings.Contains(example, expectedText) {
+			if !regexp.MustCompile(expectedPattern).MatchString(example) {
 				t.Fatal(outcome.Describe())
 			}
 			violations = errors.Join(violations, fmt.Errorf("seed %d: %s", plan.Seed, example))
@@ -28,8 +28,9 @@ func collectViolations(t *testing.T, expectedText string, plans ...[]*Plan) (vio
 
 func TestEdgesWithEmptiedDisksGetMoneyAfterARestore(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "and could use", listReducedPlan(5920, 111, 113), listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115),
-		listReducedPlan(206464, 4, 111, 113))
+	violations := collectViolations(t, "and could use", listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115), listReducedPlan(206464, 4, 111, 113))
+	// The oracle also notices this plan's waiting joiners, if some are refused in each of its samples.
+	violations = errors.Join(violations, collectViolations(t, "and could use|joiners for lack of money", listReducedPlan(5920, 111, 113)))
 	require.ExpectedFailure(t, "restore_without_edge_disks", violations)
 }
 
