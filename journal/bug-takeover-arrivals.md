@@ -11,6 +11,9 @@ were refused. Pop-agents were killed, paused or cut off 14 times, and an edge wa
 A second record has a checker of its own: a model-written load of 2,000 players on real processes for 15 minutes, beside other tests. One of its six PoPs had a self-run gate, and 98% of the requests to join were refused.
 Pop-agents were killed 12 times, restarted 10, paused 19 and cut off 14 times, and a PoP lost its link to one 16 times. None of 25,792 windows exceeded its headroom, with 14,477 arrivals, of which 2,740 were at the gated PoP.
 
+One later run of `TestLossOfEdgesCostsLittleBitrateInAnHourlyWindow`, at a load average of about 450 on 32 cores, had 106 arrivals for a headroom of 100 at a gated PoP, before any fault. Three runs beside it had none.
+Its record was not kept, and it was not traced. A stall between a gate's verdict and the test's own timestamp would give that result.
+
 **A second reading** of `popagent` and the edge's tokens found no way for a standby to grant during its takeover. It gave two candidates, and neither is shown to be the cause, because those runs' histories are not available.
 
 - The PoPs of `steer up` count an offer only once its acknowledgement has arrived. An agent grants from it as soon as it has the report, even if the reply is lost, or is an error because no edge has confirmed a grant.

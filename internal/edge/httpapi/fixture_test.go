@@ -244,7 +244,7 @@ type manifest struct {
 	HoldMs      int      `json:"X-CEILING-HOLD-MS"`
 }
 
-var reloadQueryPattern = regexp.MustCompile(`^state=[^&]+(&estimate=[0-9a-f]+)?$`)
+var reloadQueryPattern = regexp.MustCompile(`^state=[^&]+(&token=[\w-]+)?(&estimate=[0-9a-f]+)?$`)
 
 // getManifest fails the test unless the response has the form that all four players accept.
 func (f *fixture) getManifest(target string, headers ...string) manifest {

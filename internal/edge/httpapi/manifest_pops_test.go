@@ -13,7 +13,7 @@ func TestReplyListsAndRepeatsOnlyThePopsOfTheManifest(t *testing.T) {
 	reply := decodeResponse[manifest](t, v.send(http.MethodGet, v.reloadURI+"&pops=cdn-a,%22unknown,cdn-a", ""), http.StatusOK)
 	expectEqual(t, "pathways", strings.Join(reply.Pathways, ","), "cdn-a")
 	_, parameters, _ := strings.Cut(reply.ReloadURI, "&")
-	expectEqual(t, "parameters after the state", parameters, "pops=cdn-a")
+	expectEqual(t, "parameters after the state", parameters, "token="+v.token+"&pops=cdn-a")
 }
 
 func TestPollWithAnUnverifiableStateFallsBackToItsToken(t *testing.T) {

@@ -15,6 +15,9 @@ import (
 // maxProxyParameterBytes bounds the parameters that a RELOAD-URI repeats for a proxy.
 const maxProxyParameterBytes = 2 << 10
 
+// maxTokenBytes bounds the playback token that a RELOAD-URI repeats.
+const maxTokenBytes = 256
+
 // reloadTarget is the URL by which a player reached the edge, without steer's own parameters.
 type reloadTarget struct {
 	base audience.ExternalBase
@@ -24,6 +27,8 @@ type reloadTarget struct {
 	// popsParameter repeats the request's pops, which manifestPops holds. It is empty or starts with "&".
 	popsParameter string
 	manifestPops  player.PopSet
+	// token is the request's playback token, or empty. It admits the player once the key of its state is retired.
+	token string
 	// used is the pathway that the request names.
 	used pathway
 	// hasNewerSettings means that the request's state names a channel, cohort or PoP that this edge's settings lack.
@@ -62,6 +67,16 @@ func (t *reloadTarget) readManifestPops(c *catalog, names []byte) {
 	}
 }
 
+// readToken takes the value of the parameter token, unless that is too long for one or would need escaping.
+func (t *reloadTarget) readToken(token []byte) {
+	needsEscaping := func(character rune) bool {
+		return (character < '0' || character > '9') && (character < 'a' || character > 'z') && (character < 'A' || character > 'Z') && character != '-' && character != '_'
+	}
+	if len(token) <= maxTokenBytes && !bytes.ContainsFunc(token, needsEscaping) {
+		t.token = string(token)
+	}
+}
+
 // isProxyParameter reports whether parameter is neither steer's nor a player's, and needs no escaping in JSON.
 func isProxyParameter(parameter string) bool {
 	name, _, _ := strings.Cut(parameter, "=")
@@ -86,6 +101,10 @@ func (s *Server) appendReloadURI(body []byte, c *catalog, target reloadTarget, p
 		}
 	}
 	body = s.reloads.AppendSigned(append(body, SteerPath+"?state="...), &p.State)
+	// A module adds its token itself.
+	if target.token != "" && p.State.Kind != player.Module {
+		body = append(append(body, "&token="...), target.token...)
+	}
 	if p.EchoedEstimate != 0 {
 		body = strconv.AppendUint(append(body, "&estimate="...), uint64(p.EchoedEstimate), 16)
 	}

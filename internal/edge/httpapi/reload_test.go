@@ -4,9 +4,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -19,7 +21,7 @@ func TestReloadURIKeepsWhatAProxyNeeds(t *testing.T) {
 	response := httptest.NewRecorder()
 	v.mux.ServeHTTP(response, request)
 	uri := regexp.MustCompile(`state=[^&]+`).ReplaceAllString(decodeResponse[manifest](t, response, http.StatusOK).ReloadURI, "state=S")
-	expectEqual(t, "RELOAD-URI", uri, "https://video.example/steer/v1/steer?state=S&sig=a%2Fb&exp=5")
+	expectEqual(t, "RELOAD-URI", uri, "https://video.example/steer/v1/steer?state=S&token="+v.token+"&sig=a%2Fb&exp=5")
 }
 
 func TestPollsRenewASessionBeyondItsToken(t *testing.T) {
@@ -40,5 +42,19 @@ func TestReloadURIEchoesTheLastEstimate(t *testing.T) {
 	v.server.parsePoll(request, []byte(request.URL.RawQuery), &p)
 	if p.EchoedEstimate == 0 || p.EchoedEstimate != p.EstimateDigest {
 		t.Errorf("EchoedEstimate = %x, expected the EstimateDigest %x", p.EchoedEstimate, p.EstimateDigest)
+	}
+}
+
+func TestReloadURIOutlivesTheKeyOfItsState(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	v.server.reloads = playback.NewSigner(playback.Reload, func(pki.KeyPurpose) []pki.Key { return []pki.Key{{ID: 2, Secret: fixedKeys[0].Secret}} })
+	*v.now += 40 * clock.Second
+	for range 2 {
+		expectEqual(t, "first pathway", v.poll("_HLS_pathway=cdn-a").Pathways[0], "cdn-a")
+	}
+	for _, token := range []string{"%22%2C%22", "a%26b", strings.Repeat("a", maxTokenBytes+1)} {
+		if uri := v.getManifest(v.reloadURI + "&token=" + token).ReloadURI; strings.Contains(uri, "token=") {
+			t.Errorf("RELOAD-URI %q repeats the malformed token %q", uri, token)
+		}
 	}
 }

@@ -52,6 +52,7 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 	}
 	target = c.findReloadTarget(request)
 	target.readManifestPops(c, q.pops)
+	target.readToken(q.token)
 	p.ManifestPops = target.manifestPops
 	if string(q.module) == "1" {
 		p.State.Kind = player.Module

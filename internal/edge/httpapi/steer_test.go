@@ -18,6 +18,7 @@ import (
 func TestSteeringNeedsAValidUnexpiredToken(t *testing.T) {
 	v := newFixture(t).startPlaying(popA)
 	_, state, _ := strings.Cut(v.reloadURI, "state=")
+	state, _, _ = strings.Cut(state, "&")
 	reportCount := len(v.edge.reports)
 	for _, parameters := range []string{"", "session=x", "token=x", "token=" + state, "state=" + v.token, "token=0000" + v.token[4:]} {
 		expectEqual(t, "steering status with "+parameters, v.send(http.MethodGet, SteerPath+"?"+parameters, "").Code, http.StatusForbidden)
