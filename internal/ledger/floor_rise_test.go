@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -198,4 +199,36 @@ func TestJoinersReplaceDepartedPassivePlayersBehindGates(t *testing.T) {
 	w.addViewers(40)
 	w.runUntil(400)
 	requireWithin(t, "admitted joiners", float64(w.countPlaying()), 40, 40)
+}
+
+// newManifestWorld returns 40 passive players without a gate. top is the index of the median of their manifests' highest rungs.
+func newManifestWorld(t *testing.T) (w *world, top int) {
+	options := newUngatedOptions(player.Passive, 40, 3000)
+	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = options.viewerCount }
+	w = newWorld(t, options)
+	w.runUntil(70)
+	var tops []int
+	for _, v := range w.viewers {
+		tops = append(tops, w.model.Topology.Channels[0].Ladder.FindRung(uint32(v.maxKbps)))
+	}
+	slices.Sort(tops)
+	return w, tops[len(tops)/2]
+}
+
+func TestLoweredRungRaisesNoFloor(t *testing.T) {
+	t.Parallel()
+	w, top := newManifestWorld(t)
+	require.ExpectedFailure(t, "lowered_rung_rounds_up", w.checkChange(func(d *config.Deployment) { d.LadderKbps[top] -= 20 }))
+}
+
+func TestRaisedRungIsCheckedAgainstTheCap(t *testing.T) {
+	t.Parallel()
+	w, top := newManifestWorld(t)
+	// Two rungs rise, each to 20 kbit/s below the next, so the manifests' top is again nearest to a lower rung.
+	err := w.checkChange(func(d *config.Deployment) {
+		d.LadderKbps[top-1], d.LadderKbps[top] = d.LadderKbps[top]-20, d.LadderKbps[top+1]-20
+	})
+	if err == nil {
+		t.Error("the change is accepted, expected a refusal")
+	}
 }
