@@ -51,6 +51,7 @@ func (s *server) tryChange(ctx context.Context, change Change, edit func(*settin
 	if err := s.waitForLedger(ctx, (*ledger.Ledger).RequireCurrentSettings); err != nil {
 		return nil, huma.Error503ServiceUnavailable("nothing was changed, because " + err.Error())
 	}
+	isolationErr := s.waitForLedger(ctx, (*ledger.Ledger).RequireOtherRoles)
 	var base *settings.Settings
 	var now clock.Millis
 	var unreportedEdges []string
@@ -66,7 +67,11 @@ func (s *server) tryChange(ctx context.Context, change Change, edit func(*settin
 		return nil, huma.Error503ServiceUnavailable("nothing was changed, because " + staleErr.Error())
 	}
 	if len(unreportedEdges) > 0 {
-		edit = restrictToNodes(edit, unreportedEdges)
+		edit = restrictToNodes(edit, (*settings.Draft).KeepRevision, fmt.Errorf("the ledger is halted, and unreachable edges may hold settings that it has lost: %s; "+
+			"start them, or remove them by changing only the nodes in the output of steer settings show", config.FormatNames(unreportedEdges)))
+	} else if isolationErr != nil {
+		edit = restrictToNodes(edit, (*settings.Draft).ChangesOnlyNodes,
+			fmt.Errorf("%w; check that the deployment file has the current ledgers, or start another node", isolationErr))
 	}
 	if change.IfVersion != 0 && !base.IsEquivalentTo(change.IfVersion) {
 		return nil, huma.Error409Conflict(fmt.Sprintf("nothing was changed, because the newest settings version is %d, not %d; check the settings history",
@@ -108,17 +113,16 @@ func (s *server) tryChange(ctx context.Context, change Change, edit func(*settin
 	return result, nil
 }
 
-// restrictToNodes keeps edit from replacing the settings that unreportedEdges may hold. The operator can still remove those edges.
-func restrictToNodes(edit func(*settings.Draft) error, unreportedEdges []string) func(*settings.Draft) error {
+// restrictToNodes keeps edit from replacing the settings that silent nodes may hold. The operator can still remove or move those nodes.
+func restrictToNodes(edit func(*settings.Draft) error, isAllowed func(*settings.Draft) (bool, error), cause error) func(*settings.Draft) error {
 	return func(draft *settings.Draft) error {
 		if err := edit(draft); err != nil {
 			return err
 		}
-		if isKept, err := draft.KeepRevision(); err != nil || isKept {
+		if ok, err := isAllowed(draft); err != nil || ok {
 			return err
 		}
-		return fmt.Errorf("nothing was changed, because the ledger is halted, and unreachable edges may hold settings that it has lost: %s; "+
-			"start them, or remove them by changing only the nodes in the output of steer settings show", config.FormatNames(unreportedEdges))
+		return fmt.Errorf("nothing was changed, because %w", cause)
 	}
 }
 

@@ -58,6 +58,33 @@ func TestCompletionOfAMoveFailsNoConcurrentChange(t *testing.T) {
 	})
 }
 
+// Ledgers that a restore has superseded get no status either, because the other nodes use the new addresses.
+func TestLedgersWithoutAStatusOfAnotherRoleChangeOnlyTheNodes(t *testing.T) {
+	o := startIdleCluster(t)
+	o.waitForCommand("cap", "777", "--reason", "test")
+	require.NoError(t, o.cluster.Terminate(config.Roles...))
+	for _, node := range o.deployment.Nodes {
+		if node.Role == config.RoleLedger {
+			require.NoError(t, o.cluster.Start(node.Name))
+		}
+	}
+	launchertest.WaitUntil(t, "a cap is refused", func() bool {
+		output, err := o.tryCommand("cap", "100", "--reason", "test")
+		if err == nil {
+			t.Fatalf("a cap was confirmed although no node of another role has reported:\n%s", output)
+		}
+		return strings.Contains(output, "no node of another role")
+	})
+	shown, err := config.Parse("shown", []byte(o.run("settings show")))
+	require.NoError(t, err)
+	o.deployment = shown
+	o.findNode("edge-1").Site = "moved"
+	o.applyDeployment("nodes.edge-1.site")
+	require.NoError(t, o.cluster.Start("aggregator-1"))
+	o.waitForCommand("cap", "100", "--reason", "test")
+	o.run("settings show", "cap_dollars: 100", "site: moved")
+}
+
 func (o *operator) assignNewAddresses(name string) {
 	node := o.findNode(name)
 	*node = config.Node{Name: name, Role: node.Role, Site: node.Site}

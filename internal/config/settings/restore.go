@@ -40,6 +40,15 @@ func (s *Settings) LacksRevision(revision *message.Revision) bool {
 // KeepRevision makes the draft yield to any later revision that a node holds. It reports false, and does nothing, if the
 // draft changes more than the nodes, which is all that survives the recovery of that revision.
 func (d *Draft) KeepRevision() (bool, error) {
+	isKept, err := d.ChangesOnlyNodes()
+	if isKept {
+		d.next.Revision = d.base.GetRevision()
+	}
+	return isKept, err
+}
+
+// ChangesOnlyNodes reports whether the draft changes at most replica_count and the nodes, without their prepaid_seats.
+func (d *Draft) ChangesOnlyNodes() (bool, error) {
 	others := *d.Deployment
 	base := d.base.Topology.Deployment
 	others.Nodes, others.ReplicaCount = base.Nodes, base.ReplicaCount
@@ -48,11 +57,7 @@ func (d *Draft) KeepRevision() (bool, error) {
 		own := d.base.Topology.FindNode(topology.NodeID(node.Name))
 		return own != nil && own.PrepaidSeats != node.PrepaidSeats
 	})
-	if err != nil || len(differences) > 0 || len(d.overrideFields) > 0 || changesSeats {
-		return false, err
-	}
-	d.next.Revision = d.base.GetRevision()
-	return true, nil
+	return err == nil && len(differences) == 0 && len(d.overrideFields) == 0 && !changesSeats, err
 }
 
 // BuildRestored returns the version that follows s, the last one in a backup. It has the nodes of file, and the entries
