@@ -9,8 +9,10 @@ gave 215% and 65%. The cap held.
 
 **Fix.** The ledger queues as many as a pop-agent sends. Each message of a pop-agent repeats the newest reading of each declared PoP, and those on both sides of its last window boundary and of any that it has posted in the last minute.
 
+**Second fix.** An independent model-run test of the first posted 11,327 readings of 47 PoPs in 0.2 s, and the pop-agent dropped all beyond one message. It now sends a full message at once.
+
 **Rejected.** Followers that keep readings lose them in an outage or a restart of all ledgers. Receipts would be exact, but need a new exchange.
 
 **Cost.** Three more readings for each declared PoP in each message. The readings within a backlog's windows are sent once, so a change of leader can still misdate bytes around a change of price. So can the loss of a pop-agent together with the leader.
 
-**Tests.** `TestBacklogOfReadingsInOneMessageDatesTheSpend`, `TestReadingsOfADeclaredPopAreRepeatedForTheNextLeader`.
+**Tests.** `TestBacklogOfReadingsInOneMessageDatesTheSpend`, `TestBacklogAboveOneMessageReachesTheLedger`, `TestReadingsOfADeclaredPopAreRepeatedForTheNextLeader`.

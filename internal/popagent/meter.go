@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// meterInterval is the shortest time between two MeterReadings messages.
+	// meterInterval is the shortest time between two MeterReadings messages, unless the first is full.
 	meterInterval clock.Millis = 200
 	// maxPendingReadingCount bounds the new readings of one message.
 	maxPendingReadingCount = spending.MaxReadingCount
@@ -57,8 +57,11 @@ func (r repeatedReadings) dropExpired(now clock.Millis) repeatedReadings {
 // with one time may have different readings, which the ledger sorts.
 func (a *Agent) queueReading(now clock.Millis, p *popState, report telemetry.PopReport) {
 	isNew := report.At > p.meterReportedAt || report.At == p.meterReportedAt && report.MeteredAt != p.meteredAt
-	if report.MeteredAt == 0 || !isNew || len(a.pendingReadings) >= maxPendingReadingCount {
+	if report.MeteredAt == 0 || !isNew {
 		return
+	}
+	if len(a.pendingReadings) >= maxPendingReadingCount {
+		a.sendReadings(now)
 	}
 	p.meterReportedAt, p.meteredAt = report.At, report.MeteredAt
 	declaredKbps := int64(a.env.Settings.Topology.Deployment.Pops[report.Pop].CapacityKbps)
@@ -100,9 +103,12 @@ func (a *Agent) listRepeatedReadings(now clock.Millis, pending []*message.MeterR
 // PoP contradicts its clock.
 func (a *Agent) forwardReadings(now clock.Millis) {
 	elapsed := now - a.meterSentAt
-	if elapsed < meterInterval || len(a.pendingReadings) == 0 && elapsed < clock.Second {
-		return
+	if elapsed >= clock.Second || elapsed >= meterInterval && len(a.pendingReadings) > 0 {
+		a.sendReadings(now)
 	}
+}
+
+func (a *Agent) sendReadings(now clock.Millis) {
 	readings := &message.MeterReadings{Readings: a.pendingReadings}
 	repeated := a.listRepeatedReadings(now, a.pendingReadings)
 	a.pendingReadings = nil

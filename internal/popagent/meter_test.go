@@ -87,3 +87,26 @@ func TestReadingsOfADeclaredPopAreRepeatedForTheNextLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogAboveOneMessageReachesTheLedger(t *testing.T) {
+	const readingCount = 3 * maxPendingReadingCount
+	f := newFixture(t)
+	f.reportFor(3, 100)
+	f.now += clock.Second
+	for index := range clock.Millis(readingCount) {
+		_, err := f.agent.HandlePopReport(f.now, telemetry.PopReport{
+			Pop: roletest.AlphaPop, At: f.now, IsMeterOnly: true, MeteredAt: f.now - readingCount + index, CumulativeBytes: int64(1 + index),
+		})
+		require.NoError(t, err)
+	}
+	f.agent.Tick(f.now + clock.Second)
+	counters := map[int64]bool{0: true}
+	for _, sent := range roletest.Take[*message.MeterReadings](f.outbox) {
+		for _, reading := range sent.Payload.Readings {
+			counters[reading.CumulativeBytes] = true
+		}
+	}
+	if count := len(counters) - 1; count != readingCount {
+		t.Errorf("the ledger gets %d readings, expected %d", count, readingCount)
+	}
+}
