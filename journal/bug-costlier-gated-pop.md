@@ -11,6 +11,9 @@ It checks the cap if the second exceeds the third. The three sums by case are de
 
 **Failed attempt.** An edge with an empty session table makes no pass, so it had no counts, and its spare floors counted at their highest rise. An idle cluster then refused every such change, on real processes.
 
+**A regression,** found by an independent model-run test of the fix: the check no longer refused a change while an edge was stopped, and omitted that edge's prepaid seats. After the removal of a gate, those committed
+more than the cap, and 0 of 10 joiners were admitted. They now count at their highest rise (`TestPrepaidSeatsOfAStoppedEdgeCountAtTheirHighestRise`).
+
 **Cost.** A costlier standard PoP cannot be added under a tight cap without raising that. A higher rung that raises a manifest's floor is now checked too.
 An unreachable edge no longer blocks the check: its floors count at their highest rise. `EdgeStatus` has one entry for each combination of region, channel, PoP and kind of player that has a session.
 The sweep makes one map lookup for each session and second; that was not timed.

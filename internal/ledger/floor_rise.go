@@ -82,31 +82,37 @@ func (l *Ledger) describeRiseCauses(rise *FloorRise, priceRate money.Rate) (advi
 	}
 	var uncountedEdges []string
 	for _, a := range l.state.accounts {
-		if a.incarnation != 0 && a.liability.FinalRate() > 0 && !l.isCounted(a, rise.countedEdges) {
+		if a.liability.FinalRate() > 0 && !l.isCounted(a, rise.countedEdges) {
 			uncountedEdges = append(uncountedEdges, string(a.edge))
 		}
 	}
 	if len(uncountedEdges) > 0 {
-		advice += "; these edges have stopped or unreachable processes, whose floors count at their highest rise until they expire: " +
+		advice += "; these edges have stopped or unreachable processes, whose floors and prepaid seats count at their highest rise: " +
 			config.FormatNames(slices.Compact(uncountedEdges))
 	}
 	return advice
 }
 
-// isCounted reports whether the status of one of countedEdges has the sessions of a.
+// isCounted reports whether a will follow the floors in the statuses of countedEdges. Prepaid seats follow new settings only
+// with a grant to a process of their edge.
 func (l *Ledger) isCounted(a *account, countedEdges []topology.NodeID) bool {
-	return !l.state.isUnreachable(a) && slices.Contains(countedEdges, a.edge)
+	if a.incarnation == 0 {
+		return a.accountKey == unchargedKey || slices.ContainsFunc(l.state.accounts, func(process *account) bool {
+			return process.edge == a.edge && process.incarnation != 0 && l.isCounted(process, countedEdges)
+		})
+	}
+	return !l.state.isUnreachable(a) && !l.leadership.isClosed(a) && slices.Contains(countedEdges, a.edge)
 }
 
 // SumUnreportedRise returns the most by which next raises the floors whose sessions countedEdges do not know: the expired ones, and
-// those of all other processes. It is 0 unless this replica leads.
+// those of all other processes and prepaid seats. It is 0 unless this replica leads.
 func (l *Ledger) SumUnreportedRise(next *spending.CostModel, countedEdges []topology.NodeID) (rate money.Rate) {
 	if l.leadership == nil {
 		return 0
 	}
 	rise := l.state.model.ComputeCostRise(next)
 	for _, a := range l.state.accounts {
-		if a.incarnation != 0 && !l.isCounted(a, countedEdges) {
+		if !l.isCounted(a, countedEdges) {
 			rate += a.liability.FinalRate().Scale(max(a.findRiseFactor(rise), l.state.model.ComputeExposureFactor(next, a.edge)) - 1)
 		} else {
 			rate += money.Rate(l.leadership.requests[a.accountKey].GetExpiredRate()).Scale(rise.GetFactor() - 1)

@@ -232,3 +232,27 @@ func TestRaisedRungIsCheckedAgainstTheCap(t *testing.T) {
 		t.Error("the change is accepted, expected a refusal")
 	}
 }
+
+func TestPrepaidSeatsOfAStoppedEdgeCountAtTheirHighestRise(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Module, 60, topKbps)
+	options.window, options.edit = 10*time.Minute, func(d *config.Deployment) {
+		setGates(config.GateSelfRun)(d)
+		for index := range d.Nodes {
+			d.Nodes[index].PrepaidSeats *= 70
+		}
+	}
+	w := newWorld(t, options)
+	w.afterStep = w.deliverFundedSessions
+	w.runUntil(60)
+	require.NoError(t, w.checkChange(setGates("")))
+	stopped := w.edges[0]
+	stopped.limiter.ReleaseReserves(w.now)
+	w.runUntil(63)
+	stopped.limiter.Close(w.now, stopped.listCharges)
+	stopped.limiter = nil
+	w.runUntil(83)
+	if err := w.checkChange(setGates("")); err == nil || !strings.Contains(err.Error(), string(stopped.name)) {
+		t.Errorf("the error is %v, expected a refusal that names %s", err, stopped.name)
+	}
+}
