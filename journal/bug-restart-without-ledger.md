@@ -12,6 +12,9 @@ Nobody could use the freed money, since such an edge admits no joiner. The rule 
 
 **Result.** In six runs, with kills and graceful stops, every viewer on that edge was one rung lower after 100 s, and none further.
 
+**A regression.** An independent model-run review of this fix let standard players fail over to a costlier PoP with a gate. The edge left their grants alone, so that gate held them for over 2 minutes. Now no rule keeps a grant
+while the player's gate awaits payment, which also covers the other rules that defer a renewal. In that case, the players got their first segment after 3 s.
+
 **Failed attempt.** The same rule for an edge that uses its `prepaid_seats`. The kept charges then fill the allowance: with 50 or 100 seats, and 40 sessions, it admitted no joiner for 2 minutes.
 
 **Open:** `restart-without-ledger`. After 140 s the paid steps end, and all those viewers were at the lowest rung. The edge cannot spend its predecessor's allowance, because that process may only be cut off. With seats, joiners have precedence over the steps.
@@ -19,4 +22,5 @@ A grant that has been cut or moved also loses its reduced step. Sending the view
 
 **Cost.** None measured. One test compared a grant's nominal ceiling, and now compares the rung that the grant permits.
 
-**Tests.** `TestRestartWithoutTheLedgerKeepsThePaidReducedSteps`, `TestLimitLowersAGrantAtAnEdgeWithoutAnAllowance`, `TestPrepaidSeatsAdmitJoinersBesideAdoptedSessions`.
+**Tests.** `TestRestartWithoutTheLedgerKeepsThePaidReducedSteps`, `TestLimitLowersAGrantAtAnEdgeWithoutAnAllowance`, `TestPrepaidSeatsAdmitJoinersBesideAdoptedSessions`,
+`TestEdgeWithoutAnAllowancePaysForAFailoverToACostlierGate`.

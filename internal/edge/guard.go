@@ -27,6 +27,11 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 	ladder := e.getLadder(request.Report)
 	rung := min(proposal.StayRung, ladder.FindRung(s.arrival.getMaxKbps(now)))
 	stay := buildSpendProposal(s, request, &proposal, path, e.limitRung(now, request, leaseKbps, rung))
+	if request.Report.AwaitsPayment {
+		// The held grant gives this player nothing, so any new one is better.
+		ceiling, _ := e.limiter.Authorize(now, &s.charge, &stay)
+		return topology.NoPop, ceiling
+	}
 	// A cut for an allowance that has yet to follow an adoption could not be undone while no ceiling may rise.
 	if now-s.createdAt < adoptionTimeout || e.lacksAllowance() || !request.MayRaise() {
 		stay.KeptRung = min(rung, dispatch.SelectRung(ladder, leaseKbps, request.Dither), e.findAdoptedRung(now, request.Report))

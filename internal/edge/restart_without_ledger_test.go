@@ -7,6 +7,8 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -38,7 +40,11 @@ func restartWithoutLedger(t *testing.T, kind player.Kind, prepaidSeats int) (*re
 	for index := range deployment.Nodes {
 		deployment.Nodes[index].PrepaidSeats = min(deployment.Nodes[index].PrepaidSeats, prepaidSeats)
 	}
+	deployment.Providers[1].PricePerGB *= 1.25
 	f := newRegionFixture(deployment)
+	f.lease.Weights = []uint32{lease.TotalWeight, 0, 0}
+	f.setCeiling(4500, false)
+	f.advance(clock.Second)
 	var viewers []*testViewer
 	for session := range uint64(40) {
 		viewers = append(viewers, f.joinSession(session+1, kind))
@@ -98,4 +104,20 @@ func TestPrepaidSeatsAdmitJoinersBesideAdoptedSessions(t *testing.T) {
 		t.Error("a joiner is refused with 100 prepaid seats and 40 sessions")
 	}
 	require.ExpectedFailure(t, "restart-without-ledger", checkFallOfOneRung(lowestKbps))
+}
+
+func TestEdgeWithoutAnAllowancePaysForAFailoverToACostlierGate(t *testing.T) {
+	for _, delay := range []clock.Millis{0, 4 * clock.Second, 20 * clock.Second} {
+		f, viewers := restartWithoutLedger(t, player.Standard, 0)
+		f.playViewers(viewers, delay)
+		f.advance(2 * clock.Second)
+		for _, v := range viewers {
+			p := v.buildPoll()
+			p.Pathway = roletest.BravoPop
+			if v.send(0, p); v.state.IsUnpaidAt(f.edges[0].GetTopology(), roletest.BravoPop) {
+				t.Errorf("delay = %d ms: session %d is unpaid after its failover, so its gate holds it", delay, v.state.Session)
+				break
+			}
+		}
+	}
 }

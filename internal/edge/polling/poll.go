@@ -311,6 +311,9 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	if p.hasGatedPlaylist(h.core.GetTopology()) {
 		report.Flags |= player.HasGatedPlaylist
 	}
+	if t := h.core.GetTopology(); int(path) < len(t.Pops) {
+		report.AwaitsPayment = t.Pops[path].Gate != "" && p.State.IsUnpaidAt(t, path)
+	}
 	report.Route = p.Route
 	report.OverheadKbps = uint16(min(p.OverheadKbps, math.MaxUint16))
 	if p.State.Ceiling != s.issued.Ceiling {

@@ -114,6 +114,8 @@ type Report struct {
 	Flags      ReportFlags
 	// IsPaused means that the measurements are those of a paused player.
 	IsPaused bool
+	// AwaitsPayment means that the gate of Path holds the player until it has a grant at that price. Only an edge sets it.
+	AwaitsPayment bool
 }
 
 // MeasuredAt returns a lower bound of the measurement's time on the clock of the edge that issued the echoed
