@@ -1,15 +1,14 @@
-# A dip of the allowance cut frozen ceilings by two rungs
+# A dip of the allowance cuts frozen ceilings by two rungs (open)
 
 `steer fuzz` found it with seeds 203274 and 202573.
 
-**Cause.** In seed 203274, an edge's limit fell by 38% for one round, and was above its charges again at the next report. The edge renewed ceilings that had 8 s left at a lower rung.
-With fresh data they would have risen again. In a freeze they stayed there.
+**Cause.** In seed 203274, an edge's limit falls by 38% for one round, and is above its charges again at the next report. The edge renews ceilings that have 8 s left at a lower rung.
+In seed 202573, the reports return after 22 s, when the ceilings have expired and the ledger has lowered the allowance. The first renewals are cut below the reduced step.
+With fresh data these ceilings would rise again. In a freeze they stay there.
 
-**Fix.** While no ceiling may rise and the charges exceed the limit, the edge leaves its own grant as it is until the renewal is due. That grant is already paid for, as after a lost reply.
+**Failed attempt.** While no ceiling could rise and the charges exceeded the limit, the edge left its own grant as it was until the renewal was due. Seed 203274 passed, and 202573 had 9 violations for 6.
+But `TestStaleCeilingsOutlastTheEndOfABudgetWindow` then kept only 71% of the bitrate, where it requires 75%, so the change was undone.
 
-**Cost.** Without fresh data or the ledger, a cut for money comes one report later.
+**Rejected by reading.** Keeping a reduced step until it is due would hold that money for up to 140 s while joiners wait.
 
-**What stays.** In seed 202573, the reports return after 22 s, when the ceilings have expired and the ledger has lowered the allowance. The sessions hold their reduced step, and the first renewals
-are cut below it: `frozen-cut-after-report-gap`. The fix was tried on it, and gave 9 violations for 6. Keeping a reduced step until it is due was rejected by reading: it would hold that money for up to 140 s while joiners wait.
-
-**Tests.** `TestDipOfTheAllowanceCutsNoFrozenCeiling`. `TestSessionsKeepTheirReducedStepAfterAGapInAFreeze` is the expected failure.
+**Tests.** `TestDipOfTheAllowanceCutsNoFrozenCeiling`, as `allowance-dip-in-freeze`.

@@ -47,7 +47,7 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 }
 
 // shouldDeferRenewal reports whether a session that may not rise keeps its grant of rung while the edge's allowance has yet to
-// follow its charges. A renewal could then be a cut that nothing undoes.
+// follow its adoptions. A renewal could then be a cut that nothing undoes.
 func (e *Edge) shouldDeferRenewal(now clock.Millis, s *session, request *dispatch.Request, rung int) bool {
 	report := request.Report
 	if request.MayRaise() {
@@ -64,10 +64,7 @@ func (e *Edge) shouldDeferRenewal(now clock.Millis, s *session, request *dispatc
 	}
 	// Beyond the limit of a starting edge, a renewal extends nothing, and drops the reduced step that the issuer has paid for.
 	hasReducedStep := rung > 1 && report.Held.ReducedUntil > report.Held.CeilingUntil && !report.Held.CoversManifest
-	isStarting := hasReducedStep && now-e.env.StartedAt < adoptionTimeout
-	// An allowance can dip for one round, so a paid ceiling is cut only when its renewal is due.
-	isPaid := report.Issuer == e.clocks.Own && !e.isRenewalDue(now, report.Held.CeilingUntil)
-	if status.Rate > status.Limit && (isStarting || isPaid) {
+	if hasReducedStep && status.Rate > status.Limit && now-e.env.StartedAt < adoptionTimeout {
 		return true
 	}
 	return e.limiter.IsPrepaid() && report.Issuer == e.clocks.Own &&

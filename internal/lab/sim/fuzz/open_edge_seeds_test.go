@@ -25,3 +25,9 @@ func TestTokensReturnSoonAfterTheSettingsOfATrial(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "trial-settings-without-ledger", collectViolations(t, "and the edges hold 0 tokens", listReducedPlan(208424, 5, 6, 7, 114)))
 }
+
+func TestDipOfTheAllowanceCutsNoFrozenCeiling(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "it was frozen since", listReducedPlan(203274, 117, 133), listReducedPlan(202573, 1, 117, 129))
+	require.ExpectedFailure(t, "allowance-dip-in-freeze", violations)
+}
