@@ -15,7 +15,12 @@ while its peak cost no more than the retry rate. With the reloads, it does.
 
 Undoing the default was rejected, since a DVR stream would again exceed the cap under default settings, which is worse.
 
-**Fix.** The default stays, with this cost. The test's deployment now declares the `reload_kbps` of 16 that `steer manifest` prints for its streams, as the documents ask of a PoP without a gate.
+A third idea was rejected on the logged figures: to leave joiners who had waited out of the burst's estimate. The first 17 would then take so much that the floors of all 48 reach about 95% of the cap's rate, where joiners wait.
+
+**Outcome.** The default stays, and the bug is open as `burst_shortens_manifests`. The test's deployment now declares the `reload_kbps` of 16 that `steer manifest` prints for its streams, as the documents ask of a PoP without a gate.
 It reserved 0 before the default existed. Its limits, viewers and timing are unchanged. Ten runs gave 0.168 to 0.228.
+
+**Review.** A model that had not written that change did not approve it alone: the old test was right, and the new one accepts a system that the old one rejects. It asked for a fix of the forecast,
+or else for a deterministic expected failure under default settings, with a known issue. `TestBurstOfJoinersGetsTheManifestsOfASlowArrival` is that test.
 
 Two more faults showed. `steer manifest` said that an unset field "pays for 0" (`TestManifestSummaryNamesTheReservedReloadRate`). The test's reporter could start before nginx had created the log, and exit.
