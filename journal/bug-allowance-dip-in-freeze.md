@@ -1,8 +1,8 @@
 # A dip of the allowance cuts frozen ceilings by two rungs (open)
 
-`steer fuzz` found it with seeds 203274 and 202573.
+`steer fuzz` found it with seeds 203274, 207262 and 202573.
 
-**Cause.** In seed 203274, an edge's limit falls by 38% for one round, and is above its charges again at the next report. The edge renews ceilings that have 8 s left at a lower rung.
+**Cause.** In seed 203274, an edge's limit falls by 38% for one round, and is above its charges again at the next report. The edge renews ceilings that have 8 s left at a lower rung. Seed 207262 has a fall of 35%.
 In seed 202573, the reports return after 22 s, when the ceilings have expired and the ledger has lowered the allowance. The first renewals are cut below the reduced step.
 With fresh data these ceilings would rise again. In a freeze they stay there.
 
