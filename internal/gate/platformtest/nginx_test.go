@@ -235,3 +235,16 @@ func BenchmarkCutDelay(b *testing.B) {
 	slices.Sort(delays)
 	b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, "p99-ms")
 }
+
+func TestNginxGateRestartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	p := startNginx(t, "proxy_pass ORIGIN;")
+	v := p.startViewers(t, 1)[0]
+	v.expectEqual("bitrate", v.getTopKbps(), 1500)
+	p.stopGate()
+	temporaryPath := p.options.StatePath + ".new"
+	require.NoError(t, os.Symlink("/dev/full", temporaryPath))
+	p.startGate(t)
+	v.expectEqual("bitrate after a restart on a full disk", v.getTopKbps(), 1500)
+	require.NoError(t, os.Remove(temporaryPath))
+}

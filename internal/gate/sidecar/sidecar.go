@@ -20,6 +20,7 @@ import (
 
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/storage/durable"
 )
 
 const (
@@ -80,7 +81,8 @@ func Run(ctx context.Context, listener net.Listener, options Options) (err error
 	if err := s.sessions.load(options.StatePath); err != nil {
 		options.Logger.Warn("the saved sessions are unreadable, so each will be admitted again", "error", err)
 	}
-	if err := s.sessions.save(options.StatePath); err != nil {
+	// The save finds a wrong StatePath. runMaintenance saves again, and logs a full disk.
+	if err := s.sessions.save(options.StatePath); err != nil && !durable.IsDiskFull(err) {
 		return err
 	}
 

@@ -286,3 +286,23 @@ func TestReadingThatCannotBeSavedKeepsItsTime(t *testing.T) {
 		t.Errorf("the reading after the repair is %+v, expected %d bytes in the same epoch", after, f.servedBytes)
 	}
 }
+
+func TestRestartOnAFullStateDiskKeepsMetering(t *testing.T) {
+	for _, hasState := range []bool{true, false} {
+		f := newFaultFixture(t, 1)
+		// A failed save removes its temporary file.
+		fillDisk := func() { require.NoError(t, os.Symlink("/dev/full", f.statePath+".tmp")) }
+		f.crash()
+		if !hasState {
+			require.NoError(t, os.Remove(f.statePath))
+		}
+		fillDisk()
+		f.readLog()
+		f.serveRequests()
+		fillDisk()
+		r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+		if metered := f.takeReading(r); metered.at != f.now || metered.cumulativeBytes != f.servedBytes {
+			t.Errorf("hasState %t: the reading is %+v, expected %d bytes at %d", hasState, metered, f.servedBytes, f.now)
+		}
+	}
+}

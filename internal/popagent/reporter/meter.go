@@ -75,7 +75,8 @@ func openMeter(logPath, statePath string, logger *slog.Logger) (*meter, error) {
 	if err == nil {
 		err = m.save()
 	}
-	if err != nil {
+	// The save finds a wrong statePath. Each report saves again, and handles a full disk.
+	if err != nil && !durable.IsDiskFull(err) {
 		m.log.close()
 		return nil, err
 	}

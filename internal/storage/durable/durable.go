@@ -74,6 +74,11 @@ func IsTransient(err error) bool {
 	return ok && (code == syscall.ENOMEM || code.Temporary())
 }
 
+// IsDiskFull reports whether err is a lack of space or of quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // SetAsideUnreadable renames the file at path, which cannot be read, so that a new one can take its name.
 func SetAsideUnreadable(fileSystem vfs.FS, path string) error {
 	return fileSystem.Rename(path, path+".unreadable")
