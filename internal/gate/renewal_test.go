@@ -107,3 +107,53 @@ func TestLongSegmentsDelayNoRenewal(t *testing.T) {
 		})
 	}
 }
+
+// measureCutDelay cuts the ceiling after segmentCount calls of getKbps, and returns the time from the cut to the last request
+// that is served above it.
+func (f *fixture) measureCutDelay(segmentCount int, interval time.Duration, getKbps func() int64) (delay time.Duration) {
+	for range segmentCount {
+		time.Sleep(interval)
+		getKbps()
+	}
+	f.mutex.Lock()
+	f.ceilingRung = 0
+	f.mutex.Unlock()
+	for cutAt := time.Now(); time.Since(cutAt) < 2*RenewalInterval; {
+		time.Sleep(interval)
+		if requestedAt := time.Now(); getKbps() > ladderKbps[0] {
+			delay = requestedAt.Sub(cutAt)
+		}
+	}
+	return delay
+}
+
+// The limits are those of docs/guarantees.md.
+func TestCutReachesAGateWithoutPushesInTime(t *testing.T) {
+	for _, interval := range []time.Duration{1900 * time.Millisecond, 4 * time.Second, 5900 * time.Millisecond, 9900 * time.Millisecond} {
+		for _, isModule := range []bool{false, true} {
+			var maxDelay time.Duration
+			for segmentCount := 1; segmentCount <= 20; segmentCount++ {
+				runGate(t, true, func(f *fixture) {
+					f.gate.IsSelfRun = false
+					getKbps := func() int64 { return f.get("/live/1500/1.m4s").Kbps }
+					if isModule {
+						edge := &moduleEdge{fixture: f}
+						getKbps = func() int64 {
+							kbps, _ := edge.getSegment(1500)
+							return kbps
+						}
+					}
+					maxDelay = max(maxDelay, f.measureCutDelay(segmentCount, interval, getKbps))
+				})
+			}
+			limit := RenewalInterval + interval
+			if isModule {
+				limit = 10 * time.Second
+			}
+			t.Logf("isModule %t, segments of %v: %v", isModule, interval, maxDelay)
+			if maxDelay > limit {
+				t.Errorf("isModule %t, segments of %v: the cut took %v, expected at most %v", isModule, interval, maxDelay, limit)
+			}
+		}
+	}
+}
