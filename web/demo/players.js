@@ -166,11 +166,26 @@ function clearExclusions(player) {
   }
 }
 
+/**
+ * Shows the subtitles again if video.js disables them in its handler of the present response, as it does after any failed
+ * request for them. Call it from an onResponse hook, which runs just before that handler.
+ * @param {any} player
+ */
+async function restoreSubtitles(player) {
+  const findShowingTrack = () => Array.from(player.textTracks()).find((track) => track.mode === 'showing');
+  const track = findShowingTrack();
+  await Promise.resolve();
+  if (track?.mode === 'disabled') {
+    setTimeout(() => findShowingTrack() || (track.mode = 'showing'), RETRY_INTERVAL_MS);
+  }
+}
+
 /** @type {Starter} */
 async function startVideoJs(video, playback, settings) {
   const player = libraries.videojs(video, {autoplay: true, html5: {vhs: {overrideNative: true, useNetworkInformationApi: false, limitRenditionByPlayerDimensions: false}}});
   libraries.videojs.Vhs.xhr.onRequest(limitTimeout);
   player.on('contentsteeringloadcomplete', () => clearExclusions(player));
+  player.one('xhr-hooks-ready', () => player.tech(true).vhs.xhr.onResponse(() => restoreSubtitles(player)));
   player.one('error', () => settings.onFatalError(player.error().message));
   player.src({src: playback.hls_url, type: 'application/x-mpegURL'});
   // dispose() would remove the element, and the next source replaces this one anyway.

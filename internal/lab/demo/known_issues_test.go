@@ -4,19 +4,24 @@ package demo
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/fstest"
 	"time"
+
+	"github.com/chromedp/chromedp"
 
 	"kiwara.example/steer/internal/admin"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/gate/manifest"
 	"kiwara.example/steer/internal/lab/browser"
+	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
 )
 
@@ -174,4 +179,53 @@ func TestPlayersTakeTheTokenFromTheQuery(t *testing.T) {
 	require.NoError(t, checkFirstRequest("video.js/dist/video.min.js",
 		"videojs(video, {html5: {vhs: {overrideNative: true}}}).src({src: url, type: 'application/x-mpegURL'})", mediaURI))
 	require.ExpectedFailure(t, "token-from-query", checkFirstRequest(shakaLibrary, createShaka+"player.load(url)", steeringURI))
+}
+
+func TestVideoJsKeepsItsSubtitlesAfterAFailedRequest(t *testing.T) {
+	t.Parallel()
+	chromium := startBrowser(t)
+	files := map[string]string{
+		"/playback": `{"hls_url": "/stream.m3u8"}`,
+		"/stream.m3u8": "#EXTM3U\n" + `#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text",NAME="en",URI="text.m3u8"` + "\n" +
+			`#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS="avc1.42c01f",SUBTITLES="text"` + "\nmedia.m3u8\n",
+		"/media.m3u8": "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n1.ts\n#EXT-X-ENDLIST\n",
+	}
+	// checkRetry starts a player with statements, and returns an error unless that repeats the failed request for its subtitles.
+	checkRetry := func(name, statements string, timeout time.Duration) error {
+		var requestCount atomic.Int64
+		mux := http.NewServeMux()
+		for _, prefix := range []string{"/node_modules/", "/demo/"} {
+			mux.Handle(prefix, http.FileServer(http.Dir(webDirectory)))
+		}
+		for path, content := range files {
+			mux.HandleFunc(path, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, content) })
+		}
+		mux.HandleFunc("/1.ts", func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+		mux.HandleFunc("/text.m3u8", func(writer http.ResponseWriter, _ *http.Request) {
+			requestCount.Add(1)
+			writer.WriteHeader(http.StatusBadGateway)
+		})
+		mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = fmt.Fprintf(writer, `<!doctype html><video id="video" muted autoplay></video><script type="module">
+				const video = document.querySelector('video'); %s;
+				videojs.getPlayer(video).textTracks().on('addtrack', ({track}) => track.kind === 'subtitles' && setTimeout(() => (track.mode = 'showing')))
+				</script>`, statements)
+		})
+		server := httptest.NewServer(mux)
+		defer server.Close()
+		page, err := chromium.OpenPage(name, server.URL)
+		require.NoError(t, err)
+		defer func() { _ = chromedp.Cancel(page) }()
+		launchertest.WaitUntil(t, name+" requests its subtitles", func() bool { return requestCount.Load() > 0 })
+		for deadline := time.Now().Add(timeout); requestCount.Load() < 2; time.Sleep(pollInterval) {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("%s did not request its subtitles again within %v", name, timeout)
+			}
+		}
+		return nil
+	}
+	require.NoError(t, checkRetry("the demo's page",
+		"await (await import('/demo/players.js')).startPlayer(video, {kind: 'video.js', withoutModule: true, onFatalError() {}})", phaseTimeout))
+	require.ExpectedFailure(t, "videojs-disabled-subtitles", checkRetry("stock video.js", `await import('/node_modules/video.js/dist/video.min.js');
+		videojs(video, {html5: {vhs: {overrideNative: true}}}).src({src: '/stream.m3u8', type: 'application/x-mpegURL'})`, 10*time.Second))
 }
