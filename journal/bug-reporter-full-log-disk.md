@@ -6,7 +6,7 @@ A model-run review suspected it. With nginx's log on a full tmpfs, nginx served 
 
 **Fix.** While under 1 MiB of that disk is free, reports have no reading. The meter then continues in a new epoch, so the ledger estimates the gap.
 
-**The state's directory.** The review also suspected that a read-only or full one gives a frozen reading that looks current. It does not. A full one stops nothing, and a read-only one
+**The state's directory.** The review also suspected that a read-only or full one gives a frozen reading that looks current. It does not. A full one stops nothing, [though it stopped a restart](bug-restart-on-full-disk.md), and a read-only one
 [repeats the last saved reading](bug-reporter-failed-save.md) with its old time, which is a stopped meter to the ledger.
 
 **Not covered.** A log on a file system that has become read-only: a container's mount of a healthy log looks the same to the reporter. The ledger sees a stuck counter then.

@@ -23,12 +23,16 @@ So only the page can. [The module's record](player-module.md) has the measured w
 
 A token says when a session was admitted, but a page can start it much later, and a browser has no trusted clock. Without a gate, only an edge can count that arrival, and only its reply states the bucket.
 A module that started unasked would therefore exceed the headroom whenever many pages start late during an outage. The same holds for a failover or a resumption.
-Behind a self-run gate a start would be safe, but the module learns of that gate only from an edge. Naming it in the manifest was not tried.
+Behind a self-run gate a start is safe, and [the module now makes it](bug-module-start-without-edge.md).
 
 ## ungated-failover
 
 A stock player and a CDN without a gate exchange these requests with no node between them. steer can only omit a fallback from its lists. Listing one for only as many players as the headroom permits
 would leave the rest on a dead PoP, and [two of the players take unlisted pathways](bug-unlisted-pathway.md) anyway. A resumption needs no list at all.
+
+## videojs-disabled-subtitles
+
+It is [the player's own](bug-videojs-disabled-subtitles.md).
 
 ## starved-network-process
 

@@ -19,6 +19,8 @@ const (
 	sequenceDirective = "_HLS_msn="
 	// maxLatencySeconds is the distance from the live edge within which a player is expected to fill its buffer.
 	maxLatencySeconds = 30
+	// selfRunMarker tells the module that this PoP limits its arrival and its bytes, so that it can start while no edge answers.
+	selfRunMarker = "steer-gate:self-run"
 )
 
 // listing records the ceiling under which the segments of one playlist were first listed to a session. A listed segment keeps its URL,
@@ -154,6 +156,9 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 		status, body = e.rewritePlaylist(ctx, body)
 	}
 	body = addHoldBack(body, e.route.stream.HoldBackSeconds)
+	if e.gate.IsSelfRun && e.route.kind == kindManifest && e.mayBeModule() {
+		body = addSelfRunMarker(body)
+	}
 	response := Response{Status: status}
 	if status == statusOK {
 		response.Body = strings.ReplaceAll(strings.ReplaceAll(body, PathwayPlaceholder, e.gate.Pop), TokenPlaceholder, e.token)
@@ -170,6 +175,21 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 		return refuseExcess()
 	}
 	return response
+}
+
+// mayBeModule reports whether the player has the module, or no grant says which kind it is.
+func (e *exchange) mayBeModule() bool {
+	state := e.lockState()
+	defer e.unlockState()
+	return state.SignedGrant == "" || state.Grant.Flags&EnforcedByPlayer != 0
+}
+
+// addSelfRunMarker adds selfRunMarker to a multivariant playlist or an MPD, as a comment.
+func addSelfRunMarker(body string) string {
+	if hls.IsPlaylist(body) {
+		return strings.TrimSuffix(body, "\n") + "\n# " + selfRunMarker + "\n"
+	}
+	return strings.Replace(body, "</MPD>", "<!-- "+selfRunMarker+" --></MPD>", 1)
 }
 
 // addHoldBack asks the player of a media playlist for a latency of seconds, unless that is 0 or the playlist has its own.

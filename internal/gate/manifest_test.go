@@ -142,3 +142,32 @@ func TestArrivalListsOnlyTheEndOfALongPlaylistBelowItsCeiling(t *testing.T) {
 		f.expectEqual("segments 85 and 86", f.listURIs()[85:88], "[85.m4s ../700/init.mp4 ../700/86.m4s]")
 	})
 }
+
+func TestOnlyASelfRunGateMarksTheManifestOfAModule(t *testing.T) {
+	markedByManifest := map[string]string{
+		"#EXTM3U\nlow.m3u8": "#EXTM3U\nlow.m3u8\n# steer-gate:self-run\n", "<MPD></MPD>\n": "<MPD><!-- steer-gate:self-run --></MPD>\n",
+	}
+	for manifest, marked := range markedByManifest {
+		for _, test := range []struct{ isSelfRun, isModule, isEdgeDown, isMarked bool }{
+			{isSelfRun: true, isModule: true, isMarked: true}, {isSelfRun: true, isEdgeDown: true, isMarked: true}, {isSelfRun: true}, {isModule: true},
+		} {
+			runGate(t, true, func(f *fixture) {
+				f.gate.IsSelfRun = test.isSelfRun
+				f.files["/live/master.m3u8"] = manifest
+				var platform Platform = f
+				if test.isModule {
+					platform = &moduleEdge{fixture: f}
+				}
+				if test.isEdgeDown {
+					f.grantErr = errUnreachable
+				}
+				expected := manifest
+				if test.isMarked {
+					expected = marked
+				}
+				response := f.gate.Serve(f.t.Context(), platform, f.session, Request{Path: "/s/" + testToken + "/live/master.m3u8"})
+				f.expectEqual(fmt.Sprintf("manifest for %+v", test), response.Body, expected)
+			})
+		}
+	}
+}

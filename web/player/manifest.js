@@ -5,7 +5,11 @@
  * @property {string} steeringUrl
  * @property {Map<string, string>[]} alternatives Each maps pathway names to their URLs for one resource.
  * @property {string[]} variantUrls The playlists of all variants. An MPD has none.
+ * @property {boolean} isFromSelfRunGate The PoP that has served the manifest limits the session's arrival and bytes itself.
  */
+
+/** The comment that a self-run gate adds to a manifest. */
+const SELF_RUN_MARKER = /(^#|<!--) steer-gate:self-run\b/m;
 
 /** The first pathway of steer manifest --token-from-query. Its URLs are those of the pathway that has served the playlist. */
 const RELATIVE_PATHWAY = '.';
@@ -34,7 +38,8 @@ export function parseSteeringSignals(text, manifestUrl) {
     urls.forEach((url, pathway) => urls.set(pathway, new URL(url, manifestUrl).href));
   }
   const variantUrls = signals.variantUrls.map((url) => new URL(url, manifestUrl).href);
-  return {steeringUrl: new URL(signals.steeringUrl, manifestUrl).href, alternatives: signals.alternatives, variantUrls};
+  const steeringUrl = new URL(signals.steeringUrl, manifestUrl).href;
+  return {steeringUrl, alternatives: signals.alternatives, variantUrls, isFromSelfRunGate: SELF_RUN_MARKER.test(text)};
 }
 
 /**

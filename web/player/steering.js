@@ -31,7 +31,7 @@ const MIN_SLEEP_MS = 2000;
  * A session with a playback token starts idle, because the page may start it long after the session API's admission.
  * A player that is paused before it uses a move becomes idle at once.
  * An active player resumes too if no PoP has answered a media request for 14 s, or if it did not reach a new PoP in time.
- * While no edge answers, a player resumes on a pathway whose gate admits it, or on the one that it has just left.
+ * While no edge answers, a player starts or resumes on a pathway whose gate admits it, or on the one that it has just left.
  * No request is sent while joining or resuming, and no report while idle.
  * @implements {Reporter}
  */
@@ -83,6 +83,10 @@ export class Steering {
     this.pathway = hasToken ? (manifestUrls.map((url) => this.pathways.findResource(url)).find(Boolean)?.pathway ?? '') : '';
     const waitingState = hasToken ? 'resuming' : 'joining';
     this.#state = this.pathway ? 'idle' : waitingState;
+    // After a redirect, the gate may be that of another pathway.
+    if (signals.isFromSelfRunGate && manifestUrls.every((url) => this.pathways.findResource(url)?.pathway === this.pathway)) {
+      this.#fallbacks = [this.pathway];
+    }
   }
 
   get isWaiting() {

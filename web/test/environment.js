@@ -50,7 +50,7 @@ export class Environment {
   #timers;
 
   /** @param {import('node:test').TestContext} context */
-  constructor(context, steeringUrl = 'https://edge.example/v1/steer?token=T') {
+  constructor(context, steeringUrl = 'https://edge.example/v1/steer?token=T', playlist = buildPlaylist(steeringUrl), responseUrl = MANIFEST_URL) {
     this.#timers = context.mock.timers;
     this.#timers.enable({apis: ['setTimeout', 'setInterval']});
     context.mock.method(performance, 'now', () => this.now);
@@ -59,7 +59,7 @@ export class Environment {
       options.headers?.Range ? this.#recordFirstByte(url) : this.#recordPoll(url, options.signal));
     Object.assign(globalThis, {window: globalThis, WebSocket: createSocketClass(this)});
     this.router = new SessionRouter({}, this.video, {ceilingKbps: 2000}, {listBitrates: () => BITRATES_KBPS, applyLimit: (kbps) => (this.limitKbps = kbps)});
-    this.router.readManifest(buildPlaylist(steeringUrl), MANIFEST_URL, MANIFEST_URL, MANIFEST_URL);
+    this.router.readManifest(playlist, MANIFEST_URL, MANIFEST_URL, responseUrl);
     this.router.selectManifest(MANIFEST_URL);
     context.after(() => this.router.reset());
   }

@@ -355,3 +355,20 @@ for (const missing of /** @type {const} */ ([{type: 'video', bitrateKbps: 1000},
     assert.deepEqual(isReported, [true, false, false, true]);
   });
 }
+
+for (const [description, comment, responseUrl, expectedCount] of /** @type {const} */ ([
+  ['starts at the floor behind a self-run gate', '# steer-gate:self-run\n', MANIFEST_URL, 1],
+  ['does not start on any other PoP', '', MANIFEST_URL, 0],
+  ['does not start on a PoP that has redirected to a gate', '# steer-gate:self-run\n', MANIFEST_URL.replace('alpha', 'bravo'), 0],
+])) {
+  test(`while no edge answers, a session ${description}`, async (context) => {
+    const playlist = buildPlaylist('https://edge.example/v1/steer?token=T').replace('\nmedia_0', '\nhttps://alpha.example/s/T/live/media_0');
+    const page = new Environment(context, undefined, playlist + comment, responseUrl);
+    const request = await page.startRequest({bitrateKbps: 500});
+    assert.equal(request.transfers.length, 0, 'the session asks an edge first');
+    await page.polls[0].reply({}, 502);
+    await page.advance(500);
+    assert.equal(request.transfers.length, expectedCount);
+    assert.equal(page.limitKbps, expectedCount ? 500 : 2000);
+  });
+}

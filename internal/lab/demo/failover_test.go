@@ -137,6 +137,27 @@ func TestModuleResumesAtAGateWhileNoEdgeAnswers(t *testing.T) {
 	h.waitForPlayback(6 * segmentSeconds * time.Second)
 }
 
+func TestModuleStartsAtAGateWhileNoEdgeAnswers(t *testing.T) {
+	t.Parallel()
+	h := startService(t, []string{"r1"})
+	h.startPlayers(listModulePlayers(browser.Specification{Region: "r1", Variation: "late start"}))
+	h.runScript(fmt.Sprintf("import(%q).then(() => (window.hasModule = true))", h.EdgeURL+"/v1/player.js"))
+	h.waitForPlayers(phaseTimeout, "has a session and the module", func(player int) bool {
+		return h.players[player].RunScript("startPlayback; hasModule") == nil
+	})
+	edges := h.ListNodes(config.RoleEdge)
+	for _, edge := range edges {
+		h.Cluster.GetProcess(edge.Name).Kill()
+	}
+	h.runScript("startPlayback()")
+	h.waitForPlayback(5 * segmentSeconds * time.Second)
+	h.waitForBitrate(LadderKbps[0])
+	for _, edge := range edges {
+		require.NoError(t, h.Cluster.Start(edge.Name))
+	}
+	h.waitForBitrate(slices.Max(LadderKbps))
+}
+
 func TestLowLatencyStreamStaysOnAHealthyOriginAndLeavesAThrottledOne(t *testing.T) {
 	t.Parallel()
 	h := startIsolatedPlayers(t, Stream{IsLowLatency: true}, []browser.Specification{{Kind: "dash.js"}, {Kind: "shaka-dash"}})

@@ -18,7 +18,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"kiwara.example/steer/internal/admin"
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/gate/manifest"
 	"kiwara.example/steer/internal/lab/browser"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
@@ -41,23 +40,6 @@ func (h *harness) compareWithControl(duration time.Duration) error {
 	return nil
 }
 
-func TestModuleStartsWhileNoEdgeAnswers(t *testing.T) {
-	t.Parallel()
-	h := startService(t, []string{"r1"})
-	h.startPlayers([]browser.Specification{
-		{Kind: "hls.js", Region: "r1", Variation: "late start", WithoutModule: true}, {Kind: "hls.js", Region: "r1", Variation: "late start"},
-	})
-	h.runScript(fmt.Sprintf("import(%q).then(() => (window.hasModule = true))", h.EdgeURL+"/v1/player.js"))
-	h.waitForPlayers(phaseTimeout, "has a session and the module", func(player int) bool {
-		return h.players[player].RunScript("startPlayback; hasModule") == nil
-	})
-	for _, edge := range h.ListNodes(config.RoleEdge) {
-		h.Cluster.GetProcess(edge.Name).Kill()
-	}
-	h.runScript("startPlayback()")
-	require.ExpectedFailure(t, "module-without-edge", h.compareWithControl(2*segmentSeconds*time.Second))
-}
-
 // checkModuleOutcome runs scriptName of web/test, which prints either outcome, and returns an error for faultyOutcome.
 func checkModuleOutcome(t *testing.T, scriptName, expectedOutcome, faultyOutcome string) error {
 	t.Helper()
@@ -70,6 +52,11 @@ func checkModuleOutcome(t *testing.T, scriptName, expectedOutcome, faultyOutcome
 		return fmt.Errorf("the outcome of %s is %q, expected %q", scriptName, outcome, expectedOutcome)
 	}
 	return nil
+}
+
+func TestModuleStartsWithoutAGateWhileNoEdgeAnswers(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "module-without-edge", checkModuleOutcome(t, "start-without-edge.js", "requesting", "stalled"))
 }
 
 func TestModuleKeepsADownloadWhileAllRequestsAreDelayed(t *testing.T) {
