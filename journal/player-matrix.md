@@ -58,4 +58,4 @@ The table has the results after those fixes.
 - Shaka Player with DASH needs no error after a late call, because the module takes it over at the next MPD.
 - The low-latency playlist was a mock with one part for each segment. hls.js played it one rung lower with the module than without. One of eight such players ended with a `levelParsingError`, and none of
   seven controls. The cause was not found.
-- In a network namespace with only loopback, `navigator.onLine` is false, and hls.js without the module can stay on a dead PoP: 1 of 4 did, before these fixes. With another interface, none of 6 did.
+- In a network namespace with only loopback, `navigator.onLine` is false, and hls.js without the module can stay on a dead PoP: 1 of 4 did, before these fixes. With another interface, none of 6 did. [The cause](bug-offline-control.md) is in hls.js.

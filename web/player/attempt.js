@@ -37,7 +37,7 @@ export class Attempt {
   /** The attempt has fallen behind real time. It stays late. */
   isLate = false;
   #request;
-  /** It excludes the time in which the page could not run. */
+  /** It excludes the time in which the page could not run, or the server waited for the part to exist. */
   #startedAt;
   #initialBufferEndMs;
   #firstByteAgeMs = 0;
@@ -91,6 +91,9 @@ export class Attempt {
     }
     if (byteCount === 0) {
       this.#startedAt = Math.max(this.#startedAt, now - this.ageMs - MAX_SAMPLE_INTERVAL_MS);
+    }
+    if (byteCount + this.loadedBytes === 0) {
+      this.#startedAt = Math.max(this.#startedAt, Math.min(now, this.#request.availableAt ?? 0));
     }
     this.ageMs = now - this.#startedAt;
     this.loadedBytes += byteCount;

@@ -251,7 +251,9 @@ function loadRequest({player, router, interceptRequest, loadInner}, request, res
       }
       isActive = false;
       if (result.status >= 200 && result.status < 300 && (result.data || request.method !== 'GET')) {
-        session.completeAttempt(download, (name) => result.headers?.[name]);
+        if (!session.completeAttempt(download, (name) => result.headers?.[name], request.method === 'GET' ? result.data : undefined)) {
+          return;
+        }
         if (segment.type === 'MPD') {
           router.readManifest(result.data, playerUrl, url, result.url || url);
           router.selectManifest(playerUrl);

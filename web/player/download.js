@@ -14,6 +14,8 @@ const MAX_OTHER_ERROR_COUNT = 10;
 const RECENT_SUCCESS_MS = 3000;
 // After about a minute of error statuses, the page learns of the outage.
 const MAX_STATUS_ERROR_COUNT = 120;
+const HTML_START = /^\s*<(!doctype html|html|head|body)\b/i;
+const HTML_START_LENGTH = 64;
 
 /** @param {number} status */
 export const mayBeMissing = (status) => [...REFUSAL_STATUSES, ...MISSING_STATUSES].includes(status);
@@ -50,12 +52,26 @@ export class Download {
 
   /** Whether the attempt's rate is that of the path, and not that of an encoder or of a small file's round trips. */
   get measuresPath() {
-    return this.request.type === 'video' && (!this.request.isEncoderPaced || Boolean(this.attempt?.isLate));
+    const {type, isEncoderPaced, availableAt} = this.request;
+    return type === 'video' && (!(isEncoderPaced || availableAt) || Boolean(this.attempt?.isLate));
   }
 
   /** Whether the attempt hangs, or the last one on this pathway failed and this one has no bytes yet. */
   get isFailing() {
     return Boolean(this.attempt?.isHung) || (this.retryAt > 0 && !this.attempt?.loadedBytes);
+  }
+
+  /**
+   * Reports whether body, which came with a status of success, is empty or a web page in place of a pathway's manifest or media.
+   * @param {any} body A string or bytes. Any other value is usable.
+   */
+  isUnusable(body) {
+    if (!this.resource || this.request.type === 'other' || this.attempt?.transfer.hasDeliveredData) {
+      return false;
+    }
+    const bytes = body?.byteLength >= 0 && new Uint8Array(body.buffer ?? body, body.byteOffset, Math.min(body.byteLength, HTML_START_LENGTH));
+    const text = bytes ? new TextDecoder().decode(bytes) : body;
+    return typeof text === 'string' && (text === '' || HTML_START.test(text));
   }
 
   /** @param {number} status */

@@ -250,7 +250,8 @@ const wrapLoader = (InnerLoader, hls, router) => class {
     if (this.#isInterstitial) {
       return;
     }
-    if (this.#hasDeliveredData) {
+    // hls.js parses the parts of a fragment as it does the chunks of one response.
+    if (this.#hasDeliveredData || part?.index > 0) {
       // A chunk that hls.js finishes parsing after the abort makes it wait forever for the rest. stopLoad discards that chunk.
       const position = hls.media?.currentTime || hls.startPosition;
       hls.stopLoad();
@@ -280,7 +281,11 @@ const wrapLoader = (InnerLoader, hls, router) => class {
     /** @type {import('hls.js').LoaderCallbacks<any>} */
     const innerCallbacks = {
       onSuccess(response, _stats, _context, networkDetails) {
-        session.completeAttempt(download, (name) => readHeader(networkDetails, name));
+        if (!session.completeAttempt(download, (name) => readHeader(networkDetails, name), response.data)) {
+          // abort takes a request with an end time for a finished one.
+          stats.loading.end = 0;
+          return;
+        }
         if (typeof response.data === 'string') {
           router.readManifest(response.data, context.url, url, response.url || url);
         }

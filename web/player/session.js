@@ -16,6 +16,7 @@ const MIN_EXPIRY_AGE_MS = 10_000;
 const EXPIRY_RECOVERY_MS = 5000;
 const ALL_TRACKS_REFUSAL_TIMEOUT_MS = 10_000;
 const PARTIAL_CONTENT_STATUS = 206;
+const NOT_FOUND_STATUS = 404;
 const TOO_MANY_REQUESTS_STATUS = 429;
 const REFUSAL_HEADER = 'steer-refusal';
 
@@ -165,10 +166,16 @@ export class Session {
   }
 
   /**
+   * Handles a response with a status of success. It returns true if the adapter must give that to the player. An unusable body
+   * counts as a missing file, so the player gets it only after the retries.
    * @param {Download} download
    * @param {(name: string) => unknown} [getHeader] Returns the response header with a name in lower case.
+   * @param {unknown} [body] Undefined if the request asks for none.
    */
-  completeAttempt(download, getHeader) {
+  completeAttempt(download, getHeader, body) {
+    if (download.isUnusable(body)) {
+      return !this.failAttempt(download, NOT_FOUND_STATUS);
+    }
     const now = performance.now();
     this.#sampleProgress(now, download);
     this.#recordDownload(now, download, true);
@@ -200,6 +207,7 @@ export class Session {
     }
     this.#downloads.delete(download);
     download.attempt = undefined;
+    return true;
   }
 
   /**

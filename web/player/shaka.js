@@ -187,7 +187,7 @@ function listVariants(player) {
 }
 
 /**
- * @typedef {Pick<import('./types.js').PlayerRequest, 'type' | 'bitrateKbps' | 'durationMs' | 'isEncoderPaced' | 'isPart'>} Description
+ * @typedef {Pick<import('./types.js').PlayerRequest, 'type' | 'bitrateKbps' | 'durationMs' | 'isEncoderPaced' | 'isPart' | 'availableAt'>} Description
  *
  * @typedef {object} PluginContext
  * @property {Session} session
@@ -216,12 +216,14 @@ function describeRequest(type, request, context, variants) {
     return {type: 'init', bitrateKbps: 0, durationMs: 0, isEncoderPaced: false};
   }
   const bandwidths = variants.filter(({videoId}) => videoId === stream.id).map(({bandwidth}) => bandwidth);
+  const durationMs = 1000 * (segment.getEndTime() - segment.getStartTime());
   return {
     type: mediaType,
     bitrateKbps: bandwidths.length > 0 ? Math.min(...bandwidths) / 1000 : 0,
-    durationMs: 1000 * (segment.getEndTime() - segment.getStartTime()),
+    durationMs,
     isEncoderPaced: Boolean(request.streamDataCallback),
     isPart: segment.isPartial(),
+    availableAt: segment.isPartial() && segment.isPreload() ? performance.now() + durationMs : undefined,
   };
 }
 
@@ -289,8 +291,9 @@ const createPlugin = ({session, Engine, networking, description, filterRequest})
     filterRequest(url).then((filtered) => isActive && sendFiltered(filtered).promise).then((/** @type {any} */ response) => {
       if (isActive) {
         progress.loaded = response.data.byteLength;
-        session.completeAttempt(download, (name) => response.headers?.[name]);
-        resolveRequest({...response, originalRequest: request});
+        if (session.completeAttempt(download, (name) => response.headers?.[name], request.method === 'GET' ? response.data : undefined)) {
+          resolveRequest({...response, originalRequest: request});
+        }
       }
     }, (/** @type {any} */ error) => {
       const status = error.code === BAD_HTTP_STATUS_ERROR.code ? error.data[1] : 0;

@@ -39,6 +39,8 @@ export interface PlayerRequest {
   isEncoderPaced: boolean;
   /** The request is for a part of a low-latency HLS segment. */
   isPart?: boolean;
+  /** For a part of EXT-X-PRELOAD-HINT, the time until which the server may hold the request, because the part does not exist yet. */
+  availableAt?: number;
   /** Its type is 'other', because playback can do without it, but it is charged as a manifest. */
   isSubtitlePlaylist?: boolean;
   /** Starts an attempt. The adapter reports its end with Session.completeAttempt or Session.failAttempt. */

@@ -88,6 +88,7 @@ export class Environment {
         request.transfers[request.transfers.length - 1].progress.loaded = byteCount;
         session.completeAttempt(download, (name) => headers[name]);
       },
+      receiveBody: (/** @type {unknown} */ body) => session.completeAttempt(download, undefined, body),
       fail: (/** @type {number} */ status) => session.failAttempt(download, status),
       cancel: () => session.cancelDownload(download),
     };

@@ -372,3 +372,37 @@ for (const [description, comment, responseUrl, expectedCount] of /** @type {cons
     assert.equal(page.limitKbps, expectedCount ? 500 : 2000);
   });
 }
+
+const encodeText = (/** @type {string} */ text) => new TextEncoder().encode(text);
+
+for (const [description, properties, body] of /** @type {const} */ ([
+  ['an empty segment', {}, new ArrayBuffer(0)],
+  ['a web page in place of a segment', {}, encodeText('--\n<!DOCTYPE html><p>Maintenance').subarray(2)],
+  ['a web page in place of a playlist', PLAYLIST, '<html><body>Maintenance</body></html>'],
+])) {
+  test(`${description} is reported, and requested again from the next PoP`, async (context) => {
+    const page = await startSteeredSession(context);
+    const request = await page.startRequest({bitrateKbps: 500, ...properties});
+    assert.equal(request.receiveBody(body), false);
+    await page.advance(100);
+    assert.match(page.polls[page.polls.length - 1].cmcd, /ec=/);
+    await page.answerPoll({'PATHWAY-PRIORITY': ['bravo', 'alpha']});
+    assert.match(request.transfers[1].url, /bravo/);
+    assert.equal(request.receiveBody(encodeText('\0\0\0\x18styp').buffer), true);
+  });
+}
+
+test('the player gets a segment that stays empty after 1 s, and empty subtitles or the end of a streamed segment at once', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  const outcomes = [];
+  for (let count = 0; count < 3; count++) {
+    outcomes.push(request.receiveBody(new ArrayBuffer(0)));
+    await page.advance(500);
+  }
+  assert.deepEqual(outcomes, [false, false, true]);
+  assert.equal((await page.startRequest({type: 'other'})).receiveBody(''), true);
+  const streamed = await page.startRequest({bitrateKbps: 500});
+  streamed.transfers[0].hasDeliveredData = true;
+  assert.equal(streamed.receiveBody(new ArrayBuffer(0)), true);
+});

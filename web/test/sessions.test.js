@@ -94,3 +94,20 @@ test('a manifest that is republished with another steering URL keeps its session
   await page.advance(2000);
   assert.deepEqual(page.polls.slice(1, 3).map(({url}) => [url.host, url.searchParams.get('state')]), [['edge.example', '1'], ['renamed.example', '1']]);
 });
+
+test('the wait for a hinted part is no measurement of the path, and is late only 1 s after that part is due', async (context) => {
+  const page = await startSteeredSession(context);
+  const startPart = () => page.startRequest({bitrateKbps: 500, durationMs: 1000, isPart: true, availableAt: page.now + 1000});
+  for (let count = 0; count < 3; count++) {
+    const part = await startPart();
+    await page.advance(1200);
+    part.complete(62_500);
+    await page.answerPoll();
+  }
+  assert.deepEqual(page.polls.map(({cmcd}) => cmcd).filter((cmcd) => /mtp|kiwara-age/.test(cmcd)), []);
+  await startPart();
+  for (const end = page.now + 2200; page.now < end; await page.answerPoll()) {
+    await page.advance(100);
+  }
+  assert.ok(page.polls.some(({cmcd}) => /kiwara-age="1\d\d\d"/.test(cmcd)), 'a part that does not arrive is reported');
+});
