@@ -170,7 +170,8 @@ func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, p
 	_ = table.Flush()
 	fmt.Fprintf(output, "\nWrote %s with %d pathways.\n", entry.Manifest, len(publisher.Steering.Pathways))
 	if latency := stream.SelectLatency(publisher.Steering); latency > 0 && stream.IsHLS {
-		fmt.Fprintf(output, "The gate asks players for a latency of %v. For PoPs without it, make the packager write HOLD-BACK=%g.\n", latency, latency.Seconds())
+		fmt.Fprintf(output, "The gate asks players for a latency of %v, or for less unless the live window is two segments longer. "+
+			"For PoPs without it, make the packager write such a window and HOLD-BACK=%g.\n", latency, latency.Seconds())
 	} else if latency > 0 {
 		fmt.Fprintf(output, "It asks players of a live stream for a latency of %v.\n", latency)
 	}

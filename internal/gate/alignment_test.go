@@ -249,3 +249,14 @@ func TestBlockingReloadUsesTheNumberingOfEachRendition(t *testing.T) {
 		f.expectEqual("the playlist ends with the last segment of a late encoder", strings.HasSuffix(f.send(request).Body, "../300/1001.m4s\n"), true)
 	})
 }
+
+func TestHoldBackStaysInsideTheLiveWindow(t *testing.T) {
+	for segmentCount, expected := range map[int]string{2: "6", 5: "6", 10: "16", 18: "32", 1800: "32"} {
+		for _, duration := range []string{"2", "1.984", "2.005"} {
+			playlist := "#EXTM3U\r\n#EXT-X-TARGETDURATION:2\r\n" + strings.Repeat("#EXTINF:"+duration+",\r\n1.m4s\r\n", segmentCount)
+			if body := addHoldBack(playlist, 32); !strings.Contains(body, "HOLD-BACK="+expected+"\n") {
+				t.Errorf("the playlist of %d segments of %s s starts with %.60q, expected HOLD-BACK=%s", segmentCount, duration, body, expected)
+			}
+		}
+	}
+}

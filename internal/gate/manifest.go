@@ -19,6 +19,9 @@ const (
 	sequenceDirective = "_HLS_msn="
 	// maxLatencySeconds is the distance from the live edge within which a player is expected to fill its buffer.
 	maxLatencySeconds = 30
+	// windowMarginTargetCount is the least distance of the requested latency from the start of the live window, in target
+	// durations. It covers the age of a player's playlist and the segment that leaves the window next.
+	windowMarginTargetCount = 2
 	// selfRunMarker tells the module that this PoP limits its arrival and its bytes, so that it can start while no edge answers.
 	selfRunMarker = "steer-gate:self-run"
 )
@@ -193,12 +196,18 @@ func addSelfRunMarker(body string) string {
 }
 
 // addHoldBack asks the player of a media playlist for a latency of seconds, unless that is 0 or the playlist has its own.
-// RFC 8216bis requires at least three target durations.
+// RFC 8216bis requires at least three target durations. Shaka Player stalls for good if the latency leaves the live window.
 func addHoldBack(body string, seconds float64) string {
 	if seconds <= 0 || strings.Contains(body, serverControlTag) {
 		return body
 	}
-	line := fmt.Sprintf("%sHOLD-BACK=%g\n", serverControlTag, max(seconds, 3*hls.FindTargetSeconds(body)))
+	targetSeconds := hls.FindTargetSeconds(body)
+	marginSeconds := windowMarginTargetCount * targetSeconds
+	if windowSeconds := hls.SumDurations(body, seconds+marginSeconds); windowSeconds > 0 {
+		// The rounding gives video and audio the same value.
+		seconds = min(seconds, math.Round(windowSeconds)-marginSeconds)
+	}
+	line := fmt.Sprintf("%sHOLD-BACK=%g\n", serverControlTag, max(seconds, 3*targetSeconds))
 	return strings.Replace(body, hls.TargetDurationTag, line+hls.TargetDurationTag, 1)
 }
 

@@ -86,3 +86,17 @@ func FindTargetSeconds(text string) float64 {
 	seconds, _ := strconv.ParseFloat(strings.TrimSpace(value), 64)
 	return seconds
 }
+
+// SumDurations returns the seconds of the segments in the media playlist text. It reads no further once the sum exceeds limitSeconds by 1.
+func SumDurations(text string, limitSeconds float64) (seconds float64) {
+	for line := range strings.Lines(text) {
+		if attributes, found := strings.CutPrefix(line, "#EXTINF:"); found {
+			value, _, _ := strings.Cut(attributes, ",")
+			duration, _ := strconv.ParseFloat(strings.TrimSpace(value), 64)
+			if seconds += duration; seconds > limitSeconds+1 {
+				break
+			}
+		}
+	}
+	return seconds
+}
