@@ -74,6 +74,15 @@ export class Download {
     return typeof text === 'string' && (text === '' || HTML_START.test(text));
   }
 
+  /**
+   * Returns the URL of an attempt on pathway. A key or subtitles outside the session's path may exist only on their own host.
+   * @param {string} pathway
+   */
+  getUrl(pathway) {
+    const {resource, request: {type, url}} = this;
+    return !resource || (type === 'other' && resource.lacksToken) ? url : resource.getUrl(pathway);
+  }
+
   /** @param {number} status */
   isMissingSegment(status) {
     return ['video', 'audio'].includes(this.request.type) && MISSING_STATUSES.includes(status);

@@ -43,6 +43,12 @@ export function parseSteeringSignals(text, manifestUrl) {
 }
 
 /**
+ * Returns the duration of a media playlist, and 0 for any other manifest.
+ * @param {string} text
+ */
+export const sumSegmentSeconds = (text) => (text.match(/^#EXTINF:[\d.]+/gm) ?? []).reduce((sum, tag) => sum + Number(tag.split(':')[1]), 0);
+
+/**
  * Returns the value of the attribute name of an HLS tag, or ''.
  * @param {string} tag
  * @param {string} name

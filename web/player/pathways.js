@@ -4,6 +4,7 @@
  * @typedef {object} Resource
  * @property {string} pathway The pathway of the URL from which the resource was found.
  * @property {boolean} hasToken The URL has the playback token of the manifest, so it belongs to no other session.
+ * @property {boolean} lacksToken The manifest's URLs have a playback token, and this one has none.
  * @property {(pathway: string) => string} getUrl
  */
 
@@ -82,13 +83,14 @@ export class Pathways {
     if (token && this.#tokens.length > 0 && !hasToken) {
       return undefined;
     }
+    const lacksToken = !token && this.#tokens.length > 0;
     let resource;
     let matchedLength = 0;
     for (const prefixes of this.#prefixGroups) {
       for (const [pathway, prefix] of prefixes) {
         if (prefix.length > matchedLength && url.startsWith(prefix)) {
           matchedLength = prefix.length;
-          resource = {pathway, hasToken, getUrl: (/** @type {string} */ target) => (prefixes.get(target) ?? prefix) + url.slice(prefix.length)};
+          resource = {pathway, hasToken, lacksToken, getUrl: (/** @type {string} */ target) => (prefixes.get(target) ?? prefix) + url.slice(prefix.length)};
         }
       }
     }

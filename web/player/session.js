@@ -362,7 +362,7 @@ export class Session {
       }
       return;
     }
-    const {type, url, bitrateKbps} = download.request;
+    const {type, bitrateKbps} = download.request;
     if (type === 'video' && this.#lowerRendition(now, download)) {
       return;
     }
@@ -373,8 +373,7 @@ export class Session {
       download.hasFailed ||= isUnanswered;
       this.#cancelAttempt(now, download, true);
     } else if (isDue) {
-      const routedUrl = download.resource?.getUrl(steering?.pathway ?? '') ?? url;
-      download.attempt = new Attempt(now, download.request, routedUrl, this.#playback.bufferEndMs);
+      download.attempt = new Attempt(now, download.request, download.getUrl(steering?.pathway ?? ''), this.#playback.bufferEndMs);
       this.#hasRequestedMedia ||= Boolean(steering) && download.isMedia;
       this.#measurements.bitrateKbps = bitrateKbps || this.#measurements.bitrateKbps;
     }

@@ -1,7 +1,8 @@
 // The adapter for Shaka Player.
 
+import {mayBeMissing} from './download.js';
 import {EncoderWait} from './encoder-wait.js';
-import {isSteeringUrl, LOCAL_STEERING_REPLY, substituteVariables} from './manifest.js';
+import {isSteeringUrl, LOCAL_STEERING_REPLY, substituteVariables, sumSegmentSeconds} from './manifest.js';
 import {reconfigureRouter, SessionRouter} from './router.js';
 
 /** @typedef {import('./session.js').Session} Session */
@@ -40,6 +41,8 @@ export function steerShaka(player, video, options = {}) {
   let limitKbps = Infinity;
   /** The number of video requests until the player may leave the lowest variant. */
   let startupCount = 0;
+  /** The duration of the longest media playlist of this load. */
+  let windowSeconds = 0;
   const configureLimit = () =>
     player.configure('abr.restrictions.maxBandwidth', startupCount > 0 ? 1 : Math.min(Math.round(1000 * limitKbps), configuredBandwidth));
   const router = new SessionRouter(player, video, options, {
@@ -59,6 +62,7 @@ export function steerShaka(player, video, options = {}) {
   player.addEventListener('unloading', () => {
     variants = [];
     startupCount = 0;
+    windowSeconds = 0;
     router.deselectSession();
   });
   const selectLoadedManifest = () => player.getAssetUri() && router.selectManifest(resolveUrl(player.getAssetUri()));
@@ -82,7 +86,22 @@ export function steerShaka(player, video, options = {}) {
   player.addEventListener('loaded', checkLoadMode);
   checkLoadMode();
 
-  steerEngine(player, router, selectLoadedManifest, (session, type, request, context) => {
+  /** @type {EngineListener} */
+  const listener = {
+    onManifest(text) {
+      windowSeconds = Math.max(windowSeconds, sumSegmentSeconds(text));
+      selectLoadedManifest();
+    },
+    // After an outage that outlasts the live window of HLS, Shaka Player adds the gap to that window, and goes on requesting the
+    // expired segments at its start.
+    onMissingSegment() {
+      const element = player.getMediaElement();
+      if (windowSeconds > 0 && element?.played.length > 0 && player.isLive() && player.seekRange().end - element.currentTime > windowSeconds) {
+        player.goToLive();
+      }
+    },
+  };
+  steerEngine(player, router, listener, (session, type, request, context) => {
     if (context?.stream && !context.isPreload) {
       router.selectSession(session);
     }
@@ -95,7 +114,7 @@ export function steerShaka(player, video, options = {}) {
   });
   const adManager = player.getAdManager();
   adManager?.addEventListener('ad-cue-points-changed', () => {
-    steerEngine(adManager.getInterstitialPlayer(), router, () => {}, (_session, type, request, context) =>
+    steerEngine(adManager.getInterstitialPlayer(), router, {}, (_session, type, request, context) =>
       describeRequest(type, request, {type: context?.type}, []));
   });
 }
@@ -104,13 +123,19 @@ export function steerShaka(player, video, options = {}) {
 const resolveUrl = (url) => new URL(url, document.baseURI).href;
 
 /**
+ * @typedef {object} EngineListener
+ * @property {(text: string) => void} [onManifest] Called after the router has read a manifest.
+ * @property {() => void} [onMissingSegment] Called after an attempt has not found a segment.
+ */
+
+/**
  * Hands the requests of player to the sessions of router, unless it does so already.
  * @param {any} player
  * @param {SessionRouter} router
- * @param {() => void} onManifest Called after router has read a manifest.
+ * @param {EngineListener} listener
  * @param {(session: Session, type: number, request: any, context: any) => Description} describe
  */
-function steerEngine(player, router, onManifest, describe) {
+function steerEngine(player, router, {onManifest, onMissingSegment}, describe) {
   const engine = player.getNetworkingEngine();
   if (steeredEngines.has(engine)) {
     return;
@@ -158,13 +183,14 @@ function steerEngine(player, router, onManifest, describe) {
 
     const description = {...describe(session, type, request, context), url: playerUrl};
     const {networking} = player.getConfiguration();
-    const operation = sendToPlugin(request, firstUrl, createPlugin({session, Engine: engine.constructor, networking, description, filterRequest}));
+    const plugin = createPlugin({session, Engine: engine.constructor, networking, description, filterRequest, onMissingSegment});
+    const operation = sendToPlugin(request, firstUrl, plugin);
     if (type === REQUEST_TYPES.manifest) {
       // This precedes the parser's own handler. A response filter would be lost to clearAllResponseFilters.
       operation.promise.then((/** @type {any} */ response) => {
         const text = new TextDecoder().decode(response.data);
         router.readManifest(text, playerUrl, requestUrl, response.uri);
-        onManifest();
+        onManifest?.(text);
         // Shaka Player replaces no variable in EXT-X-CONTENT-STEERING, or in the URIs of pathways.
         if (text.includes('#EXT-X-CONTENT-STEERING') && text.includes('#EXT-X-DEFINE')) {
           response.data = new TextEncoder().encode(substituteVariables(text, response.uri)).buffer;
@@ -195,6 +221,7 @@ function listVariants(player) {
  * @property {object} networking The player's networking configuration.
  * @property {Description & {url: string}} description
  * @property {(url: string) => Promise<any>} filterRequest Returns the request for url, after the page's filters.
+ * @property {EngineListener['onMissingSegment']} onMissingSegment
  */
 
 /**
@@ -233,7 +260,7 @@ function describeRequest(type, request, context, variants) {
  * @param {PluginContext} context
  * @returns {(uri: string, request: any, type: number, onProgress: Function, onHeaders: Function) => object}
  */
-const createPlugin = ({session, Engine, networking, description, filterRequest}) => (uri, request, type, onProgress, onHeaders) => {
+const createPlugin = ({session, Engine, networking, description, filterRequest, onMissingSegment}) => (uri, request, type, onProgress, onHeaders) => {
   if (isSteeringUrl(uri)) {
     const data = new TextEncoder().encode(JSON.stringify(LOCAL_STEERING_REPLY));
     return {promise: Promise.resolve({uri, originalUri: uri, originalRequest: request, status: 200, headers: {}, data}), abort: async () => {}};
@@ -297,6 +324,9 @@ const createPlugin = ({session, Engine, networking, description, filterRequest})
       }
     }, (/** @type {any} */ error) => {
       const status = error.code === BAD_HTTP_STATUS_ERROR.code ? error.data[1] : 0;
+      if (isActive && mayBeMissing(status) && download.isMedia) {
+        onMissingSegment?.();
+      }
       if (isActive && !session.failAttempt(download, status, (name) => error.data[3]?.[name])) {
         // The player's engine retries a recoverable error without this plugin, so a steered request's stays critical.
         rejectRequest(download.resource ? error : Object.assign(error, {severity: BAD_HTTP_STATUS_ERROR.severity}));

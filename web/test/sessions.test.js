@@ -111,3 +111,12 @@ test('the wait for a hinted part is no measurement of the path, and is late only
   }
   assert.ok(page.polls.some(({cmcd}) => /kiwara-age="1\d\d\d"/.test(cmcd)), 'a part that does not arrive is reported');
 });
+
+test("a key outside the session's path stays on its host after a move, and one inside it follows", async (context) => {
+  const page = await startSteeredSession(context);
+  await page.advance(2000);
+  await page.answerPoll(MOVE);
+  for (const [url, expectedHost] of [['https://alpha.example/keys/one', 'alpha.example'], ['https://alpha.example/s/T/live/one.key', 'bravo.example']]) {
+    assert.equal(new URL((await page.startRequest({type: 'other', url})).transfers[0].url).host, expectedHost);
+  }
+});

@@ -73,3 +73,36 @@ for (const {source, expectedBandwidth} of [{source: MANIFEST_URL, expectedBandwi
     assert.equal(maxBandwidth, expectedBandwidth);
   });
 }
+
+for (const {description, isLive, position, expectedCount} of [
+  {description: 'before the playlist of a live stream makes the player go to live', isLive: true, position: 60, expectedCount: 1},
+  {description: 'inside that playlist keeps the position', isLive: true, position: 75, expectedCount: 0},
+  {description: 'before any playback keeps the start position', isLive: true, position: 0, expectedCount: 0},
+  {description: 'of a recording keeps the position', isLive: false, position: 60, expectedCount: 0},
+]) {
+  test(`a missing segment ${description}`, async (context) => {
+    const page = new Environment(context);
+    Object.assign(globalThis, {document: {baseURI: MANIFEST_URL}});
+    const Engine = createEngineClass([]);
+    /** @type {Record<string, string>} */
+    const files = {'video.m3u8': '#EXTINF:2.0,\n1.ts\n'.repeat(15), 'text.m3u8': '#EXTINF:2.0,\n1.vtt\n'};
+    Engine.registerScheme('https', (/** @type {string} */ uri) => {
+      const text = files[uri.split('/')[3]];
+      return {promise: text ? Promise.resolve({uri, data: new TextEncoder().encode(text)}) : Promise.reject({code: 1001, data: [uri, 404]})};
+    });
+    /** @type {any} */
+    const engine = new Engine();
+    const goToLive = context.mock.fn();
+    steerShaka({
+      getConfiguration: () => ({abr: {restrictions: {maxBandwidth: Infinity}}}), getNetworkingEngine: () => engine, getAssetUri: () => MANIFEST_URL,
+      getVariantTracks: () => [], getLoadMode: () => 0, getAdManager() {}, load() {}, configure() {}, addEventListener() {},
+      isLive: () => isLive, seekRange: () => ({start: 30, end: 100}), goToLive,
+      getMediaElement: () => ({currentTime: position, played: {length: position > 0 ? 1 : 0}}),
+    }, page.video);
+    for (const name of Object.keys(files)) {
+      await engine.request(0, {uris: [`https://alpha.example/${name}`], headers: {}}).promise;
+    }
+    await assert.rejects(engine.request(1, {uris: ['https://alpha.example/1.ts'], headers: {}}, {type: 1}).promise);
+    assert.equal(goToLive.mock.callCount(), expectedCount);
+  });
+}
