@@ -16,6 +16,8 @@ const OPERATION_ABORTED_ERROR = {severity: 2, category: 7, code: 7001};
 // The HLS parser reads up to three segments of each new variant. A new token bucket pays for those and a first buffer only
 // at the lowest.
 const HLS_STARTUP_REQUEST_COUNT = 4;
+const STEREO_CHANNEL_COUNT = 2;
+const UNKNOWN_LANGUAGE = 'und';
 const SCHEME = 'steer';
 // SRC_EQUALS of shaka.Player.LoadMode.
 const SRC_EQUALS_LOAD_MODE = 3;
@@ -209,7 +211,19 @@ function listVariants(player) {
   /** @type {any[]} */
   const tracks = player.getVariantTracks();
   const active = tracks.find((track) => track.active);
-  return tracks.filter((track) => !active || (track.language === active.language && track.channelsCount === active.channelsCount));
+  return tracks.filter((track) => !active || mayShareAudio(track, active));
+}
+
+/**
+ * Reports whether Shaka Player may adapt between two variants. It learns the language and the channels of multiplexed audio only
+ * for a variant whose segments it has parsed, and it adapts between mono and stereo.
+ * @param {{language: string, channelsCount: number | null}} first
+ * @param {{language: string, channelsCount: number | null}} second
+ */
+function mayShareAudio(first, second) {
+  const [firstCount, secondCount] = [first.channelsCount, second.channelsCount];
+  const mayShareChannels = !firstCount || !secondCount || firstCount === secondCount || Math.max(firstCount, secondCount) <= STEREO_CHANNEL_COUNT;
+  return mayShareChannels && (first.language === second.language || [first.language, second.language].includes(UNKNOWN_LANGUAGE));
 }
 
 /**

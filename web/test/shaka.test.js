@@ -106,3 +106,25 @@ for (const {description, isLive, position, expectedCount} of [
     assert.equal(goToLive.mock.callCount(), expectedCount);
   });
 }
+
+for (const {lowest, active, expectedBandwidth} of [
+  {lowest: {language: 'en', channelsCount: 2}, active: {language: 'und', channelsCount: null}, expectedBandwidth: 500_000},
+  {lowest: {language: 'en', channelsCount: 1}, active: {language: 'en', channelsCount: 2}, expectedBandwidth: 500_000},
+  {lowest: {language: 'en', channelsCount: 2}, active: {language: 'en', channelsCount: 6}, expectedBandwidth: 1_000_000},
+  {lowest: {language: 'fr', channelsCount: 2}, active: {language: 'en', channelsCount: 2}, expectedBandwidth: 1_000_000},
+]) {
+  test(`the lowest limit is ${expectedBandwidth} bit/s for the audio ${JSON.stringify([lowest, active])}`, async (context) => {
+    const page = new Environment(context);
+    Object.assign(globalThis, {document: {baseURI: MANIFEST_URL}});
+    const engine = new (createEngineClass([]))();
+    let maxBandwidth = Infinity;
+    steerShaka({
+      getConfiguration: () => ({abr: {enabled: true, restrictions: {maxBandwidth: Infinity}}}), getNetworkingEngine: () => engine,
+      getAssetUri: () => MANIFEST_URL, getLoadMode: () => 0, getAdManager() {}, load() {}, addEventListener() {},
+      getVariantTracks: () => [{...lowest, bandwidth: 500_000}, {...active, bandwidth: 1_000_000, active: true}],
+      configure: (/** @type {string} */ _key, /** @type {number} */ value) => (maxBandwidth = value),
+    }, page.video, {ceilingKbps: 500});
+    await engine.request(0, {uris: [MANIFEST_URL], headers: {}}).promise;
+    assert.equal(maxBandwidth, expectedBandwidth);
+  });
+}
