@@ -13,7 +13,7 @@ admits nobody. An edge that started under 45 s ago answers 421 for a token that 
 whose viewer had not played still got 403.
 
 **Cost.** One more field in `EdgeHealth`, and 8 bytes in each polling session. Each edge keeps a map entry for every session of its peers that is within 30 minutes of its token's end, or beyond it, or anonymous; this was not measured.
-An ended session's token works for up to 60 s, not 45. While all edges of a region are under 45 s old, a Worker answers an expired token with 504 in place of 403.
+At a new gate, an ended session's token works for up to 60 s, not 45. While all edges of a region are under 45 s old, a Worker answers an expired token with 504 in place of 403.
 
 **Open:** `outlived-token`, if every edge of the region has lost its state since the viewer's last renewal, and its old gate is dead. The new gate and the edges then get the same input as for a viewer who left hours ago.
 
