@@ -20,7 +20,7 @@ while the player's gate awaits payment, which also covers the other rules that d
 **Open:** `restart-without-ledger`. After 140 s the paid steps end, and all those viewers were at the lowest rung. The edge cannot spend its predecessor's allowance, because that process may only be cut off. With seats, joiners have precedence over the steps.
 A grant that has been cut or moved also loses its reduced step. Sending the viewers to a peer was not tried: the peer lacks the ledger too, and under a tight cap it would cut its own viewers for the rest of the outage.
 
-**Cost.** None measured. One test compared a grant's nominal ceiling, and now compares the rung that the grant permits.
+**Cost.** None measured. One test compared a grant's nominal ceiling, and now compares the rung that the grant permits. A model that had not written that change checked it: it expects the same ceiling at the player, and also fails on an expired grant.
 
 **Tests.** `TestRestartWithoutTheLedgerKeepsThePaidReducedSteps`, `TestLimitLowersAGrantAtAnEdgeWithoutAnAllowance`, `TestPrepaidSeatsAdmitJoinersBesideAdoptedSessions`,
 `TestEdgeWithoutAnAllowancePaysForAFailoverToACostlierGate`.
