@@ -15,4 +15,10 @@ The same run now bills 69% of the cap, as it does without the cut.
 **Cost.** `Settings.former_urls_expire_at_ms` is new. For the earlier lifetime, a session that changes its edge is reserved as if there had been no cut. So is a killed edge's margin for manifests.
 A cut still frees the floors that a restore has assumed.
 
-**Tests.** `TestLoweredURLLifetimeKeepsTheFloorsOfEarlierSessions`, `TestLoweredURLLifetimeAppliesToLaterJoiners`.
+**A regression,** found by an independent model-run test of the fix: a lifetime that came with the first PoP without a gate counted as a cut from the default of 24 h, and the third audience had 5 of 25 joiners.
+A cut now needs such a PoP in the earlier settings.
+
+**Still open** as `url_lifetime_cut_after_adoption`: the cost above. A token has the time of its last directive, but not that of its join. So to an adopter, sessions from before and after the cut
+are equal, and the shorter lifetime for both is the first bug.
+
+**Tests.** `TestURLLifetimeOfTheFirstPopWithoutAGateIsNoCut`, `TestLoweredURLLifetimeAppliesToLaterJoinersThatChangeEdges`, `TestLoweredURLLifetimeKeepsTheFloorsOfEarlierSessions`, `TestLoweredURLLifetimeAppliesToLaterJoiners`.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/player"
 )
 
@@ -59,4 +61,38 @@ func TestLoweredURLLifetimeAppliesToLaterJoiners(t *testing.T) {
 	w.viewers = slices.Delete(w.viewers, 40, 43)
 	w.runUntil(400)
 	requireWithin(t, "floors / those before the cut", w.computeLaterFloorShare()/floorShare, 0.99, 1.01)
+}
+
+// runJoinersThatChangeEdges returns the share of the cap in floors, 6 min after 3 more players have changed their edge and left.
+func runJoinersThatChangeEdges(t *testing.T, w *world) (floorShare float64) {
+	start, earlierCount := (w.now - origin).Seconds(), len(w.viewers)
+	w.addViewers(3)
+	w.runUntil(start + 10)
+	requireWithin(t, "playing viewers", float64(w.countPlaying()-earlierCount), 3, 3)
+	for _, v := range w.viewers[earlierCount:] {
+		v.edgeIndex = 1 - v.edgeIndex
+	}
+	w.runUntil(start + 40)
+	w.viewers = w.viewers[:earlierCount]
+	w.runUntil(start + 400)
+	return w.computeLaterFloorShare()
+}
+
+func TestURLLifetimeOfTheFirstPopWithoutAGateIsNoCut(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Standard, 40, 6000)
+	options.edit = setGates(config.GateSelfRun)
+	w := newWorld(t, options)
+	w.viewers, w.afterStep = nil, w.deliverFundedSessions
+	w.runUntil(10)
+	floorShare := w.computeLaterFloorShare()
+	w.changeSettings(func(d *config.Deployment) { setGates("")(d); setURLLifetime(20 * time.Second)(d) })
+	w.runUntil(20)
+	requireWithin(t, "added floors / cap", runJoinersThatChangeEdges(t, w)-floorShare, 0, 0.01)
+}
+
+func TestLoweredURLLifetimeAppliesToLaterJoinersThatChangeEdges(t *testing.T) {
+	t.Parallel()
+	w, floorShare := newWorldWithCutLifetime(t)
+	require.ExpectedFailure(t, "url_lifetime_cut_after_adoption", checkRange("added floors / cap", runJoinersThatChangeEdges(t, w)-floorShare, -0.01, 0.01))
 }

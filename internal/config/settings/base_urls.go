@@ -3,6 +3,7 @@ package settings
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 )
 
@@ -26,7 +27,9 @@ func (d *Draft) listFormerBaseURLs() []*message.FormerBaseURL {
 // findFormerURLExpiry returns Settings.FormerUrlsExpireAtMs.
 func (d *Draft) findFormerURLExpiry() (expiresAtMs int64) {
 	expiresAtMs = d.base.encoded.GetFormerUrlsExpireAtMs()
-	if lifetime := d.base.Topology.Deployment.Budget.GetMediaURLLifetime(); d.Deployment.Budget.GetMediaURLLifetime() < lifetime {
+	// The lifetime applies only to a PoP without a gate.
+	isInUse := slices.ContainsFunc(d.base.Topology.Pops, func(pop topology.Pop) bool { return pop.Gate == "" })
+	if lifetime := d.base.Topology.Deployment.Budget.GetMediaURLLifetime(); isInUse && d.Deployment.Budget.GetMediaURLLifetime() < lifetime {
 		expiresAtMs = max(expiresAtMs, d.next.ChangedAtMs+lifetime.Milliseconds())
 	}
 	return expiresAtMs
