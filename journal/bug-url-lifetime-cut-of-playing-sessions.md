@@ -13,10 +13,14 @@ The same run now bills 69% of the cap, as it does without the cut.
 **Rejected.** The session's own expiry in its signed state would be exact, but changes the format of every token and packed report.
 
 **Cost.** `Settings.former_urls_expire_at_ms` is new. For the earlier lifetime, a session that changes its edge is reserved as if there had been no cut. So is a killed edge's margin for manifests.
-A cut still frees the floors that a restore has assumed.
+A cut after the resume still frees the floors that a restore has assumed.
 
 **A regression,** found by an independent model-run test of the fix: a lifetime that came with the first PoP without a gate counted as a cut from the default of 24 h, and the third audience had 5 of 25 joiners.
 A cut now needs such a PoP in the earlier settings.
+
+**A twin,** found by the same test: after a restore and a restart of all edges, the account for their paused players had the new lifetime, and the bill was 127% of the cap. It now keeps the earlier expiry
+(`TestRestoreKeepsTheFloorsOfSessionsFromBeforeACut`). If no edge has `floor-bound.pb`, it does not: that account takes the whole cap, and a cut is the documented way to end it.
+The settings do not say whether the URLs were revoked with a cut, so that stays open as `restore_after_url_lifetime_cut`. Keeping the expiry there too was not tried: it could refuse every joiner for a day.
 
 **Still open** as `url_lifetime_cut_after_adoption`: the cost above. A token has the time of its last directive, but not that of its join. So to an adopter, sessions from before and after the cut
 are equal, and the shorter lifetime for both is the first bug.

@@ -7,7 +7,9 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // newWorldWithCutLifetime returns 40 standard players whose URLs last 20 min, at 40 s. The lifetime has been 20 s since 30 s.
@@ -95,4 +97,39 @@ func TestLoweredURLLifetimeAppliesToLaterJoinersThatChangeEdges(t *testing.T) {
 	t.Parallel()
 	w, floorShare := newWorldWithCutLifetime(t)
 	require.ExpectedFailure(t, "url_lifetime_cut_after_adoption", checkRange("added floors / cap", runJoinersThatChangeEdges(t, w)-floorShare, -0.01, 0.01))
+}
+
+// restoreAfterCut returns a world at 1190 s, when the URLs of its paused players are still valid.
+func restoreAfterCut(t *testing.T, losesEdgeDisks bool) (w *world, floorShare float64) {
+	options := newUngatedOptions(player.Standard, 40, 6000)
+	options.edit = setURLLifetime(20 * time.Minute)
+	w = newWorld(t, options)
+	w.runUntil(20)
+	floorShare = w.computeLaterFloorShare()
+	w.changeSettings(setURLLifetime(20 * time.Second))
+	w.runUntil(25)
+	w.afterStep = func() {
+		if losesEdgeDisks && w.now == origin+39*clock.Second {
+			for _, e := range w.edges {
+				e.disk = disk.New()
+			}
+		}
+	}
+	w.restoreLedgerDuringPause()
+	w.runUntil(1190)
+	return w, floorShare
+}
+
+func TestRestoreKeepsTheFloorsOfSessionsFromBeforeACut(t *testing.T) {
+	t.Parallel()
+	w, floorShare := restoreAfterCut(t, false)
+	requireWithin(t, "floors / those before the cut, while the URLs last", w.computeLaterFloorShare()/floorShare, 0.99, 2)
+	w.runUntil(1300)
+	requireWithin(t, "floors / those before the cut, after their expiry", w.computeLaterFloorShare()/floorShare, 0, 0.05)
+}
+
+func TestRestoreWithoutEdgeDisksKeepsTheFloorsOfSessionsFromBeforeACut(t *testing.T) {
+	t.Parallel()
+	w, floorShare := restoreAfterCut(t, true)
+	require.ExpectedFailure(t, "restore_after_url_lifetime_cut", checkRange("floors / those before the cut", w.computeLaterFloorShare()/floorShare, 0.99, 2))
 }
