@@ -257,6 +257,9 @@ func TestHoldBackStaysInsideTheLiveWindow(t *testing.T) {
 			if body := addHoldBack(playlist, 32); !strings.Contains(body, "HOLD-BACK="+expected+"\n") {
 				t.Errorf("the playlist of %d segments of %s s starts with %.60q, expected HOLD-BACK=%s", segmentCount, duration, body, expected)
 			}
+			if body := addHoldBack(playlist+"#EXT-X-ENDLIST\r\n", 32); !strings.Contains(body, "HOLD-BACK=32\n") {
+				t.Errorf("the ended playlist of %d segments starts with %.60q, expected HOLD-BACK=32", segmentCount, body)
+			}
 		}
 	}
 }

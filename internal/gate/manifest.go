@@ -203,7 +203,7 @@ func addHoldBack(body string, seconds float64) string {
 	}
 	targetSeconds := hls.FindTargetSeconds(body)
 	marginSeconds := windowMarginTargetCount * targetSeconds
-	if windowSeconds := hls.SumDurations(body, seconds+marginSeconds); windowSeconds > 0 {
+	if windowSeconds := hls.SumDurations(body, seconds+marginSeconds); windowSeconds > 0 && !strings.Contains(body, "#EXT-X-ENDLIST") {
 		// The rounding gives video and audio the same value.
 		seconds = min(seconds, math.Round(windowSeconds)-marginSeconds)
 	}

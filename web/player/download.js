@@ -28,6 +28,9 @@ export class Download {
   requestedAt = performance.now();
   /** Whether isFailing has been true for any attempt. */
   hasFailed = false;
+  /** Whether the next attempt keeps the request's URL, and whether it will if the present one fails. */
+  #usesOwnHost = false;
+  #mayUseOwnHost = false;
   #clientErrorCount = 0;
   #resourceErrorCount = 0;
   #statusErrorCount = 0;
@@ -75,12 +78,15 @@ export class Download {
   }
 
   /**
-   * Returns the URL of an attempt on pathway. A key or subtitles outside the session's path may exist only on their own host.
+   * Returns the URL of the next attempt on pathway. A key or subtitles outside the session's path may exist on every PoP, or only on
+   * the host in their URL, so their attempts alternate between the two.
    * @param {string} pathway
    */
   getUrl(pathway) {
     const {resource, request: {type, url}} = this;
-    return !resource || (type === 'other' && resource.lacksToken) ? url : resource.getUrl(pathway);
+    const routedUrl = resource && !this.#usesOwnHost ? resource.getUrl(pathway) : url;
+    this.#mayUseOwnHost = type === 'other' && Boolean(resource?.lacksToken) && routedUrl !== url;
+    return routedUrl;
   }
 
   /** @param {number} status */
@@ -109,6 +115,10 @@ export class Download {
    * @param {number} refusedSince The time of the first refusal of this type of request since its last success.
    */
   scheduleRetry(now, status, completedAt, refusedSince) {
+    this.#usesOwnHost = this.#mayUseOwnHost;
+    if (this.#usesOwnHost) {
+      return true;
+    }
     const isOther = this.request.type === 'other';
     // An origin such as S3 answers 403 for a missing file.
     const isRefusal = this.mayBeRefusal(status) && completedAt <= refusedSince;

@@ -15,6 +15,8 @@ const BACKGROUND_REPORTING_MS = 10_000;
 const MIN_EXPIRY_AGE_MS = 10_000;
 const EXPIRY_RECOVERY_MS = 5000;
 const ALL_TRACKS_REFUSAL_TIMEOUT_MS = 10_000;
+// Empty segments of one track are reported after this many segment durations.
+const MAX_GAP_DURATION_COUNT = 2;
 const PARTIAL_CONTENT_STATUS = 206;
 const NOT_FOUND_STATUS = 404;
 const TOO_MANY_REQUESTS_STATUS = 429;
@@ -36,6 +38,8 @@ export class Session {
   #refusedSinceByType = new Map();
   /** @type {Map<unknown, {isPlaylist: boolean, isReplaced: boolean}>} The renditions that were last missing, and whether another has been served since. */
   #missingRenditions = new Map();
+  /** @type {Map<string, {since: number, pathways: Set<string>}>} The unusable bodies of each type since its last usable one. */
+  #unusableBodiesByType = new Map();
   /** @type {string[]} The playlists of all variants. */
   #variantUrls = [];
   #completedAt = -Infinity;
@@ -173,10 +177,12 @@ export class Session {
    * @param {unknown} [body] Undefined if the request asks for none.
    */
   completeAttempt(download, getHeader, body) {
-    if (download.isUnusable(body)) {
+    const now = performance.now();
+    if (!download.isUnusable(body)) {
+      this.#unusableBodiesByType.delete(download.request.type);
+    } else if (this.#recordUnusableBody(now, download, body)) {
       return !this.failAttempt(download, NOT_FOUND_STATUS);
     }
-    const now = performance.now();
     this.#sampleProgress(now, download);
     this.#recordDownload(now, download, true);
     this.#recordAnswer(download);
@@ -208,6 +214,21 @@ export class Session {
     this.#downloads.delete(download);
     download.attempt = undefined;
     return true;
+  }
+
+  /**
+   * Notes an unusable body, and reports whether that is the fault of the pathway. It is the origin's once a second pathway has sent
+   * one. An empty segment can be a gap of the packager, unless the other track is empty too, or later segments are.
+   * @param {number} now
+   * @param {Download} download
+   * @param {any} body
+   */
+  #recordUnusableBody(now, {request: {type, durationMs}}, body) {
+    const bodies = this.#unusableBodiesByType.get(type) ?? {since: now, pathways: new Set()};
+    this.#unusableBodiesByType.set(type, bodies);
+    bodies.pathways.add(this.#steering?.pathway ?? '');
+    const mayBeGap = body.byteLength === 0 && this.#unusableBodiesByType.size === 1 && now - bodies.since < MAX_GAP_DURATION_COUNT * durationMs;
+    return bodies.pathways.size === 1 && !mayBeGap;
   }
 
   /**

@@ -376,7 +376,7 @@ for (const [description, comment, responseUrl, expectedCount] of /** @type {cons
 const encodeText = (/** @type {string} */ text) => new TextEncoder().encode(text);
 
 for (const [description, properties, body] of /** @type {const} */ ([
-  ['an empty segment', {}, new ArrayBuffer(0)],
+  ['an empty initialization segment', {type: 'init', durationMs: 0}, new ArrayBuffer(0)],
   ['a web page in place of a segment', {}, encodeText('--\n<!DOCTYPE html><p>Maintenance').subarray(2)],
   ['a web page in place of a playlist', PLAYLIST, '<html><body>Maintenance</body></html>'],
 ])) {
@@ -392,12 +392,12 @@ for (const [description, properties, body] of /** @type {const} */ ([
   });
 }
 
-test('the player gets a segment that stays empty after 1 s, and empty subtitles or the end of a streamed segment at once', async (context) => {
+test('the player gets a segment that stays a web page after 1 s, and empty subtitles or the end of a streamed segment at once', async (context) => {
   const page = await startSteeredSession(context);
   const request = await page.startRequest({bitrateKbps: 500});
   const outcomes = [];
   for (let count = 0; count < 3; count++) {
-    outcomes.push(request.receiveBody(new ArrayBuffer(0)));
+    outcomes.push(request.receiveBody(encodeText('<html>')));
     await page.advance(500);
   }
   assert.deepEqual(outcomes, [false, false, true]);
@@ -405,4 +405,30 @@ test('the player gets a segment that stays empty after 1 s, and empty subtitles 
   const streamed = await page.startRequest({bitrateKbps: 500});
   streamed.transfers[0].hasDeliveredData = true;
   assert.equal(streamed.receiveBody(new ArrayBuffer(0)), true);
+});
+
+test('a segment that is a web page on a second PoP goes to the player at once, and is in no report', async (context) => {
+  const page = await startSteeredSession(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  request.receiveBody(encodeText('<html>'));
+  await page.advance(100);
+  await page.answerPoll({'PATHWAY-PRIORITY': ['bravo', 'alpha']});
+  const pollCount = page.polls.length;
+  assert.equal(request.receiveBody(encodeText('<html>')), true);
+  assert.equal((await page.startRequest({bitrateKbps: 500})).receiveBody(encodeText('<html>')), true);
+  await page.advance(2500);
+  assert.deepEqual(page.polls.slice(pollCount).map(({cmcd}) => cmcd.includes('ec=')), [false]);
+  (await page.startRequest({bitrateKbps: 500})).receiveBody(new ArrayBuffer(1));
+  assert.equal((await page.startRequest({bitrateKbps: 500})).receiveBody(encodeText('<html>')), false);
+});
+
+test('an empty segment is a failure only with an empty one of the other track, or after two segment durations', async (context) => {
+  const page = await startSteeredSession(context);
+  const isDelivered = async (/** @type {'video' | 'audio'} */ type, /** @type {number} */ byteCount) =>
+    (await page.startRequest({type, bitrateKbps: 0})).receiveBody(new ArrayBuffer(byteCount));
+  assert.deepEqual([await isDelivered('video', 0), await isDelivered('video', 0), await isDelivered('audio', 1)], [true, true, true]);
+  await page.advance(4000);
+  assert.ok(page.polls.every(({cmcd}) => !cmcd.includes('ec=')));
+  assert.equal(await isDelivered('video', 0), false);
+  assert.deepEqual([await isDelivered('video', 1), await isDelivered('video', 0), await isDelivered('audio', 0)], [true, true, false]);
 });

@@ -112,11 +112,16 @@ test('the wait for a hinted part is no measurement of the path, and is late only
   assert.ok(page.polls.some(({cmcd}) => /kiwara-age="1\d\d\d"/.test(cmcd)), 'a part that does not arrive is reported');
 });
 
-test("a key outside the session's path stays on its host after a move, and one inside it follows", async (context) => {
+test("a key outside the session's path is requested from the pathway, and after a failure from its own host", async (context) => {
   const page = await startSteeredSession(context);
   await page.advance(2000);
   await page.answerPoll(MOVE);
-  for (const [url, expectedHost] of [['https://alpha.example/keys/one', 'alpha.example'], ['https://alpha.example/s/T/live/one.key', 'bravo.example']]) {
-    assert.equal(new URL((await page.startRequest({type: 'other', url})).transfers[0].url).host, expectedHost);
+  const key = await page.startRequest({type: 'other', url: 'https://alpha.example/keys/one'});
+  for (const status of [404, 0, 404]) {
+    assert.ok(key.fail(status));
+    await page.advance(600);
   }
+  assert.deepEqual(key.transfers.map(({url}) => new URL(url).host), ['bravo.example', 'alpha.example', 'bravo.example', 'alpha.example']);
+  assert.equal(key.fail(404), false);
+  assert.equal((await page.startRequest({type: 'other', url: 'https://alpha.example/s/T/live/one.key'})).fail(404), false);
 });
