@@ -16,7 +16,8 @@ The same run now bills 69% of the cap, as it does without the cut.
 A cut after the resume still frees the floors that a restore has assumed.
 
 **A regression,** found by an independent model-run test of the fix: a lifetime that came with the first PoP without a gate counted as a cut from the default of 24 h, and the third audience had 5 of 25 joiners.
-A cut now needs such a PoP in the earlier settings.
+A cut now needs an earlier PoP that has no gate before or after the change. A first version omitted the PoPs that lose their gates, and the same test billed 124% of the cap
+(`TestURLLifetimeThatComesWithTheRemovalOfAGateIsACut`). By the code, a cut behind gates is still forgotten at a later removal, so the provider must then [refuse the earlier URLs](bug-gate-removal-under-paused-players.md).
 
 **A twin,** found by the same test: after a restore and a restart of all edges, the account for their paused players had the new lifetime, and the bill was 127% of the cap. It now keeps the earlier expiry
 (`TestRestoreKeepsTheFloorsOfSessionsFromBeforeACut`). If no edge has `floor-bound.pb`, it does not: that account takes the whole cap, and a cut is the documented way to end it.

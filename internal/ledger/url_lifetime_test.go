@@ -88,7 +88,8 @@ func TestURLLifetimeOfTheFirstPopWithoutAGateIsNoCut(t *testing.T) {
 	w.viewers, w.afterStep = nil, w.deliverFundedSessions
 	w.runUntil(10)
 	floorShare := w.computeLaterFloorShare()
-	w.changeSettings(func(d *config.Deployment) { setGates("")(d); setURLLifetime(20 * time.Second)(d) })
+	w.changeSettings(func(d *config.Deployment) { appendUngatedPop(d); setURLLifetime(20 * time.Second)(d) })
+	w.pops = append(w.pops, testPop{})
 	w.runUntil(20)
 	requireWithin(t, "added floors / cap", runJoinersThatChangeEdges(t, w)-floorShare, 0, 0.01)
 }
@@ -132,4 +133,18 @@ func TestRestoreWithoutEdgeDisksKeepsTheFloorsOfSessionsFromBeforeACut(t *testin
 	t.Parallel()
 	w, floorShare := restoreAfterCut(t, true)
 	require.ExpectedFailure(t, "restore_after_url_lifetime_cut", checkRange("floors / those before the cut", w.computeLaterFloorShare()/floorShare, 0.99, 2))
+}
+
+func TestURLLifetimeThatComesWithTheRemovalOfAGateIsACut(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Standard, 40, 6000)
+	options.edit = setGates(config.GateSelfRun)
+	w := newWorld(t, options)
+	w.runUntil(30)
+	w.changeSettings(func(d *config.Deployment) { setGates("")(d); setURLLifetime(20 * time.Second)(d) })
+	w.runUntil(40)
+	floorShare := w.computeLaterFloorShare()
+	w.setPausedShare(1)
+	w.runUntil(400)
+	requireWithin(t, "floors / those before the pause", w.computeLaterFloorShare()/floorShare, 0.99, 1.01)
 }

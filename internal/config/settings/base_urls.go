@@ -27,8 +27,8 @@ func (d *Draft) listFormerBaseURLs() []*message.FormerBaseURL {
 // findFormerURLExpiry returns Settings.FormerUrlsExpireAtMs.
 func (d *Draft) findFormerURLExpiry() (expiresAtMs int64) {
 	expiresAtMs = d.base.encoded.GetFormerUrlsExpireAtMs()
-	// The lifetime applies only to a PoP without a gate.
-	isInUse := slices.ContainsFunc(d.base.Topology.Pops, func(pop topology.Pop) bool { return pop.Gate == "" })
+	// Only a PoP that has issued URLs, and has no gate before or after the change, serves them until they expire.
+	isInUse := slices.ContainsFunc(d.base.Topology.Pops, func(pop topology.Pop) bool { return pop.Gate == "" || d.Deployment.Providers[pop.Provider].Gate == "" })
 	if lifetime := d.base.Topology.Deployment.Budget.GetMediaURLLifetime(); isInUse && d.Deployment.Budget.GetMediaURLLifetime() < lifetime {
 		expiresAtMs = max(expiresAtMs, d.next.ChangedAtMs+lifetime.Milliseconds())
 	}
