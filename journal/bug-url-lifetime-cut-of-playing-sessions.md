@@ -20,8 +20,9 @@ A cut now needs an earlier PoP that has no gate before or after the change. A fi
 (`TestURLLifetimeThatComesWithTheRemovalOfAGateIsACut`). By the code, a cut behind gates is still forgotten at a later removal, so the provider must then [refuse the earlier URLs](bug-gate-removal-under-paused-players.md).
 
 **A twin,** found by the same test: after a restore and a restart of all edges, the account for their paused players had the new lifetime, and the bill was 127% of the cap. It now keeps the earlier expiry
-(`TestRestoreKeepsTheFloorsOfSessionsFromBeforeACut`). If no edge has `floor-bound.pb`, it does not: that account takes the whole cap, and a cut is the documented way to end it.
-The settings do not say whether the URLs were revoked with a cut, so that stays open as `restore_after_url_lifetime_cut`. Keeping the expiry there too was not tried: it could refuse every joiner for a day.
+(`TestRestoreKeepsTheFloorsOfSessionsFromBeforeACut`). At first that excluded a restore in which no edge has `floor-bound.pb`, because that account takes the whole cap.
+The settings do not say whether the URLs were revoked with a cut, and the cap goes before availability, so it now applies there too (`TestRestoreWithoutEdgeDisksKeepsTheFloorsOfSessionsFromBeforeACut`).
+In that case joiners wait until the earlier URLs have expired, for up to a day by default, unless the cap is raised.
 
 **Still open** as `url_lifetime_cut_after_adoption`: the cost above. A token has the time of its last directive, but not that of its join. So to an adopter, sessions from before and after the cut
 are equal, and the shorter lifetime for both is the first bug.

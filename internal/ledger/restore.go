@@ -242,10 +242,7 @@ func (e *evidence) buildIdleAccount(halted *State, edge topology.NodeID, endedAt
 	// assumedRate may cover manifests too, in case the edges' disks are old copies.
 	a.manifestRate = max(manifestRate, assumedRate)
 	a.validUntil = endedAt + findMaxIdleLength(windows.Length)
-	// Without a stored bound the account takes the whole cap, and a cut of the lifetime is the operator's way to end that.
-	if stored != nil {
-		a.urlsExpireAt = clock.Millis(halted.history.GetCurrentMessage().GetFormerUrlsExpireAtMs())
-	}
+	a.urlsExpireAt = clock.Millis(halted.history.GetCurrentMessage().GetFormerUrlsExpireAtMs())
 	return a
 }
 

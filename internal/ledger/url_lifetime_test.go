@@ -132,7 +132,9 @@ func TestRestoreKeepsTheFloorsOfSessionsFromBeforeACut(t *testing.T) {
 func TestRestoreWithoutEdgeDisksKeepsTheFloorsOfSessionsFromBeforeACut(t *testing.T) {
 	t.Parallel()
 	w, floorShare := restoreAfterCut(t, true)
-	require.ExpectedFailure(t, "restore_after_url_lifetime_cut", checkRange("floors / those before the cut", w.computeLaterFloorShare()/floorShare, 0.99, 2))
+	requireWithin(t, "floors / cap, while the URLs last", w.computeLaterFloorShare(), floorShare, 1.01)
+	w.runUntil(1300)
+	requireWithin(t, "floors / cap, after their expiry", w.computeLaterFloorShare(), 0, 0.05*floorShare)
 }
 
 func TestURLLifetimeThatComesWithTheRemovalOfAGateIsACut(t *testing.T) {
