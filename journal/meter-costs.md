@@ -45,3 +45,12 @@ At 100,000 viewers and seeds 1 to 3, the eight incidents of `field/` gave `mpc` 
 It finds four reverted fixes: stuck counters, the false lag, a new leader without the charges, and the price in `steer spend`. It did not find three others in
 20 to 40 seeds with the matching fault: a late reading's price in the bound, the charges of an edge that missed a rise, and passive failover. Each round's
 bound includes full token buckets, which probably hide those errors in windows of 20 to 60 s. The ledger's own tests show all three.
+
+## The report path
+
+All fixes together, for a8c4d8d and e299de42, in three alternating runs each on one core of an idle AMD EPYC machine.
+
+| Benchmark | a8c4d8d | e299de42 |
+|---|---|---|
+| `BenchmarkHandleReports`, ns per report | 807 to 840 | 911 to 964 |
+| `BenchmarkObserveAndAuthorize`, ns | 274 to 293 | 310 to 330 |
