@@ -13,7 +13,7 @@
 | 17362, 200540 | `killed_edge_reservation` | The killed processes' manifest floors have 96% of the cap. The oracle allows for that, and expects half of the rest to be granted. |
 | 42306, 201436, 205026 | `raise-across-edges` | As in [17578](bug-open-edge-seeds.md), a module with a socket takes one edge's cut, and within 200 ms another edge's reply to a report that preceded it. |
 | 208424 | `trial-settings-without-ledger` | The edges take a trial's version 2 from a pop-agent, and then refuse tokens from the others, whose version 1 is younger. Those PoPs fail over to the standby. The ledger supersedes version 2 at 44.7 s, they fail back, and that takeover outlasts the deadline of 61 s. No fix was tried: the refusal keeps an edge with foreign settings from admitting viewers against an override, and the takeover protects the headroom. |
-| 300020 | `cut-across-edges` | One edge limits an arrival to 1,100 kbit/s, while a peer has just renewed 7,800. `RecordPeerState` lifts such a limit from a poll's signed state, but a socket's report has none. No fix was tried. |
+| 300020 | `cut-across-edges` | One edge limits an arrival to 1,100 kbit/s, while a peer has just renewed 7,800. Where that limit came from was not traced. Lifting it to a peer's later grant, as `RecordPeerState` does for polls, did not fix the seed, and let `TestSocketOfAModuleThatWaitedToResumeKeepsItsArrivalCeiling` exceed its tokens. |
 | 32605 | None | It no longer fails, so it was not traced. |
 
 Seeds 35534 and 38966 stopped failing without a fix that was aimed at them, so their cause may remain.
