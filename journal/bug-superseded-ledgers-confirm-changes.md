@@ -6,12 +6,14 @@
 
 **Cause.** The other nodes answer only at the new addresses. The old ledgers recovered like ones whose other nodes are all down, and accepted changes 3 s after their election.
 
-**Fix.** A leader that has no recent status of any node of another role waits 5 s for one, and then refuses every change but one of `nodes`. That also covers ledgers that were
+**Fix.** A leader that has no recent status of any edge, aggregator or pop-agent waits 5 s for one, and then refuses every change but one of `nodes`. That also covers ledgers that were
 [replaced](bug-removed-ledgers-continue-old-log.md), or that [missed an addition](bug-outdated-file-hides-added-ledgers.md) while no other node runs.
+
+A first version also counted controllers. An independent model-run test of the fix restored those too, and their old machines let the old ledgers confirm the cap again.
 
 **Rejected.** Refusing changes of `nodes` too: ledgers that have outlived all other nodes must be able to name their successors. Refusing queries: `steer settings show` is the base of that change.
 
-**Cost.** No cap or override can be set before the first other node runs, or while the leader is cut off from all of them. A freeze is not affected.
+**Cost.** No cap or override can be set before the first such node runs, or while the leader is cut off from all of them. A freeze is not affected.
 
 **Still open** as part of `removed-ledgers-continue-old-log`: the old group recovers, answers queries and confirms changes of `nodes`, for the reason given there.
 

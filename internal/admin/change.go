@@ -71,7 +71,7 @@ func (s *server) tryChange(ctx context.Context, change Change, edit func(*settin
 			"start them, or remove them by changing only the nodes in the output of steer settings show", config.FormatNames(unreportedEdges)))
 	} else if isolationErr != nil {
 		edit = restrictToNodes(edit, (*settings.Draft).ChangesOnlyNodes,
-			fmt.Errorf("%w; check that the deployment file has the current ledgers, or start another node", isolationErr))
+			fmt.Errorf("%w; check that the deployment file has the current ledgers, or start one of those nodes", isolationErr))
 	}
 	if change.IfVersion != 0 && !base.IsEquivalentTo(change.IfVersion) {
 		return nil, huma.Error409Conflict(fmt.Sprintf("nothing was changed, because the newest settings version is %d, not %d; check the settings history",

@@ -64,16 +64,16 @@ func TestLedgersWithoutAStatusOfAnotherRoleChangeOnlyTheNodes(t *testing.T) {
 	o.waitForCommand("cap", "777", "--reason", "test")
 	require.NoError(t, o.cluster.Terminate(config.Roles...))
 	for _, node := range o.deployment.Nodes {
-		if node.Role == config.RoleLedger {
+		if node.Role == config.RoleLedger || node.Role == config.RoleController {
 			require.NoError(t, o.cluster.Start(node.Name))
 		}
 	}
 	launchertest.WaitUntil(t, "a cap is refused", func() bool {
 		output, err := o.tryCommand("cap", "100", "--reason", "test")
 		if err == nil {
-			t.Fatalf("a cap was confirmed although no node of another role has reported:\n%s", output)
+			t.Fatalf("a cap was confirmed although only ledgers and controllers run:\n%s", output)
 		}
-		return strings.Contains(output, "no node of another role")
+		return strings.Contains(output, "may have superseded them")
 	})
 	shown, err := config.Parse("shown", []byte(o.run("settings show")))
 	require.NoError(t, err)

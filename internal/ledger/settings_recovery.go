@@ -128,15 +128,15 @@ func (l *Ledger) RequireCurrentSettings(now clock.Millis) error {
 	return nil
 }
 
-// RequireOtherRoles returns an error unless a node of another role reports to this ledger. Ledgers that a restore or a
-// replacement has superseded can still form a quorum, and only that silence shows it.
+// RequireOtherRoles returns an error unless an edge, an aggregator or a pop-agent reports to this ledger. Ledgers and controllers
+// that a restore or a replacement has superseded can still form their quorums, and only that silence shows it.
 func (l *Ledger) RequireOtherRoles(now clock.Millis) error {
 	for _, node := range l.env.Settings.Topology.Deployment.Nodes {
-		if node.Role != config.RoleLedger && l.findRecentStatus(now, topology.NodeID(node.Name)) != nil {
+		if node.Role != config.RoleLedger && node.Role != config.RoleController && l.findRecentStatus(now, topology.NodeID(node.Name)) != nil {
 			return nil
 		}
 	}
-	return errors.New("no node of another role reports to these ledgers, so others may have superseded them")
+	return errors.New("no edge, aggregator or pop-agent reports to these ledgers, so others may have superseded them")
 }
 
 // ListUnreportedEdges returns, while the ledger is halted, the edges that may hold settings that its log has lost.
