@@ -243,6 +243,10 @@ func (e *evidence) buildIdleAccount(halted *State, edge topology.NodeID, endedAt
 	a.manifestRate = max(manifestRate, assumedRate)
 	a.validUntil = endedAt + findMaxIdleLength(windows.Length)
 	a.urlsExpireAt = clock.Millis(halted.history.GetCurrentMessage().GetFormerUrlsExpireAtMs())
+	// Without a stored bound the account takes the whole cap, which the operator ends by revoking the URLs and cutting their lifetime.
+	if stored != nil {
+		a.urlsExpireAt = a.findURLExpiry(halted.model)
+	}
 	return a
 }
 

@@ -137,6 +137,19 @@ func TestRestoreWithoutEdgeDisksKeepsTheFloorsOfSessionsFromBeforeACut(t *testin
 	requireWithin(t, "floors / cap, after their expiry", w.computeLaterFloorShare(), 0, 0.05*floorShare)
 }
 
+func TestCutAfterARestoreKeepsTheFloorsOfEarlierSessions(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Standard, 40, 6000)
+	options.edit = setURLLifetime(20 * time.Minute)
+	w := newWorld(t, options)
+	w.runUntil(25)
+	floorShare := w.computeLaterFloorShare()
+	w.restoreLedgerDuringPause()
+	w.changeSettings(setURLLifetime(20 * time.Second))
+	w.runUntil(1190)
+	requireWithin(t, "floors / those before the cut, while the URLs last", w.computeLaterFloorShare()/floorShare, 0.99, 2)
+}
+
 func TestURLLifetimeThatComesWithTheRemovalOfAGateIsACut(t *testing.T) {
 	t.Parallel()
 	options := newUngatedOptions(player.Standard, 40, 6000)
