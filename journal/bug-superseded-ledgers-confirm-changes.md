@@ -11,10 +11,12 @@
 
 A first version also counted controllers. An independent model-run test of the fix restored those too, and their old machines let the old ledgers confirm the cap again.
 
+That test also found a regression: a leader that reached only its followers refused every drain for as long as that lasted. Each ledger's status now says whether it hears those roles, and a follower's word counts.
+
 **Rejected.** Refusing changes of `nodes` too: ledgers that have outlived all other nodes must be able to name their successors. Refusing queries: `steer settings show` is the base of that change.
 
-**Cost.** No cap or override can be set before the first such node runs, or while the leader is cut off from all of them. A freeze is not affected.
+**Cost.** No cap or override can be set before the first such node runs, or while every ledger is cut off from all of them. A freeze is not affected.
 
 **Still open** as part of `removed-ledgers-continue-old-log`: the old group recovers, answers queries and confirms changes of `nodes`, for the reason given there.
 
-**Test.** `TestLedgersWithoutAStatusOfAnotherRoleChangeOnlyTheNodes`.
+**Tests.** `TestLeaderThatReachesOnlyItsFollowersAcceptsChanges`, `TestLedgersWithoutAStatusOfAnotherRoleChangeOnlyTheNodes`.

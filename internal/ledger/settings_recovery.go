@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
@@ -128,15 +129,21 @@ func (l *Ledger) RequireCurrentSettings(now clock.Millis) error {
 	return nil
 }
 
-// RequireOtherRoles returns an error unless an edge, an aggregator or a pop-agent reports to this ledger. Ledgers and controllers
+// RequireOtherRoles returns an error unless an edge, an aggregator or a pop-agent reports to some ledger. Ledgers and controllers
 // that a restore or a replacement has superseded can still form their quorums, and only that silence shows it.
 func (l *Ledger) RequireOtherRoles(now clock.Millis) error {
-	for _, node := range l.env.Settings.Topology.Deployment.Nodes {
-		if node.Role != config.RoleLedger && node.Role != config.RoleController && l.findRecentStatus(now, topology.NodeID(node.Name)) != nil {
-			return nil
-		}
+	isHeardByPeer := func(id topology.NodeID) bool { return l.findRecentStatus(now, id).GetLedger().GetHearsOtherRoles() }
+	if l.hearsOtherRoles(now) || slices.ContainsFunc(l.env.Settings.Topology.ListNodes(config.RoleLedger), isHeardByPeer) {
+		return nil
 	}
 	return errors.New("no edge, aggregator or pop-agent reports to these ledgers, so others may have superseded them")
+}
+
+// hearsOtherRoles returns LedgerStatus.HearsOtherRoles.
+func (l *Ledger) hearsOtherRoles(now clock.Millis) bool {
+	return slices.ContainsFunc(l.env.Settings.Topology.Deployment.Nodes, func(node config.Node) bool {
+		return node.Role != config.RoleLedger && node.Role != config.RoleController && l.findRecentStatus(now, topology.NodeID(node.Name)) != nil
+	})
 }
 
 // ListUnreportedEdges returns, while the ledger is halted, the edges that may hold settings that its log has lost.

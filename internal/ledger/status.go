@@ -55,6 +55,7 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	} else if windows.WindowAt(l.state.roundAt-spending.Guard) == window {
 		ledger.SpentMicros = int64(l.state.spentBound)
 	}
+	ledger.HearsOtherRoles = l.hearsOtherRoles(now)
 	ledger.RoundAtMs = int64(l.state.roundAt)
 	result.Ledger = ledger
 }

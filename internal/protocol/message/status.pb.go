@@ -1363,8 +1363,10 @@ type LedgerStatus struct {
 	LimitingCapFromMs int64 `protobuf:"varint,60,opt,name=limiting_cap_from_ms,json=limitingCapFromMs,proto3" json:"limiting_cap_from_ms,omitempty"`
 	// unmetered_pops have no readings that could release the floors of their silent players.
 	UnmeteredPops []uint32 `protobuf:"varint,70,rep,packed,name=unmetered_pops,json=unmeteredPops,proto3" json:"unmetered_pops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// hears_other_roles means that an edge, an aggregator or a pop-agent reports to this replica. Every replica sets it.
+	HearsOtherRoles bool `protobuf:"varint,71,opt,name=hears_other_roles,json=hearsOtherRoles,proto3" json:"hears_other_roles,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -1514,6 +1516,13 @@ func (x *LedgerStatus) GetUnmeteredPops() []uint32 {
 		return x.UnmeteredPops
 	}
 	return nil
+}
+
+func (x *LedgerStatus) GetHearsOtherRoles() bool {
+	if x != nil {
+		return x.HearsOtherRoles
+	}
+	return false
 }
 
 // Freeze is the emergency freeze. Nodes gossip it, and the one with the highest changed_at_ms wins.
@@ -1744,7 +1753,7 @@ const file_status_proto_rawDesc = "" +
 	"\x0eadvert_problem\x18\x15 \x01(\tR\radvertProblem\x12%\n" +
 	"\x0eavailable_kbps\x18\x1e \x01(\x03R\ravailableKbps\x12#\n" +
 	"\rfailing_count\x18\x1f \x01(\x02R\ffailingCount\x12%\n" +
-	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\x88\x05\n" +
+	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\xb4\x05\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -1765,7 +1774,8 @@ const file_status_proto_rawDesc = "" +
 	"\rexcess_micros\x18\r \x01(\x03R\fexcessMicros\x12\x1e\n" +
 	"\vround_at_ms\x18( \x01(\x03R\troundAtMs\x12/\n" +
 	"\x14limiting_cap_from_ms\x18< \x01(\x03R\x11limitingCapFromMs\x12%\n" +
-	"\x0eunmetered_pops\x18F \x03(\rR\runmeteredPops\"\xea\x01\n" +
+	"\x0eunmetered_pops\x18F \x03(\rR\runmeteredPops\x12*\n" +
+	"\x11hears_other_roles\x18G \x01(\bR\x0fhearsOtherRoles\"\xea\x01\n" +
 	"\x06Freeze\x12\"\n" +
 	"\rchanged_at_ms\x18\x01 \x01(\x03R\vchangedAtMs\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x16\n" +

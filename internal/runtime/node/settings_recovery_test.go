@@ -348,3 +348,17 @@ func TestRestoreResumesThoughAllItsLedgersHaveRemovedNames(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "restore-under-removed-names", restoreUnderRemovedNames(t, 3))
 }
+
+func TestLeaderThatReachesOnlyItsFollowersAcceptsChanges(t *testing.T) {
+	tr, _ := startStorageTrial(t, "5m")
+	others := slices.DeleteFunc(tr.Cluster.ListProcesses(), func(p *cluster.Process) bool { return p.Role == config.RoleLedger })
+	checkAfterPartition := func(ledgers ...*cluster.Process) error {
+		tr.Cluster.Partition(ledgers, others)
+		tr.runFor(15 * clock.Second)
+		return tr.getLedger().RequireOtherRoles(tr.topology.Windows.Origin + tr.Cluster.Now())
+	}
+	require.NoError(t, checkAfterPartition(tr.Cluster.FindLeader(config.RoleLedger, 0)))
+	if checkAfterPartition(tr.Cluster.ListProcesses(config.RoleLedger)...) == nil {
+		t.Error("the leader accepts changes although no ledger reaches another role")
+	}
+}
