@@ -15,6 +15,10 @@ All four players then moved with no stall, under both faults, until the change b
 | Also none for an empty segment, until the other track has one or two segment durations have passed. Kept. | 0 | Up to 1 s |
 | Also retry it silently for one duration | 0, but the renditions fell | 0 s |
 
+**Two bad PoPs of three.** A third such test had both PoPs of one provider serve a web page. The second pathway made that the origin's fault, and 2 of 4 players ended with fatal errors beside the healthy one.
+It now takes every pathway of the manifest. In one run of each fault, no player had a fatal error, and one empty segment still moved nobody. But the players kept returning to the bad PoPs, and with the web page dash.js
+stalled for 16 s. That was not traced.
+
 **Rejected.** Requiring a known format. Encrypted segments have none, and a manifest request can be for an MPD patch or a remote period. A 502 would retry a segment that is empty at the origin for 10 s, not 1 s.
 
 **Not covered.** Other garbage, and a body of which the player has already streamed a part. Only a stall reports those.

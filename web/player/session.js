@@ -217,7 +217,7 @@ export class Session {
   }
 
   /**
-   * Notes an unusable body, and reports whether that is the fault of the pathway. It is the origin's once a second pathway has sent
+   * Notes an unusable body, and reports whether that is the fault of the pathway. It is the origin's once every pathway has sent
    * one. An empty segment can be a gap of the packager, unless the other track is empty too, or later segments are.
    * @param {number} now
    * @param {Download} download
@@ -228,7 +228,7 @@ export class Session {
     this.#unusableBodiesByType.set(type, bodies);
     bodies.pathways.add(this.#steering?.pathway ?? '');
     const mayBeGap = body.byteLength === 0 && this.#unusableBodiesByType.size === 1 && now - bodies.since < MAX_GAP_DURATION_COUNT * durationMs;
-    return bodies.pathways.size === 1 && !mayBeGap;
+    return bodies.pathways.size < Math.max(2, this.#steering?.pathways.names.length ?? 0) && !mayBeGap;
   }
 
   /**

@@ -422,6 +422,21 @@ test('a segment that is a web page on a second PoP goes to the player at once, a
   assert.equal((await page.startRequest({bitrateKbps: 500})).receiveBody(encodeText('<html>')), false);
 });
 
+test('a web page on two of three pathways is still the fault of those', async (context) => {
+  const steeringUrl = 'https://edge.example/v1/steer?token=T';
+  const variant = '#EXT-X-STREAM-INF:BANDWIDTH=500000,PATHWAY-ID="cobalt"\nhttps://cobalt.example/s/T/live/media_0.m3u8\n';
+  const page = new Environment(context, steeringUrl, buildPlaylist(steeringUrl) + variant);
+  const request = await page.startRequest({bitrateKbps: 500});
+  await page.answerPoll({'X-ADMITTED': true});
+  const outcomes = [];
+  for (const pathway of ['bravo', 'cobalt']) {
+    outcomes.push(request.receiveBody(encodeText('<html>')));
+    await page.advance(100);
+    await page.answerPoll({'PATHWAY-PRIORITY': [pathway]});
+  }
+  assert.deepEqual([...outcomes, request.receiveBody(encodeText('<html>'))], [false, false, true]);
+});
+
 test('an empty segment is a failure only with an empty one of the other track, or after two segment durations', async (context) => {
   const page = await startSteeredSession(context);
   const isDelivered = async (/** @type {'video' | 'audio'} */ type, /** @type {number} */ byteCount) =>
