@@ -12,7 +12,7 @@ Other fixes lie between a8c4d8d and "before". The later handling of batched coun
 
 ## All budget fixes together
 
-The same command, one run each, for a8c4d8d and for 7cfce7c9. No run broke a promise.
+The same command, one run each, for a8c4d8d and for c41b5335. No run broke a promise.
 
 | Scenario | Unspent share of the cap | kbit/s | Refused joins |
 |---|---|---|---|
