@@ -11,7 +11,7 @@ were refused. Pop-agents were killed, paused or cut off 14 times, and an edge wa
 A second record has a checker of its own: a model-written load of 2,000 players on real processes for 15 minutes, beside other tests. One of its six PoPs had a self-run gate, and 98% of the requests to join were refused.
 Pop-agents were killed 12 times, restarted 10, paused 19 and cut off 14 times, and a PoP lost its link to one 16 times. None of 25,792 windows exceeded its headroom, with 14,477 arrivals, of which 2,740 were at the gated PoP.
 
-One later run of `TestLossOfEdgesCostsLittleBitrateInAnHourlyWindow`, at a load average of about 450 on 32 cores, had 106 arrivals for a headroom of 100 at a gated PoP, before any fault. Three runs beside it had none.
+One later run of `TestLossOfEdgesCostsLittleBitrateInAnHourlyWindow`, at a load average of about 450 on 32 cores, had 106 arrivals for a headroom of 100 at a gated PoP, before any fault. Three runs beside it had none. Another such run, of b39cc701, had 101.
 Its record was not kept, and it was not traced. A stall between a gate's verdict and the test's own timestamp would give that result.
 
 **A second reading** of `popagent` and the edge's tokens found no way for a standby to grant during its takeover. It gave two candidates, and neither is shown to be the cause, because those runs' histories are not available.
