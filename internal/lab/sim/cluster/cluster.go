@@ -35,6 +35,9 @@ type Options struct {
 	StartAt clock.Millis
 	// WorkerCount is the number of goroutines that run processes.
 	WorkerCount int
+	// CPUTimeFactors makes the processes of a role busy for that multiple of their real CPU time. The result then depends
+	// on the machine.
+	CPUTimeFactors map[config.Role]float64
 	// Sink receives the edges' records.
 	Sink history.Sink
 	// Log, which may be nil, receives the processes' logs.
@@ -52,7 +55,8 @@ type Cluster struct {
 	actions     map[clock.Millis][]func()
 	runnable    []*Process
 	leaderClocks
-	exits []Exit
+	elections elections
+	exits     []Exit
 }
 
 // Exit is a process's termination by an error or a panic, or its failure to start.
@@ -67,7 +71,8 @@ func New(options Options) *Cluster {
 	return &Cluster{
 		options: options, topology: options.Topology, now: options.StartAt,
 		processByID: map[topology.NodeID]*Process{}, actions: map[clock.Millis][]func(){}, leaderClocks: leaderClocks{},
-		network: network{random: rand.New(rand.NewPCG(options.Seed, 0)), inFlight: map[clock.Millis][]Message{}},
+		elections: elections{terms: map[raftGroup]uint64{}, counts: map[config.Role]int{}},
+		network:   network{random: rand.New(rand.NewPCG(options.Seed, 0)), inFlight: map[clock.Millis][]Message{}},
 	}
 }
 
@@ -166,7 +171,7 @@ func (c *Cluster) runQuantum() {
 func (c *Cluster) mergeOutput(p *Process) {
 	p.records.DrainTo(c.options.Sink)
 	p.log.drainTo(c.options.Log)
-	c.recordLeaderClocks(p)
+	c.recordLeaders(p)
 	for index := range p.outbox {
 		c.network.send(&p.outbox[index])
 	}

@@ -50,16 +50,45 @@ type clockSample struct {
 // leaderClocks holds the changes of each leader's clock error, which convert audit times to true times.
 type leaderClocks map[shardEpoch][]clockSample
 
-// recordLeaderClocks samples the clock of a controller that has just ticked, for each shard that it leads. A leader
-// ticks before it issues.
-func (c *Cluster) recordLeaderClocks(p *Process) {
-	if p.Role != config.RoleController || p.node == nil || p.tickAt != p.ranAt+role.TickInterval {
+type raftGroup struct {
+	role config.Role
+	id   replica.GroupID
+}
+
+// elections holds the newest term in which each group had a leader, and the number of new leaders since time 0.
+type elections struct {
+	terms  map[raftGroup]uint64
+	counts map[config.Role]int
+}
+
+// CountElections returns the number of terms since time 0 in which a group of role got a leader. A handover is one too.
+func (c *Cluster) CountElections(role config.Role) int { return c.elections.counts[role] }
+
+// recordLeadership returns whether p leads the group id, and counts a new term.
+func (c *Cluster) recordLeadership(p *Process, id replica.GroupID) (term uint64, leading bool) {
+	term, leading = p.GetHost().GetLeadership(id)
+	if group := (raftGroup{p.Role, id}); leading && term > c.elections.terms[group] {
+		c.elections.terms[group] = term
+		if p.ranAt >= 0 {
+			c.elections.counts[p.Role]++
+		}
+	}
+	return term, leading
+}
+
+// recordLeaders records the groups that a process leads after a tick, and samples a controller's clock for each of them.
+// A leader ticks before it issues.
+func (c *Cluster) recordLeaders(p *Process) {
+	if p.tickAt != p.ranAt+role.TickInterval || p.GetHost() == nil {
 		return
 	}
-	host := p.GetHost()
+	if p.Role == config.RoleLedger {
+		c.recordLeadership(p, 0)
+		return
+	}
 	sample := clockSample{p.nodeTime, p.GetClockError()}
 	for shard := range p.node.Settings().Topology.Shards {
-		term, leading := host.GetLeadership(replica.GroupID(shard))
+		term, leading := c.recordLeadership(p, replica.GroupID(shard))
 		key := shardEpoch{topology.ShardID(shard), term}
 		if samples := c.leaderClocks[key]; leading && (len(samples) == 0 || samples[len(samples)-1].clockError != sample.clockError) {
 			c.leaderClocks[key] = append(samples, sample)

@@ -42,6 +42,7 @@ type Process struct {
 	node  *node.Node
 	disk  *disk.Disk
 	clock machineClock
+	cpu   cpuMeter
 	// nodeTime is the node's steady clock in its last run, which was at ranAt.
 	nodeTime, ranAt    clock.Millis
 	tickAt, busyUntil  clock.Millis
@@ -99,6 +100,7 @@ func (c *Cluster) AddProcess(configured config.Node, deployment *config.Deployme
 	p := &Process{
 		ID: topology.NodeID(configured.Name), Role: configured.Role, cluster: c, deployment: deployment,
 		random: rand.New(rand.NewPCG(c.options.Seed, uint64(1+len(c.processes)))), disk: disk.New(), busyUntil: c.now,
+		cpu: cpuMeter{factor: c.options.CPUTimeFactors[configured.Role]},
 	}
 	p.log = newProcessLog(p)
 	c.processes = append(c.processes, p)
@@ -150,7 +152,7 @@ func (p *Process) start() (err error) {
 func (p *Process) send(to topology.NodeID, envelope link.Envelope) {
 	c := p.cluster
 	if target := c.processByID[to]; target != nil && p.node != nil && p.diskAfterPowerLoss == nil {
-		sentAt := c.now + p.computeSyncTime()
+		sentAt := c.now + p.computeSyncTime() + clock.FromDuration(p.cpu.readElapsed())
 		p.outbox = append(p.outbox, Message{From: p, To: target.selectReceiver(p), Envelope: envelope, SentAt: sentAt, DeliverAt: sentAt + Quantum})
 	}
 }
@@ -158,7 +160,7 @@ func (p *Process) send(to topology.NodeID, envelope link.Envelope) {
 // runInBackground is the process's durable.Runner. A job takes one sync latency, and jobs overlap.
 func (p *Process) runInBackground(job func()) {
 	if p.syncLatency == 0 && len(p.jobs) == 0 {
-		job()
+		p.cpu.runUncharged(job)
 		return
 	}
 	p.jobs = append(p.jobs, backgroundJob{job, p.cluster.now + p.syncLatency})
@@ -186,8 +188,9 @@ func (p *Process) run() {
 		p.jobs = p.jobs[1:]
 	}
 	p.syncCountBeforeRun = p.disk.GetSyncCount()
-	err := capturePanic(p.runNode)
-	p.busyUntil = p.cluster.now + p.computeSyncTime()
+	var err error
+	cpuTime := p.cpu.measure(func() { err = capturePanic(p.runNode) })
+	p.busyUntil = p.cluster.now + p.computeSyncTime() + cpuTime
 	switch {
 	case p.diskAfterPowerLoss != nil:
 		p.terminate(p.diskAfterPowerLoss)

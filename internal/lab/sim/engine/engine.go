@@ -117,6 +117,7 @@ func New(s *scenario.Scenario, options Options) (*Simulation, error) {
 	}
 	simulation.Cluster = cluster.New(cluster.Options{
 		Topology: t, Deployment: deployment, Seed: s.Seed, StartAt: simulation.now, WorkerCount: options.WorkerCount, Sink: sink, Log: options.Log,
+		CPUTimeFactors: s.Cluster.CPUTimeFactors,
 	})
 	if s.Policy.Name == scenario.PolicyStatic {
 		return simulation, nil
@@ -192,6 +193,7 @@ func (s *Simulation) Finish() (*report.Report, error) {
 	}
 	result := report.Build(s.Scenario, s.Plant.GetTally())
 	result.SetVerdict(verdict)
+	result.Elections = &report.Elections{Ledger: s.Cluster.CountElections(config.RoleLedger), Shards: s.Cluster.CountElections(config.RoleController)}
 	if measured := s.Scenario.Duration - s.Scenario.Warmup; measured > 0 {
 		result.EventsPerSecond = float64(s.events.total) / measured.Seconds()
 	}

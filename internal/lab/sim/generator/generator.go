@@ -32,6 +32,8 @@ type Options struct {
 	Faults bool
 	// Field adds conditions and pauses, widens the device mix and the last mile, and lets premium providers fail too.
 	Field bool
+	// WholeEvent draws a match of two hours for a television audience, with hourly budget windows. It implies Field.
+	WholeEvent bool
 	// Regions and ISPsPerRegion replace the drawn numbers, unless they are 0.
 	Regions, ISPsPerRegion int
 }
@@ -50,22 +52,31 @@ func Generate(seed uint64, options Options) *scenario.Scenario {
 	g.Seed = seed
 	g.Audience.PeakViewers = options.Viewers
 	g.Player = playerProfiles[seed%uint64(len(playerProfiles))]
-	g.Budget.Window = choose(g, 5*time.Minute, 10*time.Minute, 10*time.Minute)
-	if seed%hourSeedPeriod == 0 {
-		g.Duration = time.Hour
-		g.Budget.Window = time.Hour
-	}
-	g.drawLadder()
-	g.drawTopology()
-	g.drawAudience()
-	g.drawIncidents()
-	if options.Field {
-		g.drawConditions()
+	if options.WholeEvent {
+		g.drawWholeEvent()
+	} else {
+		g.drawExcerpt()
 	}
 	if options.Faults {
 		g.drawFaults()
 	}
 	return g.Scenario
+}
+
+// drawExcerpt draws ten minutes or an hour of an event, with one episode per 10 to 20 minutes.
+func (g generator) drawExcerpt() {
+	g.Budget.Window = choose(g, 5*time.Minute, 10*time.Minute, 10*time.Minute)
+	if g.Seed%hourSeedPeriod == 0 {
+		g.Duration = time.Hour
+		g.Budget.Window = time.Hour
+	}
+	g.drawLadder(1)
+	g.drawTopology()
+	g.drawAudience()
+	g.drawIncidents(int((g.Duration + 10*time.Minute) / (20 * time.Minute)))
+	if g.options.Field {
+		g.drawConditions()
+	}
 }
 
 func choose[T any](g generator, values ...T) T { return values[g.IntN(len(values))] }
@@ -86,8 +97,9 @@ func (g generator) drawSeconds(lowest, highest int) time.Duration {
 	return time.Duration(g.drawInteger(lowest, highest)) * time.Second
 }
 
-// drawLadder draws roughly geometric rungs, and devices whose limits are among its upper half.
-func (g generator) drawLadder() {
+// drawLadder draws roughly geometric rungs, and devices whose limits are among its upper half. televisionFactor
+// multiplies the weight of televisions.
+func (g generator) drawLadder(televisionFactor float64) {
 	rungCount := g.drawInteger(5, 10)
 	lowest := g.drawNumber(200, 500)
 	highest := g.drawNumber(4500, 12000)
@@ -98,6 +110,7 @@ func (g generator) drawLadder() {
 		g.LadderKbps = append(g.LadderKbps, 5*int(lowest*math.Pow(highest/lowest, position)/5))
 	}
 	devices := g.Topology.DeviceClasses
+	devices[0].Share *= televisionFactor
 	shareSum := 0.0
 	accessScale := g.drawNumber(0.6, 1.4) * g.drawFieldFactor(2)
 	for index := range devices {

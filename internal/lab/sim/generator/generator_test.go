@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -12,8 +13,8 @@ import (
 )
 
 func TestGeneratedScenariosSurviveARoundTripAndGiveValidDeployments(t *testing.T) {
-	for seed := range uint64(400) {
-		s := Generate(seed, Options{Viewers: 100_000, Faults: seed%2 == 0, Field: seed >= 200})
+	for seed := range uint64(600) {
+		s := Generate(seed, Options{Viewers: 100_000, Faults: seed%2 == 0, Field: seed >= 200, WholeEvent: seed >= 400})
 		data, err := s.Marshal()
 		require.NoError(t, err)
 		parsed, err := scenario.Parse(s.Name, data)
@@ -77,6 +78,40 @@ func TestThirtyFieldSeedsCoverEveryIntegrationAndFailEveryTier(t *testing.T) {
 	} {
 		if !seen[expected] {
 			t.Errorf("no event concerns %v", expected)
+		}
+	}
+}
+
+func TestThirtyWholeEventsCoverEveryKindOfMatch(t *testing.T) {
+	seen := map[any]bool{}
+	for seed := range uint64(30) {
+		s := Generate(seed, Options{Viewers: 1000, WholeEvent: true})
+		if s.Budget.Window != time.Hour || s.Duration < 2*time.Hour || s.Conditions.PlayerShares.Module > 0.3 {
+			t.Errorf("seed %d has the window %v, the duration %v and the players %+v", seed, s.Budget.Window, s.Duration, s.Conditions.PlayerShares)
+		}
+		gateCount := 0
+		for _, provider := range s.BuildDeployment(time.Time{}).Providers {
+			if provider.Gate != "" {
+				gateCount++
+			}
+		}
+		if expected := []int{0, 1, len(s.Topology.Providers)}[seed%3]; gateCount != expected {
+			t.Errorf("seed %d has %d gated providers, expected %d", seed, gateCount, expected)
+		}
+		seen[s.Conditions.MeterDelay] = true
+		seen[fmt.Sprint("announced ", s.Audience.ExpectedCurve != nil)] = true
+		seen[fmt.Sprint("short sessions ", s.Audience.MeanSession <= 10*time.Minute)] = true
+		seen[fmt.Sprint("tight cap ", s.Budget.CapRatio < 0.8)] = true
+		for _, event := range s.Events {
+			seen[event.Type] = true
+		}
+	}
+	for _, expected := range []any{
+		2 * time.Second, 15 * time.Minute, "announced true", "announced false", "short sessions true", "short sessions false",
+		"tight cap true", "tight cap false", scenario.EventPause, scenario.EventPopDown,
+	} {
+		if !seen[expected] {
+			t.Errorf("no whole event has %v", expected)
 		}
 	}
 }

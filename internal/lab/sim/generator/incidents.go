@@ -10,10 +10,9 @@ import (
 	"kiwara.example/steer/internal/lab/sim/scenario"
 )
 
-// drawIncidents draws one episode per 10 to 20 minutes. An episode is a delivery failure, and up to three further
-// events that start while it lasts.
-func (g generator) drawIncidents() {
-	episodeCount := int((g.Duration + 10*time.Minute) / (20 * time.Minute))
+// drawIncidents draws an episode in each of episodeCount equal periods. An episode is a delivery failure, and up to three
+// further events that start while it lasts.
+func (g generator) drawIncidents(episodeCount int) {
 	periodSeconds := int(g.Duration.Seconds()) / episodeCount
 	deliveryFailures := []func(scenario.Event){g.addCapacityLoss, g.addCapacityLoss, g.addBrownout, g.addOutage, g.addPeeringFailure, g.addFlappingPop}
 	allEvents := append(slices.Clone(deliveryFailures), g.addAccessLoss, g.addSurge, g.addSurge, g.addTelemetryLoss)

@@ -19,7 +19,6 @@ const (
 
 	managedAdvertLifetime = 10 * clock.Second
 	managedLoadSeconds    = 4
-	commercialMeterLag    = 60
 )
 
 // popReporter is the state of a PoP's reports.
@@ -89,15 +88,16 @@ func (p *Pop) issueReport(at clock.Millis) {
 	if at <= 0 {
 		r.initialLoadKbps = p.kbpsSum + p.viewerCount*int64(p.world.conditions.AudioKbps)
 	}
-	r.sentBytes = append(r.sentBytes[max(0, len(r.sentBytes)-commercialMeterLag):], p.sentBytes)
+	meterDelaySeconds := int(p.world.conditions.GetMeterDelay().Seconds())
+	r.sentBytes = append(r.sentBytes[max(0, len(r.sentBytes)-max(meterDelaySeconds, managedLoadSeconds)):], p.sentBytes)
 	unixTime := p.world.Topology.Windows.Origin + at
 	issued := telemetry.PopReport{Pop: p.id, At: unixTime, CumulativeBytes: p.addOverhead(p.sentBytes), MeterEpoch: 1, MeteredAt: unixTime}
 	state := p.world.Pops[p.id].ComputeState(at.Duration())
 	switch {
 	case r.integration == scenario.IntegrationCommercial:
 		// The provider's billing system sends the meter, so it goes on while the PoP is down.
-		issued.CumulativeBytes = p.addOverhead(r.getSentBytes(commercialMeterLag))
-		issued.MeteredAt -= commercialMeterLag * clock.Second
+		issued.CumulativeBytes = p.addOverhead(r.getSentBytes(meterDelaySeconds))
+		issued.MeteredAt -= clock.Millis(meterDelaySeconds) * clock.Second
 		issued.IsMeterOnly = true
 		if r.reportedAt == 0 {
 			p.recordAdvert(at, int64(p.world.Topology.Deployment.Pops[p.id].Headroom), nil)

@@ -34,6 +34,11 @@ type Report struct {
 	CostPerViewerHour     float64 `json:"cost_per_viewer_hour"`
 	PremiumByteRatio      float64 `json:"premium_byte_ratio"`
 
+	Windows      []WindowSpend   `json:"windows"`
+	WorstBitrate BitrateInterval `json:"worst_bitrate"`
+	// RegionWorstBitrates is indexed by region.
+	RegionWorstBitrates []BitrateInterval `json:"region_worst_bitrates"`
+
 	// ProjectedSpendRatio is SpendRatio at the window's end at the run's mean rate. It is 0 unless the run is shorter than a window.
 	ProjectedSpendRatio float64 `json:"projected_spend_ratio,omitempty"`
 
@@ -56,6 +61,8 @@ type Report struct {
 	ControlPlaneRSSBytes int64              `json:"control_plane_rss_bytes,omitempty"`
 	Violations           checker.Violations `json:"violations"`
 	ViolationExamples    []string           `json:"violation_examples,omitempty"`
+	// Elections is nil on real processes.
+	Elections *Elections `json:"elections,omitempty"`
 	// PlantMaxLagMs is the longest time by which a plant process fell behind real time.
 	PlantMaxLagMs int64 `json:"plant_max_lag_ms,omitempty"`
 	// PlantMissingProcesses is the number of plant processes whose viewers or bills the figures lack.
@@ -63,6 +70,12 @@ type Report struct {
 
 	// Series is written to series.csv.
 	Series []Sample `json:"-"`
+}
+
+// Elections counts the new leaders since time 0, handovers included.
+type Elections struct {
+	Ledger int `json:"ledger"`
+	Shards int `json:"shards"`
 }
 
 // Build returns the figures of the plant for a run of s.
@@ -108,6 +121,10 @@ func Build(s *scenario.Scenario, tally *Tally) *Report {
 		CostPerViewerHour:     numeric.DivideOrZero(totalBill.Dollars(), convertToHours(allViewerSteps)),
 		PremiumByteRatio:      numeric.DivideOrZero(delivery.PremiumBytes, delivery.Bytes),
 		Series:                series,
+
+		Windows:             ListWindowSpends(s, series),
+		WorstBitrate:        FindWorstBitrate(s, series),
+		RegionWorstBitrates: listRegionWorstBitrates(s, tally),
 
 		StartupSecondsP99:         tally.Joins.computeStartupQuantile(0.99).Seconds(),
 		RefusedJoinRatio:          numeric.DivideOrZero(tally.Joins.RefusedCount, tally.Joins.Count),

@@ -2,6 +2,9 @@ package report
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"kiwara.example/steer/internal/base/numeric"
@@ -23,7 +26,7 @@ type Sample struct {
 	MoveCount        int64
 }
 
-func buildSeries(s *scenario.Scenario, tally *Tally, playbacks []Playback) []Sample {
+func buildPlaybackSeries(playbacks []Playback) []Sample {
 	series := make([]Sample, len(playbacks))
 	for second, playback := range playbacks {
 		series[second] = Sample{
@@ -31,6 +34,11 @@ func buildSeries(s *scenario.Scenario, tally *Tally, playbacks []Playback) []Sam
 			MeanBitrateKbps: playback.ComputeMeanKbps(), QoE: playback.ComputeQoE(), MoveCount: playback.MoveCount,
 		}
 	}
+	return series
+}
+
+func buildSeries(s *scenario.Scenario, tally *Tally, playbacks []Playback) []Sample {
+	series := buildPlaybackSeries(playbacks)
 	for _, region := range tally.Regions {
 		for second, playback := range region.Seconds {
 			series[second].WorstRegionStallRatio = max(series[second].WorstRegionStallRatio, playback.ComputeStallRatio())
@@ -59,4 +67,23 @@ func formatSeries(series []Sample) []byte {
 			s.WorstRegionStallRatio, s.MeanBitrateKbps, s.QoE, s.SpendRate, s.SpendRatio, s.PremiumByteRatio, s.MoveCount)
 	}
 	return text
+}
+
+// ReadSeries returns the series that Report.Write has stored in directory.
+func ReadSeries(directory string) (series []Sample, err error) {
+	path := filepath.Join(directory, "series.csv")
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	_, rows, _ := strings.Cut(string(data), "\n")
+	for row := range strings.Lines(rows) {
+		var s Sample
+		if _, err := fmt.Sscanf(row, "%d,%f,%f,%f,%f,%f,%f,%f,%f,%d", new(int), &s.Viewers, &s.StallRatio,
+			&s.WorstRegionStallRatio, &s.MeanBitrateKbps, &s.QoE, &s.SpendRate, &s.SpendRatio, &s.PremiumByteRatio, &s.MoveCount); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, len(series)+2, err)
+		}
+		series = append(series, s)
+	}
+	return series, nil
 }

@@ -37,6 +37,9 @@ type Cluster struct {
 	Shards   int `yaml:"shards,omitempty"`
 	// Sites are the failure domains. The nodes of each role are assigned to them in turn.
 	Sites []string `yaml:"sites,omitempty,flow"`
+	// CPUTimeFactors charges that multiple of a role's real CPU time to virtual time, which shows the rounds that outlast a
+	// timeout. It is off because a seed then no longer reproduces a run; turn it on to test scale. See journal/cpu-time.md.
+	CPUTimeFactors map[config.Role]float64 `yaml:"cpu_time_factors,omitempty,flow"`
 }
 
 // ResolveCluster returns s.Cluster with its zero fields derived.

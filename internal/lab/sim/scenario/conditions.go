@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -18,6 +19,8 @@ const (
 
 // idealGoodput is the usable share of a PoP's capacity under unbounded demand, in the ideal world.
 const idealGoodput = 0.7
+
+const defaultMeterDelay = time.Minute
 
 // Preset names the values from which Conditions start. The empty string stands for those of the ideal world.
 type Preset string
@@ -83,6 +86,10 @@ type Conditions struct {
 	IgnoreCeilingShare float64 `yaml:"ignore_ceiling_share,omitempty"`
 	// NoFailoverShare is the share of players without the module that retry a failed path until they are directed away.
 	NoFailoverShare float64 `yaml:"no_failover_share,omitempty"`
+	// MeterDelay is the age of a commercial PoP's meter readings, in whole seconds, or 0 for defaultMeterDelay.
+	MeterDelay time.Duration `yaml:"meter_delay,omitempty"`
+	// GatedProviders, unless it is 0, removes the gate from all but that many leading providers.
+	GatedProviders int `yaml:"gated_providers,omitempty"`
 	// DisableGates removes the gate from every integration.
 	DisableGates bool `yaml:"disable_gates,omitempty"`
 	// DisableAdvertFields makes managed PoPs advertise as basic ones do.
@@ -146,10 +153,13 @@ func (c *Conditions) GetIntegration(index int) Integration {
 	return c.Integrations[index%len(c.Integrations)]
 }
 
+// GetMeterDelay returns the age of a commercial PoP's meter readings.
+func (c *Conditions) GetMeterDelay() time.Duration { return cmp.Or(c.MeterDelay, defaultMeterDelay) }
+
 // GetGate returns the gate of the provider at index.
 func (c *Conditions) GetGate(index int) config.Gate {
 	switch integration := c.GetIntegration(index); {
-	case c.DisableGates:
+	case c.DisableGates || c.GatedProviders > 0 && index >= c.GatedProviders:
 		return ""
 	case integration == IntegrationManaged:
 		return config.GateSelfRun
@@ -205,6 +215,9 @@ func (v *validator) validateConditions() {
 	requireRange(v, "conditions.misreporting_share", c.MisreportingShare, 0, 1)
 	requireRange(v, "conditions.ignore_ceiling_share", c.IgnoreCeilingShare, 0, 1)
 	requireRange(v, "conditions.no_failover_share", c.NoFailoverShare, 0, 1)
+	v.requireMultiple("conditions.meter_delay", c.MeterDelay, time.Second, 0, 24*time.Hour)
+	requireRange(v, "conditions.gated_providers", c.GatedProviders, 0, len(v.Topology.Providers))
+	v.Require(c.GatedProviders == 0 || !c.DisableGates, "conditions.gated_providers", "cannot be combined with disable_gates")
 	shares := c.PlayerShares
 	requireRange(v, "conditions.player_shares.module", shares.Module, 0, 1)
 	requireRange(v, "conditions.player_shares.standard", shares.Standard, 0, 1)

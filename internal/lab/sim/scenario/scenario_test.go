@@ -28,6 +28,9 @@ func TestDefaultsGiveTheDocumentedWorld(t *testing.T) {
 
 func TestShippedScenariosLoadAndSurviveARoundTrip(t *testing.T) {
 	paths, _ := filepath.Glob("../../../../scenarios/*.yaml")
+	budgetPaths, _ := filepath.Glob("../../../../scenarios/budget/*.yaml")
+	scalePaths, _ := filepath.Glob("../../../../scenarios/scale/*.yaml")
+	paths = slices.Concat(paths, budgetPaths, scalePaths)
 	if _, err := LoadDemo(); err != nil || len(paths) < 10 {
 		t.Fatalf("%d scenario files; demo: %v", len(paths), err)
 	}
@@ -57,20 +60,26 @@ func TestErrorsNameTheLine(t *testing.T) {
 		"audience: {curve: [{at: 5s, fraction: 1}, {at: 5s, fraction: 0}]}": "must be after the previous point",
 		"cluster: {controllers: 3, replicas: 5}":                            "cluster.replicas",
 		"events: [{type: surge, cohorts: '*/*/*', factor: 10}, {at: 5s, type: surge, cohorts: '*/*/tv', factor: 20}]": "events[1].factor: the surges raise the peak audience to 344000000 viewers",
-		"events: [{at: 1s, type: flood}]":                                               `"flood" is not one of`,
-		"events: [{at: 1s, type: pop_down, pops: alpha-r21-1}]":                         "matches nothing",
-		"events: [{at: 1s, type: pop_down, pops: 'alpha-['}]":                           "syntax error in pattern",
-		"events: [{at: 1s, type: pop_down, pops: '*', for: 0s}]":                        "events[0].for",
-		"events: [{at: 1s, type: pop_down, pops: '*', factor: 1}]":                      "factor: is invalid for type pop_down",
-		"events: [{at: 1s, type: pop_capacity, pops: '*'}]":                             "factor: is required",
-		"events: [{at: 1s, type: access, cohorts: '*', factor: 1}]":                     "matches nothing",
-		"faults: [{at: 1s, type: kill, targets: [{role: edge, count: some}]}]":          "neither a positive integer nor all",
-		"faults: [{at: 1s, type: kill, targets: [{role: ledger, count: 4}]}]":           "4 is outside the range 1 to 3",
-		"faults: [{at: 1s, type: kill, targets: [{role: edge, leader: true}]}]":         "role edge has no leader",
-		"faults: [{at: 1s, type: kill, targets: [{role: edge, count: 1, site: x}]}]":    `no node with role edge is in site "x"`,
-		"faults: [{at: 1s, type: kill, targets: [{role: edge}]}]":                       "exactly one of count and leader",
-		"faults: [{at: 1s, type: clock_skew, targets: [{role: edge, count: 1}]}]":       "offset: is required",
-		"faults: [{at: 1s, type: pause, disk: old, targets: [{role: edge, count: 1}]}]": "valid only for type kill",
+		"events: [{at: 1s, type: flood}]":                                                    `"flood" is not one of`,
+		"events: [{at: 1s, type: pop_down, pops: alpha-r21-1}]":                              "matches nothing",
+		"events: [{at: 1s, type: pop_down, pops: 'alpha-['}]":                                "syntax error in pattern",
+		"events: [{at: 1s, type: pop_down, pops: '*', for: 0s}]":                             "events[0].for",
+		"events: [{at: 1s, type: pop_down, pops: '*', factor: 1}]":                           "factor: is invalid for type pop_down",
+		"events: [{at: 1s, type: pop_capacity, pops: '*'}]":                                  "factor: is required",
+		"events: [{at: 1s, type: access, cohorts: '*', factor: 1}]":                          "matches nothing",
+		"faults: [{at: 1s, type: kill, targets: [{role: edge, count: some}]}]":               "neither a positive integer nor all",
+		"faults: [{at: 1s, type: kill, targets: [{role: ledger, count: 4}]}]":                "4 is outside the range 1 to 3",
+		"faults: [{at: 1s, type: kill, targets: [{role: edge, leader: true}]}]":              "role edge has no leader",
+		"faults: [{at: 1s, type: kill, targets: [{role: edge, count: 1, site: x}]}]":         `no node with role edge is in site "x"`,
+		"faults: [{at: 1s, type: kill, targets: [{role: edge, shard: 0, count: 1}]}]":        "shard needs role controller",
+		"faults: [{at: 1s, type: kill, targets: [{role: controller, shard: 50, count: 1}]}]": "shard: 50 is outside",
+		"conditions: {meter_delay: 1500ms}":                                                  "not a multiple of 1s",
+		"conditions: {gated_providers: 4}":                                                   "gated_providers: 4 is outside",
+		"cluster: {cpu_time_factors: {router: 1}}":                                           `"router" is not one of`,
+		"cluster: {cpu_time_factors: {ledger: -1}}":                                          "-1 is outside",
+		"faults: [{at: 1s, type: kill, targets: [{role: edge}]}]":                            "exactly one of count and leader",
+		"faults: [{at: 1s, type: clock_skew, targets: [{role: edge, count: 1}]}]":            "offset: is required",
+		"faults: [{at: 1s, type: pause, disk: old, targets: [{role: edge, count: 1}]}]":      "valid only for type kill",
 	} {
 		_, err := Parse("s.yaml", []byte("name: test\n\n"+text))
 		if err == nil || !strings.HasPrefix(err.Error(), "s.yaml:3: ") || !strings.Contains(err.Error(), expected) {

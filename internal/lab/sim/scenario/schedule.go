@@ -133,6 +133,8 @@ type Target struct {
 	Leader bool `yaml:"leader,omitempty"`
 	// Site limits Count to the processes of one site.
 	Site string `yaml:"site,omitempty"`
+	// Shard, unless it is nil, limits Count to the controllers that replicate the shard with this index.
+	Shard *int `yaml:"shard,omitempty"`
 }
 
 // TargetCount is a number of processes, or CountAll.

@@ -15,7 +15,8 @@ func (s *Scenario) SelectTargets(faultIndex int, t *topology.Topology, findLeade
 	var selected []topology.NodeID
 	for _, target := range s.Faults[faultIndex].Targets {
 		candidates := slices.DeleteFunc(slices.Clone(t.ListNodes(target.Role)), func(id topology.NodeID) bool {
-			return target.Site != "" && t.FindNode(id).Site != target.Site
+			return target.Site != "" && t.FindNode(id).Site != target.Site ||
+				target.Shard != nil && !slices.Contains(t.Shards[*target.Shard].Replicas, id)
 		})
 		switch {
 		case target.Leader:

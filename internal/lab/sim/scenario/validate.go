@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -184,6 +185,11 @@ func (v *validator) validateCluster() {
 	requireRange(v, "cluster.replicas", cluster.Replicas, 0, min(7, v.ResolveCluster().Controllers))
 	if cluster.Shards != 0 {
 		requireRange(v, "cluster.shards", cluster.Shards, t.Regions, t.Regions*t.countMaxShardsPerRegion())
+	}
+	for _, role := range slices.Sorted(maps.Keys(cluster.CPUTimeFactors)) {
+		if field := "cluster.cpu_time_factors." + string(role); v.requireRole(field, role) {
+			requireRange(v, field, cluster.CPUTimeFactors[role], 0, 1000)
+		}
 	}
 	var names []string
 	if v.requireLength("cluster.sites", len(cluster.Sites), 0, 64) {

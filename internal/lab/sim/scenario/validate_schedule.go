@@ -152,6 +152,12 @@ func (v *validator) validateTarget(prefix string, target Target) {
 		v.Require(index >= 0 && index < nodeCount, prefix+"site", "no node with role %s is in site %q; the sites are %v", target.Role, target.Site, cluster.Sites)
 		nodeCount = numeric.DivideRoundingUp(nodeCount-index, max(1, len(cluster.Sites)))
 	}
+	if target.Shard != nil {
+		v.Require(target.Role == config.RoleController && !target.Leader && target.Site == "", prefix+"shard",
+			"shard needs role controller, and cannot be combined with leader or site")
+		requireRange(v, prefix+"shard", *target.Shard, 0, cluster.Shards-1)
+		nodeCount = cluster.Replicas
+	}
 	v.Require(target.Count >= CountAll && int(target.Count) <= nodeCount, prefix+"count",
 		"%d is outside the range 1 to %d, the number of nodes with role %s; the cluster section sets that number", target.Count, nodeCount, target.Role)
 }

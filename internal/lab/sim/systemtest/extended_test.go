@@ -39,6 +39,9 @@ func TestEveryScenarioFileKeepsThePromises(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			world := loadScenario(t, name, 10_000)
+			if world.Conditions != nil && name != "demo" {
+				t.Skip("the scenario has its own audience, and is judged with study matrix")
+			}
 			world.Topology.ISPsPerRegion = 5
 			startSystem(t, world, engine.Options{}).requirePromises()
 		})
