@@ -17,6 +17,7 @@ import (
 type fuzzCommand struct {
 	Seed        uint64 `default:"1" help:"The first seed."`
 	Count       uint64 `default:"1000" help:"The number of consecutive seeds."`
+	WholeWindow bool   `help:"Run a whole hourly budget window for each seed, mostly with televisions and often without gates."`
 	MaxFailures int    `default:"10" help:"Stop after this many seeds have failed."`
 	Shrink      bool   `default:"true" negatable:"" help:"Remove the faults that a failure does not need."`
 	Faults      *[]int `placeholder:"INDEX" help:"With --count 1: inject only these faults of the seed."`
@@ -38,7 +39,8 @@ func (c *fuzzCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(fuzz.GCPercent)
 	summary, err := fuzz.RunCampaign(ctx, fuzz.Campaign{
 		FirstSeed: c.Seed, SeedCount: c.Count, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: c.MaxFailures, Shrinks: c.Shrink,
-		OnFailure: func(outcome *fuzz.Outcome) { fmt.Print(outcome.Describe()) },
+		IsWholeWindow: c.WholeWindow,
+		OnFailure:     func(outcome *fuzz.Outcome) { fmt.Print(outcome.Describe()) },
 	})
 	fmt.Print(summary.Format())
 	if len(summary.FailedSeeds) > 0 {
@@ -48,7 +50,7 @@ func (c *fuzzCommand) Run(ctx context.Context) error {
 }
 
 func (c *fuzzCommand) runOneSeed() error {
-	plan := fuzz.NewPlan(c.Seed)
+	plan := fuzz.Campaign{IsWholeWindow: c.WholeWindow}.BuildPlan(c.Seed)
 	if c.Faults != nil {
 		plan = plan.KeepFaults(*c.Faults)
 	}

@@ -19,10 +19,20 @@ const GCPercent = 1600
 type Campaign struct {
 	FirstSeed, SeedCount         uint64
 	WorkerCount, MaxFailureCount int
+	// IsWholeWindow selects NewWholeWindowPlan instead of NewPlan.
+	IsWholeWindow bool
 	// Shrinks makes OnFailure receive the outcome of the smallest failing plan.
 	Shrinks bool
 	// OnFailure is never called concurrently.
 	OnFailure func(*Outcome)
+}
+
+// BuildPlan returns the campaign's plan of seed.
+func (c Campaign) BuildPlan(seed uint64) *Plan {
+	if c.IsWholeWindow {
+		return NewWholeWindowPlan(seed)
+	}
+	return NewPlan(seed)
 }
 
 // Summary is the result of a campaign.
@@ -52,7 +62,7 @@ func RunCampaign(ctx context.Context, campaign Campaign) (*Summary, error) {
 	var mutex sync.Mutex
 	for offset := uint64(0); offset < campaign.SeedCount && running.Err() == nil; offset++ {
 		group.Go(func() error {
-			outcome, err := NewPlan(campaign.FirstSeed+offset).Run(nil, nil)
+			outcome, err := campaign.BuildPlan(campaign.FirstSeed+offset).Run(nil, nil)
 			if err == nil && outcome.HasFailed() && campaign.Shrinks {
 				outcome, err = outcome.Shrink()
 			}

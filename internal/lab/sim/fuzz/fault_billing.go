@@ -181,6 +181,7 @@ func (p *Plan) addPassiveFailover(s *scenario.Scenario, fault Fault) {
 	conditions := *s.Conditions
 	conditions.PlayerShares = scenario.PlayerShares{Module: 0.3, Passive: 0.7}
 	conditions.DisableGates = true
+	conditions.GatedProviders = 0
 	conditions.IgnoreCeilingShare = 0
 	s.Conditions = &conditions
 	at := fault.At / 100 * 100

@@ -57,7 +57,8 @@ func (r *run) mayLoseDisk(target *cluster.Process) bool {
 func (r *run) observeDisks() {
 	for _, p := range r.cluster.ListProcesses(storageRoles...) {
 		if r.cluster.Now()%diskCopyInterval == 0 && !r.hasForeignDisk[p] {
-			r.diskCopies[p] = append(r.diskCopies[p], p.GetDisk().Copy())
+			copies := r.diskCopies[p]
+			r.diskCopies[p] = append(copies[max(0, len(copies)+1-diskCopyCount):], p.GetDisk().Copy())
 		}
 		if r.hasLostDisk[p] && p.GetHost() != nil {
 			r.hasLostDisk[p] = slices.ContainsFunc(p.GetHost().ListStatus(), func(status replica.Status) bool { return status.Recovering })
@@ -68,6 +69,9 @@ func (r *run) observeDisks() {
 	}
 }
 
+// diskCopyCount is the number of copies that a run keeps of each disk.
+const diskCopyCount = 32
+
 func corruptDisk(_ *run, g generator, p *cluster.Process) (*disk.Disk, string) {
 	damaged := p.GetDisk().Copy()
 	return damaged, damaged.Corrupt(cluster.DataDirectory, g.Uint64())
@@ -77,7 +81,7 @@ func eraseDisk(*run, generator, *cluster.Process) (*disk.Disk, string) { return 
 
 func rollBackDisk(r *run, g generator, p *cluster.Process) (*disk.Disk, string) {
 	copies := r.diskCopies[p]
-	ageIndex := min(int(g.drawLogTime(1, 32))-1, len(copies)-1)
+	ageIndex := min(int(g.drawLogTime(1, diskCopyCount))-1, len(copies)-1)
 	return copies[len(copies)-1-ageIndex].Copy(), fmt.Sprintf("up to %d ms old", clock.Millis(ageIndex+1)*diskCopyInterval)
 }
 

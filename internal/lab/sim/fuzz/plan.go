@@ -32,6 +32,8 @@ type Plan struct {
 	HealedAt clock.Millis
 	// NewPopProvider is the provider of the PoP that delayedSettings appends, or "" for a retired PoP.
 	NewPopProvider string
+	// IsWholeWindow marks a plan of NewWholeWindowPlan.
+	IsWholeWindow bool
 }
 
 // generator draws the values of a plan or a fault.
@@ -109,9 +111,13 @@ func newIdealPlan(seed uint64) *Plan {
 // come close to the cap, because the reserves take a large part of a short window.
 func (p *Plan) moveToEndOfLongWindow(g generator) {
 	const window = 3 * clock.Minute
+	p.Scenario.Budget.Window = window.Duration()
+	p.delaySchedule(window - g.drawTime(10, p.HealedAt/clock.Second+10)*clock.Second)
+}
+
+// delaySchedule delays the events, the faults and the end of the run.
+func (p *Plan) delaySchedule(delay clock.Millis) {
 	s := p.Scenario
-	delay := window - g.drawTime(10, p.HealedAt/clock.Second+10)*clock.Second
-	s.Budget.Window = window.Duration()
 	s.Duration += delay.Duration()
 	p.HealedAt += delay
 	for index := range s.Events {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/restoredrill"
@@ -156,8 +157,12 @@ func (o *Outcome) Describe() string {
 		s.Audience.PeakViewers, s.Topology.Regions, s.Cluster.Shards, s.Cluster.Replicas, s.Cluster.Edges, s.Cluster.Aggregators,
 		s.Policy.Name, s.Policy.Period, s.Budget.Window, s.Budget.CapRatio, p.Latency, p.Jitter, p.HealedAt)
 	if c := s.Conditions; c != nil {
-		fmt.Fprintf(&text, "  PoPs %v, gates %t, players %+v, of which %g ignore ceilings and %g misreport\n",
-			c.Integrations, !c.DisableGates, c.PlayerShares, c.IgnoreCeilingShare, c.MisreportingShare)
+		var gates []config.Gate
+		for index := range s.Topology.Providers {
+			gates = append(gates, c.GetGate(index))
+		}
+		fmt.Fprintf(&text, "  PoPs %v, gates %q, meter delay %v, players %+v, of which %g ignore ceilings and %g misreport\n",
+			c.Integrations, gates, c.GetMeterDelay(), c.PlayerShares, c.IgnoreCeilingShare, c.MisreportingShare)
 	}
 	for _, event := range s.Events {
 		fmt.Fprintf(&text, "  %8.3f to %6.3f event: %s of %s\n", event.At.Seconds(), (event.At + event.For).Seconds(), event.Type,
@@ -167,6 +172,10 @@ func (o *Outcome) Describe() string {
 		fmt.Fprintf(&text, "  %s\n", line)
 	}
 	indexes := strings.ReplaceAll(strings.Trim(fmt.Sprint(p.listFaultIndexes()), "[]"), " ", ",")
-	fmt.Fprintf(&text, "  reproduce: steer fuzz --seed %d --count 1 --faults=%s --verbose\n", p.Seed, indexes)
+	command := "steer fuzz"
+	if p.IsWholeWindow {
+		command += " --whole-window"
+	}
+	fmt.Fprintf(&text, "  reproduce: %s --seed %d --count 1 --faults=%s --verbose\n", command, p.Seed, indexes)
 	return text.String()
 }
