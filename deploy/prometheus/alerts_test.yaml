@@ -54,3 +54,32 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: edge}
             exp_annotations: {summary: "A certificate of edge expires within a day."}
+  - name: with scrapes 60 s apart, a finding pages and a healthy ledger does not
+    interval: 20s
+    input_series:
+      - {series: 'steer_findings{instance="a", kind="cap_exceeded"}', values: _ 1 _ _ 1 _ _ 1 _ _ 1 _}
+      - {series: 'steer_findings{instance="a", kind="ledger_leaderless"}', values: _ 0 _ _ 0 _ _ 0 _ _ 0 _}
+      - {series: 'steer_ready{instance="edge"}', values: _ 0 _ _ 0 _ _ 0 _ _ 0 _ _ 0 _ _ 0 _ _ 0 _}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: SteerLedgerLeaderless, exp_alerts: []}
+      - eval_time: 3m
+        alertname: SteerCapExceeded
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The cap will be or was exceeded by players that escape every limit."}
+      - eval_time: 6m
+        alertname: SteerNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: edge}
+            exp_annotations: {summary: "edge is running, but cannot do its job."}
+  - name: a dead ledger's last value hides no finding of the others
+    interval: 15s
+    input_series:
+      - {series: 'steer_findings{instance="a", kind="ledger_leaderless"}', values: 0 stale}
+      - {series: 'steer_findings{instance="b", kind="ledger_leaderless"}', values: 0 1x10}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: SteerLedgerLeaderless
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The ledger has no leader, or no ledger can be scraped."}

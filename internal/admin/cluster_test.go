@@ -172,7 +172,7 @@ func checkMetrics(o *operator) {
 	require.NoError(o.t, err)
 	runbook, err := os.ReadFile("../../docs/runbook.md")
 	require.NoError(o.t, err)
-	for _, name := range regexp.MustCompile(`steer_\w+(\{kind="\w+"\})?`).FindAllString(string(rules), -1) {
+	for _, name := range regexp.MustCompile(`steer_\w+(\{kind="\w+"\})?`).FindAllString(strings.ReplaceAll(string(rules), "steer:findings", "steer_findings"), -1) {
 		if !regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + `[ {]`).MatchString(exported) {
 			o.t.Errorf("an alert uses %s, which no node exports", name)
 		}
