@@ -157,7 +157,7 @@ paths:
           schema: {type: boolean}
       requestBody:
         required: true
-        description: One request per line (a LogRecord in the format steer), or the envelope of Amazon Data Firehose, compressed with gzip or not. At most 64 MiB decompressed, and 1 MiB a line. A body with no line of the format gets 400.
+        description: One request per line (a LogRecord in the format steer), a JSON array of them, or the envelope of Amazon Data Firehose, compressed with gzip or not. At most 64 MiB decompressed, and 1 MiB a line. A body whose lines are all invalid or uncounted gets 400.
         content: {application/jsonl: {}, application/json: {}, text/plain: {}}
       responses:
         "200":
@@ -445,6 +445,7 @@ components:
         stale: {type: integer}
         ignored: {type: integer, description: "Records of sessions that poll another edge, or that do not belong to the PoP. Their bytes count."}
         invalid: {type: integer}
+        uncounted: {type: integer, description: "Lines of any outcome whose budget window has closed or not begun, so that their bytes do not count."}
         first_error: {type: string}
         requestId: {type: string, description: Only for Amazon Data Firehose.}
         timestamp: {type: integer, description: Only for Amazon Data Firehose.}

@@ -271,7 +271,7 @@ func (c *contract) checkCDNEndpoints(token string) {
 	if result := c.expectSuccess(http.StatusOK, replaceBody(log, string(encoded)+"\nx")); !bytes.Contains(result, []byte(`"accepted":1`)) {
 		c.t.Errorf("the result is %s, expected one accepted line", result)
 	}
-	c.checkProviderScope(replaceBody(log, string(encoded)), http.StatusOK, http.StatusOK)
+	c.checkProviderScope(replaceBody(log, string(encoded)), http.StatusOK, http.StatusBadRequest)
 	line["pop"], line["token"] = "added", mintTokenOfNewerSettings(c.t, c.cluster)
 	encoded, _ = json.Marshal(line)
 	c.expectStatus(http.StatusServiceUnavailable, replaceBody(log, string(encoded)))

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // DefaultLogFormatName names the format that pop.conf writes.
@@ -11,20 +12,30 @@ const DefaultLogFormatName = "steer"
 
 // LogFieldNames are the values that steer reads from a log line.
 var LogFieldNames = [...]string{
-	"time", "date", "token", "url", "query", "cmcd", "pop", "host", "status", "bytes", "overhead_bytes", "kbps", "refusal", "request_id",
+	"time", "date", "token", "url", "query", "cmcd", "pop", "host", "status", "bytes", "overhead_bytes", "kbps", "refusal", "request_id", "protocol",
 }
 
 // LogFormat describes a CDN's access log. A line is a row if the columns have names, and otherwise a JSON object.
 type LogFormat struct {
 	Name string `yaml:"name"`
-	// Fields maps members of LogFieldNames to the log's own names.
+	// Fields maps members of LogFieldNames to the log's own names. That of a nested JSON member is its path with dots.
 	Fields map[string]string `yaml:"fields,flow"`
 	// Columns names the columns of a row, unless the log has a #Fields line.
 	Columns []string `yaml:"columns,omitempty,flow"`
 	// Separator is the character between two columns. Empty means a tab.
 	Separator string `yaml:"separator,omitempty"`
-	// EscapesQuotes states that the server escapes each quotation mark in a viewer's text, so that the others are its own.
-	EscapesQuotes bool `yaml:"escapes_quotes,omitempty"`
+	// EscapesQuotes states whether the server escapes each quotation mark in a viewer's text, so that the others are its own.
+	EscapesQuotes *bool `yaml:"escapes_quotes,omitempty"`
+	// TimeZone is the IANA name of the zone of a time that names none.
+	TimeZone string `yaml:"time_zone,omitempty"`
+}
+
+// HasQuoting reports whether quotation marks can enclose a separator. By default they can, unless it is a tab.
+func (f *LogFormat) HasQuoting() bool {
+	if f.EscapesQuotes != nil {
+		return *f.EscapesQuotes
+	}
+	return f.Separator != "" && f.Separator != "\t"
 }
 
 var builtInLogFormats = []LogFormat{
@@ -32,7 +43,7 @@ var builtInLogFormats = []LogFormat{
 		"time": "time", "token": "token", "cmcd": "cmcd", "pop": "pop", "status": "status", "bytes": "bytes", "kbps": "kbps", "refusal": "refusal",
 	}},
 	{
-		Name: "nginx", Separator: " ", EscapesQuotes: true,
+		Name: "nginx", Separator: " ",
 		Fields:  map[string]string{"time": "time_local", "url": "request", "status": "status", "bytes": "body_bytes_sent"},
 		Columns: []string{"remote_addr", "-", "remote_user", "time_local", "request", "status", "body_bytes_sent"},
 	},
@@ -49,7 +60,7 @@ var builtInLogFormats = []LogFormat{
 	}},
 	{Name: "akamai", Fields: map[string]string{
 		"time": "reqTimeSec", "url": "reqPath", "query": "queryStr", "cmcd": "cmcd", "host": "reqHost", "status": "statusCode",
-		"bytes": "bytes", "overhead_bytes": "overheadBytes", "request_id": "reqId",
+		"bytes": "bytes", "overhead_bytes": "overheadBytes", "protocol": "proto", "request_id": "reqId",
 	}},
 }
 
@@ -69,6 +80,8 @@ func (v *validator) validateLogFormats() {
 		f := v.root.at("log_formats", index)
 		names.define(f.at("name"), format.Name, index)
 		f.at("separator").require(len(format.Separator) <= 1, "%q is not one character; omit it for a tab", format.Separator)
+		_, err := time.LoadLocation(format.TimeZone)
+		f.at("time_zone").require(err == nil && format.TimeZone != "Local", "%q is not an IANA time zone such as UTC", format.TimeZone)
 		isMapped := map[string]bool{}
 		for _, name := range slices.Sorted(maps.Keys(format.Fields)) {
 			source := format.Fields[name]

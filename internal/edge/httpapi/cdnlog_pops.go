@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -21,7 +22,10 @@ func (b *logBatch) findPop(state *playback.State, isValid bool, request *cdnlog.
 	if len(name) == 0 {
 		name = b.popName
 	}
-	if len(name) > 0 || len(request.Host) == 0 {
+	if len(name) == 0 && len(request.Host) == 0 {
+		return topology.NoPop, false, errors.New("the line has no pop, host or absolute URL, and the request has no parameter pop")
+	}
+	if len(name) > 0 {
 		pop, found := b.catalog.popByName[string(name)]
 		if !found {
 			return topology.NoPop, false, fmt.Errorf("pop %q is not a PoP of the deployment", name)

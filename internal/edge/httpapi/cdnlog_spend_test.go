@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"unicode"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
@@ -94,17 +95,25 @@ func TestFormerHostCountsAtAnEdgeThatNeverHadIt(t *testing.T) {
 	expectEqual(t, "bytes", v.sumLoggedBytes(popPremium), 21)
 }
 
-func TestEqualLinesInTwoBodiesAreDistinctRequests(t *testing.T) {
-	v := newFixture(t).startPlaying(popA)
-	first, second := v.buildLogEntry(http.StatusOK, ""), v.buildLogEntry(http.StatusOK, "")
-	second.RequestID++
-	v.deliverLog(logtest.BuildDelivery("nginx", "", []logtest.Entry{first}))
-	v.deliverLog(logtest.BuildDelivery("nginx", "", []logtest.Entry{second}))
-	var violation error
-	if actual := v.sumLoggedBytes(popA); actual != int64(first.ByteCount+second.ByteCount) {
-		violation = fmt.Errorf("two requests of %d bytes count as %d", first.ByteCount, actual)
+func TestLineWithoutAnIdentifierIsARepeatOnlyAfterTheSameLines(t *testing.T) {
+	// Each letter is a line. A capital one ends with nginx's $request_id.
+	for bodies, expectedCount := range map[string]int64{"ax xb": 4, "ax x": 3, "axx axx": 3, "a ax axx": 3, "AX XB B": 3} {
+		v := newFixture(t).startPlaying(popA)
+		entry := v.buildLogEntry(http.StatusOK, "")
+		for letters := range strings.FieldsSeq(bodies) {
+			body := ""
+			for _, letter := range letters {
+				entry.Path = fmt.Sprintf("/%c.m4s", letter)
+				body += strings.TrimSpace(string(logtest.BuildDelivery("nginx", "", []logtest.Entry{entry}).Body))
+				if unicode.IsUpper(letter) {
+					body += fmt.Sprintf(" %032x", letter)
+				}
+				body += "\n"
+			}
+			v.postLog("format=nginx&pop=cdn-a", body)
+		}
+		expectEqual(t, "bytes of "+bodies, v.sumLoggedBytes(popA), expectedCount*int64(entry.ByteCount))
 	}
-	require.ExpectedFailure(t, "equal-lines-in-two-posts", violation)
 }
 
 func TestLogOfAPopOfNewerSettingsIsDeferred(t *testing.T) {
@@ -152,7 +161,7 @@ func TestGzipFilesAndRecordsAreRead(t *testing.T) {
 func TestUnreadableBodyGetsAnErrorInFirehosesForm(t *testing.T) {
 	f := newFixture(t)
 	for body, cause := range map[string]string{
-		`{"records":[{"data":"KLUv/QRY"}]}`: "no line is of the format", "a line without an envelope": `no member "records"`, "\x1f\x8b": "unexpected EOF",
+		`{"records":[{"data":"KLUv/QRY"}]}`: "no line can be used", "a line without an envelope": `no member "records"`, "\x1f\x8b": "unexpected EOF",
 	} {
 		response := f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, body, firehoseRequestHeader, "7")
 		if result := decodeResponse[firehoseError](t, response, http.StatusBadRequest); result.RequestID != "7" || !strings.Contains(result.ErrorMessage, cause) {
@@ -167,7 +176,8 @@ func TestLineOfADeclaredPopWithoutBytesSteersAndIsReported(t *testing.T) {
 	v := newFixture(t).startPlaying(popA)
 	v.editDeployment("{name: cdn-a,", "{name: cdn-a, capacity_kbps: 1000000, headroom: 100,")
 	line := fmt.Sprintf(`{"time":%d,"pop":"cdn-a","token":%q,"cmcd":"br=600"}`, *v.now, v.token)
-	expectEqual(t, "result", v.postLog("", line), logResult{Invalid: 1, FirstError: "line 1: the line of a declared PoP has no field for its bytes"})
+	expectEqual(t, "reply", v.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, line).Body.String(),
+		"no line can be used; line 1: the line of a declared PoP has no field for its bytes\n")
 	v.expectReport("", "path:cdn-a bitrate_kbps:600")
 }
 

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -32,8 +31,6 @@ import (
 const (
 	// maxLogBodyBytes applies after decompression.
 	maxLogBodyBytes = 64 << 20
-	// maxLogLineBytes is far above the escaped text of the largest request that a server accepts.
-	maxLogLineBytes = 1 << 20
 	// logReadTimeout replaces the server's timeout, which is for small requests. It allows maxLogBodyBytes at 1 Mbit/s.
 	logReadTimeout = 10 * time.Minute
 	// logStoreTimeout is how long a request waits for the ledgers.
@@ -50,7 +47,9 @@ type logResult struct {
 	Stale    int `json:"stale"`
 	Ignored  int `json:"ignored"`
 	Invalid  int `json:"invalid"`
-	// FirstError describes the first invalid line.
+	// Uncounted is the number of lines, of any outcome, whose budget window takes no spend.
+	Uncounted int `json:"uncounted,omitempty"`
+	// FirstError describes the first invalid line, or else an uncounted one.
 	FirstError string `json:"first_error,omitempty"`
 }
 
@@ -79,10 +78,9 @@ type logBatch struct {
 	linesByKey map[linesample.Key][]linesample.Line
 	// version is that of the edge's samples after linesByKey was added, or 0 if none of it counts.
 	version uint64
-	// countByHash has the number of times that each anonymous line has occurred.
-	countByHash map[uint64]uint64
+	// prefixHash covers the body's lines so far.
+	prefixHash  uint64
 	result      logResult
-	parsedCount int
 	badKeyCount int
 	// staleBefore is the time before which a line counts only as spend. It is 0 until the first entry into the core.
 	staleBefore clock.Millis
@@ -106,11 +104,13 @@ func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request
 	addCount(s.metrics.badKeys, batch.badKeyCount)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge || errors.Is(err, bufio.ErrTooLong) {
 		refuse(writer, http.StatusRequestEntityTooLarge,
-			fmt.Sprintf("a body may have at most %d bytes, and a line %d", maxLogBodyBytes, maxLogLineBytes))
+			fmt.Sprintf("a body may have at most %d bytes, and a line %d", maxLogBodyBytes, cdnlog.MaxLineBytes))
 	} else if errors.Is(err, errNewerSettings) {
 		deferRequest(writer)
 	} else if err != nil {
 		refuse(writer, http.StatusBadRequest, "read the body: "+err.Error())
+	} else if batch.isUnusable() {
+		refuse(writer, http.StatusBadRequest, "no line can be used; "+batch.result.FirstError)
 	} else if !batch.waitUntilStored(request.Context()) {
 		writer.Header().Set("Retry-After", "1")
 		refuse(writer, http.StatusServiceUnavailable, "no majority of the ledgers has stored the spend yet; send the same body again")
@@ -136,7 +136,6 @@ func (s *Server) newLogBatch(parameters url.Values, scope pki.Scope) (*logBatch,
 		return nil, fmt.Errorf("format %.100q is neither built in nor in the deployment's log_formats", formatName)
 	}
 	batch.linesByKey = map[linesample.Key][]linesample.Line{}
-	batch.countByHash = map[uint64]uint64{}
 	batch.parser = cdnlog.NewParser(format)
 	return batch, nil
 }
@@ -146,13 +145,7 @@ func (b *logBatch) readLines(body io.Reader) error {
 	defer spareLogBuffers.Put(buffers)
 	b.records = buffers.records[:0]
 	b.lacksBytes = buffers.lacksBytes[:]
-	scanner := bufio.NewScanner(body)
-	scanner.Buffer(buffers.line[:], maxLogLineBytes)
-	for lineNumber := 1; scanner.Scan(); lineNumber++ {
-		line := b.parser.TrimLine(bytes.TrimPrefix(scanner.Bytes(), []byte(cmcd.ByteOrderMark)))
-		if len(line) == 0 || b.parser.ReadDirective(line) {
-			continue
-		}
+	err := b.parser.ReadLines(body, buffers.line[:], func(lineNumber int, line []byte) error {
 		if err := b.addLine(line); errors.Is(err, errNewerSettings) {
 			return err
 		} else if err != nil && !isValidationRequest(line) {
@@ -164,18 +157,38 @@ func (b *logBatch) readLines(body io.Reader) error {
 		if len(b.records) == logChunkLength {
 			b.server.options.Do(b.flushRecords)
 		}
-	}
-	b.server.options.Do(b.flushRecords)
-	if err := scanner.Err(); err != nil {
+		return nil
+	})
+	if errors.Is(err, errNewerSettings) {
 		return err
 	}
-	if b.parsedCount == 0 && b.result.Invalid > 0 {
-		return errors.New("no line is of the format; " + b.result.FirstError)
+	b.server.options.Do(b.flushRecords)
+	if err == nil {
+		b.countSpend()
 	}
+	return err
+}
+
+func (b *logBatch) countSpend() {
+	t := b.catalog.topology
 	for key, lines := range b.linesByKey {
-		b.server.options.Do(func(now clock.Millis, edge Edge) { b.version = max(b.version, edge.CountLogLines(now, key, lines)) })
+		var version uint64
+		b.server.options.Do(func(now clock.Millis, edge Edge) { version = edge.CountLogLines(now, key, lines) })
+		b.version = max(b.version, version)
+		if version == 0 && t.Pops[key.Pop].IsDeclared {
+			b.result.Uncounted += len(lines)
+			at := t.Windows.StartOf(key.Window) + clock.Millis(lines[0].OffsetMs)
+			b.result.FirstError = cmp.Or(b.result.FirstError,
+				fmt.Sprintf("the time %s is in a budget window that has closed or not begun", at.Time().UTC().Format(time.RFC3339)))
+		}
 	}
-	return nil
+}
+
+// isUnusable reports whether the body has lines, and each is invalid or uncounted. A valid line that this edge does not need,
+// such as another edge's, is no error of the sender.
+func (b *logBatch) isUnusable() bool {
+	r := &b.result
+	return r.FirstError != "" && b.version == 0 && r.Accepted+r.Stale+r.Ignored <= r.Uncounted
 }
 
 // waitUntilStored reports whether the batch's spend survives the loss of this edge and of a minority of the ledgers.
@@ -201,11 +214,12 @@ func (b *logBatch) waitUntilStored(ctx context.Context) (isStored bool) {
 
 // addLine counts the bytes of a line before it checks the session, because the provider bills them in any case.
 func (b *logBatch) addLine(line []byte) error {
+	hash := xxhash.Sum64(line)
+	b.prefixHash = combineHashes(b.prefixHash, hash)
 	var request cdnlog.Request
 	if err := b.parser.ParseLine(line, &request); err != nil {
 		return err
 	}
-	b.parsedCount++
 	if len(request.Token) == 0 {
 		return errors.New("the line has no playback token")
 	}
@@ -219,10 +233,14 @@ func (b *logBatch) addLine(line []byte) error {
 		return err
 	}
 	t := b.catalog.topology
+	if request.IsAnonymous {
+		// Another request may have the same text, so the line is a repeat only after the same lines.
+		hash = b.prefixHash
+	}
 	if request.ByteCount > 0 {
 		key := linesample.Key{Window: t.Windows.WindowAt(request.At), Pop: path}
 		b.linesByKey[key] = append(b.linesByKey[key], linesample.Line{
-			Hash: b.hashLine(line, &request), ByteCount: request.ByteCount, OffsetMs: uint32(request.At - t.Windows.StartOf(key.Window)),
+			Hash: hash, ByteCount: request.ByteCount, OffsetMs: uint32(request.At - t.Windows.StartOf(key.Window)),
 		})
 	}
 	lacksBytes := request.LacksBytes && t.Pops[path].IsDeclared
@@ -253,18 +271,11 @@ func countUnless(isInvalid bool) int {
 	return 1
 }
 
-// hashLine returns the identity of a line's request. Equal anonymous lines in one body are of different requests.
-func (b *logBatch) hashLine(line []byte, request *cdnlog.Request) uint64 {
-	hash := xxhash.Sum64(line)
-	if !request.IsAnonymous {
-		return hash
-	}
-	earlierCount := b.countByHash[hash]
-	b.countByHash[hash]++
-	if earlierCount == 0 {
-		return hash
-	}
-	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, hash), earlierCount))
+func combineHashes(first, second uint64) uint64 {
+	var pair [16]byte
+	binary.LittleEndian.PutUint64(pair[:], first)
+	binary.LittleEndian.PutUint64(pair[8:], second)
+	return xxhash.Sum64(pair[:])
 }
 
 func (b *logBatch) readMeasurement(state *playback.State, request *cdnlog.Request) polling.Measurement {

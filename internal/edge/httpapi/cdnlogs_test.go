@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -82,9 +83,10 @@ func TestFirehoseEnvelopeMayHaveSpacesAndEscapes(t *testing.T) {
 	postEnvelope := func(body string) *httptest.ResponseRecorder {
 		return f.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, body, firehoseRequestHeader, "1")
 	}
-	// The first record has two lines. The last one is of the format, and has no token.
-	const body = `{ "records" : [ { "data" : "Pz8\/Cng\u003d" }, {"data":""}, {"data":"eA=="}, {"data":"eyJ0aW1lIjoxNzk5Mzc3MDAwfQ=="} ], "requestId" : "1" }`
-	expectEqual(t, "line count", decodeResponse[firehoseResult](t, postEnvelope(body), http.StatusOK).Invalid, 4)
+	// The first record has two lines. Only the last one is valid.
+	valid := base64.StdEncoding.EncodeToString([]byte(f.startPlaying(popA).buildLogLine("cdn-a", http.StatusOK, "")))
+	body := `{ "records" : [ { "data" : "Pz8\/Cng\u003d" }, {"data":""}, {"data":"eA=="}, {"data":"` + valid + `"} ], "requestId" : "1" }`
+	expectEqual(t, "line count", decodeResponse[firehoseResult](t, postEnvelope(body), http.StatusOK).Invalid, 3)
 	for _, malformed := range []string{body[:30], `{"records":[{"data":"*"}]}`} {
 		expectEqual(t, "status of "+malformed, postEnvelope(malformed).Code, http.StatusBadRequest)
 	}

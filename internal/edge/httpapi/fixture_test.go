@@ -103,7 +103,10 @@ func (e *scriptedEdge) HandleRecords(now clock.Millis, records []polling.Record)
 	e.Handler.HandleRecords(now, records)
 }
 
-func (e *scriptedEdge) CountLogLines(_ clock.Millis, key linesample.Key, lines []linesample.Line) uint64 {
+func (e *scriptedEdge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line) uint64 {
+	if !key.IsOpen(now, e.topology.Windows) {
+		return 0
+	}
 	e.lastLine = lines[len(lines)-1]
 	e.logs.AddDelivery(linesample.Key{Pop: key.Pop}, lines)
 	return e.logs.GetVersion()

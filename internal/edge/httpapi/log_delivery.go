@@ -79,6 +79,14 @@ func acceptDeliveryCredentials(next http.Handler) http.HandlerFunc {
 	}
 }
 
+// fastlyChallengePath is where Fastly asks which of its services may deliver logs to a host.
+const fastlyChallengePath = "/.well-known/fastly/logging/challenge"
+
+// handleFastlyChallenge permits every service, because each delivery needs a provider's token.
+func handleFastlyChallenge(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(writer, "*\n")
+}
+
 // validationBodies are the messages with which DataStream and Logpush test an endpoint before they save it.
 var validationBodies = []string{`{"access_validation":true}`, `{"content":"tests"}`, `{"content":"test","filename":"test.txt"}`}
 

@@ -109,16 +109,17 @@ func New(options Options) *Server {
 func (s *Server) Mount(mux *http.ServeMux) {
 	secrets := s.options.Secrets
 	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET " + SteerPath:      s.handleSteer,
-		"GET " + SocketPath:     s.handleSocket,
-		"OPTIONS " + SteerPath:  handlePreflight,
-		"POST " + CMCDPath:      s.handleCMCD,
-		"OPTIONS " + CMCDPath:   handlePreflight,
-		"GET " + ModulePath:     handleModule,
-		"POST " + SessionsPath:  s.rejections.wrapHandler(secrets.RequireToken(http.HandlerFunc(s.handleCreateSession), pki.Backend)),
-		"POST " + CDNLogsPath:   acceptDeliveryCredentials(secrets.RequireProviderToken(s.handleCDNLogs, pki.LogStream)),
-		"GET " + gate.GrantPath: secrets.RequireProviderToken(s.handleGateGrant, pki.Pop).ServeHTTP,
-		"GET " + gate.PushPath:  secrets.RequireProviderToken(s.handleGatePushes, pki.Pop).ServeHTTP,
+		"GET " + SteerPath:           s.handleSteer,
+		"GET " + SocketPath:          s.handleSocket,
+		"OPTIONS " + SteerPath:       handlePreflight,
+		"POST " + CMCDPath:           s.handleCMCD,
+		"OPTIONS " + CMCDPath:        handlePreflight,
+		"GET " + ModulePath:          handleModule,
+		"POST " + SessionsPath:       s.rejections.wrapHandler(secrets.RequireToken(http.HandlerFunc(s.handleCreateSession), pki.Backend)),
+		"POST " + CDNLogsPath:        acceptDeliveryCredentials(secrets.RequireProviderToken(s.handleCDNLogs, pki.LogStream)),
+		"GET " + fastlyChallengePath: handleFastlyChallenge,
+		"GET " + gate.GrantPath:      secrets.RequireProviderToken(s.handleGateGrant, pki.Pop).ServeHTTP,
+		"GET " + gate.PushPath:       secrets.RequireProviderToken(s.handleGatePushes, pki.Pop).ServeHTTP,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == SteerPath || request.URL.Path == CMCDPath {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -124,7 +125,7 @@ func TestCDNLogCountsEachKindOfLine(t *testing.T) {
 		logResult{Accepted: 3, Stale: 1, Invalid: 3, FirstError: `line 3: pop "cdn-z" is not a PoP of the deployment`})
 	v.expectReport("", "path:cdn-a buffer_ms:3000 errors:1")
 
-	expectEqual(t, "status of a long line", v.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, strings.Repeat("x", maxLogLineBytes+1)).Code,
+	expectEqual(t, "status of a long line", v.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath, strings.Repeat("x", cdnlog.MaxLineBytes+1)).Code,
 		http.StatusRequestEntityTooLarge)
 	expectEqual(t, "status without the credential", v.sendAs(pki.Backend, http.MethodPost, CDNLogsPath, old).Code, http.StatusUnauthorized)
 }

@@ -3,6 +3,7 @@ package reporter
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"time"
@@ -63,10 +64,11 @@ func (s *shipper) deliver(ctx context.Context, batch logBatch) {
 	for time.Since(batch.queuedAt) < telemetry.MaxWindow.Duration() {
 		err := s.post(ctx, batch.lines)
 		if err != nil && !s.isFailing && ctx.Err() == nil {
-			s.logger.Warn("shipping log lines failed; retrying", "error", err)
+			s.logger.Warn("shipping log lines failed", "error", err)
 		}
 		s.isFailing = err != nil
-		if err == nil {
+		// The edge would refuse the same lines again, while newer ones wait.
+		if status, _ := errors.AsType[*httpclient.StatusError](err); err == nil || status != nil && status.StatusCode == http.StatusBadRequest {
 			return
 		}
 		select {

@@ -12,7 +12,15 @@ import (
 // maxErrorBodyBytes is how much of a response an error quotes.
 const maxErrorBodyBytes = 512
 
-// SendRequest returns the response if its status is 200, and otherwise an error that quotes it.
+// StatusError is a response whose status is not 200.
+type StatusError struct {
+	StatusCode int
+	text       string
+}
+
+func (e *StatusError) Error() string { return e.text }
+
+// SendRequest returns the response if its status is 200, and otherwise a StatusError that quotes it.
 func SendRequest(client *http.Client, request *http.Request, contentType string) (*http.Response, error) {
 	request.Header.Set("Content-Type", contentType)
 	response, err := client.Do(request)
@@ -22,7 +30,7 @@ func SendRequest(client *http.Client, request *http.Request, contentType string)
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
-		return nil, fmt.Errorf("POST %s: %s: %s", request.URL, response.Status, bytes.TrimSpace(text))
+		return nil, &StatusError{response.StatusCode, fmt.Sprintf("POST %s: %s: %s", request.URL, response.Status, bytes.TrimSpace(text))}
 	}
 	return response, nil
 }

@@ -2,24 +2,20 @@ package cdnlog
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"time"
-
-	"github.com/valyala/fastjson/fastfloat"
 )
 
-// A viewer controls the text of some columns, and can put separators, quotation marks and brackets there. A row is
-// therefore read only in a way that such text cannot alter, and is invalid if there is none.
+// A viewer controls the text of some columns, and can put separators there. Each one adds a column, so a row is read only
+// if it has exactly the named columns, or if no unquoted text of a viewer precedes a column that is used.
 
 const commonLogTimeLayout = "02/Jan/2006:15:04:05 -0700"
 
-// requestLineEndPattern matches the last word of a quoted request line.
-var requestLineEndPattern = regexp.MustCompile(`^HTTP/[0-9.]+"$`)
+// nginxRequestIDPattern matches $request_id.
+var nginxRequestIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 // escapeStyle is how a quoted column holds a quotation mark.
 type escapeStyle int
@@ -27,7 +23,7 @@ type escapeStyle int
 const (
 	doubledQuotes escapeStyle = iota
 	backslashEscapes
-	// literalQuotes means that the log does not quote, so no quotation mark encloses a separator.
+	// literalQuotes means that no quotation mark encloses a separator.
 	literalQuotes
 )
 
@@ -41,147 +37,36 @@ func (p *Parser) splitColumns(line []byte) error {
 		return nil
 	case bytes.IndexByte(line, '\r') >= 0:
 		return errors.New("the row has a carriage return; lines must end with a line feed")
+	case !p.hasQuoting:
+		return p.splitQuoted(line, 0, literalQuotes)
 	}
-	if err := p.splitWithSurplusSeparators(line); err != nil {
-		return err
-	}
-	if !p.escapesQuotes && p.separator != '\t' && bytes.IndexByte(line, '"') >= 0 && p.hasUnescapedReading(line) {
-		return errors.New("the row has other columns if a viewer wrote its quotation marks; if the server escapes those, set escapes_quotes in the format")
-	}
-	return nil
-}
-
-// readingSet says which kinds of reading reach a position in a row.
-type readingSet uint8
-
-const (
-	// equalReading has had the values of Parser.values in all columns that no viewer controls.
-	equalReading readingSet = 1 << iota
-	differentReading
-)
-
-// hasUnescapedReading reports whether a server that escapes nothing can have written line with other values than p.values
-// in the columns that no viewer controls.
-func (p *Parser) hasUnescapedReading(line []byte) bool {
-	pieces := bytes.Split(line, []byte{p.separator})
-	// Each has, by the index of a piece, the readings in which a column starts there.
-	current, next := make([]readingSet, len(pieces)+1), make([]readingSet, len(pieces)+1)
-	current[0] = equalReading
-	for _, f := range p.columns {
-		if f == urlField || p.mayContainSeparator(f) {
-			p.skipViewerColumn(f, pieces, current, next)
-		} else {
-			offset := 0
-			for index, piece := range pieces {
-				// The limit keeps the search for a closing bracket short.
-				text := line[offset:min(len(line), offset+len(piece)+len(commonLogTimeLayout))]
-				if current[index] != 0 {
-					value, length := p.cutColumn(text, f, literalQuotes)
-					next[index+1+bytes.Count(text[:length], []byte{p.separator})] |= p.extendReadings(current[index], f, value)
-				}
-				offset += len(piece) + 1
-			}
-		}
-		current, next = next, current
-		clear(next)
-	}
-	return slices.Max(current) >= differentReading
-}
-
-// skipViewerColumn sets next to the readings after a column for f that starts where current has some. A URL starts with no
-// space, and with a quotation mark only if the server encloses it.
-func (p *Parser) skipViewerColumn(f field, pieces [][]byte, current, next []readingSet) {
-	var unquoted, quoted readingSet
-	for index, piece := range pieces {
-		if !p.mayContainSeparator(f) {
-			unquoted = 0
-		}
-		if f == urlField && bytes.HasPrefix(piece, []byte(`"`)) {
-			quoted |= current[index]
-		} else if f != urlField || current[index] != 0 && !bytes.HasPrefix(piece, []byte(" ")) && isPlausibleValue(f, piece) {
-			unquoted |= current[index]
-		}
-		next[index+1] = unquoted
-		if bytes.HasSuffix(piece, []byte(`"`)) {
-			next[index+1] |= quoted
-		}
-	}
-}
-
-// extendReadings returns what remains of readings if the server has written value for f.
-func (p *Parser) extendReadings(readings readingSet, f field, value []byte) readingSet {
-	if string(value) == "-" {
-		value = nil
-	}
-	switch {
-	case bytes.Equal(value, p.values[f]):
-		return readings
-	case len(value) == 0 && (f == timeField || f == statusField), bytes.IndexByte(value, '"') >= 0, !isPlausibleValue(f, value):
-		return 0
-	default:
-		return differentReading
-	}
-}
-
-// splitWithSurplusSeparators reads a row that has a separator inside a column, or columns after the last named one.
-func (p *Parser) splitWithSurplusSeparators(line []byte) error {
 	if index, offset := p.findCommonLogTime(line); index > 0 {
-		// The column before the time is the user name, which has the rest.
-		for column, value := range bytes.SplitN(line[:offset-1], []byte{p.separator}, index) {
-			p.setValue(p.columns[column], value)
-		}
-		_, err := p.splitQuoted(line[offset:], index, backslashEscapes)
-		return err
+		return p.splitCommonLogRow(line, index, offset)
 	}
-	// Tab-separated logs have no quoting. In any other, a row that cannot be read as quoted may have a viewer's quotation mark.
-	var quotedErr error
-	if p.separator != '\t' {
-		if quotedErr = p.splitInEitherStyle(line); quotedErr == nil && isPlausibleValue(urlField, p.values[urlField]) {
-			return nil
-		}
-	}
-	if _, err := p.splitQuoted(line, 0, literalQuotes); err != nil {
-		return cmp.Or(quotedErr, err)
-	}
-	return nil
-}
-
-// splitInEitherStyle reads a row with quoted columns in the escape style that fits it.
-func (p *Parser) splitInEitherStyle(line []byte) error {
-	isStrict, err := p.splitQuoted(line, 0, doubledQuotes)
-	if !bytes.Contains(line, []byte(`\"`)) {
-		return err
-	}
-	first := p.values
-	isOtherStrict, otherErr := p.splitQuoted(line, 0, backslashEscapes)
-	switch {
-	case err != nil || isOtherStrict && !isStrict:
-		return otherErr
-	case otherErr == nil && isOtherStrict == isStrict && !slices.EqualFunc(first[:], p.values[:], bytes.Equal):
-		return errors.New("the columns depend on whether a backslash escapes a quotation mark")
-	}
-	p.values = first
-	return nil
-}
-
-func (p *Parser) newColumnCountError(count int) error {
-	return fmt.Errorf("found %d columns separated by %q, expected %d", count, p.separator, len(p.columns))
+	return p.splitInEitherStyle(line)
 }
 
 // splitAtEverySeparator reads a row in which no column contains the separator.
 func (p *Parser) splitAtEverySeparator(line []byte) {
 	for _, f := range p.columns[:p.usedColumnCount] {
-		end := bytes.IndexByte(line, p.separator)
-		if end < 0 {
-			end = len(line)
-		}
-		value := line[:end]
-		if end >= 2 && (value[0] == '"' && value[end-1] == '"' || value[0] == '[' && value[end-1] == ']') {
-			value = value[1 : end-1]
-		}
-		p.setValue(f, value)
-		line = line[min(end+1, len(line)):]
+		var column []byte
+		column, line = cutAt(line, p.separator)
+		p.setColumn(f, column)
 	}
+}
+
+// setColumn removes the spaces, quotation marks and brackets around column.
+func (p *Parser) setColumn(f field, column []byte) {
+	if f == unusedField {
+		return
+	}
+	column = bytes.TrimSpace(column)
+	for _, pair := range [...]string{`""`, "[]"} {
+		if last := len(column) - 1; last > 0 && column[0] == pair[0] && column[last] == pair[1] {
+			column = column[1:last]
+		}
+	}
+	p.setValue(f, column)
 }
 
 // findCommonLogTime returns the column index and the offset of the time in a row of the Common Log Format, or else 0. Its user
@@ -200,104 +85,77 @@ func (p *Parser) findCommonLogTime(line []byte) (index, offset int) {
 	return index, offset
 }
 
-// splitQuoted reads the columns from firstIndex on. It ignores those after the last named one, unless a separator inside an
-// unquoted column can be their cause, and the row then has another reading. isStrict means that there are none, and that no unquoted
-// column has a quotation mark.
-func (p *Parser) splitQuoted(text []byte, firstIndex int, style escapeStyle) (isStrict bool, err error) {
-	isStrict = true
+// splitCommonLogRow takes the results of findCommonLogTime. The row may end with nginx's $request_id.
+func (p *Parser) splitCommonLogRow(line []byte, timeIndex, timeOffset int) error {
+	// The column before the time is the user name, which has the rest.
+	for index, column := range bytes.SplitN(line[:timeOffset-1], []byte{' '}, timeIndex) {
+		p.setColumn(p.columns[index], column)
+	}
+	if last := line[bytes.LastIndexByte(line, ' ')+1:]; len(last) == 32 && nginxRequestIDPattern.Match(last) {
+		p.setValue(requestIDField, last)
+	}
+	return p.splitQuoted(line[timeOffset:], timeIndex, backslashEscapes)
+}
+
+// splitInEitherStyle reads a row with quoted columns in the escape style that fits it.
+func (p *Parser) splitInEitherStyle(line []byte) error {
+	if !bytes.Contains(line, []byte(`\"`)) {
+		return p.splitQuoted(line, 0, doubledQuotes)
+	}
+	isDoubled, isBackslashed := p.isWellFormed(line, doubledQuotes), p.isWellFormed(line, backslashEscapes)
+	err := p.splitQuoted(line, 0, doubledQuotes)
+	if isDoubled && !isBackslashed {
+		return err
+	}
+	first := p.values
+	switch otherErr := p.splitQuoted(line, 0, backslashEscapes); {
+	case err != nil || isBackslashed && !isDoubled:
+		return otherErr
+	case otherErr == nil && !slices.EqualFunc(first[:], p.values[:], bytes.Equal):
+		return errors.New("the columns depend on whether a backslash escapes a quotation mark")
+	}
+	p.values = first
+	return nil
+}
+
+// isWellFormed reports whether every quotation mark of line is part of a quoted column.
+func (p *Parser) isWellFormed(line []byte, style escapeStyle) bool {
+	for start := 0; start < len(line); {
+		column, isEnclosed := p.cutColumn(line[start:], style)
+		if !isEnclosed && bytes.IndexByte(column, '"') >= 0 {
+			return false
+		}
+		start += len(column) + 1
+	}
+	return true
+}
+
+// splitQuoted reads the columns from firstIndex on.
+func (p *Parser) splitQuoted(text []byte, firstIndex int, style escapeStyle) error {
 	mayBeShifted := false
 	index := firstIndex
-	// The tail is the columns after the last one that can shift a used column.
-	tailIndex, tailStart := 0, 0
-	for start := 0; start <= len(text); index++ {
-		if index == len(p.columns) && (!mayBeShifted || !p.hasOtherTail(text, tailIndex-firstIndex, p.columns[tailIndex:], tailStart, style)) {
-			return false, nil
+	for start := 0; start <= len(text) && (index < len(p.columns) || mayBeShifted); index++ {
+		column, isEnclosed := p.cutColumn(text[start:], style)
+		if index < p.usedColumnCount {
+			f := p.columns[index]
+			p.setColumn(f, column)
+			canShift := !isEnclosed && (p.mayContainSeparator(f) || bytes.IndexByte(column, '"') >= 0)
+			mayBeShifted = mayBeShifted || canShift && index+1 < p.usedColumnCount
 		}
-		f := unusedField
-		if index < len(p.columns) {
-			f = p.columns[index]
-		}
-		value, length := p.cutColumn(text[start:], f, style)
-		if length < 0 {
-			return false, fmt.Errorf("column %d has a quotation mark that does not enclose it", index+1)
-		}
-		// A literal quotation mark may in truth open a column that has the separator.
-		canShift := index+1 < p.usedColumnCount && (p.mayContainSeparator(f) || style == literalQuotes && hasUnclosedQuote(text[start:start+length]))
-		if length == len(value) || style == literalQuotes {
-			mayBeShifted = mayBeShifted || canShift
-			isStrict = isStrict && bytes.IndexByte(value, '"') < 0
-		}
-		p.setValue(f, value)
-		start += length + 1
-		if canShift {
-			tailIndex, tailStart = index+1, start
-		}
+		start += len(column) + 1
 	}
 	if index != len(p.columns) {
-		return false, p.newColumnCountError(index)
+		return p.newColumnCountError(index)
 	}
-	return isStrict, nil
+	return nil
 }
 
-// hasOtherTail reports whether the columns of tail can start at another offset of text than tailStart, after at least
-// precedingCount separators. If a viewer has shifted them, the true ones do.
-func (p *Parser) hasOtherTail(text []byte, precedingCount int, tail []field, tailStart int, style escapeStyle) bool {
-	styles := []escapeStyle{style}
-	if style == literalQuotes {
-		// The log may quote after all.
-		styles = []escapeStyle{literalQuotes, doubledQuotes, backslashEscapes}
+func (p *Parser) newColumnCountError(count int) error {
+	advice := ""
+	if count > len(p.columns) {
+		advice = "; name every column in the format"
 	}
-	for offset, character := range text {
-		if character != p.separator {
-			continue
-		}
-		precedingCount--
-		if precedingCount > 0 || offset+1 == tailStart {
-			continue
-		}
-		for _, otherStyle := range styles {
-			// A column that is malformed in the only style that is tried may be valid in another.
-			if canStart, isMalformed := p.canStartWith(text[offset+1:], tail, otherStyle); canStart || isMalformed && len(styles) == 1 {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// canStartWith reports whether a server can have written the start of text as columns.
-func (p *Parser) canStartWith(text []byte, columns []field, style escapeStyle) (canStart, isMalformed bool) {
-	for index, f := range columns {
-		value, length := p.cutColumn(text, f, style)
-		if length < 0 || !isPlausibleValue(f, value) || length == len(text) && index+1 < len(columns) {
-			return false, length < 0
-		}
-		text = text[min(length+1, len(text)):]
-	}
-	return true, false
-}
-
-// isPlausibleValue reports whether a server can log value for f.
-func isPlausibleValue(f field, value []byte) bool {
-	if len(value) == 0 || string(value) == "-" {
-		return true
-	}
-	number, err := fastfloat.Parse(string(value))
-	isInteger := err == nil && number == math.Trunc(number)
-	switch f {
-	case statusField:
-		return isInteger && number < 1000
-	case bytesField, overheadBytesField:
-		return isInteger
-	case timeField:
-		_, err := parseTime(nil, value)
-		_, timeOfDayErr := time.Parse(time.TimeOnly, string(value))
-		return err == nil || timeOfDayErr == nil
-	case urlField:
-		return err != nil && !requestLineEndPattern.Match(value)
-	default:
-		return true
-	}
+	return fmt.Errorf("found %d columns separated by %q, expected %d%s", count, p.separator, len(p.columns), advice)
 }
 
 // mayContainSeparator reports whether a viewer can put the separator into the value of f.
@@ -312,34 +170,20 @@ func (p *Parser) mayContainSeparator(f field) bool {
 	}
 }
 
-// cutColumn returns the first column of text, and its length with any quotation marks or brackets, or -1 if it is malformed.
-// Only a time may contain the separator inside brackets, because no log escapes those.
-func (p *Parser) cutColumn(text []byte, f field, style escapeStyle) (value []byte, length int) {
-	endsAt := func(length int) bool { return length == len(text) || text[length] == p.separator }
+// cutColumn returns the first column of text, with any quotation marks or brackets. Brackets enclose only a time, because no
+// log escapes them.
+func (p *Parser) cutColumn(text []byte, style escapeStyle) (column []byte, isEnclosed bool) {
+	end := -1
 	if style != literalQuotes && bytes.HasPrefix(text, []byte(`"`)) {
-		if end := findClosingQuote(text, style); end > 0 && endsAt(end+1) {
-			return text[1:end], end + 1
-		}
-		return nil, -1
+		end = findClosingQuote(text, style)
+	} else if last := len(commonLogTimeLayout) + 1; len(text) > last && text[0] == '[' && text[last] == ']' && isCommonLogTime(text[1:last]) {
+		end = last
 	}
-	if bytes.HasPrefix(text, []byte("[")) {
-		if end := bytes.IndexByte(text, ']'); end > 0 && endsAt(end+1) &&
-			(!p.mayContainSeparator(f) && bytes.IndexByte(text[:end], p.separator) < 0 || isCommonLogTime(text[1:end])) {
-			return text[1:end], end + 1
-		}
+	if end > 0 && (end+1 == len(text) || text[end+1] == p.separator) {
+		return text[:end+1], true
 	}
-	value, _ = cutAt(text, p.separator)
-	length = len(value)
-	if length >= 2 && value[0] == '"' && value[length-1] == '"' {
-		value = value[1 : length-1]
-	}
-	return value, length
-}
-
-// hasUnclosedQuote reports whether column starts with a quotation mark that its last character does not close in both escape styles.
-func hasUnclosedQuote(column []byte) bool {
-	last := len(column) - 1
-	return bytes.HasPrefix(column, []byte(`"`)) && (findClosingQuote(column, doubledQuotes) != last || findClosingQuote(column, backslashEscapes) != last)
+	column, _ = cutAt(text, p.separator)
+	return column, false
 }
 
 // findClosingQuote returns the offset of the quotation mark that closes the one at the start of text, or -1.

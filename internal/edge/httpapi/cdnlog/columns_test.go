@@ -3,12 +3,10 @@ package cdnlog
 import (
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -43,7 +41,6 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 	const csv = `"%s",1799377000,"/s/token/%s",200,5,"%s"`
 	hexadecimal := strings.NewReplacer(`"`, `\x22`, `\`, `\x5C`, "\t", `\x09`)
 	backslashes := strings.NewReplacer(`"`, `\"`, `\`, `\\`)
-	var undeclaredRefusal error
 	for name, test := range map[string]struct {
 		format  config.LogFormat
 		layout  string
@@ -59,17 +56,15 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 		"tabs without quoting":       {newColumnFormat("\t", "agent ts uri code size referer"), "%s\t1799377000\t/s/token/%s\t200\t5\t%s", strings.NewReplacer("\t", "%09"), false},
 		"commas without quoting":     {newColumnFormat(",", "agent ts uri code size referer"), "%s,1799377000,/s/token/%s,200,5,%s", hexadecimal, true},
 		"commas, unnamed columns":    {newColumnFormat(",", "agent ts uri code size"), "%s,1799377000,/s/token/%s,200,5,0.042,%s", hexadecimal, true},
-		"tabs, final separator":      {newColumnFormat("\t", "ts agent uri code size"), "1799377000\t%s\t/s/token/%.0s\t200\t5\t%.0s", hexadecimal, false},
+		"tabs, final separator":      {newColumnFormat("\t", "ts agent uri code size -"), "1799377000\t%s\t/s/token/%.0s\t200\t5\t%.0s", hexadecimal, false},
 		"tabs, raw quotes":           {newColumnFormat("\t", "agent ts uri code size referer"), "%s\t1799377000\t/s/token/%.0s\t200\t5\t%s", strings.NewReplacer(), true},
-		"escaped tabs, raw quotes":   {newColumnFormat("\t", "ts agent uri code size"), "1799377000\t%s\t/s/token/%s\t200\t5\t0.042\t%.0s", strings.NewReplacer("\t", "%09"), false},
-		"escaped commas, raw quotes": {newColumnFormat(",", "ts agent uri code size"), "1799377000,%s,/s/token/%s,200,5,0.042%.0s", strings.NewReplacer(",", "%2C"), false},
+		"escaped tabs, raw quotes":   {newColumnFormat("\t", "ts agent uri code size duration -"), "1799377000\t%s\t/s/token/%s\t200\t5\t0.042\t%.0s", strings.NewReplacer("\t", "%09"), false},
+		"escaped commas, raw quotes": {newColumnFormat(",", "ts agent uri code size duration"), "1799377000,%s,/s/token/%s,200,5,0.042%.0s", strings.NewReplacer(",", "%2C"), false},
 		"tabs with quoting":          {newColumnFormat("\t", "agent ts uri code size referer"), strings.ReplaceAll(csv, ",", "\t"), strings.NewReplacer(`"`, `""`), true},
 		"CSV, unnamed columns":       {newColumnFormat(",", "agent ts uri code size"), csv, strings.NewReplacer(`"`, `""`), true},
 		"spaces, unnamed columns":    {newColumnFormat(" ", "user ts uri code size"), `%s 1799377000 "GET /s/token/%s" 200 5 "%s"`, hexadecimal, true},
 	} {
 		random := rand.New(rand.NewPCG(1, 2))
-		undeclaredParser := NewParser(test.format)
-		test.format.EscapesQuotes = test.escaper.Replace(`"`) != `"`
 		parser := NewParser(test.format)
 		for range 20_000 {
 			generate := func() string { return test.escaper.Replace(generateViewerText(random, test.format.Separator)) }
@@ -78,21 +73,12 @@ func TestViewerTextNeverShiftsColumns(t *testing.T) {
 			isDirective := parser.ReadDirective(line)
 			err := parser.ParseLine(line, &request)
 			isCorrect := err == nil && !isDirective && request.At == trueTime && request.ByteCount == trueByteCount && string(request.Token) == "token"
-			var undeclared Request
-			undeclaredErr := undeclaredParser.ParseLine(line, &undeclared)
-			if undeclaredRefusal == nil && isCorrect && undeclaredErr != nil {
-				undeclaredRefusal = fmt.Errorf("%s: line %s is invalid only without escapes_quotes: %w", name, line, undeclaredErr)
-			}
-			if undeclaredErr == nil && (err != nil || !reflect.DeepEqual(undeclared, request)) {
-				t.Fatalf("%s: line %s gives %+v without escapes_quotes, and %+v with it", name, line, undeclared, request)
-			}
 			if !isCorrect && (err == nil || !test.isAmbiguous) {
 				t.Errorf("%s: line %s gives time %d, token %q, %d bytes and error %v", name, line, request.At, request.Token, request.ByteCount, err)
 				break
 			}
 		}
 	}
-	require.ExpectedFailure(t, "undeclared-quote-escapes", undeclaredRefusal)
 }
 
 func TestOrdinaryRowsWithQuotedColumnsAreRead(t *testing.T) {
@@ -100,11 +86,11 @@ func TestOrdinaryRowsWithQuotedColumnsAreRead(t *testing.T) {
 	const unnamed = ` "-" "Mozilla/5.0 (X11)"`
 	timestamp := "[" + trueTime.Time().Format(commonLogTimeLayout) + "] "
 	for columns, line := range map[string]string{
-		"addresses site ts uri code size": `"192.0.2.1, 192.0.2.2" east ` + timestamp + request,
-		"site client ts uri code size":    `"east" 192.0.2.1 ` + timestamp + request + unnamed,
-		"site - user ts uri code size":    `east "-" "-" ` + timestamp + request + unnamed,
-		"client - user ts uri code size":  `192.0.2.1 "-" "-" ` + timestamp + request + unnamed,
-		"ts client site uri code size":    timestamp + "192.0.2.1 east " + request + unnamed,
+		"addresses site ts uri code size":    `"192.0.2.1, 192.0.2.2" east ` + timestamp + request,
+		"site client ts uri code size - -":   `"east" 192.0.2.1 ` + timestamp + request + unnamed,
+		"site - user ts uri code size - -":   `east "-" "-" ` + timestamp + request + unnamed,
+		"client - user ts uri code size - -": `192.0.2.1 "-" "-" ` + timestamp + request + unnamed,
+		"ts client site uri code size - -":   timestamp + "192.0.2.1 east " + request + unnamed,
 	} {
 		format := newColumnFormat(" ", columns)
 		format.Fields["pop"] = "site"
@@ -126,15 +112,17 @@ func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
 		{"\t", "ts uri size", "1799377000\t/s/token/a\tNaN", `bytes "NaN" is not a number from 0 to 274877906944`},
 		{" ", "local ts uri size", "[08/Jan/2027:02:56:40 +0000] 1799377000 /s/token/a 5", "5"},
 		{"\t", "ts uri size", "1799377000\t/s/token/a\t5\tx\r1799377000\t/s/token/b\t5\tx", "the row has a carriage return; lines must end with a line feed"},
-		{",", "ts client uri code size", "1799377000,::1,/s/token/a,200,1000,0.042,HIT", "1000"},
-		{",", "ts client uri code size", "1799377000,::1,/s/token/a,200,1000,42", "1000"},
-		{"\t", "ts client uri code size", "1799377000\t::1\t/s/token/a\t404\t153\t", "153"},
-		{"\t", "ts uri code size", "\"1799377000\"\t\"/s/token/a\"\t\"200\"\t\"1000\"\t\"0.012\"\t\"HIT\"\t\"443\"\t\"1500\"", "1000"},
+		{",", "ts client uri code size", "1799377000,::1,/s/token/a,200,1000,42", "found 6 columns separated by ',', expected 5"},
+		{",", "ts client uri code size", `1799377000,"::1","/s/token/a",200,1000,42`, "1000"},
+		{"\t", "ts client uri code size -", "1799377000\t::1\t/s/token/a\t404\t153\t", "153"},
+		{",", "ts uri size", "1799377000, /s/token/a, 5", "5"},
+		{" ", "ts uri size", `"[08/Jan/2027:02:56:40 +0000]" "GET /s/token/a HTTP/1.1" "5"`, "5"},
+		{"\t", "ts uri code size - - - -", "\"1799377000\"\t\"/s/token/a\"\t\"200\"\t\"1000\"\t\"0.012\"\t\"HIT\"\t\"443\"\t\"1500\"", "1000"},
 		{"\t", "ts uri code size", "1799377000\t\"/s/token/a\"\"\t200\t2000000000\t\"\t200\t5", "found 7 columns separated by '\\t', expected 4"},
 		{"\t", "ts uri code size", "1799377000\t\"/s/token/a\\\"\t200\t2000000000\t\"\t200\t5", "found 7 columns separated by '\\t', expected 4"},
 		{",", "ts uri code size", "1799377000,/s/token/a,200,2000000000,200,5,0.042", "found 7 columns separated by ',', expected 4"},
 		{"\t", "ts agent uri size referer", "1799377000\t\"\t/s/token/a\t5\t\"\t/s/forged/a\t2000000000\t-", "found 8 columns separated by '\\t', expected 5"},
-		{" ", "ts uri code size", `1799377000 "GET 200 2000000000 x"y" 200 5`, "column 2 has a quotation mark that does not enclose it"},
+		{" ", "ts uri code size", `1799377000 "GET 200 2000000000 x"y" 200 5`, "found 7 columns separated by ' ', expected 4"},
 		{",", "ts uri size", "1799377000,/s/token/a,2000000000,5", "found 4 columns separated by ',', expected 3"},
 	} {
 		parser := NewParser(newColumnFormat(test.separator, test.columns))
@@ -142,7 +130,7 @@ func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
 		err := parser.ParseLine(parser.TrimLine([]byte(test.line)), &request)
 		actual := fmt.Sprint(request.ByteCount)
 		if err != nil {
-			actual = err.Error()
+			actual = strings.TrimSuffix(err.Error(), "; name every column in the format")
 		}
 		if actual != test.expected {
 			t.Errorf("line %q gives %s, expected %s", test.line, actual, test.expected)
@@ -154,8 +142,10 @@ func TestRowsAreReadOrRefusedWithTheCause(t *testing.T) {
 func TestViewerQuotesShiftNoColumnOfALogThatEscapesNoComma(t *testing.T) {
 	const agent, referer = `"`, `",/s/forged/a,2000000000,-`
 	var request Request
-	err := NewParser(newColumnFormat(",", "ts agent uri size referer")).ParseLine([]byte("1799377000,"+agent+",/s/token/a,5,"+referer), &request)
-	if err == nil || !strings.Contains(err.Error(), "escapes_quotes") {
+	format := newColumnFormat(",", "ts agent uri size referer")
+	format.EscapesQuotes = new(false)
+	err := NewParser(format).ParseLine([]byte("1799377000,"+agent+",/s/token/a,5,"+referer), &request)
+	if err == nil {
 		t.Errorf("a response of %d bytes counts as %d, with the error %v", trueByteCount, request.ByteCount, err)
 	}
 }
@@ -171,7 +161,9 @@ func TestViewerQuotesShiftNoColumnOfALogThatEscapesNothing(t *testing.T) {
 		{" ", "client - user ts uri code size", "192.0.2.7 - %s " + timestamp + ` "GET /s/token/%s HTTP/1.1" 200 5 "%s"`},
 	} {
 		random := rand.New(rand.NewPCG(1, 2))
-		parser := NewParser(newColumnFormat(test.separator, test.columns))
+		format := newColumnFormat(test.separator, test.columns)
+		format.EscapesQuotes = new(false)
+		parser := NewParser(format)
 		generate := func() string { return generateViewerText(random, test.separator) }
 		for range 100_000 {
 			line := parser.TrimLine(fmt.Appendf(nil, test.layout, generate(), generate(), generate()))
@@ -200,12 +192,12 @@ func TestOrdinaryQuotedRowsNeedNoDeclarationOfEscapes(t *testing.T) {
 	}
 }
 
-// A log that escapes no tab has the same row for a response of 5 bytes, if the viewer sends the host 1000 and puts the columns
-// from "Mozilla/5.0" to the first 200 into its user agent. To read the row as 1,000 bytes would let that viewer forge it.
-func TestRowIsReadIfItsUnnamedColumnsResembleTheNamedOnes(t *testing.T) {
-	format := newColumnFormat("\t", "ts agent authority uri code size")
+func TestRowIsReadIfItsUnusedColumnsResembleTheUsedOnes(t *testing.T) {
+	format := newColumnFormat("\t", "ts agent authority uri code size referer - -")
 	format.Fields["host"] = "authority"
 	line := strings.ReplaceAll(`1799377000 "Mozilla/5.0" "b.example" "/s/token/a" 200 1000 "https://referer.example/" 200 5`, " ", "\t")
 	var request Request
-	require.ExpectedFailure(t, "ambiguous-unnamed-columns", NewParser(format).ParseLine([]byte(line), &request))
+	if err := NewParser(format).ParseLine([]byte(line), &request); err != nil || request.ByteCount != 1000 {
+		t.Errorf("the row gives %d bytes and error %v, expected 1000", request.ByteCount, err)
+	}
 }

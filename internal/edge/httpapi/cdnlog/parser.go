@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/valyala/fastjson"
@@ -34,6 +36,7 @@ const (
 	kbpsField
 	refusalField
 	requestIDField
+	protocolField
 )
 
 // values holds the text of each field of one line, whether the log quotes it or not. That of a missing field is nil.
@@ -48,32 +51,42 @@ type member struct {
 // Parser reads one stream of lines.
 type Parser struct {
 	fieldByName map[string]field
-	columns     []field
+	// isParentName has the dotted names of the JSON objects that contain a field.
+	isParentName map[string]bool
+	columns      []field
 	// usedColumnCount is the number of columns up to the last one that has a field.
 	usedColumnCount int
 	// hasFixedColumns means that the format names the columns, so no line does.
 	hasFixedColumns bool
 	hasBytesField   bool
-	escapesQuotes   bool
+	hasQuoting      bool
 	members         []member
 	separator       byte
 	json            fastjson.Parser
 	values          values
-	times           timeCache
+	times           timeParser
 }
 
 // NewParser returns a parser of format, which must be valid.
 func NewParser(format config.LogFormat) *Parser {
-	p := &Parser{fieldByName: map[string]field{}, separator: cmp.Or(format.Separator, "\t")[0]}
+	p := &Parser{fieldByName: map[string]field{}, isParentName: map[string]bool{}, separator: cmp.Or(format.Separator, "\t")[0]}
 	for index, name := range config.LogFieldNames {
 		if source := format.Fields[name]; source != "" {
 			p.fieldByName[source] = field(index + 1)
+			for offset, character := range source {
+				if character == '.' {
+					p.isParentName[source[:offset]] = true
+				}
+			}
 		}
 	}
 	p.setColumns(format.Columns)
 	p.hasFixedColumns = len(format.Columns) > 0
 	p.hasBytesField = format.Fields["bytes"] != ""
-	p.escapesQuotes = format.EscapesQuotes
+	p.hasQuoting = format.HasQuoting()
+	if format.TimeZone != "" {
+		p.times.location, _ = time.LoadLocation(format.TimeZone) // The format is valid.
+	}
 	return p
 }
 
@@ -147,15 +160,25 @@ func (p *Parser) parseObject(line []byte) error {
 		return err
 	}
 	object, err := value.Object()
-	object.Visit(func(key []byte, member *fastjson.Value) {
-		f := p.fieldByName[string(key)]
-		if f != unusedField && member.Type() == fastjson.TypeNumber {
+	p.readMembers(nil, object)
+	return err
+}
+
+// readMembers reads an object whose members' names start with prefix.
+func (p *Parser) readMembers(prefix []byte, object *fastjson.Object) {
+	object.Visit(func(name []byte, member *fastjson.Value) {
+		if len(prefix) > 0 {
+			name = append(prefix, name...)
+		}
+		switch f := p.fieldByName[string(name)]; {
+		case member.Type() == fastjson.TypeObject && p.isParentName[string(name)]:
+			p.readMembers(slices.Concat(name, []byte(".")), member.GetObject())
+		case f != unusedField && member.Type() == fastjson.TypeNumber:
 			p.setValue(f, member.MarshalTo(nil))
-		} else if f != unusedField {
+		case f != unusedField:
 			p.setValue(f, member.GetStringBytes())
 		}
 	})
-	return err
 }
 
 // scanFlatObject reads the usual line in place: an object of unsigned decimals and strings without escape sequences,

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/valyala/fastjson/fastfloat"
 
@@ -32,11 +31,19 @@ type Request struct {
 }
 
 func (v *values) convertTo(r *Request) error {
-	path, query := splitTarget(v[urlField])
-	*r = Request{
-		Token: v[tokenField], Pop: v[popField], Host: v[hostField], CMCD: v[cmcdField], ServedKbps: parseCount(v[kbpsField]),
+	host, path, query := splitTarget(v[urlField])
+	if len(v[hostField]) > 0 {
+		host = v[hostField]
 	}
-	for _, text := range v[bytesField : overheadBytesField+1] {
+	*r = Request{
+		Token: v[tokenField], Pop: v[popField], Host: host, CMCD: v[cmcdField], ServedKbps: parseCount(v[kbpsField]),
+	}
+	byteCounts := v[bytesField : overheadBytesField+1]
+	if bytes.Contains(v[protocolField], []byte("/2")) {
+		// On HTTP/2, DataStream's bytes include the overhead.
+		byteCounts = byteCounts[:1]
+	}
+	for _, text := range byteCounts {
 		if len(text) == 0 {
 			continue
 		}
@@ -69,12 +76,16 @@ func cutAt(text []byte, separator byte) (before, after []byte) {
 	return text, nil
 }
 
-// splitTarget splits a URL, which may be inside a request line such as "GET /a?b HTTP/1.1".
-func splitTarget(text []byte) (path, query []byte) {
+// splitTarget splits a URL, which may be inside a request line such as "GET /a?b HTTP/1.1". Only an absolute one has a host.
+func splitTarget(text []byte) (host, path, query []byte) {
 	if _, afterMethod := cutAt(text, ' '); afterMethod != nil {
 		text, _ = cutAt(afterMethod, ' ')
 	}
-	return cutAt(text, '?')
+	path, query = cutAt(text, '?')
+	if scheme, rest := cutAt(path, '/'); bytes.HasSuffix(scheme, []byte(":")) && bytes.HasPrefix(rest, []byte("/")) {
+		host, path = cutAt(rest[1:], '/')
+	}
+	return host, path, query
 }
 
 // findToken returns TOKEN of a path that contains /s/TOKEN/. Akamai omits the leading slash.
@@ -107,48 +118,4 @@ func parseCount(text []byte) uint32 {
 		return uint32(min(number, math.MaxInt32))
 	}
 	return 0
-}
-
-// Every date between 1973 and 5138 has a Unix time in this range in exactly one unit, so a timestamp's size gives its unit.
-const (
-	minUnixMillis = 1e11
-	maxUnixMillis = 1e14
-)
-
-// timeCache holds the last time that was parsed, which the next line usually repeats.
-type timeCache struct {
-	date, text []byte
-	instant    clock.Millis
-}
-
-func (c *timeCache) parseTime(date, text []byte) (_ clock.Millis, err error) {
-	if c.instant == 0 || !bytes.Equal(text, c.text) || !bytes.Equal(date, c.date) {
-		c.date = append(c.date[:0], date...)
-		c.text = append(c.text[:0], text...)
-		c.instant, err = parseTime(date, text)
-	}
-	return c.instant, err
-}
-
-// parseTime reads a Unix time in any unit from seconds to nanoseconds, RFC 3339, the Common Log Format, or a UTC date and time.
-func parseTime(date, text []byte) (clock.Millis, error) {
-	number := fastfloat.ParseBestEffort(string(text))
-	for _, millis := range [...]float64{number * 1e3, number, number / 1e3, number / 1e6} {
-		if millis >= minUnixMillis && millis < maxUnixMillis {
-			return clock.Millis(math.Round(millis)), nil
-		}
-	}
-	layout := time.RFC3339
-	full := string(text)
-	if len(date) > 0 {
-		layout = time.DateTime
-		full = string(date) + " " + full
-	} else if bytes.IndexByte(text, '/') >= 0 {
-		layout = commonLogTimeLayout
-	}
-	instant, err := time.Parse(layout, full)
-	if err != nil {
-		return 0, fmt.Errorf("time %q is neither a Unix time nor of the form %s", full, layout)
-	}
-	return clock.FromTime(instant), nil
 }
