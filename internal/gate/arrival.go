@@ -15,8 +15,8 @@ import (
 
 const (
 	admissionWindow = promise.AdmissionWindowMs * time.Millisecond
-	// admissionLifetime is the time from a request for admission in which the pop-agent expects the first segment to be served.
-	admissionLifetime = time.Second
+	// AdmissionLifetime is the time from a request for admission in which the pop-agent expects the first segment to be served.
+	AdmissionLifetime = time.Second
 	// admissionTimeout covers a whole admission window, and exceeds the 8 s after which ExoPlayer retries by itself.
 	admissionTimeout       = 12 * time.Second
 	admissionRetryInterval = 500 * time.Millisecond
@@ -162,7 +162,7 @@ func (e *exchange) attemptArrival(ctx context.Context) error {
 	if held.SignedGrant == "" {
 		query.Set("channel", e.route.stream.Channel)
 	}
-	return e.requestAdmission(ctx, admission{Query: query.Encode(), Limit: held.Grant.Steps[0]})
+	return e.requestAdmission(ctx, Admission{Query: query.Encode(), Limit: held.Grant.Steps[0]})
 }
 
 // isPaidFor reports whether the grant of state permits the request to arrive. An initialization segment is no failover.
@@ -170,16 +170,17 @@ func (e *exchange) isPaidFor(state *sessionState) bool {
 	return state.hasFloor(time.Now()) && (state.Grant.Flags&AwaitsPayment == 0 || e.route.kind == kindInit)
 }
 
-// admission is the pop-agent's permission to serve a session's first segment.
-type admission struct {
+// Admission is the pop-agent's permission to serve a session's first segment until ExpiresAt.
+type Admission struct {
+	// Query repeats the request for it.
 	Query string
 	// Limit is the ceiling at which the pop-agent counts the session.
 	Limit     Step
 	ExpiresAt time.Time
 }
 
-func (e *exchange) requestAdmission(ctx context.Context, requested admission) error {
-	requested.ExpiresAt = time.Now().Add(admissionLifetime)
+func (e *exchange) requestAdmission(ctx context.Context, requested Admission) error {
+	requested.ExpiresAt = time.Now().Add(AdmissionLifetime)
 	hasBitrateLimit, err := e.platform.RequestAdmission(ctx, requested.Query)
 	if err != nil {
 		return err
@@ -201,31 +202,57 @@ func (e *exchange) requestAdmission(ctx context.Context, requested admission) er
 	return nil
 }
 
-// confirmArrival reports whether the session may be served a segment now. Its first one can come long after its
-// admission, because the player began with a manifest or the origin was slow. It then falls into windows in which the
-// pop-agent has not counted it, so it is admitted again.
-func (e *exchange) confirmArrival(ctx context.Context) bool {
-	expired := e.useAdmission()
-	if expired == nil || e.requestAdmission(ctx, *expired) == nil && e.useAdmission() == nil {
-		return true
-	}
-	// The player's retry waits for admission, as any arrival does.
-	e.lockState().LastDownloadAt = time.Time{}
-	e.unlockState()
-	return false
+// Arrival is a session's first segment, which the platform may send only after Confirm.
+type Arrival struct {
+	exchange *exchange
+	// Admission is the one that Confirm has used. It is nil if another request of the session has used it.
+	Admission *Admission
 }
 
-// useAdmission starts the session's first window if it has an unused admission. It returns that if it has expired.
-func (e *exchange) useAdmission() (expired *admission) {
+// Confirm reports whether the segment may be sent now. That can be long after the session's admission, because the player
+// began with a manifest or the origin was slow. The segment then falls into windows in which the pop-agent has not counted
+// it, so the session is admitted again.
+func (a *Arrival) Confirm(ctx context.Context) bool {
+	e := a.exchange
+	unused, isExpired := e.useAdmission()
+	if isExpired && e.requestAdmission(ctx, *unused) == nil {
+		unused, isExpired = e.useAdmission()
+	}
+	if isExpired {
+		// The player's retry waits for admission, as any arrival does.
+		e.lockState().LastDownloadAt = time.Time{}
+		e.unlockState()
+		return false
+	}
+	a.Admission = unused
+	return true
+}
+
+// Cancel follows Confirm if the segment was not sent. The session's next segment is then its first.
+func (a *Arrival) Cancel() {
+	state := a.exchange.lockState()
+	defer a.exchange.unlockState()
+	state.UnusedAdmission = cmp.Or(state.UnusedAdmission, a.Admission)
+}
+
+func (e *exchange) hasUnusedAdmission() bool {
+	defer e.unlockState()
+	return e.lockState().UnusedAdmission != nil
+}
+
+// useAdmission returns the session's unused admission, or nil. Unless that has expired, the session's first window starts.
+func (e *exchange) useAdmission() (unused *Admission, isExpired bool) {
 	state := e.lockState()
 	defer e.unlockState()
 	now := time.Now()
-	if state.UnusedAdmission != nil && !now.After(state.UnusedAdmission.ExpiresAt) {
-		// The PoP counts the window from a moment later, when it has sent the response.
-		state.ArrivalUntil = now.Add(admissionLifetime + admissionWindow)
-		state.UnusedAdmission = nil
+	unused = state.UnusedAdmission
+	if unused == nil || now.After(unused.ExpiresAt) {
+		return unused, unused != nil
 	}
-	return state.UnusedAdmission
+	// The PoP counts the window from a moment later, when it has sent the response.
+	state.ArrivalUntil = now.Add(AdmissionLifetime + admissionWindow)
+	state.UnusedAdmission = nil
+	return unused, false
 }
 
 func (e *exchange) copyState() sessionState {

@@ -71,3 +71,17 @@ func TestArrivalWithoutSubstitutionKeepsItsRateForAWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstSegmentThatWasNotSentLeavesTheArrivalToTheNext(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		request := Request{Path: "/live/300/1.m4s", ConfirmsArrival: true}
+		f.expectEqual("a dropped response is an arrival", f.send(request).Arrival != nil, true)
+		canceled := f.send(request).Arrival
+		f.expectEqual("the second is confirmed", canceled.Confirm(f.t.Context()), true)
+		canceled.Cancel()
+		time.Sleep(5 * time.Second)
+		f.expectEqual("the third is confirmed", f.send(request).Arrival.Confirm(f.t.Context()), true)
+		f.expectEqual("admissionCount", f.admissionCount, 2)
+		f.expectEqual("the fourth is an arrival", f.send(request).Arrival != nil, false)
+	})
+}

@@ -73,6 +73,8 @@ type Request struct {
 	HasIfRange bool
 	// EchoedBytes is the size of the request's headers that the platform repeats in its response.
 	EchoedBytes int
+	// ConfirmsArrival means that the platform takes a Response.Arrival. Any other must send each response at once.
+	ConfirmsArrival bool
 }
 
 // Response is the gate's decision. The platform sends the file at MediaURI if that is set, or else Status and Body.
@@ -91,6 +93,8 @@ type Response struct {
 	GzipBody []byte
 	// IsRefusal means that Status is the gate's own verdict, and says nothing about the PoP's health.
 	IsRefusal bool
+	// Arrival is set if MediaURI is the session's first segment, and Request.ConfirmsArrival is set.
+	Arrival *Arrival
 }
 
 // The statuses that the gate sends. net/http would double the size of the Worker.
@@ -159,7 +163,7 @@ func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, r
 	if err := e.awaitAdmission(ctx); errors.Is(err, ErrInvalidToken) {
 		return refuse(statusForbidden, ErrInvalidToken.Error())
 	} else if err != nil {
-		return refuseArrival()
+		return RefuseArrival()
 	}
 	if channel := e.getChannel(); channel != e.route.stream.Channel {
 		// A new session had no channel by which to choose among the routes of a shared file.
@@ -179,13 +183,20 @@ func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, r
 		return e.serveManifest(ctx)
 	}
 	response := e.serveMedia(ctx)
-	if response.MediaURI != "" && e.route.isMedia() && !e.confirmArrival(ctx) {
-		return refuseArrival()
+	if response.MediaURI == "" || !e.route.isMedia() || !e.hasUnusedAdmission() {
+		return response
+	}
+	arrival := &Arrival{exchange: e}
+	if request.ConfirmsArrival {
+		response.Arrival = arrival
+	} else if !arrival.Confirm(ctx) {
+		return RefuseArrival()
 	}
 	return response
 }
 
-func refuseArrival() Response {
+// RefuseArrival returns the response to a session that is not admitted.
+func RefuseArrival() Response {
 	return refuse(statusGatewayTimeout, "the session has not been admitted to this PoP yet; retry")
 }
 

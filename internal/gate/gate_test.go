@@ -137,7 +137,7 @@ func TestArrivalKeepsItsBitrateForOneWindowIfThePopLimitsIt(t *testing.T) {
 			f.pushCeiling(2)
 			f.expectEqual("bitrates", f.play(4), expectedKbps)
 			f.pushCeiling(2)
-			time.Sleep(admissionLifetime)
+			time.Sleep(AdmissionLifetime)
 			f.expectEqual("the bitrate after the window", f.get("/live/1500/9.m4s").Kbps, 1500)
 		})
 	}

@@ -54,7 +54,7 @@ type sessionState struct {
 	GraceUntil time.Time
 
 	// UnusedAdmission is set from an admission until the next segment is served.
-	UnusedAdmission *admission
+	UnusedAdmission *Admission
 	// ArrivalLimit has the ceiling at which the PoP's headroom counted the session. It applies from then until ArrivalUntil.
 	ArrivalLimit Step
 	ArrivalUntil time.Time

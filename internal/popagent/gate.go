@@ -8,8 +8,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// gateMemory is how long the agent remembers an admitted session. It is below the 15 s after which a CDN forgets an idle
-// session, so a session that returns is counted.
+// gateMemory is how long the agent remembers an admitted session, whose repeated admission takes no second token.
 const gateMemory = 10 * clock.Second
 
 // gate counts the arrivals that a PoP really sees, which include players that changed path without a token.
@@ -47,18 +46,6 @@ func (a *Agent) AdmitArrival(now clock.Millis, pop topology.PopID, session uint6
 		return false
 	}
 	p.gate.sessions[session] = admittedSession{checkedAt: now, countedUntil: now + landingDelay, kbps: arrival.kbps}
-	return true
-}
-
-// RenewPresence reports whether session still plays at pop. It serves a CDN that also checks requests which are no arrival.
-func (a *Agent) RenewPresence(now clock.Millis, pop topology.PopID, session uint64) bool {
-	p := a.findActivePop(now, pop)
-	if p == nil || !a.mayGrant(now) || p.gate.sessions[session].isExpired(now) {
-		return false
-	}
-	admitted := p.gate.sessions[session]
-	admitted.checkedAt = now
-	p.gate.sessions[session] = admitted
 	return true
 }
 

@@ -109,19 +109,14 @@ func TestRepeatedAdmissionAtAHigherBitrateCountsAgain(t *testing.T) {
 	}
 }
 
-func TestSessionWhoseEveryRequestIsCheckedArrivesOnce(t *testing.T) {
+func TestRepeatedCheckIsRefusedOnceTheOfferHasExpired(t *testing.T) {
 	f := newFixture(t)
-	f.reportFor(20, 1)
-	if f.agent.RenewPresence(f.now, roletest.AlphaPop, 1) || !f.admit(1, false) {
-		t.Fatal("expected that the first request is an arrival")
-	}
-	for range 6 {
-		f.reportFor(2, 1)
-		if !f.agent.RenewPresence(f.now, roletest.AlphaPop, 1) {
-			t.Fatal("the session is absent 2 s after its last request")
+	f.offerFor(40, 5, 0)
+	expiresAt := f.now + testLifetime
+	for ; f.now < expiresAt+20*clock.Second; f.now += 2 * clock.Second {
+		f.sendPeerHeartbeat()
+		if actual, expected := f.admit(1, false), f.now+landingDelay < expiresAt; actual != expected {
+			t.Errorf("isAdmitted is %t at %d ms from the offer's expiry, expected %t", actual, f.now-expiresAt, expected)
 		}
-	}
-	if !f.admit(2, false) {
-		t.Error("session 2 was refused 12 s after the last arrival")
 	}
 }

@@ -181,11 +181,19 @@ func (p platform) askEdges(ctx context.Context, edges []*node, query string) (be
 	return best
 }
 
-// RequestAdmission asks every agent in turn, because only the active one admits and either may be active.
+// RequestAdmission implements gate.Platform.
 func (p platform) RequestAdmission(ctx context.Context, query string) (hasBitrateLimit bool, err error) {
 	p.onHold()
-	for _, agent := range sortAttempts(p.server.agents, nil) {
-		status, _ := p.server.callNode(ctx, agent, gate.AdmissionPath+"?"+query,
+	if p.server.arrivals.hasUncounted() {
+		return false, errUncountedArrival
+	}
+	return p.server.askAgents(ctx, query)
+}
+
+// askAgents asks each pop-agent in turn for an admission, because either may have the headroom.
+func (s *server) askAgents(ctx context.Context, query string) (hasBitrateLimit bool, err error) {
+	for _, agent := range sortAttempts(s.agents, nil) {
+		status, _ := s.callNode(ctx, agent, gate.AdmissionPath+"?"+query,
 			http.StatusOK, http.StatusNoContent, http.StatusForbidden, http.StatusTooManyRequests)
 		switch status {
 		case http.StatusOK, http.StatusNoContent:

@@ -17,7 +17,7 @@ const (
 	// holdPrefix is the location of pop.conf in which nginx waits for a request that the gate holds on purpose. A player that
 	// gives up anywhere else has waited for a gate or an origin that hangs, and the log must show that as an error.
 	holdPrefix = "/_held/"
-	// holdHeader is set by a pop.conf that has that location.
+	// holdHeader is set by a pop.conf that has that location. The gate relays first segments only to such an nginx.
 	holdHeader = "Steer-Hold"
 	// reattachTimeout ends a held request for which nginx has not come back.
 	reattachTimeout = 5 * time.Second

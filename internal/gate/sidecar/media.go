@@ -73,3 +73,27 @@ func (m *mediaRoot) fetch(method, uri string) (mediaReply, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, manifest.MaxBytes))
 	return mediaReply{status: response.StatusCode, size: response.ContentLength, body: string(body)}, err
 }
+
+// openFile repeats the request of a player for uri, and returns once the media root has begun to answer.
+func (m *mediaRoot) openFile(original *http.Request, uri string) (*http.Response, error) {
+	method := http.MethodGet
+	if original.Method == http.MethodHead {
+		method = http.MethodHead
+	}
+	request, err := http.NewRequestWithContext(original.Context(), method, m.baseURL+uri, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = selectHeaders(original.Header, "Range", "If-Range")
+	return m.client.Do(request)
+}
+
+func selectHeaders(header http.Header, names ...string) http.Header {
+	selected := http.Header{}
+	for _, name := range names {
+		if values := header[name]; values != nil {
+			selected[name] = values
+		}
+	}
+	return selected
+}

@@ -1,5 +1,5 @@
 // Package sidecar is the self-run gate: a process beside nginx that keeps the sessions of one PoP. nginx passes it each
-// request, and sends the file that the reply's X-Accel-Redirect names, so no media byte passes through it.
+// request, and sends the file that the reply's X-Accel-Redirect names. Only an arrival's first segment passes through it.
 package sidecar
 
 import (
@@ -56,6 +56,7 @@ type server struct {
 	client        *http.Client
 	edges, agents []*node
 	held          heldRequests
+	arrivals      arrivalTracker
 	// unknownLookups and failingLookups are the slots for requests to the edges that answer, and to the others.
 	unknownLookups, failingLookups chan struct{}
 	// loadedMaps holds the contents from which the routes of gate were built.
@@ -70,6 +71,7 @@ func Run(ctx context.Context, listener net.Listener, options Options) (err error
 		unknownLookups: make(chan struct{}, maxUnknownLookups), failingLookups: make(chan struct{}, maxUnknownLookups),
 		edges: newNodes(options.EdgeURLs, options.Logger), agents: newNodes(options.AgentURLs, options.Logger),
 	}
+	s.arrivals.requestAdmission = s.askAgents
 	s.client, err = pki.NewHTTPClient(options.SecretsDirectory, pki.NewProviderCredential(options.Provider))
 	if err != nil {
 		return err
@@ -147,7 +149,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	gateRequest := gate.Request{
 		Path: request.URL.Path, Query: request.URL.RawQuery, Range: joinValues("Range"), HasIfRange: request.Header["If-Range"] != nil,
 		AcceptEncoding: joinValues("Accept-Encoding"), EchoedBytes: len(joinValues("Origin")) + len(joinValues("Access-Control-Request-Headers")),
-		UserAgent: request.UserAgent(),
+		UserAgent: request.UserAgent(), ConfirmsArrival: request.Header.Get(holdHeader) != "",
 	}
 	response, holdURI := s.held.decide(request, func(ctx context.Context, onHold func()) gate.Response {
 		current := s.sessions.findOrCreate(gate.FindSessionName(gateRequest.Path))
@@ -158,6 +160,12 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		header.Set("X-Accel-Redirect", holdURI)
 		writer.WriteHeader(http.StatusNoContent)
 		return
+	}
+	if response.Arrival != nil {
+		var isRelayed bool
+		if response, isRelayed = s.relayFirstSegment(writer, request, response); isRelayed {
+			return
+		}
 	}
 	if response.MediaURI != "" {
 		header.Set("X-Accel-Redirect", "/_media"+response.MediaURI)

@@ -19,7 +19,6 @@ const directedTimeout = 10 * clock.Second
 // Agent is the part of the pop-agent's core that the gate uses.
 type Agent interface {
 	AdmitArrival(now clock.Millis, pop topology.PopID, session uint64, ceilingKbps uint32, directed bool) bool
-	RenewPresence(now clock.Millis, pop topology.PopID, session uint64) bool
 	HasBitrateLimit(now clock.Millis, pop topology.PopID) bool
 }
 
@@ -68,9 +67,7 @@ func newAdmissionHandler(options admissionOptions) pki.ScopedHandler {
 			// A move in the future is from a clock that has since been corrected.
 			age := now - state.MovedAt
 			isDirected := state.Path == pop && age >= -clock.MaxSkew && age <= directedTimeout
-			// The gate, which always sends the parameter grant, asks only about arrivals.
-			isPresent := isValid && !parameters.Has("grant") && agent.RenewPresence(now, pop, state.Session)
-			isAdmitted = isPresent || isValid && isPaid && agent.AdmitArrival(now, pop, state.Session, state.Ceiling.Kbps, isDirected)
+			isAdmitted = isValid && isPaid && agent.AdmitArrival(now, pop, state.Session, state.Ceiling.Kbps, isDirected)
 			hasBitrateLimit = agent.HasBitrateLimit(now, pop)
 		})
 		switch {

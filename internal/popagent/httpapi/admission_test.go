@@ -22,8 +22,6 @@ func (directedOnlyAgent) AdmitArrival(_ clock.Millis, _ topology.PopID, _ uint64
 	return directed
 }
 
-func (directedOnlyAgent) RenewPresence(clock.Millis, topology.PopID, uint64) bool { return false }
-
 func (directedOnlyAgent) HasBitrateLimit(_ clock.Millis, pop topology.PopID) bool { return pop == 2 }
 
 type fixedSecrets struct{}

@@ -96,8 +96,7 @@ func (c *gateClient) sendCheck(ctx context.Context, agent topology.NodeID, pop t
 	if check.IsDirected {
 		state.MovedAt = now
 	}
-	// A real gate always sends the parameter grant. Without it, the agent would not count a repeated check as an arrival.
-	query := url.Values{"pop": {c.topology.Pops[pop].Name}, "grant": {""}, "token": {string(c.tokens.AppendSigned(nil, &state))}}
+	query := url.Values{"pop": {c.topology.Pops[pop].Name}, "token": {string(c.tokens.AppendSigned(nil, &state))}}
 	target := pki.BuildBaseURL(c.topology.FindNode(agent).PublicAddress) + gate.AdmissionPath + "?" + query.Encode()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
