@@ -1,8 +1,10 @@
 package settings
 
 import (
+	"cmp"
 	"slices"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 )
@@ -10,15 +12,19 @@ import (
 // maxFormerBaseURLCount allows several changes of every PoP.
 const maxFormerBaseURLCount = 1024
 
-// listFormerBaseURLs returns those of the base, and the ones that the draft replaces. PoPs are only ever appended.
+// listFormerBaseURLs returns those of the base, and the ones before the draft's changes. PoPs are only ever appended.
 func (d *Draft) listFormerBaseURLs() []*message.FormerBaseURL {
 	former := slices.Clone(d.base.encoded.GetFormerBaseUrls())
-	for index, previous := range d.base.Topology.Deployment.Pops {
-		next := &d.Deployment.Pops[index]
-		for _, url := range []string{previous.BaseURL, previous.SpareBaseURL} {
-			if url != "" && url != next.BaseURL && url != next.SpareBaseURL {
-				former = append(former, &message.FormerBaseURL{Pop: previous.Name, Url: url})
-			}
+	for index, next := range d.Deployment.Pops {
+		var previous config.Pop
+		if pops := d.base.Topology.Deployment.Pops; index < len(pops) {
+			previous = pops[index]
+		}
+		if previous.BaseURL == next.BaseURL && previous.SpareBaseURL == next.SpareBaseURL && previous.Retired == next.Retired {
+			continue
+		}
+		for _, url := range slices.Compact([]string{previous.BaseURL, cmp.Or(previous.SpareBaseURL, previous.BaseURL)}) {
+			former = append(former, &message.FormerBaseURL{Pop: next.Name, Url: url, UntilMs: d.next.ChangedAtMs, WasRetired: previous.Retired})
 		}
 	}
 	return former[max(0, len(former)-maxFormerBaseURLCount):]

@@ -51,13 +51,12 @@ func (c *capture) listHeaders() (pairs []string) {
 func TestCapturedRequests(t *testing.T) {
 	for index, c := range loadCaptures(t) {
 		t.Run(fmt.Sprintf("line %d: %s", index+1, c.Case), func(t *testing.T) {
-			f := newFixture(t)
+			f := startFixture(t, new(cmp.Or(c.TimestampMs, startTime)-4*interval), false)
 			if c.Method == http.MethodOptions {
 				checkPreflight(t, f, c)
 				return
 			}
 			v := f.startPlaying(map[string]topology.PopID{"cdn-a": popA, "cdn-b": popB}[c.Expected.Path])
-			v.establishClock(cmp.Or(c.TimestampMs, startTime) - *f.now - 2*interval)
 			_, parameters, _ := strings.Cut(c.Target, "?")
 			switch c.Server {
 			case "steering":

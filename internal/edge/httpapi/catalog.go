@@ -27,8 +27,7 @@ type catalog struct {
 	spareElements [][]byte
 	// popNameByOrigin has an empty name for an origin that several PoPs share.
 	popNameByOrigin map[string][]byte
-	// popsByHost is keyed by the host of a base URL, with and without its port. It has the former hosts too.
-	popsByHost map[string][]topology.PopID
+	hosts           hostIndex
 	// channels is indexed by ChannelID.
 	channels []channelCatalog
 }
@@ -57,7 +56,7 @@ func newCatalog(current *settings.Settings, self topology.NodeID, databases *aud
 		settings: current, topology: t, self: self,
 		resolver:  databases.NewResolver(t, regions),
 		proxies:   audience.NewTrustedProxies(t.Deployment.Audience),
-		popByName: map[string]topology.PopID{}, popNameByOrigin: map[string][]byte{}, popsByHost: map[string][]topology.PopID{},
+		popByName: map[string]topology.PopID{}, popNameByOrigin: map[string][]byte{},
 	}
 	c.spareElements = make([][]byte, len(t.Pops))
 	for index, pop := range t.Deployment.Pops {
@@ -66,7 +65,7 @@ func newCatalog(current *settings.Settings, self topology.NodeID, databases *aud
 			c.spareElements[index] = append(c.addPathway(topology.PopID(index), pop.GetSpareName(), pop.SpareBaseURL), ',')
 		}
 	}
-	c.addFormerHosts()
+	c.hosts = newHostIndex(current)
 	for index := range t.Channels {
 		c.channels = append(c.channels, newChannelCatalog(&t.Channels[index]))
 	}
@@ -81,9 +80,6 @@ func (c *catalog) addPathway(pop topology.PopID, name, baseURL string) []byte {
 		c.popNameByOrigin[origin] = nil
 	} else {
 		c.popNameByOrigin[origin] = []byte(c.topology.Pops[pop].Name)
-	}
-	for _, host := range listHosts(baseURL) {
-		c.popsByHost[host] = append(c.popsByHost[host], pop)
 	}
 	quoted, _ := json.Marshal(name)
 	return quoted

@@ -1,13 +1,10 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
-	"strings"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
@@ -32,26 +29,30 @@ func (b *logBatch) findPop(state *playback.State, isValid bool, request *cdnlog.
 		}
 		return pop, true, b.scope.Check(&t.Deployment.Pops[pop])
 	}
-	candidates := b.catalog.findPopsOfHost(request.Host)
-	isNamed = len(candidates) > 0
+	holders := b.catalog.hosts.findHolders(request.Host)
+	isNamed = len(holders) > 0
 	if !isNamed && isValid && b.scope.IsLimited {
 		for index := range t.Pops {
 			if t.Deployment.Pops[index].Provider == b.scope.Provider {
-				candidates = append(candidates, topology.PopID(index))
+				holders = append(holders, hostHolder{pop: topology.PopID(index)})
 			}
 		}
 	}
-	if len(candidates) == 0 {
+	if len(holders) == 0 {
 		return topology.NoPop, false, fmt.Errorf("host %q is in no PoP's base_url", request.Host)
 	}
-	pop = candidates[0]
-	for _, candidate := range candidates[1:] {
-		rank, bestRank := b.rankPop(state, isValid, candidate), b.rankPop(state, isValid, pop)
-		retiredOrder := b.rankRetirement(state, isValid, candidate) - b.rankRetirement(state, isValid, pop)
-		if cmp.Or(rank-bestRank, retiredOrder, cmp.Compare(t.Pops[candidate].Price, t.Pops[pop].Price)) >= 0 {
-			pop = candidate
+	// A repeated line must get the same PoP, so its time decides which one had the host.
+	best := holders[0]
+	for _, holder := range holders[1:] {
+		order := b.rankPop(state, isValid, holder.pop) - b.rankPop(state, isValid, best.pop)
+		if order == 0 {
+			order = cmp.Or(cmp.Compare(holder.getUse(request.At), best.getUse(request.At)), cmp.Compare(t.Pops[holder.pop].Price, t.Pops[best.pop].Price))
+		}
+		if order >= 0 {
+			best = holder
 		}
 	}
+	pop = best.pop
 	return pop, isNamed, b.scope.Check(&t.Deployment.Pops[pop])
 }
 
@@ -67,55 +68,5 @@ func (b *logBatch) rankPop(state *playback.State, isValid bool, pop topology.Pop
 		return 2
 	default:
 		return 3
-	}
-}
-
-// rankRetirement puts a retired PoP after its replacement, unless the session joined on it.
-func (b *logBatch) rankRetirement(state *playback.State, isValid bool, pop topology.PopID) int {
-	switch {
-	case !b.catalog.topology.Deployment.Pops[pop].Retired:
-		return 1
-	case isValid && state.Path == pop:
-		return 2
-	default:
-		return 0
-	}
-}
-
-// findPopsOfHost takes a viewer's Host header, which may have any letter case, a final dot, and any port.
-func (c *catalog) findPopsOfHost(host []byte) []topology.PopID {
-	if pops, found := c.popsByHost[string(host)]; found {
-		return pops
-	}
-	host = bytes.ToLower(host)
-	if pops, found := c.popsByHost[string(host)]; found {
-		return pops
-	}
-	if index := bytes.LastIndexByte(host, ':'); index > bytes.LastIndexByte(host, ']') {
-		host = host[:index]
-	}
-	return c.popsByHost[string(bytes.Trim(host, ".[]"))]
-}
-
-// listHosts returns the host of baseURL with and without its port.
-func listHosts(baseURL string) []string {
-	parsed, err := url.Parse(strings.ToLower(string(cutOrigin([]byte(baseURL)))))
-	if err != nil {
-		return nil
-	}
-	return slices.Compact([]string{parsed.Host, parsed.Hostname()})
-}
-
-// addFormerHosts adds the hosts that late lines and earlier manifests still name, unless a PoP of the same region has had one since.
-func (c *catalog) addFormerHosts() {
-	for _, former := range slices.Backward(c.settings.GetMessage().GetFormerBaseUrls()) {
-		pop, found := c.popByName[former.Pop]
-		for _, host := range listHosts(former.Url) {
-			pops := c.popsByHost[host]
-			isReplaced := slices.ContainsFunc(pops, func(other topology.PopID) bool { return c.topology.Pops[other].Region == c.topology.Pops[pop].Region })
-			if found && !isReplaced {
-				c.popsByHost[host] = append(pops, pop)
-			}
-		}
 	}
 }

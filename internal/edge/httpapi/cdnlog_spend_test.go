@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"unicode"
@@ -205,24 +206,50 @@ func TestHostCountsForTheReplacementOfARetiredPop(t *testing.T) {
 	expectEqual(t, "bytes", v.sumLoggedBytes(popB), 7)
 }
 
-func TestHostCountsForTheRetiredPopOnWhichTheSessionJoined(t *testing.T) {
-	v := newFixture(t).startPlaying(popA)
-	state, _ := v.server.tokens.Verify([]byte(v.token))
-	state.Path = popPremium
-	v.editDeployment(`base_url: "https://premium.example`, `retired: true, base_url: "https://b.example`)
-	v.postLog("format=akamai", fmt.Sprintf(`{"reqTimeSec":%d,"reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, v.server.tokens.AppendSigned(nil, &state)))
-	expectEqual(t, "bytes", v.sumLoggedBytes(popPremium), 7)
-}
-
-func TestLineThatIsRepeatedAfterARetirementCountsOnce(t *testing.T) {
-	v := newFixture(t).startPlaying(popA)
-	for _, prefix := range []string{"", "retired: true, "} {
-		v.editDeployment(`base_url: "https://premium.example`, prefix+`base_url: "https://b.example`)
-		v.postLog("format=akamai", fmt.Sprintf(`{"reqTimeSec":%d,"reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, v.token))
+func TestLineCountsOnceForThePopThatHadItsHostAtItsTime(t *testing.T) {
+	const replacement = popPremium + 1
+	retire := func(d *config.Deployment) { d.Pops[popB].Retired = true }
+	add := func(d *config.Deployment) {
+		added := d.Pops[popB]
+		added.Name, added.Retired = "replacement", false
+		d.Pops = append(d.Pops, added)
+		for index := range d.Nodes {
+			if node := &d.Nodes[index]; slices.Contains(node.Pops, "cdn-b") {
+				node.Pops = append(node.Pops, added.Name)
+			}
+		}
 	}
-	var violation error
-	if byteCount := v.sumLoggedBytes(popB) + v.sumLoggedBytes(popPremium); byteCount != 7 {
-		violation = fmt.Errorf("a line of 7 bytes counts as %d", byteCount)
+	swapHosts := func(d *config.Deployment) {
+		d.Pops[popA].BaseURL, d.Pops[popB].BaseURL = d.Pops[popB].BaseURL, d.Pops[popA].BaseURL
 	}
-	require.ExpectedFailure(t, "retired-pop-host", violation)
+	for name, test := range map[string]struct {
+		edits []func(*config.Deployment)
+		// expectedPops has the PoP of a line before each edit, and after the last.
+		expectedPops []topology.PopID
+	}{
+		"add, retire": {[]func(*config.Deployment){add, retire}, []topology.PopID{popB, replacement, replacement}},
+		"retire, add": {[]func(*config.Deployment){retire, add}, []topology.PopID{popB, popB, replacement}},
+		"swap twice":  {[]func(*config.Deployment){swapHosts, swapHosts}, []topology.PopID{popB, popA, popB}},
+	} {
+		v := newFixture(t).startPlaying(popA)
+		current := v.server.options.GetSettings()
+		v.server.options.GetSettings = func() *settings.Settings { return current }
+		body := ""
+		expectedBytes := map[linesample.Key]int64{}
+		for index, pop := range test.expectedPops {
+			if index > 0 {
+				*v.now += interval
+				draft, err := settings.NewDraft(current, *v.now, "operator", name)
+				require.NoError(t, err)
+				test.edits[index-1](draft.Deployment)
+				_, current, err = draft.Build()
+				require.NoError(t, err)
+				v.edge.topology = current.Topology
+			}
+			body += fmt.Sprintf(`{"reqTimeSec":%d,"reqId":"a","reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":%d}`+"\n", *v.now, v.token, 1<<index)
+			v.postLog("format=akamai", body)
+			expectedBytes[linesample.Key{Pop: pop}] += 1 << index
+		}
+		expectEqual(t, "bytes after "+name, fmt.Sprint(v.edge.logs.SumBytes()), fmt.Sprint(expectedBytes))
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -20,7 +19,7 @@ func isLateStreamUsed(t *testing.T, clockOffset clock.Millis, startsOnTime bool)
 	for range lateness / interval {
 		v.poll("")
 	}
-	for range 3 * polling.RelearnTimeout / interval {
+	for range 3 * clock.Minute / interval {
 		v.postCMCD(formatEvent(*v.now+clockOffset-lateness, "bl=(3000)"))
 		v.poll("")
 		isUsed = isUsed || v.getLastReport().Flags&player.HasBuffer != 0
@@ -29,14 +28,17 @@ func isLateStreamUsed(t *testing.T, clockOffset clock.Millis, startsOnTime bool)
 }
 
 func TestEventsThatAreAlwaysLateAreNotFresh(t *testing.T) {
-	expectEqual(t, "use of a late stream", isLateStreamUsed(t, 0, false), false)
-	expectEqual(t, "use of a stream that becomes late", isLateStreamUsed(t, 0, true), false)
-	expectEqual(t, "use of a stream that becomes late, with a wrong clock", isLateStreamUsed(t, -clock.Hour, true), false)
-	for _, clockOffset := range []clock.Millis{-clock.Hour, clock.Hour} {
-		var violation error
-		if isLateStreamUsed(t, clockOffset, false) {
-			violation = errors.New("events that were 30 s old counted as fresh")
+	for _, clockOffset := range []clock.Millis{0, -clock.Hour, -20 * clock.Second, 10 * clock.Second, clock.Minute, clock.Hour} {
+		for _, startsOnTime := range []bool{false, true} {
+			if isLateStreamUsed(t, clockOffset, startsOnTime) {
+				t.Errorf("late events count with clockOffset %d and startsOnTime %t", clockOffset, startsOnTime)
+			}
 		}
-		require.ExpectedFailure(t, "late-events-of-a-wrong-clock", violation)
 	}
+	expectEqual(t, "use of a stream that becomes as late as its clock is ahead", isLateStreamUsed(t, 30*clock.Second, true), false)
+	var violation error
+	if isLateStreamUsed(t, 30*clock.Second, false) {
+		violation = errors.New("events that were 30 s old counted as fresh")
+	}
+	require.ExpectedFailure(t, "late-events-of-a-wrong-clock", violation)
 }

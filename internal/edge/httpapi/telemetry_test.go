@@ -21,15 +21,22 @@ func formatEvent(timestamp clock.Millis, members string) string {
 }
 
 func TestEventsAreDatedWhateverThePlayersClock(t *testing.T) {
-	for _, offset := range []clock.Millis{0, -400 * 24 * clock.Hour, 3 * clock.Hour} {
-		v := newFixture(t).startPlaying(popA)
-		v.establishClock(offset)
+	const startupDuration = 900
+	for offset, expectedError := range map[clock.Millis]clock.Millis{
+		0: polling.MinTransit, 3 * clock.Second: polling.MinTransit,
+		-400 * 24 * clock.Hour: startupDuration + clock.MaxSkew, 3 * clock.Hour: startupDuration + clock.MaxSkew,
+	} {
+		v := newFixture(t).join()
+		*v.now += startupDuration
+		for range 5 {
+			v.establishClock(offset)
+		}
 		madeAt := *v.now
 		*v.now += 700
 		v.postCMCD(formatEvent(madeAt+offset, "bl=(3000)"))
 		v.expectReport("", "path:cdn-a buffer_ms:3000")
 		report := v.getLastReport()
-		expectEqual(t, "measurement time", report.MeasuredAt(), madeAt-polling.DelayTolerance)
+		expectEqual(t, "measurement time", report.MeasuredAt(), madeAt-expectedError)
 	}
 }
 
@@ -74,14 +81,13 @@ func TestHazard13EventsQueuedDuringAPauseAreDropped(t *testing.T) {
 	v.expectReport("", "path:cdn-a")
 }
 
-func TestDatingRecoversAfterThePlayersClockIsSetBack(t *testing.T) {
-	v := newFixture(t).startPlaying(popA)
-	v.establishClock(0)
-	for range polling.RelearnTimeout/(2*interval) + 2 {
-		v.establishClock(-clock.Hour)
+func TestDatingRecoversAfterThePlayersClockIsCorrected(t *testing.T) {
+	for _, offset := range []clock.Millis{-clock.Hour, clock.Hour} {
+		v := newFixture(t).startPlaying(popA)
+		v.establishClock(offset)
+		v.postCMCD(formatEvent(*v.now, "bl=(3000)"))
+		v.expectReport("", "path:cdn-a buffer_ms:3000")
 	}
-	v.postCMCD(formatEvent(*v.now-clock.Hour, "bl=(3000)"))
-	v.expectReport("", "path:cdn-a buffer_ms:3000")
 }
 
 func TestCollectorAndPollMergeIntoOneReport(t *testing.T) {

@@ -3,8 +3,6 @@ package httpapi
 import (
 	"net/http"
 	"testing"
-
-	"kiwara.example/steer/internal/runtime/clock"
 )
 
 func TestCastSessionGetsTheTelevisionsDeviceClass(t *testing.T) {
@@ -19,14 +17,6 @@ func TestCastSessionGetsTheTelevisionsDeviceClass(t *testing.T) {
 		v.poll("", "User-Agent", userAgent)
 		expectEqual(t, "cohort of "+userAgent, loadSettings(t).Topology.FormatCohort(v.getLastReport().Cohort), expected)
 	}
-}
-
-func TestThirdEventAfterAClockIsSetBackCounts(t *testing.T) {
-	v := newFixture(t).startPlaying(popA)
-	v.establishClock(0)
-	v.establishClock(-clock.Hour)
-	v.postCMCD(formatEvent(*v.now-clock.Hour, "bl=(3000)"))
-	v.expectReport("", "path:cdn-a buffer_ms:3000")
 }
 
 func TestAudioOnlyListenerHasAMeasurement(t *testing.T) {

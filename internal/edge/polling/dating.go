@@ -4,84 +4,38 @@ import (
 	"cmp"
 	"math"
 
+	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
 const (
-	// DelayTolerance is the difference within which two delays count as the same.
-	DelayTolerance clock.Millis = 500
-	// confirmationGap is the least time between the arrivals of two records that confirm a delay.
-	confirmationGap = 2 * DelayTolerance
-	// setBackRecordCount is the length of a delayRun that proves a clock to have been set back.
-	setBackRecordCount = 3
-	// RelearnTimeout is the time without a record near the smallest delay after which that delay is forgotten.
-	RelearnTimeout = clock.Minute
+	// MinTransit is assumed for the fastest event of a player whose clock is right.
+	MinTransit clock.Millis = 500
+	// maxTrustedOffset is how far a player's clock may seem to be ahead, and still count as right.
+	maxTrustedOffset = telemetry.MaxWindow
 )
 
-// playerClock dates CMCD events, whose timestamps are on a clock that may be wrong by any amount.
-//
-// A record's delay is its arrival time minus its timestamp: the clock's offset plus the time in transit and in queues.
-// The smallest delay of a session stands for the offset. It is used only once a record that arrived at least
-// confirmationGap later has had the same delay: a backlog arrives all at once, so it cannot confirm itself.
-//
-// A queue keeps the order of its records, and a resent backlog arrives at once. Only a clock that was set back repeats
-// earlier timestamps at the pace at which they were made.
-//
-// A stream that is always late looks like a clock that is behind, so a delay counts as an offset only on such evidence.
+// playerClock dates CMCD events, whose timestamps are on a clock that may be wrong by any amount. An event is made after its
+// token is issued and before it arrives, so each one bounds the clock's offset from both sides.
 type playerClock struct {
-	smallestDelay clock.Millis
-	// maxTransit is the part of smallestDelay that is not shown to be an offset.
-	maxTransit clock.Millis
-	// firstSeenAt and lastSeenAt are the first and last arrival of a record near smallestDelay, or 0.
-	firstSeenAt, lastSeenAt clock.Millis
-	newestTimestamp         clock.Millis
-	repeated                delayRun
+	// The clock is ahead by minOffset to maxOffset, if hasBounds.
+	minOffset, maxOffset clock.Millis
+	hasBounds            bool
 }
 
-// delayRun counts consecutive records that have the same delay, and arrive at least confirmationGap apart.
-type delayRun struct {
-	delay, countedAt clock.Millis
-	recordCount      int
-}
-
-func (r *delayRun) addRecord(now, delay clock.Millis) {
-	if delay < r.delay-DelayTolerance || delay > r.delay+DelayTolerance {
-		*r = delayRun{delay: delay}
+// dateRecord returns the time on the edge's clock at which a record that arrives now was made. Unless the bounds allow a right
+// clock, that is the earliest possible time. The record's token was issued at issuedAt.
+func (c *playerClock) dateRecord(now, timestamp, issuedAt clock.Millis) (measuredAt clock.Millis) {
+	minOffset, maxOffset := timestamp-now, timestamp-min(now, issuedAt-clock.MaxSkew)
+	// Bounds that exclude the earlier ones show that the clock was set.
+	if c.hasBounds && minOffset <= c.maxOffset && maxOffset >= c.minOffset {
+		minOffset, maxOffset = max(minOffset, c.minOffset), min(maxOffset, c.maxOffset)
 	}
-	if now-r.countedAt >= confirmationGap {
-		r.countedAt = now
-		r.recordCount++
+	*c = playerClock{minOffset, maxOffset, true}
+	if minOffset > maxTrustedOffset {
+		return timestamp - maxOffset
 	}
-}
-
-// dateRecord returns the time on the edge's clock at which a record that arrives now was made. It returns false while
-// the smallest delay is unconfirmed. The record's token or state was issued at issuedAt.
-func (c *playerClock) dateRecord(now, timestamp, issuedAt clock.Millis) (measuredAt clock.Millis, dated bool) {
-	delay := now - timestamp
-	// The player's clock counts as right unless it dates the record before its token, or an earlier record has shown its offset.
-	var maxTransit clock.Millis
-	if c.firstSeenAt != 0 {
-		maxTransit = max(0, c.maxTransit+delay-c.smallestDelay)
-	} else if timestamp >= issuedAt-DelayTolerance {
-		maxTransit = max(0, delay)
-	}
-	if timestamp < c.newestTimestamp-DelayTolerance {
-		c.repeated.addRecord(now, delay)
-	} else {
-		c.repeated = delayRun{}
-		c.newestTimestamp = timestamp
-	}
-	switch {
-	case c.repeated.recordCount >= setBackRecordCount:
-		*c = playerClock{smallestDelay: delay, maxTransit: c.maxTransit, firstSeenAt: now - confirmationGap, lastSeenAt: now, newestTimestamp: timestamp}
-	case delay < c.smallestDelay-DelayTolerance || now-c.lastSeenAt > RelearnTimeout:
-		*c = playerClock{smallestDelay: delay, maxTransit: maxTransit, firstSeenAt: now, lastSeenAt: now, newestTimestamp: timestamp}
-	case delay <= c.smallestDelay+DelayTolerance:
-		c.smallestDelay = min(c.smallestDelay, delay)
-		c.maxTransit = min(c.maxTransit, maxTransit)
-		c.lastSeenAt = now
-	}
-	return timestamp + c.smallestDelay - max(c.maxTransit, DelayTolerance), c.lastSeenAt-c.firstSeenAt >= confirmationGap
+	return timestamp - min(maxOffset, max(minOffset+MinTransit, 0))
 }
 
 // estimateHistory dates a player's throughput estimate, which it repeats in each poll until its next download.

@@ -102,14 +102,13 @@ func (s *Session) isRenewedByGate(now clock.Millis) bool { return now-s.renewedA
 
 // dateEvent converts the time of m to the edge's clock, and reports whether it is within the telemetry window.
 func (s *Session) dateEvent(now, issuedAt clock.Millis, m *Measurement) bool {
-	isDated := true
 	if m.At != 0 {
-		m.At, isDated = s.playerClock.dateRecord(now, m.At, issuedAt)
+		m.At = s.playerClock.dateRecord(now, m.At, issuedAt)
 	} else {
 		// Players resend only records with a timestamp, so this one left the player after its last steering request.
 		m.At = min(s.echoed.PollDueAt, s.polledAt)
 	}
-	return isDated && now-m.At <= telemetry.MaxWindow
+	return now-m.At <= telemetry.MaxWindow
 }
 
 // addRecorded keeps a measurement that arrived outside a steering request. It returns false if its path is unknown.

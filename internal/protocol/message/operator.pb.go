@@ -452,11 +452,15 @@ func (x *RequestedSeats) GetCount() int64 {
 	return 0
 }
 
-// FormerBaseURL is an earlier base_url or spare_base_url of a PoP.
+// FormerBaseURL is a base_url or spare_base_url that a PoP had before a change of those or of retired.
 type FormerBaseURL struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pop           string                 `protobuf:"bytes,1,opt,name=pop,proto3" json:"pop,omitempty"`
-	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pop   string                 `protobuf:"bytes,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	// url is empty if the change added the PoP.
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// until_ms is the time of the change, or 0 if that is unknown.
+	UntilMs       int64 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	WasRetired    bool  `protobuf:"varint,4,opt,name=was_retired,json=wasRetired,proto3" json:"was_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +507,20 @@ func (x *FormerBaseURL) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *FormerBaseURL) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *FormerBaseURL) GetWasRetired() bool {
+	if x != nil {
+		return x.WasRetired
+	}
+	return false
 }
 
 // Revision identifies the operator's last change that a settings version contains. A version that steer makes by itself
@@ -1018,10 +1036,13 @@ const file_operator_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\":\n" +
 	"\x0eRequestedSeats\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"3\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"o\n" +
 	"\rFormerBaseURL\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\tR\x03pop\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\"=\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x1f\n" +
+	"\vwas_retired\x18\x04 \x01(\bR\n" +
+	"wasRetired\"=\n" +
 	"\bRevision\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x12\x12\n" +
