@@ -98,10 +98,14 @@ func TestClusterRunsOnStoredData(t *testing.T) {
 		return err == nil
 	})
 	t.Run("unidentified directories", func(t *testing.T) { checkUnidentifiedDirectories(copyFixture(t, binary, version1)) })
-	t.Run("data directories", func(t *testing.T) { checkDataDirectories(copyFixture(t, binary, version2)) })
-	t.Run("backups", func(t *testing.T) {
-		runOnFixtures(t, func(t *testing.T, fixture string) { checkBackups(copyFixture(t, binary, fixture), fixture) })
-	})
+	for _, fixture := range []string{version2, version3} {
+		t.Run("data directories/"+filepath.Base(fixture), func(t *testing.T) { checkDataDirectories(copyFixture(t, binary, fixture)) })
+	}
+	for _, fixture := range []string{version1, version2, version3} {
+		t.Run("backups/"+filepath.Base(fixture), func(t *testing.T) { checkBackups(copyFixture(t, binary, fixture), fixture) })
+	}
+	t.Run("past windows", func(t *testing.T) { checkPastWindows(copyFixture(t, binary, version3Windows)) })
+	t.Run("past windows of a backup", func(t *testing.T) { checkPastWindowsOfABackup(copyFixture(t, binary, version3Windows)) })
 	t.Run("damaged identities", func(t *testing.T) { checkDamagedIdentities(copyFixture(t, binary, version2)) })
 	t.Run("damaged identities at the first start", func(t *testing.T) { checkRestoreWithDamagedIdentities(copyFixture(t, binary, version2)) })
 	t.Run("later settings of a trial", func(t *testing.T) { checkLaterSettingsOfATrial(copyFixture(t, binary, version2)) })
@@ -185,6 +189,7 @@ func checkUnidentifiedDirectories(c upgradedCluster) {
 // requireContinuation checks that the running cluster has the stored settings, commits a change, and extends histories.
 func (c upgradedCluster) requireContinuation(histories map[string]string) {
 	c.waitForStoredSettings(isLastStoredVersion)
+	c.requireStoredSpend()
 	c.waitForOutput("cap 310 --reason upgraded", "300 -> 310")
 	for _, node := range c.deployment.Nodes {
 		if history, isReplica := histories[string(node.Role)]; isReplica {
@@ -194,7 +199,8 @@ func (c upgradedCluster) requireContinuation(histories map[string]string) {
 	}
 }
 
-func checkBackups(c upgradedCluster, fixture string) {
+// restoreBackups replaces the directory of each ledger and controller by its role's backup.
+func (c upgradedCluster) restoreBackups() {
 	for _, node := range c.deployment.Nodes {
 		if node.Role == config.RoleLedger || node.Role == config.RoleController {
 			require.NoError(c, os.RemoveAll(c.GetDataDirectory(node.Name)))
@@ -202,9 +208,13 @@ func checkBackups(c upgradedCluster, fixture string) {
 			require.NoError(c, err)
 		}
 	}
+}
+
+func checkBackups(c upgradedCluster, fixture string) {
+	c.restoreBackups()
 	c.startNodes()
 	// The backup has a cap of $250. The other nodes have a later one, but a directory of version 1 may be foreign.
-	expectedCap := map[string]string{version1: "cap_dollars: 250", version2: "cap_dollars: 300"}[fixture]
+	expectedCap := map[string]string{version1: "cap_dollars: 250", version2: "cap_dollars: 300", version3: "cap_dollars: 300"}[fixture]
 	c.waitForStoredSettings(func(stored *message.Settings) bool {
 		return stored.PreviousVersion != 0 && bytes.Contains(stored.DeploymentYaml, []byte(expectedCap))
 	})

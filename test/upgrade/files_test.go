@@ -21,14 +21,17 @@ import (
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
-// The fixtures of the commits 977fe45 and a8c4d8d.
+// The fixtures of the commits 977fe45, a8c4d8d and c799ea53.
 const (
 	version1 = "testdata/version-1"
 	version2 = "testdata/version-2"
+	version3 = "testdata/version-3"
+	// version3Windows has many budget windows, and a snapshot of them.
+	version3Windows = "testdata/version-3-windows"
 )
 
 func runOnFixtures(t *testing.T, check func(t *testing.T, fixture string)) {
-	for _, fixture := range []string{version1, version2} {
+	for _, fixture := range []string{version1, version2, version3, version3Windows} {
 		t.Run(filepath.Base(fixture), func(t *testing.T) { check(t, fixture) })
 	}
 }
