@@ -98,6 +98,7 @@ func (r *run) inject(fault Fault, aimedAt []*cluster.Process) {
 	targets := r.selectTargets(g, fault, aimedAt)
 	detail, undo := fault.inject(r, g, targets)
 	r.cluster.Schedule(end, undo)
+	r.faultIntervals = append(r.faultIntervals, interval{now, end})
 	r.coverage["fault: "+fault.name]++
 	if fault.Trigger != "" {
 		r.coverage["trigger: "+string(fault.Trigger)]++

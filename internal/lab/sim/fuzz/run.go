@@ -42,14 +42,15 @@ func (o *Outcome) HasFailed() bool { return o.Violations.Sum() > 0 }
 
 // run is the state of one plan in progress.
 type run struct {
-	plan        *Plan
-	simulation  *engine.Simulation
-	cluster     *cluster.Cluster
-	log         io.Writer
-	timeline    []string
-	coverage    map[string]int
-	hasLostDisk map[*cluster.Process]bool
-	diskCopies  map[*cluster.Process][]*disk.Disk
+	plan           *Plan
+	simulation     *engine.Simulation
+	cluster        *cluster.Cluster
+	log            io.Writer
+	timeline       []string
+	faultIntervals []interval
+	coverage       map[string]int
+	hasLostDisk    map[*cluster.Process]bool
+	diskCopies     map[*cluster.Process][]*disk.Disk
 	// hasForeignDisk is set while a process has a directory that is not its own, and mayRefuseDisk from then on.
 	hasForeignDisk, mayRefuseDisk map[*cluster.Process]bool
 	hasRestoredShards             bool
@@ -108,6 +109,9 @@ func (r *run) buildOutcome(finished *report.Report, finishErr error) *Outcome {
 		if !errors.Is(exit.Err, node.ErrClockReset) && !errors.Is(exit.Err, syscall.ENOSPC) && !errors.Is(exit.Err, cluster.ErrPanic) {
 			verdict.AddViolation(Crash, "at %d ms, %s exited: %v", exit.At, exit.Process, exit.Err)
 		}
+	}
+	if finishErr == nil && r.plan.IsWholeWindow {
+		r.checkLockout(finished, &verdict)
 	}
 	r.plan.checkNodeLoss(&verdict)
 	for text, count := range r.cluster.CountLogMessages() {
