@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
 	"kiwara.example/steer/internal/storage/archive"
+	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/replica"
 	"kiwara.example/steer/internal/storage/vfs"
 )
@@ -26,6 +27,10 @@ type restoreCommand struct {
 func (c *restoreCommand) Run(ctx context.Context) error {
 	deployment, self, err := c.loadNode()
 	if err != nil {
+		return err
+	}
+	// A deployment with an error has a time without a zone, which loadNode has accepted.
+	if deployment, err = config.LoadChange(c.findStoredReplicaCount(), c.Deployment); deployment == nil {
 		return err
 	}
 	secrets, err := pki.OpenStore(c.Secrets, self)
@@ -62,6 +67,17 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}
 	fmt.Println("The groups start halted. Restore and start all nodes of this role, and then run steer resume.")
 	return nil
+}
+
+// findStoredReplicaCount returns that of the newest settings in the backups. The release whose backups had none defaulted to 3.
+func (c *restoreCommand) findStoredReplicaCount() int {
+	replicaCount, newestVersion := 3, uint64(0)
+	for _, path := range c.Backups {
+		if stored, err := datadir.ReadSettings(vfs.Default, path); err == nil && stored.Version > newestVersion {
+			replicaCount, newestVersion = stored.Topology.Deployment.ReplicaCount, stored.Version
+		}
+	}
+	return replicaCount
 }
 
 // checkLedgerNames asks the edges, because a backup cannot show later removals and additions. A restore needs no running edge.

@@ -111,6 +111,11 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "A removed controller or ledger is still a member of a Raft group, and its certificate is still valid."}
+      - alert: SteerRestartUnsafe
+        expr: min(steer:findings{kind="restart_unsafe"}) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "One more restart of a controller or ledger would stop a Raft group."}
       - alert: SteerStandbyMissing
         expr: max(steer:findings{kind="standby_missing"}) > 0
         for: 10m

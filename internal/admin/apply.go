@@ -40,8 +40,9 @@ func findFileOrigin(yaml string) (version uint64) {
 
 func (s *server) applySettings(ctx context.Context, request *struct{ Body SettingsRequest }) (*ChangeResult, error) {
 	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error {
-		file, err := config.Parse(cmp.Or(request.Body.FileName, "yaml"), []byte(request.Body.YAML), (*config.Deployment).RequireAddresses,
-			CheckPolicy, ledger.CheckPrepaidSeats, settings.CheckStoredSize, func(d *config.Deployment) error { return d.ValidateChange(draft.Deployment) })
+		file, err := config.ParseChange(draft.Deployment.ReplicaCount, cmp.Or(request.Body.FileName, "yaml"), []byte(request.Body.YAML),
+			(*config.Deployment).RequireAddresses, CheckPolicy, ledger.CheckPrepaidSeats, settings.CheckStoredSize,
+			func(d *config.Deployment) error { return d.ValidateChange(draft.Deployment) })
 		if err != nil {
 			return err
 		}

@@ -42,6 +42,19 @@ func TestProceduresOnRealCluster(t *testing.T) {
 	}
 }
 
+func TestFileWithoutAReplicaCountKeepsTheStoredOne(t *testing.T) {
+	o := startIdleCluster(t)
+	o.deployment.ReplicaCount = 2
+	o.applyDeployment("replica_count")
+	o.deployment.AuditRetention = 100 * time.Hour
+	data, err := o.deployment.Marshal()
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "deployment.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(data), "replica_count: 2\n", "", 1)), 0o600))
+	o.run("settings apply --reason test "+path, "audit_retention")
+	o.run("settings show", "replica_count: 2")
+}
+
 func TestCompletionOfAMoveFailsNoConcurrentChange(t *testing.T) {
 	o := startIdleCluster(t)
 	silent, err := net.Listen("tcp", "127.0.0.1:0")

@@ -17,11 +17,25 @@ func (d *Deployment) ApplyDefaults() {
 	d.Policy.Name = cmp.Or(d.Policy.Name, "mpc")
 	d.Policy.Period = cmp.Or(d.Policy.Period, time.Second)
 	d.Steering.Mode = cmp.Or(d.Steering.Mode, ModeActive)
-	d.ReplicaCount = cmp.Or(d.ReplicaCount, 3)
+	d.ReplicaCount = cmp.Or(d.ReplicaCount, d.getDefaultReplicaCount())
 	for index := range d.Providers {
 		d.Providers[index].Tier = cmp.Or(d.Providers[index].Tier, TierStandard)
 	}
 	for index := range d.Regions {
 		d.Regions[index].ShardCount = cmp.Or(d.Regions[index].ShardCount, 1)
 	}
+}
+
+// getDefaultReplicaCount prefers five, with which a group outlasts one dead replica and a restart of another.
+func (d *Deployment) getDefaultReplicaCount() int {
+	controllerCount := 0
+	for _, node := range d.Nodes {
+		if node.Role == RoleController {
+			controllerCount++
+		}
+	}
+	if controllerCount < 5 {
+		return 3
+	}
+	return 5
 }

@@ -74,6 +74,7 @@ var FindingKinds = []FindingKind{
 	kindShardUnderReplicated, kindNodeUnready, kindFilesNotLoaded, kindNodeSilent, kindSettingsOutdated, kindStalls,
 	kindPopReportsUnusable, kindMeterDoubtful, kindNodeRestarting, KindJoinsRejected, KindCertificateExpiring,
 	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing, kindStatusUnknown, kindRemovalPending,
+	kindRestartUnsafe,
 }
 
 // Finding is something that an operator should know.
@@ -139,6 +140,7 @@ func (m *Monitor) diagnose(snapshot *Snapshot, cluster *Cluster) []Finding {
 	d.checkLocalProblems()
 	d.checkDisks()
 	d.checkStandbys()
+	d.checkRestartMargins()
 	d.checkAudience()
 	d.checkJoiners()
 	return d.findings

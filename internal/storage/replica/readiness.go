@@ -18,3 +18,11 @@ func FindUnreadyReason(replicas []Status) string {
 	}
 	return ""
 }
+
+// IsStoppedBy reports whether a group of memberCount voters stays without a leader until a dead one returns, if deadCount are
+// dead and restartedCount others are in recovery at the same time.
+func IsStoppedBy(memberCount, deadCount, restartedCount int) bool {
+	quorum := memberCount/2 + 1
+	liveCount := memberCount - deadCount
+	return deadCount > 0 && (liveCount < quorum || liveCount-restartedCount <= memberCount-quorum)
+}
