@@ -51,7 +51,7 @@ func TestFileWithoutAReplicaCountKeepsTheStoredOne(t *testing.T) {
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "deployment.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(data), "replica_count: 2\n", "", 1)), 0o600))
-	o.run("settings apply --reason test "+path, "audit_retention")
+	o.run("settings apply --reason test --deployment "+path, "audit_retention")
 	o.run("settings show", "replica_count: 2")
 }
 

@@ -146,7 +146,7 @@ func (c *cluster) requireNoLeader(id GroupID, duration clock.Millis) {
 
 // The running replicas cannot tell these schedules from that of TestGroupWithAnEntryWaitsForItsReplacedVoter.
 func TestGroupCommitsWithADeadMinorityAfterRestartsOnIntactDisks(t *testing.T) {
-	for _, test := range []struct{ members, restarted string }{{"ABC", "A"}, {"ABCDE", "ABDE"}} {
+	for _, test := range []struct{ members, restarted string }{{"ABC", "A"}, {"ABCDE", "AB"}} {
 		c := newRunningCluster(t, test.members)
 		c.kill("C")
 		c.restart(test.restarted)
