@@ -25,12 +25,13 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	deployment, self, err := c.loadNode()
+	_, self, err := c.loadNode()
 	if err != nil {
 		return err
 	}
 	// A deployment with an error has a time without a zone, which loadNode has accepted.
-	if deployment, err = config.LoadChange(c.findStoredReplicaCount(), c.Deployment); deployment == nil {
+	deployment, err := config.LoadChange(c.findStoredReplicaCount(), c.Deployment)
+	if deployment == nil {
 		return err
 	}
 	secrets, err := pki.OpenStore(c.Secrets, self)
