@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -114,20 +115,63 @@ func TestStandardPlayerLeavesAFailingPopOfTheOnlyProvider(t *testing.T) {
 	}
 }
 
-func TestJoinersProbeAFailingPopOnceIn5Minutes(t *testing.T) {
-	f := newRegionFixture(roletest.NewDeployment())
-	f.lease.Weights = []uint32{lease.TotalWeight, 0, 0}
-	f.setCeiling(4500, true)
-	f.failingPops = []topology.PopID{roletest.AlphaPop}
-	probeCount := 0
-	for range 80 {
-		f.advance(5 * clock.Second)
-		if f.join(player.Passive).state.Path == roletest.AlphaPop {
-			probeCount++
+// countJoins returns how many of 100 passive joiners are sent to pop.
+func (f *regionFixture) countJoins(pop topology.PopID) (count int) {
+	for range 100 {
+		state := playback.NewState(uint64(f.now)*100+f.edges[0].counters.JoinCount, 0, f.now+clock.Hour)
+		state.Kind = player.Passive
+		f.edges[0].Join(f.now, &state)
+		if state.Path == pop {
+			count++
 		}
 	}
-	if probeCount != 1 {
-		t.Errorf("%d joiners were sent to the failing PoP in 400 s, expected 1", probeCount)
+	return count
+}
+
+// newBanFixture returns a region whose lease was planned during a failure of AlphaPop.
+func newBanFixture(isHold bool) *regionFixture {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.lease.Weights = []uint32{0, lease.TotalWeight, 0}
+	f.setCeiling(4500, isHold)
+	f.lease.Hints = &message.DispatchHints{PathCosts: []uint32{2 * lease.CostScale, 0, 0}}
+	return f
+}
+
+func TestBanEndsWithItsEvidenceIfNothingIsMeasured(t *testing.T) {
+	f := newBanFixture(true)
+	f.failingPops = []topology.PopID{roletest.AlphaPop}
+	f.advance(clock.Minute)
+	if count := f.countJoins(roletest.AlphaPop); count != 0 {
+		t.Errorf("%d joiners were sent to a PoP with fresh evidence of a failure", count)
+	}
+	f.failingPops, f.unknownPops = nil, f.failingPops
+	f.advance(2 * clock.Second)
+	if count := f.countJoins(roletest.AlphaPop); count < 20 {
+		t.Errorf("%d of 100 joiners were sent to the PoP after that evidence had expired, expected at least 20", count)
+	}
+}
+
+func TestHeldLeaseKeepsItsBansOnlyWhileTheyAreRecent(t *testing.T) {
+	f := newBanFixture(true)
+	f.advance(banLifetime - 2*clock.Second)
+	before := f.countJoins(roletest.AlphaPop)
+	f.advance(4 * clock.Second)
+	if after := f.countJoins(roletest.AlphaPop); before != 0 || after < 20 {
+		t.Errorf("the PoP got %d and then %d of 100 joiners, expected 0 and at least 20", before, after)
+	}
+}
+
+func TestOneJoinerIn30SecondsTestsAPopOfUnknownStateIfOthersAreMeasured(t *testing.T) {
+	f := newBanFixture(false)
+	f.unknownPops = []topology.PopID{roletest.AlphaPop}
+	f.countJoins(roletest.AlphaPop)
+	probeCount := 0
+	for range 20 {
+		f.advance(5 * clock.Second)
+		probeCount += f.countJoins(roletest.AlphaPop)
+	}
+	if probeCount != 3 {
+		t.Errorf("%d joiners were sent to the PoP in 100 s, expected 3", probeCount)
 	}
 }
 

@@ -69,8 +69,11 @@ type regionLeases struct {
 
 type cohortLease struct {
 	lease *message.Lease
-	// held is nil, or the result of getHeldLease.
-	held            *message.Lease
+	// held is nil, or the result of getHeldLease, and areBansExpired is the case for which that was built.
+	held           *message.Lease
+	areBansExpired bool
+	// measuredAt is the time of the oldest telemetry behind the newest lease that was no hold, or 0.
+	measuredAt      clock.Millis
 	freshUntil      clock.Millis
 	budgetConfirmed bool
 }
@@ -259,8 +262,9 @@ func (l *leaseTable) install(batch *message.Batch) {
 		if next.Sequence != current.lease.Sequence {
 			current.held = nil
 		}
-		*current = cohortLease{lease: next, held: current.held, budgetConfirmed: batch.BudgetConfirmed}
+		current.lease, current.freshUntil, current.budgetConfirmed = next, 0, batch.BudgetConfirmed
 		if !next.Hold && batch.TelemetryOldestMs != 0 {
+			current.measuredAt = clock.Millis(batch.TelemetryOldestMs)
 			current.freshUntil = clock.Millis(batch.TelemetryOldestMs) + telemetry.MaxUsableAge
 		}
 	}

@@ -28,8 +28,8 @@ type regionFixture struct {
 	isLedgerDown bool
 	// arrivalKbps is 0, or the bitrate that the unused tokens of each PoP allow.
 	arrivalKbps int64
-	// failingPops are those that the pop-agents signal as failing.
-	failingPops []topology.PopID
+	// failingPops are those that the pop-agents signal as failing, and unknownPops those whose recovery is unknown.
+	failingPops, unknownPops []topology.PopID
 }
 
 func newRegionFixture(deployment *config.Deployment) *regionFixture {
@@ -93,6 +93,8 @@ func (f *regionFixture) renewPermissions(e *Edge) {
 			var signal *message.PopSignal
 			if slices.Contains(f.failingPops, pop) {
 				signal = &message.PopSignal{State: message.PopState_POP_STATE_FAILING}
+			} else if slices.Contains(f.unknownPops, pop) {
+				signal = &message.PopSignal{State: message.PopState_POP_STATE_UNKNOWN}
 			}
 			grants.Grants = append(grants.Grants, &message.TokenGrant{
 				Pop: uint32(pop), Signal: signal, UsedLimit: 1e9, SpareCount: 1e9, ValidUntilMs: now + 1500,

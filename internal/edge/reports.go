@@ -131,7 +131,7 @@ func (e *Edge) prepareRequest(now clock.Millis, s *session, report *player.Repor
 	request.Fresh = now <= current.freshUntil && !e.isFrozen
 	request.BudgetConfirmed = current.budgetConfirmed && e.limiter.IsConfirmed(now)
 	if !request.MayRaise() {
-		request.Lease = e.leases.getHeldLease(current, report.Cohort.Region())
+		request.Lease = e.leases.getHeldLease(now, current, report.Cohort.Region())
 	}
 	request.IsReview = false
 	request.HasPeerGrant = report.Issuer != e.clocks.Own

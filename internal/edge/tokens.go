@@ -55,6 +55,7 @@ type popTokens struct {
 	// recentDemandCount and recentDemandKbps sum the uses and shortages since the last request.
 	recentDemandCount, recentDemandKbps int64
 	shortageAt                          clock.Millis
+	evacuees                            evacueeCounter
 	// agent selects the grantor of a PoP that reports, and lease that of a declared one.
 	agent topology.ActiveAgent
 	lease headroomLease
@@ -169,6 +170,26 @@ func (t *tokenTable) RecordShortage(pop topology.PopID) {
 	tokens.shortageAt = t.now
 }
 
+// RecordWaitingEvacuee implements dispatch.Tokens.
+func (t *tokenTable) RecordWaitingEvacuee(pop topology.PopID) {
+	t.pops[pop].evacuees.addOne(t.now, t.shortageMemory/2)
+}
+
+// RecordEvacuation implements dispatch.Tokens.
+func (t *tokenTable) RecordEvacuation(pop topology.PopID) { t.pops[pop].evacuees.removeOne() }
+
+// IsReserved implements dispatch.Tokens.
+func (t *tokenTable) IsReserved(pop topology.PopID, kbps uint32) bool {
+	tokens := &t.pops[pop]
+	reservedCount := t.countEvacuees(tokens)
+	return reservedCount > 0 && (tokens.usedLimit-tokens.usedCount <= reservedCount ||
+		tokens.hasKbpsLimit && tokens.usedKbpsLimit-tokens.usedKbps < reservedCount*int64(t.lowestKbps)+int64(kbps))
+}
+
+func (t *tokenTable) countEvacuees(tokens *popTokens) int64 {
+	return tokens.evacuees.count(t.now, t.shortageMemory/2)
+}
+
 func (t *tokenTable) getShortageKbps(tokens *popTokens) int64 {
 	return max(tokens.arrivalKbps, int64(t.lowestKbps))
 }
@@ -267,6 +288,10 @@ func (t *tokenTable) buildRequest(pop topology.PopID, observation *message.PopOb
 		request.DemandCount = max(request.DemandCount, 1)
 		request.DemandKbps = max(request.DemandKbps, t.getShortageKbps(tokens))
 	}
+	request.EvacueeCount = t.countEvacuees(tokens)
+	request.EvacueeKbps = request.EvacueeCount * int64(t.lowestKbps)
+	request.DemandCount += request.EvacueeCount
+	request.DemandKbps += request.EvacueeKbps
 	tokens.recentDemandCount = 0
 	tokens.recentDemandKbps = 0
 	return request

@@ -258,6 +258,13 @@ func (a *Agent) clearBids(now clock.Millis, controller topology.NodeID, bids *me
 	a.env.Send(controller, reply)
 }
 
+// RecordProbe takes the result of a request for the probe_url of pop, which was sent at sentAt.
+func (a *Agent) RecordProbe(now clock.Millis, pop topology.PopID, sentAt clock.Millis, isSuccess bool) {
+	if p := a.findPop(pop); p != nil {
+		p.market.RecordProbe(now, sentAt, isSuccess)
+	}
+}
+
 // Tick implements role.Core.
 func (a *Agent) Tick(now clock.Millis) {
 	a.sendClaims(now)

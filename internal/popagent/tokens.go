@@ -41,9 +41,11 @@ type tokenPool struct {
 type tokenAccount struct {
 	edgeIncarnation uint64
 	isLocal         bool
-	// reportedAt is the edge's time of its newest request, from which used, undirected and demand come.
+	// reportedAt is the edge's time of its newest request, from which used, undirected, demand and evacuees come.
 	reportedAt               clock.Millis
 	used, undirected, demand amount
+	// evacuees is the part of demand that waits to leave a failed path.
+	evacuees amount
 	// grants are those that the edge may use after reportedAt, oldest first.
 	grants []issuedGrant
 }
@@ -108,6 +110,7 @@ func (p *tokenPool) settle(batch *message.TokenRequests, request *message.TokenR
 	account.used = used
 	account.undirected = undirected
 	account.demand = amount{request.DemandCount, request.DemandKbps}.max(amount{})
+	account.evacuees = amount{request.EvacueeCount, request.EvacueeKbps}.max(amount{})
 	account.grants = slices.DeleteFunc(account.grants, func(grant issuedGrant) bool {
 		return grant.requestAt < clock.Millis(batch.AcceptedRequestMs) || grant.validUntil < sentAt
 	})
@@ -123,7 +126,8 @@ func (p *tokenPool) grant(now clock.Millis, account *tokenAccount, held share) *
 	}
 	free := p.used.countFree(&p.adverts, held, now-clock.MaxSkew, validUntil+landingDelay)
 	available := free.subtract(p.countOutstanding().subtract(account.countOutstanding()))
-	granted := available.min(p.computeShare(now, account, free))
+	granted := available.subtract(p.countWaitingEvacuees(now, account)).min(p.computeShare(now, account, free))
+	granted = granted.max(available.min(account.evacuees))
 	if !reply.HasKbpsLimit {
 		// The edge ignores this bitrate. It counts if a later advert has a limit before the edge has accounted for it.
 		granted.kbps = granted.count * p.highestKbps
@@ -143,6 +147,16 @@ func (p *tokenPool) countOutstanding() (outstanding amount) {
 		outstanding = outstanding.add(account.countOutstanding())
 	}
 	return outstanding
+}
+
+// countWaitingEvacuees returns the evacuees of the edges other than that of account for whom those hold no token.
+func (p *tokenPool) countWaitingEvacuees(now clock.Millis, account *tokenAccount) (waiting amount) {
+	for _, other := range p.accounts {
+		if other != account && now-other.reportedAt <= tokenLifetime {
+			waiting = waiting.add(other.evacuees.subtract(other.countOutstanding()))
+		}
+	}
+	return waiting
 }
 
 // computeShare divides free by demand, and a part of the remainder by weight.

@@ -41,7 +41,10 @@ type path struct {
 	shareLimitCost float64
 }
 
-func (p *path) isFailing() bool { return p.share.GetState() == message.PopState_POP_STATE_FAILING }
+// isFailing includes a PoP whose recovery is unknown: a shard that plans has viewers who measure, and its edges test that PoP.
+func (p *path) isFailing() bool {
+	return p.share.GetState() == message.PopState_POP_STATE_FAILING || p.share.GetState() == message.PopState_POP_STATE_UNKNOWN
+}
 
 // isAdmitting reports whether the PoP can take new viewers.
 func (p *path) isAdmitting() bool {

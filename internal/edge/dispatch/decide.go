@@ -32,11 +32,9 @@ const (
 	// Other players lose nothing by that, since they move only after their request timeout.
 	modulePriorityTime = clock.Second
 	// An edge sends a failing PoP one module player per probeInterval or, if it has none, a standard one per
-	// standardProbeInterval.
+	// standardProbeInterval. Passive players cannot be moved, so one of them is sent as a joiner.
 	probeInterval         = 5 * clock.Second
 	standardProbeInterval = 30 * clock.Second
-	// joinProbeInterval is the time without a probe after which one joiner may be one, since passive players cannot be moved.
-	joinProbeInterval = 5 * clock.Minute
 	// outageProbeInterval replaces these while every path of a session is failing.
 	outageProbeInterval = clock.Second
 )
@@ -112,6 +110,9 @@ func (d *Dispatcher) Decide(now clock.Millis, s *Session, r *Request) Proposal {
 	c := decision{
 		Request: r, now: now, session: s, channel: &d.channels[report.Channel], region: &d.regions[report.Cohort.Region()],
 		isp: isp, plan: &d.plans[isp.shard], pathIndex: -1, topKbps: d.findTopKbps(report),
+	}
+	if r.Fresh || r.Measured && report.Path != topology.NoPop {
+		d.measuredAt = now
 	}
 	if r.MayRaise() {
 		c.region.freshAt = now
@@ -308,6 +309,12 @@ func (d *Dispatcher) findProbeTarget(c *decision) int {
 		}
 	}
 	return -1
+}
+
+// isJoinProbeDue reports whether the joiner should test view. A fresh failure needs no test, and costs the player a timeout.
+func (c *decision) isJoinProbeDue(view *popView) bool {
+	return c.Report.Kind == player.Passive && view.isFailing && view.isUnknown() && !view.Premium && view.Region == c.Report.Cohort.Region() &&
+		c.now-max(view.probedAt, view.failingSince) >= standardProbeInterval
 }
 
 // RecordMove notes that the guard accepted a proposed move or join.

@@ -26,6 +26,11 @@ type Tokens interface {
 	GetSpareKbps(topology.PopID) int64
 	// RecordShortage notes that a session would have used a token of the PoP.
 	RecordShortage(topology.PopID)
+	// RecordWaitingEvacuee reserves a token of the PoP for one report interval, and RecordEvacuation ends a reservation.
+	RecordWaitingEvacuee(topology.PopID)
+	RecordEvacuation(topology.PopID)
+	// IsReserved reports whether an arrival with a ceiling of kbps would take what is reserved for evacuees.
+	IsReserved(pop topology.PopID, kbps uint32) bool
 }
 
 // Request is one report and the decision that applies to it.
@@ -81,6 +86,8 @@ type Dispatcher struct {
 	// maxViewerMs bounds the viewer time that one report stands for.
 	maxViewerMs float32
 	slotNumber  clock.Millis
+	// measuredAt is the last time at which a session's report was measured, or its lease was fresh.
+	measuredAt clock.Millis
 
 	// channels is indexed by ChannelID, and sampledChannels lists those with a size sample in the current slot.
 	channels        []channelModel
@@ -194,7 +201,7 @@ func (d *Dispatcher) Tick(now clock.Millis) {
 		view.audience.expire(previousSecond, d.getSecond())
 		view.rotate(elapsedSlotCount)
 		view.summarize(now, d.sizeFactor)
-		view.diagnose(now)
+		view.diagnose(now, d.canRetest(now))
 		if view.isFailing {
 			d.regions[view.Region].hasFailingPop = true
 		}
@@ -212,8 +219,11 @@ func (d *Dispatcher) RecordSignal(now clock.Millis, pop topology.PopID, signal *
 	view.signal = signal
 	view.signalAt = now
 	view.roundCapacity()
-	view.diagnose(now)
+	view.diagnose(now, d.canRetest(now))
 }
+
+// canRetest reports whether the audience has fresh telemetry, so that a session on a PoP would show whether that works.
+func (d *Dispatcher) canRetest(now clock.Millis) bool { return now-d.measuredAt <= telemetry.MaxAge }
 
 // BuildObservation returns what the edge's sessions recently measured on a PoP, or nil.
 func (d *Dispatcher) BuildObservation(_ clock.Millis, pop topology.PopID) *message.PopObservation {

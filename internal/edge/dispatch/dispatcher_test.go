@@ -27,6 +27,7 @@ type fakeTokens struct {
 	isExhausted    [3]bool
 	lacksHeadroom  [3]bool
 	shortageCounts [3]int
+	evacueeCounts  [3]int
 	spareKbps      int64
 }
 
@@ -46,6 +47,14 @@ func (f *fakeTokens) GetSpareCount(pop topology.PopID) int64 {
 
 func (f *fakeTokens) GetSpareKbps(topology.PopID) int64 { return cmp.Or(f.spareKbps, -1) }
 func (f *fakeTokens) RecordShortage(pop topology.PopID) { f.shortageCounts[pop]++ }
+
+func (f *fakeTokens) RecordWaitingEvacuee(pop topology.PopID) { f.evacueeCounts[pop]++ }
+
+func (f *fakeTokens) RecordEvacuation(pop topology.PopID) {
+	f.evacueeCounts[pop] = max(f.evacueeCounts[pop]-1, 0)
+}
+
+func (f *fakeTokens) IsReserved(pop topology.PopID, _ uint32) bool { return f.evacueeCounts[pop] > 0 }
 
 // fixture is a dispatcher whose guard accepts every proposal.
 type fixture struct {

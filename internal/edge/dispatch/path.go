@@ -41,6 +41,8 @@ const (
 	fallbackWeight = 5
 	// unweightedJoinCost keeps joiners on the paths that have a weight while any of them admits them.
 	unweightedJoinCost = 2
+	// joinProbeGain outweighs all costs of a path that a joiner should test.
+	joinProbeGain = 100
 )
 
 // selectPath returns the lease index of the path that the session should move to and has a token for, or -1. It
@@ -67,7 +69,7 @@ func (d *Dispatcher) selectPath(c *decision, kind moveKind) int {
 // requireToken returns index if its PoP admits a session at kbps. Otherwise it records a shortage and returns -1.
 func (d *Dispatcher) requireToken(c *decision, index int, kbps uint32) int {
 	pop := topology.PopID(c.Lease.Pops[index])
-	if d.tokens.GetMaxArrivalKbps(pop) < kbps {
+	if d.tokens.GetMaxArrivalKbps(pop) < kbps || d.tokens.IsReserved(pop, kbps) {
 		d.tokens.RecordShortage(pop)
 		return -1
 	}
@@ -124,6 +126,7 @@ func (d *Dispatcher) searchPaths(c *decision, kind moveKind, rateKbps, minValue 
 	}
 	best := choice{-1, -math.MaxFloat32}
 	available := best
+	isEvacuee := c.isEvacuee(kind)
 	for index, id := range c.Lease.Pops {
 		pop := topology.PopID(id)
 		if !d.isEligible(c, index, kind) {
@@ -138,7 +141,7 @@ func (d *Dispatcher) searchPaths(c *decision, kind moveKind, rateKbps, minValue 
 		if kind == moveEscape && c.canWait() && d.measureSpare(pop) < joinReserve*d.pops[pop].peakSpare {
 			continue
 		}
-		hasToken := d.tokens.GetMaxArrivalKbps(pop) >= c.channel.ladder[0]
+		hasToken := d.tokens.GetMaxArrivalKbps(pop) >= c.channel.ladder[0] && (isEvacuee || !d.tokens.IsReserved(pop, c.topKbps))
 		if hasToken && candidate.score > available.score {
 			available = candidate
 		}
@@ -153,7 +156,23 @@ func (d *Dispatcher) searchPaths(c *decision, kind moveKind, rateKbps, minValue 
 	if best.index != available.index {
 		d.tokens.RecordShortage(topology.PopID(c.Lease.Pops[best.index]))
 	}
+	switch {
+	case !isEvacuee || best.index < 0:
+	case available.index >= 0:
+		d.tokens.RecordEvacuation(topology.PopID(c.Lease.Pops[available.index]))
+	case !c.IsReview:
+		d.tokens.RecordWaitingEvacuee(topology.PopID(c.Lease.Pops[best.index]))
+	}
 	return available.index
+}
+
+// isEvacuee reports whether the move takes the session off a path that gives it nothing. A player that has waited there
+// until it was idle resumes as a joiner.
+func (c *decision) isEvacuee(kind moveKind) bool {
+	if kind == moveJoin {
+		return c.Report.Flags&player.Resuming != 0 && c.Report.ErrorCount > 0
+	}
+	return kind == moveFailover && (c.isPathFailing || !c.session.isSuspect())
 }
 
 // canWait reports whether the session can play on at a low rung, whereas a joiner without a token stalls.
@@ -179,6 +198,9 @@ func (d *Dispatcher) computeArrivalCost(c *decision, index int, kind moveKind) (
 	}
 	if kind != moveJoin && kind != moveDrain {
 		return cost
+	}
+	if kind == moveJoin && c.isJoinProbeDue(view) {
+		return cost - joinProbeGain
 	}
 	if c.Lease.Weights[index] == 0 {
 		cost += unweightedJoinCost
@@ -212,7 +234,7 @@ func (d *Dispatcher) isEligible(c *decision, index int, kind moveKind) bool {
 		return false
 	case kind == moveJoin:
 		mayBePremium := c.Fresh || !d.AllowsStandardPop(c.now, report.Cohort)
-		needsProbe := c.now-max(view.probedAt, view.failingSince) >= joinProbeInterval || d.isProbingResumption(c, view)
+		needsProbe := c.isJoinProbeDue(view) || d.isProbingResumption(c, view)
 		return (mayBePremium || !view.Premium) && (!view.isFailing || needsProbe || !d.hasWorkingPath(c, mayBePremium))
 	case view.Premium && !c.Fresh && !d.pops[report.Path].Premium:
 		return false

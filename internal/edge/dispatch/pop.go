@@ -175,8 +175,9 @@ func (v *popView) summarize(now clock.Millis, sizeFactor float32) {
 	}
 }
 
-// diagnose combines the edge's own evidence with the signal. A failure that either shows counts.
-func (v *popView) diagnose(now clock.Millis) {
+// diagnose combines the edge's own evidence with the signal. A failure that either shows counts. One whose evidence has
+// expired counts only if canRetest is set, which means that sessions can show a recovery.
+func (v *popView) diagnose(now clock.Millis, canRetest bool) {
 	if v.signal != nil && (now-v.signalAt > signalTimeout ||
 		v.signal.OldestMs != 0 && now-clock.Millis(v.signal.OldestMs) > telemetry.MaxUsableAge) {
 		v.signal = nil
@@ -185,13 +186,15 @@ func (v *popView) diagnose(now clock.Millis) {
 	if v.signal == nil {
 		memory = localFailureMemory
 	}
-	isFailing := now-v.failureSeenAt <= memory || v.signal.GetState() == message.PopState_POP_STATE_FAILING
+	isFailing := now-v.failureSeenAt <= memory || v.signal.GetState() == message.PopState_POP_STATE_FAILING || canRetest && v.isUnknown()
 	if isFailing && !v.isFailing {
 		v.isAlerted = true
 		v.failingSince = now
 	}
 	v.isFailing = isFailing
 }
+
+func (v *popView) isUnknown() bool { return v.signal.GetState() == message.PopState_POP_STATE_UNKNOWN }
 
 // isDelivering reports whether nearly all of the newest requests receive bytes.
 func (v *popView) isDelivering() bool {

@@ -9,14 +9,8 @@ import (
 )
 
 const (
-	// recoveryDelay is the time without failing requests after which progress ends the failing state.
-	recoveryDelay = 2 * clock.Second
 	// recoveryCapacityRatio is the least share of its stated capacity with which a PoP returns from a failure.
 	recoveryCapacityRatio = 0.3
-	// minRecoveryCount is the progress that ends the failing state: one completed download.
-	minRecoveryCount = 0.3
-	// maxRecoveryFailingShare is the ratio of failing requests to progress up to which a PoP has recovered.
-	maxRecoveryFailingShare = 0.5
 	// loadTolerance is the ratio of reported to modelled load that overhead and abandoned requests explain.
 	loadTolerance = 1.15
 	// reportGain is the weight of one report in the moving averages of headroom and background load.
@@ -48,7 +42,7 @@ func (m *Market) update(now clock.Millis) {
 		loadRatio := m.estimateSampledLoad() / m.getAvailableKbps()
 		m.filter.predict(m.parameters, &m.totals.samples, loadRatio, seconds)
 		// Edges count a failing PoP's players on their fallbacks, so its load is unknown.
-		if !m.isFailing && !m.totals.samples.IsFailing() {
+		if !m.health.isFailing && !m.totals.samples.IsFailing() {
 			m.filter.correct(m.parameters, &m.totals.samples, loadRatio, seconds, now < m.incompleteUntil)
 		}
 	}
@@ -87,22 +81,19 @@ func (m *Market) estimateSampledLoad() float64 {
 	return moduleKbps + otherKbps + m.audioKbps*telemetry.CountViewers(audience)
 }
 
-// diagnose returns the PoP's state. A failing PoP stays so until a download from it succeeds, whatever it reports.
+// diagnose returns the PoP's state. Its own reports do not end a failure.
 func (m *Market) diagnose(now clock.Millis) message.PopState {
 	samples := &m.totals.samples
-	hasProgress := samples.ProgressCount >= minRecoveryCount && samples.FailingCount <= maxRecoveryFailingShare*samples.ProgressCount
 	isUnreported := !m.isDeclared && now > m.advertisedUntil
-	if samples.IsFailing() || m.isFailing && !hasProgress && samples.FailingCount > 0 {
-		m.isFailing = true
-		m.failureSeenAt = now
-	} else if hasProgress && now-m.failureSeenAt > recoveryDelay {
-		m.isFailing = false
-	}
+	m.health.update(now, samples)
 	switch {
-	case m.isFailing:
+	case m.health.isFailing:
 		m.failingAt = now
 		// The requests that a failure interrupts look like a collapse of the capacity.
 		m.filter.logRatio = max(m.filter.logRatio, math.Log(recoveryCapacityRatio))
+		if m.health.isEvidenceExpired(now) {
+			return message.PopState_POP_STATE_UNKNOWN
+		}
 		return message.PopState_POP_STATE_FAILING
 	case isCongested(m.parameters, samples):
 		return message.PopState_POP_STATE_CONGESTED

@@ -11,7 +11,7 @@ import (
 // Encode returns what a successor's market cannot learn from the next reports and observations.
 func (m *Market) Encode() *message.MarketState {
 	state := &message.MarketState{
-		FailingAtMs: int64(m.failingAt), IsFailing: m.isFailing,
+		FailingAtMs: int64(m.failingAt), IsFailing: m.health.isFailing, FailureSeenAtMs: int64(m.health.failureSeenAt),
 		StatedKbps: m.statedKbps, LogRatio: m.filter.logRatio, Variance: m.filter.variance,
 	}
 	for _, bid := range m.bids {
@@ -28,9 +28,9 @@ func (m *Market) Restore(state *message.MarketState) {
 			m.statedKbps = state.StatedKbps
 		}
 	}
-	m.isFailing = m.isFailing || state.GetIsFailing()
+	m.health.isFailing = m.health.isFailing || state.GetIsFailing()
 	m.failingAt = max(m.failingAt, clock.Millis(state.GetFailingAtMs()))
-	m.failureSeenAt = m.failingAt
+	m.health.failureSeenAt = max(m.health.failureSeenAt, clock.Millis(state.GetFailureSeenAtMs()))
 	for _, encoded := range state.GetBids() {
 		shard := topology.ShardID(encoded.Shard)
 		hasBid := slices.ContainsFunc(m.bids, func(b shardBid) bool { return b.shard == shard })

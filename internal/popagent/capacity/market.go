@@ -50,9 +50,9 @@ type Market struct {
 	reportedLoadKbps, backgroundKbps float64
 	headroom                         float64
 	filter                           capacityFilter
-	isFailing                        bool
-	// failureSeenAt is the last time at which most requests failed, and failingAt the last at which isFailing was true.
-	failureSeenAt, failingAt clock.Millis
+	health                           health
+	// failingAt is the last time at which health.isFailing was true.
+	failingAt clock.Millis
 
 	// totals and signal are the results of the update at updatedAt.
 	updatedAt clock.Millis

@@ -22,6 +22,8 @@ type world struct {
 	reportedKbps, otherKbps int64
 	// editSamples, which may be nil, changes the samples of each observation.
 	editSamples func(*telemetry.Samples)
+	// isProbeSuccess is nil, or the result of a probe every 2 s.
+	isProbeSuccess *bool
 }
 
 func newWorld(isDeclared bool) *world {
@@ -51,6 +53,9 @@ func (w *world) run(seconds int) (signal *message.PopSignal) {
 		observation.SizeFactor = 1
 		observation.Audience = &message.PopAudience{ModuleCount: 1000, ModuleKbps: float32(loadKbps)}
 		w.RecordObservation(w.now, 1, observation)
+		if w.isProbeSuccess != nil && w.now%(2*clock.Second) == 0 {
+			w.RecordProbe(w.now, w.now, *w.isProbeSuccess)
+		}
 		signal = w.GetSignal(w.now)
 		if step%4 == 0 && !w.isDeclared {
 			w.RecordReport(w.now, telemetry.PopReport{At: w.now, CapacityKbps: w.reportedKbps, LoadKbps: int64(loadKbps) + w.otherKbps})
@@ -163,7 +168,7 @@ func TestFailureLastsUntilADownloadSucceedsAndSurvivesAHandover(t *testing.T) {
 	successor.Restore(w.Encode())
 	successor.editSamples = func(samples *telemetry.Samples) { *samples = telemetry.Samples{} }
 	requireCapacity(t, successor.run(1), before, 1.1*before)
-	if state := successor.run(30).State; state != message.PopState_POP_STATE_FAILING {
+	if state := successor.run(10).State; state != message.PopState_POP_STATE_FAILING {
 		t.Errorf("state = %v with reports but no download, expected a failing PoP", state)
 	}
 	successor.editSamples = func(samples *telemetry.Samples) { *samples = telemetry.Samples{ProgressCount: 1} }
@@ -222,24 +227,6 @@ func TestEstimateRecoversUnderLoadWithTooFewSamples(t *testing.T) {
 		signal = w.run(1)
 	}
 	requireCapacity(t, signal, 0.75*statedKbps, statedKbps)
-}
-
-func TestFailureOfAPopEndsOnlyWithADownload(t *testing.T) {
-	w := newWorld(false)
-	w.editSamples = func(samples *telemetry.Samples) { *samples = telemetry.Samples{FailingCount: 50} }
-	w.run(1)
-	w.now += clock.Hour
-	if state := w.GetSignal(w.now).State; state != message.PopState_POP_STATE_FAILING {
-		t.Errorf("state = %v without reports, expected a failing PoP", state)
-	}
-	w.editSamples = func(samples *telemetry.Samples) { *samples = telemetry.Samples{} }
-	if state := w.run(1).State; state != message.PopState_POP_STATE_FAILING {
-		t.Errorf("state = %v after a report, expected a failing PoP", state)
-	}
-	w.editSamples = func(samples *telemetry.Samples) { *samples = telemetry.Samples{ProgressCount: 1} }
-	if state := w.run(1).State; state != message.PopState_POP_STATE_HEALTHY {
-		t.Errorf("state = %v after a download, expected a healthy PoP", state)
-	}
 }
 
 func TestFailureDoesNotLowerTheCapacity(t *testing.T) {

@@ -6,8 +6,11 @@ import "kiwara.example/steer/internal/protocol/message"
 func (m *Market) FillStatus(result *message.PopStatus) {
 	result.EstimatedCapacityKbps = int64(m.getCapacityKbps())
 	result.AvailableKbps = int64(m.getAvailableKbps())
-	result.Failing = m.isFailing
+	result.Failing = m.health.isFailing
 	result.FailingCount = m.totals.samples.FailingCount
+	if m.health.isFailing {
+		result.FailingCount += float32(m.health.failedProbeCount)
+	}
 	result.ProgressCount = m.totals.samples.ProgressCount
 	for _, bid := range m.bids {
 		result.TargetKbps = max(result.TargetKbps, float64(bid.TargetKbps))

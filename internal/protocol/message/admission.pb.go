@@ -44,8 +44,11 @@ type TokenRequest struct {
 	IsDeclared           bool  `protobuf:"varint,11,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
 	DeclaredHeadroom     int64 `protobuf:"varint,12,opt,name=declared_headroom,json=declaredHeadroom,proto3" json:"declared_headroom,omitempty"`
 	DeclaredHeadroomKbps int64 `protobuf:"varint,13,opt,name=declared_headroom_kbps,json=declaredHeadroomKbps,proto3" json:"declared_headroom_kbps,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// evacuee_count and evacuee_kbps are the part of the demand that waits to leave a failed path. It precedes all other demand.
+	EvacueeCount  int64 `protobuf:"varint,14,opt,name=evacuee_count,json=evacueeCount,proto3" json:"evacuee_count,omitempty"`
+	EvacueeKbps   int64 `protobuf:"varint,15,opt,name=evacuee_kbps,json=evacueeKbps,proto3" json:"evacuee_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRequest) Reset() {
@@ -165,6 +168,20 @@ func (x *TokenRequest) GetDeclaredHeadroom() int64 {
 func (x *TokenRequest) GetDeclaredHeadroomKbps() int64 {
 	if x != nil {
 		return x.DeclaredHeadroomKbps
+	}
+	return 0
+}
+
+func (x *TokenRequest) GetEvacueeCount() int64 {
+	if x != nil {
+		return x.EvacueeCount
+	}
+	return 0
+}
+
+func (x *TokenRequest) GetEvacueeKbps() int64 {
+	if x != nil {
+		return x.EvacueeKbps
 	}
 	return 0
 }
@@ -834,7 +851,7 @@ var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\x05steer\x1a\x0eplanning.proto\"\xfa\x03\n" +
+	"\x0fadmission.proto\x12\x05steer\x1a\x0eplanning.proto\"\xc2\x04\n" +
 	"\fTokenRequest\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +
@@ -852,7 +869,9 @@ const file_admission_proto_rawDesc = "" +
 	"\vis_declared\x18\v \x01(\bR\n" +
 	"isDeclared\x12+\n" +
 	"\x11declared_headroom\x18\f \x01(\x03R\x10declaredHeadroom\x124\n" +
-	"\x16declared_headroom_kbps\x18\r \x01(\x03R\x14declaredHeadroomKbps\"e\n" +
+	"\x16declared_headroom_kbps\x18\r \x01(\x03R\x14declaredHeadroomKbps\x12#\n" +
+	"\revacuee_count\x18\x0e \x01(\x03R\fevacueeCount\x12!\n" +
+	"\fevacuee_kbps\x18\x0f \x01(\x03R\vevacueeKbps\"e\n" +
 	"\fAgentProcess\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12$\n" +

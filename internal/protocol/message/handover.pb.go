@@ -1182,15 +1182,16 @@ func (x *IssuedGrant) GetUsedLimit() *Arrivals {
 
 // MarketState is the estimates of a PoP's capacity market, and the bids that a successor would lack for a period.
 type MarketState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FailingAtMs   int64                  `protobuf:"varint,8,opt,name=failing_at_ms,json=failingAtMs,proto3" json:"failing_at_ms,omitempty"`
-	Bids          []*ShardBid            `protobuf:"bytes,9,rep,name=bids,proto3" json:"bids,omitempty"`
-	IsFailing     bool                   `protobuf:"varint,10,opt,name=is_failing,json=isFailing,proto3" json:"is_failing,omitempty"`
-	StatedKbps    float64                `protobuf:"fixed64,11,opt,name=stated_kbps,json=statedKbps,proto3" json:"stated_kbps,omitempty"`
-	LogRatio      float64                `protobuf:"fixed64,12,opt,name=log_ratio,json=logRatio,proto3" json:"log_ratio,omitempty"`
-	Variance      float64                `protobuf:"fixed64,13,opt,name=variance,proto3" json:"variance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FailingAtMs     int64                  `protobuf:"varint,8,opt,name=failing_at_ms,json=failingAtMs,proto3" json:"failing_at_ms,omitempty"`
+	Bids            []*ShardBid            `protobuf:"bytes,9,rep,name=bids,proto3" json:"bids,omitempty"`
+	IsFailing       bool                   `protobuf:"varint,10,opt,name=is_failing,json=isFailing,proto3" json:"is_failing,omitempty"`
+	StatedKbps      float64                `protobuf:"fixed64,11,opt,name=stated_kbps,json=statedKbps,proto3" json:"stated_kbps,omitempty"`
+	LogRatio        float64                `protobuf:"fixed64,12,opt,name=log_ratio,json=logRatio,proto3" json:"log_ratio,omitempty"`
+	Variance        float64                `protobuf:"fixed64,13,opt,name=variance,proto3" json:"variance,omitempty"`
+	FailureSeenAtMs int64                  `protobuf:"varint,14,opt,name=failure_seen_at_ms,json=failureSeenAtMs,proto3" json:"failure_seen_at_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MarketState) Reset() {
@@ -1261,6 +1262,13 @@ func (x *MarketState) GetLogRatio() float64 {
 func (x *MarketState) GetVariance() float64 {
 	if x != nil {
 		return x.Variance
+	}
+	return 0
+}
+
+func (x *MarketState) GetFailureSeenAtMs() int64 {
+	if x != nil {
+		return x.FailureSeenAtMs
 	}
 	return 0
 }
@@ -1423,7 +1431,7 @@ const file_handover_proto_rawDesc = "" +
 	"request_ms\x18\x01 \x01(\x03R\trequestMs\x12$\n" +
 	"\x0evalid_until_ms\x18\x02 \x01(\x03R\fvalidUntilMs\x12.\n" +
 	"\n" +
-	"used_limit\x18\x04 \x01(\v2\x0f.steer.ArrivalsR\tusedLimitJ\x04\b\x03\x10\x04\"\xd5\x01\n" +
+	"used_limit\x18\x04 \x01(\v2\x0f.steer.ArrivalsR\tusedLimitJ\x04\b\x03\x10\x04\"\x82\x02\n" +
 	"\vMarketState\x12\"\n" +
 	"\rfailing_at_ms\x18\b \x01(\x03R\vfailingAtMs\x12#\n" +
 	"\x04bids\x18\t \x03(\v2\x0f.steer.ShardBidR\x04bids\x12\x1d\n" +
@@ -1433,7 +1441,8 @@ const file_handover_proto_rawDesc = "" +
 	"\vstated_kbps\x18\v \x01(\x01R\n" +
 	"statedKbps\x12\x1b\n" +
 	"\tlog_ratio\x18\f \x01(\x01R\blogRatio\x12\x1a\n" +
-	"\bvariance\x18\r \x01(\x01R\bvarianceJ\x04\b\x01\x10\b\"l\n" +
+	"\bvariance\x18\r \x01(\x01R\bvariance\x12+\n" +
+	"\x12failure_seen_at_ms\x18\x0e \x01(\x03R\x0ffailureSeenAtMsJ\x04\b\x01\x10\b\"l\n" +
 	"\bShardBid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12$\n" +
 	"\x0ereceived_at_ms\x18\x02 \x01(\x03R\freceivedAtMs\x12$\n" +

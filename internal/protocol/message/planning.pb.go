@@ -167,6 +167,8 @@ const (
 	PopState_POP_STATE_FAILING PopState = 2
 	// The PoP's own reports have stopped, so it admits nobody.
 	PopState_POP_STATE_UNREPORTED PopState = 3
+	// The PoP was failing, but that evidence has expired, and nothing has shown a recovery yet.
+	PopState_POP_STATE_UNKNOWN PopState = 4
 )
 
 // Enum value maps for PopState.
@@ -176,12 +178,14 @@ var (
 		1: "POP_STATE_CONGESTED",
 		2: "POP_STATE_FAILING",
 		3: "POP_STATE_UNREPORTED",
+		4: "POP_STATE_UNKNOWN",
 	}
 	PopState_value = map[string]int32{
 		"POP_STATE_HEALTHY":    0,
 		"POP_STATE_CONGESTED":  1,
 		"POP_STATE_FAILING":    2,
 		"POP_STATE_UNREPORTED": 3,
+		"POP_STATE_UNKNOWN":    4,
 	}
 )
 
@@ -1917,12 +1921,13 @@ const file_planning_proto_rawDesc = "" +
 	"\fLIMIT_BUDGET\x10\x02\x12\x12\n" +
 	"\x0eLIMIT_CAPACITY\x10\x03\x12\x12\n" +
 	"\x0eLIMIT_OVERRIDE\x10\x04\x12\x1c\n" +
-	"\x18LIMIT_BUDGET_UNCONFIRMED\x10\x05*k\n" +
+	"\x18LIMIT_BUDGET_UNCONFIRMED\x10\x05*\x82\x01\n" +
 	"\bPopState\x12\x15\n" +
 	"\x11POP_STATE_HEALTHY\x10\x00\x12\x17\n" +
 	"\x13POP_STATE_CONGESTED\x10\x01\x12\x15\n" +
 	"\x11POP_STATE_FAILING\x10\x02\x12\x18\n" +
-	"\x14POP_STATE_UNREPORTED\x10\x03B0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\x14POP_STATE_UNREPORTED\x10\x03\x12\x15\n" +
+	"\x11POP_STATE_UNKNOWN\x10\x04B0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_planning_proto_rawDescOnce sync.Once
