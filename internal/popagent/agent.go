@@ -77,15 +77,17 @@ type popState struct {
 	// newerLimit is the declared headroom in the settings newerVersion, which an edge has and this agent lacks.
 	newerLimit   amount
 	newerVersion uint64
-	// roleChange is nil unless the PoP's other agent has had this one's role.
+	// roleChange is nil unless the PoP's other agent has had this one's role, or its declared headroom.
 	roleChange *message.AgentRoleChange
+	// isAwaitingPeer means that the other agent may still grant all of the declared headroom.
+	isAwaitingPeer bool
 }
 
 // New returns an agent that assumes that a predecessor granted all headroom, unless it restores that one's state.
 func New(env role.Environment) *Agent {
 	a := &Agent{edgeClocks: player.ClockProofs{}, env: env}
-	a.Reconfigure(env.StartedAt, env.Settings)
 	a.loadPeerVersions()
+	a.Reconfigure(env.StartedAt, env.Settings)
 	return a
 }
 
@@ -111,6 +113,7 @@ func (a *Agent) Reconfigure(now clock.Millis, updated *settings.Settings) {
 		pops[id] = p
 	}
 	a.pops = pops
+	a.updateAwaitedPeers(now)
 }
 
 func (p *popState) reconfigure(now clock.Millis, id topology.PopID, updated *settings.Settings) {
@@ -129,6 +132,8 @@ func (p *popState) getShare(now clock.Millis) share {
 	switch {
 	case !p.isDeclared:
 		return wholeShare
+	case p.isAwaitingPeer:
+		return noShare
 	case p.hasStandby:
 		return p.shareLimit.limitShare(now, p.leases.getExclusiveShare(now))
 	default:

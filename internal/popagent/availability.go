@@ -59,11 +59,15 @@ func (a *Agent) sendHeartbeats(now clock.Millis) {
 	}
 	a.heartbeatSentAt = now
 	for _, other := range a.peers {
-		a.env.Send(other.id, &message.AgentHeartbeat{
-			IsReachedByEdges: a.isReachedByEdges(now), Pops: a.listLeases(other.id), SettingsVersion: a.env.Settings.Version,
-			StandbyPops: a.listStandbyPops(other.id),
-		})
+		a.sendHeartbeat(now, other)
 	}
+}
+
+func (a *Agent) sendHeartbeat(now clock.Millis, to *peer) {
+	a.env.Send(to.id, &message.AgentHeartbeat{
+		IsReachedByEdges: a.isReachedByEdges(now), Pops: a.listLeases(to.id), SettingsVersion: a.env.Settings.Version,
+		StandbyPops: a.listStandbyPops(to.id),
+	})
 }
 
 // listLeases returns the leases of the PoPs that the agent shares with peerID.
@@ -87,6 +91,7 @@ func (a *Agent) recordHeartbeat(now clock.Millis, from *peer, heartbeat *message
 		a.hasUnstoredPeerVersion = true
 	}
 	from.heartbeat = heartbeat
+	a.updateAwaitedPeers(now)
 	if !heartbeat.IsReachedByEdges {
 		from.lackedEdgesAt = now
 	}

@@ -119,11 +119,44 @@ func TestChangeOfTheEdgesStaysWithinADeclaredHeadroom(t *testing.T) {
 	}
 }
 
+// buildNextSettings returns the version after before that has the nodes of next.
+func buildNextSettings(t *testing.T, before, next *settings.Settings) *settings.Settings {
+	draft, err := settings.NewDraft(before, roletest.Start, "test", "other nodes")
+	require.NoError(t, err)
+	draft.Deployment.Nodes = next.Topology.Deployment.Nodes
+	_, after, err := draft.Build()
+	require.NoError(t, err)
+	return after
+}
+
 func TestAddedStandbyAndEdgeStayWithinADeclaredHeadroom(t *testing.T) {
-	change := edgeChange{before: newDeclaredSettings(2, false), after: newDeclaredSettings(3, true), holders: []int{0, 0, 1}, delays: [2]clock.Millis{40 * clock.Second, 0}}
+	before := newDeclaredSettings(2, false)
+	fromFile := newDeclaredSettings(3, true)
+	fromFile.Version = 0
+	for _, after := range []*settings.Settings{buildNextSettings(t, before, newDeclaredSettings(3, true)), fromFile} {
+		for assignment := range 8 {
+			holders := []int{assignment & 1, assignment >> 1 & 1, assignment >> 2}
+			for _, delays := range [][2]clock.Millis{{0, 0}, {5 * clock.Second, 0}, {40 * clock.Second, 0}, {0, 40 * clock.Second}} {
+				for _, isRestarted := range []bool{false, true} {
+					highestCount, finalCount := edgeChange{before, after, holders, delays, isRestarted}.run()
+					if highestCount > declaredHeadroom || finalCount != declaredHeadroom {
+						t.Fatalf("version %d, holders = %v, delays = %v, isRestarted = %t: up to %d tokens for one window and %d at the end, expected %d",
+							after.Version, holders, delays, isRestarted, highestCount, finalCount, declaredHeadroom)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAgentThatWasReplacedWhileCutOffStaysWithinADeclaredHeadroom(t *testing.T) {
+	before, replaced := newDeclaredSettings(2, false), newDeclaredSettings(3, false)
+	nodes := replaced.Topology.Deployment.Nodes
+	nodes[6].Pops, nodes[7].Pops = []string{"cobalt-1"}, []string{"alpha-1", "bravo-1"}
+	change := edgeChange{before: before, after: buildNextSettings(t, before, replaced), holders: []int{0, 0, 1}, delays: [2]clock.Millis{40 * clock.Second, 0}}
 	var violation error
 	if count, _ := change.run(); count > declaredHeadroom {
 		violation = fmt.Errorf("%d tokens offered for a headroom of %d", count, declaredHeadroom)
 	}
-	require.ExpectedFailure(t, "added-agent-and-edge", violation)
+	require.ExpectedFailure(t, "outdated-agent-without-ledger", violation)
 }

@@ -76,7 +76,7 @@ func (a *Agent) HandOver(now clock.Millis) (isDone bool) {
 		a.stoppedAt = now
 		for index := range a.pops {
 			id := topology.PopID(index)
-			if p := a.findActivePop(now, id); p != nil && a.findPeerID(id) != "" {
+			if p := a.findActivePop(now, id); p != nil && !p.isAwaitingPeer && a.findPeerID(id) != "" {
 				other := a.openPeer(a.findPeerID(id))
 				if other.outgoing == nil {
 					other.outgoing = &message.AgentSnapshot{StoppedAtMs: int64(now)}
@@ -139,6 +139,8 @@ func (a *Agent) answerClaim(now clock.Millis, from *peer, claim *message.AgentCl
 	if from.claimant == claim.Incarnation && now-clock.Millis(from.stored.GetStoppedAtMs()) <= maxBacklogAge {
 		reply.Pops = from.stored.GetPops()
 	}
+	// The claimant keeps the restored adverts only if its role is confirmed.
+	a.sendHeartbeat(now, from)
 	a.env.Send(from.id, reply)
 }
 

@@ -151,46 +151,63 @@ func TestNewPrimaryWithOnlyItsDeploymentFileWaitsUntilTheOtherAgentKnows(t *test
 	env, _ := roletest.NewEnvironment("agent-2", 2)
 	env.Settings = settings.NewInitial(newSwappedSettings(t).Topology.Deployment)
 	f.agent = New(env)
-	isAdmittingBeside := func(peerSettings *settings.Settings) bool {
-		if peerSettings != nil {
-			peerEnv, peerOutbox := roletest.NewEnvironment("agent-1", 1)
-			peerEnv.Settings = peerSettings
-			New(peerEnv).Tick(f.now)
-			f.agent.Receive(f.now, "agent-1", roletest.Take[*message.AgentHeartbeat](peerOutbox)[0].Payload)
-		}
-		for range 30 {
-			f.now += clock.Second
-			// The only error is that no edge reaches the agent, which still records the report.
-			_, _ = f.agent.HandlePopReport(f.now, telemetry.PopReport{Pop: roletest.AlphaPop, At: f.now, CapacityKbps: 1e6, Headroom: 100})
-		}
-		return f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false)
-	}
-	if isAdmittingBeside(nil) || isAdmittingBeside(newStandbySettings()) {
+	if f.isAdmittingBeside("agent-1", nil) || f.isAdmittingBeside("agent-1", newStandbySettings()) {
 		t.Error("admitted a viewer from a report that the former primary may take for its own")
 	}
-	if !isAdmittingBeside(newSwappedSettings(t)) {
+	if !f.isAdmittingBeside("agent-1", newSwappedSettings(t)) {
 		t.Error("admitted no viewer, although the other agent is the standby")
 	}
 }
 
-func TestFormerPrimaryOnAnOldDiskGrantsNothingBesideTheNewOne(t *testing.T) {
-	grantorCount := 0
-	for self, stored := range map[topology.NodeID]*settings.Settings{"agent-1": newStandbySettings(), "agent-2": newSwappedSettings(t)} {
+func TestAgentOnAnOldDiskNeedsTheLedgersOrItsPeerToConfirmItsRole(t *testing.T) {
+	for name, test := range map[string]struct {
+		// peerSettings is nil if the peer is unreachable.
+		peerSettings            *settings.Settings
+		isConfirmed, isExpected bool
+	}{
+		"cut off":                     {},
+		"beside the new primary":      {peerSettings: newSwappedSettings(t)},
+		"beside its standby":          {peerSettings: newStandbySettings(), isExpected: true},
+		"with the ledgers' agreement": {isConfirmed: true, isExpected: true},
+	} {
 		f := newFixture(t)
-		env, _ := roletest.NewEnvironment(self, 2)
-		env.Settings = stored
+		env, _ := roletest.NewEnvironment("agent-1", 2)
+		env.Settings = newStandbySettings()
+		env.AreSettingsConfirmed = func() bool { return test.isConfirmed }
 		f.agent = New(env)
-		if self == "agent-2" {
-			f.agent.Receive(f.now, "agent-1", &message.AgentHeartbeat{SettingsVersion: 2})
-		}
-		f.reportFor(30, 100)
-		if f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
-			grantorCount++
+		if actual := f.isAdmittingBeside("agent-2", test.peerSettings); actual != test.isExpected {
+			t.Errorf("%s: isAdmitted is %t, expected %t", name, actual, test.isExpected)
 		}
 	}
+}
+
+// isAdmittingBeside reports whether the agent admits a viewer after a heartbeat of peer, which has peerSettings, and 30 reports
+// for the primary. There is no heartbeat if peerSettings is nil.
+func (f *fixture) isAdmittingBeside(peer topology.NodeID, peerSettings *settings.Settings) bool {
+	if peerSettings != nil {
+		peerEnv, peerOutbox := roletest.NewEnvironment(peer, 1)
+		peerEnv.Settings = peerSettings
+		New(peerEnv).Tick(f.now)
+		f.agent.Receive(f.now, peer, roletest.Take[*message.AgentHeartbeat](peerOutbox)[0].Payload)
+	}
+	for range 30 {
+		f.now += clock.Second
+		// The only error is that no edge reaches the agent, which still records the report.
+		_, _ = f.agent.HandlePopReport(f.now, telemetry.PopReport{Pop: roletest.AlphaPop, At: f.now, CapacityKbps: 1e6, Headroom: 100})
+	}
+	return f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false)
+}
+
+// The disk of agent-1 is from before alpha-1 had a second pop-agent, which has since become its primary.
+func TestAgentOnADiskWithoutItsPeerGrantsNothingBesideIt(t *testing.T) {
+	f := newFixture(t)
+	env, _ := roletest.NewEnvironment("agent-1", 2)
+	env.Settings.Version = 1
+	env.AreSettingsConfirmed = func() bool { return false }
+	f.agent = New(env)
 	var violation error
-	if grantorCount > 1 {
-		violation = errors.New("both agents admitted a viewer from one report")
+	if f.isAdmittingBeside("agent-2", nil) {
+		violation = errors.New("the former primary admitted a viewer from a report for the new one")
 	}
-	require.ExpectedFailure(t, "old-disk-after-exchanged-roles", violation)
+	require.ExpectedFailure(t, "outdated-agent-without-ledger", violation)
 }

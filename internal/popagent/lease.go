@@ -50,6 +50,7 @@ type share struct{ weight, totalWeight int64 }
 var (
 	wholeShare = share{1, 1}
 	halfShare  = share{1, 2}
+	noShare    = share{0, 1}
 )
 
 // shareLimit is the share that an agent had before the edges' weights changed. A larger one must wait until the other

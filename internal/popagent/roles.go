@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
 )
@@ -24,13 +25,44 @@ func (a *Agent) isStandby(pop topology.PopID) bool {
 // isRoleConfirmed reports whether the other agent of pop has left this agent's role. A report names a role, which the other
 // agent takes for its own until it has the settings that gave it to this one.
 func (a *Agent) isRoleConfirmed(pop topology.PopID) bool {
-	if peerID := a.findPeerID(pop); peerID != "" && a.env.Settings.Version == 0 {
-		// A deployment file names no changes of roles.
-		heartbeat := a.openPeer(peerID).heartbeat
-		return heartbeat != nil && slices.Contains(heartbeat.StandbyPops, uint32(pop)) != a.isStandby(pop)
+	peerID := a.findPeerID(pop)
+	if peerID == "" {
+		return true
 	}
-	change := a.pops[pop].roleChange
-	return change == nil || a.openPeer(topology.NodeID(change.FormerHolder)).settingsVersion >= change.Version
+	other := a.openPeer(peerID)
+	// A deployment file names no change of roles, and an old disk lacks the later ones.
+	areSettingsCurrent := a.env.Settings.Version != 0 && a.env.AreSettingsConfirmed()
+	showsOtherRole := other.heartbeat != nil && slices.Contains(other.heartbeat.StandbyPops, uint32(pop)) != a.isStandby(pop)
+	return (areSettingsCurrent || showsOtherRole) && other.settingsVersion >= a.pops[pop].roleChange.GetVersion()
+}
+
+// isKnownToPeer reports whether the other agent of a declared pop keeps to half of its headroom unless this one yields. It
+// does so once it has the settings that added this one.
+func (a *Agent) isKnownToPeer(pop topology.PopID) bool {
+	peerID := a.findPeerID(pop)
+	if peerID == "" {
+		return true
+	}
+	other := a.openPeer(peerID)
+	if a.env.Settings.Version == 0 {
+		return slices.ContainsFunc(other.heartbeat.GetPops(), func(listed *message.PopLeases) bool { return listed.Pop == uint32(pop) })
+	}
+	return other.settingsVersion >= a.pops[pop].roleChange.GetAddedVersion()
+}
+
+// updateAwaitedPeers follows each change of the settings or of a peer's heartbeat. The tokens that a peer has granted before
+// it knew of this agent need a takeover.
+func (a *Agent) updateAwaitedPeers(now clock.Millis) {
+	for index, p := range a.pops {
+		if p == nil || !p.isDeclared {
+			continue
+		}
+		wasAwaiting := p.isAwaitingPeer
+		p.isAwaitingPeer = !a.isKnownToPeer(topology.PopID(index))
+		if wasAwaiting && !p.isAwaitingPeer {
+			p.shareLimit = shareLimit{noShare, now + leaseTakeoverDelay}
+		}
+	}
 }
 
 // listStandbyPops returns the PoPs whose standby is this agent, and whose primary is peerID.

@@ -60,6 +60,8 @@ func (p *popState) describeAdvertProblem(now clock.Millis) string {
 	switch {
 	case isTakingOver && report.PreviousAt == 0 && health.interval > max(maxUnlinkedInterval, report.ValidFor):
 		return fmt.Sprintf("reports are %.0f s apart and have no previous_at_ms", health.interval.Seconds())
+	case p.isAwaitingPeer:
+		return "the PoP's other pop-agent does not know of this one yet; start it, or take the PoP from it"
 	case p.getShare(now).weight == 0:
 		return "the pop-agent is taking over the declared headroom"
 	case isTakingOver:

@@ -5,7 +5,8 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 )
 
-// FindRoleChange returns the change that gave agent the role at pop which the PoP's other pop-agent had before, or nil.
+// FindRoleChange returns the change that gave agent a role or a declared headroom of pop which the PoP's other pop-agent had
+// before, or nil.
 func (s *Settings) FindRoleChange(pop topology.PopID, agent topology.NodeID) *message.AgentRoleChange {
 	for _, change := range s.encoded.GetAgentRoleChanges() {
 		if change.Pop == uint32(pop) && change.Agent == string(agent) {
@@ -22,13 +23,22 @@ func (d *Draft) listRoleChanges(next *topology.Topology) (changes []*message.Age
 		holders := [...]topology.NodeID{previous.Agent, previous.StandbyAgent}
 		agents := [...]topology.NodeID{nextPops[index].Agent, nextPops[index].StandbyAgent}
 		for role, agent := range agents {
-			other := string(agents[1-role])
-			switch earlier := d.base.FindRoleChange(topology.PopID(index), agent); {
-			case agent == "" || other == "":
-			case other == string(holders[role]):
-				changes = append(changes, &message.AgentRoleChange{Pop: uint32(index), Agent: string(agent), FormerHolder: other, Version: d.next.Version})
-			case other == earlier.GetFormerHolder():
-				changes = append(changes, earlier)
+			other := agents[1-role]
+			if agent == "" || other == "" {
+				continue
+			}
+			change := &message.AgentRoleChange{Pop: uint32(index), Agent: string(agent), FormerHolder: string(other)}
+			if earlier := d.base.FindRoleChange(topology.PopID(index), agent); earlier.GetFormerHolder() == string(other) {
+				change.Version, change.AddedVersion = earlier.Version, earlier.AddedVersion
+			}
+			if other == holders[role] {
+				change.Version = d.next.Version
+			}
+			if nextPops[index].IsDeclared && previous.ReportsTo(other) && !previous.ReportsTo(agent) {
+				change.AddedVersion = d.next.Version
+			}
+			if change.Version != 0 || change.AddedVersion != 0 {
+				changes = append(changes, change)
 			}
 		}
 	}

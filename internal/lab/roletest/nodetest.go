@@ -90,6 +90,7 @@ func NewEnvironment(self topology.NodeID, incarnation uint64) (role.Environment,
 	env := role.Environment{
 		Self: self, Incarnation: incarnation, StartedAt: Start, Settings: settings.NewInitial(NewDeployment()),
 		Logger: slog.New(slog.DiscardHandler), FileSystem: disk.New(), GetClockOffset: func() clock.Millis { return Start },
+		AreSettingsConfirmed: func() bool { return true },
 		Send: func(to topology.NodeID, payload proto.Message) {
 			outbox.messages = append(outbox.messages, Sent[proto.Message]{to, payload})
 		},

@@ -331,12 +331,15 @@ func (x *Settings) GetFormerUrlsExpireAtMs() int64 {
 }
 
 // AgentRoleChange says that version made agent the primary or the standby of pop, in place of former_holder, which is its other one.
+// version is 0 if agent has had no role of that one.
 type AgentRoleChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pop           uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
-	Agent         string                 `protobuf:"bytes,2,opt,name=agent,proto3" json:"agent,omitempty"`
-	FormerHolder  string                 `protobuf:"bytes,3,opt,name=former_holder,json=formerHolder,proto3" json:"former_holder,omitempty"`
-	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Pop          uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	Agent        string                 `protobuf:"bytes,2,opt,name=agent,proto3" json:"agent,omitempty"`
+	FormerHolder string                 `protobuf:"bytes,3,opt,name=former_holder,json=formerHolder,proto3" json:"former_holder,omitempty"`
+	Version      uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// added_version made agent a pop-agent of pop beside former_holder while pop was declared, or is 0.
+	AddedVersion  uint64 `protobuf:"varint,5,opt,name=added_version,json=addedVersion,proto3" json:"added_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +398,13 @@ func (x *AgentRoleChange) GetFormerHolder() string {
 func (x *AgentRoleChange) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *AgentRoleChange) GetAddedVersion() uint64 {
+	if x != nil {
+		return x.AddedVersion
 	}
 	return 0
 }
@@ -1028,12 +1038,13 @@ const file_operator_proto_rawDesc = "" +
 	"\x10former_base_urls\x18F \x03(\v2\x14.steer.FormerBaseURLR\x0eformerBaseUrls\x12D\n" +
 	"\x12agent_role_changes\x18U \x03(\v2\x16.steer.AgentRoleChangeR\x10agentRoleChanges\x12>\n" +
 	"\x0frequested_seats\x18} \x03(\v2\x15.steer.RequestedSeatsR\x0erequestedSeats\x127\n" +
-	"\x18former_urls_expire_at_ms\x18\x8c\x01 \x01(\x03R\x14formerUrlsExpireAtMs\"x\n" +
+	"\x18former_urls_expire_at_ms\x18\x8c\x01 \x01(\x03R\x14formerUrlsExpireAtMs\"\x9d\x01\n" +
 	"\x0fAgentRoleChange\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12#\n" +
 	"\rformer_holder\x18\x03 \x01(\tR\fformerHolder\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\":\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12#\n" +
+	"\radded_version\x18\x05 \x01(\x04R\faddedVersion\":\n" +
 	"\x0eRequestedSeats\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\"o\n" +

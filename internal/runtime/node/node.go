@@ -114,6 +114,7 @@ func Start(options Options) (*Node, error) {
 		Self: options.Self, Incarnation: options.Incarnation, StartedAt: n.Advance(options.Monotonic, options.SystemTime),
 		GetClockOffset: n.clock.GetOffset, Settings: n.settings, Send: n.Send, Logger: options.Logger,
 		FileSystem: options.FileSystem, DataDirectory: options.DataDirectory, RunInBackground: options.RunInBackground,
+		AreSettingsConfirmed: n.areSettingsConfirmed,
 	}
 	n.registration, err = definitions[n.role].start(env, options.Observer)
 	if err != nil {

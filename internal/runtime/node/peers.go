@@ -129,9 +129,12 @@ func (n *Node) updateDiscovery() {
 	}
 }
 
-// requestLedgerVersions asks for the headers that a controller's recoveries and moves wait for. An idle link carries one only every 10 s.
+func (n *Node) areSettingsConfirmed() bool { return n.ledgerVersions != nil && n.fileLedgers == nil }
+
+// requestLedgerVersions asks for the headers that a controller's recoveries and moves, and a pop-agent's roles, wait for. An
+// idle link carries one only every 10 s.
 func (n *Node) requestLedgerVersions() {
-	if n.role != config.RoleController || n.fileLedgers == nil {
+	if n.role != config.RoleController && n.role != config.RolePopAgent || n.fileLedgers == nil {
 		return
 	}
 	for _, id := range n.settings.Topology.ListNodes(config.RoleLedger) {

@@ -46,8 +46,11 @@ type Environment struct {
 	// GetClockOffset returns the core's clock minus the machine's monotonic clock, which all processes share until a reboot.
 	GetClockOffset func() clock.Millis
 	Settings       *settings.Settings
-	Send           SendFunc
-	Logger         *slog.Logger
+	// AreSettingsConfirmed reports whether a majority of the ledgers has had the node's settings version since its start.
+	// Until then, the settings may be from an old disk.
+	AreSettingsConfirmed func() bool
+	Send                 SendFunc
+	Logger               *slog.Logger
 	// FileSystem and DataDirectory hold the Raft state and the audit log of a controller or ledger.
 	FileSystem    vfs.FS
 	DataDirectory string
