@@ -18,7 +18,7 @@ room there, because the earlier windows contain every arrival that the later one
 **Wrong guesses.** The first draft confirmed the arrival inside `Serve`. A verdict that nginx never collected then used up the admission, and the player's retry counted nowhere.
 nginx also closes its upstream connection before it flushes a small buffered response, so segments under 64 KiB are unbuffered.
 
-**Result.** 50 of 50 with the slow origin. Also 50 in each of 21 runs that paused nginx or the gate for 4 to 14 s, with and without the slow origin.
+**Result.** 50 of 50 with the slow origin. Also 50 in each of 21 runs that paused nginx or the gate for 4 to 14 s, with and without the slow origin. Before, three pauses of nginx alone gave 53, 57 and 63.
 
 **Cost.** One segment for each arrival passes through the gate, on a connection of its own.
 

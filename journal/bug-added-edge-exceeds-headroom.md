@@ -15,7 +15,6 @@ It yields nothing while tokens of any former share count. The test fails without
 
 **Cost.** Half of the headroom is the most that an agent grants while the other lags behind a change of the edges. The share of a removed edge returns 15 s later. Two more fields in the agents' messages.
 
-**Open:** `added-agent-and-edge`. An agent whose settings name no standby, or a former one that lags too, has no heartbeat that could tell it of the new edge. The new agent could only wait for it, and gets the same input if that agent is dead,
-which is when an operator adds one.
+An agent that is added with the edge waits for the earlier one; see [declared-headroom.md](declared-headroom.md).
 
 **Tests.** `TestChangeOfTheEdgesStaysWithinADeclaredHeadroom`, `TestAddedStandbyAndEdgeStayWithinADeclaredHeadroom`.

@@ -8,4 +8,4 @@ An independent model-run test of the budget drained a dead PoP for 95 s, and joi
 
 **Cost.** With only passive players, a PoP returns after 5 minutes in place of 90 s.
 
-**Tests.** `TestFailureOfAPopEndsOnlyWithADownload`, `TestJoinersProbeAFailingPopOnceIn5Minutes`.
+[bans.md](bans.md) has the rule that replaced this one.

@@ -15,8 +15,7 @@ One more field in the heartbeat and in the settings, and the file `peers.pb`.
 **An empty disk.** An agent that reaches no ledger then has only its deployment file, which names no exchange, so it granted at once. Heartbeats now list the sender's roles, and such an agent waits for one that shows
 the other role. The cost is that its PoP admits nobody while the other agent and the ledger are both unreachable. Waiting for the ledger alone was rejected, because a restart without a disk would then close the PoP for a whole outage of the ledger.
 
-**Open:** `old-disk-after-exchanged-roles`, found by reading. An agent that returns with settings from before an exchange that it has confirmed, and is cut off, has the same input as after a plain restart, in which it must grant. A fix needs reports
-that name an agent instead of a role, which changes the PoPs' protocol.
+An agent on an old disk needs the same evidence; see [declared-headroom.md](declared-headroom.md).
 
 **Tests.** `TestStandbyThatBecomesThePrimaryWaitsUntilTheOtherAgentKnows`, `TestNewPrimaryThatRestartsStillWaitsUntilTheOtherAgentKnows`, `TestNewPrimaryWithOnlyItsDeploymentFileWaitsUntilTheOtherAgentKnows`,
-`TestFormerPrimaryOnAnOldDiskGrantsNothingBesideTheNewOne`.
+`TestAgentOnAnOldDiskNeedsTheLedgersOrItsPeerToConfirmItsRole`.
