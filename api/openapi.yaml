@@ -343,7 +343,7 @@ components:
     InvalidCredential: {description: The bearer token is missing or invalid., content: {text/plain: {}}}
     WrongCredential: {description: The bearer token is of another kind., content: {text/plain: {}}}
     InvalidPlaybackToken: {description: "The playback token is missing, invalid or expired.", content: {text/plain: {}}}
-    Declined: {description: "The request has Steer-May-Decline, and the edge is starting, draining or cut off. Or the edge's settings are older than the session's, and it cannot answer; retry after Retry-After.", content: {text/plain: {}}}
+    Declined: {description: "The request has Steer-May-Decline, and the edge is starting, draining or cut off. Or the edge's settings are older than the session's, and it cannot answer. Or it lacks a provider's signing key for a new session. Retry after Retry-After.", content: {text/plain: {}}}
   schemas:
     SessionID: {type: string, pattern: "^[0-9a-f]{16}$"}
     SteeringManifest:
@@ -379,6 +379,12 @@ components:
           type: array
           items: {type: string}
           description: The pathways that a module player may take, at the grant's last step, while it reaches no edge.
+        X-SIGNATURES:
+          type: string
+          pattern: "^\\.[A-Za-z0-9_.~-]+$"
+          description: >-
+            For a module player whose parameter token lacks a provider's signature, or has under half of its lifetime left. It replaces what follows
+            the token from its first dot, in all media URLs and in that parameter. A WebSocket gets it once, so take it even from a late directive.
         X-PREVIOUS:
           type: string
           description: >-
@@ -414,7 +420,10 @@ components:
       required: [session, token, expires_at_ms, cohort, pathway, base_url, ceiling_kbps]
       properties:
         session: {$ref: "#/components/schemas/SessionID"}
-        token: {type: string, pattern: "^[0-9a-f]{16}[A-Za-z0-9_-]+$"}
+        token:
+          type: string
+          pattern: "^[0-9a-f]{16}[A-Za-z0-9_-]+(\\.[A-Za-z0-9_.~-]+)?$"
+          description: The providers' signatures follow the first dot; see docs/signing.md. Every endpoint takes the token with or without them.
         expires_at_ms: {type: integer}
         cohort: {type: string, example: east/fiber/tv}
         pathway: {type: string}

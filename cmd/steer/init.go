@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"kiwara.example/steer/deploy"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/signing"
 )
 
 type initCommand struct {
@@ -36,6 +38,13 @@ func (c *initCommand) Run() error {
 	createdCount, err := pki.CreateProviderTokens(c.Secrets, deployment.Providers)
 	if createdCount > 0 {
 		fmt.Printf("Created %d provider tokens. Give each provider only its own %s.\n", createdCount, filepath.Join(c.Secrets, "tokens", "provider-NAME"))
+	}
+	if err != nil {
+		return err
+	}
+	keyPaths, err := signing.CreateKeys(c.Secrets, deployment.Providers)
+	for _, path := range keyPaths {
+		fmt.Printf("Created the signing key %s. Copy its directory to every edge.\n", path)
 	}
 	return err
 }
@@ -65,7 +74,7 @@ func (c *initCommand) issueCertificates(nodes []config.Node) error {
 
 type rotateCommand struct {
 	deploymentFlags
-	Secret string           `arg:"" help:"authority, admin, read-only, node-api, pop, log-stream, backend, provider-NAME, playback or directive."`
+	Secret string           `arg:"" help:"authority, admin, read-only, node-api, pop, log-stream, backend, provider-NAME, signing-NAME, playback or directive."`
 	Step   pki.RotationStep `arg:"" enum:"add,activate,retire" help:"add, then activate, then retire. Copy the changed files to every machine after each step."`
 }
 
@@ -74,10 +83,19 @@ func (c *rotateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := pki.Rotate(c.Secrets, c.Secret, c.Step, deployment.Nodes); err != nil {
+	provider, isSigningKey := strings.CutPrefix(c.Secret, signing.SecretPrefix)
+	if isSigningKey {
+		err = signing.Rotate(c.Secrets, deployment.Providers, provider, c.Step)
+	} else {
+		err = pki.Rotate(c.Secrets, c.Secret, c.Step, deployment.Nodes)
+	}
+	if err != nil {
 		return err
 	}
 	fmt.Printf("Done. Copy the changed files of %s to every machine; nodes load them within %v.\n", c.Secrets, pki.ReloadInterval)
+	if isSigningKey && c.Step != pki.StepActivate {
+		fmt.Printf("Update the keys that the CDN of %s accepts.\n", provider)
+	}
 	switch c.Step {
 	case pki.StepAdd:
 		fmt.Printf("Then run: steer rotate %s activate\n", c.Secret)

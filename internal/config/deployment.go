@@ -102,6 +102,7 @@ type Provider struct {
 	// ShareLimit is the largest share of a cohort that the planner assigns to the provider. 0 means no limit.
 	ShareLimit float64 `yaml:"share_limit,omitempty"`
 	Gate       Gate    `yaml:"gate,omitempty"`
+	Signing    Signing `yaml:"signing,omitempty"`
 }
 
 // Region is a group of viewers and PoPs.

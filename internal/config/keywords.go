@@ -13,3 +13,6 @@ func (m *Mode) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(
 
 // UnmarshalText ignores letter case.
 func (g *Gate) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(g, text) }
+
+// UnmarshalText ignores letter case.
+func (s *SigningScheme) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(s, text) }

@@ -49,6 +49,7 @@ func (d *Deployment) Validate() error {
 	v.validateBudget()
 	v.validateSteering()
 	v.validateProviders()
+	v.validateSigning()
 	v.validateCohorts()
 	v.validatePops()
 	v.validateAudience()

@@ -27,6 +27,9 @@ const (
 
 	sessionLength  = 16
 	maxTokenLength = 256
+	// maxSignaturesLength bounds the other providers' signatures, which follow the token after a dot.
+	maxSignaturesLength = 4096
+	signatureAlphabet   = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789_-~."
 )
 
 var (
@@ -113,20 +116,24 @@ func refuse(status int, problem string) Response {
 	return Response{Status: status, ContentType: "text/plain; charset=utf-8", Body: problem + "\n", IsRefusal: true}
 }
 
-// splitPath splits /s/TOKEN/PATH. It returns an empty token for any other form.
-func splitPath(requestPath string) (token, mediaPath string) {
+// splitPath splits /s/TOKEN/PATH, where TOKEN may end with signatures. It returns an empty token for any other form.
+func splitPath(requestPath string) (token, signatures, mediaPath string) {
 	rest, hasPrefix := strings.CutPrefix(requestPath, "/s/")
-	end := strings.IndexByte(rest, '/')
-	if !hasPrefix || end <= sessionLength || end > maxTokenLength || strings.Trim(rest[:sessionLength], "0123456789abcdef") != "" {
-		return "", ""
+	tokenEnd, end := strings.IndexAny(rest, "./"), strings.IndexByte(rest, '/')
+	if !hasPrefix || end < 0 || tokenEnd <= sessionLength || tokenEnd > maxTokenLength || strings.Trim(rest[:sessionLength], "0123456789abcdef") != "" {
+		return "", "", ""
 	}
-	return rest[:end], rest[end:]
+	// The gate repeats the signatures in manifests without verifying them.
+	if signatures = rest[tokenEnd:end]; len(signatures) > maxSignaturesLength || strings.Trim(signatures, signatureAlphabet) != "" {
+		return "", "", ""
+	}
+	return rest[:tokenEnd], signatures, rest[end:]
 }
 
 // FindSessionName returns the key under which a platform keeps the Session of requestPath. It is empty if requestPath has
 // no token, which Serve refuses.
 func FindSessionName(requestPath string) string {
-	token, _ := splitPath(requestPath)
+	token, _, _ := splitPath(requestPath)
 	return token[:min(len(token), sessionLength)]
 }
 
@@ -140,6 +147,8 @@ type exchange struct {
 	path     string
 	route    *route
 	span     byteRange
+	// signatures follow token in the request's URL.
+	signatures string
 	// numbers are the values of the wildcards in the route's pattern.
 	numbers []string
 	// hasSkippedAdmission means that the request needed only a verified token, so the session has not arrived.
@@ -149,7 +158,7 @@ type exchange struct {
 // Serve decides request, and returns once the response may be sent.
 func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, request Request) Response {
 	e := &exchange{gate: g, platform: platform, session: session, request: request}
-	e.token, e.path = splitPath(request.Path)
+	e.token, e.signatures, e.path = splitPath(request.Path)
 	e.route, e.numbers = g.Routes.findRoute(e.path, e.getChannel())
 	if e.route == nil {
 		return refuse(statusNotFound, "the URL is not /s/TOKEN/PATH with a PATH of the gate's stream map")

@@ -164,7 +164,7 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 	}
 	response := Response{Status: status}
 	if status == statusOK {
-		response.Body = strings.ReplaceAll(strings.ReplaceAll(body, PathwayPlaceholder, e.gate.Pop), TokenPlaceholder, e.token)
+		response.Body = strings.ReplaceAll(strings.ReplaceAll(body, PathwayPlaceholder, e.gate.Pop), TokenPlaceholder, e.token+e.signatures)
 		response.ContentType = "application/dash+xml"
 		if hls.IsPlaylist(body) {
 			response.ContentType = "application/vnd.apple.mpegurl"

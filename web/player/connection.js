@@ -1,6 +1,7 @@
 // Schedules a session's reports. They go over a WebSocket, and as steering requests while there is none.
 
 import {DEFAULT_DEADLINE_MS, EdgeSocket, REPLY_TIMEOUT_MS} from './socket.js';
+import {findToken, replaceSignatures} from './token.js';
 
 // The interval until a reply states one, so a failed first request is retried after this time.
 const INITIAL_INTERVAL_MS = 1000;
@@ -22,8 +23,11 @@ export class EdgeConnection {
   #url;
   /** @type {string[]} The steering URLs without their queries: the manifest's, and those of the peers that replies have named. */
   #endpoints;
-  /** The parameter that admits the session if an edge cannot verify its state, as after a key rotation; or ''. */
-  #tokenParameter;
+  /** The playback token, or ''. It admits the session if an edge cannot verify its state, as after a key rotation. */
+  #token;
+  /** What follows the token. An edge reads from it when to renew the signatures. */
+  #signatures;
+  #hasRenewedSignatures = false;
   #reporter;
   #intervalMs = INITIAL_INTERVAL_MS;
   #reportAt = 0;
@@ -47,13 +51,23 @@ export class EdgeConnection {
   constructor(steeringUrl, reporter) {
     this.#url = steeringUrl;
     this.#endpoints = [removeQuery(steeringUrl)];
-    this.#tokenParameter = /[?&](token=[^&]*)/.exec(steeringUrl)?.[1] ?? '';
+    const [, token = '', signatures = ''] = /[?&]token=([^&.]*)([^&]*)/.exec(steeringUrl) ?? [];
+    this.#token = token;
+    this.#signatures = signatures;
     this.#reporter = reporter;
   }
 
   /** @param {string} steeringUrl Its edge gets the polls if the others fail. */
   addEndpoint(steeringUrl) {
     this.#endpoints = [...new Set([...this.#endpoints, removeQuery(steeringUrl)])];
+  }
+
+  /**
+   * Returns url with the newest signatures, if it has the session's playback token.
+   * @param {string} url
+   */
+  signUrl(url) {
+    return this.#hasRenewedSignatures && findToken(url) === this.#token ? replaceSignatures(url, this.#signatures) : url;
   }
 
   /** Makes the next report due as soon as the rate limit permits. */
@@ -97,9 +111,9 @@ export class EdgeConnection {
     const elapsedMs = Math.max(Math.floor(sentAt - this.#takenAt), 0);
     const pops = this.pathways.map(encodeURIComponent).join(',');
     const parameters = [
-      ...new URL(this.#url).search.slice(1).split('&').filter((parameter) => !parameter.startsWith('pops=')),
-      this.#url.includes(this.#tokenParameter) ? '' : this.#tokenParameter,
-      pops.length > MAX_POPS_LENGTH ? '' : `pops=${pops}`,
+      ...new URL(this.#url).search.slice(1).split('&').filter((parameter) => !/^(pops|token)=/.test(parameter)),
+      this.#formatTokenParameter(),
+      pops.length + this.#signatures.length > MAX_POPS_LENGTH ? '' : `pops=${pops}`,
     ];
     const url = `${removeQuery(this.#url)}?${parameters.filter(Boolean).join('&')}`;
     const {status, directive} = await fetchDirective(url, elapsedMs, this.#reporter.takeReport(), poll);
@@ -117,6 +131,7 @@ export class EdgeConnection {
     if (!directive) {
       return;
     }
+    this.#takeSignatures(directive);
     // A late grant is safe, since it counts from sentAt. A late arrival is not: its admission token has expired.
     const isLate = performance.now() > sentAt + (directive['X-DEADLINE-MS'] ?? DEFAULT_DEADLINE_MS);
     if (isLate && this.#reporter.isArrival(directive)) {
@@ -150,6 +165,21 @@ export class EdgeConnection {
     this.#reporter.acceptDirective(directive, sentAt);
   }
 
+  /**
+   * Takes renewed signatures, also from a late directive, because an edge sends them once on a socket.
+   * @param {import('./types.js').Directive} directive
+   */
+  #takeSignatures({'X-SIGNATURES': signatures}) {
+    if (signatures) {
+      this.#signatures = signatures;
+      this.#hasRenewedSignatures = true;
+    }
+  }
+
+  #formatTokenParameter() {
+    return this.#token && `token=${this.#token}${this.#signatures}`;
+  }
+
   #selectNextEndpoint() {
     const endpoint = removeQuery(this.#url);
     this.#url = this.#endpoints[(this.#endpoints.indexOf(endpoint) + 1) % this.#endpoints.length] + this.#url.slice(endpoint.length);
@@ -157,14 +187,18 @@ export class EdgeConnection {
 
   #openSocket() {
     try {
-      this.#socket = new EdgeSocket(this.#url, {
+      this.#socket = new EdgeSocket([this.#url, this.#formatTokenParameter()].filter(Boolean).join('&'), {
         onOpen: () => (this.#reportAt = 0),
         onDirective: (directive, sentAt) => {
           this.#backoffMs = MIN_BACKOFF_MS;
           this.isUnreachable = false;
+          this.#takeSignatures(directive);
           this.#takeDirective(directive, sentAt);
         },
-        onLateDirective: () => this.requestUrgentReport(),
+        onLateDirective: (directive) => {
+          this.#takeSignatures(directive);
+          this.requestUrgentReport();
+        },
         onClose: () => this.#delayReconnect(),
         onTimeout: () => this.#replaceSocket(),
       });

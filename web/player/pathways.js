@@ -1,5 +1,7 @@
 // Maps a URL on one pathway to the same resource on another.
 
+import {findToken} from './token.js';
+
 /**
  * @typedef {object} Resource
  * @property {string} pathway The pathway of the URL from which the resource was found.
@@ -10,9 +12,6 @@
 
 // A CDN can redirect each request to another location.
 const MAX_REDIRECT_COUNT = 64;
-
-/** @param {string} url */
-const findToken = (url) => /^[^?]*?\/s\/([\w-]+)\//.exec(url)?.[1];
 
 /** The URL prefixes of a manifest's pathways. The URLs of one resource differ only in these. */
 export class Pathways {

@@ -3,6 +3,7 @@
 
 import {parseSteeringSignals} from './manifest.js';
 import {Session} from './session.js';
+import {findSteeringToken, findToken} from './token.js';
 
 // A page can import the module from more than one edge.
 const ROUTER_KEY = Symbol.for('com.kiwara.steer.router');
@@ -22,7 +23,7 @@ export function reconfigureRouter(player, video, options) {
  * Returns the session identifier at the start of the playback token in url, or undefined.
  * @param {string} url
  */
-const findSessionId = (url) => /^[^?]*?\/s\/([0-9a-f]{16})[\w-]+\//.exec(url)?.[1];
+const findSessionId = (url) => /^([0-9a-f]{16})./.exec(findToken(url) ?? '')?.[1];
 
 export class SessionRouter {
   /** @type {Map<string, Session>} By playback token, or else by steering URL. A session keeps its token bucket if the player loads it again. */
@@ -91,7 +92,7 @@ export class SessionRouter {
       this.#readSessionIds.add(findSessionId(responseUrl));
     }
     if (signals) {
-      const key = new URL(signals.steeringUrl).searchParams.get('token') || signals.steeringUrl;
+      const key = findSteeringToken(signals.steeringUrl) || signals.steeringUrl;
       session = this.#sessions.get(key) ?? this.#createSession();
       session.readSignals(signals, [requestUrl, responseUrl]);
       this.#sessions.set(key, session);

@@ -110,7 +110,12 @@ export class Session {
    * @param {string} url
    */
   routeUrl(url) {
-    return this.findResource(url)?.getUrl(this.#steering?.pathway ?? '') ?? url;
+    return this.#signUrl(this.findResource(url)?.getUrl(this.#steering?.pathway ?? '') ?? url);
+  }
+
+  /** @param {string} url */
+  #signUrl(url) {
+    return this.#steering?.connection.signUrl(url) ?? url;
   }
 
   /**
@@ -394,7 +399,7 @@ export class Session {
       download.hasFailed ||= isUnanswered;
       this.#cancelAttempt(now, download, true);
     } else if (isDue) {
-      download.attempt = new Attempt(now, download.request, download.getUrl(steering?.pathway ?? ''), this.#playback.bufferEndMs);
+      download.attempt = new Attempt(now, download.request, this.#signUrl(download.getUrl(steering?.pathway ?? '')), this.#playback.bufferEndMs);
       this.#hasRequestedMedia ||= Boolean(steering) && download.isMedia;
       this.#measurements.bitrateKbps = bitrateKbps || this.#measurements.bitrateKbps;
     }
@@ -556,7 +561,7 @@ export class Session {
     const steering = this.#steering;
     if (steering && this.#lastSegment && !needsMedia && !this.#isPaused) {
       const sentAt = performance.now();
-      requestFirstByte(this.#lastSegment.getUrl(steering.pathway), () => steering.recordAnswer(sentAt));
+      requestFirstByte(this.#signUrl(this.#lastSegment.getUrl(steering.pathway)), () => steering.recordAnswer(sentAt));
     }
   }
 

@@ -13,7 +13,7 @@ const REPORT_HISTORY_LENGTH = 32;
  * @typedef {object} SocketListener
  * @property {() => void} onOpen
  * @property {(directive: import('./types.js').Directive, sentAt: number) => void} onDirective
- * @property {() => void} onLateDirective
+ * @property {(directive: import('./types.js').Directive) => void} onLateDirective
  * @property {() => void} onClose The edge closed the socket, or never answered on it. Not called after close().
  * @property {() => void} onTimeout The edge has stopped answering, so the socket was closed.
  */
@@ -29,7 +29,7 @@ export class EdgeSocket {
   #receiveTimer = 0;
 
   /**
-   * @param {string} steeringUrl The newest RELOAD-URI.
+   * @param {string} steeringUrl The newest RELOAD-URI, with the playback token.
    * @param {SocketListener} listener
    */
   constructor(steeringUrl, listener) {
@@ -73,7 +73,7 @@ export class EdgeSocket {
       return;
     }
     if (now > sentAt + (directive['X-DEADLINE-MS'] ?? DEFAULT_DEADLINE_MS)) {
-      this.#listener.onLateDirective();
+      this.#listener.onLateDirective(directive);
       return;
     }
     this.#sequence = directive['X-SEQUENCE'];

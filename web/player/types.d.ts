@@ -80,6 +80,7 @@ export interface Directive {
   'X-FALLBACKS'?: string[];
   'X-PREVIOUS'?: string;
   'X-MODE'?: 'undirected' | 'shadow';
+  'X-SIGNATURES'?: string;
   'X-SEQUENCE': number;
   'X-REPORT': number;
   'X-DEADLINE-MS'?: number;

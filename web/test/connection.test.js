@@ -38,7 +38,7 @@ test('the reference library decodes a report', async (context) => {
 
 test('reports go over the socket, and a move is acknowledged at once', async (context) => {
   const {page, socket} = await openSocket(context);
-  assert.equal(socket.url, 'wss://edge.example/v1/socket?state=1');
+  assert.equal(socket.url, 'wss://edge.example/v1/socket?state=1&token=T');
   await socket.push({'X-SEQUENCE': 1, ...MOVE});
   await page.advance(2000);
   assert.deepEqual(socket.reports.map((/** @type {string} */ report) => report.split(' v=2')[0]), ['1 0 0 alpha', '2 1 0 bravo', '3 1 2000 bravo']);
@@ -59,7 +59,7 @@ test('a RELOAD-URI of another origin moves the socket', async (context) => {
   const {page, socket} = await openSocket(context);
   await socket.push({'X-SEQUENCE': 1, 'RELOAD-URI': 'https://peer.example/v1/steer?state=2'});
   assert.notEqual(socket.readyState, WebSocket.OPEN);
-  assert.equal(page.sockets[1].url, 'wss://peer.example/v1/socket?state=2');
+  assert.equal(page.sockets[1].url, 'wss://peer.example/v1/socket?state=2&token=T');
 });
 
 test('a closed socket is replaced by polls with the newest state, and is opened again', async (context) => {

@@ -11,9 +11,10 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/signing"
 )
 
-// catalog is what the server derives from one version of the settings. It is immutable.
+// catalog is what the server derives from one version of the settings and the signing keys. It is immutable.
 type catalog struct {
 	settings *settings.Settings
 	topology *topology.Topology
@@ -30,22 +31,31 @@ type catalog struct {
 	hosts           hostIndex
 	// channels is indexed by ChannelID.
 	channels []channelCatalog
+	// signer is nil, and signerErr says why, if signingKeys lacks a provider's key.
+	signingKeys *signing.Keys
+	signer      *signing.Signer
+	signerErr   error
+}
+
+func (c *catalog) isCurrent(options *Options) bool {
+	return c.settings == options.GetSettings() && c.signingKeys == options.GetSigningKeys()
 }
 
 // getCatalog returns the catalog of the current settings.
 func (s *Server) getCatalog() *catalog {
-	if c := s.catalog.Load(); c.settings == s.options.GetSettings() {
+	if c := s.catalog.Load(); c.isCurrent(&s.options) {
 		return c
 	}
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
-	if c := s.catalog.Load(); c.settings != s.options.GetSettings() {
-		s.catalog.Store(newCatalog(s.options.GetSettings(), s.options.Self, s.options.Databases))
+	if !s.catalog.Load().isCurrent(&s.options) {
+		s.catalog.Store(newCatalog(&s.options))
 	}
 	return s.catalog.Load()
 }
 
-func newCatalog(current *settings.Settings, self topology.NodeID, databases *audience.Databases) *catalog {
+func newCatalog(options *Options) *catalog {
+	current, self := options.GetSettings(), options.Self
 	t := current.Topology
 	// An edge that the operator has removed from the deployment answers until it stops.
 	regions := []topology.RegionID{0}
@@ -54,10 +64,12 @@ func newCatalog(current *settings.Settings, self topology.NodeID, databases *aud
 	}
 	c := &catalog{
 		settings: current, topology: t, self: self,
-		resolver:  databases.NewResolver(t, regions),
+		resolver:  options.Databases.NewResolver(t, regions),
 		proxies:   audience.NewTrustedProxies(t.Deployment.Audience),
 		popByName: map[string]topology.PopID{}, popNameByOrigin: map[string][]byte{},
 	}
+	c.signingKeys = options.GetSigningKeys()
+	c.signer, c.signerErr = signing.NewSigner(t.Deployment, c.signingKeys)
 	c.spareElements = make([][]byte, len(t.Pops))
 	for index, pop := range t.Deployment.Pops {
 		c.quotedPopNames = append(c.quotedPopNames, c.addPathway(topology.PopID(index), pop.Name, pop.BaseURL))

@@ -45,7 +45,8 @@ var kindByName = map[string]player.Kind{"": player.Standard, "standard": player.
 
 // SessionResponse is an admitted session.
 type SessionResponse struct {
-	Session     string       `json:"session"`
+	Session string `json:"session"`
+	// Token ends with the signatures of the providers that sign URLs.
 	Token       string       `json:"token"`
 	ExpiresAtMs clock.Millis `json:"expires_at_ms"`
 	Cohort      string       `json:"cohort"`
@@ -87,9 +88,17 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 		s.refuseChannel(writer, err)
 		return
 	}
+	signer := c.signer
+	if signer == nil {
+		writer.Header().Set("Retry-After", "1")
+		refuse(writer, http.StatusServiceUnavailable, "this edge cannot sign URLs, so try another: "+c.signerErr.Error())
+		return
+	}
 	limitCastManifest(c.topology, &state)
 	var pathways player.Pathways
+	var joinedAt clock.Millis
 	if !s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
+		joinedAt = now
 		pathways, _ = edge.Join(now, &state)
 		state.ExpiresAt = now + cmp.Or(clock.Millis(decoded.LifetimeSeconds)*clock.Second, defaultLifetime)
 	}) {
@@ -109,13 +118,14 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	for _, pathway := range pathways.List() {
 		names = append(names, c.topology.Pops[pathway].Name)
 	}
+	token, coverage := signer.AppendSignatures(s.tokens.AppendSigned(nil, &state), joinedAt, state.Session, int(state.Channel))
 	response := SessionResponse{
-		Session: sessionName, Token: string(s.tokens.AppendSigned(nil, &state)), ExpiresAtMs: state.ExpiresAt,
+		Session: sessionName, Token: string(token), ExpiresAtMs: state.ExpiresAt,
 		Cohort: c.topology.FormatCohort(state.Cohort), Pathway: pop.Name, BaseURL: pop.BaseURL,
 		CeilingKbps: channel.limitsKbps[channel.Ladder.FindRung(state.Ceiling.Kbps)], Pathways: names,
 		ManifestKbps: channel.limitsKbps[channel.Ladder.FindRung(uint32(cmp.Or(state.MaxKbps, math.MaxUint16)))],
 	}
-	response.MediaExpiresAtMs = state.IssuedAt + clock.FromDuration(c.topology.Deployment.Budget.GetMediaURLLifetime())
+	response.MediaExpiresAtMs = cmp.Or(coverage.ExpiresAt, state.IssuedAt+clock.FromDuration(c.topology.Deployment.Budget.GetMediaURLLifetime()))
 	writeJSON(writer, http.StatusCreated, response)
 }
 

@@ -32,7 +32,7 @@ func (s *Server) writeReply(writer http.ResponseWriter, buffer []byte, target re
 	}
 	// The cookie is for the path that the core has charged, so that only one gate has the ceiling.
 	s.keepDirectedPath(target, p)
-	buffer = append(s.appendMembers(buffer, target, p, p.RepliedAt), '}')
+	buffer = append(s.appendMembers(buffer, &target, p, p.RepliedAt), '}')
 	_, _ = writer.Write(buffer)
 	return buffer
 }
@@ -40,13 +40,13 @@ func (s *Server) writeReply(writer http.ResponseWriter, buffer []byte, target re
 // appendMembers appends a steering manifest without its closing brace, with durations that count from origin. It has the
 // form that hls.js, dash.js, Shaka Player and ExoPlayer all accept: a whole TTL of at least 1, an absolute RELOAD-URI,
 // a nonempty PATHWAY-PRIORITY without repeats, and no PATHWAY-CLONES.
-func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll, origin clock.Millis) []byte {
+func (s *Server) appendMembers(body []byte, target *reloadTarget, p *polling.Poll, origin clock.Millis) []byte {
 	// The core may have had newer settings than the request's parser.
 	c := s.getCatalog()
 	channel := &c.channels[p.State.Channel]
 	rung, lifetime := findRungAndLifetime(channel, p.State.Kind, p.State.Ceiling, origin)
 	body = appendMember(body, `{"VERSION":1,"TTL":`, p.TTL/clock.Second)
-	body = s.appendReloadURI(append(body, `,"RELOAD-URI":"`...), c, target, p)
+	body = s.appendReloadURI(append(body, `,"RELOAD-URI":"`...), c, *target, p)
 	body = append(body, `","PATHWAY-PRIORITY":[`...)
 	p.Pathways.RemoveFallbacksOutside(&target.manifestPops)
 	body = c.appendPriority(body, p, target.used)
@@ -71,7 +71,7 @@ func (s *Server) appendMembers(body []byte, target reloadTarget, p *polling.Poll
 	if p.ArrivalTimeout > 0 {
 		body = appendMember(body, `,"X-DEADLINE-MS":`, p.ArrivalTimeout)
 	}
-	return body
+	return s.appendRenewedSignatures(body, target, p)
 }
 
 func appendMember[T clock.Millis | uint32](body []byte, prefix string, value T) []byte {

@@ -11,10 +11,13 @@ import (
 	"kiwara.example/steer/internal/protocol/promise"
 )
 
-// pathway is a PoP under its own name, or under that of its spare host name.
+// relativePathwayName is the first pathway of steer manifest --token-from-query. It leads to the PoP of the session's join.
+const relativePathwayName = "."
+
+// pathway is a PoP under its own name, under that of its spare host name, or under relativePathwayName.
 type pathway struct {
-	pop     topology.PopID
-	isSpare bool
+	pop                 topology.PopID
+	isSpare, isRelative bool
 }
 
 // appendPriority appends the elements of PATHWAY-PRIORITY for a player on used, each with a comma.
@@ -43,7 +46,13 @@ func (c *catalog) appendPriority(body []byte, p *polling.Poll, used pathway) []b
 		return body
 	}
 	hasArrived := used.pop == pops[0]
-	appendPathways(hasArrived && used.isSpare, pops[:1])
+	if hasArrived && used.isRelative {
+		// hls.js never starts if its pathway changes while its first segment loads, even to another name of the same PoP.
+		body = append(body, `"`+relativePathwayName+`",`...)
+		freeCount--
+	} else {
+		appendPathways(hasArrived && used.isSpare, pops[:1])
+	}
 	reservedCount := 0
 	if !hasArrived {
 		appendPathways(true, pops[:1])

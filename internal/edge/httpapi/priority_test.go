@@ -12,7 +12,7 @@ func TestSparePathwayReturnsAPlayerToABannedPop(t *testing.T) {
 	v := newFixture(t).startPlaying(popB)
 	current := v.server.getCatalog()
 	current.topology.Deployment.Pops[popA].SpareBaseURL = "https://a2.example/"
-	v.server.catalog.Store(newCatalog(current.settings, current.self, v.server.options.Databases))
+	v.server.catalog.Store(newCatalog(&v.server.options))
 	expectPriority := func(used, expected string) {
 		t.Helper()
 		expectEqual(t, "priority on "+used, strings.Join(v.poll("_HLS_pathway="+used).Pathways, " "), expected)
@@ -52,4 +52,16 @@ func TestMoveNamesThePreviousPathwayUnlessThatCostsMore(t *testing.T) {
 	expectEqual(t, "member", string(current.appendPrevious(nil, &poll)), `,"X-PREVIOUS":"cdn-a"`)
 	current.topology.Pops[popA].Price++
 	expectEqual(t, "member for a costlier PoP", string(current.appendPrevious(nil, &poll)), "")
+}
+
+func TestPlayerStaysOnTheRelativePathwayUntilItIsMoved(t *testing.T) {
+	f := newFixture(t)
+	f.edge.moveTo = popB
+	v := f.join()
+	for range 4 {
+		expectEqual(t, "priority", strings.Join(v.poll("_HLS_pathway=.").Pathways, " "), ". cdn-a")
+		expectEqual(t, "reported path", v.getLastReport().Path, popB)
+	}
+	f.edge.moveTo = popA
+	expectEqual(t, "priority of a move", strings.Join(v.poll("_HLS_pathway=.").Pathways, " "), "cdn-a cdn-b")
 }

@@ -61,11 +61,12 @@ func TestMissingThumbnailIsNoErrorOfItsPop(t *testing.T) {
 }
 
 func TestSparePathwaysFitThePriorityLimit(t *testing.T) {
-	c := newFixture(t).server.getCatalog()
+	server := newFixture(t).server
+	c := server.getCatalog()
 	for index := range c.topology.Deployment.Pops {
 		c.topology.Deployment.Pops[index].SpareBaseURL = fmt.Sprintf("https://spare%d.example/", index)
 	}
-	c = newCatalog(c.settings, c.self, nil)
+	c = newCatalog(&server.options)
 	poll := polling.Poll{State: playback.State{Kind: player.Standard}}
 	for _, pop := range []topology.PopID{popA, popB, popPremium} {
 		poll.Pathways.Add(pop)

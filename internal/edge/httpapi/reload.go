@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/signing"
 )
 
 // maxProxyParameterBytes bounds the parameters that a RELOAD-URI repeats for a proxy.
@@ -29,6 +30,8 @@ type reloadTarget struct {
 	manifestPops  player.PopSet
 	// token is the request's playback token, or empty. It admits the player once the key of its state is retired.
 	token string
+	// coverage is that of the signatures that the player has.
+	coverage signing.Coverage
 	// used is the pathway that the request names.
 	used pathway
 	// hasNewerSettings means that the request's state names a channel, cohort or PoP that this edge's settings lack.
@@ -67,8 +70,10 @@ func (t *reloadTarget) readManifestPops(c *catalog, names []byte) {
 	}
 }
 
-// readToken takes the value of the parameter token, unless that is too long for one or would need escaping.
-func (t *reloadTarget) readToken(token []byte) {
+// readToken takes the value of the parameter token without its signatures, unless that is too long for one or would need escaping.
+func (t *reloadTarget) readToken(signedToken []byte) {
+	var token []byte
+	token, t.coverage = signing.ParseToken(signedToken)
 	needsEscaping := func(character rune) bool {
 		return (character < '0' || character > '9') && (character < 'a' || character > 'z') && (character < 'A' || character > 'Z') && character != '-' && character != '_'
 	}

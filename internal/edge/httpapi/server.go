@@ -21,6 +21,7 @@ import (
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/signing"
 	"kiwara.example/steer/web"
 )
 
@@ -71,7 +72,9 @@ type Options struct {
 	Do          func(func(now clock.Millis, edge Edge))
 	GetSettings func() *settings.Settings
 	Secrets     Secrets
-	Registerer  prometheus.Registerer
+	// GetSigningKeys returns the same value until the keys change. It may be nil if no provider signs URLs.
+	GetSigningKeys func() *signing.Keys
+	Registerer     prometheus.Registerer
 	// AnonymousSessions lets a player without a playback token start a session.
 	AnonymousSessions bool
 	// BehindBalancer means that players reach the edges only through a layer-4 balancer, so no reply names a peer.
@@ -95,13 +98,16 @@ type Server struct {
 
 // New returns the server of the edge options.Self.
 func New(options Options) *Server {
+	if options.GetSigningKeys == nil {
+		options.GetSigningKeys = func() *signing.Keys { return nil }
+	}
 	s := &Server{
 		options: options, metrics: newMetrics(options.Registerer),
 		tokens:  playback.NewSigner(playback.Token, options.Secrets.GetKeys),
 		reloads: playback.NewSigner(playback.Reload, options.Secrets.GetKeys),
 		gates:   newGateHub(options),
 	}
-	s.catalog.Store(newCatalog(options.GetSettings(), options.Self, options.Databases))
+	s.catalog.Store(newCatalog(&s.options))
 	return s
 }
 

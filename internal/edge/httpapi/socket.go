@@ -178,7 +178,7 @@ func (h *loopHandler) sendDirective(s *socket, p *polling.Poll) {
 	*s.getSent(s.sequence) = p.State
 	s.sentTTL = p.TTL
 	s.isUndirected = p.IsUndirected
-	body := h.server.appendMembers(h.buffer[:0], s.target, p, s.reportedAt)
+	body := h.server.appendMembers(h.buffer[:0], &s.target, p, s.reportedAt)
 	body = appendMember(body, `,"X-SEQUENCE":`, s.sequence)
 	body = appendMember(body, `,"X-REPORT":`, s.reportNumber)
 	body = appendMember(body, `,"X-DEADLINE-MS":`, p.RepliedAt+player.ReplyTimeout-s.reportedAt)

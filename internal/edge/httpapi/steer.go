@@ -61,7 +61,9 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 		target.hasNewerSettings = true
 		return target, true
 	}
+	isRelative := s.resolveRelativePathway(c, &q)
 	target.selectReportedPath(p, c, &q)
+	target.used.isRelative = isRelative
 	if len(q.echoedEstimate) > 0 {
 		echoedEstimate, _ := strconv.ParseUint(string(q.echoedEstimate), 16, 32)
 		p.EchoedEstimate = uint32(echoedEstimate)
@@ -76,6 +78,19 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 		p.Measurement.Path = p.Pathway
 	}
 	return target, true
+}
+
+// resolveRelativePathway replaces relativePathwayName in q by the name of the PoP in its playback token, and reports whether it did.
+func (s *Server) resolveRelativePathway(c *catalog, q *query) bool {
+	if string(bytes.Trim(q.pathways, `" `)) != relativePathwayName {
+		return false
+	}
+	joined, isValid := s.tokens.Verify(q.token)
+	if !isValid || int(joined.Path) >= len(c.topology.Pops) {
+		return false
+	}
+	q.pathways = []byte(c.topology.Pops[joined.Path].Name)
+	return true
 }
 
 func convertResuming(record *cmcd.Record) player.ReportFlags {

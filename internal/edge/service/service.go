@@ -22,6 +22,7 @@ import (
 	"kiwara.example/steer/internal/runtime/host"
 	"kiwara.example/steer/internal/runtime/node"
 	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/signing"
 )
 
 // Options are the edge's command-line flags. See httpapi.Options.
@@ -39,8 +40,9 @@ type service struct {
 	players *httpapi.Server
 	batches *batchapi.ReportHandler
 	// mailboxes holds the pushes for relays. It is protected by the node's lock.
-	mailboxes relay.Mailboxes
-	databases audience.Databases
+	mailboxes   relay.Mailboxes
+	databases   audience.Databases
+	signingKeys atomic.Pointer[signing.Keys]
 	// reportIntervalMs is the interval at which the edge asks its players to report.
 	reportIntervalMs atomic.Int64
 	// startServing lets the public address answer.
@@ -54,7 +56,7 @@ func Mount(h *host.Host, options Options) {
 	s.players = httpapi.New(httpapi.Options{
 		Self: topology.NodeID(h.Self.Name), GetSettings: h.GetSettings, Secrets: h.Secrets, Registerer: h.Registry,
 		Databases: &s.databases, BehindBalancer: options.BehindBalancer, AnonymousSessions: options.AnonymousSessions,
-		Do: host.BindCore[httpapi.Edge](h),
+		Do: host.BindCore[httpapi.Edge](h), GetSigningKeys: s.signingKeys.Load,
 	})
 	s.players.Mount(h.Public)
 	h.NewLoopHandler = s.players.NewLoopHandler
@@ -68,6 +70,8 @@ func Mount(h *host.Host, options Options) {
 
 	_ = s.reloadDatabases() // The edge serves without a missing file, and the next reload reports it.
 	h.AddReloader("MMDB files", s.reloadDatabases)
+	_ = s.reloadSigningKeys() // The edge refuses joins without a key, and the next reload reports it.
+	h.AddReloader("signing keys", s.reloadSigningKeys)
 	h.AddReloader("subdivision codes", func() error {
 		return s.databases.CheckLocations(h.GetSettings().Topology.Deployment.Audience.RegionByLocation)
 	})
@@ -87,6 +91,12 @@ func (s *service) answerExchange(exchange *relay.Exchange) (err error) {
 
 func (s *service) reloadDatabases() error {
 	return s.databases.Reload(s.host.GetSettings().Topology.Deployment.Audience.MMDBFiles)
+}
+
+func (s *service) reloadSigningKeys() error {
+	keys, err := signing.ReadKeys(s.host.Secrets.GetDirectory(), s.host.GetSettings().Topology.Deployment.Providers, s.signingKeys.Load())
+	s.signingKeys.Store(keys)
+	return err
 }
 
 func (s *service) finishTick(now clock.Millis, n *node.Node) {

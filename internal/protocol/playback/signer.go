@@ -1,6 +1,7 @@
 package playback
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -77,8 +78,10 @@ func (s *Signer) AppendSigned(text []byte, state *State) []byte {
 	return encoding.AppendEncode(hex.AppendEncode(text, work.data[:sessionSize]), work.data[sessionSize:])
 }
 
-// Verify returns the state that text holds, if its signature is valid. The caller checks State.ExpiresAt.
+// Verify returns the state that text holds, if its signature is valid. The caller checks State.ExpiresAt. It ignores what follows a
+// dot, which is where a playback token has the signatures for the providers.
 func (s *Signer) Verify(text []byte) (state State, valid bool) {
+	text, _, _ = bytes.Cut(text, []byte("."))
 	// A CDN tells sessions apart by the text, so each state has only one valid spelling.
 	if len(text) != textLength && len(text) != version1TextLength || slices.ContainsFunc(text[:2*sessionSize], isUpperCase) {
 		return State{}, false

@@ -54,5 +54,5 @@ func copyDeploymentID(activePath, nextPath string) error {
 	if err != nil {
 		return err
 	}
-	return writeSecret(nextPath, slices.Concat(data, pem.EncodeToMemory(&pem.Block{Type: deploymentBlockType, Bytes: []byte(id)})))
+	return WriteSecret(nextPath, slices.Concat(data, pem.EncodeToMemory(&pem.Block{Type: deploymentBlockType, Bytes: []byte(id)})))
 }

@@ -44,8 +44,8 @@ func Create(directory string, nodes []config.Node) error {
 		return err
 	}
 	err = errors.Join(
-		writeSecret(filepath.Join(directory, authorityFile), slices.Concat(certificate, key)),
-		writeSecret(filepath.Join(directory, trustedFile), certificate))
+		WriteSecret(filepath.Join(directory, authorityFile), slices.Concat(certificate, key)),
+		WriteSecret(filepath.Join(directory, trustedFile), certificate))
 	for _, credential := range Credentials {
 		err = errors.Join(err, createToken(directory, credential))
 	}
@@ -60,7 +60,7 @@ func Create(directory string, nodes []config.Node) error {
 
 func createToken(directory string, credential Credential) error {
 	token, digest := generateToken()
-	if err := writeSecret(buildTokenPath(directory, credential), token); err != nil {
+	if err := WriteSecret(buildTokenPath(directory, credential), token); err != nil {
 		return err
 	}
 	return writeValues(buildAcceptedPath(directory, credential), []value{digest})
@@ -132,7 +132,7 @@ func issueCertificates(directory, authorityPath string, templates []*x509.Certif
 		if err != nil {
 			return fmt.Errorf("issue the certificate of %s: %w", name, err)
 		}
-		if err := writeSecret(buildNodePath(directory, name), slices.Concat(certificate, key)); err != nil {
+		if err := WriteSecret(buildNodePath(directory, name), slices.Concat(certificate, key)); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@
 //	nodes/NAME.pem     a node's certificate and private key                    that node
 //	accepted/KIND      SHA-256 digests of the accepted bearer tokens           all nodes
 //	keys/PURPOSE       HMAC keys; the first signs and all verify               edges and pop-agents
+//	signing/PROVIDER/  keys for signed URLs; see package signing                edges
 //	tokens/KIND        the bearer token that a client presents                 that client
 //	authority.pem      the issuing certificate and private key                 no node
 package pki
@@ -87,8 +88,8 @@ func ReadToken(directory string, credential Credential) (string, error) {
 	return strings.TrimSpace(strings.TrimPrefix(string(data), byteOrderMark)), nil
 }
 
-// writeSecret replaces the file at path atomically, so that a reloading node never reads a partial file.
-func writeSecret(path string, data []byte) error {
+// WriteSecret replaces the file at path atomically, so that a reloading node never reads a partial file.
+func WriteSecret(path string, data []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}

@@ -122,10 +122,10 @@ func newAuthorityRotation(directory string, nodes []config.Node) rotation {
 			if err = errors.Join(readErr, err); err != nil {
 				return err
 			}
-			if err := writeSecret(activePath+nextSuffix, slices.Concat(certificate, key)); err != nil {
+			if err := WriteSecret(activePath+nextSuffix, slices.Concat(certificate, key)); err != nil {
 				return err
 			}
-			return writeSecret(trustedPath, slices.Concat(trusted, certificate))
+			return WriteSecret(trustedPath, slices.Concat(trusted, certificate))
 		},
 		activate: func() error {
 			if err := copyDeploymentID(activePath, activePath+nextSuffix); err != nil {
@@ -141,7 +141,7 @@ func newAuthorityRotation(directory string, nodes []config.Node) rotation {
 			if err != nil {
 				return err
 			}
-			return writeSecret(trustedPath, encodeCertificate(authority.Leaf.Raw))
+			return WriteSecret(trustedPath, encodeCertificate(authority.Leaf.Raw))
 		},
 		countAccepted: func() (count int, err error) {
 			trusted, err := os.ReadFile(trustedPath)
@@ -169,7 +169,7 @@ func newValueRotation(listPath, activePath string, generate func() ([]byte, valu
 		activePath: activePath,
 		add: func() error {
 			content, added := generate()
-			if err := writeSecret(activePath+nextSuffix, content); err != nil {
+			if err := WriteSecret(activePath+nextSuffix, content); err != nil {
 				return err
 			}
 			return editList(func(values []value) []value { return append(values, added) })

@@ -21,7 +21,7 @@ func interruptStep(t *testing.T, directory, secret string, step RotationStep, pa
 	}
 	require.NoError(t, Rotate(directory, secret, step, testNodes))
 	for path, content := range contentByPath {
-		require.NoError(t, writeSecret(path, content))
+		require.NoError(t, WriteSecret(path, content))
 	}
 }
 
@@ -54,7 +54,7 @@ func TestRepeatedActivationOfAKeyRetiresTheOldOne(t *testing.T) {
 func TestKeyThatAnEarlierReleaseAddedIsActivated(t *testing.T) {
 	directory := createDirectory(t)
 	require.NoError(t, Rotate(directory, string(PlaybackKey), StepAdd, nil))
-	require.NoError(t, writeSecret(buildKeyPath(directory, PlaybackKey)+nextSuffix, nil))
+	require.NoError(t, WriteSecret(buildKeyPath(directory, PlaybackKey)+nextSuffix, nil))
 	added := openStore(t, directory, edgeNode).GetKeys(PlaybackKey)[1]
 	require.NoError(t, Rotate(directory, string(PlaybackKey), StepActivate, nil))
 	if keys := openStore(t, directory, edgeNode).GetKeys(PlaybackKey); len(keys) != 2 || keys[0].ID != added.ID {
@@ -113,7 +113,7 @@ func TestCertificateOfAReaddedNodeCountsOnlyIfItStillFits(t *testing.T) {
 	for _, step := range RotationSteps {
 		require.NoError(t, os.Remove(path))
 		require.NoError(t, Rotate(directory, AuthoritySecret, step, nil))
-		require.NoError(t, writeSecret(path, oldCertificate))
+		require.NoError(t, WriteSecret(path, oldCertificate))
 		if actual := HasCertificate(directory, edgeNode); actual != (step == StepAdd) {
 			t.Errorf("after the step %s, HasCertificate is %t for a certificate of the old authority", step, actual)
 		}

@@ -106,6 +106,9 @@ func loadKeys(path string) (keys []Key, err error) {
 	return keys, err
 }
 
+// GetDirectory returns the secrets directory.
+func (s *Store) GetDirectory() string { return s.directory }
+
 // GetTLSVersion returns a number that increases when the node's certificate or the trusted authorities change.
 func (s *Store) GetTLSVersion() uint64 { return s.current.Load().tlsVersion }
 

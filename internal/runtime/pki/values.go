@@ -58,7 +58,7 @@ func writeValues(path string, values []value) error {
 	for _, entry := range values {
 		data = fmt.Appendf(data, "%x\n", entry)
 	}
-	return writeSecret(path, data)
+	return WriteSecret(path, data)
 }
 
 // generateToken returns a new bearer token and its digest.
