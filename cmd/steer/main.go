@@ -38,6 +38,7 @@ type commandLine struct {
 	Rotate    rotateCommand    `cmd:"" group:"Set-up" help:"Replace the authority, a token or a key without an outage."`
 	Channel   channelCommand   `cmd:"" group:"Set-up" help:"Print the entry of channels that describes a packager's playlist or MPD."`
 	Manifest  manifestCommand  `cmd:"" group:"Set-up" help:"Turn a packager's playlist or MPD into the steered one, and write the gate's stream map."`
+	CDNConfig cdnConfigCommand `cmd:"" name:"cdn-config" group:"Set-up" help:"Print the configuration of a provider without a gate, with its signing keys."`
 
 	// Operation.
 	Status    statusCommand       `cmd:"" group:"Operation" help:"Show the audience, the spend, the findings and the cluster."`

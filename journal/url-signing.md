@@ -1,0 +1,41 @@
+# URL signing
+
+## Problem
+
+The manual required signed URLs at providers without a gate, and gave no mechanism. A model-run trial put a signature in each CDN's query, and hls.js got 403 on the media playlists:
+a relative URL inherits no query. Each provider also needs its own signature, while all sessions share one manifest with one substituted value.
+
+## Where the signature goes
+
+| Option | Result |
+|---|---|
+| The query | It reaches only the first manifest. Copying it needs `EXT-X-DEFINE` in every media playlist, which Samsung does not list, and ffmpeg requests such a variable literally. |
+| `PATHWAY-CLONES` with `PARAMS` | Earlier runs: hls.js leaves them off segments, Shaka Player ignores clones, and only dash.js works. |
+| Cookies | Not built. They are third-party cookies on each CDN, and one CDN cannot set another's before a failover. |
+| A manifest for each session | Rejected earlier: 37 cores per million viewers. |
+| A path variable for each provider | Not built. URLs are shorter, but each CDN must substitute one placeholder for every provider, from a query that the MPD's reloads must keep. |
+| **All signatures in the token's path segment** | Chosen. `{$token}`, `@TOKEN@` and the backend's URL carry them unchanged. Ten players crossed four schemes with no 403. |
+
+The price is length: 894 characters with all four schemes, of which RSA takes 525. ffmpeg's limit of 4 KiB sets the number of providers. And the built-in checks of CloudFront and Akamai read no path,
+so those CDNs need a function or a rule. No source that was opened says whether CloudFront checks before or after a function, so the printed function verifies the policy itself.
+
+## What is signed
+
+The signature is inside the path that it covers, so no scheme can sign a prefix. The first idea, `/s/SESSION*/sport/*`, also matches `/film/sport/`, because `*` crosses slashes. With the expiry as
+the segment's last field, `*.EXPIRY/sport/*` is anchored. `directory` is required: a default of `/` would open all channels, and any other would refuse most layouts.
+
+## Cost
+
+An RSA signature takes 1.5 to 1.7 ms, which is 55 cores at 2 million joins a minute. The policy therefore names no session, and expiries are rounded down to a minute: 0.6 µs a join. Two signatures are kept,
+so that requests on both sides of a minute do not evict each other. The other schemes take 1.4 to 6.3 µs and name the session. Nothing is signed for an ordinary poll: the token states its expiry,
+so any edge sees without state when a module needs new signatures. Stock players cannot be renewed, so the lifetime must cover the event.
+
+## Keys
+
+A key identifier in the settings would make a rotation atomic and audited, but one edit before the files arrive would stop all joins. Files alone follow the other secrets, and a bad file keeps the previous key.
+An edge with no key at all answers 503. Omitting that signature would admit viewers to a PoP that refuses them.
+
+## What the tests found
+
+- Varnish fails a request if `req.url` is empty even between two statements.
+- hls.js often did not start with `--token-from-query`, whatever the signatures: [bugs/relative-pathway.md](bugs/relative-pathway.md).
