@@ -35,7 +35,7 @@ func TestPlaylistMatchesRenditionsWithDifferentNumbersByDate(t *testing.T) {
 
 func TestHoldBackIsAtLeastThreeTargetDurations(t *testing.T) {
 	for seconds, expected := range map[float64]string{6: "HOLD-BACK=9\n", 10: "HOLD-BACK=10\n"} {
-		if body := addHoldBack("#EXTM3U\r\n#EXT-X-TARGETDURATION:3\r\n", seconds); !strings.Contains(body, expected) {
+		if body := hls.AddHoldBack("#EXTM3U\r\n#EXT-X-TARGETDURATION:3\r\n", seconds); !strings.Contains(body, expected) {
 			t.Errorf("the playlist for %v is %q, expected %q", time.Duration(seconds)*time.Second, body, expected)
 		}
 	}
@@ -254,10 +254,10 @@ func TestHoldBackStaysInsideTheLiveWindow(t *testing.T) {
 	for segmentCount, expected := range map[int]string{2: "6", 5: "6", 10: "16", 18: "32", 1800: "32"} {
 		for _, duration := range []string{"2", "1.984", "2.005"} {
 			playlist := "#EXTM3U\r\n#EXT-X-TARGETDURATION:2\r\n" + strings.Repeat("#EXTINF:"+duration+",\r\n1.m4s\r\n", segmentCount)
-			if body := addHoldBack(playlist, 32); !strings.Contains(body, "HOLD-BACK="+expected+"\n") {
+			if body := hls.AddHoldBack(playlist, 32); !strings.Contains(body, "HOLD-BACK="+expected+"\n") {
 				t.Errorf("the playlist of %d segments of %s s starts with %.60q, expected HOLD-BACK=%s", segmentCount, duration, body, expected)
 			}
-			if body := addHoldBack(playlist+"#EXT-X-ENDLIST\r\n", 32); !strings.Contains(body, "HOLD-BACK=32\n") {
+			if body := hls.AddHoldBack(playlist+"#EXT-X-ENDLIST\r\n", 32); !strings.Contains(body, "HOLD-BACK=32\n") {
 				t.Errorf("the ended playlist of %d segments starts with %.60q, expected HOLD-BACK=32", segmentCount, body)
 			}
 		}

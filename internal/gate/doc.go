@@ -5,7 +5,7 @@
 //
 // Media URLs have the form /s/TOKEN/PATH. Gate.Serve takes each one through four steps:
 //
-//  1. The stream map says what PATH is. An unknown path is refused.
+//  1. The stream map says what PATH is, or else an HLS playlist of the channel does. Any other path is refused.
 //  2. A session's first request, and its first after IdleTimeout, is an arrival. The gate gets the session's grant from
 //     an edge unless it has one, and a self-run gate takes an admission token from the PoP's pop-agent. This is the only
 //     step that waits for the control plane, so a player that plays on outlives it.

@@ -159,7 +159,7 @@ type exchange struct {
 func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, request Request) Response {
 	e := &exchange{gate: g, platform: platform, session: session, request: request}
 	e.token, e.signatures, e.path = splitPath(request.Path)
-	e.route, e.numbers = g.Routes.findRoute(e.path, e.getChannel())
+	e.selectRoute(ctx, e.getChannel())
 	if e.route == nil {
 		return refuse(statusNotFound, "the URL is not /s/TOKEN/PATH with a PATH of the gate's stream map")
 	}
@@ -176,7 +176,7 @@ func (g *Gate) Serve(ctx context.Context, platform Platform, session *Session, r
 	}
 	if channel := e.getChannel(); channel != e.route.stream.Channel {
 		// A new session had no channel by which to choose among the routes of a shared file.
-		e.route, e.numbers = g.Routes.findRoute(e.path, channel)
+		e.selectRoute(ctx, channel)
 	}
 	if e.getChannel() != e.route.stream.Channel {
 		return refuse(statusForbidden, "the playback token is for another channel")

@@ -96,8 +96,6 @@ func TestPlaylistContinuesAfterALowerPlaylistIsDeleted(t *testing.T) {
 	runGate(t, false, func(f *fixture) {
 		f.publishPlaylists(1, 1)
 		delete(f.files, "/live/700/media.m3u8")
-		f.expectEqual("status before the timeout", f.get("/live/1500/media.m3u8").Status, statusBadGateway)
-		time.Sleep(3 * time.Second)
 		f.expectEqual("playlist", f.listURIs(), "[../300/init.mp4 ../300/1.m4s]")
 	})
 }
@@ -125,14 +123,13 @@ func TestListedSegmentKeepsItsURLWhileItsPlaylistIsMissing(t *testing.T) {
 		f.expectEqual("playlist before the timeout", f.listURIs(), "[../700/init.mp4 ../700/1.m4s]")
 		time.Sleep(3 * time.Second)
 		delete(f.files, "/live/700/media.m3u8")
-		f.expectEqual("status while the playlist is missing", f.get("/live/1500/media.m3u8").Status, statusBadGateway)
-		f.publishPlaylists(1, 2)
-		f.expectEqual("playlist after the encoder resumed", f.listURIs(), "[../700/init.mp4 ../700/1.m4s ../700/2.m4s]")
-		f.publishPlaylists(3, 3)
+		const listed = "../700/init.mp4 ../700/1.m4s ../300/init.mp4 ../300/2.m4s"
+		f.expectEqual("playlist while the lower one is missing", f.listURIs(), "["+listed+"]")
+		f.publishPlaylists(1, 3)
+		f.expectEqual("playlist after the encoder resumed", f.listURIs(), "["+listed+" ../700/init.mp4 ../700/3.m4s]")
+		f.publishPlaylists(4, 4)
 		delete(f.files, "/live/700/media.m3u8")
-		f.listURIs()
-		time.Sleep(3 * time.Second)
-		f.expectEqual("playlist after the listed segments left the window", f.listURIs(), "[../300/init.mp4 ../300/3.m4s]")
+		f.expectEqual("playlist after the listed segments left the window", f.listURIs(), "[../300/init.mp4 ../300/4.m4s]")
 	})
 }
 

@@ -132,7 +132,7 @@ func (e *exchange) selectRungForListedSegment(ctx context.Context) int {
 	if requested == nil || lower == nil {
 		return e.route.rung
 	}
-	isAligned := e.lockState().openListing(requested.Path).alignPlaylist(lower, requested)
+	isAligned := e.lockState().openListing(requested.Path).AlignPlaylist(lower, requested)
 	e.unlockState()
 	sequence := requested.FindUnencryptedSegment(e.path)
 	if !isAligned || sequence < 0 || sequence != lower.FindUnencryptedSegment(fillPattern(track.Segments, e.numbers)) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/base/tokenbucket"
+	"kiwara.example/steer/internal/gate/hls"
 	"kiwara.example/steer/internal/protocol/promise"
 )
 
@@ -82,7 +83,7 @@ type sessionState struct {
 	Substitution         substitution
 	EarlierSubstitutions []substitution
 	// Listings is keyed by the path of the requested playlist, since each may have its own numbering.
-	Listings map[string]*listing `json:",omitempty"`
+	Listings map[string]*hls.Listing `json:",omitempty"`
 }
 
 // MarshalJSON implements json.Marshaler.

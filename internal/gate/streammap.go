@@ -10,6 +10,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+
+	"kiwara.example/steer/internal/gate/hls"
 )
 
 const (
@@ -19,7 +22,7 @@ const (
 	Wildcard = "*"
 )
 
-// StreamMap lists every path that a gate serves. "steer manifest" writes it.
+// StreamMap lists the streams that a gate serves. "steer manifest" writes it.
 type StreamMap struct {
 	Version int      `json:"version"`
 	Streams []Stream `json:"streams"`
@@ -29,8 +32,11 @@ type StreamMap struct {
 type Stream struct {
 	Channel  string `json:"channel"`
 	Manifest string `json:"manifest"`
-	// PassiveManifest is the packager's own manifest, for players without content steering.
+	// PassiveManifest is the packager's own manifest.
 	PassiveManifest string `json:"passive_manifest,omitempty"`
+	// PlainManifest is Manifest for players without content steering.
+	PlainManifest string `json:"plain_manifest,omitempty"`
+	hls.Resolver
 	// Substitute permits the gate to answer a request for a video segment with the same segment of a lower rendition.
 	// That applies a ceiling at the next request, to any player. It is off by default because it needs self-contained
 	// segments, and is untested on Apple devices and with DRM; see journal/gate.md.
@@ -71,7 +77,7 @@ const (
 	kindPlaylist
 	kindSegment
 	kindPart
-	// kindInit is an initialization segment or a key.
+	// kindInit is an initialization segment, a key or another small file.
 	kindInit
 )
 
@@ -126,6 +132,10 @@ type Routes struct {
 	// byShape is keyed by getShape, so a look-up tries only the patterns that differ in their numbers. Those with more
 	// literal digits come first, because s_1*.ts also matches the files of s_10*.ts.
 	byShape map[string][]route
+	// listed has an element for each HLS stream.
+	listed []*listedFiles
+	// lastPlaylists maps the path of a media playlist to its lastPlaylist.
+	lastPlaylists sync.Map
 }
 
 // ParseRoutes reads the contents of stream map files.
@@ -155,8 +165,13 @@ func (r *Routes) addStream(stream *Stream) error {
 		return errors.New("ladders is empty")
 	}
 	err := r.addPattern(stream.Manifest, route{kind: kindManifest, stream: stream})
-	if stream.PassiveManifest != "" {
-		err = errors.Join(err, r.addPattern(stream.PassiveManifest, route{kind: kindManifest, stream: stream}))
+	for _, path := range []string{stream.PassiveManifest, stream.PlainManifest} {
+		if path != "" {
+			err = errors.Join(err, r.addPattern(path, route{kind: kindManifest, stream: stream}))
+		}
+	}
+	if len(stream.Ladders[0]) > 0 && stream.Ladders[0][0].Playlist != "" {
+		r.listed = append(r.listed, &listedFiles{stream: stream})
 	}
 	for _, ladder := range stream.Ladders {
 		if len(ladder) == 0 || !slices.IsSortedFunc(ladder, func(a, b Track) int { return cmp.Compare(a.Kbps, b.Kbps) }) {

@@ -111,16 +111,14 @@ func (p *MediaPlaylist) HasOtherDates(other *MediaPlaylist) bool {
 	return offsets != nil && !slices.Contains(offsets, 0)
 }
 
-// ReplaceWith replaces s by another rendition's segment. It keeps the dates that this lacks, which a packager may write only
-// for the first segment of a playlist.
+// ReplaceWith replaces s by another rendition's segment. It keeps its own date ranges, and its date if other has none: a
+// packager may write one only for the first segment of a playlist.
 func (s *Segment) ReplaceWith(other Segment) {
-	dates := slices.DeleteFunc(slices.Clone(s.Tags), func(line string) bool {
-		name, _, _ := strings.Cut(line, ":")
-		return name != "#EXT-X-PROGRAM-DATE-TIME" && name != "#EXT-X-DATERANGE" ||
-			slices.ContainsFunc(other.Tags, func(tag string) bool { return strings.HasPrefix(tag, name) })
-	})
+	isDate := func(line string) bool { return strings.HasPrefix(line, "#EXT-X-PROGRAM-DATE-TIME:") }
+	keepsDate := !slices.ContainsFunc(other.Tags, isDate)
+	ownTags := slices.DeleteFunc(slices.Clone(s.Tags), func(line string) bool { return !isDateRange(line) && (!keepsDate || !isDate(line)) })
 	*s = other
-	s.Tags = slices.Concat(dates, other.Tags)
+	s.Tags = append(ownTags, slices.DeleteFunc(slices.Clone(other.Tags), isDateRange)...)
 }
 
 // AlignWith adds offset to the media sequence numbers of p, so that each is that of the same instant in other.

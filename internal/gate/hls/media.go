@@ -2,12 +2,13 @@ package hls
 
 import (
 	"fmt"
-	"net/url"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
 )
+
+const dateRangeTag = "#EXT-X-DATERANGE"
 
 // headerTags describe the whole playlist.
 var headerTags = []string{
@@ -118,11 +119,10 @@ func completeByteRange(value string, previousEnd int64) (line string, end int64,
 // GetEndSequence returns the media sequence number after the last of Segments.
 func (p *MediaPlaylist) GetEndSequence() int64 { return p.FirstSequence + int64(len(p.Segments)) }
 
-// FindUnencryptedSegment returns the media sequence number of the segment at segmentPath, or -1 if it is missing or has a key.
+// FindUnencryptedSegment returns the media sequence number of the segment at segmentPath, or -1 if it is missing, is a gap or has a key.
 func (p *MediaPlaylist) FindUnencryptedSegment(segmentPath string) int64 {
-	base := url.URL{Path: p.Path}
 	for index, segment := range slices.Backward(p.Segments) {
-		if target, err := base.Parse(segment.URI); err == nil && target.Path == segmentPath && len(segment.Keys) == 0 {
+		if ResolvePath(p.Path, segment.URI) == segmentPath && len(segment.Keys) == 0 && !segment.IsGap() {
 			return p.FirstSequence + int64(index)
 		}
 	}
@@ -132,16 +132,19 @@ func (p *MediaPlaylist) FindUnencryptedSegment(segmentPath string) int64 {
 // HasEnded reports whether the playlist has EXT-X-ENDLIST.
 func (p *MediaPlaylist) HasEnded() bool { return slices.Contains(p.footer, "#EXT-X-ENDLIST") }
 
-// Truncate keeps the first segmentCount segments, and leaves the playlist open.
+// Truncate keeps the first segmentCount segments, and leaves the playlist open. The date ranges stay, since they may
+// announce an interstitial.
 func (p *MediaPlaylist) Truncate(segmentCount int) {
+	p.footer = listDateRanges(p.Segments[segmentCount:], p.footer)
 	p.Segments = p.Segments[:segmentCount]
-	p.footer = nil
 }
 
 // AdvanceWindow removes the segments that other, a playlist of another rendition, has already removed.
 func (p *MediaPlaylist) AdvanceWindow(other *MediaPlaylist) {
 	if other.FirstSequence > p.FirstSequence {
-		p.Segments = p.Segments[min(other.FirstSequence, p.GetEndSequence())-p.FirstSequence:]
+		removedCount := min(other.FirstSequence, p.GetEndSequence()) - p.FirstSequence
+		p.footer = append(listDateRanges(p.Segments[:removedCount], nil), p.footer...)
+		p.Segments = p.Segments[removedCount:]
 		p.FirstSequence = other.FirstSequence
 		p.discontinuitySequence = other.discontinuitySequence
 	}
@@ -170,13 +173,13 @@ func (p *MediaPlaylist) Format() string {
 		}
 		writeKeys(segment.rebaseTags(p.Path, segment.Keys...))
 		lines = append(lines, segment.rebaseTags(p.Path, segment.Tags...)...)
-		lines = append(lines, segment.rebaseURI(p.Path, segment.URI))
+		lines = append(lines, RebaseURI(segment.URI, segment.playlistPath, p.Path))
 	}
 	lines = slices.DeleteFunc(append(lines, p.footer...), func(line string) bool { return line == "" })
 	return strings.Join(lines, "\n") + "\n"
 }
 
-// rebaseTags applies rebaseURI to the URI attributes of lines.
+// rebaseTags returns lines of s as the playlist at playlistPath must write them. A date range is that playlist's own.
 func (s *Segment) rebaseTags(playlistPath string, lines ...string) []string {
 	if path.Dir(playlistPath) == path.Dir(s.playlistPath) {
 		return lines
@@ -185,25 +188,21 @@ func (s *Segment) rebaseTags(playlistPath string, lines ...string) []string {
 	for index, line := range lines {
 		tag := ParseTag(line)
 		if uri := tag.GetValue("URI"); uri != "" {
-			lines[index] = tag.WithString("URI", s.rebaseURI(playlistPath, uri)).String()
+			lines[index] = tag.WithString("URI", RebaseURI(uri, s.playlistPath, playlistPath)).String()
 		}
 	}
 	return lines
 }
 
-// rebaseURI returns uri as a playlist at playlistPath must write it. A relative URI stays relative, so that it keeps
-// the playback token of the playlist's URL.
-func (s *Segment) rebaseURI(playlistPath, uri string) string {
-	firstComponent, _, _ := strings.Cut(uri, "/")
-	if firstComponent == "" || strings.Contains(firstComponent, ":") {
-		return uri
+// IsGap reports whether the packager has marked s as missing, so that no player requests it.
+func (s *Segment) IsGap() bool { return slices.Contains(s.Tags, "#EXT-X-GAP") }
+
+func isDateRange(line string) bool { return strings.HasPrefix(line, dateRangeTag+":") }
+
+// listDateRanges returns the EXT-X-DATERANGE lines of segments and of otherLines.
+func listDateRanges(segments []Segment, otherLines []string) (lines []string) {
+	for _, segment := range segments {
+		lines = append(lines, segment.Tags...)
 	}
-	source, _ := path.Split(s.playlistPath)
-	common, _ := path.Split(playlistPath)
-	ascent := ""
-	for !strings.HasPrefix(source, common) {
-		common, _ = path.Split(strings.TrimSuffix(common, "/"))
-		ascent += "../"
-	}
-	return ascent + source[len(common):] + uri
+	return slices.DeleteFunc(append(lines, otherLines...), func(line string) bool { return !isDateRange(line) })
 }

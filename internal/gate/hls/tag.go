@@ -15,6 +15,12 @@ func IsPlaylist(text string) bool {
 	return strings.HasPrefix(strings.TrimLeft(text, byteOrderMark+" \t\r\n"), "#EXTM3U")
 }
 
+// IsLive reports whether text is a media playlist that can gain segments.
+func IsLive(text string) bool {
+	isMedia := strings.Contains(text, TargetDurationTag) || strings.Contains(text, "#EXTINF")
+	return isMedia && !strings.Contains(text, "#EXT-X-ENDLIST") && !strings.Contains(text, "#EXT-X-PLAYLIST-TYPE:VOD")
+}
+
 // SplitLines returns the lines of a playlist that are not empty, without surrounding white space.
 func SplitLines(text string) (lines []string) {
 	for line := range strings.Lines(strings.TrimPrefix(text, byteOrderMark)) {
