@@ -23,6 +23,7 @@ func (c *channelCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	printProblems(stream)
 	entry, err := yaml.Dump([]config.Channel{stream.DescribeChannel(c.Name)}, yaml.WithLineWidth(-1))
 	for line := range strings.Lines(string(entry)) {
 		fmt.Print("  ", line)

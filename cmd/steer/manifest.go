@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func (c *manifestCommand) Run(ctx context.Context) error {
 		return err
 	}
 	printStream(os.Stdout, stream, entry, publisher)
-	lastProblem := ""
+	lastProblem := printProblems(stream)
 	for c.Watch && ctx.Err() == nil {
 		time.Sleep(manifestWatchInterval)
 		problem, err := publisher.RefreshManifest()
@@ -154,6 +155,15 @@ func omitUnpaidPops(t *topology.Topology, pops []config.Pop) []config.Pop {
 	})
 }
 
+// printProblems names the unusable parts of stream, and returns that text.
+func printProblems(stream *manifest.Stream) (text string) {
+	if problem := errors.Join(stream.Problems...); problem != nil {
+		text = problem.Error()
+		fmt.Fprintln(os.Stderr, text)
+	}
+	return text
+}
+
 func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, publisher *manifest.Publisher) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "CODEC\tRESOLUTION\tBANDWIDTH\tRUNG\tSEGMENTS")
@@ -164,11 +174,16 @@ func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, p
 			if track.Kbps > int64(slices.Max(publisher.Channel.Ladder)) {
 				rung = "above the ladder"
 			}
-			fmt.Fprintf(table, "%s\t%s\t%d kbit/s\t%s\t%s\n", rendition.Codec, rendition.Resolution, rendition.BandwidthKbps, rung, track.Segments)
+			fmt.Fprintf(table, "%s\t%s\t%d kbit/s\t%s\t%s\n", rendition.Codec, rendition.Resolution, rendition.BandwidthKbps, rung, cmp.Or(track.Segments, "as in "+track.Playlist))
 		}
 	}
 	_ = table.Flush()
-	fmt.Fprintf(output, "\nWrote %s with %d pathways.\n", entry.Manifest, len(publisher.Steering.Pathways))
+	fmt.Fprintf(output, "\nWrote %s with %d pathways, and %s for players without content steering.\n", entry.Manifest, len(publisher.Steering.Pathways), entry.PlainManifest)
+	for index, ladder := range entry.Ladders {
+		if ladder[0].Kbps > int64(publisher.Channel.Ladder[0]) {
+			fmt.Fprintf(output, "A ladder of %s starts at the rung %d. Below that, its players must change to another ladder.\n", stream.Ladders[index][0].Codec, ladder[0].Kbps)
+		}
+	}
 	if latency := stream.SelectLatency(publisher.Steering); latency > 0 && stream.IsHLS {
 		fmt.Fprintf(output, "The gate asks players for a latency of %v, or for less unless the live window is two segments longer. "+
 			"For PoPs without it, make the packager write such a window and HOLD-BACK=%g.\n", latency, latency.Seconds())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"kiwara.example/steer/internal/config"
 )
@@ -12,6 +13,9 @@ import (
 // larger segments empties the bucket, and the session then takes a lower rung. The lowest rung has none below it, so its
 // bucket refills at the peak. See journal/budget-grants.md for the choice of the value.
 const bucketRatio = 1.2
+
+// maxFloorRatio is about one step of a ladder. A ladder is partial if it starts further above that of the most common codec.
+const maxFloorRatio = 1.5
 
 // ChannelID indexes Topology.Channels.
 type ChannelID uint16
@@ -52,13 +56,7 @@ func newChannel(configured config.Channel) Channel {
 		channel.addRung(kbps, 0)
 	}
 	declared := slices.SortedFunc(slices.Values(configured.Renditions), func(a, b config.Rendition) int { return a.Kbps - b.Kbps })
-	// A player stays with one codec, so the lowest rung must pay for the lowest rendition of each.
-	floorIndex := 0
-	for index, rendition := range declared {
-		if !slices.ContainsFunc(declared[:index], func(lower config.Rendition) bool { return lower.Codec == rendition.Codec }) {
-			floorIndex = index
-		}
-	}
+	floorIndex := findFloorIndex(declared)
 	bandwidthKbps := 0
 	for index, rendition := range declared {
 		bandwidthKbps = max(bandwidthKbps, slices.Max(rendition.BandwidthKbps))
@@ -67,6 +65,33 @@ func newChannel(configured config.Channel) Channel {
 		}
 	}
 	return channel
+}
+
+// findFloorIndex returns the index in declared, which is ascending, of the rendition that the lowest rung pays for. A player
+// stays with one codec, so that covers the lowest rendition of each. The exception is a partial ladder, such as HEVC for
+// UHD alone, whose players can also decode the most common codec.
+func findFloorIndex(declared []config.Rendition) (floorIndex int) {
+	for index, rendition := range declared {
+		common := slices.MinFunc(declared, func(a, b config.Rendition) int { return RankCodec(a.Codec) - RankCodec(b.Codec) })
+		isLowest := !slices.ContainsFunc(declared[:index], func(lower config.Rendition) bool { return lower.Codec == rendition.Codec })
+		if isLowest && float64(rendition.Kbps) <= maxFloorRatio*float64(common.Kbps) {
+			floorIndex = index
+		}
+	}
+	return floorIndex
+}
+
+// RankCodec returns a number that is lower if more devices decode the codec that name contains.
+func RankCodec(name string) int {
+	name = strings.ToLower(name)
+	switch {
+	case strings.Contains(name, "avc") || strings.Contains(name, "264"):
+		return 0
+	case strings.Contains(name, "hev") || strings.Contains(name, "hvc") || strings.Contains(name, "265"):
+		return 1
+	default:
+		return 2
+	}
 }
 
 // addRung appends the rung of the nominal bitrate kbps. bandwidthKbps is 0 if the manifest's is unknown.

@@ -27,3 +27,25 @@ func TestLowestRungPaysForEveryCodec(t *testing.T) {
 		t.Errorf("the rungs and bandwidths are %q, expected %q", actual, expected)
 	}
 }
+
+func TestLowestRungDoesNotPayForAPartialLadder(t *testing.T) {
+	for _, test := range []struct {
+		ladderByCodec map[string][]int
+		expected      string
+	}{
+		{map[string][]int{"avc": {400, 1200}, "hevc": {15000}}, "[400 1200 15000]"},
+		{map[string][]int{"avc": {400, 1200}, "hevc": {450, 900}, "av1": {800}}, "[450 800 900 1200]"},
+		{map[string][]int{"H.264": {1200}, "H.265": {300, 600}}, "[1200]"},
+		{map[string][]int{"hevcSDR": {500}, "hevcPQ": {6000}, "av1": {200}}, "[500 6000]"},
+	} {
+		configured := config.Channel{}
+		for codec, ladderKbps := range test.ladderByCodec {
+			for _, kbps := range ladderKbps {
+				configured.Renditions = append(configured.Renditions, config.Rendition{Codec: codec, Kbps: kbps, BandwidthKbps: []int{kbps}})
+			}
+		}
+		if actual := fmt.Sprint(newChannel(configured).Ladder); actual != test.expected {
+			t.Errorf("the ladder of %v is %s, expected %s", test.ladderByCodec, actual, test.expected)
+		}
+	}
+}

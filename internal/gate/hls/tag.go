@@ -80,6 +80,14 @@ func (t Tag) WithString(name, value string) Tag {
 	return t
 }
 
+// Without returns a copy of t that lacks the attribute name.
+func (t Tag) Without(name string) Tag {
+	if index := t.findAttribute(name); index >= 0 {
+		t.attributes = slices.Delete(slices.Clone(t.attributes), index, index+1)
+	}
+	return t
+}
+
 func (t Tag) String() string { return t.Name + ":" + strings.Join(t.attributes, ",") }
 
 // TargetDurationTag starts the line with the longest segment duration of a media playlist.

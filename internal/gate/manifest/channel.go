@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/gate/hls"
 )
 
 // DescribeChannel returns the deployment's entry for the stream. Its player profile follows from the segment duration.
@@ -21,7 +23,7 @@ func (s *Stream) DescribeChannel(name string) config.Channel {
 		channel.Player.MaxBuffer = 2 * segmentDuration
 	}
 	encoding := &channel.Encoding
-	for _, rendition := range slices.Concat(s.Ladders...) {
+	for _, rendition := range s.listEncodings() {
 		audioKbps := s.findAudioKbps(rendition)
 		encoding.AudioKbps = max(encoding.AudioKbps, audioKbps)
 		meanKbps := int(cmp.Or(rendition.AverageKbps, rendition.BandwidthKbps)) - audioKbps
@@ -42,6 +44,43 @@ func (s *Stream) DescribeChannel(name string) config.Channel {
 		encoding.PeakRatio = 0
 	}
 	return channel
+}
+
+// listEncodings returns the video renditions that make up the channel's ladder. Of redundant variants, it has the highest
+// bandwidth. It has none below the lowest of the main period, since the lowest rung must pay for that.
+func (s *Stream) listEncodings() (encodings []Rendition) {
+	minKbps := int64(math.MaxInt64)
+	for _, rendition := range s.selectMainPeriod() {
+		if rendition.Codec != "" {
+			minKbps = min(minKbps, rendition.BandwidthKbps)
+		}
+	}
+	for _, rendition := range slices.Concat(s.Ladders...) {
+		if index := slices.IndexFunc(encodings, rendition.isRedundantWith); index >= 0 && s.IsHLS {
+			encodings[index].BandwidthKbps = max(encodings[index].BandwidthKbps, rendition.BandwidthKbps)
+		} else if rendition.BandwidthKbps >= minKbps || len(s.periods) == 1 {
+			encodings = append(encodings, rendition)
+		}
+	}
+	return encodings
+}
+
+// selectMainPeriod returns a period of the content, as opposed to an advertisement: one whose segments most periods share, and
+// among those the nearest to the manifest.
+func (s *Stream) selectMainPeriod() []Rendition {
+	periodCountByPattern := map[string]int{}
+	for _, period := range s.periods {
+		if fallback := findFallback(period); fallback.Codec != "" {
+			periodCountByPattern[fallback.Track.Segments]++
+		}
+	}
+	return slices.MaxFunc(s.periods, func(a, b []Rendition) int {
+		first, second := findFallback(a).Track.Segments, findFallback(b).Track.Segments
+		measureDistance := func(pattern string) int {
+			return strings.Count(hls.FormatRelativeURI(s.Path, cmp.Or(pattern, "/")), "/")
+		}
+		return cmp.Or(periodCountByPattern[first]-periodCountByPattern[second], measureDistance(second)-measureDistance(first))
+	})
 }
 
 // findAudioKbps returns the bitrate of the largest audio that is played with video.

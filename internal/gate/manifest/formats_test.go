@@ -70,18 +70,16 @@ func TestStreamMapHasTheKeysOfThePop(t *testing.T) {
 	addPlaylist(root, "b.m3u8", formatKey("skd://b"), "b7.ts", formatKey("//keys.example/b"), "b8.ts")
 	stream := readStream(t, root)
 	entry := expectLadders(t, stream, newChannel(0, 300, 900), "300:300:/ch1/a*.ts 900:900:/ch1/b*.ts")
-	if actual := fmt.Sprint(entry.Keys, stream.keyErr); actual != "[/ch1/keys/*.key /ch1/session.key] <nil>" {
-		t.Errorf("the keys and their error are %s", actual)
+	if actual := fmt.Sprint(entry.Keys); actual != "[/ch1/keys/*.key /ch1/session.key]" {
+		t.Errorf("the keys are %s", actual)
 	}
 	if _, err := stream.CheckSegments(); !strings.Contains(fmt.Sprint(err), "different keys") {
 		t.Errorf("the error for a substitution is %v", err)
 	}
 	expectInOrder(t, stream.BuildManifest(Steering{Path: "/steered/ch1.m3u8"}), `URI="../ch1/session.key"`)
-	for uri, expected := range map[string]string{"/keys/8.key": "<nil>", "keys/f3a.key": "differ in more than decimal numbers"} {
-		addPlaylist(root, "a.m3u8", formatKey("keys/7.key"), "a7.ts", formatKey(uri), "a8.ts")
-		if err := readStream(t, root).keyErr; !strings.Contains(fmt.Sprint(err), expected) {
-			t.Errorf("the error for %s is %v, expected %q", uri, err, expected)
-		}
+	addPlaylist(root, "a.m3u8", formatKey("/keys/7.key"), "a7.ts", formatKey("keys/fab.key"), "a8.ts")
+	if actual := fmt.Sprint(readStream(t, root).keys); actual != "[/ch1/keys/fab.key /ch1/session.key]" {
+		t.Errorf("the keys are %s, expected only those with relative URIs", actual)
 	}
 }
 

@@ -152,8 +152,8 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		"<MPD/>":                      "no video rendition",
 		"#EXTM3U\n#EXTINF:2,\n1.ts\n": "expected a multivariant playlist",
 		"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=x\na.m3u8":                   `BANDWIDTH "x"`,
-		"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nhttps://origin.example/a": "not relative",
-		"#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"a\"":                "already steered",
+		"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nhttps://origin.example/a": "not below the media root",
+		"#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"?token=@TOKEN@\"":   "already steered",
 		strings.ReplaceAll(testMPD, "SegmentTemplate", "SegmentList"):      "expected a SegmentTemplate",
 	} {
 		if _, err := Read(newRoot(text), "ch1/in"); !strings.Contains(fmt.Sprint(err), expected) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -12,48 +13,45 @@ import (
 	"github.com/beevik/etree"
 
 	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/gate/hls"
 )
 
 // templateIdentifier matches $Name$, $Name%05d$ and $$ in a SegmentTemplate.
 var templateIdentifier = regexp.MustCompile(`\$([A-Za-z]*)(%0[0-9]{1,2}d)?\$`)
 
-func parseMPD(text string) (*etree.Document, error) {
-	document := etree.NewDocument()
-	if err := document.ReadFromString(text); err != nil {
+// errOtherHost marks a representation that another CDN serves, such as an advertisement. It stays in the MPD as it is.
+var errOtherHost = errors.New("the segments are not below the media root")
+
+// readMPD returns the renditions of all periods that the PoPs serve. Those that several periods share appear once.
+func (s *Stream) readMPD(text string) (renditions []Rendition, err error) {
+	s.document = etree.NewDocument()
+	if err := s.document.ReadFromString(text); err != nil {
 		return nil, fmt.Errorf("expected a playlist or an MPD: %w", err)
 	}
-	if document.Root() == nil || document.Root().Tag != "MPD" {
+	if s.document.Root() == nil || s.document.Root().Tag != "MPD" {
 		return nil, errors.New("expected a playlist that starts with #EXTM3U, or an MPD")
 	}
-	if document.Root().SelectElement("ContentSteering") != nil {
-		return nil, errors.New("the MPD is already steered; expected the packager's own")
-	}
-	return document, nil
-}
-
-// readMPD returns the renditions of all periods. Those that several periods share appear once.
-func (s *Stream) readMPD() (renditions []Rendition, err error) {
-	document, err := parseMPD(s.text)
-	if err != nil {
-		return nil, err
-	}
-	s.IsLowLatency = document.FindElement("//*[@availabilityTimeComplete='false']") != nil
-	isListed := map[string]bool{}
-	for periodIndex, period := range document.Root().SelectElements("Period") {
-		periodRenditions, err := s.readPeriod(period)
-		if err != nil {
-			return nil, err
-		}
+	s.normalizeMPD()
+	s.IsLowLatency = s.document.FindElement("//*[@availabilityTimeComplete='false']") != nil
+	indexBySegments, isListedInit := map[string]int{}, map[string]bool{}
+	for periodIndex, period := range s.document.Root().SelectElements("Period") {
+		periodRenditions := s.readPeriod(period)
+		s.periods = append(s.periods, periodRenditions)
 		sharedKeys := findSharedLadders(renditions, periodRenditions)
 		for _, rendition := range periodRenditions {
-			if !isListed[rendition.Track.Segments] {
-				isListed[rendition.Track.Segments] = true
+			if index, isListed := indexBySegments[rendition.Track.Segments]; isListed {
+				// A packager may measure the bandwidth of each period.
+				renditions[index].BandwidthKbps = max(renditions[index].BandwidthKbps, rendition.BandwidthKbps)
+				if init := rendition.Track.Init; init != "" && !isListedInit[init] {
+					renditions = append(renditions, Rendition{Track: gate.Track{Init: init}})
+				}
+			} else {
+				indexBySegments[rendition.Track.Segments] = len(renditions)
 				rendition.ladderKey = cmp.Or(sharedKeys[rendition.ladderKey], fmt.Sprint(periodIndex, "/", rendition.ladderKey))
 				renditions = append(renditions, rendition)
-			} else if init := rendition.Track.Init; init != "" && !isListed[init] {
-				renditions = append(renditions, Rendition{Track: gate.Track{Init: init}})
+				s.hasSegments = s.hasSegments || rendition.Codec != ""
 			}
-			isListed[rendition.Track.Init] = true
+			isListedInit[rendition.Track.Init] = true
 		}
 	}
 	return renditions, nil
@@ -70,8 +68,8 @@ func findSharedLadders(earlier, period []Rendition) map[string]string {
 	return keys
 }
 
-// readPeriod returns one rendition for each Representation element, in their order.
-func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err error) {
+// readPeriod returns one rendition for each Representation element that the PoPs serve, and removes each unusable one.
+func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition) {
 	var minAudioKbps, maxAudioKbps int64
 	sets := period.SelectElements("AdaptationSet")
 	switchingGroups := joinSwitchableSets(sets)
@@ -80,8 +78,12 @@ func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err 
 		for _, element := range set.SelectElements("Representation") {
 			levels := representation{element, set, period, period.Parent()}
 			rendition, err := levels.buildRendition(s.Path)
-			if err != nil {
-				return nil, fmt.Errorf("representation %q: %w", element.SelectAttrValue("id", ""), err)
+			if errors.Is(err, errOtherHost) {
+				continue
+			} else if err != nil {
+				s.addProblem("representation %q of period %q is left out: %w", element.SelectAttrValue("id", ""), period.SelectAttrValue("id", ""), err)
+				removeRepresentation(element)
+				continue
 			}
 			rendition.Group = getSetID(set, setIndex)
 			rendition.keyID = strings.ToLower(levels.selectChildren("ContentProtection").getValue("default_KID"))
@@ -90,7 +92,7 @@ func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err 
 				rendition.isAudio = true
 				minAudioKbps = min(cmp.Or(minAudioKbps, rendition.OwnKbps), rendition.OwnKbps)
 				maxAudioKbps = max(maxAudioKbps, rendition.OwnKbps)
-			case contentType == "video" && !isTrickPlay:
+			case (contentType == "video" || findVideoCodec(levels.getValue("codecs")) != "") && !isTrickPlay:
 				rendition.Codec = cmp.Or(findVideoCodec(levels.getValue("codecs")), unknownCodec)
 				rendition.Resolution = strings.Trim(levels.getValue("width")+"x"+levels.getValue("height"), "x")
 				s.recordSegmentDuration(levels.getSegmentSeconds())
@@ -105,7 +107,16 @@ func (s *Stream) readPeriod(period *etree.Element) (renditions []Rendition, err 
 			renditions[index].MinBandwidthKbps = rendition.OwnKbps + minAudioKbps
 		}
 	}
-	return renditions, nil
+	return renditions
+}
+
+// removeRepresentation removes element, and its adaptation set if that has no other.
+func removeRepresentation(element *etree.Element) {
+	set := element.Parent()
+	set.RemoveChild(element)
+	if set.SelectElement("Representation") == nil {
+		set.Parent().RemoveChild(set)
+	}
 }
 
 func getSetID(set *etree.Element, index int) string {
@@ -153,8 +164,13 @@ func (r representation) selectChildren(path string) (children representation) {
 	return children
 }
 
+// selectSegmentInformation returns the elements that describe several segments.
+func (r representation) selectSegmentInformation() representation {
+	return append(r.selectChildren("SegmentTemplate"), r.selectChildren("SegmentList")...)
+}
+
 func (r representation) getSegmentSeconds() float64 {
-	templates := r.selectChildren("SegmentTemplate")
+	templates := r.selectSegmentInformation()
 	duration := parseLeadingNumber(templates.getValue("duration"))
 	for _, entry := range templates.selectChildren("SegmentTimeline/S") {
 		duration = max(duration, parseLeadingNumber(entry.SelectAttrValue("d", "")))
@@ -165,7 +181,7 @@ func (r representation) getSegmentSeconds() float64 {
 // listTimelineSeconds returns the duration of each segment of the SegmentTimeline, with at most maxRepeatCount repeats of one.
 func (r representation) listTimelineSeconds() (durations []float64) {
 	const maxRepeatCount = 100
-	templates := r.selectChildren("SegmentTemplate")
+	templates := r.selectSegmentInformation()
 	for _, entry := range templates.selectChildren("SegmentTimeline/S") {
 		seconds := parseLeadingNumber(entry.SelectAttrValue("d", "")) / cmp.Or(parseLeadingNumber(templates.getValue("timescale")), 1)
 		repeatCount, _ := strconv.Atoi(entry.SelectAttrValue("r", ""))
@@ -177,32 +193,53 @@ func (r representation) listTimelineSeconds() (durations []float64) {
 	return durations
 }
 
+// buildRendition returns errOtherHost if the segments are not below the media root. base is the path of the MPD.
 func (r representation) buildRendition(base string) (rendition Rendition, err error) {
-	bandwidth, err := strconv.ParseInt(r.getValue("bandwidth"), 10, 40)
-	if err != nil || bandwidth < 0 {
-		return rendition, fmt.Errorf("bandwidth is %q, expected an integer", r.getValue("bandwidth"))
-	}
+	// The representation of a single file, as of subtitles, may lack a bandwidth.
+	bandwidth, _ := strconv.ParseInt(r.getValue("bandwidth"), 10, 40)
 	for _, element := range slices.Backward(r) {
-		if baseURL := element.SelectElement("BaseURL"); baseURL != nil {
-			base, err = resolvePath(base, strings.TrimSpace(baseURL.Text()))
-			if err != nil {
-				return rendition, err
-			}
+		if baseURL := element.SelectElement("BaseURL"); baseURL != nil && base != "" {
+			base = hls.ResolvePath(base, strings.TrimSpace(baseURL.Text()))
 		}
 	}
-	templates := r.selectChildren("SegmentTemplate")
-	if templates.getValue("media") == "" {
-		return rendition, errors.New("expected a SegmentTemplate with a media attribute")
+	resolveTemplate := func(text string) string { return hls.ResolvePath(base, r.expandTemplate(text, bandwidth)) }
+	information := r.selectSegmentInformation()
+	var listedPaths []string
+	for _, segment := range information.selectChildren("SegmentURL[@media]") {
+		listedPaths = append(listedPaths, hls.ResolvePath(base, segment.SelectAttrValue("media", "")))
 	}
-	rendition.OwnKbps = roundUpToKbps(bandwidth)
-	rendition.Track.SegmentBytes = computeBytes(rendition.OwnKbps, r.getSegmentSeconds())
+	track := &rendition.Track
+	switch media := r.selectChildren("SegmentTemplate").getValue("media"); {
+	case media != "":
+		track.Segments = resolveTemplate(media)
+	case len(listedPaths) == 0:
+		track.Segments, rendition.hasByteRanges = base, true
+	case len(selectSeries(base, listedPaths)) < len(listedPaths):
+		return rendition, errors.New("the names in its SegmentList differ in more than decimal numbers")
+	case listedPaths[0] != "":
+		directory, _ := path.Split(base)
+		series := mergePaths(directory, listedPaths)
+		track.Segments = series.formatPattern(func(int) bool { return false })
+		rendition.hasByteRanges = information.selectChildren("SegmentURL").getValue("mediaRange") != ""
+	}
+	isVideo := strings.HasPrefix(cmp.Or(r.getValue("contentType"), r.getValue("mimeType")), "video") || findVideoCodec(r.getValue("codecs")) != ""
+	switch {
+	case base == "" || track.Segments == "":
+		return rendition, errOtherHost
+	case isVideo && bandwidth <= 0:
+		return rendition, fmt.Errorf("its bandwidth is %q, expected a positive integer", r.getValue("bandwidth"))
+	case strings.HasSuffix(track.Segments, "/") || len(r.selectChildren("BaseURL")) == 0 && track.Segments == base:
+		return rendition, errors.New("expected a SegmentTemplate with a media attribute, a SegmentList, or a BaseURL that names a file")
+	}
+	initializations := append(information, r.selectChildren("SegmentBase")...).selectChildren("Initialization")
+	if uri := cmp.Or(information.getValue("initialization"), initializations.getValue("sourceURL")); uri != "" {
+		track.Init = resolveTemplate(uri)
+	}
+	rendition.element, rendition.samplePath = r[0], track.Segments
+	rendition.OwnKbps = roundUpToKbps(max(0, bandwidth))
 	rendition.segmentSeconds = r.listTimelineSeconds()
-	rendition.Track.Segments, err = resolvePath(base, r.expandTemplate(templates.getValue("media"), bandwidth))
-	rendition.samplePath = rendition.Track.Segments
-	if initialization := templates.getValue("initialization"); initialization != "" && err == nil {
-		rendition.Track.Init, err = resolvePath(base, r.expandTemplate(initialization, bandwidth))
-	}
-	return rendition, err
+	track.SegmentBytes = computeBytes(rendition.OwnKbps, r.getSegmentSeconds())
+	return rendition, nil
 }
 
 func (r representation) expandTemplate(text string, bandwidth int64) string {
@@ -218,70 +255,4 @@ func (r representation) expandTemplate(text string, bandwidth int64) string {
 			return gate.Wildcard
 		}
 	})
-}
-
-// omitRenditions removes the renditions of omitted from period, except for the lowest of each of its ladders.
-func (s *Stream) omitRenditions(period *etree.Element, omitted []gate.Track) {
-	renditions, _ := s.readPeriod(period)
-	for index, element := range period.FindElements("AdaptationSet/Representation") {
-		rendition := renditions[index]
-		isLower := func(other Rendition) bool {
-			return other.ladderKey == rendition.ladderKey && other.BandwidthKbps < rendition.BandwidthKbps
-		}
-		isOmitted := slices.ContainsFunc(omitted, func(track gate.Track) bool { return track.Segments == rendition.Track.Segments })
-		if set := element.Parent(); isOmitted && slices.ContainsFunc(renditions, isLower) {
-			set.RemoveChild(element)
-			if set.SelectElement("Representation") == nil {
-				period.RemoveChild(set)
-			}
-		}
-	}
-}
-
-// steerMPD replaces the MPD's own locations with one BaseURL and one Location for each pathway.
-func (s *Stream) steerMPD(steering Steering) []byte {
-	document, _ := parseMPD(s.text)
-	mpd := document.Root()
-	for _, period := range mpd.SelectElements("Period") {
-		s.omitRenditions(period, steering.omitted)
-	}
-	base := "./"
-	if element := mpd.SelectElement("BaseURL"); element != nil {
-		base = strings.TrimSpace(element.Text())
-	}
-	insertionIndex := 0
-	for _, child := range mpd.ChildElements() {
-		switch child.Tag {
-		case "BaseURL", "Location", "PatchLocation":
-			mpd.RemoveChild(child)
-		case "ProgramInformation":
-			insertionIndex = child.Index() + 1
-		}
-	}
-	newElement := func(tag, text string) *etree.Element {
-		element := etree.NewElement(tag)
-		element.Space = mpd.Space
-		element.SetText(text)
-		return element
-	}
-	insertLocations := func(tag, path, uri string) {
-		for _, pathway := range steering.Pathways {
-			element := newElement(tag, pathway.buildURL(path, uri))
-			element.CreateAttr("serviceLocation", pathway.Name)
-			mpd.InsertChildAt(insertionIndex, element)
-			insertionIndex++
-		}
-	}
-	insertLocations("BaseURL", s.Path, base)
-	insertLocations("Location", steering.Path, "")
-	server := newElement("ContentSteering", steering.ServerURL)
-	server.CreateAttr("defaultServiceLocation", gate.PathwayPlaceholder)
-	server.CreateAttr("queryBeforeStart", "true")
-	mpd.AddChild(server)
-	if latency := s.SelectLatency(steering); latency > 0 && mpd.SelectAttrValue("type", "") == "dynamic" {
-		mpd.CreateAttr("suggestedPresentationDelay", fmt.Sprintf("PT%gS", latency.Seconds()))
-	}
-	document.Indent(1)
-	content, _ := document.WriteToBytes()
-	return content
 }

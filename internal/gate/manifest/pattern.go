@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"path"
@@ -146,25 +147,49 @@ func (s *Stream) hasUnseparatedNumbers(playlistPath, stem string) bool {
 	if err != nil || len(playlist.Segments) == 0 || !strings.Contains(text, "#EXTINF") {
 		return false
 	}
-	segmentPath, _ := resolvePath(playlistPath, playlist.Segments[0].URI)
+	segmentPath := hls.ResolvePath(playlistPath, playlist.Segments[0].URI)
 	return regexp.MustCompile("^" + regexp.QuoteMeta(stem) + "[0-9]").MatchString(segmentPath)
 }
 
-// mergePaths returns the template of paths, with a wildcard for each number that varies.
-func mergePaths(prefix string, paths []string) (template, error) {
+// maskNumbers returns filePath with one digit for each number, except in its extension.
+func maskNumbers(filePath string) string {
+	extension := path.Ext(filePath)
+	return numberPattern.ReplaceAllString(strings.TrimSuffix(filePath, extension), "0") + extension
+}
+
+// selectSeries returns those of paths that differ only in their numbers, and are the content of the playlist at playlistPath.
+// Among several series, as around an advertisement, that is the nearest to the playlist, and then the longest.
+func selectSeries(playlistPath string, paths []string) (selected []string) {
+	var masks []string
+	seriesByMask := map[string][]string{}
+	for _, filePath := range paths {
+		mask := maskNumbers(filePath)
+		if seriesByMask[mask] == nil {
+			masks = append(masks, mask)
+		}
+		seriesByMask[mask] = append(seriesByMask[mask], filePath)
+	}
+	for _, mask := range masks {
+		series := seriesByMask[mask]
+		if selected == nil || cmp.Or(hls.MeasureCommonDirectory(playlistPath, series[0])-hls.MeasureCommonDirectory(playlistPath, selected[0]), len(series)-len(selected)) > 0 {
+			selected = series
+		}
+	}
+	return selected
+}
+
+// mergePaths returns the template of a series of paths, with a wildcard for each number that varies.
+func mergePaths(prefix string, paths []string) template {
 	first := splitNumbers(prefix, paths[0])
 	for _, filePath := range paths[1:] {
 		next := splitNumbers(prefix, filePath)
-		if !slices.Equal(first.literals, next.literals) {
-			return first, fmt.Errorf("%q and %q differ in more than decimal numbers, so no pattern of the gate matches both", paths[0], filePath)
-		}
 		for index, number := range next.numbers {
-			if number != first.numbers[index] {
+			if slices.Equal(first.literals, next.literals) && number != first.numbers[index] {
 				first.numbers[index] = gate.Wildcard
 			}
 		}
 	}
-	return first, nil
+	return first
 }
 
 // inferPatterns returns one pattern for each rendition's paths, or "" if it has none. A number becomes a wildcard if it
@@ -177,11 +202,8 @@ func inferPatterns(manifestPath string, renditions []Rendition, pathsByRendition
 	}
 	templates := map[int]template{}
 	for rendition, paths := range pathsByRendition {
-		if len(paths) == 0 {
-			continue
-		}
-		if templates[rendition], err = mergePaths(prefixes[rendition], paths); err != nil {
-			return nil, err
+		if len(paths) > 0 {
+			templates[rendition] = mergePaths(prefixes[rendition], paths)
 		}
 	}
 	patterns = make([]string, len(pathsByRendition))

@@ -2,28 +2,25 @@ package manifest
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strconv"
-	"strings"
-	"time"
 
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/gate/hls"
 )
 
 const (
-	variantTag = "#EXT-X-STREAM-INF"
-	mediaTag   = "#EXT-X-MEDIA"
-	iFrameTag  = "#EXT-X-I-FRAME-STREAM-INF"
-	// relativePathwayName names the pathway with relative URIs, which keep the PoP and the token of the playlist's own URL even
-	// in a player that replaces no variable. It is the default PATHWAY-ID of HLS.
-	relativePathwayName = "."
+	variantTag  = "#EXT-X-STREAM-INF"
+	mediaTag    = "#EXT-X-MEDIA"
+	iFrameTag   = "#EXT-X-I-FRAME-STREAM-INF"
+	steeringTag = "#EXT-X-CONTENT-STEERING"
 )
 
 var renditionTags = []string{variantTag, mediaTag, iFrameTag, "#EXT-X-IMAGE-STREAM-INF"}
+
+// groupAttributes are the attributes by which a variant names a group. Each is also the TYPE of that group's renditions.
+var groupAttributes = []string{"AUDIO", "VIDEO", "SUBTITLES", "CLOSED-CAPTIONS"}
 
 // playlistEntry is a tag that declares a rendition. uri is empty for a track that is inside the video segments.
 type playlistEntry struct {
@@ -33,12 +30,14 @@ type playlistEntry struct {
 	angle string
 }
 
-// splitMultivariantPlaylist separates the renditions from the lines that apply to the whole playlist.
+// splitMultivariantPlaylist separates the renditions from the lines that apply to the whole playlist. Of a playlist with
+// content steering, it keeps one pathway, because steer's own replace them.
 func splitMultivariantPlaylist(text string) (header []string, entries []playlistEntry, err error) {
+	firstPathway := ""
 	for _, line := range hls.SplitLines(text) {
 		switch tag := hls.ParseTag(line); {
-		case tag.Name == "#EXT-X-CONTENT-STEERING":
-			return nil, nil, errors.New("the playlist is already steered; expected the packager's own")
+		case tag.Name == steeringTag:
+			firstPathway = tag.GetValue("PATHWAY-ID")
 		case slices.Contains(renditionTags, tag.Name):
 			entries = append(entries, playlistEntry{Tag: tag, uri: tag.GetValue("URI")})
 		case line[0] == '#':
@@ -49,24 +48,87 @@ func splitMultivariantPlaylist(text string) (header []string, entries []playlist
 			return nil, nil, fmt.Errorf("URI %.100q follows no %s; expected a multivariant playlist", line, variantTag)
 		}
 	}
-	return header, entries, nil
+	var pathways []string
+	for _, entry := range entries {
+		if entry.Name == variantTag {
+			pathways = append(pathways, entry.GetValue("PATHWAY-ID"))
+		}
+	}
+	if len(pathways) > 0 && !slices.Contains(pathways, firstPathway) {
+		firstPathway = pathways[0]
+	}
+	return header, removeEntries(entries, func(entry playlistEntry) bool {
+		pathway := entry.GetValue("PATHWAY-ID")
+		return pathway != firstPathway && (pathway != "" || entry.Name == variantTag)
+	}), nil
+}
+
+// listGroups returns the type and identifier of each group of renditions that a variant uses.
+func (e playlistEntry) listGroups() (groups []string) {
+	for _, name := range groupAttributes {
+		if group := e.GetValue(name); group != "" {
+			groups = append(groups, name+" "+group)
+		}
+	}
+	return groups
+}
+
+// removeEntries returns entries without those for which isRemoved holds, and without the groups that only those use.
+func removeEntries(entries []playlistEntry, isRemoved func(playlistEntry) bool) (kept []playlistEntry) {
+	isUsedByGroup := map[string]bool{}
+	for _, entry := range entries {
+		isKept := !isRemoved(entry)
+		if isKept {
+			kept = append(kept, entry)
+		}
+		for _, group := range entry.listGroups() {
+			isUsedByGroup[group] = isUsedByGroup[group] || isKept
+		}
+	}
+	return slices.DeleteFunc(kept, func(entry playlistEntry) bool {
+		isUsed, wasUsed := isUsedByGroup[entry.GetValue("TYPE")+" "+entry.GetValue("GROUP-ID")]
+		return wasUsed && !isUsed
+	})
+}
+
+// removeUnusableEntries removes each variant that no PoP can serve, and each repetition of an entry, as for a second host.
+func (s *Stream) removeUnusableEntries(entries []playlistEntry) []playlistEntry {
+	isListed := map[string]bool{}
+	return removeEntries(entries, func(entry playlistEntry) bool {
+		line := entry.String() + "\n" + entry.uri
+		switch bandwidth, _ := strconv.ParseInt(entry.GetValue("BANDWIDTH"), 10, 40); {
+		case isListed[line]:
+		case entry.Name == variantTag && (entry.uri == "" || hls.ResolvePath(s.Path, entry.uri) == ""):
+			s.addProblem("variant %q is left out, because its path is not below the media root", entry.uri)
+		case entry.Name == variantTag && bandwidth <= 0:
+			s.addProblem("variant %q is left out, because it has BANDWIDTH %q, expected a positive integer", entry.uri, entry.GetValue("BANDWIDTH"))
+		default:
+			isListed[line] = true
+			return false
+		}
+		return true
+	})
 }
 
 // readMultivariantPlaylist returns one rendition per media playlist, however many audio groups its variants pair it with.
-func (s *Stream) readMultivariantPlaylist() (renditions []Rendition, err error) {
-	header, entries, err := splitMultivariantPlaylist(s.text)
+func (s *Stream) readMultivariantPlaylist(text string) (renditions []Rendition, err error) {
+	text, valueByName := s.resolver.ExpandVariables(text)
+	for _, reference := range hls.ListReferences(text) {
+		if reference.Kind == hls.KindPlaylist {
+			s.learnOrigin(reference.URI)
+		}
+	}
+	s.header, s.entries, err = splitMultivariantPlaylist(s.resolver.NormalizePlaylist(s.Path, text))
 	if err != nil {
 		return nil, err
 	}
-	s.recordKeys(s.Path, slices.DeleteFunc(header, func(line string) bool { return !slices.Contains(sessionTags, hls.ParseTag(line).Name) }), false)
+	s.entries = s.removeUnusableEntries(s.entries)
+	s.recordKeys(s.Path, slices.DeleteFunc(slices.Clone(s.header), func(line string) bool { return !slices.Contains(sessionTags, hls.ParseTag(line).Name) }))
 	indexByPath := map[string]int{}
-	for _, entry := range expandVideoGroups(entries) {
-		if entry.uri == "" {
+	for _, entry := range expandVideoGroups(s.entries) {
+		rendition := entry.buildRendition(s.Path)
+		if entry.uri == "" || rendition.Track.Playlist == "" {
 			continue
-		}
-		rendition, err := entry.buildRendition(s.Path)
-		if err != nil {
-			return nil, err
 		}
 		index, isRepeated := indexByPath[rendition.Track.Playlist]
 		if !isRepeated {
@@ -80,7 +142,24 @@ func (s *Stream) readMultivariantPlaylist() (renditions []Rendition, err error) 
 		first.audioGroups = append(first.audioGroups, rendition.audioGroups...)
 		first.AverageKbps = max(first.AverageKbps, rendition.AverageKbps)
 	}
-	return renditions, s.readMediaPlaylists(renditions)
+	numberBackups(renditions)
+	err = s.readMediaPlaylists(renditions, valueByName)
+	s.periods = [][]Rendition{slices.Clone(renditions)}
+	return renditions, err
+}
+
+// numberBackups sets the backupNumber of each rendition that repeats an earlier one.
+func numberBackups(renditions []Rendition) {
+	copyCounts := make([]int, len(renditions))
+	for index := range renditions {
+		for primary, other := range renditions[:index] {
+			if other.backupNumber == 0 && renditions[index].isRedundantWith(other) {
+				copyCounts[primary]++
+				renditions[index].backupNumber = copyCounts[primary]
+				break
+			}
+		}
+	}
 }
 
 // expandVideoGroups replaces each alternative video rendition with a copy of the variants that use its group, because
@@ -101,19 +180,15 @@ func expandVideoGroups(entries []playlistEntry) []playlistEntry {
 	return append(expanded, alternatives...)
 }
 
-func (e playlistEntry) buildRendition(base string) (Rendition, error) {
-	path, err := resolvePath(base, e.uri)
-	rendition := Rendition{Group: e.GetValue("GROUP-ID"), Resolution: e.GetValue("RESOLUTION"), Track: gate.Track{Playlist: path}}
+func (e playlistEntry) buildRendition(base string) Rendition {
+	rendition := Rendition{Group: e.GetValue("GROUP-ID"), Resolution: e.GetValue("RESOLUTION"), Track: gate.Track{Playlist: hls.ResolvePath(base, e.uri)}}
 	rendition.isAudio = e.GetValue("TYPE") == "AUDIO"
 	rendition.audioGroups = []string{rendition.Group}
 	rendition.isIFramesOnly = e.Name == iFrameTag
-	if err != nil || e.Name != variantTag {
-		return rendition, err
+	if e.Name != variantTag {
+		return rendition
 	}
-	bandwidth, err := strconv.ParseInt(e.GetValue("BANDWIDTH"), 10, 40)
-	if err != nil || bandwidth <= 0 {
-		return rendition, fmt.Errorf("variant %q has BANDWIDTH %q, expected a positive integer", e.uri, e.GetValue("BANDWIDTH"))
-	}
+	bandwidth, _ := strconv.ParseInt(e.GetValue("BANDWIDTH"), 10, 40)
 	average, _ := strconv.ParseInt(e.GetValue("AVERAGE-BANDWIDTH"), 10, 40)
 	rendition.BandwidthKbps = roundUpToKbps(bandwidth)
 	rendition.MinBandwidthKbps = rendition.BandwidthKbps
@@ -124,192 +199,6 @@ func (e playlistEntry) buildRendition(base string) (Rendition, error) {
 		rendition.Codec = cmp.Or(rendition.Codec, unknownCodec)
 	}
 	rendition.ladderKey = rendition.Codec + cmp.Or(e.GetValue("VIDEO-RANGE"), "SDR") + e.angle
-	return rendition, nil
-}
-
-// playlistFiles are the paths that one media playlist lists.
-type playlistFiles struct{ inits, segments, parts []string }
-
-func (s *Stream) readMediaPlaylists(renditions []Rendition) error {
-	var inits, segments, parts [][]string
-	for index := range renditions {
-		files, err := s.readMediaPlaylist(&renditions[index])
-		if err != nil {
-			return err
-		}
-		inits = append(inits, files.inits)
-		segments = append(segments, files.segments)
-		parts = append(parts, files.parts)
-	}
-	for index, rendition := range renditions {
-		for video := range renditions {
-			isOwnSegment := func(path string) bool { return slices.Contains(segments[video], path) }
-			if rendition.isIFramesOnly && renditions[video].Codec != "" && slices.ContainsFunc(segments[index], isOwnSegment) {
-				// The video rendition's pattern serves these byte ranges.
-				segments[index] = nil
-				renditions[video].hasByteRanges = true
-			}
-		}
-	}
-	initPatterns, initErr := inferPatterns(s.Path, renditions, inits)
-	segmentPatterns, segmentErr := inferPatterns(s.Path, renditions, segments)
-	partPatterns, partErr := inferPatterns(s.Path, renditions, parts)
-	if err := cmp.Or(initErr, segmentErr, partErr); err != nil {
-		return err
-	}
-	for index := range renditions {
-		track := &renditions[index].Track
-		track.Init = initPatterns[index]
-		track.Segments = segmentPatterns[index]
-		track.Parts = partPatterns[index]
-		renditions[index].segmentPaths = segments[index]
-	}
-	return nil
-}
-
-func (s *Stream) readMediaPlaylist(rendition *Rendition) (files playlistFiles, err error) {
-	path := rendition.Track.Playlist
-	text, err := s.readText(path)
-	if err != nil {
-		return files, err
-	}
-	playlist, err := hls.ParseMediaPlaylist(path, text)
-	if err != nil {
-		return files, err
-	}
-	addPath := func(paths *[]string, uri string) {
-		if uri != "" && err == nil {
-			var resolved string
-			resolved, err = resolvePath(path, uri)
-			*paths = append(*paths, resolved)
-		}
-	}
-	s.targetDuration = max(s.targetDuration, time.Duration(hls.FindTargetSeconds(text)*float64(time.Second)))
-	var keyLines []string
-	var segmentSeconds, partSeconds, sampleBytes float64
-	for _, segment := range playlist.Segments {
-		keyLines = slices.Compact(append(keyLines, segment.Keys...))
-		addPath(&files.inits, hls.ParseTag(segment.Map).GetValue("URI"))
-		addPath(&files.segments, segment.URI)
-		var seconds, rangeBytes float64
-		for _, line := range segment.Tags {
-			switch name, value, _ := strings.Cut(line, ":"); name {
-			case "#EXTINF":
-				seconds = parseLeadingNumber(value)
-			case "#EXT-X-BYTERANGE":
-				rendition.hasByteRanges = true
-				rangeBytes = parseLeadingNumber(value)
-			case "#EXT-X-PART", "#EXT-X-PRELOAD-HINT":
-				tag := hls.ParseTag(line)
-				addPath(&files.parts, tag.GetValue("URI"))
-				partSeconds = max(partSeconds, parseLeadingNumber(tag.GetValue("DURATION")))
-			}
-		}
-		segmentSeconds = max(segmentSeconds, seconds)
-		if seconds > 0 {
-			rendition.segmentSeconds = append(rendition.segmentSeconds, seconds)
-		}
-		// A segment before a splice or at the end can be much shorter than the others.
-		if segment.URI != "" && err == nil && seconds >= 0.9*segmentSeconds {
-			rendition.samplePath = files.segments[len(files.segments)-1]
-			sampleBytes = rangeBytes
-		}
-	}
-	s.recordKeys(path, keyLines, !strings.Contains(text, "#EXT-X-ENDLIST"))
-	if len(keyLines) > 0 {
-		key := hls.ParseTag(keyLines[0])
-		keyPath, _ := resolvePath(path, key.GetValue("URI"))
-		rendition.keyID = cmp.Or(key.GetValue("KEYID"), keyPath, key.GetValue("URI"))
-	}
-	if err != nil || len(files.segments) < 2 || segmentSeconds == 0 {
-		return files, cmp.Or(err, fmt.Errorf("%s lists fewer than two segments, so their names show no pattern yet", path))
-	}
-	if information, err := fs.Stat(s.root, rendition.samplePath[1:]); err == nil && !rendition.hasByteRanges {
-		sampleBytes = float64(information.Size())
-	}
-	rendition.OwnKbps = cmp.Or(roundUpToKbps(int64(8*sampleBytes/segmentSeconds)), rendition.MinBandwidthKbps)
-	rendition.playlistKbps = roundUpToKbps(int64(8 * float64(len(text)) / cmp.Or(partSeconds, segmentSeconds)))
-	// The sample may show a still picture.
-	peakKbps := max(rendition.OwnKbps, rendition.MinBandwidthKbps)
-	rendition.Track.SegmentBytes = computeBytes(peakKbps, segmentSeconds)
-	rendition.Track.PartBytes = computeBytes(peakKbps, partSeconds)
-	s.IsLowLatency = s.IsLowLatency || partSeconds > 0
-	if rendition.Codec != "" {
-		s.recordSegmentDuration(segmentSeconds)
-	}
-	return files, nil
-}
-
-// parseLeadingNumber returns the number before the first comma or at sign of text, or 0.
-func parseLeadingNumber(text string) float64 {
-	number, _ := strconv.ParseFloat(text[:strings.IndexAny(text+",", ",@")], 64)
-	return number
-}
-
-// steerPlaylist repeats every rendition for every pathway, with groups of its own.
-func (s *Stream) steerPlaylist(steering Steering) []byte {
-	header, entries, _ := splitMultivariantPlaylist(s.text)
-	for index, line := range header {
-		header[index] = s.rebaseSessionTag(line, steering.Path)
-	}
-	firstPathway := gate.PathwayPlaceholder
-	if steering.TokenFromQuery {
-		firstPathway = relativePathwayName
-		steering.Pathways = slices.Concat([]Pathway{{Name: relativePathwayName}}, steering.Pathways)
-	}
-	lines := append(slices.Clip(header), hls.Tag{Name: "#EXT-X-CONTENT-STEERING"}.
-		WithString("SERVER-URI", steering.ServerURL).WithString("PATHWAY-ID", firstPathway).String())
-	for _, pathway := range steering.Pathways {
-		for index, entry := range entries {
-			path, _ := resolvePath(s.Path, entry.uri)
-			if slices.ContainsFunc(steering.omitted, func(track gate.Track) bool { return track.Playlist == path }) {
-				continue
-			}
-			tag := entry.Tag
-			for _, name := range []string{"GROUP-ID", "AUDIO", "VIDEO", "SUBTITLES", "CLOSED-CAPTIONS"} {
-				if group := tag.GetValue(name); group != "" && group != "NONE" {
-					tag = tag.WithString(name, group+"-"+pathway.Name)
-				}
-			}
-			identifierName := "STABLE-RENDITION-ID"
-			if tag.Name != mediaTag {
-				identifierName = "STABLE-VARIANT-ID"
-			}
-			// Shaka Player takes the pathway of a group from its variants, except for subtitles.
-			if tag.Name != mediaTag || tag.GetValue("TYPE") == "SUBTITLES" {
-				tag = tag.WithString("PATHWAY-ID", pathway.Name)
-			}
-			tag = tag.WithString(identifierName, cmp.Or(tag.GetValue(identifierName), "steer-"+strconv.Itoa(index)))
-			uri := pathway.buildURL(s.Path, entry.uri)
-			if pathway.Name == relativePathwayName {
-				uri = s.rebaseURI(entry.uri, steering.Path)
-			}
-			switch {
-			case tag.Name == variantTag:
-				lines = append(lines, tag.String(), uri)
-			case entry.uri != "":
-				lines = append(lines, tag.WithString("URI", uri).String())
-			default:
-				lines = append(lines, tag.String())
-			}
-		}
-	}
-	if steering.TokenFromQuery {
-		lines = defineQueryVariables(lines)
-	}
-	return []byte(strings.Join(lines, "\n") + "\n")
-}
-
-// defineQueryVariables replaces the token's placeholder in the lines of a playlist by a variable, which needs protocol version 11.
-func defineQueryVariables(lines []string) []string {
-	version := 11.0
-	body := []string{`#EXT-X-DEFINE:QUERYPARAM="token"`}
-	for _, line := range lines[1:] {
-		if value, isVersion := strings.CutPrefix(line, "#EXT-X-VERSION:"); isVersion {
-			version = max(version, parseLeadingNumber(value))
-		} else {
-			body = append(body, strings.ReplaceAll(line, gate.TokenPlaceholder, "{$token}"))
-		}
-	}
-	return append([]string{lines[0], fmt.Sprint("#EXT-X-VERSION:", version)}, body...)
+	rendition.format = e.GetValue("CODECS") + " " + rendition.Resolution + " " + e.GetValue("FRAME-RATE")
+	return rendition
 }

@@ -59,7 +59,7 @@ func NewPublisher(rootDirectory, inputPath string, channel *topology.Channel, st
 		}
 		*path = "/" + filepath.ToSlash(filepath.Clean(*path))
 	}
-	if inputPath == steering.Path {
+	if inputPath == steering.Path || inputPath == getPlainPath(steering.Path) {
 		return nil, fmt.Errorf("the output would overwrite the packager's %s", inputPath)
 	}
 	return &Publisher{Channel: channel, Steering: steering, rootDirectory: rootDirectory, inputPath: inputPath}, nil
@@ -87,58 +87,84 @@ func (p *Publisher) ComputeNamingDelay(now time.Time) (delay time.Duration, err 
 	return delay, nil
 }
 
-// PublishAll checks the stream against the channel, and writes the steered manifest. It also writes the stream map,
-// unless streamMapPath is empty.
+// PublishAll checks the stream against the channel, and writes the manifests. It also writes the stream map, unless
+// streamMapPath is empty. The stream's Problems say which parts are unusable.
 func (p *Publisher) PublishAll(streamMapPath string) (*Stream, gate.Stream, error) {
 	stream, err := Read(os.DirFS(p.rootDirectory), p.inputPath)
 	if err != nil {
 		return nil, gate.Stream{}, err
 	}
 	entry, err := stream.BuildMapEntry(p.Steering, p.Channel)
-	if err == nil && streamMapPath != "" {
-		err = cmp.Or(stream.keyErr, stream.checkOtherPlaylists())
-	}
-	if err == nil && streamMapPath != "" {
-		entry.IsSelfContained = !entry.Substitute && stream.isSelfContained()
-		err = WriteStreamMap(streamMapPath, entry)
+	if err = cmp.Or(err, stream.checkSteering(p.Steering)); err == nil && streamMapPath != "" {
+		err = stream.checkOtherPlaylists()
 	}
 	if err != nil {
 		return nil, entry, err
 	}
+	entry.IsSelfContained = !entry.Substitute && stream.isSelfContained()
 	p.Steering.published = slices.Concat(entry.Ladders...)
-	p.streamMapPath, p.mapped, p.floorLadder = streamMapPath, entry, entry.Ladders[0]
-	return stream, entry, p.writeManifest(stream)
+	p.streamMapPath, p.floorLadder = streamMapPath, entry.Ladders[0]
+	p.checkBandwidths(stream)
+	if err := p.refreshStreamMap(stream); err != nil {
+		return nil, entry, err
+	}
+	return stream, entry, p.writeManifests(stream)
 }
 
-// RefreshManifest writes the steered manifest from the current input. After an error, the previous one stays in place.
-// warning has a line for each rendition whose bandwidth has outgrown its rung, and for each problem of a new period.
+// checkSteering returns an error if no player could follow steering in s.
+func (s *Stream) checkSteering(steering Steering) error {
+	switch _, importsToken := s.resolver.Variables[tokenVariable]; {
+	case steering.TokenFromQuery && !s.IsHLS:
+		return fmt.Errorf("%s is an MPD, and only an HLS playlist can take the token from its query", s.Path)
+	case steering.TokenFromQuery && importsToken:
+		return fmt.Errorf("the playlists of %s import the variable %q, which would become the playback token; rename it", s.Path, tokenVariable)
+	case steering.HasUngatedPathway:
+		return s.bypassErr
+	}
+	return nil
+}
+
+// RefreshManifest writes the manifests from the current input. After an error, the previous ones stay in place. No problem
+// of a part is an error, because the other parts must play on: warning has a line for each.
 func (p *Publisher) RefreshManifest() (warning string, err error) {
-	stream, err := Read(os.DirFS(p.rootDirectory), p.inputPath)
+	stream, err := readUsableParts(os.DirFS(p.rootDirectory), p.inputPath)
 	if err != nil {
 		return "", err
 	}
-	var problems []error
+	// A file that is read while it is written can be a valid start of a playlist.
+	if stream.IsHLS && len(stream.Ladders) == 0 {
+		return "", fmt.Errorf("%s has no video rendition", stream.Path)
+	}
+	p.checkBandwidths(stream)
+	if err := p.refreshStreamMap(stream); err != nil {
+		stream.addProblem("the stream map lacks the new paths: %w", err)
+	}
+	if problem := errors.Join(stream.Problems...); problem != nil {
+		warning = problem.Error()
+	}
+	return warning, p.writeManifests(stream)
+}
+
+// checkBandwidths adds a problem to stream for each rendition that its rung does not pay for.
+func (p *Publisher) checkBandwidths(stream *Stream) {
 	for _, ladder := range stream.Ladders {
 		for _, track := range assignCeilings(ladder, p.Channel) {
 			if kbps := p.Steering.findPublished(track).Kbps; track.Kbps > kbps {
-				problems = append(problems, fmt.Errorf("%s keeps the rung %d, which no longer pays for its declared bandwidth; correct the channel in the deployment file",
-					track.Segments, kbps))
+				stream.addProblem("%s keeps the rung %d, which no longer pays for its declared bandwidth; correct the channel in the deployment file",
+					getTrackName(track), kbps)
 			}
 		}
 	}
-	// The other periods must play on, so no problem stops the publication.
-	if problem := errors.Join(append(problems, stream.checkFloors(p.Channel), p.refreshStreamMap(stream))...); problem != nil {
-		warning = problem.Error()
-	}
-	return warning, p.writeManifest(stream)
+	problems, _ := stream.checkFloors(p.Channel)
+	stream.Problems = append(stream.Problems, problems...)
 }
 
-// refreshStreamMap rewrites the stream's tracks in the stream map if an MPD has new paths or unchecked segments. The tracks
+// refreshStreamMap rewrites the stream's tracks in the stream map if it has new paths or unchecked segments. The tracks
 // from before the last new path stay, because players may still request a period that has just been removed.
 func (p *Publisher) refreshStreamMap(stream *Stream) error {
 	isNew := func(rendition Rendition) bool { return !hasTrack(p.mapped, rendition.Track) }
 	hasNewPaths := slices.ContainsFunc(slices.Concat(slices.Concat(stream.Ladders...), stream.Others), isNew)
-	if p.streamMapPath == "" || stream.IsHLS || !hasNewPaths && len(p.unchecked.Ladders) == 0 {
+	if p.streamMapPath == "" || !hasNewPaths && len(p.unchecked.Ladders) == 0 {
 		return nil
 	}
 	if hasNewPaths {
@@ -151,26 +177,26 @@ func (p *Publisher) refreshStreamMap(stream *Stream) error {
 		}
 		slices.SortStableFunc(ladder, func(a, b gate.Track) int { return cmp.Compare(a.Kbps, b.Kbps) })
 	}
-	unchecked, checkErr := p.splitUncheckedLadders(stream, &entry)
+	entry.IsSelfContained = !entry.Substitute && stream.isSelfContained()
+	unchecked := p.splitUncheckedLadders(stream, &entry)
 	merged := p.mergePreviousTracks(entry)
 	if err := WriteStreamMap(p.streamMapPath, merged); err != nil {
-		return fmt.Errorf("the stream map lacks the MPD's new paths: %w", err)
+		return err
 	}
 	p.mapped, p.unchecked, p.floorLadder, p.Steering.published = entry, unchecked, merged.Ladders[0], slices.Concat(merged.Ladders...)
-	return checkErr
+	return nil
 }
 
 // splitUncheckedLadders gives each rendition of entry a ladder of its own, so that the gate serves it as requested, if
 // its ladder is to be substituted and has not passed CheckSegments. A period can be announced before it has segments.
-func (p *Publisher) splitUncheckedLadders(stream *Stream, entry *gate.Stream) (unchecked gate.Stream, err error) {
+func (p *Publisher) splitUncheckedLadders(stream *Stream, entry *gate.Stream) (unchecked gate.Stream) {
 	needsCheck := func(track gate.Track) bool { return !hasTrack(p.mapped, track) || hasTrack(p.unchecked, track) }
 	var ladders [][]gate.Track
 	for index, ladder := range entry.Ladders {
 		chunkLength := len(ladder)
 		if entry.Substitute && slices.ContainsFunc(ladder, needsCheck) {
-			single := Stream{root: stream.root, Ladders: stream.Ladders[index : index+1]}
-			if _, checkErr := single.CheckSegments(); checkErr != nil {
-				err = errors.Join(err, fmt.Errorf("the gate does not substitute in the period of %s: %w", ladder[0].Segments, checkErr))
+			if _, err := stream.checkLadder(stream.Ladders[index]); err != nil {
+				stream.addProblem("the gate does not substitute in the ladder of %s: %w", getTrackName(ladder[0]), err)
 				unchecked.Ladders = append(unchecked.Ladders, ladder)
 				chunkLength = 1
 			}
@@ -178,12 +204,12 @@ func (p *Publisher) splitUncheckedLadders(stream *Stream, entry *gate.Stream) (u
 		ladders = slices.AppendSeq(ladders, slices.Chunk(ladder, chunkLength))
 	}
 	entry.Ladders = ladders
-	return unchecked, err
+	return unchecked
 }
 
 // mergePreviousTracks returns entry with the tracks of p.previous that it lacks.
 func (p *Publisher) mergePreviousTracks(entry gate.Stream) gate.Stream {
-	if entry.Ladders[0][0].BandwidthKbps > int64(p.Channel.Renditions[0].BandwidthKbps) {
+	if len(entry.Ladders) == 0 || entry.Ladders[0][0].BandwidthKbps > int64(p.Channel.Renditions[0].BandwidthKbps) {
 		// A gate that no edge answers takes a session's rate from the first rendition.
 		entry.Ladders = slices.Concat([][]gate.Track{p.floorLadder}, entry.Ladders)
 	}
@@ -201,18 +227,21 @@ func (p *Publisher) mergePreviousTracks(entry gate.Stream) gate.Stream {
 	return entry
 }
 
-// hasTrack reports whether entry has a track with the paths of track, which is from an MPD.
+// hasTrack reports whether entry has a track with the paths of track. A playlist keeps the first pattern that it shows, because
+// a later one may be that of an advertisement.
 func hasTrack(entry gate.Stream, track gate.Track) bool {
 	hasPaths := func(tracks []gate.Track) bool {
-		return slices.ContainsFunc(tracks, func(other gate.Track) bool { return other.Segments == track.Segments && other.Init == track.Init })
+		return slices.ContainsFunc(tracks, func(other gate.Track) bool {
+			if track.Playlist != "" {
+				return other.Playlist == track.Playlist && (other.Segments != "" || track.Segments == "")
+			}
+			return other.Segments == track.Segments && other.Init == track.Init
+		})
 	}
 	return hasPaths(entry.Others) || slices.ContainsFunc(entry.Ladders, hasPaths)
 }
 
-func (p *Publisher) writeManifest(stream *Stream) error {
-	if p.Steering.TokenFromQuery && !stream.IsHLS {
-		return fmt.Errorf("%s is an MPD, and only an HLS playlist can take the token from its query", stream.Path)
-	}
+func (p *Publisher) writeManifests(stream *Stream) (err error) {
 	steering := p.Steering
 	if stream.IsHLS && strings.Contains(steering.ServerURL, "?") {
 		// A player reads a multivariant playlist once, so it cannot follow a directive to a PoP that is appended later.
@@ -225,11 +254,9 @@ func (p *Publisher) writeManifest(stream *Stream) error {
 		}
 	}
 	for path, content := range stream.BuildManifests(steering, p.Channel) {
-		if err := replaceFile(filepath.Join(p.rootDirectory, path), content); err != nil {
-			return err
-		}
+		err = errors.Join(err, replaceFile(filepath.Join(p.rootDirectory, path), content))
 	}
-	return nil
+	return err
 }
 
 // WriteStreamMap writes the stream map of one stream to path.

@@ -26,54 +26,64 @@ const (
 func (s *Stream) CheckSegments() (hasParameterSets bool, err error) {
 	hasParameterSets = true
 	for _, ladder := range s.Ladders {
-		trackNumbers := map[string]bool{}
-		for _, rendition := range ladder {
-			if rendition.keyID != ladder[0].keyID {
-				return false, errors.New("the renditions are encrypted with different keys")
-			}
+		hasOwnParameterSets, err := s.checkLadder(ladder)
+		if err != nil {
+			return false, err
 		}
-		hasOwnInits := true
-		for _, rendition := range ladder {
-			if rendition.hasByteRanges || rendition.Track.Parts != "" {
-				return false, errors.New("the stream has byte ranges or parts, which cannot be exchanged one by one")
-			}
-			if err := checkSharedNumbers(ladder[0], rendition); err != nil {
-				return false, err
-			}
-			data, err := s.readSample(rendition.samplePath)
-			if err != nil {
-				return false, err
-			}
-			hasOwnParameterSets, hasInit := inspectSegment(data, rendition.Codec)
-			if !hasOwnParameterSets && !hasInit {
-				return false, fmt.Errorf("%s is not self-contained: make the encoder repeat its parameter sets at every key frame "+
-					"(in ffmpeg, -x264-params repeat-headers=1 or -x265-params repeat-headers=1)", rendition.samplePath)
-			}
-			hasParameterSets = hasParameterSets && hasOwnParameterSets
-			hasOwnInits = hasOwnInits && hasInit
-			if initialization, err := s.readSample(rendition.Track.Init); err == nil {
-				trackNumbers[fmt.Sprint(listTrackNumbers(initialization))] = true
-			}
+		hasParameterSets = hasParameterSets && hasOwnParameterSets
+	}
+	return hasParameterSets, nil
+}
+
+// checkLadder is CheckSegments for one ladder.
+func (s *Stream) checkLadder(ladder []Rendition) (hasParameterSets bool, err error) {
+	hasParameterSets = true
+	trackNumbers := map[string]bool{}
+	for _, rendition := range ladder {
+		if rendition.keyID != ladder[0].keyID {
+			return false, errors.New("the renditions are encrypted with different keys")
 		}
-		if len(trackNumbers) > 1 && !hasOwnInits {
-			return false, fmt.Errorf("the renditions have the different track IDs and timescales %s, and a player reads a substitute with those of the requested one "+
-				"(in ffmpeg, give all the same video_track_timescale)", strings.Join(slices.Sorted(maps.Keys(trackNumbers)), " and "))
+	}
+	hasOwnInits := true
+	for _, rendition := range ladder {
+		if rendition.hasByteRanges || rendition.Track.Parts != "" {
+			return false, errors.New("the stream has byte ranges or parts, which cannot be exchanged one by one")
 		}
+		if rendition.Track.Segments == "" || strings.Count(rendition.Track.Segments, gate.Wildcard) != strings.Count(ladder[0].Track.Segments, gate.Wildcard) {
+			return false, fmt.Errorf("the segments of %s have no pattern with the numbers of the other renditions'", getTrackName(rendition.Track))
+		}
+		if err := checkSharedNumbers(ladder[0], rendition); err != nil {
+			return false, err
+		}
+		data, err := s.readSample(rendition.samplePath)
+		if err != nil {
+			return false, err
+		}
+		hasOwnParameterSets, hasInit := inspectSegment(data, rendition.Codec)
+		if !hasOwnParameterSets && !hasInit {
+			return false, fmt.Errorf("%s is not self-contained: make the encoder repeat its parameter sets at every key frame "+
+				"(in ffmpeg, -x264-params repeat-headers=1 or -x265-params repeat-headers=1)", rendition.samplePath)
+		}
+		hasParameterSets = hasParameterSets && hasOwnParameterSets
+		hasOwnInits = hasOwnInits && hasInit
+		if initialization, err := s.readSample(rendition.Track.Init); err == nil {
+			trackNumbers[fmt.Sprint(listTrackNumbers(initialization))] = true
+		}
+	}
+	if len(trackNumbers) > 1 && !hasOwnInits {
+		return false, fmt.Errorf("the renditions have the different track IDs and timescales %s, and a player reads a substitute with those of the requested one "+
+			"(in ffmpeg, give all the same video_track_timescale)", strings.Join(slices.Sorted(maps.Keys(trackNumbers)), " and "))
 	}
 	return hasParameterSets, nil
 }
 
 // isSelfContained returns gate.Stream.IsSelfContained.
 func (s *Stream) isSelfContained() bool {
-	for _, ladder := range s.Ladders {
-		for _, rendition := range ladder {
-			if rendition.keyID != "" || strings.Count(rendition.Track.Segments, gate.Wildcard) != strings.Count(ladder[0].Track.Segments, gate.Wildcard) {
-				return false
-			}
-		}
+	if !s.IsHLS || slices.ContainsFunc(slices.Concat(s.Ladders...), func(rendition Rendition) bool { return rendition.keyID != "" }) {
+		return false
 	}
 	_, err := s.CheckSegments()
-	return s.IsHLS && err == nil
+	return err == nil
 }
 
 // checkSharedNumbers returns an error unless two playlists list a segment with the same values of their patterns' wildcards,

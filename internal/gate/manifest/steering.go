@@ -1,9 +1,11 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -43,8 +45,8 @@ type Steering struct {
 	Substitute bool
 	// TokenFromQuery makes the player of a playlist take the token and the first PoP from that playlist's URL.
 	TokenFromQuery bool
-	// omitted has the tracks that the manifest does not list.
-	omitted []gate.Track
+	// exceedsRung reports whether the manifest's rung does not pay for a video rendition. It is nil for a whole manifest.
+	exceedsRung func(Rendition) bool
 	// published has the video renditions of the first manifest, which keep their rungs when a packager changes their bandwidths.
 	published []gate.Track
 }
@@ -58,36 +60,75 @@ func (s *Stream) SelectLatency(steering Steering) time.Duration {
 	return max(steering.Latency, 3*(s.SegmentDuration+time.Second-1).Truncate(time.Second), 3*s.targetDuration)
 }
 
-// BuildManifest returns the steered manifest.
+// BuildManifest returns the steered manifest, or the plain one if steering has no pathways.
 func (s *Stream) BuildManifest(steering Steering) []byte {
 	if s.IsHLS {
-		return s.steerPlaylist(steering)
+		return s.formatPlaylist(steering)
 	}
-	return s.steerMPD(steering)
+	return s.formatMPD(steering)
 }
 
 // KbpsPlaceholder in the path of a steered manifest stands for the session API's manifest_kbps.
 const KbpsPlaceholder = "@KBPS@"
 
-// BuildManifests returns the steered manifests by path. If steering.Path has KbpsPlaceholder, each rung of channel gets
-// one, which lists only the renditions that this rung pays for.
+// getPlainPath returns the path of the manifest for players without content steering, which would request every pathway.
+func getPlainPath(steeredPath string) string {
+	directory, name := path.Split(steeredPath)
+	return directory + "plain-" + name
+}
+
+// BuildManifests returns the steered manifests and their plain forms by path. If steering.Path has KbpsPlaceholder, each rung of
+// channel gets its own, which list only the renditions that this rung pays for.
 func (s *Stream) BuildManifests(steering Steering, channel *topology.Channel) map[string][]byte {
-	if !strings.Contains(steering.Path, KbpsPlaceholder) {
-		return map[string][]byte{steering.Path: s.BuildManifest(steering)}
-	}
 	manifests := map[string][]byte{}
+	addManifests := func(steering Steering) {
+		manifests[steering.Path] = s.BuildManifest(steering)
+		steering.Path, steering.Pathways = getPlainPath(steering.Path), nil
+		manifests[steering.Path] = s.BuildManifest(steering)
+	}
+	if !strings.Contains(steering.Path, KbpsPlaceholder) {
+		addManifests(steering)
+		return manifests
+	}
+	kbpsByName := map[string]int64{}
+	for _, ladder := range slices.Backward(s.Ladders) {
+		for _, track := range assignCeilings(ladder, channel) {
+			kbpsByName[getTrackName(track)] = steering.findPublished(track).Kbps
+		}
+	}
 	for rung, kbps := range channel.Ladder {
 		limited := steering
 		limited.Path = strings.ReplaceAll(steering.Path, KbpsPlaceholder, fmt.Sprint(channel.ComputeLimit(rung)))
-		for _, ladder := range s.Ladders {
-			// A manifest without the lowest rendition would have no video.
-			higher := slices.DeleteFunc(assignCeilings(ladder, channel)[1:], func(track gate.Track) bool { return steering.findPublished(track).Kbps <= int64(kbps) })
-			limited.omitted = append(limited.omitted, higher...)
-		}
-		manifests[limited.Path] = s.BuildManifest(limited)
+		limited.exceedsRung = func(rendition Rendition) bool { return kbpsByName[getTrackName(rendition.Track)] > int64(kbps) }
+		addManifests(limited)
 	}
 	return manifests
 }
+
+// listOmitted returns those of a period's renditions that the manifest does not list. It lists the fallback at any rung.
+func (s Steering) listOmitted(period []Rendition) (omitted []Rendition) {
+	fallback := findFallback(period)
+	for _, rendition := range period {
+		if rendition.Codec != "" && s.exceedsRung != nil && s.exceedsRung(rendition) && rendition.Track != fallback.Track {
+			omitted = append(omitted, rendition)
+		}
+	}
+	return omitted
+}
+
+// findFallback returns the lowest video rendition of the codec that most devices decode, or the zero value.
+func findFallback(period []Rendition) (fallback Rendition) {
+	for _, rendition := range period {
+		order := cmp.Or(topology.RankCodec(rendition.Codec)-topology.RankCodec(fallback.Codec), cmp.Compare(rendition.BandwidthKbps, fallback.BandwidthKbps))
+		if rendition.Codec != "" && (fallback.Codec == "" || order < 0) {
+			fallback = rendition
+		}
+	}
+	return fallback
+}
+
+// getTrackName returns the path that identifies track in its stream.
+func getTrackName(track gate.Track) string { return cmp.Or(track.Playlist, track.Segments) }
 
 // ComputeReloadKbps returns the bitrate at which a player reloads the MPD, or the playlists of one video, one audio and one
 // other track, at their present size.
@@ -106,10 +147,10 @@ func (s *Stream) ComputeReloadKbps(steering Steering) int64 {
 // computeMainReloadKbps is ComputeReloadKbps for the MPD or the video's playlist alone.
 func (s *Stream) computeMainReloadKbps(steering Steering) (kbps int64) {
 	if !s.IsHLS {
-		return int64(8*len(s.steerMPD(steering))) / max(1000, s.SegmentDuration.Milliseconds())
+		return int64(8*len(s.formatMPD(steering))) / max(1000, s.SegmentDuration.Milliseconds())
 	}
-	for _, ladder := range s.Ladders {
-		kbps = max(kbps, ladder[0].playlistKbps)
+	for _, rendition := range slices.Concat(s.Ladders...) {
+		kbps = max(kbps, rendition.playlistKbps)
 	}
 	return kbps
 }
@@ -117,33 +158,36 @@ func (s *Stream) computeMainReloadKbps(steering Steering) (kbps int64) {
 // findPublished returns track as it was first published, or else track.
 func (s Steering) findPublished(track gate.Track) gate.Track {
 	for _, first := range s.published {
-		if first.Segments == track.Segments {
+		if getTrackName(first) == getTrackName(track) {
 			return first
 		}
 	}
 	return track
 }
 
-// BuildMapEntry returns the stream's entry in the gate's stream map.
+// BuildMapEntry returns the stream's entry in the gate's stream map. It fails if the lowest rung pays for no period, or if
+// steering asks for substitution and no ladder permits it.
 func (s *Stream) BuildMapEntry(steering Steering, channel *topology.Channel) (gate.Stream, error) {
 	entry := s.buildUncheckedEntry(steering, channel)
-	if err := s.checkFloors(channel); err != nil {
-		return entry, err
+	if problems, hasPaidPeriod := s.checkFloors(channel); !hasPaidPeriod {
+		return entry, errors.Join(problems...)
 	}
-	if err := checkDistinct(slices.Concat(slices.Concat(entry.Ladders...), entry.Others)); err != nil {
-		return entry, fmt.Errorf("%s: %w", s.Path, err)
+	isSubstitutable := func(ladder []Rendition) bool {
+		_, err := s.checkLadder(ladder)
+		return err == nil
 	}
-	if steering.Substitute {
-		if _, err := s.CheckSegments(); err != nil {
-			return entry, errors.Join(fmt.Errorf("%s: the gate cannot substitute renditions", s.Path), err)
-		}
+	if steering.Substitute && !slices.ContainsFunc(s.Ladders, isSubstitutable) {
+		_, err := s.CheckSegments()
+		return entry, errors.Join(fmt.Errorf("%s: the gate cannot substitute renditions", s.Path), err)
 	}
 	return entry, nil
 }
 
 func (s *Stream) buildUncheckedEntry(steering Steering, channel *topology.Channel) gate.Stream {
-	entry := gate.Stream{Channel: channel.Name, Manifest: strings.ReplaceAll(steering.Path, KbpsPlaceholder, "*"), PassiveManifest: s.Path, Substitute: steering.Substitute}
+	pattern := strings.ReplaceAll(steering.Path, KbpsPlaceholder, gate.Wildcard)
+	entry := gate.Stream{Channel: channel.Name, Manifest: pattern, PlainManifest: getPlainPath(pattern), PassiveManifest: s.Path, Substitute: steering.Substitute}
 	if s.IsHLS {
+		entry.Resolver = s.resolver
 		entry.HoldBackSeconds = s.SelectLatency(steering).Seconds()
 	}
 	for _, ladder := range s.Ladders {
@@ -157,16 +201,19 @@ func (s *Stream) buildUncheckedEntry(steering Steering, channel *topology.Channe
 	return entry
 }
 
-// checkFloors returns an error unless the lowest rung of channel pays for the lowest rendition of each ladder.
-func (s *Stream) checkFloors(channel *topology.Channel) error {
-	for _, ladder := range s.Ladders {
-		if floorKbps := int64(channel.Renditions[0].BandwidthKbps); ladder[0].BandwidthKbps > floorKbps {
-			return fmt.Errorf("%s: the lowest %s rendition needs %d kbit/s with its audio, but the lowest rung of channel %q pays for %d, "+
+// checkFloors returns an error for each period whose fallback the lowest rung of channel does not pay for.
+func (s *Stream) checkFloors(channel *topology.Channel) (problems []error, hasPaidPeriod bool) {
+	for _, period := range s.periods {
+		fallback := findFallback(period)
+		if floorKbps := int64(channel.Renditions[0].BandwidthKbps); fallback.BandwidthKbps > floorKbps {
+			problems = append(problems, fmt.Errorf("%s: the lowest %s rendition needs %d kbit/s with its audio, but the lowest rung of channel %q pays for %d, "+
 				"so players would stall there; correct ladder_kbps, encoding.audio_kbps or encoding.peak_ratio in the deployment file",
-				s.Path, ladder[0].Codec, ladder[0].BandwidthKbps, channel.Name, floorKbps)
+				s.Path, fallback.Codec, fallback.BandwidthKbps, channel.Name, floorKbps))
+		} else if fallback.Codec != "" {
+			hasPaidPeriod = true
 		}
 	}
-	return nil
+	return problems, hasPaidPeriod
 }
 
 // assignCeilings gives each rendition the lowest rung of channel that pays for its bandwidth. One that no rung pays for
@@ -187,15 +234,4 @@ func assignCeilings(ladder []Rendition, channel *topology.Channel) (tracks []gat
 		tracks = append(tracks, track)
 	}
 	return tracks
-}
-
-func checkDistinct(tracks []gate.Track) error {
-	isUsed := map[string]bool{}
-	for _, track := range tracks {
-		if track.Segments != "" && isUsed[track.Segments] {
-			return fmt.Errorf("several renditions have segments of the form %q, so the gate cannot tell them apart", track.Segments)
-		}
-		isUsed[track.Segments] = true
-	}
-	return nil
 }

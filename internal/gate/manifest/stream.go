@@ -4,14 +4,18 @@ package manifest
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/beevik/etree"
 
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/gate/hls"
@@ -31,14 +35,26 @@ type Stream struct {
 	SegmentDuration time.Duration
 	IsHLS           bool
 	IsLowLatency    bool
+	// Problems has an error for each unusable part. The other parts are published.
+	Problems []error
 
-	root fs.FS
-	text string
+	root     fs.FS
+	resolver hls.Resolver
+	// header and entries are the lines of a multivariant playlist, and document is an MPD. They have no steering, and a
+	// relative URI for each file of the media root.
+	header   []string
+	entries  []playlistEntry
+	document *etree.Document
+	// periods has the renditions of each period of an MPD, or one element with all of a playlist.
+	periods [][]Rendition
+	// bypassErr says why a player needs the gate to stay on its PoP, or is nil.
+	bypassErr error
+	// hasSegments means that some video rendition has segments below the media root.
+	hasSegments bool
 	// targetDuration is the longest EXT-X-TARGETDURATION.
 	targetDuration time.Duration
-	// keys are the patterns of the keys that the PoP serves. keyErr says why they are incomplete.
-	keys   []string
-	keyErr error
+	// keys are the patterns of the keys that the PoP serves.
+	keys []string
 }
 
 // Rendition is one encoding of one track.
@@ -61,6 +77,11 @@ type Rendition struct {
 
 	// ladderKey is equal for the video renditions that can replace each other.
 	ladderKey string
+	// format is equal for the redundant variants of one encoding, and backupNumber counts them from 0.
+	format       string
+	backupNumber int
+	// element is the Representation of an MPD.
+	element *etree.Element
 	// samplePath is a segment, or a pattern for fs.Glob that matches some.
 	samplePath    string
 	hasByteRanges bool
@@ -91,42 +112,90 @@ func (r Rendition) buildTrack(expectedDuration time.Duration) gate.Track {
 	return track
 }
 
-// Read reads the manifest at path below root, and the media playlists that it names.
+// Read reads the manifest at path below root, and the media playlists that it names. It fails if no video is usable.
 func Read(root fs.FS, path string) (*Stream, error) {
+	s, err := readUsableParts(root, path)
+	if err == nil && !s.hasSegments {
+		return nil, errors.Join(append(s.Problems,
+			fmt.Errorf("%s has no video rendition below the media root; expected a multivariant playlist or an MPD whose URLs have the paths of that root", s.Path))...)
+	}
+	return s, err
+}
+
+// readUsableParts is Read for a live stream, whose window may have only advertisements.
+func readUsableParts(root fs.FS, path string) (*Stream, error) {
 	s := &Stream{Path: "/" + strings.TrimPrefix(path, "/"), root: root}
-	var err error
-	s.text, err = s.readText(s.Path)
+	text, err := s.readText(s.Path)
 	if err != nil {
 		return nil, err
 	}
-	s.IsHLS = hls.IsPlaylist(s.text)
+	if strings.Contains(text, gate.TokenPlaceholder) || strings.Contains(text, "/s/{$token}/") {
+		return nil, fmt.Errorf("%s is already steered; expected the packager's own manifest", s.Path)
+	}
+	s.IsHLS = hls.IsPlaylist(text)
 	readRenditions := s.readMPD
 	if s.IsHLS {
 		readRenditions = s.readMultivariantPlaylist
 	}
-	renditions, err := readRenditions()
+	renditions, err := readRenditions(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.Path, err)
 	}
 	s.groupRenditions(renditions)
-	if len(s.Ladders) == 0 {
-		return nil, fmt.Errorf("%s has no video rendition; expected a multivariant playlist or an MPD", s.Path)
-	}
 	return s, nil
 }
 
+func (s *Stream) addProblem(format string, arguments ...any) {
+	s.Problems = append(s.Problems, fmt.Errorf(format, arguments...))
+}
+
+// groupRenditions gives the variants of each backup encoder their own ladder, so that the gate mixes no two encoders' segments
+// and needs no playlist of the other. Such a ladder borrows the lower renditions that its encoder lacks.
 func (s *Stream) groupRenditions(renditions []Rendition) {
-	slices.SortStableFunc(renditions, func(a, b Rendition) int { return cmp.Compare(a.BandwidthKbps, b.BandwidthKbps) })
+	slices.SortStableFunc(renditions, func(a, b Rendition) int {
+		return cmp.Or(a.backupNumber-b.backupNumber, cmp.Compare(a.BandwidthKbps, b.BandwidthKbps))
+	})
+	findLadder := func(key string, backupNumber int) int {
+		return slices.IndexFunc(s.Ladders, func(ladder []Rendition) bool {
+			return ladder[0].ladderKey == key && ladder[len(ladder)-1].backupNumber == backupNumber
+		})
+	}
 	for _, rendition := range renditions {
-		index := slices.IndexFunc(s.Ladders, func(ladder []Rendition) bool { return ladder[0].ladderKey == rendition.ladderKey })
-		switch {
+		switch index := findLadder(rendition.ladderKey, rendition.backupNumber); {
 		case rendition.Codec == "":
 			s.Others = append(s.Others, rendition)
-		case index < 0:
+		case index >= 0:
+			s.Ladders[index] = append(s.Ladders[index], rendition)
+		case rendition.backupNumber == 0:
 			s.Ladders = append(s.Ladders, []Rendition{rendition})
 		default:
-			s.Ladders[index] = append(s.Ladders[index], rendition)
+			primary := s.Ladders[findLadder(rendition.ladderKey, 0)]
+			s.Ladders = append(s.Ladders, append(slices.Clone(primary[:slices.IndexFunc(primary, rendition.isRedundantWith)]), rendition))
 		}
+	}
+}
+
+// isRedundantWith reports whether r and other are one encoding. Two encoders may declare slightly different bandwidths.
+func (r Rendition) isRedundantWith(other Rendition) bool {
+	difference := r.BandwidthKbps - other.BandwidthKbps
+	return r.Codec != "" && r.ladderKey == other.ladderKey && r.format == other.format && 50*max(difference, -difference) <= r.BandwidthKbps
+}
+
+// learnOrigin adds the origin of uri to s.resolver, if uri is an absolute URL whose path exists below the media root. The origin
+// ends with the directory that this path shares with the manifest, since the same host may serve advertisements from another.
+func (s *Stream) learnOrigin(uri string) {
+	if _, isKnown := s.resolver.FindRootURI(uri); isKnown || hls.IsRelative(uri) {
+		return
+	}
+	target, err := url.Parse(uri)
+	if err != nil || target.Host == "" {
+		return
+	}
+	if _, err := fs.Stat(s.root, path.Join(".", target.Path)); err == nil {
+		scheme, rest, _ := strings.Cut(uri, "//")
+		authority, _, _ := strings.Cut(rest, "/")
+		directory := url.URL{Path: cmp.Or(target.Path[:hls.MeasureCommonDirectory(target.Path, s.Path)], "/")}
+		s.resolver.Origins = append(s.resolver.Origins, scheme+"//"+authority+directory.EscapedPath())
 	}
 }
 
@@ -146,18 +215,6 @@ func (s *Stream) readText(path string) (string, error) {
 		return "", fmt.Errorf("%s is larger than %d bytes", path, MaxBytes)
 	}
 	return strings.TrimPrefix(string(content), "\ufeff"), err
-}
-
-// resolvePath returns the path of uri, which the file at base names.
-func resolvePath(base, uri string) (string, error) {
-	reference, err := url.Parse(uri)
-	if err != nil {
-		return "", err
-	}
-	if reference.IsAbs() || strings.HasPrefix(uri, "/") {
-		return "", fmt.Errorf("URI %q is not relative, so it would lose the playback token; configure the packager to write relative URIs", uri)
-	}
-	return (&url.URL{Path: base}).ResolveReference(reference).Path, nil
 }
 
 // videoCodecFamilies is keyed by the first element of an RFC 6381 codec string.

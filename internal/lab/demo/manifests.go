@@ -105,6 +105,9 @@ func (s *Service) publishManifest(inputPath, outputPath string) error {
 	if err != nil {
 		return err
 	}
+	if len(stream.Problems) > 0 {
+		return stream.Problems[0]
+	}
 	steering := s.stream.buildSteering(outputPath)
 	entry, err := stream.BuildMapEntry(steering, &topology.New(s.Deployment).Channels[0])
 	if err != nil {
