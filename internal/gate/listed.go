@@ -12,7 +12,10 @@ import (
 
 const (
 	// scanInterval is the least time between two scans of a stream, however many requests name unknown paths.
-	scanInterval = 200 * time.Millisecond
+	scanInterval     = 200 * time.Millisecond
+	scanPollInterval = 10 * time.Millisecond
+	// scanTimeout is the longest time for which a request waits for a scan.
+	scanTimeout = 3 * time.Second
 	// listedLifetime is the time for which a file is served after the last scan that found it. A player can be behind the live window.
 	listedLifetime = 10 * time.Minute
 	// maxScanDepth covers an interstitial's asset list, multivariant playlist and media playlist.
@@ -30,13 +33,16 @@ var kindByReference = map[hls.FileKind]fileKind{
 type listedFiles struct {
 	stream *Stream
 
-	mutex  sync.Mutex
-	byPath map[string]listedFile
-	// playlists is the result of the newest scan, by path. It is replaced, never modified.
+	mutex     sync.Mutex
+	byPath    map[string]listedFile
 	playlists map[string]scannedPlaylist
 	// Scans are numbered from 1 in the order of their starts.
 	startedScan, finishedScan int
 	startedAt                 time.Time
+}
+
+func newListedFiles(stream *Stream) *listedFiles {
+	return &listedFiles{stream: stream, byPath: map[string]listedFile{}, playlists: map[string]scannedPlaylist{}}
 }
 
 type listedFile struct {
@@ -48,6 +54,7 @@ type listedFile struct {
 type scannedPlaylist struct {
 	text       string
 	references []hls.Reference
+	scannedAt  time.Time
 }
 
 // selectRoute sets e.route to the route of e.path, if the stream map or a playlist has one. channel is empty for a new session.
@@ -89,83 +96,86 @@ func (l *listedFiles) findRoute(path string) (found *route, startedScan, finishe
 // awaitRoute returns the route of path, or nil if a scan that started after this call has not found it.
 func (l *listedFiles) awaitRoute(ctx context.Context, platform Platform, routes *Routes, path string) *route {
 	_, earlierScan, _ := l.findRoute(path)
-	for {
-		l.scanIfDue(ctx, platform, routes)
-		found, _, finishedScan := l.findRoute(path)
-		if found != nil || finishedScan > earlierScan || platform.Sleep(ctx, scanInterval/4) != nil {
+	for deadline := time.Now().Add(scanTimeout); ; {
+		if scan := l.claimScan(earlierScan); scan != nil {
+			scan.platform, scan.routes = platform, routes
+			go scan.readStream(context.WithoutCancel(ctx))
+		}
+		err := platform.Sleep(ctx, scanPollInterval)
+		if found, _, finishedScan := l.findRoute(path); found != nil || finishedScan > earlierScan || err != nil || time.Now().After(deadline) {
 			return found
 		}
 	}
 }
 
-func (l *listedFiles) scanIfDue(ctx context.Context, platform Platform, routes *Routes) {
+// claimScan returns a scan that the caller must run, if one is due and none has started after earlierScan.
+func (l *listedFiles) claimScan(earlierScan int) *playlistScan {
 	l.mutex.Lock()
-	if time.Since(l.startedAt) < scanInterval {
-		l.mutex.Unlock()
-		return
+	defer l.mutex.Unlock()
+	if l.startedScan > earlierScan || time.Since(l.startedAt) < scanInterval {
+		return nil
 	}
 	l.startedScan++
 	l.startedAt = time.Now()
-	number := l.startedScan
-	scan := playlistScan{
-		platform: platform, routes: routes, stream: l.stream, previous: l.playlists,
-		playlists: map[string]scannedPlaylist{}, files: map[string]listedFile{},
-	}
-	l.mutex.Unlock()
-
-	scan.readStream(context.WithoutCancel(ctx))
-
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	maps.DeleteFunc(l.byPath, func(_ string, file listedFile) bool { return time.Since(file.scannedAt) > listedLifetime })
-	if l.byPath == nil {
-		l.byPath = map[string]listedFile{}
-	}
-	maps.Copy(l.byPath, scan.files)
-	if number > l.finishedScan {
-		l.finishedScan, l.playlists = number, scan.playlists
-	}
+	maps.DeleteFunc(l.playlists, func(_ string, playlist scannedPlaylist) bool { return time.Since(playlist.scannedAt) > listedLifetime })
+	return &playlistScan{listedFiles: l, number: l.startedScan}
 }
 
 // playlistScan is one pass over the playlists of a stream.
 type playlistScan struct {
-	platform            Platform
-	routes              *Routes
-	stream              *Stream
-	previous, playlists map[string]scannedPlaylist
-	files               map[string]listedFile
+	*listedFiles
+	number   int
+	platform Platform
+	routes   *Routes
+	// visited has the path of each playlist that the scan has reached.
+	visited sync.Map
 }
 
+// readStream reads the renditions concurrently, so that one whose origin hangs delays no other's files.
 func (s *playlistScan) readStream(ctx context.Context) {
-	for _, tracks := range append(slices.Clip(s.stream.Ladders), s.stream.Others) {
+	var reads sync.WaitGroup
+	for _, tracks := range append(slices.Clip(s.stream.Ladders), s.stream.Others, []Track{{Playlist: s.stream.PassiveManifest}}) {
 		for index := range tracks {
-			s.readPlaylist(ctx, tracks[index].Playlist, &tracks[index], 0)
+			reads.Go(func() { s.readPlaylist(ctx, tracks[index].Playlist, &tracks[index], 0) })
 		}
 	}
-	s.readPlaylist(ctx, s.stream.PassiveManifest, &Track{}, 0)
+	reads.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.finishedScan = max(s.finishedScan, s.number)
 }
 
 // readPlaylist adds the files of the playlist at path, which belong to track. Below depth 0, it is an asset. That is read once,
 // unless it is a live playlist.
 func (s *playlistScan) readPlaylist(ctx context.Context, path string, track *Track, depth int) {
-	if _, isScanned := s.playlists[path]; isScanned || path == "" || depth > maxScanDepth {
+	if _, isVisited := s.visited.LoadOrStore(path, true); isVisited || path == "" || depth > maxScanDepth {
 		return
 	}
-	playlist := s.previous[path]
+	s.mutex.Lock()
+	playlist := s.playlists[path]
+	s.mutex.Unlock()
 	if depth == 0 || playlist.text == "" || hls.IsLive(playlist.text) {
 		if status, text := s.platform.ReadFile(ctx, buildOriginURI(path, "")); status == statusOK && text != playlist.text {
 			playlist = scannedPlaylist{text: text, references: s.listUnmatchedReferences(path, text)}
 		}
 	}
-	s.playlists[path] = playlist
-	for _, reference := range playlist.references {
-		if _, isListed := s.files[reference.URI]; !isListed {
-			// Without a ladder, the file is served as it is requested.
-			s.files[reference.URI] = listedFile{route: &route{kind: kindByReference[reference.Kind], stream: s.stream, track: track}, scannedAt: time.Now()}
-		}
+	s.recordPlaylist(path, playlist, track)
+	for _, reference := range slices.Backward(playlist.references) {
 		if reference.Kind == hls.KindPlaylist || reference.Kind == hls.KindAssetList {
 			s.readPlaylist(ctx, reference.URI, &Track{SegmentBytes: track.SegmentBytes, PartBytes: track.PartBytes}, depth+1)
 		}
+	}
+}
+
+func (l *listedFiles) recordPlaylist(path string, playlist scannedPlaylist, track *Track) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	playlist.scannedAt = time.Now()
+	l.playlists[path] = playlist
+	for _, reference := range playlist.references {
+		// A route without a ladder is served as it is requested.
+		l.byPath[reference.URI] = listedFile{route: &route{kind: kindByReference[reference.Kind], stream: l.stream, track: track}, scannedAt: playlist.scannedAt}
 	}
 }
 

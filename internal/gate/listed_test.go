@@ -83,6 +83,38 @@ func TestListedFileIsServedOnlyToTheChannelsThatListIt(t *testing.T) {
 	}
 }
 
+func TestStitchedAdvertisementFollowsTheCeilingWithSubstitution(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		f.ceilingRung = 0
+		f.publishPlaylists(1, 1)
+		f.appendLines("#EXT-X-DISCONTINUITY", `#EXT-X-MAP:URI="../ads/KBPS.mp4"`, "#EXTINF:2,", "../ads/KBPS_a.m4s",
+			"#EXT-X-DISCONTINUITY", `#EXT-X-MAP:URI="init.mp4"`, "#EXTINF:2,", "3.m4s")
+		f.expectEqual("playlist", f.listURIs(), "[init.mp4 1.m4s ../ads/300.mp4 ../ads/300_a.m4s init.mp4 3.m4s]")
+	})
+}
+
+// hungOrigin never answers for the playlist of the lowest rendition.
+type hungOrigin struct{ *fixture }
+
+func (o hungOrigin) ReadFile(ctx context.Context, uri string) (int, string) {
+	if uri == "/live/300/media.m3u8" {
+		time.Sleep(30 * time.Second)
+	}
+	return o.fixture.ReadFile(ctx, uri)
+}
+
+func TestHungPlaylistDelaysNoFileOfAnother(t *testing.T) {
+	runGate(t, false, func(f *fixture) {
+		f.publishPlaylists(1, 1)
+		f.appendLines("#EXTINF:2,", "../ads/KBPS.ts")
+		start := time.Now()
+		response := f.gate.Serve(f.t.Context(), hungOrigin{f}, f.session, Request{Path: "/s/" + testToken + "/live/ads/700.ts"})
+		if response.MediaURI == "" || time.Since(start) > scanInterval {
+			f.t.Errorf("the response is %+v after %v", response, time.Since(start))
+		}
+	})
+}
+
 type readCounter struct {
 	*fixture
 	readCount atomic.Int64

@@ -37,7 +37,7 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 	if e.route.kind == kindPlaylist {
 		body = e.route.stream.NormalizePlaylist(e.path, body)
 	}
-	if status == statusOK && e.route.ladder != nil && !e.route.stream.Substitute {
+	if status == statusOK && e.route.ladder != nil {
 		status, body = e.rewritePlaylist(ctx, body)
 	}
 	body = hls.AddHoldBack(body, e.route.stream.HoldBackSeconds)
@@ -81,8 +81,10 @@ func addSelfRunMarker(body string) string {
 // limits the bytes of those that stay above it.
 func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int, rewritten string) {
 	playlist, err := hls.ParseMediaPlaylist(e.path, body)
-	if err != nil {
+	if !hls.IsPlaylist(body) {
 		return statusBadGateway, ""
+	} else if err != nil {
+		return statusOK, body
 	}
 	sources := hls.Sources{
 		FindRung: func(ceilingKbps int64) int { return findRung(e.route.ladder, ceilingKbps) },
@@ -91,6 +93,13 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 			defer e.lockState()
 			return e.readLowerPlaylist(ctx, path, playlist)
 		},
+	}
+	if e.route.stream.Substitute {
+		// Substitution holds the ceiling for the segments of a pattern, but not for a stitched advertisement.
+		sources.IsExempt = func(segment hls.Segment) bool {
+			matched, _ := e.gate.Routes.findRoute(hls.ResolvePath(e.path, segment.URI), e.route.stream.Channel)
+			return matched != nil || segment.IsGap()
+		}
 	}
 	for _, track := range e.route.ladder[:e.route.rung] {
 		sources.Paths = append(sources.Paths, track.Playlist)

@@ -171,7 +171,7 @@ func (r *Routes) addStream(stream *Stream) error {
 		}
 	}
 	if len(stream.Ladders[0]) > 0 && stream.Ladders[0][0].Playlist != "" {
-		r.listed = append(r.listed, &listedFiles{stream: stream})
+		r.listed = append(r.listed, newListedFiles(stream))
 	}
 	for _, ladder := range stream.Ladders {
 		if len(ladder) == 0 || !slices.IsSortedFunc(ladder, func(a, b Track) int { return cmp.Compare(a.Kbps, b.Kbps) }) {

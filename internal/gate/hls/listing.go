@@ -95,6 +95,8 @@ type Sources struct {
 	Paths []string
 	// FindRung returns the index in Paths of the rendition of a ceiling, or a higher number if that permits the requested one.
 	FindRung func(ceilingKbps int64) int
+	// IsExempt reports whether a segment needs no replacement. It may be nil.
+	IsExempt func(Segment) bool
 	// Read returns the normalized playlist at path, which Splice modifies. If that is unreadable, it returns the last
 	// readable version with isOutdated, or nil.
 	Read func(path string) (playlist *MediaPlaylist, isOutdated bool)
@@ -113,7 +115,11 @@ func (l *Listing) Splice(playlist *MediaPlaylist, sources Sources, now time.Time
 			switches = switches[1:]
 		}
 		var lower *MediaPlaylist
-		for _, rung := range listSourceRungs(sources.FindRung(switches[0].CeilingKbps), len(sources.Paths)) {
+		rungs := listSourceRungs(sources.FindRung(switches[0].CeilingKbps), len(sources.Paths))
+		if len(rungs) > 0 && sources.IsExempt != nil && sources.IsExempt(playlist.Segments[index]) {
+			continue
+		}
+		for _, rung := range rungs {
 			if renditions[rung] == nil {
 				renditions[rung] = l.readLowerRendition(sources, rung, playlist, now)
 			}

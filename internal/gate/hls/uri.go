@@ -116,7 +116,11 @@ func RebaseURI(uri, sourcePath, targetPath string) string {
 		return uri
 	}
 	directory, _ := path.Split(sourcePath)
-	return FormatRelativeURI(targetPath, (&url.URL{Path: directory}).EscapedPath()) + uri
+	for strings.HasPrefix(uri, "../") && directory != "/" {
+		directory, _ = path.Split(strings.TrimSuffix(directory, "/"))
+		uri = uri[len("../"):]
+	}
+	return FormatRelativeURI(targetPath, (&url.URL{Path: directory}).EscapedPath()+uri)
 }
 
 // FormatRelativeURI returns rootURI, which starts with a slash, relative to the file at basePath.
