@@ -118,7 +118,7 @@ func (s *Segment) ReplaceWith(other Segment) {
 	keepsDate := !slices.ContainsFunc(other.Tags, isDate)
 	ownTags := slices.DeleteFunc(slices.Clone(s.Tags), func(line string) bool { return !isDateRange(line) && (!keepsDate || !isDate(line)) })
 	*s = other
-	s.Tags = append(ownTags, slices.DeleteFunc(slices.Clone(other.Tags), isDateRange)...)
+	s.Tags = slices.Concat(ownTags, slices.DeleteFunc(slices.Clone(other.Tags), isDateRange))
 }
 
 // AlignWith adds offset to the media sequence numbers of p, so that each is that of the same instant in other.
