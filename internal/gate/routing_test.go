@@ -75,3 +75,15 @@ func TestChannelsWhosePatternsMatchOneFileAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestPlainManifestOfEachRungIsServed(t *testing.T) {
+	stream := newTestStream("default", "/*.ts")
+	stream.PlainManifest = "/plain-stream-*.m3u8"
+	routes, err := parseStreams(stream)
+	require.NoError(t, err)
+	runGate(t, false, func(f *fixture) {
+		f.gate.Routes = routes
+		f.files["/plain-stream-768.m3u8"] = "#EXTM3U\n"
+		f.expectEqual("manifest", f.get("/plain-stream-768.m3u8").Body, "#EXTM3U\n")
+	})
+}
