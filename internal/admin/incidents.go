@@ -53,3 +53,17 @@ func (s *server) getSeries(_ context.Context, query *seriesQuery) ([]status.Samp
 	}
 	return s.history.listFrames(clock.Millis(query.AfterMs) - timeline.Interval/2 + 1).ListSamples(series), nil
 }
+
+const pathMoment = "/v1/timeline/moment"
+
+type momentQuery struct {
+	At time.Time `query:"at" required:"true"`
+}
+
+func (s *server) getMoment(_ context.Context, query *momentQuery) (*timeline.Moment, error) {
+	moment := s.history.listFrames(0).FindMoment(s.host.GetSettings().Topology.Deployment, clock.FromTime(query.At))
+	if moment == nil {
+		return nil, huma.Error404NotFound("no state is on record for " + query.At.UTC().Format(time.RFC3339))
+	}
+	return moment, nil
+}

@@ -117,6 +117,9 @@ func printAudience(output io.Writer, cluster *status.Cluster) {
 	}
 	fmt.Fprintf(output, "Audience  %d viewers, %.2f%% stalled, %s kbit/s, %.1f%% on premium paths, %.0f moves/s, %d waiting\n",
 		audience.ViewerCount, 100*audience.StallRatio, formatFigure("%.0f", audience.MeanBitrateKbps), 100*audience.PremiumShare, cluster.MovesPerSecond, cluster.WaitingCount)
+	if playingCount := audience.ViewerCount - audience.StalledCount; audience.BitrateViewerCount < playingCount {
+		fmt.Fprintf(output, "          (%d of the %d playing viewers report a bitrate)\n", audience.BitrateViewerCount, playingCount)
+	}
 	if audience.Coverage.State == status.CoveragePartial {
 		fmt.Fprintf(output, "          (incomplete: %d of %d edges report)\n", audience.Coverage.ReportingCount, audience.Coverage.SourceCount)
 	}
@@ -165,10 +168,14 @@ func formatMode(mode config.Mode, canaryShare float64) string {
 
 func printComparison(output io.Writer, title string, comparison *status.Comparison) {
 	outcomes := map[string]status.Outcome{"steered": comparison.Steered, "unsteered": comparison.Unsteered}
-	header := title + "\tVIEWER-HOURS\tSTALLED\tKBIT/S\t$/VIEWER-HOUR"
+	header := title + "\tPEAK VIEWERS\tVIEWER-HOURS\tSTALLED\tWITH BITRATE\tKBIT/S\t$/VIEWER-HOUR"
 	printTable(output, header, []string{"steered", "unsteered"}, func(name string) string {
 		o := outcomes[name]
-		return fmt.Sprintf("%s\t%.1f\t%.3f%%\t%s\t%s", name, o.ViewerHours, 100*o.StallRatio,
+		if o.ViewerHours == 0 {
+			return name + "\t0\t0\t-\t-\t-\t-"
+		}
+		return fmt.Sprintf("%s\t%s\t%.1f\t%.3f%%\t%s\t%s\t%s", name, formatFigure("%.0f", float64(o.PeakViewerCount)), o.ViewerHours,
+			100*o.StallRatio, formatFigure("%.0f%%", 100*o.BitrateViewerHours/o.ViewerHours),
 			formatFigure("%.0f", o.MeanBitrateKbps), formatFigure("%.5f", o.DollarsPerViewerHour))
 	})
 }
@@ -183,7 +190,7 @@ func formatGroup(group status.Group) string {
 	return fmt.Sprintf("%s\t%d\t%.1f%%\t%s", group.Name, group.ViewerCount, 100*group.StallRatio, formatFigure("%.0f", group.MeanBitrateKbps))
 }
 
-// formatFigure formats a mean bitrate or its cost. value is 0 if no viewer reports a bitrate.
+// formatFigure formats a figure whose value is 0 if it is unknown.
 func formatFigure(format string, value float64) string {
 	if value == 0 {
 		return "-"

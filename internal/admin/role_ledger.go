@@ -13,6 +13,7 @@ func registerLedgerOperations(r router) {
 	register(queries, route{http.MethodGet, pathStatus, "getStatus", "Get the state of the deployment"}, r.getStatus)
 	register(queries, route{http.MethodGet, pathTimeline, "getTimeline", "Get the last 15 minutes, by second"}, r.getTimeline)
 	register(queries, route{http.MethodGet, pathSeries, "getTimelineHistory", "Get the last 6 hours of a group of viewers"}, r.getSeries)
+	register(queries, route{http.MethodGet, pathMoment, "getMoment", "Get the PoPs, overrides and cap at a time of the last 6 hours"}, r.getMoment)
 	register(queries, route{http.MethodGet, pathIncidents, "getIncidents", "List the incidents of the last 7 days"}, r.getIncidents)
 	register(queries, route{http.MethodGet, pathAudience, "getAudience", "Break down the viewers of cohorts or a PoP"}, r.getAudience)
 	register(queries, route{http.MethodGet, pathDecisions, "getDecisions", "Explain a cohort's decisions"}, r.getDecisions)

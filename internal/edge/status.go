@@ -74,6 +74,7 @@ func (c *sessionStatistics) describe(s *session, viewer *nodestatus.Session) {
 	viewer.BitrateKbps = p.bitrateKbps
 	viewer.IsStalled = p.isStalled
 	viewer.IsSteered = p.isSteered
+	viewer.IsPassive = p.isPassive
 	viewer.IsUnmeasured = s.unmeasuredCount > c.maxUnmeasuredCounts[s.channel]
 	viewer.Channel = s.channel
 }
@@ -239,9 +240,10 @@ func (c *sessionStatistics) takeMoves(now clock.Millis) (moves []*message.MoveCo
 func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	pass := e.statistics.lastPass
 	moves, interval := e.statistics.takeMoves(now)
+	recountDuration := now - e.getInactivityLimit(now) + 2*nodestatus.Interval
 	if interval > nodestatus.MaxAge {
 		// Requests that queued during the pause make their sessions seem present until the inactivity limit.
-		e.statistics.recountUntil = now + (now - e.getInactivityLimit(now)) + 2*nodestatus.Interval
+		e.statistics.recountUntil = now + recountDuration
 	}
 	isRecounting := now < e.statistics.recountUntil
 	if isRecounting {
@@ -252,7 +254,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
 		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
 		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
-		Floors: e.statistics.lastFloors,
+		Floors: e.statistics.lastFloors, IsStarting: now < e.env.StartedAt+recountDuration,
 	}
 	if !isRecounting {
 		result.Edge.Channels = e.channels.lastPass

@@ -25,3 +25,7 @@ export function describeAudience(coverage, liveText) {
   }
   return isCurrent(coverage) ? `incomplete: ${coverage.reporting_count} of ${coverage.source_count} edges report` : 'unknown: no edge reports';
 }
+
+/** Returns the sample size of a mean bitrate that not all playing viewers report, or ''. @param {Audience} audience */
+export const describeBitrateSample = ({viewer_count: viewerCount = 0, stalled_count: stalledCount = 0, bitrate_viewer_count: sampleCount = 0}) =>
+  sampleCount < viewerCount - stalledCount ? ` (${formatNumber(sampleCount)} of ${formatNumber(viewerCount - stalledCount)} report a bitrate)` : '';

@@ -1,7 +1,7 @@
 // The side panel for one PoP, provider, region, ISP or cohort.
 
 import {fetchJSON} from './api.js';
-import {describeAudience, formatViewerCount, isCurrent} from './coverage.js';
+import {describeAudience, describeBitrateSample, formatViewerCount, isCurrent} from './coverage.js';
 import {createElement, renderNote, renderTable} from './dom.js';
 import {renderGroupFigures} from './figures.js';
 import {formatBitrate, formatNumber, formatPercent, formatRate, formatTime} from './format.js';
@@ -34,7 +34,7 @@ function renderTotal({total, silent_edges: silentEdges}) {
   if (!isCurrent(total.coverage)) {
     return createElement('p', {class: 'warning'}, `The audience is unknown.${omitted}`);
   }
-  return createElement('p', {}, `${formatViewerCount(total)} viewers at ${formatBitrate(total.mean_bitrate_kbps)}, ` +
+  return createElement('p', {}, `${formatViewerCount(total)} viewers at ${formatBitrate(total.mean_bitrate_kbps)}${describeBitrateSample(total)}, ` +
     `${formatPercent(total.stall_ratio)} stalled.${omitted}`);
 }
 
@@ -48,6 +48,18 @@ const renderPopFigures = (pop) => renderTable(['Figure', 'Value'], [
   ['Headroom, viewers in 10 s', formatNumber(pop.headroom)],
   ['Bitrate at which demand fits', pop.level_kbps === 0 ? 'any' : formatBitrate(pop.level_kbps)],
 ], '');
+
+/** Explains the viewers that a drained PoP still has. @param {Cluster} cluster @param {Pop} pop */
+function renderRemainingViewers({freeze, mode}, {is_drained: isDrained, viewer_count: viewerCount = 0, passive_count: passiveCount = 0}) {
+  if (!isDrained || viewerCount === 0) {
+    return [];
+  }
+  const otherCause = freeze.is_frozen ? 'stay while steering is frozen' : mode === 'shadow' ? 'stay, because shadow mode moves nobody' :
+    `${mode === 'canary' ? 'stay if they are outside the canary, and otherwise ' : ''}leave with a report or poll, once another PoP has headroom`;
+  return [createElement('p', {id: 'remaining', class: 'warning'}, `${formatNumber(viewerCount)} viewers remain on this drained PoP.`,
+    passiveCount > 0 && ` ${formatNumber(passiveCount)} have passive players, which take no directive and stay until they rejoin or fail over.`,
+    viewerCount > passiveCount && ` ${formatNumber(viewerCount - passiveCount)} ${otherCause}.`)];
+}
 
 /** @param {Pop[]} pops */
 const renderPopStates = (pops) => renderTable(['PoP', 'State', 'Viewers', 'Stalled'],
@@ -93,7 +105,7 @@ async function loadPresentState(cluster, {kind, name}) {
   const glob = escapeGlob(name);
   switch (kind) {
     case 'pop':
-      return [renderHeading('State now'), ...pops.map(renderPopFigures), ...renderCohorts(await fetchJSON('v1/audience', {pop: name}))];
+      return [renderHeading('State now'), ...pops.flatMap((pop) => [...renderRemainingViewers(cluster, pop), renderPopFigures(pop)]), ...renderCohorts(await fetchJSON('v1/audience', {pop: name}))];
     case 'region':
       return [renderHeading('PoPs now'), renderPopStates(pops), ...renderCohorts(await fetchJSON('v1/audience', {cohorts: `${glob}/*/*`}))];
     case 'isp':
@@ -111,6 +123,22 @@ export function listSearchTargets({pops, regions, isps}) {
     ...listTargets('pop', pops.map((pop) => pop.name)), ...listTargets('isp', isps)];
 }
 
+/** Returns what text names, in any letter case. The panel explains a name that does not exist. @param {Cluster} cluster @param {string} text @returns {Detail} */
+export function findSearchTarget(cluster, text) {
+  /** @type {Detail[]} */
+  const regionalISPs = cluster.regions.flatMap((region) => cluster.isps.map((isp) => ({kind: 'isp', name: `${region.name}/${isp}`})));
+  return [...listSearchTargets(cluster), ...regionalISPs].find(({name}) => name.toLowerCase() === text.toLowerCase()) ??
+    {kind: text.split('/').length > 2 ? 'cohort' : 'pop', name: text};
+}
+
+/**
+ * A view of the past leaves out the present state, which would contradict it.
+ * @param {Route} route
+ * @param {() => Promise<Node[]>} load
+ */
+const loadIfLive = async ({atMs}, load) => atMs === undefined ? load() :
+  [createElement('p', {class: 'note'}, 'The breakdown of the viewers is not recorded. ', createElement('a', {href: buildHash({atMs: undefined})}, 'Show the present'))];
+
 /** Returns the panel's content, which is empty if route selects nothing. @param {Route} route @param {Cluster} cluster @param {Incident[]} incidents */
 export async function loadDetail(route, cluster, incidents) {
   if (!route.detail) {
@@ -123,12 +151,12 @@ export async function loadDetail(route, cluster, incidents) {
     }
     if (kind === 'isp' && name.includes('/') && !cluster.isps.includes(name)) {
       // The history has no series for an ISP within one region.
-      return renderDetail(name, ...renderCohorts(await fetchJSON('v1/audience', {cohorts: `${escapeGlob(name)}/*`})));
+      return renderDetail(name, ...await loadIfLive(route, async () => renderCohorts(await fetchJSON('v1/audience', {cohorts: `${escapeGlob(name)}/*`}))));
     }
     if (!listSearchTargets(cluster).some((target) => target.name === name)) {
       throw new Error('No PoP, provider, region or ISP has this name. A cohort is written as region/isp/device.');
     }
-    const [samples, presentState] = await Promise.all([fetchHistory(kind, name), loadPresentState(cluster, route.detail)]);
+    const [samples, presentState] = await Promise.all([fetchHistory(kind, name), loadIfLive(route, () => loadPresentState(cluster, {kind, name}))]);
     return renderDetail(name, renderGroupFigures(samples, buildPeriod(route, cluster, samples, incidents)), ...presentState);
   } catch (error) {
     return renderDetail(name, renderError(/** @type {Error} */ (error)));

@@ -1,7 +1,7 @@
 // The headline figures, each with its chart.
 
 import {listRuns, projectTime, renderChart, renderLine, renderTrend} from './chart.js';
-import {describeAge, describeAudience, isCurrent} from './coverage.js';
+import {describeAge, describeAudience, describeBitrateSample, isCurrent} from './coverage.js';
 import {createElement, renderNote, renderPanel} from './dom.js';
 import {formatBitrate, formatDollars, formatNumber, formatPercent, formatRate, formatTime} from './format.js';
 import {findSample} from './series.js';
@@ -55,7 +55,7 @@ export function renderLiveFigures(cluster, samples, period) {
   const stallClass = (audience.stall_ratio ?? 0) >= HIGH_STALL_RATIO ? 'critical' : '';
   return createElement('div', {id: 'figures'},
     renderFigure(STALLS, audience.stall_ratio, `${formatNumber(audience.stalled_count)} viewers`, stallClass),
-    renderFigure(BITRATE, audience.mean_bitrate_kbps, `${formatPercent(audience.premium_share, 1)} on premium paths`),
+    renderFigure(BITRATE, audience.mean_bitrate_kbps, `${formatPercent(audience.premium_share, 1)} on premium paths${describeBitrateSample(audience)}`),
     renderFigure(VIEWERS, audience.viewer_count, `${formatNumber(cluster.waiting_count)} waiting to join`),
     renderFigure(MOVES, cluster.moves_per_second, 'viewers changing PoP'),
     renderSpend(cluster, samples));

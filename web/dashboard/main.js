@@ -2,7 +2,7 @@
 
 import {AuthenticationError, fetchJSON, hasToken, removeToken, saveToken} from './api.js';
 import {findPointedTime} from './chart.js';
-import {listSearchTargets, loadDetail} from './detail.js';
+import {findSearchTarget, listSearchTargets, loadDetail} from './detail.js';
 import {createElement, getElement, updateChildren} from './dom.js';
 import {formatDuration, formatTime} from './format.js';
 import {renderBadges, renderLists, renderOverview} from './overview.js';
@@ -10,7 +10,7 @@ import {buildPeriod, updateTimeControls} from './period.js';
 import {buildHash, readRoute} from './route.js';
 import {fetchServiceSeries} from './series.js';
 
-/** @import {Cluster, Incident, Sample} from './types.js' */
+/** @import {Cluster, Incident, Moment, Sample} from './types.js' */
 
 const POLL_INTERVAL_MS = 1000;
 const DETAIL_INTERVAL_MS = 3000;
@@ -21,6 +21,8 @@ const MAX_ENDED_INCIDENT_COUNT = 20;
 let cluster;
 /** @type {Incident[]} */
 let incidents = [];
+/** @type {Sample[]} */
+let samples = [];
 /** When cluster.time last advanced. It is on the browser's clock, which need not agree with the ledger's. */
 let updatedAt = Date.now();
 let lastErrorText = '';
@@ -44,9 +46,10 @@ async function refreshOverview() {
   const route = readRoute();
   const at = route.atMs === undefined ? undefined : new Date(route.atMs).toISOString();
   try {
-    /** @type {[Cluster, Sample[], Incident[]]} */
-    const [nextCluster, samples, nextIncidents] = await Promise.all([fetchJSON('v1/status'), fetchServiceSeries(),
-      fetchJSON('v1/incidents', at ? {from: at, until: at} : {limit: String(MAX_ENDED_INCIDENT_COUNT)})]);
+    /** @type {[Cluster, Sample[], Incident[], Moment | Error | undefined]} */
+    const [nextCluster, nextSamples, nextIncidents, moment] = await Promise.all([fetchJSON('v1/status'), fetchServiceSeries(),
+      fetchJSON('v1/incidents', at ? {from: at, until: at} : {limit: String(MAX_ENDED_INCIDENT_COUNT)}),
+      at && fetchJSON('v1/timeline/moment', {at}).catch((error) => error)]);
     if (hash !== location.hash) {
       return;
     }
@@ -54,14 +57,14 @@ async function refreshOverview() {
       updatedAt = Date.now();
     }
     cluster = nextCluster;
+    samples = nextSamples;
     incidents = nextIncidents;
     lastErrorText = '';
     showSignIn(true);
     updateChildren(getElement('badges'), renderBadges(cluster));
     updateChildren(getElement('names'), listSearchTargets(cluster).map(({kind, name}) => createElement('option', {value: name}, kind)));
     updateChildren(getElement('attention'), renderLists(cluster, incidents, route.atMs));
-    updateChildren(getElement('overview'), renderOverview(cluster, samples, buildPeriod(route, cluster, samples, incidents)));
-    updateTimeControls(route, cluster, samples);
+    updateChildren(getElement('overview'), renderOverview(cluster, samples, buildPeriod(route, cluster, samples, incidents), moment));
   } catch (error) {
     lastErrorText = ` (${/** @type {Error} */ (error).message})`;
     if (error instanceof AuthenticationError) {
@@ -81,6 +84,9 @@ function updateStaleness() {
   getElement('stale').textContent =
     `Stale: no new data for ${formatDuration(ageMs)}${lastErrorText}. Every ledger serves this page on its admin address.`;
   getElement('updated').textContent = cluster ? `${cluster.source}, ${formatTime(cluster.time)} UTC` : '';
+  if (cluster) {
+    updateTimeControls(readRoute(), cluster, samples, isStale);
+  }
 }
 
 async function refreshDetail() {
@@ -119,10 +125,8 @@ function takeToken() {
   }
 }
 
-/** @param {number} timeMs The present, or a later time, selects the live view. */
-function selectTime(timeMs) {
-  location.hash = buildHash({atMs: cluster && timeMs < Date.parse(cluster.time) - STALE_AFTER_MS ? timeMs : undefined});
-}
+/** @param {number} timeMs The present, or a later time, gives the live view. */
+const buildTimeHash = (timeMs) => buildHash({atMs: cluster && timeMs < Date.parse(cluster.time) - STALE_AFTER_MS ? timeMs : undefined});
 
 /** @param {string} id @param {(value: string) => void} handle Receives the value of the form's only input. */
 function handleForm(id, handle) {
@@ -146,8 +150,7 @@ handleForm('login', (token) => {
   refreshPage();
 });
 handleForm('search', (name) => {
-  const target = cluster && listSearchTargets(cluster).find((candidate) => candidate.name.toLowerCase() === name.toLowerCase());
-  location.hash = buildHash({detail: target ?? {kind: name.includes('/') ? 'cohort' : 'pop', name}});
+  location.hash = buildHash({detail: cluster && findSearchTarget(cluster, name)});
 });
 getElement('sign-out').addEventListener('click', () => {
   removeToken();
@@ -155,12 +158,19 @@ getElement('sign-out').addEventListener('click', () => {
 });
 getElement('moment').addEventListener('change', (event) => {
   const slider = /** @type {HTMLInputElement} */ (event.target);
-  selectTime(slider.value === slider.max ? Infinity : slider.valueAsNumber);
+  const hash = buildTimeHash(slider.value === slider.max ? Infinity : slider.valueAsNumber);
+  // Consecutive moves of the slider share one entry of the browser's history.
+  if (history.state?.isFromSlider) {
+    location.replace(hash);
+  } else {
+    location.hash = hash;
+  }
+  history.replaceState({isFromSlider: true}, '');
 });
 addEventListener('click', (event) => {
   const timeMs = findPointedTime(event);
   if (timeMs !== undefined) {
-    selectTime(timeMs);
+    location.hash = buildTimeHash(timeMs);
   }
 });
 addEventListener('hashchange', () => {

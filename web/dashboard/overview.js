@@ -7,7 +7,7 @@ import {formatBitrate, formatDate, formatDollars, formatDuration, formatNumber, 
 import {renderPops} from './pops.js';
 import {renderLink} from './route.js';
 
-/** @import {Cluster, ClusterNode, Coverage, Group, Incident, Outcome, Period, Sample, Shard} from './types.js' */
+/** @import {Cluster, ClusterNode, Coverage, Group, Incident, Moment, Outcome, Period, Sample, Shard} from './types.js' */
 
 const ROLES = ['ledger', 'controller', 'edge', 'aggregator', 'pop-agent'];
 const MAX_COMPARISON_COUNT = 3;
@@ -68,15 +68,17 @@ const formatMode = ({mode, canary_share: share}) => mode === 'canary' ? `canary 
 /** @param {Cluster} cluster */
 function renderComparisons({comparison, earlier_comparisons: earlier = []}) {
   /** @param {Outcome} outcome */
-  const buildCells = (outcome) => outcome.viewer_hours === 0 ? ['0', '', '', ''] : [formatNumber(outcome.viewer_hours, 1),
-    formatPercent(outcome.stall_ratio, 3), formatBitrate(outcome.mean_bitrate_kbps), formatDollars(outcome.dollars_per_viewer_hour)];
+  const buildCells = (outcome) => outcome.viewer_hours === 0 ? ['0', '0', '', '', '', ''] : [formatNumber(outcome.peak_viewer_count),
+    formatNumber(outcome.viewer_hours, 1), formatPercent(outcome.stall_ratio, 3),
+    formatPercent(outcome.bitrate_viewer_hours && outcome.bitrate_viewer_hours / outcome.viewer_hours, 0),
+    formatBitrate(outcome.mean_bitrate_kbps), formatDollars(outcome.dollars_per_viewer_hour)];
   const rows = [...comparison ? [comparison] : [], ...earlier].slice(0, MAX_COMPARISON_COUNT).flatMap((period) => [
     [formatMode(period), 'Steered', ...buildCells(period.steered)],
     [`${formatDate(period.since)} ${formatTime(period.since)} to ${period === comparison ? 'now' : formatTime(period.until)}`,
       'Unsteered', ...buildCells(period.unsteered)],
   ]);
   return rows.length > 0 && renderPanel('comparison', 'Steered sessions against the rest',
-    renderTable(['Period', 'Sessions', 'Viewer-hours', 'Stalled', 'Bitrate', 'Cost per viewer-hour'], rows, '', 2));
+    renderTable(['Period', 'Sessions', 'Peak viewers', 'Viewer-hours', 'Stalled', 'With bitrate', 'Bitrate', 'Cost per viewer-hour'], rows, '', 2));
 }
 
 /** @param {Cluster} cluster */
@@ -94,10 +96,26 @@ export function renderBadges(cluster) {
 /** @param {Cluster} cluster @param {Incident[]} incidents @param {number | undefined} atMs */
 export const renderLists = (cluster, incidents, atMs) => [renderFindings(cluster), renderIncidents(cluster, incidents, atMs)];
 
-/** Leaves out the panels about the present if period has a selected moment. @param {Cluster} cluster @param {Sample[]} samples @param {Period} period */
-export function renderOverview(cluster, samples, period) {
+/** @param {Cluster} cluster @param {Moment | Error | undefined} moment */
+function renderMoment(cluster, moment) {
+  if (!moment || moment instanceof Error) {
+    return [renderNote(`The PoPs, overrides and cap are unknown: ${moment?.message}.`)];
+  }
+  return [renderPops(cluster, moment), renderPanel('past-controls', 'Cap and overrides',
+    createElement('p', {}, `The cap was ${formatDollars(moment.cap_dollars)}.`, moment.is_frozen && ' Steering was frozen.'),
+    renderTable(['Override'], moment.overrides.map((description) => [description]), 'No override was active.'))];
+}
+
+/**
+ * Leaves out the panels about the present if period has a selected moment.
+ * @param {Cluster} cluster
+ * @param {Sample[]} samples
+ * @param {Period} period
+ * @param {Moment | Error | undefined} moment
+ */
+export function renderOverview(cluster, samples, period, moment) {
   if (period.atMs !== undefined) {
-    return [renderPastFigures(samples, period, period.atMs),
+    return [renderPastFigures(samples, period, period.atMs), ...renderMoment(cluster, moment),
       renderNote('Search for a PoP, provider, region or ISP to see its figures at this moment, or for a cohort to see its decisions.')];
   }
   return [

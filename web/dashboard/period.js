@@ -24,10 +24,11 @@ export function buildPeriod({atMs, spanMinutes}, cluster, samples, incidents) {
   return {startMs: Math.max(endMs - spanMs, firstMs), endMs, atMs, incidents};
 }
 
-/** @param {Route} route @param {Cluster} cluster @param {Sample[]} samples */
-export function updateTimeControls({atMs, spanMinutes}, cluster, samples) {
+/** @param {Route} route @param {Cluster} cluster @param {Sample[]} samples @param {boolean} isStale */
+export function updateTimeControls({atMs, spanMinutes}, cluster, samples, isStale) {
   const nowMs = Date.parse(cluster.time);
-  const label = atMs === undefined ? 'Live' : `Not live: ${formatDate(atMs)} ${formatTime(atMs)} UTC`;
+  const isLive = atMs === undefined && !isStale;
+  const label = isLive ? 'Live' : `${atMs === undefined ? 'Stale' : 'Not live'}: ${formatDate(atMs ?? nowMs)} ${formatTime(atMs ?? nowMs)} UTC`;
   const slider = /** @type {HTMLInputElement} */ (getElement('moment'));
   if (!slider.matches(':active')) {
     slider.step = String(HISTORY_INTERVAL_MS);
@@ -37,7 +38,7 @@ export function updateTimeControls({atMs, spanMinutes}, cluster, samples) {
     slider.ariaValueText = label;
   }
   updateChildren(getElement('selected-time'), [
-    createElement('b', {class: atMs === undefined ? '' : 'warning'}, label),
+    createElement('b', {class: isLive ? '' : 'warning'}, label),
     ...atMs === undefined ? [] : [createElement('a', {href: buildHash({atMs: undefined})}, 'Back to live')],
   ]);
   updateChildren(getElement('spans'), SPANS_MINUTES.map((minutes) => createElement('a',

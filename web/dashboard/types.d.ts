@@ -10,7 +10,9 @@ export interface Coverage {
 export interface Audience {
   coverage: Coverage;
   viewer_count?: number;
+  passive_count?: number;
   stalled_count?: number;
+  bitrate_viewer_count?: number;
   stall_ratio?: number;
   mean_bitrate_kbps?: number;
   premium_share?: number;
@@ -53,7 +55,9 @@ export interface Budget {
 }
 
 export interface Outcome {
+  peak_viewer_count?: number;
   viewer_hours: number;
+  bitrate_viewer_hours?: number;
   stall_ratio: number;
   mean_bitrate_kbps?: number;
   dollars_per_viewer_hour?: number;
@@ -159,6 +163,29 @@ export interface Sample {
   mean_bitrate_kbps?: number;
   moves_per_second?: number;
   spent_dollars?: number;
+}
+
+export interface GroupMoment {
+  name: string;
+  /** Only a group of the present has a coverage. */
+  coverage?: Coverage;
+  viewer_count?: number;
+  stall_ratio?: number;
+}
+
+export interface PopMoment extends GroupMoment {
+  health: Pop['health'];
+  is_drained: boolean;
+  load_ratio?: number;
+}
+
+export interface Moment {
+  is_partial: boolean;
+  cap_dollars: number;
+  is_frozen: boolean;
+  overrides: string[];
+  regions: GroupMoment[];
+  pops: PopMoment[];
 }
 
 export interface Breakdown {

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/audit"
 	"kiwara.example/steer/internal/storage/vfs"
@@ -20,6 +21,10 @@ import (
 
 // historyDuration is how far before the requested time earlier decisions are listed.
 const historyDuration = 5 * clock.Minute
+
+// defaultLeaseReason explains the lease that edges apply to a cohort until its first decision.
+const defaultLeaseReason = "The shard had issued no decision for this cohort, because no measurement of its viewers had arrived in time. " +
+	"Edges gave any viewers this default of the region."
 
 // ErrNoDecision means that the log holds no decision for the cohort at the requested time.
 var ErrNoDecision = errors.New("the audit log has no decision")
@@ -36,9 +41,9 @@ type Explanation struct {
 // Decision is one lease.
 type Decision struct {
 	Epoch             uint64    `json:"epoch"`
-	Sequence          uint64    `json:"sequence"`
+	Sequence          uint64    `json:"sequence" doc:"0 for the default of a cohort without a decision."`
 	Digest            string    `json:"digest"`
-	IssuedAt          time.Time `json:"issued_at,omitzero" doc:"Absent if that part of the log has been pruned."`
+	IssuedAt          time.Time `json:"issued_at,omitzero" doc:"Absent if that part of the log has been pruned, and for the default."`
 	IsHold            bool      `json:"is_hold" doc:"The decision was made without fresh telemetry."`
 	TelemetryAgeMs    int64     `json:"telemetry_age_ms" doc:"The age of the oldest measurement used; 0 for a hold."`
 	IsBudgetConfirmed bool      `json:"is_budget_confirmed"`
@@ -71,13 +76,16 @@ func Read(fileSystem vfs.FS, dataDirectory string, t *topology.Topology, query Q
 		return nil, err
 	}
 	current := recent.getLease()
-	if current == nil {
-		return nil, fmt.Errorf("%w for %s at or before %s: the cohort had no viewers yet, that part of the log is pruned, "+
+	issues := recent.issues
+	switch {
+	case current == nil && (recent.renewedAt == 0 || query.At-recent.renewedAt > telemetry.MaxAge):
+		return nil, fmt.Errorf("%w for %s at or before %s: its shard was not running, that part of the log is pruned, "+
 			"or the log is not from a controller of the cohort's shard",
 			ErrNoDecision, t.FormatCohort(query.Cohort), query.At.Time().Format(time.RFC3339))
-	}
-	issues := recent.issues
-	if len(issues) == 0 {
+	case current == nil:
+		current = lease.NewDefault(t, query.Cohort.Region())
+		issues = []issue{{lease: current}}
+	case len(issues) == 0:
 		found, err := findIssue(log, current, query.At)
 		if err != nil {
 			return nil, err
@@ -153,6 +161,9 @@ func (i issue) describe(t *topology.Topology) Decision {
 	decision := Decision{
 		Epoch: i.lease.Epoch, Sequence: i.lease.Sequence, Digest: lease.ComputeDigest(i.lease), IsHold: i.lease.Hold,
 		IsBudgetConfirmed: i.record.GetBudgetConfirmed(), Reasons: listReasons(t, i.lease, i.record.GetFigures(), limit),
+	}
+	if i.lease.Sequence == 0 {
+		decision.Reasons = []string{defaultLeaseReason}
 	}
 	if i.record != nil {
 		decision.IssuedAt = clock.Millis(i.record.IssuedAtMs).Time()

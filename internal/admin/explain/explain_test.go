@@ -109,10 +109,15 @@ func TestReadFindsTheDecisionInForceAndItsRecord(t *testing.T) {
 
 	_, err = log.Prune(getRecordTime(4000), audit.Span{})
 	require.NoError(t, err)
-	for _, query := range []Query{{busyCohort, getRecordTime(0), 1}, {busyCohort, getRecordTime(3000), 1}, {1 << 4, getRecordTime(5000), 1}} {
+	for _, query := range []Query{{busyCohort, getRecordTime(0), 1}, {busyCohort, getRecordTime(3000), 1}, {1 << 4, getRecordTime(9000), 1}} {
 		if _, err := read(query.Cohort, query.At, 1); !errors.Is(err, ErrNoDecision) {
 			t.Errorf("%+v: error %v, expected ErrNoDecision", query, err)
 		}
+	}
+	explanation, err = read(1<<4, getRecordTime(5000), 1)
+	require.NoError(t, err)
+	if d := explanation.Decisions[0]; d.Sequence != 0 || len(d.Paths) == 0 || d.Reasons[0] != defaultLeaseReason {
+		t.Errorf("a cohort without a lease has the decision %+v, expected the region's default", d)
 	}
 	explanation, err = read(quietCohort, getRecordTime(5999), 1)
 	require.NoError(t, err)

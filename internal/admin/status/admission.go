@@ -26,17 +26,19 @@ var causeTexts = map[string]string{
 // checkAdverts reports the PoPs whose reports arrive, but admit nobody for much of the time.
 func (d *diagnosis) checkAdverts() {
 	namesByProblem := map[string][]string{}
+	var members []Member
 	for index := range d.cluster.Pops {
 		if pop := &d.cluster.Pops[index]; pop.advertProblem != "" && pop.Health != PopSilent && !pop.IsDrained {
 			pop.Health = PopDegraded
 			namesByProblem[pop.advertProblem] = append(namesByProblem[pop.advertProblem], pop.Name)
+			members = append(members, Member{Name: pop.Name, Region: pop.Region})
 		}
 	}
 	var problems []string
 	for _, problem := range slices.Sorted(maps.Keys(namesByProblem)) {
 		problems = append(problems, config.FormatNames(namesByProblem[problem])+" ("+problem+")")
 	}
-	d.addForAll(Warning, kindPopReportsUnusable, "", "PoPs admit few viewers or none, because of their reports", problems)
+	d.addWithLabels(float64(len(members)), Warning, kindPopReportsUnusable, "", "PoPs admit few viewers or none", members, problems)
 }
 
 // listPopNames skips the ids that this node's settings lack.

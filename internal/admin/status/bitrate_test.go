@@ -20,7 +20,9 @@ func TestViewerWithoutAReportedBitrateDoesNotCountAsZero(t *testing.T) {
 		}
 		return NewAudience(&counts)
 	}
-	if mixed, expected := countAudience(3000, 0), countAudience(3000, 3000); mixed != expected {
+	expected := countAudience(3000, 3000)
+	expected.BitrateViewerCount = 1
+	if mixed := countAudience(3000, 0); mixed != expected {
 		t.Errorf("with one unknown bitrate the audience is %+v, expected %+v", mixed, expected)
 	}
 	encoded, err := json.Marshal(countAudience(0, 0))

@@ -84,14 +84,16 @@ func NewFreeze(freeze *message.Freeze) Freeze {
 
 // Audience describes a group of viewers at one moment.
 type Audience struct {
-	Coverage        Coverage `json:"coverage" doc:"Of the figures about viewers. Its sources are edges."`
-	ViewerCount     int64    `json:"viewer_count" required:"false"`
-	StalledCount    int64    `json:"stalled_count" required:"false"`
-	StallRatio      float64  `json:"stall_ratio" required:"false"`
-	MeanBitrateKbps float64  `json:"mean_bitrate_kbps,omitempty" doc:"Of the playing viewers that report a bitrate. Absent if there is none."`
-	UnmeasuredShare float64  `json:"unmeasured_share" required:"false" doc:"The share of viewers whose recent reports had no measurement, or only ones that were 4 s late."`
-	PremiumShare    float64  `json:"premium_share" required:"false"`
-	DollarsPerHour  float64  `json:"dollars_per_hour,omitempty" doc:"Bitrate x price, absent without a mean bitrate; the bill also includes abandoned downloads."`
+	Coverage           Coverage `json:"coverage" doc:"Of the figures about viewers. Its sources are edges."`
+	ViewerCount        int64    `json:"viewer_count" required:"false"`
+	PassiveCount       int64    `json:"passive_count" required:"false" doc:"The viewers whose players take no directive."`
+	StalledCount       int64    `json:"stalled_count" required:"false"`
+	StallRatio         float64  `json:"stall_ratio" required:"false"`
+	MeanBitrateKbps    float64  `json:"mean_bitrate_kbps,omitempty" doc:"Of the playing viewers that report a bitrate. Absent if there is none."`
+	BitrateViewerCount int64    `json:"bitrate_viewer_count" required:"false" doc:"The sample size of mean_bitrate_kbps."`
+	UnmeasuredShare    float64  `json:"unmeasured_share" required:"false" doc:"The share of viewers whose recent reports had no measurement, or only ones that were 4 s late."`
+	PremiumShare       float64  `json:"premium_share" required:"false"`
+	DollarsPerHour     float64  `json:"dollars_per_hour,omitempty" doc:"Bitrate x price, absent without a mean bitrate; the bill also includes abandoned downloads."`
 	// RefusedPerSecond is the number of joiners that began to wait for a path in the last second.
 	RefusedPerSecond int64 `json:"-"`
 }
@@ -103,7 +105,8 @@ func NewAudience(counts *message.Headcount) Audience {
 	knownCount := viewerCount - stalledCount - counts.GetUnknownBitrateCount()
 	return Audience{
 		ViewerCount: viewerCount, StalledCount: stalledCount, StallRatio: numeric.DivideOrZero(stalledCount, viewerCount),
-		MeanBitrateKbps:  numeric.DivideOrZero(counts.GetBitrateSumKbps(), knownCount),
+		MeanBitrateKbps:    numeric.DivideOrZero(counts.GetBitrateSumKbps(), knownCount),
+		BitrateViewerCount: knownCount, PassiveCount: counts.GetPassiveCount(),
 		UnmeasuredShare:  numeric.DivideOrZero(counts.GetUnmeasuredCount(), viewerCount),
 		PremiumShare:     numeric.DivideOrZero(counts.GetPremiumCount(), viewerCount),
 		DollarsPerHour:   money.Rate(counts.GetSpendRate()).CostOver(clock.Hour).Dollars() * numeric.DivideOrZero(viewerCount-stalledCount, knownCount),

@@ -1,7 +1,6 @@
 package status
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -12,8 +11,13 @@ import (
 	"kiwara.example/steer/internal/protocol/nodestatus"
 )
 
-// maxComparisonCount is the number of periods that a monitor keeps.
-const maxComparisonCount = 20
+const (
+	// maxComparisonCount is the number of periods that a monitor keeps.
+	maxComparisonCount = 20
+	// minReportingShare is the share of a group that must report a bitrate for its mean to be compared. The kind of player decides
+	// who reports one, so those who do are no random sample.
+	minReportingShare = 0.5
+)
 
 // Comparison sets the steered sessions against the rest, over a period with one mode and canary share.
 type Comparison struct {
@@ -30,27 +34,40 @@ type Comparison struct {
 
 // Outcome describes a group of viewers over a period.
 type Outcome struct {
-	ViewerHours          float64 `json:"viewer_hours"`
+	PeakViewerCount      int64   `json:"peak_viewer_count,omitempty"`
+	ViewerHours          float64 `json:"viewer_hours" doc:"The sample size of stall_ratio."`
 	StallRatio           float64 `json:"stall_ratio"`
-	MeanBitrateKbps      float64 `json:"mean_bitrate_kbps,omitempty"`
-	DollarsPerViewerHour float64 `json:"dollars_per_viewer_hour,omitempty"`
+	BitrateViewerHours   float64 `json:"bitrate_viewer_hours,omitempty" doc:"The part of viewer_hours with a reported bitrate, which is the sample size of the figures below."`
+	MeanBitrateKbps      float64 `json:"mean_bitrate_kbps,omitempty" doc:"Absent if the sample is under half of the playing time."`
+	DollarsPerViewerHour float64 `json:"dollars_per_viewer_hour,omitempty" doc:"Absent without mean_bitrate_kbps."`
 }
 
 // extend adds a period of length elapsed with audience.
 func (o *Outcome) extend(audience Audience, elapsed time.Duration) {
 	addedHours := float64(audience.ViewerCount) * elapsed.Hours()
-	playingHours := o.ViewerHours * (1 - o.StallRatio)
-	addedPlayingHours := addedHours * (1 - audience.StallRatio)
-	totalHours := o.ViewerHours + addedHours
-	// A period without bitrates takes the figures of the other.
-	meanKbps, addedKbps := cmp.Or(o.MeanBitrateKbps, audience.MeanBitrateKbps), cmp.Or(audience.MeanBitrateKbps, o.MeanBitrateKbps)
-	addedCost := cmp.Or(numeric.DivideOrZero(audience.DollarsPerHour, float64(audience.ViewerCount)), o.DollarsPerViewerHour)
-	*o = Outcome{
-		ViewerHours:          totalHours,
-		StallRatio:           numeric.DivideOrZero(o.StallRatio*o.ViewerHours+audience.StallRatio*addedHours, totalHours),
-		MeanBitrateKbps:      numeric.DivideOrZero(meanKbps*playingHours+addedKbps*addedPlayingHours, playingHours+addedPlayingHours),
-		DollarsPerViewerHour: numeric.DivideOrZero(cmp.Or(o.DollarsPerViewerHour, addedCost)*o.ViewerHours+addedCost*addedHours, totalHours),
+	addedBitrateHours := float64(audience.BitrateViewerCount) * elapsed.Hours()
+	updateMean := func(mean, weight, added, addedWeight float64) float64 {
+		return mean + (added-mean)*numeric.DivideOrZero(addedWeight, weight+addedWeight)
 	}
+	addedCost := numeric.DivideOrZero(audience.DollarsPerHour, float64(audience.ViewerCount))
+	*o = Outcome{
+		PeakViewerCount:      max(o.PeakViewerCount, audience.ViewerCount),
+		ViewerHours:          o.ViewerHours + addedHours,
+		StallRatio:           updateMean(o.StallRatio, o.ViewerHours, audience.StallRatio, addedHours),
+		BitrateViewerHours:   o.BitrateViewerHours + addedBitrateHours,
+		MeanBitrateKbps:      updateMean(o.MeanBitrateKbps, o.BitrateViewerHours, audience.MeanBitrateKbps, addedBitrateHours),
+		DollarsPerViewerHour: updateMean(o.DollarsPerViewerHour, o.BitrateViewerHours, addedCost, addedBitrateHours),
+	}
+}
+
+// omitUnrepresentative returns c without the means that too small a part of a group's viewers reported.
+func (c Comparison) omitUnrepresentative() Comparison {
+	for _, o := range []*Outcome{&c.Steered, &c.Unsteered} {
+		if o.BitrateViewerHours > 0 && o.BitrateViewerHours < minReportingShare*o.ViewerHours*(1-o.StallRatio) {
+			o.MeanBitrateKbps, o.DollarsPerViewerHour = 0, 0
+		}
+	}
+	return c
 }
 
 func (c *Comparison) sumViewerHours() float64 { return c.Steered.ViewerHours + c.Unsteered.ViewerHours }
@@ -99,9 +116,9 @@ func (m *Monitor) updateComparisons(totals *audienceTotals, cluster *Cluster, ch
 			if hasAudience {
 				period.Until = cluster.Time
 			}
-			cluster.Comparison = new(*period)
+			cluster.Comparison = new(period.omitUnrepresentative())
 		} else if period.sumViewerHours() > 0 {
-			cluster.EarlierComparisons = append(cluster.EarlierComparisons, *period)
+			cluster.EarlierComparisons = append(cluster.EarlierComparisons, period.omitUnrepresentative())
 		}
 	}
 }

@@ -68,3 +68,19 @@ func TestLedgerThatMissedTwoChangesOfModeKeepsTheirPeriodsApart(t *testing.T) {
 		}
 	}
 }
+
+func TestComparisonOmitsABitrateThatFewViewersReport(t *testing.T) {
+	f := newFixture(t)
+	f.setSteering(t, config.Steering{Mode: config.ModeCanary, CanaryShare: 0.5})
+	steered := &message.Headcount{ViewerCount: 64, UnknownBitrateCount: 60, BitrateSumKbps: 4 * 301, SpendRate: 1000}
+	f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{Steered: steered}
+	o := f.advanceSeconds(101).Comparison.Steered
+	if o.MeanBitrateKbps != 0 || o.DollarsPerViewerHour != 0 || o.PeakViewerCount != 64 || math.Abs(o.BitrateViewerHours/o.ViewerHours-4.0/64) > 1e-6 {
+		t.Errorf("outcome %+v, expected 64 viewers, 4 of them with a bitrate, and no mean", o)
+	}
+	steered.UnknownBitrateCount, steered.BitrateSumKbps = 0, 64*1000
+	const expectedKbps = (4*301 + 64*1000) / 68.0
+	if o := f.advanceSeconds(100).Comparison.Steered; math.Abs(o.MeanBitrateKbps-expectedKbps) > 1e-6 {
+		t.Errorf("outcome %+v, expected the mean of all reports, %.0f kbit/s", o, expectedKbps)
+	}
+}

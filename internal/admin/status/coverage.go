@@ -31,7 +31,7 @@ const (
 type Coverage struct {
 	State          CoverageState `json:"state" enum:"live,partial,stale,unknown" doc:"Unknown figures are omitted, and stale ones are those of as_of."`
 	AsOf           time.Time     `json:"as_of,omitzero" doc:"The time of the oldest data in the figures or, if they are unknown, of the last data."`
-	ReportingCount int           `json:"reporting_count" doc:"The number of sources with a status of the last 4 s."`
+	ReportingCount int           `json:"reporting_count" doc:"The number of sources with a complete status of the last 4 s."`
 	SourceCount    int           `json:"source_count" doc:"The number of nodes on which the figures depend."`
 }
 
@@ -54,16 +54,24 @@ func NewCoverage(asOf time.Time, reportingCount, sourceCount int) Coverage {
 func (s *Snapshot) measureCoverage(sources []topology.NodeID) Coverage {
 	var liveTimes []int64
 	var newestTime int64
+	var startingCount int
 	for _, id := range sources {
 		newestTime = max(newestTime, s.Statuses[id].GetCreatedAtMs())
 		if live := s.getLiveStatus(id); live != nil && !live.GetEdge().GetIsRecounting() {
 			liveTimes = append(liveTimes, live.CreatedAtMs)
+			if live.GetEdge().GetIsStarting() {
+				startingCount++
+			}
 		}
 	}
 	if len(liveTimes) == 0 {
 		return NewCoverage(toTime(newestTime), 0, len(sources))
 	}
-	return NewCoverage(toTime(slices.Min(liveTimes)), len(liveTimes), len(sources))
+	coverage := NewCoverage(toTime(slices.Min(liveTimes)), len(liveTimes), len(sources))
+	if startingCount > 0 {
+		coverage.State, coverage.ReportingCount = CoveragePartial, len(liveTimes)-startingCount
+	}
+	return coverage
 }
 
 // addCoverage sets every Coverage of cluster.

@@ -72,7 +72,7 @@ var FindingKinds = []FindingKind{
 	kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, kindLedgerLeaderless, kindHalted,
 	kindCapPending, kindCapExceeded, kindUncontrolledSpend, kindFrozen, kindShardLeaderless, kindTelemetryStale, kindBudgetUnconfirmed,
 	kindShardUnderReplicated, kindNodeUnready, kindFilesNotLoaded, kindNodeSilent, kindSettingsOutdated, kindStalls,
-	kindPopReportsUnusable, kindMeterDoubtful, kindNodeRestarting, KindJoinsRejected, KindCertificateExpiring,
+	kindPopReportsUnusable, kindMeterDoubtful, kindNodeRestarting, kindNodeRestarted, KindJoinsRejected, KindCertificateExpiring,
 	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing, kindStatusUnknown, kindRemovalPending,
 	kindRestartUnsafe,
 }

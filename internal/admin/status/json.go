@@ -7,7 +7,7 @@ import (
 
 // The JSON members that depend on a Coverage, or on a PoP's report.
 var (
-	audienceMembers    = []string{"viewer_count", "stalled_count", "stall_ratio", "mean_bitrate_kbps", "unmeasured_share", "premium_share", "dollars_per_hour"}
+	audienceMembers    = []string{"viewer_count", "passive_count", "stalled_count", "stall_ratio", "mean_bitrate_kbps", "bitrate_viewer_count", "unmeasured_share", "premium_share", "dollars_per_hour"}
 	popAudienceMembers = slices.Concat(audienceMembers, []string{"departures_per_second", "arrivals_per_second"})
 	edgeMembers        = []string{"waiting_count", "moves_per_second"}
 	reportMembers      = []string{"capacity_kbps", "estimated_capacity_kbps", "load_kbps", "headroom", "level_kbps"}

@@ -124,7 +124,7 @@ func TestEveryFindingHasAnAlert(t *testing.T) {
 	// Rules on other metrics cover these kinds. No action helps against kindLastMile until viewers stall.
 	exempt := []FindingKind{
 		kindPopFailing, kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, "pop_reports_unusable", kindFrozen, kindLastMile,
-		kindNodeSilent, kindNodeUnready, kindShardUnderReplicated, kindSettingsAhead, kindSettingsOutdated, "certificate_expiring",
+		kindNodeSilent, kindNodeRestarted, kindNodeUnready, kindShardUnderReplicated, kindSettingsAhead, kindSettingsOutdated, "certificate_expiring",
 	}
 	for _, kind := range FindingKinds {
 		if !slices.Contains(exempt, kind) && !strings.Contains(string(rules), fmt.Sprintf("kind=%q", kind)) {

@@ -11,30 +11,58 @@ const (
 	// A node that has started maxStartCount times within restartWindow is restarting repeatedly.
 	maxStartCount = 4
 	restartWindow = 5 * time.Minute
+	// restartNoticeDuration is how long a restart is an open finding. It covers an election, and the return of an edge's sessions.
+	restartNoticeDuration = 8 * time.Second
 )
 
 const (
 	kindNodeRestarting FindingKind = "node_restarting"
+	kindNodeRestarted  FindingKind = "node_restarted"
 	// KindJoinsRejected means that an edge answers most requests to its session API with an error.
 	KindJoinsRejected FindingKind = "joins_rejected"
 	// KindCertificateExpiring means that a certificate that a node presents expires soon.
 	KindCertificateExpiring FindingKind = "certificate_expiring"
 )
 
-// startHistory holds the recent start times of each node, oldest first.
-type startHistory map[string][]time.Time
+// nodeStarts is what a monitor has seen of one node's processes.
+type nodeStarts struct {
+	// times are the starts within restartWindow, oldest first.
+	times []time.Time
+	// previous is the node in the previous view.
+	previous Node
+	// interruptedAt is the last status before the last restart, or zero if the node was silent in between.
+	interruptedAt time.Time
+}
 
-// checkRestarts adds the nodes' starts to history, and reports the nodes that have many.
+// startHistory is keyed by the node's name.
+type startHistory map[string]nodeStarts
+
+// checkRestarts adds the nodes' starts to history. It reports the nodes that have many, and those that were back before they
+// counted as silent.
 func (d *diagnosis) checkRestarts(history startHistory) {
-	var names []string
+	var restarting []string
+	var restarted []Member
 	for _, node := range d.cluster.Nodes {
-		starts := slices.CompactFunc(append(history[node.Name], node.StartedAt), time.Time.Equal)
-		history[node.Name] = slices.DeleteFunc(starts, func(start time.Time) bool { return d.cluster.Time.Sub(start) > restartWindow })
-		if len(history[node.Name]) >= maxStartCount {
-			names = append(names, node.Name)
+		starts := history[node.Name]
+		if !node.StartedAt.Equal(starts.previous.StartedAt) {
+			starts.interruptedAt = starts.previous.HeardAt
+			if starts.previous.IsSilent {
+				starts.interruptedAt = time.Time{}
+			}
+		}
+		starts.previous = node
+		starts.times = slices.DeleteFunc(slices.CompactFunc(append(starts.times, node.StartedAt), time.Time.Equal),
+			func(start time.Time) bool { return d.cluster.Time.Sub(start) > restartWindow })
+		history[node.Name] = starts
+		if len(starts.times) >= maxStartCount {
+			restarting = append(restarting, node.Name)
+		}
+		if !starts.interruptedAt.IsZero() && d.cluster.Time.Sub(node.StartedAt) < restartNoticeDuration {
+			restarted = append(restarted, Member{Name: node.Name, Since: starts.interruptedAt})
 		}
 	}
-	d.addForAll(Warning, kindNodeRestarting, "", "Nodes restart repeatedly", names)
+	d.addForAll(Warning, kindNodeRestarting, "", "Nodes restart repeatedly", restarting)
+	d.addForMembers(Notice, kindNodeRestarted, "", "Nodes have restarted", restarted)
 }
 
 // checkLocalProblems reports what the nodes have found by themselves.

@@ -98,7 +98,7 @@ func (s *Snapshot) sumEdges() *audienceTotals {
 		isps: HeadcountByKey{}, shards: HeadcountByKey{}, movesPerSecond: map[[2]uint32]float64{}}
 	for _, id := range s.Settings.Topology.ListNodes(config.RoleEdge) {
 		edge := s.getLiveStatus(id).GetEdge()
-		totals.isPartial = totals.isPartial || edge == nil || edge.IsRecounting
+		totals.isPartial = totals.isPartial || edge == nil || edge.IsRecounting || edge.IsStarting
 		totals.steered.Add(edge.GetSteered())
 		totals.unsteered.Add(edge.GetUnsteered())
 		totals.regions.AddAll(edge.GetRegions())
@@ -113,6 +113,10 @@ func (s *Snapshot) sumEdges() *audienceTotals {
 	}
 	totals.all.Add(&totals.steered)
 	totals.all.Add(&totals.unsteered)
+	// A joiner without a path is neither steered nor unsteered.
+	for _, region := range totals.regions {
+		totals.all.RefusedCount += region.RefusedCount
+	}
 	return totals
 }
 

@@ -116,12 +116,6 @@ func sumGroups[T any](getValues func(*message.TimelineFrame) []float32, groups [
 
 // ListSamples returns one sample of series for each frame, dated at the frame's middle.
 func (f Frames) ListSamples(series Series) []status.Sample {
-	omitUnknown := func(value float64) *float32 {
-		if math.IsNaN(value) {
-			return nil
-		}
-		return new(float32(value))
-	}
 	samples := make([]status.Sample, len(f))
 	for index, frame := range f {
 		sample := &samples[index]

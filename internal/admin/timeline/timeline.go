@@ -58,6 +58,7 @@ func (t *Timeline) Record(cluster *status.Cluster) {
 	if cluster.Budget.Coverage.IsCurrent() {
 		t.pending.SpentDollars = float32(cluster.Budget.SpentDollars)
 	}
+	t.pending.State = newState(cluster)
 	t.service.add(0, cluster.Audience, cluster.MovesPerSecond)
 	movesByRegion := map[string]float64{}
 	for index, pop := range cluster.Pops {

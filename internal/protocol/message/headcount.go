@@ -9,5 +9,6 @@ func (h *Headcount) Add(other *Headcount) {
 	h.UnmeasuredCount += other.GetUnmeasuredCount()
 	h.UnknownBitrateCount += other.GetUnknownBitrateCount()
 	h.SpendRate += other.GetSpendRate()
+	h.PassiveCount += other.GetPassiveCount()
 	h.RefusedCount += other.GetRefusedCount()
 }

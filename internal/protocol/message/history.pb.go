@@ -97,8 +97,10 @@ type TimelineFrame struct {
 	Regions         []float32 `protobuf:"fixed32,6,rep,packed,name=regions,proto3" json:"regions,omitempty"`
 	Pops            []float32 `protobuf:"fixed32,7,rep,packed,name=pops,proto3" json:"pops,omitempty"`
 	Isps            []float32 `protobuf:"fixed32,8,rep,packed,name=isps,proto3" json:"isps,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// state is that of the interval's last second. Frames of earlier releases have none.
+	State         *TimelineState `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimelineFrame) Reset() {
@@ -187,6 +189,101 @@ func (x *TimelineFrame) GetIsps() []float32 {
 	return nil
 }
 
+func (x *TimelineFrame) GetState() *TimelineState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+// TimelineState is what an operator sees beside the figures about viewers.
+type TimelineState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	CapDollars float64                `protobuf:"fixed64,1,opt,name=cap_dollars,json=capDollars,proto3" json:"cap_dollars,omitempty"`
+	// pop_healths, pop_is_drained and pop_load_ratios are in the order of the deployment file. A health is an index into the
+	// list healthy, degraded, silent, unknown. An unknown load is NaN.
+	PopHealths    []uint32  `protobuf:"varint,2,rep,packed,name=pop_healths,json=popHealths,proto3" json:"pop_healths,omitempty"`
+	PopIsDrained  []bool    `protobuf:"varint,3,rep,packed,name=pop_is_drained,json=popIsDrained,proto3" json:"pop_is_drained,omitempty"`
+	PopLoadRatios []float32 `protobuf:"fixed32,4,rep,packed,name=pop_load_ratios,json=popLoadRatios,proto3" json:"pop_load_ratios,omitempty"`
+	// overrides has the description of each active override.
+	Overrides     []string `protobuf:"bytes,5,rep,name=overrides,proto3" json:"overrides,omitempty"`
+	IsFrozen      bool     `protobuf:"varint,6,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineState) Reset() {
+	*x = TimelineState{}
+	mi := &file_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineState) ProtoMessage() {}
+
+func (x *TimelineState) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineState.ProtoReflect.Descriptor instead.
+func (*TimelineState) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TimelineState) GetCapDollars() float64 {
+	if x != nil {
+		return x.CapDollars
+	}
+	return 0
+}
+
+func (x *TimelineState) GetPopHealths() []uint32 {
+	if x != nil {
+		return x.PopHealths
+	}
+	return nil
+}
+
+func (x *TimelineState) GetPopIsDrained() []bool {
+	if x != nil {
+		return x.PopIsDrained
+	}
+	return nil
+}
+
+func (x *TimelineState) GetPopLoadRatios() []float32 {
+	if x != nil {
+		return x.PopLoadRatios
+	}
+	return nil
+}
+
+func (x *TimelineState) GetOverrides() []string {
+	if x != nil {
+		return x.Overrides
+	}
+	return nil
+}
+
+func (x *TimelineState) GetIsFrozen() bool {
+	if x != nil {
+		return x.IsFrozen
+	}
+	return false
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
@@ -195,7 +292,7 @@ const file_history_proto_rawDesc = "" +
 	"\rStatusHistory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\frecords_json\x18\x02 \x01(\fR\vrecordsJson\x12,\n" +
-	"\x06frames\x18\x03 \x03(\v2\x14.steer.TimelineFrameR\x06frames\"\xf5\x01\n" +
+	"\x06frames\x18\x03 \x03(\v2\x14.steer.TimelineFrameR\x06frames\"\xa1\x02\n" +
 	"\rTimelineFrame\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12)\n" +
 	"\x10observed_seconds\x18\x02 \x01(\x02R\x0fobservedSeconds\x12\x1d\n" +
@@ -205,7 +302,17 @@ const file_history_proto_rawDesc = "" +
 	"\aservice\x18\x05 \x03(\x02R\aservice\x12\x18\n" +
 	"\aregions\x18\x06 \x03(\x02R\aregions\x12\x12\n" +
 	"\x04pops\x18\a \x03(\x02R\x04pops\x12\x12\n" +
-	"\x04isps\x18\b \x03(\x02R\x04ispsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\x04isps\x18\b \x03(\x02R\x04isps\x12*\n" +
+	"\x05state\x18\t \x01(\v2\x14.steer.TimelineStateR\x05state\"\xda\x01\n" +
+	"\rTimelineState\x12\x1f\n" +
+	"\vcap_dollars\x18\x01 \x01(\x01R\n" +
+	"capDollars\x12\x1f\n" +
+	"\vpop_healths\x18\x02 \x03(\rR\n" +
+	"popHealths\x12$\n" +
+	"\x0epop_is_drained\x18\x03 \x03(\bR\fpopIsDrained\x12&\n" +
+	"\x0fpop_load_ratios\x18\x04 \x03(\x02R\rpopLoadRatios\x12\x1c\n" +
+	"\toverrides\x18\x05 \x03(\tR\toverrides\x12\x1b\n" +
+	"\tis_frozen\x18\x06 \x01(\bR\bisFrozenB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once
@@ -219,18 +326,20 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_history_proto_goTypes = []any{
 	(*StatusHistory)(nil), // 0: steer.StatusHistory
 	(*TimelineFrame)(nil), // 1: steer.TimelineFrame
+	(*TimelineState)(nil), // 2: steer.TimelineState
 }
 var file_history_proto_depIdxs = []int32{
 	1, // 0: steer.StatusHistory.frames:type_name -> steer.TimelineFrame
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: steer.TimelineFrame.state:type_name -> steer.TimelineState
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -244,7 +353,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

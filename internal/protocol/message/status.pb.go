@@ -491,8 +491,10 @@ type Headcount struct {
 	RefusedCount int64 `protobuf:"varint,8,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
 	// unknown_bitrate_count is the number of viewers that are not stalled and have reported no bitrate.
 	UnknownBitrateCount int64 `protobuf:"varint,9,opt,name=unknown_bitrate_count,json=unknownBitrateCount,proto3" json:"unknown_bitrate_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// passive_count is the number of viewers whose players take no directive.
+	PassiveCount  int64 `protobuf:"varint,10,opt,name=passive_count,json=passiveCount,proto3" json:"passive_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Headcount) Reset() {
@@ -588,6 +590,13 @@ func (x *Headcount) GetUnknownBitrateCount() int64 {
 	return 0
 }
 
+func (x *Headcount) GetPassiveCount() int64 {
+	if x != nil {
+		return x.PassiveCount
+	}
+	return 0
+}
+
 // MoveCount is the number of sessions that an edge moved between two PoPs.
 type MoveCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -676,6 +685,8 @@ type EdgeStatus struct {
 	Shards   []*Headcount `protobuf:"bytes,71,rep,name=shards,proto3" json:"shards,omitempty"`
 	// is_recounting means that the edge was paused, and omits its audience until it knows which sessions have left.
 	IsRecounting bool `protobuf:"varint,72,opt,name=is_recounting,json=isRecounting,proto3" json:"is_recounting,omitempty"`
+	// is_starting means that the counts may lack sessions of the edge's predecessor that have not reported again.
+	IsStarting bool `protobuf:"varint,73,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	// floors is absent in the statuses of earlier releases.
 	Floors        *FloorCounts `protobuf:"bytes,128,opt,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -820,6 +831,13 @@ func (x *EdgeStatus) GetShards() []*Headcount {
 func (x *EdgeStatus) GetIsRecounting() bool {
 	if x != nil {
 		return x.IsRecounting
+	}
+	return false
+}
+
+func (x *EdgeStatus) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
 	}
 	return false
 }
@@ -1122,8 +1140,13 @@ type IspLinks struct {
 	LinkViewers []uint32               `protobuf:"varint,3,rep,packed,name=link_viewers,json=linkViewers,proto3" json:"link_viewers,omitempty"`
 	// troubled_viewers download far slower than usual, or are on a link that their edge finds impaired.
 	TroubledViewers []uint32 `protobuf:"varint,4,rep,packed,name=troubled_viewers,json=troubledViewers,proto3" json:"troubled_viewers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// download_kbps is the geometric mean of the last segments' download rates, or 0 if no viewer reported a segment.
+	DownloadKbps []uint32 `protobuf:"varint,5,rep,packed,name=download_kbps,json=downloadKbps,proto3" json:"download_kbps,omitempty"`
+	// bitrate_kbps is the mean over the bitrate_viewers of all PoPs that reported one.
+	BitrateKbps    uint32 `protobuf:"varint,6,opt,name=bitrate_kbps,json=bitrateKbps,proto3" json:"bitrate_kbps,omitempty"`
+	BitrateViewers uint32 `protobuf:"varint,7,opt,name=bitrate_viewers,json=bitrateViewers,proto3" json:"bitrate_viewers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IspLinks) Reset() {
@@ -1182,6 +1205,27 @@ func (x *IspLinks) GetTroubledViewers() []uint32 {
 		return x.TroubledViewers
 	}
 	return nil
+}
+
+func (x *IspLinks) GetDownloadKbps() []uint32 {
+	if x != nil {
+		return x.DownloadKbps
+	}
+	return nil
+}
+
+func (x *IspLinks) GetBitrateKbps() uint32 {
+	if x != nil {
+		return x.BitrateKbps
+	}
+	return 0
+}
+
+func (x *IspLinks) GetBitrateViewers() uint32 {
+	if x != nil {
+		return x.BitrateViewers
+	}
+	return 0
 }
 
 // PopStatus is what a pop-agent knows of one PoP.
@@ -1670,7 +1714,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04kbps\x18\x02 \x01(\x03R\x04kbps\x12\x13\n" +
 	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12 \n" +
 	"\fintact_at_ms\x18\x04 \x01(\x03R\n" +
-	"intactAtMs\"\xd7\x02\n" +
+	"intactAtMs\"\xfc\x02\n" +
 	"\tHeadcount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12#\n" +
@@ -1681,11 +1725,13 @@ const file_status_proto_rawDesc = "" +
 	"spend_rate\x18\x06 \x01(\x03R\tspendRate\x12)\n" +
 	"\x10unmeasured_count\x18\a \x01(\x03R\x0funmeasuredCount\x12#\n" +
 	"\rrefused_count\x18\b \x01(\x03R\frefusedCount\x122\n" +
-	"\x15unknown_bitrate_count\x18\t \x01(\x03R\x13unknownBitrateCount\"S\n" +
+	"\x15unknown_bitrate_count\x18\t \x01(\x03R\x13unknownBitrateCount\x12#\n" +
+	"\rpassive_count\x18\n" +
+	" \x01(\x03R\fpassiveCount\"S\n" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\xe9\x05\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\x8a\x06\n" +
 	"\n" +
 	"EdgeStatus\x12*\n" +
 	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
@@ -1705,7 +1751,9 @@ const file_status_proto_rawDesc = "" +
 	"\bchannels\x18Z \x03(\v2\x10.steer.HeadcountR\bchannels\x12$\n" +
 	"\x04isps\x18F \x03(\v2\x10.steer.HeadcountR\x04isps\x12(\n" +
 	"\x06shards\x18G \x03(\v2\x10.steer.HeadcountR\x06shards\x12#\n" +
-	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12+\n" +
+	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12\x1f\n" +
+	"\vis_starting\x18I \x01(\bR\n" +
+	"isStarting\x12+\n" +
 	"\x06floors\x18\x80\x01 \x01(\v2\x12.steer.FloorCountsR\x06floorsJ\x05\b}\x10\x80\x01\":\n" +
 	"\vFloorCounts\x12+\n" +
 	"\aclasses\x18\x01 \x03(\v2\x11.steer.FloorCountR\aclasses\"\xe3\x01\n" +
@@ -1732,12 +1780,15 @@ const file_status_proto_rawDesc = "" +
 	"\fsubscription\x18\v \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12*\n" +
 	"\x11events_per_second\x18\f \x01(\x02R\x0feventsPerSecond\x12>\n" +
 	"\x0fforecast_errors\x18\x1e \x01(\v2\x15.steer.ForecastErrorsR\x0eforecastErrors\x12*\n" +
-	"\x10unverified_edges\x18\xa0\x01 \x03(\tR\x0funverifiedEdgesJ\x04\b\b\x10\t\"\x8d\x01\n" +
+	"\x10unverified_edges\x18\xa0\x01 \x03(\tR\x0funverifiedEdgesJ\x04\b\b\x10\t\"\xfe\x01\n" +
 	"\bIspLinks\x12\x10\n" +
 	"\x03isp\x18\x01 \x01(\rR\x03isp\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\rR\vviewerCount\x12!\n" +
 	"\flink_viewers\x18\x03 \x03(\rR\vlinkViewers\x12)\n" +
-	"\x10troubled_viewers\x18\x04 \x03(\rR\x0ftroubledViewers\"\xd0\x03\n" +
+	"\x10troubled_viewers\x18\x04 \x03(\rR\x0ftroubledViewers\x12#\n" +
+	"\rdownload_kbps\x18\x05 \x03(\rR\fdownloadKbps\x12!\n" +
+	"\fbitrate_kbps\x18\x06 \x01(\rR\vbitrateKbps\x12'\n" +
+	"\x0fbitrate_viewers\x18\a \x01(\rR\x0ebitrateViewers\"\xd0\x03\n" +
 	"\tPopStatus\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12#\n" +

@@ -23,11 +23,11 @@ const (
 
 // Session is one viewer at its last report.
 type Session struct {
-	Cohort                             topology.CohortID
-	Pop                                topology.PopID
-	Channel                            topology.ChannelID
-	BitrateKbps                        uint16
-	IsStalled, IsSteered, IsUnmeasured bool
+	Cohort                                        topology.CohortID
+	Pop                                           topology.PopID
+	Channel                                       topology.ChannelID
+	BitrateKbps                                   uint16
+	IsStalled, IsSteered, IsUnmeasured, IsPassive bool
 }
 
 // AddTo counts the session, which must have a path, as weight viewers of group.
@@ -36,6 +36,9 @@ func (s *Session) AddTo(group *message.Headcount, t *topology.Topology, weight i
 	group.ViewerCount += weight
 	if pop.Premium {
 		group.PremiumCount += weight
+	}
+	if s.IsPassive {
+		group.PassiveCount += weight
 	}
 	if s.IsUnmeasured {
 		group.UnmeasuredCount += weight
