@@ -3,6 +3,10 @@ components:
     Audience:
       additionalProperties: false
       properties:
+        bitrate_viewer_count:
+          description: The sample size of mean_bitrate_kbps.
+          format: int64
+          type: integer
         coverage:
           $ref: "#/components/schemas/Coverage"
           description: Of the figures about viewers. Its sources are edges.
@@ -14,6 +18,14 @@ components:
           description: Of the playing viewers that report a bitrate. Absent if there is none.
           format: double
           type: number
+        missing_count:
+          description: Further viewers that recently fell silent together, and may be watching without an edge. An estimate for a PoP.
+          format: int64
+          type: integer
+        passive_count:
+          description: The viewers whose players take no directive.
+          format: int64
+          type: integer
         premium_share:
           format: double
           type: number
@@ -32,6 +44,34 @@ components:
           type: integer
       required:
         - coverage
+      type: object
+    BitrateChange:
+      additionalProperties: false
+      properties:
+        baseline_seconds:
+          description: The time that before_kbps covers.
+          format: int64
+          type: integer
+        before_kbps:
+          format: double
+          type: number
+        during_kbps:
+          format: double
+          type: number
+        variation_kbps:
+          description: The standard deviation of the mean before the fault. A smaller change shows no effect.
+          format: double
+          type: number
+        viewer_count:
+          description: The sample size.
+          format: int64
+          type: integer
+      required:
+        - before_kbps
+        - during_kbps
+        - variation_kbps
+        - viewer_count
+        - baseline_seconds
       type: object
     Breakdown:
       additionalProperties: false
@@ -391,7 +431,7 @@ components:
           format: date-time
           type: string
         reporting_count:
-          description: The number of sources with a status of the last 4 s.
+          description: The number of sources with a complete status of the last 4 s.
           format: int64
           type: integer
         source_count:
@@ -426,7 +466,7 @@ components:
           description: The decision was made without fresh telemetry.
           type: boolean
         issued_at:
-          description: Absent if that part of the log has been pruned.
+          description: Absent if that part of the log has been pruned, and for the default.
           format: date-time
           type: string
         paths:
@@ -444,6 +484,7 @@ components:
             - array
             - "null"
         sequence:
+          description: 0 for the default of a cohort without a decision.
           format: int64
           minimum: 0
           type: integer
@@ -507,12 +548,15 @@ components:
     Effects:
       additionalProperties: false
       properties:
+        bitrate:
+          $ref: "#/components/schemas/BitrateChange"
+          description: Of the impaired ISPs' viewers, if the cause is theirs. Absent if too few players reported one before or during the incident.
         bitrate_lost_kbps:
-          description: The mean bitrate before the incident, less that during it. Absent if no player reported one of them.
+          description: The mean bitrate before the incident, less that during it.
           format: double
           type: number
         extra_dollars:
-          description: The spend above the earlier rate per viewer. Negative if less was spent. Absent without bitrate_lost_kbps.
+          description: The spend above the earlier rate per viewer. Negative if less was spent. Absent if no player reported a bitrate.
           format: double
           type: number
         is_partial:
@@ -557,8 +601,15 @@ components:
     Entry:
       additionalProperties: false
       properties:
+        bitrate:
+          $ref: "#/components/schemas/BitrateChange"
+          description: That of an ISP's viewers. Absent if their earlier bitrate is unknown.
         kind:
           type: string
+        missing_count:
+          description: That of a PoP when its fault began.
+          format: int64
+          type: integer
         name:
           type: string
         region:
@@ -686,6 +737,9 @@ components:
     Finding:
       additionalProperties: false
       properties:
+        is_suspected:
+          description: The notice rests on too few measurements to name a cause. It ends, or becomes more severe.
+          type: boolean
         kind:
           type: string
         members:
@@ -778,6 +832,10 @@ components:
     Group:
       additionalProperties: false
       properties:
+        bitrate_viewer_count:
+          description: The sample size of mean_bitrate_kbps.
+          format: int64
+          type: integer
         coverage:
           $ref: "#/components/schemas/Coverage"
           description: Of the figures about viewers. Its sources are edges.
@@ -789,8 +847,16 @@ components:
           description: Of the playing viewers that report a bitrate. Absent if there is none.
           format: double
           type: number
+        missing_count:
+          description: Further viewers that recently fell silent together, and may be watching without an edge. An estimate for a PoP.
+          format: int64
+          type: integer
         name:
           type: string
+        passive_count:
+          description: The viewers whose players take no directive.
+          format: int64
+          type: integer
         premium_share:
           format: double
           type: number
@@ -811,6 +877,20 @@ components:
         - name
         - coverage
       type: object
+    GroupMoment:
+      additionalProperties: false
+      properties:
+        name:
+          type: string
+        stall_ratio:
+          format: float
+          type: number
+        viewer_count:
+          format: int64
+          type: integer
+      required:
+        - name
+      type: object
     Headcount:
       additionalProperties: false
       properties:
@@ -820,6 +900,9 @@ components:
         key:
           format: int32
           minimum: 0
+          type: integer
+        passive_count:
+          format: int64
           type: integer
         premium_count:
           format: int64
@@ -891,7 +974,7 @@ components:
       additionalProperties: false
       properties:
         category:
-          description: The part that failed, such as pops/alpha or control_plane. Empty if only symptoms are known.
+          description: The part that failed, such as pops/alpha, pops for several providers, or control_plane. Empty if only symptoms are known.
           type: string
         cause:
           description: The kind of finding that explains the others.
@@ -950,6 +1033,9 @@ components:
     Member:
       additionalProperties: false
       properties:
+        bitrate:
+          $ref: "#/components/schemas/BitrateChange"
+          description: That of an ISP's viewers. Absent if their earlier bitrate is unknown.
         name:
           type: string
         region:
@@ -997,6 +1083,44 @@ components:
         - mode
         - author
         - reason
+      type: object
+    Moment:
+      additionalProperties: false
+      properties:
+        cap_dollars:
+          format: double
+          type: number
+        is_frozen:
+          type: boolean
+        is_partial:
+          description: An edge did not report.
+          type: boolean
+        overrides:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        pops:
+          description: Those that the deployment had then.
+          items:
+            $ref: "#/components/schemas/PopMoment"
+          type:
+            - array
+            - "null"
+        regions:
+          items:
+            $ref: "#/components/schemas/GroupMoment"
+          type:
+            - array
+            - "null"
+      required:
+        - is_partial
+        - cap_dollars
+        - is_frozen
+        - overrides
+        - regions
+        - pops
       type: object
     Move:
       additionalProperties: false
@@ -1144,16 +1268,26 @@ components:
     Outcome:
       additionalProperties: false
       properties:
+        bitrate_viewer_hours:
+          description: The part of viewer_hours with a reported bitrate, which is the sample size of the figures below.
+          format: double
+          type: number
         dollars_per_viewer_hour:
+          description: Absent without mean_bitrate_kbps.
           format: double
           type: number
         mean_bitrate_kbps:
+          description: Absent if the sample is under half of the playing time.
           format: double
           type: number
+        peak_viewer_count:
+          format: int64
+          type: integer
         stall_ratio:
           format: double
           type: number
         viewer_hours:
+          description: The sample size of stall_ratio.
           format: double
           type: number
       required:
@@ -1293,6 +1427,10 @@ components:
           description: Viewers that come from another PoP.
           format: double
           type: number
+        bitrate_viewer_count:
+          description: The sample size of mean_bitrate_kbps.
+          format: int64
+          type: integer
         capacity_kbps:
           format: int64
           type: integer
@@ -1341,8 +1479,16 @@ components:
           description: Of the playing viewers that report a bitrate. Absent if there is none.
           format: double
           type: number
+        missing_count:
+          description: Further viewers that recently fell silent together, and may be watching without an edge. An estimate for a PoP.
+          format: int64
+          type: integer
         name:
           type: string
+        passive_count:
+          description: The viewers whose players take no directive.
+          format: int64
+          type: integer
         premium_share:
           format: double
           type: number
@@ -1375,6 +1521,35 @@ components:
         - is_failing
         - name
         - coverage
+      type: object
+    PopMoment:
+      additionalProperties: false
+      properties:
+        health:
+          enum:
+            - healthy
+            - degraded
+            - silent
+            - unknown
+          type: string
+        is_drained:
+          type: boolean
+        load_ratio:
+          description: The reported load over the reported capacity.
+          format: float
+          type: number
+        name:
+          type: string
+        stall_ratio:
+          format: float
+          type: number
+        viewer_count:
+          format: int64
+          type: integer
+      required:
+        - health
+        - is_drained
+        - name
       type: object
     ResumeRequest:
       additionalProperties: false
@@ -1657,6 +1832,10 @@ components:
         effects:
           $ref: "#/components/schemas/Effects"
           description: Absent while no data covers the incident.
+        missing_count:
+          description: About this many more had fallen silent on the failed PoPs, and were affected unless they had left.
+          format: int64
+          type: integer
       type: object
   securitySchemes:
     admin:
@@ -2617,3 +2796,32 @@ paths:
         - read-only: []
         - admin: []
       summary: Get the last 6 hours of a group of viewers
+  /v1/timeline/moment:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getMoment
+      parameters:
+        - explode: false
+          in: query
+          name: at
+          required: true
+          schema:
+            format: date-time
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Moment"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Get the PoPs, overrides and cap at a time of the last 6 hours

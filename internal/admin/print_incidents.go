@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"kiwara.example/steer/internal/admin/incident"
@@ -51,20 +52,38 @@ func formatImpact(impact *incident.ViewerImpact) string {
 	if impact.AffectedCount != nil {
 		text = fmt.Sprintf("%d viewers affected; ", *impact.AffectedCount)
 	}
+	if impact.MissingCount > 0 {
+		text += fmt.Sprintf("up to about %d more that reached no edge; ", impact.MissingCount)
+	}
 	effects := impact.Effects
 	if effects == nil {
 		return text + unknownText
 	}
 	text += fmt.Sprintf("%d moves, %d joiners refused, %.0f s stalled, ", effects.MovedCount, effects.RefusedCount, effects.StalledSeconds)
-	if effects.BitrateLostKbps == nil || effects.ExtraDollars == nil {
-		text += "bitrate and spend unknown"
+	text += formatBitrateChange(effects)
+	if effects.ExtraDollars == nil {
+		text += ", spend unknown"
 	} else {
-		text += fmt.Sprintf("bitrate %+.0f kbit/s, spend %+.2f dollars", -*effects.BitrateLostKbps, *effects.ExtraDollars)
+		text += fmt.Sprintf(", spend %+.2f dollars", *effects.ExtraDollars)
 	}
 	if effects.IsPartial {
 		text += " (incomplete data)"
 	}
 	return text
+}
+
+func formatBitrateChange(effects *incident.Effects) string {
+	change := effects.Bitrate
+	switch {
+	case effects.BitrateLostKbps == nil:
+		return "bitrate unknown"
+	case change == nil:
+		return fmt.Sprintf("bitrate %+.0f kbit/s (sample size unknown)", -*effects.BitrateLostKbps)
+	case math.Abs(*effects.BitrateLostKbps) <= change.VariationKbps:
+		return fmt.Sprintf("bitrate within its usual variation of %.0f kbit/s (%d viewers)", change.VariationKbps, change.ViewerCount)
+	default:
+		return fmt.Sprintf("bitrate %+.0f kbit/s (%d viewers, against the %d s before)", -*effects.BitrateLostKbps, change.ViewerCount, change.BaselineSeconds)
+	}
 }
 
 func formatEntry(entry incident.Entry) string {

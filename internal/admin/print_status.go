@@ -117,6 +117,9 @@ func printAudience(output io.Writer, cluster *status.Cluster) {
 	}
 	fmt.Fprintf(output, "Audience  %d viewers, %.2f%% stalled, %s kbit/s, %.1f%% on premium paths, %.0f moves/s, %d waiting\n",
 		audience.ViewerCount, 100*audience.StallRatio, formatFigure("%.0f", audience.MeanBitrateKbps), 100*audience.PremiumShare, cluster.MovesPerSecond, cluster.WaitingCount)
+	if audience.MissingCount > 0 {
+		fmt.Fprintf(output, "          (%d more have left or reach no edge)\n", audience.MissingCount)
+	}
 	if playingCount := audience.ViewerCount - audience.StalledCount; audience.BitrateViewerCount < playingCount {
 		fmt.Fprintf(output, "          (%d of the %d playing viewers report a bitrate)\n", audience.BitrateViewerCount, playingCount)
 	}

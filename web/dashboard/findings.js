@@ -4,7 +4,7 @@ import {createElement, renderNote, renderPanel, renderTable} from './dom.js';
 import {formatDate, formatDollars, formatDuration, formatNumber, formatTime} from './format.js';
 import {buildHash, renderLink} from './route.js';
 
-/** @import {Cluster, Finding, Incident, Member} from './types.js' */
+/** @import {Cluster, Effects, Finding, Incident, Member} from './types.js' */
 
 /** An incident's link shows this long after its start, when its effects are visible. */
 const INCIDENT_LINK_DELAY_MS = 5000;
@@ -46,18 +46,34 @@ export function renderFindings(cluster) {
   return renderPanel('findings', 'Findings now', items.length ? createElement('ul', {}, ...items) : renderNote('Nothing needs attention.'));
 }
 
+/** @param {number} change */
+const formatSign = (change) => change < 0 ? '−' : '+';
+
+/** @param {Effects} effects */
+function describeBitrateChange({bitrate, bitrate_lost_kbps: lostKbps}) {
+  if (lostKbps === undefined) {
+    return 'unknown';
+  }
+  const change = `${formatSign(-lostKbps)}${formatNumber(Math.abs(lostKbps))} kbit/s`;
+  if (!bitrate) {
+    return `${change} (sample size unknown)`;
+  }
+  const viewers = `${formatNumber(bitrate.viewer_count)} viewers`;
+  return Math.abs(lostKbps) <= bitrate.variation_kbps ? `within its usual variation of ${formatNumber(bitrate.variation_kbps)} kbit/s (${viewers})` :
+    `${change} (${viewers}, against the ${formatDuration(1000 * bitrate.baseline_seconds)} before)`;
+}
+
 /** @param {Incident['impact']} impact */
 function describeImpact(impact) {
-  /** @param {number} change */
-  const formatSign = (change) => change < 0 ? '−' : '+';
-  const affected = impact?.affected_count === undefined ? '' : `${formatNumber(impact.affected_count)} viewers affected. `;
+  const missing = impact?.missing_count ? `, and up to about ${formatNumber(impact.missing_count)} that reached no edge` : '';
+  const affected = impact?.affected_count === undefined ? '' : `${formatNumber(impact.affected_count)} viewers affected${missing}. `;
   const effects = impact?.effects;
   if (!effects) {
     return `${affected}Effects unknown.`;
   }
-  const {bitrate_lost_kbps: lostKbps, extra_dollars: extraDollars} = effects;
-  const changes = lostKbps === undefined || extraDollars === undefined ? 'bitrate and spend unknown' :
-    `bitrate ${formatSign(-lostKbps)}${formatNumber(Math.abs(lostKbps))} kbit/s, spend ${formatSign(extraDollars)}${formatDollars(Math.abs(extraDollars))}`;
+  const {extra_dollars: extraDollars} = effects;
+  const changes = `bitrate ${describeBitrateChange(effects)}, ` +
+    `spend ${extraDollars === undefined ? 'unknown' : formatSign(extraDollars) + formatDollars(Math.abs(extraDollars))}`;
   return `${affected}${formatNumber(effects.moved_count)} moves, ${formatNumber(effects.refused_count)} joiners refused, ` +
     `${formatDuration(1000 * effects.stalled_seconds)} stalled in total, ${changes}${effects.is_partial ? ' (incomplete data)' : ''}.`;
 }

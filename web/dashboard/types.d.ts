@@ -10,6 +10,7 @@ export interface Coverage {
 export interface Audience {
   coverage: Coverage;
   viewer_count?: number;
+  missing_count?: number;
   passive_count?: number;
   stalled_count?: number;
   bitrate_viewer_count?: number;
@@ -114,6 +115,7 @@ export interface Effects {
   moved_count: number;
   refused_count: number;
   stalled_seconds: number;
+  bitrate?: {variation_kbps: number; viewer_count: number; baseline_seconds: number};
   bitrate_lost_kbps?: number;
   extra_dollars?: number;
 }
@@ -125,7 +127,7 @@ export interface Incident {
   started_at: string;
   ended_at?: string;
   unconfirmed_since?: string;
-  impact?: {affected_count?: number; effects?: Effects};
+  impact?: {affected_count?: number; missing_count?: number; effects?: Effects};
   entries: (Member & {kind: string})[];
 }
 

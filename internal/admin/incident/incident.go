@@ -16,7 +16,7 @@ import (
 
 // Incident is a group of related findings.
 type Incident struct {
-	Category         string             `json:"category" doc:"The part that failed, such as pops/alpha or control_plane. Empty if only symptoms are known."`
+	Category         string             `json:"category" doc:"The part that failed, such as pops/alpha, pops for several providers, or control_plane. Empty if only symptoms are known."`
 	Cause            status.FindingKind `json:"cause" doc:"The kind of finding that explains the others."`
 	Severity         status.Severity    `json:"severity" enum:"critical,warning,notice"`
 	Summary          string             `json:"summary"`
@@ -36,10 +36,9 @@ type Entry struct {
 	Kind    status.FindingKind `json:"kind"`
 	Subject string             `json:"subject,omitempty"`
 	status.Member
-	Severity status.Severity `json:"severity,omitempty" doc:"That of the finding, while the entry is open."`
-	Text     string          `json:"text,omitempty" doc:"That of the finding, while the entry is open."`
-	// recoveringSince is that of the finding, when it was last observed.
-	recoveringSince time.Time
+	MissingCount int64           `json:"missing_count,omitempty" doc:"That of a PoP when its fault began."`
+	Severity     status.Severity `json:"severity,omitempty" doc:"That of the finding, while the entry is open."`
+	Text         string          `json:"text,omitempty" doc:"That of the finding, while the entry is open."`
 }
 
 type entryKey struct {
@@ -93,7 +92,7 @@ func (i *Incident) listFailedNames() []string {
 }
 
 func (i *Incident) measureDuration(entry Entry) time.Duration {
-	return cmp.Or(entry.ResolvedAt, entry.recoveringSince, i.UpdatedAt).Sub(entry.Since)
+	return cmp.Or(entry.ResolvedAt, entry.RecoveringSince, i.UpdatedAt).Sub(entry.Since)
 }
 
 // isSideEffect reports whether entry is a brief congestion beside a longer fault, such as the viewers who leave a failed

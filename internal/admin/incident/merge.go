@@ -62,7 +62,7 @@ func (i *Incident) confirmsEndOf(other *Incident) bool {
 
 func (i *Incident) isSameIncident(other *Incident) bool {
 	// An open record says nothing about the time after its last update.
-	if i.Category != other.Category || i.StartedAt.After(cmp.Or(other.EndedAt, other.UpdatedAt)) || other.StartedAt.After(cmp.Or(i.EndedAt, i.UpdatedAt)) {
+	if !isSameCategory(i.Category, other.Category) || i.StartedAt.After(cmp.Or(other.EndedAt, other.UpdatedAt)) || other.StartedAt.After(cmp.Or(i.EndedAt, i.UpdatedAt)) {
 		return false
 	}
 	isShared := func(entry Entry) bool {

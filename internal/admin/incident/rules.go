@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"strings"
 	"time"
 
 	"kiwara.example/steer/internal/admin/status"
@@ -47,6 +48,7 @@ var rules = map[status.FindingKind]rule{
 
 	"peering":   {category: categoryPeering, scope: timeline.ScopeISP, lag: measurementLag},
 	"last_mile": {category: "last_mile", scope: timeline.ScopeISP, lag: measurementLag},
+	"isp_slow":  {isSymptom: true, scope: timeline.ScopeISP, lag: measurementLag},
 
 	"telemetry_lost":  {category: categoryTelemetry, scope: timeline.ScopeRegion, lag: measurementLag},
 	"telemetry_stale": {category: categoryTelemetry, isSymptom: true},
@@ -77,8 +79,21 @@ func findCategory(t *topology.Topology, entry *Entry) string {
 	if category == categoryPeering {
 		return category + "/" + entry.Subject
 	}
-	if pop, found := t.FindPop(entry.Name); found && category == categoryPops {
-		return category + "/" + t.Deployment.Pops[pop].Provider
+	if provider := findProvider(t, entry.Name); provider != "" && category == categoryPops {
+		return category + "/" + provider
 	}
 	return category
+}
+
+// findProvider returns "" if no PoP has popName.
+func findProvider(t *topology.Topology, popName string) string {
+	if pop, found := t.FindPop(popName); found {
+		return t.Deployment.Pops[pop].Provider
+	}
+	return ""
+}
+
+// isSameCategory takes all categories of PoPs as one, since an incident can spread to further providers.
+func isSameCategory(a, b string) bool {
+	return a == b || strings.HasPrefix(a, categoryPops) && strings.HasPrefix(b, categoryPops)
 }

@@ -3,11 +3,12 @@
 package incident
 
 import (
-	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/scenario"
@@ -32,9 +33,11 @@ events:
 	if index < 0 {
 		t.Fatalf("incidents %+v, expected one about bravo-r01-1", incidents)
 	}
-	var violation error
-	if count := getAffectedCount(incidents[index]); float64(count) < 0.9*float64(expectedCount) {
-		violation = fmt.Errorf("%d affected viewers, expected %d", count, expectedCount)
+	countedCount, missingCount := getAffectedCount(incidents[index]), int(incidents[index].Impact.MissingCount)
+	if math.Abs(float64(countedCount+missingCount-expectedCount)) > 0.1*float64(expectedCount) {
+		t.Errorf("%d affected and %d missing viewers, expected %d in all", countedCount, missingCount, expectedCount)
 	}
-	require.ExpectedFailure(t, "unreachable-players-uncounted", violation)
+	if !slices.ContainsFunc(observers[0].view.Findings, func(f status.Finding) bool { return f.Kind == "audience_dropped" && f.ResolvedAt.IsZero() }) {
+		t.Errorf("findings %+v, expected an open audience_dropped", observers[0].view.Findings)
+	}
 }

@@ -20,6 +20,8 @@ const (
 	minVolatileDuration = status.MinVolatileDuration
 	// groupingWindow is the time within which findings are related, and within which a relapse continues an incident.
 	groupingWindow = time.Minute
+	// simultaneityWindow is the time within which the findings of one sudden fault begin.
+	simultaneityWindow = 10 * time.Second
 	// maxMemberDelay is the time within which a finding lists all members that failed at the same instant.
 	maxMemberDelay = 2 * time.Second
 	// maxReconnectDelay is the time after a partition by which every running node reports again.
@@ -40,8 +42,9 @@ type Tracker struct {
 
 // observation is an open entry, with the finding that it is part of.
 type observation struct {
-	entry   Entry
-	finding *status.Finding
+	entry    Entry
+	finding  *status.Finding
+	category string
 }
 
 // Observe updates the incidents from cluster. Call it once a nodestatus.Interval.
@@ -54,22 +57,20 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 	// A deployment that is still being set up has findings, but no incidents.
 	isInService := cluster.Audience.ViewerCount > 0 || slices.ContainsFunc(frames, func(frame *message.TimelineFrame) bool { return service(frame).Viewers > 0 })
 	observations := map[*Incident][]observation{}
-	current := listObservations(cluster)
+	current := listObservations(cluster, layout)
 	countByCategory := map[string]int{}
 	for _, observed := range current {
 		// A fault that already has its incident confirms no later finding.
 		if observed.finding.UnconfirmedSince.IsZero() && t.findOpenIncident(observed.entry.getKey()) == nil {
-			countByCategory[findCategory(layout, &observed.entry)]++
+			countByCategory[observed.category]++
 		}
 	}
 	t.updateRuns(now, current)
 	for _, observed := range current {
 		incident := t.findOpenIncident(observed.entry.getKey())
-		observed.entry.recoveringSince = observed.finding.RecoveringSince
-		// Only current data starts or reopens an incident.
-		if incident == nil && isInService && observed.finding.UnconfirmedSince.IsZero() {
-			category := findCategory(layout, &observed.entry)
-			incident = t.assignIncident(cluster, &observed, category, countByCategory[category])
+		// Only current data that names a cause starts or reopens an incident.
+		if incident == nil && isInService && observed.finding.UnconfirmedSince.IsZero() && !observed.finding.IsSuspected {
+			incident = t.assignIncident(cluster, layout, &observed, countByCategory[observed.category])
 		}
 		if incident != nil {
 			incident.addEntry(observed.entry)
@@ -78,7 +79,7 @@ func (t *Tracker) Observe(cluster *status.Cluster, layout *topology.Topology, fr
 	}
 	for _, incident := range t.incidents {
 		if incident.IsOpen() || len(observations[incident]) > 0 {
-			incident.update(cluster, observations[incident], now.Sub(t.minorityAt) > maxReconnectDelay)
+			incident.update(cluster, layout, observations[incident], now.Sub(t.minorityAt) > maxReconnectDelay)
 		} else if now.Sub(incident.EndedAt) > groupingWindow {
 			continue
 		}
@@ -94,12 +95,12 @@ func (t *Tracker) sortIncidents() {
 }
 
 // listObservations returns causes before symptoms.
-func listObservations(cluster *status.Cluster) []observation {
+func listObservations(cluster *status.Cluster, layout *topology.Topology) []observation {
 	var causes, symptoms []observation
 	for index := range cluster.Findings {
 		finding := &cluster.Findings[index]
 		rule, formsIncident := rules[finding.Kind]
-		if !formsIncident || !finding.ResolvedAt.IsZero() || rule.category == categoryPops && finding.Severity == status.Notice {
+		if !formsIncident || !finding.ResolvedAt.IsZero() || rule.category == categoryPops && finding.Severity == status.Notice && !finding.IsSuspected {
 			continue
 		}
 		members := finding.Members
@@ -107,7 +108,12 @@ func listObservations(cluster *status.Cluster) []observation {
 			members = []status.Member{{Since: finding.Since}}
 		}
 		for _, member := range members {
-			observed := observation{Entry{Kind: finding.Kind, Subject: finding.Subject, Member: member, Severity: finding.Severity, Text: finding.Text}, finding}
+			member.RecoveringSince = cmp.Or(finding.RecoveringSince, member.RecoveringSince)
+			entry := Entry{Kind: finding.Kind, Subject: finding.Subject, Member: member, Severity: finding.Severity, Text: finding.Text}
+			if pop, found := layout.FindPop(member.Name); found && int(pop) < len(cluster.Pops) {
+				entry.MissingCount = cluster.Pops[pop].MissingCount
+			}
+			observed := observation{entry, finding, findCategory(layout, &entry)}
 			switch {
 			case !member.ResolvedAt.IsZero():
 			case rule.isSymptom:
@@ -130,8 +136,8 @@ func (t *Tracker) findOpenIncident(key entryKey) *Incident {
 }
 
 // assignIncident returns the incident to which the entry of observed belongs, which may be new, or nil if it does not count.
-// relatedCount is the number of entries of category that have no incident. It dates the entry by its present run.
-func (t *Tracker) assignIncident(cluster *status.Cluster, observed *observation, category string, relatedCount int) *Incident {
+// relatedCount is the number of entries of its category that have no incident. It dates the entry by its present run.
+func (t *Tracker) assignIncident(cluster *status.Cluster, layout *topology.Topology, observed *observation, relatedCount int) *Incident {
 	now, entry := cluster.Time, &observed.entry
 	rule, current := rules[entry.Kind], t.runs[entry.getRunKey()]
 	requiredDuration := minVolatileDuration
@@ -143,7 +149,7 @@ func (t *Tracker) assignIncident(cluster *status.Cluster, observed *observation,
 	if entry.Since.Before(current.startedAt) {
 		entry.Since = current.startedAt
 	}
-	related, isRelapse := t.findRelatedIncident(category, observed)
+	related, isRelapse := t.findRelatedIncident(layout, observed, relatedCount >= status.MinCorrelatedCount)
 	canStart := hasLasted && standsAlone && (!isRelapse || now.Sub(current.first) >= maxMemberDelay)
 	// Only a finding that would start an incident changes one that has ended.
 	canJoin := related != nil && related.IsOpen() && (hasLasted || isRelapse)
@@ -154,59 +160,8 @@ func (t *Tracker) assignIncident(cluster *status.Cluster, observed *observation,
 		related = &Incident{Source: cluster.Source, StartedAt: current.startedAt, Severity: status.Notice}
 		t.incidents = slices.Insert(t.incidents, 0, related)
 	}
-	related.Category = cmp.Or(related.Category, category)
+	related.Category = cmp.Or(related.Category, observed.category)
 	return related
-}
-
-// findRelatedIncident returns the incident that observed continues as a relapse, or else one that it is related to, or nil.
-func (t *Tracker) findRelatedIncident(category string, observed *observation) (related *Incident, isRelapse bool) {
-	entry := &observed.entry
-	for _, incident := range t.incidents {
-		if !incident.Overlaps(entry.Since.Add(-groupingWindow), time.Time{}) {
-			continue
-		}
-		// A symptom alone does not reopen an incident that has a cause.
-		canReopen := incident.IsOpen() || (!rules[entry.Kind].isSymptom || rules[incident.Cause].isSymptom) && !observed.isWiderThan(incident)
-		isContinued := func(earlier Entry) bool {
-			hasSameSubject := category == incident.Category && entry.Name != "" && earlier.Name == entry.Name
-			return (hasSameSubject || earlier.getKey() == entry.getKey()) && !incident.isSideEffect(earlier)
-		}
-		if canReopen && slices.ContainsFunc(incident.Entries, isContinued) {
-			return incident, true
-		}
-		if related == nil && incident.isRelated(category, entry) {
-			related = incident
-		}
-	}
-	return related, false
-}
-
-// isWiderThan reports whether the entry of o began together with another member of its finding that incident lacks, and so
-// has another cause. A relapse can spread its symptoms and its congestion, so those are never wider.
-func (o *observation) isWiderThan(incident *Incident) bool {
-	rule := rules[o.entry.Kind]
-	return !rule.isSymptom && !rule.isVolatile && slices.ContainsFunc(o.finding.Members, func(member status.Member) bool {
-		return member.Since.Sub(o.entry.Since).Abs() <= maxMemberDelay && !incident.hasName(member.Name)
-	})
-}
-
-func (i *Incident) isRelated(category string, entry *Entry) bool {
-	hasCloseStart := false
-	for index, other := range i.Entries {
-		// A further finding about the same subject is no new failure.
-		isFirst := slices.IndexFunc(i.Entries, func(first Entry) bool { return first.Name == other.Name }) == index
-		hasCloseStart = hasCloseStart || isFirst && entry.Since.Sub(other.Since).Abs() <= groupingWindow
-	}
-	switch {
-	case !i.Overlaps(entry.Since, time.Time{}):
-		return false
-	case category == "":
-		return i.coversRegion(entry.Region) || i.Category == "" && hasCloseStart
-	case i.Category == "":
-		return hasCloseStart && i.coversRegion(entry.Region)
-	default:
-		return category == i.Category && (hasCloseStart || rules[entry.Kind].isSymptom)
-	}
 }
 
 // findEntry returns the last entry with key, or nil.
@@ -223,7 +178,8 @@ func (i *Incident) findEntry(key entryKey) *Entry {
 func (i *Incident) addEntry(entry Entry) {
 	if earlier := i.findEntry(entry.getKey()); earlier != nil && (earlier.ResolvedAt.IsZero() || entry.Since.Sub(earlier.ResolvedAt) < defaultMinDuration) {
 		earlier.ResolvedAt = time.Time{}
-		earlier.Severity, earlier.Text, earlier.recoveringSince = entry.Severity, entry.Text, entry.recoveringSince
+		earlier.Severity, earlier.Text, earlier.RecoveringSince = entry.Severity, entry.Text, entry.RecoveringSince
+		earlier.Bitrate = cmp.Or(entry.Bitrate, earlier.Bitrate)
 		return
 	}
 	i.Entries = append(i.Entries, entry)
@@ -233,14 +189,14 @@ func (i *Incident) addEntry(entry Entry) {
 }
 
 // update resolves the entries that observations lack, and describes the incident by the others.
-func (i *Incident) update(cluster *status.Cluster, observations []observation, hasMajority bool) {
+func (i *Incident) update(cluster *status.Cluster, layout *topology.Topology, observations []observation, hasMajority bool) {
 	isObserved := map[entryKey]bool{}
 	for _, observed := range observations {
 		isObserved[observed.entry.getKey()] = true
 	}
 	for index := range i.Entries {
 		if entry := &i.Entries[index]; !isObserved[entry.getKey()] {
-			entry.ResolvedAt = cmp.Or(entry.ResolvedAt, entry.recoveringSince, i.UpdatedAt)
+			entry.ResolvedAt = cmp.Or(entry.ResolvedAt, entry.RecoveringSince, i.UpdatedAt)
 			entry.Severity, entry.Text = "", ""
 		}
 	}
@@ -269,6 +225,9 @@ func (i *Incident) update(cluster *status.Cluster, observations []observation, h
 	}
 	if index := slices.IndexFunc(observations, isCause); index >= 0 {
 		i.Summary = observations[index].finding.Summarize(names)
+	}
+	if rules[i.Cause].category == categoryPops {
+		i.describeProviders(layout, names)
 	}
 }
 

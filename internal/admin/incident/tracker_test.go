@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -132,11 +131,9 @@ func TestFailureOfAllProvidersAtOnceIsOneIncident(t *testing.T) {
 	for _, pop := range f.topology.Pops {
 		findings = append(findings, f.newFinding("pop_failing", pop.Name))
 	}
-	var violation error
-	if incidents := f.advanceSeconds(40, findings...); len(incidents) != 1 {
-		violation = fmt.Errorf("%d incidents, expected 1", len(incidents))
+	if incidents := f.advanceSeconds(40, findings...); len(incidents) != 1 || incidents[0].Category != categoryPops {
+		t.Errorf("incidents %+v, expected 1 of several providers", incidents)
 	}
-	require.ExpectedFailure(t, "incidents-by-provider", violation)
 }
 
 func TestStaggeredFailureOfAllProvidersGivesAtMostOneIncidentForEach(t *testing.T) {
@@ -168,11 +165,9 @@ func TestTwoFaultsOfOneProviderAreTwoIncidents(t *testing.T) {
 	f := newTrackerFixture(t)
 	loss := f.newFinding("pop_capacity_lost", "alpha-north")
 	f.advanceSeconds(30, loss)
-	var violation error
 	if incidents := f.advanceSeconds(40, loss, f.newFinding("pop_silent", "alpha-south")); len(incidents) != 2 {
-		violation = fmt.Errorf("%d incidents, expected 2", len(incidents))
+		t.Errorf("%d incidents, expected 2", len(incidents))
 	}
-	require.ExpectedFailure(t, "incidents-by-provider", violation)
 }
 
 func TestBriefRelapsesFormNoOverlappingIncident(t *testing.T) {
@@ -207,5 +202,30 @@ func TestLedgerThatIsCutOffReopensNoIncident(t *testing.T) {
 		if len(incidents) != 2 || len(incidents[0].Entries) != len(names) || !reflect.DeepEqual(incidents[1], expected) {
 			t.Errorf("with %v first: incidents %+v, expected one about all nodes, and %+v", firstNames, incidents, expected)
 		}
+	}
+}
+
+func TestFaultOfALastMileExplainsNoLaterStalls(t *testing.T) {
+	f := newTrackerFixture(t)
+	fault := f.newFinding("last_mile", "north/cable")
+	fault.Severity, fault.Members[0].Region = status.Notice, "north"
+	f.advanceSeconds(200, fault)
+	stalls := f.newFinding("stalls", "north")
+	stalls.Members[0].Region = "north"
+	if incidents := f.advanceSeconds(20, fault, stalls); len(incidents) != 2 || incidents[0].Category != "" || incidents[1].Severity != status.Notice {
+		t.Errorf("incidents %+v, expected stalls without a cause beside the notice", incidents)
+	}
+}
+
+func TestSuspicionStartsNoIncident(t *testing.T) {
+	f := newTrackerFixture(t)
+	fault := f.newFinding("pop_underdelivers", "alpha-north")
+	suspicion := fault
+	suspicion.Severity, suspicion.IsSuspected = status.Notice, true
+	if incidents := f.advanceSeconds(100, suspicion); len(incidents) > 0 {
+		t.Errorf("incidents %+v, expected none", incidents)
+	}
+	if incidents := f.advanceSeconds(1, fault); len(incidents) != 1 || incidents[0].StartedAt.After(fault.Since) {
+		t.Errorf("incidents %+v, expected one since %v", incidents, fault.Since)
 	}
 }

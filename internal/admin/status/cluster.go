@@ -86,6 +86,7 @@ func NewFreeze(freeze *message.Freeze) Freeze {
 type Audience struct {
 	Coverage           Coverage `json:"coverage" doc:"Of the figures about viewers. Its sources are edges."`
 	ViewerCount        int64    `json:"viewer_count" required:"false"`
+	MissingCount       int64    `json:"missing_count,omitempty" doc:"Further viewers that recently fell silent together, and may be watching without an edge. An estimate for a PoP."`
 	PassiveCount       int64    `json:"passive_count" required:"false" doc:"The viewers whose players take no directive."`
 	StalledCount       int64    `json:"stalled_count" required:"false"`
 	StallRatio         float64  `json:"stall_ratio" required:"false"`
@@ -172,8 +173,10 @@ type Pop struct {
 
 	failingCount, progressCount float64
 	availableKbps               int64
-	advertProblem               string
-	isRetired                   bool
+	// missingShare is that of the PoP's region.
+	missingShare  float64
+	advertProblem string
+	isRetired     bool
 	// agentStartedAt identifies the pop-agent process that the figures come from.
 	agentStartedAt time.Time
 	reportValidity time.Duration

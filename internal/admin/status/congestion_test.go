@@ -53,7 +53,7 @@ func TestCongestionOfTheServiceIsNoFault(t *testing.T) {
 			f.getFirstStatus(config.RolePopAgent).Pops = pops
 			providerCount := len(layout.Deployment.Providers)
 			isp := &message.IspLinks{ViewerCount: 100, LinkViewers: make([]uint32, providerCount), TroubledViewers: make([]uint32, providerCount)}
-			isp.LinkViewers[0] = 100
+			isp.LinkViewers[0], isp.LinkViewers[1] = 100, 100
 			isp.TroubledViewers[0] = s.troubledCount
 			f.getFirstStatus(config.RoleController).Shards = []*message.ShardStatus{{Leading: true, Links: []*message.IspLinks{isp}}}
 			var cluster *Cluster

@@ -146,7 +146,7 @@ const (
 var evidenceByKind = map[FindingKind]evidence{
 	kindStalls: evidenceAudience, kindJoinersWaiting: evidenceAudience, kindTelemetryLost: evidenceAudience, KindJoinsRejected: evidenceAudience,
 	kindPopSilent: evidencePops, kindPopFailing: evidencePops, kindPopCapacityLost: evidencePops, kindPopUnderdelivers: evidencePops,
-	kindPeering: evidenceShards, kindLastMile: evidenceShards, kindShardLeaderless: evidenceShards, kindHalted: evidenceShards,
+	kindPeering: evidenceShards, kindLastMile: evidenceShards, kindISPSlow: evidenceShards, kindShardLeaderless: evidenceShards, kindHalted: evidenceShards,
 	kindTelemetryStale: evidenceShards, kindBudgetUnconfirmed: evidenceShards,
 	kindPopReportsUnusable: evidencePops, kindMeterDoubtful: evidenceSpend, kindCapPending: evidenceSpend,
 	kindCapExceeded: evidenceSpend, kindUncontrolledSpend: evidenceSpend,

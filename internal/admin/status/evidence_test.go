@@ -193,3 +193,31 @@ func TestLoweredDeclarationIsNoLossOfCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestLossOfThePopAgentsConfirmsNoSuspicion(t *testing.T) {
+	f := newPopFixture(t)
+	f.report.EstimatedCapacityKbps = 400_000
+	f.playSeconds(2)
+	agent := f.Settings.Topology.ListNodes(config.RolePopAgent)[0]
+	for second := range 90 {
+		if f.isSilent[agent] = second < 40; second == 40 {
+			f.Statuses[agent].StartedAtMs = int64(f.Now)
+		} else if second == 45 {
+			f.report.EstimatedCapacityKbps = 1_000_000
+		}
+		if findings := listFindings(f.playSeconds(1), kindPopUnderdelivers); len(findings) > 0 && !findings[0].IsSuspected {
+			t.Fatalf("after %d s: finding %+v, expected at most a suspicion", second, findings[0])
+		}
+	}
+}
+
+func TestFindingAboutReportsListsEachPop(t *testing.T) {
+	f := newFixture(t)
+	agent := f.getFirstStatus(config.RolePopAgent)
+	for id := range f.Settings.Topology.Pops {
+		agent.Pops = append(agent.Pops, &message.PopStatus{Pop: uint32(id), ReportedAtMs: int64(f.Now), AdvertProblem: "reports are late"})
+	}
+	if members := listFindings(f.advanceSeconds(1), kindPopReportsUnusable)[0].Members; len(members) != len(agent.Pops) {
+		t.Errorf("members %+v, expected %d PoPs", members, len(agent.Pops))
+	}
+}

@@ -41,6 +41,7 @@ const (
 	kindPopFailing           FindingKind = "pop_failing"
 	kindPeering              FindingKind = "peering"
 	kindLastMile             FindingKind = "last_mile"
+	kindISPSlow              FindingKind = "isp_slow"
 	kindSettingsAhead        FindingKind = "settings_ahead"
 	kindPopCapacityLost      FindingKind = "pop_capacity_lost"
 	kindPopUnderdelivers     FindingKind = "pop_underdelivers"
@@ -68,13 +69,13 @@ const (
 
 // FindingKinds lists every FindingKind.
 var FindingKinds = []FindingKind{
-	kindPopFailing, kindPeering, kindLastMile, kindSettingsAhead, kindDiskSlow, kindDiskFilling,
+	kindPopFailing, kindPeering, kindLastMile, kindISPSlow, kindSettingsAhead, kindDiskSlow, kindDiskFilling,
 	kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, kindLedgerLeaderless, kindHalted,
 	kindCapPending, kindCapExceeded, kindUncontrolledSpend, kindFrozen, kindShardLeaderless, kindTelemetryStale, kindBudgetUnconfirmed,
 	kindShardUnderReplicated, kindNodeUnready, kindFilesNotLoaded, kindNodeSilent, kindSettingsOutdated, kindStalls,
 	kindPopReportsUnusable, kindMeterDoubtful, kindNodeRestarting, kindNodeRestarted, KindJoinsRejected, KindCertificateExpiring,
 	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing, kindStatusUnknown, kindRemovalPending,
-	kindRestartUnsafe,
+	kindRestartUnsafe, kindAudienceDropped,
 }
 
 // Finding is something that an operator should know.
@@ -86,6 +87,7 @@ type Finding struct {
 	Since            time.Time   `json:"since"`
 	ResolvedAt       time.Time   `json:"resolved_at,omitzero"`
 	UnconfirmedSince time.Time   `json:"unconfirmed_since,omitzero" doc:"Present if the finding stays open because its sources stopped reporting."`
+	IsSuspected      bool        `json:"is_suspected,omitempty" doc:"The notice rests on too few measurements to name a cause. It ends, or becomes more severe."`
 	Members          []Member    `json:"members,omitempty" doc:"All that the finding is or was about, each with its own times."`
 
 	// RecoveringSince is set while an unconfirmed finding awaits enough evidence of a recovery. It is then the finding's end.
@@ -127,9 +129,10 @@ func (m *Monitor) diagnose(snapshot *Snapshot, cluster *Cluster) []Finding {
 	m.congestion.recordTargets(snapshot.Settings.Topology, cluster.Pops)
 	d.isCongested = m.congestion.isCongested
 	d.checkCoverage()
-	d.checkPops(m.updateCapacityPeaks(snapshot))
+	d.checkDrops(m.drops)
 	d.checkISPs()
 	m.links = d.links
+	d.checkPops(m.updateCapacityPeaks(snapshot))
 	d.checkAdverts()
 	d.checkMeters()
 	d.checkLedger()

@@ -29,11 +29,11 @@ func TestProviderOutageIsNotReportedAsPeering(t *testing.T) {
 	}
 	providerCount := len(snapshot.Settings.Topology.Deployment.Providers)
 	links := &message.IspLinks{ViewerCount: 2000, LinkViewers: make([]uint32, providerCount), TroubledViewers: make([]uint32, providerCount)}
-	copy(links.LinkViewers, []uint32{1000, 1000})
+	copy(links.LinkViewers, []uint32{1000, 1000, 100})
 	copy(links.TroubledViewers, []uint32{1000, 1000})
 	cluster.Shards[0].links = []*message.IspLinks{links}
 	d := diagnosis{Snapshot: snapshot, cluster: cluster}
-	for range minTroubledSeconds {
+	for range minPeeringSeconds {
 		d.findings = nil
 		d.checkPops(nil)
 		d.checkISPs()
@@ -98,7 +98,7 @@ func TestResolvedFindingShowsItsWorstFigure(t *testing.T) {
 		expected      string
 	}{{60, "60%"}, {30, "30%"}, {70, "70%"}, {100, "30%"}, {100, "30%"}} {
 		cluster.Time = cluster.Time.Add(10 * time.Second)
-		d := diagnosis{popTrends: trends{"": {}}}
+		d := diagnosis{cluster: cluster, popTrends: trends{"": {}}}
 		group := Group{Audience: Audience{ViewerCount: 100, MeanBitrateKbps: 1}}
 		d.checkReportingPop(&Pop{Group: group, CapacityKbps: 100, EstimatedCapacityKbps: step.estimatedKbps}, &message.CapacityPeak{Kbps: 100})
 		monitor.updateFindings(cluster, d.findings)

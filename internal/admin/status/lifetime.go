@@ -20,11 +20,14 @@ const (
 
 // Member is one of the PoPs, ISPs, regions, shards or nodes that a finding is about.
 type Member struct {
-	Name        string    `json:"name"`
-	Region      string    `json:"region,omitempty" doc:"Absent unless the member is a PoP, an ISP or a region."`
-	ViewerCount int64     `json:"viewer_count,omitempty" doc:"The viewers of an ISP in the region when its trouble began."`
-	Since       time.Time `json:"since"`
-	ResolvedAt  time.Time `json:"resolved_at,omitzero"`
+	Name        string         `json:"name"`
+	Region      string         `json:"region,omitempty" doc:"Absent unless the member is a PoP, an ISP or a region."`
+	ViewerCount int64          `json:"viewer_count,omitempty" doc:"The viewers of an ISP in the region when its trouble began."`
+	Since       time.Time      `json:"since"`
+	ResolvedAt  time.Time      `json:"resolved_at,omitzero"`
+	Bitrate     *BitrateChange `json:"bitrate,omitempty" doc:"That of an ISP's viewers. Absent if their earlier bitrate is unknown."`
+	// RecoveringSince is set while the member awaits enough evidence of a recovery. It is then the member's end.
+	RecoveringSince time.Time `json:"-"`
 }
 
 func listNames(members []Member) (names []string) {
@@ -68,7 +71,7 @@ func isContinued(resolvedAt, now time.Time) bool {
 // isContinuedBy reports whether next, which has the same key, is the same problem. A notice that has lasted is not the
 // start of a worse finding.
 func (f *Finding) isContinuedBy(next *Finding, now time.Time) bool {
-	hasEscalated := f.Severity == Notice && next.Severity != Notice && now.Sub(f.Since) > maxEscalationDuration
+	hasEscalated := f.isMinor() && !next.isMinor() && now.Sub(f.Since) > maxEscalationDuration
 	return isContinued(f.ResolvedAt, now) && !hasEscalated
 }
 
@@ -90,7 +93,7 @@ func (f *Finding) continueFrom(earlier *Finding, now time.Time, hasLostEvidence 
 			f.unknownNames = earlier.unknownNames
 			f.Members = append(f.Members, member)
 		default:
-			member.ResolvedAt = cmp.Or(member.ResolvedAt, now)
+			member.ResolvedAt = cmp.Or(member.ResolvedAt, member.RecoveringSince, now)
 			f.Members = append(f.Members, member)
 		}
 	}
@@ -116,7 +119,10 @@ func (f *Finding) resolve(now time.Time) {
 	f.Members = slices.SortedStableFunc(slices.Values(f.Members), func(a, b Member) int { return a.Since.Compare(b.Since) })
 	f.Text = f.Summarize(listNames(f.Members))
 	for index := range f.Members {
-		f.Members[index].ResolvedAt = cmp.Or(f.Members[index].ResolvedAt, now)
+		f.Members[index].ResolvedAt = cmp.Or(f.Members[index].ResolvedAt, f.Members[index].RecoveringSince, now)
+	}
+	if len(f.Members) > 0 {
+		f.ResolvedAt = slices.MaxFunc(f.Members, func(a, b Member) int { return a.ResolvedAt.Compare(b.ResolvedAt) }).ResolvedAt
 	}
 	f.dateByMembers()
 }
@@ -137,7 +143,7 @@ func (m *Monitor) updateFindings(cluster *Cluster, open []Finding) {
 	var resolved []Finding
 	for _, earlier := range m.findings {
 		hasLostEvidence := func(name string) bool {
-			return earlier.ResolvedAt.IsZero() && (earlier.hasLostEvidence(cluster, unknown, name) || now.Sub(earlier.restoredAt) < confirmationTimeout)
+			return earlier.ResolvedAt.IsZero() && !earlier.IsSuspected && (earlier.hasLostEvidence(cluster, unknown, name) || now.Sub(earlier.restoredAt) < confirmationTimeout)
 		}
 		if index := slices.IndexFunc(open, earlier.hasSameKey); index >= 0 && earlier.isContinuedBy(&open[index], now) {
 			open[index].continueFrom(&earlier, now, hasLostEvidence)
@@ -154,7 +160,7 @@ func (m *Monitor) updateFindings(cluster *Cluster, open []Finding) {
 			earlier.resolve(cmp.Or(earlier.RecoveringSince, now))
 		}
 		// A finding that lasted less than nodestatus.MaxAge is usually caused by an election, and an unready node by a restart.
-		isRoutine := earlier.ResolvedAt.Sub(earlier.Since) <= nodestatus.MaxAge.Duration() || earlier.Kind == kindNodeUnready
+		isRoutine := earlier.ResolvedAt.Sub(earlier.Since) <= nodestatus.MaxAge.Duration() || earlier.Kind == kindNodeUnready || earlier.IsSuspected
 		if !isRoutine && earlier.restoredAt.IsZero() && now.Sub(earlier.ResolvedAt) < retention.Duration() {
 			resolved = append(resolved, earlier)
 		}

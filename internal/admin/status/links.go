@@ -3,212 +3,292 @@ package status
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/base/sliceutil"
-	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/protocol/message"
 )
 
-// A link is all paths between one ISP of a region and one provider. Its viewers are troubled if they download far
-// slower than usual, or their edge finds the link impaired. Its excess is the troubled share less the share that congestion
-// of the provider's PoPs explains, which the region's typical ISP shows.
+// A troubled link alone names no cause. The ISP's other links do: intact ones show a fault of the peering, and troubled ones a fault
+// of the last mile. Without viewers on them, the cause stays unknown.
 const (
-	// maxCongestionContrast is the factor by which congestion troubles one ISP more than the typical one.
-	maxCongestionContrast = 2
-	// A link is impaired after minTroubledSeconds with an excess of minExcess, and of minExcessViewers.
-	minExcess          = 0.3
-	minExcessViewers   = 10
-	minTroubledSeconds = 3
+	// A link is troubled with an excess of minExcess, and of minExcessViewers.
+	minExcess        = 0.3
+	minExcessViewers = 10
 	// Beside MinCorrelatedCount links of its provider that have just failed, minCorrelatedExcessViewers suffice.
 	minCorrelatedExcessViewers = 3
 	// Beside an impaired last mile in its region, another needs only minRegionalExcess, as an ISP with faster lines shows.
 	minRegionalExcess = 0.15
 	// Peering needs minPeeringExcess, because viewers who have moved to a slower provider also count as troubled.
-	minPeeringExcess = 0.65
+	minPeeringExcess  = 0.65
+	minPeeringSeconds = 3
+	// The other causes need longer, because a viewer who has just left a link still counts as troubled on its next one.
+	minLastMileSeconds = 8
+	// maxLastMileContrast is the factor within which a fault of the last mile shows equally on the ISP's other links.
+	maxLastMileContrast = 2.5
 	// Congestion of the whole service can make an edge find a link impaired, and all its viewers then count as troubled for
-	// 10 s more. Impaired peering that begins in such congestion is therefore tentative for tentativeDuration.
+	// 10 s more. An impairment that begins in such congestion is therefore tentative for tentativeDuration.
 	tentativeDuration = 20 * time.Second
+)
+
+const (
 	// A link is repaired after minIntactSeconds in which at least minSampleViewers have an excess under maxIntactExcess. So a
 	// link that all viewers have left stays impaired.
 	minIntactSeconds = 20
-	minSampleViewers = 5
 	maxIntactExcess  = 0.1
-	// A last mile needs longer, because its viewers' usual rates adapt to the fault.
-	minLastMileIntactSeconds = 90
-	// maxTypicalShare is the troubled share of the typical ISP above which a provider is congested, and yields no evidence.
-	maxTypicalShare = 0.2
-	// popFailureLead is how long a PoP must have been degraded to explain the trouble of a link, and not the reverse.
-	popFailureLead = 10 * time.Second
-	// maxLastMileContrast is the factor within which a fault of the last mile shows equally on the ISP's other links.
-	maxLastMileContrast = 2.5
+	// A last mile is intact in a second with under half of the fault's slowdown, or under maxIntactSlowdown.
+	maxIntactSlowdown = 0.15
+	// A last mile without a baseline has only its excess, which fades. It needs minUnmeasuredIntactSeconds.
+	minUnmeasuredIntactSeconds = 90
 )
 
-// impairmentKey identifies an ISP's peering with provider, or its last mile if provider is "".
+// impairmentKey identifies an ISP's link to provider, or its last mile if provider is "".
 type impairmentKey struct{ isp, provider string }
 
 // impairment is the state of a link or a last mile that is impaired, or is suspected to be.
 type impairment struct {
-	member      Member
-	isConfirmed bool
-	// isTentative keeps a confirmed impairment out of the findings, and lets one intact sample end it.
+	member Member
+	// kind is kindPeering, kindLastMile or kindISPSlow, or "" while the evidence suffices for none.
+	kind FindingKind
+	// isTentative keeps the impairment out of the findings, and lets one intact sample end it.
 	isTentative bool
-	// excessSum and otherExcessSum are those of a suspected link and of the ISP's other links, over the troubled seconds that sampled both.
-	excessSum, otherExcessSum float64
-	troubledSeconds           int
+	// own and others sum a link and the ISP's other links, over the troubled seconds that sampled both.
+	own, others     linkSample
+	troubledSeconds int
+	// hasBaseline is false if the monitor did not see the ISP before the fault.
+	hasBaseline           bool
+	slowdown, bitrateKbps movingMean
 	// intactSeconds counts a second with fewer than minSampleViewers in proportion.
 	intactSeconds float64
 }
 
-// linkTracker holds the impairments between two views.
-type linkTracker map[impairmentKey]*impairment
+// linkTracker holds the impairments and baselines between two views.
+type linkTracker struct {
+	impairments map[impairmentKey]*impairment
+	// baselines is keyed by the name of an ISP in its region.
+	baselines map[string]*ispBaseline
+}
 
 func (t *linkTracker) set(key impairmentKey, state *impairment) {
-	if *t == nil {
-		*t = linkTracker{}
+	if t.impairments == nil {
+		t.impairments = map[impairmentKey]*impairment{}
 	}
-	(*t)[key] = state
+	t.impairments[key] = state
 }
 
+func (t *linkTracker) findBaseline(isp string, providerCount int) *ispBaseline {
+	if t.baselines == nil {
+		t.baselines = map[string]*ispBaseline{}
+	}
+	if t.baselines[isp] == nil {
+		t.baselines[isp] = &ispBaseline{}
+	}
+	t.baselines[isp].logRates = sliceutil.Extend(t.baselines[isp].logRates, providerCount)
+	return t.baselines[isp]
+}
+
+// restore adopts the impairments of finding. One that this monitor has observed itself keeps its evidence.
 func (t *linkTracker) restore(finding *Finding) {
-	if finding.Kind == kindPeering || finding.Kind == kindLastMile {
-		for _, member := range finding.Members {
-			t.set(impairmentKey{member.Name, finding.Subject}, &impairment{member: member, isConfirmed: true})
+	if finding.Kind != kindPeering && finding.Kind != kindLastMile {
+		return
+	}
+	for _, member := range finding.Members {
+		if key := (impairmentKey{member.Name, finding.Subject}); t.isConfirmed(key) {
+			t.impairments[key].member.Since, t.impairments[key].isTentative = member.Since, false
+		} else {
+			t.set(key, &impairment{member: member, kind: finding.Kind})
 		}
 	}
 }
 
-// linkSample is the evidence of one second about one or more links.
-type linkSample struct{ viewers, excessViewers float64 }
-
-func (s linkSample) computeExcess() float64 { return numeric.DivideOrZero(s.excessViewers, s.viewers) }
-
-// computeTypicalShares returns, by provider, the median troubled share of isps.
-func computeTypicalShares(isps []*message.IspLinks, providerCount int) []float64 {
-	typical := make([]float64, providerCount)
-	for provider := range typical {
-		var shares []float64
-		for _, isp := range isps {
-			if viewers := isp.LinkViewers[provider]; viewers >= minSampleViewers {
-				shares = append(shares, float64(isp.TroubledViewers[provider])/float64(viewers))
-			}
-		}
-		// A region with one ISP has no typical ISP to compare it with.
-		if len(shares) > 1 {
-			slices.Sort(shares)
-			typical[provider] = shares[(len(shares)-1)/2]
-		}
-	}
-	return typical
+// isConfirmed reports whether key has an impairment with a known cause.
+func (t *linkTracker) isConfirmed(key impairmentKey) bool {
+	state := t.impairments[key]
+	return state != nil && state.kind != "" && state.kind != kindISPSlow
 }
 
-// checkRepair ends the confirmed impairment key once its samples have been intact for requiredSeconds.
-func (t *linkTracker) checkRepair(key impairmentKey, sample linkSample, requiredSeconds float64) {
-	state := (*t)[key]
-	if sample.computeExcess() >= maxIntactExcess {
-		state.intactSeconds = 0
-	} else {
-		state.intactSeconds += min(1, sample.viewers/minSampleViewers)
+// recordIntactness adds a second with viewers to the evidence of a repair, or takes it away. It dates the repair by the start of
+// that evidence, and reports whether there are requiredSeconds of it.
+func (i *impairment) recordIntactness(now time.Time, isIntact bool, viewers, requiredSeconds float64) (isRepaired bool) {
+	const troubledSecondWeight = 3
+	weight := min(1, viewers/minSampleViewers)
+	if !isIntact {
+		weight *= -troubledSecondWeight
 	}
-	if state.intactSeconds >= requiredSeconds || state.isTentative && state.intactSeconds >= 1 {
-		delete(*t, key)
+	i.intactSeconds = max(0, i.intactSeconds+weight)
+	if i.intactSeconds == 0 {
+		i.member.RecoveringSince = time.Time{}
+	} else if i.member.RecoveringSince.IsZero() {
+		i.member.RecoveringSince = now
+	}
+	return i.intactSeconds >= requiredSeconds || i.isTentative && i.intactSeconds >= 1
+}
+
+// checkRepair ends the impairment key of isp once it has been intact for long enough. sample is of the links that it concerns.
+func (t *linkTracker) checkRepair(key impairmentKey, isp *ispEvidence, sample linkSample) {
+	state := t.impairments[key]
+	isIntact, viewers, requiredSeconds := sample.computeExcess() < maxIntactExcess, sample.viewers, float64(minIntactSeconds)
+	if state.kind == kindLastMile && state.hasBaseline {
+		if state.intactSeconds == 0 && isp.slowdownViewers > 0 {
+			state.slowdown.add(isp.slowdown)
+		}
+		isIntact, viewers = isIntact && isp.slowdown < max(maxIntactSlowdown, state.slowdown.mean/2), isp.slowdownViewers
+	} else if state.kind == kindLastMile {
+		requiredSeconds = minUnmeasuredIntactSeconds
+	}
+	if state.recordIntactness(isp.member.Since, isIntact, viewers, requiredSeconds) {
+		delete(t.impairments, key)
+	}
+	if state.hasBaseline && state.intactSeconds == 0 && isp.BitrateViewers > 0 {
+		state.bitrateKbps.add(float64(isp.BitrateKbps))
+		usual := *state.member.Bitrate
+		usual.DuringKbps = state.bitrateKbps.mean
+		state.member.Bitrate = &usual
 	}
 }
 
-// hasEnoughViewers reports whether the excess of sample, which is of a link to provider, is too large to be chance.
-func (t *linkTracker) hasEnoughViewers(provider string, now time.Time, sample linkSample) bool {
-	if sample.excessViewers < minCorrelatedExcessViewers {
+// isTroubled reports whether the excess of sample, which is of the link key of isp, is too large to be chance. Half as much
+// continues a suspicion.
+func (t *linkTracker) isTroubled(key impairmentKey, isp *ispEvidence, sample, others linkSample) bool {
+	if sample.excessViewers < minCorrelatedExcessViewers || sample.computeExcess() < minRegionalExcess {
 		return false
 	}
-	isRecent := func(member Member) bool { return now.Sub(member.Since) < relapseWindow }
-	return sample.excessViewers >= minExcessViewers || sliceutil.CountMatches(t.listMembers(provider), isRecent) >= MinCorrelatedCount
+	if t.impairments[key] != nil {
+		return sample.excessViewers+others.excessViewers >= minExcessViewers/2 || t.hasWidePeeringFault(isp.member.Since, key.provider)
+	}
+	return (sample.computeExcess() >= minExcess || t.hasImpairment(isp.member.Region, "")) &&
+		(sample.excessViewers+others.excessViewers >= minExcessViewers || t.hasWidePeeringFault(isp.member.Since, key.provider))
 }
 
-// checkOnset confirms an impairment of the link key, or of the last mile if the ISP's other links are in trouble too.
-func (t *linkTracker) checkOnset(key impairmentKey, member Member, sample, others linkSample, isCongested bool) {
-	requiredExcess := minExcess
-	if t.hasImpairment(member.Region, "") {
-		requiredExcess = minRegionalExcess
+// countRecentLinks returns the number of links to provider whose trouble has just begun, of those that isCounted accepts.
+func (t *linkTracker) countRecentLinks(now time.Time, provider string, isCounted func(*impairment) bool) (count int) {
+	for key, state := range t.impairments {
+		if key.provider == provider && now.Sub(state.member.Since) < relapseWindow && isCounted(state) {
+			count++
+		}
 	}
-	if sample.computeExcess() < requiredExcess || !t.hasEnoughViewers(key.provider, member.Since, sample) {
-		delete(*t, key)
+	return count
+}
+
+// hasWidePeeringFault reports whether the peering of provider has just failed for several ISPs.
+func (t *linkTracker) hasWidePeeringFault(now time.Time, provider string) bool {
+	return t.countRecentLinks(now, provider, func(state *impairment) bool { return state.kind == kindPeering && !state.isTentative }) >= MinCorrelatedCount
+}
+
+// hasWideTrouble is like hasWidePeeringFault, but also counts the links that have no diagnosis yet.
+func (t *linkTracker) hasWideTrouble(now time.Time, provider string) bool {
+	return t.countRecentLinks(now, provider, func(*impairment) bool { return true }) >= MinCorrelatedCount
+}
+
+func newImpairment(isp *ispEvidence, isCongested bool) *impairment {
+	state := &impairment{member: isp.member, isTentative: isCongested}
+	if usual := isp.baseline.bitrateKbps; usual.count >= minBaselineSeconds {
+		state.hasBaseline = true
+		state.member.Bitrate = &BitrateChange{
+			BeforeKbps: usual.mean, DuringKbps: float64(isp.BitrateKbps), VariationKbps: math.Sqrt(usual.variance),
+			ViewerCount: int64(isp.BitrateViewers), BaselineSeconds: int64(usual.count),
+		}
+	}
+	return state
+}
+
+// findCause adds a troubled second to the evidence, and returns the kind that it supports, or "".
+func (i *impairment) findCause(sample, others linkSample) FindingKind {
+	i.troubledSeconds++
+	if others.viewers >= minSampleViewers || others.excessViewers >= minCorrelatedExcessViewers {
+		i.own.add(sample)
+		i.others.add(others)
+	}
+	areOthersTroubled := maxLastMileContrast*i.others.computeExcess() >= i.own.computeExcess()
+	switch {
+	case !areOthersTroubled && i.troubledSeconds >= minPeeringSeconds && sample.computeExcess() >= minPeeringExcess:
+		return kindPeering
+	case i.troubledSeconds < minLastMileSeconds:
+		return ""
+	case i.others.viewers == 0:
+		return kindISPSlow
+	case areOthersTroubled && others.excessViewers >= minCorrelatedExcessViewers:
+		return kindLastMile
+	default:
+		return i.kind
+	}
+}
+
+// checkOnset follows the link key of isp, which has no known fault, until its trouble ends or has a cause.
+func (t *linkTracker) checkOnset(key impairmentKey, isp *ispEvidence, sample, others linkSample, isCongested bool) {
+	state := t.impairments[key]
+	if !t.isTroubled(key, isp, sample, others) {
+		if state != nil && state.kind == kindISPSlow {
+			sample.add(others)
+			t.checkRepair(key, isp, sample)
+		} else {
+			delete(t.impairments, key)
+		}
 		return
 	}
-	if (*t)[key] == nil {
-		t.set(key, &impairment{member: member, isTentative: isCongested})
+	if state == nil {
+		state = newImpairment(isp, isCongested)
+		t.set(key, state)
 	}
-	state := (*t)[key]
-	state.troubledSeconds++
-	hasOthers := others.viewers >= minSampleViewers || others.excessViewers >= minCorrelatedExcessViewers
-	if hasOthers {
-		state.excessSum += sample.computeExcess()
-		state.otherExcessSum += others.computeExcess()
-	}
-	isLastMile := hasOthers && maxLastMileContrast*state.otherExcessSum >= state.excessSum
-	if isLastMile && others.excessViewers < minCorrelatedExcessViewers {
-		// A viewer who has just left this link still counts as troubled on its next one.
-		return
-	}
-	state.isConfirmed = state.troubledSeconds >= minTroubledSeconds && (isLastMile || sample.computeExcess() >= minPeeringExcess)
-	if state.isConfirmed && isLastMile {
+	state.intactSeconds, state.member.RecoveringSince = 0, time.Time{}
+	if state.kind = state.findCause(sample, others); state.kind == kindLastMile {
 		state.isTentative = false
-		delete(*t, key)
+		delete(t.impairments, key)
 		t.set(impairmentKey{isp: key.isp}, state)
 	}
 }
 
-func (t *linkTracker) isConfirmed(key impairmentKey) bool {
-	return (*t)[key] != nil && (*t)[key].isConfirmed
-}
-
-// updateISP takes the samples of one ISP's links, which are parallel to providers.
-func (t *linkTracker) updateISP(member Member, providers []string, samples []linkSample, isCongested bool) {
+// updateISP takes the evidence of one ISP, whose samples are parallel to providers.
+func (t *linkTracker) updateISP(isp *ispEvidence, providers []string, isCongested bool) {
+	name := isp.member.Name
+	if isp.ViewerCount < minSampleViewers {
+		// Without viewers, a link can show no repair, and its fault affects nobody.
+		maps.DeleteFunc(t.impairments, func(key impairmentKey, _ *impairment) bool { return key.isp == name })
+		return
+	}
 	var unexplained linkSample
 	for index, provider := range providers {
-		if !t.isConfirmed(impairmentKey{member.Name, provider}) {
-			unexplained.viewers += samples[index].viewers
-			unexplained.excessViewers += samples[index].excessViewers
+		if !t.isConfirmed(impairmentKey{name, provider}) {
+			unexplained.add(isp.samples[index])
 		}
 	}
-	lastMile := impairmentKey{isp: member.Name}
-	for index, provider := range providers {
-		sample := samples[index]
-		switch key := (impairmentKey{member.Name, provider}); {
-		case t.isConfirmed(key):
-			t.checkRepair(key, sample, minIntactSeconds)
-		case t.isConfirmed(lastMile):
-			delete(*t, key)
-		default:
-			others := linkSample{unexplained.viewers - sample.viewers, unexplained.excessViewers - sample.excessViewers}
-			t.checkOnset(key, member, sample, others, isCongested)
-		}
-	}
+	lastMile := impairmentKey{isp: name}
 	if t.isConfirmed(lastMile) {
-		t.checkRepair(lastMile, unexplained, minLastMileIntactSeconds)
+		t.checkRepair(lastMile, isp, unexplained)
+	}
+	for index, provider := range providers {
+		sample := isp.samples[index]
+		switch key := (impairmentKey{name, provider}); {
+		case t.isConfirmed(key):
+			t.checkRepair(key, isp, sample)
+		case t.isConfirmed(lastMile):
+			delete(t.impairments, key)
+		default:
+			t.checkOnset(key, isp, sample, linkSample{unexplained.viewers - sample.viewers, unexplained.excessViewers - sample.excessViewers}, isCongested)
+		}
 	}
 }
 
 // promoteTentative ends the tentative state of provider's impairments that have lasted, or that confirm each other.
 func (t *linkTracker) promoteTentative(now time.Time, provider string) {
-	var confirmed []*impairment
-	for key, state := range *t {
-		if key.provider == provider && state.isConfirmed {
-			confirmed = append(confirmed, state)
+	var diagnosed []*impairment
+	for key, state := range t.impairments {
+		if key.provider == provider && state.kind != "" {
+			diagnosed = append(diagnosed, state)
 		}
 	}
-	for _, state := range confirmed {
-		if len(confirmed) >= MinCorrelatedCount || now.Sub(state.member.Since) >= tentativeDuration {
+	for _, state := range diagnosed {
+		if len(diagnosed) >= MinCorrelatedCount || now.Sub(state.member.Since) >= tentativeDuration {
 			state.isTentative = false
 		}
 	}
 }
 
-// listMembers returns the ISPs whose peering with provider is impaired, or their last mile for "", largest first.
-func (t *linkTracker) listMembers(provider string) (members []Member) {
-	for key, state := range *t {
-		if key.provider == provider && state.isConfirmed && !state.isTentative {
+// listMembers returns the ISPs with an impairment of kind, largest first. provider is "" for a last mile.
+func (t *linkTracker) listMembers(kind FindingKind, provider string) (members []Member) {
+	for key, state := range t.impairments {
+		if key.provider == provider && state.kind == kind && !state.isTentative {
 			members = append(members, state.member)
 		}
 	}
@@ -218,34 +298,14 @@ func (t *linkTracker) listMembers(provider string) (members []Member) {
 	return members
 }
 
-// hasImpairment reports whether an ISP of region has an impaired last mile, or impaired peering with provider.
+// hasImpairment reports whether an ISP of region has an impaired last mile, or an impaired link to provider.
 func (t *linkTracker) hasImpairment(region, provider string) bool {
-	for key, state := range *t {
-		if state.isConfirmed && state.member.Region == region && (key.provider == "" || key.provider == provider) {
+	for key, state := range t.impairments {
+		if state.kind != "" && state.member.Region == region && (key.provider == "" || key.provider == provider) {
 			return true
 		}
 	}
 	return false
-}
-
-// findProvidersWithFailedPops returns the providers whose trouble in region says nothing about their peering.
-func (d *diagnosis) findProvidersWithFailedPops(region string) map[string]bool {
-	wasDegraded := map[string]bool{}
-	for _, finding := range d.earlierFindings {
-		end := cmp.Or(finding.ResolvedAt, d.cluster.Time)
-		duration := end.Sub(finding.Since)
-		// Viewers who return to a PoP are troubled for a while.
-		if finding.Severity != Notice && duration > popFailureLead && d.cluster.Time.Sub(end) < min(duration, relapseWindow) {
-			wasDegraded[finding.Subject] = true
-		}
-	}
-	hasFailedPop := map[string]bool{}
-	for _, pop := range d.cluster.Pops {
-		if pop.Region == region && !pop.IsDrained && (pop.Health == PopSilent || wasDegraded[pop.Name] || d.popTrends[pop.Name].isSurging) {
-			hasFailedPop[pop.Provider] = true
-		}
-	}
-	return hasFailedPop
 }
 
 // checkISPs updates d.links from the shards' evidence, and reports its impairments.
@@ -256,50 +316,15 @@ func (d *diagnosis) checkISPs() {
 		providers = append(providers, provider.Name)
 	}
 	for index := range t.Regions {
-		d.updateRegionLinks(&t.Regions[index], providers)
+		for _, isp := range d.collectEvidence(&t.Regions[index], providers) {
+			d.links.updateISP(isp, providers, d.isCongested)
+		}
 	}
 	for _, provider := range providers {
 		d.links.promoteTentative(d.cluster.Time, provider)
-		d.addForMembers(Warning, kindPeering, provider, "The peering with "+provider+" is slow or fails for these ISPs", d.links.listMembers(provider))
+		d.addForMembers(Warning, kindPeering, provider, "The peering with "+provider+" is slow or fails for these ISPs", d.links.listMembers(kindPeering, provider))
+		d.addForMembers(Notice, kindISPSlow, provider, "ISPs are slow on "+provider+" for an unknown cause, since too few of their viewers use another provider",
+			d.links.listMembers(kindISPSlow, provider))
 	}
-	d.addForMembers(Notice, kindLastMile, "", "ISPs are slow on every path, so no move helps them", d.links.listMembers(""))
-}
-
-func (d *diagnosis) updateRegionLinks(region *topology.Region, providers []string) {
-	names := d.Settings.Topology.Deployment.ISPs
-	var isps []*message.IspLinks
-	var measuredCount, viewerCount int64
-	for _, id := range region.Shards {
-		shard := &d.cluster.Shards[id]
-		if len(shard.links) > 0 {
-			viewerCount += shard.viewerCount
-		}
-		for _, isp := range shard.links {
-			measuredCount += int64(isp.ViewerCount)
-			if int(isp.Isp) < len(names) && len(isp.LinkViewers) == len(providers) && len(isp.TroubledViewers) == len(providers) {
-				isps = append(isps, isp)
-			}
-		}
-	}
-	// The edges also count the viewers that send no measurements.
-	viewersPerMeasured := max(1, numeric.DivideOrZero(viewerCount, measuredCount))
-	hasFailedPop := d.findProvidersWithFailedPops(region.Name)
-	typicalShares := computeTypicalShares(isps, len(providers))
-	for _, isp := range isps {
-		member := Member{Name: region.Name + "/" + names[isp.Isp], Region: region.Name, Since: d.cluster.Time}
-		member.ViewerCount = int64(viewersPerMeasured * float64(isp.ViewerCount))
-		if isp.ViewerCount < minSampleViewers {
-			// Without viewers, the link can show no repair, and its fault affects nobody.
-			maps.DeleteFunc(d.links, func(key impairmentKey, _ *impairment) bool { return key.isp == member.Name })
-			continue
-		}
-		samples := make([]linkSample, len(providers))
-		for index, provider := range providers {
-			if viewers := float64(isp.LinkViewers[index]); !hasFailedPop[provider] && typicalShares[index] <= maxTypicalShare {
-				explainedViewers := maxCongestionContrast * typicalShares[index] * viewers
-				samples[index] = linkSample{viewers, max(0, float64(isp.TroubledViewers[index])-explainedViewers)}
-			}
-		}
-		d.links.updateISP(member, providers, samples, d.isCongested)
-	}
+	d.addForMembers(Notice, kindLastMile, "", "ISPs are slow on every provider that they use, so no move helps them", d.links.listMembers(kindLastMile, ""))
 }

@@ -24,13 +24,13 @@ func TestLinkDiagnosis(t *testing.T) {
 		},
 		"a second provider's fault is not blamed on the ISP": {
 			{seconds: 5, viewers: all, troubled: [2]uint32{90, 0}, expected: []string{"peering alpha"}},
-			{seconds: 5, viewers: all, troubled: all, expected: []string{"peering alpha", "peering bravo"}},
+			{seconds: 10, viewers: all, troubled: all, expected: []string{"peering alpha", "isp_slow bravo"}},
 		},
 		"congestion of another provider is no fault of the last mile": {
 			{seconds: 5, viewers: all, troubled: [2]uint32{35, 38}, otherTroubled: [2]uint32{0, 20}},
 			{seconds: 1, viewers: all, troubled: [2]uint32{90, 38}, otherTroubled: [2]uint32{0, 20}, expected: []string{"peering alpha"}},
 		},
-		"trouble on all links at once is the last mile": {{seconds: 5, viewers: all, troubled: [2]uint32{80, 50}, expected: []string{"last_mile "}}},
+		"trouble on all links at once is the last mile": {{seconds: 10, viewers: all, troubled: [2]uint32{80, 50}, expected: []string{"last_mile "}}},
 		"trouble of all ISPs is not peering":            {{seconds: 5, viewers: all, troubled: [2]uint32{90, 0}, otherTroubled: [2]uint32{80, 0}}},
 	} {
 		f := newFixture(t)
@@ -44,7 +44,7 @@ func TestLinkDiagnosis(t *testing.T) {
 			}}}
 			var actual []string
 			for _, finding := range f.advanceSeconds(s.seconds).Findings {
-				if (finding.Kind == kindPeering || finding.Kind == kindLastMile) && finding.ResolvedAt.IsZero() {
+				if slices.Contains([]FindingKind{kindPeering, kindLastMile, kindISPSlow}, finding.Kind) && finding.ResolvedAt.IsZero() {
 					actual = append(actual, string(finding.Kind)+" "+finding.Subject)
 				}
 			}

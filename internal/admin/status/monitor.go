@@ -43,6 +43,7 @@ type Monitor struct {
 	findings  []Finding
 	links     linkTracker
 	starts    startHistory
+	drops     map[string]dropDetector
 	lostPeaks []*message.CapacityPeak
 
 	popTrends, regionTrends trends
@@ -58,6 +59,7 @@ func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
 	m.updateComparisons(totals, cluster, findSteeringRank(snapshot.Settings))
 	if m.starts == nil {
 		m.starts = startHistory{}
+		m.drops = map[string]dropDetector{}
 		m.popTrends = trends{}
 		m.regionTrends = trends{}
 	}

@@ -121,9 +121,9 @@ func TestShardWithoutViewersHasNoStaleTelemetry(t *testing.T) {
 func TestEveryFindingHasAnAlert(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yaml")
 	require.NoError(t, err)
-	// Rules on other metrics cover these kinds. No action helps against kindLastMile until viewers stall.
+	// Rules on other metrics cover these kinds. No action helps against kindLastMile or kindISPSlow until viewers stall.
 	exempt := []FindingKind{
-		kindPopFailing, kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, "pop_reports_unusable", kindFrozen, kindLastMile,
+		kindPopFailing, kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, "pop_reports_unusable", kindFrozen, kindAudienceDropped, kindLastMile, kindISPSlow,
 		kindNodeSilent, kindNodeRestarted, kindNodeUnready, kindShardUnderReplicated, kindSettingsAhead, kindSettingsOutdated, "certificate_expiring",
 	}
 	for _, kind := range FindingKinds {

@@ -1,6 +1,8 @@
 package status
 
 import (
+	"time"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/message"
 )
@@ -10,6 +12,8 @@ import (
 const (
 	lowCapacityRatio      = 0.75
 	criticalCapacityRatio = 0.5
+	// minLossDuration is how long the reported capacity must be under criticalCapacityRatio.
+	minLossDuration = 3 * time.Second
 )
 
 const (
@@ -46,8 +50,14 @@ func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 		if d.Settings.Topology.Pops[index].IsDeclared {
 			delete(peakByPop, index)
 		}
-		if pop.Health == PopHealthy && d.checkReportingPop(pop, peakByPop[index]) {
-			pop.Health = PopDegraded
+		if pop.Health == PopHealthy {
+			finding := d.checkReportingPop(pop, peakByPop[index])
+			if finding != nil && finding.isMeasuredPopFault() {
+				d.checkSuspicion(pop, finding)
+			}
+			if finding != nil && finding.Severity != Notice || isStalling(pop.Audience) {
+				pop.Health = PopDegraded
+			}
 		}
 		for _, kind := range []FindingKind{kindPopFailing, kindPopUnderdelivers} {
 			if d.keepUnprovenFinding(kind, pop) && pop.Health == PopHealthy {
@@ -76,8 +86,8 @@ func (d *diagnosis) wasSilentInService(pop *Pop) bool {
 	return member != nil && member.ResolvedAt.IsZero()
 }
 
-// checkReportingPop adds the finding about pop, if it has one. peak may be nil.
-func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isDegraded bool) {
+// checkReportingPop adds and returns the finding about pop, if it has one. peak may be nil.
+func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) *Finding {
 	member := Member{Name: pop.Name, Region: pop.Region}
 	ofPeak := computeRemainingRatio(pop.CapacityKbps, peak.GetKbps())
 	ofReported := 1.0
@@ -91,7 +101,7 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 	isMeasured := !recent.isSurging && pop.UnmeasuredShare < highUnmeasuredShare
 	mayFail := ofPeak >= criticalCapacityRatio && (isMeasured || isStalling(pop.Audience) || d.isOpen(kindPopFailing, pop.Name))
 	// The slow downloads of an impaired ISP lower the estimate, and some count as failing.
-	hasImpairedISP := d.links.hasImpairment(pop.Region, pop.Provider)
+	hasImpairedISP := d.links.hasImpairment(pop.Region, pop.Provider) || d.links.hasWidePeeringFault(d.cluster.Time, pop.Provider)
 	failingShare := recent.computeFailingShare()
 	failingHeadline := "Requests to PoPs of " + pop.Provider + " fail"
 	severity := Notice
@@ -110,7 +120,8 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 		d.addWithMagnitude(failingShare, severity, kindPopFailing, pop.Name, "About %.0f%% of the requests to %s fail or hang", 100*failingShare, pop.Name).
 			setMembers(failingHeadline, member)
 	case ofPeak < criticalCapacityRatio || ofPeak < min(lowCapacityRatio, ofReported):
-		if ofPeak < criticalCapacityRatio {
+		// Other tenants' load can halve a single report.
+		if ofPeak < criticalCapacityRatio && pop.ReportedAt.Sub(toTime(peak.IntactAtMs)) >= minLossDuration {
 			severity = Critical
 			member.Since = toTime(peak.IntactAtMs)
 		}
@@ -125,8 +136,10 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) (isD
 		}
 		d.addWithMagnitude(1-ofReported, severity, kindPopUnderdelivers, pop.Name, "%s delivers about %.0f%% of the capacity that it reports",
 			pop.Name, 100*ofReported).setMembers("PoPs of "+pop.Provider+" deliver less than the capacity that they report", member)
+	default:
+		return nil
 	}
-	return severity != Notice || isStalling(pop.Audience)
+	return &d.findings[len(d.findings)-1]
 }
 
 // isPartlyFailing needs less evidence of a PoP that has the finding already, or whose provider has it at several PoPs.

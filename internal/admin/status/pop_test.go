@@ -18,15 +18,19 @@ func TestPopDiagnosis(t *testing.T) {
 	healthy := step{30, 300, &message.PopStatus{ProgressCount: 100}, nil}
 	idle := step{30, 0, &message.PopStatus{}, nil}
 	brownout := &message.PopStatus{EstimatedCapacityKbps: 200_000}
+	partlyFailing := &message.PopStatus{FailingCount: 25, ProgressCount: 75}
 	for name, steps := range map[string][]step{
 		"load of other tenants":                {healthy, {30, 300, &message.PopStatus{AvailableKbps: 400_000, EstimatedCapacityKbps: 400_000}, nil}},
 		"low estimate that no load has tested": {{30, 50, &message.PopStatus{}, nil}, {30, 50, brownout, nil}},
 		"brownout outlasts its viewers": {
-			healthy, {2, 300, brownout, []string{"critical pop_underdelivers"}}, {60, 0, brownout, []string{"critical pop_underdelivers"}}, idle,
+			healthy, {2, 300, brownout, []string{"notice pop_underdelivers"}}, {60, 0, brownout, []string{"critical pop_underdelivers"}}, idle,
 		},
 		"first requests of a new audience": {idle, {10, 300, &message.PopStatus{Failing: true, FailingCount: 50, EstimatedCapacityKbps: 200_000}, nil}},
-		"failure that outlasts a surge":    {idle, {30, 300, &message.PopStatus{Failing: true}, []string{"critical pop_failing"}}},
-		"a quarter of the requests fail":   {healthy, {5, 300, &message.PopStatus{FailingCount: 25, ProgressCount: 75}, []string{"warning pop_failing"}}, healthy},
+		"failure that outlasts a surge":    {idle, {60, 300, &message.PopStatus{Failing: true}, []string{"critical pop_failing"}}},
+		"a quarter of the requests fail":   {healthy, {5, 300, partlyFailing, []string{"notice pop_failing"}}, {30, 300, partlyFailing, []string{"warning pop_failing"}}, healthy},
+		"an outage is evident at once":     {healthy, {1, 300, &message.PopStatus{Failing: true, FailingCount: 50}, []string{"critical pop_failing"}}},
+		"brief congestion":                 {healthy, {15, 300, &message.PopStatus{Failing: true, FailingCount: 10, ProgressCount: 10}, []string{"notice pop_failing"}}, healthy},
+		"too few viewers to blame a PoP":   {{300, 15, &message.PopStatus{EstimatedCapacityKbps: 20_000}, []string{"notice pop_underdelivers"}}},
 		"one viewer's requests fail":       {{60, 3, &message.PopStatus{FailingCount: 1, ProgressCount: 2}, nil}},
 	} {
 		f := newFixture(t)

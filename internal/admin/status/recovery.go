@@ -14,8 +14,6 @@ import (
 const (
 	// recoveryDuration covers a pop-agent's takeover of the headroom, and the arrival of enough viewers to show a fault again.
 	recoveryDuration = 45 * time.Second
-	// MinVolatileDuration is how long a measured fault must last to be more than a brief congestion.
-	MinVolatileDuration = 30 * time.Second
 )
 
 func (p *Pop) computeDeliveredRatio() float64 {

@@ -2,10 +2,11 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/message"
 )
 
@@ -65,9 +66,44 @@ func TestOneSlowViewerOnAnotherLinkIsNoEvidenceOfTheLastMile(t *testing.T) {
 func TestLastMileOfAnISPWithOneProviderIsNotCalledPeering(t *testing.T) {
 	f := newFixture(t)
 	f.setLinks([4]uint32{20, 0, 20, 0})
-	var violation error
-	if findings := listFindings(f.advanceSeconds(10), kindPeering); len(findings) > 0 {
-		violation = fmt.Errorf("all viewers of the ISP are slow, but the finding is %q", findings[0].Text)
+	if cluster := f.advanceSeconds(10); len(listFindings(cluster, kindPeering)) > 0 || len(listFindings(cluster, kindISPSlow)) != 1 {
+		t.Errorf("findings %+v, expected one with an unknown cause", cluster.Findings)
 	}
-	require.ExpectedFailure(t, "small-isp-diagnosis", violation)
+	f.setLinks([4]uint32{14, 6, 14, 0})
+	if findings := listFindings(f.advanceSeconds(1), kindPeering); len(findings) != 1 {
+		t.Errorf("findings %+v once viewers play well on another provider, expected one of the peering", findings)
+	}
+}
+
+func TestViewersWhoLeaveAFailedLinkAreNoEvidenceOfTheLastMile(t *testing.T) {
+	f := newFixture(t)
+	f.setLinks([4]uint32{200, 6, 190, 4})
+	f.advanceSeconds(4)
+	f.setLinks([4]uint32{100, 106, 95, 8})
+	if cluster := f.advanceSeconds(10); len(listFindings(cluster, kindPeering)) != 1 || len(listFindings(cluster, kindLastMile)) > 0 {
+		t.Errorf("findings %+v, expected one of the peering", cluster.Findings)
+	}
+}
+
+func TestLastMileEndsWhenItsRateReturns(t *testing.T) {
+	f := newFixture(t)
+	playSeconds := func(count int, troubledCount, ownKbps, otherKbps uint32) *Cluster {
+		f.setLinks([4]uint32{100, 100, troubledCount, troubledCount})
+		for index, links := range f.getFirstStatus(config.RoleController).Shards[0].Links {
+			links.BitrateViewers, links.BitrateKbps = 200, otherKbps/2
+			if index == 0 {
+				links.BitrateKbps = ownKbps / 2
+			}
+			links.DownloadKbps = slices.Repeat([]uint32{2 * links.BitrateKbps}, len(links.LinkViewers))
+		}
+		return f.advanceSeconds(count)
+	}
+	playSeconds(60, 0, 8000, 8000)
+	playSeconds(30, 40, 4000, 8000)
+	t.Log("the players' usual rates have adapted, and the whole region gets faster")
+	repairedAt := playSeconds(600, 0, 6000, 12_000).Time
+	finding := listFindings(playSeconds(30, 0, 12_000, 12_000), kindLastMile)[0]
+	if finding.ResolvedAt.Sub(repairedAt).Abs() > 2*time.Second {
+		t.Errorf("finding %+v, expected it resolved at %v", finding, repairedAt)
+	}
 }

@@ -39,6 +39,9 @@ type trend struct {
 	reportTimeout time.Duration
 	// unprovenAt is the last time at which the estimate was critically low, or steering did not test it.
 	unprovenAt time.Time
+	// suspectedSince and suspectedAt are the start and the last second of a measured fault, and suspectedViewerCount its sample size.
+	suspectedSince, suspectedAt time.Time
+	suspectedViewerCount        float64
 }
 
 // trends is keyed by name.
