@@ -23,7 +23,8 @@ func TestPopDiagnosis(t *testing.T) {
 		"load of other tenants":                {healthy, {30, 300, &message.PopStatus{AvailableKbps: 400_000, EstimatedCapacityKbps: 400_000}, nil}},
 		"low estimate that no load has tested": {{30, 50, &message.PopStatus{}, nil}, {30, 50, brownout, nil}},
 		"brownout outlasts its viewers": {
-			healthy, {2, 300, brownout, []string{"notice pop_underdelivers"}}, {60, 0, brownout, []string{"critical pop_underdelivers"}}, idle,
+			healthy, {2, 300, brownout, []string{"notice pop_underdelivers"}}, {30, 300, brownout, []string{"critical pop_underdelivers"}},
+			{60, 0, brownout, []string{"critical pop_underdelivers"}}, idle,
 		},
 		"first requests of a new audience": {idle, {10, 300, &message.PopStatus{Failing: true, FailingCount: 50, EstimatedCapacityKbps: 200_000}, nil}},
 		"failure that outlasts a surge":    {idle, {60, 300, &message.PopStatus{Failing: true}, []string{"critical pop_failing"}}},
