@@ -1280,9 +1280,9 @@ components:
           description: Absent if the sample is under half of the playing time.
           format: double
           type: number
-        peak_viewer_count:
-          format: int64
-          type: integer
+        mean_viewer_count:
+          format: double
+          type: number
         stall_ratio:
           format: double
           type: number

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -48,11 +49,64 @@ audience: {peak_viewers: 1500}, events: [{at: 25s, type: pop_down, pops: "cobalt
 	p.saveScreenshot("drained.png")
 
 	t.Log("an ISP of one region lists the cohorts of that region")
-	p.waitFor("location.hash = 'isp=r02/isp001'")
+	p.submitSearch("R02/isp001")
 	p.waitForText("#detail", "r02/isp001/tv")
 	p.waitFor("!document.getElementById('detail').innerText.includes('r01/')")
 	p.saveScreenshot("isp.png")
 	p.waitFor("location.hash = 'cohort=r02/isp001/tv'")
 	p.waitForText("#detail article", "Its ceiling is bound by")
 	p.saveScreenshot("cohort.png")
+
+	checkRemainingViewers(o, p)
+	checkPastView(p)
+
+	t.Log("a finding about reports counts its PoPs")
+	o.cluster.GetProcess("pop-agent-1").Kill()
+	p.waitFor(`[document.querySelector('#findings [data-key="pop_reports_unusable/"] details')].every((list) =>
+		list && (list.open = true) && list.innerText.includes('All ' + list.querySelectorAll('a[href*="pop="]').length))`)
+	p.waitForText("#incidents", "pop-agent-1")
+	p.saveScreenshot("restart.png")
+
+	t.Log("a stale page is not called live")
+	o.cluster.GetProcess("ledger-1").Signal(syscall.SIGSTOP)
+	defer o.cluster.GetProcess("ledger-1").Signal(syscall.SIGCONT)
+	p.waitForText(".stale #selected-time", "Stale: ")
+	p.saveScreenshot("stale.png")
+}
+
+func checkRemainingViewers(o *operator, p *page) {
+	o.run("mode canary 0.5 --reason test")
+	o.run("freeze --reason test")
+	o.run("drain alpha-r01-1 --reason test")
+	p.submitSearch("alpha-r01-1")
+	p.waitForText("#remaining", "stay while steering is frozen")
+	p.saveScreenshot("remaining.png")
+	p.run(chromedp.KeyEvent(kb.Escape))
+	p.waitForText("#comparison", "With bitrate")
+	p.waitFor("document.querySelectorAll('.badge').length === 3")
+	p.saveScreenshots("badges")
+	o.run("unfreeze --reason test")
+}
+
+func checkPastView(p *page) {
+	p.t.Log("the slider adds one entry to the browser's history, and the past has its own PoPs, overrides and cap")
+	p.waitFor("document.getElementById('moment').focus() ?? (window.entryCount = history.length)")
+	for _, key := range []string{kb.Home, kb.ArrowRight, kb.ArrowRight} {
+		p.waitFor("window.previous = {hash: location.hash}")
+		p.run(chromedp.KeyEvent(key))
+		p.waitFor("location.hash !== previous.hash && document.getElementById('moment').valueAsNumber === Date.parse(new URLSearchParams(location.hash.slice(1)).get('at'))")
+	}
+	p.waitFor("history.length === entryCount + 1")
+	p.waitForText("#past-controls", "No override was active")
+	p.waitFor("document.querySelectorAll('.pop').length === 14 && !document.querySelector('.pop.drained')")
+	p.waitFor("location.hash = 'at=' + new Date().toISOString()")
+	p.waitForText("#past-controls", "drain alpha-r01-1")
+	p.waitForText("#past-controls", "The cap was $")
+	p.waitFor("document.querySelector('.pop.silent.drained')")
+	p.saveScreenshots("past")
+	p.submitSearch("cobalt-r01-1")
+	p.waitForText("#detail", "Show the present")
+	p.waitFor("!document.getElementById('detail').innerText.includes(' now')")
+	p.saveScreenshot("past-pop.png")
+	p.waitFor("location.hash = 'minutes=10'")
 }

@@ -171,13 +171,13 @@ func formatMode(mode config.Mode, canaryShare float64) string {
 
 func printComparison(output io.Writer, title string, comparison *status.Comparison) {
 	outcomes := map[string]status.Outcome{"steered": comparison.Steered, "unsteered": comparison.Unsteered}
-	header := title + "\tPEAK VIEWERS\tVIEWER-HOURS\tSTALLED\tWITH BITRATE\tKBIT/S\t$/VIEWER-HOUR"
+	header := title + "\tVIEWERS\tVIEWER-HOURS\tSTALLED\tWITH BITRATE\tKBIT/S\t$/VIEWER-HOUR"
 	printTable(output, header, []string{"steered", "unsteered"}, func(name string) string {
 		o := outcomes[name]
 		if o.ViewerHours == 0 {
 			return name + "\t0\t0\t-\t-\t-\t-"
 		}
-		return fmt.Sprintf("%s\t%s\t%.1f\t%.3f%%\t%s\t%s\t%s", name, formatFigure("%.0f", float64(o.PeakViewerCount)), o.ViewerHours,
+		return fmt.Sprintf("%s\t%.0f\t%.1f\t%.3f%%\t%s\t%s\t%s", name, o.MeanViewerCount, o.ViewerHours,
 			100*o.StallRatio, formatFigure("%.0f%%", 100*o.BitrateViewerHours/o.ViewerHours),
 			formatFigure("%.0f", o.MeanBitrateKbps), formatFigure("%.5f", o.DollarsPerViewerHour))
 	})

@@ -68,7 +68,7 @@ const formatMode = ({mode, canary_share: share}) => mode === 'canary' ? `canary 
 /** @param {Cluster} cluster */
 function renderComparisons({comparison, earlier_comparisons: earlier = []}) {
   /** @param {Outcome} outcome */
-  const buildCells = (outcome) => outcome.viewer_hours === 0 ? ['0', '0', '', '', '', ''] : [formatNumber(outcome.peak_viewer_count),
+  const buildCells = (outcome) => outcome.viewer_hours === 0 ? ['0', '0', '', '', '', ''] : [formatNumber(outcome.mean_viewer_count),
     formatNumber(outcome.viewer_hours, 1), formatPercent(outcome.stall_ratio, 3),
     formatPercent(outcome.bitrate_viewer_hours && outcome.bitrate_viewer_hours / outcome.viewer_hours, 0),
     formatBitrate(outcome.mean_bitrate_kbps), formatDollars(outcome.dollars_per_viewer_hour)];
@@ -78,7 +78,7 @@ function renderComparisons({comparison, earlier_comparisons: earlier = []}) {
       'Unsteered', ...buildCells(period.unsteered)],
   ]);
   return rows.length > 0 && renderPanel('comparison', 'Steered sessions against the rest',
-    renderTable(['Period', 'Sessions', 'Peak viewers', 'Viewer-hours', 'Stalled', 'With bitrate', 'Bitrate', 'Cost per viewer-hour'], rows, '', 2));
+    renderTable(['Period', 'Sessions', 'Viewers', 'Viewer-hours', 'Stalled', 'With bitrate', 'Bitrate', 'Cost per viewer-hour'], rows, '', 2));
 }
 
 /** @param {Cluster} cluster */

@@ -56,7 +56,7 @@ export interface Budget {
 }
 
 export interface Outcome {
-  peak_viewer_count?: number;
+  mean_viewer_count?: number;
   viewer_hours: number;
   bitrate_viewer_hours?: number;
   stall_ratio: number;

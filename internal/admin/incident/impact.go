@@ -21,7 +21,7 @@ const (
 	maxBaselineAge = 2 * clock.Minute
 	// baselineDuration is the time before the start that gives the usual bitrate, of which minBaselineCount frames must be known.
 	baselineDuration = 5 * clock.Minute
-	minBaselineCount = 2
+	minBaselineCount = 6
 )
 
 // ViewerImpact is what an incident did to viewers.

@@ -34,7 +34,7 @@ func TestEffectsTakeNoUnreportedBitrateAsZero(t *testing.T) {
 }
 
 func TestBitrateIsComparedWithTheWholeBaseline(t *testing.T) {
-	meansKbps := []float64{4000, 4000, 4000, 2000, 3000, 3000}
+	meansKbps := []float64{4000, 4000, 4000, 2000, 4000, 4000, 4000, 2000, 3000, 3000}
 	area := func(frame *message.TimelineFrame) timeline.Figures {
 		return timeline.Figures{Viewers: 10, BitrateSumKbps: 10 * meansKbps[frame.StartMs]}
 	}
@@ -42,11 +42,11 @@ func TestBitrateIsComparedWithTheWholeBaseline(t *testing.T) {
 	for index := range meansKbps {
 		frames = append(frames, &message.TimelineFrame{StartMs: int64(index)})
 	}
-	expected := status.BitrateChange{BeforeKbps: 3500, DuringKbps: 3000, VariationKbps: math.Sqrt(750_000), ViewerCount: 10, BaselineSeconds: 40}
-	if change := compareBitrates(area, frames[:4], frames[4:]); *change != expected {
+	expected := status.BitrateChange{BeforeKbps: 3500, DuringKbps: 3000, VariationKbps: math.Sqrt(750_000), ViewerCount: 10, BaselineSeconds: 80}
+	if change := compareBitrates(area, frames[:8], frames[8:]); *change != expected {
 		t.Errorf("change %+v, expected %+v", change, expected)
 	}
-	if change := compareBitrates(area, frames[3:4], frames[4:]); change != nil {
-		t.Errorf("change %+v against one frame, expected none", change)
+	if change := compareBitrates(area, frames[3:8], frames[8:]); change != nil {
+		t.Errorf("change %+v against 50 s, expected none", change)
 	}
 }

@@ -34,7 +34,7 @@ type Comparison struct {
 
 // Outcome describes a group of viewers over a period.
 type Outcome struct {
-	PeakViewerCount      int64   `json:"peak_viewer_count,omitempty"`
+	MeanViewerCount      float64 `json:"mean_viewer_count,omitempty"`
 	ViewerHours          float64 `json:"viewer_hours" doc:"The sample size of stall_ratio."`
 	StallRatio           float64 `json:"stall_ratio"`
 	BitrateViewerHours   float64 `json:"bitrate_viewer_hours,omitempty" doc:"The part of viewer_hours with a reported bitrate, which is the sample size of the figures below."`
@@ -51,7 +51,6 @@ func (o *Outcome) extend(audience Audience, elapsed time.Duration) {
 	}
 	addedCost := numeric.DivideOrZero(audience.DollarsPerHour, float64(audience.ViewerCount))
 	*o = Outcome{
-		PeakViewerCount:      max(o.PeakViewerCount, audience.ViewerCount),
 		ViewerHours:          o.ViewerHours + addedHours,
 		StallRatio:           updateMean(o.StallRatio, o.ViewerHours, audience.StallRatio, addedHours),
 		BitrateViewerHours:   o.BitrateViewerHours + addedBitrateHours,
@@ -60,9 +59,10 @@ func (o *Outcome) extend(audience Audience, elapsed time.Duration) {
 	}
 }
 
-// omitUnrepresentative returns c without the means that too small a part of a group's viewers reported.
-func (c Comparison) omitUnrepresentative() Comparison {
+// buildView returns c with its mean audiences, and without the means that too small a part of a group's viewers reported.
+func (c Comparison) buildView() Comparison {
 	for _, o := range []*Outcome{&c.Steered, &c.Unsteered} {
+		o.MeanViewerCount = numeric.DivideOrZero(o.ViewerHours, c.Until.Sub(c.Since).Hours())
 		if o.BitrateViewerHours > 0 && o.BitrateViewerHours < minReportingShare*o.ViewerHours*(1-o.StallRatio) {
 			o.MeanBitrateKbps, o.DollarsPerViewerHour = 0, 0
 		}
@@ -116,9 +116,9 @@ func (m *Monitor) updateComparisons(totals *audienceTotals, cluster *Cluster, ch
 			if hasAudience {
 				period.Until = cluster.Time
 			}
-			cluster.Comparison = new(period.omitUnrepresentative())
+			cluster.Comparison = new(period.buildView())
 		} else if period.sumViewerHours() > 0 {
-			cluster.EarlierComparisons = append(cluster.EarlierComparisons, period.omitUnrepresentative())
+			cluster.EarlierComparisons = append(cluster.EarlierComparisons, period.buildView())
 		}
 	}
 }

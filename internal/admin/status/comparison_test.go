@@ -75,7 +75,7 @@ func TestComparisonOmitsABitrateThatFewViewersReport(t *testing.T) {
 	steered := &message.Headcount{ViewerCount: 64, UnknownBitrateCount: 60, BitrateSumKbps: 4 * 301, SpendRate: 1000}
 	f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{Steered: steered}
 	o := f.advanceSeconds(101).Comparison.Steered
-	if o.MeanBitrateKbps != 0 || o.DollarsPerViewerHour != 0 || o.PeakViewerCount != 64 || math.Abs(o.BitrateViewerHours/o.ViewerHours-4.0/64) > 1e-6 {
+	if o.MeanBitrateKbps != 0 || o.DollarsPerViewerHour != 0 || math.Round(o.MeanViewerCount) != 64 || math.Abs(o.BitrateViewerHours/o.ViewerHours-4.0/64) > 1e-6 {
 		t.Errorf("outcome %+v, expected 64 viewers, 4 of them with a bitrate, and no mean", o)
 	}
 	steered.UnknownBitrateCount, steered.BitrateSumKbps = 0, 64*1000

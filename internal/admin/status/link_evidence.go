@@ -25,7 +25,7 @@ const (
 	popFailureLead = 10 * time.Second
 	// baselineSeconds is the memory of an ISP's usual rates, and minBaselineSeconds the least that makes them known.
 	baselineSeconds    = 120
-	minBaselineSeconds = 20
+	minBaselineSeconds = 60
 )
 
 // linkSample is the evidence about one or more links.
@@ -150,9 +150,12 @@ func (d *diagnosis) collectEvidence(region *topology.Region, providers []string)
 	for index, provider := range providers {
 		typicalShare := computeTypicalShare(isps, index)
 		for _, isp := range isps {
-			var sample linkSample
-			if viewers := float64(isp.LinkViewers[index]); !hasFailedPop[provider] && typicalShare <= maxTypicalShare {
-				sample = linkSample{viewers, max(0, float64(isp.TroubledViewers[index])-maxCongestionContrast*typicalShare*viewers)}
+			sample := linkSample{float64(isp.LinkViewers[index]), float64(isp.TroubledViewers[index])}
+			if !hasFailedPop[provider] && typicalShare <= maxTypicalShare {
+				sample.excessViewers = max(0, sample.excessViewers-maxCongestionContrast*typicalShare*sample.viewers)
+			} else if sample.computeExcess() >= minRegionalExcess {
+				// The provider may explain trouble, but viewers without any still show an intact link.
+				sample = linkSample{}
 			}
 			isp.samples = append(isp.samples, sample)
 		}

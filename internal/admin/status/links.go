@@ -28,8 +28,8 @@ const (
 	// maxLastMileContrast is the factor within which a fault of the last mile shows equally on the ISP's other links.
 	maxLastMileContrast = 2.5
 	// Congestion of the whole service can make an edge find a link impaired, and all its viewers then count as troubled for
-	// 10 s more. An impairment that begins in such congestion is therefore tentative for tentativeDuration.
-	tentativeDuration = 20 * time.Second
+	// 10 s more. An impairment that begins in such congestion is therefore tentative for tentativeDuration after its diagnosis.
+	tentativeDuration = 17 * time.Second
 )
 
 const (
@@ -50,12 +50,14 @@ type impairmentKey struct{ isp, provider string }
 type impairment struct {
 	member Member
 	// kind is kindPeering, kindLastMile or kindISPSlow, or "" while the evidence suffices for none.
-	kind FindingKind
+	kind        FindingKind
+	diagnosedAt time.Time
 	// isTentative keeps the impairment out of the findings, and lets one intact sample end it.
 	isTentative bool
 	// own and others sum a link and the ISP's other links, over the troubled seconds that sampled both.
-	own, others     linkSample
-	troubledSeconds int
+	own, others linkSample
+	// severeSeconds is the number of the latest troubledSeconds that had minPeeringExcess.
+	troubledSeconds, severeSeconds int
 	// hasBaseline is false if the monitor did not see the ISP before the fault.
 	hasBaseline           bool
 	slowdown, bitrateKbps movingMean
@@ -181,8 +183,8 @@ func (t *linkTracker) hasWideTrouble(now time.Time, provider string) bool {
 	return t.countRecentLinks(now, provider, func(*impairment) bool { return true }) >= MinCorrelatedCount
 }
 
-func newImpairment(isp *ispEvidence, isCongested bool) *impairment {
-	state := &impairment{member: isp.member, isTentative: isCongested}
+func newImpairment(isp *ispEvidence) *impairment {
+	state := &impairment{member: isp.member}
 	if usual := isp.baseline.bitrateKbps; usual.count >= minBaselineSeconds {
 		state.hasBaseline = true
 		state.member.Bitrate = &BitrateChange{
@@ -196,13 +198,18 @@ func newImpairment(isp *ispEvidence, isCongested bool) *impairment {
 // findCause adds a troubled second to the evidence, and returns the kind that it supports, or "".
 func (i *impairment) findCause(sample, others linkSample) FindingKind {
 	i.troubledSeconds++
+	if i.severeSeconds++; sample.computeExcess() < minPeeringExcess {
+		i.severeSeconds = 0
+	}
 	if others.viewers >= minSampleViewers || others.excessViewers >= minCorrelatedExcessViewers {
 		i.own.add(sample)
 		i.others.add(others)
 	}
 	areOthersTroubled := maxLastMileContrast*i.others.computeExcess() >= i.own.computeExcess()
+	// Viewers leave a failed link within seconds, so one severe second suffices unless congestion can explain it.
+	isSevere := i.severeSeconds >= minPeeringSeconds || i.severeSeconds > 0 && i.troubledSeconds >= minPeeringSeconds && !i.isTentative
 	switch {
-	case !areOthersTroubled && i.troubledSeconds >= minPeeringSeconds && sample.computeExcess() >= minPeeringExcess:
+	case !areOthersTroubled && isSevere:
 		return kindPeering
 	case i.troubledSeconds < minLastMileSeconds:
 		return ""
@@ -228,11 +235,15 @@ func (t *linkTracker) checkOnset(key impairmentKey, isp *ispEvidence, sample, ot
 		return
 	}
 	if state == nil {
-		state = newImpairment(isp, isCongested)
+		state = newImpairment(isp)
 		t.set(key, state)
 	}
+	state.isTentative = state.isTentative || isCongested && state.kind == ""
 	state.intactSeconds, state.member.RecoveringSince = 0, time.Time{}
-	if state.kind = state.findCause(sample, others); state.kind == kindLastMile {
+	if kind := state.findCause(sample, others); kind != state.kind {
+		state.kind, state.diagnosedAt = kind, isp.member.Since
+	}
+	if state.kind == kindLastMile {
 		state.isTentative = false
 		delete(t.impairments, key)
 		t.set(impairmentKey{isp: key.isp}, state)
@@ -272,14 +283,10 @@ func (t *linkTracker) updateISP(isp *ispEvidence, providers []string, isCongeste
 
 // promoteTentative ends the tentative state of provider's impairments that have lasted, or that confirm each other.
 func (t *linkTracker) promoteTentative(now time.Time, provider string) {
-	var diagnosed []*impairment
+	isPeering := func(state *impairment) bool { return state.kind == kindPeering }
+	isCorrelated := t.countRecentLinks(now, provider, isPeering) >= MinCorrelatedCount
 	for key, state := range t.impairments {
-		if key.provider == provider && state.kind != "" {
-			diagnosed = append(diagnosed, state)
-		}
-	}
-	for _, state := range diagnosed {
-		if len(diagnosed) >= MinCorrelatedCount || now.Sub(state.member.Since) >= tentativeDuration {
+		if key.provider == provider && state.kind != "" && (isCorrelated || now.Sub(state.diagnosedAt) >= tentativeDuration) {
 			state.isTentative = false
 		}
 	}

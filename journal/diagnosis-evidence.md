@@ -1,0 +1,43 @@
+# Which evidence may name a cause
+
+## The problem
+
+Incidents named causes that were false. Replays of one ledger's statuses from `scenarios/field/peering.yaml` and the incident tests' `mixed.yaml` showed:
+
+| Case | Before | After | True |
+|---|---|---|---|
+| Last mile in `mixed.yaml`, 4,000 to 100,000 viewers, seed 1 | 73 s to 265..287 s | 73 s to 176 s | 70 s to 170 s |
+| Last mile of r06 at 4,000 viewers, seeds 1 to 3 | Missed, or called peering | `last_mile` in all three, ending at 403..448 s | 200 s to 400 s |
+| Healthy PoPs with a warning or worse in `peering.yaml` | 13 to 15, and one incident of 9 | 0 | 0 |
+| Bitrate in the peering fault of bravo, 16,000 viewers | +591 kbit/s | -2,125 kbit/s | A fall from about 3,500 to 1,400 |
+| A failure of the origin | 3 incidents | 1 | 1 |
+
+The figures for "after" come from the recordings on which the limits were chosen, so they are no independent test.
+
+## The end of a last-mile fault
+
+The only signal was the share of viewers far below their own usual rate. That rate adapts, so the share fell from 33% to 8% while the fault lasted, and each run of
+large segments raised it again. The rule waited for 90 calm seconds, and dated the end by the last of them.
+
+Shards now send each link's absolute download rate. It is as noisy, by a factor of 2 across the whole service. Its ratio to the region's other ISPs is not: 1.1 before
+the fault, 0.58 during it and 1.15 after. The end is the start of a run of evidence for a repair, which a troubled second reduces and does not reset.
+
+## Small regions
+
+The typical ISP was the median of those with 5 viewers on a provider. With 160 viewers in a region, those were nearly the five that had failed. Smaller ISPs now vote in pools.
+A suspicion that had to keep its full strength for 8 s still missed one seed of three, so half of it now continues one.
+
+That made a false finding of peering, for an ISP whose viewers had all moved to one provider and congested it. Requiring 3 severe seconds of every link removed it, and also
+1 or 2 of 15 true ISPs, whose viewers leave sooner. It now applies only in congestion.
+
+## Blaming a PoP
+
+Healthy PoPs turned critical for 2 to 19 s in runs of large segments, also at 100,000 viewers, so a larger sample is no cure. The PoP's reported load contradicts such an estimate, but many
+PoPs report none. Time separates the cases, so a measured fault is a suspicion at first. That delays `SteerPopImpaired` by up to 30 s for a single PoP on which nobody stalls.
+A suspicion ends with its evidence, so a restart of the pop-agents can no longer prolong one into an incident.
+
+## Players that reach no edge
+
+The first attempt compared the PoPs' load with the counted viewers. Unreachable players lower their bitrate, and segment sizes move the load by 15%, so the rise was at the
+limit of the noise. With the pop-agent's own model of the load it found 1 loss in 3 seeds, and no false one in 6 departures and pauses. The status now reports the drop and no cause, and an incident lists the missing viewers
+beside the counted ones.
