@@ -60,7 +60,7 @@ func checkCaller(o *operator) {
 
 func checkArguments(o *operator) {
 	o.run("drain Alpha-North --for 2d --dry-run", "for 48h0m0s")
-	o.requireFailure("explain North/OTHER/Tv", "the audit log has no decision")
+	o.waitForDefaultDecision("North/OTHER/Tv")
 	o.run("spend --from 2020-01-01 --until 2020-02-01T00:00:00+01:00", "window_start,")
 	o.requireFailure("spend --from 2020-02-01 --until 2020-01-01", "is not after from")
 }

@@ -196,7 +196,7 @@ func checkChanges(o *operator) {
 	o.requireFailure("status --secrets absent", "steer init creates")
 	o.requireFailure("drain alpha --dry-run", `"alpha" is a provider`)
 	o.run("drain --provider alpha --dry-run --json", `"is_committed": false`, "drain provider alpha", `"silent_edges": []`)
-	o.requireFailure("explain north/other/tv", "the audit log has no decision")
+	o.waitForDefaultDecision("north/other/tv")
 	o.run("overrides", "No override")
 	o.requireFailure("drain alpha-north", "--reason is required")
 	o.run("drain alpha-north --for 5m --reason maintenance", "version 2")

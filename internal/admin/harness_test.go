@@ -104,3 +104,12 @@ func (o *operator) applyDeployment(expected ...string) {
 	require.NoError(o.t, o.cluster.SetDeployment(o.deployment))
 	o.run("settings apply --reason test", expected...)
 }
+
+// waitForDefaultDecision waits until the shard of cohort, which has had no viewer, runs and explains that.
+func (o *operator) waitForDefaultDecision(cohort string) {
+	o.t.Helper()
+	launchertest.WaitUntil(o.t, "the default decision of "+cohort, func() bool {
+		output, err := o.tryCommand("explain", cohort)
+		return err == nil && strings.Contains(output, "had issued no decision")
+	})
+}

@@ -129,6 +129,7 @@ func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 	for _, decision := range explanation.Decisions {
 		fmt.Fprintf(output, "\nEpoch %d, sequence %d, digest %s\n", decision.Epoch, decision.Sequence, decision.Digest)
 		switch {
+		case decision.Sequence == 0:
 		case decision.IssuedAt.IsZero():
 			fmt.Fprintln(output, "Issued before the oldest retained record.")
 		case decision.IsHold:

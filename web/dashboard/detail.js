@@ -75,7 +75,7 @@ function renderDecision(decision) {
   const paths = decision.paths.filter((path) => path.share > 0 || path.departure_rate > 0);
   return createElement('article', {},
     createElement('b', {}, `Sequence ${decision.sequence}${decision.issued_at ? ` at ${formatTime(decision.issued_at)}` : ''}`),
-    renderNote(`epoch ${decision.epoch}, ${telemetry}`),
+    decision.sequence > 0 && renderNote(`epoch ${decision.epoch}, ${telemetry}`),
     createElement('ul', {}, ...decision.reasons.map((reason) => createElement('li', {}, reason))),
     renderTable(['Path', 'Arrivals', 'Leaving', 'Ceiling'], paths.map((path) => [renderLink('pop', path.pop),
       formatPercent(path.share, 1), `${formatPercent(path.departure_rate, 1)}/s`, formatBitrate(path.effective_ceiling_kbps)]), ''),
