@@ -255,7 +255,7 @@ paths:
           schema: {type: string}
       responses:
         "204":
-          description: The session is admitted. If its first segment is served over 1 s after this request, ask again with `grant`, which may be empty.
+          description: The session is admitted. If its first segment is served over 1 s after this request, ask again. Each request counts as an arrival, so ask about no other segment.
         "400":
           description: The PoP is unknown, or belongs to another provider.
           content: {text/plain: {}}

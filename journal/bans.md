@@ -13,12 +13,14 @@ The joiner that was meant to test the PoP every 5 minutes lost to that weight of
 | **Probes of a URL** | Chosen too. Only they show a failure to an audience without fresh telemetry. |
 
 Viewers outrank probes, since a probe takes another route and asks for one cached file. A failed probe counts only while no viewer has downloaded for 8 s. A successful one ends a failure only after 35 s
-without any other evidence, which is longer than the time between two tests by sessions.
+without any other evidence, which is longer than the time between two tests by sessions. The probes appear in the CDN's log without a token, which made each
+post of an idle CDN invalid, so the edges ignore those lines.
 
 | On real processes, 6 joiners a second, one run each | The repaired PoP is used | The dead PoP is used |
 |---|---|---|
 | Before | Not in 80 s | Throughout, by 50% |
 | Without probes | After 30 s | Throughout, by 40% |
+| With probes | After 25 s | For 15 s |
 
 ## Evacuees before joiners
 
@@ -33,3 +35,6 @@ With a headroom of 30 and 500 waiting joiners, on real processes, three runs eac
 | After | All, in 14, 15 and 17 s | 28 to 50 |
 
 The remaining time is the admission window that earlier joiners had filled. Players that wait at a gate after their own failover are still only part of the ordinary demand.
+
+In the simulator's `provider-outage`, `herd` and `blackhole`, with 4,000 viewers and two seeds each, both changes together moved the stalled time by -4% to +15%: down in the first, and up by at most 12 ppm in the others.
+The 99th percentile of the startup time in `provider-outage` rose from 6.9 and 4.8 s to 8.8 and 8.4 s, since joiners now wait for evacuees.

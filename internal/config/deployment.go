@@ -129,6 +129,8 @@ type Pop struct {
 	BaseURL  string `yaml:"base_url,omitempty"`
 	// SpareBaseURL is the same PoP under a second host name, through which a stock player returns after it has banned the first.
 	SpareBaseURL string `yaml:"spare_base_url,omitempty"`
+	// ProbeURL is a file that the PoP's pop-agents request, to learn of a failure without the viewers' telemetry.
+	ProbeURL string `yaml:"probe_url,omitempty"`
 	// CapacityKbps, Headroom and the optional HeadroomKbps replace the reports of a PoP that sends none.
 	CapacityKbps int `yaml:"capacity_kbps,omitempty"`
 	Headroom     int `yaml:"headroom,omitempty"`

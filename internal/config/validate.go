@@ -128,6 +128,7 @@ func (v *validator) validatePops() {
 			"%q is not an absolute http or https URL", pop.BaseURL)
 		f.at("spare_base_url").require(pop.SpareBaseURL == "" || isHTTPURL(pop.SpareBaseURL) && pop.SpareBaseURL != pop.BaseURL,
 			"%q is not an absolute http or https URL that differs from base_url", pop.SpareBaseURL)
+		f.at("probe_url").require(pop.ProbeURL == "" || isHTTPURL(pop.ProbeURL), "%q is not an absolute http or https URL", pop.ProbeURL)
 		if pop.PricePerGB != 0 {
 			requireRange(f.at("price_per_gb"), pop.PricePerGB, minDollars, maxPricePerGB)
 		}

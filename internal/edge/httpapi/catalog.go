@@ -29,6 +29,7 @@ type catalog struct {
 	// popNameByOrigin has an empty name for an origin that several PoPs share.
 	popNameByOrigin map[string][]byte
 	hosts           hostIndex
+	probePaths      probePaths
 	// channels is indexed by ChannelID.
 	channels []channelCatalog
 	// signer is nil, and signerErr says why, if signingKeys lacks a provider's key.
@@ -68,6 +69,7 @@ func newCatalog(options *Options) *catalog {
 		proxies:   audience.NewTrustedProxies(t.Deployment.Audience),
 		popByName: map[string]topology.PopID{}, popNameByOrigin: map[string][]byte{},
 	}
+	c.probePaths = newProbePaths(t.Deployment.Pops)
 	c.signingKeys = options.GetSigningKeys()
 	c.signer, c.signerErr = signing.NewSigner(t.Deployment, c.signingKeys)
 	c.spareElements = make([][]byte, len(t.Pops))

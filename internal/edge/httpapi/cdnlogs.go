@@ -220,10 +220,14 @@ func (b *logBatch) addLine(line []byte) error {
 	if err := b.parser.ParseLine(line, &request); err != nil {
 		return err
 	}
+	state, isValid := b.server.tokens.Verify(request.Token)
+	if !isValid && b.catalog.probePaths.contains(request.Path) {
+		b.result.Ignored++
+		return nil
+	}
 	if len(request.Token) == 0 {
 		return errors.New("the line has no playback token")
 	}
-	state, isValid := b.server.tokens.Verify(request.Token)
 	isKnown := isValid && b.catalog.hasIdentifiers(&state)
 	path, isNamed, err := b.findPop(&state, isValid, &request)
 	if isValid && !isKnown && !isNamed {

@@ -1,8 +1,10 @@
 // Package httpapi is a pop-agent's public address. PoPs post their reports to it, and self-run gates ask it to admit
-// arrivals.
+// arrivals. It also sends the agent's probes.
 package httpapi
 
 import (
+	"net/http"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/popagent"
@@ -18,4 +20,9 @@ func Mount(h *host.Host) {
 
 	admission := newAdmissionHandler(admissionOptions{GetSettings: h.GetSettings, Secrets: h.Secrets, Do: host.BindCore[Agent](h)})
 	h.Public.Handle("GET "+gate.AdmissionPath, h.Secrets.RequireProviderToken(admission, pki.Pop))
+
+	probes := &prober{
+		self: topology.NodeID(h.Self.Name), getSettings: h.GetSettings, do: host.BindCore[probeRecorder](h), client: &http.Client{}, logger: h.Logger,
+	}
+	h.AddTask(probes.run)
 }

@@ -17,6 +17,8 @@ const maxByteCount = 1 << 38
 type Request struct {
 	At               clock.Millis
 	Token, Pop, Host []byte
+	// Path is that of the URL. It may lack the leading slash.
+	Path []byte
 	// CMCD is still percent-encoded.
 	CMCD []byte
 	// Status is also 0 if the player left before the response, or if a gate refused the request.
@@ -36,7 +38,7 @@ func (v *values) convertTo(r *Request) error {
 		host = v[hostField]
 	}
 	*r = Request{
-		Token: v[tokenField], Pop: v[popField], Host: host, CMCD: v[cmcdField], ServedKbps: parseCount(v[kbpsField]),
+		Token: v[tokenField], Pop: v[popField], Host: host, Path: path, CMCD: v[cmcdField], ServedKbps: parseCount(v[kbpsField]),
 	}
 	byteCounts := v[bytesField : overheadBytesField+1]
 	if bytes.Contains(v[protocolField], []byte("/2")) {
