@@ -12,7 +12,7 @@ Incidents named causes that were false. Replays of one ledger's statuses from `s
 | Bitrate in the peering fault of bravo, 16,000 viewers | +591 kbit/s | -2,125 kbit/s | A fall from about 3,500 to 1,400 |
 | A failure of the origin | 3 incidents | 1 | 1 |
 
-The figures for "after" come from the recordings on which the limits were chosen, so they are no independent test.
+The figures for "after" come from the recordings on which the limits were chosen, so they are no independent test. A fourth seed then showed a healthy PoP as silent after a run of lost reports, so that finding now waits 3 s more.
 
 ## The end of a last-mile fault
 

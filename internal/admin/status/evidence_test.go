@@ -221,3 +221,10 @@ func TestFindingAboutReportsListsEachPop(t *testing.T) {
 		t.Errorf("members %+v, expected %d PoPs", members, len(agent.Pops))
 	}
 }
+
+func TestBriefGapInTheReportsIsNoOutage(t *testing.T) {
+	f := newPopFixture(t)
+	f.isDown = true
+	requireOpenSeverity(t, f.playSeconds(5), kindPopSilent, "")
+	requireOpenSeverity(t, f.playSeconds(2), kindPopSilent, Critical)
+}

@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 )
 
 // A PoP with under lowCapacityRatio of its reported or recent capacity gets a notice, since the load of other tenants
@@ -12,7 +13,7 @@ import (
 const (
 	lowCapacityRatio      = 0.75
 	criticalCapacityRatio = 0.5
-	// minLossDuration is how long the reported capacity must be under criticalCapacityRatio.
+	// minLossDuration is how long the reported capacity must be under criticalCapacityRatio, or a report overdue.
 	minLossDuration = 3 * time.Second
 )
 
@@ -41,6 +42,8 @@ func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 		countByProvider[pop.Provider]++
 		switch member := (Member{Name: pop.Name, Region: pop.Region, Since: pop.ReportedAt}); {
 		case pop.Health != PopSilent || pop.isRetired:
+		case d.cluster.Time.Sub(pop.ReportedAt) < max(nodestatus.MaxAge.Duration(), pop.reportValidity)+minLossDuration:
+			// A healthy PoP loses a few reports in a row now and then.
 		case pop.IsDrained && !d.wasSilentInService(pop):
 			plannedByProvider[pop.Provider] = append(plannedByProvider[pop.Provider], member)
 		default:
