@@ -37,5 +37,7 @@ An edge with no key at all answers 503. Omitting that signature would admit view
 
 ## What the tests found
 
+- Stock hls.js stopped at a dead PoP in 1 run of 4, in a network namespace where `navigator.onLine` is false. The test now sets that property.
+- Varnish cuts a logged URL at 255 bytes, and so loses its CMCD, unless `vsl_reclen` is raised.
 - Varnish fails a request if `req.url` is empty even between two statements.
 - hls.js often did not start with `--token-from-query`, whatever the signatures: [bugs/relative-pathway.md](bugs/relative-pathway.md).

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/deploy/nginx"
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge/httpapi"
 	"kiwara.example/steer/internal/lab/browser"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
@@ -54,8 +55,7 @@ func startEvent(t *testing.T, lifetime string) *event {
 	e := &event{service: newService(t, lifetime, origin.URL), root: root}
 	require.NoError(t, os.Mkdir(filepath.Join(root, "sport"), 0o755))
 	e.startProcess("ffmpeg", append(strings.Fields(encoderArguments), filepath.Join(root, "sport/packager.mpd"))...)
-	e.cluster = launchertest.StartCluster(t, e.cluster.Options, e.deployment)
-	e.runCommand("init")
+	e.startClusterAndEnableSigning()
 	e.edgeURL = pki.BuildBaseURL(e.deployment.Nodes[3].PublicAddress)
 	var err error
 	e.backend, err = pki.NewHTTPClient(e.cluster.SecretsDirectory, pki.Backend)
@@ -74,6 +74,23 @@ func startEvent(t *testing.T, lifetime string) *event {
 	}
 	e.startGatedPop(streamMaps)
 	return e
+}
+
+// startClusterAndEnableSigning applies the signing settings to a running cluster, before its edge has the keys.
+func (e *event) startClusterAndEnableSigning() {
+	unsigned := *e.deployment
+	unsigned.Providers = slices.Clone(unsigned.Providers)
+	for index := range unsigned.Providers {
+		unsigned.Providers[index].Signing = config.Signing{}
+	}
+	e.cluster = launchertest.StartCluster(e.t, e.cluster.Options, &unsigned)
+	require.NoError(e.t, e.cluster.SetDeployment(e.deployment))
+	e.runCommand("settings apply --reason test")
+	launchertest.WaitUntil(e.t, "the status names the missing key", func() bool {
+		status, _ := launchertest.RunCommand(e.cluster, "status")
+		return strings.Contains(status, "signing/alpha/active")
+	})
+	e.runCommand("init")
 }
 
 // startGatedPop runs deploy/nginx/pop.conf without TLS, and its gate.
@@ -132,6 +149,8 @@ func (e *event) startPlayers(specifications []browser.Specification) {
 	for _, specification := range specifications {
 		player, err := chromium.StartPlayer(site.URL, specification)
 		require.NoError(e.t, err)
+		// On a machine with only loopback, Chromium reports that it is offline, and hls.js then never retries a failed segment.
+		require.NoError(e.t, player.RunScript("Object.defineProperty(navigator, 'onLine', {value: true})"))
 		e.players = append(e.players, player)
 	}
 	e.t.Cleanup(func() { require.NoError(e.t, browser.SaveFetches(e.t.ArtifactDir(), e.players)) })
@@ -248,8 +267,9 @@ func TestPlayersFailOverBetweenSchemes(t *testing.T) {
 	}
 	e.expectNoRefusal(all...)
 
-	t.Log("ffmpeg, which cannot fail over, plays from each PoP with one session's token")
-	e.cdns[0].startNginx()
+	t.Log("ffmpeg, which cannot fail over, plays from each PoP with one session's token, and from Varnish")
+	varnish := e.cdns[0]
+	varnish.startVarnish()
 	session, err := e.createSession("passive")
 	require.NoError(t, err)
 	for _, c := range e.cdns {
@@ -257,27 +277,29 @@ func TestPlayersFailOverBetweenSchemes(t *testing.T) {
 		if output, err := exec.CommandContext(t.Context(), "ffmpeg", "-loglevel", "error", "-xerror", "-i", url, "-t", "3", "-f", "null", "-").CombinedOutput(); err != nil {
 			t.Errorf("ffmpeg on %s: %v: %.500s", c.provider, err, output)
 		}
-		e.checkLog(c)
+		log, err := os.ReadFile(filepath.Join(c.directory, "steer-"+c.provider+"-north.jsonl"))
+		require.NoError(t, err)
+		e.checkLog(c, "steer", log, `"status":403`, `"token":""`)
 	}
+	e.checkLog(varnish, "nginx&pop=alpha-north", varnish.readVarnishLog(), `" 403 `, `/ HTTP`)
 	e.checkKeysStaySecret()
 }
 
-// checkLog expects that the log of c has no 403, and that an edge takes each line of a session.
-func (e *event) checkLog(c *cdn) {
-	log, err := os.ReadFile(filepath.Join(c.directory, "steer-"+c.provider+"-north.jsonl"))
-	require.NoError(e.t, err)
+// checkLog expects that the log of c has no 403, and that an edge takes each line of a session. A line of a 403 contains refusal, and one
+// without a session contains missingToken.
+func (e *event) checkLog(c *cdn, format string, log []byte, refusal, missingToken string) {
 	log = log[:bytes.LastIndexByte(log, '\n')+1]
-	if bytes.Contains(log, []byte(`"status":403`)) {
+	if bytes.Contains(log, []byte(refusal)) {
 		e.t.Errorf("the log of %s has a 403", c.provider)
 	}
 	client, err := pki.NewHTTPClient(e.cluster.SecretsDirectory, pki.NewProviderCredential(c.provider))
 	require.NoError(e.t, err)
-	response, err := client.Post(e.edgeURL+httpapi.CDNLogsPath, "application/jsonl", bytes.NewReader(log))
+	response, err := client.Post(e.edgeURL+httpapi.CDNLogsPath+"?format="+format, "text/plain", bytes.NewReader(log))
 	require.NoError(e.t, err)
 	defer response.Body.Close()
 	var result struct{ Invalid int }
 	require.NoError(e.t, json.NewDecoder(response.Body).Decode(&result))
-	if expected := bytes.Count(log, []byte(`"token":""`)); response.StatusCode != http.StatusOK || result.Invalid != expected {
+	if expected := bytes.Count(log, []byte(missingToken)); response.StatusCode != http.StatusOK || result.Invalid != expected {
 		e.t.Errorf("the log of %s got %s with %d invalid lines, expected 200 and the %d without a token", c.provider, response.Status, result.Invalid, expected)
 	}
 }

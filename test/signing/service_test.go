@@ -3,12 +3,15 @@
 package signing
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -162,7 +165,20 @@ func (c *cdn) startConfiguredNginx() {
 
 func (c *cdn) startVarnish() {
 	path := c.writeFile("steer.vcl", c.runCommand("cdn-config %s varnish --origin %s", c.provider, c.originURL))
-	c.startServer("varnishd", "-F", "-j", "none", "-T", "none", "-s", "malloc,16m", "-n", filepath.Join(c.directory, "varnish"), "-a", c.address, "-f", path)
+	c.startServer("varnishd", "-F", "-j", "none", "-T", "none", "-p", "vsl_reclen=8k", "-s", "malloc,16m", "-n", filepath.Join(c.directory, "varnish"), "-a", c.address, "-f", path)
+}
+
+// readVarnishLog runs the varnishncsa command in the configuration's comment, until the log has a segment.
+func (c *cdn) readVarnishLog() (log []byte) {
+	configuration, err := os.ReadFile(filepath.Join(c.directory, "steer.vcl"))
+	require.NoError(c.t, err)
+	format := regexp.MustCompile(`varnishncsa -F '(.*)'`).FindSubmatch(configuration)[1]
+	launchertest.WaitUntil(c.t, "Varnish has logged a segment", func() bool {
+		log, err = exec.Command("varnishncsa", "-d", "-n", filepath.Join(c.directory, "varnish"), "-F", string(format)).Output()
+		require.NoError(c.t, err)
+		return bytes.Contains(log, []byte(".m4s"))
+	})
+	return log
 }
 
 func (c *cdn) startServer(program string, arguments ...string) {
