@@ -306,6 +306,13 @@ components:
           type:
             - array
             - "null"
+        late_audiences:
+          description: By provider, for 15 minutes after its last late log.
+          items:
+            $ref: "#/components/schemas/LateAudience"
+          type:
+            - array
+            - "null"
         mode:
           type: string
         moves:
@@ -995,6 +1002,10 @@ components:
         impact:
           $ref: "#/components/schemas/ViewerImpact"
           description: Absent if the audience before the incident is unknown.
+        late_viewer_count:
+          description: The most passive players of the whole service that only late logs showed. The impact leaves them out.
+          format: int64
+          type: integer
         observed_seconds:
           description: The sum, over the seconds that confirmed it, of the share of the nodes that reported.
           format: double
@@ -1029,6 +1040,51 @@ components:
         - updated_at
         - observed_seconds
         - entries
+      type: object
+    LateAudience:
+      additionalProperties: false
+      properties:
+        as_of:
+          description: The end of the time that the lines cover.
+          format: date-time
+          type: string
+        delivered_kbps:
+          description: The mean rate sent to a player, with audio. Absent if the lines have no bytes, or cover under 10 s.
+          format: double
+          type: number
+        error_share:
+          description: The share of the sessions with a failed request.
+          format: double
+          type: number
+        is_partial:
+          description: An edge did not report, so the figures may be too low.
+          type: boolean
+        provider:
+          type: string
+        sample_count:
+          description: The number of sessions on which the figures rest.
+          format: int64
+          type: integer
+        span_seconds:
+          description: The length of that time.
+          format: double
+          type: number
+        stall_share:
+          description: The share of the sessions that reported a stall. Absent if under half report their state by CMCD.
+          format: double
+          type: number
+        viewer_count:
+          description: The mean number of players in that time.
+          format: int64
+          type: integer
+      required:
+        - provider
+        - as_of
+        - span_seconds
+        - is_partial
+        - viewer_count
+        - sample_count
+        - error_share
       type: object
     Member:
       additionalProperties: false

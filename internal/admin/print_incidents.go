@@ -26,6 +26,9 @@ func (p IncidentPrinter) Print(output io.Writer, incidents []incident.Incident) 
 			fmt.Fprintln(output)
 		}
 		fmt.Fprintf(output, "%s  %s  %s, %s\n  %s\n  %s\n", formatTime(i.StartedAt), i.Severity, i.Cause, formatProgress(&i), i.Summary, formatImpact(i.Impact))
+		if i.LateViewerCount > 0 {
+			fmt.Fprintf(output, "  These figures leave out the service's %d passive players that only late logs show.\n", i.LateViewerCount)
+		}
 		if p.IsComplete {
 			printTable(output, "  FROM\tUNTIL\tKIND\tSUBJECT", i.Entries, formatEntry)
 		}

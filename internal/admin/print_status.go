@@ -82,6 +82,9 @@ func printSummary(output io.Writer, cluster *status.Cluster) {
 	}
 	fmt.Fprintf(output, "Status    %s from %s; settings version %d; mode %s\n", formatTime(cluster.Time), cluster.Source, cluster.SettingsVersion, mode)
 	printAudience(output, cluster)
+	for _, late := range cluster.LateAudiences {
+		fmt.Fprintf(output, "Late logs %s\n", formatLateAudience(cluster.Time, late))
+	}
 	printSpend(output, cluster)
 	leader := cmp.Or(cluster.Budget.Leader, "unknown")
 	if cluster.IsLedgerLeaderless() {
@@ -126,6 +129,21 @@ func printAudience(output io.Writer, cluster *status.Cluster) {
 	if audience.Coverage.State == status.CoveragePartial {
 		fmt.Fprintf(output, "          (incomplete: %d of %d edges report)\n", audience.Coverage.ReportingCount, audience.Coverage.SourceCount)
 	}
+}
+
+func formatLateAudience(now time.Time, late status.LateAudience) string {
+	rate, stalls, incomplete := "bitrate unknown", "stalls unknown", ""
+	if late.DeliveredKbps > 0 {
+		rate = fmt.Sprintf("%.0f kbit/s", late.DeliveredKbps)
+	}
+	if late.StallShare != nil {
+		stalls = fmt.Sprintf("%.1f%% with a stall", 100**late.StallShare)
+	}
+	if late.IsPartial {
+		incomplete = ", incomplete"
+	}
+	return fmt.Sprintf("%d more viewers on %s %v ago, %s, %.1f%% with an error, %s (%d sessions over %.0f s%s)", late.ViewerCount, late.Provider,
+		now.Sub(late.AsOf).Round(time.Second), rate, 100*late.ErrorShare, stalls, late.SampleCount, late.SpanSeconds, incomplete)
 }
 
 func printSpend(output io.Writer, cluster *status.Cluster) {

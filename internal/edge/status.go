@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/latelog"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/protocol/player"
@@ -94,6 +95,7 @@ type sessionStatistics struct {
 	lastPass   *message.EdgeStatus
 	moveCounts map[[2]topology.PopID]int64
 	movesSince clock.Millis
+	lateLogs   latelog.Publisher
 	// recountUntil is the time until which the counts may include sessions that left while the edge was paused.
 	recountUntil clock.Millis
 	// maxUnmeasuredCounts has, by channel, the number of reports in a row without a measurement that a healthy session can
@@ -254,7 +256,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
 		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
 		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
-		Floors: e.statistics.lastFloors, IsStarting: now < e.env.StartedAt+recountDuration,
+		Floors: e.statistics.lastFloors, LateLogs: e.statistics.lateLogs.ListSamples(now), IsStarting: now < e.env.StartedAt+recountDuration,
 	}
 	if !isRecounting {
 		result.Edge.Channels = e.channels.lastPass
@@ -276,6 +278,11 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	case e.lacksAllowance():
 		result.UnreadyReason = "it has no allowance from the ledger, and may use its prepaid seats only if it has stored them and every peer has answered"
 	}
+}
+
+// RecordLateLines adds one request's log lines of the passive players of provider to the status.
+func (e *Edge) RecordLateLines(now clock.Millis, provider int, delivery *latelog.Sample) {
+	e.statistics.lateLogs.AddDelivery(now, provider, delivery)
 }
 
 // SampleSessions returns the sessions that have a path: all of them, or an even sample on a large edge. Each one

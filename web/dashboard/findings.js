@@ -84,11 +84,12 @@ function renderIncident(cluster, incident) {
   const progress = incident.ended_at ? `ended after ${formatDuration(Date.parse(incident.ended_at) - startMs)}` :
     describeOpenDuration(cluster, incident.started_at, incident.unconfirmed_since);
   const date = formatDate(startMs) === formatDate(cluster.time) ? '' : `${formatDate(startMs)} `;
+  const omitted = incident.late_viewer_count ? ` Left out: ${formatNumber(incident.late_viewer_count)} passive players of late logs.` : '';
   // The start moves by a moment when a ledger adopts another's record.
   const key = `${incident.category}/${Math.round(startMs / 60_000)}`;
   return createElement('li', {class: incident.ended_at ? 'resolved' : incident.severity, 'data-key': key},
     createElement('a', {href: buildHash({atMs: startMs + INCIDENT_LINK_DELAY_MS})}, date + formatTime(startMs)), ` ${incident.summary}`,
-    renderNote(`${progress}. ${describeImpact(incident.impact)}`),
+    renderNote(`${progress}. ${describeImpact(incident.impact)}${omitted}`),
     renderDisclosure('Its findings',
       renderTable(['Kind', 'Name', 'From', 'Until'], incident.entries.map((entry) => [entry.kind, ...buildMemberRow(cluster, entry)]), '', 2)));
 }

@@ -62,6 +62,15 @@ function renderOverrides({overrides, time}) {
       formatDuration(Date.parse(override.expires_at) - Date.parse(time))]), '', 4));
 }
 
+/** @param {Cluster} cluster */
+function renderLateAudiences({late_audiences: audiences = [], time}) {
+  return audiences.length > 0 && renderPanel('late', 'Passive players from late logs, which the other figures leave out',
+    renderTable(['Provider', 'Age', 'Viewers', 'Bitrate', 'With an error', 'With a stall', 'Sample'], audiences.map((late) => [
+      renderLink('provider', late.provider), formatDuration(Date.parse(time) - Date.parse(late.as_of)),
+      formatNumber(late.viewer_count) + (late.is_partial ? '+' : ''), formatBitrate(late.delivered_kbps), formatPercent(late.error_share, 1),
+      formatPercent(late.stall_share, 1), `${formatNumber(late.sample_count)} over ${formatDuration(1000 * late.span_seconds)}`]), ''));
+}
+
 /** @param {{mode: string, canary_share: number}} steering */
 const formatMode = ({mode, canary_share: share}) => mode === 'canary' ? `canary ${formatPercent(share, 1)}` : mode;
 
@@ -121,7 +130,7 @@ export function renderOverview(cluster, samples, period, moment) {
   return [
     renderLiveFigures(cluster, samples, period),
     renderPops(cluster),
-    createElement('div', {id: 'controls'}, renderOverrides(cluster), renderComparisons(cluster), renderChannels(cluster)),
+    createElement('div', {id: 'controls'}, renderLateAudiences(cluster), renderOverrides(cluster), renderComparisons(cluster), renderChannels(cluster)),
     createElement('div', {id: 'lists'},
       renderPanel('cohorts', 'Worst cohorts, by stalls, then share of top bitrate',
         renderGroups('cohort', cluster.worst_cohorts, describeAudience(cluster.audience.coverage, 'There are no viewers.'))),

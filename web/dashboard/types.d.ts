@@ -128,7 +128,20 @@ export interface Incident {
   ended_at?: string;
   unconfirmed_since?: string;
   impact?: {affected_count?: number; missing_count?: number; effects?: Effects};
+  late_viewer_count?: number;
   entries: (Member & {kind: string})[];
+}
+
+export interface LateAudience {
+  provider: string;
+  as_of: string;
+  span_seconds: number;
+  is_partial: boolean;
+  viewer_count: number;
+  sample_count: number;
+  delivered_kbps?: number;
+  error_share: number;
+  stall_share?: number;
 }
 
 export interface Cluster {
@@ -142,6 +155,7 @@ export interface Cluster {
   audience: Audience;
   is_partial: boolean;
   waiting_count?: number;
+  late_audiences?: LateAudience[];
   budget: Budget;
   comparison?: Comparison;
   earlier_comparisons?: Comparison[];

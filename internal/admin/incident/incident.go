@@ -28,6 +28,7 @@ type Incident struct {
 	Source           string             `json:"source,omitempty" doc:"The ledger that began this record."`
 	HasMajority      bool               `json:"has_majority,omitempty" doc:"Most nodes reported throughout the 30 s before this record last had the incident as open."`
 	Impact           *ViewerImpact      `json:"impact,omitempty" doc:"Absent if the audience before the incident is unknown."`
+	LateViewerCount  int64              `json:"late_viewer_count,omitempty" doc:"The most passive players of the whole service that only late logs showed. The impact leaves them out."`
 	Entries          []Entry            `json:"entries"`
 }
 

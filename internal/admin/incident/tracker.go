@@ -208,6 +208,11 @@ func (i *Incident) update(cluster *status.Cluster, layout *topology.Topology, ob
 	}
 	i.EndedAt = time.Time{}
 	i.Cause = i.findCause()
+	var lateViewerCount int64
+	for _, late := range cluster.LateAudiences {
+		lateViewerCount += late.ViewerCount
+	}
+	i.LateViewerCount = max(i.LateViewerCount, lateViewerCount)
 	if slices.ContainsFunc(observations, func(observed observation) bool { return observed.finding.UnconfirmedSince.IsZero() }) {
 		i.ObservedSeconds += cluster.ComputeReportingShare()
 	} else {

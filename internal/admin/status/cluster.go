@@ -16,29 +16,30 @@ import (
 
 // Cluster is one ledger's view of the whole deployment.
 type Cluster struct {
-	Time               time.Time    `json:"time"`
-	Source             string       `json:"source" doc:"The ledger that built this view."`
-	SettingsVersion    uint64       `json:"settings_version"`
-	Mode               config.Mode  `json:"mode"`
-	CanaryShare        float64      `json:"canary_share"`
-	Freeze             Freeze       `json:"freeze"`
-	Findings           []Finding    `json:"findings" doc:"Open findings, most severe first, then recently resolved ones."`
-	Audience           Audience     `json:"audience"`
-	IsPartial          bool         `json:"is_partial" doc:"Some edges are silent, so audience figures may be too low."`
-	WaitingCount       int64        `json:"waiting_count" required:"false" doc:"Joiners that have no path yet."`
-	Budget             Budget       `json:"budget"`
-	Comparison         *Comparison  `json:"comparison,omitempty" doc:"Present in the modes canary and shadow."`
-	EarlierComparisons []Comparison `json:"earlier_comparisons,omitempty" doc:"Those of earlier modes and canary shares, newest first."`
-	Regions            []Group      `json:"regions"`
-	Channels           []Group      `json:"channels"`
-	Pops               []Pop        `json:"pops"`
-	WorstCohorts       []Group      `json:"worst_cohorts" doc:"By stalled viewers, then by low bitrate. Each edge adds its own worst 32 only."`
-	Moves              []Move       `json:"moves" doc:"The largest flows between PoPs."`
-	MovesPerSecond     float64      `json:"moves_per_second" required:"false"`
-	Overrides          []Override   `json:"overrides"`
-	Nodes              []Node       `json:"nodes"`
-	Shards             []Shard      `json:"shards"`
-	ISPs               []string     `json:"isps"`
+	Time               time.Time      `json:"time"`
+	Source             string         `json:"source" doc:"The ledger that built this view."`
+	SettingsVersion    uint64         `json:"settings_version"`
+	Mode               config.Mode    `json:"mode"`
+	CanaryShare        float64        `json:"canary_share"`
+	Freeze             Freeze         `json:"freeze"`
+	Findings           []Finding      `json:"findings" doc:"Open findings, most severe first, then recently resolved ones."`
+	Audience           Audience       `json:"audience"`
+	IsPartial          bool           `json:"is_partial" doc:"Some edges are silent, so audience figures may be too low."`
+	WaitingCount       int64          `json:"waiting_count" required:"false" doc:"Joiners that have no path yet."`
+	LateAudiences      []LateAudience `json:"late_audiences,omitempty" doc:"By provider, for 15 minutes after its last late log."`
+	Budget             Budget         `json:"budget"`
+	Comparison         *Comparison    `json:"comparison,omitempty" doc:"Present in the modes canary and shadow."`
+	EarlierComparisons []Comparison   `json:"earlier_comparisons,omitempty" doc:"Those of earlier modes and canary shares, newest first."`
+	Regions            []Group        `json:"regions"`
+	Channels           []Group        `json:"channels"`
+	Pops               []Pop          `json:"pops"`
+	WorstCohorts       []Group        `json:"worst_cohorts" doc:"By stalled viewers, then by low bitrate. Each edge adds its own worst 32 only."`
+	Moves              []Move         `json:"moves" doc:"The largest flows between PoPs."`
+	MovesPerSecond     float64        `json:"moves_per_second" required:"false"`
+	Overrides          []Override     `json:"overrides"`
+	Nodes              []Node         `json:"nodes"`
+	Shards             []Shard        `json:"shards"`
+	ISPs               []string       `json:"isps"`
 	// ISPAudiences is parallel to ISPs.
 	ISPAudiences []Audience `json:"-"`
 }

@@ -39,12 +39,14 @@ func newSample(cluster *Cluster) Sample {
 // Monitor adds what needs memory to a series of snapshots: the timeline, the start and end of findings, and the
 // canary comparison. The zero value is ready to use. It is not safe for concurrent use.
 type Monitor struct {
-	timeline  []Sample
-	findings  []Finding
-	links     linkTracker
-	starts    startHistory
-	drops     map[string]dropDetector
-	lostPeaks []*message.CapacityPeak
+	timeline []Sample
+	findings []Finding
+	links    linkTracker
+	starts   startHistory
+	drops    map[string]dropDetector
+	// lateAudiences is keyed by the index of the provider.
+	lateAudiences map[int]LateAudience
+	lostPeaks     []*message.CapacityPeak
 
 	popTrends, regionTrends trends
 	congestion              congestionDetector
@@ -60,9 +62,11 @@ func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
 	if m.starts == nil {
 		m.starts = startHistory{}
 		m.drops = map[string]dropDetector{}
+		m.lateAudiences = map[int]LateAudience{}
 		m.popTrends = trends{}
 		m.regionTrends = trends{}
 	}
+	m.updateLateAudiences(snapshot, cluster)
 	m.updateFindings(cluster, m.diagnose(snapshot, cluster))
 	m.timeline = append(m.timeline[max(0, len(m.timeline)+1-int(retention/nodestatus.Interval)):], newSample(cluster))
 	return cluster

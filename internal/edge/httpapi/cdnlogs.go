@@ -21,6 +21,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/latelog"
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -76,6 +77,8 @@ type logBatch struct {
 	lacksBytes []bool
 	// linesByKey counts as spend only once the whole body is read, because the sender repeats a refused one.
 	linesByKey map[linesample.Key][]linesample.Line
+	// samples is nil, or indexed by provider.
+	samples []latelog.Sample
 	// version is that of the edge's samples after linesByKey was added, or 0 if none of it counts.
 	version uint64
 	// prefixHash covers the body's lines so far.
@@ -114,10 +117,17 @@ func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request
 	} else if !batch.waitUntilStored(request.Context()) {
 		writer.Header().Set("Retry-After", "1")
 		refuse(writer, http.StatusServiceUnavailable, "no majority of the ledgers has stored the spend yet; send the same body again")
-	} else if requestID := request.Header.Get(firehoseRequestHeader); requestID != "" {
-		writeJSON(writer, http.StatusOK, firehoseResult{requestID, time.Now().UnixMilli(), batch.result})
 	} else {
-		writeJSON(writer, http.StatusOK, batch.result)
+		batch.acknowledge(writer, request)
+	}
+}
+
+func (b *logBatch) acknowledge(writer http.ResponseWriter, request *http.Request) {
+	b.publishSamples()
+	if requestID := request.Header.Get(firehoseRequestHeader); requestID != "" {
+		writeJSON(writer, http.StatusOK, firehoseResult{requestID, time.Now().UnixMilli(), b.result})
+	} else {
+		writeJSON(writer, http.StatusOK, b.result)
 	}
 }
 
@@ -247,6 +257,9 @@ func (b *logBatch) addLine(line []byte) error {
 			Hash: hash, ByteCount: request.ByteCount, OffsetMs: uint32(request.At - t.Windows.StartOf(key.Window)),
 		})
 	}
+	if isKnown {
+		b.sampleLine(&state, &t.Pops[path], &request)
+	}
 	lacksBytes := request.LacksBytes && t.Pops[path].IsDeclared
 	switch {
 	case !isValid:
@@ -256,7 +269,9 @@ func (b *logBatch) addLine(line []byte) error {
 	case request.At < b.staleBefore:
 		b.result.Stale += countUnless(lacksBytes)
 	default:
-		converted := polling.Record{State: state, Source: b.source, Measurement: b.readMeasurement(&state, &request)}
+		measurement, badKeyCount := b.convertLine(&state, &request)
+		b.badKeyCount += badKeyCount
+		converted := polling.Record{State: state, Source: b.source, Measurement: measurement}
 		converted.Measurement.At = request.At
 		converted.Measurement.Path = path
 		b.lacksBytes[len(b.records)] = lacksBytes
@@ -282,10 +297,10 @@ func combineHashes(first, second uint64) uint64 {
 	return xxhash.Sum64(pair[:])
 }
 
-func (b *logBatch) readMeasurement(state *playback.State, request *cdnlog.Request) polling.Measurement {
+func (b *logBatch) convertLine(state *playback.State, request *cdnlog.Request) (m polling.Measurement, badKeyCount int) {
 	var record cmcd.Record
 	record.ParseQueryValue(request.CMCD)
-	b.badKeyCount += record.BadKeyCount
+	badKeyCount = record.BadKeyCount
 	if !record.IsVersionKnown() {
 		record = cmcd.Record{}
 	}
@@ -293,7 +308,7 @@ func (b *logBatch) readMeasurement(state *playback.State, request *cdnlog.Reques
 	record.SetResponseCode(request.Status, request.Status != 0)
 	// A gate may have served another rendition than the player's CMCD names.
 	record.BitrateKbps = cmp.Or(request.ServedKbps, record.BitrateKbps)
-	return b.catalog.convertRecord(state, &record)
+	return b.catalog.convertRecord(state, &record), badKeyCount
 }
 
 // flushRecords runs inside Options.Do.

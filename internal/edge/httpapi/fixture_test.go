@@ -19,6 +19,7 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/latelog"
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
@@ -69,6 +70,7 @@ type scriptedEdge struct {
 	lastRecord            polling.Record
 	lastLine              linesample.Line
 	logs                  linesample.Set
+	lateLogs              latelog.Publisher
 	// moveTo applies to the next report only.
 	moveTo                                         topology.PopID
 	ceilingKbps                                    uint32

@@ -16,6 +16,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/protocol/latelog"
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
@@ -45,6 +46,7 @@ type Edge interface {
 	HandleRecords(now clock.Millis, records []polling.Record)
 	CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line) (version uint64)
 	AreLogLinesStored(now clock.Millis, version uint64) (isStored bool, changed <-chan struct{})
+	RecordLateLines(now clock.Millis, provider int, delivery *latelog.Sample)
 	ForkState(now clock.Millis, state *playback.State, pop topology.PopID) (isForked bool)
 	UpdateState(state *playback.State) (isKnown bool)
 	ApplyPeerRenewal(now clock.Millis, state *playback.State)

@@ -687,6 +687,8 @@ type EdgeStatus struct {
 	IsRecounting bool `protobuf:"varint,72,opt,name=is_recounting,json=isRecounting,proto3" json:"is_recounting,omitempty"`
 	// is_starting means that the counts may lack sessions of the edge's predecessor that have not reported again.
 	IsStarting bool `protobuf:"varint,73,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// late_logs has a sample for each provider whose late lines arrived in a window that has just ended.
+	LateLogs []*LateLogSample `protobuf:"bytes,74,rep,name=late_logs,json=lateLogs,proto3" json:"late_logs,omitempty"`
 	// floors is absent in the statuses of earlier releases.
 	Floors        *FloorCounts `protobuf:"bytes,128,opt,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -842,11 +844,191 @@ func (x *EdgeStatus) GetIsStarting() bool {
 	return false
 }
 
+func (x *EdgeStatus) GetLateLogs() []*LateLogSample {
+	if x != nil {
+		return x.LateLogs
+	}
+	return nil
+}
+
 func (x *EdgeStatus) GetFloors() *FloorCounts {
 	if x != nil {
 		return x.Floors
 	}
 	return nil
+}
+
+// LateLogSample has the passive sessions with the lowest hashes, of those whose late log lines arrived in one window.
+type LateLogSample struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Provider    uint32                 `protobuf:"varint,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	WindowEndMs int64                  `protobuf:"varint,2,opt,name=window_end_ms,json=windowEndMs,proto3" json:"window_end_ms,omitempty"`
+	// excluded_hash_count is the number of the highest hashes that the sample leaves out.
+	ExcludedHashCount uint32 `protobuf:"varint,3,opt,name=excluded_hash_count,json=excludedHashCount,proto3" json:"excluded_hash_count,omitempty"`
+	// is_replicated means that other edges got the same lines.
+	IsReplicated  bool             `protobuf:"varint,4,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
+	Sessions      []*LoggedSession `protobuf:"bytes,5,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateLogSample) Reset() {
+	*x = LateLogSample{}
+	mi := &file_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateLogSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateLogSample) ProtoMessage() {}
+
+func (x *LateLogSample) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateLogSample.ProtoReflect.Descriptor instead.
+func (*LateLogSample) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LateLogSample) GetProvider() uint32 {
+	if x != nil {
+		return x.Provider
+	}
+	return 0
+}
+
+func (x *LateLogSample) GetWindowEndMs() int64 {
+	if x != nil {
+		return x.WindowEndMs
+	}
+	return 0
+}
+
+func (x *LateLogSample) GetExcludedHashCount() uint32 {
+	if x != nil {
+		return x.ExcludedHashCount
+	}
+	return 0
+}
+
+func (x *LateLogSample) GetIsReplicated() bool {
+	if x != nil {
+		return x.IsReplicated
+	}
+	return false
+}
+
+func (x *LateLogSample) GetSessions() []*LoggedSession {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+// LoggedSession sums the log lines of one session.
+type LoggedSession struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Hash      uint32                 `protobuf:"fixed32,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	FirstAtMs int64                  `protobuf:"varint,2,opt,name=first_at_ms,json=firstAtMs,proto3" json:"first_at_ms,omitempty"`
+	LastAtMs  int64                  `protobuf:"varint,3,opt,name=last_at_ms,json=lastAtMs,proto3" json:"last_at_ms,omitempty"`
+	ByteCount int64                  `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	HasError  bool                   `protobuf:"varint,5,opt,name=has_error,json=hasError,proto3" json:"has_error,omitempty"`
+	// has_state means that the player sends CMCD, by which it would report a stall.
+	HasState      bool `protobuf:"varint,6,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	HasStall      bool `protobuf:"varint,7,opt,name=has_stall,json=hasStall,proto3" json:"has_stall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedSession) Reset() {
+	*x = LoggedSession{}
+	mi := &file_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedSession) ProtoMessage() {}
+
+func (x *LoggedSession) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedSession.ProtoReflect.Descriptor instead.
+func (*LoggedSession) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LoggedSession) GetHash() uint32 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *LoggedSession) GetFirstAtMs() int64 {
+	if x != nil {
+		return x.FirstAtMs
+	}
+	return 0
+}
+
+func (x *LoggedSession) GetLastAtMs() int64 {
+	if x != nil {
+		return x.LastAtMs
+	}
+	return 0
+}
+
+func (x *LoggedSession) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *LoggedSession) GetHasError() bool {
+	if x != nil {
+		return x.HasError
+	}
+	return false
+}
+
+func (x *LoggedSession) GetHasState() bool {
+	if x != nil {
+		return x.HasState
+	}
+	return false
+}
+
+func (x *LoggedSession) GetHasStall() bool {
+	if x != nil {
+		return x.HasStall
+	}
+	return false
 }
 
 // FloorCounts has all sessions of an edge that have a grant, including the idle ones.
@@ -859,7 +1041,7 @@ type FloorCounts struct {
 
 func (x *FloorCounts) Reset() {
 	*x = FloorCounts{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1053,7 @@ func (x *FloorCounts) String() string {
 func (*FloorCounts) ProtoMessage() {}
 
 func (x *FloorCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1066,7 @@ func (x *FloorCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorCounts.ProtoReflect.Descriptor instead.
 func (*FloorCounts) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FloorCounts) GetClasses() []*FloorCount {
@@ -911,7 +1093,7 @@ type FloorCount struct {
 
 func (x *FloorCount) Reset() {
 	*x = FloorCount{}
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1105,7 @@ func (x *FloorCount) String() string {
 func (*FloorCount) ProtoMessage() {}
 
 func (x *FloorCount) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1118,7 @@ func (x *FloorCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
 func (*FloorCount) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{9}
+	return file_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FloorCount) GetRegion() uint32 {
@@ -1019,7 +1201,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1213,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1226,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{10}
+	return file_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1151,7 +1333,7 @@ type IspLinks struct {
 
 func (x *IspLinks) Reset() {
 	*x = IspLinks{}
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1345,7 @@ func (x *IspLinks) String() string {
 func (*IspLinks) ProtoMessage() {}
 
 func (x *IspLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1358,7 @@ func (x *IspLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IspLinks.ProtoReflect.Descriptor instead.
 func (*IspLinks) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{11}
+	return file_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IspLinks) GetIsp() uint32 {
@@ -1258,7 +1440,7 @@ type PopStatus struct {
 
 func (x *PopStatus) Reset() {
 	*x = PopStatus{}
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1452,7 @@ func (x *PopStatus) String() string {
 func (*PopStatus) ProtoMessage() {}
 
 func (x *PopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1465,7 @@ func (x *PopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopStatus.ProtoReflect.Descriptor instead.
 func (*PopStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{12}
+	return file_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PopStatus) GetPop() uint32 {
@@ -1415,7 +1597,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_status_proto_msgTypes[13]
+	mi := &file_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1609,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[13]
+	mi := &file_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1622,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{13}
+	return file_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerStatus) GetTerm() uint64 {
@@ -1587,7 +1769,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_status_proto_msgTypes[14]
+	mi := &file_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1781,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[14]
+	mi := &file_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1794,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{14}
+	return file_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Freeze) GetChangedAtMs() int64 {
@@ -1731,7 +1913,7 @@ const file_status_proto_rawDesc = "" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\x8a\x06\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xbd\x06\n" +
 	"\n" +
 	"EdgeStatus\x12*\n" +
 	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
@@ -1753,8 +1935,25 @@ const file_status_proto_rawDesc = "" +
 	"\x06shards\x18G \x03(\v2\x10.steer.HeadcountR\x06shards\x12#\n" +
 	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12\x1f\n" +
 	"\vis_starting\x18I \x01(\bR\n" +
-	"isStarting\x12+\n" +
-	"\x06floors\x18\x80\x01 \x01(\v2\x12.steer.FloorCountsR\x06floorsJ\x05\b}\x10\x80\x01\":\n" +
+	"isStarting\x121\n" +
+	"\tlate_logs\x18J \x03(\v2\x14.steer.LateLogSampleR\blateLogs\x12+\n" +
+	"\x06floors\x18\x80\x01 \x01(\v2\x12.steer.FloorCountsR\x06floorsJ\x05\b}\x10\x80\x01\"\xd6\x01\n" +
+	"\rLateLogSample\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\rR\bprovider\x12\"\n" +
+	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12.\n" +
+	"\x13excluded_hash_count\x18\x03 \x01(\rR\x11excludedHashCount\x12#\n" +
+	"\ris_replicated\x18\x04 \x01(\bR\fisReplicated\x120\n" +
+	"\bsessions\x18\x05 \x03(\v2\x14.steer.LoggedSessionR\bsessions\"\xd7\x01\n" +
+	"\rLoggedSession\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\aR\x04hash\x12\x1e\n" +
+	"\vfirst_at_ms\x18\x02 \x01(\x03R\tfirstAtMs\x12\x1c\n" +
+	"\n" +
+	"last_at_ms\x18\x03 \x01(\x03R\blastAtMs\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12\x1b\n" +
+	"\thas_error\x18\x05 \x01(\bR\bhasError\x12\x1b\n" +
+	"\thas_state\x18\x06 \x01(\bR\bhasState\x12\x1b\n" +
+	"\thas_stall\x18\a \x01(\bR\bhasStall\":\n" +
 	"\vFloorCounts\x12+\n" +
 	"\aclasses\x18\x01 \x03(\v2\x11.steer.FloorCountR\aclasses\"\xe3\x01\n" +
 	"\n" +
@@ -1852,7 +2051,7 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),     // 0: steer.NodeStatus
 	(*LedGroup)(nil),       // 1: steer.LedGroup
@@ -1862,25 +2061,27 @@ var file_status_proto_goTypes = []any{
 	(*Headcount)(nil),      // 5: steer.Headcount
 	(*MoveCount)(nil),      // 6: steer.MoveCount
 	(*EdgeStatus)(nil),     // 7: steer.EdgeStatus
-	(*FloorCounts)(nil),    // 8: steer.FloorCounts
-	(*FloorCount)(nil),     // 9: steer.FloorCount
-	(*ShardStatus)(nil),    // 10: steer.ShardStatus
-	(*IspLinks)(nil),       // 11: steer.IspLinks
-	(*PopStatus)(nil),      // 12: steer.PopStatus
-	(*LedgerStatus)(nil),   // 13: steer.LedgerStatus
-	(*Freeze)(nil),         // 14: steer.Freeze
-	(*Revision)(nil),       // 15: steer.Revision
-	(*Subscription)(nil),   // 16: steer.Subscription
-	(*ForecastErrors)(nil), // 17: steer.ForecastErrors
+	(*LateLogSample)(nil),  // 8: steer.LateLogSample
+	(*LoggedSession)(nil),  // 9: steer.LoggedSession
+	(*FloorCounts)(nil),    // 10: steer.FloorCounts
+	(*FloorCount)(nil),     // 11: steer.FloorCount
+	(*ShardStatus)(nil),    // 12: steer.ShardStatus
+	(*IspLinks)(nil),       // 13: steer.IspLinks
+	(*PopStatus)(nil),      // 14: steer.PopStatus
+	(*LedgerStatus)(nil),   // 15: steer.LedgerStatus
+	(*Freeze)(nil),         // 16: steer.Freeze
+	(*Revision)(nil),       // 17: steer.Revision
+	(*Subscription)(nil),   // 18: steer.Subscription
+	(*ForecastErrors)(nil), // 19: steer.ForecastErrors
 }
 var file_status_proto_depIdxs = []int32{
-	14, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
+	16, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
 	7,  // 1: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
-	10, // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
-	12, // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
-	13, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
+	12, // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
+	14, // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
+	15, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
 	4,  // 5: steer.NodeStatus.capacity_peaks:type_name -> steer.CapacityPeak
-	15, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
+	17, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
 	3,  // 7: steer.NodeStatus.disk:type_name -> steer.DiskStatus
 	2,  // 8: steer.NodeStatus.problems:type_name -> steer.Problem
 	1,  // 9: steer.NodeStatus.led_groups:type_name -> steer.LedGroup
@@ -1893,17 +2094,19 @@ var file_status_proto_depIdxs = []int32{
 	5,  // 16: steer.EdgeStatus.channels:type_name -> steer.Headcount
 	5,  // 17: steer.EdgeStatus.isps:type_name -> steer.Headcount
 	5,  // 18: steer.EdgeStatus.shards:type_name -> steer.Headcount
-	8,  // 19: steer.EdgeStatus.floors:type_name -> steer.FloorCounts
-	9,  // 20: steer.FloorCounts.classes:type_name -> steer.FloorCount
-	11, // 21: steer.ShardStatus.links:type_name -> steer.IspLinks
-	16, // 22: steer.ShardStatus.subscription:type_name -> steer.Subscription
-	17, // 23: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
-	14, // 24: steer.Freeze.superseded:type_name -> steer.Freeze
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 19: steer.EdgeStatus.late_logs:type_name -> steer.LateLogSample
+	10, // 20: steer.EdgeStatus.floors:type_name -> steer.FloorCounts
+	9,  // 21: steer.LateLogSample.sessions:type_name -> steer.LoggedSession
+	11, // 22: steer.FloorCounts.classes:type_name -> steer.FloorCount
+	13, // 23: steer.ShardStatus.links:type_name -> steer.IspLinks
+	18, // 24: steer.ShardStatus.subscription:type_name -> steer.Subscription
+	19, // 25: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
+	16, // 26: steer.Freeze.superseded:type_name -> steer.Freeze
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1919,7 +2122,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
