@@ -41,3 +41,9 @@ A suspicion ends with its evidence, so a restart of the pop-agents can no longer
 The first attempt compared the PoPs' load with the counted viewers. Unreachable players lower their bitrate, and segment sizes move the load by 15%, so the rise was at the
 limit of the noise. With the pop-agent's own model of the load it found 1 loss in 3 seeds, and no false one in 6 departures and pauses. The status now reports the drop and no cause, and an incident lists the missing viewers
 beside the counted ones.
+
+## Passive players with late logs
+
+A session's lines reach any edge, so edges cannot add their counts. They sample the 1,024 sessions with the lowest hashes, which a ledger can merge. A window by the lines' own times
+was rejected: nothing says when a CDN's log is complete, and one prompt server would move the window past all others. The window is one of arrival instead. Counting every session in it would
+add the joiners of a minute, which is 20% for sessions of 5 minutes, so each counts by its span relative to the median span.
