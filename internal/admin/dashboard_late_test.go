@@ -65,6 +65,7 @@ func TestDashboardLateLogs(t *testing.T) {
 	p := openPage(t, pki.BuildBaseURL(o.findNode("ledger-1").AdminAddress)+"/#token="+o.readToken(pki.ReadOnly))
 	time.Sleep(time.Until(windowEnd))
 	p.waitForText("#late", "\t50\t3.00 Mbit/s\t4.0%\tunknown\t50 over 32 s")
+	p.waitForText("#stalls", "without 50 of late logs")
 	p.saveScreenshots("late")
 	t.Log(o.run("status", "50 more viewers on alpha", "3000 kbit/s, 4.0% with an error, stalls unknown"))
 }

@@ -53,11 +53,13 @@ export function renderLiveFigures(cluster, samples, period) {
     renderNote(isCurrent(audience.coverage) ? describeAudience(audience.coverage, liveNote) : describeAge(audience.coverage, cluster.time)),
     ...renderTrend(samples, period, figure));
   const missing = audience.missing_count ? `; ${formatNumber(audience.missing_count)} more have left or reach no edge` : '';
+  const lateCount = (cluster.late_audiences ?? []).reduce((sum, {viewer_count: count}) => sum + count, 0);
+  const late = lateCount ? `; without ${formatNumber(lateCount)} of late logs` : '';
   const stallClass = (audience.stall_ratio ?? 0) >= HIGH_STALL_RATIO ? 'critical' : '';
   return createElement('div', {id: 'figures'},
-    renderFigure(STALLS, audience.stall_ratio, `${formatNumber(audience.stalled_count)} viewers`, stallClass),
+    renderFigure(STALLS, audience.stall_ratio, `${formatNumber(audience.stalled_count)} viewers${late}`, stallClass),
     renderFigure(BITRATE, audience.mean_bitrate_kbps, `${formatPercent(audience.premium_share, 1)} on premium paths${describeBitrateSample(audience)}`),
-    renderFigure(VIEWERS, audience.viewer_count, `${formatNumber(cluster.waiting_count)} waiting to join${missing}`),
+    renderFigure(VIEWERS, audience.viewer_count, `${formatNumber(cluster.waiting_count)} waiting to join${missing}${late}`),
     renderFigure(MOVES, cluster.moves_per_second, 'viewers changing PoP'),
     renderSpend(cluster, samples));
 }
