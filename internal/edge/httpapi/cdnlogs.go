@@ -105,19 +105,20 @@ func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request
 	addCount(s.metrics.records[polling.RecordIgnored], batch.result.Ignored)
 	addCount(s.metrics.invalidRecords, batch.result.Invalid)
 	addCount(s.metrics.badKeys, batch.badKeyCount)
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge || errors.Is(err, bufio.ErrTooLong) {
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge || errors.Is(err, bufio.ErrTooLong):
 		refuse(writer, http.StatusRequestEntityTooLarge,
 			fmt.Sprintf("a body may have at most %d bytes, and a line %d", maxLogBodyBytes, cdnlog.MaxLineBytes))
-	} else if errors.Is(err, errNewerSettings) {
+	case errors.Is(err, errNewerSettings):
 		deferRequest(writer)
-	} else if err != nil {
+	case err != nil:
 		refuse(writer, http.StatusBadRequest, "read the body: "+err.Error())
-	} else if batch.isUnusable() {
+	case batch.isUnusable():
 		refuse(writer, http.StatusBadRequest, "no line can be used; "+batch.result.FirstError)
-	} else if !batch.waitUntilStored(request.Context()) {
+	case !batch.waitUntilStored(request.Context()):
 		writer.Header().Set("Retry-After", "1")
 		refuse(writer, http.StatusServiceUnavailable, "no majority of the ledgers has stored the spend yet; send the same body again")
-	} else {
+	default:
 		batch.acknowledge(writer, request)
 	}
 }
