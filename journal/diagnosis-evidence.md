@@ -13,6 +13,8 @@ Incidents named causes that were false. Replays of one ledger's statuses from `s
 | A failure of the origin | 3 incidents | 1 | 1 |
 
 The figures for "after" come from the recordings on which the limits were chosen, so they are no independent test. A fourth seed then showed a healthy PoP as silent after a run of lost reports, so that finding now waits 3 s more.
+Two later seeds changed nothing. In one, other tenants really took 61% of a PoP for 6 s, which the test counts as false blame, and the last mile of r06 at 4,000 viewers was recorded with an unknown cause.
+In the other, that last mile was dated 21 s late.
 
 ## The end of a last-mile fault
 
