@@ -20,7 +20,7 @@ A priority sample depends only on the set of distinct lines, so samples merge in
 edge owns a line. The price is an error beyond 8,192 lines, with a standard deviation of at most 1.1%. That is acceptable because logs refund nothing: the edges' charges
 keep the cap, and the logs matter to it only where they exceed those.
 
-At first every ledger kept the samples only in memory, which [lost confirmed lines](bug-confirmed-log-lines-lost.md).
+At first every ledger kept the samples only in memory, which [lost confirmed lines](bugs/confirmed-log-lines-lost.md).
 
 ## What failed
 

@@ -14,7 +14,7 @@ A model-run trial played the scenarios of the status bugs with `steer up` at d62
 
 No sample showed an unknown spend, except on the ledger that was cut off. Samples that far apart would miss a flash of 1 s, which `evidence_test.go` covers.
 
-The provider's and the peering's runs lacked CPU, which showed [a further bug](bug-brief-relapse-starts-incident.md).
+The provider's and the peering's runs lacked CPU, which showed [a further bug](bugs/brief-relapse-starts-incident.md).
 
 A later run, at 7cfce7c9, killed all ledgers and pop-agents during a loss of capacity. That finding stayed open, with its start. A dead controller showed as down in each sample.
 For about 30 s after those restarts, three PoPs of another region had critical findings that no event explains. Their cause was not traced.

@@ -16,7 +16,7 @@ in 366 lines, and still refused some correct rows. Three rules guessed a line's 
 | **Quoting by default, and an exact column count wherever unquoted text of a viewer precedes a used column** | Chosen |
 
 The cost: a format with unnamed last columns may have to name them. A server that escapes neither separators nor quotation marks must now declare `escapes_quotes: false`, or a
-viewer can forge its row. No parser can read both that server and a correct one, because [they write the same row](bug-log-literal-quotes.md).
+viewer can forge its row. No parser can read both that server and a correct one, because [they write the same row](bugs/log-literal-quotes.md).
 
 I first dropped the choice between the two escape styles too. The seeded test then found correct CSV rows that had a reading in both. A style under which some quotation mark is outside every quoted
 column now loses.
@@ -48,7 +48,7 @@ the token, as after a failover. A clock that is ahead by as much as its events a
 
 ## Logs that are a day late
 
-Not solved. A window's samples must be kept to recognize a repeat, and [three windows of 140 PoPs take 602 MB](bug-log-samples-pause-ledger.md), so 26 would take about 5 GB in each ledger. Keeping only the deliveries saves at most
+Not solved. A window's samples must be kept to recognize a repeat, and [three windows of 140 PoPs take 602 MB](bugs/log-samples-pause-ledger.md), so 26 would take about 5 GB in each ledger. Keeping only the deliveries saves at most
 half for a sender that posts every second. Such lines were dropped with status 200. They are now `uncounted`, and a body of nothing else gets 400.
 
 ## Sources

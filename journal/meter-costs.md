@@ -35,7 +35,7 @@ The same command, one run each, for a8c4d8d and for c41b5335. No run broke a pro
 | `stale-controller` | 2.4%, 2.5% | 4,138, 4,145 | 0%, 0% |
 | `steady` | 1.2%, 1.2% | 4,333, 4,324 | 0%, 0% |
 
-Both scenarios that lose over 2% of the bitrate have an [outage of the ledger](bug-raises-without-ledger.md). On real processes, with 90 modules under random faults and 90 s windows, the highest bills of
+Both scenarios that lose over 2% of the bitrate have an [outage of the ledger](bugs/raises-without-ledger.md). On real processes, with 90 modules under random faults and 90 s windows, the highest bills of
 five seeds were 89.0% to 94.3% of the cap.
 
 At 100,000 viewers and seeds 1 to 3, the eight incidents of `field/` gave `mpc` 129 ppm of stalls, 3,667 kbit/s and a QoE of 2.164 at 47cde83. [Control](../docs/control.md#results) has the present figures.

@@ -34,4 +34,4 @@ one, where no capacity was known. The value now counts only if a capacity confir
 
 ## Not covered
 
-Stuck counters and lasting jumps were first left out; see [bug-stuck-meter.md](bug-stuck-meter.md).
+Stuck counters and lasting jumps were first left out; see [bugs/stuck-meter.md](bugs/stuck-meter.md).

@@ -23,16 +23,16 @@ So only the page can. [The module's record](player-module.md) has the measured w
 
 A token says when a session was admitted, but a page can start it much later, and a browser has no trusted clock. Without a gate, only an edge can count that arrival, and only its reply states the bucket.
 A module that started unasked would therefore exceed the headroom whenever many pages start late during an outage. The same holds for a failover or a resumption.
-Behind a self-run gate a start is safe, and [the module now makes it](bug-module-start-without-edge.md).
+Behind a self-run gate a start is safe, and [the module now makes it](bugs/module-start-without-edge.md).
 
 ## ungated-failover
 
 A stock player and a CDN without a gate exchange these requests with no node between them. steer can only omit a fallback from its lists. Listing one for only as many players as the headroom permits
-would leave the rest on a dead PoP, and [two of the players take unlisted pathways](bug-unlisted-pathway.md) anyway. A resumption needs no list at all.
+would leave the rest on a dead PoP, and [two of the players take unlisted pathways](bugs/unlisted-pathway.md) anyway. A resumption needs no list at all.
 
 ## videojs-disabled-subtitles
 
-It is [the player's own](bug-videojs-disabled-subtitles.md).
+It is [the player's own](bugs/videojs-disabled-subtitles.md).
 
 ## starved-network-process
 
@@ -45,11 +45,11 @@ late reports, which cause the moves, would remain.
 
 Take a cap that pays exactly the admitted floors, and a lowest rendition at its declared peak. Any byte of a manifest beyond that exceeds the cap, so it must delay a segment. a8c4d8d played on because it exceeded the cap.
 A larger reservation must be made at the join, before any node has seen that session's manifests. `encoding.reload_kbps` and `peak_ratio` are that reservation.
-[Two fixed ones were tried](bug-floor-overhead-without-edge.md).
+[Two fixed ones were tried](bugs/floor-overhead-without-edge.md).
 
 ## overhead-without-ledger
 
-Refusing a first overhead would stall each joiner of a DVR stream for the whole outage of the ledger, as [it does without an edge](bug-module-dvr-stalls.md), although the allowance has the money. [Raises at a gate](bug-overhead-without-ledger.md) are now refused.
+Refusing a first overhead would stall each joiner of a DVR stream for the whole outage of the ledger, as [it does without an edge](bugs/module-dvr-stalls.md), although the allowance has the money. [Raises at a gate](bugs/overhead-without-ledger.md) are now refused.
 
 ## retired-pop-host
 
@@ -59,7 +59,7 @@ While DNS moves a host, both PoPs serve it, and their lines can be equal in ever
 
 | Rule | Outcome |
 |---|---|
-| `Chrome/` in [a cut behind the live edge](bug-dvr-ceiling.md) | Kept. The cause is a decoder's capability, and a request shows only its user agent. Without the check, either untested decoders get a change of parameters, or Chromium gets its cut late again. |
-| [Logpush's message](bug-logpush-validation-request.md) | Replaced by a list of whole messages. |
+| `Chrome/` in [a cut behind the live edge](bugs/dvr-ceiling.md) | Kept. The cause is a decoder's capability, and a request shows only its user agent. Without the check, either untested decoders get a change of parameters, or Chromium gets its cut late again. |
+| [Logpush's message](bugs/logpush-validation-request.md) | Replaced by a list of whole messages. |
 | `mayBeRefusal`, for a manifest's 404 | Kept. A segment can expire, and a manifest cannot. One rule for both failed three tests of the module, among them the recovery from an expired segment. |
-| `hasUnescapedReading` | Kept. [Two servers write the same row for different bytes](bug-log-literal-quotes.md), and this finds exactly such rows. |
+| `hasUnescapedReading` | Kept. [Two servers write the same row for different bytes](bugs/log-literal-quotes.md), and this finds exactly such rows. |

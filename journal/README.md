@@ -1,0 +1,97 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the code of its time.
+The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) has one file for each bug, named after its symptom.
+
+## Budget
+
+- [Budget escrow](budget-escrow.md)
+- [Token buckets and grants that outlive their edge](budget-grants.md)
+- [Gaps in the budget promise](budget-gaps.md)
+- [Money that dead edges strand](budget-stranded.md)
+- [Pacing](pacing.md)
+- [The money that a window leaves unspent](final-reserve.md)
+- [Judging meter readings](meter-plausibility.md)
+- [What the meter's fixes cost](meter-costs.md)
+- [Players without the module on a CDN without a gate](ungated.md)
+- [Late logs as spend](cdn-logs.md)
+
+## Control
+
+- [The predictive controller](predictive-controller.md)
+- [The controller for the field world](field-controller.md)
+- [Rival policies and tuning](baseline-policies.md)
+- [Where the controller's bitrate goes](bitrate-and-placement.md)
+- [The causes of the remaining stalls](stall-causes.md)
+- [How long a dead PoP stays banned](bans.md)
+- [The upper bound on QoE](qoe-bound.md)
+- [The gap to the bound](qoe-gap.md)
+- [What the guards cost](guard-costs.md)
+- [Held-out incidents](held-out-incidents.md)
+
+## Headroom
+
+- [Headroom escrow](headroom-escrow.md)
+- [Who owns a declared headroom](declared-headroom.md)
+- [When a gate's arrival counts](arrival-time.md)
+
+## Time
+
+- [Fencing and time](fencing.md)
+- [When a node adopts its system clock](clock-vote.md)
+- [Dating reports](report-dating.md)
+
+## Replication and storage
+
+- [Replica recovery](replica-recovery.md)
+- [A leader's death](leader-failover.md)
+- [Syncs outside the core](background-syncs.md)
+- [Placement of shards and aggregators](placement.md)
+- [The audit log](audit-log.md)
+- [Whose data is this?](store-identity.md)
+- [Restoring the ledger](restore.md)
+
+## Edges and transport
+
+- [One edge core, with pushes](edge-core.md)
+- [The edge's session table](session-table.md)
+- [One connection for each player](connections.md)
+- [The player API](player-api.md)
+- [The transport and the real-time host](transport.md)
+- [Overload](overload.md)
+- [What the fixes cost on the hot paths](hot-path-costs.md)
+
+## Players, gates and CDNs
+
+- [The browser module and the testbed](player-module.md)
+- [Each fix of the module on each player](player-matrix.md)
+- [What was tried for the open issues of players and gates](open-player-issues.md)
+- [The gate](gate.md)
+- [Channels](channels.md)
+- [Accepting what packagers write](packager-input.md)
+- [URL signing](url-signing.md)
+- [Reading and identifying log lines](log-lines.md)
+
+## Operation
+
+- [Overrides, the freeze and the steering modes](operator-controls.md)
+- [Changes that do not undo each other](concurrent-changes.md)
+- [Status, findings and explain](status-and-explain.md)
+- [Which evidence may name a cause](diagnosis-evidence.md)
+- [Incidents and the timeline](incidents.md)
+- [What a rolling restart costs](rolling-restart.md)
+- [The loss of a site](site-loss.md)
+
+## Simulation and tests
+
+- [The plant](plant.md)
+- [The field world](field-world.md)
+- [CPU time in the simulator](cpu-time.md)
+- [Fault simulation](fault-simulation.md)
+- [The baseline](baseline.md)
+- [Runs on real processes and machines](real-process-runs.md)
+- [Runs on real machines](real-machines.md)
+- [Independent check](independent-check.md)
+- [Operator trial](operator-trial.md)
+- [The status fixes in a browser](dashboard-trial.md)
+- [The manual](manual.md)
