@@ -206,10 +206,12 @@ func (i *impairment) findCause(sample, others linkSample) FindingKind {
 		i.others.add(others)
 	}
 	areOthersTroubled := maxLastMileContrast*i.others.computeExcess() >= i.own.computeExcess()
+	// In a small sample, chance alone can make one of several troubled links far worse than the others.
+	areOthersIntact := !areOthersTroubled && (sample.excessViewers >= minExcessViewers || i.others.computeExcess() < minRegionalExcess)
 	// Viewers leave a failed link within seconds, so one severe second suffices unless congestion can explain it.
 	isSevere := i.severeSeconds >= minPeeringSeconds || i.severeSeconds > 0 && i.troubledSeconds >= minPeeringSeconds && !i.isTentative
 	switch {
-	case !areOthersTroubled && isSevere:
+	case areOthersIntact && isSevere:
 		return kindPeering
 	case i.troubledSeconds < minLastMileSeconds:
 		return ""
