@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"path"
 	"strconv"
 	"strings"
@@ -72,8 +73,11 @@ func (v *viewer) joinSession(ctx context.Context) error {
 
 func (v *viewer) loadManifest() error {
 	s := &v.session
-	status, content := v.sendRequest(http.MethodGet,
-		fmt.Sprintf("%ss/%s/%s/stream-%d.m3u8?token=%[2]s&pathway=%[5]s", s.BaseURL, s.Token, v.stream.name, s.ManifestKbps, s.Pathway), "", "")
+	manifestURL, err := url.Parse(fmt.Sprintf("%ss/%s/%s/stream-%d.m3u8?token=%[2]s&pathway=%[5]s", s.BaseURL, s.Token, v.stream.name, s.ManifestKbps, s.Pathway))
+	if err != nil {
+		return err
+	}
+	status, content := v.sendRequest(http.MethodGet, manifestURL.String(), "", "")
 	lines := hls.SplitLines(strings.NewReplacer("{$token}", s.Token, "{$pathway}", s.Pathway).Replace(string(content)))
 	for index, line := range lines {
 		tag := hls.ParseTag(line)
@@ -81,12 +85,17 @@ func (v *viewer) loadManifest() error {
 		if tag.Name == "#EXT-X-CONTENT-STEERING" {
 			v.reloadURI = tag.GetValue("SERVER-URI")
 			v.pathway = tag.GetValue("PATHWAY-ID")
-		} else if tag.GetValue("PATHWAY-ID") != v.pathway && strings.HasPrefix(tag.GetValue("CODECS"), v.codec) && bandwidth/1000 >= v.bandwidthKbps {
+		} else if strings.HasPrefix(tag.GetValue("CODECS"), v.codec) && bandwidth/1000 >= v.bandwidthKbps {
+			variantURL, err := manifestURL.Parse(lines[index+1])
+			if err != nil {
+				return err
+			}
 			v.bandwidthKbps = bandwidth / 1000
-			v.variantURLs[tag.GetValue("PATHWAY-ID")] = lines[index+1]
+			v.variantURLs[tag.GetValue("PATHWAY-ID")] = variantURL.String()
 		}
 	}
-	if len(v.variantURLs) != 3 {
+	// The relative pathway precedes those of the three PoPs.
+	if len(v.variantURLs) != 4 {
 		return fmt.Errorf("the manifest has status %d and no %s variant on each pathway:\n%s", status, v.codec, content)
 	}
 	return nil
