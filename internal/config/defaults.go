@@ -3,6 +3,8 @@ package config
 import (
 	"cmp"
 	"time"
+
+	"kiwara.example/steer/internal/base/sliceutil"
 )
 
 // ApplyDefaults sets each optional field that has its zero value.
@@ -28,13 +30,7 @@ func (d *Deployment) ApplyDefaults() {
 
 // getDefaultReplicaCount prefers five, with which a group outlasts one dead replica and a restart of another.
 func (d *Deployment) getDefaultReplicaCount() int {
-	controllerCount := 0
-	for _, node := range d.Nodes {
-		if node.Role == RoleController {
-			controllerCount++
-		}
-	}
-	if controllerCount < 5 {
+	if sliceutil.CountMatches(d.Nodes, func(node Node) bool { return node.Role == RoleController }) < 5 {
 		return 3
 	}
 	return 5

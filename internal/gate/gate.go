@@ -24,6 +24,9 @@ const (
 	TokenPlaceholder = "@TOKEN@"
 	// PathwayPlaceholder in a manifest becomes the name of the gate's PoP.
 	PathwayPlaceholder = "@PATHWAY@"
+	// RelativePathwayName is the first pathway of steer manifest --token-from-query, and the default PATHWAY-ID of HLS. Its
+	// relative URIs keep the PoP and the token of the playlist's own URL, even in a player that replaces no variable.
+	RelativePathwayName = "."
 
 	sessionLength  = 16
 	maxTokenLength = 256

@@ -71,8 +71,11 @@ func newChannel(configured config.Channel) Channel {
 // stays with one codec, so that covers the lowest rendition of each. The exception is a partial ladder, such as HEVC for
 // UHD alone, whose players can also decode the most common codec.
 func findFloorIndex(declared []config.Rendition) (floorIndex int) {
+	if len(declared) == 0 {
+		return 0
+	}
+	common := slices.MinFunc(declared, func(a, b config.Rendition) int { return RankCodec(a.Codec) - RankCodec(b.Codec) })
 	for index, rendition := range declared {
-		common := slices.MinFunc(declared, func(a, b config.Rendition) int { return RankCodec(a.Codec) - RankCodec(b.Codec) })
 		isLowest := !slices.ContainsFunc(declared[:index], func(lower config.Rendition) bool { return lower.Codec == rendition.Codec })
 		if isLowest && float64(rendition.Kbps) <= maxFloorRatio*float64(common.Kbps) {
 			floorIndex = index

@@ -7,14 +7,12 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/promise"
 )
 
-// relativePathwayName is the first pathway of steer manifest --token-from-query. It leads to the PoP of the session's join.
-const relativePathwayName = "."
-
-// pathway is a PoP under its own name, under that of its spare host name, or under relativePathwayName.
+// pathway is a PoP under its own name, under that of its spare host name, or under gate.RelativePathwayName.
 type pathway struct {
 	pop                 topology.PopID
 	isSpare, isRelative bool
@@ -48,7 +46,7 @@ func (c *catalog) appendPriority(body []byte, p *polling.Poll, used pathway) []b
 	hasArrived := used.pop == pops[0]
 	if hasArrived && used.isRelative {
 		// hls.js never starts if its pathway changes while its first segment loads, even to another name of the same PoP.
-		body = append(body, `"`+relativePathwayName+`",`...)
+		body = append(body, `"`+gate.RelativePathwayName+`",`...)
 		freeCount--
 	} else {
 		appendPathways(hasArrived && used.isSpare, pops[:1])

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -80,9 +81,9 @@ func (s *Server) parsePoll(request *http.Request, rawQuery []byte, p *polling.Po
 	return target, true
 }
 
-// resolveRelativePathway replaces relativePathwayName in q by the name of the PoP in its playback token, and reports whether it did.
+// resolveRelativePathway replaces gate.RelativePathwayName in q by the name of the PoP in its playback token, and reports whether it did.
 func (s *Server) resolveRelativePathway(c *catalog, q *query) bool {
-	if string(bytes.Trim(q.pathways, `" `)) != relativePathwayName {
+	if string(bytes.Trim(q.pathways, `" `)) != gate.RelativePathwayName {
 		return false
 	}
 	joined, isValid := s.tokens.Verify(q.token)

@@ -11,13 +11,8 @@ import (
 	"kiwara.example/steer/internal/gate/hls"
 )
 
-const (
-	// relativePathwayName names the pathway with relative URIs, which keep the PoP and the token of the playlist's own URL even
-	// in a player that replaces no variable. It is the default PATHWAY-ID of HLS.
-	relativePathwayName = "."
-	// tokenVariable is both the query parameter and the variable that carry the playback token.
-	tokenVariable = "token"
-)
+// tokenVariable is both the query parameter and the variable that carry the playback token.
+const tokenVariable = "token"
 
 // formatPlaylist repeats every rendition for every pathway, with groups of its own. Without pathways, it lists each once.
 func (s *Stream) formatPlaylist(steering Steering) []byte {
@@ -38,14 +33,14 @@ func (s *Stream) formatPlaylist(steering Steering) []byte {
 	}
 	firstPathway := gate.PathwayPlaceholder
 	if steering.TokenFromQuery {
-		firstPathway = relativePathwayName
-		steering.Pathways = slices.Concat([]Pathway{{Name: relativePathwayName}}, steering.Pathways)
+		firstPathway = gate.RelativePathwayName
+		steering.Pathways = slices.Concat([]Pathway{{Name: gate.RelativePathwayName}}, steering.Pathways)
 	}
 	lines = append(lines, hls.Tag{Name: steeringTag}.WithString("SERVER-URI", steering.ServerURL).WithString("PATHWAY-ID", firstPathway).String())
 	for _, pathway := range steering.Pathways {
 		for index, entry := range entries {
 			uri := hls.RebaseURI(entry.uri, s.Path, steering.Path)
-			if pathway.Name != relativePathwayName && hls.ResolvePath(s.Path, entry.uri) != "" {
+			if pathway.Name != gate.RelativePathwayName && hls.ResolvePath(s.Path, entry.uri) != "" {
 				uri = pathway.buildURL(s.Path, entry.uri)
 			}
 			lines = entry.appendLines(lines, entry.buildPathwayTag(pathway.Name, index), uri)

@@ -7,14 +7,15 @@ import (
 	"errors"
 	"io"
 	"regexp"
+
+	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 )
 
 const (
 	// MaxLineBytes is far above the escaped text of the largest request that a server accepts.
 	MaxLineBytes = 1 << 20
 	// peekLength is how much of a body selects its reader.
-	peekLength    = 64
-	byteOrderMark = "\ufeff"
+	peekLength = 64
 )
 
 // jsonDocumentPattern matches the start of an array of objects, or of an object that spans lines.
@@ -28,14 +29,14 @@ func (p *Parser) ReadLines(body io.Reader, buffer []byte, handleLine func(lineNu
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if text := bytes.TrimPrefix(start, []byte(byteOrderMark)); len(p.columns) == 0 && jsonDocumentPattern.Match(text) {
+	if text := bytes.TrimPrefix(start, []byte(cmcd.ByteOrderMark)); len(p.columns) == 0 && jsonDocumentPattern.Match(text) {
 		_, _ = reader.Discard(len(start) - len(text)) // Those bytes are buffered.
 		return readDocuments(json.NewDecoder(reader), bytes.TrimSpace(text)[0] == '[', handleLine)
 	}
 	scanner := bufio.NewScanner(reader)
 	scanner.Buffer(buffer, MaxLineBytes)
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
-		line := p.TrimLine(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
+		line := p.TrimLine(bytes.TrimPrefix(scanner.Bytes(), []byte(cmcd.ByteOrderMark)))
 		if len(line) == 0 || p.ReadDirective(line) {
 			continue
 		}
