@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/lab/require"
@@ -41,4 +42,18 @@ func TestEventsThatAreAlwaysLateAreNotFresh(t *testing.T) {
 		violation = errors.New("events that were 30 s old counted as fresh")
 	}
 	require.ExpectedFailure(t, "late-events-of-a-wrong-clock", violation)
+}
+
+func TestThirdEventAfterAClockIsSetBackCounts(t *testing.T) {
+	const expected = "path:cdn-a buffer_ms:3000"
+	v := newFixture(t).startPlaying(popA)
+	v.establishClock(0)
+	v.establishClock(-clock.Hour)
+	v.postCMCD(formatEvent(*v.now-clock.Hour, "bl=(3000)"))
+	v.poll("")
+	var violation error
+	if report := formatReport(v.getLastReport()); report != expected {
+		violation = fmt.Errorf("report is %s, expected %s", report, expected)
+	}
+	require.ExpectedFailure(t, "events-after-clock-set-back", violation)
 }
