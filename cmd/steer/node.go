@@ -109,14 +109,22 @@ type nodeCommand struct {
 
 // publicFlags belong to the roles that have a public address.
 type publicFlags struct {
-	PublicCertificate string        `help:"PEM file with a certificate chain and key for the public address, in place of the node's own." env:"STEER_PUBLIC_CERTIFICATE" placeholder:"FILE"`
+	PublicCertificate string        `help:"PEM file with a certificate chain for the public address, in place of the node's own." env:"STEER_PUBLIC_CERTIFICATE" placeholder:"FILE"`
+	PublicKey         string        `help:"PEM file with that certificate's private key (default: the certificate's file)." env:"STEER_PUBLIC_KEY" placeholder:"FILE"`
+	PublicListen      string        `help:"Local address to which NAT maps the public address (default: the public address)." env:"STEER_PUBLIC_LISTEN" placeholder:"HOST:PORT"`
+	ShutdownDelay     time.Duration `help:"After SIGTERM, fail /readyz and serve on for this time, in which a balancer removes the node." default:"0s" env:"STEER_SHUTDOWN_DELAY"`
 	IdleTimeout       time.Duration `help:"Close a connection to the public address after this time without a request." default:"11m" env:"STEER_IDLE_TIMEOUT"`
 }
 
 // Validate implements kong's hook.
 func (f publicFlags) Validate() error {
-	if f.IdleTimeout < time.Second {
+	switch {
+	case f.IdleTimeout < time.Second:
 		return fmt.Errorf("--idle-timeout is %v, expected at least 1s", f.IdleTimeout)
+	case f.ShutdownDelay < 0:
+		return fmt.Errorf("--shutdown-delay is %v, expected at least 0s", f.ShutdownDelay)
+	case f.PublicKey != "" && f.PublicCertificate == "":
+		return errors.New("--public-key needs --public-certificate")
 	}
 	return nil
 }
@@ -173,8 +181,9 @@ func (c *nodeCommand) runNode(ctx context.Context, expectedRole config.Role, pub
 	logWriter := logging.NewWriter(os.Stderr)
 	defer logWriter.Flush()
 	options := host.Options{
-		IdleTimeout: public.IdleTimeout,
-		Self:        self, Deployment: deployment, Secrets: secrets, DataDirectory: c.Data, PublicCertificateFile: public.PublicCertificate,
+		Self: self, Deployment: deployment, Secrets: secrets, DataDirectory: c.Data,
+		PublicCertificate:   pki.KeyPairFiles{CertificateFile: public.PublicCertificate, KeyFile: public.PublicKey},
+		PublicListenAddress: public.PublicListen, IdleTimeout: public.IdleTimeout, ShutdownDelay: public.ShutdownDelay,
 		Logger: slog.New(slog.NewJSONHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})).With("node", self.Name),
 	}
 	options.Clock = host.NewSystemClock()

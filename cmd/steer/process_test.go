@@ -108,6 +108,7 @@ func TestCommandsOnRealProcesses(t *testing.T) {
 		"UpWithEveryFaultType":       testUp,
 		"UpWithDirectPlayers":        testDirectPlayers,
 		"ClusterWithAMachineRestart": testCluster,
+		"EdgesBehindABalancer":       testEdgesBehindBalancer,
 		"InitBootstrapAndRoles":      testDeployment,
 		"InterruptedUpLeavesNoNode":  func(s shell) { testLauncherExit(s, syscall.SIGINT) },
 		"KilledLauncherLeavesNoNode": func(s shell) { testLauncherExit(s, syscall.SIGKILL) },

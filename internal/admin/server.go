@@ -54,6 +54,14 @@ var modules = map[config.Role]module{
 func Mount(ctx context.Context, h *host.Host) {
 	s := &server{host: h}
 	s.registerOperations(humago.New(h.Admin, newAPIConfig()), h.Self.Role)
+	// HAProxy's health checks use OPTIONS unless they name a method.
+	for _, path := range []string{pathHealth, pathReadiness} {
+		h.Admin.HandleFunc("OPTIONS "+path, func(writer http.ResponseWriter, request *http.Request) {
+			request = request.Clone(request.Context())
+			request.Method = http.MethodGet
+			h.Admin.ServeHTTP(writer, request)
+		})
+	}
 	h.Registry.MustRegister(metrics.NewNodeCollector(h.Do), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	h.Admin.Handle("GET /metrics", h.Secrets.RequireToken(promhttp.HandlerFor(h.Registry, promhttp.HandlerOpts{}), readAccess...))
 	if start := modules[h.Self.Role].start; start != nil {
@@ -104,6 +112,8 @@ func (s *server) getReadiness(context.Context, *struct{}) (Health, error) {
 	var current *message.NodeStatus
 	s.host.Do(func(_ clock.Millis, n *node.Node) { current = n.GetStatus() })
 	switch {
+	case s.host.IsStopping():
+		return Health{}, huma.Error503ServiceUnavailable("not ready: it is stopping")
 	case current == nil:
 		return Health{}, huma.Error503ServiceUnavailable("not ready: it is starting")
 	case current.UnreadyReason != "":

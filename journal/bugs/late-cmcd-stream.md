@@ -14,4 +14,7 @@ real players.
 
 **Cost.** An edge that first sees a session late drops its events if its clock is over 8 s behind, but by less than the session's age.
 
-**Tests.** `TestEventsThatAreAlwaysLateAreNotFresh`.
+**Steps.** Dating by the token lost the events of a clock that was set during a session, in either direction. The last event before the step is a later bound than the token, and applies once the new clock
+has lasted 1 s. A step back by less than the token's age stays open as `events-after-small-clock-step`: a stream that becomes late, with one event that overtakes it, sends the same bytes.
+
+**Tests.** `TestEventsThatAreAlwaysLateAreNotFresh`, `TestThirdEventAfterAClockIsSetCounts`.

@@ -115,11 +115,23 @@ func (p *playerProcess) updateSample(update func(*sample)) {
 // dialer resumes no TLS session, and offers the key exchanges of a current browser.
 var dialer = client.Dialer{TLS: &tls.Config{InsecureSkipVerify: true}}
 
+// ticketCache holds one player's session ticket. Like a browser, the player offers each ticket only once.
+type ticketCache struct{ session *tls.ClientSessionState }
+
+func (c *ticketCache) Get(string) (*tls.ClientSessionState, bool) {
+	session := c.session
+	c.session = nil
+	return session, session != nil
+}
+
+func (c *ticketCache) Put(_ string, session *tls.ClientSessionState) { c.session = session }
+
 type viewer struct {
 	*playerProcess
 	address, query, pathway string
 	interval                time.Duration
 	connection              *client.Conn
+	tickets                 ticketCache
 }
 
 func (p *playerProcess) runPlayer(address string) {
@@ -160,7 +172,9 @@ func (v *viewer) useConnection() (err error) {
 	sentAt := time.Now()
 	deadline := sentAt.Add(options.Timeout)
 	if v.connection == nil {
-		v.connection, err = dialer.Dial(context.Background(), v.address, deadline)
+		resumingDialer := client.Dialer{TLS: dialer.TLS.Clone()}
+		resumingDialer.TLS.ClientSessionCache = &v.tickets
+		v.connection, err = resumingDialer.Dial(context.Background(), v.address, deadline)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -144,4 +145,9 @@ func (c *catalog) findPeerURL(cohort topology.CohortID) string {
 		}
 	}
 	return ""
+}
+
+// IsTrustedProxy reports whether the current settings list address in audience.trusted_proxies.
+func (s *Server) IsTrustedProxy(address netip.Addr) bool {
+	return s.getCatalog().proxies.Contains(address)
 }

@@ -44,16 +44,39 @@ func TestEventsThatAreAlwaysLateAreNotFresh(t *testing.T) {
 	require.ExpectedFailure(t, "late-events-of-a-wrong-clock", violation)
 }
 
-func TestThirdEventAfterAClockIsSetBackCounts(t *testing.T) {
-	const expected = "path:cdn-a buffer_ms:3000"
+// isThirdEventUsed reports whether the third event counts after a right clock is set by step, 40 s into the session.
+func isThirdEventUsed(t *testing.T, step clock.Millis) bool {
 	v := newFixture(t).startPlaying(popA)
-	v.establishClock(0)
-	v.establishClock(-clock.Hour)
-	v.postCMCD(formatEvent(*v.now-clock.Hour, "bl=(3000)"))
-	v.poll("")
-	var violation error
-	if report := formatReport(v.getLastReport()); report != expected {
-		violation = fmt.Errorf("report is %s, expected %s", report, expected)
+	for range 10 {
+		v.establishClock(0)
 	}
-	require.ExpectedFailure(t, "events-after-clock-set-back", violation)
+	v.establishClock(step)
+	v.postCMCD(formatEvent(*v.now+step, "bl=(3000)"))
+	v.poll("")
+	return formatReport(v.getLastReport()) == "path:cdn-a buffer_ms:3000"
+}
+
+func TestThirdEventAfterAClockIsSetCounts(t *testing.T) {
+	for _, step := range []clock.Millis{-clock.Hour, -clock.Minute, clock.Minute, clock.Hour} {
+		expectEqual(t, fmt.Sprintf("use of the event after a step of %d ms", step), isThirdEventUsed(t, step), true)
+	}
+	var violation error
+	if !isThirdEventUsed(t, -20*clock.Second) {
+		violation = errors.New("the third event after a step of -20 s did not count")
+	}
+	require.ExpectedFailure(t, "events-after-small-clock-step", violation)
+}
+
+func TestResentEventsOfAFormerClockAreNotFresh(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	v.establishClock(-clock.Hour)
+	madeAt := *v.now
+	for range 10 {
+		v.establishClock(0)
+	}
+	for index := range clock.Millis(3) {
+		v.postCMCD(formatEvent(madeAt+index-clock.Hour, "bl=(3000)"))
+	}
+	v.poll("")
+	expectEqual(t, "use of the resent events", v.getLastReport().Flags&player.HasBuffer != 0, false)
 }

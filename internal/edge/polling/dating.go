@@ -13,29 +13,42 @@ const (
 	MinTransit clock.Millis = 500
 	// maxTrustedOffset is how far a player's clock may seem to be ahead, and still count as right.
 	maxTrustedOffset = telemetry.MaxWindow
+	// stepConfirmationDelay separates a clock that was set from a batch of resent events that were made before an earlier step.
+	stepConfirmationDelay = clock.Second
 )
 
 // playerClock dates CMCD events, whose timestamps are on a clock that may be wrong by any amount. An event is made after its
-// token is issued and before it arrives, so each one bounds the clock's offset from both sides.
+// token is issued and before it arrives, so each one bounds the clock's offset from both sides. Bounds that exclude the
+// earlier ones show that the clock was set, which happened after the last event on the former clock was made.
 type playerClock struct {
-	// The clock is ahead by minOffset to maxOffset, if hasBounds.
+	// The clock is ahead by minOffset to maxOffset, if lastMeasuredAt is not 0.
 	minOffset, maxOffset clock.Millis
-	hasBounds            bool
+	lastMeasuredAt       clock.Millis
+	// steppedAt is 0, or when the first event on a clock that was set arrived. stepOffset then bounds the offset from above.
+	steppedAt, stepOffset clock.Millis
 }
 
 // dateRecord returns the time on the edge's clock at which a record that arrives now was made. Unless the bounds allow a right
 // clock, that is the earliest possible time. The record's token was issued at issuedAt.
 func (c *playerClock) dateRecord(now, timestamp, issuedAt clock.Millis) (measuredAt clock.Millis) {
 	minOffset, maxOffset := timestamp-now, timestamp-min(now, issuedAt-clock.MaxSkew)
-	// Bounds that exclude the earlier ones show that the clock was set.
-	if c.hasBounds && minOffset <= c.maxOffset && maxOffset >= c.minOffset {
+	switch {
+	case c.lastMeasuredAt == 0:
+	case minOffset > c.maxOffset || maxOffset < c.minOffset:
+		c.steppedAt, c.stepOffset = now, timestamp-c.lastMeasuredAt
+	default:
 		minOffset, maxOffset = max(minOffset, c.minOffset), min(maxOffset, c.maxOffset)
+		if c.steppedAt != 0 && now-c.steppedAt >= stepConfirmationDelay && c.stepOffset >= minOffset {
+			maxOffset = min(maxOffset, c.stepOffset)
+		}
 	}
-	*c = playerClock{minOffset, maxOffset, true}
-	if minOffset > maxTrustedOffset {
-		return timestamp - maxOffset
+	c.minOffset, c.maxOffset = minOffset, maxOffset
+	measuredAt = timestamp - maxOffset
+	if minOffset <= maxTrustedOffset {
+		measuredAt = timestamp - min(maxOffset, max(minOffset+MinTransit, 0))
 	}
-	return timestamp - min(maxOffset, max(minOffset+MinTransit, 0))
+	c.lastMeasuredAt = max(c.lastMeasuredAt, measuredAt)
+	return measuredAt
 }
 
 // estimateHistory dates a player's throughput estimate, which it repeats in each poll until its next download.

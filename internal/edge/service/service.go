@@ -60,6 +60,7 @@ func Mount(h *host.Host, options Options) {
 	})
 	s.players.Mount(h.Public)
 	h.NewLoopHandler = s.players.NewLoopHandler
+	h.IsTrustedProxy = s.players.IsTrustedProxy
 	serving := make(chan struct{})
 	s.startServing = sync.OnceFunc(func() { close(serving) })
 	h.WaitUntilServing = func() { <-serving }

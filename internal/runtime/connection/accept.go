@@ -85,23 +85,20 @@ func (s *Server) startHandshakes() {
 
 // establishConnection is called with a handshake slot, which it releases.
 func (s *Server) establishConnection(waiting waitingClient) {
-	c := &Conn{socket: socket{descriptor: waiting.descriptor, address: waiting.address, server: s}, remoteAddress: waiting.address.String()}
-	c.openedAt = waiting.acceptedAt
+	c := &Conn{socket: socket{descriptor: waiting.descriptor, address: waiting.address, server: s}, openedAt: waiting.acceptedAt}
 	c.stream = &c.socket
-	if s.tlsConfig == nil {
-		<-s.handshakeSlots
-		s.serveHTTP1(c)
-		return
+	var secure *tls.Conn
+	if s.tlsConfig != nil {
+		secure = tls.Server(&c.socket, s.tlsConfig)
+		c.stream = secure
 	}
-	secure := tls.Server(&c.socket, s.tlsConfig)
-	c.stream = secure
-	if err := c.socket.runHandshake(secure); err != nil {
-		s.http.ErrorLog.Printf("TLS handshake with %s: %v", c.remoteAddress, err)
+	if err := c.socket.runHandshake(s.IsTrustedProxy != nil && s.IsTrustedProxy(waiting.address.Addr()), secure); err != nil {
+		s.http.ErrorLog.Printf("handshake with %s: %v", waiting.address, err)
 		_ = c.socket.Close()
 		return
 	}
-	s.Handshakes.Add(1)
-	if secure.ConnectionState().NegotiatedProtocol == "h2" {
+	c.remoteAddress = c.socket.address.String()
+	if secure != nil && secure.ConnectionState().NegotiatedProtocol == "h2" {
 		s.handOff(c, secure)
 	} else {
 		s.serveHTTP1(c)

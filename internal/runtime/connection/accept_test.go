@@ -1,9 +1,7 @@
 package connection
 
 import (
-	"bufio"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/http/httptest"
 	"runtime"
@@ -62,29 +60,6 @@ func TestClientsThatGaveUpCostNoSignature(t *testing.T) {
 	waitForCount(t, "dropped count", &server.DroppedConnections, abandonedCount)
 	waitForCount(t, "handshake count", &server.Handshakes, slotCount)
 	waitForCount(t, "signature count", &signatureCount, slotCount)
-}
-
-// A storm lasts about as long as its signatures take.
-func TestReturningClientCostsNoSignatureAtAnotherServer(t *testing.T) {
-	var signatureCount atomic.Int64
-	resume := make(chan struct{})
-	close(resume)
-	configuration := &tls.Config{InsecureSkipVerify: true, ServerName: "example.com", ClientSessionCache: tls.NewLRUClientSessionCache(1)}
-	sendRequest := func(address string) {
-		secure := tls.Client(connect(t, address), configuration)
-		(&client{t, secure, bufio.NewReader(secure)}).expectBodies(plainRequest, "fast=true tls=true HTTP/1.1 ")
-	}
-	_, firstAddress := startCountingServer(t, &signatureCount, resume)
-	sendRequest(firstAddress)
-	sendRequest(firstAddress)
-	waitForCount(t, "signature count", &signatureCount, 1)
-	_, secondAddress := startCountingServer(t, &signatureCount, resume)
-	sendRequest(secondAddress)
-	var violation error
-	if signatureCount.Load() > 1 {
-		violation = errors.New("the second server signed a handshake for a client with a session ticket")
-	}
-	require.ExpectedFailure(t, "connection-storm", violation)
 }
 
 func TestSlowHandshakesOccupyNoSlot(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -41,6 +42,9 @@ type Counters struct {
 // Server accepts connections for its event loops and an http.Server.
 type Server struct {
 	Counters
+	// IsTrustedProxy is nil, or reports whether a connection from address may start with a PROXY protocol header. Set it before Serve.
+	IsTrustedProxy func(address netip.Addr) bool
+
 	http      *http.Server
 	tlsConfig *tls.Config
 	loops     []*Loop

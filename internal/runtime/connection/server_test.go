@@ -40,6 +40,7 @@ func describeRequest(writer http.ResponseWriter, request *http.Request) {
 	_, isFast := writer.(*response)
 	body, _ := io.ReadAll(request.Body)
 	writer.Header().Set("X-Query", "?"+request.URL.RawQuery)
+	writer.Header().Set("X-Client", request.RemoteAddr)
 	writer.WriteHeader(http.StatusAccepted)
 	fmt.Fprintf(writer, "fast=%v tls=%v %s %s", isFast, request.TLS != nil, request.Proto, body)
 }
@@ -58,7 +59,7 @@ func (echoHandler) TakeMessage(c *Conn, message []byte) { c.SendText(message) }
 func (echoHandler) Flush()                              {}
 func (echoHandler) Release(*Conn)                       {}
 
-func startServer(t *testing.T, configuration *tls.Config, timeout time.Duration) (*Server, string) {
+func startServer(t *testing.T, configuration *tls.Config, timeout time.Duration, edits ...func(*Server)) (*Server, string) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	mux := http.NewServeMux()
@@ -68,6 +69,9 @@ func startServer(t *testing.T, configuration *tls.Config, timeout time.Duration)
 		Handler: mux, TLSConfig: configuration, ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: timeout, IdleTimeout: timeout,
 	}, listener, func(*Loop) Handler { return echoHandler{} })
 	require.NoError(t, err)
+	for _, edit := range edits {
+		edit(server)
+	}
 	result := make(chan error)
 	go func() { result <- server.Serve() }()
 	t.Cleanup(func() {

@@ -24,6 +24,8 @@ type socket struct {
 	address    netip.AddrPort
 	server     *Server
 	isClosed   atomic.Bool
+	// unread holds the bytes that were read together with a PROXY header, or nil.
+	unread []byte
 	// isDrained saves the read that would follow a short one. The loop clears it when the socket is ready.
 	isDrained bool
 	// holdsSlot is set from the start of a handshake until the server has signed its reply.
@@ -44,14 +46,25 @@ func (s *socket) stopBlocking() error {
 	return nil
 }
 
-// runHandshake is called with a handshake slot, which it releases.
-func (s *socket) runHandshake(secure *tls.Conn) error {
+// runHandshake is called with a handshake slot, which it releases. secure is nil without TLS.
+func (s *socket) runHandshake(isProxy bool, secure *tls.Conn) error {
 	s.holdsSlot = true
 	defer s.releaseSlot()
+	if !isProxy && secure == nil {
+		return nil
+	}
 	s.startBlocking()
 	_ = s.SetDeadline(time.Now().Add(s.server.http.ReadHeaderTimeout))
-	if err := secure.Handshake(); err != nil {
-		return err
+	if isProxy {
+		if err := s.readProxyHeader(); err != nil {
+			return err
+		}
+	}
+	if secure != nil {
+		if err := secure.Handshake(); err != nil {
+			return err
+		}
+		s.server.Handshakes.Add(1)
 	}
 	return s.stopBlocking()
 }
@@ -64,6 +77,9 @@ func (s *socket) releaseSlot() {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	if s.unread != nil {
+		return s.takeUnread(buffer), nil
+	}
 	if s.file != nil && !s.holdsSlot {
 		return convertResult(s.file.Read(buffer))
 	}

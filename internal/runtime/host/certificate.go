@@ -7,7 +7,6 @@ import (
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
-	"kiwara.example/steer/internal/runtime/pki"
 )
 
 // A certificate raises a warning, and then a critical finding, when it has less than these times left.
@@ -20,10 +19,10 @@ const (
 // cannot be read, it returns the node's own beside the error.
 func (h *Host) findFirstExpiry() (name string, expiry time.Time, err error) {
 	expiry = h.Secrets.GetCertificateExpiry()
-	if h.PublicCertificateFile == "" {
+	if h.PublicCertificate.CertificateFile == "" {
 		return "node certificate", expiry, nil
 	}
-	publicExpiry, err := pki.ReadCertificateExpiry(h.PublicCertificateFile)
+	publicExpiry, err := h.PublicCertificate.ReadExpiry()
 	if err == nil && publicExpiry.Before(expiry) {
 		return "public certificate", publicExpiry, nil
 	}

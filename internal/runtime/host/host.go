@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -36,8 +37,12 @@ type Options struct {
 	Secrets       *pki.Store
 	DataDirectory string
 	Logger        *slog.Logger
-	// PublicCertificateFile holds a certificate chain and key for the public address, or is "" for the node's own.
-	PublicCertificateFile string
+	// PublicCertificate serves the public address. Without a CertificateFile, the node's own does.
+	PublicCertificate pki.KeyPairFiles
+	// PublicListenAddress is the local address for Self.PublicAddress, or "" if that is one.
+	PublicListenAddress string
+	// ShutdownDelay is how long the node works on, unready, before it hands over.
+	ShutdownDelay time.Duration
 	// IdleTimeout closes idle connections to the public address. 0 means DefaultIdleTimeout.
 	IdleTimeout time.Duration
 	// Clock and Transport are required. The host closes Transport.
@@ -54,15 +59,18 @@ type Host struct {
 	Public, Admin *http.ServeMux
 	// NewLoopHandler is nil, or returns the handler of an event loop of the public address. Set it before Run.
 	NewLoopHandler func(*connection.Loop) connection.Handler
+	// IsTrustedProxy is nil, or selects the clients of the public address that may send a PROXY header. Set it before Run.
+	IsTrustedProxy func(netip.Addr) bool
 	// WaitUntilServing is nil, or returns once the public address may answer. Connections wait meanwhile. Set it before Run.
 	WaitUntilServing func()
 	Registry         *prometheus.Registry
 
-	tickHooks []func(now clock.Millis, n *node.Node)
-	tasks     []func(context.Context)
-	closers   []io.Closer
-	settings  atomic.Pointer[settings.Settings]
-	failure   chan error
+	tickHooks  []func(now clock.Millis, n *node.Node)
+	tasks      []func(context.Context)
+	closers    []io.Closer
+	settings   atomic.Pointer[settings.Settings]
+	failure    chan error
+	isStopping atomic.Bool
 	// jobFinished tells driveNode to flush the node after a background job.
 	jobFinished chan struct{}
 	// publicServer is nil if the node has no public address.

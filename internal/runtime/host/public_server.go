@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/runtime/connection"
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -24,11 +25,14 @@ const (
 
 // startPublicServer serves Public, and for an edge the requests that NewLoopHandler takes.
 func (h *Host) startPublicServer(serveErrors chan<- error) (*http.Server, error) {
-	configuration, err := h.buildTLSConfig(h.Self.PublicAddress, h.PublicCertificateFile)
+	configuration, err := h.buildPublicTLSConfig()
 	if err != nil {
 		return nil, err
 	}
-	listener, err := Listen(h.Self.PublicAddress)
+	if configuration != nil && h.Self.Role == config.RoleEdge {
+		h.Secrets.ShareSessionTickets(configuration)
+	}
+	listener, err := Listen(cmp.Or(h.PublicListenAddress, h.Self.PublicAddress))
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +50,7 @@ func (h *Host) startPublicServer(serveErrors chan<- error) (*http.Server, error)
 	if err != nil {
 		return nil, err
 	}
+	h.publicServer.IsTrustedProxy = h.IsTrustedProxy
 	h.registerConnectionMetrics()
 	h.publicServing.Go(func() {
 		if h.WaitUntilServing != nil {
@@ -69,12 +74,12 @@ func (h *Host) TakeLoopLoad() float64 {
 // StopAccepting refuses new connections to the public address.
 func (h *Host) StopAccepting() { h.publicServer.StopAccepting() }
 
-// buildTLSConfig returns nil for an address that serves plain HTTP.
-func (h *Host) buildTLSConfig(address, certificateFile string) (*tls.Config, error) {
+// buildPublicTLSConfig returns nil if the public address serves plain HTTP.
+func (h *Host) buildPublicTLSConfig() (*tls.Config, error) {
 	switch {
-	case certificateFile != "":
-		return pki.NewFileServerConfig(certificateFile, h.Logger)
-	case pki.IsPlaintext(address):
+	case h.PublicCertificate.CertificateFile != "":
+		return h.PublicCertificate.NewServerConfig(h.Logger)
+	case pki.IsPlaintext(h.Self.PublicAddress):
 		return nil, nil
 	default:
 		return h.Secrets.NewServerConfig(), nil

@@ -48,6 +48,7 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 
 	h.Logger.Info("node stopping")
+	h.isStopping.Store(true)
 	if err := h.handOver(); err != nil {
 		return err
 	}

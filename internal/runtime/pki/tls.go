@@ -83,19 +83,35 @@ func (s *Store) NewPeerClientConfig(expected Identity) *tls.Config {
 	}
 }
 
-// ReadCertificateExpiry returns when the certificate in the PEM file at path expires.
-func ReadCertificateExpiry(path string) (time.Time, error) {
-	certificate, err := loadKeyPair(path)
+// KeyPairFiles are the PEM files of a certificate chain and its private key, such as those from a public authority.
+type KeyPairFiles struct {
+	// KeyFile is "" if CertificateFile also holds the key.
+	CertificateFile, KeyFile string
+}
+
+func (f KeyPairFiles) load() (*tls.Certificate, error) {
+	if f.KeyFile == "" {
+		return loadKeyPair(f.CertificateFile)
+	}
+	pair, err := tls.LoadX509KeyPair(f.CertificateFile, f.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("%s and %s: %w", f.CertificateFile, f.KeyFile, err)
+	}
+	return &pair, nil
+}
+
+// ReadExpiry returns when the certificate expires.
+func (f KeyPairFiles) ReadExpiry() (time.Time, error) {
+	certificate, err := f.load()
 	if err != nil {
 		return time.Time{}, err
 	}
 	return certificate.Leaf.NotAfter, nil
 }
 
-// NewFileServerConfig returns a configuration that presents the certificate chain and key in the PEM file at path,
-// such as one from a public authority. It reads the file again at most every ReloadInterval.
-func NewFileServerConfig(path string, logger *slog.Logger) (*tls.Config, error) {
-	certificate, err := loadKeyPair(path)
+// NewServerConfig returns a configuration that presents the certificate. It reads the files again at most every ReloadInterval.
+func (f KeyPairFiles) NewServerConfig(logger *slog.Logger) (*tls.Config, error) {
+	certificate, err := f.load()
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +122,7 @@ func NewFileServerConfig(path string, logger *slog.Logger) (*tls.Config, error) 
 		defer mutex.Unlock()
 		if time.Since(loadedAt) >= ReloadInterval {
 			loadedAt = time.Now()
-			if reloaded, err := loadKeyPair(path); err == nil {
+			if reloaded, err := f.load(); err == nil {
 				certificate = reloaded
 			} else {
 				logger.Error("reloading the public certificate failed; the previous one stays in force", "error", err)

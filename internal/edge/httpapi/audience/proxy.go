@@ -29,13 +29,14 @@ func NewTrustedProxies(audience config.Audience) (proxies TrustedProxies) {
 	return proxies
 }
 
-func (p TrustedProxies) contains(address netip.Addr) bool {
+// Contains reports whether address is that of a trusted proxy.
+func (p TrustedProxies) Contains(address netip.Addr) bool {
 	return slices.ContainsFunc(p, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }
 
 // IsProxied reports whether request comes from a trusted proxy.
 func (p TrustedProxies) IsProxied(request *http.Request) bool {
-	return len(p) > 0 && p.contains(ParseAddress(request.RemoteAddr))
+	return len(p) > 0 && p.Contains(ParseAddress(request.RemoteAddr))
 }
 
 // FindClientAddress returns the nearest address, on the request's way here, that is not a trusted proxy. A client can
@@ -46,7 +47,7 @@ func (p TrustedProxies) FindClientAddress(request *http.Request) netip.Addr {
 	if !hasAddressList {
 		lines = request.Header["Forwarded"]
 	}
-	for remaining := strings.Join(lines, ","); remaining != "" && p.contains(address); {
+	for remaining := strings.Join(lines, ","); remaining != "" && p.Contains(address); {
 		separator := strings.LastIndexByte(remaining, ',')
 		entry := remaining[separator+1:]
 		if !hasAddressList {
