@@ -16,7 +16,6 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/yamlfile"
-	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -197,7 +196,7 @@ type settingsCheckCommand struct {
 
 func (c *settingsCheckCommand) Run() error {
 	c.Deployment = cmp.Or(c.File, c.Deployment)
-	deployment, err := c.checkDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats, settings.CheckStoredSize)
+	deployment, err := c.checkDeployment(admin.CheckPolicy, settings.CheckStoredSize)
 	if err != nil {
 		return err
 	}

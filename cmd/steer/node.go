@@ -21,7 +21,6 @@ import (
 	"kiwara.example/steer/internal/config/yamlfile"
 	"kiwara.example/steer/internal/edge/service"
 	"kiwara.example/steer/internal/lab/supervised"
-	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/popagent/httpapi"
 	"kiwara.example/steer/internal/runtime/host"
 	"kiwara.example/steer/internal/runtime/logging"
@@ -70,7 +69,7 @@ type nodeFlags struct {
 
 // loadNode also applies the default of f.Data.
 func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
-	deployment, err := f.loadDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats)
+	deployment, err := f.loadDeployment(admin.CheckPolicy)
 	if err != nil {
 		return nil, config.Node{}, err
 	}

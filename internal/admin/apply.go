@@ -19,7 +19,6 @@ import (
 	"kiwara.example/steer/internal/config/yamlfile"
 	"kiwara.example/steer/internal/controller/planner"
 	"kiwara.example/steer/internal/edge/httpapi/audience"
-	"kiwara.example/steer/internal/ledger"
 )
 
 // versionCommentPattern matches the first line that PrintSettings writes.
@@ -41,7 +40,7 @@ func findFileOrigin(yaml string) (version uint64) {
 func (s *server) applySettings(ctx context.Context, request *struct{ Body SettingsRequest }) (*ChangeResult, error) {
 	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error {
 		file, err := config.ParseChange(draft.Deployment.ReplicaCount, cmp.Or(request.Body.FileName, "yaml"), []byte(request.Body.YAML),
-			(*config.Deployment).RequireAddresses, CheckPolicy, ledger.CheckPrepaidSeats, settings.CheckStoredSize,
+			(*config.Deployment).RequireAddresses, CheckPolicy, settings.CheckStoredSize,
 			func(d *config.Deployment) error { return d.ValidateChange(draft.Deployment) })
 		if err != nil {
 			return err
@@ -52,7 +51,7 @@ func (s *server) applySettings(ctx context.Context, request *struct{ Body Settin
 			return err
 		}
 		draft.ApplyFile(file)
-		if err := fitPrepaidSeats(draft); err != nil {
+		if err := draft.Deployment.Validate(); err != nil {
 			return err
 		}
 		return draft.RequireNoRevert(versions, cmp.Or(request.Body.IfVersion, origin))
@@ -68,7 +67,7 @@ func (s *server) rollBackSettings(ctx context.Context, request *struct{ Body Rol
 		if err := draft.RollBack(earlier); err != nil {
 			return err
 		}
-		return cmp.Or(CheckPolicy(draft.Deployment), fitPrepaidSeats(draft))
+		return cmp.Or(CheckPolicy(draft.Deployment), draft.Deployment.Validate())
 	})
 }
 

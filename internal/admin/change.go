@@ -83,7 +83,7 @@ func (s *server) tryChange(ctx context.Context, change Change, edit func(*settin
 	} else if err != nil {
 		return nil, huma.Error422UnprocessableEntity(err.Error())
 	}
-	if err := s.checkRaisedFloors(ctx, base, next); err != nil {
+	if err := s.checkRaisedFloors(ctx, next); err != nil {
 		return nil, err
 	}
 	fileNotes, err := s.checkEdgeFiles(ctx, base.Topology, next.Topology)
@@ -266,24 +266,8 @@ func (s *server) undoOverride(ctx context.Context, request *struct{ Body UndoReq
 func (s *server) setCap(ctx context.Context, request *struct{ Body CapRequest }) (*ChangeResult, error) {
 	return s.makeChange(ctx, request.Body.Change, func(draft *settings.Draft) error {
 		draft.SetCap(request.Body.CapDollars, request.Body.TargetDollars, request.Body.FromNextWindow)
-		return fitPrepaidSeats(draft)
+		return draft.Deployment.Validate()
 	})
-}
-
-// fitPrepaidSeats halves the edges' prepaid_seats until each cap of draft pays for them.
-func fitPrepaidSeats(draft *settings.Draft) error {
-	defer draft.RecordRequestedSeats(slices.Clone(draft.Deployment.Nodes))
-	if err := draft.Deployment.Validate(); err != nil || ledger.CheckPrepaidSeats(draft.Deployment) == nil {
-		return err
-	}
-	draft.Notes = append(draft.Notes, "prepaid_seats are reduced, because the cap does not pay for them")
-	hasSeats := func(node config.Node) bool { return node.PrepaidSeats > 0 }
-	for nodes := draft.Deployment.Nodes; slices.ContainsFunc(nodes, hasSeats) && ledger.CheckPrepaidSeats(draft.Deployment) != nil; {
-		for index := range nodes {
-			nodes[index].PrepaidSeats /= 2
-		}
-	}
-	return nil
 }
 
 func (s *server) setMode(ctx context.Context, request *struct{ Body ModeRequest }) (*ChangeResult, error) {

@@ -31,6 +31,10 @@ type Budget struct {
 	// MediaURLLifetime is how long after a session's last report a provider without a gate still serves it. Read it with
 	// GetMediaURLLifetime.
 	MediaURLLifetime time.Duration `yaml:"media_url_lifetime,omitempty"`
+	// ReservesWorstCase reserves the peak of each manifest without a gate until its media URLs expire, instead of the measured
+	// audience. The bill then stays within the cap even if all departed viewers return. It is off because it refuses most joiners
+	// of a long event; turn it on to prefer that to any excess. See journal/expiring-credit.md.
+	ReservesWorstCase bool `yaml:"reserve_worst_case,omitempty"`
 	// ExpectedAudience is an optional piecewise linear forecast for pacing.
 	ExpectedAudience []AudiencePoint `yaml:"expected_audience,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
 	"kiwara.example/steer/internal/storage/replica"
@@ -15,8 +16,9 @@ import (
 
 // Controller is the core of a controller process.
 type Controller struct {
-	env  role.Environment
-	host *replica.Host
+	env   role.Environment
+	host  *replica.Host
+	model *spending.CostModel
 	// machines and leaders are indexed by ShardID, and are nil for shards that the node does not host or lead.
 	machines []*stateMachine
 	leaders  []*leader
@@ -36,7 +38,7 @@ func ListGroups(t *topology.Topology) []replica.Group {
 
 // New opens the node's replicas.
 func New(env role.Environment) (*Controller, error) {
-	c := &Controller{env: env, nonces: map[topology.NodeID]*message.Nonce{}, outages: edgeOutages{reportedAt: map[shardReplica]clock.Millis{}}}
+	c := &Controller{env: env, model: spending.NewCostModel(env.Settings.Topology), nonces: map[topology.NodeID]*message.Nonce{}, outages: edgeOutages{reportedAt: map[shardReplica]clock.Millis{}}}
 	c.growShards(len(env.Settings.Topology.Shards))
 	host, err := replica.Open(env, ListGroups(env.Settings.Topology), func(group replica.GroupID) replica.StateMachine {
 		c.growShards(int(group) + 1)
@@ -60,6 +62,7 @@ func (c *Controller) growShards(count int) {
 // Reconfigure implements role.Core.
 func (c *Controller) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	c.env.Settings = updated
+	c.model = spending.NewCostModel(updated.Topology)
 	c.growShards(len(updated.Topology.Shards))
 	c.host.SetGroups(now, ListGroups(updated.Topology))
 	for _, l := range c.leaders {
@@ -87,6 +90,14 @@ func (c *Controller) Receive(now clock.Millis, from topology.NodeID, payload pro
 	case *message.SpendPrice:
 		if l := c.findLeader(m.Shard); l != nil && m.IssuedAtMs > l.price.GetIssuedAtMs() {
 			l.price = m
+		}
+	case *message.CreditRequest:
+		if l := c.findLeader(m.Shard); l != nil {
+			l.seller.RecordRequest(now, from, m)
+		}
+	case *message.SliceReply:
+		if l := c.findLeader(m.Shard); l != nil {
+			l.seller.RecordReply(m)
 		}
 	case *message.AggregatorMove:
 		if l := c.findLeader(m.Shard); l != nil {
@@ -150,6 +161,7 @@ func (c *Controller) Flush(now clock.Millis) error {
 	for _, l := range c.leaders {
 		if l != nil {
 			l.publishCommitted()
+			l.finishSale()
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/controller/escrow"
 	"kiwara.example/steer/internal/controller/planner"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
@@ -34,6 +35,10 @@ type leader struct {
 	capacityBids []*message.CapacityBid
 	price        *message.SpendPrice
 	proposal     *proposal
+	seller       *escrow.Seller
+	// isSelling means that the sale that was proposed at soldAt awaits its commit.
+	isSelling bool
+	soldAt    clock.Millis
 	// move is the ledger's latest order, or nil.
 	move *message.AggregatorMove
 	// eventsPerSecond is from the latest summary.
@@ -67,7 +72,7 @@ type edgeNonce struct {
 
 func newLeader(now clock.Millis, c *Controller, shard topology.ShardID, term uint64) *leader {
 	l := &leader{controller: c, shard: shard, term: term, issueFrom: now + lease.LeaderWait, nextRoundAt: now,
-		batchNumberByEdge: map[topology.NodeID]uint64{}}
+		batchNumberByEdge: map[topology.NodeID]uint64{}, seller: escrow.NewSeller(now, c.env, shard, c.machines[shard].escrow)}
 	l.resetPlanner()
 	return l
 }
@@ -84,6 +89,7 @@ func (l *leader) getMachine() *stateMachine { return l.controller.machines[l.sha
 // tick starts a round each period. A new leader's first round only collects prices. Its second starts just before
 // issueFrom, so that the first batch does not wait for a summary as well.
 func (l *leader) tick(now clock.Millis) {
+	l.sellCredit(now)
 	l.sendCapacityBids(now)
 	if l.round.startedAt != 0 {
 		l.advanceRound(now)

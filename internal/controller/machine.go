@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/controller/escrow"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/storage/replica"
@@ -20,11 +21,14 @@ type stateMachine struct {
 	lastRejected *message.ShardRecord
 	// subscription is nil before the first batch.
 	subscription *message.Subscription
+	// escrow is nil while the shard has no account. lastSale is the record that produced it, or nil after a restore.
+	escrow   *message.Escrow
+	lastSale *message.ShardRecord
 	// observe may be nil.
 	observe RecordObserver
 }
 
-// RecordObserver receives each entry of a shard, with the leases that it issued. record is empty if it does not decode.
+// RecordObserver receives each entry of a shard but its sales of credit, with the leases that it issued. record is empty if it does not decode.
 type RecordObserver func(entry replica.Entry, record *message.ShardRecord, issued []*message.Lease)
 
 // NewStateMachine returns a shard's state machine, for the replay of an audit log. observe may be nil.
@@ -40,7 +44,17 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 	if proto.Unmarshal(entry.Data, record) != nil {
 		record.Reset()
 	}
+	if record.Escrow != nil {
+		if record.Epoch == entry.Term && m.state.HaltReason() == "" {
+			m.escrow, m.lastSale = escrow.Apply(m.escrow, record.Escrow), record
+		}
+		return
+	}
 	issued, accepted := m.state.Apply(entry.Term, record)
+	if m.state.HaltReason() != "" {
+		// The lost history may have sold any part of the slice.
+		m.escrow = nil
+	}
 	if accepted {
 		m.lastRecord = record
 		m.subscription = cmp.Or(record.Subscription, m.subscription)
@@ -56,7 +70,7 @@ func (*stateMachine) GetKind() string { return "shard" }
 
 func (m *stateMachine) Snapshot() []byte {
 	snapshot := m.state.Snapshot()
-	snapshot.Subscription = m.subscription
+	snapshot.Subscription, snapshot.Escrow = m.subscription, m.escrow
 	return message.Encode(snapshot)
 }
 
@@ -66,7 +80,7 @@ func (m *stateMachine) Restore(data []byte) error {
 		return fmt.Errorf("decode shard snapshot: %w", err)
 	}
 	m.state = lease.RestoreState(snapshot)
-	m.lastRecord = nil
-	m.subscription = snapshot.Subscription
+	m.lastRecord, m.lastSale = nil, nil
+	m.subscription, m.escrow = snapshot.Subscription, snapshot.Escrow
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package edge is the role that answers each player report with a directive, within its leases, its allowance and its
+// Package edge is the role that answers each player report with a directive, within its leases, its credit and its
 // admission tokens.
 //
 // # Three permissions
@@ -7,7 +7,7 @@
 // expires or stops growing when its source is unreachable.
 //
 //	from a shard's leader   a lease for each cohort: paths, weights and ceilings    leases.go
-//	from the ledger         an allowance: a spend rate as a function of time        spendlimit.SpendLimiter
+//	from any shard          credit that expires, and seats for joiners              spendlimit.SpendLimiter
 //	from a pop-agent        admission tokens: the arrivals that a PoP has room for  tokens.go
 //
 // The core stores nothing. After a restart it gets new permissions, and rebuilds its sessions from their next reports.
@@ -23,7 +23,7 @@
 //  3. The dispatcher proposes a path and a ceiling. It optimizes quality, and no promise depends on it.
 //  4. The guards reduce the proposal to what the three permissions allow (guard.go). Neither the ceiling nor the cost rises
 //     without fresh telemetry and a confirmed budget, or in a freeze (dispatch.Request.MayRaise). A move takes an
-//     admission token, and each grant is charged to the allowance.
+//     admission token, and each grant is paid from the credit.
 //
 // The edge repeats steps 3 and 4 without a report when a session's review is due or its PoP is failing (review.go), and
 // queues the result as a push (push.go).

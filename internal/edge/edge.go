@@ -87,7 +87,7 @@ func (e *Edge) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	e.peers.reconfigure(updated.Topology)
 	e.statistics.reconfigure(updated.Topology, now)
 	e.channels.totals = sliceutil.Extend(e.channels.totals, len(updated.Topology.Channels))
-	e.limiter.Reconfigure(now, updated, e.sessions.listCharges)
+	e.limiter.Reconfigure(now, updated)
 	e.dispatcher.Reconfigure(now, updated)
 	e.forwarder.Reconfigure(now, updated)
 }
@@ -100,6 +100,7 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 			e.leases.recordLeader(topology.ShardID(m.Position.Shard), from)
 			e.forwarder.SetSubscription(topology.ShardID(m.Position.Shard), m.Subscription)
 			e.dispatcher.RecordPlan(now, m)
+			e.limiter.RecordBatch(now, topology.ShardID(m.Position.Shard), from, m.BudgetConfirmed)
 			e.counters.BatchCount++
 		} else {
 			e.counters.RejectedBatchCount++
@@ -107,8 +108,8 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 	case *message.TokenGrants:
 		e.clocks.recordProven(now, m.ObservedClocks...)
 		e.tokens.accept(now, from, m, e.dispatcher.RecordSignal)
-	case *message.Allowance:
-		e.limiter.Accept(now, m)
+	case *message.Credit:
+		e.limiter.Accept(now, from, m)
 	case *message.LogReceipt:
 		e.recordLogReceipt(from, m)
 	case *message.EdgeHealth:
@@ -137,10 +138,10 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.clocks.deleteExpired(now)
 	e.clocks.storeFile(now, e.env)
 	e.peers.update(now, health{
-		hasTokens:    now-e.tokens.acceptedAt <= cutOffTimeout,
-		hasBatches:   now-e.leases.appliedAt <= cutOffTimeout,
-		hasAllowance: e.limiter.IsConfirmed(now),
-	}, e.limiter, &e.clocks, e.Handler)
+		hasTokens:  now-e.tokens.acceptedAt <= cutOffTimeout,
+		hasBatches: now-e.leases.appliedAt <= cutOffTimeout,
+		hasCredit:  e.limiter.IsConfirmed(now) && e.limiter.HasSupplier(),
+	}, &e.clocks, e.Handler)
 }
 
 // ShouldRedirect reports whether a new session should use another edge.

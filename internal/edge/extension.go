@@ -94,13 +94,7 @@ func (e *Edge) ListPathways(now clock.Millis, state *playback.State, first topol
 	}
 	// A session without a grant is unsteered or waiting to join, and is charged when it reports a path.
 	allowsUngated := state.Kind == player.Module || state.Ceiling.CoversManifest || state.Ceiling.Kbps == 0
-	listed := e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, allowsUngated)
-	var pathways player.Pathways
-	for _, pop := range listed.List() {
-		if e.limiter.IsPathPaid(state.Kind, first, pop) {
-			pathways.Add(pop)
-		}
-	}
+	pathways := e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, allowsUngated)
 	// If Shaka Player parses an MPD while it has one pathway, it reloads the MPD only from there, whatever later replies list.
 	if state.Kind == player.Standard && !mayBeDASH {
 		return e.dispatcher.RemoveClosedGates(pathways)

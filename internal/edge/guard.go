@@ -32,43 +32,15 @@ func (e *Edge) enforce(now clock.Millis, s *session, request *dispatch.Request, 
 		ceiling, _ := e.limiter.Authorize(now, &s.charge, &stay)
 		return topology.NoPop, ceiling
 	}
-	// A cut for an allowance that has yet to follow an adoption could not be undone while no ceiling may rise.
-	if now-s.createdAt < adoptionTimeout || e.lacksAllowance() || !request.MayRaise() {
+	// A cut for credit that has yet to follow an adoption could not be undone while no ceiling may rise.
+	if now-s.createdAt < adoptionTimeout || !e.limiter.HasSupplier() || !request.MayRaise() {
 		stay.KeptRung = min(rung, dispatch.SelectRung(ladder, leaseKbps, request.Dither), e.findAdoptedRung(now, request.Report))
 		if request.Report.HeldLimitKbps != 0 {
 			stay.KeptRung = min(stay.KeptRung, stay.Rung)
 		}
 	}
-	if e.shouldDeferRenewal(now, s, request, stay.Rung) {
-		return topology.NoPop, player.Grant{}
-	}
 	ceiling, _ := e.limiter.Authorize(now, &s.charge, &stay)
 	return topology.NoPop, ceiling
-}
-
-// shouldDeferRenewal reports whether a session that may not rise keeps its grant of rung while the edge's allowance has yet to
-// follow its adoptions. A renewal could then be a cut that nothing undoes.
-func (e *Edge) shouldDeferRenewal(now clock.Millis, s *session, request *dispatch.Request, rung int) bool {
-	report := request.Report
-	if request.MayRaise() {
-		return false
-	}
-	ladder := e.getLadder(report)
-	status := e.limiter.GetStatus()
-	// An edge that can extend no grant and admit nobody has no use for the money of a step that the issuer has paid for.
-	if e.lacksAllowance() && status.Rate > status.Limit && rung > 0 && rung == report.Held.RungAfterReply(ladder, now) && !report.Held.CoversManifest {
-		return true
-	}
-	if report.Held.Kbps != ladder[rung] {
-		return false
-	}
-	// Beyond the limit of a starting edge, a renewal extends nothing, and drops the reduced step that the issuer has paid for.
-	hasReducedStep := rung > 1 && report.Held.ReducedUntil > report.Held.CeilingUntil && !report.Held.CoversManifest
-	if hasReducedStep && status.Rate > status.Limit && now-e.env.StartedAt < adoptionTimeout {
-		return true
-	}
-	return e.limiter.IsPrepaid() && report.Issuer == e.clocks.Own &&
-		(now-s.createdAt < e.getReportInterval()/2 || !e.isRenewalDue(now, report.Held.CeilingUntil-2*player.ReplyTimeout))
 }
 
 func buildSpendProposal(s *session, request *dispatch.Request, proposal *dispatch.Proposal, pop topology.PopID, rung int) spendlimit.Proposal {
@@ -104,9 +76,6 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, pro
 	}
 	rung, permitted := e.limitMoveCost(now, request, target, min(rung, ladder.FindRung(arrivalKbps)))
 	if !permitted {
-		return player.Grant{}, false
-	}
-	if request.Report.Path == topology.NoPop && e.lacksAllowance() {
 		return player.Grant{}, false
 	}
 	arrival := buildSpendProposal(s, request, proposal, target, rung)

@@ -7,11 +7,9 @@ import (
 )
 
 const (
-	// drainTimeout is how long a draining edge waits for the ledger to take back its reserves, which takes two rounds.
-	drainTimeout = 4 * clock.Second
 	// drainMargin allows for players that report late.
 	drainMargin = clock.Second / 2
-	// startTimeout is how long a starting edge waits for its tokens, leases and allowance.
+	// startTimeout is how long a starting edge waits for its tokens, leases and credit.
 	startTimeout = 5 * clock.Second
 )
 
@@ -34,12 +32,10 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 		*h = handover{isDraining: true, isRedirecting: true, redirectingSince: now, reportsDueAt: h.reportsDueAt}
 		e.peers.sentAt = 0
 	}
-	isSettled := e.limiter.ReleaseReserves(now) || now-h.redirectingSince >= drainTimeout
 	doneAt := max(h.redirectingSince+e.getUsualInterval(), h.reportsDueAt) + drainMargin
-	isDone = isSettled && (e.sessions.count == 0 || now >= doneAt)
+	isDone = e.sessions.count == 0 || now >= doneAt
 	if isDone {
 		e.tokens.close(now)
-		e.limiter.Close(now, e.sessions.listCharges)
 	}
 	return isDone
 }

@@ -24,14 +24,11 @@ func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop t
 	if e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
 		return
 	}
-	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(now))
+	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps())
 	kbps = min(kbps, uint32(cmp.Or(report.MaxKbps, math.MaxUint16)))
 	if e.env.Settings.IsSteered(report.Session) {
 		ladder := e.getLadder(report)
 		kbps = min(kbps, ladder[ladder.FindRung(e.env.Settings.GetSessionLimit(now, report.Cohort, report.Channel))])
 	}
-	kbps, isAffordable := e.limiter.LimitManifestKbps(now, report, pop, kbps)
-	report.MaxKbps = uint16(kbps)
-	// A passive player that already has a path cannot wait for an allowance, and never gets other pathways.
-	report.Held.CoversManifest = isAffordable && report.Kind == player.Passive && report.Path != topology.NoPop
+	report.MaxKbps = uint16(e.limiter.LimitManifestKbps(now, report, pop, kbps))
 }

@@ -7,11 +7,9 @@ import (
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
-	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
-	"kiwara.example/steer/internal/storage/datadir"
 )
 
 const (
@@ -24,13 +22,13 @@ const (
 )
 
 type health struct {
-	hasTokens, hasBatches, hasAllowance bool
+	hasTokens, hasBatches, hasCredit bool
 }
 
 // isWorseThan reports whether other reaches a strict superset of the roles that h reaches.
 func (h health) isWorseThan(other health) bool {
 	return h != other && (other.hasTokens || !h.hasTokens) && (other.hasBatches || !h.hasBatches) &&
-		(other.hasAllowance || !h.hasAllowance)
+		(other.hasCredit || !h.hasCredit)
 }
 
 // peerTracker decides when to send players to another edge of their region. An outage of a whole role affects all
@@ -47,17 +45,6 @@ type peerTracker struct {
 	// hasWrongClock is the last argument of SetWrongClock.
 	hasWrongClock bool
 	handover      handover
-	// isPrepaidFree is set once all peers have confirmed the edge's claim of its stored prepaid allowance.
-	isPrepaidFree bool
-	// prepaidClaims is EdgeHealth.PrepaidClaims. Sent messages share it, so a change replaces it.
-	prepaidClaims []*message.PrepaidClaim
-	claimsFile    spendlimit.MessageFile[*message.EdgeHealth]
-	// hasUnstoredClaims means that a restart could lose one of prepaidClaims.
-	hasUnstoredClaims bool
-	// unfundedCount is the number of the peers' processes that may have used prepaid floors since recordFunding.
-	unfundedCount int
-	// fundedSessions is what the peers have named since the last sweep.
-	fundedSessions []*message.FundedSessions
 }
 
 type peer struct {
@@ -76,8 +63,6 @@ func (p *peer) isAvailable(now clock.Millis) bool {
 
 func newPeerTracker(env role.Environment) *peerTracker {
 	tracker := &peerTracker{env: env, handover: handover{isStarting: true}}
-	tracker.claimsFile = spendlimit.OpenMessageFile(env, datadir.PrepaidClaimsFile, &message.EdgeHealth{})
-	tracker.prepaidClaims = tracker.claimsFile.Newest.GetPrepaidClaims()
 	tracker.reconfigure(env.Settings.Topology)
 	return tracker
 }
@@ -104,18 +89,11 @@ func (p *peerTracker) reconfigure(t *topology.Topology) {
 
 func (p *peerTracker) record(now clock.Millis, from topology.NodeID, report *message.EdgeHealth) {
 	if index := slices.IndexFunc(p.peers, func(other peer) bool { return other.id == from }); index >= 0 {
-		if report.GetClock() != p.peers[index].report.GetClock() {
-			p.unfundedCount++
-		}
 		p.peers[index] = peer{id: from, report: report, receivedAt: now}
-		p.fundedSessions = append(p.fundedSessions, report.GetFundedSessions()...)
-		for _, claim := range report.GetPrepaidClaims() {
-			p.mergeClaim(claim)
-		}
 	}
 }
 
-func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.SpendLimiter, clocks *clockTable, handler *polling.Handler) {
+func (p *peerTracker) update(now clock.Millis, own health, clocks *clockTable, handler *polling.Handler) {
 	p.updateStart(now, own)
 	if p.handover.isDraining {
 		own = health{}
@@ -123,25 +101,20 @@ func (p *peerTracker) update(now clock.Millis, own health, limiter *spendlimit.S
 	isWorse := false
 	isIsolated := !own.hasTokens && len(p.peers) > 0
 	for _, other := range p.peers {
-		limiter.RecordPeerHealth(other.id, other.report)
 		if other.isReachable(now) {
-			isWorse = isWorse || own.isWorseThan(health{other.report.HasTokens, other.report.HasBatches, other.report.HasAllowance})
+			isWorse = isWorse || own.isWorseThan(health{other.report.HasTokens, other.report.HasBatches, other.report.HasCredit})
 			isIsolated = false
 		}
 	}
-	p.recordFunding(now, limiter)
-	p.isPrepaidFree = p.isPrepaidFree || p.claimPrepaid(now, limiter, uint32(clocks.Own))
-	p.storeClaims()
 	trackSince(&p.worseSince, now, isWorse)
 	trackSince(&p.isolatedSince, now, isIsolated)
 	if now-p.sentAt >= healthInterval {
 		p.sentAt = now
 		p.sendToAll(&message.EdgeHealth{
-			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasAllowance: own.hasAllowance,
-			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining, ReservedAtMs: int64(p.findReservedAt(now, limiter)),
+			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasCredit: own.hasCredit,
+			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining,
 			Clock: uint32(clocks.Own), ObservedClocks: clocks.observed.ListClocks(),
-			UsedPrepaidVersion: limiter.GetUsedPrepaidVersion(), FundedSessions: p.selectFundedSessions(now, limiter),
-			PrepaidClaims: p.prepaidClaims, RenewedSessions: handler.TakeRenewedSessions(),
+			RenewedSessions: handler.TakeRenewedSessions(),
 		})
 	}
 }
@@ -150,6 +123,11 @@ func (p *peerTracker) sendToAll(payload proto.Message) {
 	for _, other := range p.peers {
 		p.env.Send(other.id, payload)
 	}
+}
+
+// shouldRedirectJoiners reports whether no shard has sold the edge anything, while a peer has credit.
+func (e *Edge) shouldRedirectJoiners(now clock.Millis) bool {
+	return !e.limiter.HasSupplier() && slices.ContainsFunc(e.peers.peers, func(other peer) bool { return other.isAvailable(now) && other.report.HasCredit })
 }
 
 // SendToPeers sends payload to each edge that shares a region with this one.
@@ -171,10 +149,8 @@ func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 // clock is the cause of its isolation.
 func (p *peerTracker) shouldRedirect(now, createdAt clock.Millis, isJoiner bool) bool {
 	if p.handover.isDraining && len(p.peers) > 0 {
-		// Two draining edges that exchanged their sessions would each stop with a floor for all of them.
 		return slices.ContainsFunc(p.peers, func(other peer) bool { return !other.isReachable(now) || !other.report.IsDraining })
 	}
-	// A starting edge has already adopted a playing session. If that left before its echo, no adoption might release the floors.
 	return p.handover.isRedirecting && (isJoiner || p.handover.isDraining) || p.worseSince != 0 && now-p.worseSince >= healthierDelay ||
 		p.isolatedSince != 0 && (isJoiner || p.hasWrongClock || createdAt < p.isolatedSince)
 }

@@ -61,9 +61,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	}
 	e.clocks.convertReport(report)
 	if report.Flags&player.Leaving != 0 {
-		if e.limiter.Release(now, &s.charge, report) {
-			e.deleteSession(s)
-		}
+		e.deleteSession(now, s)
 		return
 	}
 	resumedPop := topology.NoPop
@@ -108,6 +106,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	}
 	directive.RedirectToPeer = e.peers.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldRedirectJoiners(now)
 	if directive.RedirectToPeer {
+		e.limiter.Deactivate(now, &s.charge)
 		e.dispatcher.RemoveSession(&s.dispatch)
 	}
 }

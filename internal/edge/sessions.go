@@ -176,9 +176,8 @@ func (t *sessionTable) remove(s *session) {
 	t.index[gap] = 0
 }
 
-// sweepSessions offers the spend limiter each idle session about once a second, and deletes those that it releases.
+// sweepSessions counts each session about once a second, and deletes those that the spend limiter frees.
 func (e *Edge) sweepSessions(now clock.Millis) {
-	e.recordFundedSessions(now)
 	table := &e.sessions
 	inactiveBefore := e.getInactivityLimit(now)
 	for range numeric.DivideRoundingUp(int(table.slotCount), sweepTickCount) {
@@ -186,6 +185,7 @@ func (e *Edge) sweepSessions(now clock.Millis) {
 		if table.sweepSlot >= table.slotCount {
 			table.sweepSlot = 0
 			e.statistics.finishPass()
+			e.limiter.FinishSweep()
 			e.finishChannelPass(now)
 		}
 		s := table.getSlot(table.sweepSlot)
@@ -193,21 +193,12 @@ func (e *Edge) sweepSessions(now clock.Millis) {
 			e.statistics.count(now, s)
 			e.countChannelSession(s)
 		}
-		if s.createdAt != 0 {
-			s.charge.CountFloor(&e.statistics.floors)
+		if s.createdAt == 0 {
+			continue
 		}
-		if s.reportedAt < inactiveBefore && s.createdAt != 0 {
+		if isFreed := e.limiter.Sweep(now, &s.charge); s.reportedAt < inactiveBefore {
 			s.playback.isStalled = false
-			e.expireInactiveSession(now, s)
-		}
-	}
-}
-
-// listCharges yields the charge of each session.
-func (t *sessionTable) listCharges(yield func(*spendlimit.SessionCharge) bool) {
-	for slot := range t.slotCount {
-		if s := t.getSlot(slot); s.createdAt != 0 && !yield(&s.charge) {
-			return
+			e.expireInactiveSession(now, s, isFreed)
 		}
 	}
 }
@@ -218,14 +209,13 @@ func (e *Edge) getInactivityLimit(now clock.Millis) clock.Millis {
 }
 
 // expireInactiveSession keeps only the charge of an idle session, until the spend limiter frees that too.
-func (e *Edge) expireInactiveSession(now clock.Millis, s *session) {
-	isFreed := e.limiter.Sweep(now, &s.charge)
+func (e *Edge) expireInactiveSession(now clock.Millis, s *session, isFreed bool) {
 	extended := e.extensions.find(s)
 	if now-s.reportedAt < player.IdleTimeout || extended != nil && !extended.polling.IsExpired(now) {
 		return
 	}
 	if isFreed {
-		e.deleteSession(s)
+		e.deleteSession(now, s)
 		return
 	}
 	e.dispatcher.RemoveSession(&s.dispatch)
@@ -245,7 +235,8 @@ func (e *Edge) findOrCreateSession(now clock.Millis, id uint64, cohort topology.
 	return s
 }
 
-func (e *Edge) deleteSession(s *session) {
+func (e *Edge) deleteSession(now clock.Millis, s *session) {
+	e.limiter.Deactivate(now, &s.charge)
 	e.dispatcher.RemoveSession(&s.dispatch)
 	e.extensions.release(s)
 	e.sessions.remove(s)

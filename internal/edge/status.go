@@ -12,7 +12,6 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -88,9 +87,6 @@ type sessionStatistics struct {
 	// steered and unsteered are indexed by PopID.
 	steered, unsteered []message.Headcount
 	waitingCount       int64
-	// floors becomes lastFloors, which is EdgeStatus.Floors.
-	floors     spending.FloorCounter
-	lastFloors *message.FloorCounts
 	// lastPass has the audience fields of the last complete pass.
 	lastPass   *message.EdgeStatus
 	moveCounts map[[2]topology.PopID]int64
@@ -108,8 +104,6 @@ func (c *sessionStatistics) reconfigure(t *topology.Topology, now clock.Millis) 
 	if c.topology == nil {
 		c.moveCounts = map[[2]topology.PopID]int64{}
 		c.movesSince = now
-		// An empty session table has no passes.
-		c.lastFloors = &message.FloorCounts{}
 	} else if len(t.Deployment.DeviceClasses) != len(c.topology.Deployment.DeviceClasses) {
 		// The indices of the cohorts have changed.
 		clear(c.cohorts)
@@ -177,7 +171,6 @@ func (c *sessionStatistics) finishPass() {
 	for _, cohorts := range c.cohorts {
 		clear(cohorts)
 	}
-	c.lastFloors = c.floors.TakeCounts()
 	clear(c.steered)
 	clear(c.unsteered)
 	c.lastPass = pass
@@ -256,7 +249,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
 		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
 		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
-		Floors: e.statistics.lastFloors, LateLogs: e.statistics.lateLogs.ListSamples(now), IsStarting: now < e.env.StartedAt+recountDuration,
+		Receipt: e.limiter.GetReceipt(), LateLogs: e.statistics.lateLogs.ListSamples(now), IsStarting: now < e.env.StartedAt+recountDuration,
 	}
 	if !isRecounting {
 		result.Edge.Channels = e.channels.lastPass
@@ -275,8 +268,8 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		result.UnreadyReason = "it is starting, stopping or cut off, and sends its players to a peer"
 	case e.tokens.acceptedAt == 0:
 		result.UnreadyReason = "it has not reached a pop-agent yet"
-	case e.lacksAllowance():
-		result.UnreadyReason = "it has no allowance from the ledger, and may use its prepaid seats only if it has stored them and every peer has answered"
+	case !e.limiter.HasSupplier():
+		result.UnreadyReason = "no shard has sold it credit yet"
 	}
 }
 

@@ -4,126 +4,188 @@ import (
 	"math"
 	"slices"
 
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// fractionUnit is the fixed-point 1 of a schedule whose rates are fractions.
-const fractionUnit = 1 << 30
+const (
+	// renewalMargin is how long the edges can extend their grants at the full rate without a further slice.
+	renewalMargin = 7 * clock.Second / 2
+	// minRenewalMargin lasts until the credit of the next round has reached them.
+	minRenewalMargin = 2 * clock.Second
+	// shortOutageLength covers the restart of all ledgers, and the ceiling of the last grant.
+	shortOutageLength = 45 * clock.Second
+	// fractionUnit is the fixed-point 1 of a schedule whose rates are fractions.
+	fractionUnit = 1 << 30
+)
 
-// allocate sets the schedules of each request's grant. fixed is the liabilities of all other accounts, and
-// unreachableFloorRate the floors of the unreachable edges among them.
+// claim belongs to a shard that has acknowledged its slice and gets a new one in this round.
+type claim struct {
+	account *account
+	request *message.SliceRequest
+	// sold is the credit that the shard cannot take back. needed adds what its buyers lack.
+	sold, needed spending.Schedule
+	// steadyRate renews their grants.
+	steadyRate money.Rate
+	// spareSeatRate is for a surge, and outageSeatRate for the usual joins during an outage of the ledger.
+	spareSeatRate, outageSeatRate money.Rate
+	// schedule and seatRate are the results of allocate. The latter includes the seats that the buyers hold.
+	schedule spending.Schedule
+	seatRate money.Rate
+}
+
+// tier is one priority of a slice. It has either credit or seats.
+type tier struct {
+	getCredit func(c *claim) spending.Schedule
+	getSeats  func(c *claim) money.Rate
+	// The tier leaves keptLength of the total spend rate in each window, and takes at most freeShare of the rest. Credit that is sold
+	// cannot be taken back, so a share alone would leave nothing after a few rounds.
+	keptLength clock.Millis
+	freeShare  float64
+}
+
+// listTiers returns the tiers in descending order of priority. Unsold credit is refunded as the meters pass, so the generous ones
+// cost nothing unless a shard or the ledger is unreachable.
+func listTiers(model *spending.CostModel, now clock.Millis) []tier {
+	// The buyers' needs move on with time, so each tier reaches further than their last requests.
+	needUntil := func(length clock.Millis, factor float64) func(c *claim) spending.Schedule {
+		return func(c *claim) spending.Schedule {
+			return c.needed.Max(c.needed.Delay(renewalMargin).DropBefore(now)).Scale(factor).EndAt(now + length)
+		}
+	}
+	steadyUntil := func(length clock.Millis, factor float64) func(c *claim) spending.Schedule {
+		return func(c *claim) spending.Schedule {
+			return spending.NewConstant(c.steadyRate.Scale(factor)).EndAt(now + length)
+		}
+	}
+	getNeededSeats := func(c *claim) money.Rate { return money.Rate(c.request.Audience.NeededSeatRate) }
+	sliceLength := findSliceLength(model)
+	return []tier{
+		// The waiting joiners, the next ceilings, and seats for a surge or an evacuation to premium paths.
+		{getSeats: getNeededSeats, freeShare: 1},
+		{getCredit: needUntil(minRenewalMargin+model.MinCeilingLifetime+clock.Second, 1), freeShare: 1},
+		{getSeats: func(c *claim) money.Rate { return getNeededSeats(c) + c.spareSeatRate }, freeShare: 0.4},
+		// The whole grants, and the edges' pools.
+		{getCredit: needUntil(renewalMargin+model.CeilingLength, 1), keptLength: clock.Second, freeShare: 1},
+		{getCredit: needUntil(renewalMargin+model.GateCeilingLength, 1), keptLength: 3 * clock.Second, freeShare: 1},
+		{getCredit: needUntil(sliceLength, 1), keptLength: 6 * clock.Second, freeShare: 1},
+		// An outage of the ledger. Most are short. If the money does not last for a long one, two tiers divide it more evenly over time than one.
+		{getCredit: steadyUntil(shortOutageLength, 1), keptLength: 6 * clock.Second, freeShare: 0.9},
+		{getCredit: steadyUntil(sliceLength, 0.85), keptLength: 6 * clock.Second, freeShare: 0.95},
+		{getSeats: func(c *claim) money.Rate { return getNeededSeats(c) + c.spareSeatRate + c.outageSeatRate }, keptLength: 6 * clock.Second, freeShare: 0.5},
+		{getCredit: steadyUntil(sliceLength, 1.05), keptLength: 6 * clock.Second, freeShare: 0.95},
+		// A rise of the demand without a round trip.
+		{getCredit: needUntil(sliceLength, 1.5), keptLength: 6 * clock.Second, freeShare: 0.2},
+	}
+}
+
+// findSliceLength returns the time from a round to the end of its slices.
+func findSliceLength(model *spending.CostModel) clock.Millis {
+	return max(model.OutageLength+model.CeilingLength, model.ReducedLength+2*renewalMargin)
+}
+
+// allocate sets the results of each of claims, and returns the money of the current window that no tier needs. fixed is all other
+// liabilities, and totalRate the rate of all grants with their floors.
 //
-// The ideal allocation divides the money as if the edges had already given up their allowances and cut their sessions, which is what makes an
-// allowance shrink. The actual one grants as much of that as fits beside the allowances that they still hold.
-func allocate(model *spending.CostModel, now clock.Millis, budgets []windowBudget, requests []grantRequest, fixed []spending.Schedule, unreachableFloorRate money.Rate) {
+// The ideal allocation divides the money as if the shards had already given up their slices, which is what makes a slice shrink. The
+// actual one issues as much of that as fits beside the slices that they still hold.
+func allocate(tiers []tier, budgets []windowBudget, claims []claim, fixed []spending.Schedule, totalRate money.Rate) (freeMoney money.Fractional) {
 	ideal := allocation{budgets: slices.Clone(budgets)}
 	for index := range budgets {
 		ideal.budgets[index].spent = budgets[index].computeCommitted(fixed)
 	}
-	actual := ideal
-	var floorRate money.Rate
-	for _, r := range requests {
-		floorRate += r.minLiability.FinalRate()
-		ideal.reserved = append(ideal.reserved, r.minLiability)
-		actual.reserved = append(actual.reserved, r.liability)
-		ideal.grants = append(ideal.grants, noSpend)
+	actual := allocation{budgets: slices.Clone(ideal.budgets)}
+	for _, c := range claims {
+		unreportedRate := money.Rate(c.request.UnreportedSeatRate)
+		ideal.addClaim(c.sold, unreportedRate, 0)
+		actual.addClaim(c.account.liability.DropBefore(budgets[0].from), unreportedRate, c.account.seatRate-unreportedRate)
 	}
-	actual.grants = slices.Clone(ideal.grants)
-	// An edge cannot refuse an adopted session, so its liability can outgrow its allowance without any free money.
-	// Granting that excess would let the edge give it to new sessions.
-	growthLimit := actual.buildGrowthLimit()
-	evenRate := budgets[0].limit.RateOver(model.Topology.Windows.Length) / money.Rate(max(1, len(requests)))
-	targets := make([]spending.Schedule, len(requests))
+	credits, seatRates := make([]spending.Schedule, len(claims)), make([]money.Rate, len(claims))
 	for _, t := range tiers {
-		for index := range requests {
-			targets[index] = t.buildTarget(model, now, &requests[index], evenRate)
-			if t.isReserve {
-				targets[index] = targets[index].Min(growthLimit)
+		keptMoney := totalRate.FractionalCostOver(t.keptLength)
+		if t.getSeats != nil {
+			for index := range claims {
+				seatRates[index] = t.getSeats(&claims[index])
 			}
+			ideal.fillSeats(seatRates, t.freeShare, keptMoney)
+			actual.fillSeats(ideal.seatRates, 1, 0)
+			continue
 		}
-		// If every edge dies with its allowance, the successors need spare floors. In the current window, refunds pay for those.
-		var keptRate money.Rate
-		switch t.span {
-		case spanShortOutage, spanOutage:
-			keptRate = floorRate.Scale(spareFloorShare)
-		case spanLasting:
-			// The floors of unreachable edges count as this reserve, so that successive edge failures do not use up all floors.
-			keptRate = unreachableFloorRate
+		for index := range claims {
+			credits[index] = t.getCredit(&claims[index])
 		}
-		ideal.fill(targets, t.freeShare, keptRate)
-		actual.fill(ideal.grants, 1, 0)
+		ideal.fillCredit(credits, t.freeShare, keptMoney)
+		actual.fillCredit(ideal.credits, 1, 0)
 	}
-	for index, r := range requests {
-		schedule := actual.grants[index].Min(r.held.Max(growthLimit)).DropBefore(budgets[0].from)
-		r.grant.Schedule = schedule.Encode()
-		r.grant.Lasting = r.computeLasting(schedule).Encode()
-		// An edge adds no manifest beyond its floors' allowance, and a higher limit would stay reserved after its death.
-		r.grant.ManifestLimit = int64(min(r.manifestLimit, max(money.Rate(r.request.ManifestRate), schedule.FinalRate())))
-		r.grant.ManifestRate = new(max(r.grant.ManifestLimit, int64(r.heldManifestLimit)))
+	for index := range claims {
+		claims[index].schedule = actual.credits[index].Min(ideal.credits[index]).DropBefore(budgets[0].from)
+		claims[index].seatRate = min(actual.seatRates[index], ideal.seatRates[index])
 	}
+	return ideal.budgets[0].getFreeMoney()
 }
 
-// computeLasting returns Grant.Lasting for a grant of schedule.
-func (r *grantRequest) computeLasting(schedule spending.Schedule) spending.Schedule {
-	limit := max(r.lastingLimit, schedule.FinalRate(), money.Rate(max(r.request.LastingLimit, r.request.LastingRate)))
-	_, peakRate := r.liability.Max(schedule).Subtract(spending.DecodeSchedule(r.request.Credits)).FindRange(clock.Millis(r.request.SentAtMs), spending.Forever)
-	return spending.NewConstant(limit).Add(spending.DecodeSchedule(r.request.Expiring).Max(noSpend)).Min(spending.NewConstant(peakRate))
-}
-
-// allocation raises the accounts' grants toward successive targets while every window stays within its cap.
+// allocation raises the claims' credits and seats toward successive targets while every window stays within its cap. The spent of
+// each budget includes both.
 type allocation struct {
-	budgets []windowBudget
-	// reserved is the liability of each account including its grant.
-	reserved, grants []spending.Schedule
+	budgets   []windowBudget
+	credits   []spending.Schedule
+	seatRates []money.Rate
 }
 
-// fill raises grants toward targets. Within each window, all get the same fraction of what they lack, and together
-// take at most share of the window's free money. Later windows keep keptRate free.
-func (a *allocation) fill(targets []spending.Schedule, share float64, keptRate money.Rate) {
+func (a *allocation) addClaim(credit spending.Schedule, fixedSeatRate, seatRate money.Rate) {
+	a.credits, a.seatRates = append(a.credits, credit), append(a.seatRates, seatRate)
+	a.addCosts(credit, spending.NewConstant(fixedSeatRate+seatRate))
+}
+
+func (a *allocation) addCosts(schedules ...spending.Schedule) {
+	for index := range a.budgets {
+		a.budgets[index].spent += a.budgets[index].sumCosts(schedules...)
+	}
+}
+
+// findFraction returns the part of shortfalls that share of the free money of b pays for, after keptMoney.
+func (b *windowBudget) findFraction(shortfalls []spending.Schedule, share float64, keptMoney money.Fractional) float64 {
+	cost := b.sumCosts(shortfalls...)
+	if cost == 0 {
+		return 1
+	}
+	return min(max(share*float64((b.getFreeMoney()-keptMoney)/cost), 0), 1)
+}
+
+// fillCredit gives each claim, within each window, the same fraction of what it lacks of its target.
+func (a *allocation) fillCredit(targets []spending.Schedule, share float64, keptMoney money.Fractional) {
 	shortfalls := make([]spending.Schedule, len(targets))
 	for index, target := range targets {
-		shortfalls[index] = target.Subtract(a.reserved[index])
+		shortfalls[index] = target.Subtract(a.credits[index])
 	}
-	fractions := a.buildSchedule(func(budget *windowBudget, free money.Fractional) money.Rate {
-		if budget.window > a.budgets[0].window {
-			free -= budget.sumCosts(spending.NewConstant(keptRate))
-		}
-		cost := budget.sumCosts(shortfalls...)
-		if cost == 0 {
-			return fractionUnit
-		}
-		return money.Rate(min(max(share*float64(free/cost), 0), 1) * fractionUnit)
-	})
-	for index, target := range targets {
-		a.reserved[index] = a.reserved[index].Add(shortfalls[index].Combine(fractions, scaleByFraction))
-		a.grants[index] = a.grants[index].Max(target.Min(a.reserved[index]))
-	}
-}
-
-func scaleByFraction(rate, fraction money.Rate) money.Rate {
-	return rate.Scale(float64(fraction) / fractionUnit)
-}
-
-// buildGrowthLimit returns a schedule that is 0 in the windows whose liabilities exceed the cap, and unlimited in the
-// others.
-func (a *allocation) buildGrowthLimit() spending.Schedule {
-	return a.buildSchedule(func(budget *windowBudget, free money.Fractional) money.Rate {
-		if free < -budget.limit*roundingMargin {
-			return 0
-		}
-		return math.MaxInt64
-	})
-}
-
-// buildSchedule returns a schedule with one step for each window. The last one has no end.
-func (a *allocation) buildSchedule(computeRate func(budget *windowBudget, free money.Fractional) money.Rate) (schedule spending.Schedule) {
+	var fractions spending.Schedule
 	for index := range a.budgets {
 		budget := &a.budgets[index]
-		free := budget.limit*(1-roundingMargin) - budget.computeCommitted(a.reserved)
-		schedule = schedule.AppendStep(budget.until, computeRate(budget, free))
+		fractions = fractions.AppendStep(budget.until, money.Rate(budget.findFraction(shortfalls, share, keptMoney)*fractionUnit))
 	}
-	schedule[len(schedule)-1].End = spending.Forever
-	return schedule
+	fractions[len(fractions)-1].End = spending.Forever
+	for index, shortfall := range shortfalls {
+		added := shortfall.Combine(fractions, func(rate, fraction money.Rate) money.Rate { return rate.Scale(float64(fraction) / fractionUnit) })
+		a.credits[index] = a.credits[index].Add(added)
+		a.addCosts(added)
+	}
+}
+
+// fillSeats is fillCredit for seats, which have no end, and so need money in every window.
+func (a *allocation) fillSeats(targets []money.Rate, share float64, keptMoney money.Fractional) {
+	var shortfallRate money.Rate
+	for index, target := range targets {
+		shortfallRate += max(0, target-a.seatRates[index])
+	}
+	fraction := math.Inf(1)
+	for index := range a.budgets {
+		fraction = min(fraction, a.budgets[index].findFraction([]spending.Schedule{spending.NewConstant(shortfallRate)}, share, keptMoney))
+	}
+	for index, target := range targets {
+		addedRate := max(0, target-a.seatRates[index]).Scale(fraction)
+		a.seatRates[index] += addedRate
+		a.addCosts(spending.NewConstant(addedRate))
+	}
 }

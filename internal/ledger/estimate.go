@@ -18,8 +18,8 @@ const summaryPartCount = 8
 type estimate struct {
 	from, until clock.Millis
 	cost        money.Fractional
-	// used is the cost of the bitrates that sessions reported. silent is the part of cost in AllowanceRequest.SilentRates.
-	used, silent money.Fractional
+	// used is the cost of the bitrates that sessions reported. modeled is that of popUsage.modeledRate.
+	used, modeled money.Fractional
 }
 
 // estimates is in ascending order of until.
@@ -27,8 +27,7 @@ type estimates []estimate
 
 // add appends next, merging it with the last estimate if both end in the same second.
 func (e estimates) add(next estimate) estimates {
-	// An edge rounds its charges, so a small one can be 0 in one request.
-	if next.cost <= 0 && next.used <= 0 && next.silent <= 0 {
+	if next.cost <= 0 || next.until <= next.from {
 		return e
 	}
 	if last := len(e) - 1; last >= 0 && next.until/clock.Second <= e[last].until/clock.Second {
@@ -39,7 +38,7 @@ func (e estimates) add(next estimate) estimates {
 }
 
 func (e estimate) merge(other estimate) estimate {
-	return estimate{min(e.from, other.from), max(e.until, other.until), e.cost + other.cost, e.used + other.used, e.silent + other.silent}
+	return estimate{min(e.from, other.from), max(e.until, other.until), e.cost + other.cost, e.used + other.used, e.modeled + other.modeled}
 }
 
 // prune drops the estimates that end at or before dropUntil, and merges those that end before coarseUntil.
@@ -67,19 +66,13 @@ func (e estimates) sumOverlapping(from, until clock.Millis) (total money.Fractio
 	return total
 }
 
-// listOverlapping returns a copy of the estimates that sumOverlapping counts.
-func (e estimates) listOverlapping(from, until clock.Millis) estimates {
-	return slices.DeleteFunc(slices.Clone(e), func(next estimate) bool { return next.until <= from || next.from >= until })
-}
-
-// dropOverlapping drops the estimates that sumOverlapping counts.
-func (e estimates) dropOverlapping(from, until clock.Millis) estimates {
-	return slices.DeleteFunc(e, func(next estimate) bool { return next.until > from && next.from < until })
-}
-
-// dropWithin drops the estimates that lie within [from, until).
-func (e estimates) dropWithin(from, until clock.Millis) estimates {
-	return slices.DeleteFunc(e, func(next estimate) bool { return next.from >= from && next.until <= until })
+// clearCosts makes the estimates that sumOverlapping counts cost nothing. They keep their use.
+func (e estimates) clearCosts(from, until clock.Millis) {
+	for index := range e {
+		if e[index].until > from && e[index].from < until {
+			e[index].cost = 0
+		}
+	}
 }
 
 // computeMeanRate returns the mean rate of [from, until), which must not be empty.
@@ -102,7 +95,7 @@ func (e estimates) sumFields(from, until clock.Millis) (total estimate) {
 			share := money.Fractional(overlap) / money.Fractional(next.until-next.from)
 			total.cost += share * next.cost
 			total.used += share * next.used
-			total.silent += share * next.silent
+			total.modeled += share * next.modeled
 		}
 	}
 	return total
@@ -119,15 +112,6 @@ func (e estimates) findUsedRateBefore(instant clock.Millis) money.Rate {
 		}
 	}
 	return 0
-}
-
-// sumUncoveredLength returns the time in [from, until) that no estimate covers.
-func (e estimates) sumUncoveredLength(from, until clock.Millis) (length clock.Millis) {
-	for _, next := range e {
-		length += max(0, min(until, next.from)-from)
-		from = max(from, next.until)
-	}
-	return length + max(0, until-from)
 }
 
 // summarize merges the estimates that end after from into a few. It merges none across boundary, so that the time after
@@ -151,7 +135,7 @@ func (e estimates) encode() (encoded []*message.Estimate) {
 	for _, next := range e {
 		encoded = append(encoded, &message.Estimate{
 			UntilMs: int64(next.until), LengthMs: int64(next.until - next.from), Micros: int64(next.cost.RoundUp()),
-			UsedMicros: int64(next.used.RoundUp()), SilentMicros: int64(next.silent.RoundUp()),
+			UsedMicros: int64(next.used.RoundUp()), ModeledMicros: int64(next.modeled.RoundUp()),
 		})
 	}
 	return encoded
@@ -161,7 +145,7 @@ func decodeEstimates(encoded []*message.Estimate) (decoded estimates) {
 	for _, next := range encoded {
 		decoded = append(decoded, estimate{
 			from: clock.Millis(next.UntilMs - next.LengthMs), until: clock.Millis(next.UntilMs), cost: money.Fractional(next.Micros),
-			used: money.Fractional(next.UsedMicros), silent: money.Fractional(next.SilentMicros),
+			used: money.Fractional(next.UsedMicros), modeled: money.Fractional(next.ModeledMicros),
 		})
 	}
 	return decoded

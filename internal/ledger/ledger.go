@@ -40,8 +40,8 @@ type Ledger struct {
 	readingsReceivedAt clock.Millis
 	// wasHalted is the state at the last Flush.
 	wasHalted bool
-	// evidence is nil unless the ledger is halted.
-	evidence *evidence
+	// baselines has the newest window_baselines of each pop-agent.
+	baselines map[topology.NodeID][]*message.MeterReading
 	// statuses has the newest status of each node.
 	statuses map[topology.NodeID]*message.NodeStatus
 }
@@ -53,7 +53,7 @@ func ListGroups(t *topology.Topology) []replica.Group {
 
 // New opens the replica's store.
 func New(env role.Environment) (*Ledger, error) {
-	l := &Ledger{env: env, state: NewState()}
+	l := &Ledger{env: env, state: NewState(), baselines: map[topology.NodeID][]*message.MeterReading{}}
 	var err error
 	if l.logs, err = openLogStore(&l.env); err != nil {
 		return nil, err
@@ -76,9 +76,8 @@ func (l *Ledger) GetHistory() *settings.History { return &l.state.history }
 
 // Receive implements role.Core.
 func (l *Ledger) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
-	l.recordEvidence(now, from, payload)
 	switch received := payload.(type) {
-	case *message.AllowanceRequest:
+	case *message.SliceRequest:
 		l.receiveRequest(now, from, received)
 	case *message.MeterReadings:
 		l.receiveReadings(now, from, received)
@@ -103,32 +102,21 @@ func (l *Ledger) Receive(now clock.Millis, from topology.NodeID, payload proto.M
 	}
 }
 
-func (l *Ledger) receiveRequest(now clock.Millis, from topology.NodeID, request *message.AllowanceRequest) {
-	key := accountKey{from, request.Incarnation}
-	if l.leadership == nil || l.state.model.Topology.FindNode(from) == nil || !isWellFormed(request) ||
-		request.SentAtMs <= l.leadership.requests[key].GetSentAtMs() || clock.Millis(request.SentAtMs) > now+spending.Guard {
+func (l *Ledger) receiveRequest(now clock.Millis, from topology.NodeID, request *message.SliceRequest) {
+	if l.leadership == nil || int(request.Shard) >= len(l.state.model.Topology.Shards) || request.Audience == nil || clock.Millis(request.SentAtMs) > now+spending.Guard {
 		return
 	}
-	// An incarnation whose account was closed got its allowance before the last round.
-	version := int64(l.state.roundAt)
-	if a := l.state.accounts.find(key); a != nil {
-		version = a.version
+	isLost := l.state.lacksRound(clock.Millis(request.Version))
+	for _, a := range l.state.accounts {
+		isLost = isLost || a.Shard == request.Shard && a.Slice.GetOpenedAtMs() == request.OpenedAtMs && request.Version > a.Slice.GetVersion()
 	}
-	if request.Version > max(version, int64(l.state.resumedAt)) {
-		l.proposeHalt(now, fmt.Sprintf("edge %s holds allowance version %d, and the log ends at version %d", from, request.Version, version))
-		return
+	if isLost {
+		l.proposeHalt(now, fmt.Sprintf("shard %d holds the slice of the round at %d, which the log lacks", request.Shard, request.Version))
 	}
-	l.leadership.meter.reconfigure(l.state)
-	l.leadership.recordRequest(key, request)
+	l.leadership.recordRequest(from, request)
 }
 
-func isWellFormed(request *message.AllowanceRequest) bool {
-	return request.Incarnation != 0 && len(request.DemandRates) == spending.PeriodCount &&
-		len(request.ChargedMicros) == len(request.Pops) && len(request.UsedKbps) == len(request.Pops) &&
-		len(request.SilentRates) == len(request.Pops) && len(request.ExpiredRates) == len(request.Pops)
-}
-
-// proposeHalt stops the rounds at once. A deposed leader that mistakes a successor's grant for a rollback cannot
+// proposeHalt stops the rounds at once. A deposed leader that mistakes a successor's slice for a rollback cannot
 // commit the record.
 func (l *Ledger) proposeHalt(now clock.Millis, reason string) {
 	if l.state.halt != nil || now-l.leadership.haltProposedAt < proposalTimeout {
@@ -144,9 +132,11 @@ func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, reading
 	if !readings.IsClockUnconfirmed {
 		l.readingsReceivedAt = now
 	}
+	l.baselines[from] = readings.WindowBaselines
 	if l.leadership == nil {
 		return
 	}
+	l.leadership.meter.reconfigure(l.state)
 	pops := l.leadership.meter.model.Topology.Pops
 	for _, reading := range readings.Readings {
 		if int(reading.Pop) < len(pops) && pops[reading.Pop].ReportsTo(from) && clock.Millis(reading.MeteredAtMs) <= now+spending.Guard {
@@ -194,10 +184,13 @@ func (l *Ledger) proposeFirstSettings(now clock.Millis) {
 func (l *Ledger) proposeRoundIfDue(now clock.Millis) {
 	leader := l.leadership
 	checkpoint := findCheckpoint(l.state.model.Topology.Windows, now)
-	// A new leader first waits for a request from every edge, so that a rollback is found before any grant.
+	// A new leader first waits for a request from every shard, so that a rollback is found before any slice.
 	if l.state.halt != nil || checkpoint <= leader.meter.checkpoint || now <= l.state.roundAt || !l.isTimeWitnessed(now) ||
-		now-leader.startedAt <= spending.RequestInterval || now-leader.haltProposedAt < proposalTimeout ||
+		now-leader.startedAt <= spending.RequestInterval ||
 		leader.round != nil && now-clock.Millis(leader.round.AtMs) < proposalTimeout {
+		return
+	}
+	if l.checkReceipts(now); now-leader.haltProposedAt < proposalTimeout {
 		return
 	}
 	l.leadership.recordUsage(now, &l.logs.Set)
@@ -213,19 +206,18 @@ func (l *Ledger) proposeRoundIfDue(now clock.Millis) {
 // isTimeWitnessed reports whether another role's clock confirms now. Rounds never go back in time, so one that a
 // quorum with wrong clocks committed would block all rounds until true time had caught up with it.
 func (l *Ledger) isTimeWitnessed(now clock.Millis) bool {
-	if now-l.readingsReceivedAt <= maxRequestAge {
+	if now-l.readingsReceivedAt <= spending.MaxRequestAge {
 		return true
 	}
 	isReachable := false
-	for key := range l.leadership.requests {
-		if l.leadership.findRecentRequest(key, now) == nil {
-			continue
+	for index := range l.leadership.shards {
+		if request := l.leadership.shards[index].findRecentRequest(now); request != nil {
+			// A process follows no jump of its clock, so one that ran at the last round has measured the gap.
+			if clock.Millis(request.StartedAtMs) <= l.state.roundAt {
+				return true
+			}
+			isReachable = true
 		}
-		// A process follows no jump of its clock, so one that an earlier round has granted an allowance has measured the gap.
-		if l.state.accounts.find(key) != nil {
-			return true
-		}
-		isReachable = true
 	}
 	// Before any PoP has reported, there is no witness to wait for.
 	hasReading := slices.ContainsFunc(l.state.meter.Pops, func(pop *message.PopMeter) bool { return pop.Reading != nil })
@@ -234,10 +226,7 @@ func (l *Ledger) isTimeWitnessed(now clock.Millis) bool {
 
 // ProposeSettings proposes the next version of the settings. GetHistory shows whether it was applied.
 func (l *Ledger) ProposeSettings(now clock.Millis, next *message.Settings) error {
-	return l.propose(now, &message.LedgerRecord{
-		Change: &message.LedgerRecord_Settings{Settings: next}, DefersPrepaid: true, RecordsRises: true, ScalesExposedFloors: true,
-		ExposesOnlyFloors: true,
-	})
+	return l.propose(now, &message.LedgerRecord{Change: &message.LedgerRecord_Settings{Settings: next}})
 }
 
 func (l *Ledger) propose(now clock.Millis, record *message.LedgerRecord) error {
@@ -280,22 +269,20 @@ func (l *Ledger) Flush(now clock.Millis) error {
 
 // sendReplies follows the commit of a round, which proves that this replica still led when it built the round.
 func (l *Ledger) sendReplies(now clock.Millis) {
-	s := &l.leadership.settlement
-	floorShare := s.computeFloorShare()
-	floorBound := l.leadership.buildFloorBound(l.state, now)
-	viewerCount := s.forecastViewerCount(l.GetPacing().MeanViewerCount)
+	replies := make([]*message.SliceReply, len(l.leadership.shards))
+	for index := range replies {
+		if request := l.leadership.shards[index].findRecentRequest(now); request != nil {
+			replies[index] = &message.SliceReply{Shard: request.Shard, ArrivalsSequence: request.Arrivals.GetSequence(), Terms: l.leadership.terms}
+		}
+	}
 	for _, a := range l.state.accounts {
-		if request := l.leadership.findRecentRequest(a.accountKey, now); request != nil {
-			allowance := &message.Allowance{
-				Incarnation: a.incarnation, Version: a.version, RequestMs: request.SentAtMs, Schedule: a.granted.Encode(),
-				ValidUntilMs: int64(a.validUntil), IdleLengthMs: int64(s.computeIdleLength()), AcknowledgedAtMs: int64(a.acknowledgedAt),
-				CapRate: int64(s.getSustainableRate()), FloorShare: floorShare, ViewerCount: viewerCount,
-				LastingLimit:   int64(min(a.lasting.FinalRate(), s.computeLastingLimit(request))),
-				MeteredUntilMs: int64(l.leadership.findMeteredUntil(a.edge)), Receipt: l.state.encodeReceipt(a.edge),
-				ManifestLimit: new(int64(a.manifestLimit)), Prepaid: l.state.buildPrepaidAllowance(a.edge), FloorBound: floorBound,
-			}
-			l.leadership.fillRelease(allowance, a.accountKey)
-			l.env.Send(a.edge, allowance)
+		if int(a.Shard) < len(replies) && replies[a.Shard] != nil && a.Slice.OpenedAtMs == l.leadership.shards[a.Shard].request.OpenedAtMs && a.Slice.OpenedAtMs != 0 {
+			replies[a.Shard].Slice = a.Slice
+		}
+	}
+	for index, reply := range replies {
+		if reply != nil {
+			l.env.Send(l.leadership.shards[index].leader, reply)
 		}
 	}
 	l.leadership.pacer.SendPrices(l.state.roundAt, l.env.Send)

@@ -137,7 +137,7 @@ func (m *meter) computeLoggedSpend(window topology.BudgetWindow) (logged, charge
 		otherCharges += max(0, charges-excess)
 		unassigned -= excess
 	}
-	return logged, min(logged, charged+min(max(0, unassigned), otherCharges)+m.sumDisplaced(start)+m.sumUnattributed(start))
+	return logged, min(logged, charged+min(max(0, unassigned), otherCharges)+m.sumUnattributed(start))
 }
 
 func sumElements(values []int64) (sum int64) {
@@ -157,7 +157,7 @@ func (l *leadership) recordUsage(now clock.Millis, logs *linesample.Set) {
 		first, _ := l.meter.terms.findRange(t.Windows.StartOf(window), now)
 		if s := &l.settlement; len(spend.ChannelMicros) == 0 && l.meter.terms[first].channelCount == 1 && len(s.budgets) > 0 && s.budgets[0].window == window {
 			// No edge reports the cost of a single channel, which is the window's spend so far.
-			spend.ChannelMicros = []int64{int64(s.spent - s.estimated + l.estimateUnmeteredSpend())}
+			spend.ChannelMicros = []int64{int64(s.spent - s.estimated + min(s.estimated, l.meter.estimateUnmeteredSpend(window)))}
 		}
 		spend.ChannelMicros = addElements(spend.ChannelMicros, l.channelMicros[:count])
 	}

@@ -68,8 +68,8 @@ func (m *meter) isNewCounter(id topology.PopID, previous, next *message.MeterRea
 	pop := &m.pops[id]
 	byteCount := next.CumulativeBytes - previous.CumulativeBytes
 	var stallLength clock.Millis
-	if pop.stall.since != 0 && previous == pop.getLastReading() {
-		stallLength = pop.getReadAt() - pop.stall.since
+	if pop.stalledSince != 0 && previous == pop.getLastReading() {
+		stallLength = pop.getReadAt() - pop.stalledSince
 	}
 	if hasRestarted(previous, next) || byteCount < 0 {
 		return true
@@ -110,13 +110,11 @@ func computeMaxBytes(capacityKbps int64, duration clock.Millis) float64 {
 	return plausibilityMargin * float64(capacityKbps) * float64(duration) / 8
 }
 
-// listDoubtfulPops returns the PoPs with a recent reading that was dropped, or whose counter moved without a restart or is stuck.
+// listDoubtfulPops returns the PoPs with a recent reading that was dropped, or whose counter moved without a restart, or disagrees with the players.
 func (m *meter) listDoubtfulPops() (pops []uint32) {
 	for id := range m.pops {
 		pop := &m.pops[id]
-		// A counter that is updated in batches stalls for a while.
-		isStuck := pop.stall.measureContradiction() > lagCount*lagStep
-		if isStuck || m.checkpoint-pop.implausibleAt < doubtfulMeterMemory && pop.implausibleAt != 0 {
+		if m.checkpoint-pop.implausibleAt < doubtfulMeterMemory && pop.implausibleAt != 0 {
 			pops = append(pops, uint32(id))
 		}
 	}

@@ -19,17 +19,25 @@ type windowBudget struct {
 	from, until clock.Millis
 	// spent bounds the spend before from. In the current window it includes the tokens in all buckets at from.
 	spent, limit money.Fractional
-	// bucketDepth stands for those tokens in a later window, as a duration at the rate at from.
-	bucketDepth clock.Millis
+	// backlogLength stands for those tokens in a later window, as a duration at the rate at from.
+	backlogLength clock.Millis
 }
 
-// checkPromise is the budget promise. It returns an error if the liabilities after a round's grants commit more than the
+// getBacklogLength returns the longest time from the instant of a credit to that at which a PoP's clock dates its bytes.
+func getBacklogLength(model *spending.CostModel) clock.Millis {
+	return model.BucketDepth + spending.Guard
+}
+
+// getFreeMoney returns what spent leaves of the cap.
+func (b *windowBudget) getFreeMoney() money.Fractional { return b.limit*(1-roundingMargin) - b.spent }
+
+// checkPromise is the budget promise. It returns an error if the liabilities after a round's slices commit more than the
 // cap of any window. A window that was over its cap before them, as after the cap was lowered, must not commit more.
 func checkPromise(budgets []windowBudget, before, after []spending.Schedule) error {
 	for _, budget := range budgets {
 		committed := budget.computeCommitted(after)
 		if committed > max(budget.limit, budget.computeCommitted(before)*(1+roundingMargin)) {
-			return fmt.Errorf("the grants commit %.0f micro-dollars of window %d, whose cap is %.0f", committed, budget.window, budget.limit)
+			return fmt.Errorf("the slices commit %.0f micro-dollars of window %d, whose cap is %.0f", committed, budget.window, budget.limit)
 		}
 	}
 	return nil
@@ -43,7 +51,7 @@ func (b *windowBudget) computeCommitted(liabilities []spending.Schedule) money.F
 // sumCosts returns what schedules may add to the window's bill.
 func (b *windowBudget) sumCosts(schedules ...spending.Schedule) (total money.Fractional) {
 	for _, schedule := range schedules {
-		total += schedule.RateAt(b.from).FractionalCostOver(b.bucketDepth) + schedule.Integrate(b.from, b.until)
+		total += schedule.RateAt(b.from).FractionalCostOver(b.backlogLength) + schedule.Integrate(b.from, b.until)
 	}
 	return total
 }
@@ -52,21 +60,21 @@ func newWindowBudget(model *spending.CostModel, current *settings.Settings, wind
 	limit, _ := current.GetCap(window)
 	return windowBudget{
 		window: window, from: model.Topology.Windows.StartOf(window), until: model.Topology.Windows.StartOf(window + 1),
-		limit: money.Fractional(limit), bucketDepth: model.BucketDepth,
+		limit: money.Fractional(limit), backlogLength: getBacklogLength(model),
 	}
 }
 
-// listWindowBudgets returns the window that contains from, and later ones up to one in which all allowances are at
-// their floor. That last one stands for all that follow it, so it has the lowest of their caps.
+// listWindowBudgets returns the window that contains from, and later ones up to one in which all slices have
+// ended. That last one stands for all that follow it, so it has the lowest of their caps.
 func listWindowBudgets(model *spending.CostModel, current *settings.Settings, from clock.Millis, spent money.Fractional) []windowBudget {
 	windows := model.Topology.Windows
 	var budgets []windowBudget
-	for window := windows.WindowAt(from); window <= windows.WindowAt(from+findAllowanceLength(model))+1; window++ {
+	for window := windows.WindowAt(from); window <= windows.WindowAt(from+findSliceLength(model))+1; window++ {
 		budgets = append(budgets, newWindowBudget(model, current, window))
 	}
 	budgets[0].from = from
 	budgets[0].spent = spent
-	budgets[0].bucketDepth = 0
+	budgets[0].backlogLength = 0
 	last := &budgets[len(budgets)-1]
 	last.limit = money.Fractional(current.GetSustainableCap(last.window))
 	return budgets

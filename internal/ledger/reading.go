@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
@@ -29,9 +32,6 @@ func (m *meter) applyReadings(id topology.PopID) {
 				pop.implausibleAt = m.checkpoint
 				continue
 			}
-			if pop.lag > 0 && !m.isNewCounter(id, previous, pop.queue[0]) && m.hasCaughtUp(id, previous) {
-				pop.setLag(0)
-			}
 		}
 		previous := pop.getLastReading()
 		next := pop.queue[0]
@@ -40,9 +40,8 @@ func (m *meter) applyReadings(id topology.PopID) {
 		isNewCounter := previous == nil || m.isNewCounter(id, previous, next)
 		isStalled := !isNewCounter && next.CumulativeBytes == previous.CumulativeBytes
 		isLongStraddle := !isStalled && until-from > maxStraddle && windows.WindowAt(from) != windows.WindowAt(until-1)
-		if (isNewCounter || isLongStraddle) && until > m.checkpoint-clock.Second-spending.Guard {
-			// The estimates must cover the whole increment. That of the last second is an edge's whole liability if its
-			// request is late, and is not made final.
+		if (isNewCounter || isLongStraddle) && until > m.checkpoint {
+			// The charges must cover the whole increment.
 			break
 		}
 		switch {
@@ -50,14 +49,11 @@ func (m *meter) applyReadings(id topology.PopID) {
 			m.extendStall(id, until)
 		case isNewCounter:
 			isRestart := previous != nil && hasRestarted(previous, next)
-			m.deductMovedCharges(id, until)
-			m.endStall(id, nil)
-			pop.readings = nil
+			pop.readings, pop.stalledSince, pop.stuckFrom = nil, 0, 0
 			m.applyReset(id, from, next, isRestart)
 		default:
 			m.recordIncrementSpend(id, previous, next)
-			stallShortfall := m.endStall(id, next)
-			m.applyIncrement(id, pop.getLastReading(), next, isLongStraddle, stallShortfall)
+			m.applyIncrement(id, from, next, isLongStraddle)
 		}
 		pop.readings = append(pop.readings, next)
 		pop.advancedAt = m.checkpoint
@@ -87,31 +83,58 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 	}
 }
 
-func (m *meter) applyIncrement(id topology.PopID, previous, next *message.MeterReading, isLongStraddle bool, stallShortfall money.Fractional) {
-	windows := m.model.Topology.Windows
-	from := clock.Millis(previous.MeteredAtMs)
-	until := clock.Millis(next.MeteredAtMs)
-	lag := m.pops[id].lag
-	cost := computeCost(m.terms.findHighestPrice(id, from, until+lag), previous.CumulativeBytes, next.CumulativeBytes)
-	// windowCost is the part of cost that the checkpoint's window may have had.
-	windowCost := cost
-	shortfall, maxWindowCost := m.measureShortfall(id, from, until, money.Fractional(cost))
-	if isLongStraddle {
-		windowCost = m.finalizeEstimates(id, from, until, cost)
+// extendStall handles a reading at instant that repeats the last counter value of id. That is no evidence of an idle PoP while grants
+// are sold for it, so its readings then count as missing.
+func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
+	pop := &m.pops[id]
+	pop.stalledSince = cmp.Or(pop.stalledSince, pop.getReadAt())
+	m.recordAgreement(id, instant, pop.usage.usedKbps == 0)
+	if pop.charges.sumOverlapping(max(pop.getMeteredAt(), m.getWindowStart()-m.getLookback()), instant) > 0 {
+		pop.stuckFrom = pop.getMeteredAt()
 	} else {
-		m.recordSurplus(id, from, until, cost)
+		pop.stuckFrom = 0
+	}
+}
+
+// applyIncrement adds the bytes of id from from until next to the bound of each window that may have had them.
+func (m *meter) applyIncrement(id topology.PopID, from clock.Millis, next *message.MeterReading, isLongStraddle bool) {
+	pop := &m.pops[id]
+	windows := m.model.Topology.Windows
+	previous := pop.getLastReading()
+	until := clock.Millis(next.MeteredAtMs)
+	cost := computeCost(m.terms.findHighestPrice(id, from, until), previous.CumulativeBytes, next.CumulativeBytes)
+	m.measureOffset(id, from, until, cost)
+	if isLongStraddle {
+		// The bytes that no charge explains may be those of the later window.
+		unexplained := cost - pop.charges.sumOverlapping(from-m.getLookback(), m.getWindowStart()).RoundUp()
+		if added := m.finalizeEstimates(id, from, until, cost); until > m.getWindowStart() {
+			m.openWindow(windows.WindowAt(m.checkpoint)).BoundMicros += int64(max(0, unexplained-added))
+		}
+	} else {
 		for window := windows.WindowAt(from); window <= windows.WindowAt(until-1); window++ {
 			m.openWindow(window).BoundMicros += int64(cost)
 		}
 	}
-	if stated := windows.WindowAt(until + lag - 1); stated > windows.WindowAt(until-1) {
-		m.openWindow(stated).DisputedMicros += int64(cost)
+	if pop.stuckFrom != 0 {
+		first := proto.CloneOf(previous)
+		first.MeteredAtMs = int64(from)
+		pop.readings = append(slices.DeleteFunc(pop.readings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= first.MeteredAtMs }), first)
 	}
-	if shortfall > 0 || stallShortfall > 0 {
-		shortfall = max(stallShortfall, min(shortfall, maxWindowCost-money.Fractional(windowCost)))
+	pop.stalledSince, pop.stuckFrom = 0, 0
+}
+
+// findIncrementStart returns the time from which the bytes up to next were most likely sent. That is the start of a stall only
+// if they are its backlog. Otherwise the PoP was idle, as its readings say.
+func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading) clock.Millis {
+	pop := &m.pops[id]
+	until := clock.Millis(next.MeteredAtMs)
+	price, _ := m.terms.findPriceAt(id, until)
+	cost := money.Fractional(price.CostOf(next.CumulativeBytes - pop.getLastReading().CumulativeBytes))
+	if pop.stuckFrom != 0 && plausibilityMargin*cost >= pop.charges.sumFields(pop.stuckFrom, until).used &&
+		cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until) && cost > 0 && pop.charges.sumFields(pop.stuckFrom, pop.getReadAt()).cost > cost/plausibilityMargin {
+		return pop.stuckFrom
 	}
-	m.addShortfall(id, shortfall.RoundUp())
-	m.recordDisplaced(id, from, until, windowCost)
+	return pop.getReadAt()
 }
 
 // computeCost returns the cost of the bytes between two counter values. The difference of two rounded totals does not
@@ -130,41 +153,18 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 	}
 	from = max(from, windows.StartOf(window)) - m.getLookback()
 	until += spending.Guard
-	estimated := m.pops[id].charges.sumOverlapping(from, until)
-	edges := slices.DeleteFunc(slices.Clone(m.edges), func(edge *edgeMeter) bool { return len(edge.unattributed) == 0 || !m.mayUse(edge.edge, id) })
-	for _, edge := range edges {
-		estimated += edge.unattributed.sumOverlapping(from, until)
-	}
-	for _, origin := range m.origins[id] {
-		estimated += m.pops[origin].displaced.sumOverlapping(from+m.getLookback(), until)
-	}
+	estimated := m.pops[id].charges.sumOverlapping(from, until) + m.unattributed.sumOverlapping(from, until)
 	m.openWindow(window).BoundMicros += int64(min(estimated.RoundUp(), maxCost))
-	m.finalizedCost += min(estimated, money.Fractional(maxCost))
 	if estimated.RoundUp() < maxCost {
-		m.pops[id].finalized = m.pops[id].charges.listOverlapping(from, until)
-		m.pops[id].charges = m.pops[id].charges.dropOverlapping(from, until)
-		for _, edge := range edges {
-			edge.unattributed = edge.unattributed.dropOverlapping(from, until)
-		}
+		m.pops[id].charges.clearCosts(from, until)
+		m.unattributed.clearCosts(from, until)
 	}
 	return min(estimated.RoundUp(), maxCost)
 }
 
-// updateOverestimate returns WindowSpend.OverestimatedMicros, after the last advance has left the spend of window excess above the liabilities.
-func (m *meter) updateOverestimate(window topology.BudgetWindow, excess money.Fractional) money.Fractional {
-	index, found := searchWindows(m.windows, window)
-	if !found {
-		return 0
-	}
-	if added := min(excess, m.finalizedCost); added > 0 {
-		m.openWindow(window).OverestimatedMicros += int64(added)
-	}
-	return money.Fractional(m.windows[index].OverestimatedMicros)
-}
-
 // recordBaseline keeps baseline if it is the earliest one after the last applied reading.
 func (p *popMeter) recordBaseline(baseline *message.MeterReading) {
-	readAtMs := int64(p.getReadAt() + p.lag)
+	readAtMs := int64(p.getReadAt())
 	if keptMs := p.baseline.GetMeteredAtMs(); baseline.MeteredAtMs > readAtMs && (keptMs <= readAtMs || baseline.MeteredAtMs < keptMs) {
 		p.baseline = baseline
 	}
@@ -176,7 +176,7 @@ func (m *meter) recordIncrementSpend(id topology.PopID, previous, next *message.
 	pop := &m.pops[id]
 	from, until, fromBytes := m.findIncrementStart(id, next), clock.Millis(next.MeteredAtMs), previous.CumulativeBytes
 	if baseline := pop.baseline; baseline != nil && from == pop.getReadAt() && baseline.MeterEpoch == next.MeterEpoch {
-		at := clock.Millis(baseline.MeteredAtMs) - pop.lag
+		at := clock.Millis(baseline.MeteredAtMs)
 		if from < at && at < until && fromBytes < baseline.CumulativeBytes && baseline.CumulativeBytes <= next.CumulativeBytes {
 			m.recordProviderSpend(id, from, at, fromBytes, baseline.CumulativeBytes)
 			from, fromBytes = at, baseline.CumulativeBytes
@@ -186,10 +186,7 @@ func (m *meter) recordIncrementSpend(id topology.PopID, previous, next *message.
 }
 
 // recordProviderSpend divides the bytes between two counter values of id among the windows and prices of [from, until).
-// It restores the readings' stated times, since a hidden lag is only an inference.
 func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis, fromBytes, untilBytes int64) {
-	from += m.pops[id].lag
-	until += m.pops[id].lag
 	windows := m.model.Topology.Windows
 	for from < until {
 		window := max(windows.WindowAt(from), windows.WindowAt(until-1)-retainedWindowCount)

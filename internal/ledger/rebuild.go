@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
@@ -14,28 +12,33 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// rebuildAccounts returns the accounts of recovered, and the spend up to now. The current window's is the lower of two upper
-// bounds, that of the receipts and that of the meters. For a time that neither a reading nor a known liability covers, both
-// count the most that the PoPs can have sent. They count at most the cap, unless the meters or a receipt show more.
-func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.Millis) *message.RebuiltAccounts {
+// rebuildAccounts returns the money of receipt, and the spend up to now. The current window's is the lower of two upper
+// bounds, that of the receipt and that of the meters. For a time that neither a reading nor a known liability covers, both
+// count the most that the PoPs can have sent. They count at most the cap, unless the meters or the receipt show more.
+func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now clock.Millis) *message.RebuiltAccounts {
+	halted := l.state
+	recovered := &State{
+		history: halted.history, model: halted.model, meter: halted.meter, terms: halted.terms.raisePrices(halted.history.GetCurrentMessage().FormerPrices),
+		roundAt: clock.Millis(receipt.RoundAtMs), spentBound: money.Micros(receipt.SpentBoundMicros),
+	}
 	windows := recovered.model.Topology.Windows
 	window := windows.WindowAt(now - spending.Guard)
 	m := newMeter(recovered)
 	windowStart := windows.StartOf(window)
+	open := l.recoverAccounts(receipt, now)
+	audienceRate := money.Rate(receipt.FloorRate + receipt.ManifestRate)
+	totals := open.listTotals(audienceRate)
 	// The liabilities bound the spend from coveredFrom on.
-	coveredFrom := now - maxRequestAge - checkpointDelay
+	coveredFrom := now - spending.MaxRequestAge - checkpointDelay
 	if isComplete {
 		coveredFrom = recovered.roundAt
 	}
-	// The newest receipt bounds the spend until receiptAt.
-	receiptAt := recovered.roundAt - spending.Guard
-	receiptBound := money.Fractional(recovered.spentBound)
+	// The receipt bounds the spend until receiptAt.
+	receiptAt, receiptBound := recovered.roundAt-spending.Guard, money.Fractional(recovered.spentBound)
 	if receiptAt < windowStart {
-		receiptAt = windowStart
-		receiptBound = 0
+		receiptAt, receiptBound = windowStart, 0
 	}
 	receiptMicros := receiptBound
-
 	meteredUntil := now
 	meterBound := money.Fractional(m.openWindow(window).BoundMicros)
 	// knownMicros is the part of meterBound that readings show.
@@ -43,7 +46,7 @@ func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.
 	readings := make([]*message.PopMeter, len(m.pops))
 	for id := range readings {
 		pop := topology.PopID(id)
-		chain := e.listReadings(m, pop)
+		chain := l.listReadings(m, pop)
 		cost, until, gap := m.replayReadings(pop, chain, windowStart)
 		meterBound += money.Fractional(cost)
 		knownMicros += money.Fractional(cost)
@@ -52,62 +55,67 @@ func (e *evidence) rebuildAccounts(recovered *State, isComplete bool, now clock.
 			meterBound += m.computeMaxCost(pop, chain, gap+max(0, coveredFrom-until))
 			receiptBound += m.computeMaxCost(pop, chain, now-receiptAt)
 		}
-		readings[id] = &message.PopMeter{LagMs: int64(m.pops[id].lag)}
+		readings[id] = &message.PopMeter{}
 		if len(chain) > 0 {
 			readings[id].Reading = chain[len(chain)-1]
 		}
 	}
 	bound := min(receiptBound, max(money.Fractional(recovered.terms.findHighestCap(windows, window)), knownMicros, receiptMicros))
 	if isComplete {
-		bound = recovered.computeSpentBound(now - spending.Guard)
+		bound = max(knownMicros, recovered.computeSpentBound(totals, now-spending.Guard))
 	}
-	rebuilt := &message.RebuiltAccounts{
-		SettingsVersion: recovered.GetSettings().Version, TargetKbps: recovered.targetKbps, SpentBoundMicros: int64(bound.RoundUp()),
-	}
-	for _, a := range recovered.accounts {
-		rebuilt.Accounts = append(rebuilt.Accounts, a.encode())
-		meterBound += a.liability.Integrate(max(meteredUntil, coveredFrom), now)
-	}
-	if e.hasMisdatedMeter() {
-		meterBound = bound
-	}
+	meterBound += sumIntegrals(totals, max(meteredUntil, coveredFrom), now)
 	m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())
-	m.openWindow(window).OverestimatedMicros = 0
 	m.checkpoint = findCheckpoint(windows, now)
-	rebuilt.Meter = m.encode()
-	// bound already covers the spend that the log had only estimated, so the edges' estimates are dropped.
-	rebuilt.Meter.Pops = readings
-	rebuilt.Meter.Edges = nil
+	version := recovered.GetSettings().Version
+	rebuilt := &message.RebuiltAccounts{
+		SettingsVersion: version, TargetKbps: cmp.Or(receipt.TargetKbps, halted.targetKbps), SpentBoundMicros: int64(bound.RoundUp()),
+		Accounts: open.encode(version), AudienceRate: int64(audienceRate), Meter: m.encode(),
+	}
+	// bound already covers the spend that the log had only estimated.
+	rebuilt.Meter.Pops, rebuilt.Meter.Unattributed = readings, nil
+	// The whole audience counts as silent until it reports or the meters show it, as after a pause.
+	untilMs := int64(now + min(maxIdleLength, 2*windows.Length))
+	rebuilt.Meter.Audience = &message.AudienceEstimate{
+		Silent: []*message.SilentFloors{{Rate: receipt.FloorRate, UntilMs: untilMs}}, ManifestRate: float64(receipt.ManifestRate),
+		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: receipt.ManifestRate},
+	}
 	return rebuilt
 }
 
-// hasMisdatedMeter reports whether the lost ledger knew a PoP to have sent bytes that its readings' times do not show.
-func (e *evidence) hasMisdatedMeter() bool {
-	for _, edge := range e.edges {
-		var receipt message.Receipt
-		if proto.Unmarshal(edge.request.Receipt, &receipt) == nil && receipt.HasMisdatedMeter {
-			return true
-		}
+// recoverAccounts returns the accounts that the shards still have, and one for the rest of the money of receipt.
+func (l *Ledger) recoverAccounts(receipt *message.Receipt, now clock.Millis) (open accounts) {
+	// A rise of the costs that followed the receipt raises its credit too.
+	factor := l.state.terms.computeRiseFactor(l.state.terms.findVersionAt(clock.Millis(receipt.RoundAtMs)))
+	lost := &account{
+		liability: spending.DecodeSchedule(receipt.Liability).Scale(factor), seatRate: money.Rate(receipt.SeatRate),
+		slice: &message.Slice{ValidUntilMs: receipt.RoundAtMs + int64(l.state.model.OutageLength)},
 	}
-	return false
-}
-
-// hasMisdatedMeter returns Receipt.HasMisdatedMeter. A short stall is normal for a PoP with few sessions.
-func hasMisdatedMeter(committed *message.MeterState) bool {
-	return slices.ContainsFunc(committed.Pops, func(pop *message.PopMeter) bool {
-		return pop.LagMs != 0 || decodeStall(pop.Stall).measureContradiction() > ratePeriod
-	})
+	for index := range l.leadership.shards {
+		request := l.leadership.shards[index].findRecentRequest(now)
+		if request.GetOpenedAtMs() == 0 {
+			continue
+		}
+		a := &account{shard: request.Shard, slice: &message.Slice{
+			OpenedAtMs: request.OpenedAtMs, Version: request.Version, Schedule: request.Held, SeatLimit: request.SeatLimit,
+			ValidUntilMs: request.Version + int64(l.state.model.OutageLength), SettingsVersion: l.state.terms.findVersionAt(clock.Millis(request.Version)),
+		}, liability: spending.NoSpend}
+		a.acknowledge(0, request, factor)
+		lost.liability, lost.seatRate = lost.liability.Subtract(a.liability), max(0, lost.seatRate-a.seatRate)
+		open = append(open, a)
+	}
+	return append(open, lost)
 }
 
 // listReadings returns the last reading of pop in the log, and the later ones that its pop-agents have kept, oldest first.
-func (e *evidence) listReadings(m *meter, pop topology.PopID) (chain []*message.MeterReading) {
+func (l *Ledger) listReadings(m *meter, pop topology.PopID) (chain []*message.MeterReading) {
 	logged := m.pops[pop].getLastReading()
 	if logged != nil {
 		chain = append(chain, logged)
 	}
 	configured := &m.model.Topology.Pops[pop]
-	for _, reading := range slices.Concat(e.baselines[configured.Agent], e.baselines[configured.StandbyAgent]) {
-		if reading = backdateReading(reading, m.pops[pop].lag); topology.PopID(reading.Pop) == pop && reading.MeteredAtMs > logged.GetMeteredAtMs() {
+	for _, reading := range slices.Concat(l.baselines[configured.Agent], l.baselines[configured.StandbyAgent]) {
+		if topology.PopID(reading.Pop) == pop && reading.MeteredAtMs > logged.GetMeteredAtMs() {
 			chain = append(chain, reading)
 		}
 	}
@@ -123,7 +131,7 @@ func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading
 		previous := chain[index-1]
 		next := chain[index]
 		from := clock.Millis(previous.MeteredAtMs)
-		restartedAt := clock.Millis(next.RestartedAtMs) - m.pops[pop].lag
+		restartedAt := clock.Millis(next.RestartedAtMs)
 		if hasFallen := restartedAt >= from && restartedAt < clock.Millis(next.MeteredAtMs); hasFallen || isReset(previous, next) {
 			// The bytes before the restart are on no counter, so the whole time counts as a gap.
 			if hasFallen && couldHaveSent(previous, next, next.CumulativeBytes, 0) || hasRestarted(previous, next) {

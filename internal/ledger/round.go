@@ -1,12 +1,12 @@
 package ledger
 
 import (
-	"maps"
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/ledger/pacing"
 	"kiwara.example/steer/internal/protocol/message"
@@ -20,103 +20,78 @@ const (
 	checkpointDelay = 3 * clock.Second / 2
 	// meterCommitInterval is the period at which a round includes the meter's summary.
 	meterCommitInterval = 10 * clock.Second
-	// maxRequestAge is the age beyond which an edge counts as unreachable.
-	maxRequestAge = 3 * clock.Second
-	// An incarnation whose two predecessors each ran for less than crashLoopLength, and ended without a final request, gets no
-	// reserves until it has run longer.
-	crashLoopLength = clock.Minute
+	// maxRoundGap is the longest time between two rounds of a ledger that has no outage.
+	maxRoundGap = 3 * clock.Second
+	// steadyRetention is the part of a shard's demand that its slice keeps after each round, so that it outlasts a short dip.
+	steadyRetention = 0.97
+	// joinMemory is the time constant of the rate at which seats are taken.
+	joinMemory = clock.Minute
 )
 
 // leadership is the soft state of one term as leader.
 type leadership struct {
-	term  uint64
-	meter *meter
-	pacer *pacing.Pacer
-	// requests is the newest request of each edge incarnation.
-	requests map[accountKey]*message.AllowanceRequest
-	// adoptedAt is the time of the last request with a new adoption.
-	adoptedAt                 clock.Millis
+	term     uint64
+	meter    *meter
+	audience audience
+	pacer    *pacing.Pacer
+	// shards is indexed by ShardID.
+	shards []shardDemand
+	// arrivals sums those since the last round.
+	arrivals                  *message.ArrivalSums
 	startedAt, haltProposedAt clock.Millis
 	freezeProposedAt          clock.Millis
 	// round is the last proposed round until it is applied.
 	round *message.Round
-	// settlement belongs to the last round.
+	// settlement and terms belong to the last round.
 	settlement settlement
-	usage      usage
-	// sharedFloors are the recent adoptions from issuers that release their sessions themselves.
-	sharedFloors []sharedFloor
-	// adoptedRates has the floors that adoptions have released from each account. A process that returns commits them again.
-	adoptedRates map[accountKey]money.Rate
-	// deferredAdoptions wait for the last commitments of their stopping issuers.
-	deferredAdoptions []deferredAdoption
+	terms      *message.BudgetTerms
 	// channelMicros sums the ChannelUsage messages since the last round.
 	channelMicros []int64
-	// unspendables has the result of computeUnspendable in each recent round.
-	unspendables []money.Fractional
+	// recentRounds has one element for each round of the last spending.GrowthPeriod.
+	recentRounds []roundSample
+}
+
+// shardDemand is what a shard has asked for.
+type shardDemand struct {
+	leader topology.NodeID
+	// request is the newest one, or nil.
+	request    *message.SliceRequest
+	steadyRate money.Rate
+	// takenSeatRate is the seats of the arrivals since the last round. recentSeatRate is a decaying sum of those.
+	takenSeatRate, recentSeatRate money.Rate
+}
+
+// findRecentRequest returns nil if the shard is unreachable.
+func (d *shardDemand) findRecentRequest(now clock.Millis) *message.SliceRequest {
+	if now-clock.Millis(d.request.GetSentAtMs()) > spending.MaxRequestAge {
+		return nil
+	}
+	return d.request
 }
 
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
+	estimate := &message.AudienceEstimate{Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}}
+	proto.Merge(estimate, state.meter.GetAudience())
 	return &leadership{
-		term: term, meter: newMeter(state), pacer: pacing.NewPacer(state.targetKbps), startedAt: now, adoptedRates: map[accountKey]money.Rate{},
-		requests: map[accountKey]*message.AllowanceRequest{}, usage: usage{expiredTotals: map[topology.NodeID][]money.Rate{}},
+		term: term, meter: newMeter(state), audience: audience{AudienceEstimate: estimate}, pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
+		arrivals: &message.ArrivalSums{}, terms: &message.BudgetTerms{IdleLengthMs: int64(computeIdleLength(state, now, state.audienceRate))},
 	}
 }
 
-// settlement is the state of the current budget window before a round's grants.
+// settlement is the state of the current budget window before a round's slices.
 type settlement struct {
 	budgets []windowBudget
 	// spent bounds the spend up to the meter's checkpoint. estimated is its part that no meter confirms.
 	spent, estimated money.Fractional
-	// isRefunding is false while the meters bound the spend worse than the liabilities do. Unused allowance is then lost.
-	isRefunding bool
-	// buffered is the tokens that full buffers leave no use for.
-	buffered      money.Fractional
-	demand        demand
-	grantRequests []grantRequest
-	// fixed is the liabilities that this round's grants do not change.
-	fixed []spending.Schedule
-	// unreachableFloorRate is the floors of the unreachable edges. unreachableManifestRate is the part that may cover manifests.
-	unreachableFloorRate, unreachableManifestRate money.Rate
-	// popKeptShares has the share of each PoP's expired floors that stays reserved there. keptShare applies to the rest.
-	popKeptShares []float64
-	keptShare     float64
-	// comparedRequests are those whose expired floors these shares divide.
-	comparedRequests map[accountKey]*message.AllowanceRequest
-	// prepaidRequests are the prepaid reservations of the edges that get a grant.
-	prepaidRequests []prepaidRequest
-	// overlap is the floors that two liabilities have for the same sessions.
-	overlap spending.Schedule
-	// spentOverlap is what overlaps and final estimates have added to the spend of budgets[0].
-	spentOverlap money.Fractional
-}
-
-// demand is the sum of the requests of the reachable edges.
-type demand struct {
-	rates                      [spending.PeriodCount]money.Rate
-	chargedRate, unsteeredRate money.Rate
-	// floorRate is the cost of the floors that are already reserved.
-	floorRate money.Rate
-	// expiringRate is the cost of the idle sessions' ceilings, without the sessions that peers have adopted.
-	expiringRate                                    money.Rate
-	viewerCount, viewersPerSecond, refusedJoinCount float64
-	silentViewerCount                               float64
-	edgeCount                                       int
-}
-
-// grantRequest belongs to an edge that has acknowledged its allowance and gets a new one in this round.
-type grantRequest struct {
-	request *message.AllowanceRequest
-	grant   *message.Grant
-	// maxRate limits all tiers but the floor.
-	maxRate                     money.Rate
-	getsReserves, getsEvenShare bool
-	// spareRate is the floors for joins and moves that no request has reported yet.
-	spareRate, lastingLimit money.Rate
-	// manifestLimit applies as far as the granted floors reach. heldManifestLimit is that of the acknowledged allowance.
-	manifestLimit, heldManifestLimit money.Rate
-	// liability is the account's liability after the acknowledgement. minLiability is what it would be after also
-	// acknowledging an empty allowance and cutting every active session. held is the acknowledged allowance.
-	liability, minLiability, held spending.Schedule
+	// reported is the sum of the shards' audiences.
+	reported *message.Audience
+	usage    usage
+	// audienceRate is Round.AudienceRate.
+	audienceRate money.Rate
+	// unreachable has the liabilities of the accounts that get no requests. irrevocable adds the credit that the others have sold.
+	unreachable, irrevocable []spending.Schedule
+	// totals is all that may be spent after the round.
+	totals []spending.Schedule
 }
 
 // findCheckpoint returns the checkpoint of a round at now. It is a whole second of the budget window, where the
@@ -126,219 +101,218 @@ func findCheckpoint(windows topology.BudgetWindows, now clock.Millis) clock.Mill
 	return instant - (instant-windows.StartOf(windows.WindowAt(instant)))%clock.Second
 }
 
-// recordRequest takes a request that is newer than the last one of key.
-func (l *leadership) recordRequest(key accountKey, request *message.AllowanceRequest) {
-	if request.IsFinal {
-		// completeAdoptions changes it.
-		request = proto.CloneOf(request)
+// recordRequest keeps request unless the shard has sent a newer one.
+func (l *leadership) recordRequest(from topology.NodeID, request *message.SliceRequest) {
+	l.shards = sliceutil.Extend(l.shards, int(request.Shard)+1)
+	d := &l.shards[request.Shard]
+	if request.SentAtMs <= d.request.GetSentAtMs() {
+		return
 	}
-	l.requests[key] = request
-	l.meter.recordCharges(key, request)
+	if arrivals := request.Arrivals; arrivals != nil && arrivals.Sequence != d.request.GetArrivals().GetSequence() {
+		spending.AddArrivals(l.arrivals, arrivals)
+		d.takenSeatRate += money.Rate(arrivals.FloorRate + arrivals.ManifestRate)
+	}
+	d.leader, d.request = from, request
 }
 
-// buildRound settles up to checkpoint, updates the spend price and computes the grants.
+// buildRound settles up to checkpoint, updates the spend price and computes the slices.
 func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*message.Round, error) {
 	l.meter.reconfigure(state)
-	l.meter.advance(checkpoint, state.accounts)
+	open := state.decodeAccounts(min(checkpoint, state.roundAt) - spending.Guard)
+	l.measure(state, open, now, checkpoint)
+	s := &l.settlement
+	version := state.GetSettings().Version
 	round := &message.Round{
-		BaseMs: int64(state.roundAt), SettingsVersion: state.history.GetCurrent().Version, AtMs: int64(now),
-		SpentBoundMicros: int64(l.settle(state, now)), DefersPrepaid: true, DatesCommitmentsEarly: true,
+		BaseMs: int64(state.roundAt), SettingsVersion: version, AtMs: int64(now), SpentBoundMicros: int64(l.settle(state, open, now)),
+		AudienceRate: int64(s.audienceRate),
 	}
-	round.Grants = l.collectRequests(state, now)
-	l.measureUsage(state, now)
-	round.UnchargedRate = int64(l.usage.unchargedRate)
-	round.Releases = append(l.releaseFloors(state, now, round.Grants), l.releaseAdopted(state, now, round.Grants)...)
-	for _, a := range state.accounts {
-		if a.riseFactor != 0 && state.terms.isRolledBack(a.unscaledVersion) {
-			round.RevertedRises = append(round.RevertedRises, &message.AccountKey{Edge: string(a.edge), Incarnation: a.incarnation})
-		}
-	}
-	round.Prepaid = l.collectPrepaid(state, round.Grants)
+	claims, fixed := l.collectClaims(state, &open, now)
 	l.pace(state, now)
 	round.LevelKbps = l.pacer.GetLastTarget()
+
+	before := open.listTotals(s.audienceRate)
+	freeMoney := allocate(listTiers(state.model, now), s.budgets, claims, fixed, money.Rate(s.reported.SteadyRate)+s.audienceRate)
+	for index := range claims {
+		claims[index].issueSlice(state, now)
+	}
+	round.Accounts = open.encode(version)
+	l.terms = l.buildTerms(state, now, freeMoney)
+	l.terms.Receipt = l.encodeReceipt(round, open)
 	if checkpoint-clock.Millis(state.meter.CheckpointMs) >= meterCommitInterval {
 		round.Meter = l.meter.encode()
+		round.Meter.Audience = l.audience.AudienceEstimate
 	}
+	s.totals = open.listTotals(s.audienceRate)
+	return round, checkPromise(s.budgets, before, s.totals)
+}
 
-	s := &l.settlement
-	next := state.accounts.clone()
-	next.applyFindings(state.model, round)
-	before := next.listLiabilities()
-	l.prepareGrants(state.model, next, round, state.history.GetCurrentMessage().FormerUrlsExpireAtMs)
-	l.limitUnpacedDemand()
-	allocate(state.model, now, s.budgets, s.grantRequests, s.fixed, s.unreachableFloorRate)
-	next.applyGrants(round)
-	s.issuePrepaid(state.model, &next, now)
-	s.overlap = l.computeOverlap(next, now).Add(spending.NewConstant(l.usage.computeBurstRate()))
-	if s.spentOverlap >= 1 || !slices.Equal(s.overlap, noSpend) {
-		round.Overlap = &message.Overlap{AtMs: round.AtMs, SpentMicros: int64(s.spentOverlap), Liability: s.overlap.DropBefore(now - spending.Guard).Encode()}
+// measure advances the meter and the audience to checkpoint, and starts the round's settlement.
+func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.Millis) {
+	m, a := l.meter, &l.audience
+	previous := m.checkpoint
+	m.checkpoint = checkpoint
+	from := max(previous, m.getWindowStart()-m.getLookback(), checkpoint-findSliceLength(state.model)-maxRoundGap)
+	if m.knownFrom == 0 || checkpoint-previous > maxRoundGap {
+		m.knownFrom = checkpoint
 	}
-	return round, checkPromise(s.budgets, before, next.listLiabilities())
+	reported, unreportedRate := l.sumRequests(state, now)
+	s := settlement{reported: reported}
+	for _, account := range open {
+		if int(account.shard) >= len(l.shards) || !account.isNamedBy(l.shards[account.shard].findRecentRequest(now)) {
+			s.unreachable = append(s.unreachable, account.liability)
+		}
+	}
+	unattributed := estimate{from: from, until: checkpoint, cost: unreportedRate.FractionalCostOver(checkpoint - from)}
+	for _, liability := range s.unreachable {
+		unattributed.cost += liability.Integrate(from, checkpoint)
+	}
+	if gapFrom := max(from, state.roundAt); checkpoint-gapFrom > maxRoundGap {
+		// The last sales stand in for an outage of the ledger, and any PoP may have served the rest of the slices.
+		unattributed.cost = sumIntegrals(open.listTotals(state.audienceRate), gapFrom, checkpoint) - m.sumChargedRates().FractionalCostOver(checkpoint-gapFrom)
+	}
+	m.unattributed = m.unattributed.add(unattributed)
+
+	elapsed := min(checkpoint-previous, departureMemory)
+	if a.countViewers(now, elapsed, state.model, reported, l.arrivals) {
+		m.recordIncomplete(from)
+	}
+	m.recordSales(from, reported, l.arrivals, math.Exp(-a.getDeparturesPerSecond()*elapsed.Seconds()))
+	m.applyAllReadings()
+	s.usage = m.sumUsage()
+	silentLength, gatedLength := findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs), s.usage.meterLag)
+	a.countFloors(now, reported, l.arrivals.FloorRate, silentLength, gatedLength, s.usage.unexplainedRate)
+	a.countManifests(now, reported, s.usage.unseenRate)
+	s.audienceRate = a.floorRate + a.manifestRate
+	l.recordSample(now, reported)
+	l.arrivals = &message.ArrivalSums{}
+	l.settlement = s
+}
+
+func sumIntegrals(schedules []spending.Schedule, from, until clock.Millis) (total money.Fractional) {
+	for _, schedule := range schedules {
+		total += schedule.Integrate(from, until)
+	}
+	return total
+}
+
+// sumRequests returns the audience of the reachable shards, with the grants that the others have sold. unreportedRate is the pools of
+// the edges that have stopped asking.
+func (l *leadership) sumRequests(state *State, now clock.Millis) (reported *message.Audience, unreportedRate money.Rate) {
+	reported = &message.Audience{}
+	for index := range l.shards {
+		d := &l.shards[index]
+		if request := d.findRecentRequest(now); request != nil {
+			spending.AddAudience(reported, request.Audience)
+			unreportedRate += money.Rate(request.UnreportedRate)
+		} else if now-clock.Millis(d.request.GetSentAtMs()) <= state.model.ReducedLength {
+			spending.AddSales(reported, d.request.Audience)
+		}
+	}
+	return reported, unreportedRate
 }
 
 // settle returns the lower of two bounds of the current window's spend and tokens: the previous round's plus all
 // liabilities since, and the meter's plus all liabilities since its checkpoint. Neither overrules the readings.
-func (l *leadership) settle(state *State, now clock.Millis) money.Micros {
+func (l *leadership) settle(state *State, open accounts, now clock.Millis) money.Micros {
 	from := now - spending.Guard
-	s := settlement{overlap: noSpend}
+	s := &l.settlement
 	window := state.model.Topology.Windows.WindowAt(from)
 	s.spent, s.estimated = l.meter.computeSpend(window)
 	metered := s.spent - s.estimated
-	var sinceCheckpoint money.Fractional
+	totals := open.listTotals(state.audienceRate)
 	var rate money.Rate
-	for _, a := range state.accounts {
-		s.buffered += l.meter.findBuffered(a)
-		rate += a.liability.RateAt(l.meter.checkpoint)
-		sinceCheckpoint += a.liability.Integrate(l.meter.checkpoint, from)
+	for _, total := range totals {
+		rate += total.RateAt(l.meter.checkpoint)
 	}
-	// Add what the token buckets can hold. Sessions on a PoP with a late meter are excluded, because the charges that
-	// replace that meter already include their buckets.
-	if s.estimated > 0 {
-		unmeteredRate := min(rate, l.sumUnmeteredRates(l.meter.checkpoint))
-		rate -= unmeteredRate
-		s.buffered = max(0, s.buffered-unmeteredRate.FractionalCostOver(state.model.BucketDepth))
+	tokens := l.computeTokens(rate)
+	meterBound := s.spent + tokens + sumIntegrals(totals, l.meter.checkpoint, from)
+	bound := max(metered, min(state.computeSpentBound(totals, from), meterBound))
+	if logged, charged := l.meter.computeLoggedSpend(window); logged > charged {
+		// Some players have exceeded their charges, so the liabilities do not bound the spend.
+		bound = max(bound, s.spent+tokens)
 	}
-	tokens := rate.FractionalCostOver(state.model.BucketDepth) - s.buffered
-	liabilityBound := state.computeSpentBound(from)
-	bound := max(metered, min(liabilityBound, s.spent+tokens+sinceCheckpoint))
-	s.isRefunding = s.estimated == 0 || bound >= s.spent+tokens
-	minBound := metered
-	if logged, charged := l.meter.computeLoggedSpend(window); logged > charged || l.meter.hasWithdrawnRefunds {
-		// Some players have exceeded their charges, or an earlier bound was too low, so the liabilities do not bound the spend.
-		minBound = max(minBound, s.spent+tokens)
-		bound = max(bound, minBound)
-	}
-	netBound := liabilityBound - state.computeSpentOverlap(from)
-	s.spentOverlap = max(0, bound-max(netBound, minBound-l.meter.updateOverestimate(window, s.spent-netBound)))
-	l.meter.hasWithdrawnRefunds = false
 	s.spent = max(metered, min(s.spent, bound-tokens))
 	s.estimated = s.spent - metered
-	s.budgets = listWindowBudgets(state.model, state.history.GetCurrent(), from, money.Fractional(bound.RoundUp()))
-	l.settlement = s
+	s.budgets = listWindowBudgets(state.model, state.GetSettings(), from, money.Fractional(bound.RoundUp()))
 	return bound.RoundUp()
 }
 
-// computeSpentBound extends spentBound to instant, assuming that every liability was spent.
-func (s *State) computeSpentBound(instant clock.Millis) money.Fractional {
-	budget := newWindowBudget(s.model, s.history.GetCurrent(), s.model.Topology.Windows.WindowAt(instant))
+// computeTokens returns what the token buckets can hold if their grants cost rate. The charges that replace a late meter already
+// include those of its PoP.
+func (l *leadership) computeTokens(rate money.Rate) money.Fractional {
+	unmeteredRate := min(rate, l.meter.sumUnmeteredRates())
+	buffered := money.Fractional(l.settlement.reported.BufferedMicros) - unmeteredRate.FractionalCostOver(l.meter.getLookback())
+	return max(0, (rate-unmeteredRate).FractionalCostOver(l.meter.getLookback())-max(0, buffered))
+}
+
+// computeSpentBound extends spentBound to instant, assuming that all of totals was spent.
+func (s *State) computeSpentBound(totals []spending.Schedule, instant clock.Millis) money.Fractional {
+	budget := newWindowBudget(s.model, s.GetSettings(), s.model.Topology.Windows.WindowAt(instant))
 	if from := s.roundAt - spending.Guard; from >= budget.from {
 		budget = windowBudget{from: from, spent: money.Fractional(s.spentBound)}
 	}
 	budget.until = instant
-	return budget.computeCommitted(s.accounts.listLiabilities())
+	return budget.computeCommitted(totals)
 }
 
-// computeSpentOverlap returns the part of computeSpentBound(instant) that is counted twice.
-func (s *State) computeSpentOverlap(instant clock.Millis) money.Fractional {
-	if s.overlap == nil || s.overlap.AtMs != int64(s.roundAt) {
-		return 0
-	}
-	last := settlement{
-		budgets: listWindowBudgets(s.model, s.history.GetCurrent(), s.roundAt-spending.Guard, money.Fractional(s.spentBound)),
-		overlap: spending.DecodeSchedule(s.overlap.Liability), spentOverlap: money.Fractional(s.overlap.SpentMicros),
-	}
-	return last.extendSpentOverlap(instant)
-}
-
-// findRecentRequest returns the newest request of key, or nil if it is too old to answer.
-func (l *leadership) findRecentRequest(key accountKey, now clock.Millis) *message.AllowanceRequest {
-	if request := l.requests[key]; now-clock.Millis(request.GetSentAtMs()) <= maxRequestAge {
-		return request
-	}
-	return nil
-}
-
-// findFreshRequest returns the newest request of a, or nil if that incarnation is unreachable in either direction.
-func (l *leadership) findFreshRequest(a *account, now clock.Millis) *message.AllowanceRequest {
-	request := l.findRecentRequest(a.accountKey, now)
-	if request.GetVersion() < a.version && now-max(clock.Millis(a.version), l.startedAt) > maxRequestAge {
-		return nil
-	}
-	return request
-}
-
-// collectRequests sums the demand, and returns a grant without a schedule for each edge that can get one.
-func (l *leadership) collectRequests(state *State, now clock.Millis) (grants []*message.Grant) {
-	d := &l.settlement.demand
-	for _, key := range slices.SortedFunc(maps.Keys(l.requests), accountKey.compare) {
-		a := state.accounts.find(key)
-		request := l.findRecentRequest(key, now)
-		if request == nil || a != nil && l.findFreshRequest(a, now) == nil {
-			if a == nil {
-				delete(l.requests, key)
-			}
+// collectClaims applies the shards' acknowledgements to open. fixed is all that the slices of claims do not change.
+func (l *leadership) collectClaims(state *State, open *accounts, now clock.Millis) (claims []claim, fixed []spending.Schedule) {
+	s := &l.settlement
+	from := now - spending.Guard
+	isClaimed := map[*account]bool{}
+	for index := range l.shards {
+		d := &l.shards[index]
+		request := d.findRecentRequest(now)
+		d.steadyRate = max(d.steadyRate.Scale(steadyRetention), money.Rate(request.GetAudience().GetSteadyRate()))
+		d.recentSeatRate = d.recentSeatRate.Scale(1-1/joinMemory.Seconds()) + d.takenSeatRate
+		takenSeatRate := d.takenSeatRate
+		d.takenSeatRate = 0
+		a := open.find(d.request)
+		if a != nil {
+			a.seatRate = max(0, a.seatRate-takenSeatRate)
+		}
+		// A shard without buyers needs no account, once its last one is empty.
+		isIdle := request.GetAudience().GetEdgeCount() == 0 && (a == nil || a.seatRate == 0 && len(a.liability.DropBefore(from)) == 1)
+		if request.GetOpenedAtMs() == 0 || isIdle {
 			continue
 		}
-		for period, rate := range request.DemandRates {
-			d.rates[period] += money.Rate(rate)
+		if a == nil {
+			a = &account{shard: request.Shard, liability: spending.NoSpend, slice: &message.Slice{
+				OpenedAtMs: request.OpenedAtMs, Version: request.Version, SettingsVersion: state.terms.findLastRise(),
+			}}
+			*open = append(*open, a)
 		}
-		d.edgeCount++
-		d.chargedRate += money.Rate(request.ChargedRate)
-		d.unsteeredRate += money.Rate(request.UnsteeredRate)
-		d.floorRate += spending.DecodeSchedule(request.Commitment).FinalRate()
-		d.expiringRate += spending.DecodeSchedule(request.Expiring).RateAt(now)
-		d.viewerCount += float64(request.ViewerCount)
-		d.silentViewerCount += float64(request.SilentViewerCount)
-		d.viewersPerSecond += request.ViewersPerSecond
-		d.refusedJoinCount += float64(request.RefusedJoinCount)
-		isAcknowledgement := a == nil || clock.Millis(request.SentAtMs) > a.acknowledgedAt && (request.Version >= a.version || request.IsFinal)
-		if isAcknowledgement && request.SettingsVersion >= state.history.GetCurrent().Version && state.model.Topology.FindNode(key.edge) != nil {
-			grants = append(grants, &message.Grant{
-				Edge: string(key.edge), Incarnation: key.incarnation, AcknowledgedAtMs: request.SentAtMs, Committed: request.Commitment,
-				Credits: request.Credits, IsFinal: request.IsFinal, FinalPops: request.FinalPops,
+		if request.Version == a.slice.Version {
+			isClaimed[a] = true
+			claims = append(claims, claim{
+				account: a, request: request, sold: a.acknowledge(from, request, state.terms.computeRiseFactor(a.slice.SettingsVersion)),
+				needed: spending.DecodeSchedule(request.Needed), steadyRate: d.steadyRate,
+				spareSeatRate:  l.computeSpareSeatRate(request.Audience),
+				outageSeatRate: d.recentSeatRate.Scale(numeric.DivideOrZero(state.model.OutageLength, joinMemory)),
 			})
 		}
 	}
-	d.expiringRate = max(0, d.expiringRate)
-	s := &l.settlement
-	for _, a := range state.accounts {
-		if a.incarnation != 0 && now-a.acknowledgedAt > maxRequestAge && l.findFreshRequest(a, now) == nil {
-			s.unreachableFloorRate += a.liability.FinalRate()
-			s.unreachableManifestRate += min(a.liability.FinalRate(), a.manifestRate)
+	fixed = []spending.Schedule{spending.NewConstant(s.audienceRate)}
+	for _, a := range *open {
+		if !isClaimed[a] {
+			fixed = append(fixed, a.getTotal())
 		}
 	}
-	return grants
+	s.irrevocable = append(s.irrevocable, fixed...)
+	for _, c := range claims {
+		s.irrevocable = append(s.irrevocable, c.sold)
+	}
+	return claims, fixed
 }
 
-// prepareGrants divides acknowledged, the accounts after the findings of round, into grant requests and fixed liabilities.
-func (l *leadership) prepareGrants(model *spending.CostModel, acknowledged accounts, round *message.Round, formerURLsExpireAtMs int64) {
-	s := &l.settlement
-	now := clock.Millis(round.AtMs)
-	from := now - spending.Guard
-	grants := round.Grants
-	crashCounts := map[topology.NodeID]int{}
-	for _, a := range acknowledged {
-		if a.acknowledgedAt-a.openedAt < crashLoopLength && now-a.acknowledgedAt < 2*crashLoopLength && l.findFreshRequest(a, now) == nil && !l.isClosed(a) {
-			crashCounts[a.edge]++
-		}
+// issueSlice follows allocate. The shard may hold either slice until it acknowledges the new one.
+func (c *claim) issueSlice(state *State, now clock.Millis) {
+	a, request := c.account, c.request
+	a.slice = &message.Slice{
+		OpenedAtMs: a.slice.OpenedAtMs, Version: int64(now), Schedule: c.schedule.Encode(), ValidUntilMs: int64(now + state.model.OutageLength),
+		SeatLimit:       request.AllocatedSeatRate + int64(c.seatRate) - request.Audience.SeatRate,
+		SettingsVersion: state.terms.findLastRise(), RiseFactor: state.terms.computeRiseFactor(a.slice.SettingsVersion),
 	}
-	for _, a := range acknowledged {
-		liability := a.liability.DropBefore(from)
-		if s.requestPrepaid(a, liability) {
-			continue
-		}
-		if len(grants) == 0 || grants[0].Incarnation != a.incarnation || grants[0].Edge != string(a.edge) {
-			s.fixed = append(s.fixed, liability)
-			continue
-		}
-		r := grantRequest{request: l.requests[a.accountKey], grant: grants[0], maxRate: math.MaxInt64, held: a.granted, liability: liability}
-		grants = grants[1:]
-		floor := spending.NewConstant(spending.DecodeSchedule(r.grant.Committed).FinalRate())
-		afterCuts := floor.Add(spending.DecodeSchedule(r.request.Expiring).Max(noSpend))
-		r.minLiability = liability.SwitchAt(max(from, a.acknowledgedAt+spending.Guard), afterCuts).Min(liability).DropBefore(from)
-		r.getsReserves = !r.request.IsStopping && (crashCounts[a.edge] < 2 || now-a.openedAt >= crashLoopLength)
-		r.getsEvenShare = s.isRefunding || s.unreachableFloorRate == 0 || now-a.openedAt < spending.ConfirmationTimeout
-		ownRate, evenRate := s.computeSpareRates(r.request)
-		r.spareRate = money.Rate(r.request.ArrivalRate) + max(ownRate, evenRate)
-		r.lastingLimit = s.computeLastingLimit(r.request)
-		r.manifestLimit = s.computeManifestLimit(r.request)
-		r.heldManifestLimit = a.manifestLimit
-		r.grant.ValidUntilMs = int64(now + crashLoopLength)
-		if r.getsReserves {
-			r.grant.ValidUntilMs = int64(now + max(findAllowanceLength(model), s.computeIdleLength()+renewalMargin))
-		}
-		// The process may have adopted sessions from before a cut of the lifetime.
-		r.grant.UrlsExpireAtMs = max(r.grant.ValidUntilMs+int64(model.MediaURLLifetime), formerURLsExpireAtMs)
-		s.grantRequests = append(s.grantRequests, r)
-	}
+	a.liability = a.liability.Max(spending.NoSpend.SwitchAt(now-spending.Guard, c.schedule))
+	a.seatRate = max(a.seatRate, c.seatRate+money.Rate(request.UnreportedSeatRate))
 }

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -29,14 +28,14 @@ type State struct {
 	roundAt clock.Millis
 	// spentBound bounds the spend and backlog, up to roundAt - spending.Guard, of the window that contains that instant.
 	spentBound money.Micros
-	// overlap may be nil. A resume leaves that of an earlier round.
-	overlap    *message.Overlap
 	targetKbps float64
-	accounts   accounts
-	// meter is immutable.
-	meter     *message.MeterState
-	halt      *message.Halt
-	resumedAt clock.Millis
+	// accounts and meter are immutable.
+	accounts     []*message.Account
+	audienceRate money.Rate
+	meter        *message.MeterState
+	halt         *message.Halt
+	// gapFrom and gapUntil are the rounds around the latest outage.
+	gapFrom, gapUntil clock.Millis
 	// capLoweredAt is the time of the last change that lowered the cap of its own window.
 	capLoweredAt clock.Millis
 	// auditedFreezesMs are the times of the newest freeze orders in the log, in ascending order.
@@ -55,7 +54,7 @@ func (s *State) Apply(entry replica.Entry) {
 	}
 	switch change := record.Change.(type) {
 	case *message.LedgerRecord_Settings:
-		s.installSettings(change.Settings, &record)
+		s.applySettings(change.Settings)
 	case *message.LedgerRecord_Round:
 		s.applyRound(change.Round)
 	case *message.LedgerRecord_Freeze:
@@ -67,13 +66,7 @@ func (s *State) Apply(entry replica.Entry) {
 	}
 }
 
-// applySettings installs the settings of a halt. The resume replaces all accounts.
 func (s *State) applySettings(encoded *message.Settings) {
-	s.installSettings(encoded, &message.LedgerRecord{})
-}
-
-// installSettings applies encoded as the flags of record say.
-func (s *State) installSettings(encoded *message.Settings, record *message.LedgerRecord) {
 	replaced := s.history.GetCurrent()
 	updated, err := s.history.Apply(encoded)
 	if err != nil {
@@ -88,64 +81,25 @@ func (s *State) installSettings(encoded *message.Settings, record *message.Ledge
 		s.capLoweredAt = clock.Millis(encoded.ChangedAtMs)
 	}
 	s.terms = s.terms.appendVersion(replaced, updated)
-	from := s.roundAt - spending.Guard
-	model := spending.NewCostModel(updated.Topology)
-	previous := cmp.Or(s.model, model)
-	s.model = model
-	// An edge that lacks the settings goes on granting at the earlier costs.
-	commonFactor, rise := previous.ComputeCostFactor(model), previous.ComputeCostRise(model)
-	for _, a := range s.accounts {
-		factor := commonFactor
-		if record.DefersPrepaid {
-			factor = a.findRiseFactor(rise)
-		}
-		if record.ScalesExposedFloors && s.isUnreachable(a) {
-			factor = max(factor, previous.ComputeExposureFactor(model, a.edge))
-		}
-		if factor > 1 {
-			ceilingFactor := factor
-			if record.ExposesOnlyFloors {
-				ceilingFactor = a.findRiseFactor(rise.OmitLostGate())
-			}
-			a.scale(from, ceilingFactor, factor)
-			if record.RecordsRises && a.incarnation != 0 {
-				a.riseFactor = max(1, a.riseFactor) * factor
-				a.unscaledVersion = cmp.Or(a.unscaledVersion, replaced.Version)
-			}
-		}
-	}
-	for _, edge := range updated.Topology.ListNodes(config.RoleEdge) {
-		s.accounts.open(accountKey{edge: edge}, 0)
-	}
-	if !record.DefersPrepaid {
-		s.accounts.reservePrepaid(s.model, from)
-	}
-}
-
-// isUnreachable reports whether a belongs to a process that the last rounds have not heard from, or that has a successor.
-func (s *State) isUnreachable(a *account) bool {
-	isSuccessor := func(other *account) bool {
-		return other != a && other.edge == a.edge && other.openedAt+spending.Guard > a.acknowledgedAt
-	}
-	return a.incarnation != 0 && (s.roundAt-a.acknowledgedAt > maxRequestAge || slices.ContainsFunc(s.accounts, isSuccessor))
+	s.model = spending.NewCostModel(updated.Topology)
 }
 
 func (s *State) applyRound(round *message.Round) {
 	if s.model == nil || s.halt != nil || round.BaseMs != int64(s.roundAt) || round.SettingsVersion != s.history.GetCurrent().Version {
 		return
 	}
+	if clock.Millis(round.AtMs)-s.roundAt > maxRoundGap {
+		s.gapFrom, s.gapUntil = s.roundAt, clock.Millis(round.AtMs)
+	}
 	s.roundAt = clock.Millis(round.AtMs)
 	s.spentBound = money.Micros(round.SpentBoundMicros)
-	s.overlap = round.Overlap
 	s.targetKbps = round.LevelKbps
-	s.accounts.applyFindings(s.model, round)
-	s.accounts.applyGrants(round)
+	s.accounts, s.audienceRate = round.Accounts, money.Rate(round.AudienceRate)
 	if round.Meter != nil {
 		s.applyMeter(round.Meter)
 	}
 }
 
-// applyMeter installs meter, and drops the liabilities that no later settlement reads.
 func (s *State) applyMeter(meter *message.MeterState) {
 	older := s.meter.Windows
 	if len(meter.Windows) > 0 {
@@ -158,13 +112,6 @@ func (s *State) applyMeter(meter *message.MeterState) {
 	}
 	meter.Windows = windows[max(0, len(windows)-retainedWindowCount):]
 	s.meter = meter
-	keepFrom := clock.Millis(meter.CheckpointMs) - maxRequestAge - spending.Guard
-	s.accounts = slices.DeleteFunc(s.accounts, func(a *account) bool {
-		a.liability = a.liability.DropBefore(keepFrom)
-		a.credited = a.credited.DropBefore(keepFrom)
-		isPrepaid := a.incarnation == 0 && s.model.Topology.FindNode(a.edge) != nil
-		return !isPrepaid && a.validUntil < keepFrom && slices.Equal(a.liability, noSpend)
-	})
 }
 
 func searchWindows(windows []*message.WindowSpend, window topology.BudgetWindow) (index int, found bool) {
@@ -180,11 +127,9 @@ func (*State) GetKind() string { return "ledger" }
 func (s *State) Snapshot() []byte {
 	snapshot := &message.LedgerSnapshot{
 		Settings: s.history.Snapshot(), RoundAtMs: int64(s.roundAt), SpentBoundMicros: int64(s.spentBound),
-		TargetKbps: s.targetKbps, Meter: s.meter, Halt: s.halt, ResumedAtMs: int64(s.resumedAt), AuditedFreezesMs: s.auditedFreezesMs,
-		SpendHistory: s.spendHistory, Overlap: s.overlap, CapLoweredAtMs: int64(s.capLoweredAt),
-	}
-	for _, a := range s.accounts {
-		snapshot.Accounts = append(snapshot.Accounts, a.encode())
+		TargetKbps: s.targetKbps, Meter: s.meter, Halt: s.halt, AuditedFreezesMs: s.auditedFreezesMs,
+		SpendHistory: s.spendHistory, CapLoweredAtMs: int64(s.capLoweredAt), Accounts: s.accounts, AudienceRate: int64(s.audienceRate),
+		GapFromMs: int64(s.gapFrom), GapUntilMs: int64(s.gapUntil),
 	}
 	data, err := proto.Marshal(snapshot)
 	if err != nil {
@@ -201,7 +146,8 @@ func (s *State) Restore(data []byte) error {
 	}
 	restored := State{
 		roundAt: clock.Millis(snapshot.RoundAtMs), spentBound: money.Micros(snapshot.SpentBoundMicros), targetKbps: snapshot.TargetKbps,
-		meter: cmp.Or(snapshot.Meter, &message.MeterState{}), halt: snapshot.Halt, resumedAt: clock.Millis(snapshot.ResumedAtMs), overlap: snapshot.Overlap,
+		meter: cmp.Or(snapshot.Meter, &message.MeterState{}), halt: snapshot.Halt, accounts: snapshot.Accounts,
+		audienceRate: money.Rate(snapshot.AudienceRate), gapFrom: clock.Millis(snapshot.GapFromMs), gapUntil: clock.Millis(snapshot.GapUntilMs),
 		auditedFreezesMs: snapshot.AuditedFreezesMs, spendHistory: snapshot.SpendHistory, capLoweredAt: clock.Millis(snapshot.CapLoweredAtMs),
 	}
 	if err := restored.history.Restore(snapshot.Settings); err != nil {
@@ -213,9 +159,6 @@ func (s *State) Restore(data []byte) error {
 	}
 	if current := restored.history.GetCurrent(); current != nil {
 		restored.model = spending.NewCostModel(current.Topology)
-	}
-	for _, encoded := range snapshot.Accounts {
-		restored.accounts = append(restored.accounts, decodeAccount(encoded))
 	}
 	*s = restored
 	return nil

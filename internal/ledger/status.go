@@ -44,13 +44,17 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		ledger.SpentMicros = int64(current.Spent)
 		ledger.ForecastMicros = int64(current.Forecast)
 		ledger.DoubtfulMeterPops = l.leadership.meter.listDoubtfulPops()
-		ledger.UnmeteredPops = l.leadership.listUnmeteredPops()
+		ledger.UnmeteredPops = l.leadership.meter.listUnmeteredPops()
 		ledger.IsCapPending = current.Committed > current.Cap && l.state.capLoweredAt >= windows.StartOf(window)
 		ledger.ExcessMicros = int64(cmp.Or(l.computeExcess(window), l.computeExcess(window-1)))
 		ledger.EstimatedMicros = int64(current.Estimated)
-		ledger.UncontrolledMicros = int64((l.leadership.settlement.demand.unsteeredRate + l.leadership.usage.unchargedRate).CostOver(windows.Length))
+		s, a := &l.leadership.settlement, &l.leadership.audience
+		overheadRate := max(0, s.usage.unseenRate-money.Rate(a.ManifestRate))
+		ledger.UncontrolledMicros = int64((money.Rate(s.reported.UnsteeredRate) + overheadRate).CostOver(windows.Length))
+		ledger.EnforcedViewerCount = s.reported.ViewerCount - s.reported.ManifestCount
+		ledger.ManifestViewerCount = s.reported.ManifestCount + int64(a.unseenCount)
 		ledger.CommittedMicros = int64(current.Committed)
-		ledger.LimitingCapFromMs = int64(l.leadership.settlement.findLimitingCapFrom(l.state.history.GetCurrent()))
+		ledger.LimitingCapFromMs = int64(s.findLimitingCapFrom(l.state))
 		ledger.LowestCapMicros = int64(current.LowestCap)
 	} else if windows.WindowAt(l.state.roundAt-spending.Guard) == window {
 		ledger.SpentMicros = int64(l.state.spentBound)

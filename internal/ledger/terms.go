@@ -28,32 +28,6 @@ type billingTerms struct {
 	channelCount int
 	// riseFactor is the most by which the cost of a grant has risen with this version.
 	riseFactor float64
-	// keepsDelivery means that no cost but the prices differs from the previous version, and that the log lacks none in between.
-	keepsDelivery bool
-	// closedPaths are those that this version has taken out of service.
-	closedPaths []closedPath
-}
-
-// closedPath is a PoP without a gate that an edge no longer uses. The passive players on it cannot be moved, and may play on until until.
-type closedPath struct {
-	edge  topology.NodeID
-	pop   topology.PopID
-	until clock.Millis
-}
-
-// listClosedPaths returns the paths that updated closes at changedAt.
-func listClosedPaths(previous, updated *topology.Topology, changedAt clock.Millis) (closed []closedPath) {
-	until := changedAt + clock.FromDuration(previous.Deployment.Budget.GetMediaURLLifetime())
-	for _, edge := range previous.ListNodes(config.RoleEdge) {
-		keptPops := updated.ListEdgePops(edge)
-		for _, pop := range previous.ListEdgePops(edge) {
-			isClosed := updated.Deployment.Pops[pop].Retired || !slices.Contains(keptPops, pop)
-			if isClosed && previous.Pops[pop].Gate == "" && !previous.Deployment.Pops[pop].Retired {
-				closed = append(closed, closedPath{edge, pop, until})
-			}
-		}
-	}
-	return closed
 }
 
 // termsHistory values bytes and windows by the settings of their own time. It is in ascending order of version, and its first
@@ -84,14 +58,8 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 	encoded := updated.GetMessage()
 	next := billingTerms{version: encoded.Version, from: clock.Millis(encoded.ChangedAtMs), budget: updated.Topology.Deployment.Budget}
 	previousModel, model := spending.NewCostModel(cmp.Or(previous, updated).Topology), spending.NewCostModel(updated.Topology)
-	next.riseFactor = previousModel.ComputeCostRise(model).GetFactor()
+	next.riseFactor = previousModel.ComputePriceRise(model) * previousModel.ComputeBitrateRise(model)
 	next.channelCount = len(updated.Topology.Channels)
-	if previous != nil {
-		hasSameTier := func(a, b topology.Pop) bool { return a.Premium == b.Premium }
-		next.keepsDelivery = !encoded.IsRecovered && encoded.PreviousVersion == 0 && slices.EqualFunc(previous.Topology.Pops, updated.Topology.Pops, hasSameTier) &&
-			previousModel.HasSameDelivery(model)
-		next.closedPaths = listClosedPaths(previous.Topology, updated.Topology, next.from)
-	}
 	for _, pop := range updated.Topology.Pops {
 		next.prices = append(next.prices, pop.Price)
 	}
@@ -121,7 +89,7 @@ func (h termsHistory) appendLostPrices(former []*message.FormerPrices, next bill
 		if until := clock.Millis(replaced.UntilMs); until > logged.from {
 			h[len(h)-1].prices = computeMaxPrices(logged.prices, replaced.MicrosPerGb)
 			later := logged
-			later.from, later.riseFactor, later.closedPaths = min(until, next.from), 1, nil
+			later.from, later.riseFactor = min(until, next.from), 1
 			h = append(h, later)
 		}
 	}
@@ -204,32 +172,29 @@ func (h termsHistory) findPriceAt(pop topology.PopID, instant clock.Millis) (pri
 	return h.getPrice(index, pop), h[end].from
 }
 
-// computeRiseFactor returns the most by which the costs before until exceed those of the settings with version.
-func (h termsHistory) computeRiseFactor(version uint64, until clock.Millis) float64 {
+// computeRiseFactor returns the most by which the current cost of a grant exceeds that under the settings with version.
+func (h termsHistory) computeRiseFactor(version uint64) float64 {
 	factor := 1.0
 	for index := len(h) - 1; index >= 0 && h[index].version > version; index-- {
-		if h[index].from < until+spending.Guard {
-			factor *= h[index].riseFactor
-		}
+		factor *= h[index].riseFactor
 	}
 	return factor
 }
 
-// isRolledBack reports whether no grant costs more under the last terms than under those of version, or of any later one.
-func (h termsHistory) isRolledBack(version uint64) bool {
-	isAtMost := func(a, b money.Price) bool { return a <= b }
+// findLastRise returns the version of the settings that last raised a cost, or 0.
+func (h termsHistory) findLastRise() uint64 {
 	for _, terms := range slices.Backward(h) {
-		if !slices.EqualFunc(h[len(h)-1].prices, terms.prices, isAtMost) {
-			return false
-		}
-		if terms.version <= version {
-			return true
-		}
-		if !terms.keepsDelivery {
-			return false
+		if terms.riseFactor > 1 {
+			return terms.version
 		}
 	}
-	return false
+	return 0
+}
+
+// findVersionAt returns the version of the settings that was in force at instant.
+func (h termsHistory) findVersionAt(instant clock.Millis) uint64 {
+	index, _ := h.findRange(instant, instant)
+	return h[index].version
 }
 
 // findHighestCap returns the highest cap that window had while it lasted.

@@ -1,308 +1,213 @@
 package ledger
 
 import (
-	"slices"
+	"math"
 
-	"kiwara.example/steer/internal/base/sliceutil"
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
-	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
 const (
-	// recentRoundCount is the number of rounds whose comparisons count. They outlast the lag of the meters behind a change
-	// of ceilings.
-	recentRoundCount = 5
-	// smoothingRoundCount is the time constant that averages out the sizes of the segments.
-	smoothingRoundCount = 180
-	usageHistoryLength  = spending.MaxMeterWait + ratePeriod
-	// maxReadingAge is the age up to which the start of a period between two readings can release floors.
-	maxReadingAge = 20 * clock.Minute
+	// offsetLength averages out the sizes of the segments. fastOffsetLength follows a failover.
+	offsetLength     = 90 * clock.Second
+	fastOffsetLength = 5 * clock.Second
+	// burstShare is the part of a PoP's spend by which the buffers of its players can move the fast offset.
+	burstShare = 0.15
+	// useTolerance is the part of the reported use by which a meter may exceed it without showing any unseen session.
+	useTolerance = 0.04
+	// disagreementLength is how long a meter may show under half of the reported use before that is a finding.
+	disagreementLength = 2 * clock.Minute
 )
 
-// usage compares the meters with what the reachable edges report of the same time. The difference is the spend of players
-// that report to none of them, and the deviation of the segments from their mean size.
-type usage struct {
-	// pops is indexed by PoP.
-	pops []popUsage
-	// knownFrom is the time since which this leader has built rounds without a gap.
-	knownFrom clock.Millis
-	// unexplainedRates and excessRates have one element for each recent round. The first sums each PoP's metered rate beyond
-	// its reported use. The second is the metered rate less all that the charges or the largest segments can explain.
-	unexplainedRates, excessRates []money.Rate
-	meanUnexplainedRate           money.Rate
-	// unreachableRates has the liability of the unreachable edges in each round, back to usageHistoryLength.
-	unreachableRates []money.Rate
-	// expiredTotals has meter.cumulativeExpiredRates in each round, back to maxReadingAge.
-	expiredTotals map[topology.NodeID][]money.Rate
-	// comparedFrom is the time of the oldest reading that the last round compared.
-	comparedFrom clock.Millis
-	// spendRate is the current spend rate at the mean size of the segments.
-	spendRate money.Rate
-	// unchargedRate is the lasting part of the spend that no edge has charged or may have granted.
-	unchargedRate money.Rate
-	// unchargedRates has unchargedRate in each round, back to BucketDepth.
-	unchargedRates []money.Rate
-	// isComplete means that each PoP that delivers readings has been compared.
-	isComplete bool
-}
-
+// popUsage measures the spend on one PoP that no report shows: that of passive players, and all overhead. A model of their arrivals
+// and departures leads the meter, however late that is, and an offset corrects the model as of the meter's time.
 type popUsage struct {
-	// usedTotals has the reported use up to each second before the checkpoint, back to usageHistoryLength. It is cumulative,
-	// and at a price of 1, so that a change of price does not look like one of the use.
-	usedTotals  []money.Fractional
-	price       money.Price
-	lagDetector lagDetector
-	// stalledDetector replaces lagDetector from stalledAt on, while the counter is stuck. It is nil otherwise.
-	stalledDetector *lagDetector
-	stalledAt       clock.Millis
-	// foundLag is the last lag that lagDetector has chosen.
-	foundLag clock.Millis
-	// usedRate and chargedRate are the means over the ratePeriod before the checkpoint.
-	usedRate, chargedRate money.Rate
-	// unexplainedRates is the PoP's part of usage.unexplainedRates.
-	unexplainedRates []money.Rate
-	// isCompared means that the last round has compared the PoP's readings with its use.
-	isCompared bool
-	// oldReadingsFrom is the start of the period that the last round has compared, if that is older than MaxMeterWait. It is 0 otherwise.
-	oldReadingsFrom clock.Millis
+	soldRate money.Rate
+	usedKbps int64
+	// modeledRate is the unseen arrivals less their expected departures. offsetRate and fastOffsetRate are means of what the meter has
+	// shown beyond that and the reported use.
+	modeledRate, offsetRate, fastOffsetRate float64
+	// shiftedRate is the part of the unseen spend that other PoPs' meters have taken over since this one stopped.
+	shiftedRate float64
+	// disagreedAt is the time since which the meter has shown far less than the reports, or 0.
+	disagreedAt clock.Millis
 }
 
-// sumUse returns the reported use from the age fromAge to the lower untilAge, at the current price. Before its history, the use is the oldest known.
-func (p *popUsage) sumUse(fromAge, untilAge clock.Millis) money.Fractional {
-	getTotal := func(age clock.Millis) money.Fractional {
-		position := float64(len(p.usedTotals)-1) - age.Seconds()
-		index := min(max(int(position), 0), len(p.usedTotals)-2)
-		return p.usedTotals[index] + (p.usedTotals[index+1]-p.usedTotals[index])*money.Fractional(position-float64(index))
-	}
-	return (getTotal(untilAge) - getTotal(fromAge)) * money.Fractional(p.price)
+// getUnseenRate is negative where the reports overstate the use.
+func (u *popUsage) getUnseenRate() money.Rate {
+	return money.Rate(u.modeledRate + u.offsetRate - u.shiftedRate)
 }
 
-// measureUsage follows the meter's advance.
-func (l *leadership) measureUsage(state *State, now clock.Millis) {
-	u := &l.usage
-	checkpoint := l.meter.checkpoint
-	if u.knownFrom == 0 || checkpoint-l.meter.previousCheckpoint > maxRequestAge {
-		u.knownFrom = now
+// recordSales extends each PoP's charges from from to the checkpoint. reported is the sum of all shards, and arrivals the sessions that
+// have joined since from. survival is the part of the others that has not left.
+func (m *meter) recordSales(from clock.Millis, reported *message.Audience, arrivals *message.ArrivalSums, survival float64) {
+	// The reports describe the last seconds only. The previous ones stand in for any earlier time.
+	gapUntil := max(from, m.checkpoint-maxRoundGap)
+	m.addCharges(from, gapUntil)
+	for id := range m.pops {
+		u := &m.pops[id].usage
+		u.soldRate, u.usedKbps = 0, 0
+		u.modeledRate, u.offsetRate, u.fastOffsetRate, u.shiftedRate = survival*u.modeledRate, survival*u.offsetRate, survival*u.fastOffsetRate, survival*u.shiftedRate
 	}
-	u.unreachableRates = append(takeLastSeconds(u.unreachableRates, usageHistoryLength), l.recordUse(state, now))
-	u.recordExpiredTotals(l.meter)
-	u.comparedFrom = checkpoint
-	var usedRate, chargedRate, unexplainedRate, unreportedRate, currentRate, excessRate money.Rate
-	u.isComplete = true
-	for id := range u.pops {
-		pop := &u.pops[id]
-		meter := &l.meter.pops[id]
-		pop.usedRate = pop.sumUse(ratePeriod, 0).RateOver(ratePeriod)
-		pop.chargedRate = meter.charges.computeMeanRate(checkpoint-ratePeriod, checkpoint)
-		usedRate += pop.usedRate
-		chargedRate += pop.chargedRate
-		popUnexplainedRate, popExcessRate := u.compareReadings(l.meter, topology.PopID(id))
-		// Use that is overstated on one PoP explains no bytes of another.
-		unreportedRate += max(0, popUnexplainedRate)
-		pop.unexplainedRates = appendRecent(pop.unexplainedRates, max(0, popUnexplainedRate))
-		if !pop.isCompared {
-			// Old readings only keep floors. They are no measure of the current spend.
-			popUnexplainedRate = 0
-		}
-		unexplainedRate += popUnexplainedRate
-		excessRate += popExcessRate
-		if !pop.isCompared && meter.hasStopped(checkpoint) {
-			// The silent sessions of this PoP are charged, and may be the excess of its fallbacks.
-			excessRate -= meter.charges.sumFields(checkpoint-ratePeriod, checkpoint).silent.RateOver(ratePeriod)
-		}
-		if meter.getMeteredAt() >= checkpoint-ratePeriod {
-			currentRate += popUnexplainedRate
-		} else {
-			currentRate += max(0, popExcessRate)
+	for _, use := range reported.Pops {
+		if int(use.Pop) < len(m.pops) {
+			m.pops[use.Pop].usage.soldRate, m.pops[use.Pop].usage.usedKbps = money.Rate(use.SoldRate), use.UsedKbps
 		}
 	}
-	// An excess that no segment size can cause counts at once. A shortfall may be a meter with a hidden lag.
-	noiseRate := usedRate.Scale(state.model.PeakFactor - 1)
-	u.meanUnexplainedRate += (unexplainedRate - u.meanUnexplainedRate) / smoothingRoundCount
-	u.spendRate = max(0, usedRate+min(max(u.meanUnexplainedRate, currentRate-noiseRate), max(0, currentRate+noiseRate)))
-	if checkpoint-ratePeriod >= u.knownFrom {
-		u.unexplainedRates = appendRecent(u.unexplainedRates, unreportedRate)
-		unreachableRate := slices.Max(takeLastSeconds(u.unreachableRates, checkpoint-u.comparedFrom))
-		u.excessRates = appendRecent(u.excessRates, max(excessRate, u.spendRate-chargedRate)-unreachableRate)
+	for index, pop := range arrivals.UnseenPops {
+		if int(pop) < len(m.pops) {
+			u := &m.pops[pop].usage
+			u.modeledRate = max(0, u.modeledRate+float64(arrivals.UnseenRates[index]))
+		}
 	}
-	if len(u.excessRates) == recentRoundCount {
-		u.unchargedRate = max(0, slices.Min(u.excessRates))
-	} else if uncharged := state.accounts.find(unchargedKey); uncharged != nil {
-		u.unchargedRate = uncharged.liability.FinalRate()
-	}
-	u.unchargedRates = takeLastSeconds(append(u.unchargedRates, u.unchargedRate), state.model.BucketDepth)
+	m.addCharges(gapUntil, m.checkpoint)
 }
 
-// computeBurstRate returns the part of unchargedRate that has not lasted for BucketDepth. It may be a burst of downloads from the
-// token buckets, for which the charges have paid.
-func (u *usage) computeBurstRate() money.Rate { return u.unchargedRate - slices.Min(u.unchargedRates) }
-
-// recordExpiredTotals extends expiredTotals by one round, and drops the totals of removed edges.
-func (u *usage) recordExpiredTotals(m *meter) {
-	for edge, rate := range m.cumulativeExpiredRates {
-		if m.model.Topology.FindNode(edge) == nil {
-			delete(m.cumulativeExpiredRates, edge)
-			delete(u.expiredTotals, edge)
-			continue
+func (m *meter) addCharges(from, until clock.Millis) {
+	for id := range m.pops {
+		pop := &m.pops[id]
+		usedRate, chargedRate := m.getUsedRate(topology.PopID(id)), m.getChargedRate(topology.PopID(id))
+		// A remainder below every rendition is no session.
+		if until > from && chargedRate >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps)/2 {
+			pop.charges = pop.charges.add(estimate{
+				from: from, until: until, cost: chargedRate.FractionalCostOver(until - from), used: usedRate.FractionalCostOver(until - from),
+				modeled: money.Rate(pop.usage.modeledRate).FractionalCostOver(until - from),
+			})
 		}
-		if u.expiredTotals[edge] == nil {
-			u.expiredTotals[edge] = []money.Rate{0}
-		}
-		u.expiredTotals[edge] = append(takeLastSeconds(u.expiredTotals[edge], maxReadingAge), rate)
 	}
 }
 
-// sumUnmeteredRates returns a lower bound of the charges on the PoPs whose readings say that they end before instant.
-func (l *leadership) sumUnmeteredRates(instant clock.Millis) money.Rate {
-	var usedRate, chargedRate money.Rate
-	for id, pop := range l.usage.pops {
-		if meter := &l.meter.pops[id]; meter.getMeteredAt()+meter.lag < instant {
-			usedRate += pop.usedRate
-			chargedRate += pop.chargedRate
-		}
-	}
-	return min(usedRate, chargedRate)
+func (m *meter) getUsedRate(id topology.PopID) money.Rate {
+	return m.model.Topology.Pops[id].Price.RateAt(m.pops[id].usage.usedKbps)
 }
 
-// compareReadings returns the PoP's part of unexplainedRates and of excessRates, or 0 if it has no usable readings.
-func (u *usage) compareReadings(m *meter, id topology.PopID) (unexplainedRate, excessRate money.Rate) {
-	pop := &u.pops[id]
-	meter := &m.pops[id]
-	meteredRate, from, until := meter.measureRate(m.model.Topology.Pops[id].Price)
-	length := until - from
-	age := m.checkpoint - from
-	pop.isCompared, pop.oldReadingsFrom = false, 0
-	if length == 0 || age > maxReadingAge || !meter.isDelivering(m.checkpoint, length) || age > spending.MaxMeterWait && meter.stall.stuckFrom != 0 {
-		return 0, 0
-	}
-	if age > spending.MaxMeterWait {
-		// The period precedes usedTotals. Use that the charges no longer have counts as 0.
-		pop.oldReadingsFrom = from
-		meteredRate, _, _ = meter.measureRate(m.terms.findHighestPrice(id, from, m.checkpoint))
-		return meteredRate - meter.charges.sumFields(from, until).used.RateOver(length), 0
-	}
-	getUsedRate := func(end clock.Millis) money.Rate {
-		return pop.sumUse(m.checkpoint-end+length, m.checkpoint-end).RateOver(length)
-	}
-	if meter.lag < pop.foundLag {
-		// The meter has caught up, so its earlier errors say nothing of its lag.
-		pop.lagDetector = lagDetector{}
-		pop.foundLag = 0
-	}
-	// A lag that an earlier leader has found stands until this one knows the use of the readings' time.
-	if from+min(meter.lag, pop.foundLag) >= u.knownFrom {
-		u.updateLag(m, id, meteredRate, from, until)
-	}
-	if from < u.knownFrom {
-		u.isComplete = false
-		return 0, 0
-	}
-	if meter.getMeteredAt() <= from {
-		// The counter is stuck.
-		return 0, 0
-	}
-	pop.isCompared = true
-	u.comparedFrom = min(u.comparedFrom, from)
-	// A hidden lag is known only to within a step.
-	tolerance := min(meter.lag, lagStep)
-	usedRates := []money.Rate{getUsedRate(until - tolerance), getUsedRate(until), getUsedRate(until + tolerance)}
-	usedRate := min(max(meteredRate, slices.Min(usedRates)), slices.Max(usedRates))
-	chargedRate := (meter.charges.interpolate(from-tolerance, until+tolerance) + meter.finalized.interpolate(from-tolerance, until+tolerance)).RateOver(length)
-	return meteredRate - usedRate, meteredRate - max(chargedRate, usedRate.Scale(m.model.PeakFactor))
+func (m *meter) getChargedRate(id topology.PopID) money.Rate {
+	u := &m.pops[id].usage
+	return max(u.soldRate, m.getUsedRate(id)) + max(0, u.getUnseenRate())
 }
 
-// updateLag compares meteredRate, which the readings of id show for [from, until), with the use at each lag.
-func (u *usage) updateLag(m *meter, id topology.PopID, meteredRate money.Rate, from, until clock.Millis) {
-	pop := &u.pops[id]
-	meter := &m.pops[id]
-	length := until - from
-	// Sessions play on through a gap in their reports, so a meter may show anything between the reported use and the charges.
-	getUsedRate := func(end clock.Millis) money.Rate {
-		usedRate := pop.sumUse(m.checkpoint-end+length, m.checkpoint-end).RateOver(length)
-		if meteredRate <= usedRate.Scale(m.model.PeakFactor) {
-			return usedRate
-		}
-		chargedRate := meter.charges.computeMeanRate(end-length, end)
-		unreachableRate := u.findUnreachableRate(m.checkpoint-end+length, m.checkpoint-end)
-		return min(meteredRate, max(usedRate, chargedRate)+unreachableRate)
+func (m *meter) sumChargedRates() (total money.Rate) {
+	for id := range m.pops {
+		total += m.getChargedRate(topology.PopID(id))
 	}
-	// A stall is evidence of a lag only if the counter does not make up for it, as one that is updated in batches does.
-	if meter.stall.stuckFrom != 0 {
-		if pop.stalledDetector == nil {
-			pop.stalledDetector = new(pop.lagDetector)
-			pop.stalledAt = m.checkpoint
-		}
-		pop.stalledDetector.update(meter.lag, until+meter.lag, meteredRate, m.model.PeakFactor, getUsedRate)
+	return total
+}
+
+// measureOffset follows an increment of id that has cost in [from, until).
+func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost money.Micros) {
+	pop := &m.pops[id]
+	u := &pop.usage
+	coveredUntil := min(until, m.checkpoint)
+	if coveredUntil <= from || from < m.knownFrom {
 		return
 	}
-	if pop.stalledDetector != nil && meter.fellBehindAt > pop.stalledAt {
-		pop.lagDetector = *pop.stalledDetector
+	charged := pop.charges.sumFields(from, coveredUntil)
+	usedRate, modeledRate := float64(charged.used.RateOver(coveredUntil-from)), float64(charged.modeled.RateOver(coveredUntil-from))
+	meteredRate := float64(cost.RateOver(until - from))
+	offsetRate := meteredRate - usedRate - modeledRate
+	u.offsetRate, u.fastOffsetRate, u.shiftedRate = u.offsetRate-u.shiftedRate, u.fastOffsetRate-u.shiftedRate, 0
+	u.fastOffsetRate += (offsetRate - u.fastOffsetRate) * (1 - math.Exp(-float64(until-from)/float64(fastOffsetLength)))
+	m.recordAgreement(id, until, usedRate+modeledRate+u.fastOffsetRate >= usedRate/2)
+
+	next := u.offsetRate + (offsetRate-u.offsetRate)*(1-math.Exp(-float64(until-from)/float64(offsetLength)))
+	// A change that the sizes and the timing of the segments cannot explain counts at once.
+	expectedRate := max(0, usedRate+modeledRate+min(next, u.fastOffsetRate))
+	topRate := float64(m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.TopKbps)))
+	noiseRate := (m.model.PeakFactor-1+burstShare)*expectedRate + math.Sqrt(topRate*expectedRate)/2
+	next = min(max(next, u.fastOffsetRate-noiseRate), u.fastOffsetRate+noiseRate)
+	if until > m.incompleteFrom && from < m.incompleteUntil+3*fastOffsetLength {
+		// Credit pays for the sessions that are missing from the reports.
+		next = min(next, u.offsetRate)
 	}
-	pop.stalledDetector = nil
-	if lag := pop.lagDetector.update(meter.lag, until+meter.lag, meteredRate, m.model.PeakFactor, getUsedRate); lag != meter.lag {
-		m.hasWithdrawnRefunds = m.hasWithdrawnRefunds || lag > meter.lag
-		pop.foundLag = lag
-		meter.setLag(lag)
+	m.offsetRise += next - u.offsetRate
+	u.offsetRate = next
+}
+
+func (m *meter) recordAgreement(id topology.PopID, instant clock.Millis, isAgreeing bool) {
+	switch u := &m.pops[id].usage; {
+	case isAgreeing:
+		u.disagreedAt = 0
+	case u.disagreedAt == 0:
+		u.disagreedAt = instant
+	case instant-u.disagreedAt > disagreementLength:
+		m.pops[id].implausibleAt = m.checkpoint
 	}
 }
 
-// findUnreachableRate returns the highest liability of the unreachable edges from the age fromAge to the lower untilAge. An edge
-// counts as unreachable only maxRequestAge after its last request.
-func (u *usage) findUnreachableRate(fromAge, untilAge clock.Millis) money.Rate {
-	rates := takeLastSeconds(u.unreachableRates, max(0, fromAge))
-	laterCount := int(max(0, untilAge-maxRequestAge) / clock.Second)
-	return slices.Max(rates[:max(1, len(rates)-laterCount)])
+// recordIncomplete notes that the reports of [from, checkpoint) may lack sessions that play.
+func (m *meter) recordIncomplete(from clock.Millis) {
+	if from > m.incompleteUntil+offsetLength {
+		m.incompleteFrom = from - 2*ratePeriod
+	}
+	m.incompleteUntil = m.checkpoint
 }
 
-// recordUse extends each PoP's reported use to the checkpoint, and returns the liability of the unreachable edges.
-func (l *leadership) recordUse(state *State, now clock.Millis) (unreachableRate money.Rate) {
-	u := &l.usage
-	pops := state.model.Topology.Pops
-	u.pops = sliceutil.Extend(u.pops, len(pops))
-	usedKbps := make([]int64, len(pops))
-	for _, a := range state.accounts {
-		request := l.findFreshRequest(a, now)
-		if request == nil && a.accountKey != unchargedKey {
-			unreachableRate += a.liability.RateAt(l.meter.checkpoint)
+// shiftUnseen follows the readings of a round. Passive players fail over unseen, so the rise of the other PoPs' offsets first counts
+// as those of the PoPs whose meters have stopped.
+func (m *meter) shiftUnseen() {
+	var stoppedRate float64
+	var stopped []*popUsage
+	for id := range m.pops {
+		if pop := &m.pops[id]; pop.hasStopped(m.checkpoint) && pop.usage.modeledRate+pop.usage.offsetRate > 0 {
+			stopped = append(stopped, &pop.usage)
+			stoppedRate += pop.usage.modeledRate + pop.usage.offsetRate
 		}
-		for index, pop := range request.GetPops() {
-			if int(pop) < len(pops) {
-				usedKbps[pop] += l.meter.getUsedKbps(request, index)
-			}
-		}
 	}
-	secondCount := max(1, min(l.meter.checkpoint-l.meter.previousCheckpoint, maxRequestAge)/clock.Second)
-	for id, kbps := range usedKbps {
-		totals := u.pops[id].usedTotals
-		if len(totals) == 0 || l.meter.checkpoint < u.knownFrom {
-			totals = []money.Fractional{0}
-		}
-		for range secondCount {
-			totals = append(totals, totals[len(totals)-1]+money.Price(1).RateAt(kbps).FractionalCostOver(clock.Second))
-		}
-		u.pops[id].price = pops[id].Price
-		u.pops[id].usedTotals = takeLastSeconds(totals, usageHistoryLength)
+	for _, u := range stopped {
+		unseenRate := u.modeledRate + u.offsetRate
+		u.shiftedRate = min(max(u.shiftedRate+m.offsetRise*numeric.DivideOrZero(unseenRate, stoppedRate), 0), unseenRate)
 	}
-	return unreachableRate
+	m.offsetRise = 0
 }
 
-// takeLastSeconds returns the samples of the last length, both ends included, from one sample per second.
-func takeLastSeconds[T any](samples []T, length clock.Millis) []T {
-	return samples[max(0, len(samples)-1-int(length/clock.Second)):]
+// usage is the sum over all PoPs.
+type usage struct {
+	// spendRate is the current spend rate at the mean size of the segments. unseenRate is its part that no report shows.
+	spendRate, unseenRate money.Rate
+	// unexplainedRate is the recent spend that neither the reports nor unseenRate explain.
+	unexplainedRate money.Rate
+	// meterLag is the age of the oldest last reading of a PoP with a part of the audience.
+	meterLag clock.Millis
 }
 
-func appendRecent[T any](values []T, value T) []T {
-	return append(values[max(0, len(values)+1-recentRoundCount):], value)
-}
-
-// estimateUnmeteredSpend returns the likely spend of the current window between the last readings and the checkpoint.
-func (l *leadership) estimateUnmeteredSpend() (total money.Fractional) {
-	for id, pop := range l.usage.pops {
-		from := max(l.meter.getWindowStart(), l.meter.pops[id].getMeteredAt())
-		total += pop.sumUse(max(0, l.meter.checkpoint-from), 0)
+func (m *meter) sumUsage() (total usage) {
+	var usedRate, offsetRate, currentRate, soldRate money.Rate
+	for id := range m.pops {
+		soldRate += m.pops[id].usage.soldRate
 	}
-	logged, _ := l.meter.computeLoggedSpend(l.settlement.budgets[0].window)
-	return min(max(0, total-logged), l.settlement.estimated)
+	for id := range m.pops {
+		pop := &m.pops[id]
+		u := &pop.usage
+		popUsedRate := pop.charges.sumFields(m.checkpoint-ratePeriod, m.checkpoint).used.RateOver(ratePeriod)
+		unseenRate := max(u.getUnseenRate(), -popUsedRate)
+		usedRate += popUsedRate
+		offsetRate += unseenRate
+		total.unexplainedRate += money.Rate(max(0, u.fastOffsetRate-max(u.offsetRate, -u.modeledRate)))
+		if u.soldRate > soldRate/money.Rate(4*len(m.pops)) {
+			total.meterLag = max(total.meterLag, m.checkpoint-pop.getMeteredAt())
+		}
+		if meteredRate, from, until := pop.measureRate(m.model.Topology.Pops[id].Price); until > from && from >= m.knownFrom && pop.getMeteredAt() >= m.checkpoint-ratePeriod {
+			unseenRate = meteredRate - pop.charges.sumFields(from, min(until, m.checkpoint)).used.RateOver(max(1, min(until, m.checkpoint)-from))
+		}
+		currentRate += unseenRate
+	}
+	total.unseenRate = max(0, offsetRate-usedRate.Scale(useTolerance))
+	// A difference that no segment size can cause counts at once.
+	noiseRate := (usedRate + max(0, offsetRate)).Scale(m.model.PeakFactor - 1)
+	total.spendRate = max(0, usedRate+min(max(offsetRate, currentRate-noiseRate), currentRate+noiseRate))
+	return total
+}
+
+// listUnmeteredPops returns LedgerStatus.UnmeteredPops.
+func (m *meter) listUnmeteredPops() (pops []uint32) {
+	for id := range m.pops {
+		pop := &m.pops[id]
+		if pop.usage.getUnseenRate() >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps) && (pop.getReadAt() == 0 || pop.hasStopped(m.checkpoint)) {
+			pops = append(pops, uint32(id))
+		}
+	}
+	return pops
 }

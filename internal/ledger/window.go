@@ -1,13 +1,10 @@
 package ledger
 
 import (
-	"slices"
-
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/ledger/pacing"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
-	"kiwara.example/steer/internal/protocol/spending"
 )
 
 // WindowStatus is the money of the current or a later budget window at the last round.
@@ -18,9 +15,9 @@ type WindowStatus struct {
 	Spent, Estimated money.Micros
 	// Forecast is the expected bill of the current window, and 0 for a later one.
 	Forecast money.Micros
-	// Committed is the most that the bill can reach without another grant.
+	// Committed is the most that the bill can reach without another slice.
 	Committed money.Micros
-	// LowestCap is what Committed falls to if all viewers step down to the lowest rung and none joins.
+	// LowestCap is what Committed falls to if the edges buy no more credit and no viewer joins.
 	LowestCap money.Micros
 }
 
@@ -38,19 +35,14 @@ func (l *Ledger) GetWindowStatus(window topology.BudgetWindow) (status WindowSta
 		budget = s.budgets[0]
 		status.Spent = s.spent.RoundUp()
 		status.Estimated = min(s.spent, s.estimated).RoundUp()
-		status.Forecast = (s.spent - s.estimated + l.leadership.estimateUnmeteredSpend() + l.GetPacing().ForecastSpend).RoundUp()
+		status.Forecast = (s.spent - s.estimated + min(s.estimated, l.leadership.meter.estimateUnmeteredSpend(window)) + l.GetPacing().ForecastSpend).RoundUp()
 	}
-	status.Committed = s.computeCommitted(&budget, l.state.accounts).RoundUp()
-	// The allowances that no session uses are refunded within seconds of a lower cap.
-	lowest := slices.Clone(s.fixed)
-	for _, r := range s.grantRequests {
-		cutAt := l.state.roundAt + l.state.model.PeriodLengths[spending.PeriodCeiling]
-		lowest = append(lowest, spending.DecodeSchedule(r.grant.Committed).SwitchAt(cutAt, r.minLiability))
-	}
+	status.Committed = budget.computeCommitted(s.totals).RoundUp()
+	// The slices and seats that no edge has bought are refunded within seconds of a lower cap.
 	if window == s.budgets[0].window {
-		budget = windowBudget{from: l.leadership.meter.checkpoint, until: budget.until, spent: s.spent, bucketDepth: l.state.model.BucketDepth}
+		budget = windowBudget{from: l.leadership.meter.checkpoint, until: budget.until, spent: s.spent, backlogLength: getBacklogLength(l.state.model)}
 	}
-	status.LowestCap = min(budget.computeCommitted(lowest).RoundUp(), status.Committed)
+	status.LowestCap = min(budget.computeCommitted(s.irrevocable).RoundUp(), status.Committed)
 	return status, true
 }
 
@@ -71,5 +63,5 @@ func (l *Ledger) ListSpend() []*message.WindowSpend {
 	return l.state.meter.Windows
 }
 
-// GetHalt returns the record that stopped all grants, or nil.
+// GetHalt returns the record that stopped all rounds, or nil.
 func (l *Ledger) GetHalt() *message.Halt { return l.state.halt }

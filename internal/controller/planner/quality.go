@@ -1,9 +1,10 @@
 package planner
 
 import (
+	"math"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/protocol/lease"
-	"math"
 
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/telemetry"

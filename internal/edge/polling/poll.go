@@ -328,10 +328,6 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	if p.Flags&player.Resuming != 0 && directive.MoveTo != topology.NoPop {
 		path = topology.NoPop
 	}
-	if report.Issuer != 0 && report.Issuer != p.State.Ceiling.Clock {
-		// If directive keeps the peer's grant, that names this edge before the ledger knows of its floor here.
-		p.State.Ceiling.IsBorrowed = true
-	}
 	p.State.ApplyDirective(path, directive)
 	s.issued = p.State
 	if p.State.Path != topology.NoPop {

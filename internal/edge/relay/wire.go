@@ -64,7 +64,7 @@ func visitGrant(c *codec, g *player.Grant) {
 	visitIntegers(c, &g.CeilingUntil, &g.ReducedUntil, &g.IdleUntil)
 	visitIntegers(c, &g.Kbps)
 	visitIntegers(c, &g.Clock)
-	c.visitFlags(&g.CoversManifest, &g.ForbidsRaise, &g.IsBorrowed)
+	c.visitFlags(&g.CoversManifest, &g.ForbidsRaise, &g.IsUnpaid)
 }
 
 func visitKind(c *codec, kind *player.Kind) {

@@ -10,12 +10,8 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/disk"
-	"kiwara.example/steer/internal/protocol/message"
-	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
-	"kiwara.example/steer/internal/storage/datadir"
-	"kiwara.example/steer/internal/storage/durable"
 )
 
 // Start is the time at which an environment starts: ten minutes into a budget window.
@@ -46,8 +42,8 @@ func NewDeployment() *config.Deployment {
 		},
 		ReplicaCount: 1,
 		Nodes: []config.Node{
-			{Name: "edge-1", Role: config.RoleEdge, Regions: []string{"north"}, PrepaidSeats: 1000},
-			{Name: "edge-2", Role: config.RoleEdge, Regions: []string{"north"}, PrepaidSeats: 1000},
+			{Name: "edge-1", Role: config.RoleEdge, Regions: []string{"north"}},
+			{Name: "edge-2", Role: config.RoleEdge, Regions: []string{"north"}},
 			{Name: "aggregator-1", Role: config.RoleAggregator}, {Name: "aggregator-2", Role: config.RoleAggregator},
 			{Name: "controller-1", Role: config.RoleController}, {Name: "ledger-1", Role: config.RoleLedger},
 			{Name: "agent-1", Role: config.RolePopAgent, Pops: []string{"alpha-1", "cobalt-1"}},
@@ -84,7 +80,7 @@ func Take[T proto.Message](outbox *Outbox) []Sent[T] {
 	return taken
 }
 
-// NewEnvironment returns the environment of the node self of NewDeployment. An edge has its prepaid allowance on its disk.
+// NewEnvironment returns the environment of the node self of NewDeployment.
 func NewEnvironment(self topology.NodeID, incarnation uint64) (role.Environment, *Outbox) {
 	outbox := &Outbox{}
 	env := role.Environment{
@@ -94,9 +90,6 @@ func NewEnvironment(self topology.NodeID, incarnation uint64) (role.Environment,
 		Send: func(to topology.NodeID, payload proto.Message) {
 			outbox.messages = append(outbox.messages, Sent[proto.Message]{to, payload})
 		},
-	}
-	if rate := spending.NewCostModel(env.Settings.Topology).ComputePrepaidRate(self); rate > 0 {
-		_ = durable.WriteMessage(env.FileSystem, datadir.PrepaidFile, &message.PrepaidAllowance{Version: 1, Rate: int64(rate)}) // The disk has no fault yet.
 	}
 	return env, outbox
 }

@@ -576,23 +576,16 @@ func (x *TokenGrants) GetObservedClocks() []uint32 {
 
 // EdgeHealth tells an edge's peers which roles it has reached recently.
 type EdgeHealth struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	HasTokens    bool                   `protobuf:"varint,1,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"`
-	HasBatches   bool                   `protobuf:"varint,2,opt,name=has_batches,json=hasBatches,proto3" json:"has_batches,omitempty"`
-	HasAllowance bool                   `protobuf:"varint,3,opt,name=has_allowance,json=hasAllowance,proto3" json:"has_allowance,omitempty"`
-	// reserved_at_ms is the time of the report if the edge has a floor reservation for each session that can reach it, or 0.
-	ReservedAtMs int64 `protobuf:"varint,30,opt,name=reserved_at_ms,json=reservedAtMs,proto3" json:"reserved_at_ms,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	HasTokens  bool                   `protobuf:"varint,1,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"`
+	HasBatches bool                   `protobuf:"varint,2,opt,name=has_batches,json=hasBatches,proto3" json:"has_batches,omitempty"`
+	HasCredit  bool                   `protobuf:"varint,3,opt,name=has_credit,json=hasCredit,proto3" json:"has_credit,omitempty"`
 	// is_starting and is_draining mean that the edge is no target for the sessions of another.
 	IsStarting bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	IsDraining bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// clock identifies the sender's clock, and observed_clocks those of the edges that it has observed recently.
 	Clock          uint32   `protobuf:"varint,20,opt,name=clock,proto3" json:"clock,omitempty"`
 	ObservedClocks []uint32 `protobuf:"varint,21,rep,packed,name=observed_clocks,json=observedClocks,proto3" json:"observed_clocks,omitempty"`
-	// used_prepaid_version is that of the PrepaidAllowance on which the edge admits sessions, or 0.
-	UsedPrepaidVersion int64             `protobuf:"varint,60,opt,name=used_prepaid_version,json=usedPrepaidVersion,proto3" json:"used_prepaid_version,omitempty"`
-	FundedSessions     []*FundedSessions `protobuf:"bytes,61,rep,name=funded_sessions,json=fundedSessions,proto3" json:"funded_sessions,omitempty"`
-	// prepaid_claims has the newest claim of each edge that the sender knows of.
-	PrepaidClaims []*PrepaidClaim `protobuf:"bytes,70,rep,name=prepaid_claims,json=prepaidClaims,proto3" json:"prepaid_claims,omitempty"`
 	// renewed_sessions has the keys of sessions whose lifetime the sender has extended beyond that of their tokens.
 	RenewedSessions []uint64 `protobuf:"fixed64,71,rep,packed,name=renewed_sessions,json=renewedSessions,proto3" json:"renewed_sessions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -643,18 +636,11 @@ func (x *EdgeHealth) GetHasBatches() bool {
 	return false
 }
 
-func (x *EdgeHealth) GetHasAllowance() bool {
+func (x *EdgeHealth) GetHasCredit() bool {
 	if x != nil {
-		return x.HasAllowance
+		return x.HasCredit
 	}
 	return false
-}
-
-func (x *EdgeHealth) GetReservedAtMs() int64 {
-	if x != nil {
-		return x.ReservedAtMs
-	}
-	return 0
 }
 
 func (x *EdgeHealth) GetIsStarting() bool {
@@ -685,164 +671,9 @@ func (x *EdgeHealth) GetObservedClocks() []uint32 {
 	return nil
 }
 
-func (x *EdgeHealth) GetUsedPrepaidVersion() int64 {
-	if x != nil {
-		return x.UsedPrepaidVersion
-	}
-	return 0
-}
-
-func (x *EdgeHealth) GetFundedSessions() []*FundedSessions {
-	if x != nil {
-		return x.FundedSessions
-	}
-	return nil
-}
-
-func (x *EdgeHealth) GetPrepaidClaims() []*PrepaidClaim {
-	if x != nil {
-		return x.PrepaidClaims
-	}
-	return nil
-}
-
 func (x *EdgeHealth) GetRenewedSessions() []uint64 {
 	if x != nil {
 		return x.RenewedSessions
-	}
-	return nil
-}
-
-// PrepaidClaim names the process that may use one PrepaidAllowance of an edge.
-type PrepaidClaim struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Edge    string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Version int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// clock is that of the process, or 0 if several have claimed the version.
-	Clock         uint32 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PrepaidClaim) Reset() {
-	*x = PrepaidClaim{}
-	mi := &file_admission_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PrepaidClaim) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PrepaidClaim) ProtoMessage() {}
-
-func (x *PrepaidClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_admission_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PrepaidClaim.ProtoReflect.Descriptor instead.
-func (*PrepaidClaim) Descriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *PrepaidClaim) GetEdge() string {
-	if x != nil {
-		return x.Edge
-	}
-	return ""
-}
-
-func (x *PrepaidClaim) GetVersion() int64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *PrepaidClaim) GetClock() uint32 {
-	if x != nil {
-		return x.Clock
-	}
-	return 0
-}
-
-// FundedSessions names adopted sessions to their issuer, once the ledger has recorded the adopter's commitment for them.
-type FundedSessions struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// clock is that of the issuer.
-	Clock uint32 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	// allowance_version is that of the round which recorded the commitment, or of a later one.
-	AllowanceVersion int64 `protobuf:"varint,2,opt,name=allowance_version,json=allowanceVersion,proto3" json:"allowance_version,omitempty"`
-	// Each session has echoed the adopter's grant after echoed_after_ms.
-	EchoedAfterMs int64    `protobuf:"varint,3,opt,name=echoed_after_ms,json=echoedAfterMs,proto3" json:"echoed_after_ms,omitempty"`
-	Sessions      []uint64 `protobuf:"fixed64,4,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FundedSessions) Reset() {
-	*x = FundedSessions{}
-	mi := &file_admission_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FundedSessions) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FundedSessions) ProtoMessage() {}
-
-func (x *FundedSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_admission_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FundedSessions.ProtoReflect.Descriptor instead.
-func (*FundedSessions) Descriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *FundedSessions) GetClock() uint32 {
-	if x != nil {
-		return x.Clock
-	}
-	return 0
-}
-
-func (x *FundedSessions) GetAllowanceVersion() int64 {
-	if x != nil {
-		return x.AllowanceVersion
-	}
-	return 0
-}
-
-func (x *FundedSessions) GetEchoedAfterMs() int64 {
-	if x != nil {
-		return x.EchoedAfterMs
-	}
-	return 0
-}
-
-func (x *FundedSessions) GetSessions() []uint64 {
-	if x != nil {
-		return x.Sessions
 	}
 	return nil
 }
@@ -910,34 +741,22 @@ const file_admission_proto_rawDesc = "" +
 	"\x11agent_incarnation\x18\x04 \x01(\x06R\x10agentIncarnation\x12$\n" +
 	"\x0eagent_start_ms\x18\x05 \x01(\x03R\fagentStartMs\x126\n" +
 	"\fnewest_peers\x18\x06 \x03(\v2\x13.steer.AgentProcessR\vnewestPeers\x12'\n" +
-	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\xfd\x03\n" +
+	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\xbb\x02\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
 	"has_tokens\x18\x01 \x01(\bR\thasTokens\x12\x1f\n" +
 	"\vhas_batches\x18\x02 \x01(\bR\n" +
-	"hasBatches\x12#\n" +
-	"\rhas_allowance\x18\x03 \x01(\bR\fhasAllowance\x12$\n" +
-	"\x0ereserved_at_ms\x18\x1e \x01(\x03R\freservedAtMs\x12\x1f\n" +
+	"hasBatches\x12\x1d\n" +
+	"\n" +
+	"has_credit\x18\x03 \x01(\bR\thasCredit\x12\x1f\n" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
 	"isStarting\x12\x1f\n" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\rR\x05clock\x12'\n" +
-	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocks\x120\n" +
-	"\x14used_prepaid_version\x18< \x01(\x03R\x12usedPrepaidVersion\x12>\n" +
-	"\x0ffunded_sessions\x18= \x03(\v2\x15.steer.FundedSessionsR\x0efundedSessions\x12:\n" +
-	"\x0eprepaid_claims\x18F \x03(\v2\x13.steer.PrepaidClaimR\rprepaidClaims\x12)\n" +
-	"\x10renewed_sessions\x18G \x03(\x06R\x0frenewedSessionsJ\x04\b\x04\x10\x05J\x04\b\a\x10\v\"R\n" +
-	"\fPrepaidClaim\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\rR\x05clock\"\x97\x01\n" +
-	"\x0eFundedSessions\x12\x14\n" +
-	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11allowance_version\x18\x02 \x01(\x03R\x10allowanceVersion\x12&\n" +
-	"\x0fechoed_after_ms\x18\x03 \x01(\x03R\rechoedAfterMs\x12\x1a\n" +
-	"\bsessions\x18\x04 \x03(\x06R\bsessionsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocks\x12)\n" +
+	"\x10renewed_sessions\x18G \x03(\x06R\x0frenewedSessionsJ\x04\b\x04\x10\x05J\x04\b\a\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once
@@ -951,7 +770,7 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_admission_proto_goTypes = []any{
 	(*TokenRequest)(nil),   // 0: steer.TokenRequest
 	(*AgentProcess)(nil),   // 1: steer.AgentProcess
@@ -959,25 +778,21 @@ var file_admission_proto_goTypes = []any{
 	(*TokenGrant)(nil),     // 3: steer.TokenGrant
 	(*TokenGrants)(nil),    // 4: steer.TokenGrants
 	(*EdgeHealth)(nil),     // 5: steer.EdgeHealth
-	(*PrepaidClaim)(nil),   // 6: steer.PrepaidClaim
-	(*FundedSessions)(nil), // 7: steer.FundedSessions
-	(*PopObservation)(nil), // 8: steer.PopObservation
-	(*PopSignal)(nil),      // 9: steer.PopSignal
+	(*PopObservation)(nil), // 6: steer.PopObservation
+	(*PopSignal)(nil),      // 7: steer.PopSignal
 }
 var file_admission_proto_depIdxs = []int32{
-	8, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
+	6, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
 	0, // 1: steer.TokenRequests.requests:type_name -> steer.TokenRequest
 	1, // 2: steer.TokenRequests.reached_agents:type_name -> steer.AgentProcess
-	9, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
+	7, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
 	3, // 4: steer.TokenGrants.grants:type_name -> steer.TokenGrant
 	1, // 5: steer.TokenGrants.newest_peers:type_name -> steer.AgentProcess
-	7, // 6: steer.EdgeHealth.funded_sessions:type_name -> steer.FundedSessions
-	6, // 7: steer.EdgeHealth.prepaid_claims:type_name -> steer.PrepaidClaim
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -992,7 +807,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

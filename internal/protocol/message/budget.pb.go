@@ -76,100 +76,50 @@ func (x *Schedule) GetEndDeltasMs() []int64 {
 	return nil
 }
 
-// AllowanceRequest goes from an edge to the ledger.
-type AllowanceRequest struct {
+// Audience is the sessions of one edge, or of all that buy from one shard. A session is active while it reports.
+type Audience struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	SentAtMs    int64                  `protobuf:"varint,2,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
-	// version acknowledges an Allowance: the edge uses no older one again. It is 0 before the first.
-	Version         int64  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	SettingsVersion uint64 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	// The edge's sessions cost at most the higher of commitment and the acknowledged allowance.
-	Commitment *Schedule `protobuf:"bytes,21,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	// demand_rates has, for each escrow period, the rate at which no session would be throttled or refused.
-	DemandRates []int64 `protobuf:"varint,22,rep,packed,name=demand_rates,json=demandRates,proto3" json:"demand_rates,omitempty"`
-	// expiring is the cost of the idle sessions' ceilings, less the grants that peers pay for. It may be negative.
-	Expiring *Schedule `protobuf:"bytes,23,opt,name=expiring,proto3" json:"expiring,omitempty"`
-	// charged_rate is the cost of the active sessions' ceilings, and of all other floors.
-	ChargedRate int64 `protobuf:"varint,24,opt,name=charged_rate,json=chargedRate,proto3" json:"charged_rate,omitempty"`
-	ViewerCount int64 `protobuf:"varint,9,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
-	// viewers_per_second is the recent rate of joins minus departures.
-	ViewersPerSecond float64 `protobuf:"fixed64,10,opt,name=viewers_per_second,json=viewersPerSecond,proto3" json:"viewers_per_second,omitempty"`
-	// refused_join_count is the number of joiners that wait for money.
-	RefusedJoinCount int64 `protobuf:"varint,25,opt,name=refused_join_count,json=refusedJoinCount,proto3" json:"refused_join_count,omitempty"`
-	// charged_micros and used_kbps are parallel to pops. The first is cumulative over the incarnation. The second is the
-	// mean billed bitrate of the rungs that the active sessions play.
-	Pops          []uint32 `protobuf:"varint,11,rep,packed,name=pops,proto3" json:"pops,omitempty"`
-	ChargedMicros []int64  `protobuf:"varint,12,rep,packed,name=charged_micros,json=chargedMicros,proto3" json:"charged_micros,omitempty"`
-	UsedKbps      []int64  `protobuf:"varint,26,rep,packed,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
-	// silent_rates is parallel to pops. It is the floors of the sessions that would not report a failover.
-	SilentRates []int64 `protobuf:"varint,50,rep,packed,name=silent_rates,json=silentRates,proto3" json:"silent_rates,omitempty"`
-	// expired_rates is parallel to pops. It is the part of expired_rate whose sessions the PoP may still serve.
-	ExpiredRates []int64 `protobuf:"varint,51,rep,packed,name=expired_rates,json=expiredRates,proto3" json:"expired_rates,omitempty"`
-	// unfunded_adopted_rate is the part of the floors beyond the allowance that sessions brought with an earlier grant.
-	UnfundedAdoptedRate int64 `protobuf:"varint,80,opt,name=unfunded_adopted_rate,json=unfundedAdoptedRate,proto3" json:"unfunded_adopted_rate,omitempty"`
-	// is_stopping gives up the reserves.
-	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	// is_final gives up all allowances: the process issues no further grant.
-	IsFinal bool `protobuf:"varint,85,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
-	// A final request has the floors of the adoptions that no echo has completed, and their sum with those of all other sessions
-	// that may hold a borrowed grant.
-	PendingAdoptions  []*Adoption `protobuf:"bytes,86,rep,name=pending_adoptions,json=pendingAdoptions,proto3" json:"pending_adoptions,omitempty"`
-	BorrowedGrantRate int64       `protobuf:"varint,87,opt,name=borrowed_grant_rate,json=borrowedGrantRate,proto3" json:"borrowed_grant_rate,omitempty"`
-	// final_pops are the PoPs of all charges of a final request, in ascending order.
-	FinalPops []uint32 `protobuf:"varint,88,rep,packed,name=final_pops,json=finalPops,proto3" json:"final_pops,omitempty"`
-	// cumulative_expired_rate is the sum of all floor reservations that have expired. expired_rate is its unreleased part.
-	CumulativeExpiredRate int64 `protobuf:"varint,16,opt,name=cumulative_expired_rate,json=cumulativeExpiredRate,proto3" json:"cumulative_expired_rate,omitempty"`
-	ExpiredRate           int64 `protobuf:"varint,17,opt,name=expired_rate,json=expiredRate,proto3" json:"expired_rate,omitempty"`
-	// unsteered_rate is the reported spend rate of the sessions that take no grant.
-	UnsteeredRate int64 `protobuf:"varint,19,opt,name=unsteered_rate,json=unsteeredRate,proto3" json:"unsteered_rate,omitempty"`
-	// adoptions are repeated until a round has acknowledged a request that has them.
-	Adoptions []*Adoption `protobuf:"bytes,27,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
-	// lasting_limit is that of the acknowledged Allowance. lasting_rate is the charges that it limits.
-	LastingLimit int64 `protobuf:"varint,28,opt,name=lasting_limit,json=lastingLimit,proto3" json:"lasting_limit,omitempty"`
-	LastingRate  int64 `protobuf:"varint,29,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
-	// credits is the grants that peers pay for. It is negative, and part of expiring.
-	Credits *Schedule `protobuf:"bytes,31,opt,name=credits,proto3" json:"credits,omitempty"`
-	// buffered_micros is the tokens that sessions cannot use at sent_at_ms, because their buffers are that full.
-	BufferedMicros int64 `protobuf:"varint,32,opt,name=buffered_micros,json=bufferedMicros,proto3" json:"buffered_micros,omitempty"`
-	// arrival_rate is the floors that joins and moves are expected to add before the reply.
-	ArrivalRate int64 `protobuf:"varint,33,opt,name=arrival_rate,json=arrivalRate,proto3" json:"arrival_rate,omitempty"`
-	// receipt echoes that of the acknowledged Allowance.
-	Receipt []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// manifest_rate is the floors that cover a manifest. arriving_manifest_rate is those that sessions have asked for
-	// in the last report interval.
-	ManifestRate         int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
-	ArrivingManifestRate int64 `protobuf:"varint,61,opt,name=arriving_manifest_rate,json=arrivingManifestRate,proto3" json:"arriving_manifest_rate,omitempty"`
-	// silent_viewer_count is the passive sessions that do not report, and can still download without a gate.
-	SilentViewerCount int64 `protobuf:"varint,62,opt,name=silent_viewer_count,json=silentViewerCount,proto3" json:"silent_viewer_count,omitempty"`
-	// borrowed_rate is the floors of adopted sessions that their issuers reserve too, and that no adoption has yet.
-	BorrowedRate int64 `protobuf:"varint,63,opt,name=borrowed_rate,json=borrowedRate,proto3" json:"borrowed_rate,omitempty"`
-	// stored_prepaid_rate is that of the PrepaidAllowance that the edge's next process can find on its disk.
-	StoredPrepaidRate int64 `protobuf:"varint,64,opt,name=stored_prepaid_rate,json=storedPrepaidRate,proto3" json:"stored_prepaid_rate,omitempty"`
-	// lacked_prepaid means that the incarnation found no PrepaidAllowance at its start, so a predecessor may have used it.
-	LackedPrepaid bool `protobuf:"varint,65,opt,name=lacked_prepaid,json=lackedPrepaid,proto3" json:"lacked_prepaid,omitempty"`
-	// floor_bound is that of the last Allowance, or else the one that the incarnation found on its disk.
-	FloorBound *FloorBound `protobuf:"bytes,70,opt,name=floor_bound,json=floorBound,proto3" json:"floor_bound,omitempty"`
-	// idle_rate is the floors of the sessions that no longer report, and can resume.
-	IdleRate      int64 `protobuf:"varint,71,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
+	ViewerCount int64                  `protobuf:"varint,1,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	// floor_rate is the floors of the active sessions that a module or a gate limits. gated_floor_rate is the part without a module.
+	FloorRate      int64 `protobuf:"varint,2,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	GatedFloorRate int64 `protobuf:"varint,3,opt,name=gated_floor_rate,json=gatedFloorRate,proto3" json:"gated_floor_rate,omitempty"`
+	// requested_rate is the cost of their proposed ceilings, and paid_rate that of the ones that are paid. Both include the floors.
+	RequestedRate int64 `protobuf:"varint,4,opt,name=requested_rate,json=requestedRate,proto3" json:"requested_rate,omitempty"`
+	PaidRate      int64 `protobuf:"varint,5,opt,name=paid_rate,json=paidRate,proto3" json:"paid_rate,omitempty"`
+	// manifest_count sessions are limited only by their manifests, and spend manifest_rate. unsteered_rate is the part that takes no grant.
+	ManifestCount int64 `protobuf:"varint,6,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
+	ManifestRate  int64 `protobuf:"varint,7,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	UnsteeredRate int64 `protobuf:"varint,8,opt,name=unsteered_rate,json=unsteeredRate,proto3" json:"unsteered_rate,omitempty"`
+	// steady_rate is the credit that renews all proposed grants.
+	SteadyRate int64 `protobuf:"varint,9,opt,name=steady_rate,json=steadyRate,proto3" json:"steady_rate,omitempty"`
+	// buffered_micros is the tokens that sessions cannot use, because their buffers are that full.
+	BufferedMicros int64 `protobuf:"varint,10,opt,name=buffered_micros,json=bufferedMicros,proto3" json:"buffered_micros,omitempty"`
+	// waiting_count joiners have been refused for lack of a seat.
+	WaitingCount int64 `protobuf:"varint,11,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
+	// seat_rate is the seats that no ArrivalSums has accounted for. needed_seat_rate is the seats for the next seconds.
+	SeatRate       int64 `protobuf:"varint,12,opt,name=seat_rate,json=seatRate,proto3" json:"seat_rate,omitempty"`
+	NeededSeatRate int64 `protobuf:"varint,13,opt,name=needed_seat_rate,json=neededSeatRate,proto3" json:"needed_seat_rate,omitempty"`
+	EdgeCount      int64 `protobuf:"varint,14,opt,name=edge_count,json=edgeCount,proto3" json:"edge_count,omitempty"`
+	// pops is in ascending order.
+	Pops          []*PopUse `protobuf:"bytes,15,rep,name=pops,proto3" json:"pops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AllowanceRequest) Reset() {
-	*x = AllowanceRequest{}
+func (x *Audience) Reset() {
+	*x = Audience{}
 	mi := &file_budget_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AllowanceRequest) String() string {
+func (x *Audience) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AllowanceRequest) ProtoMessage() {}
+func (*Audience) ProtoMessage() {}
 
-func (x *AllowanceRequest) ProtoReflect() protoreflect.Message {
+func (x *Audience) ProtoReflect() protoreflect.Message {
 	mi := &file_budget_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -181,498 +131,220 @@ func (x *AllowanceRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AllowanceRequest.ProtoReflect.Descriptor instead.
-func (*AllowanceRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use Audience.ProtoReflect.Descriptor instead.
+func (*Audience) Descriptor() ([]byte, []int) {
 	return file_budget_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *AllowanceRequest) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetSentAtMs() int64 {
-	if x != nil {
-		return x.SentAtMs
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetVersion() int64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetSettingsVersion() uint64 {
-	if x != nil {
-		return x.SettingsVersion
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetCommitment() *Schedule {
-	if x != nil {
-		return x.Commitment
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetDemandRates() []int64 {
-	if x != nil {
-		return x.DemandRates
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetExpiring() *Schedule {
-	if x != nil {
-		return x.Expiring
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetChargedRate() int64 {
-	if x != nil {
-		return x.ChargedRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetViewerCount() int64 {
+func (x *Audience) GetViewerCount() int64 {
 	if x != nil {
 		return x.ViewerCount
 	}
 	return 0
 }
 
-func (x *AllowanceRequest) GetViewersPerSecond() float64 {
-	if x != nil {
-		return x.ViewersPerSecond
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetRefusedJoinCount() int64 {
-	if x != nil {
-		return x.RefusedJoinCount
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetPops() []uint32 {
-	if x != nil {
-		return x.Pops
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetChargedMicros() []int64 {
-	if x != nil {
-		return x.ChargedMicros
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetUsedKbps() []int64 {
-	if x != nil {
-		return x.UsedKbps
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetSilentRates() []int64 {
-	if x != nil {
-		return x.SilentRates
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetExpiredRates() []int64 {
-	if x != nil {
-		return x.ExpiredRates
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetUnfundedAdoptedRate() int64 {
-	if x != nil {
-		return x.UnfundedAdoptedRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetIsStopping() bool {
-	if x != nil {
-		return x.IsStopping
-	}
-	return false
-}
-
-func (x *AllowanceRequest) GetIsFinal() bool {
-	if x != nil {
-		return x.IsFinal
-	}
-	return false
-}
-
-func (x *AllowanceRequest) GetPendingAdoptions() []*Adoption {
-	if x != nil {
-		return x.PendingAdoptions
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetBorrowedGrantRate() int64 {
-	if x != nil {
-		return x.BorrowedGrantRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetFinalPops() []uint32 {
-	if x != nil {
-		return x.FinalPops
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetCumulativeExpiredRate() int64 {
-	if x != nil {
-		return x.CumulativeExpiredRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetExpiredRate() int64 {
-	if x != nil {
-		return x.ExpiredRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetUnsteeredRate() int64 {
-	if x != nil {
-		return x.UnsteeredRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetAdoptions() []*Adoption {
-	if x != nil {
-		return x.Adoptions
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetLastingLimit() int64 {
-	if x != nil {
-		return x.LastingLimit
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetLastingRate() int64 {
-	if x != nil {
-		return x.LastingRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetCredits() *Schedule {
-	if x != nil {
-		return x.Credits
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetBufferedMicros() int64 {
-	if x != nil {
-		return x.BufferedMicros
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetArrivalRate() int64 {
-	if x != nil {
-		return x.ArrivalRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetReceipt() []byte {
-	if x != nil {
-		return x.Receipt
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetManifestRate() int64 {
-	if x != nil {
-		return x.ManifestRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetArrivingManifestRate() int64 {
-	if x != nil {
-		return x.ArrivingManifestRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetSilentViewerCount() int64 {
-	if x != nil {
-		return x.SilentViewerCount
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetBorrowedRate() int64 {
-	if x != nil {
-		return x.BorrowedRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetStoredPrepaidRate() int64 {
-	if x != nil {
-		return x.StoredPrepaidRate
-	}
-	return 0
-}
-
-func (x *AllowanceRequest) GetLackedPrepaid() bool {
-	if x != nil {
-		return x.LackedPrepaid
-	}
-	return false
-}
-
-func (x *AllowanceRequest) GetFloorBound() *FloorBound {
-	if x != nil {
-		return x.FloorBound
-	}
-	return nil
-}
-
-func (x *AllowanceRequest) GetIdleRate() int64 {
-	if x != nil {
-		return x.IdleRate
-	}
-	return 0
-}
-
-// Adoption sums sessions that held a grant of the incarnation with clock, and have since echoed one of the sender.
-type Adoption struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Clock uint32                 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	// floor_rate is that of the sessions for which the sender had no floor reservation.
-	FloorRate int64 `protobuf:"varint,2,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
-	// echoed_after_ms is sent_at_ms of the sender's last request before the echoes.
-	EchoedAfterMs int64 `protobuf:"varint,3,opt,name=echoed_after_ms,json=echoedAfterMs,proto3" json:"echoed_after_ms,omitempty"`
-	// The ceilings of the adopted grants end in the second from ceiling_until_ms.
-	CeilingUntilMs int64 `protobuf:"varint,4,opt,name=ceiling_until_ms,json=ceilingUntilMs,proto3" json:"ceiling_until_ms,omitempty"`
-	// Their issuer charges them at least ceiling_rate in the first period, and lasting_rate in the second.
-	CeilingRate int64 `protobuf:"varint,5,opt,name=ceiling_rate,json=ceilingRate,proto3" json:"ceiling_rate,omitempty"`
-	LastingRate int64 `protobuf:"varint,6,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
-	// credit is the rest of those grants above the floor, which the issuer goes on paying for.
-	Credit *Schedule `protobuf:"bytes,7,opt,name=credit,proto3" json:"credit,omitempty"`
-	// The issuer keeps the floors reserved until at least reserved_until_ms.
-	ReservedUntilMs int64 `protobuf:"varint,8,opt,name=reserved_until_ms,json=reservedUntilMs,proto3" json:"reserved_until_ms,omitempty"`
-	// manifest_rate is the part of floor_rate that covers manifests.
-	ManifestRate int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
-	// If the issuer has admitted sessions without the ledger, these name its edge and its PrepaidAllowance.
-	PrepaidEdge    string `protobuf:"bytes,61,opt,name=prepaid_edge,json=prepaidEdge,proto3" json:"prepaid_edge,omitempty"`
-	PrepaidVersion int64  `protobuf:"varint,62,opt,name=prepaid_version,json=prepaidVersion,proto3" json:"prepaid_version,omitempty"`
-	// borrowed_floor_rate and borrowed_manifest_rate are for the sessions that the issuer had itself just adopted. Only its final
-	// request is known to include them.
-	BorrowedFloorRate    int64 `protobuf:"varint,85,opt,name=borrowed_floor_rate,json=borrowedFloorRate,proto3" json:"borrowed_floor_rate,omitempty"`
-	BorrowedManifestRate int64 `protobuf:"varint,86,opt,name=borrowed_manifest_rate,json=borrowedManifestRate,proto3" json:"borrowed_manifest_rate,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *Adoption) Reset() {
-	*x = Adoption{}
-	mi := &file_budget_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Adoption) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Adoption) ProtoMessage() {}
-
-func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
-func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Adoption) GetClock() uint32 {
-	if x != nil {
-		return x.Clock
-	}
-	return 0
-}
-
-func (x *Adoption) GetFloorRate() int64 {
+func (x *Audience) GetFloorRate() int64 {
 	if x != nil {
 		return x.FloorRate
 	}
 	return 0
 }
 
-func (x *Adoption) GetEchoedAfterMs() int64 {
+func (x *Audience) GetGatedFloorRate() int64 {
 	if x != nil {
-		return x.EchoedAfterMs
+		return x.GatedFloorRate
 	}
 	return 0
 }
 
-func (x *Adoption) GetCeilingUntilMs() int64 {
+func (x *Audience) GetRequestedRate() int64 {
 	if x != nil {
-		return x.CeilingUntilMs
+		return x.RequestedRate
 	}
 	return 0
 }
 
-func (x *Adoption) GetCeilingRate() int64 {
+func (x *Audience) GetPaidRate() int64 {
 	if x != nil {
-		return x.CeilingRate
+		return x.PaidRate
 	}
 	return 0
 }
 
-func (x *Adoption) GetLastingRate() int64 {
+func (x *Audience) GetManifestCount() int64 {
 	if x != nil {
-		return x.LastingRate
+		return x.ManifestCount
 	}
 	return 0
 }
 
-func (x *Adoption) GetCredit() *Schedule {
-	if x != nil {
-		return x.Credit
-	}
-	return nil
-}
-
-func (x *Adoption) GetReservedUntilMs() int64 {
-	if x != nil {
-		return x.ReservedUntilMs
-	}
-	return 0
-}
-
-func (x *Adoption) GetManifestRate() int64 {
+func (x *Audience) GetManifestRate() int64 {
 	if x != nil {
 		return x.ManifestRate
 	}
 	return 0
 }
 
-func (x *Adoption) GetPrepaidEdge() string {
+func (x *Audience) GetUnsteeredRate() int64 {
 	if x != nil {
-		return x.PrepaidEdge
-	}
-	return ""
-}
-
-func (x *Adoption) GetPrepaidVersion() int64 {
-	if x != nil {
-		return x.PrepaidVersion
+		return x.UnsteeredRate
 	}
 	return 0
 }
 
-func (x *Adoption) GetBorrowedFloorRate() int64 {
+func (x *Audience) GetSteadyRate() int64 {
 	if x != nil {
-		return x.BorrowedFloorRate
+		return x.SteadyRate
 	}
 	return 0
 }
 
-func (x *Adoption) GetBorrowedManifestRate() int64 {
+func (x *Audience) GetBufferedMicros() int64 {
 	if x != nil {
-		return x.BorrowedManifestRate
+		return x.BufferedMicros
 	}
 	return 0
 }
 
-// Allowance is the ledger's committed reply to an AllowanceRequest.
-type Allowance struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// version is the time of the Round that granted the schedule.
-	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// request_ms echoes sent_at_ms of the newest request.
-	RequestMs int64 `protobuf:"varint,3,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
-	// acknowledged_at_ms is sent_at_ms of the last request whose adoptions a committed Round has counted.
-	AcknowledgedAtMs int64     `protobuf:"varint,12,opt,name=acknowledged_at_ms,json=acknowledgedAtMs,proto3" json:"acknowledged_at_ms,omitempty"`
-	Schedule         *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// released_rate is the part of cumulative_expired_rate that the meters show to be unused, plus kept_rates and the expired floors on unmetered_pops.
-	ReleasedRate int64 `protobuf:"varint,5,opt,name=released_rate,json=releasedRate,proto3" json:"released_rate,omitempty"`
-	// unmetered_pops have no usable readings. The edge keeps their expired_rates.
-	UnmeteredPops []uint32 `protobuf:"varint,50,rep,packed,name=unmetered_pops,json=unmeteredPops,proto3" json:"unmetered_pops,omitempty"`
-	// kept_rates is parallel to kept_pops, which is in ascending order. It is the expired floors that a PoP's own readings may show.
-	KeptPops  []uint32 `protobuf:"varint,80,rep,packed,name=kept_pops,json=keptPops,proto3" json:"kept_pops,omitempty"`
-	KeptRates []int64  `protobuf:"varint,81,rep,packed,name=kept_rates,json=keptRates,proto3" json:"kept_rates,omitempty"`
-	// valid_until_ms ends the allowance, and every idle session's floor reservation under it.
-	ValidUntilMs int64 `protobuf:"varint,7,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
-	// idle_length_ms is how long a session keeps its floor reservation without a download.
-	IdleLengthMs int64 `protobuf:"varint,8,opt,name=idle_length_ms,json=idleLengthMs,proto3" json:"idle_length_ms,omitempty"`
-	// metered_until_ms is the time up to which the ledger has compared the meters of the edge's PoPs with the reports.
-	MeteredUntilMs int64 `protobuf:"varint,9,opt,name=metered_until_ms,json=meteredUntilMs,proto3" json:"metered_until_ms,omitempty"`
-	// cap_rate is the most that all edges' floors may cost for good, and floor_share the part of it that they take.
-	// viewer_count is the audience that the ledger expects. An edge chooses its joiners' manifests by these.
-	CapRate     int64   `protobuf:"varint,10,opt,name=cap_rate,json=capRate,proto3" json:"cap_rate,omitempty"`
-	ViewerCount float64 `protobuf:"fixed64,11,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
-	FloorShare  float64 `protobuf:"fixed64,30,opt,name=floor_share,json=floorShare,proto3" json:"floor_share,omitempty"`
-	// lasting_limit limits the charges that outlast the first period: the floors and the later steps of the grants.
-	LastingLimit int64 `protobuf:"varint,20,opt,name=lasting_limit,json=lastingLimit,proto3" json:"lasting_limit,omitempty"`
-	// receipt is an encoded Receipt, which the edge keeps for a ledger that has lost its log or readings.
-	Receipt []byte `protobuf:"bytes,40,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// manifest_limit limits the floors that cover a manifest. Without it, only the schedule does.
-	ManifestLimit *int64 `protobuf:"varint,60,opt,name=manifest_limit,json=manifestLimit,proto3,oneof" json:"manifest_limit,omitempty"`
-	// prepaid is absent unless the ledger reserves prepaid seats that no process has used.
-	Prepaid       *PrepaidAllowance `protobuf:"bytes,61,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
-	FloorBound    *FloorBound       `protobuf:"bytes,70,opt,name=floor_bound,json=floorBound,proto3" json:"floor_bound,omitempty"`
+func (x *Audience) GetWaitingCount() int64 {
+	if x != nil {
+		return x.WaitingCount
+	}
+	return 0
+}
+
+func (x *Audience) GetSeatRate() int64 {
+	if x != nil {
+		return x.SeatRate
+	}
+	return 0
+}
+
+func (x *Audience) GetNeededSeatRate() int64 {
+	if x != nil {
+		return x.NeededSeatRate
+	}
+	return 0
+}
+
+func (x *Audience) GetEdgeCount() int64 {
+	if x != nil {
+		return x.EdgeCount
+	}
+	return 0
+}
+
+func (x *Audience) GetPops() []*PopUse {
+	if x != nil {
+		return x.Pops
+	}
+	return nil
+}
+
+// PopUse is the part of an Audience on one PoP.
+type PopUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	// used_kbps is the mean billed bitrate of the rungs that the active sessions play.
+	UsedKbps int64 `protobuf:"varint,2,opt,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
+	// sold_rate is what the grants of all sessions permit, or what they use if nothing enforces those.
+	SoldRate int64 `protobuf:"varint,3,opt,name=sold_rate,json=soldRate,proto3" json:"sold_rate,omitempty"`
+	// exposed_rate is what the sessions would add to their floors if their gate were removed.
+	ExposedRate   int64 `protobuf:"varint,4,opt,name=exposed_rate,json=exposedRate,proto3" json:"exposed_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Allowance) Reset() {
-	*x = Allowance{}
+func (x *PopUse) Reset() {
+	*x = PopUse{}
+	mi := &file_budget_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PopUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PopUse) ProtoMessage() {}
+
+func (x *PopUse) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PopUse.ProtoReflect.Descriptor instead.
+func (*PopUse) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PopUse) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *PopUse) GetUsedKbps() int64 {
+	if x != nil {
+		return x.UsedKbps
+	}
+	return 0
+}
+
+func (x *PopUse) GetSoldRate() int64 {
+	if x != nil {
+		return x.SoldRate
+	}
+	return 0
+}
+
+func (x *PopUse) GetExposedRate() int64 {
+	if x != nil {
+		return x.ExposedRate
+	}
+	return 0
+}
+
+// ArrivalSums is the joins, and the moves to a higher floor, since the previous one. Its sender repeats it until it is acknowledged.
+type ArrivalSums struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// sequence is the time at which it was first sent.
+	Sequence int64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// viewer_count counts the sessions that will be part of Audience.viewer_count.
+	ViewerCount   int64 `protobuf:"varint,2,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	FloorRate     int64 `protobuf:"varint,3,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	ManifestCount int64 `protobuf:"varint,4,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
+	ManifestRate  int64 `protobuf:"varint,5,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	// unseen_rates is parallel to unseen_pops, which is in ascending order. It is the part of manifest_rate that will not report,
+	// less the sessions that do after all.
+	UnseenPops    []uint32 `protobuf:"varint,6,rep,packed,name=unseen_pops,json=unseenPops,proto3" json:"unseen_pops,omitempty"`
+	UnseenRates   []int64  `protobuf:"varint,7,rep,packed,name=unseen_rates,json=unseenRates,proto3" json:"unseen_rates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalSums) Reset() {
+	*x = ArrivalSums{}
 	mi := &file_budget_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Allowance) String() string {
+func (x *ArrivalSums) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Allowance) ProtoMessage() {}
+func (*ArrivalSums) ProtoMessage() {}
 
-func (x *Allowance) ProtoReflect() protoreflect.Message {
+func (x *ArrivalSums) ProtoReflect() protoreflect.Message {
 	mi := &file_budget_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -684,178 +356,95 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
-func (*Allowance) Descriptor() ([]byte, []int) {
+// Deprecated: Use ArrivalSums.ProtoReflect.Descriptor instead.
+func (*ArrivalSums) Descriptor() ([]byte, []int) {
 	return file_budget_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Allowance) GetIncarnation() uint64 {
+func (x *ArrivalSums) GetSequence() int64 {
 	if x != nil {
-		return x.Incarnation
+		return x.Sequence
 	}
 	return 0
 }
 
-func (x *Allowance) GetVersion() int64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Allowance) GetRequestMs() int64 {
-	if x != nil {
-		return x.RequestMs
-	}
-	return 0
-}
-
-func (x *Allowance) GetAcknowledgedAtMs() int64 {
-	if x != nil {
-		return x.AcknowledgedAtMs
-	}
-	return 0
-}
-
-func (x *Allowance) GetSchedule() *Schedule {
-	if x != nil {
-		return x.Schedule
-	}
-	return nil
-}
-
-func (x *Allowance) GetReleasedRate() int64 {
-	if x != nil {
-		return x.ReleasedRate
-	}
-	return 0
-}
-
-func (x *Allowance) GetUnmeteredPops() []uint32 {
-	if x != nil {
-		return x.UnmeteredPops
-	}
-	return nil
-}
-
-func (x *Allowance) GetKeptPops() []uint32 {
-	if x != nil {
-		return x.KeptPops
-	}
-	return nil
-}
-
-func (x *Allowance) GetKeptRates() []int64 {
-	if x != nil {
-		return x.KeptRates
-	}
-	return nil
-}
-
-func (x *Allowance) GetValidUntilMs() int64 {
-	if x != nil {
-		return x.ValidUntilMs
-	}
-	return 0
-}
-
-func (x *Allowance) GetIdleLengthMs() int64 {
-	if x != nil {
-		return x.IdleLengthMs
-	}
-	return 0
-}
-
-func (x *Allowance) GetMeteredUntilMs() int64 {
-	if x != nil {
-		return x.MeteredUntilMs
-	}
-	return 0
-}
-
-func (x *Allowance) GetCapRate() int64 {
-	if x != nil {
-		return x.CapRate
-	}
-	return 0
-}
-
-func (x *Allowance) GetViewerCount() float64 {
+func (x *ArrivalSums) GetViewerCount() int64 {
 	if x != nil {
 		return x.ViewerCount
 	}
 	return 0
 }
 
-func (x *Allowance) GetFloorShare() float64 {
+func (x *ArrivalSums) GetFloorRate() int64 {
 	if x != nil {
-		return x.FloorShare
+		return x.FloorRate
 	}
 	return 0
 }
 
-func (x *Allowance) GetLastingLimit() int64 {
+func (x *ArrivalSums) GetManifestCount() int64 {
 	if x != nil {
-		return x.LastingLimit
+		return x.ManifestCount
 	}
 	return 0
 }
 
-func (x *Allowance) GetReceipt() []byte {
+func (x *ArrivalSums) GetManifestRate() int64 {
 	if x != nil {
-		return x.Receipt
-	}
-	return nil
-}
-
-func (x *Allowance) GetManifestLimit() int64 {
-	if x != nil && x.ManifestLimit != nil {
-		return *x.ManifestLimit
+		return x.ManifestRate
 	}
 	return 0
 }
 
-func (x *Allowance) GetPrepaid() *PrepaidAllowance {
+func (x *ArrivalSums) GetUnseenPops() []uint32 {
 	if x != nil {
-		return x.Prepaid
+		return x.UnseenPops
 	}
 	return nil
 }
 
-func (x *Allowance) GetFloorBound() *FloorBound {
+func (x *ArrivalSums) GetUnseenRates() []int64 {
 	if x != nil {
-		return x.FloorBound
+		return x.UnseenRates
 	}
 	return nil
 }
 
-// FloorBound sums the floors of all edges that a paused player can use long after the process that reserved them has ended.
-// Each edge stores it for a restore of the ledger.
-type FloorBound struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// manifest_rate bounds the floors that cover a manifest, and idle_rate those of the sessions that no longer report.
-	ManifestRate int64 `protobuf:"varint,1,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
-	IdleRate     int64 `protobuf:"varint,2,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
-	// issued_by_ms is the time of its round, rounded up to a minute.
-	IssuedByMs    int64 `protobuf:"varint,3,opt,name=issued_by_ms,json=issuedByMs,proto3" json:"issued_by_ms,omitempty"`
+// BudgetTerms is the ledger's policy for all edges. The cap depends on none of it.
+type BudgetTerms struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RoundAtMs int64                  `protobuf:"varint,1,opt,name=round_at_ms,json=roundAtMs,proto3" json:"round_at_ms,omitempty"`
+	// idle_length_ms is how long a session keeps its floor without a download.
+	IdleLengthMs int64 `protobuf:"varint,2,opt,name=idle_length_ms,json=idleLengthMs,proto3" json:"idle_length_ms,omitempty"`
+	// viewer_rate is the mean cost of a joiner's manifest.
+	ViewerRate int64 `protobuf:"varint,3,opt,name=viewer_rate,json=viewerRate,proto3" json:"viewer_rate,omitempty"`
+	// reserved_share is the part of the money that the audience takes at its floors and manifests.
+	ReservedShare float64 `protobuf:"fixed64,4,opt,name=reserved_share,json=reservedShare,proto3" json:"reserved_share,omitempty"`
+	// An edge holds room_share of its demand for raises and moves, and room_rate more for the next ceilings.
+	RoomShare float64 `protobuf:"fixed64,5,opt,name=room_share,json=roomShare,proto3" json:"room_share,omitempty"`
+	RoomRate  int64   `protobuf:"varint,6,opt,name=room_rate,json=roomRate,proto3" json:"room_rate,omitempty"`
+	// pace_share is 0, or the part of the requested ceilings that the pace permits while no shard follows the spend price.
+	PaceShare float64 `protobuf:"fixed64,7,opt,name=pace_share,json=paceShare,proto3" json:"pace_share,omitempty"`
+	// receipt is an encoded Receipt.
+	Receipt       []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FloorBound) Reset() {
-	*x = FloorBound{}
+func (x *BudgetTerms) Reset() {
+	*x = BudgetTerms{}
 	mi := &file_budget_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FloorBound) String() string {
+func (x *BudgetTerms) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FloorBound) ProtoMessage() {}
+func (*BudgetTerms) ProtoMessage() {}
 
-func (x *FloorBound) ProtoReflect() protoreflect.Message {
+func (x *BudgetTerms) ProtoReflect() protoreflect.Message {
 	mi := &file_budget_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -867,28 +456,674 @@ func (x *FloorBound) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FloorBound.ProtoReflect.Descriptor instead.
-func (*FloorBound) Descriptor() ([]byte, []int) {
+// Deprecated: Use BudgetTerms.ProtoReflect.Descriptor instead.
+func (*BudgetTerms) Descriptor() ([]byte, []int) {
 	return file_budget_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *FloorBound) GetManifestRate() int64 {
+func (x *BudgetTerms) GetRoundAtMs() int64 {
 	if x != nil {
-		return x.ManifestRate
+		return x.RoundAtMs
 	}
 	return 0
 }
 
-func (x *FloorBound) GetIdleRate() int64 {
+func (x *BudgetTerms) GetIdleLengthMs() int64 {
 	if x != nil {
-		return x.IdleRate
+		return x.IdleLengthMs
 	}
 	return 0
 }
 
-func (x *FloorBound) GetIssuedByMs() int64 {
+func (x *BudgetTerms) GetViewerRate() int64 {
 	if x != nil {
-		return x.IssuedByMs
+		return x.ViewerRate
+	}
+	return 0
+}
+
+func (x *BudgetTerms) GetReservedShare() float64 {
+	if x != nil {
+		return x.ReservedShare
+	}
+	return 0
+}
+
+func (x *BudgetTerms) GetRoomShare() float64 {
+	if x != nil {
+		return x.RoomShare
+	}
+	return 0
+}
+
+func (x *BudgetTerms) GetRoomRate() int64 {
+	if x != nil {
+		return x.RoomRate
+	}
+	return 0
+}
+
+func (x *BudgetTerms) GetPaceShare() float64 {
+	if x != nil {
+		return x.PaceShare
+	}
+	return 0
+}
+
+func (x *BudgetTerms) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// CreditRequest goes from an edge to the replicas of one shard.
+type CreditRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Shard           uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Incarnation     uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	StartedAtMs     int64                  `protobuf:"varint,3,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	SentAtMs        int64                  `protobuf:"varint,4,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	SettingsVersion uint64                 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	// lacking is the credit that the edge asks for.
+	Lacking *Schedule `protobuf:"bytes,6,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	// pool_rate is the highest rate of the credit that it holds.
+	PoolRate      int64        `protobuf:"varint,7,opt,name=pool_rate,json=poolRate,proto3" json:"pool_rate,omitempty"`
+	Audience      *Audience    `protobuf:"bytes,8,opt,name=audience,proto3" json:"audience,omitempty"`
+	Arrivals      *ArrivalSums `protobuf:"bytes,9,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreditRequest) Reset() {
+	*x = CreditRequest{}
+	mi := &file_budget_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreditRequest) ProtoMessage() {}
+
+func (x *CreditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreditRequest.ProtoReflect.Descriptor instead.
+func (*CreditRequest) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CreditRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetLacking() *Schedule {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
+}
+
+func (x *CreditRequest) GetPoolRate() int64 {
+	if x != nil {
+		return x.PoolRate
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetAudience() *Audience {
+	if x != nil {
+		return x.Audience
+	}
+	return nil
+}
+
+func (x *CreditRequest) GetArrivals() *ArrivalSums {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// Credit is a shard's committed reply to a CreditRequest. An edge accepts it once.
+type Credit struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RequestMs   int64                  `protobuf:"varint,3,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
+	// schedule and seat_rate add to the edge's pool. Each instant's credit expires with that instant.
+	Schedule *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	SeatRate int64     `protobuf:"varint,5,opt,name=seat_rate,json=seatRate,proto3" json:"seat_rate,omitempty"`
+	// max_seat_rate limits the seats that the edge keeps.
+	MaxSeatRate int64 `protobuf:"varint,6,opt,name=max_seat_rate,json=maxSeatRate,proto3" json:"max_seat_rate,omitempty"`
+	// arrivals_sequence acknowledges an ArrivalSums.
+	ArrivalsSequence int64 `protobuf:"varint,7,opt,name=arrivals_sequence,json=arrivalsSequence,proto3" json:"arrivals_sequence,omitempty"`
+	// terms is absent until the shard's leader has heard from the ledger.
+	Terms         *BudgetTerms `protobuf:"bytes,8,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credit) Reset() {
+	*x = Credit{}
+	mi := &file_budget_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credit) ProtoMessage() {}
+
+func (x *Credit) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credit.ProtoReflect.Descriptor instead.
+func (*Credit) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Credit) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Credit) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Credit) GetRequestMs() int64 {
+	if x != nil {
+		return x.RequestMs
+	}
+	return 0
+}
+
+func (x *Credit) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *Credit) GetSeatRate() int64 {
+	if x != nil {
+		return x.SeatRate
+	}
+	return 0
+}
+
+func (x *Credit) GetMaxSeatRate() int64 {
+	if x != nil {
+		return x.MaxSeatRate
+	}
+	return 0
+}
+
+func (x *Credit) GetArrivalsSequence() int64 {
+	if x != nil {
+		return x.ArrivalsSequence
+	}
+	return 0
+}
+
+func (x *Credit) GetTerms() *BudgetTerms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// SliceRequest goes from a shard's leader to the ledger.
+type SliceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// opened_at_ms is that of the shard's Escrow, or 0 if it has none.
+	OpenedAtMs int64 `protobuf:"varint,2,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"`
+	SentAtMs   int64 `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	// version acknowledges a Slice: the shard sells from no older one again.
+	Version int64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// allocated and allocated_seat_rate are those of the Escrow. needed adds the credit that edges still lack.
+	Allocated         *Schedule    `protobuf:"bytes,5,opt,name=allocated,proto3" json:"allocated,omitempty"`
+	AllocatedSeatRate int64        `protobuf:"varint,6,opt,name=allocated_seat_rate,json=allocatedSeatRate,proto3" json:"allocated_seat_rate,omitempty"`
+	Needed            *Schedule    `protobuf:"bytes,7,opt,name=needed,proto3" json:"needed,omitempty"`
+	Audience          *Audience    `protobuf:"bytes,8,opt,name=audience,proto3" json:"audience,omitempty"`
+	Arrivals          *ArrivalSums `protobuf:"bytes,9,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// unreported_rate is the pools of the edges that have stopped asking.
+	UnreportedRate int64 `protobuf:"varint,10,opt,name=unreported_rate,json=unreportedRate,proto3" json:"unreported_rate,omitempty"`
+	// started_at_ms is the earliest start of the leader's process and of its buyers'.
+	StartedAtMs int64 `protobuf:"varint,11,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	// held is the schedule of the acknowledged Slice, and seat_limit its limit. Only a ledger that has lost its log needs them.
+	Held      *Schedule `protobuf:"bytes,12,opt,name=held,proto3" json:"held,omitempty"`
+	SeatLimit int64     `protobuf:"varint,13,opt,name=seat_limit,json=seatLimit,proto3" json:"seat_limit,omitempty"`
+	// unreported_seat_rate is the seats of those edges, and of the arrivals that wait for a later request.
+	UnreportedSeatRate int64 `protobuf:"varint,14,opt,name=unreported_seat_rate,json=unreportedSeatRate,proto3" json:"unreported_seat_rate,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SliceRequest) Reset() {
+	*x = SliceRequest{}
+	mi := &file_budget_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SliceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SliceRequest) ProtoMessage() {}
+
+func (x *SliceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
+func (*SliceRequest) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SliceRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetOpenedAtMs() int64 {
+	if x != nil {
+		return x.OpenedAtMs
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetAllocated() *Schedule {
+	if x != nil {
+		return x.Allocated
+	}
+	return nil
+}
+
+func (x *SliceRequest) GetAllocatedSeatRate() int64 {
+	if x != nil {
+		return x.AllocatedSeatRate
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetNeeded() *Schedule {
+	if x != nil {
+		return x.Needed
+	}
+	return nil
+}
+
+func (x *SliceRequest) GetAudience() *Audience {
+	if x != nil {
+		return x.Audience
+	}
+	return nil
+}
+
+func (x *SliceRequest) GetArrivals() *ArrivalSums {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+func (x *SliceRequest) GetUnreportedRate() int64 {
+	if x != nil {
+		return x.UnreportedRate
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetHeld() *Schedule {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *SliceRequest) GetSeatLimit() int64 {
+	if x != nil {
+		return x.SeatLimit
+	}
+	return 0
+}
+
+func (x *SliceRequest) GetUnreportedSeatRate() int64 {
+	if x != nil {
+		return x.UnreportedSeatRate
+	}
+	return 0
+}
+
+// Slice is the money that one shard may sell in total. It replaces the previous one.
+type Slice struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	OpenedAtMs int64                  `protobuf:"varint,1,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"`
+	// version is the time of the Round that issued it.
+	Version  int64     `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Schedule *Schedule `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// seat_limit bounds Escrow.allocated_seat_rate, until valid_until_ms.
+	SeatLimit    int64 `protobuf:"varint,4,opt,name=seat_limit,json=seatLimit,proto3" json:"seat_limit,omitempty"`
+	ValidUntilMs int64 `protobuf:"varint,5,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
+	// Only an edge with settings_version or later may buy from it. rise_factor is the rise of the costs since the previous Slice.
+	SettingsVersion uint64  `protobuf:"varint,6,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	RiseFactor      float64 `protobuf:"fixed64,7,opt,name=rise_factor,json=riseFactor,proto3" json:"rise_factor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Slice) Reset() {
+	*x = Slice{}
+	mi := &file_budget_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slice) ProtoMessage() {}
+
+func (x *Slice) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slice.ProtoReflect.Descriptor instead.
+func (*Slice) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Slice) GetOpenedAtMs() int64 {
+	if x != nil {
+		return x.OpenedAtMs
+	}
+	return 0
+}
+
+func (x *Slice) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Slice) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *Slice) GetSeatLimit() int64 {
+	if x != nil {
+		return x.SeatLimit
+	}
+	return 0
+}
+
+func (x *Slice) GetValidUntilMs() int64 {
+	if x != nil {
+		return x.ValidUntilMs
+	}
+	return 0
+}
+
+func (x *Slice) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *Slice) GetRiseFactor() float64 {
+	if x != nil {
+		return x.RiseFactor
+	}
+	return 0
+}
+
+// SliceReply is the ledger's committed reply to a SliceRequest.
+type SliceReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// slice is absent if the shard has no account.
+	Slice            *Slice       `protobuf:"bytes,2,opt,name=slice,proto3" json:"slice,omitempty"`
+	ArrivalsSequence int64        `protobuf:"varint,3,opt,name=arrivals_sequence,json=arrivalsSequence,proto3" json:"arrivals_sequence,omitempty"`
+	Terms            *BudgetTerms `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SliceReply) Reset() {
+	*x = SliceReply{}
+	mi := &file_budget_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SliceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SliceReply) ProtoMessage() {}
+
+func (x *SliceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SliceReply.ProtoReflect.Descriptor instead.
+func (*SliceReply) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SliceReply) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SliceReply) GetSlice() *Slice {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+func (x *SliceReply) GetArrivalsSequence() int64 {
+	if x != nil {
+		return x.ArrivalsSequence
+	}
+	return 0
+}
+
+func (x *SliceReply) GetTerms() *BudgetTerms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// Escrow is the money of a shard. It is part of the shard's replicated state.
+type Escrow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// opened_at_ms names the shard's account at the ledger. A halt ends it.
+	OpenedAtMs int64 `protobuf:"varint,1,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"`
+	// A record omits slice if that has not changed.
+	Slice *Slice `protobuf:"bytes,2,opt,name=slice,proto3" json:"slice,omitempty"`
+	// allocated bounds all credit that edges have been sent.
+	Allocated *Schedule `protobuf:"bytes,3,opt,name=allocated,proto3" json:"allocated,omitempty"`
+	// allocated_seat_rate is cumulative.
+	AllocatedSeatRate int64 `protobuf:"varint,4,opt,name=allocated_seat_rate,json=allocatedSeatRate,proto3" json:"allocated_seat_rate,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Escrow) Reset() {
+	*x = Escrow{}
+	mi := &file_budget_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Escrow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Escrow) ProtoMessage() {}
+
+func (x *Escrow) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
+func (*Escrow) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Escrow) GetOpenedAtMs() int64 {
+	if x != nil {
+		return x.OpenedAtMs
+	}
+	return 0
+}
+
+func (x *Escrow) GetSlice() *Slice {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+func (x *Escrow) GetAllocated() *Schedule {
+	if x != nil {
+		return x.Allocated
+	}
+	return nil
+}
+
+func (x *Escrow) GetAllocatedSeatRate() int64 {
+	if x != nil {
+		return x.AllocatedSeatRate
 	}
 	return 0
 }
@@ -911,7 +1146,7 @@ type MeterReading struct {
 
 func (x *MeterReading) Reset() {
 	*x = MeterReading{}
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1158,7 @@ func (x *MeterReading) String() string {
 func (*MeterReading) ProtoMessage() {}
 
 func (x *MeterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1171,7 @@ func (x *MeterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReading.ProtoReflect.Descriptor instead.
 func (*MeterReading) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{5}
+	return file_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MeterReading) GetPop() uint32 {
@@ -995,7 +1230,7 @@ type MeterReadings struct {
 
 func (x *MeterReadings) Reset() {
 	*x = MeterReadings{}
-	mi := &file_budget_proto_msgTypes[6]
+	mi := &file_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1242,7 @@ func (x *MeterReadings) String() string {
 func (*MeterReadings) ProtoMessage() {}
 
 func (x *MeterReadings) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[6]
+	mi := &file_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1255,7 @@ func (x *MeterReadings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReadings.ProtoReflect.Descriptor instead.
 func (*MeterReadings) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{6}
+	return file_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MeterReadings) GetReadings() []*MeterReading {
@@ -1064,7 +1299,7 @@ type SpendBid struct {
 
 func (x *SpendBid) Reset() {
 	*x = SpendBid{}
-	mi := &file_budget_proto_msgTypes[7]
+	mi := &file_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1311,7 @@ func (x *SpendBid) String() string {
 func (*SpendBid) ProtoMessage() {}
 
 func (x *SpendBid) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[7]
+	mi := &file_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1324,7 @@ func (x *SpendBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendBid.ProtoReflect.Descriptor instead.
 func (*SpendBid) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{7}
+	return file_budget_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SpendBid) GetShard() uint32 {
@@ -1148,7 +1383,7 @@ type SpendPrice struct {
 
 func (x *SpendPrice) Reset() {
 	*x = SpendPrice{}
-	mi := &file_budget_proto_msgTypes[8]
+	mi := &file_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1395,7 @@ func (x *SpendPrice) String() string {
 func (*SpendPrice) ProtoMessage() {}
 
 func (x *SpendPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[8]
+	mi := &file_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1408,7 @@ func (x *SpendPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPrice.ProtoReflect.Descriptor instead.
 func (*SpendPrice) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{8}
+	return file_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SpendPrice) GetShard() uint32 {
@@ -1204,61 +1439,6 @@ func (x *SpendPrice) GetTargetKbps() float64 {
 	return 0
 }
 
-// PrepaidAllowance is the floors that one later process of an edge may give out before it reaches the ledger. The edge
-// stores it, and that process erases it before the first use.
-type PrepaidAllowance struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// version is the time of the Round that issued it.
-	Version       int64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Rate          int64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PrepaidAllowance) Reset() {
-	*x = PrepaidAllowance{}
-	mi := &file_budget_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PrepaidAllowance) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PrepaidAllowance) ProtoMessage() {}
-
-func (x *PrepaidAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PrepaidAllowance.ProtoReflect.Descriptor instead.
-func (*PrepaidAllowance) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *PrepaidAllowance) GetVersion() int64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *PrepaidAllowance) GetRate() int64 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
 var File_budget_proto protoreflect.FileDescriptor
 
 const file_budget_proto_rawDesc = "" +
@@ -1266,103 +1446,117 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xd1\f\n" +
-	"\x10AllowanceRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xa5\x04\n" +
+	"\bAudience\x12!\n" +
+	"\fviewer_count\x18\x01 \x01(\x03R\vviewerCount\x12\x1d\n" +
 	"\n" +
-	"sent_at_ms\x18\x02 \x01(\x03R\bsentAtMs\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x03R\aversion\x12)\n" +
-	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12/\n" +
+	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12(\n" +
+	"\x10gated_floor_rate\x18\x03 \x01(\x03R\x0egatedFloorRate\x12%\n" +
+	"\x0erequested_rate\x18\x04 \x01(\x03R\rrequestedRate\x12\x1b\n" +
+	"\tpaid_rate\x18\x05 \x01(\x03R\bpaidRate\x12%\n" +
+	"\x0emanifest_count\x18\x06 \x01(\x03R\rmanifestCount\x12#\n" +
+	"\rmanifest_rate\x18\a \x01(\x03R\fmanifestRate\x12%\n" +
+	"\x0eunsteered_rate\x18\b \x01(\x03R\runsteeredRate\x12\x1f\n" +
+	"\vsteady_rate\x18\t \x01(\x03R\n" +
+	"steadyRate\x12'\n" +
+	"\x0fbuffered_micros\x18\n" +
+	" \x01(\x03R\x0ebufferedMicros\x12#\n" +
+	"\rwaiting_count\x18\v \x01(\x03R\fwaitingCount\x12\x1b\n" +
+	"\tseat_rate\x18\f \x01(\x03R\bseatRate\x12(\n" +
+	"\x10needed_seat_rate\x18\r \x01(\x03R\x0eneededSeatRate\x12\x1d\n" +
 	"\n" +
-	"commitment\x18\x15 \x01(\v2\x0f.steer.ScheduleR\n" +
-	"commitment\x12!\n" +
-	"\fdemand_rates\x18\x16 \x03(\x03R\vdemandRates\x12+\n" +
-	"\bexpiring\x18\x17 \x01(\v2\x0f.steer.ScheduleR\bexpiring\x12!\n" +
-	"\fcharged_rate\x18\x18 \x01(\x03R\vchargedRate\x12!\n" +
-	"\fviewer_count\x18\t \x01(\x03R\vviewerCount\x12,\n" +
-	"\x12viewers_per_second\x18\n" +
-	" \x01(\x01R\x10viewersPerSecond\x12,\n" +
-	"\x12refused_join_count\x18\x19 \x01(\x03R\x10refusedJoinCount\x12\x12\n" +
-	"\x04pops\x18\v \x03(\rR\x04pops\x12%\n" +
-	"\x0echarged_micros\x18\f \x03(\x03R\rchargedMicros\x12\x1b\n" +
-	"\tused_kbps\x18\x1a \x03(\x03R\busedKbps\x12!\n" +
-	"\fsilent_rates\x182 \x03(\x03R\vsilentRates\x12#\n" +
-	"\rexpired_rates\x183 \x03(\x03R\fexpiredRates\x122\n" +
-	"\x15unfunded_adopted_rate\x18P \x01(\x03R\x13unfundedAdoptedRate\x12\x1f\n" +
-	"\vis_stopping\x18\x1e \x01(\bR\n" +
-	"isStopping\x12\x19\n" +
-	"\bis_final\x18U \x01(\bR\aisFinal\x12<\n" +
-	"\x11pending_adoptions\x18V \x03(\v2\x0f.steer.AdoptionR\x10pendingAdoptions\x12.\n" +
-	"\x13borrowed_grant_rate\x18W \x01(\x03R\x11borrowedGrantRate\x12\x1d\n" +
+	"edge_count\x18\x0e \x01(\x03R\tedgeCount\x12!\n" +
+	"\x04pops\x18\x0f \x03(\v2\r.steer.PopUseR\x04pops\"w\n" +
+	"\x06PopUse\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
+	"\tused_kbps\x18\x02 \x01(\x03R\busedKbps\x12\x1b\n" +
+	"\tsold_rate\x18\x03 \x01(\x03R\bsoldRate\x12!\n" +
+	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\"\xfb\x01\n" +
+	"\vArrivalSums\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12!\n" +
+	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12\x1d\n" +
 	"\n" +
-	"final_pops\x18X \x03(\rR\tfinalPops\x126\n" +
-	"\x17cumulative_expired_rate\x18\x10 \x01(\x03R\x15cumulativeExpiredRate\x12!\n" +
-	"\fexpired_rate\x18\x11 \x01(\x03R\vexpiredRate\x12%\n" +
-	"\x0eunsteered_rate\x18\x13 \x01(\x03R\runsteeredRate\x12-\n" +
-	"\tadoptions\x18\x1b \x03(\v2\x0f.steer.AdoptionR\tadoptions\x12#\n" +
-	"\rlasting_limit\x18\x1c \x01(\x03R\flastingLimit\x12!\n" +
-	"\flasting_rate\x18\x1d \x01(\x03R\vlastingRate\x12)\n" +
-	"\acredits\x18\x1f \x01(\v2\x0f.steer.ScheduleR\acredits\x12'\n" +
-	"\x0fbuffered_micros\x18  \x01(\x03R\x0ebufferedMicros\x12!\n" +
-	"\farrival_rate\x18! \x01(\x03R\varrivalRate\x12\x18\n" +
-	"\areceipt\x18( \x01(\fR\areceipt\x12#\n" +
-	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x124\n" +
-	"\x16arriving_manifest_rate\x18= \x01(\x03R\x14arrivingManifestRate\x12.\n" +
-	"\x13silent_viewer_count\x18> \x01(\x03R\x11silentViewerCount\x12#\n" +
-	"\rborrowed_rate\x18? \x01(\x03R\fborrowedRate\x12.\n" +
-	"\x13stored_prepaid_rate\x18@ \x01(\x03R\x11storedPrepaidRate\x12%\n" +
-	"\x0elacked_prepaid\x18A \x01(\bR\rlackedPrepaid\x122\n" +
-	"\vfloor_bound\x18F \x01(\v2\x11.steer.FloorBoundR\n" +
-	"floorBound\x12\x1b\n" +
-	"\tidle_rate\x18G \x01(\x03R\bidleRateJ\x04\b\x05\x10\tJ\x04\b\r\x10\x10J\x04\b\x12\x10\x13J\x04\b\x14\x10\x15\"\x83\x04\n" +
-	"\bAdoption\x12\x14\n" +
-	"\x05clock\x18\x01 \x01(\rR\x05clock\x12\x1d\n" +
+	"floor_rate\x18\x03 \x01(\x03R\tfloorRate\x12%\n" +
+	"\x0emanifest_count\x18\x04 \x01(\x03R\rmanifestCount\x12#\n" +
+	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12\x1f\n" +
+	"\vunseen_pops\x18\x06 \x03(\rR\n" +
+	"unseenPops\x12!\n" +
+	"\funseen_rates\x18\a \x03(\x03R\vunseenRates\"\x90\x02\n" +
+	"\vBudgetTerms\x12\x1e\n" +
+	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12$\n" +
+	"\x0eidle_length_ms\x18\x02 \x01(\x03R\fidleLengthMs\x12\x1f\n" +
+	"\vviewer_rate\x18\x03 \x01(\x03R\n" +
+	"viewerRate\x12%\n" +
+	"\x0ereserved_share\x18\x04 \x01(\x01R\rreservedShare\x12\x1d\n" +
 	"\n" +
-	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12&\n" +
-	"\x0fechoed_after_ms\x18\x03 \x01(\x03R\rechoedAfterMs\x12(\n" +
-	"\x10ceiling_until_ms\x18\x04 \x01(\x03R\x0eceilingUntilMs\x12!\n" +
-	"\fceiling_rate\x18\x05 \x01(\x03R\vceilingRate\x12!\n" +
-	"\flasting_rate\x18\x06 \x01(\x03R\vlastingRate\x12'\n" +
-	"\x06credit\x18\a \x01(\v2\x0f.steer.ScheduleR\x06credit\x12*\n" +
-	"\x11reserved_until_ms\x18\b \x01(\x03R\x0freservedUntilMs\x12#\n" +
-	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x12!\n" +
-	"\fprepaid_edge\x18= \x01(\tR\vprepaidEdge\x12'\n" +
-	"\x0fprepaid_version\x18> \x01(\x03R\x0eprepaidVersion\x12.\n" +
-	"\x13borrowed_floor_rate\x18U \x01(\x03R\x11borrowedFloorRate\x124\n" +
-	"\x16borrowed_manifest_rate\x18V \x01(\x03R\x14borrowedManifestRate\"\x89\x06\n" +
-	"\tAllowance\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
+	"room_share\x18\x05 \x01(\x01R\troomShare\x12\x1b\n" +
+	"\troom_rate\x18\x06 \x01(\x03R\broomRate\x12\x1d\n" +
 	"\n" +
-	"request_ms\x18\x03 \x01(\x03R\trequestMs\x12,\n" +
-	"\x12acknowledged_at_ms\x18\f \x01(\x03R\x10acknowledgedAtMs\x12+\n" +
-	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12#\n" +
-	"\rreleased_rate\x18\x05 \x01(\x03R\freleasedRate\x12%\n" +
-	"\x0eunmetered_pops\x182 \x03(\rR\runmeteredPops\x12\x1b\n" +
-	"\tkept_pops\x18P \x03(\rR\bkeptPops\x12\x1d\n" +
+	"pace_share\x18\a \x01(\x01R\tpaceShare\x12\x18\n" +
+	"\areceipt\x18\b \x01(\fR\areceipt\"\xd9\x02\n" +
+	"\rCreditRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\"\n" +
+	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\x12\x1c\n" +
 	"\n" +
-	"kept_rates\x18Q \x03(\x03R\tkeptRates\x12$\n" +
-	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\x12$\n" +
-	"\x0eidle_length_ms\x18\b \x01(\x03R\fidleLengthMs\x12(\n" +
-	"\x10metered_until_ms\x18\t \x01(\x03R\x0emeteredUntilMs\x12\x19\n" +
-	"\bcap_rate\x18\n" +
-	" \x01(\x03R\acapRate\x12!\n" +
-	"\fviewer_count\x18\v \x01(\x01R\vviewerCount\x12\x1f\n" +
-	"\vfloor_share\x18\x1e \x01(\x01R\n" +
-	"floorShare\x12#\n" +
-	"\rlasting_limit\x18\x14 \x01(\x03R\flastingLimit\x12\x18\n" +
-	"\areceipt\x18( \x01(\fR\areceipt\x12*\n" +
-	"\x0emanifest_limit\x18< \x01(\x03H\x00R\rmanifestLimit\x88\x01\x01\x121\n" +
-	"\aprepaid\x18= \x01(\v2\x17.steer.PrepaidAllowanceR\aprepaid\x122\n" +
-	"\vfloor_bound\x18F \x01(\v2\x11.steer.FloorBoundR\n" +
-	"floorBoundB\x11\n" +
-	"\x0f_manifest_limitJ\x04\b\x06\x10\a\"p\n" +
+	"sent_at_ms\x18\x04 \x01(\x03R\bsentAtMs\x12)\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12)\n" +
+	"\alacking\x18\x06 \x01(\v2\x0f.steer.ScheduleR\alacking\x12\x1b\n" +
+	"\tpool_rate\x18\a \x01(\x03R\bpoolRate\x12+\n" +
+	"\baudience\x18\b \x01(\v2\x0f.steer.AudienceR\baudience\x12.\n" +
+	"\barrivals\x18\t \x01(\v2\x12.steer.ArrivalSumsR\barrivals\"\xa4\x02\n" +
+	"\x06Credit\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"FloorBound\x12#\n" +
-	"\rmanifest_rate\x18\x01 \x01(\x03R\fmanifestRate\x12\x1b\n" +
-	"\tidle_rate\x18\x02 \x01(\x03R\bidleRate\x12 \n" +
-	"\fissued_by_ms\x18\x03 \x01(\x03R\n" +
-	"issuedByMs\"\xdd\x01\n" +
+	"request_ms\x18\x03 \x01(\x03R\trequestMs\x12+\n" +
+	"\bschedule\x18\x04 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12\x1b\n" +
+	"\tseat_rate\x18\x05 \x01(\x03R\bseatRate\x12\"\n" +
+	"\rmax_seat_rate\x18\x06 \x01(\x03R\vmaxSeatRate\x12+\n" +
+	"\x11arrivals_sequence\x18\a \x01(\x03R\x10arrivalsSequence\x12(\n" +
+	"\x05terms\x18\b \x01(\v2\x12.steer.BudgetTermsR\x05terms\"\xa6\x04\n" +
+	"\fSliceRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\fopened_at_ms\x18\x02 \x01(\x03R\n" +
+	"openedAtMs\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\x03 \x01(\x03R\bsentAtMs\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x03R\aversion\x12-\n" +
+	"\tallocated\x18\x05 \x01(\v2\x0f.steer.ScheduleR\tallocated\x12.\n" +
+	"\x13allocated_seat_rate\x18\x06 \x01(\x03R\x11allocatedSeatRate\x12'\n" +
+	"\x06needed\x18\a \x01(\v2\x0f.steer.ScheduleR\x06needed\x12+\n" +
+	"\baudience\x18\b \x01(\v2\x0f.steer.AudienceR\baudience\x12.\n" +
+	"\barrivals\x18\t \x01(\v2\x12.steer.ArrivalSumsR\barrivals\x12'\n" +
+	"\x0funreported_rate\x18\n" +
+	" \x01(\x03R\x0eunreportedRate\x12\"\n" +
+	"\rstarted_at_ms\x18\v \x01(\x03R\vstartedAtMs\x12#\n" +
+	"\x04held\x18\f \x01(\v2\x0f.steer.ScheduleR\x04held\x12\x1d\n" +
+	"\n" +
+	"seat_limit\x18\r \x01(\x03R\tseatLimit\x120\n" +
+	"\x14unreported_seat_rate\x18\x0e \x01(\x03R\x12unreportedSeatRate\"\x81\x02\n" +
+	"\x05Slice\x12 \n" +
+	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
+	"openedAtMs\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12+\n" +
+	"\bschedule\x18\x03 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12\x1d\n" +
+	"\n" +
+	"seat_limit\x18\x04 \x01(\x03R\tseatLimit\x12$\n" +
+	"\x0evalid_until_ms\x18\x05 \x01(\x03R\fvalidUntilMs\x12)\n" +
+	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
+	"\vrise_factor\x18\a \x01(\x01R\n" +
+	"riseFactor\"\x9d\x01\n" +
+	"\n" +
+	"SliceReply\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
+	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12+\n" +
+	"\x11arrivals_sequence\x18\x03 \x01(\x03R\x10arrivalsSequence\x12(\n" +
+	"\x05terms\x18\x04 \x01(\v2\x12.steer.BudgetTermsR\x05terms\"\xad\x01\n" +
+	"\x06Escrow\x12 \n" +
+	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
+	"openedAtMs\x12\"\n" +
+	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12-\n" +
+	"\tallocated\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tallocated\x12.\n" +
+	"\x13allocated_seat_rate\x18\x04 \x01(\x03R\x11allocatedSeatRate\"\xdd\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
@@ -1390,10 +1584,7 @@ const file_budget_proto_rawDesc = "" +
 	"issuedAtMs\x12\x1b\n" +
 	"\toldest_ms\x18\x03 \x01(\x03R\boldestMs\x12\x1f\n" +
 	"\vtarget_kbps\x18\x04 \x01(\x01R\n" +
-	"targetKbps\"@\n" +
-	"\x10PrepaidAllowance\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\x03R\x04rateB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"targetKbpsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_budget_proto_rawDescOnce sync.Once
@@ -1407,37 +1598,48 @@ func file_budget_proto_rawDescGZIP() []byte {
 	return file_budget_proto_rawDescData
 }
 
-var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_budget_proto_goTypes = []any{
-	(*Schedule)(nil),         // 0: steer.Schedule
-	(*AllowanceRequest)(nil), // 1: steer.AllowanceRequest
-	(*Adoption)(nil),         // 2: steer.Adoption
-	(*Allowance)(nil),        // 3: steer.Allowance
-	(*FloorBound)(nil),       // 4: steer.FloorBound
-	(*MeterReading)(nil),     // 5: steer.MeterReading
-	(*MeterReadings)(nil),    // 6: steer.MeterReadings
-	(*SpendBid)(nil),         // 7: steer.SpendBid
-	(*SpendPrice)(nil),       // 8: steer.SpendPrice
-	(*PrepaidAllowance)(nil), // 9: steer.PrepaidAllowance
+	(*Schedule)(nil),      // 0: steer.Schedule
+	(*Audience)(nil),      // 1: steer.Audience
+	(*PopUse)(nil),        // 2: steer.PopUse
+	(*ArrivalSums)(nil),   // 3: steer.ArrivalSums
+	(*BudgetTerms)(nil),   // 4: steer.BudgetTerms
+	(*CreditRequest)(nil), // 5: steer.CreditRequest
+	(*Credit)(nil),        // 6: steer.Credit
+	(*SliceRequest)(nil),  // 7: steer.SliceRequest
+	(*Slice)(nil),         // 8: steer.Slice
+	(*SliceReply)(nil),    // 9: steer.SliceReply
+	(*Escrow)(nil),        // 10: steer.Escrow
+	(*MeterReading)(nil),  // 11: steer.MeterReading
+	(*MeterReadings)(nil), // 12: steer.MeterReadings
+	(*SpendBid)(nil),      // 13: steer.SpendBid
+	(*SpendPrice)(nil),    // 14: steer.SpendPrice
 }
 var file_budget_proto_depIdxs = []int32{
-	0,  // 0: steer.AllowanceRequest.commitment:type_name -> steer.Schedule
-	0,  // 1: steer.AllowanceRequest.expiring:type_name -> steer.Schedule
-	2,  // 2: steer.AllowanceRequest.pending_adoptions:type_name -> steer.Adoption
-	2,  // 3: steer.AllowanceRequest.adoptions:type_name -> steer.Adoption
-	0,  // 4: steer.AllowanceRequest.credits:type_name -> steer.Schedule
-	4,  // 5: steer.AllowanceRequest.floor_bound:type_name -> steer.FloorBound
-	0,  // 6: steer.Adoption.credit:type_name -> steer.Schedule
-	0,  // 7: steer.Allowance.schedule:type_name -> steer.Schedule
-	9,  // 8: steer.Allowance.prepaid:type_name -> steer.PrepaidAllowance
-	4,  // 9: steer.Allowance.floor_bound:type_name -> steer.FloorBound
-	5,  // 10: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	5,  // 11: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: steer.Audience.pops:type_name -> steer.PopUse
+	0,  // 1: steer.CreditRequest.lacking:type_name -> steer.Schedule
+	1,  // 2: steer.CreditRequest.audience:type_name -> steer.Audience
+	3,  // 3: steer.CreditRequest.arrivals:type_name -> steer.ArrivalSums
+	0,  // 4: steer.Credit.schedule:type_name -> steer.Schedule
+	4,  // 5: steer.Credit.terms:type_name -> steer.BudgetTerms
+	0,  // 6: steer.SliceRequest.allocated:type_name -> steer.Schedule
+	0,  // 7: steer.SliceRequest.needed:type_name -> steer.Schedule
+	1,  // 8: steer.SliceRequest.audience:type_name -> steer.Audience
+	3,  // 9: steer.SliceRequest.arrivals:type_name -> steer.ArrivalSums
+	0,  // 10: steer.SliceRequest.held:type_name -> steer.Schedule
+	0,  // 11: steer.Slice.schedule:type_name -> steer.Schedule
+	8,  // 12: steer.SliceReply.slice:type_name -> steer.Slice
+	4,  // 13: steer.SliceReply.terms:type_name -> steer.BudgetTerms
+	8,  // 14: steer.Escrow.slice:type_name -> steer.Slice
+	0,  // 15: steer.Escrow.allocated:type_name -> steer.Schedule
+	11, // 16: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	11, // 17: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }
@@ -1445,14 +1647,13 @@ func file_budget_proto_init() {
 	if File_budget_proto != nil {
 		return
 	}
-	file_budget_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_budget_proto_rawDesc), len(file_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -162,7 +162,9 @@ type ShardRecord struct {
 	// subscription is present if it differs from the shard's last one.
 	Subscription *Subscription `protobuf:"bytes,14,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// resume is the operator's order to end a halt.
-	Resume        *Resume `protobuf:"bytes,15,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume *Resume `protobuf:"bytes,15,opt,name=resume,proto3" json:"resume,omitempty"`
+	// A record with escrow changes only the shard's money, and is no batch.
+	Escrow        *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *ShardRecord) GetResume() *Resume {
 	return nil
 }
 
+func (x *ShardRecord) GetEscrow() *Escrow {
+	if x != nil {
+		return x.Escrow
+	}
+	return nil
+}
+
 // ShardSnapshot is the state of a shard's state machine.
 type ShardSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -275,6 +284,7 @@ type ShardSnapshot struct {
 	HaltReason    string                 `protobuf:"bytes,3,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	SequenceFloor uint64                 `protobuf:"varint,4,opt,name=sequence_floor,json=sequenceFloor,proto3" json:"sequence_floor,omitempty"`
 	Subscription  *Subscription          `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	Escrow        *Escrow                `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +350,13 @@ func (x *ShardSnapshot) GetSequenceFloor() uint64 {
 func (x *ShardSnapshot) GetSubscription() *Subscription {
 	if x != nil {
 		return x.Subscription
+	}
+	return nil
+}
+
+func (x *ShardSnapshot) GetEscrow() *Escrow {
+	if x != nil {
+		return x.Escrow
 	}
 	return nil
 }
@@ -762,7 +779,7 @@ var File_lease_proto protoreflect.FileDescriptor
 
 const file_lease_proto_rawDesc = "" +
 	"\n" +
-	"\vlease.proto\x12\x05steer\x1a\fledger.proto\x1a\x0eplanning.proto\"\xc1\x02\n" +
+	"\vlease.proto\x12\x05steer\x1a\fbudget.proto\x1a\fledger.proto\x1a\x0eplanning.proto\"\xc1\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06cohort\x18\x01 \x01(\rR\x06cohort\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -774,7 +791,7 @@ const file_lease_proto_rawDesc = "" +
 	"\x05hints\x18\b \x01(\v2\x14.steer.DispatchHintsR\x05hints\x124\n" +
 	"\vexplanation\x18\t \x01(\v2\x12.steer.ExplanationR\vexplanation\x12\x12\n" +
 	"\x04hold\x18\n" +
-	" \x01(\bR\x04hold\"\xa7\x03\n" +
+	" \x01(\bR\x04hold\"\xce\x03\n" +
 	"\vShardRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
@@ -787,14 +804,16 @@ const file_lease_proto_rawDesc = "" +
 	"haltReason\x12,\n" +
 	"\afigures\x18\b \x01(\v2\x12.steer.PlanFiguresR\afigures\x127\n" +
 	"\fsubscription\x18\x0e \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12%\n" +
-	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\"\xd9\x01\n" +
+	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\x12%\n" +
+	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\"\x80\x02\n" +
 	"\rShardSnapshot\x12!\n" +
 	"\fbatch_number\x18\x01 \x01(\x04R\vbatchNumber\x12$\n" +
 	"\x06leases\x18\x02 \x03(\v2\f.steer.LeaseR\x06leases\x12\x1f\n" +
 	"\vhalt_reason\x18\x03 \x01(\tR\n" +
 	"haltReason\x12%\n" +
 	"\x0esequence_floor\x18\x04 \x01(\x04R\rsequenceFloor\x127\n" +
-	"\fsubscription\x18\x05 \x01(\v2\x13.steer.SubscriptionR\fsubscription\"M\n" +
+	"\fsubscription\x18\x05 \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12%\n" +
+	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\"M\n" +
 	"\x05Nonce\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\"^\n" +
@@ -856,6 +875,7 @@ var file_lease_proto_goTypes = []any{
 	(*PlanFigures)(nil),     // 11: steer.PlanFigures
 	(*Subscription)(nil),    // 12: steer.Subscription
 	(*Resume)(nil),          // 13: steer.Resume
+	(*Escrow)(nil),          // 14: steer.Escrow
 }
 var file_lease_proto_depIdxs = []int32{
 	9,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
@@ -864,22 +884,24 @@ var file_lease_proto_depIdxs = []int32{
 	11, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
 	12, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
 	13, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
-	0,  // 6: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	12, // 7: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
-	3,  // 8: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
-	4,  // 9: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
-	4,  // 10: steer.StoredPositions.positions:type_name -> steer.ShardPosition
-	7,  // 11: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
-	4,  // 12: steer.Batch.position:type_name -> steer.ShardPosition
-	3,  // 13: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 14: steer.Batch.leases:type_name -> steer.Lease
-	12, // 15: steer.Batch.subscription:type_name -> steer.Subscription
-	11, // 16: steer.Batch.figures:type_name -> steer.PlanFigures
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 6: steer.ShardRecord.escrow:type_name -> steer.Escrow
+	0,  // 7: steer.ShardSnapshot.leases:type_name -> steer.Lease
+	12, // 8: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
+	14, // 9: steer.ShardSnapshot.escrow:type_name -> steer.Escrow
+	3,  // 10: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
+	4,  // 11: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
+	4,  // 12: steer.StoredPositions.positions:type_name -> steer.ShardPosition
+	7,  // 13: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
+	4,  // 14: steer.Batch.position:type_name -> steer.ShardPosition
+	3,  // 15: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 16: steer.Batch.leases:type_name -> steer.Lease
+	12, // 17: steer.Batch.subscription:type_name -> steer.Subscription
+	11, // 18: steer.Batch.figures:type_name -> steer.PlanFigures
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
@@ -887,6 +909,7 @@ func file_lease_proto_init() {
 	if File_lease_proto != nil {
 		return
 	}
+	file_budget_proto_init()
 	file_ledger_proto_init()
 	file_planning_proto_init()
 	type x struct{}

@@ -32,19 +32,9 @@ type LedgerRecord struct {
 	//	*LedgerRecord_Resume
 	//	*LedgerRecord_ReadBarrier
 	//	*LedgerRecord_Freeze
-	Change isLedgerRecord_Change `protobuf_oneof:"change"`
-	// defers_prepaid means that settings leave the prepaid reservations to the rounds, and scale the liabilities by the
-	// rise of every cost of a grant. Earlier releases wrote records without it.
-	DefersPrepaid bool `protobuf:"varint,60,opt,name=defers_prepaid,json=defersPrepaid,proto3" json:"defers_prepaid,omitempty"`
-	// records_rises makes each account remember how far settings have scaled it. Earlier releases wrote records without it.
-	RecordsRises bool `protobuf:"varint,50,opt,name=records_rises,json=recordsRises,proto3" json:"records_rises,omitempty"`
-	// scales_exposed_floors makes a region's first standard PoP without a gate scale the accounts of its edges' unreachable
-	// processes. Earlier releases wrote records without it.
-	ScalesExposedFloors bool `protobuf:"varint,61,opt,name=scales_exposed_floors,json=scalesExposedFloors,proto3" json:"scales_exposed_floors,omitempty"`
-	// exposes_only_floors limits the factor of a PoP without a gate to the floors of an account. Without it, the ceilings rise too.
-	ExposesOnlyFloors bool `protobuf:"varint,62,opt,name=exposes_only_floors,json=exposesOnlyFloors,proto3" json:"exposes_only_floors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Change        isLedgerRecord_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerRecord) Reset() {
@@ -138,34 +128,6 @@ func (x *LedgerRecord) GetFreeze() *Freeze {
 	return nil
 }
 
-func (x *LedgerRecord) GetDefersPrepaid() bool {
-	if x != nil {
-		return x.DefersPrepaid
-	}
-	return false
-}
-
-func (x *LedgerRecord) GetRecordsRises() bool {
-	if x != nil {
-		return x.RecordsRises
-	}
-	return false
-}
-
-func (x *LedgerRecord) GetScalesExposedFloors() bool {
-	if x != nil {
-		return x.ScalesExposedFloors
-	}
-	return false
-}
-
-func (x *LedgerRecord) GetExposesOnlyFloors() bool {
-	if x != nil {
-		return x.ExposesOnlyFloors
-	}
-	return false
-}
-
 type isLedgerRecord_Change interface {
 	isLedgerRecord_Change()
 }
@@ -207,59 +169,6 @@ func (*LedgerRecord_ReadBarrier) isLedgerRecord_Change() {}
 
 func (*LedgerRecord_Freeze) isLedgerRecord_Change() {}
 
-// AccountKey names an edge incarnation.
-type AccountKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AccountKey) Reset() {
-	*x = AccountKey{}
-	mi := &file_ledger_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AccountKey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AccountKey) ProtoMessage() {}
-
-func (x *AccountKey) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AccountKey.ProtoReflect.Descriptor instead.
-func (*AccountKey) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *AccountKey) GetEdge() string {
-	if x != nil {
-		return x.Edge
-	}
-	return ""
-}
-
-func (x *AccountKey) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
 // ReadBarrier changes nothing. Its commit proves that its proposer still led, and so had every acknowledged change.
 type ReadBarrier struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +178,7 @@ type ReadBarrier struct {
 
 func (x *ReadBarrier) Reset() {
 	*x = ReadBarrier{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +190,7 @@ func (x *ReadBarrier) String() string {
 func (*ReadBarrier) ProtoMessage() {}
 
 func (x *ReadBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,10 +203,10 @@ func (x *ReadBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBarrier.ProtoReflect.Descriptor instead.
 func (*ReadBarrier) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{1}
 }
 
-// Round is one settlement and its grants. It is dropped unless base_ms and settings_version match the state.
+// Round is one settlement and its slices. It is dropped unless base_ms and settings_version match the state.
 type Round struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// base_ms is at_ms of the previous round.
@@ -305,32 +214,22 @@ type Round struct {
 	SettingsVersion uint64 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	AtMs            int64  `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	// spent_bound_micros bounds the spend and backlog of the current budget window up to the round.
-	SpentBoundMicros int64    `protobuf:"varint,4,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
-	Grants           []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	SpentBoundMicros int64 `protobuf:"varint,4,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
 	// meter is present in some rounds. Its windows replace those of the same number.
 	Meter *MeterState `protobuf:"bytes,6,opt,name=meter,proto3" json:"meter,omitempty"`
 	// level_kbps is the newest spend price, from which the next leader continues.
-	LevelKbps float64    `protobuf:"fixed64,7,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
-	Releases  []*Release `protobuf:"bytes,8,rep,name=releases,proto3" json:"releases,omitempty"`
-	// uncharged_rate is the metered spend rate that no charge covers.
-	UnchargedRate int64 `protobuf:"varint,9,opt,name=uncharged_rate,json=unchargedRate,proto3" json:"uncharged_rate,omitempty"`
-	// dates_commitments_early makes a commitment above the liability count from the time at which the releases do.
-	DatesCommitmentsEarly bool `protobuf:"varint,40,opt,name=dates_commitments_early,json=datesCommitmentsEarly,proto3" json:"dates_commitments_early,omitempty"`
-	// reverted_rises names the accounts whose rise_factor is undone, after the releases.
-	RevertedRises []*AccountKey `protobuf:"bytes,50,rep,name=reverted_rises,json=revertedRises,proto3" json:"reverted_rises,omitempty"`
-	// prepaid has the changes of the edges' prepaid reservations.
-	Prepaid []*PrepaidChange `protobuf:"bytes,60,rep,name=prepaid,proto3" json:"prepaid,omitempty"`
-	// defers_prepaid means that only prepaid and releases change them. Earlier releases wrote rounds without it.
-	DefersPrepaid bool `protobuf:"varint,61,opt,name=defers_prepaid,json=defersPrepaid,proto3" json:"defers_prepaid,omitempty"`
-	// overlap is absent if there is none.
-	Overlap       *Overlap `protobuf:"bytes,70,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	LevelKbps float64 `protobuf:"fixed64,7,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
+	// accounts replace all earlier ones.
+	Accounts []*Account `protobuf:"bytes,100,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// audience_rate is the cost of the audience at its floors and manifests.
+	AudienceRate  int64 `protobuf:"varint,101,opt,name=audience_rate,json=audienceRate,proto3" json:"audience_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +241,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +254,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Round) GetBaseMs() int64 {
@@ -386,13 +285,6 @@ func (x *Round) GetSpentBoundMicros() int64 {
 	return 0
 }
 
-func (x *Round) GetGrants() []*Grant {
-	if x != nil {
-		return x.Grants
-	}
-	return nil
-}
-
 func (x *Round) GetMeter() *MeterState {
 	if x != nil {
 		return x.Meter
@@ -407,440 +299,21 @@ func (x *Round) GetLevelKbps() float64 {
 	return 0
 }
 
-func (x *Round) GetReleases() []*Release {
+func (x *Round) GetAccounts() []*Account {
 	if x != nil {
-		return x.Releases
+		return x.Accounts
 	}
 	return nil
 }
 
-func (x *Round) GetUnchargedRate() int64 {
+func (x *Round) GetAudienceRate() int64 {
 	if x != nil {
-		return x.UnchargedRate
+		return x.AudienceRate
 	}
 	return 0
 }
 
-func (x *Round) GetDatesCommitmentsEarly() bool {
-	if x != nil {
-		return x.DatesCommitmentsEarly
-	}
-	return false
-}
-
-func (x *Round) GetRevertedRises() []*AccountKey {
-	if x != nil {
-		return x.RevertedRises
-	}
-	return nil
-}
-
-func (x *Round) GetPrepaid() []*PrepaidChange {
-	if x != nil {
-		return x.Prepaid
-	}
-	return nil
-}
-
-func (x *Round) GetDefersPrepaid() bool {
-	if x != nil {
-		return x.DefersPrepaid
-	}
-	return false
-}
-
-func (x *Round) GetOverlap() *Overlap {
-	if x != nil {
-		return x.Overlap
-	}
-	return nil
-}
-
-// Overlap is the money that the round of at_ms counts twice. Only the reported committed spend depends on it.
-type Overlap struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	AtMs  int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
-	// spent_micros is a part of spent_bound_micros, and liability a part of the accounts' liabilities.
-	SpentMicros   int64     `protobuf:"varint,2,opt,name=spent_micros,json=spentMicros,proto3" json:"spent_micros,omitempty"`
-	Liability     *Schedule `protobuf:"bytes,3,opt,name=liability,proto3" json:"liability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Overlap) Reset() {
-	*x = Overlap{}
-	mi := &file_ledger_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Overlap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Overlap) ProtoMessage() {}
-
-func (x *Overlap) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Overlap.ProtoReflect.Descriptor instead.
-func (*Overlap) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Overlap) GetAtMs() int64 {
-	if x != nil {
-		return x.AtMs
-	}
-	return 0
-}
-
-func (x *Overlap) GetSpentMicros() int64 {
-	if x != nil {
-		return x.SpentMicros
-	}
-	return 0
-}
-
-func (x *Overlap) GetLiability() *Schedule {
-	if x != nil {
-		return x.Liability
-	}
-	return nil
-}
-
-// Release lowers the liability of an unreachable edge incarnation by what it can no longer spend. rate is the floor
-// reservations, and the later fields are as in Adoption.
-type Release struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Edge        string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Rate        int64                  `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
-	CeilingRate int64                  `protobuf:"varint,4,opt,name=ceiling_rate,json=ceilingRate,proto3" json:"ceiling_rate,omitempty"`
-	LastingRate int64                  `protobuf:"varint,5,opt,name=lasting_rate,json=lastingRate,proto3" json:"lasting_rate,omitempty"`
-	Credit      *Schedule              `protobuf:"bytes,6,opt,name=credit,proto3" json:"credit,omitempty"`
-	// manifest_rate is the part of rate that covers manifests.
-	ManifestRate int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
-	// rise_factor is the most by which the rates exceed the incarnation's own charges, or 0 if no cost has risen since its last grant.
-	RiseFactor    float64 `protobuf:"fixed64,61,opt,name=rise_factor,json=riseFactor,proto3" json:"rise_factor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Release) Reset() {
-	*x = Release{}
-	mi := &file_ledger_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Release) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Release) ProtoMessage() {}
-
-func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Release.ProtoReflect.Descriptor instead.
-func (*Release) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Release) GetEdge() string {
-	if x != nil {
-		return x.Edge
-	}
-	return ""
-}
-
-func (x *Release) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *Release) GetRate() int64 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
-func (x *Release) GetCeilingRate() int64 {
-	if x != nil {
-		return x.CeilingRate
-	}
-	return 0
-}
-
-func (x *Release) GetLastingRate() int64 {
-	if x != nil {
-		return x.LastingRate
-	}
-	return 0
-}
-
-func (x *Release) GetCredit() *Schedule {
-	if x != nil {
-		return x.Credit
-	}
-	return nil
-}
-
-func (x *Release) GetManifestRate() int64 {
-	if x != nil {
-		return x.ManifestRate
-	}
-	return 0
-}
-
-func (x *Release) GetRiseFactor() float64 {
-	if x != nil {
-		return x.RiseFactor
-	}
-	return 0
-}
-
-// Grant records an edge's acknowledgement of its previous allowance, and its next allowance.
-type Grant struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Edge             string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Incarnation      uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	AcknowledgedAtMs int64                  `protobuf:"varint,3,opt,name=acknowledged_at_ms,json=acknowledgedAtMs,proto3" json:"acknowledged_at_ms,omitempty"`
-	// commitment is only in records of format version 1, and has no effect.
-	Commitment *Commitment `protobuf:"bytes,4,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	Schedule   *Schedule   `protobuf:"bytes,5,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// committed is the commitment of the acknowledging request.
-	Committed    *Schedule `protobuf:"bytes,6,opt,name=committed,proto3" json:"committed,omitempty"`
-	ValidUntilMs int64     `protobuf:"varint,7,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
-	// lasting bounds the floors and the later steps of the edge's grants, under either allowance.
-	Lasting *Schedule `protobuf:"bytes,8,opt,name=lasting,proto3" json:"lasting,omitempty"`
-	// credits is that of the acknowledging request.
-	Credits *Schedule `protobuf:"bytes,9,opt,name=credits,proto3" json:"credits,omitempty"`
-	// manifest_rate bounds the floors that cover a manifest, under either allowance. Without it, all floors may.
-	ManifestRate *int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3,oneof" json:"manifest_rate,omitempty"`
-	// manifest_limit is that of the Allowance.
-	ManifestLimit int64 `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
-	// urls_expire_at_ms is the latest expiry of the media URLs of the sessions that this grant admits.
-	UrlsExpireAtMs int64 `protobuf:"varint,90,opt,name=urls_expire_at_ms,json=urlsExpireAtMs,proto3" json:"urls_expire_at_ms,omitempty"`
-	// is_final and final_pops are those of the acknowledging request.
-	IsFinal       bool     `protobuf:"varint,85,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
-	FinalPops     []uint32 `protobuf:"varint,86,rep,packed,name=final_pops,json=finalPops,proto3" json:"final_pops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Grant) Reset() {
-	*x = Grant{}
-	mi := &file_ledger_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Grant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Grant) ProtoMessage() {}
-
-func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
-func (*Grant) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Grant) GetEdge() string {
-	if x != nil {
-		return x.Edge
-	}
-	return ""
-}
-
-func (x *Grant) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *Grant) GetAcknowledgedAtMs() int64 {
-	if x != nil {
-		return x.AcknowledgedAtMs
-	}
-	return 0
-}
-
-func (x *Grant) GetCommitment() *Commitment {
-	if x != nil {
-		return x.Commitment
-	}
-	return nil
-}
-
-func (x *Grant) GetSchedule() *Schedule {
-	if x != nil {
-		return x.Schedule
-	}
-	return nil
-}
-
-func (x *Grant) GetCommitted() *Schedule {
-	if x != nil {
-		return x.Committed
-	}
-	return nil
-}
-
-func (x *Grant) GetValidUntilMs() int64 {
-	if x != nil {
-		return x.ValidUntilMs
-	}
-	return 0
-}
-
-func (x *Grant) GetLasting() *Schedule {
-	if x != nil {
-		return x.Lasting
-	}
-	return nil
-}
-
-func (x *Grant) GetCredits() *Schedule {
-	if x != nil {
-		return x.Credits
-	}
-	return nil
-}
-
-func (x *Grant) GetManifestRate() int64 {
-	if x != nil && x.ManifestRate != nil {
-		return *x.ManifestRate
-	}
-	return 0
-}
-
-func (x *Grant) GetManifestLimit() int64 {
-	if x != nil {
-		return x.ManifestLimit
-	}
-	return 0
-}
-
-func (x *Grant) GetUrlsExpireAtMs() int64 {
-	if x != nil {
-		return x.UrlsExpireAtMs
-	}
-	return 0
-}
-
-func (x *Grant) GetIsFinal() bool {
-	if x != nil {
-		return x.IsFinal
-	}
-	return false
-}
-
-func (x *Grant) GetFinalPops() []uint32 {
-	if x != nil {
-		return x.FinalPops
-	}
-	return nil
-}
-
-// Commitment is what a record of format version 1 says of the directives that an edge had issued.
-type Commitment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rate          int64                  `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
-	FloorRate     int64                  `protobuf:"varint,2,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
-	HoldUntilMs   int64                  `protobuf:"varint,3,opt,name=hold_until_ms,json=holdUntilMs,proto3" json:"hold_until_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Commitment) Reset() {
-	*x = Commitment{}
-	mi := &file_ledger_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Commitment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Commitment) ProtoMessage() {}
-
-func (x *Commitment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Commitment.ProtoReflect.Descriptor instead.
-func (*Commitment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Commitment) GetRate() int64 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
-func (x *Commitment) GetFloorRate() int64 {
-	if x != nil {
-		return x.FloorRate
-	}
-	return 0
-}
-
-func (x *Commitment) GetHoldUntilMs() int64 {
-	if x != nil {
-		return x.HoldUntilMs
-	}
-	return 0
-}
-
-// Halt stops all grants, because an edge holds an allowance that the log lacks.
+// Halt stops all rounds, because a node holds money that the log lacks.
 type Halt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// term is the term in which the leader found the rollback. A halt committed in another term is dropped.
@@ -855,7 +328,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +340,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +353,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Halt) GetTerm() uint64 {
@@ -928,7 +401,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +413,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +426,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Resume) GetAtMs() int64 {
@@ -998,22 +471,25 @@ func (x *Resume) GetSkippedTo() uint64 {
 	return 0
 }
 
-// Receipt is what the ledger knew when it granted an edge's allowance.
+// Receipt is what the ledger had committed after one round. The edges keep it for a ledger that has lost its log.
 type Receipt struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	RoundAtMs        int64                  `protobuf:"varint,1,opt,name=round_at_ms,json=roundAtMs,proto3" json:"round_at_ms,omitempty"`
 	SpentBoundMicros int64                  `protobuf:"varint,2,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
 	TargetKbps       float64                `protobuf:"fixed64,3,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
-	Accounts         []*Account             `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	// has_misdated_meter means that a PoP's counter had a hidden lag or was stuck, so that the readings do not bound the spend.
-	HasMisdatedMeter bool `protobuf:"varint,10,opt,name=has_misdated_meter,json=hasMisdatedMeter,proto3" json:"has_misdated_meter,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// liability is the sum over all accounts.
+	Liability *Schedule `protobuf:"bytes,11,opt,name=liability,proto3" json:"liability,omitempty"`
+	SeatRate  int64     `protobuf:"varint,12,opt,name=seat_rate,json=seatRate,proto3" json:"seat_rate,omitempty"`
+	// floor_rate and manifest_rate add up to Round.audience_rate.
+	FloorRate     int64 `protobuf:"varint,13,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	ManifestRate  int64 `protobuf:"varint,14,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +501,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +514,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetRoundAtMs() int64 {
@@ -1062,36 +538,51 @@ func (x *Receipt) GetTargetKbps() float64 {
 	return 0
 }
 
-func (x *Receipt) GetAccounts() []*Account {
+func (x *Receipt) GetLiability() *Schedule {
 	if x != nil {
-		return x.Accounts
+		return x.Liability
 	}
 	return nil
 }
 
-func (x *Receipt) GetHasMisdatedMeter() bool {
+func (x *Receipt) GetSeatRate() int64 {
 	if x != nil {
-		return x.HasMisdatedMeter
+		return x.SeatRate
 	}
-	return false
+	return 0
 }
 
-// RebuiltAccounts replaces the money that a halted ledger's log records by what the edges and the meters show.
+func (x *Receipt) GetFloorRate() int64 {
+	if x != nil {
+		return x.FloorRate
+	}
+	return 0
+}
+
+func (x *Receipt) GetManifestRate() int64 {
+	if x != nil {
+		return x.ManifestRate
+	}
+	return 0
+}
+
+// RebuiltAccounts replaces the money that a halted ledger's log records by what the receipts and the meters show.
 type RebuiltAccounts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	SpentBoundMicros int64                  `protobuf:"varint,1,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
 	TargetKbps       float64                `protobuf:"fixed64,2,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
-	Accounts         []*Account             `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Meter            *MeterState            `protobuf:"bytes,4,opt,name=meter,proto3" json:"meter,omitempty"`
 	// The record is dropped unless settings_version matches the state.
-	SettingsVersion uint64 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	SettingsVersion uint64     `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Accounts        []*Account `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	AudienceRate    int64      `protobuf:"varint,7,opt,name=audience_rate,json=audienceRate,proto3" json:"audience_rate,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RebuiltAccounts) Reset() {
 	*x = RebuiltAccounts{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +594,7 @@ func (x *RebuiltAccounts) String() string {
 func (*RebuiltAccounts) ProtoMessage() {}
 
 func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +607,7 @@ func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltAccounts.ProtoReflect.Descriptor instead.
 func (*RebuiltAccounts) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RebuiltAccounts) GetSpentBoundMicros() int64 {
@@ -1133,13 +624,6 @@ func (x *RebuiltAccounts) GetTargetKbps() float64 {
 	return 0
 }
 
-func (x *RebuiltAccounts) GetAccounts() []*Account {
-	if x != nil {
-		return x.Accounts
-	}
-	return nil
-}
-
 func (x *RebuiltAccounts) GetMeter() *MeterState {
 	if x != nil {
 		return x.Meter
@@ -1154,24 +638,40 @@ func (x *RebuiltAccounts) GetSettingsVersion() uint64 {
 	return 0
 }
 
+func (x *RebuiltAccounts) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *RebuiltAccounts) GetAudienceRate() int64 {
+	if x != nil {
+		return x.AudienceRate
+	}
+	return 0
+}
+
 // MeterState is what the ledger knows of the spend up to checkpoint_ms.
 type MeterState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CheckpointMs int64                  `protobuf:"varint,1,opt,name=checkpoint_ms,json=checkpointMs,proto3" json:"checkpoint_ms,omitempty"`
 	// pops is indexed by PoP.
-	Pops    []*PopMeter     `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
-	Edges   []*EdgeEstimate `protobuf:"bytes,3,rep,name=edges,proto3" json:"edges,omitempty"`
-	Windows []*WindowSpend  `protobuf:"bytes,4,rep,name=windows,proto3" json:"windows,omitempty"`
+	Pops    []*PopMeter    `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
+	Windows []*WindowSpend `protobuf:"bytes,4,rep,name=windows,proto3" json:"windows,omitempty"`
 	// keeps_history moves the windows that this state displaces to the spend history. Records of format 1 lack it, and
 	// so still replay to their snapshots.
-	KeepsHistory  bool `protobuf:"varint,30,opt,name=keeps_history,json=keepsHistory,proto3" json:"keeps_history,omitempty"`
+	KeepsHistory bool `protobuf:"varint,30,opt,name=keeps_history,json=keepsHistory,proto3" json:"keeps_history,omitempty"`
+	// unattributed is the credit on which no edge has reported.
+	Unattributed  []*Estimate       `protobuf:"bytes,31,rep,name=unattributed,proto3" json:"unattributed,omitempty"`
+	Audience      *AudienceEstimate `protobuf:"bytes,32,opt,name=audience,proto3" json:"audience,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeterState) Reset() {
 	*x = MeterState{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +683,7 @@ func (x *MeterState) String() string {
 func (*MeterState) ProtoMessage() {}
 
 func (x *MeterState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +696,7 @@ func (x *MeterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterState.ProtoReflect.Descriptor instead.
 func (*MeterState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MeterState) GetCheckpointMs() int64 {
@@ -1209,13 +709,6 @@ func (x *MeterState) GetCheckpointMs() int64 {
 func (x *MeterState) GetPops() []*PopMeter {
 	if x != nil {
 		return x.Pops
-	}
-	return nil
-}
-
-func (x *MeterState) GetEdges() []*EdgeEstimate {
-	if x != nil {
-		return x.Edges
 	}
 	return nil
 }
@@ -1234,36 +727,44 @@ func (x *MeterState) GetKeepsHistory() bool {
 	return false
 }
 
-// PopMeter is a PoP's last applied reading, and the recent charges that stand in for later ones.
+func (x *MeterState) GetUnattributed() []*Estimate {
+	if x != nil {
+		return x.Unattributed
+	}
+	return nil
+}
+
+func (x *MeterState) GetAudience() *AudienceEstimate {
+	if x != nil {
+		return x.Audience
+	}
+	return nil
+}
+
+// PopMeter is a PoP's last applied reading, and the recent sales that stand in for later ones.
 type PopMeter struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reading *MeterReading          `protobuf:"bytes,1,opt,name=reading,proto3" json:"reading,omitempty"`
-	// estimate_micros is the sum of charges. Only states that lack that field have it.
-	EstimateMicros int64 `protobuf:"varint,2,opt,name=estimate_micros,json=estimateMicros,proto3" json:"estimate_micros,omitempty"`
-	// lag_ms is how much older the PoP's readings are than their stated times. The time of reading has been corrected by it.
-	LagMs   int64       `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	Charges []*Estimate `protobuf:"bytes,4,rep,name=charges,proto3" json:"charges,omitempty"`
-	// displaced is the charges of the PoP's silent sessions that its meter has not shown, and that a fallback's meter may.
-	Displaced []*Estimate `protobuf:"bytes,5,rep,name=displaced,proto3" json:"displaced,omitempty"`
-	// stall is absent if the counter rose at reading.
-	Stall *MeterStall `protobuf:"bytes,6,opt,name=stall,proto3" json:"stall,omitempty"`
-	// surplus is the metered cost that the PoP's own charges do not explain, and that the charges of another PoP include.
-	Surplus []*Estimate `protobuf:"bytes,7,rep,name=surplus,proto3" json:"surplus,omitempty"`
-	// shortfall_micros is the PoP's part of disputed_micros in the checkpoint's window that a backlog of its counter takes back.
-	ShortfallMicros int64 `protobuf:"varint,8,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
-	// pending_readings precede the checkpoint, and wait for a later one to confirm them. lag_ms has corrected their times.
+	Charges []*Estimate            `protobuf:"bytes,4,rep,name=charges,proto3" json:"charges,omitempty"`
+	// pending_readings precede the checkpoint, and wait for a later one to confirm them.
 	PendingReadings []*MeterReading `protobuf:"bytes,9,rep,name=pending_readings,json=pendingReadings,proto3" json:"pending_readings,omitempty"`
-	// These are the decaying sums of the recent increments' costs and of the reported use, and the decaying maximum of their lengths.
-	RecentCostMicros float32 `protobuf:"fixed32,10,opt,name=recent_cost_micros,json=recentCostMicros,proto3" json:"recent_cost_micros,omitempty"`
-	RecentUseMicros  float32 `protobuf:"fixed32,11,opt,name=recent_use_micros,json=recentUseMicros,proto3" json:"recent_use_micros,omitempty"`
-	RecentLengthMs   int64   `protobuf:"varint,12,opt,name=recent_length_ms,json=recentLengthMs,proto3" json:"recent_length_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The counter has had its value since stalled_since_ms, unless that is 0. The readings after stuck_from_ms count as missing, unless that is 0.
+	StalledSinceMs int64 `protobuf:"varint,13,opt,name=stalled_since_ms,json=stalledSinceMs,proto3" json:"stalled_since_ms,omitempty"`
+	StuckFromMs    int64 `protobuf:"varint,14,opt,name=stuck_from_ms,json=stuckFromMs,proto3" json:"stuck_from_ms,omitempty"`
+	// sold_rate and used_kbps are the last sums of PopUse.
+	SoldRate int64 `protobuf:"varint,15,opt,name=sold_rate,json=soldRate,proto3" json:"sold_rate,omitempty"`
+	UsedKbps int64 `protobuf:"varint,16,opt,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
+	// modeled_rate is the unseen arrivals less their expected departures. The offsets are two means of what the readings add to that.
+	ModeledRate    float64 `protobuf:"fixed64,17,opt,name=modeled_rate,json=modeledRate,proto3" json:"modeled_rate,omitempty"`
+	OffsetRate     float64 `protobuf:"fixed64,18,opt,name=offset_rate,json=offsetRate,proto3" json:"offset_rate,omitempty"`
+	FastOffsetRate float64 `protobuf:"fixed64,19,opt,name=fast_offset_rate,json=fastOffsetRate,proto3" json:"fast_offset_rate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PopMeter) Reset() {
 	*x = PopMeter{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +776,7 @@ func (x *PopMeter) String() string {
 func (*PopMeter) ProtoMessage() {}
 
 func (x *PopMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +789,7 @@ func (x *PopMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopMeter.ProtoReflect.Descriptor instead.
 func (*PopMeter) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PopMeter) GetReading() *MeterReading {
@@ -1298,53 +799,11 @@ func (x *PopMeter) GetReading() *MeterReading {
 	return nil
 }
 
-func (x *PopMeter) GetEstimateMicros() int64 {
-	if x != nil {
-		return x.EstimateMicros
-	}
-	return 0
-}
-
-func (x *PopMeter) GetLagMs() int64 {
-	if x != nil {
-		return x.LagMs
-	}
-	return 0
-}
-
 func (x *PopMeter) GetCharges() []*Estimate {
 	if x != nil {
 		return x.Charges
 	}
 	return nil
-}
-
-func (x *PopMeter) GetDisplaced() []*Estimate {
-	if x != nil {
-		return x.Displaced
-	}
-	return nil
-}
-
-func (x *PopMeter) GetStall() *MeterStall {
-	if x != nil {
-		return x.Stall
-	}
-	return nil
-}
-
-func (x *PopMeter) GetSurplus() []*Estimate {
-	if x != nil {
-		return x.Surplus
-	}
-	return nil
-}
-
-func (x *PopMeter) GetShortfallMicros() int64 {
-	if x != nil {
-		return x.ShortfallMicros
-	}
-	return 0
 }
 
 func (x *PopMeter) GetPendingReadings() []*MeterReading {
@@ -1354,23 +813,287 @@ func (x *PopMeter) GetPendingReadings() []*MeterReading {
 	return nil
 }
 
-func (x *PopMeter) GetRecentCostMicros() float32 {
+func (x *PopMeter) GetStalledSinceMs() int64 {
 	if x != nil {
-		return x.RecentCostMicros
+		return x.StalledSinceMs
 	}
 	return 0
 }
 
-func (x *PopMeter) GetRecentUseMicros() float32 {
+func (x *PopMeter) GetStuckFromMs() int64 {
 	if x != nil {
-		return x.RecentUseMicros
+		return x.StuckFromMs
 	}
 	return 0
 }
 
-func (x *PopMeter) GetRecentLengthMs() int64 {
+func (x *PopMeter) GetSoldRate() int64 {
 	if x != nil {
-		return x.RecentLengthMs
+		return x.SoldRate
+	}
+	return 0
+}
+
+func (x *PopMeter) GetUsedKbps() int64 {
+	if x != nil {
+		return x.UsedKbps
+	}
+	return 0
+}
+
+func (x *PopMeter) GetModeledRate() float64 {
+	if x != nil {
+		return x.ModeledRate
+	}
+	return 0
+}
+
+func (x *PopMeter) GetOffsetRate() float64 {
+	if x != nil {
+		return x.OffsetRate
+	}
+	return 0
+}
+
+func (x *PopMeter) GetFastOffsetRate() float64 {
+	if x != nil {
+		return x.FastOffsetRate
+	}
+	return 0
+}
+
+// AudienceEstimate is what the ledger knows of the sessions beyond the shards' reports.
+type AudienceEstimate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// active_rate and viewer_count are the last sums of Audience.floor_rate and Audience.viewer_count.
+	ActiveRate  int64 `protobuf:"varint,1,opt,name=active_rate,json=activeRate,proto3" json:"active_rate,omitempty"`
+	ViewerCount int64 `protobuf:"varint,2,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
+	// silent is the floors of the sessions that have stopped reporting, oldest first.
+	Silent []*SilentFloors `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`
+	// duplicate is the part of active_rate that no arrival explains, until it has lasted.
+	Duplicate *SilentFloors `protobuf:"bytes,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// manifest_count and manifest_rate are the arrivals with manifests, less their expected departures.
+	ManifestCount float64 `protobuf:"fixed64,5,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
+	ManifestRate  float64 `protobuf:"fixed64,6,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	// departure_count and viewer_seconds are decaying sums over the sessions that report.
+	DepartureCount float64     `protobuf:"fixed64,7,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"`
+	ViewerSeconds  float64     `protobuf:"fixed64,8,opt,name=viewer_seconds,json=viewerSeconds,proto3" json:"viewer_seconds,omitempty"`
+	ManifestPeak   *RecentPeak `protobuf:"bytes,9,opt,name=manifest_peak,json=manifestPeak,proto3" json:"manifest_peak,omitempty"`
+	ViewerPeak     *RecentPeak `protobuf:"bytes,10,opt,name=viewer_peak,json=viewerPeak,proto3" json:"viewer_peak,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AudienceEstimate) Reset() {
+	*x = AudienceEstimate{}
+	mi := &file_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AudienceEstimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AudienceEstimate) ProtoMessage() {}
+
+func (x *AudienceEstimate) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AudienceEstimate.ProtoReflect.Descriptor instead.
+func (*AudienceEstimate) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AudienceEstimate) GetActiveRate() int64 {
+	if x != nil {
+		return x.ActiveRate
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetViewerCount() int64 {
+	if x != nil {
+		return x.ViewerCount
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetSilent() []*SilentFloors {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetDuplicate() *SilentFloors {
+	if x != nil {
+		return x.Duplicate
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetManifestCount() float64 {
+	if x != nil {
+		return x.ManifestCount
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetManifestRate() float64 {
+	if x != nil {
+		return x.ManifestRate
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetDepartureCount() float64 {
+	if x != nil {
+		return x.DepartureCount
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetViewerSeconds() float64 {
+	if x != nil {
+		return x.ViewerSeconds
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetManifestPeak() *RecentPeak {
+	if x != nil {
+		return x.ManifestPeak
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetViewerPeak() *RecentPeak {
+	if x != nil {
+		return x.ViewerPeak
+	}
+	return nil
+}
+
+// SilentFloors is floors that count until a time.
+type SilentFloors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rate          int64                  `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SilentFloors) Reset() {
+	*x = SilentFloors{}
+	mi := &file_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SilentFloors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SilentFloors) ProtoMessage() {}
+
+func (x *SilentFloors) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SilentFloors.ProtoReflect.Descriptor instead.
+func (*SilentFloors) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SilentFloors) GetRate() int64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *SilentFloors) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+// RecentPeak is the highest value since from_ms, and that of the period before.
+type RecentPeak struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	Current       int64                  `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
+	Previous      int64                  `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentPeak) Reset() {
+	*x = RecentPeak{}
+	mi := &file_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentPeak) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentPeak) ProtoMessage() {}
+
+func (x *RecentPeak) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentPeak.ProtoReflect.Descriptor instead.
+func (*RecentPeak) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecentPeak) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *RecentPeak) GetCurrent() int64 {
+	if x != nil {
+		return x.Current
+	}
+	return 0
+}
+
+func (x *RecentPeak) GetPrevious() int64 {
+	if x != nil {
+		return x.Previous
 	}
 	return 0
 }
@@ -1381,16 +1104,16 @@ type Estimate struct {
 	UntilMs  int64                  `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	LengthMs int64                  `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
 	Micros   int64                  `protobuf:"varint,3,opt,name=micros,proto3" json:"micros,omitempty"`
-	// used_micros is the cost of the bitrates that sessions reported. silent_micros is the part of micros in silent_rates.
+	// used_micros is the cost of the bitrates that sessions reported, and modeled_micros that of PopMeter.modeled_rate.
 	UsedMicros    int64 `protobuf:"varint,4,opt,name=used_micros,json=usedMicros,proto3" json:"used_micros,omitempty"`
-	SilentMicros  int64 `protobuf:"varint,5,opt,name=silent_micros,json=silentMicros,proto3" json:"silent_micros,omitempty"`
+	ModeledMicros int64 `protobuf:"varint,6,opt,name=modeled_micros,json=modeledMicros,proto3" json:"modeled_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1125,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1138,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Estimate) GetUntilMs() int64 {
@@ -1446,185 +1169,9 @@ func (x *Estimate) GetUsedMicros() int64 {
 	return 0
 }
 
-func (x *Estimate) GetSilentMicros() int64 {
+func (x *Estimate) GetModeledMicros() int64 {
 	if x != nil {
-		return x.SilentMicros
-	}
-	return 0
-}
-
-// MeterStall is a run of readings with one counter value.
-type MeterStall struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// since_ms is the time of the first reading, and prior_kbps the metered bitrate just before it.
-	SinceMs   int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
-	PriorKbps int64 `protobuf:"varint,2,opt,name=prior_kbps,json=priorKbps,proto3" json:"prior_kbps,omitempty"`
-	// traffic_expected_at_ms is the time of the last reading that the edges' requests contradict, or 0.
-	TrafficExpectedAtMs int64 `protobuf:"varint,3,opt,name=traffic_expected_at_ms,json=trafficExpectedAtMs,proto3" json:"traffic_expected_at_ms,omitempty"`
-	// The readings after stuck_from_ms count as missing, unless it is 0.
-	StuckFromMs int64 `protobuf:"varint,4,opt,name=stuck_from_ms,json=stuckFromMs,proto3" json:"stuck_from_ms,omitempty"`
-	// prior_charged_rate is the PoP's charges just before since_ms, and lowest_charged_rate their minimum from then on.
-	PriorChargedRate  int64 `protobuf:"varint,5,opt,name=prior_charged_rate,json=priorChargedRate,proto3" json:"prior_charged_rate,omitempty"`
-	LowestChargedRate int64 `protobuf:"varint,6,opt,name=lowest_charged_rate,json=lowestChargedRate,proto3" json:"lowest_charged_rate,omitempty"`
-	// is_unexplained means that the reports did not end with the bytes: they lacked part of the last ones, or went on without any.
-	IsUnexplained bool `protobuf:"varint,7,opt,name=is_unexplained,json=isUnexplained,proto3" json:"is_unexplained,omitempty"`
-	// silent_rate is the highest charge of silent sessions in the window of the last reading, up to that of a busy PoP.
-	SilentRate    int64 `protobuf:"varint,8,opt,name=silent_rate,json=silentRate,proto3" json:"silent_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MeterStall) Reset() {
-	*x = MeterStall{}
-	mi := &file_ledger_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MeterStall) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MeterStall) ProtoMessage() {}
-
-func (x *MeterStall) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MeterStall.ProtoReflect.Descriptor instead.
-func (*MeterStall) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *MeterStall) GetSinceMs() int64 {
-	if x != nil {
-		return x.SinceMs
-	}
-	return 0
-}
-
-func (x *MeterStall) GetPriorKbps() int64 {
-	if x != nil {
-		return x.PriorKbps
-	}
-	return 0
-}
-
-func (x *MeterStall) GetTrafficExpectedAtMs() int64 {
-	if x != nil {
-		return x.TrafficExpectedAtMs
-	}
-	return 0
-}
-
-func (x *MeterStall) GetStuckFromMs() int64 {
-	if x != nil {
-		return x.StuckFromMs
-	}
-	return 0
-}
-
-func (x *MeterStall) GetPriorChargedRate() int64 {
-	if x != nil {
-		return x.PriorChargedRate
-	}
-	return 0
-}
-
-func (x *MeterStall) GetLowestChargedRate() int64 {
-	if x != nil {
-		return x.LowestChargedRate
-	}
-	return 0
-}
-
-func (x *MeterStall) GetIsUnexplained() bool {
-	if x != nil {
-		return x.IsUnexplained
-	}
-	return false
-}
-
-func (x *MeterStall) GetSilentRate() int64 {
-	if x != nil {
-		return x.SilentRate
-	}
-	return 0
-}
-
-// EdgeEstimate is the money that an edge may have spent on unknown PoPs.
-type EdgeEstimate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	Micros        int64                  `protobuf:"varint,3,opt,name=micros,proto3" json:"micros,omitempty"`
-	FromMs        int64                  `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EdgeEstimate) Reset() {
-	*x = EdgeEstimate{}
-	mi := &file_ledger_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EdgeEstimate) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EdgeEstimate) ProtoMessage() {}
-
-func (x *EdgeEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EdgeEstimate.ProtoReflect.Descriptor instead.
-func (*EdgeEstimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *EdgeEstimate) GetEdge() string {
-	if x != nil {
-		return x.Edge
-	}
-	return ""
-}
-
-func (x *EdgeEstimate) GetUntilMs() int64 {
-	if x != nil {
-		return x.UntilMs
-	}
-	return 0
-}
-
-func (x *EdgeEstimate) GetMicros() int64 {
-	if x != nil {
-		return x.Micros
-	}
-	return 0
-}
-
-func (x *EdgeEstimate) GetFromMs() int64 {
-	if x != nil {
-		return x.FromMs
+		return x.ModeledMicros
 	}
 	return 0
 }
@@ -1644,19 +1191,15 @@ type WindowSpend struct {
 	LoggedMicros []int64 `protobuf:"varint,61,rep,packed,name=logged_micros,json=loggedMicros,proto3" json:"logged_micros,omitempty"`
 	// channel_micros is the edges' estimate for each channel. It is empty in a deployment with one channel.
 	ChannelMicros []int64 `protobuf:"varint,62,rep,packed,name=channel_micros,json=channelMicros,proto3" json:"channel_micros,omitempty"`
-	// disputed_micros is what bound_micros lacks if no meter has a hidden lag.
-	DisputedMicros int64 `protobuf:"varint,5,opt,name=disputed_micros,json=disputedMicros,proto3" json:"disputed_micros,omitempty"`
 	// declared_pops is empty once the window takes no more log lines.
-	DeclaredPops []*PopSpend `protobuf:"bytes,6,rep,name=declared_pops,json=declaredPops,proto3" json:"declared_pops,omitempty"`
-	// overestimated_micros is the part of the estimates in bound_micros that exceeded all liabilities when they became final.
-	OverestimatedMicros int64 `protobuf:"varint,7,opt,name=overestimated_micros,json=overestimatedMicros,proto3" json:"overestimated_micros,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	DeclaredPops  []*PopSpend `protobuf:"bytes,6,rep,name=declared_pops,json=declaredPops,proto3" json:"declared_pops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WindowSpend) Reset() {
 	*x = WindowSpend{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1211,7 @@ func (x *WindowSpend) String() string {
 func (*WindowSpend) ProtoMessage() {}
 
 func (x *WindowSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1224,7 @@ func (x *WindowSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSpend.ProtoReflect.Descriptor instead.
 func (*WindowSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WindowSpend) GetWindow() int64 {
@@ -1733,25 +1276,11 @@ func (x *WindowSpend) GetChannelMicros() []int64 {
 	return nil
 }
 
-func (x *WindowSpend) GetDisputedMicros() int64 {
-	if x != nil {
-		return x.DisputedMicros
-	}
-	return 0
-}
-
 func (x *WindowSpend) GetDeclaredPops() []*PopSpend {
 	if x != nil {
 		return x.DeclaredPops
 	}
 	return nil
-}
-
-func (x *WindowSpend) GetOverestimatedMicros() int64 {
-	if x != nil {
-		return x.OverestimatedMicros
-	}
-	return 0
 }
 
 // PopSpend is what the meter and the logs of one declared PoP show of one budget window.
@@ -1768,7 +1297,7 @@ type PopSpend struct {
 
 func (x *PopSpend) Reset() {
 	*x = PopSpend{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1309,7 @@ func (x *PopSpend) String() string {
 func (*PopSpend) ProtoMessage() {}
 
 func (x *PopSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1322,7 @@ func (x *PopSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopSpend.ProtoReflect.Descriptor instead.
 func (*PopSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PopSpend) GetPop() uint32 {
@@ -1846,7 +1375,7 @@ type SpendPeriod struct {
 
 func (x *SpendPeriod) Reset() {
 	*x = SpendPeriod{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1387,7 @@ func (x *SpendPeriod) String() string {
 func (*SpendPeriod) ProtoMessage() {}
 
 func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1400,7 @@ func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPeriod.ProtoReflect.Descriptor instead.
 func (*SpendPeriod) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpendPeriod) GetFromMs() int64 {
@@ -1909,39 +1438,24 @@ func (x *SpendPeriod) GetChannelMicros() []int64 {
 	return nil
 }
 
-// Account is the ledger's state for one edge incarnation.
+// Account is the money that the ledger has escrowed to one shard.
 type Account struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Edge             string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Incarnation      uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Version          int64                  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	AcknowledgedAtMs int64                  `protobuf:"varint,4,opt,name=acknowledged_at_ms,json=acknowledgedAtMs,proto3" json:"acknowledged_at_ms,omitempty"`
-	Granted          *Schedule              `protobuf:"bytes,5,opt,name=granted,proto3" json:"granted,omitempty"`
-	Liability        *Schedule              `protobuf:"bytes,6,opt,name=liability,proto3" json:"liability,omitempty"`
-	// inherited is a further liability, which only snapshots of format version 1 have.
-	Inherited           *Schedule `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	ValidUntilMs        int64     `protobuf:"varint,8,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
-	OpenedAtMs          int64     `protobuf:"varint,9,opt,name=opened_at_ms,json=openedAtMs,proto3" json:"opened_at_ms,omitempty"`
-	AcknowledgedVersion int64     `protobuf:"varint,10,opt,name=acknowledged_version,json=acknowledgedVersion,proto3" json:"acknowledged_version,omitempty"`
-	Lasting             *Schedule `protobuf:"bytes,11,opt,name=lasting,proto3" json:"lasting,omitempty"`
-	Credited            *Schedule `protobuf:"bytes,12,opt,name=credited,proto3" json:"credited,omitempty"`
-	// rise_factor is how far the settings after unscaled_version have scaled the account since its last Grant, or 0.
-	RiseFactor      float64 `protobuf:"fixed64,50,opt,name=rise_factor,json=riseFactor,proto3" json:"rise_factor,omitempty"`
-	UnscaledVersion uint64  `protobuf:"varint,51,opt,name=unscaled_version,json=unscaledVersion,proto3" json:"unscaled_version,omitempty"`
-	// These are those of the last Grant, less the releases.
-	ManifestRate  *int64 `protobuf:"varint,60,opt,name=manifest_rate,json=manifestRate,proto3,oneof" json:"manifest_rate,omitempty"`
-	ManifestLimit int64  `protobuf:"varint,61,opt,name=manifest_limit,json=manifestLimit,proto3" json:"manifest_limit,omitempty"`
-	// urls_expire_at_ms is the highest of any Grant.
-	UrlsExpireAtMs int64 `protobuf:"varint,90,opt,name=urls_expire_at_ms,json=urlsExpireAtMs,proto3" json:"urls_expire_at_ms,omitempty"`
-	// final_pops is that of the last Grant.
-	FinalPops     []uint32 `protobuf:"varint,85,rep,packed,name=final_pops,json=finalPops,proto3" json:"final_pops,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// slice is the newest one. Its opened_at_ms is 0 if the account holds the money of a lost log.
+	Slice *Slice `protobuf:"bytes,2,opt,name=slice,proto3" json:"slice,omitempty"`
+	// liability covers each slice that the shard may hold, and the credit that it has sold, at the costs of settings_version.
+	Liability       *Schedule `protobuf:"bytes,3,opt,name=liability,proto3" json:"liability,omitempty"`
+	SettingsVersion uint64    `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	// seat_rate bounds the seats of the shard and its buyers that the audience does not include.
+	SeatRate      int64 `protobuf:"varint,5,opt,name=seat_rate,json=seatRate,proto3" json:"seat_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +1467,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,40 +1480,19 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Account) GetEdge() string {
+func (x *Account) GetShard() uint32 {
 	if x != nil {
-		return x.Edge
-	}
-	return ""
-}
-
-func (x *Account) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
+		return x.Shard
 	}
 	return 0
 }
 
-func (x *Account) GetVersion() int64 {
+func (x *Account) GetSlice() *Slice {
 	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Account) GetAcknowledgedAtMs() int64 {
-	if x != nil {
-		return x.AcknowledgedAtMs
-	}
-	return 0
-}
-
-func (x *Account) GetGranted() *Schedule {
-	if x != nil {
-		return x.Granted
+		return x.Slice
 	}
 	return nil
 }
@@ -2011,88 +1504,18 @@ func (x *Account) GetLiability() *Schedule {
 	return nil
 }
 
-func (x *Account) GetInherited() *Schedule {
+func (x *Account) GetSettingsVersion() uint64 {
 	if x != nil {
-		return x.Inherited
-	}
-	return nil
-}
-
-func (x *Account) GetValidUntilMs() int64 {
-	if x != nil {
-		return x.ValidUntilMs
+		return x.SettingsVersion
 	}
 	return 0
 }
 
-func (x *Account) GetOpenedAtMs() int64 {
+func (x *Account) GetSeatRate() int64 {
 	if x != nil {
-		return x.OpenedAtMs
+		return x.SeatRate
 	}
 	return 0
-}
-
-func (x *Account) GetAcknowledgedVersion() int64 {
-	if x != nil {
-		return x.AcknowledgedVersion
-	}
-	return 0
-}
-
-func (x *Account) GetLasting() *Schedule {
-	if x != nil {
-		return x.Lasting
-	}
-	return nil
-}
-
-func (x *Account) GetCredited() *Schedule {
-	if x != nil {
-		return x.Credited
-	}
-	return nil
-}
-
-func (x *Account) GetRiseFactor() float64 {
-	if x != nil {
-		return x.RiseFactor
-	}
-	return 0
-}
-
-func (x *Account) GetUnscaledVersion() uint64 {
-	if x != nil {
-		return x.UnscaledVersion
-	}
-	return 0
-}
-
-func (x *Account) GetManifestRate() int64 {
-	if x != nil && x.ManifestRate != nil {
-		return *x.ManifestRate
-	}
-	return 0
-}
-
-func (x *Account) GetManifestLimit() int64 {
-	if x != nil {
-		return x.ManifestLimit
-	}
-	return 0
-}
-
-func (x *Account) GetUrlsExpireAtMs() int64 {
-	if x != nil {
-		return x.UrlsExpireAtMs
-	}
-	return 0
-}
-
-func (x *Account) GetFinalPops() []uint32 {
-	if x != nil {
-		return x.FinalPops
-	}
-	return nil
 }
 
 // LedgerSnapshot is the state of the ledger's state machine.
@@ -2101,23 +1524,25 @@ type LedgerSnapshot struct {
 	Settings         *SettingsHistory       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	RoundAtMs        int64                  `protobuf:"varint,2,opt,name=round_at_ms,json=roundAtMs,proto3" json:"round_at_ms,omitempty"`
 	SpentBoundMicros int64                  `protobuf:"varint,3,opt,name=spent_bound_micros,json=spentBoundMicros,proto3" json:"spent_bound_micros,omitempty"`
-	Accounts         []*Account             `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Meter            *MeterState            `protobuf:"bytes,5,opt,name=meter,proto3" json:"meter,omitempty"`
 	Halt             *Halt                  `protobuf:"bytes,6,opt,name=halt,proto3" json:"halt,omitempty"`
-	ResumedAtMs      int64                  `protobuf:"varint,7,opt,name=resumed_at_ms,json=resumedAtMs,proto3" json:"resumed_at_ms,omitempty"`
 	TargetKbps       float64                `protobuf:"fixed64,8,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	CapLoweredAtMs   int64                  `protobuf:"varint,9,opt,name=cap_lowered_at_ms,json=capLoweredAtMs,proto3" json:"cap_lowered_at_ms,omitempty"`
 	// audited_freezes_ms are the times of the newest recorded freeze orders, in ascending order.
 	AuditedFreezesMs []int64        `protobuf:"varint,20,rep,packed,name=audited_freezes_ms,json=auditedFreezesMs,proto3" json:"audited_freezes_ms,omitempty"`
 	SpendHistory     []*SpendPeriod `protobuf:"bytes,30,rep,name=spend_history,json=spendHistory,proto3" json:"spend_history,omitempty"`
-	Overlap          *Overlap       `protobuf:"bytes,70,opt,name=overlap,proto3" json:"overlap,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Accounts         []*Account     `protobuf:"bytes,100,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	AudienceRate     int64          `protobuf:"varint,101,opt,name=audience_rate,json=audienceRate,proto3" json:"audience_rate,omitempty"`
+	// No round was committed between gap_from_ms and gap_until_ms, which is the latest long interval of that kind.
+	GapFromMs     int64 `protobuf:"varint,102,opt,name=gap_from_ms,json=gapFromMs,proto3" json:"gap_from_ms,omitempty"`
+	GapUntilMs    int64 `protobuf:"varint,103,opt,name=gap_until_ms,json=gapUntilMs,proto3" json:"gap_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +1554,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +1567,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -2166,13 +1591,6 @@ func (x *LedgerSnapshot) GetSpentBoundMicros() int64 {
 	return 0
 }
 
-func (x *LedgerSnapshot) GetAccounts() []*Account {
-	if x != nil {
-		return x.Accounts
-	}
-	return nil
-}
-
 func (x *LedgerSnapshot) GetMeter() *MeterState {
 	if x != nil {
 		return x.Meter
@@ -2185,13 +1603,6 @@ func (x *LedgerSnapshot) GetHalt() *Halt {
 		return x.Halt
 	}
 	return nil
-}
-
-func (x *LedgerSnapshot) GetResumedAtMs() int64 {
-	if x != nil {
-		return x.ResumedAtMs
-	}
-	return 0
 }
 
 func (x *LedgerSnapshot) GetTargetKbps() float64 {
@@ -2222,80 +1633,30 @@ func (x *LedgerSnapshot) GetSpendHistory() []*SpendPeriod {
 	return nil
 }
 
-func (x *LedgerSnapshot) GetOverlap() *Overlap {
+func (x *LedgerSnapshot) GetAccounts() []*Account {
 	if x != nil {
-		return x.Overlap
+		return x.Accounts
 	}
 	return nil
 }
 
-// PrepaidChange sets the reservation for one edge's PrepaidAllowance.
-type PrepaidChange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	// is_abandoned first moves the reservation to an account of its own, since an unknown process may have used it.
-	IsAbandoned bool  `protobuf:"varint,2,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
-	Rate        int64 `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
-	// version is that of the PrepaidAllowance, or 0 if none is issued.
-	Version       int64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PrepaidChange) Reset() {
-	*x = PrepaidChange{}
-	mi := &file_ledger_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PrepaidChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PrepaidChange) ProtoMessage() {}
-
-func (x *PrepaidChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+func (x *LedgerSnapshot) GetAudienceRate() int64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PrepaidChange.ProtoReflect.Descriptor instead.
-func (*PrepaidChange) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *PrepaidChange) GetEdge() string {
-	if x != nil {
-		return x.Edge
-	}
-	return ""
-}
-
-func (x *PrepaidChange) GetIsAbandoned() bool {
-	if x != nil {
-		return x.IsAbandoned
-	}
-	return false
-}
-
-func (x *PrepaidChange) GetRate() int64 {
-	if x != nil {
-		return x.Rate
+		return x.AudienceRate
 	}
 	return 0
 }
 
-func (x *PrepaidChange) GetVersion() int64 {
+func (x *LedgerSnapshot) GetGapFromMs() int64 {
 	if x != nil {
-		return x.Version
+		return x.GapFromMs
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetGapUntilMs() int64 {
+	if x != nil {
+		return x.GapUntilMs
 	}
 	return 0
 }
@@ -2304,79 +1665,27 @@ var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\xcb\x03\n" +
+	"\fledger.proto\x12\x05steer\x1a\fbudget.proto\x1a\x0eoperator.proto\x1a\fstatus.proto\"\xa7\x02\n" +
 	"\fLedgerRecord\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x0f.steer.SettingsH\x00R\bsettings\x12$\n" +
 	"\x05round\x18\x02 \x01(\v2\f.steer.RoundH\x00R\x05round\x12!\n" +
 	"\x04halt\x18\x03 \x01(\v2\v.steer.HaltH\x00R\x04halt\x12'\n" +
 	"\x06resume\x18\x04 \x01(\v2\r.steer.ResumeH\x00R\x06resume\x127\n" +
 	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrier\x12'\n" +
-	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freeze\x12%\n" +
-	"\x0edefers_prepaid\x18< \x01(\bR\rdefersPrepaid\x12#\n" +
-	"\rrecords_rises\x182 \x01(\bR\frecordsRises\x122\n" +
-	"\x15scales_exposed_floors\x18= \x01(\bR\x13scalesExposedFloors\x12.\n" +
-	"\x13exposes_only_floors\x18> \x01(\bR\x11exposesOnlyFloorsB\b\n" +
-	"\x06change\"B\n" +
-	"\n" +
-	"AccountKey\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\r\n" +
-	"\vReadBarrier\"\xc2\x04\n" +
+	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freezeB\b\n" +
+	"\x06changeJ\x04\b2\x103J\x04\b<\x10?\"\r\n" +
+	"\vReadBarrier\"\xd7\x02\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
 	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12,\n" +
-	"\x12spent_bound_micros\x18\x04 \x01(\x03R\x10spentBoundMicros\x12$\n" +
-	"\x06grants\x18\x05 \x03(\v2\f.steer.GrantR\x06grants\x12'\n" +
+	"\x12spent_bound_micros\x18\x04 \x01(\x03R\x10spentBoundMicros\x12'\n" +
 	"\x05meter\x18\x06 \x01(\v2\x11.steer.MeterStateR\x05meter\x12\x1d\n" +
 	"\n" +
 	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12*\n" +
-	"\breleases\x18\b \x03(\v2\x0e.steer.ReleaseR\breleases\x12%\n" +
-	"\x0euncharged_rate\x18\t \x01(\x03R\runchargedRate\x126\n" +
-	"\x17dates_commitments_early\x18( \x01(\bR\x15datesCommitmentsEarly\x128\n" +
-	"\x0ereverted_rises\x182 \x03(\v2\x11.steer.AccountKeyR\rrevertedRises\x12.\n" +
-	"\aprepaid\x18< \x03(\v2\x14.steer.PrepaidChangeR\aprepaid\x12%\n" +
-	"\x0edefers_prepaid\x18= \x01(\bR\rdefersPrepaid\x12(\n" +
-	"\aoverlap\x18F \x01(\v2\x0e.steer.OverlapR\aoverlap\"p\n" +
-	"\aOverlap\x12\x13\n" +
-	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12!\n" +
-	"\fspent_micros\x18\x02 \x01(\x03R\vspentMicros\x12-\n" +
-	"\tliability\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tliability\"\x88\x02\n" +
-	"\aRelease\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\x03R\x04rate\x12!\n" +
-	"\fceiling_rate\x18\x04 \x01(\x03R\vceilingRate\x12!\n" +
-	"\flasting_rate\x18\x05 \x01(\x03R\vlastingRate\x12'\n" +
-	"\x06credit\x18\x06 \x01(\v2\x0f.steer.ScheduleR\x06credit\x12#\n" +
-	"\rmanifest_rate\x18< \x01(\x03R\fmanifestRate\x12\x1f\n" +
-	"\vrise_factor\x18= \x01(\x01R\n" +
-	"riseFactor\"\xbe\x04\n" +
-	"\x05Grant\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
-	"\x12acknowledged_at_ms\x18\x03 \x01(\x03R\x10acknowledgedAtMs\x121\n" +
-	"\n" +
-	"commitment\x18\x04 \x01(\v2\x11.steer.CommitmentR\n" +
-	"commitment\x12+\n" +
-	"\bschedule\x18\x05 \x01(\v2\x0f.steer.ScheduleR\bschedule\x12-\n" +
-	"\tcommitted\x18\x06 \x01(\v2\x0f.steer.ScheduleR\tcommitted\x12$\n" +
-	"\x0evalid_until_ms\x18\a \x01(\x03R\fvalidUntilMs\x12)\n" +
-	"\alasting\x18\b \x01(\v2\x0f.steer.ScheduleR\alasting\x12)\n" +
-	"\acredits\x18\t \x01(\v2\x0f.steer.ScheduleR\acredits\x12(\n" +
-	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
-	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimit\x12)\n" +
-	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMs\x12\x19\n" +
-	"\bis_final\x18U \x01(\bR\aisFinal\x12\x1d\n" +
-	"\n" +
-	"final_pops\x18V \x03(\rR\tfinalPopsB\x10\n" +
-	"\x0e_manifest_rate\"c\n" +
-	"\n" +
-	"Commitment\x12\x12\n" +
-	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x1d\n" +
-	"\n" +
-	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\"\n" +
-	"\rhold_until_ms\x18\x03 \x01(\x03R\vholdUntilMs\"t\n" +
+	"\baccounts\x18d \x03(\v2\x0e.steer.AccountR\baccounts\x12#\n" +
+	"\raudience_rate\x18e \x01(\x03R\faudienceRateJ\x04\b\x05\x10\x06J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"J\x04\b(\x10)J\x04\b2\x103J\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"t\n" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x16\n" +
@@ -2389,67 +1698,76 @@ const file_ledger_proto_rawDesc = "" +
 	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
-	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xd2\x01\n" +
+	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\x94\x02\n" +
 	"\aReceipt\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12,\n" +
 	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
 	"\vtarget_kbps\x18\x03 \x01(\x01R\n" +
-	"targetKbps\x12*\n" +
-	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\x12,\n" +
-	"\x12has_misdated_meter\x18\n" +
-	" \x01(\bR\x10hasMisdatedMeter\"\xe0\x01\n" +
+	"targetKbps\x12-\n" +
+	"\tliability\x18\v \x01(\v2\x0f.steer.ScheduleR\tliability\x12\x1b\n" +
+	"\tseat_rate\x18\f \x01(\x03R\bseatRate\x12\x1d\n" +
+	"\n" +
+	"floor_rate\x18\r \x01(\x03R\tfloorRate\x12#\n" +
+	"\rmanifest_rate\x18\x0e \x01(\x03R\fmanifestRateJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\v\"\x8b\x02\n" +
 	"\x0fRebuiltAccounts\x12,\n" +
 	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
 	"\vtarget_kbps\x18\x02 \x01(\x01R\n" +
-	"targetKbps\x12*\n" +
-	"\baccounts\x18\x03 \x03(\v2\x0e.steer.AccountR\baccounts\x12'\n" +
+	"targetKbps\x12'\n" +
 	"\x05meter\x18\x04 \x01(\v2\x11.steer.MeterStateR\x05meter\x12)\n" +
-	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"\xd4\x01\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12*\n" +
+	"\baccounts\x18\x06 \x03(\v2\x0e.steer.AccountR\baccounts\x12#\n" +
+	"\raudience_rate\x18\a \x01(\x03R\faudienceRateJ\x04\b\x03\x10\x04\"\x99\x02\n" +
 	"\n" +
 	"MeterState\x12#\n" +
 	"\rcheckpoint_ms\x18\x01 \x01(\x03R\fcheckpointMs\x12#\n" +
-	"\x04pops\x18\x02 \x03(\v2\x0f.steer.PopMeterR\x04pops\x12)\n" +
-	"\x05edges\x18\x03 \x03(\v2\x13.steer.EdgeEstimateR\x05edges\x12,\n" +
+	"\x04pops\x18\x02 \x03(\v2\x0f.steer.PopMeterR\x04pops\x12,\n" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
-	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\"\x96\x04\n" +
+	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\x123\n" +
+	"\funattributed\x18\x1f \x03(\v2\x0f.steer.EstimateR\funattributed\x123\n" +
+	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\xb2\x03\n" +
 	"\bPopMeter\x12-\n" +
-	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12'\n" +
-	"\x0festimate_micros\x18\x02 \x01(\x03R\x0eestimateMicros\x12\x15\n" +
-	"\x06lag_ms\x18\x03 \x01(\x03R\x05lagMs\x12)\n" +
-	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12-\n" +
-	"\tdisplaced\x18\x05 \x03(\v2\x0f.steer.EstimateR\tdisplaced\x12'\n" +
-	"\x05stall\x18\x06 \x01(\v2\x11.steer.MeterStallR\x05stall\x12)\n" +
-	"\asurplus\x18\a \x03(\v2\x0f.steer.EstimateR\asurplus\x12)\n" +
-	"\x10shortfall_micros\x18\b \x01(\x03R\x0fshortfallMicros\x12>\n" +
-	"\x10pending_readings\x18\t \x03(\v2\x13.steer.MeterReadingR\x0fpendingReadings\x12,\n" +
-	"\x12recent_cost_micros\x18\n" +
-	" \x01(\x02R\x10recentCostMicros\x12*\n" +
-	"\x11recent_use_micros\x18\v \x01(\x02R\x0frecentUseMicros\x12(\n" +
-	"\x10recent_length_ms\x18\f \x01(\x03R\x0erecentLengthMs\"\xa0\x01\n" +
+	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
+	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
+	"\x10pending_readings\x18\t \x03(\v2\x13.steer.MeterReadingR\x0fpendingReadings\x12(\n" +
+	"\x10stalled_since_ms\x18\r \x01(\x03R\x0estalledSinceMs\x12\"\n" +
+	"\rstuck_from_ms\x18\x0e \x01(\x03R\vstuckFromMs\x12\x1b\n" +
+	"\tsold_rate\x18\x0f \x01(\x03R\bsoldRate\x12\x1b\n" +
+	"\tused_kbps\x18\x10 \x01(\x03R\busedKbps\x12!\n" +
+	"\fmodeled_rate\x18\x11 \x01(\x01R\vmodeledRate\x12\x1f\n" +
+	"\voffset_rate\x18\x12 \x01(\x01R\n" +
+	"offsetRate\x12(\n" +
+	"\x10fast_offset_rate\x18\x13 \x01(\x01R\x0efastOffsetRateJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
+	"\x10\r\"\xbe\x03\n" +
+	"\x10AudienceEstimate\x12\x1f\n" +
+	"\vactive_rate\x18\x01 \x01(\x03R\n" +
+	"activeRate\x12!\n" +
+	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12+\n" +
+	"\x06silent\x18\x03 \x03(\v2\x13.steer.SilentFloorsR\x06silent\x121\n" +
+	"\tduplicate\x18\x04 \x01(\v2\x13.steer.SilentFloorsR\tduplicate\x12%\n" +
+	"\x0emanifest_count\x18\x05 \x01(\x01R\rmanifestCount\x12#\n" +
+	"\rmanifest_rate\x18\x06 \x01(\x01R\fmanifestRate\x12'\n" +
+	"\x0fdeparture_count\x18\a \x01(\x01R\x0edepartureCount\x12%\n" +
+	"\x0eviewer_seconds\x18\b \x01(\x01R\rviewerSeconds\x126\n" +
+	"\rmanifest_peak\x18\t \x01(\v2\x11.steer.RecentPeakR\fmanifestPeak\x122\n" +
+	"\vviewer_peak\x18\n" +
+	" \x01(\v2\x11.steer.RecentPeakR\n" +
+	"viewerPeak\"=\n" +
+	"\fSilentFloors\x12\x12\n" +
+	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"[\n" +
+	"\n" +
+	"RecentPeak\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x18\n" +
+	"\acurrent\x18\x02 \x01(\x03R\acurrent\x12\x1a\n" +
+	"\bprevious\x18\x03 \x01(\x03R\bprevious\"\xa8\x01\n" +
 	"\bEstimate\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\x12\x16\n" +
 	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x1f\n" +
 	"\vused_micros\x18\x04 \x01(\x03R\n" +
-	"usedMicros\x12#\n" +
-	"\rsilent_micros\x18\x05 \x01(\x03R\fsilentMicros\"\xc5\x02\n" +
-	"\n" +
-	"MeterStall\x12\x19\n" +
-	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x1d\n" +
-	"\n" +
-	"prior_kbps\x18\x02 \x01(\x03R\tpriorKbps\x123\n" +
-	"\x16traffic_expected_at_ms\x18\x03 \x01(\x03R\x13trafficExpectedAtMs\x12\"\n" +
-	"\rstuck_from_ms\x18\x04 \x01(\x03R\vstuckFromMs\x12,\n" +
-	"\x12prior_charged_rate\x18\x05 \x01(\x03R\x10priorChargedRate\x12.\n" +
-	"\x13lowest_charged_rate\x18\x06 \x01(\x03R\x11lowestChargedRate\x12%\n" +
-	"\x0eis_unexplained\x18\a \x01(\bR\risUnexplained\x12\x1f\n" +
-	"\vsilent_rate\x18\b \x01(\x03R\n" +
-	"silentRate\"n\n" +
-	"\fEdgeEstimate\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x16\n" +
-	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x17\n" +
-	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\"\x99\x03\n" +
+	"usedMicros\x12%\n" +
+	"\x0emodeled_micros\x18\x06 \x01(\x03R\rmodeledMicrosJ\x04\b\x05\x10\x06\"\xc9\x02\n" +
 	"\vWindowSpend\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12!\n" +
 	"\fbound_micros\x18\x02 \x01(\x03R\vboundMicros\x12%\n" +
@@ -2457,10 +1775,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12!\n" +
 	"\flogged_bytes\x18< \x03(\x03R\vloggedBytes\x12#\n" +
 	"\rlogged_micros\x18= \x03(\x03R\floggedMicros\x12%\n" +
-	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x12'\n" +
-	"\x0fdisputed_micros\x18\x05 \x01(\x03R\x0edisputedMicros\x124\n" +
-	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPops\x121\n" +
-	"\x14overestimated_micros\x18\a \x01(\x03R\x13overestimatedMicros\"\xb0\x01\n" +
+	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x124\n" +
+	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPopsJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xb0\x01\n" +
 	"\bPopSpend\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12#\n" +
 	"\rmetered_bytes\x18\x02 \x01(\x03R\fmeteredBytes\x12%\n" +
@@ -2472,50 +1788,29 @@ const file_ledger_proto_rawDesc = "" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
 	"\x0eprovider_bytes\x18\x03 \x03(\x03R\rproviderBytes\x12'\n" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12%\n" +
-	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xdc\x05\n" +
-	"\aAccount\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x03R\aversion\x12,\n" +
-	"\x12acknowledged_at_ms\x18\x04 \x01(\x03R\x10acknowledgedAtMs\x12)\n" +
-	"\agranted\x18\x05 \x01(\v2\x0f.steer.ScheduleR\agranted\x12-\n" +
-	"\tliability\x18\x06 \x01(\v2\x0f.steer.ScheduleR\tliability\x12-\n" +
-	"\tinherited\x18\a \x01(\v2\x0f.steer.ScheduleR\tinherited\x12$\n" +
-	"\x0evalid_until_ms\x18\b \x01(\x03R\fvalidUntilMs\x12 \n" +
-	"\fopened_at_ms\x18\t \x01(\x03R\n" +
-	"openedAtMs\x121\n" +
-	"\x14acknowledged_version\x18\n" +
-	" \x01(\x03R\x13acknowledgedVersion\x12)\n" +
-	"\alasting\x18\v \x01(\v2\x0f.steer.ScheduleR\alasting\x12+\n" +
-	"\bcredited\x18\f \x01(\v2\x0f.steer.ScheduleR\bcredited\x12\x1f\n" +
-	"\vrise_factor\x182 \x01(\x01R\n" +
-	"riseFactor\x12)\n" +
-	"\x10unscaled_version\x183 \x01(\x04R\x0funscaledVersion\x12(\n" +
-	"\rmanifest_rate\x18< \x01(\x03H\x00R\fmanifestRate\x88\x01\x01\x12%\n" +
-	"\x0emanifest_limit\x18= \x01(\x03R\rmanifestLimit\x12)\n" +
-	"\x11urls_expire_at_ms\x18Z \x01(\x03R\x0eurlsExpireAtMs\x12\x1d\n" +
-	"\n" +
-	"final_pops\x18U \x03(\rR\tfinalPopsB\x10\n" +
-	"\x0e_manifest_rate\"\x89\x04\n" +
+	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xba\x01\n" +
+	"\aAccount\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
+	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12-\n" +
+	"\tliability\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tliability\x12)\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12\x1b\n" +
+	"\tseat_rate\x18\x05 \x01(\x03R\bseatRate\"\xb4\x04\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
-	"\x12spent_bound_micros\x18\x03 \x01(\x03R\x10spentBoundMicros\x12*\n" +
-	"\baccounts\x18\x04 \x03(\v2\x0e.steer.AccountR\baccounts\x12'\n" +
+	"\x12spent_bound_micros\x18\x03 \x01(\x03R\x10spentBoundMicros\x12'\n" +
 	"\x05meter\x18\x05 \x01(\v2\x11.steer.MeterStateR\x05meter\x12\x1f\n" +
-	"\x04halt\x18\x06 \x01(\v2\v.steer.HaltR\x04halt\x12\"\n" +
-	"\rresumed_at_ms\x18\a \x01(\x03R\vresumedAtMs\x12\x1f\n" +
+	"\x04halt\x18\x06 \x01(\v2\v.steer.HaltR\x04halt\x12\x1f\n" +
 	"\vtarget_kbps\x18\b \x01(\x01R\n" +
 	"targetKbps\x12)\n" +
 	"\x11cap_lowered_at_ms\x18\t \x01(\x03R\x0ecapLoweredAtMs\x12,\n" +
 	"\x12audited_freezes_ms\x18\x14 \x03(\x03R\x10auditedFreezesMs\x127\n" +
-	"\rspend_history\x18\x1e \x03(\v2\x12.steer.SpendPeriodR\fspendHistory\x12(\n" +
-	"\aoverlap\x18F \x01(\v2\x0e.steer.OverlapR\aoverlap\"t\n" +
-	"\rPrepaidChange\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\x12!\n" +
-	"\fis_abandoned\x18\x02 \x01(\bR\visAbandoned\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\x03R\x04rate\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x03R\aversionB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\rspend_history\x18\x1e \x03(\v2\x12.steer.SpendPeriodR\fspendHistory\x12*\n" +
+	"\baccounts\x18d \x03(\v2\x0e.steer.AccountR\baccounts\x12#\n" +
+	"\raudience_rate\x18e \x01(\x03R\faudienceRate\x12\x1e\n" +
+	"\vgap_from_ms\x18f \x01(\x03R\tgapFromMs\x12 \n" +
+	"\fgap_until_ms\x18g \x01(\x03R\n" +
+	"gapUntilMsJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -2529,88 +1824,71 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ledger_proto_goTypes = []any{
-	(*LedgerRecord)(nil),    // 0: steer.LedgerRecord
-	(*AccountKey)(nil),      // 1: steer.AccountKey
-	(*ReadBarrier)(nil),     // 2: steer.ReadBarrier
-	(*Round)(nil),           // 3: steer.Round
-	(*Overlap)(nil),         // 4: steer.Overlap
-	(*Release)(nil),         // 5: steer.Release
-	(*Grant)(nil),           // 6: steer.Grant
-	(*Commitment)(nil),      // 7: steer.Commitment
-	(*Halt)(nil),            // 8: steer.Halt
-	(*Resume)(nil),          // 9: steer.Resume
-	(*Receipt)(nil),         // 10: steer.Receipt
-	(*RebuiltAccounts)(nil), // 11: steer.RebuiltAccounts
-	(*MeterState)(nil),      // 12: steer.MeterState
-	(*PopMeter)(nil),        // 13: steer.PopMeter
-	(*Estimate)(nil),        // 14: steer.Estimate
-	(*MeterStall)(nil),      // 15: steer.MeterStall
-	(*EdgeEstimate)(nil),    // 16: steer.EdgeEstimate
-	(*WindowSpend)(nil),     // 17: steer.WindowSpend
-	(*PopSpend)(nil),        // 18: steer.PopSpend
-	(*SpendPeriod)(nil),     // 19: steer.SpendPeriod
-	(*Account)(nil),         // 20: steer.Account
-	(*LedgerSnapshot)(nil),  // 21: steer.LedgerSnapshot
-	(*PrepaidChange)(nil),   // 22: steer.PrepaidChange
-	(*Settings)(nil),        // 23: steer.Settings
-	(*Freeze)(nil),          // 24: steer.Freeze
-	(*Schedule)(nil),        // 25: steer.Schedule
-	(*MeterReading)(nil),    // 26: steer.MeterReading
-	(*SettingsHistory)(nil), // 27: steer.SettingsHistory
+	(*LedgerRecord)(nil),     // 0: steer.LedgerRecord
+	(*ReadBarrier)(nil),      // 1: steer.ReadBarrier
+	(*Round)(nil),            // 2: steer.Round
+	(*Halt)(nil),             // 3: steer.Halt
+	(*Resume)(nil),           // 4: steer.Resume
+	(*Receipt)(nil),          // 5: steer.Receipt
+	(*RebuiltAccounts)(nil),  // 6: steer.RebuiltAccounts
+	(*MeterState)(nil),       // 7: steer.MeterState
+	(*PopMeter)(nil),         // 8: steer.PopMeter
+	(*AudienceEstimate)(nil), // 9: steer.AudienceEstimate
+	(*SilentFloors)(nil),     // 10: steer.SilentFloors
+	(*RecentPeak)(nil),       // 11: steer.RecentPeak
+	(*Estimate)(nil),         // 12: steer.Estimate
+	(*WindowSpend)(nil),      // 13: steer.WindowSpend
+	(*PopSpend)(nil),         // 14: steer.PopSpend
+	(*SpendPeriod)(nil),      // 15: steer.SpendPeriod
+	(*Account)(nil),          // 16: steer.Account
+	(*LedgerSnapshot)(nil),   // 17: steer.LedgerSnapshot
+	(*Settings)(nil),         // 18: steer.Settings
+	(*Freeze)(nil),           // 19: steer.Freeze
+	(*Schedule)(nil),         // 20: steer.Schedule
+	(*MeterReading)(nil),     // 21: steer.MeterReading
+	(*Slice)(nil),            // 22: steer.Slice
+	(*SettingsHistory)(nil),  // 23: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	23, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
-	3,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
-	8,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
-	9,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
-	2,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	24, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
-	6,  // 6: steer.Round.grants:type_name -> steer.Grant
-	12, // 7: steer.Round.meter:type_name -> steer.MeterState
-	5,  // 8: steer.Round.releases:type_name -> steer.Release
-	1,  // 9: steer.Round.reverted_rises:type_name -> steer.AccountKey
-	22, // 10: steer.Round.prepaid:type_name -> steer.PrepaidChange
-	4,  // 11: steer.Round.overlap:type_name -> steer.Overlap
-	25, // 12: steer.Overlap.liability:type_name -> steer.Schedule
-	25, // 13: steer.Release.credit:type_name -> steer.Schedule
-	7,  // 14: steer.Grant.commitment:type_name -> steer.Commitment
-	25, // 15: steer.Grant.schedule:type_name -> steer.Schedule
-	25, // 16: steer.Grant.committed:type_name -> steer.Schedule
-	25, // 17: steer.Grant.lasting:type_name -> steer.Schedule
-	25, // 18: steer.Grant.credits:type_name -> steer.Schedule
-	23, // 19: steer.Halt.settings:type_name -> steer.Settings
-	11, // 20: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	20, // 21: steer.Receipt.accounts:type_name -> steer.Account
-	20, // 22: steer.RebuiltAccounts.accounts:type_name -> steer.Account
-	12, // 23: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	13, // 24: steer.MeterState.pops:type_name -> steer.PopMeter
-	16, // 25: steer.MeterState.edges:type_name -> steer.EdgeEstimate
-	17, // 26: steer.MeterState.windows:type_name -> steer.WindowSpend
-	26, // 27: steer.PopMeter.reading:type_name -> steer.MeterReading
-	14, // 28: steer.PopMeter.charges:type_name -> steer.Estimate
-	14, // 29: steer.PopMeter.displaced:type_name -> steer.Estimate
-	15, // 30: steer.PopMeter.stall:type_name -> steer.MeterStall
-	14, // 31: steer.PopMeter.surplus:type_name -> steer.Estimate
-	26, // 32: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
-	18, // 33: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	25, // 34: steer.Account.granted:type_name -> steer.Schedule
-	25, // 35: steer.Account.liability:type_name -> steer.Schedule
-	25, // 36: steer.Account.inherited:type_name -> steer.Schedule
-	25, // 37: steer.Account.lasting:type_name -> steer.Schedule
-	25, // 38: steer.Account.credited:type_name -> steer.Schedule
-	27, // 39: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	20, // 40: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	12, // 41: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	8,  // 42: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	19, // 43: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	4,  // 44: steer.LedgerSnapshot.overlap:type_name -> steer.Overlap
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	18, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
+	3,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
+	4,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
+	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
+	19, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	7,  // 6: steer.Round.meter:type_name -> steer.MeterState
+	16, // 7: steer.Round.accounts:type_name -> steer.Account
+	18, // 8: steer.Halt.settings:type_name -> steer.Settings
+	6,  // 9: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
+	20, // 10: steer.Receipt.liability:type_name -> steer.Schedule
+	7,  // 11: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
+	16, // 12: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	8,  // 13: steer.MeterState.pops:type_name -> steer.PopMeter
+	13, // 14: steer.MeterState.windows:type_name -> steer.WindowSpend
+	12, // 15: steer.MeterState.unattributed:type_name -> steer.Estimate
+	9,  // 16: steer.MeterState.audience:type_name -> steer.AudienceEstimate
+	21, // 17: steer.PopMeter.reading:type_name -> steer.MeterReading
+	12, // 18: steer.PopMeter.charges:type_name -> steer.Estimate
+	21, // 19: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	10, // 20: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
+	10, // 21: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
+	11, // 22: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
+	11, // 23: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
+	14, // 24: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	22, // 25: steer.Account.slice:type_name -> steer.Slice
+	20, // 26: steer.Account.liability:type_name -> steer.Schedule
+	23, // 27: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 28: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 29: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	15, // 30: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	16, // 31: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2629,15 +1907,13 @@ func file_ledger_proto_init() {
 		(*LedgerRecord_ReadBarrier)(nil),
 		(*LedgerRecord_Freeze)(nil),
 	}
-	file_ledger_proto_msgTypes[6].OneofWrappers = []any{}
-	file_ledger_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

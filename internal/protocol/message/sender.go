@@ -9,11 +9,11 @@ import (
 // IsAuthorized reports whether a node of role sender may send payload to a node of role receiver.
 func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 	switch payload.(type) {
-	case *EdgeHeartbeat, *EdgeHealth, *EventBatch, *TokenRequests, *AllowanceRequest, *ChannelUsage:
+	case *EdgeHeartbeat, *EdgeHealth, *EventBatch, *TokenRequests, *CreditRequest, *ChannelUsage:
 		return sender == config.RoleEdge
 	case *Summary:
 		return sender == config.RoleAggregator
-	case *Batch, *SummaryRequest, *CapacityBids, *SpendBid:
+	case *Batch, *SummaryRequest, *CapacityBids, *SpendBid, *Credit, *SliceRequest:
 		return sender == config.RoleController
 	case *EdgeOutage:
 		return sender == config.RoleController && receiver == config.RoleController
@@ -21,7 +21,7 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RolePopAgent
 	case *AgentHeartbeat, *AgentSnapshot, *AgentReceipt, *AgentClaim, *AgentClaimReply:
 		return sender == config.RolePopAgent && receiver == config.RolePopAgent
-	case *Allowance, *SpendPrice, *AggregatorMove:
+	case *SliceReply, *SpendPrice, *AggregatorMove:
 		return sender == config.RoleLedger
 	case *Settings:
 		return sender == config.RoleLedger || receiver == config.RoleEdge || receiver == config.RoleLedger

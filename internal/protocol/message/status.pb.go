@@ -689,8 +689,8 @@ type EdgeStatus struct {
 	IsStarting bool `protobuf:"varint,73,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	// late_logs has a sample for each provider whose late lines arrived in a window that has just ended.
 	LateLogs []*LateLogSample `protobuf:"bytes,74,rep,name=late_logs,json=lateLogs,proto3" json:"late_logs,omitempty"`
-	// floors is absent in the statuses of earlier releases.
-	Floors        *FloorCounts `protobuf:"bytes,128,opt,name=floors,proto3" json:"floors,omitempty"`
+	// receipt is that of the edge's newest BudgetTerms.
+	Receipt       []byte `protobuf:"bytes,129,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,9 +851,9 @@ func (x *EdgeStatus) GetLateLogs() []*LateLogSample {
 	return nil
 }
 
-func (x *EdgeStatus) GetFloors() *FloorCounts {
+func (x *EdgeStatus) GetReceipt() []byte {
 	if x != nil {
-		return x.Floors
+		return x.Receipt
 	}
 	return nil
 }
@@ -1031,152 +1031,6 @@ func (x *LoggedSession) GetHasStall() bool {
 	return false
 }
 
-// FloorCounts has all sessions of an edge that have a grant, including the idle ones.
-type FloorCounts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Classes       []*FloorCount          `protobuf:"bytes,1,rep,name=classes,proto3" json:"classes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FloorCounts) Reset() {
-	*x = FloorCounts{}
-	mi := &file_status_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FloorCounts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FloorCounts) ProtoMessage() {}
-
-func (x *FloorCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FloorCounts.ProtoReflect.Descriptor instead.
-func (*FloorCounts) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *FloorCounts) GetClasses() []*FloorCount {
-	if x != nil {
-		return x.Classes
-	}
-	return nil
-}
-
-// FloorCount is the number of sessions in one spending.FloorClass.
-type FloorCount struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Region         uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
-	Channel        uint32                 `protobuf:"varint,2,opt,name=channel,proto3" json:"channel,omitempty"`
-	Pop            uint32                 `protobuf:"varint,3,opt,name=pop,proto3" json:"pop,omitempty"`
-	MaxKbps        uint32                 `protobuf:"varint,4,opt,name=max_kbps,json=maxKbps,proto3" json:"max_kbps,omitempty"`
-	Flags          uint32                 `protobuf:"varint,5,opt,name=flags,proto3" json:"flags,omitempty"`
-	Kind           uint32                 `protobuf:"varint,6,opt,name=kind,proto3" json:"kind,omitempty"`
-	CoversManifest bool                   `protobuf:"varint,7,opt,name=covers_manifest,json=coversManifest,proto3" json:"covers_manifest,omitempty"`
-	SessionCount   int64                  `protobuf:"varint,8,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *FloorCount) Reset() {
-	*x = FloorCount{}
-	mi := &file_status_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FloorCount) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FloorCount) ProtoMessage() {}
-
-func (x *FloorCount) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FloorCount.ProtoReflect.Descriptor instead.
-func (*FloorCount) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *FloorCount) GetRegion() uint32 {
-	if x != nil {
-		return x.Region
-	}
-	return 0
-}
-
-func (x *FloorCount) GetChannel() uint32 {
-	if x != nil {
-		return x.Channel
-	}
-	return 0
-}
-
-func (x *FloorCount) GetPop() uint32 {
-	if x != nil {
-		return x.Pop
-	}
-	return 0
-}
-
-func (x *FloorCount) GetMaxKbps() uint32 {
-	if x != nil {
-		return x.MaxKbps
-	}
-	return 0
-}
-
-func (x *FloorCount) GetFlags() uint32 {
-	if x != nil {
-		return x.Flags
-	}
-	return 0
-}
-
-func (x *FloorCount) GetKind() uint32 {
-	if x != nil {
-		return x.Kind
-	}
-	return 0
-}
-
-func (x *FloorCount) GetCoversManifest() bool {
-	if x != nil {
-		return x.CoversManifest
-	}
-	return false
-}
-
-func (x *FloorCount) GetSessionCount() int64 {
-	if x != nil {
-		return x.SessionCount
-	}
-	return 0
-}
-
 // ShardStatus is one replica's view of a shard.
 type ShardStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1201,7 +1055,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1067,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1080,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{12}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1333,7 +1187,7 @@ type IspLinks struct {
 
 func (x *IspLinks) Reset() {
 	*x = IspLinks{}
-	mi := &file_status_proto_msgTypes[13]
+	mi := &file_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1199,7 @@ func (x *IspLinks) String() string {
 func (*IspLinks) ProtoMessage() {}
 
 func (x *IspLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[13]
+	mi := &file_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1212,7 @@ func (x *IspLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IspLinks.ProtoReflect.Descriptor instead.
 func (*IspLinks) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{13}
+	return file_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IspLinks) GetIsp() uint32 {
@@ -1440,7 +1294,7 @@ type PopStatus struct {
 
 func (x *PopStatus) Reset() {
 	*x = PopStatus{}
-	mi := &file_status_proto_msgTypes[14]
+	mi := &file_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1306,7 @@ func (x *PopStatus) String() string {
 func (*PopStatus) ProtoMessage() {}
 
 func (x *PopStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[14]
+	mi := &file_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1319,7 @@ func (x *PopStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopStatus.ProtoReflect.Descriptor instead.
 func (*PopStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{14}
+	return file_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PopStatus) GetPop() uint32 {
@@ -1587,17 +1441,20 @@ type LedgerStatus struct {
 	RoundAtMs int64 `protobuf:"varint,40,opt,name=round_at_ms,json=roundAtMs,proto3" json:"round_at_ms,omitempty"`
 	// limiting_cap_from_ms is the start of a later window whose lower cap cannot pay the floors of the waiting joiners, or 0.
 	LimitingCapFromMs int64 `protobuf:"varint,60,opt,name=limiting_cap_from_ms,json=limitingCapFromMs,proto3" json:"limiting_cap_from_ms,omitempty"`
-	// unmetered_pops have no readings that could release the floors of their silent players.
+	// unmetered_pops have players that do not report, and no readings that could show their departure.
 	UnmeteredPops []uint32 `protobuf:"varint,70,rep,packed,name=unmetered_pops,json=unmeteredPops,proto3" json:"unmetered_pops,omitempty"`
 	// hears_other_roles means that an edge, an aggregator or a pop-agent reports to this replica. Every replica sets it.
 	HearsOtherRoles bool `protobuf:"varint,71,opt,name=hears_other_roles,json=hearsOtherRoles,proto3" json:"hears_other_roles,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A module or a gate limits enforced_viewer_count viewers. Only their manifests limit manifest_viewer_count, which is an estimate.
+	EnforcedViewerCount int64 `protobuf:"varint,80,opt,name=enforced_viewer_count,json=enforcedViewerCount,proto3" json:"enforced_viewer_count,omitempty"`
+	ManifestViewerCount int64 `protobuf:"varint,81,opt,name=manifest_viewer_count,json=manifestViewerCount,proto3" json:"manifest_viewer_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_status_proto_msgTypes[15]
+	mi := &file_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1466,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[15]
+	mi := &file_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1479,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{15}
+	return file_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerStatus) GetTerm() uint64 {
@@ -1751,6 +1608,20 @@ func (x *LedgerStatus) GetHearsOtherRoles() bool {
 	return false
 }
 
+func (x *LedgerStatus) GetEnforcedViewerCount() int64 {
+	if x != nil {
+		return x.EnforcedViewerCount
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetManifestViewerCount() int64 {
+	if x != nil {
+		return x.ManifestViewerCount
+	}
+	return 0
+}
+
 // Freeze is the emergency freeze. Nodes gossip it, and the one with the highest changed_at_ms wins.
 type Freeze struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1769,7 +1640,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_status_proto_msgTypes[16]
+	mi := &file_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1652,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[16]
+	mi := &file_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1665,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{16}
+	return file_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Freeze) GetChangedAtMs() int64 {
@@ -1913,7 +1784,7 @@ const file_status_proto_rawDesc = "" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\xbd\x06\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xab\x06\n" +
 	"\n" +
 	"EdgeStatus\x12*\n" +
 	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
@@ -1936,8 +1807,8 @@ const file_status_proto_rawDesc = "" +
 	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12\x1f\n" +
 	"\vis_starting\x18I \x01(\bR\n" +
 	"isStarting\x121\n" +
-	"\tlate_logs\x18J \x03(\v2\x14.steer.LateLogSampleR\blateLogs\x12+\n" +
-	"\x06floors\x18\x80\x01 \x01(\v2\x12.steer.FloorCountsR\x06floorsJ\x05\b}\x10\x80\x01\"\xd6\x01\n" +
+	"\tlate_logs\x18J \x03(\v2\x14.steer.LateLogSampleR\blateLogs\x12\x19\n" +
+	"\areceipt\x18\x81\x01 \x01(\fR\areceiptJ\x05\b}\x10\x81\x01\"\xd6\x01\n" +
 	"\rLateLogSample\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\rR\bprovider\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12.\n" +
@@ -1953,19 +1824,7 @@ const file_status_proto_rawDesc = "" +
 	"byte_count\x18\x04 \x01(\x03R\tbyteCount\x12\x1b\n" +
 	"\thas_error\x18\x05 \x01(\bR\bhasError\x12\x1b\n" +
 	"\thas_state\x18\x06 \x01(\bR\bhasState\x12\x1b\n" +
-	"\thas_stall\x18\a \x01(\bR\bhasStall\":\n" +
-	"\vFloorCounts\x12+\n" +
-	"\aclasses\x18\x01 \x03(\v2\x11.steer.FloorCountR\aclasses\"\xe3\x01\n" +
-	"\n" +
-	"FloorCount\x12\x16\n" +
-	"\x06region\x18\x01 \x01(\rR\x06region\x12\x18\n" +
-	"\achannel\x18\x02 \x01(\rR\achannel\x12\x10\n" +
-	"\x03pop\x18\x03 \x01(\rR\x03pop\x12\x19\n" +
-	"\bmax_kbps\x18\x04 \x01(\rR\amaxKbps\x12\x14\n" +
-	"\x05flags\x18\x05 \x01(\rR\x05flags\x12\x12\n" +
-	"\x04kind\x18\x06 \x01(\rR\x04kind\x12'\n" +
-	"\x0fcovers_manifest\x18\a \x01(\bR\x0ecoversManifest\x12#\n" +
-	"\rsession_count\x18\b \x01(\x03R\fsessionCount\"\xf0\x03\n" +
+	"\thas_stall\x18\a \x01(\bR\bhasStall\"\xf0\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2003,7 +1862,7 @@ const file_status_proto_rawDesc = "" +
 	"\x0eadvert_problem\x18\x15 \x01(\tR\radvertProblem\x12%\n" +
 	"\x0eavailable_kbps\x18\x1e \x01(\x03R\ravailableKbps\x12#\n" +
 	"\rfailing_count\x18\x1f \x01(\x02R\ffailingCount\x12%\n" +
-	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\xb4\x05\n" +
+	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\x9c\x06\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -2025,7 +1884,9 @@ const file_status_proto_rawDesc = "" +
 	"\vround_at_ms\x18( \x01(\x03R\troundAtMs\x12/\n" +
 	"\x14limiting_cap_from_ms\x18< \x01(\x03R\x11limitingCapFromMs\x12%\n" +
 	"\x0eunmetered_pops\x18F \x03(\rR\runmeteredPops\x12*\n" +
-	"\x11hears_other_roles\x18G \x01(\bR\x0fhearsOtherRoles\"\xea\x01\n" +
+	"\x11hears_other_roles\x18G \x01(\bR\x0fhearsOtherRoles\x122\n" +
+	"\x15enforced_viewer_count\x18P \x01(\x03R\x13enforcedViewerCount\x122\n" +
+	"\x15manifest_viewer_count\x18Q \x01(\x03R\x13manifestViewerCount\"\xea\x01\n" +
 	"\x06Freeze\x12\"\n" +
 	"\rchanged_at_ms\x18\x01 \x01(\x03R\vchangedAtMs\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x16\n" +
@@ -2051,7 +1912,7 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),     // 0: steer.NodeStatus
 	(*LedGroup)(nil),       // 1: steer.LedGroup
@@ -2063,25 +1924,23 @@ var file_status_proto_goTypes = []any{
 	(*EdgeStatus)(nil),     // 7: steer.EdgeStatus
 	(*LateLogSample)(nil),  // 8: steer.LateLogSample
 	(*LoggedSession)(nil),  // 9: steer.LoggedSession
-	(*FloorCounts)(nil),    // 10: steer.FloorCounts
-	(*FloorCount)(nil),     // 11: steer.FloorCount
-	(*ShardStatus)(nil),    // 12: steer.ShardStatus
-	(*IspLinks)(nil),       // 13: steer.IspLinks
-	(*PopStatus)(nil),      // 14: steer.PopStatus
-	(*LedgerStatus)(nil),   // 15: steer.LedgerStatus
-	(*Freeze)(nil),         // 16: steer.Freeze
-	(*Revision)(nil),       // 17: steer.Revision
-	(*Subscription)(nil),   // 18: steer.Subscription
-	(*ForecastErrors)(nil), // 19: steer.ForecastErrors
+	(*ShardStatus)(nil),    // 10: steer.ShardStatus
+	(*IspLinks)(nil),       // 11: steer.IspLinks
+	(*PopStatus)(nil),      // 12: steer.PopStatus
+	(*LedgerStatus)(nil),   // 13: steer.LedgerStatus
+	(*Freeze)(nil),         // 14: steer.Freeze
+	(*Revision)(nil),       // 15: steer.Revision
+	(*Subscription)(nil),   // 16: steer.Subscription
+	(*ForecastErrors)(nil), // 17: steer.ForecastErrors
 }
 var file_status_proto_depIdxs = []int32{
-	16, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
+	14, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
 	7,  // 1: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
-	12, // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
-	14, // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
-	15, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
+	10, // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
+	12, // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
+	13, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
 	4,  // 5: steer.NodeStatus.capacity_peaks:type_name -> steer.CapacityPeak
-	17, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
+	15, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
 	3,  // 7: steer.NodeStatus.disk:type_name -> steer.DiskStatus
 	2,  // 8: steer.NodeStatus.problems:type_name -> steer.Problem
 	1,  // 9: steer.NodeStatus.led_groups:type_name -> steer.LedGroup
@@ -2095,18 +1954,16 @@ var file_status_proto_depIdxs = []int32{
 	5,  // 17: steer.EdgeStatus.isps:type_name -> steer.Headcount
 	5,  // 18: steer.EdgeStatus.shards:type_name -> steer.Headcount
 	8,  // 19: steer.EdgeStatus.late_logs:type_name -> steer.LateLogSample
-	10, // 20: steer.EdgeStatus.floors:type_name -> steer.FloorCounts
-	9,  // 21: steer.LateLogSample.sessions:type_name -> steer.LoggedSession
-	11, // 22: steer.FloorCounts.classes:type_name -> steer.FloorCount
-	13, // 23: steer.ShardStatus.links:type_name -> steer.IspLinks
-	18, // 24: steer.ShardStatus.subscription:type_name -> steer.Subscription
-	19, // 25: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
-	16, // 26: steer.Freeze.superseded:type_name -> steer.Freeze
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 20: steer.LateLogSample.sessions:type_name -> steer.LoggedSession
+	11, // 21: steer.ShardStatus.links:type_name -> steer.IspLinks
+	16, // 22: steer.ShardStatus.subscription:type_name -> steer.Subscription
+	17, // 23: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
+	14, // 24: steer.Freeze.superseded:type_name -> steer.Freeze
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -2122,7 +1979,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

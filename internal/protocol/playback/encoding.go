@@ -21,7 +21,7 @@ const (
 const (
 	coversManifestBit = 0x80
 	forbidsRaiseBit   = 0x40
-	isBorrowedBit     = 0x20
+	isUnpaidBit     = 0x20
 )
 
 func appendTimes(buffer []byte, instants ...clock.Millis) []byte {
@@ -55,8 +55,8 @@ func (s *State) appendBinary(buffer []byte) []byte {
 	if s.Ceiling.ForbidsRaise {
 		kindAndFlags |= forbidsRaiseBit
 	}
-	if s.Ceiling.IsBorrowed {
-		kindAndFlags |= isBorrowedBit
+	if s.Ceiling.IsUnpaid {
+		kindAndFlags |= isUnpaidBit
 	}
 	return append(buffer, kindAndFlags, s.Tab)
 }
@@ -85,10 +85,10 @@ func decodeState(data []byte) State {
 		state.Ceiling.IdleUntil = readTime(56)
 		state.Channel = topology.ChannelID(readShort(62))
 		state.MaxKbps = readShort(64)
-		state.Kind = player.Kind(data[66] &^ (coversManifestBit | forbidsRaiseBit | isBorrowedBit))
+		state.Kind = player.Kind(data[66] &^ (coversManifestBit | forbidsRaiseBit | isUnpaidBit))
 		state.Ceiling.CoversManifest = data[66]&coversManifestBit != 0
 		state.Ceiling.ForbidsRaise = data[66]&forbidsRaiseBit != 0
-		state.Ceiling.IsBorrowed = data[66]&isBorrowedBit != 0
+		state.Ceiling.IsUnpaid = data[66]&isUnpaidBit != 0
 		state.Tab = data[67]
 	}
 	return state

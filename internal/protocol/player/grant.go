@@ -23,15 +23,14 @@ type Grant struct {
 	Kbps uint32
 	// Clock is the clock of the grant's times. A player that keeps its grant can echo a later reply of another edge.
 	Clock ClockID
-	// CoversManifest means that the grant's floor is the peak of the session's manifest. Only then may a player without
+	// CoversManifest means that the top of the session's manifest was chosen to fit the cap. Only then may a player without
 	// the module be given a pathway that has no gate.
 	CoversManifest bool
 	// ForbidsRaise means that a gate keeps its own ceiling if that is lower. An edge that may raise no ceiling sets it,
 	// because a peer may have pushed the gate a cut that the player's state lacks.
 	ForbidsRaise bool
-	// IsBorrowed means that the issuer has adopted the session, and the ledger may not have charged it for that yet. The
-	// next adopter then releases nothing from the issuer's allowance.
-	IsBorrowed bool
+	// IsUnpaid means that no credit has paid for the steps above the floor, because nothing enforces them on the session's PoP.
+	IsUnpaid bool
 }
 
 // GrantStep is one part of a grant, in the form that the module and the gates enforce.

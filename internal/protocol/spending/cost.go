@@ -1,5 +1,5 @@
-// Package spending is what edges, pop-agents and the ledger must agree on about money: the cost of a grant, the Schedule in
-// which allowances and commitments are stated, and the timing of their exchange.
+// Package spending is what edges, shards, pop-agents and the ledger must agree on about money: the cost of a grant, the Schedule in
+// which slices and credit are stated, and the timing of their exchange.
 package spending
 
 import (
@@ -17,43 +17,24 @@ import (
 const (
 	// Guard is the largest clock offset between an edge and a PoP: the links PoP, pop-agent, ledger, edge.
 	Guard = 3 * clock.MaxSkew
-	// RequestInterval is the period of an edge's requests.
+	// RequestInterval is the period of the requests of edges and shards.
 	RequestInterval = clock.Second / 2
 	// ConfirmationTimeout is the age of the newest answered request beyond which the budget is unconfirmed.
 	ConfirmationTimeout clock.Millis = promise.BudgetConfirmationMs
-	// GrowthPeriod is the period that AllowanceRequest.ViewersPerSecond covers.
-	GrowthPeriod = 12 * RequestInterval
-	// MaxMeterWait is how long a session's floor reservation waits for a late meter before it counts as expired. The ledger
-	// decides whether an expired floor is released.
-	MaxMeterWait = 5 * clock.Minute
-	// MaxRoundGap is the age of an allowance beyond which its edge has missed a round.
-	MaxRoundGap = 3 * clock.Second / 2
-	// TransferWindow follows the round of an allowance. The ledger may take back the money of the sessions whose ceilings end
-	// in it, once a peer has adopted them. Until its next allowance, the edge therefore gives that money to no other session.
-	TransferWindow = 45 * clock.Second
-	// MaxOutageLength is how long an allowance sustains the current ceilings without the ledger, if the money lasts.
+	// GrowthPeriod is the period over which the growth of the audience is measured.
+	GrowthPeriod = 6 * clock.Second
+	// MaxRequestAge is the age of its last request beyond which an edge or a shard counts as unreachable.
+	MaxRequestAge = 3 * clock.Second
+	// PoolLength is how long an edge's pool sustains its ceilings without a shard, and how long its seats are valid.
+	PoolLength = 75 * clock.Second
+	// MaxOutageLength is how long a slice sustains the current ceilings without the ledger, if the money lasts.
 	MaxOutageLength = 330 * clock.Second
-	// AssumedReloadKbps replaces an unset reload_kbps for a player without the module. It pays for a playlist of an hour. The retry
-	// rate does not get it, so it raises the cost of the shortest manifest only where the retries add less.
+	// AssumedReloadKbps replaces an unset reload_kbps in the worst case of a manifest. It pays for a playlist of an hour.
 	AssumedReloadKbps = 256
 	// maxReducedLength covers two minutes without edges, the age of the last grant, and the first rounds of the successors.
 	maxReducedLength = 140 * clock.Second
 	// gateRenewalInterval is the time between the requests of a gate that gets no pushes.
 	gateRenewalInterval clock.Millis = promise.GateRenewalIntervalMs
-)
-
-// The periods into which a charge divides the future. Each ends later than the one before it.
-const (
-	// PeriodCeiling ends with the ceiling of a session that reports.
-	PeriodCeiling = iota
-	// PeriodGateCeiling ends with the ceiling of a session whose gate has to ask for its grants.
-	PeriodGateCeiling
-	// PeriodReduced ends with the reduced ceilings.
-	PeriodReduced
-	// PeriodFloor has no end.
-	PeriodFloor
-	// PeriodCount is the number of periods.
-	PeriodCount
 )
 
 // FallbackPrices are the prices at which the players of a set of PoPs can fail over unasked.
@@ -75,11 +56,12 @@ func (p *FallbackPrices) addPop(t *topology.Topology, id topology.PopID) {
 // CostModel is what edges and the ledger derive from one version of the deployment.
 type CostModel struct {
 	Topology *topology.Topology
-	// PeriodLengths is the longest time from a grant to the end of each period.
-	PeriodLengths [PeriodFloor]clock.Millis
-	// MinCeilingLifetime is the shortest PeriodCeiling. It outlasts one lost reply.
+	// CeilingLength is the longest ceiling of a session that reports, and GateCeilingLength that of one whose gate has to ask
+	// for its grants. ReducedLength is the longest time from a grant to the end of its reduced step.
+	CeilingLength, GateCeilingLength, ReducedLength clock.Millis
+	// MinCeilingLifetime is the length of a ceiling while credit is short. It outlasts one lost reply.
 	MinCeilingLifetime clock.Millis
-	// OutageLength is MaxOutageLength, or less if a dead edge would otherwise reserve several budget windows.
+	// OutageLength is MaxOutageLength, or less if a dead shard would otherwise reserve several budget windows.
 	OutageLength clock.Millis
 	// ReportInterval, BucketDepth and PeakFactor are the highest of any channel. The last is peak / mean billed bitrate.
 	ReportInterval, BucketDepth clock.Millis
@@ -93,8 +75,8 @@ type CostModel struct {
 	ExpectedViewerCount int
 	// StandardFloorRate is the floor of a player with a token bucket, on the first channel at FallbackPrice.
 	StandardFloorRate money.Rate
-	// CheapestPop has the lowest price. cheapestGatedPop has the lowest of those with a gate, or is topology.NoPop.
-	CheapestPop, cheapestGatedPop topology.PopID
+	// CheapestPop has the lowest price.
+	CheapestPop topology.PopID
 }
 
 // NewCostModel derives the cost model of t.
@@ -116,20 +98,17 @@ func NewCostModel(t *topology.Topology) *CostModel {
 	lifetime = max(lifetime, numeric.RoundUp(m.ReportInterval, clock.Second)+3*player.ReplyTimeout)
 	// In a short window, the reduced steps of an audience that has left would otherwise leave no money for a new one.
 	reducedLength := min(maxReducedLength, max(t.Windows.Length/2, lifetime+gateRenewalInterval))
-	m.PeriodLengths = [...]clock.Millis{lifetime, lifetime + gateRenewalInterval, reducedLength}
+	m.CeilingLength, m.GateCeilingLength, m.ReducedLength = lifetime, lifetime+gateRenewalInterval, reducedLength
 	m.MinCeilingLifetime = min(lifetime, 2*m.ReportInterval+player.ReplyTimeout/2)
 	for _, region := range t.Deployment.Regions {
 		m.ExpectedViewerCount += region.ExpectedViewers
 	}
-	m.cheapestGatedPop = topology.NoPop
 	for id, pop := range t.Pops {
-		if pop.Price == t.LowestPrice && (t.Pops[m.CheapestPop].Price > pop.Price || pop.Gate != "") {
+		if pop.Price < t.Pops[m.CheapestPop].Price {
 			m.CheapestPop = topology.PopID(id)
 		}
 		if pop.Gate == "" {
 			m.MediaURLLifetime = clock.FromDuration(t.Deployment.Budget.GetMediaURLLifetime())
-		} else if m.cheapestGatedPop == topology.NoPop || pop.Price < t.Pops[m.cheapestGatedPop].Price {
-			m.cheapestGatedPop = topology.PopID(id)
 		}
 		m.addPop(t, topology.PopID(id))
 	}
@@ -180,67 +159,46 @@ func (m *CostModel) FindFloorPrice(report *player.Report, pop topology.PopID) mo
 	return max(m.Topology.Pops[pop].Price, m.RegionPrices[report.Cohort.Region()].FallbackPrice)
 }
 
-// ComputeFloorRate returns the most that the player of report can spend on pop and its fallbacks once its grant has run
-// out. coversManifest is that of the grant.
-func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID, coversManifest bool) money.Rate {
+// ComputeFloorRate returns the most that the player of report can spend on pop and its fallbacks once its grant has run out, if
+// a module or a gate limits it.
+func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID) money.Rate {
 	channel := &m.Topology.Channels[report.Channel]
-	price := m.FindFloorPrice(report, pop)
 	kbps := int64(channel.Renditions[0].BucketBilledKbps)
 	if report.Flags&player.NoBucket != 0 {
 		kbps = ComputeRetryKbps(channel)
 	}
-	rate := price.RateAt(kbps)
-	if report.Kind == player.Module && channel.ReloadBilledKbps > 0 {
-		if m.Topology.Pops[pop].Gate != "" {
-			// A move to a standard PoP that costs no more needs no allowance, even if that has no gate.
-			price = min(price, m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice)
-		}
-		rate = max(rate, price.RateAt(kbps+channel.ReloadBilledKbps))
+	if report.Kind == player.Module && m.Topology.Pops[pop].Gate == "" {
+		kbps += channel.ReloadBilledKbps
 	}
-	if coversManifest {
-		rate = max(rate, m.ComputeManifestRate(report, pop, FindTopRung(channel, report)))
+	return m.FindFloorPrice(report, pop).RateAt(kbps)
+}
+
+// ComputeManifestRate returns what is reserved for a player on pop that only a manifest which ends at rung limits.
+func (m *CostModel) ComputeManifestRate(channelID topology.ChannelID, pop topology.PopID, rung int) money.Rate {
+	channel := &m.Topology.Channels[channelID]
+	kbps := int64(channel.Renditions[rung].BilledKbps) + channel.ReloadBilledKbps
+	if m.Topology.Deployment.Budget.ReservesWorstCase {
+		peakKbps := int64(channel.Renditions[rung].PeakBilledKbps) + cmp.Or(channel.ReloadBilledKbps, AssumedReloadKbps)
+		kbps = max(peakKbps, ComputeRetryKbps(channel)+channel.ReloadBilledKbps)
 	}
-	return rate
+	return m.Topology.Pops[pop].Price.RateAt(kbps)
 }
 
-// ComputeLowestFloorRate returns the lowest ComputeFloorRate of any PoP. A gate can make up for a higher price, because a
-// module reserves no reloads there if all standard PoPs of its region have one.
-func (m *CostModel) ComputeLowestFloorRate(report *player.Report, coversManifest bool) money.Rate {
-	rate := m.ComputeFloorRate(report, m.CheapestPop, coversManifest)
-	if report.Kind != player.Module || m.cheapestGatedPop == topology.NoPop {
-		return rate
+// ComputeLastingRate returns what the player of report spends on pop without any credit: its floor, or the top of its manifest.
+func (m *CostModel) ComputeLastingRate(report *player.Report, pop topology.PopID) money.Rate {
+	if m.IsUnbounded(report.Kind, pop) {
+		return m.ComputeManifestRate(report.Channel, pop, m.FindTopRung(report))
 	}
-	return min(rate, m.ComputeFloorRate(report, m.cheapestGatedPop, coversManifest))
+	return m.ComputeFloorRate(report, pop)
 }
 
-// ComputeManifestRate returns the most that the player of report, with a manifest that ends at rung, can spend where pop
-// or its fallbacks have no gate.
-func (m *CostModel) ComputeManifestRate(report *player.Report, pop topology.PopID, rung int) money.Rate {
-	channel := &m.Topology.Channels[report.Channel]
-	price := m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice
-	if m.Topology.Pops[pop].Gate == "" {
-		price = max(price, m.Topology.Pops[pop].Price)
-	}
-	return price.RateAt(ComputeUngatedKbps(channel, rung))
-}
-
-// ComputeUngatedKbps returns the most that a player downloads if only a manifest that ends at rung limits it.
-func ComputeUngatedKbps(channel *topology.Channel, rung int) int64 {
-	peakKbps := int64(channel.Renditions[rung].PeakBilledKbps)
-	return max(peakKbps+getUngatedReloadKbps(channel), ComputeRetryKbps(channel)+channel.ReloadBilledKbps)
-}
-
-func getUngatedReloadKbps(channel *topology.Channel) int64 {
-	return cmp.Or(channel.ReloadBilledKbps, AssumedReloadKbps)
-}
-
-// ComputeRungRate returns the rate of a ceiling of rung on pop, for a player whose floor costs floorRate.
-func (m *CostModel) ComputeRungRate(report *player.Report, pop topology.PopID, rung int, floorRate money.Rate) money.Rate {
-	if rung <= 0 {
-		return floorRate
+// ComputeExcessRate returns the credit that a ceiling of rung on pop takes from a player whose floor costs floorRate.
+func (m *CostModel) ComputeExcessRate(report *player.Report, pop topology.PopID, rung int, floorRate money.Rate) money.Rate {
+	if rung <= 0 || m.IsUnbounded(report.Kind, pop) {
+		return 0
 	}
 	kbps := m.Topology.Channels[report.Channel].Renditions[rung].BucketBilledKbps
-	return max(floorRate, m.Topology.Pops[pop].Price.RateAt(int64(kbps)))
+	return max(0, m.Topology.Pops[pop].Price.RateAt(int64(kbps))-floorRate)
 }
 
 // ComputeRetryKbps returns the most that a player without a token bucket downloads at the lowest rung.
@@ -250,7 +208,8 @@ func ComputeRetryKbps(channel *topology.Channel) int64 {
 }
 
 // FindTopRung returns the highest rung of the manifest of report's session.
-func FindTopRung(channel *topology.Channel, report *player.Report) int {
+func (m *CostModel) FindTopRung(report *player.Report) int {
+	channel := &m.Topology.Channels[report.Channel]
 	if report.MaxKbps == 0 {
 		return len(channel.Ladder) - 1
 	}
@@ -265,31 +224,4 @@ func FindChargedRung(ladder topology.Ladder, kbps uint32) int {
 		rung++
 	}
 	return rung
-}
-
-// ComputePrepaidRate returns the floor rate that edge may use without an allowance.
-func (m *CostModel) ComputePrepaidRate(edge topology.NodeID) money.Rate {
-	node := m.Topology.FindNode(edge)
-	if node == nil {
-		return 0
-	}
-	return m.StandardFloorRate * money.Rate(node.PrepaidSeats)
-}
-
-// ComputeCostFactor replaces CostRise.GetFactor in the ledger's records that lack LedgerRecord.DefersPrepaid.
-func (m *CostModel) ComputeCostFactor(next *CostModel) float64 {
-	priceFactor := 1.0
-	for id, pop := range m.Topology.Pops {
-		priceFactor = max(priceFactor, float64(next.Topology.Pops[id].Price)/float64(pop.Price))
-	}
-	bitrateFactor := 1.0
-	for id := range min(len(m.Topology.Channels), len(next.Topology.Channels)) {
-		channel := &m.Topology.Channels[id]
-		updated := &next.Topology.Channels[id]
-		for rung, kbps := range channel.Ladder {
-			updatedKbps := updated.Renditions[updated.Ladder.FindRung(kbps)].BucketBilledKbps
-			bitrateFactor = max(bitrateFactor, float64(updatedKbps)/float64(channel.Renditions[rung].BucketBilledKbps))
-		}
-	}
-	return priceFactor * bitrateFactor
 }

@@ -2,7 +2,9 @@ package spending
 
 import (
 	"math"
+	"slices"
 
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -20,6 +22,9 @@ type Step struct {
 // Schedule is an immutable spend rate as a function of time. The ends of its steps ascend, and the last is Forever.
 type Schedule []Step
 
+// NoSpend is 0 at all times.
+var NoSpend = NewConstant(0)
+
 // NewConstant returns a schedule that is rate at all times.
 func NewConstant(rate money.Rate) Schedule { return Schedule{{Forever, rate}} }
 
@@ -34,11 +39,7 @@ func (s Schedule) AppendStep(end clock.Millis, rate money.Rate) Schedule {
 
 // Combine returns the schedule that is operation of s and other at each instant.
 func (s Schedule) Combine(other Schedule, operation func(a, b money.Rate) money.Rate) Schedule {
-	return s.CombineInto(make(Schedule, 0, len(s)+len(other)-1), other, operation)
-}
-
-// CombineInto is Combine with the empty buffer combined for its result.
-func (s Schedule) CombineInto(combined, other Schedule, operation func(a, b money.Rate) money.Rate) Schedule {
+	combined := make(Schedule, 0, len(s)+len(other)-1)
 	for len(s) > 0 {
 		end := min(s[0].End, other[0].End)
 		combined = combined.AppendStep(end, operation(s[0].Rate, other[0].Rate))
@@ -75,6 +76,13 @@ func (s Schedule) Subtract(other Schedule) Schedule {
 // Scale returns s multiplied by factor.
 func (s Schedule) Scale(factor float64) Schedule {
 	return s.Combine(s, func(rate, _ money.Rate) money.Rate { return rate.Scale(factor) })
+}
+
+// ScaleByRatio returns s multiplied, at each instant, by part / whole, which is at most 1.
+func (s Schedule) ScaleByRatio(part, whole Schedule) Schedule {
+	const unit = 1 << 40
+	ratios := part.Combine(whole, func(a, b money.Rate) money.Rate { return money.Rate(unit * numeric.DivideOrZero(a, b)) })
+	return s.Combine(ratios, func(rate, ratio money.Rate) money.Rate { return rate.Scale(float64(ratio) / unit) })
 }
 
 // DropBefore returns s without the steps that end at or before instant.
@@ -119,17 +127,6 @@ func (s Schedule) FindRange(from, until clock.Millis) (lowest, highest money.Rat
 	return lowest, highest
 }
 
-// FindDropBelow returns the first instant from from on at which s is below rate, or Forever.
-func (s Schedule) FindDropBelow(from clock.Millis, rate money.Rate) clock.Millis {
-	for _, step := range s.DropBefore(from) {
-		if step.Rate < rate {
-			break
-		}
-		from = step.End
-	}
-	return from
-}
-
 // Integrate returns the cost of [from, until), which is 0 if the interval is empty.
 func (s Schedule) Integrate(from, until clock.Millis) money.Fractional {
 	var cost money.Fractional
@@ -139,6 +136,38 @@ func (s Schedule) Integrate(from, until clock.Millis) money.Fractional {
 		from = end
 	}
 	return cost
+}
+
+// EndAt returns the schedule that is s before instant, and 0 from then on.
+func (s Schedule) EndAt(instant clock.Millis) Schedule { return s.SwitchAt(instant, NoSpend) }
+
+// Delay returns the schedule that has each rate of s length later.
+func (s Schedule) Delay(length clock.Millis) Schedule {
+	delayed := slices.Clone(s)
+	for index := range len(s) - 1 {
+		delayed[index].End += length
+	}
+	return delayed
+}
+
+// Coarsen returns an upper bound of s from now on, whose steps lengthen with their distance from now.
+func (s Schedule) Coarsen(now clock.Millis) (coarse Schedule) {
+	const stepsPerLength = 4
+	length := 2 * clock.Second
+	for from := now; len(s.DropBefore(from)) > 1; {
+		s = s.DropBefore(from)
+		if from-now >= stepsPerLength*length {
+			length *= 2
+		}
+		until := max(s[0].End, from-from%length+length)
+		if len(s.DropBefore(until)) == 1 {
+			until = s[len(s)-2].End
+		}
+		_, highest := s.FindRange(from, until)
+		coarse = coarse.AppendStep(until, highest)
+		from = until
+	}
+	return coarse.AppendStep(Forever, s.FinalRate())
 }
 
 // Encode returns s as a message.

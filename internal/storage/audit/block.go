@@ -18,7 +18,7 @@ const (
 	// FormatVersion is the version of the blocks that this release reads and writes.
 	FormatVersion = 1
 	// snapshotVersion rises when a release replays the same records to another snapshot. Every release reads all earlier ones.
-	snapshotVersion = 2
+	snapshotVersion = 3
 	// BlockLength is the number of records that are compressed together.
 	BlockLength = 16
 

@@ -30,12 +30,6 @@ const (
 	PositionsFile = "positions.pb"
 	// ClocksFile has an edge's message.StoredClocks.
 	ClocksFile = "clocks.pb"
-	// PrepaidFile has an edge's unused prepaid allowance.
-	PrepaidFile = "prepaid.pb"
-	// PrepaidClaimsFile has a message.EdgeHealth with only the PrepaidClaims that an edge knows.
-	PrepaidClaimsFile = "prepaid-claims.pb"
-	// FloorBoundFile has the message.FloorBound of an edge's last allowance.
-	FloorBoundFile = "floor-bound.pb"
 )
 
 // LogSamplesFile holds a ledger's samples of the CDN logs, as frames of message.LogChanges.

@@ -1,0 +1,52 @@
+package escrow
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// discoveryLength is the time in which all buyers find a new leader. An earlier request would show the ledger no demand.
+const discoveryLength = 5 * clock.Second / 4
+
+// RequestSlice sends the ledgers the sum of the buyers' requests, if that is due. Its size does not depend on their number.
+func (s *Seller) RequestSlice(now clock.Millis, model *spending.CostModel) {
+	if now-s.requestedAt < spending.RequestInterval || now-s.startedAt < discoveryLength && s.state.GetSlice() != nil {
+		return
+	}
+	s.requestedAt = now
+	slice := s.state.GetSlice()
+	request := &message.SliceRequest{
+		Shard: uint32(s.shard), OpenedAtMs: s.state.GetOpenedAtMs(), SentAtMs: int64(now), Version: slice.GetVersion(), Held: slice.GetSchedule(),
+		SeatLimit: slice.GetSeatLimit(), Allocated: s.state.GetAllocated(), AllocatedSeatRate: s.state.GetAllocatedSeatRate(),
+		Audience: &message.Audience{}, StartedAtMs: int64(s.processStartedAt),
+	}
+	// An edge that has stopped asking may still use its pool, and its players their grants.
+	s.buyers = slices.DeleteFunc(s.buyers, func(b *buyer) bool { return b.getAge(now) > max(model.ReducedLength, spending.PoolLength) })
+	needed := s.allocated
+	for _, b := range s.buyers {
+		audience := b.request.Audience
+		if b.getAge(now) <= spending.MaxRequestAge {
+			spending.AddAudience(request.Audience, audience)
+			request.Audience.SeatRate += int64(b.soldSeatRate)
+			request.StartedAtMs = min(request.StartedAtMs, b.request.StartedAtMs)
+			needed = needed.Add(b.unmet)
+			continue
+		}
+		spending.AddSales(request.Audience, audience)
+		if b.getAge(now) <= spending.PoolLength {
+			request.UnreportedRate += b.request.PoolRate
+			request.UnreportedSeatRate += audience.SeatRate + int64(b.soldSeatRate)
+		}
+	}
+	request.Needed = needed.Coarsen(now).Encode()
+	var waitingSeatRate int64
+	request.Arrivals, waitingSeatRate = s.arrivals.TakeBatch(now)
+	request.UnreportedSeatRate += waitingSeatRate
+	for _, ledger := range model.Topology.ListNodes(config.RoleLedger) {
+		s.send(ledger, request)
+	}
+}

@@ -1,0 +1,221 @@
+package escrow
+
+import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
+)
+
+const (
+	// saleInterval is the shortest time between two records, which bounds their number whatever the number of edges is.
+	saleInterval = clock.Second / 5
+	// heldSeatShare is the part of the spare seats that the edges hold. The rest can go to any of them without the ledger.
+	heldSeatShare = 0.6
+	// maxSeatFactor is the multiple of its share beyond which an edge drops seats.
+	maxSeatFactor = 1.25
+)
+
+// Seller is the soft state of one term of a shard's leader.
+type Seller struct {
+	shard     topology.ShardID
+	send      role.SendFunc
+	startedAt clock.Millis
+	// processStartedAt is the start of the leader's process.
+	processStartedAt clock.Millis
+	// state is the committed one, or nil. allocated is the exact form of its upper bound.
+	state     *message.Escrow
+	allocated spending.Schedule
+	// offered is the newest slice from the ledger, and terms its newest terms. Both may be nil.
+	offered *message.Slice
+	terms   *message.BudgetTerms
+	// buyers is in ascending order of incarnation.
+	buyers   []*buyer
+	arrivals spending.ArrivalQueue
+	// pending is nil unless a record awaits its commit.
+	pending             *sale
+	soldAt, requestedAt clock.Millis
+}
+
+// buyer is the last request of one edge process.
+type buyer struct {
+	edge       topology.NodeID
+	request    *message.CreditRequest
+	isAnswered bool
+	// unmet is what the reply lacked, and soldSeatRate the seats that it had.
+	unmet        spending.Schedule
+	soldSeatRate money.Rate
+}
+
+func (b *buyer) getAge(now clock.Millis) clock.Millis { return now - clock.Millis(b.request.SentAtMs) }
+
+// NewSeller continues from state, which is the shard's committed one or nil.
+func NewSeller(now clock.Millis, env role.Environment, shard topology.ShardID, state *message.Escrow) *Seller {
+	return &Seller{
+		shard: shard, send: env.Send, startedAt: now, processStartedAt: env.StartedAt, state: state, allocated: spending.DecodeSchedule(state.GetAllocated()),
+	}
+}
+
+// RecordRequest queues request for the next sale, unless it is no newer than the last of its process.
+func (s *Seller) RecordRequest(now clock.Millis, edge topology.NodeID, request *message.CreditRequest) {
+	if request.Audience == nil || (now-clock.Millis(request.SentAtMs)).Abs() > spending.MaxRequestAge {
+		return
+	}
+	index, found := slices.BinarySearchFunc(s.buyers, request.Incarnation, func(b *buyer, incarnation uint64) int {
+		return cmp.Compare(b.request.Incarnation, incarnation)
+	})
+	if !found {
+		s.buyers = slices.Insert(s.buyers, index, &buyer{edge: edge, unmet: spending.NoSpend})
+	}
+	b := s.buyers[index]
+	if request.SentAtMs <= b.request.GetSentAtMs() {
+		return
+	}
+	if request.Arrivals != nil && request.Arrivals.Sequence != b.request.GetArrivals().GetSequence() {
+		spending.AddArrivals(s.arrivals.OpenBatch(), request.Arrivals)
+	}
+	b.request, b.isAnswered, b.soldSeatRate = request, false, 0
+}
+
+// RecordReply keeps the ledger's reply for the next sale.
+func (s *Seller) RecordReply(reply *message.SliceReply) {
+	s.arrivals.Acknowledge(reply.ArrivalsSequence)
+	if reply.Terms.GetRoundAtMs() > s.terms.GetRoundAtMs() {
+		s.terms = reply.Terms
+	}
+	isNewer := reply.Slice.GetVersion() > max(s.offered.GetVersion(), s.state.GetSlice().GetVersion())
+	if isNewer && reply.Slice.OpenedAtMs == s.state.GetOpenedAtMs() {
+		s.offered = reply.Slice
+	}
+}
+
+// sale is a record and the replies that follow its commit.
+type sale struct {
+	record    *message.Escrow
+	allocated spending.Schedule
+	replies   []reply
+}
+
+type reply struct {
+	buyer  *buyer
+	credit *message.Credit
+	unmet  spending.Schedule
+}
+
+// BuildRecord returns the next record to commit, or nil. The caller follows it with Commit or Abort.
+func (s *Seller) BuildRecord(now clock.Millis) *message.Escrow {
+	if s.pending != nil || now-s.soldAt < saleInterval && s.offered == nil {
+		return nil
+	}
+	waiting := slices.DeleteFunc(slices.Clone(s.buyers), func(b *buyer) bool { return b.isAnswered || b.getAge(now) > spending.MaxRequestAge })
+	if len(waiting) == 0 && s.offered == nil {
+		return nil
+	}
+	s.soldAt = now
+	from := now - clock.Second - spending.Guard
+	record := &message.Escrow{OpenedAtMs: cmp.Or(s.state.GetOpenedAtMs(), int64(now)), Slice: s.offered, AllocatedSeatRate: s.state.GetAllocatedSeatRate()}
+	s.pending = &sale{record: record, allocated: s.allocated.DropBefore(from)}
+	bound := spending.DecodeSchedule(s.state.GetAllocated())
+	if factor := s.offered.GetRiseFactor(); factor > 1 {
+		// The credit that has been sold buys the same bytes at higher costs.
+		s.pending.allocated, bound = s.pending.allocated.Scale(factor), bound.Scale(factor)
+	}
+	slice := cmp.Or(s.offered, s.state.GetSlice())
+	for _, b := range waiting {
+		credit := &message.Credit{
+			Shard: uint32(s.shard), Incarnation: b.request.Incarnation, RequestMs: b.request.SentAtMs, ArrivalsSequence: b.request.Arrivals.GetSequence(),
+			Terms: s.terms, MaxSeatRate: b.request.Audience.SeatRate,
+		}
+		s.pending.replies = append(s.pending.replies, reply{b, credit, spending.DecodeSchedule(b.request.Lacking).DropBefore(from)})
+		b.isAnswered = true
+	}
+	// An edge with earlier settings would sell at the costs from before a rise.
+	eligible := slices.DeleteFunc(s.pending.listReplies(), func(r *reply) bool { return r.buyer.request.SettingsVersion < slice.GetSettingsVersion() })
+	schedule := spending.DecodeSchedule(slice.GetSchedule())
+	s.pending.sellCredit(schedule, eligible)
+	if now < clock.Millis(slice.GetValidUntilMs()) {
+		s.sellSeats(now, money.Rate(slice.SeatLimit), eligible)
+	}
+	// The bound must not exceed what the ledger already counts.
+	record.Allocated = s.pending.allocated.Coarsen(from).Min(bound.Max(schedule)).DropBefore(from).Encode()
+	return record
+}
+
+func (s *sale) listReplies() []*reply {
+	replies := make([]*reply, len(s.replies))
+	for index := range s.replies {
+		replies[index] = &s.replies[index]
+	}
+	return replies
+}
+
+// sellCredit gives each of replies, at each instant, the same share of what it lacks, as far as slice has not been sold.
+func (s *sale) sellCredit(slice spending.Schedule, replies []*reply) {
+	lacking := spending.NoSpend
+	for _, r := range replies {
+		lacking = lacking.Add(r.unmet)
+	}
+	available := slice.Subtract(s.allocated)
+	for _, r := range replies {
+		credit := r.unmet.ScaleByRatio(available.Min(lacking), lacking).Min(available)
+		available, lacking = available.Subtract(credit), lacking.Subtract(r.unmet)
+		r.credit.Schedule, r.unmet = credit.Encode(), r.unmet.Subtract(credit)
+		s.allocated = s.allocated.Add(credit)
+	}
+}
+
+// sellSeats raises the seats of each of replies to what it needs, plus its share of the spare ones.
+func (s *Seller) sellSeats(now clock.Millis, limit money.Rate, replies []*reply) {
+	record := s.pending.record
+	var total message.Audience
+	for _, b := range s.buyers {
+		if audience := b.request.Audience; b.getAge(now) <= spending.MaxRequestAge {
+			total.SeatRate += audience.SeatRate + int64(b.soldSeatRate)
+			total.NeededSeatRate += audience.NeededSeatRate
+			total.ViewerCount += audience.ViewerCount + 1
+			total.EdgeCount++
+		}
+	}
+	// That is negative if the ledger has lowered the limit to take back the edges' seats.
+	availableRate := limit - money.Rate(record.AllocatedSeatRate)
+	totalRate := max(0, availableRate+money.Rate(total.SeatRate))
+	neededShare := min(1, numeric.DivideOrZero(totalRate, money.Rate(total.NeededSeatRate)))
+	spareRate := max(0, totalRate-money.Rate(total.NeededSeatRate))
+	for _, r := range replies {
+		audience := r.buyer.request.Audience
+		share := (numeric.DivideOrZero(audience.ViewerCount+1, total.ViewerCount) + numeric.DivideOrZero(1, total.EdgeCount)) / 2
+		neededRate := money.Rate(audience.NeededSeatRate).Scale(neededShare)
+		lackingRate := neededRate + spareRate.Scale(heldSeatShare*share) - money.Rate(audience.SeatRate)
+		r.credit.SeatRate = int64(max(0, min(lackingRate, availableRate)))
+		r.credit.MaxSeatRate = int64(max(neededRate, min(money.Rate(audience.NeededSeatRate), totalRate)) + spareRate.Scale(maxSeatFactor*heldSeatShare*share))
+		availableRate -= money.Rate(r.credit.SeatRate)
+		record.AllocatedSeatRate += r.credit.SeatRate
+	}
+}
+
+// Commit sends the replies of the last record, which has produced state.
+func (s *Seller) Commit(state *message.Escrow) {
+	sold := s.pending
+	s.state, s.allocated, s.pending = state, sold.allocated, nil
+	if sold.record.Slice != nil || sold.record.OpenedAtMs == int64(s.soldAt) {
+		// The ledger issues the next slice only after this acknowledgement.
+		s.requestedAt = 0
+	}
+	if s.offered == sold.record.Slice {
+		s.offered = nil
+	}
+	for _, r := range sold.replies {
+		r.buyer.unmet = r.unmet
+		r.buyer.soldSeatRate += money.Rate(r.credit.SeatRate)
+		s.send(r.buyer.edge, r.credit)
+	}
+}
+
+// Abort follows a record that will not be committed.
+func (s *Seller) Abort() { s.pending = nil }

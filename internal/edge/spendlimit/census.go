@@ -1,0 +1,105 @@
+package spendlimit
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// census counts the sessions during each pass of the sweep, so that it adds no work to a report.
+type census struct {
+	audience message.Audience
+	// pops is indexed by PopID.
+	pops     []popUse
+	lastPass *message.Audience
+}
+
+// popUse is a message.PopUse.
+type popUse struct {
+	usedKbps              int64
+	soldRate, exposedRate money.Rate
+}
+
+// Sweep is called about once a second for each session. It clears c and returns true once the session cannot resume without a seat.
+func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) {
+	l.refreshIfDue(now)
+	paidRate := c.paid.getRate(l.pool.current)
+	if c.lastingRate == 0 || now >= c.activeUntil.Expand(now) {
+		c.usedKbps = 0
+		// The session may still renew here, if its reports go to any edge.
+		if c.lastingRate == 0 || now >= c.activeUntil.Expand(now)+l.model.ReportInterval/2 || now >= c.wanderingUntil.Expand(now) {
+			l.setDemand(c, grantCost{})
+		}
+		if paidRate == 0 && (c.lastingRate == 0 || now >= c.idleUntil.Expand(now)) {
+			l.setDemand(c, grantCost{})
+			*c = SessionCharge{}
+			return true
+		}
+	}
+	audience, pop := &l.census.audience, &l.census.pops[c.pop]
+	isManifest := c.limit >= limitedByManifest && !(c.limit == limitedByManifest && l.model.Topology.Deployment.Budget.ReservesWorstCase)
+	// A wandering session that is silent here counts at another edge.
+	if !isManifest && (c.usedKbps != 0 || c.wanderingUntil.Expand(now) <= c.reportedAt.Expand(now)) {
+		pop.soldRate += c.lastingRate + paidRate
+	}
+	if c.limit == limitedByGate {
+		pop.exposedRate += max(0, l.model.Topology.Pops[c.pop].Price.RateAt(int64(c.topKbps))-c.lastingRate)
+	}
+	// This credit is sold, and no renewal can use it.
+	audience.SteadyRate += int64(max(0, paidRate-l.demand.classes[c.class].ceiling))
+	if c.usedKbps != 0 {
+		l.countActiveSession(now, c, isManifest, paidRate)
+	}
+	return false
+}
+
+func (l *SpendLimiter) countActiveSession(now clock.Millis, c *SessionCharge, isManifest bool, paidRate money.Rate) {
+	audience, pop := &l.census.audience, &l.census.pops[c.pop]
+	audience.ViewerCount++
+	usedRate := money.Rate(0)
+	if c.usedKbps != pausedKbps {
+		pop.usedKbps += int64(c.usedKbps)
+		usedRate = l.model.Topology.Pops[c.pop].Price.RateAt(int64(c.usedKbps))
+	}
+	switch {
+	case !isManifest:
+		audience.FloorRate += int64(c.lastingRate)
+		if c.limit != limitedByModule {
+			audience.GatedFloorRate += int64(c.lastingRate)
+		}
+		// The count is up to a second old when it is sent.
+		audience.BufferedMicros += int64((c.lastingRate + paidRate).FractionalCostOver(max(0, c.bufferedUntil.Expand(now)-now-clock.Second/2)))
+		c.bufferedUntil = clock.Stamp(max(now, c.bufferedUntil.Expand(now)))
+	case c.limit == unsteered:
+		audience.UnsteeredRate += int64(usedRate)
+		fallthrough
+	default:
+		audience.ManifestCount++
+		audience.ManifestRate += int64(usedRate)
+		pop.soldRate += usedRate
+	}
+}
+
+// FinishSweep follows each pass over all sessions.
+func (l *SpendLimiter) FinishSweep() {
+	c := &l.census
+	c.lastPass = proto.CloneOf(&c.audience)
+	for pop, use := range c.pops {
+		if use != (popUse{}) {
+			c.lastPass.Pops = append(c.lastPass.Pops, &message.PopUse{
+				Pop: uint32(pop), UsedKbps: use.usedKbps, SoldRate: int64(use.soldRate), ExposedRate: int64(use.exposedRate),
+			})
+		}
+	}
+	c.audience.Reset()
+	clear(c.pops)
+}
+
+func (c *census) copyLastPass() *message.Audience {
+	if c.lastPass == nil {
+		return &message.Audience{}
+	}
+	return proto.CloneOf(c.lastPass)
+}

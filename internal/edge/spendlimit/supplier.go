@@ -1,0 +1,170 @@
+package spendlimit
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+const (
+	// replyTimeout is the time after which a request without a reply is replaced. An earlier one could buy the same credit twice.
+	replyTimeout = clock.Second
+	// supplierTimeout is the time without a useful reply after which the edge tries the next shard.
+	supplierTimeout = 2 * clock.Second
+	// leadLength is how far the pool reaches beyond the end of a new grant, so that it lasts until a late reply.
+	leadLength = 3 * clock.Second
+	// The pool has marginShare of the demand for fluctuations, and arrivalFactor times the arrivals of the last report interval.
+	marginShare   = 0.03
+	arrivalFactor = 3
+)
+
+// supplier is the shard from which the edge buys. Any shard will do. The edge returns to its home whenever that works, because
+// a shard's slice follows the demand of its buyers only while it reaches the ledger.
+type supplier struct {
+	home, shard topology.ShardID
+	// leader is the sender of the last reply, or "".
+	leader topology.NodeID
+	// acceptedAt is the time of the last request whose reply was accepted. answeredAt is when the last useful one arrived.
+	requestedAt, acceptedAt, answeredAt clock.Millis
+	// isStarved means that the last request lacked credit for the next ceilings.
+	isStarved bool
+	// isHomeExhausted means that home has had no credit left, and no ledger.
+	isHomeExhausted bool
+	hasSold         bool
+}
+
+// selectHome spreads the edges of a region over its shards. A restarted edge gets its predecessor's.
+func (s *supplier) selectHome(t *topology.Topology, self topology.NodeID) {
+	var shards []topology.ShardID
+	for _, region := range t.ListEdgeRegions(self) {
+		shards = append(shards, t.Regions[region].Shards...)
+	}
+	if len(shards) > 0 && (s.requestedAt == 0 || !slices.Contains(shards, s.home)) {
+		s.home = shards[crc32.ChecksumIEEE([]byte(self))%uint32(len(shards))]
+		s.shard, s.leader = s.home, ""
+	}
+}
+
+// RecordBatch follows a batch that the edge has applied from the leader of shard.
+func (l *SpendLimiter) RecordBatch(now clock.Millis, shard topology.ShardID, leader topology.NodeID, isBudgetConfirmed bool) {
+	s := &l.supplier
+	isBetter := isBudgetConfirmed && !l.IsConfirmed(now)
+	isHomeBack := shard == s.home && (isBudgetConfirmed || !s.isHomeExhausted && !l.IsConfirmed(now))
+	if shard != s.shard && (isBetter && now-s.answeredAt <= supplierTimeout && s.hasSold || isHomeBack) {
+		s.shard, s.answeredAt = shard, now
+	}
+	if shard == s.shard {
+		s.leader = leader
+	}
+}
+
+// Tick refreshes the limits and sends a request when one is due.
+func (l *SpendLimiter) Tick(now clock.Millis) {
+	l.refreshIfDue(now)
+	s := &l.supplier
+	isAnswered := s.acceptedAt == s.requestedAt
+	if age := now - s.requestedAt; age < spending.RequestInterval || !isAnswered && age < replyTimeout {
+		return
+	}
+	shards := l.model.Topology.Shards
+	if now-s.answeredAt >= supplierTimeout {
+		s.shard, s.leader, s.answeredAt = (s.shard+1)%topology.ShardID(len(shards)), "", now
+	}
+	s.requestedAt = now
+	request := l.buildRequest(now)
+	if s.leader != "" {
+		l.env.Send(s.leader, request)
+	}
+	for _, replica := range shards[s.shard].Replicas {
+		if replica != s.leader && (s.leader == "" || !isAnswered) {
+			l.env.Send(replica, request)
+		}
+	}
+}
+
+func (l *SpendLimiter) buildRequest(now clock.Millis) *message.CreditRequest {
+	l.refresh(now)
+	request := &message.CreditRequest{
+		Shard: uint32(l.supplier.shard), Incarnation: l.env.Incarnation, StartedAtMs: int64(l.env.StartedAt), SentAtMs: int64(now),
+		SettingsVersion: l.env.Settings.Version, Lacking: l.computeLacking(now).Encode(), PoolRate: int64(slices.Max(l.pool.unsold[:])),
+		Audience: l.census.copyLastPass(),
+	}
+	d, audience := &l.demand, request.Audience
+	l.supplier.isStarved = l.sessionLimit < d.ceilings.rate+d.floorRate
+	audience.EdgeCount = 1
+	audience.RequestedRate = int64(d.ceilings.rate + d.floorRate)
+	audience.PaidRate = int64(*l.paidCeilings.at(l.pool.current + 1) + d.floorRate)
+	audience.SteadyRate += int64(d.ceilings.rate + l.computeMarginRate())
+	audience.WaitingCount = l.CountRefusedJoins()
+	audience.NeededSeatRate = int64(arrivalFactor*max(l.recent.current.seatRate, l.recent.previous.seatRate) + l.model.StandardFloorRate)
+	request.Arrivals, audience.SeatRate = l.arrivals.TakeBatch(now)
+	audience.SeatRate += int64(l.seats.open(l.supplier.shard).rate)
+	return request
+}
+
+func (l *SpendLimiter) computeMarginRate() money.Rate {
+	return l.demand.ceilings.rate.Scale(marginShare) + arrivalFactor*max(l.recent.current.creditRate, l.recent.previous.creditRate)
+}
+
+// computeLacking returns the credit that would let all sessions keep their ceilings for PoolLength, and renew their reduced steps.
+func (l *SpendLimiter) computeLacking(now clock.Millis) (lacking spending.Schedule) {
+	d := &l.demand
+	marginRate := l.computeMarginRate()
+	var roomRate money.Rate
+	if l.IsConfirmed(now) {
+		marginRate += d.ceilings.rate.Scale(l.terms.RoomShare)
+		roomRate = money.Rate(l.terms.RoomRate)
+	}
+	roomEnd := findEndSlot(now + l.model.CeilingLength + leadLength)
+	poolEnd := findEndSlot(now + min(spending.PoolLength, l.model.OutageLength))
+	end := max(poolEnd, findEndSlot(now+l.model.ReducedLength+leadLength))
+	lacking = lacking.AppendStep(l.pool.current.getStart(), 0)
+	for s := l.pool.current; s < end; s++ {
+		rate := d.reduced.rate - *l.paidReduced.at(s)
+		if s < poolEnd {
+			rate = d.ceilings.rate - *l.paidCeilings.at(s)
+		}
+		if s < roomEnd {
+			rate += roomRate
+		}
+		lacking = lacking.AppendStep((s + 1).getStart(), max(0, rate+marginRate-*l.pool.unsold.at(s)))
+	}
+	return lacking.AppendStep(spending.Forever, 0)
+}
+
+// Accept adds credit to the pool, unless it was sold to another process, or a later reply has been accepted.
+func (l *SpendLimiter) Accept(now clock.Millis, from topology.NodeID, credit *message.Credit) {
+	s := &l.supplier
+	requestedAt := clock.Millis(credit.RequestMs)
+	if credit.Incarnation != l.env.Incarnation || requestedAt <= s.acceptedAt {
+		return
+	}
+	s.acceptedAt = requestedAt
+	l.refreshIfDue(now)
+	schedule := spending.DecodeSchedule(credit.Schedule)
+	l.pool.addCredit(schedule)
+	stock := l.seats.open(topology.ShardID(credit.Shard))
+	stock.rate, stock.until = min(stock.rate+money.Rate(credit.SeatRate), money.Rate(credit.MaxSeatRate)), requestedAt+spending.PoolLength
+	l.arrivals.Acknowledge(credit.ArrivalsSequence)
+	if credit.Terms.GetRoundAtMs() > l.terms.RoundAtMs {
+		l.terms = credit.Terms
+	}
+	isEmpty := len(schedule) == 1 && credit.SeatRate == 0
+	s.hasSold = s.hasSold || !isEmpty
+	if topology.ShardID(credit.Shard) == s.shard {
+		s.leader = from
+		isExhausted := isEmpty && (s.isStarved || !s.hasSold) && now-clock.Millis(credit.Terms.GetRoundAtMs()) > spending.ConfirmationTimeout
+		if s.shard == s.home {
+			s.isHomeExhausted = isExhausted
+		}
+		if !isExhausted {
+			s.answeredAt = now
+		}
+	}
+	l.refresh(now)
+}

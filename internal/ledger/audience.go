@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+const (
+	// duplicateLength outlasts the time for which two edges or two shards count a session that has changed its own.
+	duplicateLength = 10 * clock.Second
+	// evidenceLength is how long after their end silent floors still count as far as the meters show unexplained bytes. By then, the
+	// measured offsets include those.
+	evidenceLength = 10 * clock.Minute
+	// unexplainedFloorFactor is the floor rate that is kept for each unit of unexplained spend.
+	unexplainedFloorFactor = 1.5
+	// pauseLength is the period of the peak of the manifests. It is held for one to two periods, which outlasts a half-time break.
+	pauseLength = 15 * clock.Minute
+	// departureMemory is the time constant of the departure rate. Until it is measured, sessions last defaultSessionLength, as if
+	// priorDepartureCount departures had shown that.
+	departureMemory      = 20 * clock.Minute
+	defaultSessionLength = 90 * clock.Minute
+	priorDepartureCount  = 3
+	// intactShare is the part of its recent peak below which the reporting audience may lack sessions that still play on their grants.
+	intactShare = 0.9
+	// manifestMargin covers the errors of the measured spend of manifests.
+	manifestMargin = 1.02
+)
+
+// audience estimates what the sessions cost without any credit. It names none of them: the sessions that have stopped reporting are the
+// arrivals less the growth of those that report, whichever edges and shards have failed.
+type audience struct {
+	*message.AudienceEstimate
+	// floorRate and manifestRate are the results of the last update. measuredRate is the latter without the paused players and the margin.
+	floorRate, manifestRate, measuredRate money.Rate
+	// unseenCount is the viewers that only the meters show.
+	unseenCount float64
+}
+
+// getDeparturesPerSecond returns the share of the sessions that end in one second.
+func (a *audience) getDeparturesPerSecond() float64 {
+	return (max(0, a.DepartureCount) + priorDepartureCount) / (a.ViewerSeconds + priorDepartureCount*defaultSessionLength.Seconds())
+}
+
+// countViewers follows elapsed, in which arrivals have joined. It reports whether far fewer sessions report than recently.
+func (a *audience) countViewers(now, elapsed clock.Millis, model *spending.CostModel, reported *message.Audience, arrivals *message.ArrivalSums) (isIncomplete bool) {
+	isIncomplete = float64(reported.ViewerCount) < intactShare*float64(updatePeak(a.ViewerPeak, now, model.ReducedLength, reported.ViewerCount))
+	// A sudden change is an outage, a pause, or the end of one.
+	departureCount := float64(arrivals.ViewerCount + a.ViewerCount - reported.ViewerCount)
+	maxCount := 3 + 0.02*float64(max(a.ViewerCount, reported.ViewerCount))*elapsed.Seconds()
+	decay := math.Exp(-float64(elapsed) / float64(departureMemory))
+	a.DepartureCount = decay*a.DepartureCount + min(max(departureCount, -maxCount), maxCount)
+	a.ViewerSeconds = decay*a.ViewerSeconds + float64(reported.ViewerCount)*elapsed.Seconds()
+	a.ViewerCount = reported.ViewerCount
+
+	survival := math.Exp(-a.getDeparturesPerSecond() * elapsed.Seconds())
+	a.ManifestCount = survival*a.ManifestCount + float64(arrivals.ManifestCount)
+	a.ManifestRate = survival*a.ManifestRate + float64(arrivals.ManifestRate)
+	return isIncomplete
+}
+
+// updatePeak records value, and returns the highest of the last one or two periods.
+func updatePeak(peak *message.RecentPeak, now, period clock.Millis, value int64) int64 {
+	if age := now - clock.Millis(peak.FromMs); age >= 2*period {
+		peak.FromMs, peak.Current, peak.Previous = int64(now), 0, 0
+	} else if age >= period {
+		peak.FromMs, peak.Current, peak.Previous = int64(now), 0, peak.Current
+	}
+	peak.Current = max(peak.Current, value)
+	return max(peak.Current, peak.Previous)
+}
+
+// countFloors sets floorRate. A session that falls silent counts for silentLength, or for gatedLength if it has no module.
+// unexplainedRate is the recent spend that neither the reports nor the measured offsets explain.
+func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arrivedRate int64, silentLength, gatedLength clock.Millis, unexplainedRate money.Rate) {
+	if now >= clock.Millis(a.Duplicate.UntilMs) {
+		a.Duplicate.Rate = 0
+	}
+	lostRate := arrivedRate + a.ActiveRate - reported.FloorRate
+	a.ActiveRate = reported.FloorRate
+	if lostRate >= 0 {
+		canceledRate := min(lostRate, a.Duplicate.Rate)
+		a.Duplicate.Rate -= canceledRate
+		lostRate -= canceledRate
+		gatedRate := int64(getGatedShare(reported) * float64(lostRate))
+		a.addSilent(now, lostRate-gatedRate, silentLength)
+		a.addSilent(now, gatedRate, gatedLength)
+	} else {
+		a.removeSilent(now, -lostRate)
+	}
+	a.Silent = slices.DeleteFunc(a.Silent, func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+evidenceLength })
+	var heldRate, endedRate money.Rate
+	for _, silent := range a.Silent {
+		if now < clock.Millis(silent.UntilMs) {
+			heldRate += money.Rate(silent.Rate)
+		} else {
+			endedRate += money.Rate(silent.Rate)
+		}
+	}
+	keptRate := min(heldRate+endedRate, max(heldRate, unexplainedRate.Scale(unexplainedFloorFactor)))
+	a.floorRate = money.Rate(a.ActiveRate-a.Duplicate.Rate) + keptRate
+}
+
+// addSilent rounds the end up, so that the number of entries does not depend on length.
+func (a *audience) addSilent(now clock.Millis, rate int64, length clock.Millis) {
+	step := 4 * clock.Second
+	for step < length/16 {
+		step *= 2
+	}
+	untilMs := int64(numeric.RoundUp(now+length, step))
+	if index := slices.IndexFunc(a.Silent, func(s *message.SilentFloors) bool { return s.UntilMs == untilMs }); index >= 0 {
+		a.Silent[index].Rate += rate
+	} else if rate > 0 {
+		a.Silent = append(a.Silent, &message.SilentFloors{Rate: rate, UntilMs: untilMs})
+	}
+}
+
+// removeSilent takes a growth that no arrival explains for the return of the sessions that last fell silent.
+func (a *audience) removeSilent(now clock.Millis, rate int64) {
+	for _, silent := range slices.Backward(a.Silent) {
+		// Such a session may not be one of those whose floors have ended.
+		if now < clock.Millis(silent.UntilMs) {
+			returnedRate := min(rate, silent.Rate)
+			silent.Rate -= returnedRate
+			rate -= returnedRate
+		}
+	}
+	if a.Duplicate.Rate == 0 {
+		a.Duplicate.UntilMs = int64(now + duplicateLength)
+	}
+	a.Duplicate.Rate += rate
+}
+
+// sumSilentGatedRate returns the silent floors that still count and may be those of players without the module.
+func (a *audience) sumSilentGatedRate(now clock.Millis, reported *message.Audience) (total money.Rate) {
+	for _, silent := range a.Silent {
+		if now < clock.Millis(silent.UntilMs) {
+			total += money.Rate(silent.Rate)
+		}
+	}
+	return total.Scale(getGatedShare(reported))
+}
+
+// getGatedShare returns the part of the floors that belongs to players without the module. Any may if none reports.
+func getGatedShare(reported *message.Audience) float64 {
+	if reported.FloorRate == 0 {
+		return 1
+	}
+	return numeric.DivideOrZero(reported.GatedFloorRate, reported.FloorRate)
+}
+
+// countManifests sets manifestRate from the reports, and from unseenRate, which only the meters show. A fall beyond the usual departures
+// counts as a pause.
+func (a *audience) countManifests(now clock.Millis, reported *message.Audience, unseenRate money.Rate) {
+	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
+	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.measuredRate, money.Rate(a.ManifestRate)))))
+	a.manifestRate = max(a.measuredRate, min(peakRate, money.Rate(a.ManifestRate))).Scale(manifestMargin)
+	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
+}
+
+// findSilentLengths returns the arguments of countFloors. A silent session may resume until its IdleUntil, or play on until a meter
+// that is meterLag late has shown that.
+func findSilentLengths(model *spending.CostModel, idleLength, meterLag clock.Millis) (silentLength, gatedLength clock.Millis) {
+	const maxMeterWait = 5 * clock.Minute
+	silentLength = max(idleLength, player.IdleTimeout+model.ReportInterval, min(meterLag, maxMeterWait)+2*fastOffsetLength)
+	gatedLength = max(silentLength, model.ReducedLength)
+	if model.Topology.Deployment.Budget.ReservesWorstCase {
+		gatedLength = max(gatedLength, model.MediaURLLifetime)
+	}
+	return silentLength, gatedLength
+}

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"cmp"
+
+	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// The cap depends on none of the policies in this file.
+const (
+	// maxIdleLength outlasts a half-time break.
+	maxIdleLength = 20 * clock.Minute
+	// Idle sessions keep their floors for maxIdleLength while the audience takes at most ampleShare of the cap. The time
+	// falls to nothing at scarceShare, beyond which a new audience would not fit beside the present one.
+	ampleShare  = 0.35
+	scarceShare = 0.45
+	// The spare seats are spareAudienceShare of the audience, plus spareSurplusShare of the cap's rate that no session needs.
+	spareAudienceShare = 0.4
+	spareSurplusShare  = 0.4
+	// targetManifestShare is the part of a viewer's equal share of the cap that a manifest's top costs.
+	targetManifestShare = 1.0
+	// Manifests shrink while the audience takes over taperShare of the money, and have only the lowest rung from fullShare on.
+	taperShare = 0.9
+	fullShare  = 0.98
+	// maxGrowthFactor bounds the growth of the audience that manifests leave room for, since a region's expected_viewers
+	// may be that of a larger event with a higher cap. It applies to at least minForecastViewerCount.
+	maxGrowthFactor        = 4
+	minForecastViewerCount = 25
+	// manifestGrowthLength is how long the present growth of the audience is expected to go on.
+	manifestGrowthLength = clock.Minute
+	// Where money is ample, the edges hold maxRoomShare of their demand, and maxRoomFactor times the cap's rate, for raises. That takes
+	// at most roomMoneyShare of the money that no tier needs.
+	maxRoomShare   = 0.5
+	maxRoomFactor  = 1.5
+	roomMoneyShare = 0.15
+	// limitingShare is the part of a later cap from which the audience leaves too little for joiners.
+	limitingShare = 0.85
+)
+
+// computeSustainableRate returns the most that the audience may cost for good.
+func computeSustainableRate(state *State, now clock.Millis) money.Rate {
+	budgets := listWindowBudgets(state.model, state.GetSettings(), now, 0)
+	last := &budgets[len(budgets)-1]
+	return last.limit.RateOver(last.until - last.from + last.backlogLength)
+}
+
+// computeIdleLength returns BudgetTerms.IdleLengthMs.
+func computeIdleLength(state *State, now clock.Millis, audienceRate money.Rate) clock.Millis {
+	fraction := (scarceShare - numeric.DivideOrZero(audienceRate, computeSustainableRate(state, now))) / (scarceShare - ampleShare)
+	return clock.Millis(min(max(fraction, 0), 1) * float64(min(maxIdleLength, 2*state.model.Topology.Windows.Length)))
+}
+
+// computeSpareSeatRate returns the spare seats of the shard whose buyers have part of the audience.
+func (l *leadership) computeSpareSeatRate(part *message.Audience) money.Rate {
+	s := &l.settlement
+	last := &s.budgets[len(s.budgets)-1]
+	usedRate := s.audienceRate + money.Rate(s.reported.PaidRate-s.reported.FloorRate)
+	totalRate := s.audienceRate.Scale(spareAudienceShare) + max(0, last.limit.RateOver(last.until-last.from)-usedRate).Scale(spareSurplusShare)
+	viewerShare := numeric.DivideOrZero(part.ViewerCount+part.EdgeCount, s.reported.ViewerCount+s.reported.EdgeCount)
+	return totalRate.Scale((viewerShare + numeric.DivideOrZero(part.EdgeCount, s.reported.EdgeCount)) / 2)
+}
+
+// buildTerms follows allocate, which has left freeMoney.
+func (l *leadership) buildTerms(state *State, now clock.Millis, freeMoney money.Fractional) *message.BudgetTerms {
+	s, model := &l.settlement, state.model
+	current := &s.budgets[0]
+	sustainableRate := computeSustainableRate(state, now)
+	// A manifest outlasts the window, so the last minutes of that do not decide its top alone.
+	laterLength := model.Topology.Windows.Length / 4
+	likelySpend := s.spent - s.estimated + min(s.estimated, l.meter.estimateUnmeteredSpend(current.window)+s.estimated/4)
+	affordableRate := (current.limit - likelySpend + sustainableRate.FractionalCostOver(laterLength)).RateOver(current.until - current.from + laterLength)
+	affordableRate = max(1, min(affordableRate, sustainableRate))
+	terms := &message.BudgetTerms{
+		RoundAtMs: int64(now), IdleLengthMs: int64(computeIdleLength(state, now, s.audienceRate)),
+		ReservedShare: numeric.DivideOrZero(s.audienceRate, affordableRate), PaceShare: l.computePaceShare(),
+	}
+	limit, target := state.GetSettings().GetCap(current.window)
+	terms.ViewerRate = int64(l.computeViewerRate(model, affordableRate.Scale(numeric.DivideOrZero(target, limit)), terms.ReservedShare))
+
+	sharedRate, absoluteRate := money.Rate(s.reported.SteadyRate).Scale(maxRoomShare), sustainableRate.Scale(maxRoomFactor)
+	roomCost := sharedRate.FractionalCostOver(model.ReducedLength) + (sharedRate + absoluteRate).FractionalCostOver(model.CeilingLength+getBacklogLength(model))
+	abundance := min(max(roomMoneyShare*numeric.DivideOrZero(freeMoney, roomCost), 0), 1)
+	terms.RoomShare, terms.RoomRate = abundance*maxRoomShare, int64(absoluteRate.Scale(abundance))/max(1, s.reported.EdgeCount)
+	return terms
+}
+
+// computeViewerRate returns BudgetTerms.ViewerRate: an equal share for the audience that a joiner is likely to be part of, less what the
+// earlier manifests have taken beyond theirs.
+func (l *leadership) computeViewerRate(model *spending.CostModel, affordableRate money.Rate, reservedShare float64) money.Rate {
+	reported, a := l.settlement.reported, &l.audience
+	viewerCount := l.getViewerCount()
+	growth := max(0, l.measureGrowth()) * manifestGrowthLength.Seconds()
+	forecastCount := max(viewerCount+growth, l.pacer.GetStatus().MeanViewerCount) + float64(reported.WaitingCount)
+	expectedCount := min(cmp.Or(float64(model.ExpectedViewerCount), forecastCount), maxGrowthFactor*max(forecastCount, minForecastViewerCount))
+	forecastCount = max(1, forecastCount, expectedCount)
+	shareRate := targetManifestShare * float64(affordableRate) / forecastCount
+	excessRate := max(0, float64(a.measuredRate)-taperShare*shareRate*(float64(reported.ManifestCount)+a.unseenCount))
+	shareRate -= excessRate / max(forecastCount-viewerCount, forecastCount/4)
+	return money.Rate(max(0, shareRate) * min(max((fullShare-reservedShare)/(fullShare-taperShare), 0), 1))
+}
+
+// findLimitingCapFrom returns LedgerStatus.LimitingCapFromMs.
+func (s *settlement) findLimitingCapFrom(state *State) clock.Millis {
+	windows := state.model.Topology.Windows
+	lowest := state.GetSettings().FindLowestCap(s.budgets[0].window)
+	rate := s.audienceRate + money.Rate(s.reported.NeededSeatRate)
+	if lowest.From.IsZero() || rate.FractionalCostOver(windows.Length) < limitingShare*money.Fractional(money.FromDollars(lowest.CapDollars)) {
+		return 0
+	}
+	return windows.StartOf(windows.WindowAt(clock.FromTime(lowest.From)-1) + 1)
+}

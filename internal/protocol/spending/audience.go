@@ -1,0 +1,101 @@
+package spending
+
+import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// AddAudience adds part, which may be nil, to sum.
+func AddAudience(sum, part *message.Audience) {
+	sum.ViewerCount += part.GetViewerCount()
+	sum.FloorRate += part.GetFloorRate()
+	sum.GatedFloorRate += part.GetGatedFloorRate()
+	sum.RequestedRate += part.GetRequestedRate()
+	sum.PaidRate += part.GetPaidRate()
+	sum.ManifestCount += part.GetManifestCount()
+	sum.ManifestRate += part.GetManifestRate()
+	sum.UnsteeredRate += part.GetUnsteeredRate()
+	sum.SteadyRate += part.GetSteadyRate()
+	sum.BufferedMicros += part.GetBufferedMicros()
+	sum.WaitingCount += part.GetWaitingCount()
+	sum.SeatRate += part.GetSeatRate()
+	sum.NeededSeatRate += part.GetNeededSeatRate()
+	sum.EdgeCount += part.GetEdgeCount()
+	for _, use := range part.GetPops() {
+		total := openPopUse(sum, use.Pop)
+		total.UsedKbps += use.UsedKbps
+		total.SoldRate += use.SoldRate
+		total.ExposedRate += use.ExposedRate
+	}
+}
+
+// AddSales adds to sum only what the grants of part permit, which outlasts the reports of its sender. It returns their total.
+func AddSales(sum, part *message.Audience) (soldRate money.Rate) {
+	for _, use := range part.GetPops() {
+		openPopUse(sum, use.Pop).SoldRate += use.SoldRate
+		soldRate += money.Rate(use.SoldRate)
+	}
+	return soldRate
+}
+
+func openPopUse(audience *message.Audience, pop uint32) *message.PopUse {
+	index, found := slices.BinarySearchFunc(audience.Pops, pop, func(use *message.PopUse, pop uint32) int { return cmp.Compare(use.Pop, pop) })
+	if !found {
+		audience.Pops = slices.Insert(audience.Pops, index, &message.PopUse{Pop: pop})
+	}
+	return audience.Pops[index]
+}
+
+// AddArrivals adds part, which may be nil, to sum.
+func AddArrivals(sum, part *message.ArrivalSums) {
+	sum.ViewerCount += part.GetViewerCount()
+	sum.FloorRate += part.GetFloorRate()
+	sum.ManifestCount += part.GetManifestCount()
+	sum.ManifestRate += part.GetManifestRate()
+	for index, pop := range part.GetUnseenPops()[:min(len(part.GetUnseenPops()), len(part.GetUnseenRates()))] {
+		AddUnseenRate(sum, pop, money.Rate(part.UnseenRates[index]))
+	}
+}
+
+// AddUnseenRate adds rate, which may be negative, to the unseen sessions of arrivals on pop.
+func AddUnseenRate(arrivals *message.ArrivalSums, pop uint32, rate money.Rate) {
+	index, found := slices.BinarySearch(arrivals.UnseenPops, pop)
+	if !found {
+		arrivals.UnseenPops = slices.Insert(arrivals.UnseenPops, index, pop)
+		arrivals.UnseenRates = slices.Insert(arrivals.UnseenRates, index, 0)
+	}
+	arrivals.UnseenRates[index] += int64(rate)
+}
+
+// ArrivalQueue delivers arrivals at least once, one batch at a time. The zero value is empty.
+type ArrivalQueue struct {
+	sent, unsent *message.ArrivalSums
+}
+
+// OpenBatch returns the batch that has not been sent yet, for additions.
+func (q *ArrivalQueue) OpenBatch() *message.ArrivalSums {
+	if q.unsent == nil {
+		q.unsent = &message.ArrivalSums{}
+	}
+	return q.unsent
+}
+
+// TakeBatch returns the batch to send at now, or nil, and the seats of the arrivals that have to wait for a later one.
+func (q *ArrivalQueue) TakeBatch(now clock.Millis) (batch *message.ArrivalSums, waitingSeatRate int64) {
+	if q.sent == nil && q.unsent != nil {
+		q.sent, q.unsent = q.unsent, nil
+		q.sent.Sequence = int64(now)
+	}
+	return q.sent, q.unsent.GetFloorRate() + q.unsent.GetManifestRate()
+}
+
+// Acknowledge drops the batch with sequence.
+func (q *ArrivalQueue) Acknowledge(sequence int64) {
+	if q.sent.GetSequence() == sequence {
+		q.sent = nil
+	}
+}
