@@ -26,7 +26,7 @@ func (p *Plan) computeResumeDelay() clock.Millis {
 	if !slices.ContainsFunc(p.Faults, func(fault Fault) bool { return fault.name == restoreFromBackup }) {
 		return 0
 	}
-	lifetime := spending.NewCostModel(topology.New(p.Scenario.BuildDeployment(time.Time{}))).PeriodLengths[spending.PeriodReduced]
+	lifetime := spending.NewCostModel(topology.New(p.Scenario.BuildDeployment(time.Time{}))).ReducedLength
 	delay := (lifetime/clock.Second + 6) * clock.Second
 	// The check of liveness looks at the next window only if that starts within a minute.
 	if window := clock.FromDuration(p.Scenario.Budget.Window); window > clock.Minute {

@@ -56,7 +56,7 @@ func (t Trigger) matches(payload proto.Message) bool {
 	switch m := payload.(type) {
 	case *message.Batch:
 		return t == TriggerBatch
-	case *message.Allowance:
+	case *message.SliceReply, *message.Credit:
 		return t == TriggerAllowance
 	case *message.TokenGrants:
 		return t == TriggerTokenGrant

@@ -12,7 +12,6 @@ import (
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
-	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -55,25 +54,6 @@ func (b *bill) addRecord(record history.Record) {
 }
 
 func (b *bill) hasChanges() bool { return len(b.periods) > 1 }
-
-// computeRiseFactor returns the product of the highest rise of any cost in each change after settingsVersion. The ledger raises
-// the liability of an edge that has that version by as much.
-func (b *bill) computeRiseFactor(settingsVersion uint64) float64 {
-	product := 1.0
-	for index := 1; index < len(b.periods); index++ {
-		if b.periods[index].firstVersion <= settingsVersion {
-			continue
-		}
-		next := b.periods[index].Topology
-		// A restore can lose a version that appended PoPs. The backup's version precedes that one.
-		base := index - 1
-		for len(b.periods[base].Topology.Pops) > len(next.Pops) {
-			base--
-		}
-		product *= spending.NewCostModel(b.periods[base].Topology).ComputeCostRise(spending.NewCostModel(next)).GetFactor()
-	}
-	return product
-}
 
 // widenChanges returns a copy of b in which each change may have taken effect in the seconds that findRange returns for it.
 func (b *bill) widenChanges(findRange func(second int) (before, after int)) *bill {

@@ -8,21 +8,13 @@ import (
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
-	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-const (
-	// maxUsedShare is the part of its allowance from which an edge may throttle ceilings.
-	maxUsedShare = 0.985
-	// shortageMemory is how long a shortage that one request shows can cause cuts.
-	shortageMemory = 2 * clock.Second
-	// missedRoundAge is the age of an allowance from which an edge cannot count on its renewal.
-	missedRoundAge = 5 * clock.Second / 2
-)
+// shortageMemory is how long a shortage that one request shows can cause cuts.
+const shortageMemory = 2 * clock.Second
 
 // fallWatcher checks that a ceiling falls by at most one rung while its cohort is stale or its edge is frozen, beyond the
 // causes that docs/guarantees.md lists.
@@ -86,29 +78,11 @@ func (w *fallWatcher) observeMessage(m *cluster.Message) {
 				w.hasKbpsLimit[topology.PopID(grant.Pop)] = true
 			}
 		}
-	case *message.AllowanceRequest:
-		if w.lacksMoney(m.From, clock.Millis(payload.SentAtMs)) {
+	case *message.CreditRequest:
+		if payload.Audience.GetPaidRate() < payload.Audience.GetRequestedRate() {
 			w.shortUntil[m.From] = m.SentAt + shortageMemory
 		}
 	}
-}
-
-// lacksMoney reports whether the allowance of process does not pay for its last demand throughout a ceiling that starts at edgeTime.
-func (w *fallWatcher) lacksMoney(process *cluster.Process, edgeTime clock.Millis) bool {
-	account := w.budget.edges[process]
-	if account == nil || account.request == nil {
-		return true
-	}
-	request := account.request
-	available := account.getSchedule(w.simulation.Cluster.Now()).Subtract(spending.DecodeSchedule(request.Expiring))
-	horizon := w.budget.model.MinCeilingLifetime + spending.Guard
-	if edgeTime-clock.Millis(account.held.GetRequestMs()) > missedRoundAge {
-		horizon = w.budget.model.PeriodLengths[spending.PeriodCeiling] + 2*w.budget.model.ReportInterval
-	}
-	lowest, _ := available.FindRange(edgeTime-spending.Guard, edgeTime+horizon)
-	// The first token buckets of arrivals are paid from unused allowance.
-	burstRate := money.Rate(request.ArrivalRate).Scale(float64(w.budget.model.BucketDepth) / float64(2*w.budget.model.ReportInterval))
-	return money.Rate(max(request.ChargedRate, request.DemandRates[spending.PeriodCeiling]))+burstRate >= lowest.Scale(maxUsedShare)
 }
 
 func (w *fallWatcher) recordEchoes(exchange *engine.Exchange) {
@@ -197,7 +171,7 @@ func (w *fallWatcher) checkRenewal(r renewal) {
 func (w *fallWatcher) findMinRung(r renewal, previous heldCeiling) int {
 	process := r.edge.GetCallReceiver()
 	n := process.GetNode()
-	if n == nil || r.hasUnpaidRetries || w.simulation.Cluster.Now() <= w.shortUntil[process] || w.lacksMoney(process, r.issuedAt) {
+	if n == nil || r.hasUnpaidRetries || w.simulation.Cluster.Now() <= w.shortUntil[process] {
 		return 0
 	}
 	// A change of the ladder rounds each grant down.

@@ -26,7 +26,7 @@ type joinWatcher struct {
 	// openings has the first and the last time of a run of grants for a working PoP that each had room for any joiner.
 	openings map[edgePop][2]clock.Millis
 	requests map[edgePop]*message.TokenRequest
-	// unpaidAt is when an edge last told the ledger that it had refused a joiner for lack of money.
+	// unpaidAt is when an edge last told a shard that it had refused a joiner for lack of a seat.
 	unpaidAt map[*cluster.Process]clock.Millis
 }
 
@@ -47,8 +47,8 @@ func (o *Oracle) ExpectJoins(from clock.Millis) {
 
 func (w *joinWatcher) observeMessage(m *cluster.Message) {
 	switch payload := m.Payload.(type) {
-	case *message.AllowanceRequest:
-		if payload.RefusedJoinCount > 0 {
+	case *message.CreditRequest:
+		if payload.Audience.GetWaitingCount() > 0 {
 			w.unpaidAt[m.From] = m.SentAt
 		}
 	case *message.TokenRequests:

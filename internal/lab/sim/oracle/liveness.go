@@ -42,9 +42,7 @@ func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
 	} else {
 		o.expectTokens(deadline + OfferTakeoverTime)
 	}
-	o.simulation.Cluster.Schedule(deadline, o.budget.checkMoneyIsInUse)
 	o.simulation.Cluster.Schedule(deadline, o.spend.checkRecordedSpend)
-	o.budget.expectAdmission(deadline)
 	o.expectReadyProcesses(deadline)
 }
 

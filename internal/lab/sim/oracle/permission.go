@@ -13,8 +13,8 @@ import (
 
 // edgePermission is what the oracle has seen of one edge's right to raise a cost.
 type edgePermission struct {
-	// allowances are those that reached the edge.
-	allowances []confirmation
+	// credits are those that reached the edge.
+	credits []confirmation
 	// freeze is the order that the edge has had since frozenAt, or nil if it is not frozen.
 	freeze   *message.Freeze
 	frozenAt clock.Millis
@@ -34,9 +34,9 @@ func (o *Oracle) getPermission(edge *cluster.Process) *edgePermission {
 	return o.permissions[edge.ID]
 }
 
-func (o *Oracle) recordAllowance(m *cluster.Message) {
+func (o *Oracle) recordCredit(m *cluster.Message, _ *message.Credit) {
 	if permission := o.getPermission(m.To); !m.IsLost {
-		permission.allowances = append(permission.allowances, confirmation{m.SentAt, m.DeliverAt})
+		permission.credits = append(permission.credits, confirmation{m.SentAt, m.DeliverAt})
 	}
 }
 
@@ -62,15 +62,15 @@ func (o *Oracle) findEdgeBan(edge *cluster.Process, at clock.Millis) raiseBan {
 	if permission.freeze != nil && permission.freeze == findFreeze(edge) && permission.frozenAt < at {
 		return raiseBan{Override, fmt.Sprintf("it was frozen since %d ms", permission.frozenAt)}
 	}
-	for _, allowance := range slices.Backward(permission.allowances) {
-		if at-allowance.sentAt > maxConfirmationAge {
+	for _, credit := range slices.Backward(permission.credits) {
+		if at-credit.sentAt > maxConfirmationAge {
 			break
 		}
-		if allowance.deliveredAt <= at {
+		if credit.deliveredAt <= at {
 			return raiseBan{}
 		}
 	}
-	return raiseBan{checker.Budget, fmt.Sprintf("it had nothing from the ledger for %d ms", maxConfirmationAge)}
+	return raiseBan{checker.Budget, fmt.Sprintf("it had nothing from a shard for %d ms", maxConfirmationAge)}
 }
 
 // findBan adds the freshness of cohort to edgeBan, which is a result of findEdgeBan for the same time.

@@ -107,12 +107,12 @@ func (w *spendWatcher) observeMessage(m *cluster.Message) {
 				log.delivered = append(log.delivered, deliveredReading{second, m.DeliverAt})
 			}
 		}
-	case *message.Allowance:
+	case *message.SliceReply:
 		var receipt message.Receipt
-		if payload.Version == w.lastVersion || proto.Unmarshal(payload.Receipt, &receipt) != nil {
+		if payload.Terms.GetRoundAtMs() == w.lastVersion || proto.Unmarshal(payload.Terms.GetReceipt(), &receipt) != nil {
 			return
 		}
-		w.lastVersion = payload.Version
+		w.lastVersion = payload.Terms.GetRoundAtMs()
 		length := w.topology.Windows.Length
 		// A wrong clock shifts the ledger's windows, so only the seconds that both clocks have in the window count.
 		until := clock.Millis(receipt.RoundAtMs) - w.topology.Windows.Origin - spending.Guard
