@@ -15,7 +15,7 @@ const (
 	renewalMargin = 7 * clock.Second / 2
 	// minRenewalMargin lasts until the credit of the next round has reached them.
 	minRenewalMargin = 2 * clock.Second
-	// shortOutageLength covers the restart of all ledgers, and the ceiling of the last grant.
+	// shortOutageLength covers the restart of all ledgers, and the ceiling of a gate.
 	shortOutageLength = 45 * clock.Second
 	// fractionUnit is the fixed-point 1 of a schedule whose rates are fractions.
 	fractionUnit = 1 << 30
@@ -29,8 +29,8 @@ type claim struct {
 	sold, needed spending.Schedule
 	// steadyRate renews their grants.
 	steadyRate money.Rate
-	// spareSeatRate is for a surge, and outageSeatRate for the usual joins during an outage of the ledger.
-	spareSeatRate, outageSeatRate money.Rate
+	// spareSeatRate is for a surge, and for the joins during an outage of the ledger.
+	spareSeatRate money.Rate
 	// schedule and seatRate are the results of allocate. The latter includes the seats that the buyers hold.
 	schedule spending.Schedule
 	seatRate money.Rate
@@ -66,18 +66,17 @@ func listTiers(model *spending.CostModel, now clock.Millis) []tier {
 		// The waiting joiners, the next ceilings, and seats for a surge or an evacuation to premium paths.
 		{getSeats: getNeededSeats, freeShare: 1},
 		{getCredit: needUntil(minRenewalMargin+model.MinCeilingLifetime+clock.Second, 1), freeShare: 1},
-		{getSeats: func(c *claim) money.Rate { return getNeededSeats(c) + c.spareSeatRate }, freeShare: 0.4},
-		// The whole grants, and the edges' pools.
 		{getCredit: needUntil(renewalMargin+model.CeilingLength, 1), keptLength: clock.Second, freeShare: 1},
-		{getCredit: needUntil(renewalMargin+model.GateCeilingLength, 1), keptLength: 3 * clock.Second, freeShare: 1},
-		{getCredit: needUntil(sliceLength, 1), keptLength: 6 * clock.Second, freeShare: 1},
-		// An outage of the ledger. Most are short. If the money does not last for a long one, two tiers divide it more evenly over time than one.
-		{getCredit: steadyUntil(shortOutageLength, 1), keptLength: 6 * clock.Second, freeShare: 0.9},
-		{getCredit: steadyUntil(sliceLength, 0.85), keptLength: 6 * clock.Second, freeShare: 0.95},
-		{getSeats: func(c *claim) money.Rate { return getNeededSeats(c) + c.spareSeatRate + c.outageSeatRate }, keptLength: 6 * clock.Second, freeShare: 0.5},
-		{getCredit: steadyUntil(sliceLength, 1.05), keptLength: 6 * clock.Second, freeShare: 0.95},
+		{getSeats: func(c *claim) money.Rate { return getNeededSeats(c) + c.spareSeatRate }, keptLength: clock.Second, freeShare: 0.8},
+		// The reduced steps, the edges' pools, and an outage of the ledger. Most outages are short. If the money does not last for a long
+		// one, several tiers divide it more evenly over time than one.
+		{getCredit: steadyUntil(sliceLength, 0.6), keptLength: 4 * clock.Second, freeShare: 1},
+		{getCredit: steadyUntil(shortOutageLength, 1), keptLength: 4 * clock.Second, freeShare: 1},
+		{getCredit: steadyUntil(sliceLength, 0.85), keptLength: 4 * clock.Second, freeShare: 1},
+		{getCredit: steadyUntil(sliceLength, 1.03), keptLength: 4 * clock.Second, freeShare: 1},
+		{getCredit: needUntil(sliceLength, 1), keptLength: 4 * clock.Second, freeShare: 1},
 		// A rise of the demand without a round trip.
-		{getCredit: needUntil(sliceLength, 1.5), keptLength: 6 * clock.Second, freeShare: 0.2},
+		{getCredit: needUntil(sliceLength, 1.5), keptLength: 4 * clock.Second, freeShare: 0.2},
 	}
 }
 

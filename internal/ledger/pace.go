@@ -27,7 +27,7 @@ const (
 	maxFinalGrowth = 0.05
 	// No credit is refunded while the ledger is down. To outlast that at a window's end, the pacing withholds up to outageReserveShare
 	// of an hour's cap. A shorter window withholds a smaller share, since it cannot pay for a long outage anyway.
-	outageReserveShare = 0.02
+	outageReserveShare = 0.025
 	// throttledDemandFactor is the ratio of requested to paid ceilings above which the spend limiters set the spend.
 	throttledDemandFactor = 1.07
 	// readingGapFactor is how much longer a PoP is expected to send no reading, as a multiple of the time since its last.
@@ -131,10 +131,10 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	throttledRate := max(0, money.Rate(s.reported.RequestedRate)-money.Rate(s.reported.PaidRate).Scale(throttledDemandFactor))
 	creditRate := max(0, money.Rate(s.reported.SteadyRate)-throttledRate)
 	// A ceiling's lifetime counts from the checkpoint of the last round that must afford a whole one.
-	holdLength := checkpointDelay + minRenewalMargin + model.MinCeilingLifetime + clock.Second
+	holdLength := checkpointDelay + minRenewalMargin + model.CeilingLength
 	viewerCount := max(1, l.getViewerCount())
 	rate := (creditRate + s.audienceRate).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
-	outageReserve := max(0, rate-spendRate).FractionalCostOver(model.OutageLength)
+	outageReserve := max(0, rate+money.Rate(s.reported.SeatRate)-spendRate).FractionalCostOver(model.OutageLength)
 	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, clock.Hour))))
 	for _, liability := range s.unreachable {
 		rate += liability.RateAt(budget.until - 1)
@@ -159,5 +159,9 @@ func (l *leadership) computePaceShare() float64 {
 	}
 	paidRate := float64(reported.PaidRate)
 	// A larger cut would outrun the measurement of its effect.
-	return max(tolerance*float64(status.TargetRate)*max(1, paidRate/float64(status.MeasuredRate)), 0.85*paidRate) / float64(reported.RequestedRate)
+	permittedRate := max(tolerance*float64(status.TargetRate)*max(1, paidRate/float64(status.MeasuredRate)), 0.85*paidRate)
+	if permittedRate >= float64(reported.RequestedRate) {
+		return 0
+	}
+	return permittedRate / float64(reported.RequestedRate)
 }

@@ -18,8 +18,10 @@ const (
 	// falls to nothing at scarceShare, beyond which a new audience would not fit beside the present one.
 	ampleShare  = 0.35
 	scarceShare = 0.45
-	// The spare seats are spareAudienceShare of the audience, plus spareSurplusShare of the cap's rate that no session needs.
-	spareAudienceShare = 0.4
+	// The spare seats let the audience double, and take spareSurplusShare of the cap's rate that no session needs. The first part has
+	// at most maxSpareShare of what the audience leaves of the cap, since it competes with the ceilings' reserves.
+	spareAudienceShare = 1.1
+	maxSpareShare      = 0.25
 	spareSurplusShare  = 0.4
 	// targetManifestShare is the part of a viewer's equal share of the cap that a manifest's top costs.
 	targetManifestShare = 1.0
@@ -59,7 +61,9 @@ func (l *leadership) computeSpareSeatRate(part *message.Audience) money.Rate {
 	s := &l.settlement
 	last := &s.budgets[len(s.budgets)-1]
 	usedRate := s.audienceRate + money.Rate(s.reported.PaidRate-s.reported.FloorRate)
-	totalRate := s.audienceRate.Scale(spareAudienceShare) + max(0, last.limit.RateOver(last.until-last.from)-usedRate).Scale(spareSurplusShare)
+	capRate := last.limit.RateOver(last.until - last.from)
+	totalRate := min(s.audienceRate.Scale(spareAudienceShare), max(0, capRate-s.audienceRate).Scale(maxSpareShare))
+	totalRate += max(0, capRate-usedRate-totalRate).Scale(spareSurplusShare)
 	viewerShare := numeric.DivideOrZero(part.ViewerCount+part.EdgeCount, s.reported.ViewerCount+s.reported.EdgeCount)
 	return totalRate.Scale((viewerShare + numeric.DivideOrZero(part.EdgeCount, s.reported.EdgeCount)) / 2)
 }

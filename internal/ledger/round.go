@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/ledger/pacing"
@@ -24,8 +23,6 @@ const (
 	maxRoundGap = 3 * clock.Second
 	// steadyRetention is the part of a shard's demand that its slice keeps after each round, so that it outlasts a short dip.
 	steadyRetention = 0.97
-	// joinMemory is the time constant of the rate at which seats are taken.
-	joinMemory = clock.Minute
 )
 
 // leadership is the soft state of one term as leader.
@@ -57,8 +54,8 @@ type shardDemand struct {
 	// request is the newest one, or nil.
 	request    *message.SliceRequest
 	steadyRate money.Rate
-	// takenSeatRate is the seats of the arrivals since the last round. recentSeatRate is a decaying sum of those.
-	takenSeatRate, recentSeatRate money.Rate
+	// takenSeatRate is the seats of the arrivals since the last round.
+	takenSeatRate money.Rate
 }
 
 // findRecentRequest returns nil if the shard is unreachable.
@@ -264,7 +261,6 @@ func (l *leadership) collectClaims(state *State, open *accounts, now clock.Milli
 		d := &l.shards[index]
 		request := d.findRecentRequest(now)
 		d.steadyRate = max(d.steadyRate.Scale(steadyRetention), money.Rate(request.GetAudience().GetSteadyRate()))
-		d.recentSeatRate = d.recentSeatRate.Scale(1-1/joinMemory.Seconds()) + d.takenSeatRate
 		takenSeatRate := d.takenSeatRate
 		d.takenSeatRate = 0
 		a := open.find(d.request)
@@ -287,8 +283,7 @@ func (l *leadership) collectClaims(state *State, open *accounts, now clock.Milli
 			claims = append(claims, claim{
 				account: a, request: request, sold: a.acknowledge(from, request, state.terms.computeRiseFactor(a.slice.SettingsVersion)),
 				needed: spending.DecodeSchedule(request.Needed), steadyRate: d.steadyRate,
-				spareSeatRate:  l.computeSpareSeatRate(request.Audience),
-				outageSeatRate: d.recentSeatRate.Scale(numeric.DivideOrZero(state.model.OutageLength, joinMemory)),
+				spareSeatRate: l.computeSpareSeatRate(request.Audience),
 			})
 		}
 	}

@@ -185,7 +185,12 @@ func (m *meter) sumUsage() (total usage) {
 		unseenRate := max(u.getUnseenRate(), -popUsedRate)
 		usedRate += popUsedRate
 		offsetRate += unseenRate
-		total.unexplainedRate += money.Rate(max(0, u.fastOffsetRate-max(u.offsetRate, -u.modeledRate)))
+		unexplainedRate := money.Rate(u.fastOffsetRate - max(u.offsetRate, -u.modeledRate))
+		if m.checkpoint > m.incompleteUntil+2*offsetLength {
+			// Large segments are the likelier cause while no sessions are missing.
+			unexplainedRate -= (popUsedRate + unseenRate).Scale(m.model.PeakFactor - 1)
+		}
+		total.unexplainedRate += max(0, unexplainedRate)
 		if u.soldRate > soldRate/money.Rate(4*len(m.pops)) {
 			total.meterLag = max(total.meterLag, m.checkpoint-pop.getMeteredAt())
 		}
