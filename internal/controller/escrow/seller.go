@@ -130,7 +130,7 @@ func (s *Seller) BuildRecord(now clock.Millis) *message.Escrow {
 	for _, b := range waiting {
 		credit := &message.Credit{
 			Shard: uint32(s.shard), Incarnation: b.request.Incarnation, RequestMs: b.request.SentAtMs, ArrivalsSequence: b.request.Arrivals.GetSequence(),
-			Terms: s.terms, MaxSeatRate: b.request.Audience.SeatRate,
+			Terms: s.terms, SliceUntilMs: slice.GetValidUntilMs(), MaxSeatRate: b.request.Audience.SeatRate,
 		}
 		s.pending.replies = append(s.pending.replies, reply{b, credit, spending.DecodeSchedule(b.request.Lacking).DropBefore(from)})
 		b.isAnswered = true

@@ -31,9 +31,7 @@ type supplier struct {
 	leader topology.NodeID
 	// acceptedAt is the time of the last request whose reply was accepted. answeredAt is when the last useful one arrived.
 	requestedAt, acceptedAt, answeredAt clock.Millis
-	// isStarved means that the last request lacked credit for the next ceilings.
-	isStarved bool
-	// isHomeExhausted means that home has had no credit left, and no ledger.
+	// isHomeExhausted means that home has had neither a slice nor the ledger.
 	isHomeExhausted bool
 	hasSold         bool
 }
@@ -95,7 +93,6 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.CreditRequest {
 		Audience: l.census.copyLastPass(),
 	}
 	d, audience := &l.demand, request.Audience
-	l.supplier.isStarved = l.sessionLimit < d.ceilings.rate+d.floorRate
 	audience.EdgeCount = 1
 	audience.RequestedRate = int64(d.ceilings.rate + d.floorRate)
 	audience.PaidRate = int64(*l.paidCeilings.at(l.pool.current + 1) + d.floorRate)
@@ -154,11 +151,10 @@ func (l *SpendLimiter) Accept(now clock.Millis, from topology.NodeID, credit *me
 	if credit.Terms.GetRoundAtMs() > l.terms.RoundAtMs {
 		l.terms = credit.Terms
 	}
-	isEmpty := len(schedule) == 1 && credit.SeatRate == 0
-	s.hasSold = s.hasSold || !isEmpty
+	s.hasSold = s.hasSold || len(schedule) > 1 || credit.SeatRate > 0
 	if topology.ShardID(credit.Shard) == s.shard {
 		s.leader = from
-		isExhausted := isEmpty && (s.isStarved || !s.hasSold) && now-clock.Millis(credit.Terms.GetRoundAtMs()) > spending.ConfirmationTimeout
+		isExhausted := now >= clock.Millis(credit.SliceUntilMs) && now-clock.Millis(credit.Terms.GetRoundAtMs()) > spending.ConfirmationTimeout
 		if s.shard == s.home {
 			s.isHomeExhausted = isExhausted
 		}

@@ -642,7 +642,9 @@ type Credit struct {
 	// arrivals_sequence acknowledges an ArrivalSums.
 	ArrivalsSequence int64 `protobuf:"varint,7,opt,name=arrivals_sequence,json=arrivalsSequence,proto3" json:"arrivals_sequence,omitempty"`
 	// terms is absent until the shard's leader has heard from the ledger.
-	Terms         *BudgetTerms `protobuf:"bytes,8,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *BudgetTerms `protobuf:"bytes,8,opt,name=terms,proto3" json:"terms,omitempty"`
+	// slice_until_ms is valid_until_ms of the shard's Slice, or 0.
+	SliceUntilMs  int64 `protobuf:"varint,9,opt,name=slice_until_ms,json=sliceUntilMs,proto3" json:"slice_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +733,13 @@ func (x *Credit) GetTerms() *BudgetTerms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *Credit) GetSliceUntilMs() int64 {
+	if x != nil {
+		return x.SliceUntilMs
+	}
+	return 0
 }
 
 // SliceRequest goes from a shard's leader to the ledger.
@@ -1504,7 +1513,7 @@ const file_budget_proto_rawDesc = "" +
 	"\alacking\x18\x06 \x01(\v2\x0f.steer.ScheduleR\alacking\x12\x1b\n" +
 	"\tpool_rate\x18\a \x01(\x03R\bpoolRate\x12+\n" +
 	"\baudience\x18\b \x01(\v2\x0f.steer.AudienceR\baudience\x12.\n" +
-	"\barrivals\x18\t \x01(\v2\x12.steer.ArrivalSumsR\barrivals\"\xa4\x02\n" +
+	"\barrivals\x18\t \x01(\v2\x12.steer.ArrivalSumsR\barrivals\"\xca\x02\n" +
 	"\x06Credit\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -1514,7 +1523,8 @@ const file_budget_proto_rawDesc = "" +
 	"\tseat_rate\x18\x05 \x01(\x03R\bseatRate\x12\"\n" +
 	"\rmax_seat_rate\x18\x06 \x01(\x03R\vmaxSeatRate\x12+\n" +
 	"\x11arrivals_sequence\x18\a \x01(\x03R\x10arrivalsSequence\x12(\n" +
-	"\x05terms\x18\b \x01(\v2\x12.steer.BudgetTermsR\x05terms\"\xa6\x04\n" +
+	"\x05terms\x18\b \x01(\v2\x12.steer.BudgetTermsR\x05terms\x12$\n" +
+	"\x0eslice_until_ms\x18\t \x01(\x03R\fsliceUntilMs\"\xa6\x04\n" +
 	"\fSliceRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\fopened_at_ms\x18\x02 \x01(\x03R\n" +
