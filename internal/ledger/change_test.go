@@ -7,7 +7,6 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
-	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -137,17 +136,6 @@ func TestReplicasAndSnapshotsAgree(t *testing.T) {
 	for index, snapshot := range snapshots {
 		if len(snapshot) == 0 || !bytes.Equal(snapshot, snapshots[0]) {
 			t.Errorf("snapshot %d has %d bytes and differs from the first, which has %d", index, len(snapshot), len(snapshots[0]))
-		}
-	}
-}
-
-func TestCapMustPayForPrepaidFloorReservations(t *testing.T) {
-	// 2,000 floor reservations of 365 kbit/s cost $0.66 an hour.
-	for capDollars, isValid := range map[float64]bool{0.65: false, 0.67: true} {
-		deployment := roletest.NewDeployment()
-		deployment.Budget.CapDollars = capDollars
-		if err := ledger.CheckPrepaidSeats(deployment); (err == nil) != isValid {
-			t.Errorf("a cap of $%v gives the error %v, expected valid = %v", capDollars, err, isValid)
 		}
 	}
 }

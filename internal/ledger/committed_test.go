@@ -96,13 +96,7 @@ func TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts(t *testing.T) {
 	w.addViewers(100)
 	var highestRatio float64
 	for seconds := 130.0; seconds < 400; seconds += 70 {
-		for _, e := range w.edges {
-			e.limiter.ReleaseReserves(w.now)
-		}
 		w.runUntil(seconds + 3)
-		for _, e := range w.edges {
-			e.limiter.Close(w.now, e.listCharges)
-		}
 		w.killEdges()
 		w.runUntil(seconds + 8)
 		w.healFaults()
@@ -180,7 +174,7 @@ func (w *world) addNewestBaselines(payload proto.Message) {
 // edge is paused, and its peer adopts the sessions.
 func runRestoreWithPausedEdge(t *testing.T, haltSeconds float64) (highestRatio float64) {
 	w := newEditedFullWorld(t, false, scaleMoney)
-	w.afterStep, w.beforeSend = w.deliverFundedSessions, w.addNewestBaselines
+	w.beforeSend = w.addNewestBaselines
 	restored := w.ledgers[0]
 	oldDisk := restored.disk.CopyAfterPowerLoss(0)
 	w.runUntil(132)

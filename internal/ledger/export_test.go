@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -14,11 +15,12 @@ func (s *State) GetRoundAt() clock.Millis { return s.roundAt }
 // ComputeBounds returns what s claims of instant, which follows its last round: the highest spend rate of all
 // directives, and the most that the window's bill and the backlog sum to, unreported failures aside.
 func (s *State) ComputeBounds(instant clock.Millis) (rate money.Rate, spent money.Fractional) {
-	for _, a := range s.accounts {
-		rate += a.liability.RateAt(instant)
+	totals := s.decodeAccounts(s.roundAt - spending.Guard).listTotals(s.audienceRate)
+	for _, total := range totals {
+		rate += total.RateAt(instant)
 	}
-	return rate, s.computeSpentBound(instant)
+	return rate, s.computeSpentBound(totals, instant)
 }
 
-// IsPending reports whether the cap was lowered below what is already committed. No allowance grows while it is.
+// IsPending reports whether the cap was lowered below what is already committed. No slice grows while it is.
 func (s WindowStatus) IsPending() bool { return s.Committed > s.Cap }

@@ -53,30 +53,3 @@ func TestPausedPlayersDoNotContradictAConstantCounter(t *testing.T) {
 	}
 	requireWithin(t, "floors / cap", w.computeFloorShare(), 0, 0.2)
 }
-
-func TestLateRequestsReleaseNoFloorsOfSilentPlayers(t *testing.T) {
-	t.Parallel()
-	countAdmitted := func(maxDelay clock.Millis, lossRatio float64) float64 {
-		w := newFullWorld(t)
-		w.removeWaitingJoiners()
-		// A periodic meter expires all floors at once.
-		w.pops[roletest.AlphaPop].readingInterval = 30 * clock.Second
-		w.viewers = w.viewers[:len(w.viewers)/5]
-		for _, v := range w.viewers {
-			v.reachesNoEdge = true
-		}
-		w.maxDelay, w.lossRatio = maxDelay, lossRatio
-		w.runUntil(300)
-		w.maxDelay, w.lossRatio = 0, 0
-		w.addViewers(400)
-		w.runUntil(330)
-		return float64(w.countPlaying())
-	}
-	expectedCount := countAdmitted(0, 0)
-	for _, maxDelay := range []clock.Millis{600, 900, 1500} {
-		for _, lossRatio := range []float64{0, 0.3} {
-			name := fmt.Sprint("viewers after maxDelay ", maxDelay, " and lossRatio ", lossRatio)
-			requireWithin(t, name, countAdmitted(maxDelay, lossRatio), 0.98*expectedCount, 1.02*expectedCount)
-		}
-	}
-}

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,10 +11,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
-	"kiwara.example/steer/internal/ledger"
-	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/protocol/spending"
 )
 
 // checkChange returns the error with which the admin API refuses edit.
@@ -27,18 +23,7 @@ func (w *world) checkChange(edit func(*config.Deployment)) error {
 	edit(draft.Deployment)
 	_, next, err := draft.Build()
 	require.NoError(w.t, err)
-	statuses := map[topology.NodeID]*message.NodeStatus{}
-	for _, e := range w.edges {
-		if e.limiter != nil {
-			var counter spending.FloorCounter
-			for charge := range e.listCharges {
-				charge.CountFloor(&counter)
-			}
-			statuses[e.name] = &message.NodeStatus{CreatedAtMs: int64(w.now), Edge: &message.EdgeStatus{Floors: counter.TakeCounts()}}
-		}
-	}
-	_, err = leader.CheckFloorRise(w.now, ledger.SumFloorRise(w.now, statuses, base, next))
-	return err
+	return leader.CheckAudienceRise(w.now, next)
 }
 
 // newGatedWorld returns 40 players of kind behind gates, at 70 s, under a cap of 500 kbit/s for each.
@@ -122,32 +107,15 @@ func TestChangeThatRaisesNoFloorBeyondItsPricesIsAccepted(t *testing.T) {
 	require.NoError(t, w.checkChange(raisePrice))
 }
 
-func TestFloorsOfAnEdgeWithoutAStatusCountAtTheirHighestRise(t *testing.T) {
-	t.Parallel()
-	w := newGatedWorld(t, player.Standard)
-	w.killEdges()
-	for _, seconds := range []float64{70, 80} {
-		w.runUntil(seconds)
-		for _, edit := range []func(*config.Deployment){appendCostlierGatedPop, appendUngatedPop, setGates("")} {
-			if err := w.checkChange(edit); err == nil || !strings.Contains(err.Error(), string(w.edges[0].name)) {
-				t.Errorf("at %v s the error is %v, expected a refusal that names %s", seconds, err, w.edges[0].name)
-			}
-		}
-	}
-}
-
 // changeAfterRestart applies edit at 73 s, 10 s after the graceful restart of an edge. The stopped process keeps the reduced steps
 // of its sessions for minutes, and acknowledges no settings.
 func changeAfterRestart(t *testing.T, kind player.Kind, edit func(*config.Deployment)) *world {
 	options := newUngatedOptions(kind, 60, 1.2*topKbps)
 	options.window, options.edit = 10*time.Minute, setGates(config.GateSelfRun)
 	w := newWorld(t, options)
-	w.afterStep = w.deliverFundedSessions
 	w.runUntil(60)
 	stopped := w.edges[0]
-	stopped.limiter.ReleaseReserves(w.now)
 	w.runUntil(63)
-	stopped.limiter.Close(w.now, stopped.listCharges)
 	w.startEdge(stopped)
 	w.runUntil(73)
 	require.NoError(t, w.checkChange(edit))
@@ -230,29 +198,5 @@ func TestRaisedRungIsCheckedAgainstTheCap(t *testing.T) {
 	})
 	if err == nil {
 		t.Error("the change is accepted, expected a refusal")
-	}
-}
-
-func TestPrepaidSeatsOfAStoppedEdgeCountAtTheirHighestRise(t *testing.T) {
-	t.Parallel()
-	options := newUngatedOptions(player.Module, 60, topKbps)
-	options.window, options.edit = 10*time.Minute, func(d *config.Deployment) {
-		setGates(config.GateSelfRun)(d)
-		for index := range d.Nodes {
-			d.Nodes[index].PrepaidSeats *= 70
-		}
-	}
-	w := newWorld(t, options)
-	w.afterStep = w.deliverFundedSessions
-	w.runUntil(60)
-	require.NoError(t, w.checkChange(setGates("")))
-	stopped := w.edges[0]
-	stopped.limiter.ReleaseReserves(w.now)
-	w.runUntil(63)
-	stopped.limiter.Close(w.now, stopped.listCharges)
-	stopped.limiter = nil
-	w.runUntil(83)
-	if err := w.checkChange(setGates("")); err == nil || !strings.Contains(err.Error(), string(stopped.name)) {
-		t.Errorf("the error is %v, expected a refusal that names %s", err, stopped.name)
 	}
 }

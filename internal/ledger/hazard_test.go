@@ -10,7 +10,6 @@ import (
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/ledger"
-	"kiwara.example/steer/internal/protocol/message"
 )
 
 // defaultOptions is an audience whose cap binds between two rungs.
@@ -211,14 +210,7 @@ func rollBackLedgers(t *testing.T) *world {
 	return w
 }
 
-// proposeResume first gives the leader the statuses that nodes with its settings would send.
 func (w *world) proposeResume(leader *ledger.Ledger) error {
-	current := leader.GetHistory().GetCurrent()
-	statuses := map[topology.NodeID]*message.NodeStatus{}
-	for _, node := range current.Topology.Deployment.Nodes {
-		statuses[topology.NodeID(node.Name)] = &message.NodeStatus{CreatedAtMs: int64(w.now), SettingsDigest: current.GetDigest()}
-	}
-	leader.ReconcileSettings(w.now, statuses)
 	return leader.ProposeResume(w.now, "operator", "restored")
 }
 

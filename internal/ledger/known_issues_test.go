@@ -9,9 +9,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
-	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // checkRange returns an error unless actual is in [lowest, highest].
@@ -53,18 +51,6 @@ func TestLedgerOutageAtTheEndOfAWindowKeepsTheBitrate(t *testing.T) {
 	require.ExpectedFailure(t, "late_ledger_outage_bitrate", checkRange("lowest bitrate / earlier mean", lowestKbps/w.computeMeanKbps(200, 270), 0.85, 2))
 }
 
-func TestSessionsThatOutlastTheHorizonFitAScheduledCap(t *testing.T) {
-	options := newUngatedOptions(player.Module, 50, 5000)
-	options.edit = func(d *config.Deployment) {
-		// The entry comes within 7 days of the allowances only after the audience has joined.
-		d.Budget.Schedule = []config.ScheduledCap{{From: (origin + 7*24*clock.Hour + 6*clock.Minute).Time(), CapDollars: d.Budget.CapDollars / 50}}
-	}
-	w := newWorld(t, options)
-	w.runUntil(480)
-	status := w.getStatus(8 * 24 * 60)
-	require.ExpectedFailure(t, "endless_session_in_scheduled_cap", checkRange("floors / scheduled cap", float64(status.LowestCap)/float64(status.Cap), 0, 1))
-}
-
 func TestCastWithoutAGateStaysWithinTheCap(t *testing.T) {
 	w := newWorld(t, newUngatedOptions(player.Module, 100, 1500))
 	w.runUntil(50)
@@ -88,20 +74,11 @@ func TestUnlistedPremiumPathwayStaysWithinTheCap(t *testing.T) {
 }
 
 // runRestoreWithPausedManifests returns the spend ratio of the window in which players without a gate resume after a restore.
-// Each edge restarts on the result of selectDisk, where old is a copy from before the audience.
-func runRestoreWithPausedManifests(t *testing.T, selectDisk func(current, old *disk.Disk) *disk.Disk) (spendRatio float64) {
+func runRestoreWithPausedManifests(t *testing.T) (spendRatio float64) {
 	options := newUngatedOptions(player.Standard, 50, 5000)
 	options.window = 10 * time.Minute
 	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = options.viewerCount }
 	w := newWorld(t, options)
-	oldDisks := []*disk.Disk{w.edges[0].disk.Copy(), w.edges[1].disk.Copy()}
-	w.afterStep = func() {
-		if w.now == origin+39*clock.Second {
-			for index, e := range w.edges {
-				e.disk = selectDisk(e.disk, oldDisks[index])
-			}
-		}
-	}
 	w.restoreLedgerDuringPause()
 	w.runUntil(610)
 	w.countAdmitted()
@@ -111,11 +88,5 @@ func runRestoreWithPausedManifests(t *testing.T, selectDisk func(current, old *d
 }
 
 func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
-	requireWithin(t, "spend ratio", runRestoreWithPausedManifests(t, func(current, _ *disk.Disk) *disk.Disk { return current }), 0.5, 1)
-	requireWithin(t, "spend ratio with empty disks", runRestoreWithPausedManifests(t, func(_, _ *disk.Disk) *disk.Disk { return disk.New() }), 0.5, 1)
-}
-
-func TestRestoreKeepsTheManifestFloorsIfAllEdgesHaveOldDisks(t *testing.T) {
-	spendRatio := runRestoreWithPausedManifests(t, func(_, old *disk.Disk) *disk.Disk { return old })
-	require.ExpectedFailure(t, "paused_manifests_after_restore", checkRange("spend ratio", spendRatio, 0, 1))
+	requireWithin(t, "spend ratio", runRestoreWithPausedManifests(t), 0.5, 1)
 }

@@ -62,7 +62,7 @@ func TestAllowancesPaceTheSpendWithoutShards(t *testing.T) {
 	options := defaultOptions
 	options.capKbps = 2500
 	w := newWorld(t, options)
-	w.hasShard = false
+	w.omitsBids = true
 	w.propose = w.demandTopRung
 	w.runUntil(300)
 	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.95, 1)

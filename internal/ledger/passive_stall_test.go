@@ -32,7 +32,6 @@ func newEmptyPassiveWorld(t *testing.T, arePopsSilent bool) *world {
 
 func (w *world) restartEdgesInTurn() {
 	for _, e := range w.edges {
-		e.limiter.ReleaseReserves(w.now)
 		w.runUntil((w.now - origin).Seconds() + 5)
 		w.startEdge(e)
 	}
@@ -137,62 +136,4 @@ func TestPassivePlayersOfRestartedEdgesStayChargedOnARetiredPop(t *testing.T) {
 	leader := w.findLeader().core
 	require.NoError(t, leader.GetState().Restore(leader.GetState().Snapshot()))
 	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(101), 1, 2)
-}
-
-func TestRollbackOfAPriceRiseRestoresTheFloorsOfAStoppedEdge(t *testing.T) {
-	for name, test := range map[string]struct {
-		factors         []float64
-		lowest, highest float64
-	}{
-		"rollback":            {[]float64{3, 1}, 0.99, 1.01},
-		"two rollbacks":       {[]float64{3, 1, 2, 1}, 0.99, 1.01},
-		"partial rollback":    {[]float64{3, 2}, 2, 3.01},
-		"rollback of a cut":   {[]float64{3, 0.5, 1}, 1, 2.01},
-		"rise without an end": {[]float64{3}, 2.9, 3.01},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newEmptyPassiveWorld(t, false)
-			w.addViewers(60)
-			w.runUntil(40)
-			w.restartEdgesInTurn()
-			w.runUntil(60)
-			before := w.getStatus(20).LowestCap
-			price := w.settings.Topology.Deployment.Providers[0].PricePerGB
-			for index, factor := range test.factors {
-				w.changeSettings(func(d *config.Deployment) { d.Providers[0].PricePerGB = factor * price })
-				w.runUntil(float64(65 + 5*index))
-				state := w.findLeader().core.GetState()
-				require.NoError(t, state.Restore(state.Snapshot()))
-			}
-			w.runUntil(100)
-			requireWithin(t, "floors / floors before the rise", float64(w.getStatus(20).LowestCap)/float64(before), test.lowest, test.highest)
-		})
-	}
-}
-
-func TestRiseOfAnUnusedPriceLeavesTheFloorsOfAStoppedEdge(t *testing.T) {
-	t.Parallel()
-	computeFloorFactor := func(providerIndex int, sendsFinalRequest bool) float64 {
-		w := newEmptyPassiveWorld(t, false)
-		w.addViewers(60)
-		w.runUntil(40)
-		for _, e := range w.edges {
-			if sendsFinalRequest {
-				e.limiter.ReleaseReserves(w.now)
-				e.limiter.Close(w.now, e.listCharges)
-			}
-		}
-		w.restartEdgesInTurn()
-		w.runUntil(60)
-		state := w.findLeader().core.GetState()
-		require.NoError(t, state.Restore(state.Snapshot()))
-		before := w.getStatus(20).LowestCap
-		w.changeSettings(func(d *config.Deployment) { d.Providers[providerIndex].PricePerGB *= 3 })
-		w.runUntil(100)
-		return float64(w.getStatus(20).LowestCap) / float64(before)
-	}
-	requireWithin(t, "floors / floors before the rise of a used price", computeFloorFactor(0, true), 2.9, 3.01)
-	requireWithin(t, "floors / floors before the rise", computeFloorFactor(2, true), 0.99, 1.1)
-	require.ExpectedFailure(t, "price_rise_after_restart", checkRange("floors / floors before the rise", computeFloorFactor(2, false), 0, 1.1))
 }

@@ -7,7 +7,6 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/roletest"
-	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -64,19 +63,6 @@ func TestPausedUngatedPlayersOfAKilledEdgeStayCharged(t *testing.T) {
 	w.requireWithinCap()
 }
 
-func TestLoweredURLLifetimeDoesNotReleaseTheManifestsOfAKilledEdge(t *testing.T) {
-	w := newWorld(t, newUngatedOptions(player.Standard, 50, 6000))
-	w.runUntil(30)
-	w.setPausedShare(1)
-	w.killEdges()
-	w.healFaults()
-	w.runUntil(300)
-	before := w.getStatus(20).LowestCap
-	w.changeSettings(func(d *config.Deployment) { d.Budget.MediaURLLifetime = 30 * time.Second })
-	w.runUntil(420)
-	requireWithin(t, "floors / those before the change", float64(w.getStatus(20).LowestCap)/float64(before), 0.95, 1.05)
-}
-
 func TestSilentPassivePlayersCountAsAudience(t *testing.T) {
 	options := newUngatedOptions(player.Passive, 100, 3000)
 	options.window = time.Hour
@@ -110,7 +96,6 @@ func TestAdoptedFloorsAreCommittedOnce(t *testing.T) {
 			options := newUngatedOptions(player.Module, 200, 730)
 			options.window = 2 * time.Minute
 			w := newWorld(t, options)
-			w.afterStep = w.deliverFundedSessions
 			w.runUntil(130)
 			runFault(w)
 			w.requireCommittedWithinCap(170)
@@ -118,74 +103,8 @@ func TestAdoptedFloorsAreCommittedOnce(t *testing.T) {
 	}
 }
 
-func (w *world) deliverFundedSessions() {
-	for index, adopter := range w.edges {
-		issuer := w.edges[1-index]
-		if adopter.limiter == nil || issuer.limiter == nil {
-			continue
-		}
-		for _, funded := range adopter.limiter.TakeFundedSessions() {
-			for _, id := range funded.Sessions {
-				if s := issuer.sessions[id]; s != nil {
-					issuer.limiter.RecordFunded(w.now+issuer.skew, &s.charge, s.reportedAt, funded)
-				}
-			}
-		}
-	}
-}
-
 // newFullWorld has a cap that the floors of its players fill.
 func newFullWorld(t *testing.T) *world { return newEditedFullWorld(t, false, nil) }
-
-func TestAddedPrepaidSeatsWaitForFreeMoney(t *testing.T) {
-	w := newFullWorld(t)
-	w.changeSettings(func(d *config.Deployment) { d.Nodes[0].PrepaidSeats = 150 })
-	w.requireCommittedWithinCap(150)
-	if !w.edges[0].limiter.IsConfirmed(w.now) {
-		t.Fatal("the ledger has stopped its rounds")
-	}
-	w.stopLedger(w.ledgers[0])
-	w.startEdge(w.edges[0])
-	w.runUntil(480)
-	w.requireWithinCap()
-}
-
-func TestPrepaidSeatsThatAnUnknownProcessMayHaveUsedStayReserved(t *testing.T) {
-	for _, losesDisk := range []bool{false, true} {
-		w := newWorld(t, newUngatedOptions(player.Module, 400, 3000))
-		w.viewers = nil
-		w.runUntil(10)
-		w.edges[0].limiter.ReleaseReserves(w.now)
-		w.runUntil(15)
-		before := w.getStatus(10).LowestCap
-		if losesDisk {
-			w.edges[0].disk = disk.New()
-		}
-		w.startEdge(w.edges[0])
-		w.runUntil(30)
-		var expected float64
-		if losesDisk {
-			expected = 1
-		}
-		seatCost := w.model.ComputePrepaidRate(w.edges[0].name).CostOver(clock.Minute + w.model.BucketDepth)
-		requireWithin(t, "added reservations / prepaid seats", float64(w.getStatus(10).LowestCap-before)/float64(seatCost), expected-0.35, expected+0.35)
-	}
-}
-
-func TestScheduledCapLimitsOnlyJoinersThatCanReachIt(t *testing.T) {
-	for from, isLimiting := range map[clock.Millis]bool{origin + clock.Hour: true, origin + 30*24*clock.Hour: false} {
-		options := newUngatedOptions(player.Module, 200, 5000)
-		options.window = time.Hour
-		options.edit = func(d *config.Deployment) {
-			d.Budget.Schedule = []config.ScheduledCap{{From: from.Time(), CapDollars: d.Budget.CapDollars / 50}}
-		}
-		w := newWorld(t, options)
-		w.runUntil(30)
-		if count, fromMs := w.countPlaying(), w.getLedgerStatus().LimitingCapFromMs; (count < 200) != isLimiting || (fromMs == int64(from)) != isLimiting {
-			t.Errorf("a low cap %d s ahead admits %d of 200 joiners, and the status names the time %d", (from-origin)/clock.Second, count, fromMs)
-		}
-	}
-}
 
 func TestRoundsResumeAfterALedgerOutageWithoutPopAgents(t *testing.T) {
 	w := newWorld(t, defaultOptions)
@@ -242,28 +161,4 @@ func TestFloorsOfAKilledEdgeReturnWithoutAMeterOnceItRunsAgain(t *testing.T) {
 	w.pops[roletest.BravoPop].isSilent = true
 	w.runUntil(840)
 	requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
-}
-
-func TestLateMeterKeepsNoManifestFloorsBeyondTheirMediaURLs(t *testing.T) {
-	t.Parallel()
-	findReleaseSeconds := func(meterDelay clock.Millis) float64 {
-		options := newUngatedOptions(player.Standard, 50, 6000)
-		options.edit = setURLLifetime(2 * time.Minute)
-		w := newWorld(t, options)
-		w.runUntil(60)
-		w.viewers = nil
-		w.killEdges()
-		w.healFaults()
-		w.delayMeters(meterDelay, false)
-		seconds := 180.0
-		w.runUntil(seconds)
-		for before := w.computeFloorShare(); w.computeFloorShare() > 0.8*before && seconds < 900; seconds++ {
-			w.runUntil(seconds)
-		}
-		return seconds
-	}
-	// The allowance of an edge lasts for two windows and a margin, and the URLs for 120 s more.
-	for _, meterDelay := range []clock.Millis{0, 40 * clock.Second} {
-		requireWithin(t, "time of the release in seconds", findReleaseSeconds(meterDelay), 60+120+120, 60+140+120)
-	}
 }

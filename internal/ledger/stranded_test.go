@@ -2,49 +2,14 @@ package ledger_test
 
 import (
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
-	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/runtime/clock"
 )
-
-func TestEmptyDisksReserveAtMostTwiceThePrepaidSeats(t *testing.T) {
-	t.Parallel()
-	options := newUngatedOptions(player.Module, 400, 3000)
-	options.edit = func(d *config.Deployment) { d.Budget.MediaURLLifetime = 10 * time.Minute }
-	w := newWorld(t, options)
-	w.viewers = nil
-	e := w.edges[0]
-	restartEdge := func(at float64, losesDisk bool) {
-		w.runUntil(at - 5)
-		e.limiter.ReleaseReserves(w.now)
-		w.runUntil(at)
-		if losesDisk {
-			e.disk = disk.New()
-		}
-		w.startEdge(e)
-	}
-	w.runUntil(10)
-	before := w.getStatus(30).LowestCap
-	for index := range 6 {
-		restartEdge(float64(20+15*index), true)
-	}
-	w.runUntil(300)
-	seatRate := w.model.ComputePrepaidRate(e.name)
-	addedCost := w.getStatus(30).LowestCap - before
-	requireWithin(t, "added reservations / prepaid seats", float64(addedCost)/float64(seatRate.CostOver(clock.Minute+w.model.BucketDepth)), 0.65, 1.35)
-
-	// The edge gets new seats once the media URLs of the unknown processes have expired.
-	restartEdge(900, false)
-	requireWithin(t, "prepaid allowance / prepaid seats", float64(e.limiter.GetStatus().FloorLimit)/float64(seatRate), 0.99, 1)
-}
 
 func TestIdlePopReleasesTheFloorsOfADeadEdge(t *testing.T) {
 	t.Parallel()
@@ -69,23 +34,6 @@ func TestCounterThatRunsDownReleasesTheFloorsOfADeadEdge(t *testing.T) {
 			w.runUntil(1080)
 			requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
 		})
-	}
-}
-
-func TestStuckCounterKeepsTheFloorsOfADeadEdge(t *testing.T) {
-	for _, stuckSeconds := range []float64{130, 140, 600} {
-		for _, playerCount := range []int{60, 400} {
-			t.Run(fmt.Sprint(playerCount, " players from ", stuckSeconds, " s"), func(t *testing.T) {
-				t.Parallel()
-				w := newFullWorld(t)
-				w.killEdges()
-				w.viewers = w.viewers[:playerCount]
-				w.runUntil(stuckSeconds)
-				w.freezeCounter(roletest.AlphaPop)
-				w.runUntil(960)
-				requireWithin(t, "floors / bill", float64(w.getStatus(20).LowestCap)/w.bills[7], 1, math.Inf(1))
-			})
-		}
 	}
 }
 

@@ -36,7 +36,7 @@ func TestRecoveredSettingsDateTheLostPrices(t *testing.T) {
 			t.Errorf("the price of minute %d is %d, expected %d", minute, price, factor*initial)
 		}
 	}
-	if factor := history.computeRiseFactor(0, roletest.Start+clock.Hour); factor != 3 {
+	if factor := history.computeRiseFactor(0); factor != 3 {
 		t.Errorf("the rise factor is %g, expected 3", factor)
 	}
 }

@@ -150,9 +150,6 @@ func TestRestoreKeepsTheFloorsOfPausedPlayersBesideALaterAudience(t *testing.T) 
 func TestRestoreAfterAGracefulStopOfAllEdgesAdmitsJoiners(t *testing.T) {
 	w := newWorld(t, newUngatedOptions(player.Module, 50, 3000))
 	w.runUntil(20)
-	for _, e := range w.edges {
-		e.limiter.ReleaseReserves(w.now)
-	}
 	w.restoreLedgerDuringPause()
 	w.runUntil(250)
 	requireWithin(t, "viewers on a cap for 410 floors", w.countAdmitted(), 150, 410)

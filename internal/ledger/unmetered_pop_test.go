@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,9 +9,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
-	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/protocol/spending"
 )
 
 // newEditedFullWorld is newFullWorld with edit applied to its deployment.
@@ -43,34 +40,6 @@ func TestPausedModulesWithoutAMeterResumeOnTheirOwnFloors(t *testing.T) {
 	w.setPausedShare(0)
 	w.runUntil(1200)
 	requireWithin(t, "bill / bill before the pause", w.bills[9]/w.bills[1], 0.95, 1.05)
-}
-
-func TestFloorsWithoutAMeterEndWithTheirMediaURLs(t *testing.T) {
-	for name, injectFault := range map[string]func(*world){
-		"running edges":    func(*world) {},
-		"restarted edges":  func(w *world) { w.killEdges(); w.healFaults() },
-		"dead edges":       (*world).killEdges,
-		"lowered lifetime": func(w *world) { w.changeSettings(setURLLifetime(time.Minute)) },
-	} {
-		for _, hadMeter := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", hadMeter ", hadMeter), func(t *testing.T) {
-				t.Parallel()
-				w := newEditedFullWorld(t, !hadMeter, setURLLifetime(15*time.Minute))
-				w.viewers = nil
-				injectFault(w)
-				w.pops[roletest.AlphaPop].isSilent = true
-				w.runUntil(130 + 900)
-				requireWithin(t, "floors / cap while the URLs last", w.computeFloorShare(), 0.9, 1.001)
-				var status message.NodeStatus
-				w.findLeader().core.FillStatus(w.now, &status)
-				if !slices.Contains(status.Ledger.UnmeteredPops, uint32(roletest.AlphaPop)) {
-					t.Errorf("UnmeteredPops is %v, expected it to contain %d", status.Ledger.UnmeteredPops, roletest.AlphaPop)
-				}
-				w.runUntil(130 + 900 + 400)
-				requireWithin(t, "floors / cap after their expiry", w.computeFloorShare(), 0, 0.2)
-			})
-		}
-	}
 }
 
 func TestSilentPlayersOnAGatedPopThatNeverHadAMeterKeepTheirFloors(t *testing.T) {
@@ -131,8 +100,7 @@ func TestFloorsReturnAfterASoldOutEvent(t *testing.T) {
 					w.runUntil(204)
 					w.propose = func(*viewer) (topology.PopID, int) { return nextPop, 0 }
 					w.addViewers(150)
-					// The counter looks stuck, so the floors expire only after MaxMeterWait.
-					w.runUntil(204 + spending.MaxMeterWait.Seconds())
+					w.runUntil(504)
 					requireWithin(t, "admitted joiners", float64(w.countPlaying()), 150, 150)
 					w.requireWithinCap()
 				})

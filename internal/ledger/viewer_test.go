@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/dispatch"
 	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -203,7 +204,7 @@ func (w *world) exchange(v *viewer) {
 	if v.reachesNoEdge || v.isPaused {
 		return
 	}
-	if e.limiter == nil || e.isPaused || int(v.channel) >= e.channelCount {
+	if e.limiter == nil || e.isPaused || int(v.channel) >= len(e.settings.Topology.Channels) {
 		v.edgeIndex = (v.edgeIndex + 1) % len(w.edges)
 		return
 	}
@@ -227,8 +228,9 @@ func (w *world) exchange(v *viewer) {
 		report.MaxKbps = topKbps
 	}
 	if v.path == topology.NoPop && proposal.RequestsUngatedFallback {
-		kbps, _ := e.limiter.LimitManifestKbps(now, &report, target, topKbps)
-		report.MaxKbps = uint16(kbps)
+		// As the dispatcher does, the edge rounds the mean manifest to a rung by the session's dither.
+		manifestRung := dispatch.SelectRung(ladder, uint32(min(topKbps, e.limiter.ComputeViewerKbps())), v.getDither())
+		report.MaxKbps = uint16(e.limiter.LimitManifestKbps(now, &report, target, ladder[manifestRung]))
 	}
 	directive.MaxKbps = report.MaxKbps
 	if target != report.Path && w.hasHeadroom(target) {
@@ -255,6 +257,7 @@ func (w *world) exchange(v *viewer) {
 	// As a real edge does, one that has lost the ledger sends its players to a peer that has not.
 	peerIndex := (v.edgeIndex + 1) % len(w.edges)
 	if peer := w.edges[peerIndex]; w.redirectsPlayers && !e.limiter.IsConfirmed(now) && peer.limiter != nil && peer.limiter.IsConfirmed(w.now) {
+		e.limiter.Deactivate(now, &s.charge)
 		v.edgeIndex = peerIndex
 	}
 }

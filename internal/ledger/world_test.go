@@ -19,6 +19,7 @@ import (
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -31,8 +32,6 @@ const (
 	// origin is the start of budget window 0, at which the audience appears.
 	origin  = roletest.Start
 	preRoll = 5 * clock.Second
-	// controller stands for all shards.
-	controller topology.NodeID = "controller-1"
 )
 
 const topKbps = 4500
@@ -42,9 +41,10 @@ type worldOptions struct {
 	viewerCount int
 	window      time.Duration
 	// capKbps is the bitrate of viewerCount viewers on a standard path that spends the cap.
-	capKbps     float64
-	ledgerCount int
-	edit        func(*config.Deployment)
+	capKbps float64
+	// ledgerCount and shardCount are at least 1.
+	ledgerCount, shardCount int
+	edit                    func(*config.Deployment)
 	// arePopsSilent is the initial isSilent of every PoP.
 	arePopsSilent bool
 	// kinds are given to the viewers in turn, with a token bucket. If it is empty, they are modules without one.
@@ -54,19 +54,14 @@ type worldOptions struct {
 type testEdge struct {
 	name topology.NodeID
 	// limiter is nil while the edge is dead.
-	limiter      *spendlimit.SpendLimiter
-	sessions     map[uint64]*testSession
-	clockID      player.ClockID
-	skew         clock.Millis
-	isPaused     bool
-	channelCount int
-	disk         *disk.Disk
-}
-
-func (e *testEdge) listCharges(yield func(*spendlimit.SessionCharge) bool) {
-	for _, s := range e.sessions {
-		yield(&s.charge)
-	}
+	limiter  *spendlimit.SpendLimiter
+	sessions map[uint64]*testSession
+	clockID  player.ClockID
+	skew     clock.Millis
+	isPaused bool
+	// settings is the installed version.
+	settings  *settings.Settings
+	startedAt clock.Millis
 }
 
 type testSession struct {
@@ -79,6 +74,8 @@ type testLedger struct {
 	// core is nil while the ledger is dead.
 	core *ledger.Ledger
 	disk *disk.Disk
+	// statuses has the newest status that the process has received from each edge.
+	statuses map[topology.NodeID]*message.NodeStatus
 }
 
 type testPop struct {
@@ -104,7 +101,7 @@ type packet struct {
 	deliverAt clock.Millis
 }
 
-// world runs real spend limiters and ledgers against model players, PoPs and one shard, in virtual time.
+// world runs real spend limiters, sellers and ledgers against model players and PoPs, in virtual time.
 type world struct {
 	t                      testing.TB
 	random                 *rand.Rand
@@ -113,6 +110,7 @@ type world struct {
 	model                  *spending.CostModel
 	segment, retryInterval clock.Millis
 	edges                  []*testEdge
+	shards                 []*testShard
 	ledgers                []*testLedger
 	pops                   []testPop
 	viewers                []*viewer
@@ -139,9 +137,9 @@ type world struct {
 	enforcesHeadroom bool
 	// ignoresWaste makes the players break the rule of wasteAccount.
 	ignoresWaste bool
-	// hasShard is false while no controller bids.
-	hasShard bool
-	kinds    []player.Kind
+	// omitsBids keeps the shards from bidding, so they get no spend price.
+	omitsBids bool
+	kinds     []player.Kind
 	// sizeFactor is the size of the next segments divided by their nominal size.
 	sizeFactor float64
 	// refusalCount counts the joins and moves that were refused for lack of money.
@@ -160,9 +158,7 @@ func newWorld(t testing.TB, options worldOptions) *world {
 		CapDollars: float64(options.viewerCount) * options.capKbps * 125 * options.window.Seconds() * 0.002 / 1e9,
 	}
 	deployment.Player.RetryInterval = 4500 * time.Millisecond
-	for index := range deployment.Nodes {
-		deployment.Nodes[index].PrepaidSeats = min(deployment.Nodes[index].PrepaidSeats, options.viewerCount/40)
-	}
+	deployment.Regions[0].ShardCount = max(1, options.shardCount)
 	for index := 1; index < options.ledgerCount; index++ {
 		deployment.Nodes = append(deployment.Nodes, config.Node{Name: fmt.Sprintf("ledger-%d", index+1), Role: config.RoleLedger})
 	}
@@ -171,7 +167,7 @@ func newWorld(t testing.TB, options worldOptions) *world {
 	}
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(options.seed, 1)), now: origin - preRoll, isCut: map[topology.NodeID]bool{},
-		pops: make([]testPop, len(deployment.Pops)), hasShard: true, targetKbps: options.capKbps,
+		pops: make([]testPop, len(deployment.Pops)), targetKbps: options.capKbps,
 		headroom: max(1, options.viewerCount/4), kinds: options.kinds, sizeFactor: 1,
 	}
 	for index := range w.pops {
@@ -188,8 +184,12 @@ func newWorld(t testing.TB, options worldOptions) *world {
 func (w *world) startNodes() {
 	t := w.settings.Topology
 	for _, name := range t.ListNodes(config.RoleEdge) {
-		w.edges = append(w.edges, &testEdge{name: name, disk: disk.New()})
+		w.edges = append(w.edges, &testEdge{name: name})
 		w.startEdge(w.edges[len(w.edges)-1])
+	}
+	for id, shard := range t.Shards {
+		w.shards = append(w.shards, &testShard{id: topology.ShardID(id), leader: shard.Replicas[0]})
+		w.startShard(w.shards[id])
 	}
 	for _, name := range t.ListNodes(config.RoleLedger) {
 		l := &testLedger{name: name, disk: disk.New()}
@@ -217,9 +217,8 @@ func (w *world) newEnvironment(self topology.NodeID, now clock.Millis) role.Envi
 
 func (w *world) startEdge(e *testEdge) {
 	env := w.newEnvironment(e.name, w.now+e.skew)
-	env.FileSystem = e.disk
 	e.limiter = spendlimit.NewSpendLimiter(env)
-	e.channelCount = len(w.settings.Topology.Channels)
+	e.settings, e.startedAt = w.settings, env.StartedAt
 	e.clockID = player.NewClockID(env.Incarnation)
 	e.sessions = map[uint64]*testSession{}
 }
@@ -228,6 +227,7 @@ func (w *world) startLedger(l *testLedger) {
 	env := w.newEnvironment(l.name, w.now)
 	env.FileSystem = l.disk
 	env.DataDirectory = "data"
+	l.statuses = map[topology.NodeID]*message.NodeStatus{}
 	var err error
 	l.core, err = ledger.New(env)
 	require.NoError(w.t, err)
@@ -325,7 +325,6 @@ func (w *world) runUntil(seconds float64) {
 	for ; w.now < origin+clock.Millis(seconds*1000); w.now += step {
 		if w.now%clock.Second == 0 {
 			w.readMeters()
-			w.bid()
 		}
 		w.deliverPackets()
 		w.tickNodes()
@@ -341,16 +340,6 @@ func (w *world) runUntil(seconds float64) {
 		if w.afterStep != nil {
 			w.afterStep()
 		}
-	}
-}
-
-// bid overstates the spend by a fifth, which the pacer must correct.
-func (w *world) bid() {
-	if viewerCount := float64(w.countPlaying()); w.hasShard {
-		w.sendToLedgers(controller, &message.SpendBid{
-			OldestMs: int64(w.now - 8*clock.Second), ViewerCount: viewerCount, TargetsKbps: []float64{365, topKbps},
-			SpendKbps: []float64{1.2 * viewerCount * 365, 1.2 * viewerCount * topKbps},
-		})
 	}
 }
 
@@ -372,47 +361,90 @@ func (w *world) deliver(p packet) {
 	}
 	for _, l := range w.ledgers {
 		if l.name == p.to && l.core != nil {
-			l.core.Receive(w.now, p.from, p.payload)
+			l.receive(w.now, p.from, p.payload)
+		}
+	}
+	for _, s := range w.shards {
+		if s.leader == p.to && s.seller != nil {
+			s.receive(w.now, p.from, p.payload)
 		}
 	}
 	for _, e := range w.edges {
-		if e.name != p.to || e.limiter == nil || e.isPaused {
-			continue
-		}
-		switch payload := p.payload.(type) {
-		case *message.Allowance:
-			e.limiter.Accept(w.now+e.skew, payload)
-		case *message.Settings:
-			decoded, err := settings.Decode(payload)
-			require.NoError(w.t, err)
-			e.limiter.Reconfigure(w.now+e.skew, decoded, e.listCharges)
-			e.channelCount = len(decoded.Topology.Channels)
+		if e.name == p.to && e.limiter != nil && !e.isPaused {
+			w.deliverToEdge(e, p)
 		}
 	}
-	if request, isRequest := p.payload.(*message.AllowanceRequest); isRequest {
-		w.deliver(packet{from: p.from, to: p.to, payload: &message.SettingsRequest{Version: request.SettingsVersion}})
+}
+
+func (l *testLedger) receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
+	switch received := payload.(type) {
+	case *message.NodeStatus:
+		if received.CreatedAtMs > l.statuses[from].GetCreatedAtMs() {
+			l.statuses[from] = received
+		}
+		l.core.Receive(now, from, &message.SettingsRequest{Version: received.SettingsVersion})
+	case *message.Settings:
+		l.core.RecoverSettings(now, received)
+	default:
+		l.core.Receive(now, from, payload)
+	}
+}
+
+func (w *world) deliverToEdge(e *testEdge, p packet) {
+	now := w.now + e.skew
+	switch payload := p.payload.(type) {
+	case *message.Credit:
+		e.limiter.Accept(now, p.from, payload)
+	case *message.Batch:
+		e.limiter.RecordBatch(now, topology.ShardID(payload.Position.Shard), p.from, payload.BudgetConfirmed)
+	case *message.SettingsRequest:
+		w.send(e.name, p.from, e.settings.GetMessage())
+	case *message.Settings:
+		if payload.Version > e.settings.Version {
+			decoded, err := settings.Decode(payload)
+			require.NoError(w.t, err)
+			e.settings = decoded
+			e.limiter.Reconfigure(now, decoded)
+		}
 	}
 }
 
 func (w *world) tickNodes() {
 	for _, l := range w.ledgers {
-		if l.core != nil {
-			l.core.Tick(w.now)
-			require.NoError(w.t, l.core.Flush(w.now))
+		if l.core == nil {
+			continue
+		}
+		if w.now%nodestatus.Interval == 0 {
+			l.core.ReconcileSettings(w.now, l.statuses)
+		}
+		l.core.Tick(w.now)
+		require.NoError(w.t, l.core.Flush(w.now))
+	}
+	for _, s := range w.shards {
+		if s.seller != nil {
+			w.tickShard(s)
 		}
 	}
 	for _, e := range w.edges {
-		if e.limiter == nil || e.isPaused {
-			continue
+		if e.limiter != nil && !e.isPaused {
+			w.tickEdge(e)
 		}
-		e.limiter.Tick(w.now + e.skew)
-		if w.now%clock.Second != 0 {
-			continue
-		}
+	}
+}
+
+func (w *world) tickEdge(e *testEdge) {
+	now := w.now + e.skew
+	if w.now%clock.Second == 0 {
 		for id, s := range e.sessions {
-			if w.now-s.reportedAt > 2*w.model.ReportInterval && e.limiter.Sweep(w.now+e.skew, &s.charge) {
+			if e.limiter.Sweep(now, &s.charge) && w.now-s.reportedAt >= player.IdleTimeout {
 				delete(e.sessions, id)
 			}
 		}
+		e.limiter.FinishSweep()
+		w.sendToLedgers(e.name, &message.NodeStatus{
+			CreatedAtMs: int64(now), StartedAtMs: int64(e.startedAt), SettingsVersion: e.settings.Version, SettingsDigest: e.settings.GetDigest(),
+			SettingsRevision: e.settings.GetRevision(), Edge: &message.EdgeStatus{Receipt: e.limiter.GetReceipt()},
+		})
 	}
+	e.limiter.Tick(now)
 }
