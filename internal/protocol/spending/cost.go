@@ -175,13 +175,16 @@ func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID) 
 
 // ComputeManifestRate returns what is reserved for a player on pop that only a manifest which ends at rung limits.
 func (m *CostModel) ComputeManifestRate(channelID topology.ChannelID, pop topology.PopID, rung int) money.Rate {
-	channel := &m.Topology.Channels[channelID]
+	return m.Topology.Pops[pop].Price.RateAt(m.computeManifestKbps(&m.Topology.Channels[channelID], rung))
+}
+
+func (m *CostModel) computeManifestKbps(channel *topology.Channel, rung int) int64 {
 	kbps := int64(channel.Renditions[rung].BilledKbps) + channel.ReloadBilledKbps
 	if m.Topology.Deployment.Budget.ReservesWorstCase {
 		peakKbps := int64(channel.Renditions[rung].PeakBilledKbps) + cmp.Or(channel.ReloadBilledKbps, AssumedReloadKbps)
 		kbps = max(peakKbps, ComputeRetryKbps(channel)+channel.ReloadBilledKbps)
 	}
-	return m.Topology.Pops[pop].Price.RateAt(kbps)
+	return kbps
 }
 
 // ComputeLastingRate returns what the player of report spends on pop without any credit: its floor, or the top of its manifest.

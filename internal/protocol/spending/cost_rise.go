@@ -34,7 +34,11 @@ func (m *CostModel) ComputeFloorRise(next *CostModel) float64 {
 	}
 	bitrateFactor, fallbackFactor := 1.0, 1.0
 	for id := range min(len(m.Topology.Channels), len(next.Topology.Channels)) {
-		bitrateFactor = max(bitrateFactor, numeric.DivideOrZero(getFloorKbps(&next.Topology.Channels[id]), getFloorKbps(&m.Topology.Channels[id])))
+		channel, updated := &m.Topology.Channels[id], &next.Topology.Channels[id]
+		bitrateFactor = max(bitrateFactor, numeric.DivideOrZero(getFloorKbps(updated), getFloorKbps(channel)))
+		if m.Topology.Deployment.Budget.ReservesWorstCase {
+			bitrateFactor = max(bitrateFactor, numeric.DivideOrZero(next.computeManifestKbps(updated, 0), m.computeManifestKbps(channel, 0)))
+		}
 	}
 	for id, prices := range m.RegionPrices {
 		fallbackFactor = max(fallbackFactor, numeric.DivideOrZero(next.RegionPrices[id].FallbackPrice, prices.FallbackPrice)/m.ComputePriceRise(next))
