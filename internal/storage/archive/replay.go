@@ -185,7 +185,17 @@ type ledgerPrinter struct{ *printer }
 func (ledgerPrinter) Restore([]byte) error { return nil }
 
 func (p ledgerPrinter) Apply(entry audit.Entry) {
-	if record := (&message.LedgerRecord{}); p.isSelected(entry) && proto.Unmarshal(entry.Data, record) == nil {
+	if !p.isSelected(entry) {
+		return
+	}
+	var record proto.Message = &message.LedgerRecord{}
+	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(entry.Data, record)
+	if proto.Size(record) < len(entry.Data) {
+		// The entry has fields that LedgerRecord no longer has.
+		record = &message.FormerLedgerRecord{}
+		err = proto.Unmarshal(entry.Data, record)
+	}
+	if err == nil {
 		p.printRecord(entry, record)
 	}
 }
