@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -89,26 +90,23 @@ func TestRepeatedRestartsExtendNeitherTheSkewNorTheLifetimeOfAProof(t *testing.T
 }
 
 func TestRestartsThatOutlastTheCeilingsLowerThemByOneRung(t *testing.T) {
-	deployment := roletest.NewDeployment()
-	for index := range deployment.Nodes {
-		deployment.Nodes[index].PrepaidSeats = 0
-	}
-	// No process runs for long enough to get an allowance that covers its adoptions.
-	for _, getsFirstAllowance := range []bool{false, true} {
-		v := startHeldViewer(t, newRegionFixture(deployment), player.Module, raiseBlockers["freeze"])
-		v.isLedgerDown = true
+	// No process runs for long enough to get credit that covers its adoptions.
+	for _, getsFirstCredit := range []bool{false, true} {
+		v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["freeze"])
+		v.isLedgerDown, v.isSaleStopped = true, true
 		for range 3 {
 			v.restartFrozenEdges(0)
-			if e, now := v.edges[0], int64(v.now); getsFirstAllowance {
-				e.Receive(v.now, "ledger-1", &message.Allowance{
-					Incarnation: e.env.Incarnation, Version: now, RequestMs: now, Schedule: &message.Schedule{Rates: []int64{1}}, ValidUntilMs: now + int64(clock.Hour),
+			if e, now := v.edges[0], int64(v.now); getsFirstCredit {
+				e.Receive(v.now, roletest.ShardLeader, &message.Credit{
+					Incarnation: e.env.Incarnation, RequestMs: now, Schedule: spending.NewConstant(1).EndAt(v.now + clock.Hour).Encode(),
+					Terms: &message.BudgetTerms{RoundAtMs: now},
 				})
 			}
 			v.play(0, 1)
 		}
-		v.isLedgerDown = false
+		v.isLedgerDown, v.isSaleStopped = false, false
 		if kbps := v.play(0, 10); kbps < 1100 {
-			t.Errorf("getsFirstAllowance = %t: the ceiling fell from 2000 to %d kbit/s, expected at least 1100", getsFirstAllowance, kbps)
+			t.Errorf("getsFirstCredit = %t: the ceiling fell from 2000 to %d kbit/s, expected at least 1100", getsFirstCredit, kbps)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func TestEdgeWithoutMoneyLeavesAnAdoptedCeilingThatIsAboutToStepDown(t *testing.
 	report.Held.Kbps = 4500
 	report.Held.CeilingUntil = f.now + 1700
 	report.Held.ReducedUntil = f.now + clock.Minute
-	for session := range uint64(f.edge.env.Settings.Topology.FindNode("edge-1").PrepaidSeats) {
+	for session := range uint64(1000) {
 		f.exchange(f.buildPlayingReport(session + 2))
 	}
 	if directive := f.exchange(report); directive.Ceiling.Kbps != 0 && directive.Ceiling.Kbps < 3000 {

@@ -17,6 +17,8 @@ type fixture struct {
 	now    clock.Millis
 	edge   *Edge
 	outbox *roletest.Outbox
+	// shard is nil until grantMoney.
+	shard *roletest.Shard
 }
 
 func newFixture(incarnation uint64) *fixture {
@@ -30,6 +32,12 @@ func (f *fixture) advance(duration clock.Millis) {
 	for end := f.now + duration; f.now < end; {
 		f.now += role.TickInterval
 		f.edge.Tick(f.now)
+		if f.shard != nil {
+			f.shard.TakeRequests(f.now, f.edge.env.Self, f.outbox)
+			for _, sent := range f.shard.Sell(f.now) {
+				f.edge.Receive(f.now, roletest.ShardLeader, sent.Payload)
+			}
+		}
 	}
 }
 
@@ -59,12 +67,12 @@ func (f *fixture) grantTokens(pop topology.PopID, usedLimit int64) {
 	})
 }
 
-// grantMoney confirms an allowance that pays for any number of sessions.
+// grantMoney runs one round of the ledger, whose slice pays for any number of sessions.
 func (f *fixture) grantMoney() {
-	f.edge.Receive(f.now, "ledger-1", &message.Allowance{
-		Incarnation: f.edge.env.Incarnation, Version: int64(f.now), RequestMs: int64(f.now),
-		Schedule: &message.Schedule{Rates: []int64{1e14}}, ValidUntilMs: int64(f.now + clock.Hour), CapRate: 1e14, MeteredUntilMs: int64(f.now),
-	})
+	if f.shard == nil {
+		f.shard = roletest.NewShard()
+	}
+	f.shard.RunRound(f.now)
 	f.advance(clock.Second)
 }
 
@@ -251,56 +259,6 @@ func TestWaitingJoinerIsForwardedOnlyWithAMeasurement(t *testing.T) {
 		f.advance(clock.Second / 4)
 		if actual := len(roletest.Take[*message.EventBatch](f.outbox)); actual != expectedBatchCount {
 			t.Errorf("flags %d: %d event batches sent, expected %d", flags, actual, expectedBatchCount)
-		}
-	}
-}
-
-// The ledger reserves an edge's prepaid reservations once, however often the edge restarts while the ledger is unreachable.
-func TestRestartsWithoutALedgerDoNotMultiplyThePrepaidFloorReservations(t *testing.T) {
-	for _, c := range []struct {
-		doSessionsReturn, isPeerLost bool
-		// unreportedSeconds is how long the sessions keep to the longer report interval of an overloaded predecessor.
-		unreportedSeconds uint64
-	}{{}, {doSessionsReturn: true}, {isPeerLost: true}, {unreportedSeconds: 5}} {
-		env, outbox := roletest.NewEnvironment("edge-2", 99)
-		peer := &fixture{now: roletest.Start, edge: New(env, nil), outbox: outbox}
-		reservationCount := env.Settings.Topology.FindNode("edge-1").PrepaidSeats
-		var playing []uint64
-		for incarnation := range uint64(5) {
-			env, outbox := roletest.NewEnvironment("edge-1", incarnation+1)
-			env.StartedAt = peer.now
-			f := &fixture{now: peer.now, edge: New(env, nil), outbox: outbox}
-			adopter := peer
-			adopted := playing
-			if c.doSessionsReturn {
-				adopter = f
-			}
-			for second := range uint64(10) {
-				f.advance(clock.Second)
-				// The peer knows only this process's claim, so only its count of the sessions limits the joins.
-				peer.edge.peers.prepaidClaims = f.edge.peers.prepaidClaims
-				peer.advance(clock.Second)
-				for _, sent := range roletest.Take[*message.EdgeHealth](peer.outbox) {
-					if !c.isPeerLost || incarnation == 0 {
-						f.edge.Receive(f.now, "edge-2", sent.Payload)
-					}
-				}
-				f.grantTokens(roletest.AlphaPop, 1e9)
-				for index := range uint64(reservationCount) {
-					session := incarnation<<40 | second<<32 | index
-					if f.exchange(player.Report{Session: session, Path: topology.NoPop}).MoveTo != topology.NoPop {
-						playing = append(playing, session)
-					}
-				}
-				for _, session := range adopted {
-					if second >= c.unreportedSeconds {
-						adopter.exchange(adopter.buildPlayingReport(session))
-					}
-				}
-			}
-		}
-		if limit := 2 * reservationCount; len(playing) == 0 || len(playing) > limit {
-			t.Errorf("%+v: %d joins, expected 1 to the %d prepaid reservations of both edges", c, len(playing), limit)
 		}
 	}
 }

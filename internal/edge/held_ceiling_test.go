@@ -250,7 +250,7 @@ func TestLossOfTheLedgerCutsNoSessionOnAPremiumPop(t *testing.T) {
 	}
 }
 
-func TestEdgeWithOnlyItsPrepaidAllowanceCutsNoRecentGrantForAdoptions(t *testing.T) {
+func TestEdgeWithoutCreditCutsNoRecentGrantForAdoptions(t *testing.T) {
 	checkSecondGrantOfAdoptions(t, -4*clock.Second, clock.Minute, 2000)
 	checkSecondGrantOfAdoptions(t, 5*clock.Second, clock.Minute, 3000)
 	checkSecondGrantOfAdoptions(t, 5*clock.Second, 5*clock.Second, 3000)

@@ -35,11 +35,12 @@ func TestSessionThatNeverPlaysTakesNoHeadroom(t *testing.T) {
 	require.ExpectedFailure(t, "unused-sessions", violation)
 }
 
-func TestSharedTokenHasOneFloorReservation(t *testing.T) {
+func TestSharedTokenIsPaidOnce(t *testing.T) {
 	f := newRegionFixture(newGatedDeployment())
 	first := f.join(player.Standard)
 	first.play(0, 3)
-	reservedRate := f.edges[0].limiter.GetStatus().FloorRate
+	f.advance(2 * clock.Second)
+	singleRate := f.audiences[0].PaidRate
 	tabs := make([]testViewer, 2*polling.MaxTabCount)
 	for index := range tabs {
 		tabs[index] = *first
@@ -50,13 +51,13 @@ func TestSharedTokenHasOneFloorReservation(t *testing.T) {
 			tabs[index].send(0, tabs[index].buildPoll())
 		}
 	}
-	rate := f.edges[0].limiter.GetStatus().FloorRate
-	if rate > polling.MaxTabCount*reservedRate {
-		t.Errorf("the tabs have %d floor reservations, expected at most %d", rate/reservedRate, polling.MaxTabCount)
+	rate := f.audiences[0].PaidRate
+	if rate > polling.MaxTabCount*singleRate {
+		t.Errorf("the tabs have been sold %d grants, expected at most %d", rate/singleRate, polling.MaxTabCount)
 	}
 	var violation error
-	if rate > reservedRate {
-		violation = fmt.Errorf("one token has %d floor reservations", rate/reservedRate)
+	if rate > singleRate {
+		violation = fmt.Errorf("one token has been sold %d grants", rate/singleRate)
 	}
 	require.ExpectedFailure(t, "shared-token", violation)
 }

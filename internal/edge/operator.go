@@ -16,7 +16,7 @@ import (
 func (e *Edge) SetFrozen(isFrozen bool) { e.isFrozen = isFrozen }
 
 // needsGuard reports whether the edge directs the session at all. An unsteered session that chose its own path and
-// holds no ceiling is only charged. Any other stays within the allowance and the tokens, even if it is unsteered.
+// holds no ceiling is only charged. Any other stays within the credit and the tokens, even if it is unsteered.
 func needsGuard(s *session, report *player.Report) bool {
 	return s.playback.isSteered || report.Path == topology.NoPop || report.Held.Kbps != 0
 }

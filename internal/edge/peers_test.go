@@ -23,7 +23,7 @@ func TestSettingsChangeKeepsThePeersReports(t *testing.T) {
 	}
 }
 
-func TestEdgeThatCannotUseItsPrepaidAllowanceIsNotReady(t *testing.T) {
+func TestEdgeWithoutCreditIsNotReady(t *testing.T) {
 	f := newFixture(1)
 	getUnreadyReason := func() string {
 		for range 10 {
@@ -35,10 +35,10 @@ func TestEdgeThatCannotUseItsPrepaidAllowanceIsNotReady(t *testing.T) {
 		return status.UnreadyReason
 	}
 	if getUnreadyReason() == "" {
-		t.Error("the edge is ready without a ledger and without a peer")
+		t.Error("the edge is ready without credit")
 	}
 	f.grantMoney()
 	if reason := getUnreadyReason(); reason != "" {
-		t.Errorf("the edge has an allowance, and is not ready: %s", reason)
+		t.Errorf("the edge has credit, and is not ready: %s", reason)
 	}
 }

@@ -24,8 +24,11 @@ type regionFixture struct {
 	outboxes [2]*roletest.Outbox
 	// lease is that of cohort 0. A new Sequence must accompany any change.
 	lease *message.Lease
-	// isLedgerDown stops the allowances, and makes the batches unconfirmed.
-	isLedgerDown bool
+	shard *roletest.Shard
+	// audiences has each edge's last.
+	audiences [2]*message.Audience
+	// isLedgerDown stops the ledger's rounds, and makes the batches unconfirmed. isSaleStopped drops the requests for credit.
+	isLedgerDown, isSaleStopped bool
 	// arrivalKbps is 0, or the bitrate that the unused tokens of each PoP allow.
 	arrivalKbps int64
 	// failingPops are those that the pop-agents signal as failing, and unknownPops those whose recovery is unknown.
@@ -33,7 +36,7 @@ type regionFixture struct {
 }
 
 func newRegionFixture(deployment *config.Deployment) *regionFixture {
-	f := &regionFixture{now: roletest.Start}
+	f := &regionFixture{now: roletest.Start, shard: roletest.NewShard()}
 	for index := range f.edges {
 		env, outbox := roletest.NewEnvironment(topology.NodeID(fmt.Sprint("edge-", index+1)), uint64(index+1))
 		env.Settings = settings.NewInitial(deployment)
@@ -66,6 +69,9 @@ func (f *regionFixture) setCeiling(kbps uint32, isHold bool) {
 func (f *regionFixture) advance(duration clock.Millis) {
 	for end := f.now + duration; f.now < end; {
 		f.now += role.TickInterval
+		if f.now%clock.Second == 0 && !f.isLedgerDown {
+			f.shard.RunRound(f.now)
+		}
 		for index, e := range f.edges {
 			if f.now%clock.Second == 0 {
 				f.renewPermissions(e)
@@ -76,7 +82,19 @@ func (f *regionFixture) advance(duration clock.Millis) {
 			for _, sent := range roletest.Take[*message.EdgeHealth](f.outboxes[index]) {
 				f.edges[1-index].Receive(f.now, e.env.Self, sent.Payload)
 			}
+			if !f.isSaleStopped {
+				for _, sent := range f.shard.TakeRequests(f.now, e.env.Self, f.outboxes[index]) {
+					f.audiences[index] = sent.Payload.Audience
+				}
+			}
 			*f.outboxes[index] = roletest.Outbox{}
+		}
+		for _, sent := range f.shard.Sell(f.now) {
+			for _, e := range f.edges {
+				if e.env.Self == sent.To {
+					e.Receive(f.now, roletest.ShardLeader, sent.Payload)
+				}
+			}
 		}
 	}
 }
@@ -102,12 +120,6 @@ func (f *regionFixture) renewPermissions(e *Edge) {
 			})
 		}
 		e.Receive(f.now, link.agent, grants)
-	}
-	if !f.isLedgerDown {
-		e.Receive(f.now, "ledger-1", &message.Allowance{
-			Incarnation: e.env.Incarnation, Version: now, RequestMs: now, Schedule: &message.Schedule{Rates: []int64{1e14}},
-			ValidUntilMs: now + int64(clock.Hour), CapRate: 1e14, MeteredUntilMs: now, IdleLengthMs: int64(10 * clock.Minute),
-		})
 	}
 }
 

@@ -33,13 +33,11 @@ func (f *regionFixture) playViewers(viewers []*testViewer, duration clock.Millis
 	return lowestKbps
 }
 
-// restartWithoutLedger returns 40 viewers at 4500 kbit/s, whose edge has just restarted during an outage of the ledger.
-func restartWithoutLedger(t *testing.T, kind player.Kind, prepaidSeats int) (*regionFixture, []*testViewer) {
+// restartWithoutLedger returns 40 viewers at 4500 kbit/s, whose edge has just restarted during an outage of the ledger. isSaleStopped
+// leaves the new process without credit.
+func restartWithoutLedger(t *testing.T, kind player.Kind, isSaleStopped bool) (*regionFixture, []*testViewer) {
 	t.Helper()
 	deployment := newGatedDeployment()
-	for index := range deployment.Nodes {
-		deployment.Nodes[index].PrepaidSeats = min(deployment.Nodes[index].PrepaidSeats, prepaidSeats)
-	}
 	deployment.Providers[1].PricePerGB *= 1.25
 	f := newRegionFixture(deployment)
 	f.lease.Weights = []uint32{lease.TotalWeight, 0, 0}
@@ -57,9 +55,7 @@ func restartWithoutLedger(t *testing.T, kind player.Kind, prepaidSeats int) (*re
 	env := f.edges[0].env
 	env.Incarnation += 10
 	env.StartedAt = f.now
-	if prepaidSeats > 0 {
-		env.FileSystem = newPrepaidDisk()
-	}
+	f.isSaleStopped = isSaleStopped
 	f.edges[0] = New(env, nil)
 	f.advance(clock.Second)
 	return f, viewers
@@ -72,11 +68,10 @@ func checkFallOfOneRung(lowestKbps uint32) error {
 	return nil
 }
 
-func TestRestartWithoutTheLedgerKeepsThePaidReducedSteps(t *testing.T) {
+func TestRestartWithoutTheLedgerCostsAtMostOneRung(t *testing.T) {
 	for _, kind := range []player.Kind{player.Module, player.Standard} {
-		f, viewers := restartWithoutLedger(t, kind, 0)
-		require.NoError(t, checkFallOfOneRung(f.playViewers(viewers, 2*clock.Minute)))
-		require.ExpectedFailure(t, "restart-without-ledger", checkFallOfOneRung(f.playViewers(viewers, 30*clock.Second)))
+		f, viewers := restartWithoutLedger(t, kind, false)
+		require.NoError(t, checkFallOfOneRung(f.playViewers(viewers, 150*clock.Second)))
 		f.isLedgerDown = false
 		f.playViewers(viewers, 30*clock.Second)
 		if kbps := f.playViewers(viewers, 2*clock.Second); kbps != 4500 {
@@ -85,11 +80,18 @@ func TestRestartWithoutTheLedgerKeepsThePaidReducedSteps(t *testing.T) {
 	}
 }
 
-func TestLimitLowersAGrantAtAnEdgeWithoutAnAllowance(t *testing.T) {
-	f, viewers := restartWithoutLedger(t, player.Module, 0)
+func TestRestartWithoutAnyCreditKeepsThePaidReducedSteps(t *testing.T) {
+	for _, kind := range []player.Kind{player.Module, player.Standard} {
+		f, viewers := restartWithoutLedger(t, kind, true)
+		require.NoError(t, checkFallOfOneRung(f.playViewers(viewers, 2*clock.Minute)))
+	}
+}
+
+func TestLimitLowersAGrantAtAnEdgeWithoutCredit(t *testing.T) {
+	f, viewers := restartWithoutLedger(t, player.Module, true)
 	f.playViewers(viewers, 20*clock.Second)
 	f.setCeiling(1100, false)
-	// Each viewer has been silent for longer than the previous one, and the silent ones' charges use up the edge's credits.
+	// Each viewer has been silent for longer than the previous one.
 	for _, v := range viewers {
 		if kbps := v.play(0, 1); kbps > 1100 {
 			t.Fatalf("session %d has the ceiling %d kbit/s under a lease of 1100", v.state.Session, kbps)
@@ -97,24 +99,25 @@ func TestLimitLowersAGrantAtAnEdgeWithoutAnAllowance(t *testing.T) {
 	}
 }
 
-func TestPrepaidSeatsAdmitJoinersBesideAdoptedSessions(t *testing.T) {
-	f, viewers := restartWithoutLedger(t, player.Standard, 100)
+func TestRestartedEdgeAdmitsJoinersBesideAdoptedSessionsWithoutTheLedger(t *testing.T) {
+	f, viewers := restartWithoutLedger(t, player.Standard, false)
 	lowestKbps := f.playViewers(viewers, 30*clock.Second)
 	if f.joinSession(1000, player.Standard).state.Path == topology.NoPop {
-		t.Error("a joiner is refused with 100 prepaid seats and 40 sessions")
+		t.Error("a joiner is refused although the shard has seats")
 	}
-	require.ExpectedFailure(t, "restart-without-ledger", checkFallOfOneRung(lowestKbps))
+	require.NoError(t, checkFallOfOneRung(lowestKbps))
 }
 
-func TestEdgeWithoutAnAllowancePaysForAFailoverToACostlierGate(t *testing.T) {
+func TestRestartedEdgeWithoutTheLedgerPaysForAFailoverToACostlierGate(t *testing.T) {
 	for _, delay := range []clock.Millis{0, 4 * clock.Second, 20 * clock.Second} {
-		f, viewers := restartWithoutLedger(t, player.Standard, 0)
+		f, viewers := restartWithoutLedger(t, player.Standard, false)
 		f.playViewers(viewers, delay)
 		f.advance(2 * clock.Second)
 		for _, v := range viewers {
 			p := v.buildPoll()
 			p.Pathway = roletest.BravoPop
-			if v.send(0, p); v.state.IsUnpaidAt(f.edges[0].GetTopology(), roletest.BravoPop) {
+			// The reply may direct the player back to its first PoP.
+			if v.send(0, p); v.state.IsUnpaidAt(f.edges[0].GetTopology(), v.state.Path) {
 				t.Errorf("delay = %d ms: session %d is unpaid after its failover, so its gate holds it", delay, v.state.Session)
 				break
 			}

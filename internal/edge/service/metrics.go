@@ -20,7 +20,7 @@ func (s *service) writeMetrics(w metrics.Writer) {
 		return
 	}
 	w.WriteFlag("edge_frozen", "Whether the emergency freeze is in force on this edge.", current.Freeze.GetFrozen())
-	w.WriteFlag("edge_budget_confirmed", "Whether the ledger has recently confirmed the edge's allowance.", current.Edge.BudgetConfirmed)
+	w.WriteFlag("edge_budget_confirmed", "Whether the edge knows of a recent round of the ledger.", current.Edge.BudgetConfirmed)
 	w.WriteGauge("edge_stale_shards", "Shards that have sent this edge no batch for 15 s.", float64(current.Edge.StaleShardCount))
 	w.WriteCounter("edge_reports", "Player reports handled.", counters.ReportCount)
 	w.WriteCounter("edge_skipped_reports", "Early reports that an overloaded edge answered with an empty directive.", counters.SkippedReportCount)

@@ -14,6 +14,7 @@ import (
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/spending"
 )
 
@@ -153,11 +154,15 @@ func readDVRStream(t *testing.T, segmentCount int) *Stream {
 	return readStream(t, root)
 }
 
-// checkReloadsArePaid returns an error if a player without the module downloads more of stream than channel reserves.
+// checkReloadsArePaid returns an error if a player without the module downloads more of stream than the worst case of channel.
 func checkReloadsArePaid(stream *Stream, channel *topology.Channel) error {
 	// The retry rate must not pay for the reloads, since a longer manifest does not have it.
 	channel.Player.RetryInterval = time.Hour
-	paidKbps := spending.ComputeUngatedKbps(channel, 0)
+	deployment := roletest.NewDeployment()
+	deployment.Budget.ReservesWorstCase = true
+	model := spending.NewCostModel(topology.New(deployment))
+	model.Topology.Channels[0] = *channel
+	paidKbps := int64(model.ComputeManifestRate(0, 0, 0) / model.Topology.Pops[0].Price.RateAt(1))
 	if billedKbps := stream.Ladders[0][0].BandwidthKbps + stream.ComputeReloadKbps(testSteering); billedKbps > paidKbps {
 		return fmt.Errorf("a viewer downloads %d kbit/s, and its grant pays for %d", billedKbps, paidKbps)
 	}
