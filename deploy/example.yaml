@@ -45,7 +45,6 @@ nodes:
     admin_address: localhost:7231
     public_address: localhost:7331
     regions: [east, west]
-    prepaid_seats: 1000
   - name: edge-2
     role: edge
     site: b
@@ -53,7 +52,6 @@ nodes:
     admin_address: localhost:7232
     public_address: localhost:7332
     regions: [east, west]
-    prepaid_seats: 1000
   - name: pop-agent-1
     role: pop-agent
     site: a

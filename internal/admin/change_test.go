@@ -65,10 +65,6 @@ func checkArguments(o *operator) {
 	o.requireFailure("spend --from 2020-02-01 --until 2020-01-01", "is not after from")
 }
 
-func checkCapBelowPrepaidSeats(o *operator) {
-	o.run("cap 1 --next-window --dry-run", "prepaid_seats are reduced", "nodes.edge-1.prepaid_seats: ")
-}
-
 func checkWriteErrors(o *operator) {
 	fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
 	require.NoError(o.t, err)

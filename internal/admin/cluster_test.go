@@ -59,7 +59,6 @@ func TestRunningCluster(t *testing.T) {
 		{"AStaleFileRevertsNothing", checkStaleFile},
 		{"ChangesRecordTheirCaller", checkCaller},
 		{"ArgumentsAreReadAsTyped", checkArguments},
-		{"ACapMustPayForThePrepaidSeats", checkCapBelowPrepaidSeats},
 		{"AFailedWriteIsAnError", checkWriteErrors},
 		{"AnInvalidBodyGetsAShortReply", checkInvalidBodies},
 		{"UnloadableFilesAreRefusedOrReported", checkUnloadableFiles},

@@ -64,9 +64,6 @@ func startCappedCluster(t *testing.T, playerKind string, editProviders func(*con
 		for index := range d.Pops {
 			d.Pops[index].CapacityKbps, d.Pops[index].Headroom = 10_000_000, 1000
 		}
-		for index := range d.Nodes {
-			d.Nodes[index].PrepaidSeats = 0
-		}
 	})
 	return o, func() bool {
 		body := strings.NewReader(`{"region": "north", "player": "` + playerKind + `"}`)

@@ -7,7 +7,7 @@ import (
 
 // ValidateChange returns an error if a running deployment cannot go from previous to d. Both must be valid.
 //
-// Identifiers are list indices, and logs, directives and allowances outlive a version, so an index keeps its meaning.
+// Identifiers are list indices, and logs, directives and slices outlive a version, so an index keeps its meaning.
 func (d *Deployment) ValidateChange(previous *Deployment) error {
 	root := newRootField()
 	const fixed = "cannot change in a running deployment; it is %v"
@@ -15,7 +15,7 @@ func (d *Deployment) ValidateChange(previous *Deployment) error {
 	const fixedAlignment = fixed + ". To move later windows, add an entry to budget.realignments"
 	root.at("budget", "origin").require(d.Budget.Origin.Equal(previous.Budget.Origin), fixedAlignment, previous.Budget.Origin)
 	root.at("budget", "time_zone").require(d.Budget.TimeZone == previous.Budget.TimeZone, fixedAlignment, cmp.Or(previous.Budget.TimeZone, "unset"))
-	const fixedPlayer = "cannot change in a running deployment, because the outstanding allowances were priced with its values; " +
+	const fixedPlayer = "cannot change in a running deployment, because the outstanding grants were priced with its values; " +
 		"add a channel with the new values"
 	root.at("player").require(d.Player == previous.Player, fixedPlayer)
 	requireAppendOnly(root.at("isps"), previous.ISPs, d.ISPs, func(name string) string { return name })

@@ -170,10 +170,16 @@ type Node struct {
 	PublicAddress string `yaml:"public_address,omitempty"`
 	// Regions are the regions that an edge serves.
 	Regions []string `yaml:"regions,omitempty,flow"`
-	// PrepaidSeats is the number of standard-tier sessions that an edge may admit before its first allowance.
-	PrepaidSeats int `yaml:"prepaid_seats,omitempty"`
+	// PrepaidSeats is in earlier files and stored settings.
+	PrepaidSeats ignoredValue `yaml:"prepaid_seats,omitempty"`
 	// Pops are the PoPs that report to a pop-agent.
 	Pops []string `yaml:"pops,omitempty,flow"`
 	// StandbyPops are PoPs of other pop-agents that also report to this one.
 	StandbyPops []string `yaml:"standby_pops,omitempty,flow"`
 }
+
+// ignoredValue accepts any scalar and keeps nothing, so two deployments never differ in it.
+type ignoredValue struct{}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (*ignoredValue) UnmarshalText([]byte) error { return nil }

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -39,6 +40,19 @@ func TestMarshalRoundTrips(t *testing.T) {
 	actual, err := Parse("b.yaml", data)
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("parsed %+v, error %v, expected %+v from\n%s", actual, err, expected, data)
+	}
+}
+
+func TestPrepaidSeatsAreAcceptedAndChangeNothing(t *testing.T) {
+	content := readExample(t)
+	edited := strings.ReplaceAll(content, "    role: edge\n", "    role: edge\n    prepaid_seats: 5000\n")
+	path := filepath.Join(t.TempDir(), "deployment.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(edited), 0o600))
+	deployment, err := Load(path)
+	require.NoError(t, err)
+	differences, err := deployment.ListDifferences(loadExample(t))
+	if edited == content || err != nil || len(differences) > 0 {
+		t.Errorf("the file with prepaid_seats differs by %v (error: %v)", differences, err)
 	}
 }
 

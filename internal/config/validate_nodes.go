@@ -46,8 +46,6 @@ func (v *validator) validateRoleFields(f field, node Node) {
 	v.pops.requireAllDefined(f.at("pops"), node.Pops)
 	f.at("standby_pops").require(isAgent || len(node.StandbyPops) == 0, "is valid only for role pop-agent")
 	v.pops.requireAllDefined(f.at("standby_pops"), node.StandbyPops)
-	f.at("prepaid_seats").require(isEdge || node.PrepaidSeats == 0, "is valid only for role edge")
-	requireRange(f.at("prepaid_seats"), node.PrepaidSeats, 0, maxViewerCount)
 	f.at("public_address").require(isEdge || isAgent || node.PublicAddress == "", "is valid only for roles edge and pop-agent")
 }
 

@@ -3,7 +3,6 @@
 package promises
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,8 +27,6 @@ type fieldProfile struct {
 	StartPeriodMs int64
 	// ArrivalKbps, unless 0, is the offered bitrate per arrival outside incidents.
 	ArrivalKbps int64
-	// PrepaidSeats, unless 0, replaces that of each edge.
-	PrepaidSeats int
 }
 
 // download is one media request, as the PoP saw it. Rung is noRung for audio.
@@ -99,11 +96,6 @@ func describeField(deployment *config.Deployment, r *record, audienceCount int) 
 	for index, provider := range deployment.Providers {
 		if slices.Contains(r.Field.GatedProviders, provider.Name) {
 			deployment.Providers[index].Gate = config.GateSelfRun
-		}
-	}
-	for index, node := range deployment.Nodes {
-		if node.Role == config.RoleEdge {
-			deployment.Nodes[index].PrepaidSeats = cmp.Or(r.Field.PrepaidSeats, node.PrepaidSeats)
 		}
 	}
 	if r.isDeclared(declaredPop) {

@@ -35,8 +35,6 @@ func TestPartitionedEdgesNearTheCap(t *testing.T) {
 			load.run = runEdgePartitions
 			load.field.StartPeriodMs = admissionWindowMs
 			load.field.ArrivalKbps = 1000
-			// Unused prepaid floors would hide an overrun.
-			load.field.PrepaidSeats = 1
 			r := recordRun(t, load)
 			runChecks(t, r, "arrivals", "budget", "commitments", "fallbacks", "freshness", "gates", "overrides", "partitions")
 			// The record has the whole grant only of a module.

@@ -236,7 +236,6 @@ func buildDeployment(origin time.Time, windowMs int64, capDollars float64) *conf
 			node := config.Node{Name: fmt.Sprintf("%s-%d", role, index), Role: role, Site: fmt.Sprintf("site-%d", index)}
 			if role == config.RoleEdge {
 				node.Regions = []string{"r0", "r1"}
-				node.PrepaidSeats = 50
 			}
 			for pop := range pops {
 				if role == config.RolePopAgent && pop%len(agentNames) == index {

@@ -63,7 +63,7 @@ func writeBudget(w Writer, budget status.Budget) {
 		return
 	}
 	w.WriteGauge("budget_spent_dollars", "The spend of the current window.", budget.SpentDollars)
-	w.WriteGauge("budget_committed_dollars", "The most that the window can cost under the outstanding allowances.", budget.CommittedDollars)
+	w.WriteGauge("budget_committed_dollars", "The most that the window can cost under the shards' slices and the audience's floors.", budget.CommittedDollars)
 	w.WriteGauge("budget_forecast_dollars", "The expected spend at the window's end.", budget.ForecastDollars)
 }
 

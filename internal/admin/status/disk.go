@@ -43,7 +43,7 @@ func (d *diagnosis) checkDisks() {
 			fillSeverity = Critical
 		}
 	}
-	d.addWithLabels(float64(len(slow)), Warning, kindDiskSlow, "", "Disks are slow to sync, which delays decisions and allowances", slowNodes, slow)
+	d.addWithLabels(float64(len(slow)), Warning, kindDiskSlow, "", "Disks are slow to sync, which delays decisions and credit", slowNodes, slow)
 	d.addWithLabels(float64(len(filling)), fillSeverity, kindDiskFilling, "",
 		"Data directories have little free space, and a replica stops when it has none", fillingNodes, filling)
 }

@@ -88,7 +88,7 @@ func (r fieldRanks) listChanges(prefix string) (changes []*message.FieldChange) 
 
 // isPlacementField reports whether a restore takes field from the deployment file.
 func isPlacementField(field string) bool {
-	return field == "replica_count" || strings.HasPrefix(field+".", "nodes.") && !strings.HasSuffix(field, ".prepaid_seats")
+	return field == "replica_count" || strings.HasPrefix(field+".", "nodes.")
 }
 
 // getOverrideField does not use the identifier, which both sides of a fork can assign.
@@ -246,7 +246,7 @@ func (d *Draft) appendValidEntries(source *config.Deployment) error {
 	return nil
 }
 
-// copyLaterFileValues copies the FileCap, FileSteering and RequestedSeats that encoded, whose deployment is source, has changed later than
+// copyLaterFileValues copies the FileCap and FileSteering that encoded, whose deployment is source, has changed later than
 // the draft. It omits those of a change that copyLaterFields has discarded, so that the same file counts as an edit again.
 func (d *Draft) copyLaterFileValues(encoded *message.Settings, source *config.Deployment, ranks fieldRanks) error {
 	discarded, err := d.listLaterDifferences(source, ranks, func(string) bool { return true })
@@ -259,16 +259,6 @@ func (d *Draft) copyLaterFileValues(encoded *message.Settings, source *config.De
 	}
 	if isCopied(fileSteeringField, "steering.") {
 		d.next.FileSteering = encoded.FileSteering
-	}
-	hasCopiedSeats := func(requested *message.RequestedSeats) bool {
-		field := "nodes." + requested.Edge + ".prepaid_seats"
-		return isCopied(field, field)
-	}
-	d.next.RequestedSeats = slices.DeleteFunc(slices.Clone(d.next.RequestedSeats), hasCopiedSeats)
-	for _, requested := range encoded.RequestedSeats {
-		if hasCopiedSeats(requested) {
-			d.next.RequestedSeats = append(d.next.RequestedSeats, requested)
-		}
 	}
 	return err
 }

@@ -230,28 +230,6 @@ func TestFileEditAppliesAfterARebase(t *testing.T) {
 	}
 }
 
-func TestRebaseKeepsTheRequestedSeatsOfEachEdge(t *testing.T) {
-	fitSeats := func(edge string, requestedCount int) draftEdit {
-		return func(draft *settings.Draft) error {
-			findNode(draft.Deployment, edge).PrepaidSeats = requestedCount
-			unfitted := slices.Clone(draft.Deployment.Nodes)
-			findNode(draft.Deployment, edge).PrepaidSeats /= 2
-			draft.RecordRequestedSeats(unfitted)
-			return nil
-		}
-	}
-	base := newFileHistory(t).GetCurrent()
-	rebased, conflict := rebaseSettings(t, applyEdits(t, base, 10, fitSeats("edge-1", 70)), applyEdits(t, base, 20, fitSeats("edge-2", 90)))
-	require.NoError(t, conflict)
-	counts := map[string]int64{}
-	for _, requested := range rebased.GetMessage().RequestedSeats {
-		counts[requested.Edge] += requested.Count
-	}
-	if counts["edge-1"] != 70 || counts["edge-2"] != 90 {
-		t.Errorf("the requested seats are %v, expected 70 for edge-1 and 90 for edge-2", counts)
-	}
-}
-
 func TestRecoveryKeepsThePastWindowsOfTheEdges(t *testing.T) {
 	decodeVersion := func(encoded *message.Settings, err error) *settings.Settings {
 		require.NoError(t, err)

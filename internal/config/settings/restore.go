@@ -47,17 +47,13 @@ func (d *Draft) KeepRevision() (bool, error) {
 	return isKept, err
 }
 
-// ChangesOnlyNodes reports whether the draft changes at most replica_count and the nodes, without their prepaid_seats.
+// ChangesOnlyNodes reports whether the draft changes at most replica_count and the nodes.
 func (d *Draft) ChangesOnlyNodes() (bool, error) {
 	others := *d.Deployment
 	base := d.base.Topology.Deployment
 	others.Nodes, others.ReplicaCount = base.Nodes, base.ReplicaCount
 	differences, err := d.listDifferences(base, &others)
-	changesSeats := slices.ContainsFunc(d.Deployment.Nodes, func(node config.Node) bool {
-		own := d.base.Topology.FindNode(topology.NodeID(node.Name))
-		return own != nil && own.PrepaidSeats != node.PrepaidSeats
-	})
-	return err == nil && len(differences) == 0 && len(d.overrideFields) == 0 && !changesSeats, err
+	return err == nil && len(differences) == 0 && len(d.overrideFields) == 0, err
 }
 
 // BuildRestored returns the version that follows s, the last one in a backup. It has the nodes of file, and the entries
@@ -80,7 +76,7 @@ func (s *Settings) BuildMerged(restored *Settings) (*message.Settings, error) {
 }
 
 // BuildRecovered returns the version that follows s, with the content of held, which the log has lost. backup is nil unless
-// the ledger has been halted since a restore of that version. The result then has the nodes of s. No allowance has used the
+// the ledger has been halted since a restore of that version. The result then has the nodes of s. No slice has used the
 // entries that only the restore's file had, so they move behind those of held.
 func (s *Settings) BuildRecovered(held, backup *Settings, now clock.Millis) (*message.Settings, error) {
 	placement := held
@@ -169,13 +165,6 @@ func (s *Settings) buildCopy(placement *Settings, version uint64, now clock.Mill
 	}
 	draft.ranks.copyRanks(ranks, isPlacementField)
 	copied = draft.Deployment
-	// The cap of s may not pay for the file's seats.
-	for index, node := range copied.Nodes {
-		copied.Nodes[index].PrepaidSeats = 0
-		if own := s.Topology.FindNode(topology.NodeID(node.Name)); own != nil && own.Role == node.Role {
-			copied.Nodes[index].PrepaidSeats = own.PrepaidSeats
-		}
-	}
 	// A restored ledger has only the voters of placement, and a name with another role has left its groups.
 	for _, node := range slices.Concat(s.ListDepartingNodes(), s.Topology.Deployment.Nodes) {
 		id := topology.NodeID(node.Name)

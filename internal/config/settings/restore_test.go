@@ -63,11 +63,10 @@ func TestRestoreEndsAnOverrideThatLeavesANewCohortNoPop(t *testing.T) {
 	}
 }
 
-func TestRestoreKeepsItsSeatsAndReadmitsNoFormerNode(t *testing.T) {
+func TestRestoreReadmitsNoFormerNode(t *testing.T) {
 	backup := newFileHistory(t).GetCurrent()
 	file := roletest.NewDeployment()
 	for index, node := range file.Nodes {
-		file.Nodes[index].PrepaidSeats *= 1000
 		if node.Role == config.RoleLedger || node.Name == "controller-1" {
 			file.Nodes[index].Name += "0"
 		}
@@ -75,9 +74,8 @@ func TestRestoreKeepsItsSeatsAndReadmitsNoFormerNode(t *testing.T) {
 	file.Nodes = append(file.Nodes, config.Node{Name: "controller-1", Role: config.RoleAggregator})
 	restored, err := backup.BuildRestored(file, roletest.Start)
 	require.NoError(t, err)
-	isSeatChange := func(change string) bool { return strings.Contains(change, "prepaid_seats") }
-	if len(restored.DepartingNodes) > 0 || slices.ContainsFunc(restored.Changes, isSeatChange) {
-		t.Errorf("the restore has the departing nodes %v and the changes %q", restored.DepartingNodes, restored.Changes)
+	if len(restored.DepartingNodes) > 0 {
+		t.Errorf("the restore has the departing nodes %v", restored.DepartingNodes)
 	}
 }
 

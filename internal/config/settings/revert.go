@@ -34,7 +34,7 @@ func (e *RevertError) Error() string {
 // retained ones. If the file names the version seenNumber, those are the changes since. If seenNumber is 0, the draft must
 // give no field a value that it has had before.
 func (d *Draft) RequireNoRevert(versions []*message.Settings, seenNumber uint64) error {
-	differences, err := d.listDifferences(d.base.Topology.Deployment, d.omitFittedSeats())
+	differences, err := d.listDifferences(d.base.Topology.Deployment, d.Deployment)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,6 @@ nodes:
     admin_address: 127.0.0.1:7231
     public_address: 127.0.0.1:7331
     regions: [north, south]
-    prepaid_seats: 5000
   - name: edge-2
     role: edge
     site: b
@@ -57,7 +56,6 @@ nodes:
     admin_address: 127.0.0.1:7232
     public_address: 127.0.0.1:7332
     regions: [north, south]
-    prepaid_seats: 5000
   - name: agent-1
     role: pop-agent
     site: a

@@ -37,7 +37,7 @@ func buildDeployment(regions, providers []string, stream *stream) *config.Deploy
 	addNodes(3, config.Node{Role: config.RoleLedger})
 	addNodes(3, config.Node{Role: config.RoleController})
 	addNodes(2, config.Node{Role: config.RoleAggregator})
-	addNodes(2, config.Node{Role: config.RoleEdge, Regions: regions, PrepaidSeats: 100})
+	addNodes(2, config.Node{Role: config.RoleEdge, Regions: regions})
 	for _, provider := range providers {
 		d.Providers = append(d.Providers, config.Provider{Name: provider, PricePerGB: 0.002, Gate: config.GateSelfRun})
 		agent := config.Node{Name: "pop-agent-" + provider, Role: config.RolePopAgent}

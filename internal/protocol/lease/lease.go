@@ -69,7 +69,7 @@ func ComputeDigest(l *message.Lease) string {
 }
 
 // NewDefault returns the lease that an edge uses for a cohort of region that has none. It spreads joiners over the
-// region's own standard PoPs, and leaves the ceiling to the edge's allowance.
+// region's own standard PoPs, and leaves the ceiling to the edge's credit.
 func NewDefault(t *topology.Topology, region topology.RegionID) *message.Lease {
 	rank := func(pop topology.PopID) int { return RankFallback(t, region, pop) }
 	pops := slices.Clone(t.Regions[region].Pops)

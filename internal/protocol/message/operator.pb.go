@@ -117,7 +117,7 @@ type Settings struct {
 	FormerBaseUrls []*FormerBaseURL `protobuf:"bytes,70,rep,name=former_base_urls,json=formerBaseUrls,proto3" json:"former_base_urls,omitempty"`
 	// agent_role_changes has at most one entry for each PoP and pop-agent.
 	AgentRoleChanges []*AgentRoleChange `protobuf:"bytes,85,rep,name=agent_role_changes,json=agentRoleChanges,proto3" json:"agent_role_changes,omitempty"`
-	// requested_seats has an entry for each edge whose prepaid_seats were reduced to fit a cap.
+	// requested_seats is only in stored versions, and has no effect.
 	RequestedSeats []*RequestedSeats `protobuf:"bytes,125,rep,name=requested_seats,json=requestedSeats,proto3" json:"requested_seats,omitempty"`
 	// former_urls_expire_at_ms is the latest expiry of the media URLs from before a cut of budget.media_url_lifetime, or 0.
 	FormerUrlsExpireAtMs int64 `protobuf:"varint,140,opt,name=former_urls_expire_at_ms,json=formerUrlsExpireAtMs,proto3" json:"former_urls_expire_at_ms,omitempty"`
@@ -409,7 +409,7 @@ func (x *AgentRoleChange) GetAddedVersion() uint64 {
 	return 0
 }
 
-// RequestedSeats is the prepaid_seats that an author last gave edge.
+// RequestedSeats is an entry of Settings.requested_seats.
 type RequestedSeats struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`

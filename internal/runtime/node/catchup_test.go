@@ -1,20 +1,16 @@
 package node_test
 
 import (
-	"path/filepath"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
-	"kiwara.example/steer/internal/storage/datadir"
-	"kiwara.example/steer/internal/storage/durable"
 )
 
 const churningWorld = `
@@ -25,18 +21,9 @@ audience: {peak_viewers: 1000, mean_session: 10s}
 cluster: {edges: 2}
 `
 
-// restartOnEmptyDisks keeps processes down until the sessions that would take the prepaid reservations have ended.
-// An edge keeps only its prepaid allowance, without which it admits nobody.
+// restartOnEmptyDisks keeps processes down for a minute.
 func (tr *trial) restartOnEmptyDisks(processes []*cluster.Process) {
-	restart := cluster.InjectEach(processes, func(p *cluster.Process) func() {
-		emptied := disk.New()
-		path := filepath.Join(cluster.DataDirectory, datadir.PrepaidFile)
-		if content, err := durable.ReadFile(p.GetDisk(), path); err == nil {
-			require.NoError(tr, durable.CreateDirectory(emptied, cluster.DataDirectory))
-			require.NoError(tr, durable.WriteFile(emptied, path, content))
-		}
-		return p.KillWithDisk(emptied)
-	})
+	restart := cluster.InjectEach(processes, func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) })
 	tr.runFor(clock.Minute)
 	restart()
 }
@@ -99,27 +86,15 @@ func TestEdgeTakesNoTokensBeforeTheSettingsThatTheirAgentHas(t *testing.T) {
 	}
 }
 
-func TestEdgeWithoutAnyFileLearnsOverridesAndAdmitsNobodyWithoutALedger(t *testing.T) {
+func TestEdgeWithoutAnyFileLearnsOverridesAndAdmitsJoinersWithoutALedger(t *testing.T) {
 	t.Parallel()
 	tr := startTrial(t, churningWorld, engine.Options{})
 	tr.addOverride(newDrain("alpha-*"), clock.Hour)
 	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
 	edges := tr.Cluster.ListProcesses(config.RoleEdge)
-	restart := cluster.InjectEach(edges, func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) })
-	tr.runFor(clock.Minute)
-	restart()
-	var requestCount, joinCount int
-	tr.measureShare(25*clock.Second, func(sent player.Report, received player.Directive) bool {
-		if sent.Path == topology.NoPop {
-			requestCount++
-			if received.MoveTo != topology.NoPop {
-				joinCount++
-			}
-		}
-		return false
-	})
-	if requestCount == 0 || joinCount > 0 {
-		t.Errorf("%d of %d join requests were admitted, expected requests and no admission", joinCount, requestCount)
+	tr.restartOnEmptyDisks(edges)
+	if share := tr.measureDrainedJoinShare(25 * clock.Second); share > 0 {
+		t.Errorf("%.2f of the joins went to a drained PoP", share)
 	}
 	for _, edge := range edges {
 		if version := edge.GetNode().Settings().Version; version != 2 {

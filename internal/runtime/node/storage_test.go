@@ -153,7 +153,7 @@ func (tr *trial) rollBack(edit func(*cluster.Process, *disk.Disk)) {
 // resumeAfterRollback checks that everything has halted, that it stays halted until the operator resumes it, and that
 // only the lost records, and the sequences that were skipped for them, count as violations.
 func (tr *trial) resumeAfterRollback(watch *decisionWatch) {
-	tr.runFor(7 * clock.Minute) // The ledger waits for the lost allowances to run out.
+	tr.runFor(7 * clock.Minute) // The ledger waits for the lost slices to run out.
 	getLedger := func() *ledger.Ledger {
 		return tr.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Core().(*ledger.Ledger)
 	}

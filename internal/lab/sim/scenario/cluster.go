@@ -18,8 +18,6 @@ const (
 	minAgentsPerRegion   = 3
 	// replicasPerController is the number of shard replicas that one controller hosts by default.
 	replicasPerController = 60
-	// prepaidReservationShare is the share of an edge's peak sessions that it may admit before its first allowance.
-	prepaidReservationShare = 0.05
 	// largeSiteNodeCount is the number of a role's nodes per site from which its layout prepares for many failures at
 	// once. With fewer, one node more or less in a site would unbalance a layout that uses every site for everything.
 	largeSiteNodeCount = 3
@@ -148,9 +146,6 @@ func (s *Scenario) assignRegions(edges []config.Node, siteCount int, usesAllSite
 			loads[selected] += weights[region] / float64(edgeCount)
 			edges[selected].Regions = append(edges[selected].Regions, FormatRegion(region))
 		}
-	}
-	for index, load := range loads {
-		edges[index].PrepaidSeats = int(math.Ceil(prepaidReservationShare * load * float64(s.Audience.PeakViewers)))
 	}
 }
 

@@ -17,7 +17,7 @@ func (s *Scenario) BuildDeployment(origin time.Time) *config.Deployment {
 	d := &config.Deployment{
 		LadderKbps: s.LadderKbps,
 		Encoding:   conditions.buildEncoding(),
-		Budget:     config.Budget{Window: s.Budget.Window, Origin: origin, CapDollars: s.ComputeCap().Dollars()},
+		Budget:     config.Budget{Window: s.Budget.Window, Origin: origin, CapDollars: s.ComputeCap().Dollars(), ReservesWorstCase: s.Budget.ReservesWorstCase},
 		Player: config.Player{
 			SegmentDuration: s.Player.SegmentDuration, MaxBuffer: s.Player.MaxBuffer, RequestTimeout: s.Player.RequestTimeout,
 			RetryInterval: s.Player.RequestTimeout + RetryDelay, ReportInterval: s.Player.ReportInterval,

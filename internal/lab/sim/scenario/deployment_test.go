@@ -37,10 +37,16 @@ func TestEdgesAreBalancedAndHaveFewRegions(t *testing.T) {
 		s.Audience.PeakViewers = size.viewers
 		s.Topology.Regions = size.regions
 		s.Cluster.Edges = size.edges
-		meanReservationCount := prepaidReservationShare * float64(size.viewers) / float64(size.edges)
-		for _, node := range s.BuildDeployment(origin).Nodes {
-			if float64(node.PrepaidSeats) > 4.0/3*meanReservationCount || len(node.Regions) > size.maxRegionsPerEdge {
-				t.Errorf("%+v: %s has %.2f x the mean load and %d regions", size, node.Name, float64(node.PrepaidSeats)/meanReservationCount, len(node.Regions))
+		d := s.BuildDeployment(origin)
+		topo, loads := topology.New(d), map[topology.NodeID]float64{}
+		for region, weight := range s.Topology.ComputeRegionWeights() {
+			for _, edge := range topo.Regions[region].Edges {
+				loads[edge] += weight * float64(size.edges) / float64(len(topo.Regions[region].Edges))
+			}
+		}
+		for _, node := range d.Nodes {
+			if load := loads[topology.NodeID(node.Name)]; load > 4.0/3 || len(node.Regions) > size.maxRegionsPerEdge {
+				t.Errorf("%+v: %s has %.2f x the mean load and %d regions", size, node.Name, load, len(node.Regions))
 			}
 		}
 	}

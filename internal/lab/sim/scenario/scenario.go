@@ -131,6 +131,8 @@ type Budget struct {
 	Window time.Duration `yaml:"window"`
 	// CapRatio is the cap divided by the cost of the peak audience at ReferenceKbps and the lowest price.
 	CapRatio float64 `yaml:"cap_ratio"`
+	// ReservesWorstCase is that of config.Budget.
+	ReservesWorstCase bool `yaml:"reserve_worst_case,omitempty"`
 }
 
 // Default returns the scenario of an empty file.
