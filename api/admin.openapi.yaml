@@ -110,12 +110,16 @@ components:
           format: double
           type: number
         committed_dollars:
-          description: The most that the window can cost without another grant.
+          description: The spend so far, plus the shards' slices and the audience's floors and manifests until the window's end.
           format: double
           type: number
         coverage:
           $ref: "#/components/schemas/Coverage"
           description: Of the spend. If it is partial, a bound stands in for the missing sources.
+        enforced_viewer_count:
+          description: The viewers that a module or a gate limits. Their spend is paid in advance.
+          format: int64
+          type: integer
         estimated_dollars:
           description: The part of spent_dollars that no meter confirms.
           format: double
@@ -138,6 +142,10 @@ components:
           description: The lowest cap that the window can still meet.
           format: double
           type: number
+        manifest_viewer_count:
+          description: The viewers that only their manifests limit, with an estimate of those that do not report. Their spend is reserved as it is measured.
+          format: int64
+          type: integer
         next_cap_dollars:
           description: The cap of the next window.
           format: double

@@ -195,7 +195,7 @@ func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, p
 		if declaredKbps := publisher.Channel.Encoding.ReloadKbps; declaredKbps > 0 {
 			fmt.Fprintf(output, "encoding.reload_kbps pays for %d.\n", declaredKbps)
 		} else {
-			fmt.Fprintf(output, "a player without the module reserves %d and a module nothing, until you set encoding.reload_kbps.\n", spending.AssumedReloadKbps)
+			fmt.Fprintln(output, "only the meters show that, until you set encoding.reload_kbps.")
 		}
 	}
 	switch hasParameterSets, err := stream.CheckSegments(); {

@@ -165,6 +165,9 @@ func printSpend(output io.Writer, cluster *status.Cluster) {
 		fmt.Fprintf(output, "          (%s of that is unconfirmed: the most that can have been spent while PoP meters or edges were silent, "+
 			"as at start-up)\n", status.FormatDollars(budget.EstimatedDollars))
 	}
+	if budget.Coverage.IsCurrent() && budget.EnforcedViewerCount+budget.ManifestViewerCount > 0 {
+		fmt.Fprintf(output, "Limits    %d viewers by a module or a gate, %d only by their manifests\n", budget.EnforcedViewerCount, budget.ManifestViewerCount)
+	}
 }
 
 // printComparisons prints the current comparison and the last earlier one, or all if p.IsComplete.

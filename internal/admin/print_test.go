@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -22,6 +23,19 @@ func TestSpendCSVKeepsFormulasAndSeparatorsAsText(t *testing.T) {
 `
 	if output.String() != expected {
 		t.Errorf("got:\n%s\nexpected:\n%s", &output, expected)
+	}
+}
+
+func TestStatusShowsWhatLimitsTheAudienceOnlyWhileTheLedgerReports(t *testing.T) {
+	for state, isShown := range map[status.CoverageState]bool{status.CoverageLive: true, status.CoverageStale: false} {
+		cluster := &status.Cluster{Budget: status.Budget{Coverage: status.Coverage{State: state}, EnforcedViewerCount: 70, ManifestViewerCount: 30}}
+		var output strings.Builder
+		StatusPrinter{}.Print(&output, cluster)
+		encoded, err := json.Marshal(cluster)
+		if err != nil || strings.Contains(output.String(), "70 viewers by a module or a gate, 30 only by their manifests") != isShown ||
+			strings.Contains(string(encoded), `"manifest_viewer_count":30`) != isShown {
+			t.Errorf("with the coverage %s, expected isShown = %t in\n%s\n%s (error: %v)", state, isShown, &output, encoded, err)
+		}
 	}
 }
 

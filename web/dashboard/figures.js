@@ -36,9 +36,11 @@ function renderSpend({budget, time}, samples) {
   const lastKnown = budget.coverage.state === 'stale' ? `last ${formatDollars(spent)}, ` : '';
   const outlook = isKnown ? `forecast ${formatDollars(forecast)} (${formatPercent(forecast / budget.cap_dollars, 0)} of the cap)` :
     lastKnown + describeAge(budget.coverage, time);
+  const {enforced_viewer_count: enforcedCount = 0, manifest_viewer_count: manifestCount = 0} = budget;
+  const limits = enforcedCount + manifestCount > 0 ? `; ${formatNumber(enforcedCount)} viewers enforced, ${formatNumber(manifestCount)} by manifest only` : '';
   return renderPanel('spend', `Spend in this window${unconfirmed}`,
     renderValue(isKnown ? `${formatDollars(spent)} of ${formatDollars(budget.cap_dollars)}` : 'unknown', budget.is_cap_pending || !isKnown ? 'warning' : ''),
-    renderNote(outlook + nextCap),
+    renderNote(outlook + nextCap + limits),
     ...renderChart(listRuns(samples.filter((sample) => sample.time_ms > period.startMs + WINDOW_LAG_MS), SPEND.field, period, scale), period, `cap ${formatDollars(budget.cap_dollars)}`,
       isKnown && renderLine('forecast', [[projectTime(period, Date.parse(time)), spent / scale], [1, forecast / scale]]),
       renderLimit('target', budget.target_dollars), renderLimit('cap', budget.cap_dollars)));

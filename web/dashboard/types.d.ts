@@ -52,6 +52,8 @@ export interface Budget {
   estimated_dollars?: number;
   committed_dollars?: number;
   forecast_dollars?: number;
+  enforced_viewer_count?: number;
+  manifest_viewer_count?: number;
   leader: string;
 }
 

@@ -63,8 +63,10 @@ func writeBudget(w Writer, budget status.Budget) {
 		return
 	}
 	w.WriteGauge("budget_spent_dollars", "The spend of the current window.", budget.SpentDollars)
-	w.WriteGauge("budget_committed_dollars", "The most that the window can cost under the shards' slices and the audience's floors.", budget.CommittedDollars)
+	w.WriteGauge("budget_committed_dollars", "The spend so far, plus the shards' slices and the audience's floors and manifests.", budget.CommittedDollars)
 	w.WriteGauge("budget_forecast_dollars", "The expected spend at the window's end.", budget.ForecastDollars)
+	w.WriteGauge("budget_enforced_viewers", "The viewers that a module or a gate limits.", float64(budget.EnforcedViewerCount))
+	w.WriteGauge("budget_manifest_viewers", "The viewers that only their manifests limit.", float64(budget.ManifestViewerCount))
 }
 
 func writeFindings(w Writer, findings []status.Finding) {

@@ -18,7 +18,7 @@ const (
 )
 
 var causeTexts = map[string]string{
-	causeMoney:    "money: the edges cannot pay for another viewer",
+	causeMoney:    "money: the cap cannot pay for another viewer",
 	causeHeadroom: "headroom: the PoPs take no more new viewers",
 	causeReports:  "reports: no PoP's headroom reaches the edges",
 }
@@ -76,7 +76,7 @@ func (d *diagnosis) checkJoiners() {
 			text = "money: the lower cap from " + toTime(fromMs).Format(time.RFC3339) + " cannot pay for another viewer who plays on until then"
 		}
 		if names := d.listPopNames(ledger.GetUnmeteredPops()); cause == causeMoney && len(names) > 0 {
-			text += "; viewers that have stopped reporting keep their reservations on PoPs without a usable meter: " + config.FormatNames(names)
+			text += "; viewers that do not report can only be estimated on PoPs without a usable meter: " + config.FormatNames(names)
 		}
 		d.addWithMagnitude(float64(count), Warning, kindJoinersWaiting, cause, "%d joiners are waiting for %s", count, text)
 	}

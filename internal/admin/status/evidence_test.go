@@ -181,6 +181,16 @@ func TestJoinersThatWaitForMoneyNameTheUnmeteredPops(t *testing.T) {
 	}
 }
 
+func TestBudgetHasTheLedgersCountsOfEnforcedAndManifestViewers(t *testing.T) {
+	f := newFixture(t)
+	f.getFirstStatus(config.RoleLedger).Ledger = &message.LedgerStatus{
+		Leading: true, Window: int64(f.Settings.Topology.Windows.WindowAt(f.Now)), EnforcedViewerCount: 70, ManifestViewerCount: 30,
+	}
+	if budget := f.advanceSeconds(1).Budget; budget.EnforcedViewerCount != 70 || budget.ManifestViewerCount != 30 {
+		t.Errorf("the budget is %+v, expected 70 enforced viewers and 30 with manifests", budget)
+	}
+}
+
 func TestLoweredDeclarationIsNoLossOfCapacity(t *testing.T) {
 	for _, isDeclared := range []bool{false, true} {
 		f := newPopFixture(t)

@@ -220,6 +220,7 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: ledger.GetIsCapPending(),
 		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate(window)).Dollars(),
 		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), TargetKbps: ledger.GetTargetKbps(),
+		EnforcedViewerCount: ledger.GetEnforcedViewerCount(), ManifestViewerCount: ledger.GetManifestViewerCount(),
 		// Without a leader's forecast, the current rate is extrapolated.
 		ForecastDollars: cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(max(0, end-s.Now))).Dollars(),
 	}

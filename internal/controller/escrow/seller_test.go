@@ -1,0 +1,249 @@
+package escrow_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/controller/escrow"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
+)
+
+const sliceRate, seatLimit money.Rate = 1_000_000, 50_000
+
+// fixture is one shard, whose leader the test can replace.
+type fixture struct {
+	*escrow.Seller
+	env    role.Environment
+	outbox *roletest.Outbox
+	now    clock.Millis
+	state  *message.Escrow
+}
+
+// newFixture returns a shard that has opened its account, and committed a slice of sliceRate and seatLimit.
+func newFixture() *fixture {
+	f := &fixture{now: roletest.Start}
+	f.env, f.outbox = roletest.NewEnvironment(roletest.ShardLeader, 1)
+	f.electLeader()
+	f.request(1, spending.NoSpend, 0)
+	f.sell()
+	f.offer(f.buildSlice(spending.NewConstant(sliceRate), seatLimit))
+	f.sell()
+	return f
+}
+
+func (f *fixture) electLeader() { f.Seller = escrow.NewSeller(f.now, f.env, 0, f.state) }
+
+func (f *fixture) buildSlice(schedule spending.Schedule, limit money.Rate) *message.Slice {
+	return &message.Slice{
+		OpenedAtMs: f.state.GetOpenedAtMs(), Version: int64(f.now), Schedule: schedule.Encode(), SeatLimit: int64(limit), ValidUntilMs: int64(f.now + clock.Hour),
+	}
+}
+
+func (f *fixture) offer(slice *message.Slice) {
+	f.RecordReply(&message.SliceReply{Slice: slice, Terms: &message.BudgetTerms{RoundAtMs: slice.Version}})
+}
+
+func (f *fixture) buildRequest(incarnation uint64, lacking spending.Schedule, neededSeatRate money.Rate) *message.CreditRequest {
+	return &message.CreditRequest{
+		Incarnation: incarnation, SentAtMs: int64(f.now), Lacking: lacking.Encode(), Audience: &message.Audience{EdgeCount: 1, NeededSeatRate: int64(neededSeatRate)},
+	}
+}
+
+func (f *fixture) request(incarnation uint64, lacking spending.Schedule, neededSeatRate money.Rate) {
+	f.RecordRequest(f.now, "edge-1", f.buildRequest(incarnation, lacking, neededSeatRate))
+}
+
+// sell lets RequestInterval pass, commits the next record if there is one, and returns the replies.
+func (f *fixture) sell() []roletest.Sent[*message.Credit] {
+	f.now += spending.RequestInterval
+	if record := f.BuildRecord(f.now); record != nil {
+		f.state = escrow.Apply(f.state, record)
+		f.Commit(f.state)
+	}
+	return roletest.Take[*message.Credit](f.outbox)
+}
+
+// buy requests everything, and returns the present rate and the seats of the reply.
+func (f *fixture) buy(incarnation uint64) (rate, seatRate money.Rate) {
+	f.request(incarnation, spending.NewConstant(10*sliceRate), 10*seatLimit)
+	credit := f.sell()[0].Payload
+	return spending.DecodeSchedule(credit.Schedule).RateAt(f.now), money.Rate(credit.SeatRate)
+}
+
+func (f *fixture) requestSlice() *message.SliceRequest {
+	f.RequestSlice(f.now, spending.NewCostModel(f.env.Settings.Topology))
+	return roletest.Take[*message.SliceRequest](f.outbox)[0].Payload
+}
+
+func TestNothingIsSoldTwiceAcrossLeadersAndSlices(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		drawSchedule := func(now clock.Millis, maxRate money.Rate) spending.Schedule {
+			drawStep := func() spending.Schedule { return spending.NewConstant(money.Rate(random.Int64N(int64(maxRate)))) }
+			return drawStep().SwitchAt(now+clock.Millis(random.IntN(60_000)), drawStep()).EndAt(now + clock.Millis(random.IntN(140_000)))
+		}
+		f := newFixture()
+		sold, soldSeatRate := spending.NoSpend, money.Rate(f.state.AllocatedSeatRate)
+		var slices []*message.Slice
+		var requests []*message.CreditRequest
+		for range 300 {
+			if random.IntN(5) == 0 {
+				slices = append(slices, f.buildSlice(drawSchedule(f.now, sliceRate), money.Rate(f.state.AllocatedSeatRate+random.Int64N(2000)-500)))
+				f.offer(slices[random.IntN(len(slices))])
+				f.offer(slices[len(slices)-1])
+			}
+			requests = append(requests, f.buildRequest(random.Uint64N(4), drawSchedule(f.now, sliceRate/4), money.Rate(random.IntN(500))))
+			f.RecordRequest(f.now, "edge-1", requests[len(requests)-1])
+			f.RecordRequest(f.now, "edge-1", requests[max(0, len(requests)-1-random.IntN(10))])
+			if fault := random.IntN(20); fault < 3 {
+				f.failSale(fault)
+			}
+			version, soldBefore, seatRateBefore := f.state.Slice.Version, sold, soldSeatRate
+			for _, sent := range f.sell() {
+				sold, soldSeatRate = sold.Add(spending.DecodeSchedule(sent.Payload.Schedule)), soldSeatRate+money.Rate(sent.Payload.SeatRate)
+			}
+			_, uncommitted := sold.Subtract(spending.DecodeSchedule(f.state.Allocated)).FindRange(f.now, spending.Forever)
+			_, excess := sold.Subtract(soldBefore.Max(spending.DecodeSchedule(f.state.Slice.Schedule))).FindRange(f.now, spending.Forever)
+			seatBound := min(money.Rate(f.state.AllocatedSeatRate), max(seatRateBefore, money.Rate(f.state.Slice.SeatLimit)))
+			if uncommitted > 0 || excess > 0 || soldSeatRate > seatBound || f.state.Slice.Version < version {
+				t.Fatalf("seed %d: the replies add up to %v and seats of %d, and the state is %v", seed, sold, soldSeatRate, f.state)
+			}
+		}
+		if sold.Integrate(roletest.Start, f.now) < (sliceRate/4).FractionalCostOver(f.now-roletest.Start) || soldSeatRate == 0 {
+			t.Errorf("seed %d: the shard has sold only %v and seats of %d", seed, sold, soldSeatRate)
+		}
+	}
+}
+
+// failSale builds a record that is aborted (0), lost with its leader (1), or committed by its successor (2).
+func (f *fixture) failSale(fault int) {
+	f.now += spending.RequestInterval
+	record := f.BuildRecord(f.now)
+	if fault == 0 {
+		f.Abort()
+		return
+	}
+	if fault == 2 && record != nil {
+		f.state = escrow.Apply(f.state, record)
+	}
+	f.electLeader()
+}
+
+func TestReplyFollowsTheCommitAndIsSentOnce(t *testing.T) {
+	f := newFixture()
+	request := f.buildRequest(1, spending.NewConstant(100), 0)
+	request.Arrivals = &message.ArrivalSums{Sequence: 5, ViewerCount: 3}
+	f.RecordRequest(f.now, "edge-1", request)
+	f.now += spending.RequestInterval
+	record := f.BuildRecord(f.now)
+	if replies := roletest.Take[*message.Credit](f.outbox); len(replies) > 0 || f.BuildRecord(f.now+clock.Second) != nil {
+		t.Fatalf("before the commit, the shard builds another record or sends %v", replies)
+	}
+	f.state = escrow.Apply(f.state, record)
+	f.Commit(f.state)
+	f.RecordRequest(f.now, "edge-1", request)
+	if replies := f.sell(); len(replies) != 1 || spending.DecodeSchedule(f.state.Allocated).RateAt(f.now) != 100 {
+		t.Errorf("a repeated request has the replies %v, and the state is %v, expected one sale of 100", replies, f.state)
+	}
+	// The edge has missed the reply, and repeats its arrivals.
+	repeated := proto.CloneOf(request)
+	repeated.SentAtMs = int64(f.now)
+	f.RecordRequest(f.now, "edge-1", repeated)
+	if arrivals := f.requestSlice().Arrivals; arrivals.GetViewerCount() != 3 {
+		t.Errorf("the ledger is told of the arrivals %v, expected 3 viewers", arrivals)
+	}
+}
+
+func TestShortSliceGivesEachBuyerTheSameShare(t *testing.T) {
+	f := newFixture()
+	f.request(1, spending.NewConstant(sliceRate), 0)
+	f.request(2, spending.NewConstant(3*sliceRate), 0)
+	replies := f.sell()
+	for index, expected := range []money.Rate{sliceRate / 4, 3 * sliceRate / 4} {
+		if rate := spending.DecodeSchedule(replies[index].Payload.Schedule).RateAt(f.now); rate != expected {
+			t.Errorf("buyer %d gets %d, expected %d", index, rate, expected)
+		}
+	}
+	if needed := spending.DecodeSchedule(f.requestSlice().Needed).RateAt(f.now); needed != 4*sliceRate {
+		t.Errorf("the shard asks the ledger for %d, expected %d", needed, 4*sliceRate)
+	}
+}
+
+func TestNewAccountSellsNoSliceOfTheClosedOne(t *testing.T) {
+	f := newFixture()
+	closed := f.buildSlice(spending.NewConstant(sliceRate), seatLimit)
+	f.state = nil
+	f.electLeader()
+	for range 2 {
+		f.offer(closed)
+		if rate, seatRate := f.buy(1); rate != 0 || seatRate != 0 || f.state.OpenedAtMs == closed.OpenedAtMs {
+			t.Fatalf("the shard sells %d and seats of %d from the state %v", rate, seatRate, f.state)
+		}
+	}
+	f.offer(f.buildSlice(spending.NewConstant(sliceRate), seatLimit))
+	if rate, seatRate := f.buy(1); rate != sliceRate || seatRate != seatLimit {
+		t.Errorf("the shard sells %d and seats of %d from a slice of its new account, expected %d and %d", rate, seatRate, sliceRate, seatLimit)
+	}
+}
+
+func TestExpiredSliceSellsNoSeat(t *testing.T) {
+	f := newFixture()
+	f.now += clock.Hour
+	if _, seatRate := f.buy(1); seatRate != 0 {
+		t.Errorf("the shard sells seats of %d after ValidUntilMs", seatRate)
+	}
+}
+
+func TestRiseOfTheCostsScalesTheSalesAndExcludesEarlierSettings(t *testing.T) {
+	f := newFixture()
+	f.request(1, spending.NewConstant(sliceRate/4), 0)
+	f.sell()
+	slice := f.buildSlice(spending.NewConstant(sliceRate), seatLimit)
+	slice.SettingsVersion, slice.RiseFactor = 2, 2
+	f.offer(slice)
+	if rate, seatRate := f.buy(1); rate != 0 || seatRate != 0 {
+		t.Errorf("an edge with earlier settings gets %d and seats of %d", rate, seatRate)
+	}
+	f.offer(slice)
+	request := f.buildRequest(1, spending.NewConstant(sliceRate), 0)
+	request.SettingsVersion = 2
+	f.RecordRequest(f.now, "edge-1", request)
+	if rate := spending.DecodeSchedule(f.sell()[0].Payload.Schedule).RateAt(f.now); rate != sliceRate/2 {
+		t.Errorf("an edge with the new settings gets %d, expected %d", rate, sliceRate/2)
+	}
+}
+
+// Only the ledger replaces the seats that an edge drops.
+func TestEdgeKeepsItsSeatsWithoutTheLedger(t *testing.T) {
+	f := newFixture()
+	_, heldRate := f.buy(1)
+	f.now += spending.ConfirmationTimeout
+	request := f.buildRequest(1, spending.NoSpend, 0)
+	request.Audience.SeatRate = int64(heldRate)
+	f.RecordRequest(f.now, "edge-1", request)
+	if maxRate := money.Rate(f.sell()[0].Payload.MaxSeatRate); heldRate == 0 || maxRate < heldRate {
+		t.Errorf("an edge with seats of %d may keep %d", heldRate, maxRate)
+	}
+}
+
+func TestSliceRequestDoesNotGrowWithTheEdges(t *testing.T) {
+	measureSize := func(edgeCount uint64) int {
+		f := newFixture()
+		for incarnation := range edgeCount {
+			f.request(incarnation, spending.NewConstant(100).EndAt(f.now+clock.Minute), 10)
+		}
+		f.sell()
+		return proto.Size(f.requestSlice()) + proto.Size(f.state)
+	}
+	// Larger sums take longer varints.
+	if small, large := measureSize(10), measureSize(1000); large > small+20 {
+		t.Errorf("the request and the state have %d bytes with 10 edges, and %d with 1000", small, large)
+	}
+}
