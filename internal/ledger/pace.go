@@ -28,6 +28,8 @@ const (
 	// No credit is refunded while the ledger is down. To outlast that at a window's end, the pacing withholds up to outageReserveShare
 	// of an hour's cap. A shorter window withholds a smaller share, since it cannot pay for a long outage anyway.
 	outageReserveShare = 0.025
+	// seatFactor is the ratio of all seats to those that the edges hold.
+	seatFactor = 1.6
 	// throttledDemandFactor is the ratio of requested to paid ceilings above which the spend limiters set the spend.
 	throttledDemandFactor = 1.07
 	// readingGapFactor is how much longer a PoP is expected to send no reading, as a multiple of the time since its last.
@@ -133,8 +135,8 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	// A ceiling's lifetime counts from the checkpoint of the last round that must afford a whole one.
 	holdLength := checkpointDelay + minRenewalMargin + model.CeilingLength
 	viewerCount := max(1, l.getViewerCount())
-	rate := (creditRate + s.audienceRate).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
-	outageReserve := max(0, rate+money.Rate(s.reported.SeatRate)-spendRate).FractionalCostOver(model.OutageLength)
+	rate := (creditRate + s.audienceRate + money.Rate(s.reported.SeatRate).Scale(seatFactor)).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
+	outageReserve := max(0, rate-spendRate).FractionalCostOver(model.OutageLength)
 	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, clock.Hour))))
 	for _, liability := range s.unreachable {
 		rate += liability.RateAt(budget.until - 1)

@@ -64,6 +64,9 @@ func (l *leadership) computeSpareSeatRate(part *message.Audience) money.Rate {
 	capRate := last.limit.RateOver(last.until - last.from)
 	totalRate := min(s.audienceRate.Scale(spareAudienceShare), max(0, capRate-s.audienceRate).Scale(maxSpareShare))
 	totalRate += max(0, capRate-usedRate-totalRate).Scale(spareSurplusShare)
+	current := &s.budgets[0]
+	leftRate := (current.limit - current.spent).RateOver(current.until - current.from)
+	totalRate = min(totalRate, max(0, leftRate-s.audienceRate).Scale(spareSurplusShare))
 	viewerShare := numeric.DivideOrZero(part.ViewerCount+part.EdgeCount, s.reported.ViewerCount+s.reported.EdgeCount)
 	return totalRate.Scale((viewerShare + numeric.DivideOrZero(part.EdgeCount, s.reported.EdgeCount)) / 2)
 }

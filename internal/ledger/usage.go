@@ -16,8 +16,6 @@ const (
 	fastOffsetLength = 5 * clock.Second
 	// burstShare is the part of a PoP's spend by which the buffers of its players can move the fast offset.
 	burstShare = 0.15
-	// useTolerance is the part of the reported use by which a meter may exceed it without showing any unseen session.
-	useTolerance = 0.04
 	// disagreementLength is how long a meter may show under half of the reported use before that is a finding.
 	disagreementLength = 2 * clock.Minute
 )
@@ -174,7 +172,7 @@ type usage struct {
 }
 
 func (m *meter) sumUsage() (total usage) {
-	var usedRate, offsetRate, currentRate, soldRate money.Rate
+	var usedRate, offsetRate, currentRate, soldRate, modeledRate money.Rate
 	for id := range m.pops {
 		soldRate += m.pops[id].usage.soldRate
 	}
@@ -184,6 +182,7 @@ func (m *meter) sumUsage() (total usage) {
 		popUsedRate := pop.charges.sumFields(m.checkpoint-ratePeriod, m.checkpoint).used.RateOver(ratePeriod)
 		unseenRate := max(u.getUnseenRate(), -popUsedRate)
 		usedRate += popUsedRate
+		modeledRate += money.Rate(u.modeledRate)
 		offsetRate += unseenRate
 		unexplainedRate := money.Rate(u.fastOffsetRate - max(u.offsetRate, -u.modeledRate))
 		if m.checkpoint > m.incompleteUntil+2*offsetLength {
@@ -199,7 +198,8 @@ func (m *meter) sumUsage() (total usage) {
 		}
 		currentRate += unseenRate
 	}
-	total.unseenRate = max(0, offsetRate-usedRate.Scale(useTolerance))
+	// Large segments cost more than the reported use. Credit has paid for that, so it counts only as far as unseen arrivals explain it.
+	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max(0, soldRate-usedRate))
 	// A difference that no segment size can cause counts at once.
 	noiseRate := (usedRate + max(0, offsetRate)).Scale(m.model.PeakFactor - 1)
 	total.spendRate = max(0, usedRate+min(max(offsetRate, currentRate-noiseRate), currentRate+noiseRate))

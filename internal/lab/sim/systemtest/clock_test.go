@@ -152,19 +152,19 @@ func TestNodeWaitsForItsProbesOfThePopAgentsBeforeItFollowsOtherPeers(t *testing
 	s.requireCorrectClocks(s.Cluster.ListProcesses(config.RoleAggregator))
 }
 
-func TestAllowancesResumeSoonAfterAFastClockIsCorrected(t *testing.T) {
+func TestSlicesResumeSoonAfterAFastClockIsCorrected(t *testing.T) {
 	s := startSmallSystem(t)
 	s.scheduleFault(5*second, 4*second, cluster.BuildRestartWithOffset(7*second), config.Roles...)
 	s.RunUntil(10 * second)
-	allowanceCount := 0
+	sliceCount := 0
 	s.Cluster.AddInterceptor(func(m *cluster.Message) {
-		if allowance, isAllowance := m.Payload.(*message.Allowance); isAllowance && clock.Millis(allowance.Version) >= s.Cluster.GetTopology().Windows.Origin+10*second {
-			allowanceCount++
+		if reply, _ := m.Payload.(*message.SliceReply); clock.Millis(reply.GetSlice().GetVersion()) >= s.Cluster.GetTopology().Windows.Origin+10*second {
+			sliceCount++
 		}
 	})
 	s.RunUntil(14 * second)
-	if allowanceCount == 0 {
-		t.Error("no new allowance was sent in the 5 s after the correction")
+	if sliceCount == 0 {
+		t.Error("no new slice was sent in the 5 s after the correction")
 	}
 }
 

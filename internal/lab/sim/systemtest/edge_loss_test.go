@@ -33,8 +33,8 @@ func runEdgeFault(t *testing.T, world *scenario.Scenario, options engine.Options
 	s := startSystem(t, world, options)
 	s.RunUntil(clock.FromDuration(world.Duration) - edgeLossSeconds*second)
 	s.Cluster.AddInterceptor(func(m *cluster.Message) {
-		request, _ := m.Payload.(*message.AllowanceRequest)
-		refusedCount = max(refusedCount, request.GetRefusedJoinCount())
+		request, _ := m.Payload.(*message.CreditRequest)
+		refusedCount = max(refusedCount, request.GetAudience().GetWaitingCount())
 	})
 	inject(s)
 	return s.requirePromises(), refusedCount

@@ -143,7 +143,7 @@ func TestHazard25RollbackOfEveryReplicaHaltsWithAnAlarm(t *testing.T) {
 		}
 	})
 	s.Cluster.AddInterceptor(func(m *cluster.Message) {
-		if _, isAllowance := m.Payload.(*message.Allowance); isAllowance && m.SentAt > 41*second {
+		if _, isSlice := m.Payload.(*message.SliceReply); isSlice && m.SentAt > 41*second {
 			lateCount++
 		}
 	})
@@ -154,7 +154,7 @@ func TestHazard25RollbackOfEveryReplicaHaltsWithAnAlarm(t *testing.T) {
 		t.Errorf("violations are %q, expected only durability", result.Violations)
 	}
 	if lateCount > 0 {
-		t.Errorf("%d decisions, batches and allowances followed the rollback", lateCount)
+		t.Errorf("%d decisions, batches and slices followed the rollback", lateCount)
 	}
 	messages := s.Cluster.CountLogMessages()
 	for _, alarm := range []string{"controller: shard is deposed or rolled back", "ledger: ledger halted after a rollback"} {

@@ -22,11 +22,10 @@ func runRepeatedRestarts(t *testing.T, stop func(*cluster.Process) func(), offse
 	world.Audience.MeanSession = 100 * time.Hour
 	world.Budget = scenario.Budget{Window: time.Hour, CapRatio: 0.15}
 	s := startSystem(t, world, engine.Options{})
-	// Unlike WindowStatus.LowestCap, FloorShare counts each reserved copy of a session's floor.
 	var floorShare float64
 	s.Cluster.AddInterceptor(func(m *cluster.Message) {
-		if allowance, isAllowance := m.Payload.(*message.Allowance); isAllowance {
-			floorShare = allowance.FloorShare
+		if reply, isReply := m.Payload.(*message.SliceReply); isReply {
+			floorShare = reply.Terms.ReservedShare
 		}
 	})
 	runUntil := func(until clock.Millis) float64 {

@@ -80,8 +80,8 @@ func TestRollingRestartOfEdgesMakesNoJoinerWait(t *testing.T) {
 	}
 }
 
-// Without room in its allowance, an edge that is moving viewers has no money for joiners.
-func TestNewLedgerLeaderKeepsTheRoomInAllowances(t *testing.T) {
+// Without room in its credit, an edge that is moving viewers has no money for joiners.
+func TestNewLedgerLeaderKeepsTheRoomInSlices(t *testing.T) {
 	t.Parallel()
 	world := newScenario(time.Minute)
 	world.Budget.Window = 10 * time.Minute
@@ -89,8 +89,8 @@ func TestNewLedgerLeaderKeepsTheRoomInAllowances(t *testing.T) {
 	s.RunUntil(30 * second)
 	var rates []money.Rate
 	s.Cluster.AddInterceptor(func(m *cluster.Message) {
-		if allowance, isAllowance := m.Payload.(*message.Allowance); isAllowance && m.To.ID == "edge-1" {
-			rates = append(rates, spending.DecodeSchedule(allowance.Schedule).RateAt(clock.Millis(allowance.Version)+10*second))
+		if reply, _ := m.Payload.(*message.SliceReply); reply.GetSlice() != nil && reply.Shard == 0 {
+			rates = append(rates, spending.DecodeSchedule(reply.Slice.Schedule).RateAt(clock.Millis(reply.Slice.Version)+10*second))
 		}
 	})
 	for range 3 {
@@ -99,7 +99,7 @@ func TestNewLedgerLeaderKeepsTheRoomInAllowances(t *testing.T) {
 	}
 	s.requirePromises()
 	if lowest := slices.Min(rates); lowest < rates[0].Scale(0.8) {
-		t.Errorf("the allowance fell from %d to %d, expected at least 80%%", rates[0], lowest)
+		t.Errorf("the slice fell from %d to %d, expected at least 80%%", rates[0], lowest)
 	}
 }
 
