@@ -183,6 +183,43 @@ paths:
         "200": {description: One directive per report., content: {application/vnd.steer.packed.v1: {}, application/vnd.steer.packed.v2: {}}}
         "401": {$ref: "#/components/responses/InvalidCredential"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/playlists/{pop}/{group}/{path}:
+    get:
+      operationId: getSharedPlaylist
+      tags: [edge]
+      summary: A ceiling group's playlist or MPD on one PoP. See docs/shared-playlists.md.
+      security: [{provider: []}, {pop: []}]
+      parameters:
+        - {name: pop, in: path, required: true, schema: {type: string}}
+        - {name: group, in: path, required: true, description: The second field of the session's token., schema: {type: string}}
+        - {name: path, in: path, required: true, description: The path below the media root. It may have slashes., schema: {type: string}}
+      responses:
+        "200":
+          description: The playlist, which may be cached for 1 s.
+          content: {application/vnd.apple.mpegurl: {}, application/dash+xml: {}}
+        "401": {$ref: "#/components/responses/InvalidCredential"}
+        "403":
+          description: The PoP is unknown or belongs to another provider.
+          content: {text/plain: {}}
+        "404":
+          description: The playlist is not shared. Ask the packager.
+          content: {text/plain: {}}
+        default:
+          description: This edge lacks the packager (502) or the decisions (503). Ask the next origin.
+          content: {text/plain: {}}
+  /v1/group-decisions:
+    get:
+      operationId: listGroupDecisions
+      tags: [edge]
+      summary: The decisions of the edge's ceiling groups, for steer playlist-standby.
+      security: [{read-only: []}]
+      parameters:
+        - {name: after, in: query, description: "The newest sequence that the caller has of each shard, separated by commas.", schema: {type: string}}
+      responses:
+        "200":
+          description: The message GroupUpdates of proto/group.proto.
+          content: {application/x-protobuf: {}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/gate/grant:
     get:
       operationId: getGrant
@@ -322,6 +359,7 @@ paths:
 components:
   securitySchemes:
     backend: {type: http, scheme: bearer}
+    read-only: {type: http, scheme: bearer}
     log-stream: {type: http, scheme: bearer}
     pop: {type: http, scheme: bearer, description: Valid for every PoP.}
     provider:
@@ -423,7 +461,7 @@ components:
         token:
           type: string
           pattern: "^[0-9a-f]{16}[A-Za-z0-9_-]+(\\.[A-Za-z0-9_.~-]+)?$"
-          description: The providers' signatures follow the first dot; see docs/signing.md. Every endpoint takes the token with or without them.
+          description: A ceiling group and the providers' signatures follow the first dot; see docs/signing.md. Every endpoint takes the token with or without them.
         expires_at_ms: {type: integer}
         cohort: {type: string, example: east/fiber/tv}
         pathway: {type: string}

@@ -20,6 +20,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/playlists"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -32,6 +33,7 @@ type contract struct {
 }
 
 type call struct {
+	pathValues                        map[string]string
 	method, target, contentType, body string
 	credential                        pki.Credential
 	mayDecline, isUpgrade             bool
@@ -39,6 +41,9 @@ type call struct {
 
 func (c *contract) findRoute(request call) *routers.Route {
 	path, _, _ := strings.Cut(request.target, "?")
+	if strings.HasPrefix(path, playlists.PathPrefix) {
+		path = playlists.PathPrefix + "{pop}/{group}/{path}"
+	}
 	item := c.document.Paths.Value(path)
 	if item == nil || item.GetOperation(request.method) == nil {
 		c.t.Fatalf("the document has no operation %s %s", request.method, path)
@@ -86,7 +91,7 @@ func (c *contract) send(request call) (status int, body []byte) {
 	body, err = io.ReadAll(reader)
 	require.NoError(c.t, err)
 	options := &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
-	input := &openapi3filter.RequestValidationInput{Request: c.buildRequest(request, route), Route: route, Options: options}
+	input := &openapi3filter.RequestValidationInput{Request: c.buildRequest(request, route), Route: route, Options: options, PathParams: request.pathValues}
 	if err := openapi3filter.ValidateRequest(c.t.Context(), input); err != nil && response.StatusCode < http.StatusBadRequest {
 		c.t.Errorf("the server accepts a request to %s that the document forbids: %v", route.Path, err)
 	}
@@ -164,6 +169,7 @@ func TestServerMatchesTheDocument(t *testing.T) {
 	})
 	declinable := slices.Concat([]call{join}, c.checkPlayerEndpoints(token))
 	c.checkCDNEndpoints(token)
+	c.checkSharedPlaylists()
 
 	c.cluster.GetProcess(edgeName).Signal(syscall.SIGTERM)
 	for _, request := range declinable {

@@ -23,12 +23,13 @@ type commandLine struct {
 	Plant   plantCommand   `cmd:"" hidden:"" help:"Run simulated players or PoPs for a launcher."`
 
 	// Roles.
-	Edge       edgeCommand     `cmd:"" group:"Roles" help:"Run an edge, which answers players."`
-	Aggregator nodeCommand     `cmd:"" group:"Roles" help:"Run an aggregator, which summarizes telemetry."`
-	Controller nodeCommand     `cmd:"" group:"Roles" help:"Run a controller, which plans and replicates decisions."`
-	Ledger     nodeCommand     `cmd:"" group:"Roles" help:"Run a ledger, which replicates the budget and the settings."`
-	PopAgent   popAgentCommand `cmd:"" group:"Roles" help:"Run a pop-agent, which takes PoP reports and grants admission."`
-	Gate       gateCommand     `cmd:"" group:"Roles" help:"Run the gate beside a PoP's nginx, which enforces ceilings and admission."`
+	Edge            edgeCommand            `cmd:"" group:"Roles" help:"Run an edge, which answers players."`
+	Aggregator      nodeCommand            `cmd:"" group:"Roles" help:"Run an aggregator, which summarizes telemetry."`
+	Controller      nodeCommand            `cmd:"" group:"Roles" help:"Run a controller, which plans and replicates decisions."`
+	Ledger          nodeCommand            `cmd:"" group:"Roles" help:"Run a ledger, which replicates the budget and the settings."`
+	PopAgent        popAgentCommand        `cmd:"" group:"Roles" help:"Run a pop-agent, which takes PoP reports and grants admission."`
+	Gate            gateCommand            `cmd:"" group:"Roles" help:"Run the gate beside a PoP's nginx, which enforces ceilings and admission."`
+	PlaylistStandby playlistStandbyCommand `cmd:"" group:"Roles" help:"Run the CDNs' second origin for shared playlists, which holds the last ceilings while no edge answers."`
 
 	PopReporter popReporterCommand `cmd:"" group:"Roles" help:"Report an nginx PoP's headroom and bytes, and ship its access log."`
 

@@ -42,6 +42,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "An edge answers most requests for a session with an error."}
+      - alert: SteerPlaylistsUnshared
+        expr: max(steer:findings{kind="playlists_unshared"}) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "An edge cannot read or rewrite a packager's playlist."}
       - alert: SteerMeterDoubtful
         expr: max(steer:findings{kind="meter_doubtful"}) > 0
         for: 1m

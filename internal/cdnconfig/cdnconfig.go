@@ -39,10 +39,13 @@ const (
 type Options struct {
 	Provider string
 	Target   Target
-	// Pop, unless it is empty, limits an Nginx configuration to that PoP.
+	// Pop, unless it is empty, limits an Nginx or Varnish configuration to that PoP.
 	Pop string
 	// Origin serves the media root. Nginx and Varnish need it.
 	Origin *url.URL
+	// Edges, each of the form URL or REGION=URL, and Standby serve shared playlists. Only a provider with those needs them.
+	Edges   []string
+	Standby *url.URL
 }
 
 //go:embed templates
@@ -62,6 +65,8 @@ type templateData struct {
 	Keys           []signing.Key
 	Servers        []server
 	Origin         endpoint
+	// Playlists is nil unless the provider has shared playlists.
+	Playlists *playlistOrigins
 }
 
 // endpoint is a parsed base URL.
@@ -99,8 +104,13 @@ func Write(output io.Writer, deployment *config.Deployment, secretsDirectory str
 			return err
 		}
 	}
-	if options.Target == Nginx {
+	if options.Target == Nginx || provider.SharedPlaylists {
 		if data.Servers, err = listServers(deployment.Pops, options); err != nil {
+			return err
+		}
+	}
+	if provider.SharedPlaylists && options.Target != NginxScript {
+		if data.Playlists, err = buildPlaylistOrigins(deployment, secretsDirectory, options, data.Servers); err != nil {
 			return err
 		}
 	}
@@ -180,9 +190,17 @@ func listServers(pops []config.Pop, options Options) (servers []server, err erro
 // GetListenAddress returns the port of s, and its host too if that is an IP address.
 func (s server) GetListenAddress() string {
 	if _, err := netip.ParseAddr(s.Hostname()); err == nil {
-		return net.JoinHostPort(s.Hostname(), s.PortNumber)
+		return s.GetAddress()
 	}
 	return s.PortNumber
+}
+
+// GetAddress returns the host and the port of e.
+func (e endpoint) GetAddress() string { return net.JoinHostPort(e.Hostname(), e.PortNumber) }
+
+// UsesTLS reports whether some origin has the scheme https.
+func (d *templateData) UsesTLS() bool {
+	return d.Origin.Scheme == "https" || d.Playlists != nil && (d.Playlists.Standby.Scheme == "https" || d.Playlists.GetFirstEdge().Scheme == "https")
 }
 
 // IsSecureLink reports whether the scheme is the one that needs no script.

@@ -8,6 +8,8 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/runtime/pki"
 	"kiwara.example/steer/internal/signing"
 )
 
@@ -94,6 +96,40 @@ func TestUnusableRequestPrintsNothingAndNamesItsCause(t *testing.T) {
 	} {
 		if output, err := formatConfiguration(t, c.provider, c.target, c.pop, c.origin); output != "" || !strings.Contains(fmt.Sprint(err), c.expected) {
 			t.Errorf("%+v gave %d bytes and the error %v", c, len(output), err)
+		}
+	}
+}
+
+func TestSharedPlaylistsNeedUsableOrigins(t *testing.T) {
+	shared := roletest.NewDeployment()
+	shared.Providers[0].SharedPlaylists = true
+	for index := range shared.Pops {
+		shared.Pops[index].BaseURL = fmt.Sprintf("https://pop%d.example/", index)
+	}
+	directory, region := t.TempDir(), shared.Regions[0].Name
+	_, err := pki.CreateProviderTokens(directory, shared.Providers)
+	require.NoError(t, err)
+	for expected, c := range map[string]struct {
+		target Target
+		edges  string
+	}{
+		"server edges.example:443 fail_timeout": {Nginx, region + "=https://edges.example"},
+		`.host = "192.0.2.2"`:                   {Varnish, "http://192.0.2.1 http://192.0.2.2"},
+		"needs --edges":                         {Nginx, ""},
+		`"mars=http://a" is not`:                {Nginx, "mars=http://a"},
+		`"http://a/v1" is not`:                  {Nginx, "http://a/v1"},
+		`"https://a" is not`:                    {Nginx, "http://a https://a"},
+		"several host names":                    {Nginx, "https://a https://b"},
+		"Varnish has no TLS":                    {Varnish, "https://a"},
+		"only the configurations":               {Fastly, "https://a"},
+	} {
+		origin := &url.URL{Scheme: "http", Host: "origin.example"}
+		var output strings.Builder
+		err := Write(&output, shared, directory, Options{
+			Provider: shared.Providers[0].Name, Pop: shared.Pops[0].Name, Target: c.target, Origin: origin, Standby: origin, Edges: strings.Fields(c.edges),
+		})
+		if !strings.Contains(fmt.Sprint(output.String(), err), expected) {
+			t.Errorf("%s with the edges %q: error %v, expected %q", c.target, c.edges, err, expected)
 		}
 	}
 }

@@ -20,6 +20,8 @@ type Deployment struct {
 	Pops          []Pop         `yaml:"pops"`
 	Audience      Audience      `yaml:"audience,omitempty"`
 	LogFormats    []LogFormat   `yaml:"log_formats,omitempty"`
+	// SharedPlaylists says where the edges read the playlists that they rewrite for the providers with SharedPlaylists.
+	SharedPlaylists SharedPlaylists `yaml:"shared_playlists,omitempty"`
 	// AuditRetention is the age at which controllers and ledgers delete audit records. 0 keeps them all.
 	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
 	// ReplicaCount is the number of controllers that replicate each shard.
@@ -103,6 +105,8 @@ type Provider struct {
 	ShareLimit float64 `yaml:"share_limit,omitempty"`
 	Gate       Gate    `yaml:"gate,omitempty"`
 	Signing    Signing `yaml:"signing,omitempty"`
+	// SharedPlaylists means that the provider gets the playlists of players without the module from the edges.
+	SharedPlaylists bool `yaml:"shared_playlists,omitempty"`
 }
 
 // Region is a group of viewers and PoPs.

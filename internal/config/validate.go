@@ -50,6 +50,7 @@ func (d *Deployment) Validate() error {
 	v.validateSteering()
 	v.validateProviders()
 	v.validateSigning()
+	v.validateSharedPlaylists()
 	v.validateCohorts()
 	v.validatePops()
 	v.validateAudience()

@@ -121,6 +121,11 @@ func (c *Controller) recordHeartbeat(now clock.Millis, edge topology.NodeID, hea
 			l.recordPosition(now, edge, position)
 		}
 	}
+	for _, position := range heartbeat.Groups {
+		if l := c.findLeader(position.Shard); l != nil {
+			l.groups.record(now, edge, position)
+		}
+	}
 }
 
 // Tick implements role.Core.

@@ -51,6 +51,7 @@ type leader struct {
 	cutOffAt clock.Millis
 	// batchNumberByEdge has the highest batch number that each edge has reported to this leader.
 	batchNumberByEdge map[topology.NodeID]uint64
+	groups            groupReports
 }
 
 // proposal is a record that awaits its commit. Its nonces were received before it was proposed, so the commit proves
@@ -160,7 +161,7 @@ func (l *leader) publishCommitted() {
 		l.controller.env.Send(target.edge, &message.Batch{
 			Position: position, Nonce: target.nonce, Leases: machine.state.Leases(), BudgetConfirmed: record.BudgetConfirmed,
 			TelemetryOldestMs: record.TelemetryOldestMs, TelemetryNewestMs: record.TelemetryNewestMs, Subscription: machine.subscription,
-			Figures: record.Figures,
+			Figures: record.Figures, Groups: machine.groups.BuildUpdate(l.shard, l.groups.sequenceByEdge[target.edge]),
 		})
 	}
 	l.proposal = nil

@@ -6,8 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/replica"
 )
 
@@ -20,6 +22,7 @@ type stateMachine struct {
 	lastRejected *message.ShardRecord
 	// subscription is nil before the first batch.
 	subscription *message.Subscription
+	groups       group.Log
 	// observe may be nil.
 	observe RecordObserver
 }
@@ -40,12 +43,17 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 	if proto.Unmarshal(entry.Data, record) != nil {
 		record.Reset()
 	}
+	wasHalted := m.state.HaltReason() != ""
 	issued, accepted := m.state.Apply(entry.Term, record)
 	if accepted {
 		m.lastRecord = record
 		m.subscription = cmp.Or(record.Subscription, m.subscription)
+		m.groups.Commit(record)
 	} else {
 		m.lastRejected = record
+	}
+	if wasHalted && m.state.HaltReason() == "" {
+		m.groups.Resume(entry.Term, m.state.BatchNumber(), clock.Millis(record.Resume.AtMs))
 	}
 	if m.observe != nil {
 		m.observe(entry, record, issued)
@@ -57,6 +65,7 @@ func (*stateMachine) GetKind() string { return "shard" }
 func (m *stateMachine) Snapshot() []byte {
 	snapshot := m.state.Snapshot()
 	snapshot.Subscription = m.subscription
+	snapshot.Groups = m.groups.BuildUpdate(0, 0)
 	return message.Encode(snapshot)
 }
 
@@ -68,5 +77,7 @@ func (m *stateMachine) Restore(data []byte) error {
 	m.state = lease.RestoreState(snapshot)
 	m.lastRecord = nil
 	m.subscription = snapshot.Subscription
+	m.groups = group.Log{}
+	m.groups.Apply(snapshot.Groups)
 	return nil
 }

@@ -93,6 +93,7 @@ func (l *leader) finishRound(now clock.Millis) {
 	record := l.buildRecord(now, summary)
 	if l.mayIssue(now) {
 		record.Subscription = l.planSubscription(now)
+		record.Groups = l.planGroups(now, record, summary)
 		l.issue(now, record)
 	}
 }

@@ -131,7 +131,7 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.reviewSessions(now)
 	e.forwarder.Tick(now)
 	e.sendUsage(now)
-	e.leases.sendHeartbeats(now)
+	e.leases.sendHeartbeats(now, e.isFrozen)
 	e.leases.storePositions()
 	e.tokens.sendRequests(now, e.dispatcher.BuildObservation)
 	e.clocks.deleteExpired(now)

@@ -46,10 +46,11 @@ type leaseTable struct {
 	topology *topology.Topology
 	// regions is indexed by RegionID, and is nil for regions that the edge does not serve.
 	regions []*regionLeases
-	// batches, their senders, leaders, and the times at which their successors are due are indexed by ShardID.
+	// batches, their senders, leaders, the times at which their successors are due, and groups are indexed by ShardID.
 	leaders                    []topology.NodeID
 	batches                    []*message.Batch
 	dueTimes                   []clock.Millis
+	groups                     []shardGroups
 	controllers                []heartbeatTarget
 	overdueShards              []topology.ShardID
 	heartbeatCount             int
@@ -97,6 +98,7 @@ func (l *leaseTable) reconfigure(current *settings.Settings) {
 	l.batches = sliceutil.Extend(l.batches, len(t.Shards))
 	l.leaders = sliceutil.Extend(l.leaders, len(l.batches))
 	l.dueTimes = sliceutil.Extend(l.dueTimes, len(l.batches))
+	l.groups = sliceutil.Extend(l.groups, len(l.batches))
 	for _, id := range t.ListEdgeRegions(l.env.Self) {
 		region := &regionLeases{cohorts: make([]cohortLease, t.CohortsPerRegion()), isCandidate: make([]bool, len(t.Pops))}
 		l.regions[id] = region
@@ -179,7 +181,7 @@ func (l *leaseTable) isCandidate(cohort topology.CohortID, pop topology.PopID) b
 	return region != nil && int(pop) < len(region.isCandidate) && region.isCandidate[pop]
 }
 
-func (l *leaseTable) sendHeartbeats(now clock.Millis) {
+func (l *leaseTable) sendHeartbeats(now clock.Millis, isFrozen bool) {
 	if now-l.heartbeatSentAt < heartbeatInterval {
 		return
 	}
@@ -198,6 +200,7 @@ func (l *leaseTable) sendHeartbeats(now clock.Millis) {
 		for _, shard := range target.shards {
 			position := l.getPosition(shard)
 			heartbeat.Positions = append(heartbeat.Positions, position)
+			l.appendGroupPosition(now, heartbeat, shard, isFrozen)
 			if l.batches[shard] == nil && position.Epoch != 0 {
 				heartbeat.HistoryId = l.historyID
 			}
@@ -225,6 +228,7 @@ func (l *leaseTable) apply(now clock.Millis, batch *message.Batch) bool {
 	}
 	l.install(batch)
 	l.batches[position.Shard] = batch
+	l.groups[position.Shard].log.Apply(batch.Groups)
 	l.appliedAt = now
 	l.dueTimes[position.Shard] = now + clock.FromDuration(l.topology.Deployment.Policy.Period)
 	if l.observer != nil {

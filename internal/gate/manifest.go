@@ -86,23 +86,17 @@ func (e *exchange) rewritePlaylist(ctx context.Context, body string) (status int
 	} else if err != nil {
 		return statusOK, body
 	}
-	sources := hls.Sources{
-		FindRung: func(ceilingKbps int64) int { return findRung(e.route.ladder, ceilingKbps) },
-		Read: func(path string) (*hls.MediaPlaylist, bool) {
-			e.unlockState()
-			defer e.lockState()
-			return e.readLowerPlaylist(ctx, path, playlist)
-		},
-	}
+	sources := Playlist{Ladder: e.route.ladder[:e.route.rung+1]}.BuildSources(func(path string) (*hls.MediaPlaylist, bool) {
+		e.unlockState()
+		defer e.lockState()
+		return e.readLowerPlaylist(ctx, path, playlist)
+	})
 	if e.route.stream.Substitute {
 		// Substitution holds the ceiling for the segments of a pattern, but not for a stitched advertisement.
 		sources.IsExempt = func(segment hls.Segment) bool {
 			matched, _ := e.gate.Routes.findRoute(hls.ResolvePath(e.path, segment.URI), e.route.stream.Channel)
 			return matched != nil || segment.IsGap()
 		}
-	}
-	for _, track := range e.route.ladder[:e.route.rung] {
-		sources.Paths = append(sources.Paths, track.Playlist)
 	}
 	state := e.lockState()
 	defer e.unlockState()

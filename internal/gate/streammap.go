@@ -290,6 +290,41 @@ func (r *Routes) findRoute(path, channel string) (found *route, numbers []string
 	return found, numbers
 }
 
+// Playlist is a manifest or a media playlist of a stream map.
+type Playlist struct {
+	*Stream
+	// Ladder ends with the playlist's own rendition, or is empty unless that is video.
+	Ladder []Track
+}
+
+// FindPlaylist returns the manifest or media playlist at path.
+func (r *Routes) FindPlaylist(path string) (playlist Playlist, found bool) {
+	matched, _ := r.findRoute(path, "")
+	if matched == nil || !matched.isManifest() {
+		return Playlist{}, false
+	}
+	return Playlist{Stream: matched.stream, Ladder: matched.ladder[:min(matched.rung+1, len(matched.ladder))]}, true
+}
+
+// BuildSources returns the renditions below p, which read reads.
+func (p Playlist) BuildSources(read func(path string) (playlist *hls.MediaPlaylist, isOutdated bool)) hls.Sources {
+	sources := hls.Sources{Read: read, FindRung: func(ceilingKbps int64) int { return findRung(p.Ladder, ceilingKbps) }}
+	for _, track := range p.Ladder[:len(p.Ladder)-1] {
+		sources.Paths = append(sources.Paths, track.Playlist)
+	}
+	return sources
+}
+
+// FindSubstitute returns the pattern of the segments that replace those of the pattern segments under ceilingKbps.
+func (s *Stream) FindSubstitute(segments string, ceilingKbps int64) string {
+	for _, ladder := range s.Ladders {
+		if rung := slices.IndexFunc(ladder, func(track Track) bool { return track.Segments == segments }); rung >= 0 && s.Substitute {
+			return ladder[findRung(ladder[:rung+1], ceilingKbps)].Segments
+		}
+	}
+	return segments
+}
+
 func fillPattern(pattern string, numbers []string) string {
 	for _, number := range numbers {
 		pattern = strings.Replace(pattern, Wildcard, number, 1)

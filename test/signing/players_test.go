@@ -63,10 +63,8 @@ func startEvent(t *testing.T, lifetime string) *event {
 	for _, c := range e.cdns {
 		c.startNginx()
 	}
-	launchertest.WaitUntil(t, "the stream is longer than the players' latency", func() bool {
-		_, err := os.Stat(filepath.Join(root, "sport/chunk-stream0-00007.m4s"))
-		return err == nil
-	})
+	// The stream is then longer than the players' latency.
+	e.waitForFile("sport/chunk-stream0-00007.m4s")
 	var streamMaps []string
 	for index, arguments := range []string{"master.m3u8 sport/stream.m3u8", "master.m3u8 sport/query.m3u8 --token-from-query", "packager.mpd sport/stream.mpd"} {
 		streamMaps = append(streamMaps, fmt.Sprintf("%s/%d.json", e.gated.directory, index))
@@ -104,8 +102,10 @@ func (e *event) startGatedPop(streamMaps []string) {
 		"--state", gate.directory+"/gate.jsonl", "--stream-map", strings.Join(streamMaps, ","))
 }
 
-func (e *event) createSession(kind string) (session httpapi.SessionResponse, err error) {
-	response, err := e.backend.Post(e.edgeURL+httpapi.SessionsPath, "application/json", strings.NewReader(`{"channel": "sport", "player": "`+kind+`"}`))
+func (e *event) createSession(request httpapi.SessionRequest) (session httpapi.SessionResponse, err error) {
+	request.Channel = "sport"
+	body, _ := json.Marshal(request)
+	response, err := e.backend.Post(e.edgeURL+httpapi.SessionsPath, "application/json", bytes.NewReader(body))
 	if err != nil {
 		return session, err
 	}
@@ -118,7 +118,7 @@ func (e *event) createSession(kind string) (session httpapi.SessionResponse, err
 
 // handlePlayback is the backend of docs/integration.md, which knows nothing of signing.
 func (e *event) handlePlayback(writer http.ResponseWriter, request *http.Request) {
-	session, err := e.createSession(request.FormValue("player"))
+	session, err := e.createSession(httpapi.SessionRequest{Player: request.FormValue("player")})
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 		return
@@ -133,10 +133,10 @@ func (e *event) handlePlayback(writer http.ResponseWriter, request *http.Request
 	})
 }
 
-func (e *event) startPlayers(specifications []browser.Specification) {
+func (e *event) startPlayers(handlePlayback http.HandlerFunc, specifications []browser.Specification) {
 	mux := http.NewServeMux()
 	mux.Handle("GET /node_modules/", http.FileServer(http.Dir(webDirectory)))
-	mux.HandleFunc("POST /playback", e.handlePlayback)
+	mux.HandleFunc("POST /playback", handlePlayback)
 	site := httptest.NewServer(browser.AddPlayerPage(mux, webDirectory))
 	e.t.Cleanup(site.Close)
 	console, err := os.Create(filepath.Join(e.t.ArtifactDir(), "console.log"))
@@ -203,12 +203,19 @@ func (e *event) expectNoRefusal(players ...int) {
 	}
 }
 
-// selectProviders replaces the pin of all viewers.
-func (e *event) selectProviders(names ...string) {
+func (e *event) listOverrides() (identifiers []string) {
 	var overrides []struct{ ID json.RawMessage }
 	require.NoError(e.t, json.Unmarshal([]byte(e.runCommand("overrides --json")), &overrides))
 	for _, override := range overrides {
-		e.runCommand("undo %s --reason test", bytes.Trim(override.ID, `"`))
+		identifiers = append(identifiers, string(bytes.Trim(override.ID, `"`)))
+	}
+	return identifiers
+}
+
+// selectProviders replaces the pin of all viewers.
+func (e *event) selectProviders(names ...string) {
+	for _, identifier := range e.listOverrides() {
+		e.runCommand("undo %s --reason test", identifier)
 	}
 	e.runCommand("pin */*/* %s-north --reason test --for 1h", strings.Join(names, "-north "))
 }
@@ -245,7 +252,7 @@ func TestPlayersFailOverBetweenSchemes(t *testing.T) {
 	t.Parallel()
 	e := startEvent(t, "24h")
 	e.selectProviders("echo")
-	e.startPlayers(slices.Concat(listPlayers(true), listPlayers(false), []browser.Specification{
+	e.startPlayers(e.handlePlayback, slices.Concat(listPlayers(true), listPlayers(false), []browser.Specification{
 		{Kind: "video.js", WithoutModule: true}, {Kind: "hls.js", WithoutModule: true, Region: tokenFromQuery},
 	}))
 	all := listIndices(len(e.players))
@@ -270,7 +277,7 @@ func TestPlayersFailOverBetweenSchemes(t *testing.T) {
 	t.Log("ffmpeg, which cannot fail over, plays from each PoP with one session's token, and from Varnish")
 	varnish := e.cdns[0]
 	varnish.startVarnish()
-	session, err := e.createSession("passive")
+	session, err := e.createSession(httpapi.SessionRequest{Player: "passive"})
 	require.NoError(t, err)
 	for _, c := range e.cdns {
 		url := "http://" + c.address + "/s/" + session.Token + "/sport/master.m3u8"
@@ -336,7 +343,7 @@ func TestModuleOutlastsItsSignaturesAndTheirKeys(t *testing.T) {
 	const lifetime = 20 * time.Second
 	e := startEvent(t, lifetime.String())
 	e.selectProviders("cobalt")
-	e.startPlayers(append(listPlayers(false), browser.Specification{Kind: "hls.js", WithoutModule: true}))
+	e.startPlayers(e.handlePlayback, append(listPlayers(false), browser.Specification{Kind: "hls.js", WithoutModule: true}))
 	modules, stockPlayer := listIndices(len(browser.ModuleKinds)), len(browser.ModuleKinds)
 	e.waitForPlayback("cobalt", modules...)
 	e.rotateKeys(pki.StepAdd)

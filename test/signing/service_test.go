@@ -57,6 +57,8 @@ type service struct {
 	cluster    *launcher.Cluster
 	ports      launcher.Ports
 	originURL  string
+	// cdnFlags are further flags of steer cdn-config.
+	cdnFlags string
 	// cdns has those of providers, and gated that of the provider with the gate.
 	cdns  []*cdn
 	gated *cdn
@@ -70,9 +72,7 @@ type cdn struct {
 }
 
 func newService(t *testing.T, lifetime, originURL string) *service {
-	s := &service{t: t, originURL: originURL}
-	t.Cleanup(s.ports.Close)
-	s.cluster = launcher.NewCluster(launcher.Options{Binary: launchertest.BuildBinary(t), Directory: t.TempDir()})
+	s := newEmptyService(t, originURL)
 	text := fmt.Sprintf(deploymentTemplate, lifetime)
 	for _, provider := range providers {
 		s.cdns = append(s.cdns, s.newCDN(provider))
@@ -82,14 +82,26 @@ func newService(t *testing.T, lifetime, originURL string) *service {
 		text += fmt.Sprintf("  - {name: %s-north, provider: %[1]s, region: north, base_url: \"http://%[1]s.localhost:%s/\", capacity_kbps: 1000000, headroom: 1000}\n",
 			c.provider, c.getPort())
 	}
+	s.setDeployment(text)
+	return s
+}
+
+// newEmptyService returns a service without a deployment.
+func newEmptyService(t *testing.T, originURL string) *service {
+	s := &service{t: t, originURL: originURL}
+	t.Cleanup(s.ports.Close)
+	s.cluster = launcher.NewCluster(launcher.Options{Binary: launchertest.BuildBinary(t), Directory: t.TempDir()})
+	return s
+}
+
+func (s *service) setDeployment(text string) {
 	var err error
 	s.deployment, err = config.Parse("deployment.yaml", []byte(text))
-	require.NoError(t, err)
+	require.NoError(s.t, err)
 	for index := range s.deployment.Nodes {
-		require.NoError(t, launcher.AssignAddresses(&s.deployment.Nodes[index], s.ports.Reserve))
+		require.NoError(s.t, launcher.AssignAddresses(&s.deployment.Nodes[index], s.ports.Reserve))
 	}
-	require.NoError(t, s.cluster.SetDeployment(s.deployment))
-	return s
+	require.NoError(s.t, s.cluster.SetDeployment(s.deployment))
 }
 
 func (s *service) newCDN(provider string) *cdn {
@@ -132,7 +144,7 @@ func (c *cdn) writeFile(name, content string) (path string) {
 
 // writeNginxConfiguration changes only the listening interface and the directories of the command's output.
 func (c *cdn) writeNginxConfiguration() {
-	output := c.runCommand("cdn-config %s nginx --origin %s", c.provider, c.originURL)
+	output := c.runCommand("cdn-config %s nginx --origin %s %s", c.provider, c.originURL, c.cdnFlags)
 	if strings.Contains(output, "js_import") {
 		c.writeFile(c.provider+".js", c.runCommand("cdn-config %s nginx-script", c.provider))
 	}
@@ -164,7 +176,7 @@ func (c *cdn) startConfiguredNginx() {
 }
 
 func (c *cdn) startVarnish() {
-	path := c.writeFile("steer.vcl", c.runCommand("cdn-config %s varnish --origin %s", c.provider, c.originURL))
+	path := c.writeFile("steer.vcl", c.runCommand("cdn-config %s varnish --origin %s %s", c.provider, c.originURL, c.cdnFlags))
 	c.startServer("varnishd", "-F", "-j", "none", "-T", "none", "-p", "vsl_reclen=8k", "-s", "malloc,16m", "-n", filepath.Join(c.directory, "varnish"), "-a", c.address, "-f", path)
 }
 

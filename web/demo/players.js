@@ -112,7 +112,9 @@ async function startDashJs(video, playback, settings, steer) {
   // After a failed segment, dash.js goes on with another pathway. After a failed MPD, it requests no further one.
   const {errors} = libraries.dashjs.MediaPlayer;
   player.on('error', (/** @type {any} */ {error}) => {
-    if (error.code !== errors.DOWNLOAD_ERROR_ID_CONTENT_CODE && error.code !== errors.DOWNLOAD_ERROR_ID_INITIALIZATION_CODE) {
+    // It plays on after a failed report or steering request.
+    const isFromEdge = playback.edge_url && error.message?.startsWith(`${playback.edge_url}/v1/`);
+    if (!isFromEdge && error.code !== errors.DOWNLOAD_ERROR_ID_CONTENT_CODE && error.code !== errors.DOWNLOAD_ERROR_ID_INITIALIZATION_CODE) {
       settings.onFatalError(error.message);
     }
   });

@@ -20,6 +20,8 @@ const (
 	kindNodeRestarted  FindingKind = "node_restarted"
 	// KindJoinsRejected means that an edge answers most requests to its session API with an error.
 	KindJoinsRejected FindingKind = "joins_rejected"
+	// KindPlaylistsUnshared means that an edge cannot read or rewrite a packager's playlist.
+	KindPlaylistsUnshared FindingKind = "playlists_unshared"
 	// KindCertificateExpiring means that a certificate that a node presents expires soon.
 	KindCertificateExpiring FindingKind = "certificate_expiring"
 )

@@ -21,3 +21,13 @@ func (l Ladder) Interpolate(values []float64, kbps float64) float64 {
 	}
 	return values[rung] + (values[rung+1]-values[rung])*(kbps-float64(l[rung]))/float64(l[rung+1]-l[rung])
 }
+
+// SelectRung returns the rung under ceilingKbps for a dither in [0, 1). If the ceiling is between two rungs, the share of dither
+// values that get the higher one makes the mean equal to the ceiling.
+func (l Ladder) SelectRung(ceilingKbps uint32, dither float32) int {
+	rung := l.FindRung(ceilingKbps)
+	if rung+1 < len(l) && ceilingKbps > l[rung] && dither*float32(l[rung+1]-l[rung]) < float32(ceilingKbps-l[rung]) {
+		return rung + 1
+	}
+	return rung
+}

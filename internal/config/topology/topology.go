@@ -51,6 +51,8 @@ type Region struct {
 	Pops   []PopID
 	Shards []ShardID
 	Edges  []NodeID
+	// HasSharedPlaylists is that of any of Pops.
+	HasSharedPlaylists bool
 }
 
 // Pop is a delivery path.
@@ -62,6 +64,8 @@ type Pop struct {
 	Premium  bool
 	Price    money.Price
 	Gate     config.Gate
+	// HasSharedPlaylists means that a player without the module gets the playlists of its ceiling group.
+	HasSharedPlaylists bool
 	// IsDeclared means that the deployment file has the PoP's capacity and headroom, so it reports at most its meter.
 	IsDeclared bool
 	// Agent is the PoP's pop-agent. StandbyAgent gets the same reports, and is empty if the PoP has none.
@@ -135,7 +139,7 @@ func (t *Topology) indexPops() {
 		t.Pops = append(t.Pops, Pop{
 			Name: pop.Name, Provider: provider, Region: t.regionByName[pop.Region],
 			Premium: providers[provider].Tier == config.TierPremium, Price: price, Gate: providers[provider].Gate,
-			IsDeclared: pop.CapacityKbps > 0,
+			IsDeclared: pop.CapacityKbps > 0, HasSharedPlaylists: providers[provider].SharedPlaylists,
 		})
 		t.LowestPrice = min(t.LowestPrice, price)
 		t.popByName[pop.Name] = PopID(index)
@@ -148,6 +152,7 @@ func (t *Topology) indexPops() {
 		}
 		slices.Sort(pops)
 		t.Regions[index].Pops = slices.Compact(pops)
+		t.Regions[index].HasSharedPlaylists = slices.ContainsFunc(t.Regions[index].Pops, func(id PopID) bool { return t.Pops[id].HasSharedPlaylists })
 	}
 }
 

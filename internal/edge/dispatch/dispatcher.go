@@ -239,13 +239,7 @@ func (d *Dispatcher) drawUniform() float32 { return convertToUniform(d.random.Ui
 
 func convertToUniform(bits uint64) float32 { return float32(bits>>40) / (1 << 24) }
 
-// SelectRung returns a session's rung under ceilingKbps. If the ceiling is between two rungs, the share of dither
-// values that get the higher one makes the mean equal to the ceiling.
+// SelectRung returns a session's rung under ceilingKbps.
 func SelectRung(ladder topology.Ladder, ceilingKbps uint32, dither float32) int {
-	rung := ladder.FindRung(ceilingKbps)
-	if rung+1 < len(ladder) && ceilingKbps > ladder[rung] &&
-		dither*float32(ladder[rung+1]-ladder[rung]) < float32(ceilingKbps-ladder[rung]) {
-		return rung + 1
-	}
-	return rung
+	return ladder.SelectRung(ceilingKbps, dither)
 }

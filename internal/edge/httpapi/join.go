@@ -46,7 +46,7 @@ var kindByName = map[string]player.Kind{"": player.Standard, "standard": player.
 // SessionResponse is an admitted session.
 type SessionResponse struct {
 	Session string `json:"session"`
-	// Token ends with the signatures of the providers that sign URLs.
+	// Token ends with the ceiling group of shared playlists, and the signatures of the providers that sign URLs.
 	Token       string       `json:"token"`
 	ExpiresAtMs clock.Millis `json:"expires_at_ms"`
 	Cohort      string       `json:"cohort"`
@@ -118,7 +118,7 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	for _, pathway := range pathways.List() {
 		names = append(names, c.topology.Pops[pathway].Name)
 	}
-	token, coverage := signer.AppendSignatures(s.tokens.AppendSigned(nil, &state), joinedAt, state.Session, int(state.Channel))
+	token, coverage := signer.AppendSignatures(s.appendGroup(s.tokens.AppendSigned(nil, &state), &state), joinedAt, state.Session, int(state.Channel))
 	response := SessionResponse{
 		Session: sessionName, Token: string(token), ExpiresAtMs: state.ExpiresAt,
 		Cohort: c.topology.FormatCohort(state.Cohort), Pathway: pop.Name, BaseURL: pop.BaseURL,

@@ -17,6 +17,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi"
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/edge/relay"
+	"kiwara.example/steer/internal/playlists"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/host"
@@ -36,9 +37,10 @@ type service struct {
 	Options
 	host *host.Host
 	// do calls its argument with exclusive access to the core.
-	do      func(func(clock.Millis, *edge.Edge))
-	players *httpapi.Server
-	batches *batchapi.ReportHandler
+	do        func(func(clock.Millis, *edge.Edge))
+	players   *httpapi.Server
+	batches   *batchapi.ReportHandler
+	playlists *playlists.Server
 	// mailboxes holds the pushes for relays. It is protected by the node's lock.
 	mailboxes   relay.Mailboxes
 	databases   audience.Databases
@@ -59,6 +61,7 @@ func Mount(h *host.Host, options Options) {
 		Do: host.BindCore[httpapi.Edge](h), GetSigningKeys: s.signingKeys.Load,
 	})
 	s.players.Mount(h.Public)
+	s.mountPlaylists()
 	h.NewLoopHandler = s.players.NewLoopHandler
 	h.IsTrustedProxy = s.players.IsTrustedProxy
 	serving := make(chan struct{})
@@ -107,6 +110,7 @@ func (s *service) finishTick(now clock.Millis, n *node.Node) {
 	}
 	s.deliverPushes(now, core)
 	n.SetProblem(status.KindJoinsRejected, status.Critical, s.players.DescribeJoinRejections(now.Time()))
+	n.SetProblem(status.KindPlaylistsUnshared, status.Warning, s.playlists.DescribeProblem())
 	if s.BehindBalancer && core.IsDraining() {
 		s.host.StopAccepting()
 	}

@@ -55,6 +55,25 @@ func (p *MediaPlaylist) listDatedSegments() (dated []datedSegment) {
 	return dated
 }
 
+// ListEndTimes returns the time at which each segment ends, or nil if none has a date.
+func (p *MediaPlaylist) ListEndTimes() []time.Time {
+	dated := p.listDatedSegments()
+	if len(dated) == 0 {
+		return nil
+	}
+	convertSeconds := func(seconds float64) time.Time { return time.UnixMilli(int64(math.Round(1000 * seconds))) }
+	ends := make([]time.Time, len(p.Segments)-len(dated), len(p.Segments))
+	end := dated[0].start
+	for index := range slices.Backward(ends) {
+		ends[index] = convertSeconds(end)
+		end -= SumDurations(strings.Join(p.Segments[index].Tags, "\n"), math.Inf(1))
+	}
+	for _, segment := range dated {
+		ends = append(ends, convertSeconds(segment.end))
+	}
+	return ends
+}
+
 // Alignment relates the numbering of a playlist to that of another rendition's. RFC 8216 permits different numbers.
 type Alignment struct {
 	// Offset is added to the media sequence number of a segment to get that of the same instant in the other playlist.

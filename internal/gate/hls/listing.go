@@ -66,16 +66,30 @@ type ceilingSwitch struct{ FirstSequence, CeilingKbps int64 }
 
 // Extend lists the new segments of playlist under ceilingKbps, and those among its last advisedCount under advisedKbps.
 func (l *Listing) Extend(playlist *MediaPlaylist, ceilingKbps, advisedKbps, advisedCount int64) {
+	l.slideWindow(playlist)
 	end := playlist.GetEndSequence()
-	windowLength := int64(len(playlist.Segments))
-	if end+windowLength < l.NextSequence {
-		// The packager has restarted its numbering.
-		*l = Listing{}
-	}
-	if advisedCount < windowLength {
+	if advisedCount < int64(len(playlist.Segments)) {
 		l.listUntil(end-advisedCount, ceilingKbps)
 	}
 	l.listUntil(end, advisedKbps)
+}
+
+// SetCeilings lists each segment of playlist under the element of ceilingsKbps at its index, whatever it was listed under before.
+func (l *Listing) SetCeilings(playlist *MediaPlaylist, ceilingsKbps []int64) {
+	l.slideWindow(playlist)
+	l.Switches, l.NextSequence = nil, playlist.FirstSequence
+	for index, kbps := range ceilingsKbps {
+		l.listUntil(playlist.FirstSequence+int64(index)+1, kbps)
+	}
+}
+
+// slideWindow forgets what applies only to segments long before those of playlist.
+func (l *Listing) slideWindow(playlist *MediaPlaylist) {
+	windowLength := int64(len(playlist.Segments))
+	if playlist.GetEndSequence()+windowLength < l.NextSequence {
+		// The packager has restarted its numbering.
+		*l = Listing{}
+	}
 	for len(l.Switches) > 1 && l.Switches[1].FirstSequence < playlist.FirstSequence-windowLength {
 		l.Switches = l.Switches[1:]
 	}

@@ -193,15 +193,21 @@ func (r representation) listTimelineSeconds() (durations []float64) {
 	return durations
 }
 
-// buildRendition returns errOtherHost if the segments are not below the media root. base is the path of the MPD.
-func (r representation) buildRendition(base string) (rendition Rendition, err error) {
-	// The representation of a single file, as of subtitles, may lack a bandwidth.
-	bandwidth, _ := strconv.ParseInt(r.getValue("bandwidth"), 10, 40)
+// resolveBase returns the path against which the URLs of r resolve, or "" if that is on another CDN. base is the path of the MPD.
+func (r representation) resolveBase(base string) string {
 	for _, element := range slices.Backward(r) {
 		if baseURL := element.SelectElement("BaseURL"); baseURL != nil && base != "" {
 			base = hls.ResolvePath(base, strings.TrimSpace(baseURL.Text()))
 		}
 	}
+	return base
+}
+
+// buildRendition returns errOtherHost if the segments are not below the media root. base is the path of the MPD.
+func (r representation) buildRendition(base string) (rendition Rendition, err error) {
+	// The representation of a single file, as of subtitles, may lack a bandwidth.
+	bandwidth, _ := strconv.ParseInt(r.getValue("bandwidth"), 10, 40)
+	base = r.resolveBase(base)
 	resolveTemplate := func(text string) string { return hls.ResolvePath(base, r.expandTemplate(text, bandwidth)) }
 	information := r.selectSegmentInformation()
 	var listedPaths []string
@@ -243,16 +249,24 @@ func (r representation) buildRendition(base string) (rendition Rendition, err er
 }
 
 func (r representation) expandTemplate(text string, bandwidth int64) string {
+	return templateIdentifier.ReplaceAllStringFunc(r.insertOwnValues(text, bandwidth), func(identifier string) string {
+		if identifier == "$$" {
+			return "$"
+		}
+		return gate.Wildcard
+	})
+}
+
+// insertOwnValues replaces the identifiers of a template that differ among the representations.
+func (r representation) insertOwnValues(text string, bandwidth int64) string {
 	return templateIdentifier.ReplaceAllStringFunc(text, func(identifier string) string {
 		switch match := templateIdentifier.FindStringSubmatch(identifier); match[1] {
-		case "":
-			return "$"
 		case "RepresentationID":
-			return r[0].SelectAttrValue("id", "")
+			return strings.ReplaceAll(r[0].SelectAttrValue("id", ""), "$", "$$")
 		case "Bandwidth":
 			return fmt.Sprintf(cmp.Or(match[2], "%d"), bandwidth)
 		default:
-			return gate.Wildcard
+			return identifier
 		}
 	})
 }

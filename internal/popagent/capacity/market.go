@@ -126,6 +126,9 @@ func (m *Market) Clear(now clock.Millis, shard topology.ShardID, bid *message.Ca
 		Audience: m.totals.audience, SizeFactor: float32(m.totals.sizeFactor), Delay: float32(m.measureDelay()),
 		Deficit: samples.DeficitSum / (samples.ModuleCount + deficitPriorCount),
 	}
+	if m.health.failedProbeCount == 0 {
+		share.ProbedAtMs = int64(m.health.probedAt)
+	}
 	if len(m.bids) > 0 {
 		share.ReachViewers = make([]float32, topology.GridSize)
 	}

@@ -162,7 +162,9 @@ type ShardRecord struct {
 	// subscription is present if it differs from the shard's last one.
 	Subscription *Subscription `protobuf:"bytes,14,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// resume is the operator's order to end a halt.
-	Resume        *Resume `protobuf:"bytes,15,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume *Resume `protobuf:"bytes,15,opt,name=resume,proto3" json:"resume,omitempty"`
+	// groups has the proposed group decisions, and the time from which they take effect.
+	Groups        *GroupUpdate `protobuf:"bytes,70,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *ShardRecord) GetResume() *Resume {
 	return nil
 }
 
+func (x *ShardRecord) GetGroups() *GroupUpdate {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // ShardSnapshot is the state of a shard's state machine.
 type ShardSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -275,6 +284,7 @@ type ShardSnapshot struct {
 	HaltReason    string                 `protobuf:"bytes,3,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	SequenceFloor uint64                 `protobuf:"varint,4,opt,name=sequence_floor,json=sequenceFloor,proto3" json:"sequence_floor,omitempty"`
 	Subscription  *Subscription          `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	Groups        *GroupUpdate           `protobuf:"bytes,70,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +350,13 @@ func (x *ShardSnapshot) GetSequenceFloor() uint64 {
 func (x *ShardSnapshot) GetSubscription() *Subscription {
 	if x != nil {
 		return x.Subscription
+	}
+	return nil
+}
+
+func (x *ShardSnapshot) GetGroups() *GroupUpdate {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -465,7 +482,9 @@ type EdgeHeartbeat struct {
 	// positions has one entry for each of those shards, with epoch 0 if the edge knows of no batch.
 	Positions []*ShardPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	// history_id is that of the edge's settings if a position is from before its restart, and otherwise 0.
-	HistoryId     uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// groups is empty unless a provider has shared playlists.
+	Groups        []*GroupPosition `protobuf:"bytes,70,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +538,13 @@ func (x *EdgeHeartbeat) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *EdgeHeartbeat) GetGroups() []*GroupPosition {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
 }
 
 // StoredPositions is the file in which an edge keeps its positions across a restart.
@@ -667,7 +693,9 @@ type Batch struct {
 	Leases            []*Lease      `protobuf:"bytes,6,rep,name=leases,proto3" json:"leases,omitempty"`
 	Subscription      *Subscription `protobuf:"bytes,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// figures is absent if the batch only renews the previous plan.
-	Figures       *PlanFigures `protobuf:"bytes,16,opt,name=figures,proto3" json:"figures,omitempty"`
+	Figures *PlanFigures `protobuf:"bytes,16,opt,name=figures,proto3" json:"figures,omitempty"`
+	// groups is absent unless a provider has shared playlists.
+	Groups        *GroupUpdate `protobuf:"bytes,70,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,11 +786,18 @@ func (x *Batch) GetFigures() *PlanFigures {
 	return nil
 }
 
+func (x *Batch) GetGroups() *GroupUpdate {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 var File_lease_proto protoreflect.FileDescriptor
 
 const file_lease_proto_rawDesc = "" +
 	"\n" +
-	"\vlease.proto\x12\x05steer\x1a\fledger.proto\x1a\x0eplanning.proto\"\xc1\x02\n" +
+	"\vlease.proto\x12\x05steer\x1a\vgroup.proto\x1a\fledger.proto\x1a\x0eplanning.proto\"\xc1\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06cohort\x18\x01 \x01(\rR\x06cohort\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -774,7 +809,7 @@ const file_lease_proto_rawDesc = "" +
 	"\x05hints\x18\b \x01(\v2\x14.steer.DispatchHintsR\x05hints\x124\n" +
 	"\vexplanation\x18\t \x01(\v2\x12.steer.ExplanationR\vexplanation\x12\x12\n" +
 	"\x04hold\x18\n" +
-	" \x01(\bR\x04hold\"\xa7\x03\n" +
+	" \x01(\bR\x04hold\"\xd3\x03\n" +
 	"\vShardRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
@@ -787,26 +822,29 @@ const file_lease_proto_rawDesc = "" +
 	"haltReason\x12,\n" +
 	"\afigures\x18\b \x01(\v2\x12.steer.PlanFiguresR\afigures\x127\n" +
 	"\fsubscription\x18\x0e \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12%\n" +
-	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\"\xd9\x01\n" +
+	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\x12*\n" +
+	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"\x85\x02\n" +
 	"\rShardSnapshot\x12!\n" +
 	"\fbatch_number\x18\x01 \x01(\x04R\vbatchNumber\x12$\n" +
 	"\x06leases\x18\x02 \x03(\v2\f.steer.LeaseR\x06leases\x12\x1f\n" +
 	"\vhalt_reason\x18\x03 \x01(\tR\n" +
 	"haltReason\x12%\n" +
 	"\x0esequence_floor\x18\x04 \x01(\x04R\rsequenceFloor\x127\n" +
-	"\fsubscription\x18\x05 \x01(\v2\x13.steer.SubscriptionR\fsubscription\"M\n" +
+	"\fsubscription\x18\x05 \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12*\n" +
+	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"M\n" +
 	"\x05Nonce\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\"^\n" +
 	"\rShardPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\x86\x01\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xb4\x01\n" +
 	"\rEdgeHeartbeat\x12\"\n" +
 	"\x05nonce\x18\x01 \x01(\v2\f.steer.NonceR\x05nonce\x122\n" +
 	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\x12\x1d\n" +
 	"\n" +
-	"history_id\x18( \x01(\x06R\thistoryId\"d\n" +
+	"history_id\x18( \x01(\x06R\thistoryId\x12,\n" +
+	"\x06groups\x18F \x03(\v2\x14.steer.GroupPositionR\x06groups\"d\n" +
 	"\x0fStoredPositions\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x122\n" +
@@ -817,7 +855,7 @@ const file_lease_proto_rawDesc = "" +
 	"\x0fclock_offset_ms\x18\x02 \x01(\x03R\rclockOffsetMs\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\rR\x05clock\x12'\n" +
 	"\x0fobserved_clocks\x18\x04 \x03(\rR\x0eobservedClocks\x127\n" +
-	"\fpredecessors\x18\x05 \x03(\v2\x13.steer.StoredClocksR\fpredecessors\"\xf5\x02\n" +
+	"\fpredecessors\x18\x05 \x03(\v2\x13.steer.StoredClocksR\fpredecessors\"\xa1\x03\n" +
 	"\x05Batch\x120\n" +
 	"\bposition\x18\x01 \x01(\v2\x14.steer.ShardPositionR\bposition\x12\"\n" +
 	"\x05nonce\x18\x02 \x01(\v2\f.steer.NonceR\x05nonce\x12.\n" +
@@ -826,7 +864,8 @@ const file_lease_proto_rawDesc = "" +
 	"\x10budget_confirmed\x18\x05 \x01(\bR\x0fbudgetConfirmed\x12$\n" +
 	"\x06leases\x18\x06 \x03(\v2\f.steer.LeaseR\x06leases\x127\n" +
 	"\fsubscription\x18\a \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12,\n" +
-	"\afigures\x18\x10 \x01(\v2\x12.steer.PlanFiguresR\afiguresB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\afigures\x18\x10 \x01(\v2\x12.steer.PlanFiguresR\afigures\x12*\n" +
+	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groupsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_lease_proto_rawDescOnce sync.Once
@@ -856,6 +895,8 @@ var file_lease_proto_goTypes = []any{
 	(*PlanFigures)(nil),     // 11: steer.PlanFigures
 	(*Subscription)(nil),    // 12: steer.Subscription
 	(*Resume)(nil),          // 13: steer.Resume
+	(*GroupUpdate)(nil),     // 14: steer.GroupUpdate
+	(*GroupPosition)(nil),   // 15: steer.GroupPosition
 }
 var file_lease_proto_depIdxs = []int32{
 	9,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
@@ -864,22 +905,26 @@ var file_lease_proto_depIdxs = []int32{
 	11, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
 	12, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
 	13, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
-	0,  // 6: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	12, // 7: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
-	3,  // 8: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
-	4,  // 9: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
-	4,  // 10: steer.StoredPositions.positions:type_name -> steer.ShardPosition
-	7,  // 11: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
-	4,  // 12: steer.Batch.position:type_name -> steer.ShardPosition
-	3,  // 13: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 14: steer.Batch.leases:type_name -> steer.Lease
-	12, // 15: steer.Batch.subscription:type_name -> steer.Subscription
-	11, // 16: steer.Batch.figures:type_name -> steer.PlanFigures
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 6: steer.ShardRecord.groups:type_name -> steer.GroupUpdate
+	0,  // 7: steer.ShardSnapshot.leases:type_name -> steer.Lease
+	12, // 8: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
+	14, // 9: steer.ShardSnapshot.groups:type_name -> steer.GroupUpdate
+	3,  // 10: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
+	4,  // 11: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
+	15, // 12: steer.EdgeHeartbeat.groups:type_name -> steer.GroupPosition
+	4,  // 13: steer.StoredPositions.positions:type_name -> steer.ShardPosition
+	7,  // 14: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
+	4,  // 15: steer.Batch.position:type_name -> steer.ShardPosition
+	3,  // 16: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 17: steer.Batch.leases:type_name -> steer.Lease
+	12, // 18: steer.Batch.subscription:type_name -> steer.Subscription
+	11, // 19: steer.Batch.figures:type_name -> steer.PlanFigures
+	14, // 20: steer.Batch.groups:type_name -> steer.GroupUpdate
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
@@ -887,6 +932,7 @@ func file_lease_proto_init() {
 	if File_lease_proto != nil {
 		return
 	}
+	file_group_proto_init()
 	file_ledger_proto_init()
 	file_planning_proto_init()
 	type x struct{}

@@ -1321,7 +1321,9 @@ type CapacityShare struct {
 	// failed_at_ms is the last time at which the state was POP_STATE_FAILING, or 0.
 	FailedAtMs int64 `protobuf:"varint,20,opt,name=failed_at_ms,json=failedAtMs,proto3" json:"failed_at_ms,omitempty"`
 	// is_declared is true if the headroom is a constant of the deployment file.
-	IsDeclared    bool `protobuf:"varint,21,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
+	IsDeclared bool `protobuf:"varint,21,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
+	// probed_at_ms is the time of the newest probe if that succeeded, and otherwise 0.
+	ProbedAtMs    int64 `protobuf:"varint,70,opt,name=probed_at_ms,json=probedAtMs,proto3" json:"probed_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1461,13 @@ func (x *CapacityShare) GetIsDeclared() bool {
 		return x.IsDeclared
 	}
 	return false
+}
+
+func (x *CapacityShare) GetProbedAtMs() int64 {
+	if x != nil {
+		return x.ProbedAtMs
+	}
+	return 0
 }
 
 // CapacityShares is a pop-agent's reply to CapacityBids.
@@ -1858,7 +1867,7 @@ const file_planning_proto_rawDesc = "" +
 	"gated_kbps\x18\x05 \x01(\x02R\tgatedKbps\x12\x1d\n" +
 	"\n" +
 	"fixed_kbps\x18\x06 \x01(\x02R\tfixedKbps\x12%\n" +
-	"\x0efailover_count\x18\a \x01(\x02R\rfailoverCount\"\x9b\x04\n" +
+	"\x0efailover_count\x18\a \x01(\x02R\rfailoverCount\"\xbd\x04\n" +
 	"\rCapacityShare\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12%\n" +
@@ -1877,7 +1886,9 @@ const file_planning_proto_rawDesc = "" +
 	"\ffailed_at_ms\x18\x14 \x01(\x03R\n" +
 	"failedAtMs\x12\x1f\n" +
 	"\vis_declared\x18\x15 \x01(\bR\n" +
-	"isDeclaredJ\x04\b\x04\x10\bJ\x04\b\n" +
+	"isDeclared\x12 \n" +
+	"\fprobed_at_ms\x18F \x01(\x03R\n" +
+	"probedAtMsJ\x04\b\x04\x10\bJ\x04\b\n" +
 	"\x10\vJ\x04\b\r\x10\x0e\"T\n" +
 	"\x0eCapacityShares\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +

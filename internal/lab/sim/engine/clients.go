@@ -20,6 +20,8 @@ type Hooks struct {
 	OnReply []func(*Exchange)
 	// OnPushes sees the pushes of each edge before they are sent. It must not retain them.
 	OnPushes []func(*Pushes)
+	// OnPlaylistRequests sees the shared playlists that the PoPs have requested in the last second.
+	OnPlaylistRequests []func([]plant.PlaylistRequest)
 	// OnPopReport may change a report's meter reading, and returns false to lose the report for both agents.
 	OnPopReport []func(*telemetry.PopReport) bool
 	// OnPopRequest returns a delay for the next request of the PoPs to agent.

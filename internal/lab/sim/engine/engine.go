@@ -60,8 +60,9 @@ type Simulation struct {
 	exchanges []*Exchange
 	reporters []*popReporter
 	// pushes has an element for each edge, and none in the ideal world.
-	pushes []*Pushes
-	events eventCounter
+	pushes    []*Pushes
+	playlists []*playlistCall
+	events    eventCounter
 }
 
 // Run simulates the valid scenario s, and its reference run unless this process has the result.
@@ -166,10 +167,12 @@ func (s *Simulation) RunUntil(end clock.Millis) {
 		s.sendPopReports()
 		if s.now >= 0 {
 			s.requestPushes()
+			s.requestPlaylists()
 			s.sendReports()
 			admissionCalls := s.sendAdmissionChecks()
 			s.Cluster.RunUntil(s.now + cluster.Quantum)
 			s.returnPushes()
+			s.returnPlaylists()
 			s.returnDirectives()
 			returnAdmissions(admissionCalls)
 			s.Plant.Advance()

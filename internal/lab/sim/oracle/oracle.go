@@ -83,6 +83,7 @@ func Attach(simulation *engine.Simulation) *Oracle {
 	o.spend = watchSpend(o)
 	simulation.OnPushes = append(simulation.OnPushes, o.checkPushes)
 	o.checkRaises()
+	watchGroups(o)
 	return o
 }
 

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/lab/sim/parallel"
 	"kiwara.example/steer/internal/lab/sim/report"
+	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -69,6 +70,8 @@ type Audience struct {
 	// pathsByPop is indexed by topology.PopID.
 	pathsByPop [][]partitionPath
 	tally      *report.Tally
+	// groupLogs is indexed by topology.ShardID.
+	groupLogs []group.Log
 }
 
 // partitionPath is a PoP's index in the paths of a partition.
@@ -95,10 +98,11 @@ func NewAudience(world *World, partIndex, partCount, workerCount int, tally *rep
 	}
 	a := &Audience{
 		partitions: make([]*partition, len(selected)), workerCount: min(workerCount, len(selected)),
-		pathsByPop: make([][]partitionPath, len(world.Pops)), tally: tally,
+		pathsByPop: make([][]partitionPath, len(world.Pops)), tally: tally, groupLogs: make([]group.Log, len(world.Topology.Shards)),
 	}
 	a.runParallel(func(index int) { a.partitions[index] = newPartition(world, layouts[selected[index]], selected[index]) })
 	for _, p := range a.partitions {
+		p.playlists = sharedPlaylists{logs: a.groupLogs, requests: map[PlaylistRequest]bool{}}
 		for index, path := range p.region.Paths {
 			a.pathsByPop[path.Pop] = append(a.pathsByPop[path.Pop], partitionPath{p, index})
 		}

@@ -91,7 +91,7 @@ func (p *partition) findHighestRung(index int32) int {
 	if p.isLimitedByGate(index) {
 		rung = min(rung, p.getEnforcedGrant(index).RungAt(p.ladder, p.getUnixTime()))
 	}
-	return rung
+	return min(rung, p.findListedRung(index))
 }
 
 // selectRung returns the rung that v's throughput estimate supports, up to highestRung.

@@ -109,6 +109,7 @@ type partition struct {
 	arrivals      arrivalQueue
 	network       controlNetwork
 	gates         gateTraffic
+	playlists     sharedPlaylists
 
 	downloads []download
 	// watches is parallel to downloads, and empty in the ideal world.

@@ -92,6 +92,8 @@ type Conditions struct {
 	GatedProviders int `yaml:"gated_providers,omitempty"`
 	// DisableGates removes the gate from every integration.
 	DisableGates bool `yaml:"disable_gates,omitempty"`
+	// SharedPlaylists gives shared playlists to every provider without a gate.
+	SharedPlaylists bool `yaml:"shared_playlists,omitempty"`
 	// DisableAdvertFields makes managed PoPs advertise as basic ones do.
 	DisableAdvertFields bool `yaml:"disable_advert_fields,omitempty"`
 }

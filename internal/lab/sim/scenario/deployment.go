@@ -34,7 +34,12 @@ func (s *Scenario) BuildDeployment(origin time.Time) *config.Deployment {
 	for index, provider := range s.Topology.Providers {
 		d.Providers = append(d.Providers, config.Provider{
 			Name: provider.Name, Tier: provider.Tier, PricePerGB: provider.PricePerGB, Gate: conditions.GetGate(index),
+			SharedPlaylists: conditions.SharedPlaylists && conditions.GetGate(index) == "",
 		})
+	}
+	if conditions.SharedPlaylists {
+		// The simulated players take their groups' decisions from the edges' cores, so nothing requests these.
+		d.SharedPlaylists = config.SharedPlaylists{Origin: "https://origin.example/", StreamMaps: []string{"streams.json"}}
 	}
 	for isp := range s.Topology.ISPsPerRegion {
 		d.ISPs = append(d.ISPs, FormatISP(isp))

@@ -1,0 +1,208 @@
+package controller
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/group"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/telemetry"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+const (
+	// groupCapacityRatio is the ceiling of a PoP's groups relative to its target bitrate. They follow a cut later than a module.
+	groupCapacityRatio = 0.8
+	// groupRaiseMargin is the factor by which the proposed ceiling must exceed one that raises a group.
+	groupRaiseMargin = 1.04
+	// groupRaiseRatio bounds one raise, and groupRaiseInterval is the time after a decision in which its load shows.
+	groupRaiseRatio    = 1.3
+	groupRaiseInterval = 8 * clock.Second
+	// groupWarmUp is the time for which a new leader holds the groups' ceilings, while its planner's averages settle.
+	groupWarmUp = 3 * clock.Second
+	// freezeMemory is the time after a frozen edge's heartbeat for which the groups' ceilings hold.
+	freezeMemory = 3 * clock.Second
+)
+
+// groupReports is what the edges have told a leader about its groups.
+type groupReports struct {
+	sequenceByEdge map[topology.NodeID]uint64
+	// deliveredSequence is the highest that any edge has had.
+	deliveredSequence uint64
+	requestedAt       map[popDevice]clock.Millis
+	frozenAt          clock.Millis
+	// hasStartedEmpty means that no predecessor made a decision.
+	hasStartedEmpty bool
+}
+
+type popDevice struct {
+	pop    topology.PopID
+	device int
+}
+
+func (g *groupReports) record(now clock.Millis, edge topology.NodeID, position *message.GroupPosition) {
+	if g.sequenceByEdge == nil {
+		g.sequenceByEdge, g.requestedAt = map[topology.NodeID]uint64{}, map[popDevice]clock.Millis{}
+	}
+	g.sequenceByEdge[edge] = position.Sequence
+	g.deliveredSequence = max(g.deliveredSequence, position.Sequence)
+	if position.IsFrozen {
+		g.frozenAt = now
+	}
+	for _, request := range position.Requests {
+		key := popDevice{topology.PopID(request.Pop), int(request.Device)}
+		g.requestedAt[key] = max(g.requestedAt[key], clock.Millis(request.RequestedAtMs))
+	}
+}
+
+// planGroups returns the group decisions of record, which was planned with summary, or nil if no PoP has shared playlists.
+func (l *leader) planGroups(now clock.Millis, record *message.ShardRecord, summary *message.Summary) *message.GroupUpdate {
+	if !l.getRegion().HasSharedPlaylists {
+		return nil
+	}
+	t := l.getTopology()
+	update := &message.GroupUpdate{CompleteUntilMs: int64(now + group.GetLead(t))}
+	l.groups.hasStartedEmpty = l.groups.hasStartedEmpty || l.getMachine().groups.GetSequence() == 0
+	// Edges that have all restarted say nothing of what they had from a predecessor.
+	isDeliveryKnown := l.groups.deliveredSequence > 0 || l.groups.hasStartedEmpty
+	if isDeliveryKnown && l.getMachine().groups.IsOverdue(now, l.groups.deliveredSequence) {
+		update.CancelledSequence = l.groups.deliveredSequence + 1
+		return update
+	}
+	limits := l.listGroupLimits(now)
+	isMeasured := map[popDevice]bool{}
+	if record.Figures != nil {
+		telemetry.ForEachCell(summary, func(cell telemetry.Cell) {
+			if cell.CohortIndex < len(summary.CohortReportCounts) && summary.CohortReportCounts[cell.CohortIndex] > 0 && cell.Viewers > cell.ModuleViewers {
+				isMeasured[popDevice{cell.Pop, t.Shards[l.shard].Cohorts[cell.CohortIndex].Device()}] = true
+			}
+		})
+	}
+	for _, pop := range l.getRegion().Pops {
+		if !t.Pops[pop].HasSharedPlaylists {
+			continue
+		}
+		previous := l.getMachine().groups.GetHistory(pop).GetNewest()
+		if next := l.planPopGroups(now, record, pop, previous, limits, isMeasured); l.changesRung(previous, next) {
+			update.Decisions = append(update.Decisions, next)
+		}
+	}
+	return update
+}
+
+// planPopGroups returns the decision for pop. Without evidence of a device class's own, it only lowers that class's ceiling, and
+// keeps the limits that the operator has ended.
+func (l *leader) planPopGroups(now clock.Millis, record *message.ShardRecord, pop topology.PopID, previous *message.GroupDecision,
+	limits []*message.GroupLimit, isMeasured map[popDevice]bool) *message.GroupDecision {
+	next := &message.GroupDecision{Pop: uint32(pop), Limits: slices.Clip(limits)}
+	var evidence oldestTime
+	targetKbps, hasPrice := l.computeGroupTarget(now, record, pop, &evidence)
+	isFrozen := now-l.groups.frozenAt <= freezeMemory
+	isHeld := isFrozen || now < l.issueFrom+groupWarmUp
+	isSettled := now-clock.Millis(previous.GetEffectiveAtMs()) >= groupRaiseInterval
+	for device, class := range l.getTopology().Deployment.DeviceClasses {
+		key := popDevice{pop, device}
+		mayRaise := record.BudgetConfirmed && !isFrozen && (isMeasured[key] || l.isRequestedAndConfirmed(now, key, &evidence))
+		kbps := group.GetCeiling(previous, device)
+		switch {
+		case isHeld:
+		case targetKbps < float64(min(kbps, uint32(class.MaxKbps), l.getTopology().TopKbps)):
+			kbps = uint32(targetKbps)
+		case mayRaise && hasPrice && isSettled:
+			kbps = max(kbps, uint32(min(targetKbps/groupRaiseMargin, l.computeRaiseLimit(kbps), group.Unlimited)))
+		}
+		next.CeilingsKbps = append(next.CeilingsKbps, kbps)
+		for _, limit := range previous.GetLimits() {
+			if int(limit.Device) == device && !mayRaise && !group.HasLimit(next, limit) {
+				next.Limits = append(next.Limits, limit)
+			}
+		}
+	}
+	if group.IsRaise(previous, next) {
+		evidence.include(now, record.TelemetryOldestMs)
+		next.EvidenceAtMs = int64(evidence)
+	}
+	return next
+}
+
+// computeRaiseLimit returns the highest ceiling to which one decision raises kbps. It raises at least one group on each channel.
+func (l *leader) computeRaiseLimit(kbps uint32) float64 {
+	limitKbps := groupRaiseRatio * float64(kbps)
+	for _, channel := range l.getTopology().Channels {
+		rung := channel.Ladder.FindRung(kbps)
+		if rung+1 < len(channel.Ladder) {
+			limitKbps = max(limitKbps, float64(max(kbps, channel.Ladder[0])+(channel.Ladder[rung+1]-channel.Ladder[rung])/group.SlotCount+1))
+		}
+	}
+	return limitKbps
+}
+
+// computeGroupTarget returns the ceiling that the price of money and the plan of record permit on pop. The leases have the same
+// price, but a cohort of passive players has no lease. It adds the price's age to evidence.
+func (l *leader) computeGroupTarget(now clock.Millis, record *message.ShardRecord, pop topology.PopID, evidence *oldestTime) (kbps float64, hasPrice bool) {
+	t := l.getTopology()
+	kbps = math.Inf(1)
+	if t.Deployment.Steering.Mode == config.ModeShadow {
+		return kbps, true
+	}
+	if hasPrice = record.BudgetConfirmed && l.price.TargetKbps > 0 && evidence.include(now, l.price.OldestMs); hasPrice {
+		kbps = l.price.TargetKbps * float64(t.LowestPrice) / float64(t.Pops[pop].Price)
+	}
+	for _, figures := range record.Figures.GetPops() {
+		if topology.PopID(figures.Pop) == pop && figures.TargetKbps != 0 && figures.CongestionPrice > 0 {
+			kbps = min(kbps, groupCapacityRatio*float64(min(figures.TargetKbps, cmp.Or(figures.SteadyKbps, figures.TargetKbps))))
+		}
+	}
+	return max(kbps, float64(t.LowestKbps)), hasPrice
+}
+
+// isRequestedAndConfirmed reports whether the PoP has just requested the playlists of the device class, and a fresh probe or
+// report shows that it works. If so, it adds their ages to evidence.
+func (l *leader) isRequestedAndConfirmed(now clock.Millis, key popDevice, evidence *oldestTime) bool {
+	share := l.shares[key.pop].share
+	confirmedAt := share.GetProbedAtMs()
+	if !share.GetIsDeclared() {
+		confirmedAt = max(confirmedAt, share.GetReportedAtMs())
+	}
+	oldestAt := min(int64(l.groups.requestedAt[key]), confirmedAt)
+	return oldestAt != 0 && share.State == message.PopState_POP_STATE_HEALTHY && evidence.include(now, oldestAt)
+}
+
+// listGroupLimits returns the operator's limits. A group has viewers of all the shard's ISPs, so it gets the lowest limit of any.
+func (l *leader) listGroupLimits(now clock.Millis) []*message.GroupLimit {
+	current := l.controller.env.Settings
+	if len(current.Overrides) == 0 || current.Topology.Deployment.Steering.Mode == config.ModeShadow {
+		return nil
+	}
+	collected := &message.GroupDecision{}
+	addLimit := func(limit *message.GroupLimit) {
+		if limit.Kbps != math.MaxUint32 && !group.HasLimit(collected, limit) {
+			collected.Limits = append(collected.Limits, limit)
+		}
+	}
+	for _, cohort := range current.Topology.Shards[l.shard].Cohorts {
+		device := uint32(cohort.Device())
+		addLimit(&message.GroupLimit{Device: device, Kbps: current.GetCeilingLimit(now, cohort)})
+		for channel := range uint32(len(current.Topology.Channels)) {
+			addLimit(&message.GroupLimit{Device: device, Channel: &channel, Kbps: current.GetSessionLimit(now, cohort, topology.ChannelID(channel))})
+		}
+	}
+	return collected.Limits
+}
+
+// changesRung reports whether next gives some group another rung than previous, on some channel.
+func (l *leader) changesRung(previous, next *message.GroupDecision) bool {
+	t := l.getTopology()
+	for index := range len(t.Deployment.DeviceClasses) * group.SlotCount {
+		id := group.ID{Shard: l.shard, Device: index / group.SlotCount, Slot: index % group.SlotCount}
+		for channel := range topology.ChannelID(len(t.Channels)) {
+			if id.SelectKbps(t, channel, previous) != id.SelectKbps(t, channel, next) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,67 @@
+package edge
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/group"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// groupRequestMemory is the time for which an edge repeats a playlist request in its heartbeats.
+const groupRequestMemory = 2 * clock.Second
+
+// shardGroups is the edge's copy of one shard's group decisions, and the recent requests for those groups' playlists.
+type shardGroups struct {
+	log group.Log
+	// requests is replaced, never modified, because heartbeats share it.
+	requests []*message.GroupRequest
+}
+
+// appendGroupPosition adds the groups of shard to heartbeat, if it has any.
+func (l *leaseTable) appendGroupPosition(now clock.Millis, heartbeat *message.EdgeHeartbeat, shard topology.ShardID, isFrozen bool) {
+	if !l.topology.Regions[l.topology.Shards[shard].Region].HasSharedPlaylists {
+		return
+	}
+	groups := &l.groups[shard]
+	groups.requests = slices.DeleteFunc(slices.Clone(groups.requests), func(request *message.GroupRequest) bool {
+		return now-clock.Millis(request.RequestedAtMs) > groupRequestMemory
+	})
+	heartbeat.Groups = append(heartbeat.Groups,
+		&message.GroupPosition{Shard: uint32(shard), Sequence: groups.log.GetSequence(), IsFrozen: isFrozen, Requests: groups.requests})
+}
+
+// RequestSchedule returns the decisions for a playlist that pop requests for the group id. It is incomplete for all times if
+// the edge has none, or if it has missed some that a peer has.
+func (e *Edge) RequestSchedule(now clock.Millis, id group.ID, pop topology.PopID) group.Schedule {
+	groups := &e.leases.groups[id.Shard]
+	isRequested := func(request *message.GroupRequest) bool {
+		return topology.PopID(request.Pop) == pop && int(request.Device) == id.Device
+	}
+	if !slices.ContainsFunc(groups.requests, isRequested) {
+		groups.requests = append(slices.Clip(groups.requests), &message.GroupRequest{Pop: uint32(pop), Device: uint32(id.Device), RequestedAtMs: int64(now)})
+	}
+	if e.isBehindPeer(now, id.Shard) {
+		return group.Schedule{}
+	}
+	return groups.log.GetSchedule(now, pop)
+}
+
+func (e *Edge) isBehindPeer(now clock.Millis, shard topology.ShardID) bool {
+	return now > e.leases.groups[shard].log.GetCompleteUntil() && (e.peers.worseSince != 0 || e.ShouldRedirect(now))
+}
+
+// ListGroupUpdates returns the group decisions after known, which has a sequence for each shard, or fewer.
+func (e *Edge) ListGroupUpdates(known []uint64) (updates []*message.GroupUpdate) {
+	for shard := range topology.ShardID(len(e.leases.groups)) {
+		var sequence uint64
+		if int(shard) < len(known) {
+			sequence = known[shard]
+		}
+		if update := e.leases.groups[shard].log.BuildUpdate(shard, sequence); update != nil {
+			updates = append(updates, update)
+		}
+	}
+	return updates
+}

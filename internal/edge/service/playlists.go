@@ -1,0 +1,35 @@
+package service
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/playlists"
+	"kiwara.example/steer/internal/protocol/group"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/pki"
+)
+
+// mountPlaylists makes the edge the CDNs' origin for shared playlists.
+func (s *service) mountPlaylists() {
+	h := s.host
+	getTopology := func() *topology.Topology { return h.GetSettings().Topology }
+	s.playlists = playlists.NewServer(getTopology, func(id group.ID, pop topology.PopID) (schedule group.Schedule) {
+		s.do(func(now clock.Millis, core *edge.Edge) { schedule = core.RequestSchedule(now, id, pop) })
+		return schedule
+	})
+	requestCount := prometheus.NewCounter(prometheus.CounterOpts{Name: "steer_playlist_requests_total", Help: "Requests of CDNs for shared playlists."})
+	h.Registry.MustRegister(requestCount)
+	h.Public.Handle(playlists.Pattern, h.Secrets.RequireProviderToken(func(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
+		requestCount.Inc()
+		s.playlists.ServePlaylist(writer, request, scope)
+	}, pki.Pop))
+	h.Public.Handle("GET "+playlists.DecisionsPath, h.Secrets.RequireToken(playlists.NewDecisionsHandler(func(known []uint64) (updates []*message.GroupUpdate) {
+		s.do(func(_ clock.Millis, core *edge.Edge) { updates = core.ListGroupUpdates(known) })
+		return updates
+	}), pki.ReadOnly))
+}

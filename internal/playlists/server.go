@@ -1,0 +1,112 @@
+// Package playlists serves the playlists of ceiling groups to CDNs. It reads the packager's playlists and stream maps over HTTP,
+// and rewrites them as the gate does. Package group has the protocol.
+//
+// A CDN asks three origins in turn:
+//
+//	an edge       Server, with the decisions of the edge's shards      503 without them
+//	the standby   Server, with the decisions that an edge last gave it  standby.go
+//	the packager  its own playlists, under no ceiling                   also after a 404 of the others
+package playlists
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/gate/hls"
+	"kiwara.example/steer/internal/protocol/group"
+	"kiwara.example/steer/internal/runtime/pki"
+)
+
+const (
+	// PathPrefix is followed by POP/GROUP/PATH, where PATH starts at the media root.
+	PathPrefix = "/v1/playlists/"
+	// Pattern is the route of Server.ServePlaylist.
+	Pattern = "GET " + PathPrefix + "{pop}/{group}/{path...}"
+	// problemMemory is the time for which DescribeProblem repeats a failure.
+	problemMemory = 30 * time.Second
+)
+
+// Server is safe for concurrent use.
+type Server struct {
+	getTopology     func() *topology.Topology
+	requestSchedule func(group.ID, topology.PopID) group.Schedule
+	packager        packager
+	listings        cache[playlistKey, lockedListing]
+
+	mutex     sync.Mutex
+	problem   string
+	problemAt time.Time
+}
+
+// NewServer returns a server whose playlists follow the results of requestSchedule.
+func NewServer(getTopology func() *topology.Topology, requestSchedule func(group.ID, topology.PopID) group.Schedule) *Server {
+	s := &Server{getTopology: getTopology, requestSchedule: requestSchedule}
+	s.packager.client.Timeout = readTimeout
+	return s
+}
+
+// ServePlaylist answers a request that matches Pattern, for a PoP in scope.
+func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
+	r := rendering{Server: s, topology: s.getTopology(), playlistKey: playlistKey{path: "/" + request.PathValue("path")}}
+	var err error
+	if r.pop, err = scope.FindPop(r.topology, request.PathValue("pop")); err != nil {
+		http.Error(writer, err.Error(), http.StatusForbidden)
+		return
+	}
+	if r.group, err = group.Parse(r.topology, request.PathValue("group")); err != nil {
+		http.Error(writer, err.Error(), http.StatusNotFound)
+		return
+	}
+	if !r.topology.Pops[r.pop].HasSharedPlaylists || !slices.Contains(r.topology.Regions[r.topology.Shards[r.group.Shard].Region].Pops, r.pop) {
+		http.Error(writer, "the group's region has no shared playlists on this PoP", http.StatusNotFound)
+		return
+	}
+	if r.schedule = s.requestSchedule(r.group, r.pop); r.schedule.CompleteUntil == 0 {
+		http.Error(writer, "this edge lacks the group's decisions; try another", http.StatusServiceUnavailable)
+		return
+	}
+	text, err := r.renderPlaylist()
+	if err != nil {
+		s.refuseRequest(writer, err)
+		return
+	}
+	header := writer.Header()
+	header.Set("Content-Type", "application/dash+xml")
+	if hls.IsPlaylist(text) {
+		header.Set("Content-Type", "application/vnd.apple.mpegurl")
+	}
+	// nginx collapses the requests for an expired entry only if it may serve that entry stale. It also counts whole seconds, so
+	// max-age=1 would last up to 2 s.
+	header.Set("Cache-Control", "max-age=1, stale-while-revalidate=2")
+	header.Set("X-Accel-Expires", fmt.Sprint("@", time.Now().Unix()))
+	_, _ = io.WriteString(writer, text)
+}
+
+func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
+	if !errors.Is(err, errNotInStreamMap) {
+		s.mutex.Lock()
+		s.problem, s.problemAt = err.Error(), time.Now()
+		s.mutex.Unlock()
+	}
+	status := http.StatusBadGateway
+	if errors.Is(err, errNotShared) {
+		status = http.StatusNotFound
+	}
+	http.Error(writer, err.Error(), status)
+}
+
+// DescribeProblem returns why a recent request got no playlist although the decisions were known, or "".
+func (s *Server) DescribeProblem() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.problemAt) > problemMemory {
+		return ""
+	}
+	return "serves no shared playlist, so the CDN takes it from its next origin: " + s.problem
+}

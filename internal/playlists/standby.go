@@ -1,0 +1,194 @@
+package playlists
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/group"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/storage/durable"
+	"kiwara.example/steer/internal/storage/vfs"
+)
+
+const (
+	// DecisionsPath is where an edge gives the standby the group decisions after the sequences in the parameter "after".
+	DecisionsPath = "/v1/group-decisions"
+	// pollInterval is the time by which the standby may list a segment later than an edge.
+	pollInterval  = 200 * time.Millisecond
+	pollTimeout   = 5 * time.Second
+	storeInterval = time.Second
+)
+
+// NewDecisionsHandler returns an edge's handler of DecisionsPath. listUpdates takes a sequence for each shard, or fewer.
+func NewDecisionsHandler(listUpdates func(known []uint64) []*message.GroupUpdate) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var known []uint64
+		for _, field := range strings.FieldsFunc(request.URL.Query().Get("after"), func(character rune) bool { return character == ',' }) {
+			sequence, err := strconv.ParseUint(field, 10, 64)
+			if err != nil {
+				http.Error(writer, fmt.Sprintf("after has %.40q, expected sequences that are separated by commas", field), http.StatusBadRequest)
+				return
+			}
+			known = append(known, sequence)
+		}
+		writer.Header().Set("Content-Type", "application/x-protobuf")
+		_, _ = writer.Write(message.Encode(&message.GroupUpdates{Updates: listUpdates(known)}))
+	}
+}
+
+// Standby is a CDN's second origin. It copies the edges' decisions, so it lists the same URLs, and holds the last ceilings for as
+// long as no edge answers. It is no node, and needs none to start.
+type Standby struct {
+	topology  *topology.Topology
+	statePath string
+	logger    *slog.Logger
+	server    *Server
+
+	mutex sync.Mutex
+	// logs is indexed by ShardID.
+	logs      []group.Log
+	isChanged bool
+}
+
+// NewStandby returns a standby with the decisions in the file at statePath, if that exists.
+func NewStandby(t *topology.Topology, statePath string, logger *slog.Logger) *Standby {
+	s := &Standby{topology: t, statePath: statePath, logger: logger, logs: make([]group.Log, len(t.Shards))}
+	s.server = NewServer(func() *topology.Topology { return t }, s.getSchedule)
+	stored := &message.GroupUpdates{}
+	if err := durable.ReadMessage(vfs.Default, statePath, stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("the stored decisions are unreadable, so all groups get the lowest rung until an edge answers", "error", err)
+	}
+	s.applyUpdates(stored)
+	return s
+}
+
+// BuildHandler returns the routes of the standby. They need no token, like the packager's playlists.
+func (s *Standby) BuildHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc(Pattern, func(writer http.ResponseWriter, request *http.Request) {
+		s.server.ServePlaylist(writer, request, pki.Scope{})
+	})
+	return mux
+}
+
+// getSchedule gives the lowest rung to a shard of which no edge has told.
+func (s *Standby) getSchedule(id group.ID, pop topology.PopID) group.Schedule {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	schedule := s.logs[id.Shard].GetSchedule(clock.FromTime(time.Now()), pop)
+	if schedule.CompleteUntil == 0 {
+		schedule.History, schedule.CompleteUntil = group.History{{CeilingsKbps: make([]uint32, config.MaxDeviceClassCount)}}, 1
+	}
+	return schedule
+}
+
+// Run follows the edges at edgeURLs through client, and stores their decisions, until ctx ends.
+func (s *Standby) Run(ctx context.Context, client *http.Client, edgeURLs []string) {
+	var tasks sync.WaitGroup
+	for _, edgeURL := range edgeURLs {
+		tasks.Go(func() {
+			s.repeatTask(ctx, pollInterval, "read the decisions of "+edgeURL, func() error { return s.pollEdge(ctx, client, edgeURL) })
+		})
+	}
+	s.repeatTask(ctx, storeInterval, "store the decisions", s.storeDecisions)
+	tasks.Wait()
+}
+
+// repeatTask also runs task once when ctx ends. It logs when task starts and stops failing.
+func (s *Standby) repeatTask(ctx context.Context, interval time.Duration, name string, task func() error) {
+	for wasFailing := false; ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-time.After(interval):
+		}
+		err := task()
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			s.logger.Warn("task failed", "task", name, "error", err)
+		} else if err == nil && wasFailing {
+			s.logger.Info("task works again", "task", name)
+		}
+		wasFailing = err != nil
+	}
+}
+
+func (s *Standby) pollEdge(ctx context.Context, client *http.Client, edgeURL string) error {
+	var known []string
+	s.mutex.Lock()
+	for index := range s.logs {
+		known = append(known, strconv.FormatUint(s.logs[index].GetSequence(), 10))
+	}
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, edgeURL+DecisionsPath+"?after="+strings.Join(known, ","), nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return errors.Join(err, fmt.Errorf("%s: %.200q", response.Status, body))
+	}
+	updates := &message.GroupUpdates{}
+	if err := proto.Unmarshal(body, updates); err != nil {
+		return err
+	}
+	s.applyUpdates(updates)
+	return nil
+}
+
+// applyUpdates ignores an edge that is behind another.
+func (s *Standby) applyUpdates(updates *message.GroupUpdates) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, update := range updates.Updates {
+		if int(update.Shard) >= len(s.logs) {
+			continue
+		}
+		log := &s.logs[update.Shard]
+		sequence, completeUntil := log.GetSequence(), log.GetCompleteUntil()
+		if len(update.Decisions) > 0 || clock.Millis(update.CompleteUntilMs) > completeUntil {
+			log.Apply(update)
+			s.isChanged = s.isChanged || log.GetSequence() != sequence || completeUntil == 0
+		}
+	}
+}
+
+func (s *Standby) storeDecisions() error {
+	stored := &message.GroupUpdates{}
+	s.mutex.Lock()
+	for shard := range topology.ShardID(len(s.logs)) {
+		if s.isChanged && s.logs[shard].GetCompleteUntil() != 0 {
+			stored.Updates = append(stored.Updates, s.logs[shard].BuildUpdate(shard, 0))
+		}
+	}
+	s.isChanged = false
+	s.mutex.Unlock()
+	if len(stored.Updates) == 0 {
+		return nil
+	}
+	err := durable.WriteMessage(vfs.Default, s.statePath, stored)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isChanged = s.isChanged || err != nil
+	return err
+}
