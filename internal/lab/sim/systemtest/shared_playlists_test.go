@@ -65,7 +65,7 @@ func TestGroupsRiseOnlyWithEvidenceAndTheLedger(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		losesTelemetry bool
-		killedRoles    []config.Role
+		pausedRoles    []config.Role
 		expectsRaise   bool
 	}{
 		"playlist requests and probes": {true, nil, true},
@@ -80,7 +80,9 @@ func TestGroupsRiseOnlyWithEvidenceAndTheLedger(t *testing.T) {
 					Cohorts: "*/*/" + s.Topology.DeviceClasses[0].Name})
 			}
 			system := startSystem(t, s, engine.Options{})
-			system.scheduleFault(45*second, 0, func(p *cluster.Process) func() { return p.Pause() }, c.killedRoles...)
+			for _, role := range c.pausedRoles {
+				system.scheduleFault(45*second, 0, (*cluster.Process).Pause, role)
+			}
 			times := system.watchGroupRaises()
 			system.requirePromises()
 			if hasRaise := len(*times) > 0 && (*times)[len(*times)-1] > 60*second; hasRaise != c.expectsRaise {
