@@ -20,6 +20,8 @@ type Deployment struct {
 	Pops          []Pop         `yaml:"pops"`
 	Audience      Audience      `yaml:"audience,omitempty"`
 	LogFormats    []LogFormat   `yaml:"log_formats,omitempty"`
+	// SharedPlaylists says where the edges read the playlists that they rewrite for the providers with SharedPlaylists.
+	SharedPlaylists SharedPlaylists `yaml:"shared_playlists,omitempty"`
 	// AuditRetention is the age at which controllers and ledgers delete audit records. 0 keeps them all.
 	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
 	// ReplicaCount is the number of controllers that replicate each shard.
@@ -103,6 +105,8 @@ type Provider struct {
 	ShareLimit float64 `yaml:"share_limit,omitempty"`
 	Gate       Gate    `yaml:"gate,omitempty"`
 	Signing    Signing `yaml:"signing,omitempty"`
+	// SharedPlaylists means that the provider gets the playlists of players without the module from the edges.
+	SharedPlaylists bool `yaml:"shared_playlists,omitempty"`
 }
 
 // Region is a group of viewers and PoPs.
@@ -170,10 +174,16 @@ type Node struct {
 	PublicAddress string `yaml:"public_address,omitempty"`
 	// Regions are the regions that an edge serves.
 	Regions []string `yaml:"regions,omitempty,flow"`
-	// PrepaidSeats is the number of standard-tier sessions that an edge may admit before its first allowance.
-	PrepaidSeats int `yaml:"prepaid_seats,omitempty"`
+	// PrepaidSeats is in earlier files and stored settings.
+	PrepaidSeats ignoredValue `yaml:"prepaid_seats,omitempty"`
 	// Pops are the PoPs that report to a pop-agent.
 	Pops []string `yaml:"pops,omitempty,flow"`
 	// StandbyPops are PoPs of other pop-agents that also report to this one.
 	StandbyPops []string `yaml:"standby_pops,omitempty,flow"`
 }
+
+// ignoredValue accepts any scalar and keeps nothing, so two deployments never differ in it.
+type ignoredValue struct{}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (*ignoredValue) UnmarshalText([]byte) error { return nil }
