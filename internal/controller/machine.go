@@ -7,8 +7,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/controller/escrow"
+	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/replica"
 )
 
@@ -24,6 +26,7 @@ type stateMachine struct {
 	// escrow is nil while the shard has no account. lastSale is the record that produced it, or nil after a restore.
 	escrow   *message.Escrow
 	lastSale *message.ShardRecord
+	groups   group.Log
 	// observe may be nil.
 	observe RecordObserver
 }
@@ -50,6 +53,7 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 		}
 		return
 	}
+	wasHalted := m.state.HaltReason() != ""
 	issued, accepted := m.state.Apply(entry.Term, record)
 	if m.state.HaltReason() != "" {
 		// The lost history may have sold any part of the slice.
@@ -58,8 +62,12 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 	if accepted {
 		m.lastRecord = record
 		m.subscription = cmp.Or(record.Subscription, m.subscription)
+		m.groups.Commit(record)
 	} else {
 		m.lastRejected = record
+	}
+	if wasHalted && m.state.HaltReason() == "" {
+		m.groups.Resume(entry.Term, m.state.BatchNumber(), clock.Millis(record.Resume.AtMs))
 	}
 	if m.observe != nil {
 		m.observe(entry, record, issued)
@@ -71,6 +79,7 @@ func (*stateMachine) GetKind() string { return "shard" }
 func (m *stateMachine) Snapshot() []byte {
 	snapshot := m.state.Snapshot()
 	snapshot.Subscription, snapshot.Escrow = m.subscription, m.escrow
+	snapshot.Groups = m.groups.BuildUpdate(0, 0)
 	return message.Encode(snapshot)
 }
 
@@ -82,5 +91,7 @@ func (m *stateMachine) Restore(data []byte) error {
 	m.state = lease.RestoreState(snapshot)
 	m.lastRecord, m.lastSale = nil, nil
 	m.subscription, m.escrow = snapshot.Subscription, snapshot.Escrow
+	m.groups = group.Log{}
+	m.groups.Apply(snapshot.Groups)
 	return nil
 }

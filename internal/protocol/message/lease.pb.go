@@ -164,7 +164,9 @@ type ShardRecord struct {
 	// resume is the operator's order to end a halt.
 	Resume *Resume `protobuf:"bytes,15,opt,name=resume,proto3" json:"resume,omitempty"`
 	// A record with escrow changes only the shard's money, and is no batch.
-	Escrow        *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
+	Escrow *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
+	// groups has the proposed group decisions, and the time from which they take effect.
+	Groups        *GroupUpdate `protobuf:"bytes,70,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *ShardRecord) GetEscrow() *Escrow {
 	return nil
 }
 
+func (x *ShardRecord) GetGroups() *GroupUpdate {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // ShardSnapshot is the state of a shard's state machine.
 type ShardSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -285,6 +294,7 @@ type ShardSnapshot struct {
 	SequenceFloor uint64                 `protobuf:"varint,4,opt,name=sequence_floor,json=sequenceFloor,proto3" json:"sequence_floor,omitempty"`
 	Subscription  *Subscription          `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	Escrow        *Escrow                `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
+	Groups        *GroupUpdate           `protobuf:"bytes,70,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +367,13 @@ func (x *ShardSnapshot) GetSubscription() *Subscription {
 func (x *ShardSnapshot) GetEscrow() *Escrow {
 	if x != nil {
 		return x.Escrow
+	}
+	return nil
+}
+
+func (x *ShardSnapshot) GetGroups() *GroupUpdate {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -482,7 +499,9 @@ type EdgeHeartbeat struct {
 	// positions has one entry for each of those shards, with epoch 0 if the edge knows of no batch.
 	Positions []*ShardPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	// history_id is that of the edge's settings if a position is from before its restart, and otherwise 0.
-	HistoryId     uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// groups is empty unless a provider has shared playlists.
+	Groups        []*GroupPosition `protobuf:"bytes,70,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +555,13 @@ func (x *EdgeHeartbeat) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *EdgeHeartbeat) GetGroups() []*GroupPosition {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
 }
 
 // StoredPositions is the file in which an edge keeps its positions across a restart.
@@ -684,7 +710,9 @@ type Batch struct {
 	Leases            []*Lease      `protobuf:"bytes,6,rep,name=leases,proto3" json:"leases,omitempty"`
 	Subscription      *Subscription `protobuf:"bytes,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// figures is absent if the batch only renews the previous plan.
-	Figures       *PlanFigures `protobuf:"bytes,16,opt,name=figures,proto3" json:"figures,omitempty"`
+	Figures *PlanFigures `protobuf:"bytes,16,opt,name=figures,proto3" json:"figures,omitempty"`
+	// groups is absent unless a provider has shared playlists.
+	Groups        *GroupUpdate `protobuf:"bytes,70,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,11 +803,18 @@ func (x *Batch) GetFigures() *PlanFigures {
 	return nil
 }
 
+func (x *Batch) GetGroups() *GroupUpdate {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 var File_lease_proto protoreflect.FileDescriptor
 
 const file_lease_proto_rawDesc = "" +
 	"\n" +
-	"\vlease.proto\x12\x05steer\x1a\fbudget.proto\x1a\fledger.proto\x1a\x0eplanning.proto\"\xc1\x02\n" +
+	"\vlease.proto\x12\x05steer\x1a\fbudget.proto\x1a\vgroup.proto\x1a\fledger.proto\x1a\x0eplanning.proto\"\xc1\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06cohort\x18\x01 \x01(\rR\x06cohort\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -791,7 +826,7 @@ const file_lease_proto_rawDesc = "" +
 	"\x05hints\x18\b \x01(\v2\x14.steer.DispatchHintsR\x05hints\x124\n" +
 	"\vexplanation\x18\t \x01(\v2\x12.steer.ExplanationR\vexplanation\x12\x12\n" +
 	"\x04hold\x18\n" +
-	" \x01(\bR\x04hold\"\xce\x03\n" +
+	" \x01(\bR\x04hold\"\xfa\x03\n" +
 	"\vShardRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
@@ -805,7 +840,8 @@ const file_lease_proto_rawDesc = "" +
 	"\afigures\x18\b \x01(\v2\x12.steer.PlanFiguresR\afigures\x127\n" +
 	"\fsubscription\x18\x0e \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12%\n" +
 	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\x12%\n" +
-	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\"\x80\x02\n" +
+	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\x12*\n" +
+	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"\xac\x02\n" +
 	"\rShardSnapshot\x12!\n" +
 	"\fbatch_number\x18\x01 \x01(\x04R\vbatchNumber\x12$\n" +
 	"\x06leases\x18\x02 \x03(\v2\f.steer.LeaseR\x06leases\x12\x1f\n" +
@@ -813,19 +849,21 @@ const file_lease_proto_rawDesc = "" +
 	"haltReason\x12%\n" +
 	"\x0esequence_floor\x18\x04 \x01(\x04R\rsequenceFloor\x127\n" +
 	"\fsubscription\x18\x05 \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12%\n" +
-	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\"M\n" +
+	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\x12*\n" +
+	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"M\n" +
 	"\x05Nonce\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\"^\n" +
 	"\rShardPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\x86\x01\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xb4\x01\n" +
 	"\rEdgeHeartbeat\x12\"\n" +
 	"\x05nonce\x18\x01 \x01(\v2\f.steer.NonceR\x05nonce\x122\n" +
 	"\tpositions\x18\x02 \x03(\v2\x14.steer.ShardPositionR\tpositions\x12\x1d\n" +
 	"\n" +
-	"history_id\x18( \x01(\x06R\thistoryId\"d\n" +
+	"history_id\x18( \x01(\x06R\thistoryId\x12,\n" +
+	"\x06groups\x18F \x03(\v2\x14.steer.GroupPositionR\x06groups\"d\n" +
 	"\x0fStoredPositions\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x06R\thistoryId\x122\n" +
@@ -836,7 +874,7 @@ const file_lease_proto_rawDesc = "" +
 	"\x0fclock_offset_ms\x18\x02 \x01(\x03R\rclockOffsetMs\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\rR\x05clock\x12'\n" +
 	"\x0fobserved_clocks\x18\x04 \x03(\rR\x0eobservedClocks\x127\n" +
-	"\fpredecessors\x18\x05 \x03(\v2\x13.steer.StoredClocksR\fpredecessors\"\xf5\x02\n" +
+	"\fpredecessors\x18\x05 \x03(\v2\x13.steer.StoredClocksR\fpredecessors\"\xa1\x03\n" +
 	"\x05Batch\x120\n" +
 	"\bposition\x18\x01 \x01(\v2\x14.steer.ShardPositionR\bposition\x12\"\n" +
 	"\x05nonce\x18\x02 \x01(\v2\f.steer.NonceR\x05nonce\x12.\n" +
@@ -845,7 +883,8 @@ const file_lease_proto_rawDesc = "" +
 	"\x10budget_confirmed\x18\x05 \x01(\bR\x0fbudgetConfirmed\x12$\n" +
 	"\x06leases\x18\x06 \x03(\v2\f.steer.LeaseR\x06leases\x127\n" +
 	"\fsubscription\x18\a \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12,\n" +
-	"\afigures\x18\x10 \x01(\v2\x12.steer.PlanFiguresR\afiguresB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\afigures\x18\x10 \x01(\v2\x12.steer.PlanFiguresR\afigures\x12*\n" +
+	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groupsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_lease_proto_rawDescOnce sync.Once
@@ -876,6 +915,8 @@ var file_lease_proto_goTypes = []any{
 	(*Subscription)(nil),    // 12: steer.Subscription
 	(*Resume)(nil),          // 13: steer.Resume
 	(*Escrow)(nil),          // 14: steer.Escrow
+	(*GroupUpdate)(nil),     // 15: steer.GroupUpdate
+	(*GroupPosition)(nil),   // 16: steer.GroupPosition
 }
 var file_lease_proto_depIdxs = []int32{
 	9,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
@@ -885,23 +926,27 @@ var file_lease_proto_depIdxs = []int32{
 	12, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
 	13, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
 	14, // 6: steer.ShardRecord.escrow:type_name -> steer.Escrow
-	0,  // 7: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	12, // 8: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
-	14, // 9: steer.ShardSnapshot.escrow:type_name -> steer.Escrow
-	3,  // 10: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
-	4,  // 11: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
-	4,  // 12: steer.StoredPositions.positions:type_name -> steer.ShardPosition
-	7,  // 13: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
-	4,  // 14: steer.Batch.position:type_name -> steer.ShardPosition
-	3,  // 15: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 16: steer.Batch.leases:type_name -> steer.Lease
-	12, // 17: steer.Batch.subscription:type_name -> steer.Subscription
-	11, // 18: steer.Batch.figures:type_name -> steer.PlanFigures
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 7: steer.ShardRecord.groups:type_name -> steer.GroupUpdate
+	0,  // 8: steer.ShardSnapshot.leases:type_name -> steer.Lease
+	12, // 9: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
+	14, // 10: steer.ShardSnapshot.escrow:type_name -> steer.Escrow
+	15, // 11: steer.ShardSnapshot.groups:type_name -> steer.GroupUpdate
+	3,  // 12: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
+	4,  // 13: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
+	16, // 14: steer.EdgeHeartbeat.groups:type_name -> steer.GroupPosition
+	4,  // 15: steer.StoredPositions.positions:type_name -> steer.ShardPosition
+	7,  // 16: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
+	4,  // 17: steer.Batch.position:type_name -> steer.ShardPosition
+	3,  // 18: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 19: steer.Batch.leases:type_name -> steer.Lease
+	12, // 20: steer.Batch.subscription:type_name -> steer.Subscription
+	11, // 21: steer.Batch.figures:type_name -> steer.PlanFigures
+	15, // 22: steer.Batch.groups:type_name -> steer.GroupUpdate
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
@@ -910,6 +955,7 @@ func file_lease_proto_init() {
 		return
 	}
 	file_budget_proto_init()
+	file_group_proto_init()
 	file_ledger_proto_init()
 	file_planning_proto_init()
 	type x struct{}
