@@ -194,6 +194,10 @@ func (s *Seller) sellSeats(now clock.Millis, limit money.Rate, replies []*reply)
 		lackingRate := neededRate + spareRate.Scale(heldSeatShare*share) - money.Rate(audience.SeatRate)
 		r.credit.SeatRate = int64(max(0, min(lackingRate, availableRate)))
 		r.credit.MaxSeatRate = int64(max(neededRate, min(money.Rate(audience.NeededSeatRate), totalRate)) + spareRate.Scale(maxSeatFactor*heldSeatShare*share))
+		if now-clock.Millis(s.terms.GetRoundAtMs()) > spending.MaxRequestAge {
+			// Only the ledger replaces the seats that an edge drops.
+			r.credit.MaxSeatRate = max(r.credit.MaxSeatRate, audience.SeatRate+r.credit.SeatRate)
+		}
 		availableRate -= money.Rate(r.credit.SeatRate)
 		record.AllocatedSeatRate += r.credit.SeatRate
 	}
