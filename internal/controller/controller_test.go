@@ -55,11 +55,12 @@ func newFixture(t *testing.T) *fixture {
 	}
 	controller, err := New(env)
 	require.NoError(t, err)
-	t.Cleanup(func() { controller.Close() })
-	return &fixture{
+	f := &fixture{
 		t: t, now: roletest.Start, controller: controller, outbox: outbox,
 		reportCounts: []uint32{5, 5, 5, 5}, isUnreachable: map[topology.NodeID]bool{},
 	}
+	t.Cleanup(func() { f.controller.Close() })
+	return f
 }
 
 // run returns the batches that were published during duration.
