@@ -40,24 +40,30 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 	}
 	receiptMicros := receiptBound
 	meteredUntil := now
-	meterBound := money.Fractional(m.openWindow(window).BoundMicros)
-	// knownMicros is the part of meterBound that readings show.
-	knownMicros := meterBound
+	// knownMicros is the part of meterBound that is certain to be the window's.
+	knownMicros := money.Fractional(m.openWindow(window).BoundMicros)
+	meterBound := knownMicros
+	if receiptAt > windowStart {
+		meterBound += money.Fractional(receipt.StuckMicros)
+	}
 	readings := make([]*message.PopMeter, len(m.pops))
 	for id := range readings {
 		pop := topology.PopID(id)
 		chain := l.listReadings(m, pop)
-		cost, until, gap := m.replayReadings(pop, chain, windowStart)
-		meterBound += money.Fractional(cost)
+		cost, straddlingCost, until, gap := m.replayReadings(pop, chain, windowStart)
+		meterBound += money.Fractional(cost + straddlingCost)
 		knownMicros += money.Fractional(cost)
+		readings[id] = &message.PopMeter{}
+		if len(chain) > 0 {
+			readings[id].Reading = chain[len(chain)-1]
+		}
+		if slices.Contains(receipt.StuckPops, uint32(id)) {
+			until = min(until, receiptAt-checkpointDelay)
+		}
 		if until > windowStart || !m.model.Topology.Deployment.Pops[pop].Retired {
 			meteredUntil = min(meteredUntil, until)
 			meterBound += m.computeMaxCost(pop, chain, gap+max(0, coveredFrom-until))
 			receiptBound += m.computeMaxCost(pop, chain, now-receiptAt)
-		}
-		readings[id] = &message.PopMeter{}
-		if len(chain) > 0 {
-			readings[id].Reading = chain[len(chain)-1]
 		}
 	}
 	bound := min(receiptBound, max(money.Fractional(recovered.terms.findHighestCap(windows, window)), knownMicros, receiptMicros))
@@ -123,9 +129,9 @@ func (l *Ledger) listReadings(m *meter, pop topology.PopID) (chain []*message.Me
 	return slices.CompactFunc(chain, func(a, b *message.MeterReading) bool { return a.MeteredAtMs == b.MeteredAtMs })
 }
 
-// replayReadings adds the increments of chain to the providers' spend. It returns the cost of those that end after
-// windowStart, the time up to which they and the log cover that window, and the total length of the gaps before that time.
-func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading, windowStart clock.Millis) (windowCost money.Micros, until, gap clock.Millis) {
+// replayReadings adds the increments of chain to the providers' spend. It returns the cost of those after windowStart and of the
+// one across it, the time up to which they and the log cover that window, and the total length of the gaps before that time.
+func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading, windowStart clock.Millis) (windowCost, straddlingCost money.Micros, until, gap clock.Millis) {
 	until = max(windowStart, m.pops[pop].getReadAt())
 	for index := 1; index < len(chain); index++ {
 		previous := chain[index-1]
@@ -144,12 +150,17 @@ func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading
 		}
 		m.recordProviderSpend(pop, from, clock.Millis(next.MeteredAtMs), previous.CumulativeBytes, next.CumulativeBytes)
 		if clock.Millis(next.MeteredAtMs) > windowStart {
-			windowCost += computeCost(m.terms.findHighestPrice(pop, from, clock.Millis(next.MeteredAtMs)), previous.CumulativeBytes, next.CumulativeBytes)
+			cost := computeCost(m.terms.findHighestPrice(pop, from, clock.Millis(next.MeteredAtMs)), previous.CumulativeBytes, next.CumulativeBytes)
+			if from < windowStart-maxStraddle {
+				straddlingCost = cost
+			} else {
+				windowCost += cost
+			}
 			gap += max(0, clock.Millis(previous.MeteredAtMs)-until)
 			until = clock.Millis(next.MeteredAtMs)
 		}
 	}
-	return windowCost, until, gap
+	return windowCost, straddlingCost, until, gap
 }
 
 // computeMaxCost returns the cost of the most bytes that a reading of pop could plausibly show for duration. That is

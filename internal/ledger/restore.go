@@ -25,11 +25,21 @@ import (
 //     That money counts as spent, except for the slices of the shards that still have their accounts.
 //   - Each pop-agent keeps its PoPs' counters from the start of the budget window (rebuild.go).
 
+// poolMargin exceeds the time by which an edge's pool outlasts the grants that it is bought for.
+const poolMargin = 5 * clock.Second
+
 // encodeReceipt returns the receipt of round, whose accounts are open.
 func (l *leadership) encodeReceipt(round *message.Round, open accounts) []byte {
 	receipt := &message.Receipt{
 		RoundAtMs: round.AtMs, SpentBoundMicros: round.SpentBoundMicros, TargetKbps: round.LevelKbps,
 		FloorRate: int64(l.audience.floorRate), ManifestRate: int64(l.audience.manifestRate),
+	}
+	m := l.meter
+	for id := range m.pops {
+		if pop := &m.pops[id]; pop.stuckFrom != 0 {
+			receipt.StuckPops = append(receipt.StuckPops, uint32(id))
+			receipt.StuckMicros += int64(m.sumUnmetered(pop.charges, m.getWindowStart(), pop.stuckFrom).RoundUp())
+		}
 	}
 	liability := spending.NoSpend
 	for _, a := range open {
@@ -143,6 +153,27 @@ func (l *Ledger) listRemovedEdges() []topology.NodeID {
 		}
 	}
 	return nil
+}
+
+// closeReplacedAccounts shortens the accounts from which nothing more is sold, because a halt has given their shard another. They end
+// with the longest credit that an edge buys. Any shard may have had a part of the account that a resume has recovered.
+func (l *leadership) closeReplacedAccounts(model *spending.CostModel, open accounts, now clock.Millis) {
+	var requests []*message.SliceRequest
+	for index := range l.shards {
+		if request := l.shards[index].findRecentRequest(now); request != nil {
+			requests = append(requests, request)
+		}
+	}
+	for _, a := range open {
+		isReplaced := slices.ContainsFunc(requests, func(r *message.SliceRequest) bool { return r.Shard == a.shard && r.OpenedAtMs > a.slice.OpenedAtMs })
+		if a.slice.OpenedAtMs == 0 {
+			isReplaced = len(requests) == len(model.Topology.Shards)
+		}
+		if isReplaced && a.slice.ValidUntilMs > int64(now) {
+			a.slice = &message.Slice{OpenedAtMs: a.slice.OpenedAtMs, Version: a.slice.Version, ValidUntilMs: int64(now)}
+			a.liability = a.liability.EndAt(now + max(spending.PoolLength, model.ReducedLength) + poolMargin)
+		}
+	}
 }
 
 func (s *State) applyHalt(halt *message.Halt, term uint64) {

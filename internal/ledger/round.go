@@ -274,7 +274,8 @@ func (l *leadership) collectClaims(state *State, open *accounts, now clock.Milli
 		}
 		if a == nil {
 			a = &account{shard: request.Shard, liability: spending.NoSpend, slice: &message.Slice{
-				OpenedAtMs: request.OpenedAtMs, Version: request.Version, SettingsVersion: state.terms.findLastRise(),
+				OpenedAtMs: request.OpenedAtMs, Version: request.Version, Schedule: request.Held, SeatLimit: request.SeatLimit,
+				SettingsVersion: state.terms.findLastRise(),
 			}}
 			*open = append(*open, a)
 		}
@@ -287,6 +288,7 @@ func (l *leadership) collectClaims(state *State, open *accounts, now clock.Milli
 			})
 		}
 	}
+	l.closeReplacedAccounts(state.model, *open, now)
 	fixed = []spending.Schedule{spending.NewConstant(s.audienceRate)}
 	for _, a := range *open {
 		if !isClaimed[a] {

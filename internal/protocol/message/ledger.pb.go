@@ -481,8 +481,11 @@ type Receipt struct {
 	Liability *Schedule `protobuf:"bytes,11,opt,name=liability,proto3" json:"liability,omitempty"`
 	SeatRate  int64     `protobuf:"varint,12,opt,name=seat_rate,json=seatRate,proto3" json:"seat_rate,omitempty"`
 	// floor_rate and manifest_rate add up to Round.audience_rate.
-	FloorRate     int64 `protobuf:"varint,13,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
-	ManifestRate  int64 `protobuf:"varint,14,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	FloorRate    int64 `protobuf:"varint,13,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	ManifestRate int64 `protobuf:"varint,14,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	// The counters of stuck_pops stand still although grants are sold for them. stuck_micros is the window's spend that they lack.
+	StuckPops     []uint32 `protobuf:"varint,15,rep,packed,name=stuck_pops,json=stuckPops,proto3" json:"stuck_pops,omitempty"`
+	StuckMicros   int64    `protobuf:"varint,16,opt,name=stuck_micros,json=stuckMicros,proto3" json:"stuck_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +565,20 @@ func (x *Receipt) GetFloorRate() int64 {
 func (x *Receipt) GetManifestRate() int64 {
 	if x != nil {
 		return x.ManifestRate
+	}
+	return 0
+}
+
+func (x *Receipt) GetStuckPops() []uint32 {
+	if x != nil {
+		return x.StuckPops
+	}
+	return nil
+}
+
+func (x *Receipt) GetStuckMicros() int64 {
+	if x != nil {
+		return x.StuckMicros
 	}
 	return 0
 }
@@ -1698,7 +1715,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
-	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\x94\x02\n" +
+	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xd6\x02\n" +
 	"\aReceipt\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12,\n" +
 	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
@@ -1708,7 +1725,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\tseat_rate\x18\f \x01(\x03R\bseatRate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\r \x01(\x03R\tfloorRate\x12#\n" +
-	"\rmanifest_rate\x18\x0e \x01(\x03R\fmanifestRateJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\rmanifest_rate\x18\x0e \x01(\x03R\fmanifestRate\x12\x1d\n" +
+	"\n" +
+	"stuck_pops\x18\x0f \x03(\rR\tstuckPops\x12!\n" +
+	"\fstuck_micros\x18\x10 \x01(\x03R\vstuckMicrosJ\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\v\"\x8b\x02\n" +
 	"\x0fRebuiltAccounts\x12,\n" +
 	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/scenario"
@@ -64,11 +63,9 @@ func TestRepeatedRestartsOfAllEdgesLeaveOneFloorForEachSession(t *testing.T) {
 // Each process gets SIGTERM within seconds of its start.
 func TestBackToBackRestartsOfAllEdgesLeaveOneFloorForEachSession(t *testing.T) {
 	t.Parallel()
-	var err error
 	if ratio, factor := runRepeatedRestarts(t, (*cluster.Process).Terminate, second, 7*second); factor > 1.1 {
-		err = fmt.Errorf("the floors grew by a factor of %.2f, and up to %.2f of the cap was committed", factor, ratio)
+		t.Errorf("the floors grew by a factor of %.2f, and up to %.2f of the cap was committed", factor, ratio)
 	}
-	require.ExpectedFailure(t, "back_to_back_restarts_keep_floors", err)
 }
 
 func TestRestartsOfAllEdgesEveryTenSecondsCommitAtMostTheCap(t *testing.T) {
@@ -80,14 +77,9 @@ func TestRestartsOfAllEdgesEveryTenSecondsCommitAtMostTheCap(t *testing.T) {
 
 func TestRepeatedKillsOfAllEdgesCommitAtMostTheCap(t *testing.T) {
 	t.Parallel()
-	checkCommitted := func(offset clock.Millis) error {
+	for _, offset := range []clock.Millis{0, 2 * second, 3 * second, 4 * second} {
 		if ratio, _ := runRepeatedRestarts(t, (*cluster.Process).Kill, offset, 40*second); ratio > 1.001 {
-			return fmt.Errorf("with kills %d ms apart, up to %.2f of the cap was committed", offset, ratio)
+			t.Errorf("with kills %d ms apart, up to %.2f of the cap was committed", offset, ratio)
 		}
-		return nil
 	}
-	require.NoError(t, checkCommitted(0))
-	require.NoError(t, checkCommitted(2*second))
-	require.NoError(t, checkCommitted(3*second))
-	require.ExpectedFailure(t, "committed_after_staggered_kills", checkCommitted(4*second))
 }
