@@ -47,7 +47,7 @@ func (l *Ledger) CheckAudienceRise(now clock.Millis, next *settings.Settings) er
 		topFactor := numeric.DivideOrZero(int64(channel.Renditions[len(channel.Renditions)-1].BilledKbps), int64(channel.Renditions[0].BucketBilledKbps))
 		exposedRate = max(exposedRate, a.sumSilentGatedRate(now, s.reported).Scale(topFactor-1))
 	}
-	addedRate := (a.floorRate.Scale(floorFactor-1) + exposedRate).Scale(before.ComputePriceRise(after))
+	addedRate := (s.audienceRate.Scale(floorFactor-1) + exposedRate).Scale(before.ComputePriceRise(after))
 	windows := next.Topology.Windows
 	for window := windows.WindowAt(now); addedRate > 0 && window <= windows.WindowAt(now)+1; window++ {
 		limit, _ := next.GetCap(window)
