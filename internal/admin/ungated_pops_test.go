@@ -91,7 +91,7 @@ func checkChangeNeedsMoney(t *testing.T, playerKind string, editProviders func(*
 			join()
 		}
 		output, err := o.tryCommand("settings", "apply", "--reason", "test", "--dry-run")
-		return err != nil && strings.Contains(output, "the floors of its present players would then commit")
+		return err != nil && strings.Contains(output, "its present players would then commit")
 	})
 	d.Budget.CapDollars = 900
 	o.applyDeployment(expectedOutput)
@@ -135,7 +135,7 @@ func TestRisesThatFitTheCapOnlySeparatelyAreRefused(t *testing.T) {
 				var err error
 				launchertest.WaitUntil(t, "the check of the floors", func() bool {
 					output, err = o.tryCommand("settings", "apply", "--reason", "test", "--dry-run")
-					return err == nil || strings.Contains(output, "the floors of its present players would then commit")
+					return err == nil || strings.Contains(output, "its present players would then commit")
 				})
 				return err == nil
 			}
