@@ -15,9 +15,6 @@ import (
 const (
 	// duplicateLength outlasts the time for which two edges or two shards count a session that has changed its own.
 	duplicateLength = 10 * clock.Second
-	// evidenceLength is how long after their end silent floors still count as far as the meters show unexplained bytes. By then, the
-	// measured offsets include those.
-	evidenceLength = 10 * clock.Minute
 	// unexplainedFloorFactor is the floor rate that is kept for each unit of unexplained spend.
 	unexplainedFloorFactor = 1.5
 	// pauseLength is the period of the peak of the manifests. It is held for one to two periods, which outlasts a half-time break.
@@ -77,8 +74,8 @@ func updatePeak(peak *message.RecentPeak, now, period clock.Millis, value int64)
 }
 
 // countFloors sets floorRate. A session that falls silent counts for silentLength, or for gatedLength if it has no module.
-// unexplainedRate is the recent spend that neither the reports nor the measured offsets explain.
-func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arrivedRate int64, silentLength, gatedLength clock.Millis, unexplainedRate money.Rate) {
+// After that it counts while its meter has not measured it, or shows spend that nothing else explains.
+func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arrivedRate int64, silentLength, gatedLength clock.Millis, measured *usage) {
 	if now >= clock.Millis(a.Duplicate.UntilMs) {
 		a.Duplicate.Rate = 0
 	}
@@ -94,7 +91,7 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 	} else {
 		a.removeSilent(now, -lostRate)
 	}
-	a.Silent = slices.DeleteFunc(a.Silent, func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+evidenceLength })
+	a.Silent = slices.DeleteFunc(a.Silent, func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+maxMeterWait })
 	var heldRate, endedRate money.Rate
 	for _, silent := range a.Silent {
 		if now < clock.Millis(silent.UntilMs) {
@@ -103,17 +100,22 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 			endedRate += money.Rate(silent.Rate)
 		}
 	}
-	keptRate := min(heldRate+endedRate, max(heldRate, unexplainedRate.Scale(unexplainedFloorFactor)))
+	// The silent sessions that play on become overhead, which manifestRate reserves.
+	overheadRate := a.findOverheadRate(measured.unseenRate)
+	unmeasuredRate := min(heldRate+endedRate, measured.unmeasuredRate)
+	shownRate := min(measured.unexplainedRate.Scale(unexplainedFloorFactor), max(0, heldRate+endedRate-unmeasuredRate-overheadRate))
+	keptRate := max(heldRate-overheadRate, unmeasuredRate+shownRate)
 	a.floorRate = money.Rate(a.ActiveRate-a.Duplicate.Rate) + keptRate
+}
+
+// findOverheadRate returns the part of unseenRate that no arrival with a manifest explains.
+func (a *audience) findOverheadRate(unseenRate money.Rate) money.Rate {
+	return max(0, unseenRate-money.Rate(a.ManifestRate))
 }
 
 // addSilent rounds the end up, so that the number of entries does not depend on length.
 func (a *audience) addSilent(now clock.Millis, rate int64, length clock.Millis) {
-	step := 4 * clock.Second
-	for step < length/16 {
-		step *= 2
-	}
-	untilMs := int64(numeric.RoundUp(now+length, step))
+	untilMs := int64(numeric.RoundUp(now+length, findEntryStep(length)))
 	if index := slices.IndexFunc(a.Silent, func(s *message.SilentFloors) bool { return s.UntilMs == untilMs }); index >= 0 {
 		a.Silent[index].Rate += rate
 	} else if rate > 0 {
@@ -164,11 +166,9 @@ func (a *audience) countManifests(now clock.Millis, reported *message.Audience, 
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }
 
-// findSilentLengths returns the arguments of countFloors. A silent session may resume until its IdleUntil, or play on until a meter
-// that is meterLag late has shown that.
-func findSilentLengths(model *spending.CostModel, idleLength, meterLag clock.Millis) (silentLength, gatedLength clock.Millis) {
-	const maxMeterWait = 5 * clock.Minute
-	silentLength = max(idleLength, player.IdleTimeout+model.ReportInterval, min(meterLag, maxMeterWait)+2*fastOffsetLength)
+// findSilentLengths returns the arguments of countFloors. A silent session may resume until its IdleUntil.
+func findSilentLengths(model *spending.CostModel, idleLength clock.Millis) (silentLength, gatedLength clock.Millis) {
+	silentLength = max(idleLength, player.IdleTimeout+model.ReportInterval)
 	gatedLength = max(silentLength, model.ReducedLength)
 	if model.Topology.Deployment.Budget.ReservesWorstCase {
 		gatedLength = max(gatedLength, model.MediaURLLifetime)

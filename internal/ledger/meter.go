@@ -108,6 +108,7 @@ func newMeter(state *State) *meter {
 			usage: popUsage{
 				soldRate: money.Rate(encoded.SoldRate), usedKbps: encoded.UsedKbps,
 				modeledRate: encoded.ModeledRate, offsetRate: encoded.OffsetRate, fastOffsetRate: encoded.FastOffsetRate,
+				floors: decodeSilence(encoded.Floors), manifests: decodeSilence(encoded.Manifests),
 			},
 		}
 		if encoded.Reading != nil {
@@ -141,7 +142,7 @@ func (m *meter) encode() *message.MeterState {
 		encoded.Pops = append(encoded.Pops, &message.PopMeter{
 			Reading: pop.getLastReading(), StalledSinceMs: int64(pop.stalledSince), StuckFromMs: int64(pop.stuckFrom),
 			Charges:  pop.charges.summarize(min(pop.getReadAt(), max(start, pop.getMeteredAt()))-m.getLookback(), boundary).encode(),
-			SoldRate: int64(u.soldRate), UsedKbps: u.usedKbps,
+			SoldRate: int64(u.soldRate), UsedKbps: u.usedKbps, Floors: u.floors.encode(), Manifests: u.manifests.encode(),
 			ModeledRate: u.modeledRate, OffsetRate: u.offsetRate - u.shiftedRate, FastOffsetRate: u.fastOffsetRate - u.shiftedRate,
 			PendingReadings: slices.DeleteFunc(slices.Clone(pop.queue), func(reading *message.MeterReading) bool {
 				return clock.Millis(reading.MeteredAtMs) >= m.checkpoint
@@ -232,7 +233,9 @@ func (m *meter) sumUnmetered(charges estimates, start, meteredAt clock.Millis) m
 	if meteredAt >= m.checkpoint {
 		return 0
 	}
-	return charges.interpolate(max(start, meteredAt)-m.getLookback(), spending.Forever)
+	// The sessions that have arrived since then have brought their own tokens.
+	from, lookback := max(start, meteredAt), m.getLookback()
+	return charges.interpolate(from, spending.Forever) + max(charges.interpolate(from-lookback, from), charges.interpolate(m.checkpoint-lookback, m.checkpoint))
 }
 
 // sumUnmeteredRates returns the charges on the PoPs whose readings end before the checkpoint. Those include the token buckets.

@@ -176,8 +176,8 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	m.recordSales(from, reported, l.arrivals, math.Exp(-a.getDeparturesPerSecond()*elapsed.Seconds()))
 	m.applyAllReadings()
 	s.usage = m.sumUsage()
-	silentLength, gatedLength := findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs), s.usage.meterLag)
-	a.countFloors(now, reported, l.arrivals.FloorRate, silentLength, gatedLength, s.usage.unexplainedRate)
+	silentLength, gatedLength := findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs))
+	a.countFloors(now, reported, l.arrivals.FloorRate, silentLength, gatedLength, &s.usage)
 	a.countManifests(now, reported, s.usage.unseenRate)
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.recordSample(now, reported)

@@ -49,7 +49,7 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		ledger.ExcessMicros = int64(cmp.Or(l.computeExcess(window), l.computeExcess(window-1)))
 		ledger.EstimatedMicros = int64(current.Estimated)
 		s, a := &l.leadership.settlement, &l.leadership.audience
-		overheadRate := max(0, s.usage.unseenRate-money.Rate(a.ManifestRate))
+		overheadRate := a.findOverheadRate(s.usage.unseenRate)
 		ledger.UncontrolledMicros = int64((money.Rate(s.reported.UnsteeredRate) + overheadRate).CostOver(windows.Length))
 		ledger.EnforcedViewerCount = s.reported.ViewerCount - s.reported.ManifestCount
 		ledger.ManifestViewerCount = s.reported.ManifestCount + int64(a.unseenCount)

@@ -25,8 +25,10 @@ const (
 // popUsage measures the spend on one PoP that no report shows: that of passive players, and all overhead. A model of their arrivals
 // and departures leads the meter, however late that is, and an offset corrects the model as of the meter's time.
 type popUsage struct {
-	soldRate money.Rate
-	usedKbps int64
+	// soldRate is what the grants of all sessions permit, with the floors and manifests of those that report.
+	soldRate          money.Rate
+	usedKbps          int64
+	floors, manifests silence
 	// modeledRate is the unseen arrivals less their expected departures. offsetRate and fastOffsetRate are means of what the meter has
 	// shown beyond that and the reported use.
 	modeledRate, offsetRate, fastOffsetRate float64
@@ -41,6 +43,11 @@ func (u *popUsage) getUnseenRate() money.Rate {
 	return money.Rate(u.modeledRate + u.offsetRate - u.shiftedRate)
 }
 
+// sumPresumedRates bounds the spend that no report shows, if none of it has moved to another PoP.
+func (u *popUsage) sumPresumedRates() float64 {
+	return manifestMargin*max(0, u.modeledRate+u.offsetRate) + float64(u.floors.sumRates()+u.manifests.sumRates())
+}
+
 // recordSales extends each PoP's charges from from to the checkpoint. reported is the sum of all shards, and arrivals the sessions that
 // have joined since from. survival is the part of the others that has not left.
 func (m *meter) recordSales(from clock.Millis, reported *message.Audience, arrivals *message.ArrivalSums, survival float64) {
@@ -50,11 +57,11 @@ func (m *meter) recordSales(from clock.Millis, reported *message.Audience, arriv
 	for id := range m.pops {
 		u := &m.pops[id].usage
 		u.soldRate, u.usedKbps = 0, 0
-		u.modeledRate, u.offsetRate, u.fastOffsetRate, u.shiftedRate = survival*u.modeledRate, survival*u.offsetRate, survival*u.fastOffsetRate, survival*u.shiftedRate
+		m.pops[id].applyDepartures(m.checkpoint, survival)
 	}
 	for _, use := range reported.Pops {
 		if int(use.Pop) < len(m.pops) {
-			m.pops[use.Pop].usage.soldRate, m.pops[use.Pop].usage.usedKbps = money.Rate(use.SoldRate), use.UsedKbps
+			m.pops[use.Pop].usage.soldRate, m.pops[use.Pop].usage.usedKbps = money.Rate(use.SoldRate+use.FloorRate+use.ManifestRate), use.UsedKbps
 		}
 	}
 	for index, pop := range arrivals.UnseenPops {
@@ -63,7 +70,22 @@ func (m *meter) recordSales(from clock.Millis, reported *message.Audience, arriv
 			u.modeledRate = max(0, u.modeledRate+float64(arrivals.UnseenRates[index]))
 		}
 	}
+	m.countSilences(reported, arrivals)
 	m.addCharges(gapUntil, m.checkpoint)
+}
+
+// applyDepartures reduces the unseen spend to survival. Overhead does not leave with the passive players, and nobody is assumed to
+// leave while the next reading is overdue.
+func (p *popMeter) applyDepartures(checkpoint clock.Millis, survival float64) {
+	u := &p.usage
+	isAbandoned := p.measureReadingGap(checkpoint) > maxMeterWait
+	if p.hasStopped(checkpoint) && !isAbandoned {
+		return
+	}
+	u.modeledRate, u.shiftedRate = survival*u.modeledRate, survival*u.shiftedRate
+	if u.offsetRate < 0 || isAbandoned {
+		u.offsetRate, u.fastOffsetRate = survival*u.offsetRate, survival*u.fastOffsetRate
+	}
 }
 
 func (m *meter) addCharges(from, until clock.Millis) {
@@ -86,7 +108,7 @@ func (m *meter) getUsedRate(id topology.PopID) money.Rate {
 
 func (m *meter) getChargedRate(id topology.PopID) money.Rate {
 	u := &m.pops[id].usage
-	return max(u.soldRate, m.getUsedRate(id)) + max(0, u.getUnseenRate())
+	return max(u.soldRate, m.getUsedRate(id)) + money.Rate(max(0, u.sumPresumedRates()-u.shiftedRate))
 }
 
 func (m *meter) sumChargedRates() (total money.Rate) {
@@ -122,6 +144,10 @@ func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost 
 		// Credit pays for the sessions that are missing from the reports.
 		next = min(next, u.offsetRate)
 	}
+	// The offsets now include the silent sessions, as far as those play.
+	u.floors.remove(until, int64(max(0, next-u.offsetRate)))
+	u.floors.dropUntil(min(from, until-2*fastOffsetLength))
+	u.manifests.dropUntil(min(from, until-2*fastOffsetLength))
 	m.offsetRise += next - u.offsetRate
 	u.offsetRate = next
 }
@@ -151,13 +177,13 @@ func (m *meter) shiftUnseen() {
 	var stoppedRate float64
 	var stopped []*popUsage
 	for id := range m.pops {
-		if pop := &m.pops[id]; pop.hasStopped(m.checkpoint) && pop.usage.modeledRate+pop.usage.offsetRate > 0 {
+		if pop := &m.pops[id]; pop.hasStopped(m.checkpoint) && pop.usage.sumPresumedRates() > 0 {
 			stopped = append(stopped, &pop.usage)
-			stoppedRate += pop.usage.modeledRate + pop.usage.offsetRate
+			stoppedRate += pop.usage.sumPresumedRates()
 		}
 	}
 	for _, u := range stopped {
-		unseenRate := u.modeledRate + u.offsetRate
+		unseenRate := u.sumPresumedRates()
 		u.shiftedRate = min(max(u.shiftedRate+m.offsetRise*numeric.DivideOrZero(unseenRate, stoppedRate), 0), unseenRate)
 	}
 	m.offsetRise = 0
@@ -169,15 +195,12 @@ type usage struct {
 	spendRate, unseenRate money.Rate
 	// unexplainedRate is the recent spend that neither the reports nor unseenRate explain.
 	unexplainedRate money.Rate
-	// meterLag is the age of the oldest last reading of a PoP with a part of the audience.
-	meterLag clock.Millis
+	// unmeasuredRate is the silent floors whose meters have not measured them yet.
+	unmeasuredRate money.Rate
 }
 
 func (m *meter) sumUsage() (total usage) {
-	var usedRate, offsetRate, currentRate, soldRate money.Rate
-	for id := range m.pops {
-		soldRate += m.pops[id].usage.soldRate
-	}
+	var usedRate, offsetRate, currentRate money.Rate
 	for id := range m.pops {
 		pop := &m.pops[id]
 		u := &pop.usage
@@ -191,9 +214,7 @@ func (m *meter) sumUsage() (total usage) {
 			unexplainedRate -= (popUsedRate + unseenRate).Scale(m.model.PeakFactor - 1)
 		}
 		total.unexplainedRate += max(0, unexplainedRate)
-		if u.soldRate > soldRate/money.Rate(4*len(m.pops)) {
-			total.meterLag = max(total.meterLag, m.checkpoint-pop.getMeteredAt())
-		}
+		total.unmeasuredRate += money.Rate(u.floors.sumRates())
 		if meteredRate, from, until := pop.measureRate(m.model.Topology.Pops[id].Price); until > from && from >= m.knownFrom && pop.getMeteredAt() >= m.checkpoint-ratePeriod {
 			unseenRate = meteredRate - pop.charges.sumFields(from, min(until, m.checkpoint)).used.RateOver(max(1, min(until, m.checkpoint)-from))
 		}

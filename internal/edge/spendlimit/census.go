@@ -18,8 +18,8 @@ type census struct {
 
 // popUse is a message.PopUse.
 type popUse struct {
-	usedKbps              int64
-	soldRate, exposedRate money.Rate
+	usedKbps                                       int64
+	soldRate, exposedRate, floorRate, manifestRate money.Rate
 }
 
 // Sweep is called about once a second for each session. It clears c and returns true once the session cannot resume without a seat.
@@ -42,7 +42,7 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 	isManifest := c.limit >= limitedByManifest && !(c.limit == limitedByManifest && l.model.Topology.Deployment.Budget.ReservesWorstCase)
 	// A wandering session that is silent here counts at another edge.
 	if !isManifest && (c.usedKbps != 0 || c.wanderingUntil.Expand(now) <= c.reportedAt.Expand(now)) {
-		pop.soldRate += c.lastingRate + paidRate
+		pop.soldRate += paidRate
 	}
 	if c.limit == limitedByGate {
 		pop.exposedRate += max(0, l.model.Topology.Pops[c.pop].Price.RateAt(int64(c.topKbps))-c.lastingRate)
@@ -66,6 +66,7 @@ func (l *SpendLimiter) countActiveSession(now clock.Millis, c *SessionCharge, is
 	switch {
 	case !isManifest:
 		audience.FloorRate += int64(c.lastingRate)
+		pop.floorRate += c.lastingRate
 		if c.limit != limitedByModule {
 			audience.GatedFloorRate += int64(c.lastingRate)
 		}
@@ -78,7 +79,7 @@ func (l *SpendLimiter) countActiveSession(now clock.Millis, c *SessionCharge, is
 	default:
 		audience.ManifestCount++
 		audience.ManifestRate += int64(usedRate)
-		pop.soldRate += usedRate
+		pop.manifestRate += usedRate
 	}
 }
 
@@ -90,6 +91,7 @@ func (l *SpendLimiter) FinishSweep() {
 		if use != (popUse{}) {
 			c.lastPass.Pops = append(c.lastPass.Pops, &message.PopUse{
 				Pop: uint32(pop), UsedKbps: use.usedKbps, SoldRate: int64(use.soldRate), ExposedRate: int64(use.exposedRate),
+				FloorRate: int64(use.floorRate), ManifestRate: int64(use.manifestRate),
 			})
 		}
 	}

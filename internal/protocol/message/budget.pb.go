@@ -247,10 +247,13 @@ type PopUse struct {
 	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
 	// used_kbps is the mean billed bitrate of the rungs that the active sessions play.
 	UsedKbps int64 `protobuf:"varint,2,opt,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
-	// sold_rate is what the grants of all sessions permit, or what they use if nothing enforces those.
+	// sold_rate is what the grants of all sessions permit above their floors.
 	SoldRate int64 `protobuf:"varint,3,opt,name=sold_rate,json=soldRate,proto3" json:"sold_rate,omitempty"`
 	// exposed_rate is what the sessions would add to their floors if their gate were removed.
-	ExposedRate   int64 `protobuf:"varint,4,opt,name=exposed_rate,json=exposedRate,proto3" json:"exposed_rate,omitempty"`
+	ExposedRate int64 `protobuf:"varint,4,opt,name=exposed_rate,json=exposedRate,proto3" json:"exposed_rate,omitempty"`
+	// floor_rate and manifest_rate are the parts of those of the Audience.
+	FloorRate     int64 `protobuf:"varint,5,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	ManifestRate  int64 `protobuf:"varint,6,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +312,20 @@ func (x *PopUse) GetSoldRate() int64 {
 func (x *PopUse) GetExposedRate() int64 {
 	if x != nil {
 		return x.ExposedRate
+	}
+	return 0
+}
+
+func (x *PopUse) GetFloorRate() int64 {
+	if x != nil {
+		return x.FloorRate
+	}
+	return 0
+}
+
+func (x *PopUse) GetManifestRate() int64 {
+	if x != nil {
+		return x.ManifestRate
 	}
 	return 0
 }
@@ -1475,12 +1492,15 @@ const file_budget_proto_rawDesc = "" +
 	"\x10needed_seat_rate\x18\r \x01(\x03R\x0eneededSeatRate\x12\x1d\n" +
 	"\n" +
 	"edge_count\x18\x0e \x01(\x03R\tedgeCount\x12!\n" +
-	"\x04pops\x18\x0f \x03(\v2\r.steer.PopUseR\x04pops\"w\n" +
+	"\x04pops\x18\x0f \x03(\v2\r.steer.PopUseR\x04pops\"\xbb\x01\n" +
 	"\x06PopUse\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\tused_kbps\x18\x02 \x01(\x03R\busedKbps\x12\x1b\n" +
 	"\tsold_rate\x18\x03 \x01(\x03R\bsoldRate\x12!\n" +
-	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\"\xfb\x01\n" +
+	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\x12\x1d\n" +
+	"\n" +
+	"floor_rate\x18\x05 \x01(\x03R\tfloorRate\x12#\n" +
+	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\xfb\x01\n" +
 	"\vArrivalSums\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12\x1d\n" +

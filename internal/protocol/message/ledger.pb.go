@@ -751,13 +751,15 @@ type PopMeter struct {
 	// The counter has had its value since stalled_since_ms, unless that is 0. The readings after stuck_from_ms count as missing, unless that is 0.
 	StalledSinceMs int64 `protobuf:"varint,13,opt,name=stalled_since_ms,json=stalledSinceMs,proto3" json:"stalled_since_ms,omitempty"`
 	StuckFromMs    int64 `protobuf:"varint,14,opt,name=stuck_from_ms,json=stuckFromMs,proto3" json:"stuck_from_ms,omitempty"`
-	// sold_rate and used_kbps are the last sums of PopUse.
+	// sold_rate and used_kbps are the last sums of PopUse. The former includes its floors and manifests.
 	SoldRate int64 `protobuf:"varint,15,opt,name=sold_rate,json=soldRate,proto3" json:"sold_rate,omitempty"`
 	UsedKbps int64 `protobuf:"varint,16,opt,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
 	// modeled_rate is the unseen arrivals less their expected departures. The offsets are two means of what the readings add to that.
-	ModeledRate    float64 `protobuf:"fixed64,17,opt,name=modeled_rate,json=modeledRate,proto3" json:"modeled_rate,omitempty"`
-	OffsetRate     float64 `protobuf:"fixed64,18,opt,name=offset_rate,json=offsetRate,proto3" json:"offset_rate,omitempty"`
-	FastOffsetRate float64 `protobuf:"fixed64,19,opt,name=fast_offset_rate,json=fastOffsetRate,proto3" json:"fast_offset_rate,omitempty"`
+	ModeledRate    float64  `protobuf:"fixed64,17,opt,name=modeled_rate,json=modeledRate,proto3" json:"modeled_rate,omitempty"`
+	OffsetRate     float64  `protobuf:"fixed64,18,opt,name=offset_rate,json=offsetRate,proto3" json:"offset_rate,omitempty"`
+	FastOffsetRate float64  `protobuf:"fixed64,19,opt,name=fast_offset_rate,json=fastOffsetRate,proto3" json:"fast_offset_rate,omitempty"`
+	Floors         *Silence `protobuf:"bytes,20,opt,name=floors,proto3" json:"floors,omitempty"`
+	Manifests      *Silence `protobuf:"bytes,21,opt,name=manifests,proto3" json:"manifests,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -862,6 +864,75 @@ func (x *PopMeter) GetFastOffsetRate() float64 {
 	return 0
 }
 
+func (x *PopMeter) GetFloors() *Silence {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+func (x *PopMeter) GetManifests() *Silence {
+	if x != nil {
+		return x.Manifests
+	}
+	return nil
+}
+
+// Silence is the sessions of one PoP that have stopped reporting since the time that its meter has measured.
+type Silence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// active_rate is the last sum of those that report.
+	ActiveRate int64 `protobuf:"varint,1,opt,name=active_rate,json=activeRate,proto3" json:"active_rate,omitempty"`
+	// Each of entries had fallen silent by its until_ms.
+	Entries       []*SilentFloors `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Silence) GetActiveRate() int64 {
+	if x != nil {
+		return x.ActiveRate
+	}
+	return 0
+}
+
+func (x *Silence) GetEntries() []*SilentFloors {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // AudienceEstimate is what the ledger knows of the sessions beyond the shards' reports.
 type AudienceEstimate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -886,7 +957,7 @@ type AudienceEstimate struct {
 
 func (x *AudienceEstimate) Reset() {
 	*x = AudienceEstimate{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +969,7 @@ func (x *AudienceEstimate) String() string {
 func (*AudienceEstimate) ProtoMessage() {}
 
 func (x *AudienceEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +982,7 @@ func (x *AudienceEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AudienceEstimate.ProtoReflect.Descriptor instead.
 func (*AudienceEstimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AudienceEstimate) GetActiveRate() int64 {
@@ -995,7 +1066,7 @@ type SilentFloors struct {
 
 func (x *SilentFloors) Reset() {
 	*x = SilentFloors{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1078,7 @@ func (x *SilentFloors) String() string {
 func (*SilentFloors) ProtoMessage() {}
 
 func (x *SilentFloors) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1091,7 @@ func (x *SilentFloors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentFloors.ProtoReflect.Descriptor instead.
 func (*SilentFloors) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SilentFloors) GetRate() int64 {
@@ -1049,7 +1120,7 @@ type RecentPeak struct {
 
 func (x *RecentPeak) Reset() {
 	*x = RecentPeak{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1132,7 @@ func (x *RecentPeak) String() string {
 func (*RecentPeak) ProtoMessage() {}
 
 func (x *RecentPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1145,7 @@ func (x *RecentPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentPeak.ProtoReflect.Descriptor instead.
 func (*RecentPeak) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecentPeak) GetFromMs() int64 {
@@ -1113,7 +1184,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1196,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1209,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Estimate) GetUntilMs() int64 {
@@ -1199,7 +1270,7 @@ type WindowSpend struct {
 
 func (x *WindowSpend) Reset() {
 	*x = WindowSpend{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1282,7 @@ func (x *WindowSpend) String() string {
 func (*WindowSpend) ProtoMessage() {}
 
 func (x *WindowSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1295,7 @@ func (x *WindowSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSpend.ProtoReflect.Descriptor instead.
 func (*WindowSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WindowSpend) GetWindow() int64 {
@@ -1297,7 +1368,7 @@ type PopSpend struct {
 
 func (x *PopSpend) Reset() {
 	*x = PopSpend{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1380,7 @@ func (x *PopSpend) String() string {
 func (*PopSpend) ProtoMessage() {}
 
 func (x *PopSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1393,7 @@ func (x *PopSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopSpend.ProtoReflect.Descriptor instead.
 func (*PopSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PopSpend) GetPop() uint32 {
@@ -1375,7 +1446,7 @@ type SpendPeriod struct {
 
 func (x *SpendPeriod) Reset() {
 	*x = SpendPeriod{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1458,7 @@ func (x *SpendPeriod) String() string {
 func (*SpendPeriod) ProtoMessage() {}
 
 func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1471,7 @@ func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPeriod.ProtoReflect.Descriptor instead.
 func (*SpendPeriod) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpendPeriod) GetFromMs() int64 {
@@ -1455,7 +1526,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1538,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1551,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Account) GetShard() uint32 {
@@ -1542,7 +1613,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1625,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1638,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -1725,7 +1796,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
 	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\x123\n" +
 	"\funattributed\x18\x1f \x03(\v2\x0f.steer.EstimateR\funattributed\x123\n" +
-	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\xb2\x03\n" +
+	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\x88\x04\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -1737,8 +1808,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\fmodeled_rate\x18\x11 \x01(\x01R\vmodeledRate\x12\x1f\n" +
 	"\voffset_rate\x18\x12 \x01(\x01R\n" +
 	"offsetRate\x12(\n" +
-	"\x10fast_offset_rate\x18\x13 \x01(\x01R\x0efastOffsetRateJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
-	"\x10\r\"\xbe\x03\n" +
+	"\x10fast_offset_rate\x18\x13 \x01(\x01R\x0efastOffsetRate\x12&\n" +
+	"\x06floors\x18\x14 \x01(\v2\x0e.steer.SilenceR\x06floors\x12,\n" +
+	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifestsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
+	"\x10\r\"Y\n" +
+	"\aSilence\x12\x1f\n" +
+	"\vactive_rate\x18\x01 \x01(\x03R\n" +
+	"activeRate\x12-\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xbe\x03\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -1824,7 +1901,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),     // 0: steer.LedgerRecord
 	(*ReadBarrier)(nil),      // 1: steer.ReadBarrier
@@ -1835,60 +1912,64 @@ var file_ledger_proto_goTypes = []any{
 	(*RebuiltAccounts)(nil),  // 6: steer.RebuiltAccounts
 	(*MeterState)(nil),       // 7: steer.MeterState
 	(*PopMeter)(nil),         // 8: steer.PopMeter
-	(*AudienceEstimate)(nil), // 9: steer.AudienceEstimate
-	(*SilentFloors)(nil),     // 10: steer.SilentFloors
-	(*RecentPeak)(nil),       // 11: steer.RecentPeak
-	(*Estimate)(nil),         // 12: steer.Estimate
-	(*WindowSpend)(nil),      // 13: steer.WindowSpend
-	(*PopSpend)(nil),         // 14: steer.PopSpend
-	(*SpendPeriod)(nil),      // 15: steer.SpendPeriod
-	(*Account)(nil),          // 16: steer.Account
-	(*LedgerSnapshot)(nil),   // 17: steer.LedgerSnapshot
-	(*Settings)(nil),         // 18: steer.Settings
-	(*Freeze)(nil),           // 19: steer.Freeze
-	(*Schedule)(nil),         // 20: steer.Schedule
-	(*MeterReading)(nil),     // 21: steer.MeterReading
-	(*Slice)(nil),            // 22: steer.Slice
-	(*SettingsHistory)(nil),  // 23: steer.SettingsHistory
+	(*Silence)(nil),          // 9: steer.Silence
+	(*AudienceEstimate)(nil), // 10: steer.AudienceEstimate
+	(*SilentFloors)(nil),     // 11: steer.SilentFloors
+	(*RecentPeak)(nil),       // 12: steer.RecentPeak
+	(*Estimate)(nil),         // 13: steer.Estimate
+	(*WindowSpend)(nil),      // 14: steer.WindowSpend
+	(*PopSpend)(nil),         // 15: steer.PopSpend
+	(*SpendPeriod)(nil),      // 16: steer.SpendPeriod
+	(*Account)(nil),          // 17: steer.Account
+	(*LedgerSnapshot)(nil),   // 18: steer.LedgerSnapshot
+	(*Settings)(nil),         // 19: steer.Settings
+	(*Freeze)(nil),           // 20: steer.Freeze
+	(*Schedule)(nil),         // 21: steer.Schedule
+	(*MeterReading)(nil),     // 22: steer.MeterReading
+	(*Slice)(nil),            // 23: steer.Slice
+	(*SettingsHistory)(nil),  // 24: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	18, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	19, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
 	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
 	3,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
 	4,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
 	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	19, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	20, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
 	7,  // 6: steer.Round.meter:type_name -> steer.MeterState
-	16, // 7: steer.Round.accounts:type_name -> steer.Account
-	18, // 8: steer.Halt.settings:type_name -> steer.Settings
+	17, // 7: steer.Round.accounts:type_name -> steer.Account
+	19, // 8: steer.Halt.settings:type_name -> steer.Settings
 	6,  // 9: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	20, // 10: steer.Receipt.liability:type_name -> steer.Schedule
+	21, // 10: steer.Receipt.liability:type_name -> steer.Schedule
 	7,  // 11: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	16, // 12: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	17, // 12: steer.RebuiltAccounts.accounts:type_name -> steer.Account
 	8,  // 13: steer.MeterState.pops:type_name -> steer.PopMeter
-	13, // 14: steer.MeterState.windows:type_name -> steer.WindowSpend
-	12, // 15: steer.MeterState.unattributed:type_name -> steer.Estimate
-	9,  // 16: steer.MeterState.audience:type_name -> steer.AudienceEstimate
-	21, // 17: steer.PopMeter.reading:type_name -> steer.MeterReading
-	12, // 18: steer.PopMeter.charges:type_name -> steer.Estimate
-	21, // 19: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
-	10, // 20: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
-	10, // 21: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
-	11, // 22: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
-	11, // 23: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
-	14, // 24: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	22, // 25: steer.Account.slice:type_name -> steer.Slice
-	20, // 26: steer.Account.liability:type_name -> steer.Schedule
-	23, // 27: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 28: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 29: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	15, // 30: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	16, // 31: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	14, // 14: steer.MeterState.windows:type_name -> steer.WindowSpend
+	13, // 15: steer.MeterState.unattributed:type_name -> steer.Estimate
+	10, // 16: steer.MeterState.audience:type_name -> steer.AudienceEstimate
+	22, // 17: steer.PopMeter.reading:type_name -> steer.MeterReading
+	13, // 18: steer.PopMeter.charges:type_name -> steer.Estimate
+	22, // 19: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	9,  // 20: steer.PopMeter.floors:type_name -> steer.Silence
+	9,  // 21: steer.PopMeter.manifests:type_name -> steer.Silence
+	11, // 22: steer.Silence.entries:type_name -> steer.SilentFloors
+	11, // 23: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
+	11, // 24: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
+	12, // 25: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
+	12, // 26: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
+	15, // 27: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	23, // 28: steer.Account.slice:type_name -> steer.Slice
+	21, // 29: steer.Account.liability:type_name -> steer.Schedule
+	24, // 30: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 31: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 32: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	16, // 33: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	17, // 34: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1913,7 +1994,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,8 @@ func AddAudience(sum, part *message.Audience) {
 		total := openPopUse(sum, use.Pop)
 		total.UsedKbps += use.UsedKbps
 		total.SoldRate += use.SoldRate
+		total.FloorRate += use.FloorRate
+		total.ManifestRate += use.ManifestRate
 		total.ExposedRate += use.ExposedRate
 	}
 }
