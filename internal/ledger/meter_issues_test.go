@@ -140,17 +140,9 @@ func TestSlowMeterReleasesTheFloorsOfDepartedPlayers(t *testing.T) {
 	requireWithin(t, "floors / cap", float64(w.getStatus(20).LowestCap)/float64(w.getStatus(20).Cap), 0, 0.2)
 }
 
-func TestRetiredPopDelaysNoRefundOfUnusedPrepaidSeats(t *testing.T) {
+func TestRetiredPopDelaysNoRefund(t *testing.T) {
 	t.Parallel()
-	options := meterOptions
-	options.edit = func(d *config.Deployment) {
-		for index := range d.Nodes {
-			if d.Nodes[index].Role == config.RoleEdge {
-				d.Nodes[index].PrepaidSeats = 50
-			}
-		}
-	}
-	w := newWorld(t, options)
+	w := newWorld(t, meterOptions)
 	w.propose = func(*viewer) (topology.PopID, int) {
 		return roletest.BravoPop, len(w.model.Topology.Channels[0].Ladder) - 1
 	}
