@@ -198,13 +198,14 @@ type usage struct {
 }
 
 func (m *meter) sumUsage() (total usage) {
-	var usedRate, offsetRate, currentRate, modeledRate money.Rate
+	var usedRate, offsetRate, currentRate, soldRate, modeledRate money.Rate
 	for id := range m.pops {
 		pop := &m.pops[id]
 		u := &pop.usage
 		popUsedRate := pop.charges.sumFields(m.checkpoint-ratePeriod, m.checkpoint).used.RateOver(ratePeriod)
 		unseenRate := max(u.getUnseenRate(), -popUsedRate)
 		usedRate += popUsedRate
+		soldRate += u.soldRate
 		modeledRate += money.Rate(u.modeledRate)
 		offsetRate += unseenRate
 		unexplainedRate := money.Rate(u.fastOffsetRate - max(u.offsetRate, -u.modeledRate))
