@@ -188,12 +188,12 @@ func (p ledgerPrinter) Apply(entry audit.Entry) {
 	if !p.isSelected(entry) {
 		return
 	}
-	var record proto.Message = &message.LedgerRecord{}
-	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(entry.Data, record)
-	if proto.Size(record) < len(entry.Data) {
-		// The entry has fields that LedgerRecord no longer has.
-		record = &message.FormerLedgerRecord{}
-		err = proto.Unmarshal(entry.Data, record)
+	record, former := proto.Message(&message.LedgerRecord{}), &message.FormerLedgerRecord{}
+	options := proto.UnmarshalOptions{DiscardUnknown: true}
+	err := options.Unmarshal(entry.Data, record)
+	// A record of this release may carry some former fields on, so only a complete match identifies an earlier one.
+	if proto.Size(record) < len(entry.Data) && options.Unmarshal(entry.Data, former) == nil && proto.Size(former) == len(entry.Data) {
+		record = former
 	}
 	if err == nil {
 		p.printRecord(entry, record)
