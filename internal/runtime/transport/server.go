@@ -20,8 +20,8 @@ import (
 // The only RPC is a client stream of frames. Replies travel on the peer's own stream.
 const (
 	serviceName = "steer.Transport"
-	// streamName changes in each release that must not run together with the previous one. Until a8c4d8d, it was Deliver.
-	streamName = "DeliverV2"
+	// streamName changes in each release that must not run together with the previous one. It was Deliver until a8c4d8d, and DeliverV2 in c799ea53.
+	streamName = "DeliverV3"
 	streamPath = "/" + serviceName + "/" + streamName
 )
 
