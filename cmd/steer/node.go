@@ -1,14 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -64,12 +68,15 @@ func printWarnings(deployment *config.Deployment) {
 // nodeFlags select one node of a deployment.
 type nodeFlags struct {
 	deploymentFlags
-	Name string `help:"The node's name in the deployment file." required:"" env:"STEER_NAME"`
+	Name string `help:"The node's name in the deployment file." env:"STEER_NAME"`
 	Data string `help:"The node's data directory (default: data/NAME)." env:"STEER_DATA" placeholder:"DIR"`
 }
 
 // loadNode also applies the default of f.Data.
 func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
+	if f.Name == "" {
+		return nil, config.Node{}, errors.New("missing flags: --name")
+	}
 	deployment, err := f.loadDeployment(admin.CheckPolicy, ledger.CheckPrepaidSeats)
 	if err != nil {
 		return nil, config.Node{}, err
@@ -139,6 +146,35 @@ type edgeCommand struct {
 	nodeCommand
 	publicFlags
 	playerFlags
+	Pool         string `help:"Join this pool of the deployment file, with no data directory. --name is then the edge's name within the pool (default: random)." env:"STEER_POOL" placeholder:"NAME"`
+	AdminAddress string `help:"With --pool: the admin address, at which the ledgers reach this edge." env:"STEER_ADMIN_ADDRESS" placeholder:"HOST:PORT"`
+}
+
+// loadEdge returns the named edge, or a new member of the pool.
+func (c *edgeCommand) loadEdge() (*config.Deployment, config.Node, error) {
+	if c.Pool == "" {
+		deployment, self, err := c.loadNode()
+		switch {
+		case err == nil && self.IsPool:
+			err = fmt.Errorf("%s is a pool in %s; join it with --pool %[1]s", self.Name, c.Deployment)
+		case c.AdminAddress != "":
+			err = errors.New("--admin-address needs --pool; a named edge has its admin_address in the deployment file")
+		}
+		return deployment, self, err
+	}
+	name, err := config.BuildMemberName(c.Pool, cmp.Or(c.Name, strings.ToLower(rand.Text()[:8])))
+	if err != nil {
+		return nil, config.Node{}, err
+	}
+	if _, _, err := net.SplitHostPort(c.AdminAddress); err != nil {
+		return nil, config.Node{}, fmt.Errorf("--pool needs --admin-address HOST:PORT: %w", err)
+	}
+	deployment, self, err := (&nodeFlags{deploymentFlags: c.deploymentFlags, Name: c.Pool}).loadNode()
+	if err == nil && !self.IsPool {
+		err = fmt.Errorf("%s does not have pool: true in %s", c.Pool, c.Deployment)
+	}
+	self.Name, self.AdminAddress = name, c.AdminAddress
+	return deployment, self, err
 }
 
 type popAgentCommand struct {
@@ -147,7 +183,7 @@ type popAgentCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, command *kong.Context) error {
-	return c.runNode(ctx, config.Role(command.Selected().Name), publicFlags{}, func(*host.Host) {})
+	return c.runNode(ctx, c.loadNode, config.Role(command.Selected().Name), publicFlags{}, func(*host.Host) {})
 }
 
 // edgeGCPercent suits a heap that is mostly the TLS state of long-lived connections. See journal/connections.md.
@@ -157,15 +193,18 @@ func (c *edgeCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(edgeGCPercent)
 	}
-	return c.runNode(ctx, config.RoleEdge, c.publicFlags, func(h *host.Host) { service.Mount(h, service.Options(c.playerFlags)) })
+	c.BehindBalancer = c.BehindBalancer || c.Pool != ""
+	return c.runNode(ctx, c.loadEdge, config.RoleEdge, c.publicFlags, func(h *host.Host) { service.Mount(h, service.Options(c.playerFlags)) })
 }
 
 func (c *popAgentCommand) Run(ctx context.Context) error {
-	return c.runNode(ctx, config.RolePopAgent, c.publicFlags, httpapi.Mount)
+	return c.runNode(ctx, c.loadNode, config.RolePopAgent, c.publicFlags, httpapi.Mount)
 }
 
-func (c *nodeCommand) runNode(ctx context.Context, expectedRole config.Role, public publicFlags, mountRole func(*host.Host)) error {
-	deployment, self, err := c.loadNode()
+func (c *nodeCommand) runNode(ctx context.Context, load func() (*config.Deployment, config.Node, error), expectedRole config.Role, public publicFlags,
+	mountRole func(*host.Host),
+) error {
+	deployment, self, err := load()
 	if err != nil {
 		return err
 	}

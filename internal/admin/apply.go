@@ -102,6 +102,7 @@ func (s *server) checkEdgeFiles(ctx context.Context, base, next *topology.Topolo
 	if len(added) == 0 {
 		return nil, nil
 	}
+	next = s.expandPools(next)
 	edges := s.listEndpoints(next, next.ListNodes(config.RoleEdge)...)
 	_, errs := callAll[Health](ctx, edges, http.MethodPost, pathNodeFiles, FilesRequest{added})
 	for _, err := range errs {

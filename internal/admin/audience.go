@@ -96,7 +96,7 @@ func (s *server) getNodeAudience(_ context.Context, query *audienceQuery) (EdgeA
 }
 
 func (s *server) getAudience(ctx context.Context, query *audienceQuery) (Breakdown, error) {
-	t := s.host.GetSettings().Topology
+	t := s.expandPools(s.host.GetSettings().Topology)
 	selected, err := query.convert(t)
 	if err != nil {
 		return Breakdown{}, err
@@ -175,7 +175,7 @@ func (s *server) estimateNodeEffects(_ context.Context, request *struct{ Body Ef
 }
 
 func (s *server) estimateImpact(ctx context.Context, current, next *settings.Settings) *Impact {
-	t := s.host.GetSettings().Topology
+	t := s.expandPools(s.host.GetSettings().Topology)
 	edges := s.listEndpoints(t, t.ListNodes(config.RoleEdge)...)
 	request := EffectsRequest{message.Encode(current.GetMessage()), message.Encode(next.GetMessage()), s.computeSavedShare(current, next)}
 	effects, errs := callAll[status.Effect](ctx, edges, http.MethodPost, pathNodeEffects, request)

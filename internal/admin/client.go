@@ -27,7 +27,14 @@ const (
 
 // Client calls a deployment's admin API.
 type Client struct {
+	// edges are the nodes for which isEdgeContact holds.
 	edges, ledgers []endpoint
+	pools          []string
+}
+
+// isEdgeContact reports whether node is a named edge, or a pop-agent through which an operator reaches the pools without a ledger.
+func isEdgeContact(deployment *config.Deployment, node config.Node) bool {
+	return node.Role == config.RoleEdge && !node.IsPool || node.Role == config.RolePopAgent && node.AdminAddress != "" && deployment.HasPool()
 }
 
 // NewClient returns a client for the nodes of deployment that presents the token of credential.
@@ -36,13 +43,13 @@ func NewClient(deployment *config.Deployment, secretsDirectory string, credentia
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{}
+	client := &Client{pools: listPools(deployment)}
 	for _, node := range deployment.Nodes {
-		switch node.Role {
-		case config.RoleEdge:
-			client.edges = append(client.edges, endpoint{node, httpClient})
-		case config.RoleLedger:
+		switch {
+		case node.Role == config.RoleLedger:
 			client.ledgers = append(client.ledgers, endpoint{node, httpClient})
+		case isEdgeContact(deployment, node):
+			client.edges = append(client.edges, endpoint{node, httpClient})
 		}
 	}
 	return client, nil
@@ -208,5 +215,5 @@ func (c *Client) SetFreeze(ctx context.Context, request FreezeRequest) (FreezeRe
 	if err := validateAttribution(request.Author, request.Reason); err != nil {
 		return FreezeResult{}, err
 	}
-	return broadcastFreeze(ctx, slices.Concat(c.edges, c.ledgers), NodeFreezeRequest{FreezeRequest: request}), nil
+	return broadcastFreeze(ctx, slices.Concat(c.edges, c.ledgers), c.pools, NodeFreezeRequest{FreezeRequest: request}), nil
 }

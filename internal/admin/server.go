@@ -46,6 +46,7 @@ type module struct {
 
 var modules = map[config.Role]module{
 	config.RoleEdge:       {registerOperations: registerEdgeOperations},
+	config.RolePopAgent:   {registerOperations: registerEdgeContactOperations},
 	config.RoleController: {registerOperations: registerControllerOperations},
 	config.RoleLedger:     {registerOperations: registerLedgerOperations, start: startLedger},
 }

@@ -22,6 +22,7 @@ type Aggregator struct {
 	windows    []*regionWindow
 	eventCount uint64
 	startedAt  clock.Millis
+	poolShares poolShares
 }
 
 // New returns an aggregator with empty windows.
@@ -39,6 +40,8 @@ func (a *Aggregator) Receive(now clock.Millis, from topology.NodeID, payload pro
 	switch received := payload.(type) {
 	case *message.EventBatch:
 		a.recordBatch(now, received)
+	case *message.SharePriorities:
+		a.poolShares.recordPriorities(now, a.topology, from, received)
 	case *message.SummaryRequest:
 		if summary := a.buildSummary(now, topology.ShardID(received.Shard)); summary != nil {
 			a.send(from, summary)
@@ -81,6 +84,7 @@ func (a *Aggregator) buildSummary(now clock.Millis, shard topology.ShardID) *mes
 
 // Tick implements role.Core. It releases the memory of the shards that have moved to other aggregators.
 func (a *Aggregator) Tick(now clock.Millis) {
+	a.poolShares.sendRenewals(now, a.topology, a.send)
 	for _, window := range a.windows {
 		if window != nil {
 			window.releaseIdleShards(now)
@@ -94,6 +98,7 @@ func (a *Aggregator) Flush(clock.Millis) error { return nil }
 // Reconfigure implements role.Core. It discards the window of a region whose cohorts or PoPs have changed.
 func (a *Aggregator) Reconfigure(_ clock.Millis, updated *settings.Settings) {
 	a.topology = updated.Topology
+	a.poolShares.reconfigure(a.topology)
 	previous := a.windows
 	a.windows = make([]*regionWindow, len(a.topology.Regions))
 	for region, window := range previous[:min(len(previous), len(a.windows))] {

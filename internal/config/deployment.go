@@ -156,14 +156,16 @@ const (
 	RolePopAgent   Role = "pop-agent"
 )
 
-// Node is one process.
+// Node is one process, or a pool of edges.
 type Node struct {
 	Name string `yaml:"name"`
 	Role Role   `yaml:"role"`
+	// IsPool means that any number of edge processes share this entry and its certificate. PublicAddress is then their balancer's.
+	IsPool bool `yaml:"pool,omitempty"`
 	// Site is the failure domain. Replicas are spread over sites.
 	Site string `yaml:"site,omitempty"`
 	// Address is the host:port on which the node accepts other nodes.
-	Address string `yaml:"address"`
+	Address string `yaml:"address,omitempty"`
 	// AdminAddress is the host:port of the node's metrics, health and admin endpoints.
 	AdminAddress string `yaml:"admin_address,omitempty"`
 	// PublicAddress is the host:port on which an edge accepts players, or a pop-agent accepts PoPs.

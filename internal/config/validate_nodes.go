@@ -48,6 +48,10 @@ func (v *validator) validateRoleFields(f field, node Node) {
 	v.pops.requireAllDefined(f.at("standby_pops"), node.StandbyPops)
 	f.at("prepaid_seats").require(isEdge || node.PrepaidSeats == 0, "is valid only for role edge")
 	requireRange(f.at("prepaid_seats"), node.PrepaidSeats, 0, maxViewerCount)
+	f.at("pool").require(isEdge || !node.IsPool, "is valid only for role edge")
+	f.at("address").require(!node.IsPool || node.Address == "", "is invalid for a pool, to whose edges no node connects")
+	f.at("admin_address").require(!node.IsPool || node.AdminAddress == "", "is invalid for a pool; give each of its edges --admin-address")
+	f.at("prepaid_seats").require(!node.IsPool || node.PrepaidSeats == 0, "is invalid for a pool, whose edges have no disk")
 	f.at("public_address").require(isEdge || isAgent || node.PublicAddress == "", "is valid only for roles edge and pop-agent")
 }
 
@@ -109,11 +113,11 @@ func (d *Deployment) RequireAddresses() error {
 	root := newRootField()
 	for index, node := range d.Nodes {
 		f := root.at("nodes", index)
-		f.at("address").require(node.Address != "", "is required")
+		f.at("address").require(node.Address != "" || node.IsPool, "is required")
 		if node.Role == RoleEdge || node.Role == RolePopAgent {
 			f.at("public_address").require(node.PublicAddress != "", "is required for role %s", node.Role)
 		}
-		if node.Role != RoleAggregator && node.Role != RolePopAgent {
+		if node.Role != RoleAggregator && node.Role != RolePopAgent && !node.IsPool {
 			f.at("admin_address").require(node.AdminAddress != "", "is required for role %s", node.Role)
 		}
 	}

@@ -21,7 +21,9 @@ type Controller struct {
 	machines []*stateMachine
 	leaders  []*leader
 	// nonces holds the newest nonce of each edge.
-	nonces  map[topology.NodeID]*message.Nonce
+	nonces map[topology.NodeID]*message.Nonce
+	// members holds the keys of nonces that belong to each pool, in the order of their first heartbeats.
+	members map[topology.NodeID][]topology.NodeID
 	outages edgeOutages
 }
 
@@ -37,6 +39,7 @@ func ListGroups(t *topology.Topology) []replica.Group {
 // New opens the node's replicas.
 func New(env role.Environment) (*Controller, error) {
 	c := &Controller{env: env, nonces: map[topology.NodeID]*message.Nonce{}, outages: edgeOutages{reportedAt: map[shardReplica]clock.Millis{}}}
+	c.members = map[topology.NodeID][]topology.NodeID{}
 	c.growShards(len(env.Settings.Topology.Shards))
 	host, err := replica.Open(env, ListGroups(env.Settings.Topology), func(group replica.GroupID) replica.StateMachine {
 		c.growShards(int(group) + 1)
@@ -110,6 +113,7 @@ func (c *Controller) findLeader(shard uint32) *leader {
 
 func (c *Controller) recordHeartbeat(now clock.Millis, edge topology.NodeID, heartbeat *message.EdgeHeartbeat) {
 	if heartbeat.Nonce.GetCreatedAtMs() > c.nonces[edge].GetCreatedAtMs() {
+		c.addMember(edge)
 		c.nonces[edge] = heartbeat.Nonce
 	}
 	// The edge's directory may be from another steer bootstrap, whose epochs are unrelated.

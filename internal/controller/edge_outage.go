@@ -42,6 +42,7 @@ func (c *Controller) checkEdgeOutages(now clock.Millis) {
 		return
 	}
 	c.outages.checkedAt = now
+	c.deleteSilentMembers(now)
 	t := c.env.Settings.Topology
 	isReached := func(edge topology.NodeID) bool {
 		return now-clock.Millis(c.nonces[edge].GetCreatedAtMs()) <= edgeTimeout
@@ -51,7 +52,7 @@ func (c *Controller) checkEdgeOutages(now clock.Millis) {
 		l := c.findLeader(uint32(index))
 		switch {
 		case l == nil && !slices.Contains(shard.Replicas, c.env.Self):
-		case slices.ContainsFunc(t.Regions[shard.Region].Edges, isReached):
+		case slices.ContainsFunc(c.listEdges(shard.Region), isReached):
 			if l != nil {
 				l.cutOffAt = 0
 			}

@@ -110,7 +110,7 @@ func (l *leader) tick(now clock.Millis) {
 func (l *leader) reportLoad() {
 	leases := l.getMachine().state.Leases()
 	plannedCount := sliceutil.CountMatches(leases, func(committed *message.Lease) bool { return !committed.Hold })
-	l.controller.host.SetLeaderLoad(replica.GroupID(l.shard), topology.ComputeLeaderLoad(plannedCount, len(leases), len(l.getRegion().Edges)))
+	l.controller.host.SetLeaderLoad(replica.GroupID(l.shard), topology.ComputeLeaderLoad(plannedCount, len(leases), len(l.listEdges())))
 }
 
 // mayIssue reports whether the leader may propose a batch. A record is planned from the applied state, so it must not
@@ -122,7 +122,7 @@ func (l *leader) mayIssue(now clock.Millis) bool {
 // issue proposes record, unless no edge could apply it.
 func (l *leader) issue(now clock.Millis, record *message.ShardRecord) {
 	next := &proposal{issuedAt: now}
-	for _, edge := range l.getRegion().Edges {
+	for _, edge := range l.listEdges() {
 		if nonce := l.controller.nonces[edge]; now-clock.Millis(nonce.GetCreatedAtMs()) <= lease.NonceLifetime+clock.MaxSkew {
 			next.nonces = append(next.nonces, edgeNonce{edge, nonce})
 		}

@@ -33,7 +33,7 @@ func (l *leader) recordPosition(now clock.Millis, edge topology.NodeID, position
 
 // listUnverifiedEdges returns the edges that may have applied a batch that the shard's log lacks.
 func (l *leader) listUnverifiedEdges() (names []string) {
-	for _, edge := range l.getRegion().Edges {
+	for _, edge := range l.listEdges() {
 		batchNumber, hasReported := l.batchNumberByEdge[edge]
 		if !hasReported || batchNumber > l.getMachine().state.BatchNumber() || l.rollbackDetectedAt != 0 {
 			names = append(names, string(edge))
@@ -64,7 +64,7 @@ func (l *leader) proposeResume(now clock.Millis, author, reason string) error {
 	resume := &message.Resume{AtMs: int64(now), Author: author, Reason: reason,
 		LastBatchNumber: lastBatchNumber, SkippedTo: max(lastBatchNumber, uint64(now))}
 	var unreachable []string
-	for _, edge := range l.getRegion().Edges {
+	for _, edge := range l.listEdges() {
 		batchNumber, hasReported := l.batchNumberByEdge[edge]
 		if !hasReported {
 			unreachable = append(unreachable, string(edge))

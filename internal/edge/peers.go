@@ -85,17 +85,10 @@ func newPeerTracker(env role.Environment) *peerTracker {
 // reconfigure keeps the reports of the peers that t still has.
 func (p *peerTracker) reconfigure(t *topology.Topology) {
 	p.topology = t
-	var ids []topology.NodeID
-	for _, region := range t.ListEdgeRegions(p.env.Self) {
-		ids = append(ids, t.Regions[region].Edges...)
-	}
-	slices.Sort(ids)
 	previous := p.peers
 	p.peers = nil
-	for _, id := range slices.Compact(ids) {
-		if id != p.env.Self {
-			p.peers = append(p.peers, peer{id: id})
-		}
+	for _, id := range t.ListEdgePeers(p.env.Self) {
+		p.peers = append(p.peers, peer{id: id})
 	}
 	for _, known := range previous {
 		p.record(known.receivedAt, known.id, known.report)
@@ -152,7 +145,7 @@ func (p *peerTracker) sendToAll(payload proto.Message) {
 	}
 }
 
-// SendToPeers sends payload to each edge that shares a region with this one.
+// SendToPeers sends payload to each node of topology.ListEdgePeers.
 func (e *Edge) SendToPeers(payload proto.Message) { e.peers.sendToAll(payload) }
 
 // SetWrongClock says whether the edge's clock is proven to disagree with most nodes, among them a peer.

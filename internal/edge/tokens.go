@@ -58,7 +58,7 @@ type popTokens struct {
 	evacuees                            evacueeCounter
 	// agent selects the grantor of a PoP that reports, and lease that of a declared one.
 	agent topology.ActiveAgent
-	lease headroomLease
+	lease topology.HeadroomLease
 }
 
 type agentLink struct {
@@ -80,7 +80,7 @@ func (t *tokenTable) reconfigure(current *settings.Settings) {
 	updated := current.Topology
 	for pop := range t.pops {
 		if t.topology.Pops[pop].IsDeclared != updated.Pops[pop].IsDeclared {
-			t.pops[pop].lease = headroomLease{}
+			t.pops[pop].lease = topology.HeadroomLease{}
 		}
 	}
 	t.topology = updated
@@ -231,7 +231,7 @@ func (t *tokenTable) listReachedAgents(now clock.Millis) (reached []*message.Age
 // isGrantor reports whether the edge takes the tokens of pop from agent.
 func (t *tokenTable) isGrantor(pop topology.PopID, agent topology.NodeID) bool {
 	if t.topology.Pops[pop].IsDeclared {
-		return t.pops[pop].lease.agent == agent
+		return t.pops[pop].lease.Agent == agent
 	}
 	return t.pops[pop].agent.Is(&t.topology.Pops[pop], agent)
 }
@@ -239,7 +239,7 @@ func (t *tokenTable) isGrantor(pop topology.PopID, agent topology.NodeID) bool {
 // selectGrantor considers grant, and reports whether its sender is now the grantor of its PoP.
 func (t *tokenTable) selectGrantor(now clock.Millis, agent topology.NodeID, incarnation uint64, grant *message.TokenGrant) bool {
 	if pop := &t.topology.Pops[grant.Pop]; pop.IsDeclared {
-		return t.pops[grant.Pop].lease.accept(now, pop, agent, incarnation, grant)
+		return t.pops[grant.Pop].lease.Accept(now, pop, agent, incarnation, grant.LeasePriority)
 	}
 	return t.pops[grant.Pop].agent.Accept(agent, clock.Millis(grant.ReportedAtMs))
 }
@@ -282,8 +282,8 @@ func (t *tokenTable) buildRequest(pop topology.PopID, observation *message.PopOb
 	request.DemandCount = tokens.recentDemandCount * demandFactor
 	request.DemandKbps = tokens.recentDemandKbps * demandFactor
 	request.Observation = observation
-	request.LeaseHolder = tokens.lease.incarnation
-	request.LeaseStartMs = int64(tokens.lease.startedAt)
+	request.LeaseHolder = tokens.lease.Incarnation
+	request.LeaseStartMs = int64(tokens.lease.StartedAt)
 	if t.now-tokens.shortageAt <= t.shortageMemory {
 		request.DemandCount = max(request.DemandCount, 1)
 		request.DemandKbps = max(request.DemandKbps, t.getShortageKbps(tokens))

@@ -40,7 +40,7 @@ func (l *Ledger) ReconcileSettings(now clock.Millis, statuses map[topology.NodeI
 		}
 		return
 	}
-	for _, node := range current.Topology.Deployment.Nodes {
+	for _, node := range l.expandPools(current).Processes {
 		reported := l.findRecentStatus(now, topology.NodeID(node.Name))
 		if reported.GetSettingsDigest() != 0 && reported.SettingsVersion >= current.Version && reported.SettingsDigest != current.GetDigest() {
 			l.proposeReplacement(now, "superseding settings that the log lacks", reported.SettingsVersion, func() (*message.Settings, error) {
@@ -48,6 +48,10 @@ func (l *Ledger) ReconcileSettings(now clock.Millis, statuses map[topology.NodeI
 			})
 		}
 	}
+}
+
+func (l *Ledger) expandPools(version *settings.Settings) *topology.Topology {
+	return nodestatus.ExpandPools(version.Topology, l.statuses)
 }
 
 func (l *Ledger) findRecentStatus(now clock.Millis, node topology.NodeID) *message.NodeStatus {
@@ -60,7 +64,7 @@ func (l *Ledger) findRecentStatus(now clock.Millis, node topology.NodeID) *messa
 // findRevisionHolder returns the node with the latest revision that the log lacks, or "".
 func (l *Ledger) findRevisionHolder(now clock.Millis) (holder topology.NodeID) {
 	current := l.state.GetSettings()
-	for _, node := range current.Topology.Deployment.Nodes {
+	for _, node := range l.expandPools(current).Processes {
 		revision := l.findRecentStatus(now, topology.NodeID(node.Name)).GetSettingsRevision()
 		if current.LacksRevision(revision) && revision.Rank > l.statuses[holder].GetSettingsRevision().GetRank() {
 			holder = topology.NodeID(node.Name)
@@ -121,7 +125,7 @@ func (l *Ledger) RequireCurrentSettings(now clock.Millis) error {
 	if holder := l.findRevisionHolder(now); holder != "" {
 		return fmt.Errorf("%s has settings that the ledger has lost and not yet recovered; if this persists, see the logs of both", holder)
 	}
-	for _, node := range l.state.GetSettings().Topology.Deployment.Nodes {
+	for _, node := range l.expandPools(l.state.GetSettings()).Processes {
 		if node.Role != config.RoleLedger && l.findRecentStatus(now, topology.NodeID(node.Name)) == nil && now-l.leadership.startedAt < statusWait {
 			return fmt.Errorf("%s has not reported its settings to the new leader yet", node.Name)
 		}
@@ -141,7 +145,7 @@ func (l *Ledger) RequireOtherRoles(now clock.Millis) error {
 
 // hearsOtherRoles returns LedgerStatus.HearsOtherRoles.
 func (l *Ledger) hearsOtherRoles(now clock.Millis) bool {
-	return slices.ContainsFunc(l.env.Settings.Topology.Deployment.Nodes, func(node config.Node) bool {
+	return slices.ContainsFunc(l.expandPools(l.env.Settings).Processes, func(node config.Node) bool {
 		return node.Role != config.RoleLedger && node.Role != config.RoleController && l.findRecentStatus(now, topology.NodeID(node.Name)) != nil
 	})
 }
@@ -151,7 +155,7 @@ func (l *Ledger) ListUnreportedEdges(now clock.Millis) (names []string) {
 	if l.state.halt == nil {
 		return nil
 	}
-	for _, edge := range l.state.GetSettings().Topology.ListNodes(config.RoleEdge) {
+	for _, edge := range l.expandPools(l.state.GetSettings()).ListNodes(config.RoleEdge) {
 		if l.findRecentStatus(now, edge) == nil {
 			names = append(names, string(edge))
 		}
@@ -166,7 +170,7 @@ func (l *Ledger) requireEdgesWithSettings(now clock.Millis) error {
 	}
 	current := l.state.GetSettings()
 	var names []string
-	for _, edge := range current.Topology.ListNodes(config.RoleEdge) {
+	for _, edge := range l.expandPools(current).ListNodes(config.RoleEdge) {
 		if l.findRecentStatus(now, edge).GetSettingsDigest() != current.GetDigest() {
 			names = append(names, string(edge))
 		}

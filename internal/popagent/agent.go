@@ -173,6 +173,8 @@ func (a *Agent) Receive(now clock.Millis, from topology.NodeID, payload proto.Me
 	switch m := payload.(type) {
 	case *message.TokenRequests:
 		a.grantTokens(now, from, m)
+	case *message.ShareRenewals:
+		a.renewShares(now, from, m)
 	case *message.CapacityBids:
 		a.clearBids(now, from, m)
 	case *message.AgentHeartbeat:

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -22,7 +23,8 @@ const (
 )
 
 // edgeLeases divides a declared headroom between agent processes. Each edge that may use the PoP owns a fixed share, and
-// leases it to one process at a time. A process grants the sum of its shares to any of its edges.
+// leases it to one process at a time. A process grants the sum of its shares to any of its edges. If a pool may use the
+// PoP, each aggregator takes the part of one edge.
 //
 // Invariant: the shares that all processes hold in one admission window sum to at most 1, however they are partitioned.
 // Two processes with one edge's name can each lease its share. Agents that reach each other resolve that by heartbeats
@@ -79,24 +81,54 @@ func (s share) scale(limit amount) amount {
 
 // reconfigure returns the leases of the edges that may use pop in t, with the state that they have in l.
 func (l edgeLeases) reconfigure(now clock.Millis, t *topology.Topology, pop topology.PopID) (updated edgeLeases) {
+	addLease := func(owner topology.NodeID, isLocal bool) {
+		if updated.find(owner) != nil {
+			return
+		}
+		// The owner may have named this process for longer, while another way of granting filled the windows.
+		lease := edgeLease{edge: owner, heldAt: now, conflictAt: now}
+		if previous := l.find(owner); previous != nil {
+			lease = *previous
+		}
+		lease.weight = getEdgeWeight(isLocal)
+		updated = append(updated, lease)
+	}
 	for _, region := range t.Regions {
 		if !slices.Contains(region.Pops, pop) {
 			continue
 		}
 		for _, edge := range region.Edges {
-			if updated.find(edge) != nil {
+			if !t.IsPool(edge) {
+				addLease(edge, isLocalEdge(t, edge, pop))
 				continue
 			}
-			// The edge may have named this process for longer, while another way of granting filled the windows.
-			lease := edgeLease{edge: edge, heldAt: now, conflictAt: now}
-			if previous := l.find(edge); previous != nil {
-				lease = *previous
+			for _, aggregator := range t.ListNodes(config.RoleAggregator) {
+				addLease(aggregator, true)
 			}
-			lease.weight = getEdgeWeight(isLocalEdge(t, edge, pop))
-			updated = append(updated, lease)
 		}
 	}
 	return updated
+}
+
+// renewShares takes the leases that an aggregator gives for the pools. An agent that the edges do not reach stays silent, so
+// that the shares move to the one that they do.
+func (a *Agent) renewShares(now clock.Millis, aggregator topology.NodeID, request *message.ShareRenewals) {
+	if now-clock.Millis(request.SentAtMs) > maxRequestAge || !a.mayGrant(now) {
+		return
+	}
+	reply := &message.SharePriorities{RequestMs: request.SentAtMs, AgentIncarnation: a.env.Incarnation}
+	for _, renewal := range request.Renewals {
+		pop := topology.PopID(renewal.Pop)
+		p := a.findPop(pop)
+		if p == nil || !p.isDeclared || a.shouldFailOver(now, pop) {
+			continue
+		}
+		if renewal.LeaseHolder == a.env.Incarnation {
+			p.leases.renew(aggregator, clock.Millis(renewal.LeaseStartMs), clock.Millis(request.SentAtMs))
+		}
+		reply.Priorities = append(reply.Priorities, &message.SharePriority{Pop: renewal.Pop, LeasePriority: p.leases.getPriority(now)})
+	}
+	a.env.Send(aggregator, reply)
 }
 
 // hasSameWeights reports whether l and other divide a headroom among the same edges in the same way.

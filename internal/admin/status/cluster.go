@@ -65,14 +65,14 @@ type Caller struct {
 }
 
 // CompareFreezes ranks two orders, either of which may be nil. The later one is greater, and at equal times a freeze.
-func CompareFreezes(a, b *message.Freeze) int {
-	computeRank := func(order *message.Freeze) int64 {
-		if order.GetFrozen() {
-			return 2*order.GetChangedAtMs() + 1
-		}
-		return 2 * order.GetChangedAtMs()
+func CompareFreezes(a, b *message.Freeze) int { return cmp.Compare(RankFreeze(a), RankFreeze(b)) }
+
+// RankFreeze returns the number by which CompareFreezes compares order. It is 0 for nil.
+func RankFreeze(order *message.Freeze) int64 {
+	if order.GetFrozen() {
+		return 2*order.GetChangedAtMs() + 1
 	}
-	return cmp.Compare(computeRank(a), computeRank(b))
+	return 2 * order.GetChangedAtMs()
 }
 
 // NewFreeze converts freeze, which may be nil.

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -28,8 +29,9 @@ const (
 type nodeStarts struct {
 	// times are the starts within restartWindow, oldest first.
 	times []time.Time
-	// previous is the node in the previous view.
+	// previous is the node in the last view that had it, which was at listedAt.
 	previous Node
+	listedAt time.Time
 	// interruptedAt is the last status before the last restart, or zero if the node was silent in between.
 	interruptedAt time.Time
 }
@@ -50,7 +52,7 @@ func (d *diagnosis) checkRestarts(history startHistory) {
 				starts.interruptedAt = time.Time{}
 			}
 		}
-		starts.previous = node
+		starts.previous, starts.listedAt = node, d.cluster.Time
 		starts.times = slices.DeleteFunc(slices.CompactFunc(append(starts.times, node.StartedAt), time.Time.Equal),
 			func(start time.Time) bool { return d.cluster.Time.Sub(start) > restartWindow })
 		history[node.Name] = starts
@@ -61,6 +63,10 @@ func (d *diagnosis) checkRestarts(history startHistory) {
 			restarted = append(restarted, Member{Name: node.Name, Since: starts.interruptedAt})
 		}
 	}
+	// The members of a pool come and go under new names.
+	maps.DeleteFunc(history, func(_ string, starts nodeStarts) bool {
+		return d.cluster.Time.Sub(starts.listedAt) > restartWindow
+	})
 	d.addForAll(Warning, kindNodeRestarting, "", "Nodes restart repeatedly", restarting)
 	d.addForMembers(Notice, kindNodeRestarted, "", "Nodes have restarted", restarted)
 }

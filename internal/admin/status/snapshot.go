@@ -23,8 +23,9 @@ const (
 
 // Snapshot is what a ledger has received. It shares nothing mutable with the ledger.
 type Snapshot struct {
-	Now      clock.Millis
-	Self     topology.NodeID
+	Now  clock.Millis
+	Self topology.NodeID
+	// Settings has the members of the pools in its topology.
 	Settings *settings.Settings
 	Statuses map[topology.NodeID]*message.NodeStatus
 	// Spend is the settled spend of the current budget window, or nil if there is none yet.
@@ -270,7 +271,7 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 
 func (s *Snapshot) buildNodes() []Node {
 	var nodes []Node
-	for _, configured := range s.Settings.Topology.Deployment.Nodes {
+	for _, configured := range s.Settings.Topology.Processes {
 		id := topology.NodeID(configured.Name)
 		last := s.Statuses[id]
 		node := Node{

@@ -60,3 +60,27 @@ func (a *ActiveAgent) Is(pop *Pop, agent NodeID) bool {
 func (a *ActiveAgent) ShouldAsk(now clock.Millis, pop *Pop, agent NodeID) bool {
 	return a.Is(pop, agent) || now-a.reportedAt > AgentTimeout
 }
+
+// HeadroomLease names the pop-agent process to which a node leases its share of a declared headroom. Any choice keeps
+// the headroom promise. A change costs the share a takeover, so the nodes converge on the agent that holds the most.
+type HeadroomLease struct {
+	// Agent is empty before the first answer.
+	Agent       NodeID
+	Incarnation uint64
+	// StartedAt is when the node first named Incarnation, and answeredAt the time of its last answer, which had priority.
+	StartedAt, answeredAt clock.Millis
+	priority              int64
+}
+
+// Accept considers an answer of agent, and reports whether its sender holds the lease.
+func (l *HeadroomLease) Accept(now clock.Millis, pop *Pop, agent NodeID, incarnation uint64, priority int64) bool {
+	isPreferred := priority > l.priority || priority == l.priority && agent == pop.Agent
+	if agent != l.Agent && !isPreferred && now-l.answeredAt <= AgentTimeout {
+		return false
+	}
+	if incarnation != l.Incarnation {
+		l.StartedAt = now
+	}
+	l.Agent, l.Incarnation, l.answeredAt, l.priority = agent, incarnation, now, priority
+	return true
+}

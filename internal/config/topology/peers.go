@@ -11,7 +11,7 @@ func (t *Topology) WithOutsiders(outsiders []config.Node) *Topology {
 
 // FindPeer returns the node or outsider named id, or nil.
 func (t *Topology) FindPeer(id NodeID) *Node {
-	if node := t.nodes[id]; node != nil {
+	if node := t.FindNode(id); node != nil {
 		return node
 	}
 	for _, outsider := range t.outsiders {

@@ -32,6 +32,8 @@ type Topology struct {
 	Regions    []Region
 	Pops       []Pop
 	Shards     []Shard
+	// Processes is Deployment.Nodes, unless the topology is from WithMembers.
+	Processes []config.Node
 	// LowestPrice is the price of the cheapest PoP.
 	LowestPrice money.Price
 	// LowestKbps and TopKbps bound the ladders of all channels.
@@ -50,7 +52,8 @@ type Region struct {
 	// Pops are the PoPs that the region's cohorts may use, in ascending order.
 	Pops   []PopID
 	Shards []ShardID
-	Edges  []NodeID
+	// Edges names a pool once, whatever its members are, unless the topology is from WithMembers.
+	Edges []NodeID
 }
 
 // Pop is a delivery path.
@@ -106,6 +109,7 @@ type Node struct {
 func New(deployment *config.Deployment) *Topology {
 	t := &Topology{
 		Deployment:   deployment,
+		Processes:    deployment.Nodes,
 		Windows:      newBudgetWindows(deployment.Budget),
 		Regions:      make([]Region, len(deployment.Regions)),
 		nodes:        map[NodeID]*Node{},
@@ -173,8 +177,16 @@ func (t *Topology) indexNodes() {
 	}
 }
 
-// FindNode returns the node named id, or nil.
-func (t *Topology) FindNode(id NodeID) *Node { return t.nodes[id] }
+// FindNode returns the node named id, the pool of which id names a member, or nil.
+func (t *Topology) FindNode(id NodeID) *Node {
+	if node := t.nodes[id]; node != nil {
+		return node
+	}
+	if pool := t.nodes[id.GetEntry()]; pool != nil && pool.IsPool {
+		return pool
+	}
+	return nil
+}
 
 // ListNodes returns the nodes that have role, in the order of the deployment file.
 func (t *Topology) ListNodes(role config.Role) []NodeID { return t.nodesByRole[role] }

@@ -59,7 +59,7 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 		refuse(writer, http.StatusForbidden, "the session's region does not use this PoP")
 		return
 	}
-	if !c.hasIdentifiers(&state) || !slices.Contains(c.topology.Regions[state.Cohort.Region()].Edges, c.self) {
+	if !c.hasIdentifiers(&state) || !slices.Contains(c.topology.Regions[state.Cohort.Region()].Edges, c.self.GetEntry()) {
 		refuse(writer, http.StatusMisdirectedRequest, "this edge does not serve the session's region")
 		return
 	}

@@ -64,7 +64,7 @@ func NewCluster(options Options) *Cluster {
 }
 
 // StartLocal runs all of a new deployment on this machine. It sets the nodes' missing addresses in deployment to
-// free ports, creates the secrets, bootstraps and starts every node, and waits until every Raft group has a leader.
+// free ports, creates the secrets, bootstraps and starts every node but the pools, and waits until every Raft group has a leader.
 func StartLocal(ctx context.Context, options Options, deployment *config.Deployment) (_ *Cluster, err error) {
 	c := NewCluster(options)
 	defer func() {
@@ -82,6 +82,9 @@ func StartLocal(ctx context.Context, options Options, deployment *config.Deploym
 		return nil, err
 	}
 	for _, node := range deployment.Nodes {
+		if node.IsPool {
+			continue
+		}
 		if err := c.Bootstrap(node.Name); err != nil {
 			return nil, err
 		}
@@ -127,18 +130,42 @@ func (c *Cluster) Start(name string) error {
 	if index < 0 {
 		return fmt.Errorf("the deployment has no node named %q", name)
 	}
+	return c.startProcess(name, c.deployment.Nodes[index].Role, "--name", name, "--data", c.GetDataDirectory(name))
+}
+
+// Member is a process of a pool.
+type Member struct {
+	*NodeProcess
+	Name, AdminAddress, PublicAddress string
+}
+
+// StartMember starts an edge of pool on free ports.
+func (c *Cluster) StartMember(pool, instance string) (member Member, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var adminErr, publicErr error
+	member.Name, err = config.BuildMemberName(pool, instance)
+	member.AdminAddress, adminErr = c.Ports.Reserve()
+	member.PublicAddress, publicErr = c.Ports.Reserve()
+	if err := errors.Join(err, adminErr, publicErr); err != nil {
+		return member, err
+	}
+	err = c.startProcess(member.Name, config.RoleEdge,
+		"--pool", pool, "--name", instance, "--admin-address", member.AdminAddress, "--public-listen", member.PublicAddress)
+	member.NodeProcess = c.processes[member.Name]
+	return member, err
+}
+
+// startProcess requires c.mutex.
+func (c *Cluster) startProcess(name string, nodeRole config.Role, arguments ...string) error {
 	if previous := c.processes[name]; previous != nil && !previous.HasExited() {
 		return fmt.Errorf("%s is already running", name)
 	}
-	nodeRole := c.deployment.Nodes[index].Role
 	instructions := c.Instructions
 	instructions.Faults = c.faults[name]
 	process, err := StartProcess[supervision.NodeStatus](Command{
 		Binary: c.Binary, Environment: c.Environment, Instructions: instructions, LogPath: filepath.Join(c.LogDirectory, name+".log"),
-		Arguments: append([]string{
-			string(nodeRole), "--name", name, "--deployment", c.GetDeploymentPath(),
-			"--secrets", c.SecretsDirectory, "--data", c.GetDataDirectory(name),
-		}, c.Arguments[nodeRole]...),
+		Arguments: slices.Concat([]string{string(nodeRole), "--deployment", c.GetDeploymentPath(), "--secrets", c.SecretsDirectory}, arguments, c.Arguments[nodeRole]),
 	})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", name, err)

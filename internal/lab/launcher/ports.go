@@ -45,7 +45,10 @@ func (p *Ports) Close() {
 
 // AssignAddresses sets each address that node needs and lacks to a result of allocate.
 func AssignAddresses(node *config.Node, allocate func() (string, error)) (err error) {
-	addresses := []*string{&node.Address, &node.AdminAddress}
+	var addresses []*string
+	if !node.IsPool {
+		addresses = append(addresses, &node.Address, &node.AdminAddress)
+	}
 	if node.Role == config.RoleEdge || node.Role == config.RolePopAgent {
 		addresses = append(addresses, &node.PublicAddress)
 	}

@@ -40,8 +40,12 @@ type LinkHeader struct {
 	ReportLagMs *int64 `protobuf:"zigzag64,15,opt,name=report_lag_ms,json=reportLagMs,proto3,oneof" json:"report_lag_ms,omitempty"`
 	// settings_changed_at_ms is the time at which settings_version was made.
 	SettingsChangedAtMs int64 `protobuf:"varint,16,opt,name=settings_changed_at_ms,json=settingsChangedAtMs,proto3" json:"settings_changed_at_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// freeze_rank orders the sender's newest freeze order among all others, or is 0 if it has none.
+	FreezeRank int64 `protobuf:"varint,17,opt,name=freeze_rank,json=freezeRank,proto3" json:"freeze_rank,omitempty"`
+	// is_stopping means that the sender is handing over its work.
+	IsStopping    bool `protobuf:"varint,18,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkHeader) Reset() {
@@ -144,12 +148,26 @@ func (x *LinkHeader) GetSettingsChangedAtMs() int64 {
 	return 0
 }
 
+func (x *LinkHeader) GetFreezeRank() int64 {
+	if x != nil {
+		return x.FreezeRank
+	}
+	return 0
+}
+
+func (x *LinkHeader) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
 var File_link_proto protoreflect.FileDescriptor
 
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\x05steer\"\xb9\x03\n" +
+	"link.proto\x12\x05steer\"\xfb\x03\n" +
 	"\n" +
 	"LinkHeader\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
@@ -162,7 +180,11 @@ const file_link_proto_rawDesc = "" +
 	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\x12&\n" +
 	"\x0fsystem_error_ms\x18\x0e \x01(\x12R\rsystemErrorMs\x12'\n" +
 	"\rreport_lag_ms\x18\x0f \x01(\x12H\x00R\vreportLagMs\x88\x01\x01\x123\n" +
-	"\x16settings_changed_at_ms\x18\x10 \x01(\x03R\x13settingsChangedAtMsB\x10\n" +
+	"\x16settings_changed_at_ms\x18\x10 \x01(\x03R\x13settingsChangedAtMs\x12\x1f\n" +
+	"\vfreeze_rank\x18\x11 \x01(\x03R\n" +
+	"freezeRank\x12\x1f\n" +
+	"\vis_stopping\x18\x12 \x01(\bR\n" +
+	"isStoppingB\x10\n" +
 	"\x0e_report_lag_msB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (

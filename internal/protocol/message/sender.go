@@ -9,15 +9,17 @@ import (
 // IsAuthorized reports whether a node of role sender may send payload to a node of role receiver.
 func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 	switch payload.(type) {
-	case *EdgeHeartbeat, *EdgeHealth, *EventBatch, *TokenRequests, *AllowanceRequest, *ChannelUsage:
+	case *EdgeHeartbeat, *EventBatch, *TokenRequests, *AllowanceRequest, *ChannelUsage:
 		return sender == config.RoleEdge
-	case *Summary:
+	case *EdgeHealth:
+		return sender == config.RoleEdge || isPoolRelay(sender) && receiver == config.RoleEdge
+	case *Summary, *ShareRenewals:
 		return sender == config.RoleAggregator
 	case *Batch, *SummaryRequest, *CapacityBids, *SpendBid:
 		return sender == config.RoleController
 	case *EdgeOutage:
 		return sender == config.RoleController && receiver == config.RoleController
-	case *TokenGrants, *CapacityShares, *MeterReadings:
+	case *TokenGrants, *CapacityShares, *MeterReadings, *SharePriorities:
 		return sender == config.RolePopAgent
 	case *AgentHeartbeat, *AgentSnapshot, *AgentReceipt, *AgentClaim, *AgentClaimReply:
 		return sender == config.RolePopAgent && receiver == config.RolePopAgent
@@ -28,7 +30,8 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 	case *SettingsRequest:
 		return receiver == config.RoleLedger || sender == config.RoleEdge || sender == config.RoleLedger
 	case *Freeze:
-		return sender == config.RoleLedger || sender == config.RoleEdge && receiver == config.RoleEdge
+		return sender == config.RoleLedger || sender == config.RoleEdge && (receiver == config.RoleEdge || isPoolRelay(receiver)) ||
+			isPoolRelay(sender) && receiver == config.RoleEdge
 	case *LogChanges:
 		return (sender == config.RoleEdge || sender == config.RoleLedger) && receiver == config.RoleLedger
 	case *LogReceipt:
@@ -40,4 +43,9 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 	default:
 		return false
 	}
+}
+
+// isPoolRelay reports whether the nodes of role pass health and freeze orders among the members of a pool.
+func isPoolRelay(role config.Role) bool {
+	return role == config.RolePopAgent || role == config.RoleController
 }

@@ -48,8 +48,10 @@ type NodeStatus struct {
 	Disk             *DiskStatus `protobuf:"bytes,61,opt,name=disk,proto3" json:"disk,omitempty"`
 	Problems         []*Problem  `protobuf:"bytes,70,rep,name=problems,proto3" json:"problems,omitempty"`
 	LedGroups        []*LedGroup `protobuf:"bytes,90,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// admin_address is that of a pool's member, which the settings do not list.
+	AdminAddress  string `protobuf:"bytes,170,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -206,6 +208,13 @@ func (x *NodeStatus) GetLedGroups() []*LedGroup {
 		return x.LedGroups
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetAdminAddress() string {
+	if x != nil {
+		return x.AdminAddress
+	}
+	return ""
 }
 
 // LedGroup is the membership of a Raft group, according to its leader.
@@ -1850,7 +1859,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\x94\x06\n" +
+	"\fstatus.proto\x12\x05steer\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\xba\x06\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -1874,7 +1883,8 @@ const file_status_proto_rawDesc = "" +
 	"\x04disk\x18= \x01(\v2\x11.steer.DiskStatusR\x04disk\x12*\n" +
 	"\bproblems\x18F \x03(\v2\x0e.steer.ProblemR\bproblems\x12.\n" +
 	"\n" +
-	"led_groups\x18Z \x03(\v2\x0f.steer.LedGroupR\tledGroups\"q\n" +
+	"led_groups\x18Z \x03(\v2\x0f.steer.LedGroupR\tledGroups\x12$\n" +
+	"\radmin_address\x18\xaa\x01 \x01(\tR\fadminAddress\"q\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +

@@ -32,9 +32,10 @@ import (
 
 // Options configure a Host.
 type Options struct {
-	Self          config.Node
-	Deployment    *config.Deployment
-	Secrets       *pki.Store
+	Self       config.Node
+	Deployment *config.Deployment
+	Secrets    *pki.Store
+	// DataDirectory is not used by a pool's member, which keeps its files in memory.
 	DataDirectory string
 	Logger        *slog.Logger
 	// PublicCertificate serves the public address. Without a CertificateFile, the node's own does.
@@ -65,6 +66,7 @@ type Host struct {
 	WaitUntilServing func()
 	Registry         *prometheus.Registry
 
+	fileSystem vfs.FS
 	tickHooks  []func(now clock.Millis, n *node.Node)
 	tasks      []func(context.Context)
 	closers    []io.Closer
@@ -91,7 +93,10 @@ type Host struct {
 func New(options Options) (*Host, error) {
 	h := &Host{
 		Options: options, Public: http.NewServeMux(), Admin: http.NewServeMux(), Registry: prometheus.NewRegistry(),
-		failure: make(chan error, 1), jobFinished: make(chan struct{}, 1),
+		failure: make(chan error, 1), jobFinished: make(chan struct{}, 1), fileSystem: vfs.Default,
+	}
+	if h.Self.IsPool {
+		h.fileSystem, h.DataDirectory = vfs.NewMemory(), "."
 	}
 	if err := h.startNode(); err != nil {
 		h.Transport.Close()
@@ -179,9 +184,9 @@ func (h *Host) startNode() (err error) {
 	monotonic, systemTime := h.readClocks()
 	h.node, err = node.Start(node.Options{
 		Self: topology.NodeID(h.Self.Name), Incarnation: rand.Uint64() | 1, Deployment: h.Deployment, Send: h.Transport.Send,
-		Logger: h.Logger, FileSystem: vfs.Default, DataDirectory: h.DataDirectory, Observer: h.Observer,
+		Logger: h.Logger, FileSystem: h.fileSystem, DataDirectory: h.DataDirectory, Observer: h.Observer,
 		Monotonic: monotonic, SystemTime: systemTime, DeploymentID: h.Secrets.GetDeploymentID(), RunInBackground: h.runInBackground,
-		IsAdminToken: h.Secrets.IsAdminToken,
+		IsAdminToken: h.Secrets.IsAdminToken, AdminAddress: h.Self.AdminAddress,
 	})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", h.Self.Name, err)

@@ -79,11 +79,13 @@ func (h *Host) closeNode() error {
 
 // startServers returns the HTTP servers that it has started, also with an error.
 func (h *Host) startServers(serveErrors chan<- error) (servers []*http.Server, err error) {
-	peerListener, err := Listen(h.Self.Address)
-	if err != nil {
-		return nil, err
+	if !h.Self.IsPool {
+		peerListener, err := Listen(h.Self.Address)
+		if err != nil {
+			return nil, err
+		}
+		go func() { serveErrors <- h.Transport.Serve(peerListener) }()
 	}
-	go func() { serveErrors <- h.Transport.Serve(peerListener) }()
 	if h.Self.AdminAddress != "" {
 		server, err := h.startAdminServer(serveErrors)
 		if err != nil {

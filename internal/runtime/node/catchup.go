@@ -112,7 +112,7 @@ func (n *Node) reconcileSettings() {
 		return
 	}
 	for _, configured := range n.settings.Topology.Deployment.Nodes {
-		if id := topology.NodeID(configured.Name); n.now-clock.Millis(n.statuses[id].GetCreatedAtMs()) > nodestatus.MaxAge {
+		if id := topology.NodeID(configured.Name); !configured.IsPool && n.now-clock.Millis(n.statuses[id].GetCreatedAtMs()) > nodestatus.MaxAge {
 			n.links.SendWithoutHandshake(n.now, id, n.ledger.GetHistory().GetCurrentMessage())
 		}
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/popagent"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -51,7 +52,7 @@ func (n *Node) checkClock() {
 func (n *Node) startClockVote(systemError clock.Millis) {
 	n.clockVote = clockVote{startedAt: n.now, systemError: systemError}
 	for _, peer := range n.settings.Topology.Deployment.Nodes {
-		if id := topology.NodeID(peer.Name); id != n.self {
+		if id := topology.NodeID(peer.Name); id != n.self && !peer.IsPool && (!n.self.IsMember() || peer.Role != config.RoleEdge) {
 			n.links.RequestClock(n.now, id)
 		}
 	}

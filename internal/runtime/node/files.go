@@ -139,8 +139,8 @@ func (n *Node) confirmSettings(current *message.Settings) {
 	if !proto.Equal(current, n.settings.GetMessage()) && n.freeze == n.unconfirmedFreeze {
 		// The freeze may be as foreign or as damaged as the settings. Peers have the right one.
 		n.freeze = nil
-		n.applyFreeze()
 	}
+	n.applyFreeze()
 	n.writeFile(datadir.FreezeFile, n.freeze)
 	n.receivedVersion = 0
 	n.replaceSettings(current)

@@ -28,6 +28,9 @@ func (n *Node) SetFreeze(order *message.Freeze) {
 	}
 	n.applyFreeze()
 	n.writeFile(datadir.FreezeFile, n.freeze)
+	for _, member := range n.listMembers() {
+		n.Send(member.ID, n.freeze)
+	}
 }
 
 // GetFreeze returns the newest freeze order that the node knows of, or nil.
@@ -41,6 +44,7 @@ func (n *Node) mergeFreeze(received *message.Freeze) {
 }
 
 func (n *Node) applyFreeze() {
+	n.links.FreezeRank = status.RankFreeze(n.getConfirmedFreeze())
 	if n.setFrozen != nil {
 		n.setFrozen(n.freeze.GetFrozen())
 	}
@@ -65,7 +69,7 @@ func (n *Node) auditFreezes() {
 		return
 	}
 	var freezes []*message.Freeze
-	for _, configured := range n.settings.Topology.Deployment.Nodes {
+	for _, configured := range n.ExpandPools(n.settings.Topology).Processes {
 		freezes = append(freezes, n.statuses[topology.NodeID(configured.Name)].GetFreeze())
 	}
 	n.ledger.AuditFreezes(n.now, listFreezeOrders(freezes...))

@@ -8,6 +8,7 @@ const resignTimeout = clock.Second
 // HandOver moves the node's work to other nodes, ahead of a graceful stop. Call it once per role.TickInterval, and keep
 // driving the node, until it returns true. Each role bounds its own wait.
 func (n *Node) HandOver() (isDone bool) {
+	n.announceStop()
 	if n.handOver != nil {
 		return n.handOver(n.now)
 	}

@@ -33,6 +33,8 @@ var ErrClockReset = errors.New("the steady clock is wrong, and other clocks conf
 // Options are the inputs of Start.
 type Options struct {
 	Self topology.NodeID
+	// AdminAddress is that of a pool's member, which reports it to the ledgers.
+	AdminAddress string
 	// Incarnation is random, nonzero and different for each start.
 	Incarnation   uint64
 	Deployment    *config.Deployment
@@ -74,6 +76,7 @@ type Node struct {
 	// balancer is used on a ledger.
 	balancer balance.Balancer
 	operatorState
+	poolState
 	dataFiles
 }
 
@@ -97,6 +100,10 @@ func Start(options Options) (*Node, error) {
 		self: options.Self, logger: options.Logger, settings: settings.NewInitial(options.Deployment),
 		clock: clock.NewSteady(options.Monotonic, options.SystemTime),
 		links: link.NewEndpoint(options.Incarnation, options.Send), settingsPoll: settingsPoll{pollCount: options.Incarnation >> 1},
+	}
+	n.poolState = poolState{isAwaitingOrders: n.self.IsMember(), healthiest: map[topology.NodeID]memberHealth{}}
+	if n.self.IsMember() {
+		n.adminAddress = options.AdminAddress
 	}
 	n.loadErrors = map[string]string{}
 	n.statuses = map[topology.NodeID]*message.NodeStatus{}
@@ -162,6 +169,12 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 		n.mergeFreeze(payload)
 	case *message.NodeStatus:
 		n.recordStatus(from, payload)
+	case *message.EdgeHealth:
+		if from.IsMember() {
+			n.relayHealth(from, envelope.Header, payload)
+		} else {
+			n.core.Receive(n.now, from, payload)
+		}
 	default:
 		n.core.Receive(n.now, from, payload)
 	}
@@ -179,7 +192,9 @@ func (n *Node) Tick() {
 		n.requestLedgerVersions()
 		n.updateCoreClockStatus()
 		n.publishReportLag()
+		n.deleteSilentMembers()
 	}
+	n.checkOrders()
 	n.checkClock()
 	n.core.Tick(n.now)
 	n.publishStatus()

@@ -96,7 +96,7 @@ func (n *Node) publishStatus() {
 	previous := n.status
 	n.status = &message.NodeStatus{
 		CreatedAtMs: int64(n.now), StartedAtMs: int64(n.startedAt), SettingsVersion: n.settings.Version, Freeze: n.getConfirmedFreeze(),
-		Disk:       n.buildDiskStatus(),
+		Disk: n.buildDiskStatus(), AdminAddress: n.adminAddress,
 		LoadErrors: slices.Sorted(maps.Values(n.loadErrors)),
 		Problems:   slices.Clone(n.problems),
 	}
@@ -107,6 +107,9 @@ func (n *Node) publishStatus() {
 	n.fillStatus(n.now, n.status)
 	if n.replicas != nil {
 		n.status.LedGroups = n.replicas.ListLedGroups()
+	}
+	if n.isAwaitingOrders {
+		n.status.UnreadyReason = "it has not learned the current settings and freeze from a ledger, pop-agent or controller yet"
 	}
 	if n.settings.Topology.FindNode(n.self) == nil {
 		n.status.UnreadyReason = fmt.Sprintf("settings version %d does not list it", n.settings.Version)
@@ -127,14 +130,15 @@ func (n *Node) publishStatus() {
 	}
 }
 
-// recordStatus keeps a peer's status and its newer freeze order, and tells an edge or ledger of a freeze order that it lacks.
+// recordStatus keeps a peer's status and its newer freeze order, and tells an edge, a ledger or a pool's relay of a freeze order that it lacks.
 func (n *Node) recordStatus(from topology.NodeID, received *message.NodeStatus) {
 	if received.CreatedAtMs <= n.statuses[from].GetCreatedAtMs() {
 		return
 	}
 	n.statuses[from] = received
 	n.mergeFreeze(received.Freeze)
-	if (received.Edge != nil || received.Ledger != nil) && status.CompareFreezes(received.Freeze, n.freeze) < 0 {
+	isRelay := n.settings.Topology.Deployment.HasPool() && n.settings.Topology.FindNode(from).Role != config.RoleAggregator
+	if (received.Edge != nil || received.Ledger != nil || isRelay) && status.CompareFreezes(received.Freeze, n.freeze) < 0 {
 		n.Send(from, n.freeze)
 	}
 }
@@ -157,7 +161,9 @@ func (n *Node) GetStatus() *message.NodeStatus { return n.status }
 
 // GetStatusSnapshot returns what a ledger has received from all nodes.
 func (n *Node) GetStatusSnapshot() *status.Snapshot {
-	snapshot := &status.Snapshot{Now: n.now, Self: n.self, Settings: n.settings, Statuses: maps.Clone(n.statuses)}
+	expanded := *n.settings
+	expanded.Topology = n.ExpandPools(n.settings.Topology)
+	snapshot := &status.Snapshot{Now: n.now, Self: n.self, Settings: &expanded, Statuses: maps.Clone(n.statuses)}
 	for _, spend := range n.ledger.ListSpend() {
 		if topology.BudgetWindow(spend.Window) == n.settings.Topology.Windows.WindowAt(n.now) {
 			snapshot.Spend = proto.CloneOf(spend)

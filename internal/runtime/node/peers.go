@@ -30,10 +30,10 @@ type peerSet struct {
 	query *settingsQuery
 }
 
-// FindSelf returns the node of deployment that is named self. A controller or ledger that the file has dropped is taken from
+// FindSelf returns the node of deployment that is named self, or the pool of which self is a member. A controller or ledger that the file has dropped is taken from
 // the settings in dataDirectory, because its groups need it until its removal is complete.
 func FindSelf(deployment *config.Deployment, self topology.NodeID, fileSystem vfs.FS, dataDirectory string) (config.Node, bool) {
-	if index := slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == string(self) }); index >= 0 {
+	if index := slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == string(self.GetEntry()) }); index >= 0 {
 		return deployment.Nodes[index], true
 	}
 	if stored, err := datadir.ReadSettings(fileSystem, dataDirectory); err == nil {

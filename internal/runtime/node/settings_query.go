@@ -27,7 +27,7 @@ type settingsQuery struct {
 func (n *Node) listPendingNodes() (pending []topology.NodeID) {
 	for _, node := range n.settings.Topology.Deployment.Nodes {
 		version, hasHeader := n.query.versions[topology.NodeID(node.Name)]
-		if node.Role != config.RoleLedger && (!hasHeader || version > max(n.settings.Version, n.query.latestVersion)) {
+		if node.Role != config.RoleLedger && !node.IsPool && (!hasHeader || version > max(n.settings.Version, n.query.latestVersion)) {
 			pending = append(pending, topology.NodeID(node.Name))
 		}
 	}

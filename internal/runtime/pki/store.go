@@ -87,7 +87,7 @@ func selectLoaded[T any](loaded, previous T, err error, failures *[]error) T {
 }
 
 func (s *Store) loadCertificate() (*tls.Certificate, error) {
-	path := buildNodePath(s.directory, s.node.Name)
+	path := buildNodePath(s.directory, NewIdentity(s.node).Name)
 	certificate, err := loadKeyPair(path)
 	if err != nil {
 		return nil, err
@@ -105,6 +105,9 @@ func loadKeys(path string) (keys []Key, err error) {
 	}
 	return keys, err
 }
+
+// GetNodeName returns the name of the node that opened the store.
+func (s *Store) GetNodeName() string { return s.node.Name }
 
 // GetDirectory returns the secrets directory.
 func (s *Store) GetDirectory() string { return s.directory }

@@ -19,8 +19,11 @@ type Identity struct {
 	Role config.Role
 }
 
-// NewIdentity returns the identity that the certificate of node must have.
-func NewIdentity(node config.Node) Identity { return Identity{Name: node.Name, Role: node.Role} }
+// NewIdentity returns the identity that the certificate of node must have. The members of a pool share that of the pool.
+func NewIdentity(node config.Node) Identity {
+	entry, _ := config.SplitMemberName(node.Name)
+	return Identity{Name: entry, Role: node.Role}
+}
 
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
 

@@ -6,8 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
-	"sync"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,10 +14,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/runtime/link"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
@@ -27,43 +27,25 @@ const (
 	connectTimeout   = 5 * time.Second
 	minRetryInterval = 50 * time.Millisecond
 	maxRetryInterval = 400 * time.Millisecond
-	// maxQueueDelay is the wait after which an envelope is dropped: its protocol has sent a newer one by then.
-	maxQueueDelay = 2 * time.Second
 	// warningInterval is the shortest time between two log records about one unreachable peer.
 	warningInterval = time.Minute
 )
 
-// queueLimits are counts of envelopes.
-type queueLimits struct{ queued, perFrame int }
-
-var (
-	controlLimits = queueLimits{queued: 2048, perFrame: 128}
-	eventLimits   = queueLimits{queued: 256, perFrame: 4}
-)
-
-type queuedEnvelope struct {
-	envelope link.Envelope
-	queuedAt time.Time
-}
-
 // sender is one queue to one peer, and the goroutine that writes it to a connection.
 type sender struct {
+	*queue
 	transport *Transport
 	peer      config.Node
+	isEvents  bool
 	dialer    dialer
-	limits    queueLimits
 	cancel    context.CancelFunc
-	wakeup    chan struct{}
 	// failedAt is the time of the last failure. Failures that continue until warnAt are logged.
 	failedAt, warnAt time.Time
-
-	mutex sync.Mutex
-	queue []queuedEnvelope
 }
 
 func startSender(t *Transport, peer config.Node, isEvents bool) *sender {
 	ctx, cancel := context.WithCancel(t.ctx)
-	s := &sender{transport: t, peer: peer, limits: controlLimits, cancel: cancel, wakeup: make(chan struct{}, 1)}
+	s := &sender{queue: newQueue(controlLimits, &t.Counters), transport: t, peer: peer, isEvents: isEvents, cancel: cancel}
 	s.dialer.lookUpHost = net.DefaultResolver.LookupHost
 	if isEvents {
 		s.limits = eventLimits
@@ -74,45 +56,6 @@ func startSender(t *Transport, peer config.Node, isEvents bool) *sender {
 		}
 	})
 	return s
-}
-
-// enqueue drops the oldest envelope of a full queue.
-func (s *sender) enqueue(envelope link.Envelope) {
-	s.mutex.Lock()
-	if len(s.queue) == s.limits.queued {
-		s.dropOldest()
-	}
-	s.queue = append(s.queue, queuedEnvelope{envelope: envelope, queuedAt: time.Now()})
-	s.mutex.Unlock()
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
-}
-
-func (s *sender) dropOldest() {
-	s.queue[0] = queuedEnvelope{}
-	s.queue = s.queue[1:]
-	s.transport.Counters.DroppedEnvelopes.Add(1)
-}
-
-// dequeue appends the envelopes of the next frame to envelopes.
-func (s *sender) dequeue(envelopes []link.Envelope) []link.Envelope {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.dropExpired()
-	count := min(len(s.queue), s.limits.perFrame)
-	for _, queued := range s.queue[:count] {
-		envelopes = append(envelopes, queued.envelope)
-	}
-	s.queue = slices.Delete(s.queue, 0, count)
-	return envelopes
-}
-
-func (s *sender) dropExpired() {
-	for len(s.queue) > 0 && time.Since(s.queue[0].queuedAt) > maxQueueDelay {
-		s.dropOldest()
-	}
 }
 
 // runConnection sends until ctx is done or the node's TLS files change, which needs a new handshake.
@@ -146,33 +89,30 @@ func (s *sender) createConnection() (*grpc.ClientConn, error) {
 
 // runStream returns nil once the peer has read everything that was sent with the TLS files of tlsVersion.
 func (s *sender) runStream(ctx context.Context, connection *grpc.ClientConn, tlsVersion uint64) error {
+	t := s.transport
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, streamPath)
+	if t.instance != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, instanceKey, t.instance, repliesKey, strconv.FormatBool(!s.isEvents))
+	}
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, streamPath)
 	if err != nil {
 		return err
 	}
-	var next frame
-	for s.transport.secrets.GetTLSVersion() == tlsVersion {
-		next.envelopes = s.dequeue(next.envelopes[:0])
-		if len(next.envelopes) == 0 {
-			select {
-			case <-s.wakeup:
-				continue
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		if err := stream.SendMsg(&next); errors.Is(err, io.EOF) {
-			// RecvMsg returns the stream's status.
-			return cmp.Or(stream.RecvMsg(&frame{}), err)
-		} else if err != nil {
-			return err
-		}
-		s.transport.Counters.SentBytes.Add(int64(next.byteCount))
-		clear(next.envelopes)
+	// Only a pool's member receives envelopes here. Any other sender receives the stream's status.
+	reading := startReading(ctx, func() error {
+		return t.readFrames(ctx, stream.RecvMsg, func() (topology.NodeID, error) { return topology.NodeID(s.peer.Name), nil })
+	})
+	err = s.writeFrames(reading, stream.SendMsg, func() bool { return t.secrets.GetTLSVersion() == tlsVersion })
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
 	}
-	return cmp.Or(stream.CloseSend(), stream.RecvMsg(&frame{}))
+	closeErr := stream.CloseSend()
+	<-reading.Done()
+	if readErr := context.Cause(reading); !errors.Is(readErr, io.EOF) {
+		return readErr
+	}
+	return cmp.Or(err, closeErr)
 }
 
 // handleFailure logs err if the failures persist, releases expired envelopes and waits before the next attempt.

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/link"
@@ -54,7 +55,9 @@ type Transport struct {
 	ControlInbox, EventInbox chan Delivery
 	Counters                 Counters
 
-	secrets  *pki.Store
+	secrets *pki.Store
+	// instance is the node's name within its pool, or "".
+	instance string
 	logger   *slog.Logger
 	topology atomic.Pointer[topology.Topology]
 	server   *grpc.Server
@@ -64,6 +67,8 @@ type Transport struct {
 	running sync.WaitGroup
 	mutex   sync.Mutex
 	senders map[senderKey]*sender
+	// replyQueues has an entry for each member of a pool that is connected.
+	replyQueues map[topology.NodeID]*queue
 }
 
 type senderKey struct {
@@ -79,22 +84,28 @@ func New(secrets *pki.Store, initial *topology.Topology, logger *slog.Logger) *T
 		secrets:      secrets,
 		logger:       logger,
 		senders:      map[senderKey]*sender{},
+		replyQueues:  map[topology.NodeID]*queue{},
 	}
+	_, t.instance = config.SplitMemberName(secrets.GetNodeName())
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.topology.Store(initial)
 	t.server = newServer(t)
 	return t
 }
 
-// Send queues envelope for the node named to, or drops it if the topology has no such node.
+// Send queues envelope for the node named to, or drops it if the topology has no such node, or it is a member that is not connected.
 func (t *Transport) Send(to topology.NodeID, envelope link.Envelope) {
 	key := senderKey{peer: to, isEvents: carriesEvents(envelope)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if replies := t.replyQueues[to]; replies != nil {
+		replies.enqueue(envelope)
+		return
+	}
 	queue := t.senders[key]
 	if queue == nil {
 		peer := t.topology.Load().FindPeer(to)
-		if peer == nil || t.ctx.Err() != nil {
+		if peer == nil || peer.IsPool || t.ctx.Err() != nil {
 			return
 		}
 		queue = startSender(t, peer.Node, key.isEvents)

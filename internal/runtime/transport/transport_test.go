@@ -161,8 +161,8 @@ func TestBlockedEventsDelayNeitherControlMessagesNorOtherPeers(t *testing.T) {
 	})
 	queue := edge.senders[senderKey{"aggregator-1", true}]
 	queue.mutex.Lock()
-	if len(queue.queue) > eventLimits.queued {
-		t.Errorf("%d envelopes are queued, above the limit of %d", len(queue.queue), eventLimits.queued)
+	if len(queue.envelopes) > eventLimits.queued {
+		t.Errorf("%d envelopes are queued, above the limit of %d", len(queue.envelopes), eventLimits.queued)
 	}
 	queue.mutex.Unlock()
 	f.requireConnection(edge, blocked, "aggregator-1")

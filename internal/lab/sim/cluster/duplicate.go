@@ -3,6 +3,8 @@ package cluster
 import (
 	"math/rand/v2"
 	"slices"
+
+	"kiwara.example/steer/internal/config/topology"
 )
 
 // duplicate is a second process under a node's name, with the connections that lead to it.
@@ -40,4 +42,23 @@ func (p *Process) selectReceiver(sender *Process) *Process {
 		}
 	}
 	return p
+}
+
+// findReceiver returns the process that gets what sender sends to the name to, or nil. The duplicates of a pool are further members.
+func (c *Cluster) findReceiver(sender *Process, to topology.NodeID) *Process {
+	p := c.processByID[to.GetEntry()]
+	switch {
+	case p == nil:
+		return nil
+	case !p.isPool:
+		return p.selectReceiver(sender)
+	case p.name == to:
+		return p
+	}
+	for _, other := range p.duplicates {
+		if other.process.name == to {
+			return other.process
+		}
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/link"
 )
@@ -11,6 +12,8 @@ import (
 // Message is an envelope in flight.
 type Message struct {
 	From, To *Process
+	// fromName is the name that From had when it sent the message.
+	fromName topology.NodeID
 	link.Envelope
 	SentAt, DeliverAt clock.Millis
 	IsLost            bool
@@ -121,7 +124,7 @@ func (n *network) deliver(now clock.Millis) {
 	}
 	for index := range queue {
 		m := &queue[index]
-		m.To.enqueue(input{from: m.From.ID, envelope: m.Envelope})
+		m.To.enqueue(input{from: m.fromName, envelope: m.Envelope})
 	}
 	clear(queue)
 	delete(n.inFlight, now)

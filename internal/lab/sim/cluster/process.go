@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"strconv"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -30,12 +31,15 @@ const (
 // ErrPanic is wrapped by the error of an Exit that was a panic.
 var ErrPanic = errors.New("panic")
 
-// Process is one node and its machine.
+// Process is one node and its machine. For a pool, each start is a new member with an empty disk.
 type Process struct {
 	ID   topology.NodeID
 	Role config.Role
 
-	cluster    *Cluster
+	cluster *Cluster
+	// name is ID, or that of the pool's member which the process runs.
+	name       topology.NodeID
+	isPool     bool
 	deployment *config.Deployment
 	random     *rand.Rand
 	// node is nil while the process is down.
@@ -98,7 +102,8 @@ func (CallFunc) Refuse() {}
 // AddProcess adds a process with an empty disk, which starts in the next quantum with deployment as its file.
 func (c *Cluster) AddProcess(configured config.Node, deployment *config.Deployment) *Process {
 	p := &Process{
-		ID: topology.NodeID(configured.Name), Role: configured.Role, cluster: c, deployment: deployment,
+		ID: topology.NodeID(configured.Name), Role: configured.Role, name: topology.NodeID(configured.Name), isPool: configured.IsPool,
+		cluster: c, deployment: deployment,
 		random: rand.New(rand.NewPCG(c.options.Seed, uint64(1+len(c.processes)))), disk: disk.New(), busyUntil: c.now,
 		cpu: cpuMeter{factor: c.options.CPUTimeFactors[configured.Role]},
 	}
@@ -126,7 +131,7 @@ func (p *Process) GetStartTime() clock.Millis { return p.startedAt }
 func (p *Process) Submit(call Call) { p.selectReceiver(nil).enqueue(input{call: call}) }
 
 func (p *Process) enqueue(next input) {
-	if p.node != nil && len(p.inbox) < maxInboxLength {
+	if p.node != nil && len(p.inbox) < maxInboxLength && (next.call == nil || p.node.HasCurrentOrders()) {
 		p.inbox = append(p.inbox, next)
 	} else if next.call != nil {
 		next.call.Refuse()
@@ -135,9 +140,13 @@ func (p *Process) enqueue(next input) {
 
 func (p *Process) start() (err error) {
 	c := p.cluster
+	if p.isPool {
+		name, _ := config.BuildMemberName(string(p.ID), strconv.FormatUint(p.random.Uint64(), 36)) // Such an instance is valid.
+		p.name, p.disk = topology.NodeID(name), disk.New()
+	}
 	p.disk.SetFull(p.fullDiskCount > 0)
 	options := node.Options{
-		Self: p.ID, Incarnation: p.random.Uint64() | 1, Deployment: p.deployment, Send: p.send,
+		Self: p.name, Incarnation: p.random.Uint64() | 1, Deployment: p.deployment, Send: p.send,
 		Logger: slog.New(p.log), FileSystem: p.disk, DataDirectory: DataDirectory,
 		DeploymentID: c.GetDeploymentID(), RunInBackground: p.runInBackground,
 		Observer: recorder.NewEdge(p.ID, c.topology, &p.records, func() int64 { return int64(c.now) }),
@@ -151,9 +160,9 @@ func (p *Process) start() (err error) {
 
 func (p *Process) send(to topology.NodeID, envelope link.Envelope) {
 	c := p.cluster
-	if target := c.processByID[to]; target != nil && p.node != nil && p.diskAfterPowerLoss == nil {
+	if target := c.findReceiver(p, to); target != nil && p.node != nil && p.diskAfterPowerLoss == nil {
 		sentAt := c.now + p.computeSyncTime() + clock.FromDuration(p.cpu.readElapsed())
-		p.outbox = append(p.outbox, Message{From: p, To: target.selectReceiver(p), Envelope: envelope, SentAt: sentAt, DeliverAt: sentAt + Quantum})
+		p.outbox = append(p.outbox, Message{From: p, fromName: p.name, To: target, Envelope: envelope, SentAt: sentAt, DeliverAt: sentAt + Quantum})
 	}
 }
 

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/admin/status"
+	"kiwara.example/steer/internal/base/sliceutil"
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/nodestatus"
+	"kiwara.example/steer/internal/protocol/telemetry"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/link"
+)
+
+// No settings list the members of a pool. A node knows those that have sent it a header recently, and the members do not
+// know each other. What named edges tell their peers, pop-agents and controllers therefore relay.
+
+const (
+	// memberTimeout is the silence after which a node forgets a member. None of that member's leases is fresh by then.
+	memberTimeout = telemetry.MaxAge
+	// stoppedMemberTimeout replaces memberTimeout for a member that was handing over.
+	stoppedMemberTimeout = 2 * nodestatus.Interval
+	// healthLifetime is how long a relay repeats one member's health, unless that member or a healthier one reports.
+	healthLifetime = clock.Second
+)
+
+// poolState is a node's part in the pools.
+type poolState struct {
+	// adminAddress and isAwaitingOrders are used on a member.
+	adminAddress     string
+	isAwaitingOrders bool
+	// healthiest is used on a relay, and is keyed by the pool.
+	healthiest map[topology.NodeID]memberHealth
+}
+
+type memberHealth struct {
+	member     topology.NodeID
+	health     *message.EdgeHealth
+	receivedAt clock.Millis
+}
+
+// HasCurrentOrders reports whether the node may serve players. A member starts with nothing but a deployment file, so it may
+// not until it has the settings and the freeze of the nodes that have disks.
+func (n *Node) HasCurrentOrders() bool { return !n.isAwaitingOrders }
+
+// checkOrders ends a member's wait once no reachable node has later orders. It gives the slower nodes ledgerTimeout to answer,
+// because the first may be cut off or on an old disk.
+func (n *Node) checkOrders() {
+	if !n.isAwaitingOrders {
+		return
+	}
+	peers := n.links.ListPeers(func(id topology.NodeID) bool { return !n.buildRoleFilter(config.RoleAggregator)(id) })
+	witnesses := slices.DeleteFunc(slices.Clone(peers), func(peer link.PeerState) bool {
+		return peer.Header.GetSettingsVersion() == 0 || n.now-peer.ReceivedAt > nodestatus.MaxAge
+	})
+	hasLaterOrders := func(peer link.PeerState) bool {
+		return peer.Header.SettingsVersion > n.settings.Version || peer.Header.FreezeRank > status.RankFreeze(n.freeze)
+	}
+	hasAllAnswers := len(witnesses) == len(peers) || n.now-n.startedAt >= ledgerTimeout
+	n.isAwaitingOrders = len(witnesses) == 0 || !hasAllAnswers || slices.ContainsFunc(witnesses, hasLaterOrders)
+}
+
+func rankHealth(health *message.EdgeHealth) int {
+	rank := sliceutil.CountMatches([]bool{health.GetHasTokens(), health.GetHasBatches(), health.GetHasAllowance()}, func(isSet bool) bool { return isSet })
+	if health.GetIsStarting() || health.GetIsDraining() {
+		return rank - 4
+	}
+	return rank
+}
+
+// relayHealth answers a member with the health of the healthiest one of its pool, and with a freeze order that it lacks.
+func (n *Node) relayHealth(member topology.NodeID, header *message.LinkHeader, health *message.EdgeHealth) {
+	best := n.healthiest[member.GetEntry()]
+	if best.member == member || n.now-best.receivedAt > healthLifetime || rankHealth(health) >= rankHealth(best.health) {
+		best = memberHealth{member, proto.CloneOf(health), n.now}
+		// The receiver has no link to that member, so the message proves no clock.
+		best.health.Clock, best.health.ObservedClocks, best.health.RenewedSessions = 0, nil, nil
+		n.healthiest[member.GetEntry()] = best
+	}
+	n.Send(member, best.health)
+	if header.GetFreezeRank() < n.links.FreezeRank {
+		n.Send(member, n.freeze)
+	}
+}
+
+func (n *Node) listMembers() []link.PeerState { return n.links.ListPeers(topology.NodeID.IsMember) }
+
+func (n *Node) deleteSilentMembers() {
+	for _, member := range n.listMembers() {
+		if silence := n.now - member.ReceivedAt; silence > memberTimeout || member.Header.GetIsStopping() && silence > stoppedMemberTimeout {
+			n.links.DeletePeer(member.ID)
+			delete(n.statuses, member.ID)
+		}
+	}
+}
+
+// announceStop lets the nodes forget a member soon after its exit, and without taking it for a failure.
+func (n *Node) announceStop() {
+	if !n.self.IsMember() || n.links.IsStopping {
+		return
+	}
+	n.links.IsStopping = true
+	for _, peer := range n.links.ListPeers(func(topology.NodeID) bool { return true }) {
+		n.links.RequestClock(n.now, peer.ID)
+	}
+}
+
+// ListFreezeReceipts returns the members that have the node's freeze order or a later one, and those that may lack it.
+func (n *Node) ListFreezeReceipts() (confirmed, unconfirmed []topology.NodeID) {
+	for _, member := range n.listMembers() {
+		if member.Header.GetFreezeRank() >= status.RankFreeze(n.freeze) {
+			confirmed = append(confirmed, member.ID)
+		} else if !member.Header.GetIsStopping() {
+			unconfirmed = append(unconfirmed, member.ID)
+		}
+	}
+	return confirmed, unconfirmed
+}
+
+// ExpandPools returns t with the members that report to this ledger in place of their pools.
+func (n *Node) ExpandPools(t *topology.Topology) *topology.Topology {
+	return nodestatus.ExpandPools(t, n.statuses)
+}
