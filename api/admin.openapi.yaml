@@ -1251,6 +1251,43 @@ components:
         - address
         - admin_address
       type: object
+    NodeFreeze:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        changed_at:
+          format: date-time
+          type: string
+        confirmed_members:
+          description: The edges of pools that have shown this node the order.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        credential:
+          description: The token's kind, and the first 8 digits of its SHA-256 digest.
+          pattern: ^[ -~]{0,200}$
+          type: string
+        is_frozen:
+          type: boolean
+        reason:
+          type: string
+        source_address:
+          description: In the form 'A via B', only B was observed, and B named A.
+          pattern: ^[ -~]{0,200}$
+          type: string
+        unconfirmed_members:
+          description: The other edges of pools that this node has heard in the last 15 s.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - is_frozen
+      type: object
     NodeFreezeRequest:
       additionalProperties: false
       properties:
@@ -2343,7 +2380,7 @@ paths:
       summary: Check that one edge can load files
   /v1/node/freeze:
     put:
-      description: Served by the roles [edge ledger].
+      description: Served by the roles [edge ledger pop-agent].
       operationId: setNodeFreeze
       requestBody:
         content:
@@ -2356,7 +2393,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: "#/components/schemas/Freeze"
+                $ref: "#/components/schemas/NodeFreeze"
           description: OK
         default:
           content:
@@ -2398,7 +2435,7 @@ paths:
       summary: Get one ledger's incidents and timeline
   /v1/node/ledgers:
     get:
-      description: Served by the roles [edge].
+      description: Served by the roles [edge pop-agent].
       operationId: getNodeLedgers
       responses:
         "200":
@@ -2415,7 +2452,7 @@ paths:
           description: Error
       security:
         - node-api: []
-      summary: List the ledgers in one edge's settings
+      summary: List the ledgers in one node's settings
   /v1/node/resume:
     post:
       description: Served by the roles [controller].

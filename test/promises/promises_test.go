@@ -54,7 +54,9 @@ type workload struct {
 	field *fieldProfile
 	// environment is added to that of each node.
 	environment []string
-	run         func(context.Context, *run)
+	// usesPool replaces the edges by one pool behind a balancer.
+	usesPool bool
+	run      func(context.Context, *run)
 }
 
 // run is one recording.
@@ -63,6 +65,8 @@ type run struct {
 	deployment *config.Deployment
 	capDollars float64
 	streamID   uint64
+	// pool is nil unless the workload uses one.
+	pool *edgePool
 	// clients are the workers that run until the workload returns.
 	clients sync.WaitGroup
 }
@@ -148,6 +152,9 @@ func recordRun(t *testing.T, load workload) *record {
 	if load.field != nil {
 		describeField(deployment, &w.record, w.audienceCount)
 	}
+	if load.usesPool {
+		replaceEdgesByPool(deployment)
+	}
 	cluster := launchertest.StartCluster(t, launcher.Options{Binary: binary, Directory: directory, Environment: load.environment, Instructions: supervision.Instructions{
 		Origin: supervision.NewInstant(w.origin), HistoryDirectory: filepath.Join(directory, "history"),
 	}}, deployment)
@@ -155,6 +162,9 @@ func recordRun(t *testing.T, load workload) *record {
 		w.publicURLs[node.Name] = "http://" + node.PublicAddress
 	}
 	r := &run{injector: newInjector(t, w, cluster, deployment.Nodes), deployment: deployment, capDollars: capDollars}
+	if load.usesPool {
+		r.startPool()
+	}
 	r.runClients(load.run)
 	w.record.EndMs = w.getTimeMs()
 	require.NoError(t, cluster.Terminate(config.RoleEdge))
@@ -191,7 +201,9 @@ func (r *run) runClients(runWorkload func(context.Context, *run)) {
 	r.startPlayers(ctx, 0, earlyPhaseCount)
 	metricsClient := r.newHTTPClient(pki.ReadOnly)
 	for edge := range edgeNames {
-		r.clients.Go(func() { r.sampleEdge(ctx, metricsClient, edge) })
+		if r.pool == nil {
+			r.clients.Go(func() { r.sampleEdge(ctx, metricsClient, edge) })
+		}
 	}
 	r.clients.Go(func() { r.superviseNodes(ctx) })
 	runWorkload(ctx, r)

@@ -240,8 +240,10 @@ func (c *Cluster) Terminate(roles ...config.Role) (err error) {
 	results := make(chan error)
 	count := 0
 	c.mutex.Lock()
-	for _, node := range c.deployment.Nodes {
-		if process := c.processes[node.Name]; slices.Contains(roles, node.Role) && process != nil && !process.HasExited() {
+	for name, process := range c.processes {
+		entry, _ := config.SplitMemberName(name)
+		hasRole := func(node config.Node) bool { return node.Name == entry && slices.Contains(roles, node.Role) }
+		if slices.ContainsFunc(c.deployment.Nodes, hasRole) && !process.HasExited() {
 			count++
 			go func() { results <- process.Terminate() }()
 		}

@@ -16,18 +16,8 @@ import (
 	"kiwara.example/steer/internal/runtime/node"
 )
 
-// startPoolTrial makes each edge a pool. Every start of its process is then a new member with an empty disk.
-func startPoolTrial(t *testing.T, scenarioText string, edits ...func(*config.Deployment)) *trial {
-	return startTrial(t, scenarioText, engine.Options{EditDeployment: func(d *config.Deployment) {
-		for index := range d.Nodes {
-			if configured := &d.Nodes[index]; configured.Role == config.RoleEdge {
-				configured.IsPool, configured.PrepaidSeats = true, 0
-			}
-		}
-		for _, edit := range edits {
-			edit(d)
-		}
-	}})
+func startPoolTrial(t *testing.T, scenarioText string) *trial {
+	return startTrial(t, scenarioText, engine.Options{EditDeployment: engine.ConvertEdgesToPools})
 }
 
 func isJoin(sent player.Report, received player.Directive) bool {
@@ -40,7 +30,7 @@ func (tr *trial) replaceMembers() {
 
 func TestNewMembersObeyAFreezeWithoutTheLedger(t *testing.T) {
 	t.Parallel()
-	tr := startPoolTrial(t, smallWorld+"events: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3}]")
+	tr := startPoolTrial(t, smallWorld+"budget: {cap_ratio: 3}\nevents: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3}]")
 	restartLedgers := cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
 	agents := tr.Cluster.ListProcesses(config.RolePopAgent)
 	tr.call(agents[0], func(now clock.Millis, n *node.Node) error { return storeFreeze(n, newFreezeOrder(now, true, "test")) })

@@ -22,3 +22,12 @@ func (s *Simulation) BalanceRequests(random *rand.Rand) (undo func()) {
 	})
 	return func() { isActive = false }
 }
+
+// ConvertEdgesToPools is an Options.EditDeployment. Every start of an edge's process is then a new member with an empty disk.
+func ConvertEdgesToPools(deployment *config.Deployment) {
+	for index := range deployment.Nodes {
+		if configured := &deployment.Nodes[index]; configured.Role == config.RoleEdge {
+			configured.IsPool, configured.PrepaidSeats = true, 0
+		}
+	}
+}

@@ -1,0 +1,128 @@
+//go:build extended
+
+package promises
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/launcher"
+	"kiwara.example/steer/internal/lab/launcher/launchertest"
+	"kiwara.example/steer/internal/lab/require"
+)
+
+var maxMemberCount = flag.Int("members", 0, "number of edges to which TestPoolScalesUnderLoad grows its pool; 0 skips that test")
+
+const (
+	minMemberCount = 3
+	// poolPhaseMs is the time between two changes of the pool's size.
+	poolPhaseMs = 30_000
+)
+
+// edgePool is the autoscaler and the balancer of a pool.
+type edgePool struct {
+	balancer     *launchertest.Balancer
+	members      []launcher.Member
+	startedCount int
+}
+
+// replaceEdgesByPool keeps only the first edge's entry.
+func replaceEdgesByPool(deployment *config.Deployment) {
+	deployment.Nodes = slices.DeleteFunc(deployment.Nodes, func(node config.Node) bool { return slices.Contains(edgeNames[1:], node.Name) })
+	pool := &deployment.Nodes[slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == edgeNames[0] })]
+	pool.IsPool, pool.PrepaidSeats = true, 0
+}
+
+// startPool makes each of edgeNames lead to the balancer.
+func (r *run) startPool() {
+	address := r.nodes[slices.IndexFunc(r.nodes, func(node config.Node) bool { return node.IsPool })].PublicAddress
+	r.pool = &edgePool{balancer: launchertest.StartBalancer(r.t, address)}
+	for _, name := range edgeNames {
+		r.world.publicURLs[name] = "http://" + address
+	}
+	r.cluster.Arguments = map[config.Role][]string{config.RoleEdge: {"--shutdown-delay", "2s"}}
+	r.growPool(minMemberCount)
+}
+
+func (r *run) growPool(memberCount int) {
+	for pool := r.pool; len(pool.members) < memberCount; pool.startedCount++ {
+		member, err := r.cluster.StartMember(edgeNames[0], fmt.Sprint(pool.startedCount))
+		require.NoError(r.t, err)
+		pool.members = append(pool.members, member)
+		pool.balancer.AddBackend(member.PublicAddress, func() bool {
+			return sendJSON(r.t.Context(), http.DefaultClient, http.MethodGet, "http://"+member.AdminAddress+"/readyz", nil, &struct{}{}) == nil
+		})
+	}
+}
+
+// shrinkPool stops random members at once until memberCount are left.
+func (r *run) shrinkPool(memberCount int, signal syscall.Signal, random *rand.Rand) {
+	members := r.pool.members
+	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	var exits sync.WaitGroup
+	for _, member := range members[memberCount:] {
+		r.acquireNodes(member.Name)
+		exits.Go(func() {
+			member.Signal(signal)
+			if err := member.Wait(); signal == syscall.SIGTERM {
+				r.reportError(err)
+			}
+		})
+	}
+	exits.Wait()
+	r.pool.members = members[:memberCount]
+}
+
+func TestPoolScalesUnderLoad(t *testing.T) {
+	if *maxMemberCount == 0 {
+		t.Skip("takes 6 minutes; run it with -members 30")
+	}
+	var startMs int64
+	profile := &fieldProfile{PlayerKinds: allPlayerKinds, GatedProviders: allProviders}
+	r := recordRun(t, workload{windowMs: hourMs, paidKbps: pacedCapKbps, field: profile, usesPool: true, run: func(ctx context.Context, r *run) {
+		r.startPlayers(ctx, earlyPhaseCount, phaseCount)
+		r.waitForPlayback(1)
+		sleepFor(ctx, settledMs-r.world.getTimeMs())
+		startMs = r.world.getTimeMs()
+		random := r.newRandom()
+		for _, change := range []func(){
+			func() { r.growPool(*maxMemberCount) },
+			func() { r.shrinkPool(*maxMemberCount*2/3, syscall.SIGKILL, random) },
+			func() { r.shrinkPool(min(minMemberCount, len(r.pool.members)), syscall.SIGTERM, random) },
+		} {
+			change()
+			sleepFor(ctx, poolPhaseMs)
+			t.Logf("%6d ms: %d edges are ready", r.world.getTimeMs(), len(r.pool.balancer.ListReady()))
+		}
+	}})
+	runChecks(t, r, "arrivals", "budget", "commitments", "durability", "fencing", "freshness", "gates")
+
+	var joinCount, failedCount int
+	for _, e := range r.Exchanges {
+		if e.Path == noPop && !e.IsLeaving && e.SentMs >= startMs && e.SentMs < r.EndMs-2*replyTimeoutMs {
+			joinCount++
+			if e.TakenMs == noTime {
+				failedCount++
+				t.Logf("%6d ms: a join failed", e.SentMs)
+			}
+		}
+	}
+	beforeKbps := computeMeanCeiling(r, startMs-poolPhaseMs, startMs)
+	var shares []float64
+	for fromMs := startMs; fromMs+10_000 <= r.EndMs; fromMs += 10_000 {
+		shares = append(shares, computeMeanCeiling(r, fromMs, fromMs+10_000)/beforeKbps)
+	}
+	summary := fmt.Sprintf("%d of %d joins failed, and the mean ceiling in each 10 s was %.3f of %.0f kbit/s", failedCount, joinCount, shares, beforeKbps)
+	t.Log(summary)
+	if 1000*failedCount >= joinCount || slices.Min(shares) < 0.98 {
+		t.Errorf("%s; expected under 0.1%% and at least 0.98", summary)
+	}
+}
