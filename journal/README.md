@@ -54,6 +54,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 ## Edges and transport
 
 - [One edge core, with pushes](edge-core.md)
+- [Edges without names](pools.md)
 - [The edge's session table](session-table.md)
 - [One connection for each player](connections.md)
 - [The player API](player-api.md)

@@ -22,6 +22,9 @@ that makes today's rule safe. Anonymous edges therefore cost one of three things
 
 The same argument shows that `duplicate-edge-and-agent` has no fix that keeps admission without the ledger.
 
+**Pools** took the third: each aggregator leases one share for all pools, with the edges' own rule. Letting the members lease their pool's share makes every pool a duplicated edge, so one duplicated agent grants 200%.
+Ledgers or controllers as witnesses would end admission during their outage. An agent that no edge reaches does not answer the aggregators, or the shares would stay with it.
+
 ## What was closed instead
 
 | Case | Fix | Cost |

@@ -18,12 +18,16 @@ type gateCommand struct {
 }
 
 func (c *gateCommand) Run(ctx context.Context) error {
+	pools, err := c.buildPools()
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err
 	}
 	return sidecar.Run(ctx, listener, sidecar.Options{
 		Pop: c.Pop, Provider: c.Provider, SecretsDirectory: c.Secrets, EdgeURLs: buildNodeURLs(c.Edges), AgentURLs: buildNodeURLs(c.Agents),
-		MediaURL: c.MediaURL, StreamMapPaths: c.StreamMap, StatePath: c.State, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Pools: pools, MediaURL: c.MediaURL, StreamMapPaths: c.StreamMap, StatePath: c.State, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
 }

@@ -33,10 +33,14 @@ func (c *popReporterCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	pools, err := c.buildPools()
+	if err != nil {
+		return err
+	}
 	return reporter.Run(ctx, reporter.Options{
 		Pop: c.Pop, CapacityKbps: c.CapacityKbps, RampLimit: c.RampLimit, LowestKbps: c.LowestKbps,
 		AccessLogPath: c.AccessLog, StatePath: c.MeterState, NginxURL: c.MediaURL,
-		AgentURLs: buildNodeURLs(c.Agents), EdgeURLs: buildNodeURLs(c.Edges),
+		AgentURLs: buildNodeURLs(c.Agents), EdgeURLs: buildNodeURLs(c.Edges), Pools: pools,
 		Client: client, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
 }

@@ -109,6 +109,7 @@ func TestCommandsOnRealProcesses(t *testing.T) {
 		"UpWithDirectPlayers":        testDirectPlayers,
 		"ClusterWithAMachineRestart": testCluster,
 		"EdgesBehindABalancer":       testEdgesBehindBalancer,
+		"PopFindsAPool":              testPopFindsPool,
 		"InitBootstrapAndRoles":      testDeployment,
 		"InterruptedUpLeavesNoNode":  func(s shell) { testLauncherExit(s, syscall.SIGINT) },
 		"KilledLauncherLeavesNoNode": func(s shell) { testLauncherExit(s, syscall.SIGKILL) },

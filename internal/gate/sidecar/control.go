@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ var errNoAnswer = errors.New("no node granted the request")
 type node struct {
 	baseURL string
 	logger  *slog.Logger
+	// client is nil, or replaces the server's.
+	client *http.Client
 	// isFailing puts the node last in the order of attempts.
 	isFailing atomic.Bool
 }
@@ -37,6 +40,12 @@ func newNodes(baseURLs []string, logger *slog.Logger) (nodes []*node) {
 		nodes = append(nodes, &node{baseURL: strings.TrimSuffix(baseURL, "/"), logger: logger.With("node", baseURL)})
 	}
 	return nodes
+}
+
+func (s *server) newPoolEdge(baseURL string) *node {
+	edge := newNodes([]string{baseURL}, s.options.Logger)[0]
+	edge.client = s.options.Pools.Client
+	return edge
 }
 
 // recordResult logs when the node starts or stops failing.
@@ -97,7 +106,7 @@ func (s *server) openReply(ctx context.Context, target *node, uri string, expect
 	if err != nil {
 		return nil, errors.Unwrap(err)
 	}
-	response, err := s.client.Do(request)
+	response, err := cmp.Or(target.client, s.client).Do(request)
 	if err != nil {
 		return nil, errors.Unwrap(err)
 	}
@@ -115,7 +124,7 @@ func (p platform) RequestGrant(ctx context.Context, query string) (signedGrant s
 	if ctx.Done() != nil {
 		p.onHold()
 	}
-	edges := slices.Clone(p.server.edges)
+	edges := append(p.server.poolEdges.List(), p.server.edges...)
 	rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
 	edges = sortAttempts(edges, p.session.edge.Load())
 	err = errNoAnswer

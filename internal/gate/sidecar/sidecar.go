@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/runtime/discovery"
 	"kiwara.example/steer/internal/runtime/pki"
 	"kiwara.example/steer/internal/storage/durable"
 )
@@ -40,6 +41,7 @@ type Options struct {
 	SecretsDirectory string
 	// EdgeURLs and AgentURLs are base URLs. The pop-agent comes before its standby.
 	EdgeURLs, AgentURLs []string
+	Pools               discovery.Pools
 	// MediaURL is the base URL at which nginx serves the media root without the gate.
 	MediaURL       string
 	StreamMapPaths []string
@@ -55,6 +57,7 @@ type server struct {
 	media         *mediaRoot
 	client        *http.Client
 	edges, agents []*node
+	poolEdges     discovery.Edges[node]
 	held          heldRequests
 	arrivals      arrivalTracker
 	// unknownLookups and failingLookups are the slots for requests to the edges that answer, and to the others.
@@ -93,6 +96,7 @@ func Run(ctx context.Context, listener net.Listener, options Options) (err error
 	for _, edge := range s.edges {
 		group.Go(func() { s.receivePushes(ctx, edge) })
 	}
+	group.Go(func() { s.poolEdges.Watch(ctx, options.Pools, options.Logger, s.newPoolEdge, s.receivePushes) })
 	group.Go(func() { s.runMaintenance(ctx) })
 	httpServer := &http.Server{Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: idleConnectionTimeout}
 	context.AfterFunc(ctx, func() { _ = httpServer.Close() })

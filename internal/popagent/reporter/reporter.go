@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/protocol/popreport"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/discovery"
 )
 
 const (
@@ -46,6 +47,7 @@ type Options struct {
 	// AgentURLs are the base URLs of the PoP's pop-agent and, if it has one, of its standby.
 	AgentURLs []string
 	EdgeURLs  []string
+	Pools     discovery.Pools
 	// Client has the provider's credential.
 	Client *http.Client
 	Logger *slog.Logger
@@ -56,6 +58,7 @@ type reporter struct {
 	meter        *meter
 	agents       []*popreport.Client
 	shippers     []*shipper
+	poolShippers discovery.Edges[shipper]
 	isNginxUp    atomic.Bool
 	lastAdvertAt clock.Millis
 	// saving delivers the reading that is being saved, and is nil if none is.
@@ -92,6 +95,10 @@ func Run(ctx context.Context, options Options) error {
 		r.shippers = append(r.shippers, next)
 		running.Go(func() { next.run(ctx) })
 	}
+	running.Go(func() {
+		create := func(url string) *shipper { return newShipper(options.Pools.Client, url, options.Logger) }
+		r.poolShippers.Watch(ctx, options.Pools, options.Logger, create, func(ctx context.Context, next *shipper) { next.run(ctx) })
+	})
 	r.isNginxUp.Store(true)
 	r.probeNginx(ctx)
 	running.Go(func() { r.watchNginx(ctx) })
@@ -123,7 +130,7 @@ func (r *reporter) runTimers(ctx context.Context) error {
 
 func (r *reporter) readLog(now clock.Millis) error {
 	return r.meter.read(now, func(lines []byte) {
-		for _, next := range r.shippers {
+		for _, next := range append(r.poolShippers.List(), r.shippers...) {
 			next.enqueue(lines)
 		}
 	})

@@ -39,7 +39,12 @@ func getHost(address string) string {
 // NewHTTPClient returns a client that trusts the deployment's authorities and sends the token of credential with
 // each request. It reads both again at most every ReloadInterval, and follows no redirect.
 func NewHTTPClient(directory string, credential Credential) (*http.Client, error) {
-	transport := &bearerTransport{directory: directory, credential: credential}
+	return NewNamedHTTPClient(directory, credential, "")
+}
+
+// NewNamedHTTPClient is NewHTTPClient for servers whose certificates have serverName, unless that is "", in place of the URL's host.
+func NewNamedHTTPClient(directory string, credential Credential, serverName string) (*http.Client, error) {
+	transport := &bearerTransport{directory: directory, credential: credential, serverName: serverName}
 	if err := transport.reload(); err != nil {
 		return nil, err
 	}
@@ -61,6 +66,7 @@ func GetCertificatePath(directory, name string) string { return buildNodePath(di
 type bearerTransport struct {
 	directory  string
 	credential Credential
+	serverName string
 
 	mutex    sync.Mutex
 	loadedAt time.Time
@@ -78,7 +84,7 @@ func (t *bearerTransport) reload() error {
 	t.token = token
 	if t.next == nil || !t.next.TLSClientConfig.RootCAs.Equal(trusted) {
 		t.next = &http.Transport{
-			TLSClientConfig:     &tls.Config{RootCAs: trusted},
+			TLSClientConfig:     &tls.Config{RootCAs: trusted, ServerName: t.serverName},
 			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 			TLSHandshakeTimeout: dialTimeout,
 			IdleConnTimeout:     idleConnectionTimeout,

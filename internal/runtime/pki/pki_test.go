@@ -262,3 +262,22 @@ func TestOnlyLoopbackAddressesArePlaintext(t *testing.T) {
 		}
 	}
 }
+
+func TestNamedHTTPClientVerifiesItsNameInPlaceOfTheHost(t *testing.T) {
+	directory := createDirectory(t)
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Listener = tls.NewListener(server.Listener, openStore(t, directory, edgeNode).NewServerConfig())
+	server.Start()
+	defer server.Close()
+	for name, expectSuccess := range map[string]bool{"edge.steer.internal": true, "ledger.steer.internal": false} {
+		client, err := NewNamedHTTPClient(directory, Backend, name)
+		require.NoError(t, err)
+		response, err := client.Get("https://" + server.Listener.Addr().String())
+		if err == nil {
+			_ = response.Body.Close()
+		}
+		if (err == nil) != expectSuccess {
+			t.Errorf("%s: error %v, expected success: %t", name, err, expectSuccess)
+		}
+	}
+}

@@ -1,0 +1,21 @@
+# Edges without names
+
+**Problem.** Each edge needed an entry, a certificate, a disk and a settings change, and an audience grows tenfold in minutes. The list of edges also served five protocols: the controllers' batches, the shares of a declared
+headroom, the peers' health, the freeze, and the status.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where is a pool declared? | As an entry of `nodes` with `pool: true`. Certificates, rotation, revocation, merges and restores needed no change. | A list `pools`, which repeats all of those. |
+| Who lists the members? | Nobody. Each node keeps those that it has heard in 15 s, the lifetime of a fresh lease. | The ledger's log: no edge could join during its outage, and each start would be a settings version. |
+| How does a node reply? | On the member's control stream, whose metadata has the name within the pool. The certificate proves only the pool. | An announced address, which needs a route to each member and a second connection. |
+| How do the status and the restore see members? | `Topology.WithMembers` replaces each pool by the members that have a status, so that code is unchanged. An empty pool stays as one silent edge. | A second code path for each figure. |
+| How does a member compare its health? | Pop-agents and controllers answer with the healthiest member's. | A mesh, which is quadratic. No comparison: an outage of the pop-agents would make the balancer drop every member. |
+| How does a new member learn a freeze? | Each link header ranks the sender's freeze, as it already names the settings. The member serves once no header is ahead. | Waiting for the ledger, which a freeze must not need. |
+| Who confirms a freeze? | The ledgers and pop-agents, from their members' headers. | Calls from the operator to each member, whose address it does not know. |
+| Who holds a declared headroom? | [The aggregators](declared-headroom.md). | |
+
+**Lost.** A member has no stored positions, and gets no announcements of renewed sessions; [the manual](../docs/pools.md#limits) has the effects. Relaying the announcements costs each member the keys of all others.
+
+These are reasoned and simulated, not searched exhaustively.
+
+**Tests.** `internal/runtime/node/pool_test.go`, `internal/lab/sim/systemtest/pool_test.go`, and `TestPoolScalesUnderLoad` on real processes.
