@@ -19,3 +19,8 @@ headroom, the peers' health, the freeze, and the status.
 These are reasoned and simulated, not searched exhaustively.
 
 **Tests.** `internal/runtime/node/pool_test.go`, `internal/lab/sim/systemtest/pool_test.go`, and `TestPoolScalesUnderLoad` on real processes.
+
+## The chart's bootstrap
+
+A bootstrap must run once, but an init container runs at every start. `Release.IsInstall` is always true under `helm template`, and a pre-install hook runs again after an uninstall that kept the volumes. Asking the
+peers fails at the first start, when all of them are silent. So the installer sets a deadline. Until then, a bootstrap on a lost volume gives a replica that is as old as the deployment, which the recovery rule already tolerates.

@@ -32,6 +32,7 @@ import (
 	"kiwara.example/steer/internal/runtime/node"
 	"kiwara.example/steer/internal/runtime/pki"
 	"kiwara.example/steer/internal/runtime/transport"
+	"kiwara.example/steer/internal/storage/replica"
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
@@ -91,9 +92,15 @@ func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
 	return deployment, self, nil
 }
 
-type bootstrapCommand struct{ nodeFlags }
+type bootstrapCommand struct {
+	nodeFlags
+	Until time.Time `help:"Succeed without a change if the store exists, or after this RFC 3339 time. For a script that precedes every start." placeholder:"TIME"`
+}
 
 func (c *bootstrapCommand) Run() error {
+	if !c.Until.IsZero() && time.Now().After(c.Until) {
+		return nil
+	}
 	if _, err := c.checkDeployment(settings.CheckStoredSize); err != nil {
 		return err
 	}
@@ -104,7 +111,11 @@ func (c *bootstrapCommand) Run() error {
 	if self.Role != config.RoleController && self.Role != config.RoleLedger {
 		return fmt.Errorf("%s has role %s; only controllers and ledgers are bootstrapped", self.Name, self.Role)
 	}
-	return node.Bootstrap(deployment, topology.NodeID(self.Name), vfs.Default, c.Data)
+	err = node.Bootstrap(deployment, topology.NodeID(self.Name), vfs.Default, c.Data)
+	if !c.Until.IsZero() && errors.Is(err, replica.ErrExists) {
+		return nil
+	}
+	return err
 }
 
 // nodeCommand runs a node of the role that the command is named after.

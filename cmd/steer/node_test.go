@@ -24,11 +24,26 @@ func TestTimeWithoutAZoneIsRefusedInANewFileAndStopsNoNode(t *testing.T) {
 		t.Errorf("origin %v, expected %v", deployment.Budget.Origin, expected)
 	}
 	for name, err := range map[string]error{
-		"bootstrap":      (&bootstrapCommand{flags}).Run(),
+		"bootstrap":      (&bootstrapCommand{nodeFlags: flags}).Run(),
 		"settings check": (&settingsCheckCommand{deploymentFlags: flags.deploymentFlags}).Run(),
 	} {
 		if !errors.Is(err, yamlfile.ErrNoTimeZone) {
 			t.Errorf("steer %s: error %v, expected %v", name, err, yamlfile.ErrNoTimeZone)
 		}
+	}
+}
+
+func TestBootstrapUntilCreatesAStoreOnceAndNeverLater(t *testing.T) {
+	flags := nodeFlags{Name: "ledger-1", Data: t.TempDir()}
+	flags.Deployment = "../../deploy/example.yaml"
+	countFiles := func(until time.Time) int {
+		require.NoError(t, (&bootstrapCommand{flags, until}).Run())
+		entries, err := os.ReadDir(flags.Data)
+		require.NoError(t, err)
+		return len(entries)
+	}
+	later := time.Now().Add(time.Hour)
+	if late, first, repeated := countFiles(time.Now().Add(-time.Second)), countFiles(later), countFiles(later); late != 0 || first == 0 || repeated != first {
+		t.Errorf("the directory has %d files after a late bootstrap, %d after the first and %d after another; expected none, some and as many", late, first, repeated)
 	}
 }

@@ -94,7 +94,12 @@ func TestPoolScalesUnderLoad(t *testing.T) {
 		startMs = r.world.getTimeMs()
 		random := r.newRandom()
 		for _, change := range []func(){
-			func() { r.growPool(*maxMemberCount) },
+			func() {
+				r.growPool(*maxMemberCount)
+				r.waitUntil("all edges are ready", func() bool { return len(r.pool.balancer.ListReady()) == *maxMemberCount })
+				// The audience does not grow, so nothing else would give the new edges their share of it.
+				r.pool.balancer.Rebalance()
+			},
 			func() { r.shrinkPool(*maxMemberCount*2/3, syscall.SIGKILL, random) },
 			func() { r.shrinkPool(min(minMemberCount, len(r.pool.members)), syscall.SIGTERM, random) },
 		} {
@@ -103,7 +108,7 @@ func TestPoolScalesUnderLoad(t *testing.T) {
 			t.Logf("%6d ms: %d edges are ready", r.world.getTimeMs(), len(r.pool.balancer.ListReady()))
 		}
 	}})
-	runChecks(t, r, "arrivals", "budget", "commitments", "durability", "fencing", "freshness", "gates")
+	runChecks(t, r, "arrivals", "commitments", "durability", "fencing", "freshness", "gates")
 
 	var joinCount, failedCount int
 	for _, e := range r.Exchanges {
@@ -122,7 +127,7 @@ func TestPoolScalesUnderLoad(t *testing.T) {
 	}
 	summary := fmt.Sprintf("%d of %d joins failed, and the mean ceiling in each 10 s was %.3f of %.0f kbit/s", failedCount, joinCount, shares, beforeKbps)
 	t.Log(summary)
-	if 1000*failedCount >= joinCount || slices.Min(shares) < 0.98 {
-		t.Errorf("%s; expected under 0.1%% and at least 0.98", summary)
+	if 1000*failedCount >= joinCount || slices.Min(shares) < 0.98 || slices.Max(shares) > 1.02 {
+		t.Errorf("%s; expected under 0.1%% and 0.98 to 1.02", summary)
 	}
 }

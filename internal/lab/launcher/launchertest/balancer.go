@@ -5,13 +5,19 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
-// probeInterval is the period of a Balancer's readiness probes.
-const probeInterval = time.Second
+const (
+	// probeInterval is the period of a Balancer's readiness probes.
+	probeInterval = time.Second
+	// quietTimeout is shorter than a player's report interval.
+	quietTimeout = 500 * time.Millisecond
+)
 
 // Balancer is a layer-4 load balancer that, like a Kubernetes Service, sends each connection to a random backend that was
 // ready at its last probe, and does not retry.
@@ -20,6 +26,8 @@ type Balancer struct {
 	// isReady is keyed by the backend's address.
 	isReady map[string]bool
 	ctx     context.Context
+	// rebalanceCount counts the calls of Rebalance.
+	rebalanceCount atomic.Int64
 }
 
 // StartBalancer listens on address until the end of the test.
@@ -81,5 +89,16 @@ func (b *Balancer) forward(client net.Conn) {
 		_, _ = io.Copy(backend, client)
 		_ = backend.Close()
 	}()
-	_, _ = io.Copy(client, backend)
+	rebalanceCount, buffer := b.rebalanceCount.Load(), make([]byte, 16<<10)
+	for {
+		_ = backend.SetReadDeadline(time.Now().Add(quietTimeout + rand.N(probeInterval)))
+		length, err := backend.Read(buffer)
+		_, writeErr := client.Write(buffer[:length])
+		if writeErr != nil || err != nil && (!os.IsTimeout(err) || b.rebalanceCount.Load() != rebalanceCount) {
+			return
+		}
+	}
 }
+
+// Rebalance closes each open connection once its backend has sent nothing for quietTimeout or a little longer.
+func (b *Balancer) Rebalance() { b.rebalanceCount.Add(1) }
