@@ -90,6 +90,8 @@ func TestPoolScalesUnderLoad(t *testing.T) {
 	r := recordRun(t, workload{windowMs: hourMs, paidKbps: pacedCapKbps, field: profile, usesPool: true, run: func(ctx context.Context, r *run) {
 		r.startPlayers(ctx, earlyPhaseCount, phaseCount)
 		r.waitForPlayback(1)
+		// The edges that start later must reject the first epoch too.
+		r.restartNodes([]string{r.cluster.ListLeaders(config.RoleController)[0]}, func() {})
 		sleepFor(ctx, settledMs-r.world.getTimeMs())
 		startMs = r.world.getTimeMs()
 		random := r.newRandom()
