@@ -85,7 +85,7 @@ func (l *Ledger) ProposeResume(now clock.Millis, author, reason string) error {
 	if l.evidence == nil {
 		return errors.New("no edge has reported since the halt")
 	}
-	recovered, isComplete, err := l.evidence.mergeReceipts(l.state, now)
+	recovered, isComplete, err := l.evidence.mergeReceipts(l.state, l.expandPools(l.state.GetSettings()), now)
 	if err = cmp.Or(err, l.requireEdgesWithSettings(now)); err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (l *Ledger) RequireRunning(now clock.Millis) error {
 	for key := range l.leadership.requests {
 		isVerified[key.edge] = isVerified[key.edge] || l.leadership.findRecentRequest(key, now) != nil
 	}
-	for _, edge := range l.state.model.Topology.ListNodes(config.RoleEdge) {
+	for _, edge := range l.expandPools(l.state.GetSettings()).ListNodes(config.RoleEdge) {
 		if !isVerified[edge] {
 			return fmt.Errorf("%s has not shown that the log has its allowance", edge)
 		}
@@ -117,8 +117,7 @@ func (l *Ledger) RequireRunning(now clock.Millis) error {
 
 // mergeReceipts returns a copy of halted with the money of the edges' receipts. isComplete is false if an edge has lost
 // its receipt, or has left the deployment. The receipts then do not bound the window's spend.
-func (e *evidence) mergeReceipts(halted *State, now clock.Millis) (recovered *State, isComplete bool, err error) {
-	t := halted.model.Topology
+func (e *evidence) mergeReceipts(halted *State, t *topology.Topology, now clock.Millis) (recovered *State, isComplete bool, err error) {
 	recovered = &State{history: halted.history, model: halted.model, meter: halted.meter, targetKbps: halted.targetKbps}
 	recovered.terms = halted.terms.raisePrices(halted.history.GetCurrentMessage().FormerPrices)
 	var unreachable, unaccounted []string
@@ -128,6 +127,13 @@ func (e *evidence) mergeReceipts(halted *State, now clock.Millis) (recovered *St
 		if a.incarnation != 0 && t.FindNode(a.edge) == nil {
 			unaccounted = append(unaccounted, string(a.edge))
 			unaccountedUntil = clock.Millis(halted.history.GetCurrentMessage().ChangedAtMs)
+		}
+	}
+	// No list shows whether a member with an allowance has left a pool.
+	for _, pool := range halted.model.Topology.ListNodes(config.RoleEdge) {
+		if t.IsPool(pool) {
+			unaccounted = append(unaccounted, string(pool))
+			unaccountedUntil = max(unaccountedUntil, clock.Millis(halted.halt.AtMs))
 		}
 	}
 	for _, name := range t.ListNodes(config.RoleEdge) {

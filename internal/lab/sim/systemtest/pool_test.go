@@ -7,10 +7,12 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/restoredrill"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // The limits are those of TestDeclaredHeadroomHoldsAndStaysInUseThroughFaults.
@@ -86,4 +88,30 @@ func TestDuplicatedAgentGrantsAPoolOneDeclaredHeadroom(t *testing.T) {
 		t.Errorf("the processes offer %v, expected two that offer half to all of the headroom of %d together", spareCounts, headroom)
 	}
 	require.NoError(t, c.Close())
+}
+
+func TestRestoreResumesWithPoolsAndSpendsNoMoneyTwice(t *testing.T) {
+	t.Parallel()
+	world := newScenario(10 * time.Minute)
+	world.Audience.PeakViewers = 400
+	world.Budget.CapRatio = 0.5
+	loss := restoredrill.NewLoss()
+	simulation, err := engine.New(world, engine.Options{Sink: loss, EditDeployment: engine.ConvertEdgesToPools})
+	require.NoError(t, err)
+	s := &system{Simulation: simulation, t: t}
+	s.RunUntil(-5 * second)
+	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger, config.RoleController))
+	s.RunUntil(200 * second)
+	s.Cluster.ListProcesses(config.RoleEdge)[0].Kill()()
+	haltDuration := s.restoreAndResume(backups, config.RoleLedger, config.RoleController)
+	result, err := s.Finish()
+	require.NoError(t, err)
+	loss.SubtractFrom(result.Violations, -5*second)
+	require.NoError(t, result.Violations.Err())
+	spendRatio := result.Series[len(result.Series)-1].SpendRatio
+	t.Logf("halted for %d ms, bill %.3f of the cap", haltDuration, spendRatio)
+	// The ratio is that of TestHazard32RestoreSpendsNoMoneyTwice after a restart of every node.
+	if haltDuration > 3*clock.Minute || spendRatio < 0.7 {
+		t.Error("expected a halt of at most 3 minutes, and at least 0.7 of the cap")
+	}
 }
