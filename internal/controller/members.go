@@ -28,6 +28,7 @@ func (c *Controller) deleteSilentMembers(now clock.Millis) {
 			for _, l := range c.leaders {
 				if l != nil {
 					delete(l.batchNumberByEdge, member)
+					delete(l.groups.sequenceByEdge, member)
 				}
 			}
 			return true
