@@ -46,6 +46,9 @@ func (v *validator) validateRoleFields(f field, node Node) {
 	v.pops.requireAllDefined(f.at("pops"), node.Pops)
 	f.at("standby_pops").require(isAgent || len(node.StandbyPops) == 0, "is valid only for role pop-agent")
 	v.pops.requireAllDefined(f.at("standby_pops"), node.StandbyPops)
+	f.at("pool").require(isEdge || !node.IsPool, "is valid only for role edge")
+	f.at("address").require(!node.IsPool || node.Address == "", "is invalid for a pool, to whose edges no node connects")
+	f.at("admin_address").require(!node.IsPool || node.AdminAddress == "", "is invalid for a pool; give each of its edges --admin-address")
 	f.at("public_address").require(isEdge || isAgent || node.PublicAddress == "", "is valid only for roles edge and pop-agent")
 }
 
@@ -107,11 +110,11 @@ func (d *Deployment) RequireAddresses() error {
 	root := newRootField()
 	for index, node := range d.Nodes {
 		f := root.at("nodes", index)
-		f.at("address").require(node.Address != "", "is required")
+		f.at("address").require(node.Address != "" || node.IsPool, "is required")
 		if node.Role == RoleEdge || node.Role == RolePopAgent {
 			f.at("public_address").require(node.PublicAddress != "", "is required for role %s", node.Role)
 		}
-		if node.Role != RoleAggregator && node.Role != RolePopAgent {
+		if node.Role != RoleAggregator && node.Role != RolePopAgent && !node.IsPool {
 			f.at("admin_address").require(node.AdminAddress != "", "is required for role %s", node.Role)
 		}
 	}

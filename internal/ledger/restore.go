@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -59,7 +60,7 @@ func (l *Ledger) checkReceipts(now clock.Millis) {
 	if l.state.roundAt > l.leadership.startedAt && now > l.state.gapUntil+findSliceLength(l.state.model) {
 		return
 	}
-	for _, edge := range l.state.model.Topology.ListNodes(config.RoleEdge) {
+	for _, edge := range nodestatus.ExpandPools(l.state.model.Topology, l.statuses).ListNodes(config.RoleEdge) {
 		if roundAt := clock.Millis(l.findReceipt(edge).RoundAtMs); l.state.lacksRound(roundAt) {
 			l.proposeHalt(now, fmt.Sprintf("edge %s holds credit of the round at %d, which the log lacks", edge, roundAt))
 		}
@@ -95,8 +96,8 @@ func (l *Ledger) RequireRunning(now clock.Millis) error {
 	return nil
 }
 
-// findNewestReceipt returns the newest receipt of any edge. isComplete is false if an edge has lost its own, or has left the
-// deployment. The result then does not bound the window's spend.
+// findNewestReceipt returns the newest receipt of any edge. isComplete is false if an edge has lost its own, has left the
+// deployment, or is a pool. The result then does not bound the window's spend.
 func (l *Ledger) findNewestReceipt(now clock.Millis) (newest *message.Receipt, isComplete bool, err error) {
 	halted := l.state
 	newest = &message.Receipt{}
@@ -107,7 +108,14 @@ func (l *Ledger) findNewestReceipt(now clock.Millis) (newest *message.Receipt, i
 		unaccounted = append(unaccounted, string(edge))
 		unaccountedUntil = clock.Millis(halted.history.GetCurrentMessage().ChangedAtMs)
 	}
-	for _, edge := range halted.model.Topology.ListNodes(config.RoleEdge) {
+	// No list shows whether a member with a later receipt has left a pool.
+	for _, pool := range halted.model.Topology.ListNodes(config.RoleEdge) {
+		if halted.model.Topology.IsPool(pool) {
+			unaccounted = append(unaccounted, string(pool))
+			unaccountedUntil = max(unaccountedUntil, clock.Millis(halted.halt.AtMs))
+		}
+	}
+	for _, edge := range nodestatus.ExpandPools(halted.model.Topology, l.statuses).ListNodes(config.RoleEdge) {
 		switch status, receipt := l.findRecentStatus(now, edge), l.findReceipt(edge); {
 		case status == nil:
 			unreachable = append(unreachable, string(edge))
