@@ -71,8 +71,8 @@ func (f *fixture) sell() []roletest.Sent[*message.Credit] {
 }
 
 // buy requests everything, and returns the present rate and the seats of the reply.
-func (f *fixture) buy(incarnation uint64) (rate, seatRate money.Rate) {
-	f.request(incarnation, spending.NewConstant(10*sliceRate), 10*seatLimit)
+func (f *fixture) buy() (rate, seatRate money.Rate) {
+	f.request(1, spending.NewConstant(10*sliceRate), 10*seatLimit)
 	credit := f.sell()[0].Payload
 	return spending.DecodeSchedule(credit.Schedule).RateAt(f.now), money.Rate(credit.SeatRate)
 }
@@ -183,12 +183,12 @@ func TestNewAccountSellsNoSliceOfTheClosedOne(t *testing.T) {
 	f.electLeader()
 	for range 2 {
 		f.offer(closed)
-		if rate, seatRate := f.buy(1); rate != 0 || seatRate != 0 || f.state.OpenedAtMs == closed.OpenedAtMs {
+		if rate, seatRate := f.buy(); rate != 0 || seatRate != 0 || f.state.OpenedAtMs == closed.OpenedAtMs {
 			t.Fatalf("the shard sells %d and seats of %d from the state %v", rate, seatRate, f.state)
 		}
 	}
 	f.offer(f.buildSlice(spending.NewConstant(sliceRate), seatLimit))
-	if rate, seatRate := f.buy(1); rate < sliceRate-1 || seatRate != seatLimit {
+	if rate, seatRate := f.buy(); rate < sliceRate-1 || seatRate != seatLimit {
 		t.Errorf("the shard sells %d and seats of %d from a slice of its new account, expected %d and %d", rate, seatRate, sliceRate, seatLimit)
 	}
 }
@@ -196,7 +196,7 @@ func TestNewAccountSellsNoSliceOfTheClosedOne(t *testing.T) {
 func TestExpiredSliceSellsNoSeat(t *testing.T) {
 	f := newFixture()
 	f.now += clock.Hour
-	if _, seatRate := f.buy(1); seatRate != 0 {
+	if _, seatRate := f.buy(); seatRate != 0 {
 		t.Errorf("the shard sells seats of %d after ValidUntilMs", seatRate)
 	}
 }
@@ -208,7 +208,7 @@ func TestRiseOfTheCostsScalesTheSalesAndExcludesEarlierSettings(t *testing.T) {
 	slice := f.buildSlice(spending.NewConstant(sliceRate), seatLimit)
 	slice.SettingsVersion, slice.RiseFactor = 2, 2
 	f.offer(slice)
-	if rate, seatRate := f.buy(1); rate != 0 || seatRate != 0 {
+	if rate, seatRate := f.buy(); rate != 0 || seatRate != 0 {
 		t.Errorf("an edge with earlier settings gets %d and seats of %d", rate, seatRate)
 	}
 	f.offer(slice)
@@ -222,7 +222,7 @@ func TestRiseOfTheCostsScalesTheSalesAndExcludesEarlierSettings(t *testing.T) {
 
 func TestEdgeKeepsItsSeatsWithoutTheLedger(t *testing.T) {
 	f := newFixture()
-	_, heldRate := f.buy(1)
+	_, heldRate := f.buy()
 	f.now += spending.ConfirmationTimeout
 	request := f.buildRequest(1, spending.NoSpend, 0)
 	request.Audience.SeatRate = int64(heldRate)

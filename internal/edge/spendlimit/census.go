@@ -39,7 +39,7 @@ func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) 
 		}
 	}
 	audience, pop := &l.census.audience, &l.census.pops[c.pop]
-	isManifest := c.limit >= limitedByManifest && !(c.limit == limitedByManifest && l.model.Topology.Deployment.Budget.ReservesWorstCase)
+	isManifest := c.limit >= limitedByManifest && (c.limit == unsteered || !l.model.Topology.Deployment.Budget.ReservesWorstCase)
 	// A wandering session that is silent here counts at another edge.
 	if !isManifest && (c.usedKbps != 0 || c.wanderingUntil.Expand(now) <= c.reportedAt.Expand(now)) {
 		pop.soldRate += c.lastingRate + paidRate
