@@ -36,6 +36,8 @@ type audience struct {
 	*message.AudienceEstimate
 	// floorRate and manifestRate are the results of the last update. measuredRate is the latter without the paused players and the margin.
 	floorRate, manifestRate, measuredRate money.Rate
+	// overheadRate is that of the last update. playingRate is its rise while silent floors were held.
+	overheadRate, playingRate money.Rate
 	// unseenCount is the viewers that only the meters show.
 	unseenCount float64
 }
@@ -47,7 +49,8 @@ func (a *audience) getDeparturesPerSecond() float64 {
 
 // countViewers follows elapsed, in which arrivals have joined. It reports whether far fewer sessions report than recently.
 func (a *audience) countViewers(now, elapsed clock.Millis, model *spending.CostModel, reported *message.Audience, arrivals *message.ArrivalSums) (isIncomplete bool) {
-	isIncomplete = float64(reported.ViewerCount) < intactShare*float64(updatePeak(a.ViewerPeak, now, model.ReducedLength, reported.ViewerCount))
+	grantedCount := reported.ViewerCount - reported.ManifestCount
+	isIncomplete = float64(grantedCount) < intactShare*float64(updatePeak(a.ViewerPeak, now, model.ReducedLength, grantedCount))
 	// A sudden change is an outage, a pause, or the end of one.
 	departureCount := float64(arrivals.ViewerCount + a.ViewerCount - reported.ViewerCount)
 	maxCount := 3 + 0.02*float64(max(a.ViewerCount, reported.ViewerCount))*elapsed.Seconds()
@@ -73,21 +76,23 @@ func updatePeak(peak *message.RecentPeak, now, period clock.Millis, value int64)
 	return max(peak.Current, peak.Previous)
 }
 
-// countFloors sets floorRate. A session that falls silent counts for silentLength, or for gatedLength if it has no module.
+// countFloors sets floorRate. A session that falls silent counts for one of lengths.
 // After that it counts while its meter has not measured it, or shows spend that nothing else explains.
-func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arrivedRate int64, silentLength, gatedLength clock.Millis, measured *usage) {
+func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arrivals *message.ArrivalSums, lengths silentLengths, measured *usage) {
 	if now >= clock.Millis(a.Duplicate.UntilMs) {
 		a.Duplicate.Rate = 0
 	}
-	lostRate := arrivedRate + a.ActiveRate - reported.FloorRate
+	lostRate := arrivals.FloorRate + a.ActiveRate - reported.FloorRate
 	a.ActiveRate = reported.FloorRate
 	if lostRate >= 0 {
 		canceledRate := min(lostRate, a.Duplicate.Rate)
 		a.Duplicate.Rate -= canceledRate
 		lostRate -= canceledRate
-		gatedRate := int64(getGatedShare(reported) * float64(lostRate))
-		a.addSilent(now, lostRate-gatedRate, silentLength)
-		a.addSilent(now, gatedRate, gatedLength)
+		joinerRate := min(lostRate, max(0, arrivals.FloorRate-arrivals.DepartedRate))
+		gatedRate := int64(getGatedShare(reported) * float64(lostRate-joinerRate))
+		a.addSilent(now, lostRate-joinerRate-gatedRate, lengths.module)
+		a.addSilent(now, gatedRate, lengths.gated)
+		a.addSilent(now, joinerRate, lengths.joiner)
 	} else {
 		a.removeSilent(now, -lostRate)
 	}
@@ -102,9 +107,10 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 	}
 	// The silent sessions that play on become overhead, which manifestRate reserves.
 	overheadRate := a.findOverheadRate(measured.unseenRate)
+	a.playingRate, a.overheadRate = min(max(a.playingRate+overheadRate-a.overheadRate, 0), heldRate), overheadRate
 	unmeasuredRate := min(heldRate+endedRate, measured.unmeasuredRate)
 	shownRate := min(measured.unexplainedRate.Scale(unexplainedFloorFactor), max(0, heldRate+endedRate-unmeasuredRate-overheadRate))
-	keptRate := max(heldRate-overheadRate, unmeasuredRate+shownRate)
+	keptRate := max(heldRate-a.playingRate, unmeasuredRate+shownRate)
 	a.floorRate = money.Rate(a.ActiveRate-a.Duplicate.Rate) + keptRate
 }
 
@@ -166,12 +172,16 @@ func (a *audience) countManifests(now clock.Millis, reported *message.Audience, 
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }
 
-// findSilentLengths returns the arguments of countFloors. A silent session may resume until its IdleUntil.
-func findSilentLengths(model *spending.CostModel, idleLength clock.Millis) (silentLength, gatedLength clock.Millis) {
-	silentLength = max(idleLength, player.IdleTimeout+model.ReportInterval)
-	gatedLength = max(silentLength, model.ReducedLength)
+// silentLengths are the times for which sessions can resume without a seat: a module, any other player, and one that has never reported.
+type silentLengths struct{ module, gated, joiner clock.Millis }
+
+func findSilentLengths(model *spending.CostModel, idleLength clock.Millis) (lengths silentLengths) {
+	minLength := player.IdleTimeout + model.ReportInterval
+	lengths.module = max(idleLength, minLength)
+	lengths.gated, lengths.joiner = max(lengths.module, model.ReducedLength), max(minLength, model.GateCeilingLength)
 	if model.Topology.Deployment.Budget.ReservesWorstCase {
-		gatedLength = max(gatedLength, model.MediaURLLifetime)
+		lengths.gated = max(lengths.gated, model.MediaURLLifetime)
+		lengths.joiner = lengths.gated
 	}
-	return silentLength, gatedLength
+	return lengths
 }

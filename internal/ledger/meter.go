@@ -42,8 +42,8 @@ type meter struct {
 	firstChangedWindow topology.BudgetWindow
 	// The charges have the reported use since knownFrom. That of [incompleteFrom, incompleteUntil) may lack sessions.
 	knownFrom, incompleteFrom, incompleteUntil clock.Millis
-	// offsetRise sums the changes of the PoPs' offsets in one round.
-	offsetRise float64
+	// offsetRise sums the changes of the PoPs' offsets in one round, and unseenFall those of the unseen spend that prompt meters show.
+	offsetRise, unseenFall float64
 }
 
 type popMeter struct {
@@ -56,6 +56,8 @@ type popMeter struct {
 	usage    popUsage
 	// stalledSince and stuckFrom are those of message.PopMeter.
 	stalledSince, stuckFrom clock.Millis
+	// shortfall is PopMeter.ShortfallMicros. It counts until the next rise, because the counter may have stuck.
+	shortfall money.Micros
 	// advancedAt is the checkpoint at which a reading was last applied.
 	advancedAt clock.Millis
 	// implausibleAt is the checkpoint at which a reading was last found implausible, or 0.
@@ -104,11 +106,11 @@ func newMeter(state *State) *meter {
 	for id, encoded := range committed.Pops {
 		m.pops[id] = popMeter{
 			queue: slices.Clone(encoded.PendingReadings), charges: decodeEstimates(encoded.Charges), advancedAt: m.checkpoint,
-			stalledSince: clock.Millis(encoded.StalledSinceMs), stuckFrom: clock.Millis(encoded.StuckFromMs),
+			stalledSince: clock.Millis(encoded.StalledSinceMs), stuckFrom: clock.Millis(encoded.StuckFromMs), shortfall: money.Micros(encoded.ShortfallMicros),
 			usage: popUsage{
 				soldRate: money.Rate(encoded.SoldRate), usedKbps: encoded.UsedKbps,
 				modeledRate: encoded.ModeledRate, offsetRate: encoded.OffsetRate, fastOffsetRate: encoded.FastOffsetRate,
-				floors: decodeSilence(encoded.Floors), manifests: decodeSilence(encoded.Manifests),
+				shiftedRate: encoded.ShiftedRate, floors: decodeSilence(encoded.Floors), manifests: decodeSilence(encoded.Manifests),
 			},
 		}
 		if encoded.Reading != nil {
@@ -143,7 +145,7 @@ func (m *meter) encode() *message.MeterState {
 			Reading: pop.getLastReading(), StalledSinceMs: int64(pop.stalledSince), StuckFromMs: int64(pop.stuckFrom),
 			Charges:  pop.charges.summarize(min(pop.getReadAt(), max(start, pop.getMeteredAt()))-m.getLookback(), boundary).encode(),
 			SoldRate: int64(u.soldRate), UsedKbps: u.usedKbps, Floors: u.floors.encode(), Manifests: u.manifests.encode(),
-			ModeledRate: u.modeledRate, OffsetRate: u.offsetRate - u.shiftedRate, FastOffsetRate: u.fastOffsetRate - u.shiftedRate,
+			ModeledRate: u.modeledRate, OffsetRate: u.offsetRate, FastOffsetRate: u.fastOffsetRate, ShiftedRate: u.shiftedRate, ShortfallMicros: int64(pop.shortfall),
 			PendingReadings: slices.DeleteFunc(slices.Clone(pop.queue), func(reading *message.MeterReading) bool {
 				return clock.Millis(reading.MeteredAtMs) >= m.checkpoint
 			}),
@@ -213,6 +215,9 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 		estimated = m.sumUnattributed(start)
 		for id := range m.pops {
 			estimated += m.sumUnmetered(m.pops[id].charges, start, m.pops[id].getMeteredAt())
+			if m.pops[id].getMeteredAt() > start {
+				estimated += money.Fractional(m.pops[id].shortfall)
+			}
 		}
 	}
 	if index, found := searchWindows(m.windows, window); found {

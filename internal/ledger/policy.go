@@ -85,6 +85,10 @@ func (l *leadership) buildTerms(state *State, now clock.Millis, freeMoney money.
 		RoundAtMs: int64(now), IdleLengthMs: int64(computeIdleLength(state, now, s.audienceRate)),
 		ReservedShare: numeric.DivideOrZero(s.audienceRate, affordableRate), PaceShare: l.computePaceShare(),
 	}
+	if l.meter.isUnmeasurable() {
+		// A paused session would otherwise need a seat beside its own floor.
+		terms.IdleLengthMs = int64(maxMeterWait)
+	}
 	limit, target := state.GetSettings().GetCap(current.window)
 	terms.ViewerRate = int64(l.computeViewerRate(model, affordableRate.Scale(numeric.DivideOrZero(target, limit)), terms.ReservedShare))
 

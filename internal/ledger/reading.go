@@ -18,6 +18,9 @@ import (
 // maxStraddle is the longest increment across a window boundary that simply counts in both windows.
 const maxStraddle = 3 * clock.Second
 
+// minUseShare is the part of the players' use below which an increment disagrees with them.
+const minUseShare = 2.0 / 3
+
 // applyReadings applies the queued readings of id up to the first that reaches the checkpoint.
 func (m *meter) applyReadings(id topology.PopID) {
 	pop := &m.pops[id]
@@ -68,6 +71,10 @@ func (m *meter) applyReadings(id topology.PopID) {
 func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.MeterReading, isRestart bool) {
 	until := clock.Millis(next.MeteredAtMs)
 	estimated := m.finalizeEstimates(id, from, until, math.MaxInt64)
+	if from > m.getWindowStart() {
+		m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).BoundMicros += int64(m.pops[id].shortfall)
+	}
+	m.pops[id].shortfall = 0
 	switch {
 	case from == 0:
 	case isRestart:
@@ -104,6 +111,7 @@ func (m *meter) applyIncrement(id topology.PopID, from clock.Millis, next *messa
 	until := clock.Millis(next.MeteredAtMs)
 	cost := computeCost(m.terms.findHighestPrice(id, from, until), previous.CumulativeBytes, next.CumulativeBytes)
 	m.measureOffset(id, from, until, cost)
+	m.recordShortfall(id, from, until, cost)
 	if isLongStraddle {
 		// The bytes that no charge explains may be those of the later window.
 		unexplained := cost - pop.charges.sumOverlapping(from-m.getLookback(), m.getWindowStart()).RoundUp()
@@ -121,6 +129,30 @@ func (m *meter) applyIncrement(id topology.PopID, from clock.Millis, next *messa
 		pop.readings = append(slices.DeleteFunc(pop.readings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= first.MeteredAtMs }), first)
 	}
 	pop.stalledSince, pop.stuckFrom = 0, 0
+}
+
+// recordShortfall compares an increment of id, which has cost in [from, until), with the players. If it is far below their use and ends
+// a stall, the counter has omitted the bytes of that time, whose use is then final.
+func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cost money.Micros) {
+	pop := &m.pops[id]
+	earlier := pop.shortfall
+	pop.shortfall = 0
+	expected := pop.charges.sumFields(from, until)
+	unseen := money.Rate(pop.usage.offsetRate - pop.usage.shiftedRate).FractionalCostOver(until - from)
+	if until-from <= 2*ratePeriod || money.Fractional(cost) >= minUseShare*(expected.used+max(0, expected.modeled+min(0, unseen))) {
+		return
+	}
+	pop.implausibleAt = m.checkpoint
+	start := m.getWindowStart()
+	shortfall := max(0, pop.charges.sumFields(max(from, start), until).used.RoundUp()-cost)
+	if pop.stuckFrom == 0 {
+		pop.shortfall = shortfall
+		return
+	}
+	if from > start {
+		shortfall += earlier
+	}
+	m.openWindow(m.model.Topology.Windows.WindowAt(start)).BoundMicros += int64(shortfall)
 }
 
 // findIncrementStart returns the time from which the bytes up to next were most likely sent. That is the start of a stall only

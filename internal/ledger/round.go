@@ -70,7 +70,7 @@ func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
 	estimate := &message.AudienceEstimate{Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}}
 	proto.Merge(estimate, state.meter.GetAudience())
 	return &leadership{
-		term: term, meter: newMeter(state), audience: audience{AudienceEstimate: estimate}, pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
+		term: term, meter: newMeter(state), audience: audience{AudienceEstimate: estimate, overheadRate: state.audienceRate}, pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
 		arrivals: &message.ArrivalSums{}, terms: &message.BudgetTerms{IdleLengthMs: int64(computeIdleLength(state, now, state.audienceRate))},
 	}
 }
@@ -176,8 +176,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	m.recordSales(from, reported, l.arrivals, math.Exp(-a.getDeparturesPerSecond()*elapsed.Seconds()))
 	m.applyAllReadings()
 	s.usage = m.sumUsage()
-	silentLength, gatedLength := findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs))
-	a.countFloors(now, reported, l.arrivals.FloorRate, silentLength, gatedLength, &s.usage)
+	a.countFloors(now, reported, l.arrivals, findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
 	a.countManifests(now, reported, s.usage.unseenRate)
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.recordSample(now, reported)

@@ -16,7 +16,7 @@ const (
 	// maxMeterWait is how long a PoP's spend is assumed to go on without a reading that shows it.
 	maxMeterWait = 20 * clock.Minute
 	// idleMeterWait replaces it where the players have most likely left: the counter stands still and no report contradicts it, or the
-	// PoP's gate has not reported them either.
+	// PoP has no meter, and its gate has not reported them either.
 	idleMeterWait = 5 * clock.Minute
 )
 
@@ -81,57 +81,75 @@ func findEntryStep(length clock.Millis) clock.Millis {
 	return step
 }
 
-// recordSilences sets the activeRate of each PoP's silence to its element of activeRates. The sessions that have fallen silent are
-// arrivedRate less the total growth, so a move is none. They are divided among the PoPs that fall short of their share of the arrivals.
-func recordSilences(silences []*silence, instant clock.Millis, activeRates []int64, arrivedRate int64) {
-	activeRate := sumElements(activeRates)
-	shortfalls := make([]int64, len(silences))
+// recordSilences sets the activeRate of each PoP's silence to its element of activeRates. The sessions that have fallen silent are the
+// fall of the total, so a move is none. returnedRates has each PoP's rise that no entry explains.
+func recordSilences(silences []*silence, instant clock.Millis, activeRates []int64) (returnedRates []int64) {
 	var fallenRate, risenRate int64
 	for id, s := range silences {
-		shortfalls[id] = s.activeRate - activeRates[id] + int64(float64(arrivedRate)*numeric.DivideOrZero(activeRates[id], activeRate))
-		fallenRate, risenRate = fallenRate+max(0, shortfalls[id]), risenRate+max(0, -shortfalls[id])
+		fallenRate, risenRate = fallenRate+max(0, s.activeRate-activeRates[id]), risenRate+max(0, activeRates[id]-s.activeRate)
+	}
+	share := 1 - numeric.DivideOrZero(min(fallenRate, risenRate), max(fallenRate, risenRate))
+	returnedRates = make([]int64, len(silences))
+	for id, s := range silences {
+		if lostRate := int64(share * float64(s.activeRate-activeRates[id])); lostRate > 0 == (fallenRate > risenRate) {
+			returnedRates[id] = max(0, -lostRate-s.sumRates())
+			s.add(instant, lostRate)
+		}
 		s.activeRate = activeRates[id]
 	}
-	for id, s := range silences {
-		if lostRate := fallenRate - risenRate; lostRate > 0 == (shortfalls[id] > 0) {
-			s.add(instant, int64(float64(lostRate)*numeric.DivideOrZero(max(shortfalls[id], -shortfalls[id]), max(fallenRate, risenRate))))
-		}
-	}
+	return returnedRates
 }
 
-// countSilences follows the reports of a round.
-func (m *meter) countSilences(reported *message.Audience, arrivals *message.ArrivalSums) {
+// countSilences follows the reports of a round, after its arrivals.
+func (m *meter) countSilences(reported *message.Audience) {
 	floors, manifests := make([]*silence, len(m.pops)), make([]*silence, len(m.pops))
+	floorRates, manifestRates := make([]int64, len(m.pops)), make([]int64, len(m.pops))
 	for id := range m.pops {
 		floors[id], manifests[id] = &m.pops[id].usage.floors, &m.pops[id].usage.manifests
 	}
-	floorRates, manifestRates := make([]int64, len(m.pops)), make([]int64, len(m.pops))
 	for _, use := range reported.Pops {
 		if int(use.Pop) < len(m.pops) {
 			floorRates[use.Pop], manifestRates[use.Pop] = use.FloorRate, use.ManifestRate
 		}
 	}
-	recordSilences(floors, m.checkpoint, floorRates, arrivals.FloorRate)
-	// A manifest arrives at its top, and reports the rung that it plays.
-	recordSilences(manifests, m.checkpoint, manifestRates, 0)
-	for id := range m.pops {
+	recordSilences(manifests, m.checkpoint, manifestRates)
+	for id, returnedRate := range recordSilences(floors, m.checkpoint, floorRates) {
+		m.pops[id].usage.removeOverhead(float64(returnedRate))
 		m.expireSilences(topology.PopID(id))
 	}
+}
+
+// findSilentWait returns how long the silent sessions of id count without a measurement.
+func (m *meter) findSilentWait(id topology.PopID) clock.Millis {
+	if pop := &m.pops[id]; pop.isIdle() || pop.getReadAt() == 0 && m.model.Topology.Pops[id].Gate != "" {
+		return idleMeterWait
+	}
+	return maxMeterWait
+}
+
+// isIdle reports whether the counter stands still, and no report contradicts it.
+func (p *popMeter) isIdle() bool { return p.stalledSince != 0 && p.usage.usedKbps == 0 }
+
+// isUnmeasurable reports whether every session that falls silent will count for maxMeterWait.
+func (m *meter) isUnmeasurable() (isUnmeasurable bool) {
+	for id := range m.pops {
+		if pop := &m.pops[id]; pop.usage.floors.activeRate > 0 {
+			if isUnmeasurable = pop.getReadAt() == 0 && m.findSilentWait(topology.PopID(id)) == maxMeterWait; !isUnmeasurable {
+				break
+			}
+		}
+	}
+	return isUnmeasurable
 }
 
 // expireSilences ends the wait for the meter of id.
 func (m *meter) expireSilences(id topology.PopID) {
 	pop := &m.pops[id]
 	u := &pop.usage
-	isIdle := pop.stalledSince != 0 && u.usedKbps == 0
-	wait := maxMeterWait
-	if isIdle || m.model.Topology.Pops[id].Gate != "" {
-		wait = idleMeterWait
-	}
-	u.floors.dropUntil(m.checkpoint - wait)
-	u.manifests.dropUntil(m.checkpoint - wait)
-	if isIdle && pop.getReadAt()-pop.stalledSince >= idleMeterWait {
-		u.offsetRate, u.fastOffsetRate = min(0, u.offsetRate), min(0, u.fastOffsetRate)
+	u.floors.dropUntil(m.checkpoint - m.findSilentWait(id))
+	u.manifests.dropUntil(m.checkpoint - m.findSilentWait(id))
+	if pop.isIdle() && pop.getReadAt()-pop.stalledSince >= idleMeterWait {
+		u.removeOverhead(max(u.offsetRate, u.fastOffsetRate))
 	}
 }
 

@@ -1,24 +1,14 @@
 package ledger
 
 import (
-	"math"
-
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-const (
-	// offsetLength averages out the sizes of the segments. fastOffsetLength follows a failover.
-	offsetLength     = 90 * clock.Second
-	fastOffsetLength = 5 * clock.Second
-	// burstShare is the part of a PoP's spend by which the buffers of its players can move the fast offset.
-	burstShare = 0.15
-	// disagreementLength is how long a meter may show under half of the reported use before that is a finding.
-	disagreementLength = 2 * clock.Minute
-)
+// useTolerance is the part of the reported use by which a meter may exceed it without showing any overhead.
+const useTolerance = 0.04
 
 // popUsage measures the spend on one PoP that no report shows: that of passive players, and all overhead. A model of their arrivals
 // and departures leads the meter, however late that is, and an offset corrects the model as of the meter's time.
@@ -30,6 +20,8 @@ type popUsage struct {
 	// modeledRate is the unseen arrivals less their expected departures. offsetRate and fastOffsetRate are means of what the meter has
 	// shown beyond that and the reported use.
 	modeledRate, offsetRate, fastOffsetRate float64
+	// recentOffsets has the fast offsets that span persistenceLength, oldest first.
+	recentOffsets []offsetSample
 	// shiftedRate is the part of the unseen spend that other PoPs' meters have taken over since this one stopped.
 	shiftedRate float64
 	// disagreedAt is the time since which the meter has shown far less than the reports, or 0.
@@ -43,7 +35,8 @@ func (u *popUsage) getUnseenRate() money.Rate {
 
 // sumPresumedRates bounds the spend that no report shows, if none of it has moved to another PoP.
 func (u *popUsage) sumPresumedRates() float64 {
-	return manifestMargin*max(0, u.modeledRate+u.offsetRate) + float64(u.floors.sumRates()+u.manifests.sumRates())
+	lowestRate, _ := u.findOffsetRange()
+	return manifestMargin*max(0, u.modeledRate+max(u.offsetRate, lowestRate)) + float64(u.floors.sumRates()+u.manifests.sumRates())
 }
 
 // recordSales extends each PoP's charges from from to the checkpoint. reported is the sum of all shards, and arrivals the sessions that
@@ -62,13 +55,14 @@ func (m *meter) recordSales(from clock.Millis, reported *message.Audience, arriv
 			m.pops[use.Pop].usage.soldRate, m.pops[use.Pop].usage.usedKbps = money.Rate(use.SoldRate+use.FloorRate+use.ManifestRate), use.UsedKbps
 		}
 	}
-	for index, pop := range arrivals.UnseenPops {
-		if int(pop) < len(m.pops) {
-			u := &m.pops[pop].usage
-			u.modeledRate = max(0, u.modeledRate+float64(arrivals.UnseenRates[index]))
+	for _, arrived := range arrivals.Pops {
+		if int(arrived.Pop) < len(m.pops) {
+			u := &m.pops[arrived.Pop].usage
+			u.modeledRate = max(0, u.modeledRate+float64(arrived.UnseenRate))
+			u.floors.activeRate += arrived.FloorRate
 		}
 	}
-	m.countSilences(reported, arrivals)
+	m.countSilences(reported)
 	m.addCharges(gapUntil, m.checkpoint)
 }
 
@@ -89,7 +83,8 @@ func (p *popMeter) applyDepartures(checkpoint clock.Millis, survival float64) {
 func (m *meter) addCharges(from, until clock.Millis) {
 	for id := range m.pops {
 		pop := &m.pops[id]
-		usedRate, chargedRate := m.getUsedRate(topology.PopID(id)), m.getChargedRate(topology.PopID(id))
+		// The use beyond the grants is overhead, which the offsets measure.
+		usedRate, chargedRate := min(pop.usage.soldRate, m.getUsedRate(topology.PopID(id))), m.getChargedRate(topology.PopID(id))
 		// A remainder below every rendition is no session.
 		if until > from && chargedRate >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps)/2 {
 			pop.charges = pop.charges.add(estimate{
@@ -106,7 +101,7 @@ func (m *meter) getUsedRate(id topology.PopID) money.Rate {
 
 func (m *meter) getChargedRate(id topology.PopID) money.Rate {
 	u := &m.pops[id].usage
-	return max(u.soldRate, m.getUsedRate(id)) + money.Rate(max(0, u.sumPresumedRates()-u.shiftedRate))
+	return max(0, max(u.soldRate, m.getUsedRate(id))+money.Rate(u.sumPresumedRates()-u.shiftedRate))
 }
 
 func (m *meter) sumChargedRates() (total money.Rate) {
@@ -114,77 +109,6 @@ func (m *meter) sumChargedRates() (total money.Rate) {
 		total += m.getChargedRate(topology.PopID(id))
 	}
 	return total
-}
-
-// measureOffset follows an increment of id that has cost in [from, until).
-func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost money.Micros) {
-	pop := &m.pops[id]
-	u := &pop.usage
-	coveredUntil := min(until, m.checkpoint)
-	if coveredUntil <= from || from < m.knownFrom {
-		return
-	}
-	charged := pop.charges.sumFields(from, coveredUntil)
-	usedRate, modeledRate := float64(charged.used.RateOver(coveredUntil-from)), float64(charged.modeled.RateOver(coveredUntil-from))
-	meteredRate := float64(cost.RateOver(until - from))
-	offsetRate := meteredRate - usedRate - modeledRate
-	u.offsetRate, u.fastOffsetRate, u.shiftedRate = u.offsetRate-u.shiftedRate, u.fastOffsetRate-u.shiftedRate, 0
-	u.fastOffsetRate += (offsetRate - u.fastOffsetRate) * (1 - math.Exp(-float64(until-from)/float64(fastOffsetLength)))
-	m.recordAgreement(id, until, usedRate+modeledRate+u.fastOffsetRate >= usedRate/2)
-
-	next := u.offsetRate + (offsetRate-u.offsetRate)*(1-math.Exp(-float64(until-from)/float64(offsetLength)))
-	// A change that the sizes and the timing of the segments cannot explain counts at once.
-	expectedRate := max(0, usedRate+modeledRate+min(next, u.fastOffsetRate))
-	topRate := float64(m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.TopKbps)))
-	noiseRate := (m.model.PeakFactor-1+burstShare)*expectedRate + math.Sqrt(topRate*expectedRate)/2
-	next = min(max(next, u.fastOffsetRate-noiseRate), u.fastOffsetRate+noiseRate)
-	if until > m.incompleteFrom && from < m.incompleteUntil+3*fastOffsetLength {
-		// Credit pays for the sessions that are missing from the reports.
-		next = min(next, u.offsetRate)
-	}
-	// The offsets now include the silent sessions, as far as those play.
-	u.floors.remove(until, int64(max(0, next-u.offsetRate)))
-	u.floors.dropUntil(min(from, until-2*fastOffsetLength))
-	u.manifests.dropUntil(min(from, until-2*fastOffsetLength))
-	m.offsetRise += next - u.offsetRate
-	u.offsetRate = next
-}
-
-func (m *meter) recordAgreement(id topology.PopID, instant clock.Millis, isAgreeing bool) {
-	switch u := &m.pops[id].usage; {
-	case isAgreeing:
-		u.disagreedAt = 0
-	case u.disagreedAt == 0:
-		u.disagreedAt = instant
-	case instant-u.disagreedAt > disagreementLength:
-		m.pops[id].implausibleAt = m.checkpoint
-	}
-}
-
-// recordIncomplete notes that the reports of [from, checkpoint) may lack sessions that play.
-func (m *meter) recordIncomplete(from clock.Millis) {
-	if from > m.incompleteUntil+offsetLength {
-		m.incompleteFrom = from - 2*ratePeriod
-	}
-	m.incompleteUntil = m.checkpoint
-}
-
-// shiftUnseen follows the readings of a round. Passive players fail over unseen, so the rise of the other PoPs' offsets first counts
-// as those of the PoPs whose meters have stopped.
-func (m *meter) shiftUnseen() {
-	var stoppedRate float64
-	var stopped []*popUsage
-	for id := range m.pops {
-		if pop := &m.pops[id]; pop.hasStopped(m.checkpoint) && pop.usage.sumPresumedRates() > 0 {
-			stopped = append(stopped, &pop.usage)
-			stoppedRate += pop.usage.sumPresumedRates()
-		}
-	}
-	for _, u := range stopped {
-		unseenRate := u.sumPresumedRates()
-		u.shiftedRate = min(max(u.shiftedRate+m.offsetRise*numeric.DivideOrZero(unseenRate, stoppedRate), 0), unseenRate)
-	}
-	m.offsetRise = 0
 }
 
 // usage is the sum over all PoPs.
@@ -221,7 +145,7 @@ func (m *meter) sumUsage() (total usage) {
 		currentRate += unseenRate
 	}
 	// Large segments cost more than the reported use. Credit has paid for that, so it counts only as far as unseen arrivals explain it.
-	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max(0, soldRate-usedRate))
+	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max(usedRate.Scale(useTolerance), soldRate-usedRate))
 	// A difference that no segment size can cause counts at once.
 	noiseRate := (usedRate + max(0, offsetRate)).Scale(m.model.PeakFactor - 1)
 	total.spendRate = max(0, usedRate+min(max(offsetRate, currentRate-noiseRate), currentRate+noiseRate))

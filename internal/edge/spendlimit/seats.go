@@ -120,12 +120,13 @@ func (l *SpendLimiter) takeSeat(now clock.Millis, c *SessionCharge, p *Proposal)
 	batch := l.arrivals.OpenBatch()
 	switch {
 	case c.isUnseen:
-		spending.AddUnseenRate(batch, uint32(p.Pop), seatRate)
+		spending.OpenPopArrivals(batch, uint32(p.Pop)).UnseenRate += int64(seatRate)
 	case isJoin:
 		batch.ViewerCount++
 	}
 	if !isManifest {
 		batch.FloorRate += int64(seatRate)
+		spending.OpenPopArrivals(batch, uint32(p.Pop)).FloorRate += int64(seatRate)
 	} else if batch.ManifestRate += int64(seatRate); isJoin {
 		batch.ManifestCount++
 	}

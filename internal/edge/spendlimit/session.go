@@ -181,7 +181,7 @@ func (l *SpendLimiter) recordUnseenReport(c *SessionCharge, report *player.Repor
 	c.isUnseen = false
 	batch := l.arrivals.OpenBatch()
 	batch.ViewerCount++
-	spending.AddUnseenRate(batch, uint32(report.Path), -l.model.ComputeLastingRate(report, report.Path))
+	spending.OpenPopArrivals(batch, uint32(report.Path)).UnseenRate -= int64(l.model.ComputeLastingRate(report, report.Path))
 }
 
 // isUnseen reports whether only the meters may show the session of report on pop.
@@ -229,5 +229,13 @@ func (l *SpendLimiter) setDemand(c *SessionCharge, cost grantCost) {
 func (l *SpendLimiter) Deactivate(now clock.Millis, c *SessionCharge) {
 	l.refreshIfDue(now)
 	l.setDemand(c, grantCost{})
+	l.recordDeparture(c)
+}
+
+// recordDeparture ends the activity of c.
+func (l *SpendLimiter) recordDeparture(c *SessionCharge) {
+	if c.usedKbps != 0 && c.limit < limitedByManifest {
+		l.arrivals.OpenBatch().DepartedRate += int64(c.lastingRate)
+	}
 	c.usedKbps = 0
 }

@@ -340,10 +340,10 @@ type ArrivalSums struct {
 	FloorRate     int64 `protobuf:"varint,3,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
 	ManifestCount int64 `protobuf:"varint,4,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
 	ManifestRate  int64 `protobuf:"varint,5,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
-	// unseen_rates is parallel to unseen_pops, which is in ascending order. It is the part of manifest_rate that will not report,
-	// less the sessions that do after all.
-	UnseenPops    []uint32 `protobuf:"varint,6,rep,packed,name=unseen_pops,json=unseenPops,proto3" json:"unseen_pops,omitempty"`
-	UnseenRates   []int64  `protobuf:"varint,7,rep,packed,name=unseen_rates,json=unseenRates,proto3" json:"unseen_rates,omitempty"`
+	// pops is in ascending order.
+	Pops []*PopArrivals `protobuf:"bytes,6,rep,name=pops,proto3" json:"pops,omitempty"`
+	// departed_rate is the floors of the active sessions that have stopped reporting to an edge that runs.
+	DepartedRate  int64 `protobuf:"varint,7,opt,name=departed_rate,json=departedRate,proto3" json:"departed_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,18 +413,80 @@ func (x *ArrivalSums) GetManifestRate() int64 {
 	return 0
 }
 
-func (x *ArrivalSums) GetUnseenPops() []uint32 {
+func (x *ArrivalSums) GetPops() []*PopArrivals {
 	if x != nil {
-		return x.UnseenPops
+		return x.Pops
 	}
 	return nil
 }
 
-func (x *ArrivalSums) GetUnseenRates() []int64 {
+func (x *ArrivalSums) GetDepartedRate() int64 {
 	if x != nil {
-		return x.UnseenRates
+		return x.DepartedRate
 	}
-	return nil
+	return 0
+}
+
+// PopArrivals is the part of an ArrivalSums on one PoP.
+type PopArrivals struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Pop       uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	FloorRate int64                  `protobuf:"varint,2,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	// unseen_rate is the part of manifest_rate that will not report, less the sessions that do after all.
+	UnseenRate    int64 `protobuf:"varint,3,opt,name=unseen_rate,json=unseenRate,proto3" json:"unseen_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PopArrivals) Reset() {
+	*x = PopArrivals{}
+	mi := &file_budget_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PopArrivals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PopArrivals) ProtoMessage() {}
+
+func (x *PopArrivals) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PopArrivals.ProtoReflect.Descriptor instead.
+func (*PopArrivals) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PopArrivals) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *PopArrivals) GetFloorRate() int64 {
+	if x != nil {
+		return x.FloorRate
+	}
+	return 0
+}
+
+func (x *PopArrivals) GetUnseenRate() int64 {
+	if x != nil {
+		return x.UnseenRate
+	}
+	return 0
 }
 
 // BudgetTerms is the ledger's policy for all edges. The cap depends on none of it.
@@ -450,7 +512,7 @@ type BudgetTerms struct {
 
 func (x *BudgetTerms) Reset() {
 	*x = BudgetTerms{}
-	mi := &file_budget_proto_msgTypes[4]
+	mi := &file_budget_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +524,7 @@ func (x *BudgetTerms) String() string {
 func (*BudgetTerms) ProtoMessage() {}
 
 func (x *BudgetTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[4]
+	mi := &file_budget_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +537,7 @@ func (x *BudgetTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetTerms.ProtoReflect.Descriptor instead.
 func (*BudgetTerms) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{4}
+	return file_budget_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BudgetTerms) GetRoundAtMs() int64 {
@@ -554,7 +616,7 @@ type CreditRequest struct {
 
 func (x *CreditRequest) Reset() {
 	*x = CreditRequest{}
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +628,7 @@ func (x *CreditRequest) String() string {
 func (*CreditRequest) ProtoMessage() {}
 
 func (x *CreditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[5]
+	mi := &file_budget_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +641,7 @@ func (x *CreditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreditRequest.ProtoReflect.Descriptor instead.
 func (*CreditRequest) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{5}
+	return file_budget_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreditRequest) GetShard() uint32 {
@@ -668,7 +730,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_budget_proto_msgTypes[6]
+	mi := &file_budget_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +742,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[6]
+	mi := &file_budget_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +755,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{6}
+	return file_budget_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Credit) GetShard() uint32 {
@@ -789,7 +851,7 @@ type SliceRequest struct {
 
 func (x *SliceRequest) Reset() {
 	*x = SliceRequest{}
-	mi := &file_budget_proto_msgTypes[7]
+	mi := &file_budget_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +863,7 @@ func (x *SliceRequest) String() string {
 func (*SliceRequest) ProtoMessage() {}
 
 func (x *SliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[7]
+	mi := &file_budget_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +876,7 @@ func (x *SliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
 func (*SliceRequest) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{7}
+	return file_budget_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SliceRequest) GetShard() uint32 {
@@ -934,7 +996,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_budget_proto_msgTypes[8]
+	mi := &file_budget_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1008,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[8]
+	mi := &file_budget_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1021,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{8}
+	return file_budget_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Slice) GetOpenedAtMs() int64 {
@@ -1025,7 +1087,7 @@ type SliceReply struct {
 
 func (x *SliceReply) Reset() {
 	*x = SliceReply{}
-	mi := &file_budget_proto_msgTypes[9]
+	mi := &file_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1099,7 @@ func (x *SliceReply) String() string {
 func (*SliceReply) ProtoMessage() {}
 
 func (x *SliceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[9]
+	mi := &file_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1112,7 @@ func (x *SliceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceReply.ProtoReflect.Descriptor instead.
 func (*SliceReply) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{9}
+	return file_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SliceReply) GetShard() uint32 {
@@ -1098,7 +1160,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_budget_proto_msgTypes[10]
+	mi := &file_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1172,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[10]
+	mi := &file_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1185,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{10}
+	return file_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Escrow) GetOpenedAtMs() int64 {
@@ -1172,7 +1234,7 @@ type MeterReading struct {
 
 func (x *MeterReading) Reset() {
 	*x = MeterReading{}
-	mi := &file_budget_proto_msgTypes[11]
+	mi := &file_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1246,7 @@ func (x *MeterReading) String() string {
 func (*MeterReading) ProtoMessage() {}
 
 func (x *MeterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[11]
+	mi := &file_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1259,7 @@ func (x *MeterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReading.ProtoReflect.Descriptor instead.
 func (*MeterReading) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{11}
+	return file_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MeterReading) GetPop() uint32 {
@@ -1256,7 +1318,7 @@ type MeterReadings struct {
 
 func (x *MeterReadings) Reset() {
 	*x = MeterReadings{}
-	mi := &file_budget_proto_msgTypes[12]
+	mi := &file_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1330,7 @@ func (x *MeterReadings) String() string {
 func (*MeterReadings) ProtoMessage() {}
 
 func (x *MeterReadings) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[12]
+	mi := &file_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1343,7 @@ func (x *MeterReadings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReadings.ProtoReflect.Descriptor instead.
 func (*MeterReadings) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{12}
+	return file_budget_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MeterReadings) GetReadings() []*MeterReading {
@@ -1325,7 +1387,7 @@ type SpendBid struct {
 
 func (x *SpendBid) Reset() {
 	*x = SpendBid{}
-	mi := &file_budget_proto_msgTypes[13]
+	mi := &file_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1399,7 @@ func (x *SpendBid) String() string {
 func (*SpendBid) ProtoMessage() {}
 
 func (x *SpendBid) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[13]
+	mi := &file_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1412,7 @@ func (x *SpendBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendBid.ProtoReflect.Descriptor instead.
 func (*SpendBid) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{13}
+	return file_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SpendBid) GetShard() uint32 {
@@ -1409,7 +1471,7 @@ type SpendPrice struct {
 
 func (x *SpendPrice) Reset() {
 	*x = SpendPrice{}
-	mi := &file_budget_proto_msgTypes[14]
+	mi := &file_budget_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1483,7 @@ func (x *SpendPrice) String() string {
 func (*SpendPrice) ProtoMessage() {}
 
 func (x *SpendPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[14]
+	mi := &file_budget_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1496,7 @@ func (x *SpendPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPrice.ProtoReflect.Descriptor instead.
 func (*SpendPrice) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{14}
+	return file_budget_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpendPrice) GetShard() uint32 {
@@ -1500,17 +1562,22 @@ const file_budget_proto_rawDesc = "" +
 	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x05 \x01(\x03R\tfloorRate\x12#\n" +
-	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\xfb\x01\n" +
+	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\x84\x02\n" +
 	"\vArrivalSums\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x03 \x01(\x03R\tfloorRate\x12%\n" +
 	"\x0emanifest_count\x18\x04 \x01(\x03R\rmanifestCount\x12#\n" +
-	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12\x1f\n" +
-	"\vunseen_pops\x18\x06 \x03(\rR\n" +
-	"unseenPops\x12!\n" +
-	"\funseen_rates\x18\a \x03(\x03R\vunseenRates\"\x90\x02\n" +
+	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12&\n" +
+	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04pops\x12#\n" +
+	"\rdeparted_rate\x18\a \x01(\x03R\fdepartedRate\"_\n" +
+	"\vPopArrivals\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
+	"\n" +
+	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\x1f\n" +
+	"\vunseen_rate\x18\x03 \x01(\x03R\n" +
+	"unseenRate\"\x90\x02\n" +
 	"\vBudgetTerms\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12$\n" +
 	"\x0eidle_length_ms\x18\x02 \x01(\x03R\fidleLengthMs\x12\x1f\n" +
@@ -1628,48 +1695,50 @@ func file_budget_proto_rawDescGZIP() []byte {
 	return file_budget_proto_rawDescData
 }
 
-var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_budget_proto_goTypes = []any{
 	(*Schedule)(nil),      // 0: steer.Schedule
 	(*Audience)(nil),      // 1: steer.Audience
 	(*PopUse)(nil),        // 2: steer.PopUse
 	(*ArrivalSums)(nil),   // 3: steer.ArrivalSums
-	(*BudgetTerms)(nil),   // 4: steer.BudgetTerms
-	(*CreditRequest)(nil), // 5: steer.CreditRequest
-	(*Credit)(nil),        // 6: steer.Credit
-	(*SliceRequest)(nil),  // 7: steer.SliceRequest
-	(*Slice)(nil),         // 8: steer.Slice
-	(*SliceReply)(nil),    // 9: steer.SliceReply
-	(*Escrow)(nil),        // 10: steer.Escrow
-	(*MeterReading)(nil),  // 11: steer.MeterReading
-	(*MeterReadings)(nil), // 12: steer.MeterReadings
-	(*SpendBid)(nil),      // 13: steer.SpendBid
-	(*SpendPrice)(nil),    // 14: steer.SpendPrice
+	(*PopArrivals)(nil),   // 4: steer.PopArrivals
+	(*BudgetTerms)(nil),   // 5: steer.BudgetTerms
+	(*CreditRequest)(nil), // 6: steer.CreditRequest
+	(*Credit)(nil),        // 7: steer.Credit
+	(*SliceRequest)(nil),  // 8: steer.SliceRequest
+	(*Slice)(nil),         // 9: steer.Slice
+	(*SliceReply)(nil),    // 10: steer.SliceReply
+	(*Escrow)(nil),        // 11: steer.Escrow
+	(*MeterReading)(nil),  // 12: steer.MeterReading
+	(*MeterReadings)(nil), // 13: steer.MeterReadings
+	(*SpendBid)(nil),      // 14: steer.SpendBid
+	(*SpendPrice)(nil),    // 15: steer.SpendPrice
 }
 var file_budget_proto_depIdxs = []int32{
 	2,  // 0: steer.Audience.pops:type_name -> steer.PopUse
-	0,  // 1: steer.CreditRequest.lacking:type_name -> steer.Schedule
-	1,  // 2: steer.CreditRequest.audience:type_name -> steer.Audience
-	3,  // 3: steer.CreditRequest.arrivals:type_name -> steer.ArrivalSums
-	0,  // 4: steer.Credit.schedule:type_name -> steer.Schedule
-	4,  // 5: steer.Credit.terms:type_name -> steer.BudgetTerms
-	0,  // 6: steer.SliceRequest.allocated:type_name -> steer.Schedule
-	0,  // 7: steer.SliceRequest.needed:type_name -> steer.Schedule
-	1,  // 8: steer.SliceRequest.audience:type_name -> steer.Audience
-	3,  // 9: steer.SliceRequest.arrivals:type_name -> steer.ArrivalSums
-	0,  // 10: steer.SliceRequest.held:type_name -> steer.Schedule
-	0,  // 11: steer.Slice.schedule:type_name -> steer.Schedule
-	8,  // 12: steer.SliceReply.slice:type_name -> steer.Slice
-	4,  // 13: steer.SliceReply.terms:type_name -> steer.BudgetTerms
-	8,  // 14: steer.Escrow.slice:type_name -> steer.Slice
-	0,  // 15: steer.Escrow.allocated:type_name -> steer.Schedule
-	11, // 16: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	11, // 17: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 1: steer.ArrivalSums.pops:type_name -> steer.PopArrivals
+	0,  // 2: steer.CreditRequest.lacking:type_name -> steer.Schedule
+	1,  // 3: steer.CreditRequest.audience:type_name -> steer.Audience
+	3,  // 4: steer.CreditRequest.arrivals:type_name -> steer.ArrivalSums
+	0,  // 5: steer.Credit.schedule:type_name -> steer.Schedule
+	5,  // 6: steer.Credit.terms:type_name -> steer.BudgetTerms
+	0,  // 7: steer.SliceRequest.allocated:type_name -> steer.Schedule
+	0,  // 8: steer.SliceRequest.needed:type_name -> steer.Schedule
+	1,  // 9: steer.SliceRequest.audience:type_name -> steer.Audience
+	3,  // 10: steer.SliceRequest.arrivals:type_name -> steer.ArrivalSums
+	0,  // 11: steer.SliceRequest.held:type_name -> steer.Schedule
+	0,  // 12: steer.Slice.schedule:type_name -> steer.Schedule
+	9,  // 13: steer.SliceReply.slice:type_name -> steer.Slice
+	5,  // 14: steer.SliceReply.terms:type_name -> steer.BudgetTerms
+	9,  // 15: steer.Escrow.slice:type_name -> steer.Slice
+	0,  // 16: steer.Escrow.allocated:type_name -> steer.Schedule
+	12, // 17: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	12, // 18: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }
@@ -1683,7 +1752,7 @@ func file_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_budget_proto_rawDesc), len(file_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -760,8 +760,12 @@ type PopMeter struct {
 	FastOffsetRate float64  `protobuf:"fixed64,19,opt,name=fast_offset_rate,json=fastOffsetRate,proto3" json:"fast_offset_rate,omitempty"`
 	Floors         *Silence `protobuf:"bytes,20,opt,name=floors,proto3" json:"floors,omitempty"`
 	Manifests      *Silence `protobuf:"bytes,21,opt,name=manifests,proto3" json:"manifests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// shifted_rate is the unseen spend that other PoPs' meters have taken over since this one stopped.
+	ShiftedRate float64 `protobuf:"fixed64,22,opt,name=shifted_rate,json=shiftedRate,proto3" json:"shifted_rate,omitempty"`
+	// shortfall_micros is the reported use in the current window that the last rise of the counter has lacked.
+	ShortfallMicros int64 `protobuf:"varint,23,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PopMeter) Reset() {
@@ -876,6 +880,20 @@ func (x *PopMeter) GetManifests() *Silence {
 		return x.Manifests
 	}
 	return nil
+}
+
+func (x *PopMeter) GetShiftedRate() float64 {
+	if x != nil {
+		return x.ShiftedRate
+	}
+	return 0
+}
+
+func (x *PopMeter) GetShortfallMicros() int64 {
+	if x != nil {
+		return x.ShortfallMicros
+	}
+	return 0
 }
 
 // Silence is the sessions of one PoP that have stopped reporting since the time that its meter has measured.
@@ -1796,7 +1814,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
 	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\x123\n" +
 	"\funattributed\x18\x1f \x03(\v2\x0f.steer.EstimateR\funattributed\x123\n" +
-	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\x88\x04\n" +
+	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\xd6\x04\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -1810,7 +1828,9 @@ const file_ledger_proto_rawDesc = "" +
 	"offsetRate\x12(\n" +
 	"\x10fast_offset_rate\x18\x13 \x01(\x01R\x0efastOffsetRate\x12&\n" +
 	"\x06floors\x18\x14 \x01(\v2\x0e.steer.SilenceR\x06floors\x12,\n" +
-	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifestsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
+	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifests\x12!\n" +
+	"\fshifted_rate\x18\x16 \x01(\x01R\vshiftedRate\x12)\n" +
+	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicrosJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
 	"\x10\r\"Y\n" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +

@@ -58,19 +58,21 @@ func AddArrivals(sum, part *message.ArrivalSums) {
 	sum.FloorRate += part.GetFloorRate()
 	sum.ManifestCount += part.GetManifestCount()
 	sum.ManifestRate += part.GetManifestRate()
-	for index, pop := range part.GetUnseenPops()[:min(len(part.GetUnseenPops()), len(part.GetUnseenRates()))] {
-		AddUnseenRate(sum, pop, money.Rate(part.UnseenRates[index]))
+	sum.DepartedRate += part.GetDepartedRate()
+	for _, arrivals := range part.GetPops() {
+		total := OpenPopArrivals(sum, arrivals.Pop)
+		total.FloorRate += arrivals.FloorRate
+		total.UnseenRate += arrivals.UnseenRate
 	}
 }
 
-// AddUnseenRate adds rate, which may be negative, to the unseen sessions of arrivals on pop.
-func AddUnseenRate(arrivals *message.ArrivalSums, pop uint32, rate money.Rate) {
-	index, found := slices.BinarySearch(arrivals.UnseenPops, pop)
+// OpenPopArrivals returns the part of arrivals on pop, for additions.
+func OpenPopArrivals(arrivals *message.ArrivalSums, pop uint32) *message.PopArrivals {
+	index, found := slices.BinarySearchFunc(arrivals.Pops, pop, func(part *message.PopArrivals, pop uint32) int { return cmp.Compare(part.Pop, pop) })
 	if !found {
-		arrivals.UnseenPops = slices.Insert(arrivals.UnseenPops, index, pop)
-		arrivals.UnseenRates = slices.Insert(arrivals.UnseenRates, index, 0)
+		arrivals.Pops = slices.Insert(arrivals.Pops, index, &message.PopArrivals{Pop: pop})
 	}
-	arrivals.UnseenRates[index] += int64(rate)
+	return arrivals.Pops[index]
 }
 
 // ArrivalQueue delivers arrivals at least once, one batch at a time. The zero value is empty.

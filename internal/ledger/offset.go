@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"math"
+
+	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+const (
+	// offsetLength averages out the sizes of the segments. fastOffsetLength follows a failover.
+	offsetLength     = 90 * clock.Second
+	fastOffsetLength = 5 * clock.Second
+	// persistenceLength outlasts the bursts with which players fill their buffers.
+	persistenceLength = 15 * clock.Second
+	// burstShare is the part of a PoP's spend by which the buffers of steady players can move the fast offset.
+	burstShare = 0.15
+	// disagreementLength is how long a meter may show under half of the reported use before that is a finding.
+	disagreementLength = 2 * clock.Minute
+)
+
+// offsetSample is the fast offset of a PoP at a reading.
+type offsetSample struct {
+	at   clock.Millis
+	rate float64
+}
+
+// findOffsetRange returns the lowest and the highest of the recent fast offsets.
+func (u *popUsage) findOffsetRange() (lowestRate, highestRate float64) {
+	lowestRate, highestRate = u.fastOffsetRate, u.fastOffsetRate
+	for _, sample := range u.recentOffsets {
+		lowestRate, highestRate = min(lowestRate, sample.rate), max(highestRate, sample.rate)
+	}
+	return lowestRate, highestRate
+}
+
+// removeOverhead lowers each positive offset by up to rate.
+func (u *popUsage) removeOverhead(rate float64) {
+	lower := func(offsetRate *float64) { *offsetRate -= max(0, min(rate, *offsetRate)) }
+	lower(&u.offsetRate)
+	lower(&u.fastOffsetRate)
+	for index := range u.recentOffsets {
+		lower(&u.recentOffsets[index].rate)
+	}
+}
+
+// measureOffset follows an increment of id that has cost in [from, until).
+func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost money.Micros) {
+	pop := &m.pops[id]
+	u := &pop.usage
+	coveredUntil := min(until, m.checkpoint)
+	if coveredUntil <= from || from < m.knownFrom {
+		return
+	}
+	charged := pop.charges.sumFields(from, coveredUntil)
+	usedRate, modeledRate := float64(charged.used.RateOver(coveredUntil-from)), float64(charged.modeled.RateOver(coveredUntil-from))
+	if shiftedRate := min(u.shiftedRate, max(0, u.modeledRate+u.offsetRate)); u.shiftedRate > 0 {
+		u.offsetRate, u.fastOffsetRate, u.shiftedRate, u.recentOffsets = u.offsetRate-shiftedRate, u.fastOffsetRate-shiftedRate, 0, nil
+	}
+	if len(u.recentOffsets) == 0 {
+		u.recentOffsets = []offsetSample{{from, u.offsetRate}}
+	}
+	computeWeight := func(length clock.Millis) float64 { return 1 - math.Exp(-float64(until-from)/float64(length)) }
+	expectedRate := max(0, usedRate+modeledRate+u.offsetRate)
+	sizeNoiseRate := (m.model.PeakFactor - 1) * expectedRate
+	noiseRate := sizeNoiseRate + burstShare*expectedRate + math.Sqrt(float64(m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.TopKbps)))*expectedRate)/2
+	computeLevel := func() float64 { return max(0, modeledRate+min(u.offsetRate, u.fastOffsetRate+noiseRate)) }
+	previousLevel := computeLevel()
+
+	u.fastOffsetRate += (float64(cost.RateOver(until-from)) - usedRate - modeledRate - u.fastOffsetRate) * computeWeight(fastOffsetLength)
+	u.recentOffsets = append(u.recentOffsets, offsetSample{until, u.fastOffsetRate})
+	for u.recentOffsets[0].at < until-persistenceLength {
+		u.recentOffsets = u.recentOffsets[1:]
+	}
+	m.recordAgreement(id, until, usedRate+modeledRate+u.fastOffsetRate >= usedRate/2)
+
+	// A burst moves the offset no more than noise does. A lasting change that the sizes of the segments cannot explain counts at once.
+	next := u.offsetRate + min(max(u.fastOffsetRate-u.offsetRate, -noiseRate), noiseRate)*computeWeight(offsetLength)
+	lowestRate, highestRate := u.findOffsetRange()
+	sizeNoiseRate = min(sizeNoiseRate, (m.model.PeakFactor-1)*max(0, usedRate+modeledRate+highestRate))
+	next = min(max(next, lowestRate-sizeNoiseRate), highestRate+sizeNoiseRate)
+	if until > m.incompleteFrom && from < m.incompleteUntil+3*fastOffsetLength {
+		// Credit pays for the sessions that are missing from the reports.
+		next = min(next, u.offsetRate)
+	}
+	// The offsets now include the silent sessions, as far as those play.
+	u.floors.remove(until, int64(max(0, next-u.offsetRate)))
+	u.floors.dropUntil(min(from, until-persistenceLength-2*fastOffsetLength))
+	u.manifests.dropUntil(min(from, until-persistenceLength-2*fastOffsetLength))
+	m.offsetRise += next - u.offsetRate
+	u.offsetRate = next
+	if until >= m.checkpoint-ratePeriod {
+		m.unseenFall += previousLevel - computeLevel()
+	}
+}
+
+func (m *meter) recordAgreement(id topology.PopID, instant clock.Millis, isAgreeing bool) {
+	switch u := &m.pops[id].usage; {
+	case isAgreeing:
+		u.disagreedAt = 0
+	case u.disagreedAt == 0:
+		u.disagreedAt = instant
+	case instant-u.disagreedAt > disagreementLength:
+		m.pops[id].implausibleAt = m.checkpoint
+	}
+}
+
+// recordIncomplete notes that the reports of [from, checkpoint) may lack sessions that play.
+func (m *meter) recordIncomplete(from clock.Millis) {
+	if from > m.incompleteUntil+offsetLength {
+		m.incompleteFrom = from - 2*ratePeriod
+	}
+	m.incompleteUntil = m.checkpoint
+}
+
+// shiftUnseen follows the readings of a round. Players that do not report fail over unseen. So the rise of the offsets first counts as
+// those of the PoPs whose meters have stopped, and a fall that a prompt meter shows counts on the PoP whose meter is latest.
+func (m *meter) shiftUnseen() {
+	var stoppedRate float64
+	var stopped []*popUsage
+	var latest *popMeter
+	// A passive player counts as active until long after its last log line.
+	getMovableRate := func(u *popUsage) float64 { return u.sumPresumedRates() + float64(u.manifests.activeRate) }
+	for id := range m.pops {
+		switch pop := &m.pops[id]; {
+		case pop.hasStopped(m.checkpoint):
+			stopped = append(stopped, &pop.usage)
+			stoppedRate += getMovableRate(&pop.usage)
+		case pop.getReadAt() != 0 && (latest == nil || pop.getReadAt() < latest.getReadAt()):
+			latest = pop
+		}
+	}
+	for _, u := range stopped {
+		u.shiftedRate = min(max(u.shiftedRate+m.offsetRise*numeric.DivideOrZero(getMovableRate(u), stoppedRate), 0), getMovableRate(u))
+	}
+	if latest != nil && latest.getReadAt() < m.checkpoint-persistenceLength {
+		latest.usage.manifests.add(m.checkpoint, int64(m.unseenFall))
+	}
+	m.offsetRise, m.unseenFall = 0, 0
+}
