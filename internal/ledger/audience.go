@@ -76,29 +76,30 @@ func updatePeak(peak *message.RecentPeak, now, period clock.Millis, value int64)
 	return max(peak.Current, peak.Previous)
 }
 
-// countFloors sets floorRate. A session that falls silent counts for one of lengths.
-// After that it counts while its meter has not measured it, or shows spend that nothing else explains.
+// countFloors sets floorRate. A session that falls silent counts for one of lengths, and after that while
+// its meter has not measured it, or shows spend that nothing else explains.
 func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arrivals *message.ArrivalSums, lengths silentLengths, measured *usage) {
 	if now >= clock.Millis(a.Duplicate.UntilMs) {
 		a.Duplicate.Rate = 0
 	}
+	// An edge that runs reports its departures. The rest are joiners that have not reported yet, and the sessions of the other edges.
 	lostRate := arrivals.FloorRate + a.ActiveRate - reported.FloorRate
 	a.ActiveRate = reported.FloorRate
-	if lostRate >= 0 {
-		canceledRate := min(lostRate, a.Duplicate.Rate)
-		a.Duplicate.Rate -= canceledRate
-		lostRate -= canceledRate
-		joinerRate := min(lostRate, max(0, arrivals.FloorRate-arrivals.DepartedRate))
-		gatedRate := int64(getGatedShare(reported) * float64(lostRate-joinerRate))
-		a.addSilent(now, lostRate-joinerRate-gatedRate, lengths.module)
-		a.addSilent(now, gatedRate, lengths.gated)
-		a.addSilent(now, joinerRate, lengths.joiner)
-	} else {
-		a.removeSilent(now, -lostRate)
-	}
-	a.Silent = slices.DeleteFunc(a.Silent, func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+maxMeterWait })
+	canceledRate := min(max(0, lostRate), a.Duplicate.Rate)
+	a.Duplicate.Rate -= canceledRate
+	lostRate -= canceledRate
+	joinerRate := min(max(0, lostRate-arrivals.DepartedRate), arrivals.FloorRate)
+	departedRate := max(arrivals.DepartedRate, lostRate-joinerRate)
+	gatedRate := int64(getGatedShare(reported) * float64(departedRate))
+	addSilent(&a.Silent, now, departedRate-gatedRate, lengths.module)
+	addSilent(&a.Silent, now, gatedRate, lengths.gated)
+	addSilent(&a.Joiners, now, joinerRate, lengths.joiner)
+	a.removeSilent(now, departedRate+joinerRate-lostRate)
+
+	isForgotten := func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+maxMeterWait }
+	a.Silent, a.Joiners = slices.DeleteFunc(a.Silent, isForgotten), slices.DeleteFunc(a.Joiners, isForgotten)
 	var heldRate, endedRate money.Rate
-	for _, silent := range a.Silent {
+	for _, silent := range slices.Concat(a.Silent, a.Joiners) {
 		if now < clock.Millis(silent.UntilMs) {
 			heldRate += money.Rate(silent.Rate)
 		} else {
@@ -120,18 +121,19 @@ func (a *audience) findOverheadRate(unseenRate money.Rate) money.Rate {
 }
 
 // addSilent rounds the end up, so that the number of entries does not depend on length.
-func (a *audience) addSilent(now clock.Millis, rate int64, length clock.Millis) {
+func addSilent(list *[]*message.SilentFloors, now clock.Millis, rate int64, length clock.Millis) {
 	untilMs := int64(numeric.RoundUp(now+length, findEntryStep(length)))
-	if index := slices.IndexFunc(a.Silent, func(s *message.SilentFloors) bool { return s.UntilMs == untilMs }); index >= 0 {
-		a.Silent[index].Rate += rate
+	if index := slices.IndexFunc(*list, func(s *message.SilentFloors) bool { return s.UntilMs == untilMs }); index >= 0 {
+		(*list)[index].Rate += rate
 	} else if rate > 0 {
-		a.Silent = append(a.Silent, &message.SilentFloors{Rate: rate, UntilMs: untilMs})
+		*list = append(*list, &message.SilentFloors{Rate: rate, UntilMs: untilMs})
 	}
 }
 
-// removeSilent takes a growth that no arrival explains for the return of the sessions that last fell silent.
+// removeSilent takes a growth that no arrival explains for the first reports of joiners, and then for the return of the sessions that
+// last fell silent.
 func (a *audience) removeSilent(now clock.Millis, rate int64) {
-	for _, silent := range slices.Backward(a.Silent) {
+	for _, silent := range slices.Backward(slices.Concat(a.Silent, a.Joiners)) {
 		// Such a session may not be one of those whose floors have ended.
 		if now < clock.Millis(silent.UntilMs) {
 			returnedRate := min(rate, silent.Rate)
@@ -147,7 +149,7 @@ func (a *audience) removeSilent(now clock.Millis, rate int64) {
 
 // sumSilentGatedRate returns the silent floors that still count and may be those of players without the module.
 func (a *audience) sumSilentGatedRate(now clock.Millis, reported *message.Audience) (total money.Rate) {
-	for _, silent := range a.Silent {
+	for _, silent := range slices.Concat(a.Silent, a.Joiners) {
 		if now < clock.Millis(silent.UntilMs) {
 			total += money.Rate(silent.Rate)
 		}

@@ -15,6 +15,8 @@ const (
 	fastOffsetLength = 5 * clock.Second
 	// persistenceLength outlasts the bursts with which players fill their buffers.
 	persistenceLength = 15 * clock.Second
+	// tailShare is the most that a burst leaves in the fast offset after persistenceLength.
+	tailShare = 0.1
 	// burstShare is the part of a PoP's spend by which the buffers of steady players can move the fast offset.
 	burstShare = 0.15
 	// disagreementLength is how long a meter may show under half of the reported use before that is a finding.
@@ -27,19 +29,20 @@ type offsetSample struct {
 	rate float64
 }
 
-// findOffsetRange returns the lowest and the highest of the recent fast offsets.
+// findOffsetRange returns the range of the recent fast offsets, with the tail of any burst.
 func (u *popUsage) findOffsetRange() (lowestRate, highestRate float64) {
 	lowestRate, highestRate = u.fastOffsetRate, u.fastOffsetRate
 	for _, sample := range u.recentOffsets {
 		lowestRate, highestRate = min(lowestRate, sample.rate), max(highestRate, sample.rate)
 	}
-	return lowestRate, highestRate
+	tailRate := tailShare * (highestRate - lowestRate)
+	return lowestRate - tailRate, highestRate + tailRate
 }
 
-// removeOverhead lowers each positive offset by up to rate.
-func (u *popUsage) removeOverhead(rate float64) {
-	lower := func(offsetRate *float64) { *offsetRate -= max(0, min(rate, *offsetRate)) }
-	lower(&u.offsetRate)
+// removeOverhead lowers a positive offset by up to slowRate, and the fast ones by up to fastRate.
+func (u *popUsage) removeOverhead(slowRate, fastRate float64) {
+	u.offsetRate -= max(0, min(slowRate, u.offsetRate))
+	lower := func(offsetRate *float64) { *offsetRate -= max(0, min(fastRate, *offsetRate)) }
 	lower(&u.fastOffsetRate)
 	for index := range u.recentOffsets {
 		lower(&u.recentOffsets[index].rate)
@@ -66,7 +69,13 @@ func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost 
 	expectedRate := max(0, usedRate+modeledRate+u.offsetRate)
 	sizeNoiseRate := (m.model.PeakFactor - 1) * expectedRate
 	noiseRate := sizeNoiseRate + burstShare*expectedRate + math.Sqrt(float64(m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.TopKbps)))*expectedRate)/2
-	computeLevel := func() float64 { return max(0, modeledRate+min(u.offsetRate, u.fastOffsetRate+noiseRate)) }
+	isIncomplete := until > m.incompleteFrom && from < m.incompleteUntil+3*fastOffsetLength
+	computeLevel := func() float64 {
+		if isIncomplete {
+			return max(0, modeledRate+u.fastOffsetRate)
+		}
+		return max(0, modeledRate+min(u.offsetRate, u.fastOffsetRate+noiseRate))
+	}
 	previousLevel := computeLevel()
 
 	u.fastOffsetRate += (float64(cost.RateOver(until-from)) - usedRate - modeledRate - u.fastOffsetRate) * computeWeight(fastOffsetLength)
@@ -81,7 +90,7 @@ func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost 
 	lowestRate, highestRate := u.findOffsetRange()
 	sizeNoiseRate = min(sizeNoiseRate, (m.model.PeakFactor-1)*max(0, usedRate+modeledRate+highestRate))
 	next = min(max(next, lowestRate-sizeNoiseRate), highestRate+sizeNoiseRate)
-	if until > m.incompleteFrom && from < m.incompleteUntil+3*fastOffsetLength {
+	if isIncomplete {
 		// Credit pays for the sessions that are missing from the reports.
 		next = min(next, u.offsetRate)
 	}
@@ -116,7 +125,7 @@ func (m *meter) recordIncomplete(from clock.Millis) {
 }
 
 // shiftUnseen follows the readings of a round. Players that do not report fail over unseen. So the rise of the offsets first counts as
-// those of the PoPs whose meters have stopped, and a fall that a prompt meter shows counts on the PoP whose meter is latest.
+// those of the PoPs whose meters have stopped, and a fall that a prompt meter shows counts on the standard PoP whose meter is latest.
 func (m *meter) shiftUnseen() {
 	var stoppedRate float64
 	var stopped []*popUsage
@@ -128,7 +137,7 @@ func (m *meter) shiftUnseen() {
 		case pop.hasStopped(m.checkpoint):
 			stopped = append(stopped, &pop.usage)
 			stoppedRate += getMovableRate(&pop.usage)
-		case pop.getReadAt() != 0 && (latest == nil || pop.getReadAt() < latest.getReadAt()):
+		case !m.model.Topology.Pops[id].Premium && !m.model.Topology.Deployment.Pops[id].Retired && (latest == nil || pop.getReadAt() < latest.getReadAt()):
 			latest = pop
 		}
 	}

@@ -137,14 +137,19 @@ func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cos
 	pop := &m.pops[id]
 	earlier := pop.shortfall
 	pop.shortfall = 0
-	expected := pop.charges.sumFields(from, until)
-	unseen := money.Rate(pop.usage.offsetRate - pop.usage.shiftedRate).FractionalCostOver(until - from)
-	if until-from <= 2*ratePeriod || money.Fractional(cost) >= minUseShare*(expected.used+max(0, expected.modeled+min(0, unseen))) {
+	// The players of a PoP that has failed report their use for some more seconds.
+	comparedFrom := from
+	if pop.stuckFrom != 0 {
+		comparedFrom += persistenceLength
+	}
+	expected := pop.charges.sumFields(comparedFrom, until)
+	unseen := money.Rate(min(0, pop.usage.offsetRate-pop.usage.shiftedRate)).FractionalCostOver(until - comparedFrom)
+	if until-comparedFrom <= 2*ratePeriod || money.Fractional(cost) >= minUseShare*(expected.used+max(0, expected.modeled+unseen)) {
 		return
 	}
 	pop.implausibleAt = m.checkpoint
 	start := m.getWindowStart()
-	shortfall := max(0, pop.charges.sumFields(max(from, start), until).used.RoundUp()-cost)
+	shortfall := max(0, pop.charges.sumFields(max(from, start)-m.getLookback(), until).used.RoundUp()-cost)
 	if pop.stuckFrom == 0 {
 		pop.shortfall = shortfall
 		return

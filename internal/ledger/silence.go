@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
@@ -81,23 +82,22 @@ func findEntryStep(length clock.Millis) clock.Millis {
 	return step
 }
 
-// recordSilences sets the activeRate of each PoP's silence to its element of activeRates. The sessions that have fallen silent are the
-// fall of the total, so a move is none. returnedRates has each PoP's rise that no entry explains.
-func recordSilences(silences []*silence, instant clock.Millis, activeRates []int64) (returnedRates []int64) {
+// updateActiveRates sets the activeRate of each PoP's silence to its element of activeRates, and returns the rates that have fallen
+// silent, or returned if negative. They add up to the fall of the total, so a move is neither.
+func updateActiveRates(silences []*silence, activeRates []int64) (lostRates []int64) {
 	var fallenRate, risenRate int64
 	for id, s := range silences {
 		fallenRate, risenRate = fallenRate+max(0, s.activeRate-activeRates[id]), risenRate+max(0, activeRates[id]-s.activeRate)
 	}
 	share := 1 - numeric.DivideOrZero(min(fallenRate, risenRate), max(fallenRate, risenRate))
-	returnedRates = make([]int64, len(silences))
+	lostRates = make([]int64, len(silences))
 	for id, s := range silences {
-		if lostRate := int64(share * float64(s.activeRate-activeRates[id])); lostRate > 0 == (fallenRate > risenRate) {
-			returnedRates[id] = max(0, -lostRate-s.sumRates())
-			s.add(instant, lostRate)
+		if lostRate := s.activeRate - activeRates[id]; lostRate > 0 == (fallenRate > risenRate) {
+			lostRates[id] = int64(share * float64(lostRate))
 		}
 		s.activeRate = activeRates[id]
 	}
-	return returnedRates
+	return lostRates
 }
 
 // countSilences follows the reports of a round, after its arrivals.
@@ -112,9 +112,17 @@ func (m *meter) countSilences(reported *message.Audience) {
 			floorRates[use.Pop], manifestRates[use.Pop] = use.FloorRate, use.ManifestRate
 		}
 	}
-	recordSilences(manifests, m.checkpoint, manifestRates)
-	for id, returnedRate := range recordSilences(floors, m.checkpoint, floorRates) {
-		m.pops[id].usage.removeOverhead(float64(returnedRate))
+	lostFloorRates, lostManifestRates := updateActiveRates(floors, floorRates), updateActiveRates(manifests, manifestRates)
+	for id := range m.pops {
+		pop := &m.pops[id]
+		u := &pop.usage
+		// The offset includes only the sessions that have no entry any more.
+		u.removeOverhead(float64(-lostFloorRates[id]-u.floors.sumRates()), float64(-lostFloorRates[id]))
+		u.floors.add(m.checkpoint, lostFloorRates[id])
+		u.manifests.add(m.checkpoint, lostManifestRates[id])
+		if pop.getMeteredAt() >= m.checkpoint-ratePeriod {
+			m.unseenFall += float64(lostManifestRates[id])
+		}
 		m.expireSilences(topology.PopID(id))
 	}
 }
@@ -149,7 +157,7 @@ func (m *meter) expireSilences(id topology.PopID) {
 	u.floors.dropUntil(m.checkpoint - m.findSilentWait(id))
 	u.manifests.dropUntil(m.checkpoint - m.findSilentWait(id))
 	if pop.isIdle() && pop.getReadAt()-pop.stalledSince >= idleMeterWait {
-		u.removeOverhead(max(u.offsetRate, u.fastOffsetRate))
+		u.removeOverhead(math.Inf(1), math.Inf(1))
 	}
 }
 

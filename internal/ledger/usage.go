@@ -8,7 +8,7 @@ import (
 )
 
 // useTolerance is the part of the reported use by which a meter may exceed it without showing any overhead.
-const useTolerance = 0.04
+const useTolerance = 0.015
 
 // popUsage measures the spend on one PoP that no report shows: that of passive players, and all overhead. A model of their arrivals
 // and departures leads the meter, however late that is, and an offset corrects the model as of the meter's time.
@@ -145,7 +145,7 @@ func (m *meter) sumUsage() (total usage) {
 		currentRate += unseenRate
 	}
 	// Large segments cost more than the reported use. Credit has paid for that, so it counts only as far as unseen arrivals explain it.
-	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max(usedRate.Scale(useTolerance), soldRate-usedRate))
+	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max((usedRate+total.unexplainedRate).Scale(useTolerance), soldRate-usedRate))
 	// A difference that no segment size can cause counts at once.
 	noiseRate := (usedRate + max(0, offsetRate)).Scale(m.model.PeakFactor - 1)
 	total.spendRate = max(0, usedRate+min(max(offsetRate, currentRate-noiseRate), currentRate+noiseRate))

@@ -26,7 +26,7 @@ type popUse struct {
 func (l *SpendLimiter) Sweep(now clock.Millis, c *SessionCharge) (isFreed bool) {
 	l.refreshIfDue(now)
 	paidRate := c.paid.getRate(l.pool.current)
-	if c.lastingRate == 0 || now >= c.activeUntil.Expand(now) {
+	if c.lastingRate == 0 || now > c.activeUntil.Expand(now) {
 		l.recordDeparture(c)
 		// The session may still renew here, if its reports go to any edge.
 		if c.lastingRate == 0 || now >= c.activeUntil.Expand(now)+l.model.ReportInterval/2 || now >= c.wanderingUntil.Expand(now) {

@@ -969,8 +969,10 @@ type AudienceEstimate struct {
 	ViewerSeconds  float64     `protobuf:"fixed64,8,opt,name=viewer_seconds,json=viewerSeconds,proto3" json:"viewer_seconds,omitempty"`
 	ManifestPeak   *RecentPeak `protobuf:"bytes,9,opt,name=manifest_peak,json=manifestPeak,proto3" json:"manifest_peak,omitempty"`
 	ViewerPeak     *RecentPeak `protobuf:"bytes,10,opt,name=viewer_peak,json=viewerPeak,proto3" json:"viewer_peak,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// joiners is silent for the arrivals that have not reported yet.
+	Joiners       []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AudienceEstimate) Reset() {
@@ -1069,6 +1071,13 @@ func (x *AudienceEstimate) GetManifestPeak() *RecentPeak {
 func (x *AudienceEstimate) GetViewerPeak() *RecentPeak {
 	if x != nil {
 		return x.ViewerPeak
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetJoiners() []*SilentFloors {
+	if x != nil {
+		return x.Joiners
 	}
 	return nil
 }
@@ -1835,7 +1844,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
-	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xbe\x03\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xed\x03\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -1849,7 +1858,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rmanifest_peak\x18\t \x01(\v2\x11.steer.RecentPeakR\fmanifestPeak\x122\n" +
 	"\vviewer_peak\x18\n" +
 	" \x01(\v2\x11.steer.RecentPeakR\n" +
-	"viewerPeak\"=\n" +
+	"viewerPeak\x12-\n" +
+	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\"=\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"[\n" +
@@ -1977,19 +1987,20 @@ var file_ledger_proto_depIdxs = []int32{
 	11, // 24: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
 	12, // 25: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
 	12, // 26: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
-	15, // 27: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	23, // 28: steer.Account.slice:type_name -> steer.Slice
-	21, // 29: steer.Account.liability:type_name -> steer.Schedule
-	24, // 30: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 31: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 32: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	16, // 33: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	17, // 34: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	11, // 27: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
+	15, // 28: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	23, // 29: steer.Account.slice:type_name -> steer.Slice
+	21, // 30: steer.Account.liability:type_name -> steer.Schedule
+	24, // 31: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 32: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 33: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	16, // 34: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	17, // 35: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
