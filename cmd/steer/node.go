@@ -1,14 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -27,6 +31,7 @@ import (
 	"kiwara.example/steer/internal/runtime/node"
 	"kiwara.example/steer/internal/runtime/pki"
 	"kiwara.example/steer/internal/runtime/transport"
+	"kiwara.example/steer/internal/storage/replica"
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
@@ -63,12 +68,15 @@ func printWarnings(deployment *config.Deployment) {
 // nodeFlags select one node of a deployment.
 type nodeFlags struct {
 	deploymentFlags
-	Name string `help:"The node's name in the deployment file." required:"" env:"STEER_NAME"`
+	Name string `help:"The node's name in the deployment file." env:"STEER_NAME"`
 	Data string `help:"The node's data directory (default: data/NAME)." env:"STEER_DATA" placeholder:"DIR"`
 }
 
 // loadNode also applies the default of f.Data.
 func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
+	if f.Name == "" {
+		return nil, config.Node{}, errors.New("missing flags: --name")
+	}
 	deployment, err := f.loadDeployment(admin.CheckPolicy)
 	if err != nil {
 		return nil, config.Node{}, err
@@ -83,9 +91,15 @@ func (f *nodeFlags) loadNode() (*config.Deployment, config.Node, error) {
 	return deployment, self, nil
 }
 
-type bootstrapCommand struct{ nodeFlags }
+type bootstrapCommand struct {
+	nodeFlags
+	Until time.Time `help:"Succeed without a change if the store exists, or after this RFC 3339 time. For a script that precedes every start." placeholder:"TIME"`
+}
 
 func (c *bootstrapCommand) Run() error {
+	if !c.Until.IsZero() && time.Now().After(c.Until) {
+		return nil
+	}
 	if _, err := c.checkDeployment(settings.CheckStoredSize); err != nil {
 		return err
 	}
@@ -96,7 +110,11 @@ func (c *bootstrapCommand) Run() error {
 	if self.Role != config.RoleController && self.Role != config.RoleLedger {
 		return fmt.Errorf("%s has role %s; only controllers and ledgers are bootstrapped", self.Name, self.Role)
 	}
-	return node.Bootstrap(deployment, topology.NodeID(self.Name), vfs.Default, c.Data)
+	err = node.Bootstrap(deployment, topology.NodeID(self.Name), vfs.Default, c.Data)
+	if !c.Until.IsZero() && errors.Is(err, replica.ErrExists) {
+		return nil
+	}
+	return err
 }
 
 // nodeCommand runs a node of the role that the command is named after.
@@ -138,6 +156,35 @@ type edgeCommand struct {
 	nodeCommand
 	publicFlags
 	playerFlags
+	Pool         string `help:"Join this pool of the deployment file, with no data directory. --name is then the edge's name within the pool (default: random)." env:"STEER_POOL" placeholder:"NAME"`
+	AdminAddress string `help:"With --pool: the admin address, at which the ledgers reach this edge." env:"STEER_ADMIN_ADDRESS" placeholder:"HOST:PORT"`
+}
+
+// loadEdge returns the named edge, or a new member of the pool.
+func (c *edgeCommand) loadEdge() (*config.Deployment, config.Node, error) {
+	if c.Pool == "" {
+		deployment, self, err := c.loadNode()
+		switch {
+		case err == nil && self.IsPool:
+			err = fmt.Errorf("%s is a pool in %s; join it with --pool %[1]s", self.Name, c.Deployment)
+		case c.AdminAddress != "":
+			err = errors.New("--admin-address needs --pool; a named edge has its admin_address in the deployment file")
+		}
+		return deployment, self, err
+	}
+	name, err := config.BuildMemberName(c.Pool, cmp.Or(c.Name, strings.ToLower(rand.Text()[:8])))
+	if err != nil {
+		return nil, config.Node{}, err
+	}
+	if _, _, err := net.SplitHostPort(c.AdminAddress); err != nil {
+		return nil, config.Node{}, fmt.Errorf("--pool needs --admin-address HOST:PORT: %w", err)
+	}
+	deployment, self, err := (&nodeFlags{deploymentFlags: c.deploymentFlags, Name: c.Pool}).loadNode()
+	if err == nil && !self.IsPool {
+		err = fmt.Errorf("%s does not have pool: true in %s", c.Pool, c.Deployment)
+	}
+	self.Name, self.AdminAddress = name, c.AdminAddress
+	return deployment, self, err
 }
 
 type popAgentCommand struct {
@@ -146,7 +193,7 @@ type popAgentCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, command *kong.Context) error {
-	return c.runNode(ctx, config.Role(command.Selected().Name), publicFlags{}, func(*host.Host) {})
+	return c.runNode(ctx, c.loadNode, config.Role(command.Selected().Name), publicFlags{}, func(*host.Host) {})
 }
 
 // edgeGCPercent suits a heap that is mostly the TLS state of long-lived connections. See journal/connections.md.
@@ -156,15 +203,18 @@ func (c *edgeCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(edgeGCPercent)
 	}
-	return c.runNode(ctx, config.RoleEdge, c.publicFlags, func(h *host.Host) { service.Mount(h, service.Options(c.playerFlags)) })
+	c.BehindBalancer = c.BehindBalancer || c.Pool != ""
+	return c.runNode(ctx, c.loadEdge, config.RoleEdge, c.publicFlags, func(h *host.Host) { service.Mount(h, service.Options(c.playerFlags)) })
 }
 
 func (c *popAgentCommand) Run(ctx context.Context) error {
-	return c.runNode(ctx, config.RolePopAgent, c.publicFlags, httpapi.Mount)
+	return c.runNode(ctx, c.loadNode, config.RolePopAgent, c.publicFlags, httpapi.Mount)
 }
 
-func (c *nodeCommand) runNode(ctx context.Context, expectedRole config.Role, public publicFlags, mountRole func(*host.Host)) error {
-	deployment, self, err := c.loadNode()
+func (c *nodeCommand) runNode(ctx context.Context, load func() (*config.Deployment, config.Node, error), expectedRole config.Role, public publicFlags,
+	mountRole func(*host.Host),
+) error {
+	deployment, self, err := load()
 	if err != nil {
 		return err
 	}
