@@ -777,8 +777,12 @@ type PopMeter struct {
 	FastOffsetRate float64  `protobuf:"fixed64,19,opt,name=fast_offset_rate,json=fastOffsetRate,proto3" json:"fast_offset_rate,omitempty"`
 	Floors         *Silence `protobuf:"bytes,20,opt,name=floors,proto3" json:"floors,omitempty"`
 	Manifests      *Silence `protobuf:"bytes,21,opt,name=manifests,proto3" json:"manifests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// shifted_rate is the unseen spend that other PoPs' meters have taken over since this one stopped.
+	ShiftedRate float64 `protobuf:"fixed64,22,opt,name=shifted_rate,json=shiftedRate,proto3" json:"shifted_rate,omitempty"`
+	// shortfall_micros is the reported use in the current window that the last rise of the counter has lacked.
+	ShortfallMicros int64 `protobuf:"varint,23,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PopMeter) Reset() {
@@ -895,6 +899,20 @@ func (x *PopMeter) GetManifests() *Silence {
 	return nil
 }
 
+func (x *PopMeter) GetShiftedRate() float64 {
+	if x != nil {
+		return x.ShiftedRate
+	}
+	return 0
+}
+
+func (x *PopMeter) GetShortfallMicros() int64 {
+	if x != nil {
+		return x.ShortfallMicros
+	}
+	return 0
+}
+
 // Silence is the sessions of one PoP that have stopped reporting since the time that its meter has measured.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -968,8 +986,10 @@ type AudienceEstimate struct {
 	ViewerSeconds  float64     `protobuf:"fixed64,8,opt,name=viewer_seconds,json=viewerSeconds,proto3" json:"viewer_seconds,omitempty"`
 	ManifestPeak   *RecentPeak `protobuf:"bytes,9,opt,name=manifest_peak,json=manifestPeak,proto3" json:"manifest_peak,omitempty"`
 	ViewerPeak     *RecentPeak `protobuf:"bytes,10,opt,name=viewer_peak,json=viewerPeak,proto3" json:"viewer_peak,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// joiners is silent for the arrivals that have not reported yet.
+	Joiners       []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AudienceEstimate) Reset() {
@@ -1068,6 +1088,13 @@ func (x *AudienceEstimate) GetManifestPeak() *RecentPeak {
 func (x *AudienceEstimate) GetViewerPeak() *RecentPeak {
 	if x != nil {
 		return x.ViewerPeak
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetJoiners() []*SilentFloors {
+	if x != nil {
+		return x.Joiners
 	}
 	return nil
 }
@@ -1816,7 +1843,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
 	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\x123\n" +
 	"\funattributed\x18\x1f \x03(\v2\x0f.steer.EstimateR\funattributed\x123\n" +
-	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\x88\x04\n" +
+	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\xd6\x04\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -1830,12 +1857,14 @@ const file_ledger_proto_rawDesc = "" +
 	"offsetRate\x12(\n" +
 	"\x10fast_offset_rate\x18\x13 \x01(\x01R\x0efastOffsetRate\x12&\n" +
 	"\x06floors\x18\x14 \x01(\v2\x0e.steer.SilenceR\x06floors\x12,\n" +
-	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifestsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
+	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifests\x12!\n" +
+	"\fshifted_rate\x18\x16 \x01(\x01R\vshiftedRate\x12)\n" +
+	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicrosJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
 	"\x10\r\"Y\n" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
-	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xbe\x03\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xed\x03\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -1849,7 +1878,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rmanifest_peak\x18\t \x01(\v2\x11.steer.RecentPeakR\fmanifestPeak\x122\n" +
 	"\vviewer_peak\x18\n" +
 	" \x01(\v2\x11.steer.RecentPeakR\n" +
-	"viewerPeak\"=\n" +
+	"viewerPeak\x12-\n" +
+	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\"=\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"[\n" +
@@ -1977,19 +2007,20 @@ var file_ledger_proto_depIdxs = []int32{
 	11, // 24: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
 	12, // 25: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
 	12, // 26: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
-	15, // 27: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	23, // 28: steer.Account.slice:type_name -> steer.Slice
-	21, // 29: steer.Account.liability:type_name -> steer.Schedule
-	24, // 30: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 31: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 32: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	16, // 33: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	17, // 34: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	11, // 27: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
+	15, // 28: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	23, // 29: steer.Account.slice:type_name -> steer.Slice
+	21, // 30: steer.Account.liability:type_name -> steer.Schedule
+	24, // 31: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 32: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 33: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	16, // 34: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	17, // 35: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
