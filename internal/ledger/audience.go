@@ -177,12 +177,13 @@ func (a *audience) countManifests(now clock.Millis, reported *message.Audience, 
 // silentLengths are the times for which sessions can resume without a seat: a module, any other player, and one that has never reported.
 type silentLengths struct{ module, gated, joiner clock.Millis }
 
-func findSilentLengths(model *spending.CostModel, idleLength clock.Millis) (lengths silentLengths) {
+func findSilentLengths(state *State, now, idleLength clock.Millis) (lengths silentLengths) {
+	model := state.model
 	minLength := player.IdleTimeout + model.ReportInterval
 	lengths.module = max(idleLength, minLength)
 	lengths.gated, lengths.joiner = max(lengths.module, model.ReducedLength), max(minLength, model.GateCeilingLength)
 	if model.Topology.Deployment.Budget.ReservesWorstCase {
-		lengths.gated = max(lengths.gated, model.MediaURLLifetime)
+		lengths.gated = max(lengths.gated, state.terms.findURLLifetime(now))
 		lengths.joiner = lengths.gated
 	}
 	return lengths

@@ -21,7 +21,7 @@ func TestRaisedCapTakesEffectAtOnce(t *testing.T) {
 	w.changeSettings(func(d *config.Deployment) { d.Budget.CapDollars *= 1.5 })
 	w.runUntil(300)
 	requireWithin(t, "bitrate 15 s after the raise", w.computeMeanKbps(165, 175), 3500, 4200)
-	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.97, 1)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), minSpendRatio, 1)
 }
 
 func TestCapAboveLowestFigureTakesEffect(t *testing.T) {

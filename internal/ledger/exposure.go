@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -26,8 +27,8 @@ func (l *Ledger) CheckAudienceRise(now clock.Millis, next *settings.Settings) er
 		// Another change has taken the version of next, so that cannot be committed.
 		return nil
 	}
-	floorFactor, isExposed := before.ComputeFloorRise(after), before.ListExposedPops(after)
-	if floorFactor == 1 && !slices.Contains(isExposed, true) {
+	rise, isExposed := before.ComputeRise(after), before.ListExposedPops(after)
+	if max(rise.Floor, rise.Manifest, rise.AddedFallback) == 1 && !slices.Contains(isExposed, true) {
 		return nil
 	}
 	countedFrom := l.state.terms[len(l.state.terms)-1].from + recountLength
@@ -47,9 +48,12 @@ func (l *Ledger) CheckAudienceRise(now clock.Millis, next *settings.Settings) er
 		topFactor := numeric.DivideOrZero(int64(channel.Renditions[len(channel.Renditions)-1].BilledKbps), int64(channel.Renditions[0].BucketBilledKbps))
 		exposedRate = max(exposedRate, a.sumSilentGatedRate(now, s.reported).Scale(topFactor-1))
 	}
-	addedRate := (s.audienceRate.Scale(floorFactor-1) + exposedRate).Scale(before.ComputePriceRise(after))
+	priceFactor, floorFactor := weighRise(&rise, s.reported)
+	gatedRate := a.floorRate.Scale(getGatedShare(s.reported))
+	isRise := exposedRate+a.floorRate.Scale(rise.Floor-1)+gatedRate.Scale(rise.AddedFallback-1)+a.manifestRate.Scale(rise.Manifest-1) > 0
+	addedRate := a.floorRate.Scale(floorFactor-priceFactor) + (a.manifestRate.Scale(rise.Manifest-1) + exposedRate).Scale(priceFactor)
 	windows := next.Topology.Windows
-	for window := windows.WindowAt(now); addedRate > 0 && window <= windows.WindowAt(now)+1; window++ {
+	for window := windows.WindowAt(now); isRise && window <= windows.WindowAt(now)+1; window++ {
 		limit, _ := next.GetCap(window)
 		if window > windows.WindowAt(now) {
 			limit = next.GetSustainableCap(window)
@@ -59,10 +63,52 @@ func (l *Ledger) CheckAudienceRise(now clock.Millis, next *settings.Settings) er
 			return ErrUncountedAudience
 		}
 		length := windows.StartOf(window+1) - max(now, windows.StartOf(window)) + after.BucketDepth
-		if cost := status.LowestCap + (addedRate + s.audienceRate.Scale(before.ComputePriceRise(after)-1)).CostOver(length); cost > limit {
+		repricing := (money.Fractional(status.LowestCap-status.Spent) * money.Fractional(priceFactor-1)).RoundUp()
+		if cost := status.LowestCap + repricing + addedRate.CostOver(length); cost > limit {
 			return fmt.Errorf("its present players would then commit up to $%.2f of a cap of $%.2f; raise the cap, or wait for a smaller audience",
 				cost.Dollars(), limit.Dollars())
 		}
 	}
 	return nil
+}
+
+// weighRise returns the factors by which rise raises the prices that reported pays, and its floors. If no session reports, the
+// audience may be on any PoP.
+func weighRise(rise *spending.CostRise, reported *message.Audience) (priceFactor, floorFactor float64) {
+	var rate, risenRate float64
+	for _, use := range reported.Pops {
+		if int(use.Pop) < len(rise.Prices) {
+			rate += float64(use.FloorRate + use.ManifestRate)
+			risenRate += float64(use.FloorRate+use.ManifestRate) * rise.Prices[use.Pop]
+		}
+	}
+	priceFactor = slices.Max(rise.Prices)
+	if rate > 0 {
+		priceFactor = risenRate / rate
+	}
+	return priceFactor, rise.Floor * (priceFactor + getGatedShare(reported)*max(0, rise.Fallback-priceFactor))
+}
+
+// applyRises converts the audience to the costs of the current settings. The rise of the floors that report is an arrival, so it counts
+// as silent until their edges have the settings and report it.
+func (l *leadership) applyRises(state *State, reported *message.Audience) {
+	a := &l.audience
+	activeRate := float64(a.ActiveRate)
+	for _, rise := range state.terms.listRises(a.SettingsVersion) {
+		priceFactor, floorFactor := weighRise(rise, reported)
+		activeRate *= floorFactor
+		for _, silent := range slices.Concat(a.Silent, a.Joiners) {
+			silent.Rate = int64(float64(silent.Rate) * floorFactor)
+		}
+		manifestFactor := priceFactor * rise.Manifest
+		a.ManifestRate *= manifestFactor
+		a.ManifestPeak.Current = int64(float64(a.ManifestPeak.Current) * manifestFactor)
+		a.ManifestPeak.Previous = int64(float64(a.ManifestPeak.Previous) * manifestFactor)
+		for id, factor := range rise.Prices {
+			u := &l.meter.pops[id].usage
+			u.modeledRate, u.offsetRate, u.fastOffsetRate = factor*rise.Manifest*u.modeledRate, factor*u.offsetRate, factor*u.fastOffsetRate
+		}
+	}
+	l.arrivals.FloorRate += int64(activeRate) - a.ActiveRate
+	a.SettingsVersion = state.GetSettings().Version
 }

@@ -26,6 +26,20 @@ func (w *world) checkChange(edit func(*config.Deployment)) error {
 	return leader.CheckAudienceRise(w.now, next)
 }
 
+// changeWithLowestCap commits edit, and raises the cap as far as the admin API requires for it.
+func (w *world) changeWithLowestCap(edit func(*config.Deployment)) {
+	capFactor := 1.0
+	editWithCap := func(d *config.Deployment) { edit(d); d.Budget.CapDollars *= capFactor }
+	for w.checkChange(editWithCap) != nil {
+		if capFactor *= 1.02; capFactor > 100 {
+			w.t.Fatal(w.checkChange(editWithCap))
+		}
+	}
+	w.t.Logf("the change is accepted with %.2f times the cap", capFactor)
+	w.changeSettings(editWithCap)
+	w.pops = append(w.pops, make([]testPop, len(w.model.Topology.Pops)-len(w.pops))...)
+}
+
 // newGatedWorld returns 40 players of kind behind gates, at 70 s, under a cap of 500 kbit/s for each.
 func newGatedWorld(t *testing.T, kind player.Kind) *world {
 	options := newUngatedOptions(kind, 40, 500)
@@ -73,16 +87,10 @@ func TestAcceptedRiseOfTheFloorsKeepsTheBillWithinTheCap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newGatedWorld(t, test.kind)
-			capFactor := 1.0
-			edit := func(d *config.Deployment) { test.edit(d); d.Budget.CapDollars *= capFactor }
-			if w.checkChange(edit) == nil {
+			if w.checkChange(test.edit) == nil {
 				t.Fatal("the change is accepted with the earlier cap, expected a refusal")
 			}
-			for w.checkChange(edit) != nil {
-				capFactor *= 1.02
-			}
-			w.changeSettings(edit)
-			w.pops = append(w.pops, make([]testPop, len(w.model.Topology.Pops)-len(w.pops))...)
+			w.changeWithLowestCap(test.edit)
 			w.runUntil(90)
 			requireWithin(t, "committed / cap", w.findHighestCommittedRatio(100), 0, 1.001)
 			for _, v := range w.viewers {
@@ -107,8 +115,8 @@ func TestChangeThatRaisesNoFloorBeyondItsPricesIsAccepted(t *testing.T) {
 	require.NoError(t, w.checkChange(raisePrice))
 }
 
-// changeAfterRestart applies edit at 73 s, 10 s after the graceful restart of an edge. The stopped process keeps the reduced steps
-// of its sessions for minutes, and acknowledges no settings.
+// changeAfterRestart applies edit at 73 s, 10 s after the graceful restart of an edge. The reduced steps that the stopped
+// process has sold last for minutes.
 func changeAfterRestart(t *testing.T, kind player.Kind, edit func(*config.Deployment)) *world {
 	options := newUngatedOptions(kind, 60, 1.2*topKbps)
 	options.window, options.edit = 10*time.Minute, setGates(config.GateSelfRun)
@@ -118,9 +126,7 @@ func changeAfterRestart(t *testing.T, kind player.Kind, edit func(*config.Deploy
 	w.runUntil(63)
 	w.startEdge(stopped)
 	w.runUntil(73)
-	require.NoError(t, w.checkChange(edit))
-	w.changeSettings(edit)
-	w.pops = append(w.pops, make([]testPop, len(w.model.Topology.Pops)-len(w.pops))...)
+	w.changeWithLowestCap(edit)
 	w.checkBoundsAtEachStep()
 	return w
 }
@@ -142,7 +148,7 @@ func TestAcceptedExposureOfAStoppedEdgeStaysWithinTheCap(t *testing.T) {
 func TestCommittedSpendStaysWithinTheCapWhileEdgesInstallARise(t *testing.T) {
 	t.Parallel()
 	highestRatio := changeAfterRestart(t, player.Standard, setGates("")).findHighestCommittedRatio(77)
-	require.ExpectedFailure(t, "committed_during_rise", checkRange("committed / cap", highestRatio, 0, 1.001))
+	requireWithin(t, "committed / cap", highestRatio, 0, 1.001)
 }
 
 // Behind a gate, the floor of a paused player expires, because the gate would ask for its readmission.
@@ -186,7 +192,7 @@ func newManifestWorld(t *testing.T) (w *world, top int) {
 func TestLoweredRungRaisesNoFloor(t *testing.T) {
 	t.Parallel()
 	w, top := newManifestWorld(t)
-	require.ExpectedFailure(t, "lowered_rung_rounds_up", w.checkChange(func(d *config.Deployment) { d.LadderKbps[top] -= 20 }))
+	require.NoError(t, w.checkChange(func(d *config.Deployment) { d.LadderKbps[top] -= 20 }))
 }
 
 func TestRaisedRungIsCheckedAgainstTheCap(t *testing.T) {

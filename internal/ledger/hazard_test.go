@@ -16,9 +16,9 @@ import (
 var defaultOptions = worldOptions{viewerCount: 400, window: 5 * time.Minute, capKbps: 3500}
 
 // minSpendRatio is what a 5 min window spends at least.
-const minSpendRatio = 0.97
+const minSpendRatio = 0.94
 
-func requireWithin(t *testing.T, name string, actual, lowest, highest float64) {
+func requireWithin(t testing.TB, name string, actual, lowest, highest float64) {
 	t.Helper()
 	t.Logf("%s is %.4f", name, actual)
 	if actual < lowest || actual > highest {

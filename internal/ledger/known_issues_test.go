@@ -27,7 +27,7 @@ func TestLoweredCapIsInForceWithinFourSeconds(t *testing.T) {
 	w.changeSettings(func(d *config.Deployment) { d.Budget.CapDollars = 1.03 * lowest.Dollars() })
 	w.runUntil(104)
 	status := w.getStatus(0)
-	require.ExpectedFailure(t, "lowered_cap_delay", checkRange("committed / cap", float64(status.Committed)/float64(status.Cap), 0, 1))
+	requireWithin(t, "committed / cap", float64(status.Committed)/float64(status.Cap), 0, 1)
 }
 
 func TestKilledEdgesLeaveTheirMoneyToJoiners(t *testing.T) {
@@ -39,7 +39,7 @@ func TestKilledEdgesLeaveTheirMoneyToJoiners(t *testing.T) {
 	w.runUntil(90)
 	w.healFaults()
 	w.runUntil(400)
-	require.ExpectedFailure(t, "killed_edge_reservation", checkRange("viewers on a cap for 500 floors", w.countAdmitted(), 475, 500))
+	requireWithin(t, "viewers on a cap for 500 floors", w.countAdmitted(), 475, 500)
 }
 
 func TestLedgerOutageAtTheEndOfAWindowKeepsTheBitrate(t *testing.T) {
@@ -73,20 +73,15 @@ func TestUnlistedPremiumPathwayStaysWithinTheCap(t *testing.T) {
 	require.ExpectedFailure(t, "unlisted_premium_pathway", checkRange("spend ratio", w.computeSpendRatio(1), 0, 1))
 }
 
-// runRestoreWithPausedManifests returns the spend ratio of the window in which players without a gate resume after a restore.
-func runRestoreWithPausedManifests(t *testing.T) (spendRatio float64) {
+func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
 	options := newUngatedOptions(player.Standard, 50, 5000)
 	options.window = 10 * time.Minute
 	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = options.viewerCount }
-	w := newWorld(t, options)
-	w.restoreLedgerDuringPause()
-	w.runUntil(610)
-	w.countAdmitted()
-	w.setPausedShare(0)
-	w.runUntil(1200)
-	return w.computeSpendRatio(1)
-}
-
-func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
-	requireWithin(t, "spend ratio", runRestoreWithPausedManifests(t), 0.5, 1)
+	checkManifestPromise(t, options, func(w *world) {
+		w.restoreLedgerDuringPause()
+		w.runUntil(610)
+		w.countAdmitted()
+		w.setPausedShare(0)
+		w.runUntil(1200)
+	}, func(w *world) { requireWithin(w.t, "spend ratio", w.computeSpendRatio(1), 0.5, 1) })
 }

@@ -81,10 +81,10 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 	// bound already covers the spend that the log had only estimated.
 	rebuilt.Meter.Pops, rebuilt.Meter.Unattributed = readings, nil
 	// The whole audience counts as silent until it reports or the meters show it, as after a pause.
-	untilMs := int64(now + min(maxIdleLength, 2*windows.Length))
+	untilMs := int64(now + findSilentLengths(recovered, now, min(maxIdleLength, 2*windows.Length)).gated)
 	rebuilt.Meter.Audience = &message.AudienceEstimate{
 		Silent: []*message.SilentFloors{{Rate: receipt.FloorRate, UntilMs: untilMs}}, ManifestRate: float64(receipt.ManifestRate),
-		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: receipt.ManifestRate},
+		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: receipt.ManifestRate}, SettingsVersion: halted.terms.findVersionAt(recovered.roundAt),
 	}
 	return rebuilt
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,12 +29,57 @@ func (w *world) requireCommittedWithinCap(seconds float64) {
 	}
 }
 
-func TestPausedUngatedPlayersStayChargedUnderDefaultSettings(t *testing.T) {
-	w := newWorld(t, newUngatedOptions(player.Passive, 50, 6000))
-	w.replaceAudienceByPausing(4, 180)
-	w.sizeFactor = 1
-	w.runUntil(1140)
-	requireWithin(t, "spend ratio after the resumption", w.computeSpendRatio(18), 0.5, 1)
+// reserveWorstCase returns options with budget.reserve_worst_case.
+func reserveWorstCase(options worldOptions) worldOptions {
+	edit := options.edit
+	options.edit = func(d *config.Deployment) {
+		if edit != nil {
+			edit(d)
+		}
+		d.Budget.ReservesWorstCase = true
+	}
+	return options
+}
+
+// checkManifestPromise calls run, in which players without a gate spend more than their recent mean, under both settings of
+// budget.reserve_worst_case. With it, checkBill applies. Without it, the ledger commits at most the cap while players pause, and reports
+// a bill above the cap.
+func checkManifestPromise(t *testing.T, options worldOptions, run, checkBill func(*world)) {
+	t.Run("worst case", func(t *testing.T) {
+		w := newWorld(t, reserveWorstCase(options))
+		run(w)
+		checkBill(w)
+	})
+	t.Run("default", func(t *testing.T) {
+		w := newWorld(t, options)
+		var pausedRatio float64
+		var excessMicros int64
+		w.afterStep = func() {
+			if w.now%clock.Second != 0 || w.findLeader() == nil {
+				return
+			}
+			excessMicros = max(excessMicros, w.getLedgerStatus().ExcessMicros)
+			if status, isKnown := w.findLeader().core.GetWindowStatus(w.getWindow()); isKnown && slices.ContainsFunc(w.viewers, func(v *viewer) bool { return v.isPaused }) {
+				pausedRatio = float64(status.Committed) / float64(status.Cap)
+			}
+		}
+		run(w)
+		w.runUntil((w.now - origin).Seconds() + 5)
+		requireWithin(t, "committed / cap at the end of a pause", pausedRatio, 0, 1.001)
+		limit, _ := w.settings.GetCap(0)
+		excessShare := max(0, slices.Max(w.bills)/float64(limit)-1)
+		requireWithin(t, "reported excess / cap", float64(excessMicros)/float64(limit), excessShare-0.001, excessShare+0.001)
+	})
+}
+
+func TestPausedUngatedPlayersStayCharged(t *testing.T) {
+	checkManifestPromise(t, newUngatedOptions(player.Passive, 50, 6000), func(w *world) {
+		w.replaceAudienceByPausing(4, 180)
+		w.sizeFactor = 1
+		w.runUntil(1140)
+	}, func(w *world) {
+		requireWithin(w.t, "spend ratio after the resumption", w.computeSpendRatio(18), 0.5, 1)
+	})
 }
 
 func TestKilledEdgeKeepsOnlyItsManifestFloorsForTheURLLifetime(t *testing.T) {
@@ -50,17 +96,17 @@ func TestKilledEdgeKeepsOnlyItsManifestFloorsForTheURLLifetime(t *testing.T) {
 }
 
 func TestPausedUngatedPlayersOfAKilledEdgeStayCharged(t *testing.T) {
-	w := newWorld(t, newUngatedOptions(player.Standard, 50, 6000))
-	w.runUntil(30)
-	w.setPausedShare(1)
-	w.killEdges()
-	w.healFaults()
-	w.runUntil(300)
-	w.addViewers(500)
-	w.runUntil(420)
-	w.setPausedShare(0)
-	w.runUntil(600)
-	w.requireWithinCap()
+	checkManifestPromise(t, newUngatedOptions(player.Standard, 50, 6000), func(w *world) {
+		w.runUntil(30)
+		w.setPausedShare(1)
+		w.killEdges()
+		w.healFaults()
+		w.runUntil(300)
+		w.addViewers(500)
+		w.runUntil(420)
+		w.setPausedShare(0)
+		w.runUntil(600)
+	}, (*world).requireWithinCap)
 }
 
 func TestSilentPassivePlayersCountAsAudience(t *testing.T) {
@@ -123,14 +169,14 @@ func TestRoundsResumeAfterALedgerOutageWithoutPopAgents(t *testing.T) {
 func TestRetriesWithoutAGateStayWithinTheCap(t *testing.T) {
 	options := newUngatedOptions(player.Standard, 100, 600)
 	options.edit = func(d *config.Deployment) { d.Player.RetryInterval = 500 * time.Millisecond }
-	w := newWorld(t, options)
-	w.runUntil(50)
-	for _, v := range w.viewers {
-		v.maxKbps = 365
-	}
-	w.network = networkFailing
-	w.runUntil(120)
-	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.4, 1)
+	checkManifestPromise(t, options, func(w *world) {
+		w.runUntil(50)
+		for _, v := range w.viewers {
+			v.maxKbps = 365
+		}
+		w.network = networkFailing
+		w.runUntil(120)
+	}, func(w *world) { requireWithin(w.t, "spend ratio", w.computeSpendRatio(1), 0.4, 1) })
 }
 
 func TestFloorsOfACutOffSiteStayReservedWithoutItsMeter(t *testing.T) {

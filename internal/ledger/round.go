@@ -153,6 +153,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 		m.knownFrom = checkpoint
 	}
 	reported, unreportedRate := l.sumRequests(state, now)
+	l.applyRises(state, reported)
 	s := settlement{reported: reported}
 	for _, account := range open {
 		if int(account.shard) >= len(l.shards) || !account.isNamedBy(l.shards[account.shard].findRecentRequest(now)) {
@@ -176,7 +177,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	m.recordSales(from, reported, l.arrivals, math.Exp(-a.getDeparturesPerSecond()*elapsed.Seconds()))
 	m.applyAllReadings()
 	s.usage = m.sumUsage()
-	a.countFloors(now, reported, l.arrivals, findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
+	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
 	a.countManifests(now, reported, s.usage.unseenRate)
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.recordSample(now, reported)

@@ -82,6 +82,9 @@ func (s *State) applySettings(encoded *message.Settings) {
 	}
 	s.terms = s.terms.appendVersion(replaced, updated)
 	s.model = spending.NewCostModel(updated.Topology)
+	// The next round counts the audience by PoP. Until then it may be on any.
+	_, floorFactor := weighRise(s.terms[len(s.terms)-1].rise, &message.Audience{})
+	s.audienceRate = s.audienceRate.Scale(floorFactor)
 }
 
 func (s *State) applyRound(round *message.Round) {

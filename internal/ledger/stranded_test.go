@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 )
@@ -18,7 +17,7 @@ func TestIdlePopReleasesTheFloorsOfADeadEdge(t *testing.T) {
 	w.viewers = nil
 	w.runUntil(840)
 	status := w.getStatus(20)
-	require.ExpectedFailure(t, "dead_edge_idle_pop", checkRange("floors / cap", float64(status.LowestCap)/float64(status.Cap), 0, 0.2))
+	requireWithin(t, "floors / cap", float64(status.LowestCap)/float64(status.Cap), 0, 0.2)
 }
 
 func TestCounterThatRunsDownReleasesTheFloorsOfADeadEdge(t *testing.T) {

@@ -26,8 +26,10 @@ type billingTerms struct {
 	prices       []money.Price
 	budget       config.Budget
 	channelCount int
-	// riseFactor is the most by which the cost of a grant has risen with this version.
-	riseFactor float64
+	// mediaURLLifetime is that of spending.CostModel.
+	mediaURLLifetime clock.Millis
+	// rise is that of the costs with this version. It is nil if the element only dates a price.
+	rise *spending.CostRise
 }
 
 // termsHistory values bytes and windows by the settings of their own time. It is in ascending order of version, and its first
@@ -58,7 +60,8 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 	encoded := updated.GetMessage()
 	next := billingTerms{version: encoded.Version, from: clock.Millis(encoded.ChangedAtMs), budget: updated.Topology.Deployment.Budget}
 	previousModel, model := spending.NewCostModel(cmp.Or(previous, updated).Topology), spending.NewCostModel(updated.Topology)
-	next.riseFactor = previousModel.ComputePriceRise(model) * previousModel.ComputeBitrateRise(model)
+	rise := previousModel.ComputeRise(model)
+	next.rise, next.mediaURLLifetime = &rise, model.MediaURLLifetime
 	next.channelCount = len(updated.Topology.Channels)
 	for _, pop := range updated.Topology.Pops {
 		next.prices = append(next.prices, pop.Price)
@@ -89,7 +92,7 @@ func (h termsHistory) appendLostPrices(former []*message.FormerPrices, next bill
 		if until := clock.Millis(replaced.UntilMs); until > logged.from {
 			h[len(h)-1].prices = computeMaxPrices(logged.prices, replaced.MicrosPerGb)
 			later := logged
-			later.from, later.riseFactor = min(until, next.from), 1
+			later.from, later.rise = min(until, next.from), nil
 			h = append(h, later)
 		}
 	}
@@ -115,7 +118,7 @@ func (h termsHistory) raisePrices(former []*message.FormerPrices) termsHistory {
 		until := clock.Millis(replaced.UntilMs)
 		last, _ := h.findRange(until, until)
 		later := h[last]
-		later.from = until
+		later.from, later.rise = until, nil
 		h[last].from = min(h[last].from, until)
 		h = slices.Insert(h, last+1, later)
 		for index := first; index <= last; index++ {
@@ -172,23 +175,43 @@ func (h termsHistory) findPriceAt(pop topology.PopID, instant clock.Millis) (pri
 	return h.getPrice(index, pop), h[end].from
 }
 
+// listRises returns those since the settings with version.
+func (h termsHistory) listRises(version uint64) (rises []*spending.CostRise) {
+	for index := len(h) - 1; index >= 0 && h[index].version > version; index-- {
+		if h[index].rise != nil {
+			rises = append(rises, h[index].rise)
+		}
+	}
+	return rises
+}
+
 // computeRiseFactor returns the most by which the current cost of a grant exceeds that under the settings with version.
 func (h termsHistory) computeRiseFactor(version uint64) float64 {
 	factor := 1.0
-	for index := len(h) - 1; index >= 0 && h[index].version > version; index-- {
-		factor *= h[index].riseFactor
+	for _, rise := range h.listRises(version) {
+		factor *= rise.GetCreditFactor()
 	}
 	return factor
 }
 
-// findLastRise returns the version of the settings that last raised a cost, or 0.
+// findLastRise returns the version of the settings that last raised the cost of a grant, or 0.
 func (h termsHistory) findLastRise() uint64 {
 	for _, terms := range slices.Backward(h) {
-		if terms.riseFactor > 1 {
+		if terms.rise != nil && terms.rise.GetCreditFactor() > 1 {
 			return terms.version
 		}
 	}
 	return 0
+}
+
+// findURLLifetime returns how long after now a media URL that has been issued can be valid.
+func (h termsHistory) findURLLifetime(now clock.Millis) (lifetime clock.Millis) {
+	until := now
+	for _, terms := range slices.Backward(h) {
+		lifetime = max(lifetime, until+terms.mediaURLLifetime-now)
+		until = min(now, terms.from+recountLength)
+	}
+	return lifetime
 }
 
 // findVersionAt returns the version of the settings that was in force at instant.

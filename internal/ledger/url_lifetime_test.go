@@ -11,7 +11,7 @@ import (
 func newWorldWithCutLifetime(t *testing.T) (w *world, floorShare float64) {
 	options := newUngatedOptions(player.Standard, 40, 6000)
 	options.edit = setURLLifetime(20 * time.Minute)
-	w = newWorld(t, options)
+	w = newWorld(t, reserveWorstCase(options))
 	w.runUntil(30)
 	floorShare = w.computeLaterFloorShare()
 	w.changeSettings(setURLLifetime(20 * time.Second))

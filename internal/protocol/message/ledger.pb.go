@@ -986,6 +986,8 @@ type AudienceEstimate struct {
 	ViewerSeconds  float64     `protobuf:"fixed64,8,opt,name=viewer_seconds,json=viewerSeconds,proto3" json:"viewer_seconds,omitempty"`
 	ManifestPeak   *RecentPeak `protobuf:"bytes,9,opt,name=manifest_peak,json=manifestPeak,proto3" json:"manifest_peak,omitempty"`
 	ViewerPeak     *RecentPeak `protobuf:"bytes,10,opt,name=viewer_peak,json=viewerPeak,proto3" json:"viewer_peak,omitempty"`
+	// The rates, and those of the PoPs' meters, are at the costs of settings_version.
+	SettingsVersion uint64 `protobuf:"varint,20,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// joiners is silent for the arrivals that have not reported yet.
 	Joiners       []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1090,6 +1092,13 @@ func (x *AudienceEstimate) GetViewerPeak() *RecentPeak {
 		return x.ViewerPeak
 	}
 	return nil
+}
+
+func (x *AudienceEstimate) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
 }
 
 func (x *AudienceEstimate) GetJoiners() []*SilentFloors {
@@ -1864,7 +1873,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
-	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xed\x03\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\x98\x04\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -1878,7 +1887,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rmanifest_peak\x18\t \x01(\v2\x11.steer.RecentPeakR\fmanifestPeak\x122\n" +
 	"\vviewer_peak\x18\n" +
 	" \x01(\v2\x11.steer.RecentPeakR\n" +
-	"viewerPeak\x12-\n" +
+	"viewerPeak\x12)\n" +
+	"\x10settings_version\x18\x14 \x01(\x04R\x0fsettingsVersion\x12-\n" +
 	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\"=\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +

@@ -167,10 +167,16 @@ func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID) 
 	if report.Flags&player.NoBucket != 0 {
 		kbps = ComputeRetryKbps(channel)
 	}
-	if report.Kind == player.Module && m.Topology.Pops[pop].Gate == "" {
-		kbps += channel.ReloadBilledKbps
+	price := m.FindFloorPrice(report, pop)
+	if report.Kind != player.Module {
+		return price.RateAt(kbps)
 	}
-	return m.FindFloorPrice(report, pop).RateAt(kbps)
+	// A module pays for its manifests without a gate. Its move to such a standard PoP that costs no more needs no seat.
+	ungatedPrice := price
+	if m.Topology.Pops[pop].Gate != "" {
+		ungatedPrice = min(price, m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice)
+	}
+	return max(price.RateAt(kbps), ungatedPrice.RateAt(kbps+channel.ReloadBilledKbps))
 }
 
 // ComputeManifestRate returns what is reserved for a player on pop that only a manifest which ends at rung limits.

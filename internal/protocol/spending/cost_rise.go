@@ -1,50 +1,65 @@
 package spending
 
 import (
+	"slices"
+
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/money"
 )
 
-// ComputePriceRise returns the highest factor, at least 1, by which next raises the price of a session's PoP or fallbacks.
-func (m *CostModel) ComputePriceRise(next *CostModel) float64 {
-	factor := 1.0
+// CostRise has the highest factors, each at least 1, by which a change of the settings raises the costs of the present sessions.
+type CostRise struct {
+	// Prices is indexed by PoP.
+	Prices []float64
+	// Fallback is the factor of a region's FallbackPrice. AddedFallback is its part that is due to further standard PoPs.
+	Fallback, AddedFallback float64
+	// Grant, Floor and Manifest are the factors of the bytes.
+	Grant, Floor, Manifest float64
+}
+
+// ComputeRise returns the rise from m to next.
+func (m *CostModel) ComputeRise(next *CostModel) CostRise {
+	rise := CostRise{Fallback: 1, AddedFallback: 1, Grant: 1, Floor: 1, Manifest: 1}
 	for id, pop := range m.Topology.Pops {
-		factor = max(factor, numeric.DivideOrZero(next.Topology.Pops[id].Price, pop.Price))
+		rise.Prices = append(rise.Prices, max(1, numeric.DivideOrZero(next.Topology.Pops[id].Price, pop.Price)))
 	}
-	return factor
-}
-
-// ComputeBitrateRise returns the highest factor, at least 1, by which next raises the bytes of a grant or a manifest.
-func (m *CostModel) ComputeBitrateRise(next *CostModel) float64 {
-	factor := 1.0
-	for id := range min(len(m.Topology.Channels), len(next.Topology.Channels)) {
-		channel, updated := &m.Topology.Channels[id], &next.Topology.Channels[id]
-		for rung, kbps := range channel.Ladder {
-			before, after := channel.Renditions[rung], updated.Renditions[updated.Ladder.FindRung(kbps)]
-			factor = max(factor, numeric.DivideOrZero(int64(after.BucketBilledKbps), int64(before.BucketBilledKbps)))
+	for id, prices := range m.RegionPrices {
+		var repriced money.Price
+		for _, pop := range m.Topology.Regions[id].Pops {
+			if !m.Topology.Pops[pop].Premium && !m.Topology.Deployment.Pops[pop].Retired {
+				repriced = max(repriced, next.Topology.Pops[pop].Price)
+			}
 		}
+		rise.Fallback = max(rise.Fallback, numeric.DivideOrZero(next.RegionPrices[id].FallbackPrice, prices.FallbackPrice))
+		rise.AddedFallback = max(rise.AddedFallback, numeric.DivideOrZero(next.RegionPrices[id].FallbackPrice, repriced))
 	}
-	return factor
-}
-
-// ComputeFloorRise returns the highest factor, at least 1, by which next raises a floor apart from the prices of existing PoPs.
-func (m *CostModel) ComputeFloorRise(next *CostModel) float64 {
 	getFloorKbps := func(channel *topology.Channel) int64 {
 		return int64(channel.Renditions[0].PeakBilledKbps) + channel.ReloadBilledKbps
 	}
-	bitrateFactor, fallbackFactor := 1.0, 1.0
 	for id := range min(len(m.Topology.Channels), len(next.Topology.Channels)) {
 		channel, updated := &m.Topology.Channels[id], &next.Topology.Channels[id]
-		bitrateFactor = max(bitrateFactor, numeric.DivideOrZero(getFloorKbps(updated), getFloorKbps(channel)))
-		if m.Topology.Deployment.Budget.ReservesWorstCase {
-			bitrateFactor = max(bitrateFactor, numeric.DivideOrZero(next.computeManifestKbps(updated, 0), m.computeManifestKbps(channel, 0)))
+		rise.Floor = max(rise.Floor, numeric.DivideOrZero(getFloorKbps(updated), getFloorKbps(channel)))
+		for rung, kbps := range channel.Ladder {
+			// A grant names a bitrate. A manifest names a rendition, whose bitrate may have changed.
+			granted := updated.Ladder.FindRung(kbps)
+			listed := granted
+			if len(updated.Ladder) == len(channel.Ladder) {
+				listed = rung
+			}
+			rise.Grant = max(rise.Grant, float64(updated.Renditions[granted].BucketBilledKbps)/float64(channel.Renditions[rung].BucketBilledKbps))
+			rise.Manifest = max(rise.Manifest, numeric.DivideOrZero(next.computeManifestKbps(updated, listed), m.computeManifestKbps(channel, rung)))
 		}
 	}
-	for id, prices := range m.RegionPrices {
-		fallbackFactor = max(fallbackFactor, numeric.DivideOrZero(next.RegionPrices[id].FallbackPrice, prices.FallbackPrice)/m.ComputePriceRise(next))
+	if m.MediaURLLifetime != 0 && next.Topology.Deployment.Budget.ReservesWorstCase {
+		// Each manifest counts as a floor.
+		rise.Floor = max(rise.Floor, rise.Manifest)
 	}
-	return bitrateFactor * fallbackFactor
+	return rise
 }
+
+// GetCreditFactor returns the most by which the cost of any grant rises.
+func (r *CostRise) GetCreditFactor() float64 { return slices.Max(r.Prices) * r.Grant }
 
 // ListExposedPops reports, for each PoP of m, whether next lets its players without the module play where no gate limits them.
 func (m *CostModel) ListExposedPops(next *CostModel) []bool {

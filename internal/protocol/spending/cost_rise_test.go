@@ -16,7 +16,7 @@ func TestCostRiseCoversTheRemovalOfASmallReloadRate(t *testing.T) {
 	set.Budget.ReservesWorstCase, unset.Budget.ReservesWorstCase = true, true
 	before, after := spending.NewCostModel(topology.New(set)), spending.NewCostModel(topology.New(unset))
 	expected := float64(after.ComputeManifestRate(0, roletest.AlphaPop, 0)) / float64(before.ComputeManifestRate(0, roletest.AlphaPop, 0))
-	if factor := before.ComputeFloorRise(after); expected <= 1 || factor < expected {
+	if factor := before.ComputeRise(after).Floor; expected <= 1 || factor < expected {
 		t.Errorf("the factor is %.2f, expected at least the floor's rise by %.2f", factor, expected)
 	}
 }
