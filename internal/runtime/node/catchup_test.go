@@ -5,12 +5,14 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/node"
 )
 
 const churningWorld = `
@@ -26,6 +28,17 @@ func (tr *trial) restartOnEmptyDisks(processes []*cluster.Process) {
 	restart := cluster.InjectEach(processes, func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) })
 	tr.runFor(clock.Minute)
 	restart()
+}
+
+// grantSeats answers each request for credit with seats, so that an edge admits joiners although no shard can sell.
+func (tr *trial) grantSeats() {
+	tr.Cluster.AddInterceptor(func(m *cluster.Message) {
+		if request, isRequest := m.Payload.(*message.CreditRequest); isRequest {
+			seller, seatRate := m.To.ID, int64(roletest.AmpleRate)
+			credit := &message.Credit{Shard: request.Shard, Incarnation: request.Incarnation, RequestMs: request.SentAtMs, SeatRate: seatRate, MaxSeatRate: seatRate}
+			m.From.Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) { n.Core().Receive(now, seller, credit) }))
+		}
+	})
 }
 
 // measureDrainedJoinShare returns the share of joins on alpha's PoPs, and fails if nobody joins.
@@ -60,6 +73,7 @@ func TestEdgeOnAnEmptyDiskLearnsOverridesWithoutALedger(t *testing.T) {
 			cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
 			restarted := append(tr.Cluster.ListProcesses(lostRoles...), tr.Cluster.ListProcesses(config.RoleEdge)[0])
 			tr.restartOnEmptyDisks(restarted)
+			tr.grantSeats()
 			if share := tr.measureDrainedJoinShare(25 * clock.Second); share > 0 {
 				t.Errorf("%.2f of the joins went to a drained PoP", share)
 			}
@@ -76,6 +90,7 @@ func TestEdgeTakesNoTokensBeforeTheSettingsThatTheirAgentHas(t *testing.T) {
 	tr.addOverride(newDrain("alpha-*"), clock.Hour)
 	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger, config.RoleController), (*cluster.Process).Kill)
 	tr.restartOnEmptyDisks(tr.Cluster.ListProcesses(config.RoleEdge))
+	tr.grantSeats()
 	lostUntil := tr.Cluster.Now() + 15*clock.Second
 	tr.Cluster.AddInterceptor(func(m *cluster.Message) {
 		_, isSettings := m.Payload.(*message.Settings)
@@ -88,7 +103,8 @@ func TestEdgeTakesNoTokensBeforeTheSettingsThatTheirAgentHas(t *testing.T) {
 
 func TestEdgeWithoutAnyFileLearnsOverridesAndAdmitsJoinersWithoutALedger(t *testing.T) {
 	t.Parallel()
-	tr := startTrial(t, churningWorld, engine.Options{})
+	// Under a binding cap, the edges would hold all of the shards' seats, and lose them.
+	tr := startTrial(t, churningWorld+"budget: {cap_ratio: 5}", engine.Options{})
 	tr.addOverride(newDrain("alpha-*"), clock.Hour)
 	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
 	edges := tr.Cluster.ListProcesses(config.RoleEdge)
