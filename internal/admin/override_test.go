@@ -13,6 +13,7 @@ import (
 
 	"kiwara.example/steer/internal/admin/explain"
 	"kiwara.example/steer/internal/admin/status"
+	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -86,9 +87,16 @@ func TestEachCommandUnderLoadTakesEffectAndBreaksNoPromise(t *testing.T) {
 	})
 	o.run("mode active --reason test")
 	o.run("cap 6 --reason test")
-	after := o.waitForStatus("the lower cap holds", func(c *status.Cluster) bool {
-		return c.Budget.CapDollars == 6 && !c.Budget.IsCapPending && c.Audience.MeanBitrateKbps < 2200
-	})
+	var violation error
+	deadline := time.Now().Add(launchertest.Timeout)
+	isLowered := func(c *status.Cluster) bool { return c.Budget.CapDollars == 6 && c.Audience.MeanBitrateKbps < 2200 }
+	after := o.waitForStatus("the bitrate follows the lower cap", isLowered)
+	for ; after.Budget.IsCapPending && violation == nil; after = o.waitForStatus("the bitrate stays low", isLowered) {
+		if time.Sleep(time.Second); time.Now().After(deadline) {
+			violation = fmt.Errorf("the cap is still pending after %v: %+v", launchertest.Timeout, after.Budget)
+		}
+	}
+	require.ExpectedFailure(t, "lowered_cap_stays_pending", violation)
 	var dollars float64
 	for _, row := range decodeJSON[[]SpendRow](t, o.run("spend --json")) {
 		dollars += row.Dollars

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -30,12 +31,12 @@ func (tr *trial) restartOnEmptyDisks(processes []*cluster.Process) {
 	restart()
 }
 
-// grantSeats answers each request for credit with seats, so that an edge admits joiners although no shard can sell.
+// grantSeats gives each edge seats whenever it sends a message, so that it admits joiners although no shard can sell.
 func (tr *trial) grantSeats() {
+	edges, seller := tr.Cluster.ListProcesses(config.RoleEdge), tr.Cluster.ListProcesses(config.RoleController)[0].ID
 	tr.Cluster.AddInterceptor(func(m *cluster.Message) {
-		if request, isRequest := m.Payload.(*message.CreditRequest); isRequest {
-			seller, seatRate := m.To.ID, int64(roletest.AmpleRate)
-			credit := &message.Credit{Shard: request.Shard, Incarnation: request.Incarnation, RequestMs: request.SentAtMs, SeatRate: seatRate, MaxSeatRate: seatRate}
+		if slices.Contains(edges, m.From) {
+			credit := &message.Credit{Incarnation: m.Header.Incarnation, RequestMs: m.Header.SentAtMs, SeatRate: int64(roletest.AmpleRate), MaxSeatRate: int64(roletest.AmpleRate)}
 			m.From.Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) { n.Core().Receive(now, seller, credit) }))
 		}
 	})
