@@ -34,9 +34,20 @@ func TestWorstCasePlayersStayWithinCap(t *testing.T) {
 	}
 }
 
-// runRandomFaults checks the bounds at each step of four budget windows.
+func TestRandomFaultsKeepTheBillWithinTheCapUnderDefaultSettings(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			newWorld(t, newRandomOptions(seed, allKinds, nil)).runRandomFaults(seed, 100)
+		})
+	}
+}
+
+// runRandomFaults checks the bills of four budget windows and, if they cover all players, the bounds at each step.
 func (w *world) runRandomFaults(seed uint64, headroomFactor int) {
-	w.checkBoundsAtEachStep()
+	if len(w.kinds) == 0 || w.settings.Topology.Deployment.Budget.ReservesWorstCase {
+		w.checkBoundsAtEachStep()
+	}
 	w.redirectsPlayers = true
 	w.headroom = headroomFactor * w.headroom
 	w.enforcesHeadroom = true
@@ -226,7 +237,16 @@ func (v *viewer) computeExposure(w *world) (money.Rate, money.Fractional) {
 }
 
 func newRandomWorld(t *testing.T, seed uint64, kinds []player.Kind, channels ...config.Channel) *world {
-	return newWorld(t, worldOptions{
+	options := newRandomOptions(seed, kinds, channels)
+	if len(kinds) > 0 {
+		// The bounds include the manifests of paused players, and their largest segments, only with that setting.
+		options = reserveWorstCase(options)
+	}
+	return newWorld(t, options)
+}
+
+func newRandomOptions(seed uint64, kinds []player.Kind, channels []config.Channel) worldOptions {
+	return worldOptions{
 		seed: seed, viewerCount: []int{3, 30, 100, 100}[seed/2%4], window: []time.Duration{30, 60, 120}[seed%3] * time.Second,
 		capKbps: []float64{1500, 2500, 3000, 4000, 6000}[seed%5], ledgerCount: 3, kinds: kinds,
 		edit: func(d *config.Deployment) {
@@ -239,7 +259,7 @@ func newRandomWorld(t *testing.T, seed uint64, kinds []player.Kind, channels ...
 				d.Player.RetryInterval = time.Second
 			}
 		},
-	})
+	}
 }
 
 func (w *world) findRemaining() clock.Millis {

@@ -51,8 +51,12 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 		l.recent.current.creditRate += max(0, requested.ceiling-previous.ceiling)
 	}
 	l.setDemand(c, requested)
+	if c.hasUnpaidFailures && !isArrival {
+		// A grant would acknowledge them. Without one, the player requests the lowest rung until it has saved their bytes.
+		return player.Grant{}, true
+	}
 	minRung := 0
-	if !c.hasGrant && !c.hasUnpaidFailures && !isArrival && c.lastingRate != 0 {
+	if !c.hasGrant && !isArrival && c.lastingRate != 0 {
 		minRung = p.KeptRung
 	}
 	fundedRung := l.throttleRung(c, p, lastingRate)

@@ -33,8 +33,9 @@ func (l *SpendLimiter) observeWithoutBucket(now clock.Millis, c *SessionCharge, 
 		failureCount = min(failureCount, 1+interval/clock.FromDuration(profile.RetryInterval))
 	}
 	cost := (c.lastingRate + c.paid.getRate(l.pool.current)).FractionalCostOver(failureCount * segmentLength)
-	c.hasUnpaidFailures = cost > l.pool.burst
-	l.pool.burst = max(0, l.pool.burst-cost)
+	if c.hasUnpaidFailures = cost > l.pool.burst; !c.hasUnpaidFailures {
+		l.pool.burst -= cost
+	}
 }
 
 // computeStepDownLength returns how long the step-down from a ceiling of cost, at one rung a second, costs more than the floor.
