@@ -60,17 +60,22 @@ func listTiers(model *spending.CostModel, now clock.Millis) []tier {
 			return spending.NewConstant(c.steadyRate.Scale(factor)).EndAt(now + length)
 		}
 	}
-	getNeededSeats := func(c *claim) money.Rate { return money.Rate(c.request.Audience.NeededSeatRate) }
+	spareSeats := func(share float64) func(c *claim) money.Rate {
+		return func(c *claim) money.Rate {
+			return money.Rate(c.request.Audience.NeededSeatRate) + c.spareSeatRate.Scale(share)
+		}
+	}
 	sliceLength := findSliceLength(model)
 	return []tier{
 		// The waiting joiners, seats for a surge or an evacuation to premium paths, and the next ceilings.
-		{getSeats: getNeededSeats, freeShare: 1},
-		{getSeats: func(c *claim) money.Rate { return getNeededSeats(c) + c.spareSeatRate }, freeShare: 1},
+		{getSeats: spareSeats(0), freeShare: 1},
+		{getSeats: spareSeats(0.5), freeShare: 1},
 		{getCredit: needUntil(minRenewalMargin+model.MinCeilingLifetime+clock.Second, 1), freeShare: 1},
 		{getCredit: needUntil(renewalMargin+model.CeilingLength, 1), keptLength: clock.Second, freeShare: 1},
 		// The reduced steps, the edges' pools, and an outage of the ledger. Most outages are short. If the money does not last for a long
 		// one, several tiers divide it more evenly over time than one.
 		{getCredit: steadyUntil(sliceLength, 0.7), keptLength: 4 * clock.Second, freeShare: 1},
+		{getSeats: spareSeats(1), keptLength: 4 * clock.Second, freeShare: 1},
 		{getCredit: steadyUntil(shortOutageLength, 1), keptLength: 4 * clock.Second, freeShare: 1},
 		{getCredit: steadyUntil(sliceLength, 0.85), keptLength: 4 * clock.Second, freeShare: 1},
 		{getCredit: steadyUntil(sliceLength, 1.03), keptLength: 4 * clock.Second, freeShare: 1},

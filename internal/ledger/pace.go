@@ -26,7 +26,7 @@ const (
 	// maxFinalGrowth bounds the growth of the audience that a window's last ceilings are planned for.
 	maxFinalGrowth = 0.05
 	// No credit is refunded while the ledger is down. To outlast that at a window's end, the pacing withholds up to outageReserveShare
-	// of an hour's cap. A shorter window withholds a smaller share, since it cannot pay for a long outage anyway.
+	// of the cap. A window under 10 minutes withholds a smaller share, since it cannot pay for a long outage anyway.
 	outageReserveShare = 0.025
 	// seatFactor is the ratio of all seats to those that the edges hold.
 	seatFactor = 1.6
@@ -137,7 +137,7 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	viewerCount := max(1, l.getViewerCount())
 	rate := (creditRate + s.audienceRate + money.Rate(s.reported.SeatRate).Scale(seatFactor)).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
 	outageReserve := max(0, rate-spendRate).FractionalCostOver(model.OutageLength)
-	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, clock.Hour))))
+	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, 10*clock.Minute))))
 	for _, liability := range s.unreachable {
 		rate += liability.RateAt(budget.until - 1)
 	}

@@ -48,7 +48,8 @@ type buyer struct {
 	edge       topology.NodeID
 	request    *message.CreditRequest
 	isAnswered bool
-	// unmet is what the reply lacked, and soldSeatRate the seats that it had.
+	// credit is the last reply, or nil. unmet is what it lacked, and soldSeatRate the seats that it had.
+	credit       *message.Credit
 	unmet        spending.Schedule
 	soldSeatRate money.Rate
 }
@@ -80,7 +81,14 @@ func (s *Seller) RecordRequest(now clock.Millis, edge topology.NodeID, request *
 	if request.Arrivals != nil && request.Arrivals.Sequence != b.request.GetArrivals().GetSequence() {
 		spending.AddArrivals(s.arrivals.OpenBatch(), request.Arrivals)
 	}
-	b.request, b.isAnswered, b.soldSeatRate = request, false, 0
+	// An edge that gets no replies would buy the same credit in each request.
+	isUnacknowledged := request.AcceptedRequestMs < b.credit.GetRequestMs()
+	b.request, b.isAnswered = request, isUnacknowledged
+	if isUnacknowledged {
+		s.send(edge, b.credit)
+	} else {
+		b.soldSeatRate = 0
+	}
 }
 
 // RecordReply keeps the ledger's reply for the next sale.
@@ -215,7 +223,7 @@ func (s *Seller) Commit(state *message.Escrow) {
 		s.offered = nil
 	}
 	for _, r := range sold.replies {
-		r.buyer.unmet = r.unmet
+		r.buyer.credit, r.buyer.unmet = r.credit, r.unmet
 		r.buyer.soldSeatRate += money.Rate(r.credit.SeatRate)
 		s.send(r.buyer.edge, r.credit)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// replyTimeout is the time after which a request without a reply is replaced. An earlier one could buy the same credit twice.
+	// replyTimeout is the time after which a request without a reply is replaced.
 	replyTimeout = clock.Second
 	// supplierTimeout is the time without a useful reply after which the edge tries the next shard.
 	supplierTimeout = 2 * clock.Second
@@ -90,7 +90,7 @@ func (l *SpendLimiter) buildRequest(now clock.Millis) *message.CreditRequest {
 	request := &message.CreditRequest{
 		Shard: uint32(l.supplier.shard), Incarnation: l.env.Incarnation, StartedAtMs: int64(l.env.StartedAt), SentAtMs: int64(now),
 		SettingsVersion: l.env.Settings.Version, Lacking: l.computeLacking(now).Encode(), PoolRate: int64(slices.Max(l.pool.unsold[:])),
-		Audience: l.census.copyLastPass(),
+		Audience: l.census.copyLastPass(), AcceptedRequestMs: int64(l.supplier.acceptedAt),
 	}
 	d, audience := &l.demand, request.Audience
 	audience.EdgeCount = 1

@@ -528,11 +528,13 @@ type CreditRequest struct {
 	// lacking is the credit that the edge asks for.
 	Lacking *Schedule `protobuf:"bytes,6,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// pool_rate is the highest rate of the credit that it holds.
-	PoolRate      int64        `protobuf:"varint,7,opt,name=pool_rate,json=poolRate,proto3" json:"pool_rate,omitempty"`
-	Audience      *Audience    `protobuf:"bytes,8,opt,name=audience,proto3" json:"audience,omitempty"`
-	Arrivals      *ArrivalSums `protobuf:"bytes,9,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PoolRate int64        `protobuf:"varint,7,opt,name=pool_rate,json=poolRate,proto3" json:"pool_rate,omitempty"`
+	Audience *Audience    `protobuf:"bytes,8,opt,name=audience,proto3" json:"audience,omitempty"`
+	Arrivals *ArrivalSums `protobuf:"bytes,9,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// accepted_request_ms is the request_ms of the last Credit that it has accepted.
+	AcceptedRequestMs int64 `protobuf:"varint,10,opt,name=accepted_request_ms,json=acceptedRequestMs,proto3" json:"accepted_request_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreditRequest) Reset() {
@@ -626,6 +628,13 @@ func (x *CreditRequest) GetArrivals() *ArrivalSums {
 		return x.Arrivals
 	}
 	return nil
+}
+
+func (x *CreditRequest) GetAcceptedRequestMs() int64 {
+	if x != nil {
+		return x.AcceptedRequestMs
+	}
+	return 0
 }
 
 // Credit is a shard's committed reply to a CreditRequest. An edge accepts it once.
@@ -1502,7 +1511,7 @@ const file_budget_proto_rawDesc = "" +
 	"\troom_rate\x18\x06 \x01(\x03R\broomRate\x12\x1d\n" +
 	"\n" +
 	"pace_share\x18\a \x01(\x01R\tpaceShare\x12\x18\n" +
-	"\areceipt\x18\b \x01(\fR\areceipt\"\xd9\x02\n" +
+	"\areceipt\x18\b \x01(\fR\areceipt\"\x89\x03\n" +
 	"\rCreditRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\"\n" +
@@ -1513,7 +1522,9 @@ const file_budget_proto_rawDesc = "" +
 	"\alacking\x18\x06 \x01(\v2\x0f.steer.ScheduleR\alacking\x12\x1b\n" +
 	"\tpool_rate\x18\a \x01(\x03R\bpoolRate\x12+\n" +
 	"\baudience\x18\b \x01(\v2\x0f.steer.AudienceR\baudience\x12.\n" +
-	"\barrivals\x18\t \x01(\v2\x12.steer.ArrivalSumsR\barrivals\"\xca\x02\n" +
+	"\barrivals\x18\t \x01(\v2\x12.steer.ArrivalSumsR\barrivals\x12.\n" +
+	"\x13accepted_request_ms\x18\n" +
+	" \x01(\x03R\x11acceptedRequestMs\"\xca\x02\n" +
 	"\x06Credit\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
