@@ -15,9 +15,6 @@ import (
 const (
 	// duplicateLength outlasts the time for which two edges or two shards count a session that has changed its own.
 	duplicateLength = 10 * clock.Second
-	// evidenceLength is how long after their end silent floors still count as far as the meters show unexplained bytes. By then, the
-	// measured offsets include those.
-	evidenceLength = 10 * clock.Minute
 	// unexplainedFloorFactor is the floor rate that is kept for each unit of unexplained spend.
 	unexplainedFloorFactor = 1.5
 	// pauseLength is the period of the peak of the manifests. It is held for one to two periods, which outlasts a half-time break.
@@ -39,6 +36,8 @@ type audience struct {
 	*message.AudienceEstimate
 	// floorRate and manifestRate are the results of the last update. measuredRate is the latter without the paused players and the margin.
 	floorRate, manifestRate, measuredRate money.Rate
+	// overheadRate is that of the last update. playingRate is its rise while silent floors were held.
+	overheadRate, playingRate money.Rate
 	// unseenCount is the viewers that only the meters show.
 	unseenCount float64
 }
@@ -50,7 +49,8 @@ func (a *audience) getDeparturesPerSecond() float64 {
 
 // countViewers follows elapsed, in which arrivals have joined. It reports whether far fewer sessions report than recently.
 func (a *audience) countViewers(now, elapsed clock.Millis, model *spending.CostModel, reported *message.Audience, arrivals *message.ArrivalSums) (isIncomplete bool) {
-	isIncomplete = float64(reported.ViewerCount) < intactShare*float64(updatePeak(a.ViewerPeak, now, model.ReducedLength, reported.ViewerCount))
+	grantedCount := reported.ViewerCount - reported.ManifestCount
+	isIncomplete = float64(grantedCount) < intactShare*float64(updatePeak(a.ViewerPeak, now, model.ReducedLength, grantedCount))
 	// A sudden change is an outage, a pause, or the end of one.
 	departureCount := float64(arrivals.ViewerCount + a.ViewerCount - reported.ViewerCount)
 	maxCount := 3 + 0.02*float64(max(a.ViewerCount, reported.ViewerCount))*elapsed.Seconds()
@@ -76,54 +76,64 @@ func updatePeak(peak *message.RecentPeak, now, period clock.Millis, value int64)
 	return max(peak.Current, peak.Previous)
 }
 
-// countFloors sets floorRate. A session that falls silent counts for silentLength, or for gatedLength if it has no module.
-// unexplainedRate is the recent spend that neither the reports nor the measured offsets explain.
-func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arrivedRate int64, silentLength, gatedLength clock.Millis, unexplainedRate money.Rate) {
+// countFloors sets floorRate. A session that falls silent counts for one of lengths, and after that while
+// its meter has not measured it, or shows spend that nothing else explains.
+func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arrivals *message.ArrivalSums, lengths silentLengths, measured *usage) {
 	if now >= clock.Millis(a.Duplicate.UntilMs) {
 		a.Duplicate.Rate = 0
 	}
-	lostRate := arrivedRate + a.ActiveRate - reported.FloorRate
+	// An edge that runs reports its departures. The rest are joiners that have not reported yet, and the sessions of the other edges.
+	lostRate := arrivals.FloorRate + a.ActiveRate - reported.FloorRate
 	a.ActiveRate = reported.FloorRate
-	if lostRate >= 0 {
-		canceledRate := min(lostRate, a.Duplicate.Rate)
-		a.Duplicate.Rate -= canceledRate
-		lostRate -= canceledRate
-		gatedRate := int64(getGatedShare(reported) * float64(lostRate))
-		a.addSilent(now, lostRate-gatedRate, silentLength)
-		a.addSilent(now, gatedRate, gatedLength)
-	} else {
-		a.removeSilent(now, -lostRate)
-	}
-	a.Silent = slices.DeleteFunc(a.Silent, func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+evidenceLength })
+	canceledRate := min(max(0, lostRate), a.Duplicate.Rate)
+	a.Duplicate.Rate -= canceledRate
+	lostRate -= canceledRate
+	joinerRate := min(max(0, lostRate-arrivals.DepartedRate), arrivals.FloorRate)
+	departedRate := max(arrivals.DepartedRate, lostRate-joinerRate)
+	gatedRate := int64(getGatedShare(reported) * float64(departedRate))
+	addSilent(&a.Silent, now, departedRate-gatedRate, lengths.module)
+	addSilent(&a.Silent, now, gatedRate, lengths.gated)
+	addSilent(&a.Joiners, now, joinerRate, lengths.joiner)
+	a.removeSilent(now, departedRate+joinerRate-lostRate)
+
+	isForgotten := func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+maxMeterWait }
+	a.Silent, a.Joiners = slices.DeleteFunc(a.Silent, isForgotten), slices.DeleteFunc(a.Joiners, isForgotten)
 	var heldRate, endedRate money.Rate
-	for _, silent := range a.Silent {
+	for _, silent := range slices.Concat(a.Silent, a.Joiners) {
 		if now < clock.Millis(silent.UntilMs) {
 			heldRate += money.Rate(silent.Rate)
 		} else {
 			endedRate += money.Rate(silent.Rate)
 		}
 	}
-	keptRate := min(heldRate+endedRate, max(heldRate, unexplainedRate.Scale(unexplainedFloorFactor)))
+	// The silent sessions that play on become overhead, which manifestRate reserves.
+	overheadRate := a.findOverheadRate(measured.unseenRate)
+	a.playingRate, a.overheadRate = min(max(a.playingRate+overheadRate-a.overheadRate, 0), heldRate), overheadRate
+	unmeasuredRate := min(heldRate+endedRate, measured.unmeasuredRate)
+	shownRate := min(measured.unexplainedRate.Scale(unexplainedFloorFactor), max(0, heldRate+endedRate-unmeasuredRate-overheadRate))
+	keptRate := max(heldRate-a.playingRate, unmeasuredRate+shownRate)
 	a.floorRate = money.Rate(a.ActiveRate-a.Duplicate.Rate) + keptRate
 }
 
+// findOverheadRate returns the part of unseenRate that no arrival with a manifest explains.
+func (a *audience) findOverheadRate(unseenRate money.Rate) money.Rate {
+	return max(0, unseenRate-money.Rate(a.ManifestRate))
+}
+
 // addSilent rounds the end up, so that the number of entries does not depend on length.
-func (a *audience) addSilent(now clock.Millis, rate int64, length clock.Millis) {
-	step := 4 * clock.Second
-	for step < length/16 {
-		step *= 2
-	}
-	untilMs := int64(numeric.RoundUp(now+length, step))
-	if index := slices.IndexFunc(a.Silent, func(s *message.SilentFloors) bool { return s.UntilMs == untilMs }); index >= 0 {
-		a.Silent[index].Rate += rate
+func addSilent(list *[]*message.SilentFloors, now clock.Millis, rate int64, length clock.Millis) {
+	untilMs := int64(numeric.RoundUp(now+length, findEntryStep(length)))
+	if index := slices.IndexFunc(*list, func(s *message.SilentFloors) bool { return s.UntilMs == untilMs }); index >= 0 {
+		(*list)[index].Rate += rate
 	} else if rate > 0 {
-		a.Silent = append(a.Silent, &message.SilentFloors{Rate: rate, UntilMs: untilMs})
+		*list = append(*list, &message.SilentFloors{Rate: rate, UntilMs: untilMs})
 	}
 }
 
-// removeSilent takes a growth that no arrival explains for the return of the sessions that last fell silent.
+// removeSilent takes a growth that no arrival explains for the first reports of joiners, and then for the return of the sessions that
+// last fell silent.
 func (a *audience) removeSilent(now clock.Millis, rate int64) {
-	for _, silent := range slices.Backward(a.Silent) {
+	for _, silent := range slices.Backward(slices.Concat(a.Silent, a.Joiners)) {
 		// Such a session may not be one of those whose floors have ended.
 		if now < clock.Millis(silent.UntilMs) {
 			returnedRate := min(rate, silent.Rate)
@@ -139,7 +149,7 @@ func (a *audience) removeSilent(now clock.Millis, rate int64) {
 
 // sumSilentGatedRate returns the silent floors that still count and may be those of players without the module.
 func (a *audience) sumSilentGatedRate(now clock.Millis, reported *message.Audience) (total money.Rate) {
-	for _, silent := range a.Silent {
+	for _, silent := range slices.Concat(a.Silent, a.Joiners) {
 		if now < clock.Millis(silent.UntilMs) {
 			total += money.Rate(silent.Rate)
 		}
@@ -164,14 +174,17 @@ func (a *audience) countManifests(now clock.Millis, reported *message.Audience, 
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }
 
-// findSilentLengths returns the arguments of countFloors. A silent session may resume until its IdleUntil, or play on until a meter
-// that is meterLag late has shown that.
-func findSilentLengths(model *spending.CostModel, idleLength, meterLag clock.Millis) (silentLength, gatedLength clock.Millis) {
-	const maxMeterWait = 5 * clock.Minute
-	silentLength = max(idleLength, player.IdleTimeout+model.ReportInterval, min(meterLag, maxMeterWait)+2*fastOffsetLength)
-	gatedLength = max(silentLength, model.ReducedLength)
+// silentLengths are the times for which sessions can resume without a seat: a module, any other player, and one that has never reported.
+type silentLengths struct{ module, gated, joiner clock.Millis }
+
+func findSilentLengths(state *State, now, idleLength clock.Millis) (lengths silentLengths) {
+	model := state.model
+	minLength := player.IdleTimeout + model.ReportInterval
+	lengths.module = max(idleLength, minLength)
+	lengths.gated, lengths.joiner = max(lengths.module, model.ReducedLength), max(minLength, model.GateCeilingLength)
 	if model.Topology.Deployment.Budget.ReservesWorstCase {
-		gatedLength = max(gatedLength, model.MediaURLLifetime)
+		lengths.gated = max(lengths.gated, state.terms.findURLLifetime(now))
+		lengths.joiner = lengths.gated
 	}
-	return silentLength, gatedLength
+	return lengths
 }

@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -25,11 +26,21 @@ import (
 //     That money counts as spent, except for the slices of the shards that still have their accounts.
 //   - Each pop-agent keeps its PoPs' counters from the start of the budget window (rebuild.go).
 
+// poolMargin exceeds the time by which an edge's pool outlasts the grants that it is bought for.
+const poolMargin = 5 * clock.Second
+
 // encodeReceipt returns the receipt of round, whose accounts are open.
 func (l *leadership) encodeReceipt(round *message.Round, open accounts) []byte {
 	receipt := &message.Receipt{
 		RoundAtMs: round.AtMs, SpentBoundMicros: round.SpentBoundMicros, TargetKbps: round.LevelKbps,
 		FloorRate: int64(l.audience.floorRate), ManifestRate: int64(l.audience.manifestRate),
+	}
+	m := l.meter
+	for id := range m.pops {
+		if pop := &m.pops[id]; pop.stuckFrom != 0 {
+			receipt.StuckPops = append(receipt.StuckPops, uint32(id))
+			receipt.StuckMicros += int64(m.sumUnmetered(pop.charges, m.getWindowStart(), pop.stuckFrom).RoundUp())
+		}
 	}
 	liability := spending.NoSpend
 	for _, a := range open {
@@ -59,7 +70,7 @@ func (l *Ledger) checkReceipts(now clock.Millis) {
 	if l.state.roundAt > l.leadership.startedAt && now > l.state.gapUntil+findSliceLength(l.state.model) {
 		return
 	}
-	for _, edge := range l.state.model.Topology.ListNodes(config.RoleEdge) {
+	for _, edge := range nodestatus.ExpandPools(l.state.model.Topology, l.statuses).ListNodes(config.RoleEdge) {
 		if roundAt := clock.Millis(l.findReceipt(edge).RoundAtMs); l.state.lacksRound(roundAt) {
 			l.proposeHalt(now, fmt.Sprintf("edge %s holds credit of the round at %d, which the log lacks", edge, roundAt))
 		}
@@ -95,8 +106,8 @@ func (l *Ledger) RequireRunning(now clock.Millis) error {
 	return nil
 }
 
-// findNewestReceipt returns the newest receipt of any edge. isComplete is false if an edge has lost its own, or has left the
-// deployment. The result then does not bound the window's spend.
+// findNewestReceipt returns the newest receipt of any edge. isComplete is false if an edge has lost its own, has left the
+// deployment, or is a pool. The result then does not bound the window's spend.
 func (l *Ledger) findNewestReceipt(now clock.Millis) (newest *message.Receipt, isComplete bool, err error) {
 	halted := l.state
 	newest = &message.Receipt{}
@@ -107,7 +118,14 @@ func (l *Ledger) findNewestReceipt(now clock.Millis) (newest *message.Receipt, i
 		unaccounted = append(unaccounted, string(edge))
 		unaccountedUntil = clock.Millis(halted.history.GetCurrentMessage().ChangedAtMs)
 	}
-	for _, edge := range halted.model.Topology.ListNodes(config.RoleEdge) {
+	// No list shows whether a member with a later receipt has left a pool.
+	for _, pool := range halted.model.Topology.ListNodes(config.RoleEdge) {
+		if halted.model.Topology.IsPool(pool) {
+			unaccounted = append(unaccounted, string(pool))
+			unaccountedUntil = max(unaccountedUntil, clock.Millis(halted.halt.AtMs))
+		}
+	}
+	for _, edge := range nodestatus.ExpandPools(halted.model.Topology, l.statuses).ListNodes(config.RoleEdge) {
 		switch status, receipt := l.findRecentStatus(now, edge), l.findReceipt(edge); {
 		case status == nil:
 			unreachable = append(unreachable, string(edge))
@@ -143,6 +161,27 @@ func (l *Ledger) listRemovedEdges() []topology.NodeID {
 		}
 	}
 	return nil
+}
+
+// closeReplacedAccounts shortens the accounts from which nothing more is sold, because a halt has given their shard another. They end
+// with the longest credit that an edge buys. Any shard may have had a part of the account that a resume has recovered.
+func (l *leadership) closeReplacedAccounts(model *spending.CostModel, open accounts, now clock.Millis) {
+	var requests []*message.SliceRequest
+	for index := range l.shards {
+		if request := l.shards[index].findRecentRequest(now); request != nil {
+			requests = append(requests, request)
+		}
+	}
+	for _, a := range open {
+		isReplaced := slices.ContainsFunc(requests, func(r *message.SliceRequest) bool { return r.Shard == a.shard && r.OpenedAtMs > a.slice.OpenedAtMs })
+		if a.slice.OpenedAtMs == 0 {
+			isReplaced = len(requests) == len(model.Topology.Shards)
+		}
+		if isReplaced && a.slice.ValidUntilMs > int64(now) {
+			a.slice = &message.Slice{OpenedAtMs: a.slice.OpenedAtMs, Version: a.slice.Version, ValidUntilMs: int64(now)}
+			a.liability = a.liability.EndAt(now + max(spending.PoolLength, model.ReducedLength) + poolMargin)
+		}
+	}
 }
 
 func (s *State) applyHalt(halt *message.Halt, term uint64) {

@@ -70,7 +70,7 @@ func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
 	estimate := &message.AudienceEstimate{Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}}
 	proto.Merge(estimate, state.meter.GetAudience())
 	return &leadership{
-		term: term, meter: newMeter(state), audience: audience{AudienceEstimate: estimate}, pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
+		term: term, meter: newMeter(state), audience: audience{AudienceEstimate: estimate, overheadRate: state.audienceRate}, pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
 		arrivals: &message.ArrivalSums{}, terms: &message.BudgetTerms{IdleLengthMs: int64(computeIdleLength(state, now, state.audienceRate))},
 	}
 }
@@ -153,6 +153,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 		m.knownFrom = checkpoint
 	}
 	reported, unreportedRate := l.sumRequests(state, now)
+	l.applyRises(state, reported)
 	s := settlement{reported: reported}
 	for _, account := range open {
 		if int(account.shard) >= len(l.shards) || !account.isNamedBy(l.shards[account.shard].findRecentRequest(now)) {
@@ -176,8 +177,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	m.recordSales(from, reported, l.arrivals, math.Exp(-a.getDeparturesPerSecond()*elapsed.Seconds()))
 	m.applyAllReadings()
 	s.usage = m.sumUsage()
-	silentLength, gatedLength := findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs), s.usage.meterLag)
-	a.countFloors(now, reported, l.arrivals.FloorRate, silentLength, gatedLength, s.usage.unexplainedRate)
+	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
 	a.countManifests(now, reported, s.usage.unseenRate)
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.recordSample(now, reported)
@@ -274,7 +274,8 @@ func (l *leadership) collectClaims(state *State, open *accounts, now clock.Milli
 		}
 		if a == nil {
 			a = &account{shard: request.Shard, liability: spending.NoSpend, slice: &message.Slice{
-				OpenedAtMs: request.OpenedAtMs, Version: request.Version, SettingsVersion: state.terms.findLastRise(),
+				OpenedAtMs: request.OpenedAtMs, Version: request.Version, Schedule: request.Held, SeatLimit: request.SeatLimit,
+				SettingsVersion: state.terms.findLastRise(),
 			}}
 			*open = append(*open, a)
 		}
@@ -287,6 +288,7 @@ func (l *leadership) collectClaims(state *State, open *accounts, now clock.Milli
 			})
 		}
 	}
+	l.closeReplacedAccounts(state.model, *open, now)
 	fixed = []spending.Schedule{spending.NewConstant(s.audienceRate)}
 	for _, a := range *open {
 		if !isClaimed[a] {
