@@ -172,7 +172,7 @@ func (a *allocation) fillCredit(targets []spending.Schedule, share float64, kept
 	}
 }
 
-// fillSeats is fillCredit for seats, which have no end, and so need money in every window.
+// fillSeats is fillCredit for seats, which have no end, and so need money in every window. Any may become a manifest, with its margin.
 func (a *allocation) fillSeats(targets []money.Rate, share float64, keptMoney money.Fractional) {
 	var shortfallRate money.Rate
 	for index, target := range targets {
@@ -180,11 +180,11 @@ func (a *allocation) fillSeats(targets []money.Rate, share float64, keptMoney mo
 	}
 	fraction := math.Inf(1)
 	for index := range a.budgets {
-		fraction = min(fraction, a.budgets[index].findFraction([]spending.Schedule{spending.NewConstant(shortfallRate)}, share, keptMoney))
+		fraction = min(fraction, a.budgets[index].findFraction([]spending.Schedule{spending.NewConstant(shortfallRate.Scale(manifestMargin))}, share, keptMoney))
 	}
 	for index, target := range targets {
 		addedRate := max(0, target-a.seatRates[index]).Scale(fraction)
 		a.seatRates[index] += addedRate
-		a.addCosts(spending.NewConstant(addedRate))
+		a.addCosts(spending.NewConstant(addedRate.Scale(manifestMargin)))
 	}
 }

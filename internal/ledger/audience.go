@@ -166,11 +166,12 @@ func getGatedShare(reported *message.Audience) float64 {
 }
 
 // countManifests sets manifestRate from the reports, and from unseenRate, which only the meters show. A fall beyond the usual departures
-// counts as a pause.
-func (a *audience) countManifests(now clock.Millis, reported *message.Audience, unseenRate money.Rate) {
+// counts as a pause. arrivedRate is the recent joiners, which may be in neither.
+func (a *audience) countManifests(now clock.Millis, reported *message.Audience, unseenRate, arrivedRate money.Rate) {
 	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
 	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.measuredRate, money.Rate(a.ManifestRate)))))
-	a.manifestRate = max(a.measuredRate, min(peakRate, money.Rate(a.ManifestRate))).Scale(manifestMargin)
+	a.manifestRate = max(a.measuredRate, min(max(peakRate, a.measuredRate+arrivedRate), money.Rate(a.ManifestRate)))
+	a.manifestRate += min(a.manifestRate, money.Rate(a.ManifestRate)).Scale(manifestMargin - 1)
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }
 

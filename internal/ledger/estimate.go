@@ -47,7 +47,7 @@ func (e estimates) prune(dropUntil, coarseUntil clock.Millis) estimates {
 	for _, next := range e {
 		switch last := len(kept) - 1; {
 		case next.until <= dropUntil:
-		case last >= 0 && next.until < coarseUntil && next.until/coarseEstimateLength == kept[last].until/coarseEstimateLength:
+		case last >= 0 && next.until < coarseUntil && (next.until-1)/coarseEstimateLength == (kept[last].until-1)/coarseEstimateLength:
 			kept[last] = kept[last].merge(next)
 		default:
 			kept = append(kept, next)

@@ -42,6 +42,8 @@ type meter struct {
 	firstChangedWindow topology.BudgetWindow
 	// The charges have the reported use since knownFrom. That of [incompleteFrom, incompleteUntil) may lack sessions.
 	knownFrom, incompleteFrom, incompleteUntil clock.Millis
+	// silentFloorRate is the floors that the audience keeps for sessions that do not report.
+	silentFloorRate money.Rate
 	// offsetRise sums the changes of the PoPs' offsets in one round, and unseenFall those of the unseen spend that prompt meters show.
 	offsetRise, unseenFall float64
 }
@@ -226,6 +228,15 @@ func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated mon
 		return money.Fractional(m.windows[index].BoundMicros) + logged + estimated, estimated
 	}
 	return estimated, estimated
+}
+
+// sumShownSpend returns the spend of window that the readings and the logs show.
+func (m *meter) sumShownSpend(window topology.BudgetWindow) money.Fractional {
+	index, found := searchWindows(m.windows, window)
+	if !found {
+		return 0
+	}
+	return money.Fractional(sumElements(listMaxima(m.windows[index].ProviderMicros, m.windows[index].LoggedMicros)))
 }
 
 // sumUnattributed returns the credit that stands in for both charges and readings, in the window that begins at start.

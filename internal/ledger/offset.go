@@ -39,14 +39,9 @@ func (u *popUsage) findOffsetRange() (lowestRate, highestRate float64) {
 	return lowestRate - tailRate, highestRate + tailRate
 }
 
-// removeOverhead lowers a positive offset by up to slowRate, and the fast ones by up to fastRate.
-func (u *popUsage) removeOverhead(slowRate, fastRate float64) {
-	u.offsetRate -= max(0, min(slowRate, u.offsetRate))
-	lower := func(offsetRate *float64) { *offsetRate -= max(0, min(fastRate, *offsetRate)) }
-	lower(&u.fastOffsetRate)
-	for index := range u.recentOffsets {
-		lower(&u.recentOffsets[index].rate)
-	}
+// removeOverhead lowers a positive offset by up to rate, as far as the fast one has already fallen.
+func (u *popUsage) removeOverhead(rate money.Rate) {
+	u.offsetRate = max(u.offsetRate-float64(rate), min(u.offsetRate, max(0, u.fastOffsetRate)))
 }
 
 // measureOffset follows an increment of id that has cost in [from, until).
@@ -72,13 +67,19 @@ func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost 
 	isIncomplete := until > m.incompleteFrom && from < m.incompleteUntil+3*fastOffsetLength
 	computeLevel := func() float64 {
 		if isIncomplete {
-			return max(0, modeledRate+u.fastOffsetRate)
+			return max(0, modeledRate+min(u.fastOffsetRate, max(u.offsetRate, float64(m.silentFloorRate))))
 		}
 		return max(0, modeledRate+min(u.offsetRate, u.fastOffsetRate+noiseRate))
 	}
 	previousLevel := computeLevel()
 
-	u.fastOffsetRate += (float64(cost.RateOver(until-from)) - usedRate - modeledRate - u.fastOffsetRate) * computeWeight(fastOffsetLength)
+	offsetRate := float64(cost.RateOver(until-from)) - usedRate - modeledRate
+	if until-from > persistenceLength {
+		// A long increment includes the buffers that its joiners have filled.
+		first, last := pop.charges.sumFields(from-m.getLookback(), from), pop.charges.sumFields(coveredUntil-m.getLookback(), coveredUntil)
+		offsetRate -= max(0, min(offsetRate, float64((last.used+last.modeled-first.used-first.modeled).RateOver(until-from))))
+	}
+	u.fastOffsetRate += (offsetRate - u.fastOffsetRate) * computeWeight(fastOffsetLength)
 	u.recentOffsets = append(u.recentOffsets, offsetSample{until, u.fastOffsetRate})
 	for u.recentOffsets[0].at < until-persistenceLength {
 		u.recentOffsets = u.recentOffsets[1:]
@@ -133,11 +134,13 @@ func (m *meter) shiftUnseen() {
 	// A passive player counts as active until long after its last log line.
 	getMovableRate := func(u *popUsage) float64 { return u.sumPresumedRates() + float64(u.manifests.activeRate) }
 	for id := range m.pops {
-		switch pop := &m.pops[id]; {
-		case pop.hasStopped(m.checkpoint):
+		pop := &m.pops[id]
+		if pop.hasStopped(m.checkpoint) {
 			stopped = append(stopped, &pop.usage)
 			stoppedRate += getMovableRate(&pop.usage)
-		case !m.model.Topology.Pops[id].Premium && !m.model.Topology.Deployment.Pops[id].Retired && (latest == nil || pop.getReadAt() < latest.getReadAt()):
+		}
+		isFallback := !m.model.Topology.Pops[id].Premium && !m.model.Topology.Deployment.Pops[id].Retired
+		if isFallback && (latest == nil || pop.getReadAt() < latest.getReadAt()) {
 			latest = pop
 		}
 	}

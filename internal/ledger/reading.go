@@ -242,14 +242,14 @@ func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis,
 }
 
 // estimateLaterBytes returns how much of the byteCount that id sent in [from, until) it sent from split on. It divides the bytes as
-// the reported use does, and those beyond it by time.
+// the reported use does, and those far beyond it by time.
 func (m *meter) estimateLaterBytes(id topology.PopID, from, split, until clock.Millis, byteCount int64) int64 {
 	var earlierUse, laterUse float64
 	if until-from > 2*ratePeriod {
 		// A shorter time is within the delay of the reports.
 		earlierUse, laterUse = m.estimateUsedBytes(id, from, split), m.estimateUsedBytes(id, split, until)
 	}
-	usedBytes := min(float64(byteCount), earlierUse+laterUse)
+	usedBytes := min(float64(byteCount), (1+burstShare)*(earlierUse+laterUse))
 	return int64(usedBytes*numeric.DivideOrZero(laterUse, earlierUse+laterUse) + float64(until-split)/float64(until-from)*(float64(byteCount)-usedBytes))
 }
 

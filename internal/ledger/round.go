@@ -174,12 +174,19 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 		m.recordIncomplete(from)
 	}
 	m.recordSales(from, reported, l.arrivals, math.Exp(-a.getDeparturesPerSecond()*elapsed.Seconds()))
+	m.silentFloorRate = max(0, a.floorRate-money.Rate(a.ActiveRate))
 	m.applyAllReadings()
+	if now >= clock.Millis(a.Duplicate.UntilMs) {
+		// A growth that has lasted is the return of sessions that the offsets may include.
+		for id := range m.pops {
+			m.pops[id].usage.removeOverhead(money.Rate(a.Duplicate.Rate))
+		}
+	}
 	s.usage = m.sumUsage()
-	a.countFloors(now, reported, l.arrivals, findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
-	a.countManifests(now, reported, s.usage.unseenRate)
-	s.audienceRate = a.floorRate + a.manifestRate
 	l.recordSample(now, reported)
+	a.countFloors(now, reported, l.arrivals, findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
+	a.countManifests(now, reported, s.usage.unseenRate, l.sumRecentManifests())
+	s.audienceRate = a.floorRate + a.manifestRate
 	l.arrivals = &message.ArrivalSums{}
 	l.settlement = s
 }
@@ -222,12 +229,12 @@ func (l *leadership) settle(state *State, open accounts, now clock.Millis) money
 	}
 	tokens := l.computeTokens(rate)
 	meterBound := s.spent + tokens + sumIntegrals(totals, l.meter.checkpoint, from)
-	bound := max(metered, min(state.computeSpentBound(totals, from), meterBound))
+	bound := max(min(metered, l.meter.sumShownSpend(window)), min(state.computeSpentBound(totals, from), meterBound))
 	if logged, charged := l.meter.computeLoggedSpend(window); logged > charged {
 		// Some players have exceeded their charges, so the liabilities do not bound the spend.
 		bound = max(bound, s.spent+tokens)
 	}
-	s.spent = max(metered, min(s.spent, bound-tokens))
+	s.spent = max(metered, min(s.spent, bound-l.computeTokens(l.meter.sumChargedRates())))
 	s.estimated = s.spent - metered
 	s.budgets = listWindowBudgets(state.model, state.GetSettings(), from, money.Fractional(bound.RoundUp()))
 	return bound.RoundUp()

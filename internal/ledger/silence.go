@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
@@ -19,12 +18,16 @@ const (
 	// idleMeterWait replaces it where the players have most likely left: the counter stands still and no report contradicts it, or the
 	// PoP has no meter, and its gate has not reported them either.
 	idleMeterWait = 5 * clock.Minute
+	// earlyRetention is the part of silence.earlyRate that lasts until the next round.
+	earlyRetention = 0.9
 )
 
 // silence is the rate of the sessions of one kind that have stopped reporting on one PoP, and that its meter has not measured.
 type silence struct {
 	// activeRate is the last sum of those that report.
 	activeRate int64
+	// earlyRate is the recent growth that neither an entry nor an arrival explains. An arrival may follow its session's first report.
+	earlyRate int64
 	// entries has the time by which each had fallen silent, in ascending order.
 	entries []silenceEntry
 }
@@ -44,7 +47,8 @@ func (s *silence) sumRates() (total int64) {
 // add records that rate has fallen silent at instant. A negative rate is the return of the newest entries. The resolution falls with
 // the age of the oldest entry, which bounds their number.
 func (s *silence) add(instant clock.Millis, rate int64) {
-	if rate <= 0 {
+	rate -= int64(earlyRetention * float64(s.earlyRate))
+	if s.earlyRate = max(0, -rate-s.sumRates()); rate <= 0 {
 		s.remove(instant, -rate)
 		return
 	}
@@ -116,8 +120,6 @@ func (m *meter) countSilences(reported *message.Audience) {
 	for id := range m.pops {
 		pop := &m.pops[id]
 		u := &pop.usage
-		// The offset includes only the sessions that have no entry any more.
-		u.removeOverhead(float64(-lostFloorRates[id]-u.floors.sumRates()), float64(-lostFloorRates[id]))
 		u.floors.add(m.checkpoint, lostFloorRates[id])
 		u.manifests.add(m.checkpoint, lostManifestRates[id])
 		if pop.getMeteredAt() >= m.checkpoint-ratePeriod {
@@ -157,7 +159,7 @@ func (m *meter) expireSilences(id topology.PopID) {
 	u.floors.dropUntil(m.checkpoint - m.findSilentWait(id))
 	u.manifests.dropUntil(m.checkpoint - m.findSilentWait(id))
 	if pop.isIdle() && pop.getReadAt()-pop.stalledSince >= idleMeterWait {
-		u.removeOverhead(math.Inf(1), math.Inf(1))
+		u.offsetRate, u.fastOffsetRate, u.recentOffsets = min(0, u.offsetRate), min(0, u.fastOffsetRate), nil
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -161,7 +162,9 @@ func (l *SpendLimiter) isAcceptable(now clock.Millis, c *SessionCharge, p *Propo
 func (l *SpendLimiter) findIdleUntil(now clock.Millis, p *Proposal) clock.Millis {
 	length := player.IdleTimeout + l.model.ReportInterval
 	if p.Report.Path != topology.NoPop || p.Report.Held.Kbps != 0 {
-		length = max(length, clock.Millis(l.terms.IdleLengthMs))
+		// A ledger that does not hear of the session counts its idle time from the last round.
+		unconfirmedLength := max(0, now-clock.Millis(l.terms.RoundAtMs)-spending.ConfirmationTimeout)
+		length = max(length, clock.Millis(l.terms.IdleLengthMs)-unconfirmedLength)
 	}
 	return now + length
 }
