@@ -153,6 +153,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 		m.knownFrom = checkpoint
 	}
 	reported, unreportedRate := l.sumRequests(state, now)
+	l.applyRises(state, reported)
 	s := settlement{reported: reported}
 	for _, account := range open {
 		if int(account.shard) >= len(l.shards) || !account.isNamedBy(l.shards[account.shard].findRecentRequest(now)) {
@@ -184,7 +185,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	}
 	s.usage = m.sumUsage()
 	l.recordSample(now, reported)
-	a.countFloors(now, reported, l.arrivals, findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
+	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
 	a.countManifests(now, reported, s.usage.unseenRate, l.sumRecentManifests())
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.arrivals = &message.ArrivalSums{}
@@ -280,7 +281,8 @@ func (l *leadership) collectClaims(state *State, open *accounts, now clock.Milli
 		}
 		if a == nil {
 			a = &account{shard: request.Shard, liability: spending.NoSpend, slice: &message.Slice{
-				OpenedAtMs: request.OpenedAtMs, Version: request.Version, SettingsVersion: state.terms.findLastRise(),
+				OpenedAtMs: request.OpenedAtMs, Version: request.Version, Schedule: request.Held, SeatLimit: request.SeatLimit,
+				SettingsVersion: state.terms.findLastRise(),
 			}}
 			*open = append(*open, a)
 		}
@@ -293,6 +295,7 @@ func (l *leadership) collectClaims(state *State, open *accounts, now clock.Milli
 			})
 		}
 	}
+	l.closeReplacedAccounts(state.model, *open, now)
 	fixed = []spending.Schedule{spending.NewConstant(s.audienceRate)}
 	for _, a := range *open {
 		if !isClaimed[a] {
