@@ -107,6 +107,12 @@ func (l *leadership) applyRises(state *State, reported *message.Audience) {
 		for id, factor := range rise.Prices {
 			u := &l.meter.pops[id].usage
 			u.modeledRate, u.offsetRate, u.fastOffsetRate = factor*rise.Manifest*u.modeledRate, factor*u.offsetRate, factor*u.fastOffsetRate
+			for index := range u.floors.entries {
+				u.floors.entries[index].rate = int64(float64(u.floors.entries[index].rate) * factor * rise.Floor)
+			}
+			for index := range u.manifests.entries {
+				u.manifests.entries[index].rate = int64(float64(u.manifests.entries[index].rate) * factor * rise.Manifest)
+			}
 		}
 	}
 	l.arrivals.FloorRate += int64(activeRate) - a.ActiveRate

@@ -213,13 +213,13 @@ func (m *meter) findReadAt() clock.Millis {
 
 // computeSpend bounds the spend of window up to the checkpoint. estimated is the part that no meter confirms.
 func (m *meter) computeSpend(window topology.BudgetWindow) (total, estimated money.Fractional) {
-	if start := m.model.Topology.Windows.StartOf(window); m.checkpoint > start {
-		estimated = m.sumUnattributed(start)
-		for id := range m.pops {
-			estimated += m.sumUnmetered(m.pops[id].charges, start, m.pops[id].getMeteredAt())
-			if m.pops[id].getMeteredAt() > start {
-				estimated += money.Fractional(m.pops[id].shortfall)
-			}
+	// The charges before the window's start stand for the tokens that it begins with.
+	start := m.model.Topology.Windows.StartOf(window)
+	estimated = m.sumUnattributed(start)
+	for id := range m.pops {
+		estimated += m.sumUnmetered(m.pops[id].charges, start, m.pops[id].getMeteredAt())
+		if m.pops[id].getMeteredAt() > start && m.checkpoint > start {
+			estimated += money.Fractional(m.pops[id].shortfall)
 		}
 	}
 	if index, found := searchWindows(m.windows, window); found {
