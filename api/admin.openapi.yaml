@@ -139,7 +139,7 @@ components:
           format: double
           type: number
         lowest_cap_dollars:
-          description: The lowest cap that the window can still meet.
+          description: The lowest cap that would not be pending. It falls as credit expires unused.
           format: double
           type: number
         manifest_viewer_count:
@@ -1507,7 +1507,7 @@ components:
       additionalProperties: false
       properties:
         lowest_cap_dollars:
-          description: The spend so far, plus every viewer at the lowest rung until the window's end.
+          description: The spend so far, plus the credit that the edges hold, and every viewer at the lowest rung until the window's end.
           format: double
           type: number
         spent_dollars:

@@ -118,7 +118,7 @@ type Impact struct {
 
 // PendingCap explains why a cap cannot take effect in the current window.
 type PendingCap struct {
-	LowestCapDollars float64   `json:"lowest_cap_dollars" doc:"The spend so far, plus every viewer at the lowest rung until the window's end."`
+	LowestCapDollars float64   `json:"lowest_cap_dollars" doc:"The spend so far, plus the credit that the edges hold, and every viewer at the lowest rung until the window's end."`
 	SpentDollars     float64   `json:"spent_dollars"`
 	WindowEnd        time.Time `json:"window_end"`
 }

@@ -134,7 +134,7 @@ type Budget struct {
 	SpentDollars     float64   `json:"spent_dollars" required:"false" doc:"Metered, plus a bound for what the meters have not reported yet."`
 	EstimatedDollars float64   `json:"estimated_dollars" required:"false" doc:"The part of spent_dollars that no meter confirms."`
 	CommittedDollars float64   `json:"committed_dollars" required:"false" doc:"The spend so far, plus the shards' slices and the audience's floors and manifests until the window's end."`
-	LowestCapDollars float64   `json:"lowest_cap_dollars" required:"false" doc:"The lowest cap that the window can still meet."`
+	LowestCapDollars float64   `json:"lowest_cap_dollars" required:"false" doc:"The lowest cap that would not be pending. It falls as credit expires unused."`
 	ForecastDollars  float64   `json:"forecast_dollars" required:"false" doc:"The expected bill at the window's end. It is below spent_dollars if the meters are expected to confirm less than that."`
 	TargetKbps       float64   `json:"level_kbps" required:"false" doc:"The bitrate that the spend price allows on the cheapest provider."`
 	Leader           string    `json:"leader" doc:"Empty if no leader reports to this ledger."`
