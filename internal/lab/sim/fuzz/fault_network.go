@@ -83,7 +83,7 @@ func injectSlowFailover(r *run, g generator, targets []*cluster.Process) (string
 		return c.Partition([]*cluster.Process{p}, replicas)
 	})
 	c.AddInterceptor(func(m *cluster.Message) {
-		isDecision := TriggerBatch.matches(m.Payload) || TriggerAllowance.matches(m.Payload)
+		isDecision := TriggerBatch.matches(m.Payload) || TriggerCredit.matches(m.Payload)
 		if !s.hasEnded && len(s.undos) == 1 && isDecision && slices.Contains(replicas, m.From) {
 			s.undos = append(s.undos, depose(m.From))
 		}

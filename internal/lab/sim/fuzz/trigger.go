@@ -22,14 +22,14 @@ const (
 	TriggerLeaderChange   Trigger = "leader change"
 	TriggerAppend         Trigger = "log append"
 	TriggerBatch          Trigger = "batch in flight"
-	TriggerAllowance      Trigger = "allowance in flight"
+	TriggerCredit         Trigger = "slice or credit in flight"
 	TriggerTokenGrant     Trigger = "token grant in flight"
 	TriggerRecovery       Trigger = "recovery answer"
 	TriggerSnapshot       Trigger = "snapshot"
 )
 
 var triggers = []Trigger{
-	TriggerWindowBoundary, TriggerLeaderChange, TriggerLeaderChange, TriggerAppend, TriggerBatch, TriggerAllowance,
+	TriggerWindowBoundary, TriggerLeaderChange, TriggerLeaderChange, TriggerAppend, TriggerBatch, TriggerCredit,
 	TriggerTokenGrant, TriggerRecovery, TriggerRecovery, TriggerSnapshot,
 }
 
@@ -57,7 +57,7 @@ func (t Trigger) matches(payload proto.Message) bool {
 	case *message.Batch:
 		return t == TriggerBatch
 	case *message.SliceReply, *message.Credit:
-		return t == TriggerAllowance
+		return t == TriggerCredit
 	case *message.TokenGrants:
 		return t == TriggerTokenGrant
 	case *message.ReplicaBatch:

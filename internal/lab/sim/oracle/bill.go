@@ -55,6 +55,24 @@ func (b *bill) addRecord(record history.Record) {
 
 func (b *bill) hasChanges() bool { return len(b.periods) > 1 }
 
+func (b *bill) getNewest() *settingsPeriod { return b.periods[len(b.periods)-1] }
+
+// computePriceRise returns the highest factor, at least 1, by which a price that is certainly in force in second exceeds that of
+// settingsVersion.
+func (b *bill) computePriceRise(settingsVersion uint64, second int) float64 {
+	newest, earlier := b.getNewest(), b.periods[0]
+	for _, period := range b.periods {
+		if period.firstVersion <= settingsVersion {
+			earlier = period
+		}
+	}
+	factor := 1.0
+	for pop := 0; pop < min(len(earlier.Topology.Pops), len(newest.Topology.Pops)) && newest.latest < second; pop++ {
+		factor = max(factor, float64(newest.Topology.Pops[pop].Price)/float64(earlier.Topology.Pops[pop].Price))
+	}
+	return factor
+}
+
 // widenChanges returns a copy of b in which each change may have taken effect in the seconds that findRange returns for it.
 func (b *bill) widenChanges(findRange func(second int) (before, after int)) *bill {
 	widened := *b
@@ -74,7 +92,7 @@ func (b *bill) getRoundingError() float64 { return float64(2 * len(b.periods) * 
 // observeSettings runs each second. Only the prices and caps that leader has applied are in force.
 func (b *bill) observeSettings(now clock.Millis, leader *ledger.Ledger) {
 	windows := b.initial.Windows
-	last := b.periods[len(b.periods)-1]
+	last := b.getNewest()
 	second := int(now / clock.Second)
 	for _, encoded := range leader.GetHistory().Snapshot().Versions {
 		if encoded.Version > last.Version && encoded.DeploymentYaml != nil {
@@ -97,7 +115,7 @@ func (b *bill) observeSettings(now clock.Millis, leader *ledger.Ledger) {
 
 // addVersion records a version that a leader has applied by second, and returns the last period.
 func (b *bill) addVersion(encoded *message.Settings, second int) *settingsPeriod {
-	last := b.periods[len(b.periods)-1]
+	last := b.getNewest()
 	decoded, err := settings.Decode(encoded)
 	if err != nil {
 		panic(err) // The ledger has decoded the same version.
@@ -156,13 +174,14 @@ func (b *bill) sumPopSeconds(pop topology.PopID, from, until int) (lowest, highe
 }
 
 // findLimit returns the most that window may bill: its last cap, or what was already committed when the settings changed.
-func (b *bill) findLimit(window topology.BudgetWindow) money.Micros {
+// isKnown is false until a round has followed the last change.
+func (b *bill) findLimit(window topology.BudgetWindow) (limit money.Micros, isKnown bool) {
 	end := int((b.initial.Windows.StartOf(window+1) - b.initial.Windows.Origin) / clock.Second)
-	limit := b.committed[window]
+	limit = b.committed[window]
 	for index, period := range b.periods {
 		if periodLimit, _ := period.GetCap(window); b.mayBeInForce(index, end-1) {
 			limit = max(limit, periodLimit)
 		}
 	}
-	return limit
+	return limit, b.getNewest().isCommitmentKnown
 }

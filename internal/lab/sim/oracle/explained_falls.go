@@ -10,16 +10,22 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// shortageMemory is how long a shortage that one request shows can cause cuts.
-const shortageMemory = 2 * clock.Second
+const (
+	// shortageMemory is how long a shortage that one request shows can cause cuts.
+	shortageMemory = 2 * clock.Second
+	// missedRoundAge is the age of the ledger's last round from which an edge cannot count on more credit.
+	missedRoundAge = 7 * clock.Second / 2
+)
 
 // fallWatcher checks that a ceiling falls by at most one rung while its cohort is stale or its edge is frozen, beyond the
 // causes that docs/guarantees.md lists.
 type fallWatcher struct {
 	*Oracle
+	model    *spending.CostModel
 	ceilings map[uint64]heldCeiling
 	// echoes has the states that the polls of an exchange carried, which the replies overwrite.
 	echoes map[*engine.Exchange][]playback.State
@@ -57,7 +63,7 @@ type renewal struct {
 // ExpectExplainedFalls is ExpectHeldCeilings for any scenario.
 func (o *Oracle) ExpectExplainedFalls() {
 	w := &fallWatcher{
-		Oracle: o, ceilings: map[uint64]heldCeiling{}, echoes: map[*engine.Exchange][]playback.State{},
+		Oracle: o, model: spending.NewCostModel(o.topology), ceilings: map[uint64]heldCeiling{}, echoes: map[*engine.Exchange][]playback.State{},
 		leases: map[topology.CohortID]*message.Lease{}, shortUntil: map[*cluster.Process]clock.Millis{}, hasKbpsLimit: map[topology.PopID]bool{},
 	}
 	o.simulation.Cluster.AddInterceptor(w.observeMessage)
@@ -79,10 +85,27 @@ func (w *fallWatcher) observeMessage(m *cluster.Message) {
 			}
 		}
 	case *message.CreditRequest:
-		if payload.Audience.GetPaidRate() < payload.Audience.GetRequestedRate() {
+		if w.lacksMoney(w.budget.edges[player.NewClockID(payload.Incarnation)], clock.Millis(payload.SentAtMs)) {
 			w.shortUntil[m.From] = m.SentAt + shortageMemory
 		}
 	}
+}
+
+// lacksMoney reports whether the credit of account, or the pace, does not pay for its last demand throughout a ceiling that starts at edgeTime.
+func (w *fallWatcher) lacksMoney(account *edgeAccount, edgeTime clock.Millis) bool {
+	if account == nil || account.terms.GetPaceShare() > 0 && account.terms.PaceShare < 1 {
+		return true
+	}
+	length := w.model.MinCeilingLifetime
+	if edgeTime-clock.Millis(account.terms.GetRoundAtMs()) > missedRoundAge {
+		length = w.model.CeilingLength
+	}
+	for second := findSecond(edgeTime); second <= findSecond(edgeTime+length); second++ {
+		if account.bought.getRate(second) < account.request.Audience.SteadyRate {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *fallWatcher) recordEchoes(exchange *engine.Exchange) {
@@ -171,7 +194,7 @@ func (w *fallWatcher) checkRenewal(r renewal) {
 func (w *fallWatcher) findMinRung(r renewal, previous heldCeiling) int {
 	process := r.edge.GetCallReceiver()
 	n := process.GetNode()
-	if n == nil || r.hasUnpaidRetries || w.simulation.Cluster.Now() <= w.shortUntil[process] {
+	if n == nil || r.hasUnpaidRetries || w.simulation.Cluster.Now() <= w.shortUntil[process] || w.lacksMoney(w.budget.edges[r.grant.Clock], r.issuedAt) {
 		return 0
 	}
 	// A change of the ladder rounds each grant down.

@@ -43,6 +43,7 @@ func (o *Oracle) ExpectRecovery(healedAt clock.Millis) {
 		o.expectTokens(deadline + OfferTakeoverTime)
 	}
 	o.simulation.Cluster.Schedule(deadline, o.spend.checkRecordedSpend)
+	o.budget.expectService(deadline)
 	o.expectReadyProcesses(deadline)
 }
 

@@ -39,6 +39,7 @@ type Oracle struct {
 	permissions map[topology.NodeID]*edgePermission
 	grantors    map[edgePop]grantorSettings
 	shards      []shardState
+	budget      *budgetWatcher
 	spend       *spendWatcher
 }
 
@@ -75,6 +76,7 @@ func Attach(simulation *engine.Simulation) *Oracle {
 			o.cohortsByRegion[cohort.Region()][t.IndexInRegion(cohort)] = state
 		}
 	}
+	o.budget = watchBudget(o)
 	simulation.Cluster.AddInterceptor(o.observeMessage)
 	simulation.OnRecord = append(simulation.OnRecord, o.observeRecord)
 	simulation.OnReply = append(simulation.OnReply, o.checkDirectives, o.checkRepliedMoves)
@@ -112,8 +114,6 @@ func (o *Oracle) observeMessage(m *cluster.Message) {
 		o.checkEventTimes(m.From, payload)
 	case *message.TokenGrants:
 		o.recordGrants(m, payload)
-	case *message.Credit:
-		o.recordCredit(m, payload)
 	case *message.SpendPrice:
 		if shard := &o.shards[payload.Shard]; !m.IsLost {
 			shard.confirmations = append(shard.confirmations, confirmation{m.SentAt, m.DeliverAt})

@@ -13,8 +13,8 @@ import (
 
 // edgePermission is what the oracle has seen of one edge's right to raise a cost.
 type edgePermission struct {
-	// credits are those that reached the edge.
-	credits []confirmation
+	// rounds are those of the ledger that the edge has heard of.
+	rounds []confirmation
 	// freeze is the order that the edge has had since frozenAt, or nil if it is not frozen.
 	freeze   *message.Freeze
 	frozenAt clock.Millis
@@ -34,9 +34,10 @@ func (o *Oracle) getPermission(edge *cluster.Process) *edgePermission {
 	return o.permissions[edge.ID]
 }
 
-func (o *Oracle) recordCredit(m *cluster.Message, _ *message.Credit) {
-	if permission := o.getPermission(m.To); !m.IsLost {
-		permission.credits = append(permission.credits, confirmation{m.SentAt, m.DeliverAt})
+// recordConfirmation follows a credit whose terms are those of the round that the ledger first sent at roundAt.
+func (o *Oracle) recordConfirmation(m *cluster.Message, roundAt clock.Millis) {
+	if permission := o.getPermission(m.To); !m.IsLost && m.DeliverAt-roundAt <= maxConfirmationAge {
+		permission.rounds = append(permission.rounds, confirmation{roundAt, m.DeliverAt})
 	}
 }
 
@@ -62,15 +63,16 @@ func (o *Oracle) findEdgeBan(edge *cluster.Process, at clock.Millis) raiseBan {
 	if permission.freeze != nil && permission.freeze == findFreeze(edge) && permission.frozenAt < at {
 		return raiseBan{Override, fmt.Sprintf("it was frozen since %d ms", permission.frozenAt)}
 	}
-	for _, credit := range slices.Backward(permission.credits) {
-		if at-credit.sentAt > maxConfirmationAge {
+	for _, round := range slices.Backward(permission.rounds) {
+		// The shards' replies repeat the rounds in any order.
+		if at-round.sentAt > 2*maxConfirmationAge {
 			break
 		}
-		if credit.deliveredAt <= at {
+		if round.deliveredAt <= at && at-round.sentAt <= maxConfirmationAge {
 			return raiseBan{}
 		}
 	}
-	return raiseBan{checker.Budget, fmt.Sprintf("it had nothing from a shard for %d ms", maxConfirmationAge)}
+	return raiseBan{checker.Budget, fmt.Sprintf("it had nothing from the ledger for %d ms", maxConfirmationAge)}
 }
 
 // findBan adds the freshness of cohort to edgeBan, which is a result of findEdgeBan for the same time.

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -25,9 +23,8 @@ const maxReadingDelay = 150
 type spendWatcher struct {
 	*Oracle
 	bill *bill
-	// bounds has the ledger's bound in each round that reached an edge.
-	bounds      []spendBound
-	lastVersion int64
+	// bounds has the ledger's bound in each round that it has sent.
+	bounds []spendBound
 	// readings is indexed by PoP.
 	readings []readingLog
 	// leader is the process that led, and built rounds, at the last whole second. It is nil if none did.
@@ -76,6 +73,7 @@ func (w *spendWatcher) observeLeader() {
 	w.term = status.Ledger.GetTerm()
 	w.leader = c.FindLeader(config.RoleLedger, 0)
 	if isSteady {
+		w.checkStatus(status.Ledger)
 		// The errors of a rise and of a later cut could cancel by the end of the run.
 		if w.bill.hasChanges() && c.Now()%(3*clock.Second) == 0 {
 			w.checkRecordedSpend()
@@ -93,8 +91,7 @@ func (w *spendWatcher) observeLeader() {
 }
 
 func (w *spendWatcher) observeMessage(m *cluster.Message) {
-	switch payload := m.Payload.(type) {
-	case *message.MeterReadings:
+	if payload, isReadings := m.Payload.(*message.MeterReadings); isReadings {
 		for _, reading := range payload.Readings {
 			log := &w.readings[reading.Pop]
 			log.sent = append(log.sent, reading)
@@ -107,18 +104,26 @@ func (w *spendWatcher) observeMessage(m *cluster.Message) {
 				log.delivered = append(log.delivered, deliveredReading{second, m.DeliverAt})
 			}
 		}
-	case *message.SliceReply:
-		var receipt message.Receipt
-		if payload.Terms.GetRoundAtMs() == w.lastVersion || proto.Unmarshal(payload.Terms.GetReceipt(), &receipt) != nil {
-			return
-		}
-		w.lastVersion = payload.Terms.GetRoundAtMs()
-		length := w.topology.Windows.Length
-		// A wrong clock shifts the ledger's windows, so only the seconds that both clocks have in the window count.
-		until := clock.Millis(receipt.RoundAtMs) - w.topology.Windows.Origin - spending.Guard
-		if start := until - until%length; until > 0 {
-			w.bounds = append(w.bounds, spendBound{int(start/clock.Second) + 1, int(min(until, m.SentAt) / clock.Second), receipt.SpentBoundMicros})
-		}
+	}
+}
+
+// recordBound follows the first reply of a round, at the true time sentAt.
+func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt) {
+	length := w.topology.Windows.Length
+	// A wrong clock shifts the ledger's windows, so only the seconds that both clocks have in the window count.
+	until := clock.Millis(receipt.RoundAtMs) - w.topology.Windows.Origin - spending.Guard
+	if start := until - until%length; until > 0 {
+		w.bounds = append(w.bounds, spendBound{int(start/clock.Second) + 1, int(min(until, sentAt) / clock.Second), receipt.SpentBoundMicros})
+	}
+}
+
+// checkStatus checks the committed spend that steer status shows. Only a change of the settings, or spend that no grant limits, may
+// take it above the cap.
+func (w *spendWatcher) checkStatus(status *message.LedgerStatus) {
+	limit, isKnown := w.bill.findLimit(topology.BudgetWindow(status.Window))
+	if isKnown && status.CommittedMicros > int64(limit) && !w.budget.hasManifestSessions {
+		w.result.AddViolation(checker.Budget, "at %d ms, the ledger's status has %d micro-dollars committed, and the cap is %d",
+			w.simulation.Cluster.Now(), status.CommittedMicros, limit)
 	}
 }
 
@@ -137,7 +142,7 @@ func (w *spendWatcher) checkBounds() {
 func (w *spendWatcher) checkCaps() {
 	length := int(w.topology.Windows.Length / clock.Second)
 	for window := range len(w.bill.initialMicros)/length + 1 {
-		limit := w.bill.findLimit(topology.BudgetWindow(window))
+		limit, _ := w.bill.findLimit(topology.BudgetWindow(window))
 		if lowest := w.bill.sumLowest(window*length, (window+1)*length); lowest > float64(limit) && w.bill.hasChanges() {
 			w.result.AddViolation(checker.Budget, "window %d has billed %.0f micro-dollars, and its limit is %d", window, lowest, limit)
 		}

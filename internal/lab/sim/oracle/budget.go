@@ -1,0 +1,195 @@
+package oracle
+
+import (
+	"cmp"
+	"maps"
+
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/checker"
+	"kiwara.example/steer/internal/lab/sim/cluster"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+const (
+	// sessionsPerCheck is the audience above which the committed spend is not checked in every second, which bounds the work.
+	sessionsPerCheck = 20_000
+	// scalingError bounds the relative rounding error of a rate that a rise of the prices has scaled.
+	scalingError = 1e-6
+)
+
+// budgetWatcher checks committed spend: the bill so far plus everything that shards, edges and players are still allowed to spend.
+// Pacing keeps the bill itself under the cap in most runs, so the bill alone would hide most faults of the escrow.
+type budgetWatcher struct {
+	*Oracle
+	// accounts is indexed by shard, and then in the order of their first requests. Only the last is open.
+	accounts [][]*shardAccount
+	// edgeList has the values of edges, in the order of their first requests.
+	edges    map[player.ClockID]*edgeAccount
+	edgeList []*edgeAccount
+	// lastSales has the RequestMs of the last credit.
+	lastSales map[saleKey]int64
+	// grants is by session.
+	grants  map[uint64]*sessionGrants
+	tariffs map[*topology.Topology]*tariff
+	// hasManifestSessions means that only its manifest has limited some session.
+	hasManifestSessions bool
+	// receipt is that of the newest round. roundTimes has the true time at which each round was first sent.
+	receipt    *message.Receipt
+	roundTimes map[int64]clock.Millis
+}
+
+type saleKey struct {
+	seller *cluster.Process
+	buyer  *edgeAccount
+	shard  uint32
+}
+
+func watchBudget(o *Oracle) *budgetWatcher {
+	w := &budgetWatcher{
+		Oracle: o, accounts: make([][]*shardAccount, len(o.topology.Shards)), edges: map[player.ClockID]*edgeAccount{}, lastSales: map[saleKey]int64{},
+		grants: map[uint64]*sessionGrants{}, tariffs: map[*topology.Topology]*tariff{}, roundTimes: map[int64]clock.Millis{},
+	}
+	o.simulation.Cluster.AddInterceptor(w.observeMessage)
+	o.simulation.OnRequest = append(o.simulation.OnRequest, w.recordRequests)
+	o.simulation.OnReply = append(o.simulation.OnReply, w.recordReplies)
+	o.simulation.OnPushes = append(o.simulation.OnPushes, w.recordPushes)
+	o.simulation.Cluster.Schedule(0, w.checkCommitments)
+	return w
+}
+
+func (w *budgetWatcher) findCurrentSecond() unixSecond {
+	return findSecond(w.topology.Windows.Origin + w.simulation.Cluster.Now())
+}
+
+func (w *budgetWatcher) observeMessage(m *cluster.Message) {
+	switch payload := m.Payload.(type) {
+	case *message.CreditRequest:
+		w.recordCreditRequest(m, payload)
+	case *message.Credit:
+		w.recordSale(m, payload)
+		if roundAt, isKnown := w.roundTimes[payload.Terms.GetRoundAtMs()]; isKnown {
+			w.recordConfirmation(m, roundAt)
+		}
+	case *message.SliceRequest:
+		w.recordSliceRequest(payload)
+	case *message.SliceReply:
+		if payload.Slice != nil {
+			w.recordSlice(payload.Shard, payload.Slice)
+		}
+		if _, isKnown := w.roundTimes[payload.Terms.RoundAtMs]; !isKnown {
+			w.roundTimes[payload.Terms.RoundAtMs] = m.SentAt
+			w.receipt = &message.Receipt{}
+			_ = proto.Unmarshal(payload.Terms.Receipt, w.receipt) // The simulated network does not corrupt messages.
+			w.spend.recordBound(m.SentAt, w.receipt)
+			w.checkLiability()
+		}
+	}
+}
+
+// sumCredit returns, from first on, the credit that has been sold, at today's prices. If includesUnsold is set, it adds what the
+// shards may still sell.
+func (w *budgetWatcher) sumCredit(first unixSecond, includesUnsold bool) secondRates {
+	total := secondRates{first, make([]int64, horizonSeconds)}
+	for _, accounts := range w.accounts {
+		for index, a := range accounts {
+			end := min(a.end, total.getEnd())
+			for second := first; second < end; second++ {
+				rate := a.sold.getRate(second)
+				if includesUnsold && index == len(accounts)-1 {
+					rate = max(rate, a.getSliceRate(second))
+				}
+				total.rates[second-first] += rate
+			}
+			for version, sold := range a.soldByVersion {
+				rise := w.spend.bill.computePriceRise(version, int(w.simulation.Cluster.Now()/clock.Second)) - 1
+				for second := first; second < end && rise > 0; second++ {
+					total.rates[second-first] += int64(rise * (1 - scalingError) * float64(sold.getRate(second)))
+				}
+			}
+		}
+	}
+	return total
+}
+
+// checkLiability checks that the newest round counts all credit that is sold or may be.
+func (w *budgetWatcher) checkLiability() {
+	first := findEndSecond(clock.Millis(w.receipt.RoundAtMs))
+	counted, credit := decodeRates(w.receipt.Liability, first), w.sumCredit(first, true)
+	for second := first; second < credit.getEnd(); second++ {
+		if credit.getRate(second) > counted.getRate(second) {
+			w.result.AddViolation(checker.Budget, "at %d ms, the shards may have sold a rate of %d for %d s later, and the ledger counts %d",
+				w.simulation.Cluster.Now(), credit.getRate(second), second-first, counted.getRate(second))
+			return
+		}
+	}
+}
+
+// holdsSeats reports whether edge may still use the seats of its last request.
+func (w *budgetWatcher) holdsSeats(edge *edgeAccount) bool {
+	age := w.topology.Windows.Origin + w.simulation.Cluster.Now() - edge.seatsRenewedAt
+	return edge.isRunning() && age >= -clock.Second && age < spending.PoolLength-clock.Second
+}
+
+// sumLastingRates returns the seats that shards and edges may still give out, and the floors of the sessions that may still download.
+// departedRate is the floors that would count if their sessions had not said that they leave.
+func (w *budgetWatcher) sumLastingRates() (seatRate, floorRate, departedRate int64) {
+	now := w.simulation.Cluster.Now()
+	for _, accounts := range w.accounts {
+		if len(accounts) > 0 {
+			a := accounts[len(accounts)-1]
+			seatRate += max(0, a.getSeatLimit(w.topology.Windows.Origin+now)-a.soldSeatRate)
+		}
+	}
+	// The seats of a request include those of the joiners since its batch of arrivals.
+	includedFrom := map[*edgeAccount]clock.Millis{}
+	for _, edge := range w.edgeList {
+		if w.holdsSeats(edge) {
+			seatRate += min(edge.request.Audience.SeatRate, edge.maxSeatRate)
+			includedFrom[edge] = clock.Millis(cmp.Or(edge.request.Arrivals.GetSequence(), edge.request.SentAtMs))
+		}
+	}
+	maps.DeleteFunc(w.grants, func(_ uint64, s *sessionGrants) bool {
+		switch from, holdsSeats := includedFrom[s.seatEdge]; {
+		case now >= s.idleUntil || holdsSeats && s.seatAt >= from:
+		case s.hasLeft:
+			departedRate += s.floorRate
+		default:
+			floorRate += s.floorRate
+		}
+		return s.hasLeft && now > max(s.idleUntil, s.issuedAt+horizonSeconds*clock.Second)
+	})
+	return seatRate, floorRate, departedRate
+}
+
+// computeCost returns the micro-dollars of credit and lastingRate in the scenario times [from, until).
+func (w *budgetWatcher) computeCost(credit secondRates, lastingRate int64, from, until clock.Millis) float64 {
+	var total int64
+	origin := w.topology.Windows.Origin
+	for second := findEndSecond(origin + from); second < min(findSecond(origin+until), credit.getEnd()); second++ {
+		total += credit.getRate(second)
+	}
+	return float64(money.Rate(total).FractionalCostOver(clock.Second) + money.Rate(lastingRate).FractionalCostOver(until-from))
+}
+
+// checkCommitments runs at whole seconds, when the PoPs have billed all earlier ones.
+func (w *budgetWatcher) checkCommitments() {
+	c := w.simulation.Cluster
+	now, length := c.Now(), w.topology.Windows.Length
+	c.Schedule(now+clock.Millis(1+len(w.grants)/sessionsPerCheck)*clock.Second, w.checkCommitments)
+	credit := w.sumCredit(w.findCurrentSecond(), true)
+	seatRate, floorRate, _ := w.sumLastingRates()
+	for window := now / length; window <= now/length+1; window++ {
+		billed := w.spend.bill.sumLowest(int(window*length/clock.Second), int(now/clock.Second))
+		committed := billed + w.computeCost(credit, seatRate+floorRate, max(now, window*length), (window+1)*length)
+		if limit, isKnown := w.spend.bill.findLimit(topology.BudgetWindow(window)); committed > float64(limit) && isKnown {
+			w.result.AddViolation(checker.Budget, "at %d ms, a bill of %.0f, the credit, seats of %d and floors of %d commit %.0f micro-dollars of window %d, and the cap is %d",
+				now, billed, seatRate, floorRate, committed, window, limit)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package oracle
+
+import (
+	"slices"
+
+	"kiwara.example/steer/internal/lab/checker"
+	"kiwara.example/steer/internal/lab/sim/cluster"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// shardAccount is what the messages show of one account, across all leaders and restores of its shard.
+type shardAccount struct {
+	openedAtMs int64
+	// slices are those that the shard may sell from: the one that it has last acknowledged, and the later ones.
+	slices       []heldSlice
+	acknowledged int64
+	sold         rateSums
+	// soldByVersion divides sold by the buyers' settings version.
+	soldByVersion map[uint64]*rateSums
+	soldSeatRate  int64
+	// end is the first second for which nothing has been issued.
+	end unixSecond
+}
+
+type heldSlice struct {
+	*message.Slice
+	secondRates
+}
+
+// edgeAccount is what the messages show of one edge process.
+type edgeAccount struct {
+	process *cluster.Process
+	// firstSentAt is the true time of its first request.
+	firstSentAt clock.Millis
+	// request is the newest one. maxSeatRate is the limit of the seats in the reply to it.
+	request     *message.CreditRequest
+	maxSeatRate int64
+	// seatsRenewedAt is the time of the last request that was answered.
+	seatsRenewedAt clock.Millis
+	// terms are the newest that a shard has sent to the edge.
+	terms *message.BudgetTerms
+	// bought and boughtSeatRate are upper bounds. granted and grantedSeatRate are lower bounds of what its grants have taken.
+	bought, granted                 rateSums
+	boughtSeatRate, grantedSeatRate int64
+	// tariff is that of the edge's settings since tariffFrom or earlier, and previousTariff the one before it.
+	tariff, previousTariff *tariff
+	tariffFrom             clock.Millis
+}
+
+func (a *edgeAccount) isRunning() bool {
+	return a.process.GetNode() != nil && a.process.GetStartTime() <= a.firstSentAt
+}
+
+func (w *budgetWatcher) openAccount(shard uint32, openedAtMs int64) *shardAccount {
+	index := slices.IndexFunc(w.accounts[shard], func(a *shardAccount) bool { return a.openedAtMs == openedAtMs })
+	if index < 0 {
+		index = len(w.accounts[shard])
+		w.accounts[shard] = append(w.accounts[shard], &shardAccount{openedAtMs: openedAtMs, soldByVersion: map[uint64]*rateSums{}})
+	}
+	return w.accounts[shard][index]
+}
+
+func (w *budgetWatcher) recordSliceRequest(request *message.SliceRequest) {
+	if request.OpenedAtMs == 0 {
+		return
+	}
+	a := w.openAccount(request.Shard, request.OpenedAtMs)
+	a.acknowledged = max(a.acknowledged, request.Version)
+	a.slices = slices.DeleteFunc(a.slices, func(s heldSlice) bool { return s.Version < a.acknowledged })
+}
+
+func (w *budgetWatcher) recordSlice(shard uint32, slice *message.Slice) {
+	a := w.openAccount(shard, slice.OpenedAtMs)
+	if slice.Version < a.acknowledged || slices.ContainsFunc(a.slices, func(s heldSlice) bool { return s.Version == slice.Version }) {
+		return
+	}
+	rates := decodeRates(slice.Schedule, findSecond(clock.Millis(slice.Version)))
+	a.slices, a.end = append(a.slices, heldSlice{slice, rates}), max(a.end, rates.getEnd())
+}
+
+// getSliceRate returns the most that the shard may have sold for second after its next sale.
+func (a *shardAccount) getSliceRate(second unixSecond) (highest int64) {
+	for _, slice := range a.slices {
+		highest = max(highest, slice.getRate(second))
+	}
+	return highest
+}
+
+// getSeatLimit returns the most seats that the shard may have sold after a sale at instant.
+func (a *shardAccount) getSeatLimit(instant clock.Millis) (highest int64) {
+	for _, slice := range a.slices {
+		if instant < clock.Millis(slice.ValidUntilMs) {
+			highest = max(highest, slice.SeatLimit)
+		}
+	}
+	return highest
+}
+
+func (w *budgetWatcher) recordCreditRequest(m *cluster.Message, request *message.CreditRequest) {
+	id := player.NewClockID(request.Incarnation)
+	if w.edges[id] == nil {
+		w.edges[id] = &edgeAccount{process: m.From, firstSentAt: m.SentAt}
+		w.edgeList = append(w.edgeList, w.edges[id])
+	}
+	if edge := w.edges[id]; request.SentAtMs > edge.request.GetSentAtMs() {
+		edge.request, edge.maxSeatRate = request, request.Audience.SeatRate
+		w.refreshTariff(edge)
+	}
+}
+
+// recordSale checks that all the credit and seats that a shard has sent from its account fit a slice that it has not given up.
+func (w *budgetWatcher) recordSale(m *cluster.Message, credit *message.Credit) {
+	edge := w.edges[player.NewClockID(credit.Incarnation)]
+	key := saleKey{m.From, edge, credit.Shard}
+	if credit.RequestMs <= w.lastSales[key] {
+		// The link repeats a message after a handshake.
+		return
+	}
+	w.lastSales[key] = credit.RequestMs
+	if credit.Terms.GetRoundAtMs() > edge.terms.GetRoundAtMs() {
+		edge.terms = credit.Terms
+	}
+	if credit.RequestMs == edge.request.SentAtMs {
+		edge.maxSeatRate = credit.MaxSeatRate
+		if !m.IsLost {
+			edge.seatsRenewedAt = clock.Millis(credit.RequestMs)
+		}
+	}
+	a := &shardAccount{soldByVersion: map[uint64]*rateSums{}}
+	if accounts := w.accounts[credit.Shard]; len(accounts) > 0 {
+		a = accounts[len(accounts)-1]
+	}
+	version := edge.request.SettingsVersion
+	if a.soldByVersion[version] == nil {
+		a.soldByVersion[version] = &rateSums{}
+	}
+	versionSums, now := a.soldByVersion[version], findSecond(clock.Millis(m.Header.SentAtMs))
+	rates, isReported := decodeRates(credit.Schedule, findSecond(clock.Millis(credit.RequestMs))), false
+	for second := rates.first; second < rates.getEnd(); second++ {
+		rate := rates.getRate(second)
+		if rate == 0 {
+			continue
+		}
+		edge.bought.addRate(second, rate)
+		versionSums.addRate(second, rate)
+		if soldRate, limit := a.sold.addRate(second, rate), a.getSliceRate(second); soldRate > limit && second > now && !isReported {
+			isReported = true
+			w.result.AddViolation(checker.Budget, "at %d ms, shard %d has sold a rate of %d for %d s later, and its slice has %d",
+				m.SentAt, credit.Shard, soldRate, second-now, limit)
+		}
+	}
+	edge.boughtSeatRate += credit.SeatRate
+	a.soldSeatRate += credit.SeatRate
+	if limit := a.getSeatLimit(clock.Millis(credit.RequestMs) - clock.MaxSkew); credit.SeatRate > 0 && a.soldSeatRate > limit {
+		w.result.AddViolation(checker.Budget, "at %d ms, shard %d has sold seats of %d, and its limit is %d", m.SentAt, credit.Shard, a.soldSeatRate, limit)
+	}
+}
