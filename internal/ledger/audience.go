@@ -131,10 +131,9 @@ func (a *audience) removeSilent(now clock.Millis, rate int64) {
 			rate -= returnedRate
 		}
 	}
-	if a.Duplicate.Rate == 0 {
-		a.Duplicate.UntilMs = int64(now + duplicateLength)
-	}
+	// The end is the mean by rate, so that an earlier small growth does not end a large one early.
 	a.Duplicate.Rate += rate
+	a.Duplicate.UntilMs += int64(numeric.DivideOrZero(rate, a.Duplicate.Rate) * float64(int64(now+duplicateLength)-a.Duplicate.UntilMs))
 }
 
 // sumSilentGatedRate returns the silent floors that still count and may be those of players without the module.

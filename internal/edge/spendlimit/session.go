@@ -68,6 +68,7 @@ func (l *SpendLimiter) Observe(now clock.Millis, c *SessionCharge, report *playe
 	case c.lastingRate == 0 && l.needsReadmission(now, report), l.isJoin(c, report):
 	default:
 		l.recordUnseenReport(c, report)
+		l.recordUnadmittedReport(c, report)
 		l.admit(now, c, report, report.Path)
 		l.activate(now, c, report, l.estimateUse(now, c, report))
 		if report.Flags&player.NoBucket != 0 {
@@ -182,6 +183,18 @@ func (l *SpendLimiter) recordUnseenReport(c *SessionCharge, report *player.Repor
 	batch := l.arrivals.OpenBatch()
 	batch.ViewerCount++
 	spending.AddUnseenRate(batch, uint32(report.Path), -l.model.ComputeLastingRate(report, report.Path))
+}
+
+// recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it. It cannot wait for a seat.
+func (l *SpendLimiter) recordUnadmittedReport(c *SessionCharge, report *player.Report) {
+	if c.lastingRate != 0 || report.Issuer != 0 || l.model.IsUnbounded(report.Kind, report.Path) {
+		return
+	}
+	floorRate := l.model.ComputeFloorRate(report, report.Path)
+	l.seats.take(floorRate)
+	batch := l.arrivals.OpenBatch()
+	batch.ViewerCount++
+	batch.FloorRate += int64(floorRate)
 }
 
 // isUnseen reports whether only the meters may show the session of report on pop.
