@@ -96,21 +96,26 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 // shards may still sell.
 func (w *budgetWatcher) sumCredit(first unixSecond, includesUnsold bool) secondRates {
 	total := secondRates{first, make([]int64, horizonSeconds)}
+	computeRise := func(version uint64) float64 {
+		return max(1, w.spend.bill.computePriceRise(version, int(w.simulation.Cluster.Now()/clock.Second))*(1-scalingError))
+	}
 	for _, accounts := range w.accounts {
 		for index, a := range accounts {
-			end := min(a.end, total.getEnd())
-			for second := first; second < end; second++ {
-				rate := a.sold.getRate(second)
-				if includesUnsold && index == len(accounts)-1 {
-					rate = max(rate, a.getSliceRate(second))
-				}
-				total.rates[second-first] += rate
-			}
+			rates := make([]int64, max(0, min(a.end, total.getEnd())-first))
 			for version, sold := range a.soldByVersion {
-				rise := w.spend.bill.computePriceRise(version, int(w.simulation.Cluster.Now()/clock.Second)) - 1
-				for second := first; second < end && rise > 0; second++ {
-					total.rates[second-first] += int64(rise * (1 - scalingError) * float64(sold.getRate(second)))
+				factor := computeRise(version)
+				for offset := range rates {
+					rates[offset] += int64(factor * float64(sold.getRate(first+unixSecond(offset))))
 				}
+			}
+			for _, slice := range a.slices {
+				factor := computeRise(slice.SettingsVersion)
+				for offset := 0; offset < len(rates) && includesUnsold && index == len(accounts)-1; offset++ {
+					rates[offset] = max(rates[offset], int64(factor*float64(slice.getRate(first+unixSecond(offset)))))
+				}
+			}
+			for offset, rate := range rates {
+				total.rates[offset] += rate
 			}
 		}
 	}

@@ -121,7 +121,9 @@ func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt
 // take it above the cap.
 func (w *spendWatcher) checkStatus(status *message.LedgerStatus) {
 	limit, isKnown := w.bill.findLimit(topology.BudgetWindow(status.Window))
-	if isKnown && status.CommittedMicros > int64(limit) && !w.budget.hasManifestSessions {
+	// Each round rounds its bound of the spend up to a whole micro-dollar.
+	roundCount := int64(1 + w.simulation.Cluster.Now()%w.topology.Windows.Length/clock.Second)
+	if isKnown && status.CommittedMicros > int64(limit)+roundCount && !w.budget.hasManifestSessions {
 		w.result.AddViolation(checker.Budget, "at %d ms, the ledger's status has %d micro-dollars committed, and the cap is %d",
 			w.simulation.Cluster.Now(), status.CommittedMicros, limit)
 	}
