@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -71,6 +72,26 @@ func (b *bill) computePriceRise(settingsVersion uint64, second int) float64 {
 		factor = max(factor, float64(newest.Topology.Pops[pop].Price)/float64(earlier.Topology.Pops[pop].Price))
 	}
 	return factor
+}
+
+// multiplyRises returns the product of the highest rise of a price or a bitrate in each change after settingsVersion. The ledger raises
+// the credit that was sold under that version by as much, and no later cut lowers it.
+func (b *bill) multiplyRises(settingsVersion uint64) float64 {
+	product := 1.0
+	for index := 1; index < len(b.periods); index++ {
+		if b.periods[index].firstVersion <= settingsVersion {
+			continue
+		}
+		next := b.periods[index].Topology
+		// A restore can lose a version that appended PoPs. The backup's version precedes that one.
+		base := index - 1
+		for len(b.periods[base].Topology.Pops) > len(next.Pops) {
+			base--
+		}
+		before, after := spending.NewCostModel(b.periods[base].Topology), spending.NewCostModel(next)
+		product *= before.ComputePriceRise(after) * before.ComputeBitrateRise(after)
+	}
+	return product
 }
 
 // widenChanges returns a copy of b in which each change may have taken effect in the seconds that findRange returns for it.

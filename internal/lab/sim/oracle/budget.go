@@ -37,11 +37,13 @@ type budgetWatcher struct {
 	// grants is by session.
 	grants  map[uint64]*sessionGrants
 	tariffs map[*topology.Topology]*tariff
-	// hasManifestSessions means that only its manifest has limited some session.
-	hasManifestSessions bool
+	// unadmittedAt is the true time of the last first grant to a session that played before any edge had admitted it.
+	unadmittedAt clock.Millis
 	// receipt is that of the newest round. roundTimes has the true time at which each round was first sent.
 	receipt    *message.Receipt
 	roundTimes map[int64]clock.Millis
+	// lostReceipts has the last receipt before each halt of the ledger.
+	lostReceipts []*message.Receipt
 }
 
 type saleKey struct {
@@ -92,31 +94,35 @@ func (w *budgetWatcher) observeMessage(m *cluster.Message) {
 	}
 }
 
-// sumCredit returns, from first on, the credit that has been sold, at today's prices. If includesUnsold is set, it adds what the
-// shards may still sell.
-func (w *budgetWatcher) sumCredit(first unixSecond, includesUnsold bool) secondRates {
+// sumCredit returns, from first on and at today's prices, the credit that the shards may still sell, that the running edges have bought,
+// and that the others have granted.
+func (w *budgetWatcher) sumCredit(first unixSecond) secondRates {
 	total := secondRates{first, make([]int64, horizonSeconds)}
 	computeRise := func(version uint64) float64 {
 		return max(1, w.spend.bill.computePriceRise(version, int(w.simulation.Cluster.Now()/clock.Second))*(1-scalingError))
 	}
 	for _, accounts := range w.accounts {
-		for index, a := range accounts {
-			rates := make([]int64, max(0, min(a.end, total.getEnd())-first))
-			for version, sold := range a.soldByVersion {
-				factor := computeRise(version)
-				for offset := range rates {
-					rates[offset] += int64(factor * float64(sold.getRate(first+unixSecond(offset))))
-				}
-			}
+		if len(accounts) == 0 {
+			continue
+		}
+		a := accounts[len(accounts)-1]
+		for offset := range min(int(a.end-first), horizonSeconds) {
+			second := first + unixSecond(offset)
+			var unsoldRate float64
 			for _, slice := range a.slices {
-				factor := computeRise(slice.SettingsVersion)
-				for offset := 0; offset < len(rates) && includesUnsold && index == len(accounts)-1; offset++ {
-					rates[offset] = max(rates[offset], int64(factor*float64(slice.getRate(first+unixSecond(offset)))))
-				}
+				// The shard raises what it has sold with the costs.
+				unsoldRate = max(unsoldRate, float64(slice.getRate(second))-a.riseFactor*float64(a.sold.getRate(second)))
 			}
-			for offset, rate := range rates {
-				total.rates[offset] += rate
-			}
+			total.rates[offset] += int64(unsoldRate * (1 - scalingError))
+		}
+	}
+	for _, edge := range w.edgeList {
+		held, factor := &edge.granted, computeRise(edge.request.SettingsVersion)
+		if edge.isRunning() {
+			held = &edge.bought
+		}
+		for offset := range min(int(edge.end-first), horizonSeconds) {
+			total.rates[offset] += int64(factor * float64(held.getRate(first+unixSecond(offset))))
 		}
 	}
 	return total
@@ -125,7 +131,7 @@ func (w *budgetWatcher) sumCredit(first unixSecond, includesUnsold bool) secondR
 // checkLiability checks that the newest round counts all credit that is sold or may be.
 func (w *budgetWatcher) checkLiability() {
 	first := findEndSecond(clock.Millis(w.receipt.RoundAtMs))
-	counted, credit := decodeRates(w.receipt.Liability, first), w.sumCredit(first, true)
+	counted, credit := decodeRates(w.receipt.Liability, first), w.sumCredit(first)
 	for second := first; second < credit.getEnd(); second++ {
 		if credit.getRate(second) > counted.getRate(second) {
 			w.result.AddViolation(checker.Budget, "at %d ms, the shards may have sold a rate of %d for %d s later, and the ledger counts %d",
@@ -187,7 +193,7 @@ func (w *budgetWatcher) checkCommitments() {
 	c := w.simulation.Cluster
 	now, length := c.Now(), w.topology.Windows.Length
 	c.Schedule(now+clock.Millis(1+len(w.grants)/sessionsPerCheck)*clock.Second, w.checkCommitments)
-	credit := w.sumCredit(w.findCurrentSecond(), true)
+	credit := w.sumCredit(w.findCurrentSecond())
 	seatRate, floorRate, _ := w.sumLastingRates()
 	for window := now / length; window <= now/length+1; window++ {
 		billed := w.spend.bill.sumLowest(int(window*length/clock.Second), int(now/clock.Second))

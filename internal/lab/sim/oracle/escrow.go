@@ -17,9 +17,11 @@ type shardAccount struct {
 	slices       []heldSlice
 	acknowledged int64
 	sold         rateSums
-	// soldByVersion divides sold by the buyers' settings version.
-	soldByVersion map[uint64]*rateSums
-	soldSeatRate  int64
+	soldSeatRate int64
+	// heldSeatRate is the seats that the shard has last reported of its buyers.
+	heldSeatRate int64
+	// riseFactor is the product of the rises of the costs in all slices.
+	riseFactor float64
 	// end is the first second for which nothing has been issued.
 	end unixSecond
 }
@@ -44,6 +46,10 @@ type edgeAccount struct {
 	// bought and boughtSeatRate are upper bounds. granted and grantedSeatRate are lower bounds of what its grants have taken.
 	bought, granted                 rateSums
 	boughtSeatRate, grantedSeatRate int64
+	// end follows the last second of bought.
+	end unixSecond
+	// firstVersion is that of the settings in its first request.
+	firstVersion uint64
 	// tariff is that of the edge's settings since tariffFrom or earlier, and previousTariff the one before it.
 	tariff, previousTariff *tariff
 	tariffFrom             clock.Millis
@@ -57,7 +63,7 @@ func (w *budgetWatcher) openAccount(shard uint32, openedAtMs int64) *shardAccoun
 	index := slices.IndexFunc(w.accounts[shard], func(a *shardAccount) bool { return a.openedAtMs == openedAtMs })
 	if index < 0 {
 		index = len(w.accounts[shard])
-		w.accounts[shard] = append(w.accounts[shard], &shardAccount{openedAtMs: openedAtMs, soldByVersion: map[uint64]*rateSums{}})
+		w.accounts[shard] = append(w.accounts[shard], &shardAccount{openedAtMs: openedAtMs, riseFactor: 1})
 	}
 	return w.accounts[shard][index]
 }
@@ -67,6 +73,7 @@ func (w *budgetWatcher) recordSliceRequest(request *message.SliceRequest) {
 		return
 	}
 	a := w.openAccount(request.Shard, request.OpenedAtMs)
+	a.heldSeatRate = request.Audience.SeatRate + request.UnreportedSeatRate
 	a.acknowledged = max(a.acknowledged, request.Version)
 	a.slices = slices.DeleteFunc(a.slices, func(s heldSlice) bool { return s.Version < a.acknowledged })
 }
@@ -78,6 +85,7 @@ func (w *budgetWatcher) recordSlice(shard uint32, slice *message.Slice) {
 	}
 	rates := decodeRates(slice.Schedule, findSecond(clock.Millis(slice.Version)))
 	a.slices, a.end = append(a.slices, heldSlice{slice, rates}), max(a.end, rates.getEnd())
+	a.riseFactor *= max(1, slice.RiseFactor)
 }
 
 // getSliceRate returns the most that the shard may have sold for second after its next sale.
@@ -101,7 +109,7 @@ func (a *shardAccount) getSeatLimit(instant clock.Millis) (highest int64) {
 func (w *budgetWatcher) recordCreditRequest(m *cluster.Message, request *message.CreditRequest) {
 	id := player.NewClockID(request.Incarnation)
 	if w.edges[id] == nil {
-		w.edges[id] = &edgeAccount{process: m.From, firstSentAt: m.SentAt}
+		w.edges[id] = &edgeAccount{process: m.From, firstSentAt: m.SentAt, firstVersion: request.SettingsVersion}
 		w.edgeList = append(w.edgeList, w.edges[id])
 	}
 	if edge := w.edges[id]; request.SentAtMs > edge.request.GetSentAtMs() {
@@ -128,15 +136,11 @@ func (w *budgetWatcher) recordSale(m *cluster.Message, credit *message.Credit) {
 			edge.seatsRenewedAt = clock.Millis(credit.RequestMs)
 		}
 	}
-	a := &shardAccount{soldByVersion: map[uint64]*rateSums{}}
+	a := &shardAccount{}
 	if accounts := w.accounts[credit.Shard]; len(accounts) > 0 {
 		a = accounts[len(accounts)-1]
 	}
-	version := edge.request.SettingsVersion
-	if a.soldByVersion[version] == nil {
-		a.soldByVersion[version] = &rateSums{}
-	}
-	versionSums, now := a.soldByVersion[version], findSecond(clock.Millis(m.Header.SentAtMs))
+	now := findSecond(clock.Millis(m.Header.SentAtMs))
 	rates, isReported := decodeRates(credit.Schedule, findSecond(clock.Millis(credit.RequestMs))), false
 	for second := rates.first; second < rates.getEnd(); second++ {
 		rate := rates.getRate(second)
@@ -144,7 +148,7 @@ func (w *budgetWatcher) recordSale(m *cluster.Message, credit *message.Credit) {
 			continue
 		}
 		edge.bought.addRate(second, rate)
-		versionSums.addRate(second, rate)
+		edge.end = max(edge.end, second+1)
 		if soldRate, limit := a.sold.addRate(second, rate), a.getSliceRate(second); soldRate > limit && second > now && !isReported {
 			isReported = true
 			w.result.AddViolation(checker.Budget, "at %d ms, shard %d has sold a rate of %d for %d s later, and its slice has %d",

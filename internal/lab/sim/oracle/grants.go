@@ -142,7 +142,9 @@ func (w *budgetWatcher) recordGrant(s *sessionGrants, g issuedGrant) {
 	s.tariff, s.pop = t, g.pop
 	lowestFloor := t.computeRungRate(s.channel, g.pop, 0)
 	isEnforced := t.isEnforced(s.kind, g.pop)
-	w.hasManifestSessions = w.hasManifestSessions || !isEnforced
+	if isNew && !g.isJoin {
+		w.unadmittedAt = max(w.unadmittedAt, g.at)
+	}
 	if g.at >= s.issuedAt && !g.isRepeated {
 		previousRate := s.floorRate
 		s.issuedAt, s.idleUntil, s.floorRate = g.at, g.at+g.IdleUntil-g.issuedAt, 0

@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -68,21 +69,51 @@ func (w *budgetWatcher) sumEdges() (heldRate, requestedRate, waitingCount int64)
 	return heldRate + w.receipt.GetManifestRate(), requestedRate + w.receipt.GetManifestRate(), waitingCount
 }
 
-// computeAffordableRate returns the highest rate that both the rest of this window and the next one pay for, with its token buckets.
-// The slices of closed accounts are not available, and neither is any sold credit if excludesSold is set.
-func (w *budgetWatcher) computeAffordableRate(excludesSold bool) int64 {
-	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
-	taken := secondRates{w.findCurrentSecond(), make([]int64, horizonSeconds)}
-	if excludesSold {
-		taken = w.sumCredit(taken.first, false)
+// sumStranded returns the credit and the seats that the ledger must count although no running edge can use them: those of stopped
+// edges and closed accounts, those that a restore has lost, and what a rise of the costs has added. includesHeld adds the
+// credit of the running edges.
+func (w *budgetWatcher) sumStranded(includesHeld bool) (credit secondRates, lastingRate int64) {
+	now := w.topology.Windows.Origin + w.simulation.Cluster.Now()
+	credit = secondRates{findSecond(now), make([]int64, horizonSeconds)}
+	add := func(factor float64, getRate func(unixSecond) int64) {
+		for offset := range credit.rates {
+			credit.rates[offset] += int64(factor * float64(getRate(credit.first+unixSecond(offset))))
+		}
 	}
+	for _, edge := range w.edgeList {
+		factor := w.spend.bill.multiplyRises(edge.firstVersion)
+		if edge.isRunning() && !includesHeld {
+			factor--
+		}
+		add(factor, edge.bought.getRate)
+		if !edge.isRunning() && now <= clock.Millis(edge.request.SentAtMs)+spending.PoolLength {
+			lastingRate += max(edge.request.Audience.SeatRate, edge.maxSeatRate)
+		}
+	}
+	// An account ends with the seats that the edges bought at the end of its last slice.
+	accountLength, factor := spending.NewCostModel(w.topology).OutageLength+spending.PoolLength+serviceSampleTime, w.spend.bill.multiplyRises(0)
 	for _, accounts := range w.accounts {
 		for _, a := range accounts[:max(0, len(accounts)-1)] {
-			for index := range taken.rates {
-				taken.rates[index] += a.getSliceRate(taken.first + unixSecond(index))
+			add(factor, a.getSliceRate)
+			if len(a.slices) > 0 && now <= clock.Millis(a.slices[len(a.slices)-1].Version)+accountLength {
+				lastingRate += max(0, a.getSeatLimit(0)-a.soldSeatRate) + a.heldSeatRate
 			}
 		}
 	}
+	for _, receipt := range w.lostReceipts {
+		add(factor, decodeRates(receipt.Liability, credit.first).getRate)
+		if now <= clock.Millis(receipt.RoundAtMs)+accountLength {
+			lastingRate += receipt.SeatRate
+		}
+	}
+	return credit, lastingRate
+}
+
+// computeAffordableRate returns the highest rate that both the rest of this window and the next one pay for, with its token buckets,
+// beside the result of sumStranded.
+func (w *budgetWatcher) computeAffordableRate(includesHeld bool) int64 {
+	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
+	taken, takenRate := w.sumStranded(includesHeld)
 	depth := player.GetBucketDepth(&w.topology.Channels[0])
 	// Late meters make the ledger's bound of the spend, which includes the tokens, much higher than the bill.
 	spent := float64(w.receipt.GetSpentBoundMicros())
@@ -90,8 +121,11 @@ func (w *budgetWatcher) computeAffordableRate(excludesSold bool) int64 {
 	for window := now / length; window <= now/length+1; window++ {
 		from, until := max(now, window*length), (window+1)*length
 		limit, _ := w.spend.bill.getNewest().GetCap(topology.BudgetWindow(window))
-		free := float64(limit) - spent - w.computeCost(taken, 0, from, until)
-		lowest, spent = min(lowest, int64(money.Fractional(max(0, free)).RateOver(until-from+depth))), 0
+		if from > now {
+			spent = float64(money.Rate(taken.getRate(findSecond(w.topology.Windows.Origin+from)) + takenRate).FractionalCostOver(depth))
+		}
+		free := float64(limit) - spent - w.computeCost(taken, takenRate, from, until)
+		lowest = min(lowest, int64(money.Fractional(max(0, free)).RateOver(until-from+depth)))
 	}
 	return lowest
 }

@@ -12,12 +12,17 @@ import (
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// maxReadingDelay is the longest delay at which no later reading can overtake one.
-const maxReadingDelay = 150
+const (
+	// maxReadingDelay is the longest delay at which no later reading can overtake one.
+	maxReadingDelay = 150
+	// countingTime covers a session's next report, its edge's count of the sessions, and the way to a round.
+	countingTime = 5 * clock.Second
+)
 
 // spendWatcher compares the independent bill with the cap, with the ledger's bound in each round, and with the reported spend.
 type spendWatcher struct {
@@ -30,6 +35,9 @@ type spendWatcher struct {
 	// leader is the process that led, and built rounds, at the last whole second. It is nil if none did.
 	leader *cluster.Process
 	term   uint64
+	// haltedAt is when the ledger was last halted. mayExceedCap holds from a cause of an excess until no window has one.
+	haltedAt     clock.Millis
+	mayExceedCap bool
 }
 
 // spendBound is the ledger's claim about the seconds [fromSecond, untilSecond).
@@ -64,7 +72,8 @@ func (w *spendWatcher) observeLeader() {
 	c.Schedule(c.Now()+clock.Second, w.observeLeader)
 	now := w.topology.Windows.Origin + c.Now()
 	status := &message.NodeStatus{}
-	if leader := w.findLeader(); leader != nil && leader.GetHistory().GetCurrent() != nil {
+	leader := w.findLeader()
+	if leader != nil && leader.GetHistory().GetCurrent() != nil {
 		w.bill.observeSettings(c.Now(), leader)
 		leader.FillStatus(now, status)
 	}
@@ -73,7 +82,7 @@ func (w *spendWatcher) observeLeader() {
 	w.term = status.Ledger.GetTerm()
 	w.leader = c.FindLeader(config.RoleLedger, 0)
 	if isSteady {
-		w.checkStatus(status.Ledger)
+		w.checkStatus(leader, status.Ledger)
 		// The errors of a rise and of a later cut could cancel by the end of the run.
 		if w.bill.hasChanges() && c.Now()%(3*clock.Second) == 0 {
 			w.checkRecordedSpend()
@@ -83,7 +92,10 @@ func (w *spendWatcher) observeLeader() {
 	w.leader = nil
 	lostFrom := c.Now() - meterCommitLength
 	if status.Ledger.GetHaltReason() != "" {
-		lostFrom = math.MinInt64
+		lostFrom, w.haltedAt = math.MinInt64, c.Now()
+		if b := w.budget; b.receipt != nil && !slices.Contains(b.lostReceipts, b.receipt) {
+			b.lostReceipts = append(b.lostReceipts, b.receipt)
+		}
 	}
 	for pop := range w.readings {
 		w.readings[pop].dropSince(lostFrom)
@@ -117,15 +129,22 @@ func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt
 	}
 }
 
-// checkStatus checks the committed spend that steer status shows. Only a change of the settings, or spend that no grant limits, may
-// take it above the cap.
-func (w *spendWatcher) checkStatus(status *message.LedgerStatus) {
-	limit, isKnown := w.bill.findLimit(topology.BudgetWindow(status.Window))
+// checkStatus checks the committed spend that steer status shows. It may rise above the cap only with a change of the settings, a
+// restore, spend that no grant limits, or sessions that no edge has admitted.
+func (w *spendWatcher) checkStatus(leader *ledger.Ledger, status *message.LedgerStatus) {
+	now := w.simulation.Cluster.Now()
 	// Each round rounds its bound of the spend up to a whole micro-dollar.
-	roundCount := int64(1 + w.simulation.Cluster.Now()%w.topology.Windows.Length/clock.Second)
-	if isKnown && status.CommittedMicros > int64(limit)+roundCount && !w.budget.hasManifestSessions {
-		w.result.AddViolation(checker.Budget, "at %d ms, the ledger's status has %d micro-dollars committed, and the cap is %d",
-			w.simulation.Cluster.Now(), status.CommittedMicros, limit)
+	roundCount := 1 + money.Micros(now%w.topology.Windows.Length/clock.Second)
+	current, _ := leader.GetWindowStatus(topology.BudgetWindow(status.Window))
+	next, _ := leader.GetWindowStatus(topology.BudgetWindow(status.Window + 1))
+	changedAt := clock.Millis(w.bill.getNewest().latest) * clock.Second
+	switch {
+	case w.budget.receipt.GetManifestRate() > 0 || now <= max(w.budget.unadmittedAt, w.haltedAt, changedAt)+countingTime:
+		w.mayExceedCap = true
+	case current.Committed <= current.Cap+roundCount:
+		w.mayExceedCap = w.mayExceedCap && next.Committed > next.Cap
+	case !w.mayExceedCap:
+		w.result.AddViolation(checker.Budget, "at %d ms, the ledger's status has %d micro-dollars committed, and the cap is %d", now, current.Committed, current.Cap)
 	}
 }
 
