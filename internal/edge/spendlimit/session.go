@@ -182,7 +182,7 @@ func (l *SpendLimiter) recordUnseenReport(c *SessionCharge, report *player.Repor
 	c.isUnseen = false
 	batch := l.arrivals.OpenBatch()
 	batch.ViewerCount++
-	spending.AddUnseenRate(batch, uint32(report.Path), -l.model.ComputeLastingRate(report, report.Path))
+	spending.OpenPopArrivals(batch, uint32(report.Path)).UnseenRate -= int64(l.model.ComputeLastingRate(report, report.Path))
 }
 
 // recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it. It cannot wait for a seat.
@@ -242,5 +242,13 @@ func (l *SpendLimiter) setDemand(c *SessionCharge, cost grantCost) {
 func (l *SpendLimiter) Deactivate(now clock.Millis, c *SessionCharge) {
 	l.refreshIfDue(now)
 	l.setDemand(c, grantCost{})
+	l.recordDeparture(c)
+}
+
+// recordDeparture ends the activity of c.
+func (l *SpendLimiter) recordDeparture(c *SessionCharge) {
+	if c.usedKbps != 0 && c.limit < limitedByManifest {
+		l.arrivals.OpenBatch().DepartedRate += int64(c.lastingRate)
+	}
 	c.usedKbps = 0
 }
