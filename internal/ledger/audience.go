@@ -83,6 +83,7 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 		a.Duplicate.Rate = 0
 	}
 	lostRate := arrivals.FloorRate + a.ActiveRate - reported.FloorRate
+	countedRate := a.ActiveRate - a.Duplicate.Rate
 	a.ActiveRate = reported.FloorRate
 	if lostRate >= 0 {
 		canceledRate := min(lostRate, a.Duplicate.Rate)
@@ -94,7 +95,7 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 		a.addSilent(now, gatedRate, lengths.gated)
 		a.addSilent(now, joinerRate, lengths.joiner)
 	} else {
-		a.removeSilent(now, -lostRate)
+		a.addDuplicate(now, min(a.removeSilent(now, -lostRate), max(0, countedRate-a.Duplicate.Rate)))
 	}
 	a.Silent = slices.DeleteFunc(a.Silent, func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+maxMeterWait })
 	var heldRate, endedRate money.Rate
@@ -129,8 +130,8 @@ func (a *audience) addSilent(now clock.Millis, rate int64, length clock.Millis) 
 	}
 }
 
-// removeSilent takes a growth that no arrival explains for the return of the sessions that last fell silent.
-func (a *audience) removeSilent(now clock.Millis, rate int64) {
+// removeSilent takes a growth that no arrival explains for the return of the sessions that last fell silent. It returns the rest.
+func (a *audience) removeSilent(now clock.Millis, rate int64) int64 {
 	for _, silent := range slices.Backward(a.Silent) {
 		// Such a session may not be one of those whose floors have ended.
 		if now < clock.Millis(silent.UntilMs) {
@@ -139,7 +140,12 @@ func (a *audience) removeSilent(now clock.Millis, rate int64) {
 			rate -= returnedRate
 		}
 	}
-	// The end is the mean by rate, so that an earlier small growth does not end a large one early.
+	return rate
+}
+
+// addDuplicate takes rate for sessions that count twice. The end is the mean by rate, so that an earlier small growth does not end a
+// large one early.
+func (a *audience) addDuplicate(now clock.Millis, rate int64) {
 	a.Duplicate.Rate += rate
 	a.Duplicate.UntilMs += int64(numeric.DivideOrZero(rate, a.Duplicate.Rate) * float64(int64(now+duplicateLength)-a.Duplicate.UntilMs))
 }
@@ -164,8 +170,8 @@ func getGatedShare(reported *message.Audience) float64 {
 
 // countManifests sets manifestRate from the reports, and from unseenRate, which only the meters show. A fall beyond the usual departures
 // counts as a pause.
-func (a *audience) countManifests(now clock.Millis, reported *message.Audience, unseenRate money.Rate) {
-	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
+func (a *audience) countManifests(now clock.Millis, reportedRate, unseenRate money.Rate) {
+	a.measuredRate = reportedRate + unseenRate
 	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.measuredRate, money.Rate(a.ManifestRate)))))
 	a.manifestRate = max(a.measuredRate, min(peakRate, money.Rate(a.ManifestRate))).Scale(manifestMargin)
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// censusDelay covers the pass of an edge over its sessions, and the requests that carry the result.
+	censusDelay = 7 * clock.Second / 2
 	// pacingMargin absorbs the errors of a window's last seconds, as a duration at the current spend rate. Without it an
 	// error of 0.1 s lets all ceilings expire just before the window's end.
 	pacingMargin = clock.Second / 8
@@ -44,12 +46,30 @@ type roundSample struct {
 	at clock.Millis
 	// viewerCount is the reporting sessions. joinCount is those that have arrived since the previous round.
 	viewerCount, joinCount int64
-	unspendable            money.Fractional
+	// manifestRate is that of the reporting sessions, plus the seats of those that have arrived since.
+	manifestRate money.Rate
+	unspendable  money.Fractional
 }
 
 func (l *leadership) recordSample(now clock.Millis, reported *message.Audience) {
 	l.recentRounds = slices.DeleteFunc(l.recentRounds, func(sample roundSample) bool { return now-sample.at > spending.GrowthPeriod })
-	l.recentRounds = append(l.recentRounds, roundSample{at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount})
+	l.recentRounds = append(l.recentRounds, roundSample{at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(reported.ManifestRate)})
+}
+
+// countReportingManifests returns the manifests of the sessions that report. An edge's count shows a joiner up to censusDelay after
+// its arrival has ended the seat.
+func (l *leadership) countReportingManifests(now clock.Millis, reported *message.Audience) money.Rate {
+	arrivedRate, total := money.Rate(l.arrivals.ManifestRate), money.Rate(reported.ManifestRate)
+	for _, pop := range l.arrivals.Pops {
+		arrivedRate -= money.Rate(pop.UnseenRate)
+	}
+	for index := range l.recentRounds {
+		if sample := &l.recentRounds[index]; now-sample.at <= censusDelay {
+			sample.manifestRate += arrivedRate
+			total = max(total, sample.manifestRate)
+		}
+	}
+	return total
 }
 
 // getViewerCount includes the viewers that only the meters show.

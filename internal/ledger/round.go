@@ -177,7 +177,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	m.applyAllReadings()
 	s.usage = m.sumUsage()
 	a.countFloors(now, reported, l.arrivals, findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
-	a.countManifests(now, reported, s.usage.unseenRate)
+	a.countManifests(now, l.countReportingManifests(now, reported), s.usage.unseenRate)
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.recordSample(now, reported)
 	l.arrivals = &message.ArrivalSums{}

@@ -1,8 +1,10 @@
 package spendlimit
 
 import (
+	"math"
 	"slices"
 
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
@@ -150,18 +152,27 @@ func (l *SpendLimiter) ComputeViewerKbps() float64 {
 }
 
 // LimitManifestKbps returns the highest rung up to maxKbps for the manifest of the joiner of report on pop. Without the ledger,
-// a short one leaves seats for more joiners.
+// a short one leaves seats for more joiners. A joiner that has a path cannot wait for a seat, so it gets at most the seats or its share.
 func (l *SpendLimiter) LimitManifestKbps(now clock.Millis, report *player.Report, pop topology.PopID, maxKbps uint32) uint32 {
 	channel := &l.model.Topology.Channels[report.Channel]
 	rung := channel.Ladder.FindRung(maxKbps)
+	var unseatedRate money.Rate
+	if l.IsConfirmed(now) {
+		unseatedRate = math.MaxInt64
+		if windows := l.model.Topology.Windows; report.Path != topology.NoPop {
+			limit := l.env.Settings.GetSustainableCap(windows.WindowAt(now))
+			unseatedRate = limit.RateOver(windows.Length).Scale(numeric.DivideOrZero(1, int64(l.model.ExpectedViewerCount)))
+		}
+	}
 	for ; rung > 0; rung-- {
 		// The rounding of maxKbps may exceed the mean by a rung, unless each manifest is reserved by itself.
 		meanRung := rung - 1
 		if l.model.Topology.Deployment.Budget.ReservesWorstCase {
 			meanRung = rung
 		}
-		fitsSeats := l.IsConfirmed(now) || l.model.ComputeManifestRate(report.Channel, pop, rung) <= l.seats.sumRates()/unconfirmedManifestDivisor
-		if fitsSeats && l.model.ComputeManifestRate(report.Channel, pop, meanRung) <= money.Rate(l.terms.ViewerRate) {
+		meanRate := l.model.ComputeManifestRate(report.Channel, pop, meanRung)
+		fitsSeats := meanRate <= unseatedRate || l.model.ComputeManifestRate(report.Channel, pop, rung) <= l.seats.sumRates()/unconfirmedManifestDivisor
+		if fitsSeats && meanRate <= money.Rate(l.terms.ViewerRate) {
 			break
 		}
 	}

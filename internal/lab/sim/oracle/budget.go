@@ -37,7 +37,7 @@ type budgetWatcher struct {
 	// grants is by session.
 	grants  map[uint64]*sessionGrants
 	tariffs map[*topology.Topology]*tariff
-	// unadmittedAt is the true time of the last first grant to a session that played before any edge had admitted it.
+	// unadmittedAt is the true time of the last grant to a session that played without a floor.
 	unadmittedAt clock.Millis
 	// receipt is that of the newest round. roundTimes has the true time at which each round was first sent.
 	receipt    *message.Receipt

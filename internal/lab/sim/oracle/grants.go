@@ -142,7 +142,7 @@ func (w *budgetWatcher) recordGrant(s *sessionGrants, g issuedGrant) {
 	s.tariff, s.pop = t, g.pop
 	lowestFloor := t.computeRungRate(s.channel, g.pop, 0)
 	isEnforced := t.isEnforced(s.kind, g.pop)
-	if isNew && !g.isJoin {
+	if g.at > s.idleUntil && !g.isJoin && !g.isRepeated {
 		w.unadmittedAt = max(w.unadmittedAt, g.at)
 	}
 	if g.at >= s.issuedAt && !g.isRepeated {

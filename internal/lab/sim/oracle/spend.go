@@ -130,7 +130,7 @@ func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt
 }
 
 // checkStatus checks the committed spend that steer status shows. It may rise above the cap only with a change of the settings, a
-// restore, spend that no grant limits, or sessions that no edge has admitted.
+// restore, spend that no grant limits, or sessions that play without a floor.
 func (w *spendWatcher) checkStatus(leader *ledger.Ledger, status *message.LedgerStatus) {
 	now := w.simulation.Cluster.Now()
 	// Each round rounds its bound of the spend up to a whole micro-dollar.
