@@ -29,7 +29,9 @@ func (w *budgetWatcher) expectService(deadline clock.Millis) {
 			heldRate, requestedRate, waitingCount := w.sumEdges()
 			affordableRate := w.computeAffordableRate(false)
 			isMoneyInUse = isMoneyInUse || float64(heldRate) >= minUsedShare*float64(min(requestedRate, affordableRate))
-			if _, floorRate, departedRate := w.sumLastingRates(); floorMargin*float64(floorRate+departedRate+w.receipt.GetManifestRate()) > float64(w.computeAffordableRate(true)) {
+			_, floorRate, departedRate := w.sumLastingRates()
+			audienceRate, availableRate := floorRate+departedRate+w.receipt.GetManifestRate(), w.computeAffordableRate(true)
+			if floorMargin*float64(audienceRate) > float64(availableRate) {
 				waitingCount = 0
 			}
 			refusedCount = min(refusedCount, waitingCount)
@@ -41,7 +43,8 @@ func (w *budgetWatcher) expectService(deadline clock.Millis) {
 				w.result.AddViolation(Liveness, "at %d ms, the edges hold a rate of %d, and could use %d", at, heldRate, min(requestedRate, affordableRate))
 			}
 			if refusedCount > 0 {
-				w.result.AddViolation(Liveness, "at %d ms, the edges refuse %d joiners for lack of money, and the cap pays for all floors", at, refusedCount)
+				w.result.AddViolation(Liveness, "at %d ms, the edges refuse %d joiners for lack of money; all floors cost %d, and the cap pays for %d",
+					at, refusedCount, audienceRate, availableRate)
 			}
 		})
 	}

@@ -33,8 +33,9 @@ type spendWatcher struct {
 	// readings is indexed by PoP.
 	readings []readingLog
 	// leader is the process that led, and built rounds, at the last whole second. It is nil if none did.
-	leader *cluster.Process
-	term   uint64
+	leader       *cluster.Process
+	term         uint64
+	checksStatus bool
 	// haltedAt is when the ledger was last halted. mayExceedCap holds from a cause of an excess until no window has one.
 	haltedAt     clock.Millis
 	mayExceedCap bool
@@ -82,7 +83,9 @@ func (w *spendWatcher) observeLeader() {
 	w.term = status.Ledger.GetTerm()
 	w.leader = c.FindLeader(config.RoleLedger, 0)
 	if isSteady {
-		w.checkStatus(leader, status.Ledger)
+		if w.checksStatus {
+			w.checkStatus(leader, status.Ledger)
+		}
 		// The errors of a rise and of a later cut could cancel by the end of the run.
 		if w.bill.hasChanges() && c.Now()%(3*clock.Second) == 0 {
 			w.checkRecordedSpend()
@@ -129,8 +132,11 @@ func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt
 	}
 }
 
-// checkStatus checks the committed spend that steer status shows. It may rise above the cap only with a change of the settings, a
-// restore, spend that no grant limits, or sessions that play without a floor.
+// ExpectStatusWithinCap checks the committed spend that steer status shows, which is an upper bound of the one that the oracle always
+// checks. It may rise above the cap only with a change of the settings, a restore, spend that no grant limits, or sessions that play
+// without a floor.
+func (o *Oracle) ExpectStatusWithinCap() { o.spend.checksStatus = true }
+
 func (w *spendWatcher) checkStatus(leader *ledger.Ledger, status *message.LedgerStatus) {
 	now := w.simulation.Cluster.Now()
 	// Each round rounds its bound of the spend up to a whole micro-dollar.
