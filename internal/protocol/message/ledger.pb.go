@@ -481,8 +481,11 @@ type Receipt struct {
 	Liability *Schedule `protobuf:"bytes,11,opt,name=liability,proto3" json:"liability,omitempty"`
 	SeatRate  int64     `protobuf:"varint,12,opt,name=seat_rate,json=seatRate,proto3" json:"seat_rate,omitempty"`
 	// floor_rate and manifest_rate add up to Round.audience_rate.
-	FloorRate     int64 `protobuf:"varint,13,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
-	ManifestRate  int64 `protobuf:"varint,14,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	FloorRate    int64 `protobuf:"varint,13,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	ManifestRate int64 `protobuf:"varint,14,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	// The counters of stuck_pops stand still although grants are sold for them. stuck_micros is the window's spend that they lack.
+	StuckPops     []uint32 `protobuf:"varint,15,rep,packed,name=stuck_pops,json=stuckPops,proto3" json:"stuck_pops,omitempty"`
+	StuckMicros   int64    `protobuf:"varint,16,opt,name=stuck_micros,json=stuckMicros,proto3" json:"stuck_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +565,20 @@ func (x *Receipt) GetFloorRate() int64 {
 func (x *Receipt) GetManifestRate() int64 {
 	if x != nil {
 		return x.ManifestRate
+	}
+	return 0
+}
+
+func (x *Receipt) GetStuckPops() []uint32 {
+	if x != nil {
+		return x.StuckPops
+	}
+	return nil
+}
+
+func (x *Receipt) GetStuckMicros() int64 {
+	if x != nil {
+		return x.StuckMicros
 	}
 	return 0
 }
@@ -969,6 +986,8 @@ type AudienceEstimate struct {
 	ViewerSeconds  float64     `protobuf:"fixed64,8,opt,name=viewer_seconds,json=viewerSeconds,proto3" json:"viewer_seconds,omitempty"`
 	ManifestPeak   *RecentPeak `protobuf:"bytes,9,opt,name=manifest_peak,json=manifestPeak,proto3" json:"manifest_peak,omitempty"`
 	ViewerPeak     *RecentPeak `protobuf:"bytes,10,opt,name=viewer_peak,json=viewerPeak,proto3" json:"viewer_peak,omitempty"`
+	// The rates, and those of the PoPs' meters, are at the costs of settings_version.
+	SettingsVersion uint64 `protobuf:"varint,20,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// joiners is silent for the arrivals that have not reported yet.
 	Joiners       []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1073,6 +1092,13 @@ func (x *AudienceEstimate) GetViewerPeak() *RecentPeak {
 		return x.ViewerPeak
 	}
 	return nil
+}
+
+func (x *AudienceEstimate) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
 }
 
 func (x *AudienceEstimate) GetJoiners() []*SilentFloors {
@@ -1796,7 +1822,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
-	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\x94\x02\n" +
+	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xd6\x02\n" +
 	"\aReceipt\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12,\n" +
 	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
@@ -1806,7 +1832,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\tseat_rate\x18\f \x01(\x03R\bseatRate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\r \x01(\x03R\tfloorRate\x12#\n" +
-	"\rmanifest_rate\x18\x0e \x01(\x03R\fmanifestRateJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\rmanifest_rate\x18\x0e \x01(\x03R\fmanifestRate\x12\x1d\n" +
+	"\n" +
+	"stuck_pops\x18\x0f \x03(\rR\tstuckPops\x12!\n" +
+	"\fstuck_micros\x18\x10 \x01(\x03R\vstuckMicrosJ\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\v\"\x8b\x02\n" +
 	"\x0fRebuiltAccounts\x12,\n" +
 	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
@@ -1844,7 +1873,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
-	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xed\x03\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\x98\x04\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -1858,7 +1887,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rmanifest_peak\x18\t \x01(\v2\x11.steer.RecentPeakR\fmanifestPeak\x122\n" +
 	"\vviewer_peak\x18\n" +
 	" \x01(\v2\x11.steer.RecentPeakR\n" +
-	"viewerPeak\x12-\n" +
+	"viewerPeak\x12)\n" +
+	"\x10settings_version\x18\x14 \x01(\x04R\x0fsettingsVersion\x12-\n" +
 	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\"=\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
