@@ -84,7 +84,6 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 	}
 	// An edge that runs reports its departures. The rest are joiners that have not reported yet, and the sessions of the other edges.
 	lostRate := arrivals.FloorRate + a.ActiveRate - reported.FloorRate
-	countedRate := a.ActiveRate - a.Duplicate.Rate
 	a.ActiveRate = reported.FloorRate
 	canceledRate := min(max(0, lostRate), a.Duplicate.Rate)
 	a.Duplicate.Rate -= canceledRate
@@ -95,7 +94,7 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 	addSilent(&a.Silent, now, departedRate-gatedRate, lengths.module)
 	addSilent(&a.Silent, now, gatedRate, lengths.gated)
 	addSilent(&a.Joiners, now, joinerRate, lengths.joiner)
-	a.addDuplicate(now, min(a.removeSilent(now, departedRate+joinerRate-lostRate), max(0, countedRate-a.Duplicate.Rate)))
+	a.addDuplicate(now, a.removeSilent(now, departedRate+joinerRate-lostRate))
 
 	isForgotten := func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+maxMeterWait }
 	a.Silent, a.Joiners = slices.DeleteFunc(a.Silent, isForgotten), slices.DeleteFunc(a.Joiners, isForgotten)

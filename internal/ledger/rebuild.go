@@ -26,7 +26,10 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 	m := newMeter(recovered)
 	windowStart := windows.StartOf(window)
 	open := l.recoverAccounts(receipt, now)
-	audienceRate := money.Rate(receipt.FloorRate + receipt.ManifestRate)
+	// No receipt may have the sessions that report now.
+	reported, _ := l.leadership.sumRequests(halted, now)
+	floorRate := max(receipt.FloorRate, reported.FloorRate)
+	audienceRate := money.Rate(floorRate + receipt.ManifestRate)
 	totals := open.listTotals(audienceRate)
 	// The liabilities bound the spend from coveredFrom on.
 	coveredFrom := now - spending.MaxRequestAge - checkpointDelay
@@ -83,7 +86,7 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 	// The whole audience counts as silent until it reports or the meters show it, as after a pause.
 	untilMs := int64(now + findSilentLengths(recovered, now, min(maxIdleLength, 2*windows.Length)).gated)
 	rebuilt.Meter.Audience = &message.AudienceEstimate{
-		Silent: []*message.SilentFloors{{Rate: receipt.FloorRate, UntilMs: untilMs}}, ManifestRate: float64(receipt.ManifestRate),
+		Silent: []*message.SilentFloors{{Rate: floorRate, UntilMs: untilMs}}, ManifestRate: float64(receipt.ManifestRate),
 		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: receipt.ManifestRate}, SettingsVersion: halted.terms.findVersionAt(recovered.roundAt),
 	}
 	return rebuilt

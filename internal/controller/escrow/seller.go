@@ -143,7 +143,10 @@ func (s *Seller) BuildRecord(now clock.Millis) *message.Escrow {
 		s.sellSeats(now, money.Rate(slice.SeatLimit), eligible)
 	}
 	// The bound must not exceed what the ledger already counts.
-	record.Allocated = s.pending.allocated.Coarsen(from).Min(bound.Max(schedule)).DropBefore(from).Encode()
+	bound = bound.Max(schedule)
+	// The time since the slice counts as sold out, because a successor's clock may show that it has not passed.
+	keepFrom := min(from, clock.Millis(slice.GetVersion()))
+	record.Allocated = bound.SwitchAt(from, s.pending.allocated.Coarsen(from).Min(bound)).DropBefore(keepFrom).Encode()
 	return record
 }
 

@@ -88,8 +88,8 @@ func (b *bill) multiplyRises(settingsVersion uint64) float64 {
 		for len(b.periods[base].Topology.Pops) > len(next.Pops) {
 			base--
 		}
-		before, after := spending.NewCostModel(b.periods[base].Topology), spending.NewCostModel(next)
-		product *= before.ComputePriceRise(after) * before.ComputeBitrateRise(after)
+		rise := spending.NewCostModel(b.periods[base].Topology).ComputeRise(spending.NewCostModel(next))
+		product *= rise.GetCreditFactor()
 	}
 	return product
 }

@@ -101,11 +101,11 @@ func (w *budgetWatcher) sumCredit(first unixSecond) secondRates {
 	computeRise := func(version uint64) float64 {
 		return max(1, w.spend.bill.computePriceRise(version, int(w.simulation.Cluster.Now()/clock.Second))*(1-scalingError))
 	}
-	for _, accounts := range w.accounts {
-		if len(accounts) == 0 {
+	for shard := range w.accounts {
+		a := w.findOpenAccount(uint32(shard))
+		if a == nil {
 			continue
 		}
-		a := accounts[len(accounts)-1]
 		for offset := range min(int(a.end-first), horizonSeconds) {
 			second := first + unixSecond(offset)
 			var unsoldRate float64
@@ -148,12 +148,10 @@ func (w *budgetWatcher) holdsSeats(edge *edgeAccount) bool {
 }
 
 // sumLastingRates returns the seats that shards and edges may still give out, and the floors of the sessions that may still download.
-// departedRate is the floors that would count if their sessions had not said that they leave.
-func (w *budgetWatcher) sumLastingRates() (seatRate, floorRate, departedRate int64) {
+func (w *budgetWatcher) sumLastingRates() (seatRate, floorRate int64) {
 	now := w.simulation.Cluster.Now()
-	for _, accounts := range w.accounts {
-		if len(accounts) > 0 {
-			a := accounts[len(accounts)-1]
+	for shard := range w.accounts {
+		if a := w.findOpenAccount(uint32(shard)); a != nil {
 			seatRate += max(0, a.getSeatLimit(w.topology.Windows.Origin+now)-a.soldSeatRate)
 		}
 	}
@@ -166,16 +164,12 @@ func (w *budgetWatcher) sumLastingRates() (seatRate, floorRate, departedRate int
 		}
 	}
 	maps.DeleteFunc(w.grants, func(_ uint64, s *sessionGrants) bool {
-		switch from, holdsSeats := includedFrom[s.seatEdge]; {
-		case now >= s.idleUntil || holdsSeats && s.seatAt >= from:
-		case s.hasLeft:
-			departedRate += s.floorRate
-		default:
+		if from, holdsSeats := includedFrom[s.seatEdge]; now < s.idleUntil && !s.hasLeft && (!holdsSeats || s.seatAt < from) {
 			floorRate += s.floorRate
 		}
 		return s.hasLeft && now > max(s.idleUntil, s.issuedAt+horizonSeconds*clock.Second)
 	})
-	return seatRate, floorRate, departedRate
+	return seatRate, floorRate
 }
 
 // computeCost returns the micro-dollars of credit and lastingRate in the scenario times [from, until).
@@ -194,7 +188,7 @@ func (w *budgetWatcher) checkCommitments() {
 	now, length := c.Now(), w.topology.Windows.Length
 	c.Schedule(now+clock.Millis(1+len(w.grants)/sessionsPerCheck)*clock.Second, w.checkCommitments)
 	credit := w.sumCredit(w.findCurrentSecond())
-	seatRate, floorRate, _ := w.sumLastingRates()
+	seatRate, floorRate := w.sumLastingRates()
 	for window := now / length; window <= now/length+1; window++ {
 		billed := w.spend.bill.sumLowest(int(window*length/clock.Second), int(now/clock.Second))
 		committed := billed + w.computeCost(credit, seatRate+floorRate, max(now, window*length), (window+1)*length)

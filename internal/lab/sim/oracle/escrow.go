@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"slices"
 
 	"kiwara.example/steer/internal/lab/checker"
@@ -13,6 +14,8 @@ import (
 // shardAccount is what the messages show of one account, across all leaders and restores of its shard.
 type shardAccount struct {
 	openedAtMs int64
+	// isClosed means that the shard has halted, and has not named a new account yet.
+	isClosed bool
 	// slices are those that the shard may sell from: the one that it has last acknowledged, and the later ones.
 	slices       []heldSlice
 	acknowledged int64
@@ -68,11 +71,23 @@ func (w *budgetWatcher) openAccount(shard uint32, openedAtMs int64) *shardAccoun
 	return w.accounts[shard][index]
 }
 
+// findOpenAccount returns nil if shard has none.
+func (w *budgetWatcher) findOpenAccount(shard uint32) *shardAccount {
+	if accounts := w.accounts[shard]; len(accounts) > 0 && !accounts[len(accounts)-1].isClosed {
+		return accounts[len(accounts)-1]
+	}
+	return nil
+}
+
 func (w *budgetWatcher) recordSliceRequest(request *message.SliceRequest) {
 	if request.OpenedAtMs == 0 {
+		if a := w.findOpenAccount(request.Shard); a != nil {
+			a.isClosed = true
+		}
 		return
 	}
 	a := w.openAccount(request.Shard, request.OpenedAtMs)
+	a.isClosed = false
 	a.heldSeatRate = request.Audience.SeatRate + request.UnreportedSeatRate
 	a.acknowledged = max(a.acknowledged, request.Version)
 	a.slices = slices.DeleteFunc(a.slices, func(s heldSlice) bool { return s.Version < a.acknowledged })
@@ -136,10 +151,7 @@ func (w *budgetWatcher) recordSale(m *cluster.Message, credit *message.Credit) {
 			edge.seatsRenewedAt = clock.Millis(credit.RequestMs)
 		}
 	}
-	a := &shardAccount{}
-	if accounts := w.accounts[credit.Shard]; len(accounts) > 0 {
-		a = accounts[len(accounts)-1]
-	}
+	a := cmp.Or(w.findOpenAccount(credit.Shard), &shardAccount{})
 	now := findSecond(clock.Millis(m.Header.SentAtMs))
 	rates, isReported := decodeRates(credit.Schedule, findSecond(clock.Millis(credit.RequestMs))), false
 	for second := rates.first; second < rates.getEnd(); second++ {

@@ -19,13 +19,14 @@ const stepMemory = clock.Minute
 // sessionGrants is what all edges have granted to one session.
 type sessionGrants struct {
 	// The fields up to idleUntil describe the newest grant, which an edge issued at the true time issuedAt.
-	cohort        topology.CohortID
-	channel       topology.ChannelID
-	pop           topology.PopID
-	kind          player.Kind
-	mayLackBucket bool
-	tariff        *tariff
-	issuedAt      clock.Millis
+	cohort  topology.CohortID
+	channel topology.ChannelID
+	pop     topology.PopID
+	kind    player.Kind
+	// A poll does not show whether its player has a token bucket.
+	lacksBucket, mayLackBucket bool
+	tariff                     *tariff
+	issuedAt                   clock.Millis
 	// floorRate is 0 unless a module or a gate limits the session. It can download at that rate until the true time idleUntil.
 	floorRate int64
 	idleUntil clock.Millis
@@ -85,6 +86,7 @@ func (w *budgetWatcher) recordReplies(exchange *engine.Exchange) {
 		report, directive := &exchange.Reports[index], &exchange.Directives[index]
 		s := w.openSession(report.Session, &report.Held)
 		s.cohort, s.channel, s.kind, s.mayLackBucket = report.Cohort, report.Channel, report.Kind, report.Flags&player.NoBucket != 0
+		s.lacksBucket = s.mayLackBucket
 		w.recordGrant(s, issuedGrant{
 			Grant: directive.Ceiling, pop: selectPop(report.Path, directive), at: exchange.HandledAt, issuedAt: directive.IssuedAt,
 			isJoin: report.Path == topology.NoPop && report.Held.Kbps == 0,
@@ -140,7 +142,7 @@ func (w *budgetWatcher) recordGrant(s *sessionGrants, g issuedGrant) {
 	}
 	isNew := s.tariff == nil
 	s.tariff, s.pop = t, g.pop
-	lowestFloor := t.computeRungRate(s.channel, g.pop, 0)
+	lowestFloor := t.computeLowestFloor(s)
 	isEnforced := t.isEnforced(s.kind, g.pop)
 	if g.at > s.idleUntil && !g.isJoin && !g.isRepeated {
 		w.unadmittedAt = max(w.unadmittedAt, g.at)

@@ -15,6 +15,8 @@ const (
 	floorMargin = 1.5
 	// minUsedShare is the share of what the cap can pay, or of the edges' demand if that is lower, that they must have.
 	minUsedShare = 0.5
+	// measuringTime covers the overdue report of a silent session, and the readings that show whether it plays on.
+	measuringTime = 12 * clock.Second
 	// serviceSampleTime is the time before the deadline in which a shortage must persist.
 	serviceSampleTime = 4 * clock.Second
 )
@@ -29,8 +31,7 @@ func (w *budgetWatcher) expectService(deadline clock.Millis) {
 			heldRate, requestedRate, waitingCount := w.sumEdges()
 			affordableRate := w.computeAffordableRate(false)
 			isMoneyInUse = isMoneyInUse || float64(heldRate) >= minUsedShare*float64(min(requestedRate, affordableRate))
-			_, floorRate, departedRate := w.sumLastingRates()
-			audienceRate, availableRate := floorRate+departedRate+w.receipt.GetManifestRate(), w.computeAffordableRate(true)
+			audienceRate, availableRate := w.sumReservedFloors()+w.receipt.GetManifestRate(), w.computeAffordableRate(true)
 			if floorMargin*float64(audienceRate) > float64(availableRate) {
 				waitingCount = 0
 			}
@@ -48,6 +49,22 @@ func (w *budgetWatcher) expectService(deadline clock.Millis) {
 			}
 		})
 	}
+}
+
+// sumReservedFloors returns the floors that the ledger may keep: those of the sessions that may resume, and of those that may play on
+// for all that the meters can have shown.
+func (w *budgetWatcher) sumReservedFloors() (total int64) {
+	now := w.simulation.Cluster.Now()
+	var meterDelay clock.Millis
+	if conditions := w.simulation.Scenario.Conditions; conditions != nil {
+		meterDelay = clock.FromDuration(conditions.GetMeterDelay())
+	}
+	for _, s := range w.grants {
+		if s.floorRate > 0 && now < max(s.idleUntil, s.issuedAt+meterDelay)+measuringTime {
+			total += s.tariff.computeHighestFloor(s)
+		}
+	}
+	return total
 }
 
 func (w *budgetWatcher) checkConfirmations() {

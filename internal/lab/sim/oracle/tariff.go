@@ -46,6 +46,14 @@ func (t *tariff) computeRungRate(channel topology.ChannelID, pop topology.PopID,
 	return int64(t.Pops[pop].Price) * int64(t.Channels[channel].Renditions[rung].BucketBilledKbps)
 }
 
+// computeLowestFloor returns the least that the player of s can spend on its PoP without a grant.
+func (t *tariff) computeLowestFloor(s *sessionGrants) int64 {
+	if s.lacksBucket {
+		return int64(t.Pops[s.pop].Price) * spending.ComputeRetryKbps(&t.Channels[s.channel])
+	}
+	return t.computeRungRate(s.channel, s.pop, 0)
+}
+
 // computeHighestFloor returns the most of a grant's rate that is reserved outside the credit: the lowest rung with its retries and
 // manifests, on the costliest PoP to which the player can fail over.
 func (t *tariff) computeHighestFloor(s *sessionGrants) int64 {
