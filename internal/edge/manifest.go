@@ -24,7 +24,7 @@ func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop t
 	if e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
 		return
 	}
-	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps())
+	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(now, report))
 	kbps = min(kbps, uint32(cmp.Or(report.MaxKbps, math.MaxUint16)))
 	if e.env.Settings.IsSteered(report.Session) {
 		ladder := e.getLadder(report)

@@ -167,8 +167,9 @@ func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading
 	until := clock.Millis(next.MeteredAtMs)
 	price, _ := m.terms.findPriceAt(id, until)
 	cost := money.Fractional(price.CostOf(next.CumulativeBytes - pop.getLastReading().CumulativeBytes))
+	stalled := pop.charges.sumFields(pop.stuckFrom, pop.getReadAt())
 	if pop.stuckFrom != 0 && plausibilityMargin*cost >= pop.charges.sumFields(pop.stuckFrom, until).used &&
-		cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until) && cost > 0 && pop.charges.sumFields(pop.stuckFrom, pop.getReadAt()).cost > cost/plausibilityMargin {
+		cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until) && cost > 0 && stalled.used+stalled.modeled > cost/plausibilityMargin {
 		return pop.stuckFrom
 	}
 	return pop.getReadAt()

@@ -1,7 +1,6 @@
 package spendlimit
 
 import (
-	"math"
 	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
@@ -17,8 +16,8 @@ const (
 	// BudgetTerms.ReservedShare, the second if its path is failing.
 	plannedPremiumShare = 0.35
 	urgentPremiumShare  = 0.72
-	// unconfirmedManifestDivisor divides the seats, to give the most that one manifest costs without the ledger.
-	unconfirmedManifestDivisor = 16
+	// manifestSeatDivisor divides the seats, to give the most that one manifest costs while its joiner cannot wait for more.
+	manifestSeatDivisor = 16
 )
 
 // seatStock is the unused seats from one shard. Only that shard is told of them, since the ledger counts them in its account.
@@ -146,33 +145,30 @@ func (l *SpendLimiter) HasUngatedFallback(report *player.Report) bool {
 	return l.model.HasUngatedFallback(report)
 }
 
-// ComputeViewerKbps returns the mean billed bitrate of the joiners' manifests at the lowest price.
-func (l *SpendLimiter) ComputeViewerKbps() float64 {
-	return float64(l.terms.ViewerRate) / float64(l.model.Topology.LowestPrice)
+// ComputeViewerKbps returns the mean billed bitrate, at the lowest price, of the manifests of joiners like that of report. One that has
+// a path cannot wait for a seat. Once the seats run short, it gets at most an equal share for the expected audience.
+func (l *SpendLimiter) ComputeViewerKbps(now clock.Millis, report *player.Report) float64 {
+	t, rate := l.model.Topology, money.Rate(l.terms.ViewerRate)
+	if report.Path != topology.NoPop {
+		capRate := l.env.Settings.GetSustainableCap(t.Windows.WindowAt(now)).RateOver(t.Windows.Length + l.model.BucketDepth)
+		rate = min(rate, max(l.seats.sumRates()/manifestSeatDivisor, capRate.Scale(numeric.DivideOrZero(1, int64(l.model.ExpectedViewerCount)))))
+	}
+	return float64(rate) / float64(t.LowestPrice)
 }
 
 // LimitManifestKbps returns the highest rung up to maxKbps for the manifest of the joiner of report on pop. Without the ledger,
-// a short one leaves seats for more joiners. A joiner that has a path cannot wait for a seat, so it gets at most the seats or its share.
+// a short one leaves seats for more joiners.
 func (l *SpendLimiter) LimitManifestKbps(now clock.Millis, report *player.Report, pop topology.PopID, maxKbps uint32) uint32 {
 	channel := &l.model.Topology.Channels[report.Channel]
 	rung := channel.Ladder.FindRung(maxKbps)
-	var unseatedRate money.Rate
-	if l.IsConfirmed(now) {
-		unseatedRate = math.MaxInt64
-		if windows := l.model.Topology.Windows; report.Path != topology.NoPop {
-			limit := l.env.Settings.GetSustainableCap(windows.WindowAt(now))
-			unseatedRate = limit.RateOver(windows.Length).Scale(numeric.DivideOrZero(1, int64(l.model.ExpectedViewerCount)))
-		}
-	}
 	for ; rung > 0; rung-- {
 		// The rounding of maxKbps may exceed the mean by a rung, unless each manifest is reserved by itself.
 		meanRung := rung - 1
 		if l.model.Topology.Deployment.Budget.ReservesWorstCase {
 			meanRung = rung
 		}
-		meanRate := l.model.ComputeManifestRate(report.Channel, pop, meanRung)
-		fitsSeats := meanRate <= unseatedRate || l.model.ComputeManifestRate(report.Channel, pop, rung) <= l.seats.sumRates()/unconfirmedManifestDivisor
-		if fitsSeats && meanRate <= money.Rate(l.terms.ViewerRate) {
+		fitsSeats := l.IsConfirmed(now) || l.model.ComputeManifestRate(report.Channel, pop, rung) <= l.seats.sumRates()/manifestSeatDivisor
+		if fitsSeats && l.model.ComputeManifestRate(report.Channel, pop, meanRung) <= money.Rate(l.terms.ViewerRate) {
 			break
 		}
 	}

@@ -68,7 +68,7 @@ func (l *SpendLimiter) Observe(now clock.Millis, c *SessionCharge, report *playe
 	case c.lastingRate == 0 && l.needsReadmission(now, report), l.isJoin(c, report):
 	default:
 		l.recordUnseenReport(c, report)
-		l.recordUnadmittedReport(now, c, report)
+		l.recordUnadmittedReport(c, report)
 		l.admit(now, c, report, report.Path)
 		l.activate(now, c, report, l.estimateUse(now, c, report))
 		if report.Flags&player.NoBucket != 0 {
@@ -185,12 +185,9 @@ func (l *SpendLimiter) recordUnseenReport(c *SessionCharge, report *player.Repor
 	spending.OpenPopArrivals(batch, uint32(report.Path)).UnseenRate -= int64(l.model.ComputeLastingRate(report, report.Path))
 }
 
-// recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it, or its floor has ended. It cannot
-// wait for a seat.
-func (l *SpendLimiter) recordUnadmittedReport(now clock.Millis, c *SessionCharge, report *player.Report) {
-	// The times of an unproven clock are 0.
-	hasFloor := report.Issuer != 0 && (report.Held.IdleUntil == 0 || now < report.Held.IdleUntil)
-	if c.lastingRate != 0 || hasFloor || l.model.IsUnbounded(report.Kind, report.Path) {
+// recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it. It cannot wait for a seat.
+func (l *SpendLimiter) recordUnadmittedReport(c *SessionCharge, report *player.Report) {
+	if c.lastingRate != 0 || report.Issuer != 0 || l.model.IsUnbounded(report.Kind, report.Path) {
 		return
 	}
 	floorRate := l.model.ComputeFloorRate(report, report.Path)

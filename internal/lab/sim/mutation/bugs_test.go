@@ -14,12 +14,12 @@ var (
 	acceptAnySequence = edit{"edge/leases.go", "current == nil || next.Sequence < current.lease.Sequence", "current == nil"}
 	reportAnySequence = edit{"edge/leases.go", "if next.Sequence > current.lease.Sequence {", "if next.Sequence != current.lease.Sequence {"}
 	acceptAnyAge      = edit{"edge/leases.go", "now-clock.Millis(batch.TelemetryOldestMs) > telemetry.MaxUsableAge", "false"}
-	ignoreAllowance   = edit{"edge/spendlimit/limiter.go", "spending.DecodeSchedule(allowance.Schedule)", "spending.NewConstant(1 << 50)"}
+	ignoreCredit      = edit{"edge/spendlimit/supplier.go", "l.pool.addCredit(schedule)", "l.pool.addCredit(spending.NewConstant(1 << 40))"}
 	neverUnconfirm    = edit{"controller/plan.go",
 		"now-clock.Millis(l.price.GetIssuedAtMs()) <= confirmationTimeout", "l.price != nil"}
-	acceptAnyClock         = edit{"protocol/player/clocks.go", "if id == c.Own {", "if true {"}
-	forgetUnreachableEdges = edit{"ledger/round.go", "s.fixed = append(s.fixed, liability)", ""}
-	skipAssertion          = edit{"ledger/promise.go", "if committed > max(", "if false && committed > max("}
+	acceptAnyClock     = edit{"protocol/player/clocks.go", "if id == c.Own {", "if true {"}
+	forgetSilentShards = edit{"ledger/round.go", "fixed = append(fixed, a.getTotal())", ""}
+	skipAssertion      = edit{"ledger/promise.go", "if committed > max(", "if false && committed > max("}
 )
 
 // plantedBugs are the bugs that steer fuzz must find. Each promise has at least two.
@@ -28,35 +28,45 @@ var plantedBugs = []mutation{
 	{"new leader does not wait", checker.Fencing, []edit{{"controller/leader.go", "issueFrom: now + lease.LeaderWait", "issueFrom: now + 0*lease.LeaderWait"}}},
 	{"edge applies batches in arrival order", checker.Sequence, []edit{acceptAnyEpoch, acceptAnySequence, reportAnySequence}},
 
-	{"unreachable edge is refunded", checker.Budget, []edit{forgetUnreachableEdges, skipAssertion}},
-	{"directives are extended beyond the allowance", checker.Budget, []edit{
-		{"edge/spendlimit/authorize.go", "return l.totals.rates[period] <= l.periods[period].rate", "return true"},
-		{"edge/spendlimit/limiter.go", "return min(now+length, l.available.FindDropBelow(now-spending.Guard, rate)-spending.Guard)", "return now + length"}}},
+	{"slice of a silent shard is given out again", checker.Budget, []edit{forgetSilentShards, skipAssertion}},
+	{"ledger takes back credit that is sold", checker.Budget, []edit{
+		{"ledger/account.go", "spending.DecodeSchedule(request.Allocated).DropBefore(from)", "spending.NoSpend"}}},
+	{"earlier slice counts as an acknowledgement", checker.Budget, []edit{{"ledger/round.go", "if request.Version == a.slice.Version {", "if true {"}}},
+	{"later windows have no cap", checker.Budget, []edit{
+		{"ledger/promise.go", "window <= windows.WindowAt(from+findSliceLength(model))+1", "window <= windows.WindowAt(from)"}}},
+	{"tokens at a boundary count in one window", checker.Budget, []edit{{"ledger/promise.go", "backlogLength: getBacklogLength(model)", "backlogLength: 0"}}},
+	{"refund omits the tokens and the time since the checkpoint", checker.Budget, []edit{
+		{"ledger/round.go", "meterBound := s.spent + tokens + sumIntegrals(totals, l.meter.checkpoint, from)", "meterBound := s.spent"}}},
+	{"floors are not reserved", checker.Budget, []edit{{"ledger/round.go", "s.audienceRate = a.floorRate + a.manifestRate", "s.audienceRate = a.manifestRate"}}},
+	{"lowered cap is never pending", checker.Budget, []edit{{"ledger/status.go", "ledger.IsCapPending = ", "ledger.IsCapPending = false && "}}},
+	{"price rise leaves the credit as it is", checker.Budget, []edit{{"ledger/terms.go", "factor *= rise.GetCreditFactor()", "_ = rise"}}},
+	{"restored ledger counts only the shards that report", checker.Budget, []edit{{"ledger/rebuild.go", "return append(open, lost)", "return open"}}},
+	{"shard adds a slice to the previous one", checker.Budget, []edit{{"controller/escrow/seller.go", "schedule := spending.DecodeSchedule(slice.GetSchedule())",
+		"schedule := spending.DecodeSchedule(slice.GetSchedule()).Add(spending.DecodeSchedule(s.state.GetSlice().GetSchedule()))"}}},
+	{"shard takes an earlier slice", checker.Budget, []edit{{"controller/escrow/seller.go",
+		"reply.Slice.GetVersion() > max(s.offered.GetVersion(), s.state.GetSlice().GetVersion())",
+		"reply.Slice != nil && reply.Slice.Version != s.state.GetSlice().GetVersion()"}}},
+	{"credit is sent before its commit", checker.Budget, []edit{{"controller/escrow/seller.go", "\treturn record\n",
+		"for _, r := range s.pending.replies {\ns.send(r.buyer.edge, r.credit)\n}\nreturn record\n"}}},
+	{"restored shard keeps its account", checker.Budget, []edit{
+		{"controller/machine.go", "m.escrow = nil", ""}, {"controller/credit.go", "l.shard, nil)", "l.shard, machine.escrow)"}}},
+	{"edge accepts a reply twice", checker.Budget, []edit{{"edge/spendlimit/supplier.go", " || requestedAt <= s.acceptedAt", ""}}},
+	{"second process accepts the first one's credit", checker.Budget, []edit{{"edge/spendlimit/supplier.go", "credit.Incarnation != l.env.Incarnation || ", ""}}},
+	{"late credit is dated from its arrival", checker.Budget, []edit{
+		{"edge/spendlimit/supplier.go", "l.pool.addCredit(schedule)", "l.pool.addCredit(schedule.Delay(now - requestedAt))"}}},
+	{"unused credit outlasts its second", checker.Budget, []edit{{"edge/spendlimit/pool.go", "*unsold = 0", "*p.unsold.at(p.current + 1) += *unsold\n*unsold = 0"}}},
+	{"ceiling outlasts its credit", checker.Budget, []edit{{"edge/spendlimit/authorize.go", "min(now+ceilingLength, o.ceilingEnd.getStart())", "now + ceilingLength"}}},
+	{"reduced step outlasts its credit", checker.Budget, []edit{
+		{"edge/spendlimit/authorize.go", "min(now+reducedLength, o.reducedEnd.getStart())", "now + reducedLength"}}},
+	{"joiner needs no seat", checker.Budget, []edit{{"edge/spendlimit/seats.go", "if seatRate <= l.seats.sumRates() ||", "if true ||"}}},
 	{"missing meter reading counts as zero", checker.Budget, []edit{
 		{"ledger/round.go", "metered := s.spent - s.estimated", "s.spent -= s.estimated\nmetered := s.spent"}}},
-	{"stuck counter is an idle PoP", checker.Budget, []edit{{"ledger/stall.go", "if m.isTrafficExpected(id, instant) {", "if false {"}}},
+	{"stuck counter is an idle PoP", checker.Budget, []edit{{"ledger/reading.go", "pop.stuckFrom = pop.getMeteredAt()", "pop.stuckFrom = 0"}}},
 	{"reported spend gets the current price", oracle.Liveness, []edit{
 		{"ledger/reading.go", "m.terms.findPriceAt(id, from)", "m.model.Topology.Pops[id].Price, spending.Forever"}}},
-	{"gap in the reports is a meter lag", oracle.Liveness, []edit{
-		{"ledger/usage.go", "max(usedRate, chargedRate)+unreachableRate", "usedRate+0*(chargedRate+unreachableRate)"},
-		{"ledger/reading.go", "from += m.pops[id].lag", ""}, {"ledger/reading.go", "until += m.pops[id].lag", ""}}},
-	{"new leader forgets the charges of a late meter", checker.Budget, []edit{
-		{"ledger/meter.go", "decodeEstimates(encoded.Charges).add(undated)", "estimates{}.add(undated)"}}},
-	{"prepaid reservations are used again unless a peer objects", checker.Budget, []edit{
-		{"edge/spendlimit/prepaid.go", "		s.store(nil)\n", ""},
-		{"edge/peers.go", "p.mergeClaim(claim)", "_ = claim"},
-		{"edge/peers.go", "tracker.claimsFile.Newest.GetPrepaidClaims()", "nil"},
-		{"edge/prepaid.go", "return !slices.ContainsFunc(other.report.GetPrepaidClaims()", "return false && !slices.ContainsFunc(other.report.GetPrepaidClaims()"},
-		{"edge/prepaid.go", "return clock.Millis(other.report", "return other.report != nil && clock.Millis(other.report"}}},
-	{"paused player loses its floor reservation", checker.Budget, []edit{
-		{"edge/spendlimit/charge.go", "meteredUntil < c.expiresAt.Expand(now)+spending.Guard", "meteredUntil < c.issuedAt.Expand(now)"}}},
-	{"reduced step of a grant is not charged", checker.Budget, []edit{{"edge/spendlimit/charge.go", "rates[period] = reducedRate", "_ = reducedRate"}}},
-	{"grant of a paused player is refunded", checker.Budget, []edit{
-		{"edge/spendlimit/expiry.go", "w.add(rate, int64(numeric", "w.add(0*rate, int64(numeric"}}},
-	{"unreachable edge reuses the money of adopted sessions", checker.Budget, []edit{
-		{"edge/spendlimit/transfer.go", "return isEarly && ", "return false && isEarly && "}}},
-	{"adoption is released three times", checker.Budget, []edit{
-		{"ledger/transfer.go", "	for _, adoption := range adoptions {", "	for _, adoption := range slices.Repeat(adoptions, 3) {"}}},
+	{"increment is dated at its end", oracle.Liveness, []edit{
+		{"ledger/reading.go", "m.recordProviderSpend(id, from, until, fromBytes, ", "m.recordProviderSpend(id, until-1, until, fromBytes, "}}},
+	{"new leader forgets the charges of a late meter", checker.Budget, []edit{{"ledger/meter.go", "decodeEstimates(encoded.Charges)", "nil"}}},
 	{"edge raises ceilings without the ledger", checker.Budget, []edit{{"edge/dispatch/dispatcher.go", "return r.Fresh && r.BudgetConfirmed", "return r.Fresh"}}},
 	{"budget confirmation never expires", checker.Budget, []edit{neverUnconfirm}},
 
@@ -117,8 +127,10 @@ var plantedBugs = []mutation{
 		{"runtime/node/catchup.go", "return !isGrant ||", "return true || !isGrant ||"},
 		{"protocol/message/sender.go", "sender == config.RoleLedger || receiver == config.RoleEdge", "sender == config.RoleLedger"}}},
 
-	{"restarted edge gets no allowance", oracle.Liveness, []edit{
-		{"ledger/round.go", "isAcknowledgement := a == nil ||", "isAcknowledgement := a == nil && len(l.requests) <= len(state.model.Topology.Regions[0].Edges) || a != nil &&"}}},
+	{"new shard leader sells nothing", oracle.Liveness, []edit{
+		{"controller/escrow/seller.go", "allocated: spending.DecodeSchedule(state.GetAllocated())",
+			"allocated: spending.NewConstant(money.Rate(state.GetAllocatedSeatRate() << 8))"}}},
+	{"silent floors count several times", oracle.Liveness, []edit{{"ledger/audience.go", "heldRate += money.Rate(silent.Rate)", "heldRate += 8 * money.Rate(silent.Rate)"}}},
 	{"tokens of a dead edge never return", oracle.Liveness, []edit{{"popagent/agent.go", "p.tokens.deleteExpiredAccounts(now)", ""}}},
 	{"restarted replicas wait for a leader", oracle.Liveness, []edit{{"storage/replica/recovery.go", "!hasRecoveredPeers && !hasAllPeers", "!hasRecoveredPeers && (!hasAllPeers || g.log.term > 0)"}}},
 }
@@ -135,9 +147,9 @@ var removedGuards = []removedGuard{
 		"TestHerdOffAPopWith300000ViewersStaysWithinHeadroom", "headroom: "},
 	{mutation{name: "woken controller without fencing", edits: []edit{acceptAnyNonce, acceptAnyEpoch, acceptAnySequence, reportAnySequence, acceptAnyAge}},
 		"TestControllerThatWakesFromA20SecondPauseIsRejected", "fencing: "},
-	{mutation{name: "partition without escrow", edits: []edit{neverUnconfirm, ignoreAllowance,
+	{mutation{name: "partition without escrow", edits: []edit{neverUnconfirm, ignoreCredit,
 		{"controller/plan.go", "record.BudgetConfirmed && oldest.include(now, l.price.OldestMs)", "record.BudgetConfirmed"},
-		{"edge/spendlimit/limiter.go", "return now-l.answeredAt <= spending.ConfirmationTimeout", "return true"}}},
+		{"edge/spendlimit/limiter.go", "return now-clock.Millis(l.terms.RoundAtMs) <= spending.ConfirmationTimeout", "return true"}}},
 		"TestFiftyShardsCutOffFromTheLedgerStayWithinTheCap", "budget: the PoPs billed"},
 	{mutation{name: "grants never forbid a raise", edits: []edit{{"edge/reports.go", "directive.Ceiling.Kbps != 0 && !request.MayRaise()", "false"}}},
 		"TestPeersRaiseNoCeilingAtAGateDuringABan", "at the gate of PoP"},
@@ -148,16 +160,18 @@ var removedGuards = []removedGuard{
 		{"runtime/link/link.go", "return synchronized && envelope.Payload != nil", "return envelope.Payload != nil"}}},
 		"TestHazard03Leader", "no fresh batch"},
 	{mutation{name: "ledger trusts its own clock", edits: []edit{{"ledger/ledger.go", "!l.isTimeWitnessed(now)", "false"}}},
-		"TestHazard03Ledgers", "the newest allowance"},
-	{mutation{name: "paused edge's allowance is granted again", edits: []edit{forgetUnreachableEdges, skipAssertion}}, "TestHazard07", "budget: "},
-	{mutation{name: "silent PoP is bounded by the edges' allowances", edits: []edit{
-		{"ledger/meter.go", "dropWithin(edge.attributedFrom,", "dropWithin(spending.Forever,"}}},
+		"TestHazard03Ledgers", "the newest round"},
+	{mutation{name: "unreachable edge's pool is sold again", edits: []edit{
+		{"controller/escrow/seller.go", "available := slice.Subtract(s.allocated)", "available := slice"}}}, "TestHazard07", "budget: "},
+	{mutation{name: "silent PoP is bounded by all slices", edits: []edit{
+		{"ledger/round.go", "cost: unreportedRate.FractionalCostOver(checkpoint - from)", "cost: sumIntegrals(open.listTotals(unreportedRate), from, checkpoint)"}}},
 		"TestHazard11", "estimates for the silent PoPs"},
-	{mutation{name: "dead edge keeps 60% of its money", edits: []edit{
-		{"ledger/round.go", forgetUnreachableEdges.old, "s.fixed = append(s.fixed, liability.Max(spending.NewConstant(a.granted.RateAt(a.acknowledgedAt).Scale(0.6))))"}}},
+	{mutation{name: "peers buy nothing for a dead edge's sessions", edits: []edit{
+		{"edge/spendlimit/session.go", "l.adoptGrant(now, c, report)", "c.hasUnpaidFailures = true"}}},
 		"TestHazard12", "the lowest mean bitrate"},
-	{mutation{name: "inactivity of a player frees its floor reservation", edits: []edit{{"ledger/floor.go", "unreportedFloorFactor = 1.5", "unreportedFloorFactor = 0"}}},
-		"TestPlayersThatReachNoEdge", "budget: the PoPs billed"},
+	{mutation{name: "inactivity of a player frees its floor reservation", edits: []edit{
+		{"ledger/round.go", "s.audienceRate = a.floorRate + a.manifestRate", "s.audienceRate = money.Rate(reported.FloorRate)"}}},
+		"TestPlayersThatReachNoEdge", "budget: "},
 	{mutation{name: "edge keeps its joiners", edits: []edit{
 		{"edge/reports.go", "directive.RedirectToPeer = e.peers.shouldRedirect(", "_ = e.peers.shouldRedirect("}}},
 		"TestHazard19", "of the viewers are stalled"},

@@ -192,6 +192,9 @@ func (w *budgetWatcher) checkCommitments() {
 	for window := now / length; window <= now/length+1; window++ {
 		billed := w.spend.bill.sumLowest(int(window*length/clock.Second), int(now/clock.Second))
 		committed := billed + w.computeCost(credit, seatRate+floorRate, max(now, window*length), (window+1)*length)
+		if window == now/length {
+			w.spend.checkPendingCap(topology.BudgetWindow(window), committed)
+		}
 		if limit, isKnown := w.spend.bill.findLimit(topology.BudgetWindow(window)); committed > float64(limit) && isKnown {
 			w.result.AddViolation(checker.Budget, "at %d ms, a bill of %.0f, the credit, seats of %d and floors of %d commit %.0f micro-dollars of window %d, and the cap is %d",
 				now, billed, seatRate, floorRate, committed, window, limit)

@@ -28,10 +28,11 @@ func (w *budgetWatcher) expectService(deadline clock.Millis) {
 	refusedCount, isMoneyInUse := int64(math.MaxInt64), false
 	for at := deadline - serviceSampleTime; at <= deadline; at += clock.Second {
 		c.Schedule(at, func() {
-			heldRate, requestedRate, waitingCount := w.sumEdges()
-			affordableRate := w.computeAffordableRate(false)
+			heldRate, requestedRate, activeRate, waitingCount := w.sumEdges()
+			floorRate := w.sumReservedFloors()
+			affordableRate := w.computeAffordableRate(false) - max(0, floorRate-activeRate)
 			isMoneyInUse = isMoneyInUse || float64(heldRate) >= minUsedShare*float64(min(requestedRate, affordableRate))
-			audienceRate, availableRate := w.sumReservedFloors()+w.receipt.GetManifestRate(), w.computeAffordableRate(true)
+			audienceRate, availableRate := floorRate+w.receipt.GetManifestRate(), w.computeAffordableRate(true)
 			if floorMargin*float64(audienceRate) > float64(availableRate) {
 				waitingCount = 0
 			}
@@ -77,16 +78,17 @@ func (w *budgetWatcher) checkConfirmations() {
 }
 
 // sumEdges returns what the running edges may spend in the next second and what their sessions request, both with floors and manifests,
-// and the joiners that wait for a seat.
-func (w *budgetWatcher) sumEdges() (heldRate, requestedRate, waitingCount int64) {
+// their floors, and the joiners that wait for a seat.
+func (w *budgetWatcher) sumEdges() (heldRate, requestedRate, floorRate, waitingCount int64) {
 	for _, edge := range w.edgeList {
 		if audience := edge.request.Audience; edge.isRunning() {
 			heldRate += max(audience.PaidRate, edge.bought.getRate(w.findCurrentSecond()+1)+audience.FloorRate)
 			requestedRate += audience.RequestedRate
+			floorRate += audience.FloorRate
 			waitingCount += audience.WaitingCount
 		}
 	}
-	return heldRate + w.receipt.GetManifestRate(), requestedRate + w.receipt.GetManifestRate(), waitingCount
+	return heldRate + w.receipt.GetManifestRate(), requestedRate + w.receipt.GetManifestRate(), floorRate, waitingCount
 }
 
 // sumStranded returns the credit and the seats that the ledger must count although no running edge can use them: those of stopped

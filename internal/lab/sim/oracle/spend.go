@@ -154,6 +154,24 @@ func (w *spendWatcher) checkStatus(leader *ledger.Ledger, status *message.Ledger
 	}
 }
 
+// checkPendingCap checks that steer status shows a lowered cap as pending while committed, the oracle's figure for window, exceeds it.
+func (w *spendWatcher) checkPendingCap(window topology.BudgetWindow, committed float64) {
+	leader, newest := w.findLeader(), w.bill.getNewest()
+	start := int((w.topology.Windows.StartOf(window) - w.topology.Windows.Origin) / clock.Second)
+	if leader == nil || !w.bill.hasChanges() || !newest.isCommitmentKnown || newest.earliest < start {
+		return
+	}
+	limit, _ := newest.GetCap(window)
+	replacedLimit, _ := w.bill.periods[len(w.bill.periods)-2].GetCap(window)
+	var status message.NodeStatus
+	leader.FillStatus(w.topology.Windows.Origin+w.simulation.Cluster.Now(), &status)
+	isCurrent := status.Ledger.CommittedMicros > 0 && leader.GetHistory().GetCurrent().Version == newest.Version
+	if isCurrent && limit < replacedLimit && committed > float64(limit) && !status.Ledger.IsCapPending {
+		w.result.AddViolation(checker.Budget, "at %d ms, %.0f micro-dollars are committed, and the lowered cap of %d is not pending",
+			w.simulation.Cluster.Now(), committed, limit)
+	}
+}
+
 // checkBounds checks that no round has counted less than the PoPs had billed. Pacing hides most such errors from the cap.
 func (w *spendWatcher) checkBounds() {
 	for _, bound := range w.bounds {
