@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// censusDelay covers the pass of an edge over its sessions, and the requests that carry the result.
-	censusDelay = 7 * clock.Second / 2
 	// pacingMargin absorbs the errors of a window's last seconds, as a duration at the current spend rate. Without it an
 	// error of 0.1 s lets all ceilings expire just before the window's end.
 	pacingMargin = clock.Second / 8
@@ -28,7 +26,7 @@ const (
 	// maxFinalGrowth bounds the growth of the audience that a window's last ceilings are planned for.
 	maxFinalGrowth = 0.05
 	// No credit is refunded while the ledger is down. To outlast that at a window's end, the pacing withholds up to outageReserveShare
-	// of an hour's cap. A shorter window withholds a smaller share, since it cannot pay for a long outage anyway.
+	// of the cap. A window under 10 minutes withholds a smaller share, since it cannot pay for a long outage anyway.
 	outageReserveShare = 0.025
 	// seatFactor is the ratio of all seats to those that the edges hold.
 	seatFactor = 1.6
@@ -46,28 +44,20 @@ type roundSample struct {
 	at clock.Millis
 	// viewerCount is the reporting sessions. joinCount is those that have arrived since the previous round.
 	viewerCount, joinCount int64
-	// manifestRate is that of the reporting sessions, plus the seats of those that have arrived since.
+	// manifestRate is that of those arrivals.
 	manifestRate money.Rate
 	unspendable  money.Fractional
 }
 
 func (l *leadership) recordSample(now clock.Millis, reported *message.Audience) {
 	l.recentRounds = slices.DeleteFunc(l.recentRounds, func(sample roundSample) bool { return now-sample.at > spending.GrowthPeriod })
-	l.recentRounds = append(l.recentRounds, roundSample{at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(reported.ManifestRate)})
+	l.recentRounds = append(l.recentRounds, roundSample{at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(l.arrivals.ManifestRate)})
 }
 
-// countReportingManifests returns the manifests of the sessions that report. An edge's count shows a joiner up to censusDelay after
-// its arrival has ended the seat.
-func (l *leadership) countReportingManifests(now clock.Millis, reported *message.Audience) money.Rate {
-	arrivedRate, total := money.Rate(l.arrivals.ManifestRate), money.Rate(reported.ManifestRate)
-	for _, pop := range l.arrivals.Pops {
-		arrivedRate -= money.Rate(pop.UnseenRate)
-	}
-	for index := range l.recentRounds {
-		if sample := &l.recentRounds[index]; now-sample.at <= censusDelay {
-			sample.manifestRate += arrivedRate
-			total = max(total, sample.manifestRate)
-		}
+// sumRecentManifests returns the manifests of the arrivals that the reports may still lack.
+func (l *leadership) sumRecentManifests() (total money.Rate) {
+	for _, sample := range l.recentRounds {
+		total += sample.manifestRate
 	}
 	return total
 }
@@ -157,7 +147,7 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	viewerCount := max(1, l.getViewerCount())
 	rate := (creditRate + s.audienceRate + money.Rate(s.reported.SeatRate).Scale(seatFactor)).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
 	outageReserve := max(0, rate-spendRate).FractionalCostOver(model.OutageLength)
-	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, clock.Hour))))
+	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, 10*clock.Minute))))
 	for _, liability := range s.unreachable {
 		rate += liability.RateAt(budget.until - 1)
 	}

@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -51,8 +52,12 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 		l.recent.current.creditRate += max(0, requested.ceiling-previous.ceiling)
 	}
 	l.setDemand(c, requested)
+	if c.hasUnpaidFailures && !isArrival {
+		// A grant would acknowledge them. Without one, the player requests the lowest rung until it has saved their bytes.
+		return player.Grant{}, true
+	}
 	minRung := 0
-	if !c.hasGrant && !c.hasUnpaidFailures && !isArrival && c.lastingRate != 0 {
+	if !c.hasGrant && !isArrival && c.lastingRate != 0 {
 		minRung = p.KeptRung
 	}
 	fundedRung := l.throttleRung(c, p, lastingRate)
@@ -161,7 +166,9 @@ func (l *SpendLimiter) isAcceptable(now clock.Millis, c *SessionCharge, p *Propo
 func (l *SpendLimiter) findIdleUntil(now clock.Millis, p *Proposal) clock.Millis {
 	length := player.IdleTimeout + l.model.ReportInterval
 	if p.Report.Path != topology.NoPop || p.Report.Held.Kbps != 0 {
-		length = max(length, clock.Millis(l.terms.IdleLengthMs))
+		// A ledger that does not hear of the session counts its idle time from the last round.
+		unconfirmedLength := max(0, now-clock.Millis(l.terms.RoundAtMs)-spending.ConfirmationTimeout)
+		length = max(length, clock.Millis(l.terms.IdleLengthMs)-unconfirmedLength)
 	}
 	return now + length
 }
