@@ -23,7 +23,7 @@ var guardRemovals = []mutation{
 	{name: "fencing", edits: listEdits("no nonce check", "new leader does not wait")},
 	// Pacing aims at the whole cap with no reserve, and the shards keep the last price during a partition.
 	{name: "budget", edits: slices.Concat(listEdits("missing meter reading counts as zero"), findRemovedGuard("partition without escrow").edits, []edit{
-		{"ledger/round.go", "min(s.spent, bound-tokens)", "s.spent"},
+		{"ledger/round.go", "min(s.spent, bound-l.computeTokens(l.meter.sumChargedRates()))", "s.spent"},
 		{"ledger/pace.go", "l.pacer.Update(input)", "input.Remaining = money.Fractional(target) - s.spent\nl.pacer.Update(input)"},
 	})},
 	{name: "freshness", edits: append(listEdits("age is taken from arrival", "edge follows a lease past its freshness"), acceptAnyAge)},
